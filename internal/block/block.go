@@ -40,9 +40,10 @@ const (
 	// ColumnCommitEpoch is an Int in rewritten parts: the first pinned epoch that includes the row. All pinned epochs
 	// include a row without it.
 	ColumnCommitEpoch = "commit_epoch"
-	ColumnOrdinal     = "ordinal" // Int, logs only: the count of immediately preceding records of the batch with the same time.
-	ColumnFlags       = "flags"   // Int.
-	ColumnExtra       = "extra"   // Bytes, the record's protobuf fields that have no column: events, links, exemplars, etc.
+	// Int, logs only: the count of immediately preceding records of the batch with the same time.
+	ColumnOrdinal = "ordinal"
+	ColumnFlags   = "flags" // Int.
+	ColumnExtra   = "extra" // Bytes, the record's protobuf fields that have no column: events, links, exemplars, etc.
 
 	// AttributePrefix precedes the key of a span or log attribute. Point attributes are part of ColumnSeries.
 	AttributePrefix = "attr."
@@ -67,7 +68,8 @@ const (
 
 // Column names of metrics.
 const (
-	ColumnSeries    = "series"     // Bytes, dense, an encoded Series: metric descriptor, point attributes and explicit bounds.
+	// Bytes, dense, an encoded Series: metric descriptor, point attributes and explicit bounds.
+	ColumnSeries    = "series"
 	ColumnStartTime = "start_time" // Int.
 	ColumnValue     = "value"      // Int or Float.
 	ColumnCount     = "count"      // Int, the bits of a uint64.

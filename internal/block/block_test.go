@@ -22,8 +22,9 @@ func drawRows(t *rapid.T) []blocktest.Row {
 	rows := make([]blocktest.Row, rapid.IntRange(1, 200).Draw(t, "row count"))
 	for index := range rows {
 		rows[index] = blocktest.Row{
-			"time": rapid.IntRange(0, 5).Draw(t, "time"), "service": rapid.SampledFrom([]string{"b", "aa", "c"}).Draw(t, "service"),
-			"name": rapid.SampledFrom([]string{"x", "y"}).Draw(t, "name"), "index": index,
+			"time":    rapid.IntRange(0, 5).Draw(t, "time"),
+			"service": rapid.SampledFrom([]string{"b", "aa", "c"}).Draw(t, "service"),
+			"name":    rapid.SampledFrom([]string{"x", "y"}).Draw(t, "name"), "index": index,
 			"body": rapid.SampledFrom(values).Draw(t, "value"), "rare" + strconv.Itoa(index%50): index,
 		}
 	}
@@ -47,7 +48,8 @@ func TestOperationsMatchTheSameOperationsOnRows(t *testing.T) {
 		first := rapid.IntRange(0, len(rows)).Draw(t, "first row")
 		end := rapid.IntRange(first, len(rows)).Draw(t, "end row")
 		expectRows(t, "Slice", source.Slice(first, end), rows[first:end])
-		expectRows(t, "Concatenate", block.Concatenate(source.Slice(0, first), source.Slice(first, end), source.Slice(end, len(rows))), rows)
+		expectRows(t, "Concatenate",
+			block.Concatenate(source.Slice(0, first), source.Slice(first, end), source.Slice(end, len(rows))), rows)
 		builder := block.NewBuilder("tenant", model.Metrics)
 		builder.AppendBlock(source.Slice(first, end))
 		builder = block.NewBuilderLike(builder, 1.1)
@@ -55,21 +57,21 @@ func TestOperationsMatchTheSameOperationsOnRows(t *testing.T) {
 		builder.AppendRange(source, first, len(rows))
 		expectRows(t, "NewBuilderLike", builder.Snapshot(), rows)
 
-		selected := rapid.Permutation(block.GetRowSequence(len(rows))).Draw(t, "rows")[:end]
+		selectedIndexes := rapid.Permutation(block.GetRowSequence(len(rows))).Draw(t, "rows")[:end]
 		var selectedRows []blocktest.Row
-		for _, row := range selected {
+		for _, row := range selectedIndexes {
 			selectedRows = append(selectedRows, rows[row])
 		}
 		if rapid.Bool().Draw(t, "ascending") {
-			slices.Sort(selected)
+			slices.Sort(selectedIndexes)
 			slices.SortFunc(selectedRows, func(a, b blocktest.Row) int { return a["index"].(int) - b["index"].(int) })
 		}
-		expectRows(t, "Take", source.Take(selected), selectedRows)
-		decoded, err := block.Decode(source.Take(selected).AppendEncoded(nil))
+		expectRows(t, "Take", source.Take(selectedIndexes), selectedRows)
+		decodedBlock, err := block.Decode(source.Take(selectedIndexes).AppendEncoded(nil))
 		if err != nil {
 			t.Fatal(err)
 		}
-		expectRows(t, "Decode", decoded, selectedRows)
+		expectRows(t, "Decode", decodedBlock, selectedRows)
 
 		slices.SortStableFunc(rows, func(a, b blocktest.Row) int {
 			return cmp.Or(strings.Compare(a["service"].(string), b["service"].(string)),
@@ -104,22 +106,26 @@ func TestSnapshotIsUnchangedByConcurrentAppends(t *testing.T) {
 }
 
 func TestFindAttributeAndText(t *testing.T) {
-	nested := map[string]any{"a.b": 1, "a": map[string]any{"b": 2, "c": []any{"x", math.NaN(), nil, []byte{255}, 1e21}}}
-	attributes := []block.Attribute{{Key: "k", Value: blocktest.NewValue(nested)}}
+	nestedMap := map[string]any{
+		"a.b": 1, "a": map[string]any{"b": 2, "c": []any{"x", math.NaN(), nil, []byte{255}, 1e21}},
+	}
+	attributes := []block.Attribute{{Key: "k", Value: blocktest.NewValue(nestedMap)}}
 	for path, expected := range map[string]string{
-		"k.a.b": "1", "k.a.c": `["x","NaN",null,"/w==",1e+21]`, "k.a": `{"b":2,"c":["x","NaN",null,"/w==",1e+21]}`, "k.a.d": "", "kxa": "",
+		"k.a.b": "1", "k.a.c": `["x","NaN",null,"/w==",1e+21]`, "k.a": `{"b":2,"c":["x","NaN",null,"/w==",1e+21]}`,
+		"k.a.d": "", "kxa": "",
 	} {
-		if value, found := block.FindAttribute(attributes, path); found != (expected != "") || (found && value.String() != expected) {
-			t.Errorf("FindAttribute(%q) = %q, %t, expected %q", path, value, found, expected)
+		value, exists := block.FindAttribute(attributes, path)
+		if exists != (expected != "") || (exists && value.String() != expected) {
+			t.Errorf("FindAttribute(%q) = %q, %t, expected %q", path, value, exists, expected)
 		}
 	}
 }
 
 func TestParseCacheKeepsEntriesWithinItsLimit(t *testing.T) {
 	parseCount := 0
-	cache := block.NewParseCache(1<<20, func(encoded []byte) string {
+	cache := block.NewParseCache(1<<20, func(data []byte) string {
 		parseCount++
-		return string(encoded)
+		return string(data)
 	})
 	countMisses := func(keyCount, keySize int) int {
 		parseCount = 0
@@ -139,13 +145,15 @@ func TestParseCacheKeepsEntriesWithinItsLimit(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(blocktest.Build("tenant", model.Metrics, blocktest.Row{"buckets": []int64{1}, "name": "m"}, blocktest.Row{"value": 1}).AppendEncoded(nil))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		decoded, err := block.Decode(encoded)
-		if err != nil || decoded.RowCount > 1000 {
+	f.Add(blocktest.Build("tenant", model.Metrics, blocktest.Row{"buckets": []int64{1}, "name": "m"},
+		blocktest.Row{"value": 1}).AppendEncoded(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decodedBlock, err := block.Decode(data)
+		if err != nil || decodedBlock.RowCount > 1000 {
 			return
 		}
-		if again, err := block.Decode(decoded.AppendEncoded(nil)); err != nil || !slices.Equal(blocktest.FormatRows(again), blocktest.FormatRows(decoded)) {
+		if again, err := block.Decode(decodedBlock.AppendEncoded(nil)); err != nil ||
+			!slices.Equal(blocktest.FormatRows(again), blocktest.FormatRows(decodedBlock)) {
 			t.Errorf("the block changed when it was encoded again: %v", err)
 		}
 	})

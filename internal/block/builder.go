@@ -50,7 +50,8 @@ func NewBuilderLike(previous *Builder, scale float64) *Builder {
 	result.capacities = make(map[columnKey]columnCapacity, len(previous.columns))
 	for key, column := range previous.columnsByKey {
 		result.capacities[key] = columnCapacity{
-			rows: applyScale(len(column.Rows)), ints: applyScale(len(column.Ints)), codes: applyScale(len(column.Codes)),
+			rows: applyScale(len(column.Rows)), ints: applyScale(len(column.Ints)),
+			codes:    applyScale(len(column.Codes)),
 			listEnds: applyScale(len(column.ListEnds)), entries: applyScale(column.Dictionary.Len()),
 			dataBytes: applyScale(len(column.Dictionary.Data)),
 		}
@@ -174,7 +175,9 @@ func (b *Builder) Snapshot() *Block {
 		slices.SortFunc(b.columns, func(x, y *columnBuilder) int { return CompareColumns(&x.Column, &y.Column) })
 		b.hasNewColumns = false
 	}
-	b.snapshot = &Block{Tenant: b.tenant, Signal: b.signal, RowCount: b.rowCount, Columns: make([]Column, 0, len(b.columns))}
+	b.snapshot = &Block{
+		Tenant: b.tenant, Signal: b.signal, RowCount: b.rowCount, Columns: make([]Column, 0, len(b.columns)),
+	}
 	for _, column := range b.columns {
 		if column.Len() == 0 {
 			continue
@@ -186,7 +189,9 @@ func (b *Builder) Snapshot() *Block {
 		b.snapshot.Columns = append(b.snapshot.Columns, Column{
 			Name: column.Name, Type: column.Type, Rows: rows,
 			Ints: slices.Clip(column.Ints), Codes: slices.Clip(column.Codes), ListEnds: slices.Clip(column.ListEnds),
-			Dictionary: Dictionary{Data: slices.Clip(column.Dictionary.Data), Ends: slices.Clip(column.Dictionary.Ends)},
+			Dictionary: Dictionary{
+				Data: slices.Clip(column.Dictionary.Data), Ends: slices.Clip(column.Dictionary.Ends),
+			},
 		})
 	}
 	return b.snapshot

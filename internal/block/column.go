@@ -45,7 +45,7 @@ func (c *Column) GetRow(valueIndex int) int {
 
 // FindValueIndex returns the index of the first value at or after row, and whether that value belongs to row.
 // A nil column has no values.
-func (c *Column) FindValueIndex(row int) (valueIndex int, found bool) {
+func (c *Column) FindValueIndex(row int) (valueIndex int, exists bool) {
 	switch {
 	case c == nil:
 		return 0, false
@@ -85,7 +85,7 @@ func (c *Column) GetValue(valueIndex int) Value {
 
 // GetRowInt returns the element of Ints that belongs to row, or 0 if c is nil or row has no value.
 func (c *Column) GetRowInt(row int) int64 {
-	if valueIndex, found := c.FindValueIndex(row); found {
+	if valueIndex, exists := c.FindValueIndex(row); exists {
 		return c.Ints[valueIndex]
 	}
 	return 0
@@ -93,7 +93,7 @@ func (c *Column) GetRowInt(row int) int64 {
 
 // GetRowBytes returns the dictionary entry of row, or nil if c is nil or row has no value.
 func (c *Column) GetRowBytes(row int) []byte {
-	if valueIndex, found := c.FindValueIndex(row); found {
+	if valueIndex, exists := c.FindValueIndex(row); exists {
 		return c.GetBytes(valueIndex)
 	}
 	return nil
@@ -105,13 +105,13 @@ func (c *Column) ExpandInts(firstRow, endRow int) []int64 {
 	if c != nil && c.Rows == nil {
 		return c.Ints[firstRow:endRow:endRow]
 	}
-	expanded := make([]int64, endRow-firstRow)
+	expandedValues := make([]int64, endRow-firstRow)
 	first, _ := c.FindValueIndex(firstRow)
 	end, _ := c.FindValueIndex(endRow)
 	for valueIndex := first; valueIndex < end; valueIndex++ {
-		expanded[int(c.Rows[valueIndex])-firstRow] = c.Ints[valueIndex]
+		expandedValues[int(c.Rows[valueIndex])-firstRow] = c.Ints[valueIndex]
 	}
-	return expanded
+	return expandedValues
 }
 
 // SizeBytes returns the size of the column's data.
@@ -133,7 +133,7 @@ func (b *Block) SizeBytes() int {
 func (b *Block) FindValue(name string, row int) (Value, bool) {
 	columns := b.FindColumns(name)
 	for index := range columns {
-		if valueIndex, found := columns[index].FindValueIndex(row); found {
+		if valueIndex, exists := columns[index].FindValueIndex(row); exists {
 			return columns[index].GetValue(valueIndex), true
 		}
 	}
@@ -176,7 +176,7 @@ func (b *Block) ListAttributes(row int) []Attribute {
 	columns := b.GetAttributeColumns()
 	for index := range columns {
 		column := &columns[index]
-		if valueIndex, found := column.FindValueIndex(row); found {
+		if valueIndex, exists := column.FindValueIndex(row); exists {
 			attributes = append(attributes, Attribute{column.Name[len(AttributePrefix):], column.GetValue(valueIndex)})
 		}
 	}

@@ -30,7 +30,8 @@ const (
 
 func newColumnBuilder(key columnKey, capacity columnCapacity) *columnBuilder {
 	column := &columnBuilder{spareRows: grow[uint32](nil, capacity.rows), Column: Column{
-		Name: key.name, Type: key.columnType, Ints: grow[int64](nil, capacity.ints), Codes: grow[uint32](nil, capacity.codes),
+		Name: key.name, Type: key.columnType, Ints: grow[int64](nil, capacity.ints),
+		Codes:      grow[uint32](nil, capacity.codes),
 		ListEnds:   grow[uint32](nil, capacity.listEnds),
 		Dictionary: Dictionary{Data: grow[byte](nil, capacity.dataBytes), Ends: grow[uint32](nil, capacity.entries)},
 	}}
@@ -76,9 +77,9 @@ func (c *columnBuilder) appendRowNumbers(rows []uint32, offset int) {
 func appendShifted(buffer, values []uint32, offset uint32) []uint32 {
 	start := len(buffer)
 	buffer = grow(buffer, len(values))[:start+len(values)]
-	shifted := buffer[start:][:len(values)]
+	shiftedValues := buffer[start:][:len(values)]
 	for index, value := range values {
-		shifted[index] = value + offset
+		shiftedValues[index] = value + offset
 	}
 	return buffer
 }
@@ -91,7 +92,8 @@ func (c *columnBuilder) addEntry(entry []byte) uint32 {
 	case internAlways:
 		return c.table.Intern(&c.Dictionary, entry)
 	case internInOrder:
-		if c.lastCode++; int(c.lastCode) >= c.Dictionary.Len() || !bytes.Equal(c.Dictionary.Get(c.lastCode), entry) {
+		c.lastCode++
+		if int(c.lastCode) >= c.Dictionary.Len() || !bytes.Equal(c.Dictionary.Get(c.lastCode), entry) {
 			c.lastCode = c.table.Intern(&c.Dictionary, entry)
 		}
 		return c.lastCode

@@ -24,7 +24,8 @@ func (b *Block) AppendEncoded(buffer []byte) []byte {
 		case column.Type.HasDictionary():
 			buffer = appendDictionaryValues(buffer, column)
 		case column.Type == Float:
-			buffer = binary.AppendUvarint(slices.Grow(buffer, 8*len(column.Ints)+binary.MaxVarintLen64), uint64(len(column.Ints)))
+			buffer = binary.AppendUvarint(slices.Grow(buffer, 8*len(column.Ints)+binary.MaxVarintLen64),
+				uint64(len(column.Ints)))
 			for _, bits := range column.Ints {
 				buffer = binary.LittleEndian.AppendUint64(buffer, uint64(bits))
 			}
@@ -99,13 +100,16 @@ func readDeltas[Integer int64 | uint32](reader *wire.Reader) []Integer {
 	return values
 }
 
-// Decode returns the block that AppendEncoded wrote. Its dictionaries alias encoded.
-func Decode(encoded []byte) (*Block, error) {
-	reader := wire.NewReader(encoded)
+// Decode returns the block that AppendEncoded wrote. Its dictionaries alias data.
+func Decode(data []byte) (*Block, error) {
+	reader := wire.NewReader(data)
 	if version := reader.ReadUvarint(); version != encodingVersion {
 		return nil, model.Errorf(model.CodeCorrupt, "block encoding version=%d, expected %d", version, encodingVersion)
 	}
-	result := &Block{Tenant: reader.ReadString(), Signal: model.Signal(reader.ReadUvarint()), RowCount: int(uint32(reader.ReadUvarint()))}
+	result := &Block{
+		Tenant: reader.ReadString(), Signal: model.Signal(reader.ReadUvarint()),
+		RowCount: int(uint32(reader.ReadUvarint())),
+	}
 	for columnCount := reader.ReadCount(); columnCount > 0 && reader.Err() == nil; columnCount-- {
 		column := Column{Name: reader.ReadString(), Type: Type(reader.ReadUvarint()), Rows: readDeltas[uint32](&reader)}
 		switch {
@@ -142,7 +146,8 @@ func (b *Block) Validate() error {
 	for index := range b.Columns {
 		column := &b.Columns[index]
 		if (index > 0 && CompareColumns(&b.Columns[index-1], column) >= 0) || !column.isValid(b.RowCount) {
-			return model.Errorf(model.CodeCorrupt, "column=%q of type=%d is inconsistent with row_count=%d or out of order",
+			return model.Errorf(model.CodeCorrupt,
+				"column=%q of type=%d is inconsistent with row_count=%d or out of order",
 				column.Name, column.Type, b.RowCount)
 		}
 	}

@@ -71,8 +71,8 @@ const (
 	recentSlotCount    = 512
 )
 
-// internRecent is Intern for a small dictionary. For a larger one the table is direct-mapped, so a value can be appended
-// again. A table is used with only one of the two methods between resets.
+// internRecent is Intern for a small dictionary. For a larger one the table is direct-mapped, so a value can be
+// appended again. A table is used with only one of the two methods between resets.
 func (t *InternTable) internRecent(dictionary *Dictionary, value []byte) uint32 {
 	if dictionary.Len() <= maxExactEntryCount {
 		return t.Intern(dictionary, value)

@@ -75,8 +75,8 @@ func AppendOriginScope(buffer, scope, schemaURL []byte) []byte {
 }
 
 // AppendOriginWithService appends an encoded Origin with another service and host, and without a version.
-func AppendOriginWithService(buffer, encoded, service, host []byte) []byte {
-	reader := wire.NewReader(encoded)
+func AppendOriginWithService(buffer, data, service, host []byte) []byte {
+	reader := wire.NewReader(data)
 	for _, field := range [...][]byte{service, nil, host} {
 		reader.ReadBytes()
 		buffer = wire.AppendBytes(buffer, field)
@@ -84,28 +84,29 @@ func AppendOriginWithService(buffer, encoded, service, host []byte) []byte {
 	return append(buffer, reader.Remaining()...)
 }
 
-// GetOriginService returns the service of an encoded Origin without parsing the rest. The result aliases encoded.
-func GetOriginService(encoded []byte) []byte {
-	reader := wire.NewReader(encoded)
+// GetOriginService returns the service of an encoded Origin without parsing the rest. The result aliases data.
+func GetOriginService(data []byte) []byte {
+	reader := wire.NewReader(data)
 	return reader.ReadBytes()
 }
 
-// GetOriginIdentity returns the service, version and host of an encoded Origin. The result aliases encoded.
-func GetOriginIdentity(encoded []byte) semconv.Identity {
-	reader := wire.NewReader(encoded)
+// GetOriginIdentity returns the service, version and host of an encoded Origin. The result aliases data.
+func GetOriginIdentity(data []byte) semconv.Identity {
+	reader := wire.NewReader(data)
 	return semconv.Identity{Service: reader.ReadBytes(), Version: reader.ReadBytes(), Host: reader.ReadBytes()}
 }
 
 var originCache = NewParseCache(64<<20, parseOrigin)
 
-// ParseOrigin returns the parsed form of encoded from a process-wide cache. It does not retain encoded.
+// ParseOrigin returns the parsed form of data from a process-wide cache. It does not retain data.
 // Fields after a malformed one are empty.
-func ParseOrigin(encoded []byte) *Origin { return originCache.Get(encoded) }
+func ParseOrigin(data []byte) *Origin { return originCache.Get(data) }
 
-func parseOrigin(encoded []byte) *Origin {
-	reader := wire.NewReader(encoded)
+func parseOrigin(data []byte) *Origin {
+	reader := wire.NewReader(data)
 	origin := &Origin{
-		Service: reader.ReadString(), Version: reader.ReadString(), Host: reader.ReadString(), Source: reader.ReadString(),
+		Service: reader.ReadString(), Version: reader.ReadString(), Host: reader.ReadString(),
+		Source:   reader.ReadString(),
 		Resource: reader.ReadBytes(), ResourceSchemaURL: reader.ReadString(),
 		Scope: reader.ReadBytes(), ScopeSchemaURL: reader.ReadString(),
 	}

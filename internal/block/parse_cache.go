@@ -20,10 +20,10 @@ const (
 
 // ParseCache memoizes a pure function of a byte string within an estimated byte limit. It is safe for concurrent use.
 //
-// A hit writes nothing, because every goroutine of a scan asks for the same few entries, and even a read lock would make
-// them contend. The cache therefore knows no recency, and evicts in hash order.
+// A hit writes nothing, because every goroutine of a scan asks for the same few entries, and even a read lock would
+// make them contend. The cache therefore knows no recency, and evicts in hash order.
 type ParseCache[Parsed any] struct {
-	parse      func(encoded []byte) Parsed
+	parse      func(data []byte) Parsed
 	limitBytes int
 	table      atomic.Pointer[slotTable[Parsed]] // It grows, because the first use of each page of a large one is slow.
 
@@ -35,14 +35,14 @@ type ParseCache[Parsed any] struct {
 
 type slotTable[Parsed any] []atomic.Pointer[parsedEntry[Parsed]]
 
-// find returns the entry of encoded, or else the slot to store it in.
-func (t slotTable[Parsed]) find(hash uint64, encoded []byte) (*parsedEntry[Parsed], *atomic.Pointer[parsedEntry[Parsed]]) {
+// find returns the entry of data, or else the slot to store it in.
+func (t slotTable[Parsed]) find(hash uint64, data []byte) (*parsedEntry[Parsed], *atomic.Pointer[parsedEntry[Parsed]]) {
 	ways := t[hash*parseCacheWayCount&uint64(len(t)-1):][:parseCacheWayCount]
 	destination := &ways[hash>>32%parseCacheWayCount]
 	for index := range ways {
 		if entry := ways[index].Load(); entry == nil {
 			destination = &ways[index]
-		} else if entry.hash == hash && bytes.Equal(entry.encoded, encoded) {
+		} else if entry.hash == hash && bytes.Equal(entry.encoded, data) {
 			return entry, nil
 		}
 	}
@@ -63,7 +63,7 @@ func (e *parsedEntry[Parsed]) getSizeBytes() int {
 }
 
 // NewParseCache returns a cache of parse, which can retain but not modify its argument.
-func NewParseCache[Parsed any](limitBytes int, parse func(encoded []byte) Parsed) *ParseCache[Parsed] {
+func NewParseCache[Parsed any](limitBytes int, parse func(data []byte) Parsed) *ParseCache[Parsed] {
 	c := &ParseCache[Parsed]{parse: parse, limitBytes: limitBytes}
 	c.table.Store(new(make(slotTable[Parsed], min(initialSlotCount, c.getMaxSlotCount()))))
 	return c
@@ -73,33 +73,34 @@ func (c *ParseCache[Parsed]) getMaxSlotCount() int {
 	return parseCacheWayCount << bits.Len(uint(c.limitBytes/parsedEntryOverheadBytes/parseCacheWayCount/2))
 }
 
-// Get returns the result of parse for a copy of encoded.
-func (c *ParseCache[Parsed]) Get(encoded []byte) Parsed {
-	hash := xxh3.Hash(encoded)
-	if entry, _ := c.table.Load().find(hash, encoded); entry != nil {
+// Get returns the result of parse for a copy of data.
+func (c *ParseCache[Parsed]) Get(data []byte) Parsed {
+	hash := xxh3.Hash(data)
+	if entry, _ := c.table.Load().find(hash, data); entry != nil {
 		return entry.parsed
 	}
-	added := &parsedEntry[Parsed]{hash: hash, encoded: bytes.Clone(encoded)}
-	added.parsed = c.parse(added.encoded)
-	if added.getSizeBytes() > c.limitBytes/8 {
-		return added.parsed
+	addedEntry := &parsedEntry[Parsed]{hash: hash, encoded: bytes.Clone(data)}
+	addedEntry.parsed = c.parse(addedEntry.encoded)
+	if addedEntry.getSizeBytes() > c.limitBytes/8 {
+		return addedEntry.parsed
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	table := *c.table.Load()
-	if c.addedCount++; 4*c.addedCount > len(table) && len(table) < c.getMaxSlotCount() {
+	c.addedCount++
+	if 4*c.addedCount > len(table) && len(table) < c.getMaxSlotCount() {
 		table = c.growLocked(table)
 	}
-	existing, destination := table.find(hash, encoded)
+	existing, destination := table.find(hash, data)
 	if existing != nil { // Another goroutine has parsed it meanwhile.
 		return existing.parsed
 	}
-	c.sizeBytes += added.getSizeBytes() - destination.Swap(added).getSizeBytes()
+	c.sizeBytes += addedEntry.getSizeBytes() - destination.Swap(addedEntry).getSizeBytes()
 	for c.sizeBytes > c.limitBytes {
 		c.evictedIndex = (c.evictedIndex + 1) % len(table)
 		c.sizeBytes -= table[c.evictedIndex].Swap(nil).getSizeBytes()
 	}
-	return added.parsed
+	return addedEntry.parsed
 }
 
 // growLocked doubles the table. That splits each set of ways in two, so every entry finds a free slot.

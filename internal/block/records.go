@@ -43,11 +43,14 @@ const (
 
 var fieldNames = [firstAttributeField]string{
 	FieldOrigin: ColumnOrigin, FieldOrdinal: ColumnOrdinal, FieldFlags: ColumnFlags, FieldExtra: ColumnExtra,
-	FieldTraceID: ColumnTraceID, FieldSpanID: ColumnSpanID, FieldParentSpanID: ColumnParentSpanID, FieldName: ColumnName,
-	FieldKind: ColumnKind, FieldStatus: ColumnStatus, FieldStatusMessage: ColumnStatusMessage, FieldDuration: ColumnDuration,
-	FieldBody: ColumnBody, FieldTemplate: ColumnTemplate, FieldSeverityNumber: ColumnSeverityNumber,
+	FieldTraceID: ColumnTraceID, FieldSpanID: ColumnSpanID, FieldParentSpanID: ColumnParentSpanID,
+	FieldName: ColumnName,
+	FieldKind: ColumnKind, FieldStatus: ColumnStatus, FieldStatusMessage: ColumnStatusMessage,
+	FieldDuration: ColumnDuration,
+	FieldBody:     ColumnBody, FieldTemplate: ColumnTemplate, FieldSeverityNumber: ColumnSeverityNumber,
 	FieldSeverityText: ColumnSeverityText, FieldObservedDelay: ColumnObservedDelay, FieldSeries: ColumnSeries,
-	FieldStartTime: ColumnStartTime, FieldValue: ColumnValue, FieldCount: ColumnCount, FieldSum: ColumnSum, FieldMin: ColumnMin,
+	FieldStartTime: ColumnStartTime, FieldValue: ColumnValue, FieldCount: ColumnCount,
+	FieldSum: ColumnSum, FieldMin: ColumnMin,
 	FieldMax: ColumnMax, FieldBuckets: ColumnBuckets,
 }
 
@@ -90,8 +93,14 @@ func NewRecords(tenant string, signal model.Signal, payloadBytes int) *Records {
 	var r *Records
 	if sizeClass := bits.Len(uint(payloadBytes)); sizeClass >= len(recordsPools) {
 		r = &Records{}
-	} else if r, _ = recordsPools[sizeClass].Get().(*Records); r == nil {
-		r = &Records{pool: &recordsPools[sizeClass], Data: make([]byte, 0, 1<<sizeClass), cells: make([]cell, 0, 1<<sizeClass/cellBytes)}
+	} else {
+		r, _ = recordsPools[sizeClass].Get().(*Records)
+		if r == nil {
+			r = &Records{
+				pool: &recordsPools[sizeClass], Data: make([]byte, 0, 1<<sizeClass),
+				cells: make([]cell, 0, 1<<sizeClass/cellBytes),
+			}
+		}
 	}
 	r.Tenant, r.Signal = tenant, signal
 	return r
@@ -126,7 +135,8 @@ func (r *Records) RemoveLastRow() {
 	}
 }
 
-// InternAttributeKey returns the index of key among the attribute keys, and its Field. table must index the earlier keys.
+// InternAttributeKey returns the index of key among the attribute keys, and its Field. table must index the earlier
+// keys.
 func (r *Records) InternAttributeKey(table *InternTable, key []byte) (index int, field Field) {
 	code := table.Intern(&r.keys, key)
 	return int(code), firstAttributeField + Field(code)
@@ -206,7 +216,8 @@ func (b *Builder) appendRecordsLocked(records *Records) {
 			column.ListEnds = appendDoubling(column.ListEnds, uint32(len(column.Ints)))
 		default:
 			if column.lastRange != Range(current.value) {
-				column.lastRange, column.lastCode = Range(current.value), column.addEntry(data[current.value>>32:uint32(current.value)])
+				column.lastRange, column.lastCode = Range(current.value), column.addEntry(
+					data[current.value>>32:uint32(current.value)])
 			}
 			column.Codes = appendDoubling(column.Codes, column.lastCode)
 		}
@@ -225,7 +236,8 @@ func (b *Builder) prepareColumn(records *Records, cellColumn uint32) *columnBuil
 		column = b.getColumn(fieldNames[field], columnType)
 	} else {
 		b.name = append(append(b.name[:0], AttributePrefix...), records.keys.Get(uint32(field-firstAttributeField))...)
-		if column = b.columnsByKey[columnKey{string(b.name), columnType}]; column == nil {
+		column = b.columnsByKey[columnKey{string(b.name), columnType}]
+		if column == nil {
 			column = b.getColumn(string(b.name), columnType)
 		}
 	}

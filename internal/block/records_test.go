@@ -17,7 +17,8 @@ import (
 // preceded by a removed row.
 func convertToRecords(source *block.Block) *block.Records {
 	records := block.NewRecords(source.Tenant, source.Signal, source.SizeBytes())
-	fields := map[block.Field]string{block.FieldOrigin: block.ColumnOrigin, block.FieldBody: block.ColumnBody, block.FieldTemplate: block.ColumnTemplate}
+	fields := map[block.Field]string{block.FieldOrigin: block.ColumnOrigin, block.FieldBody: block.ColumnBody,
+		block.FieldTemplate: block.ColumnTemplate}
 	var keys block.InternTable
 	appendValue := func(field block.Field, value block.Value) {
 		for _, element := range value.List {
@@ -35,7 +36,7 @@ func convertToRecords(source *block.Block) *block.Records {
 		records.RemoveLastRow()
 		records.BeginRow(timeNanos)
 		for field, name := range fields {
-			if value, found := source.FindValue(name, row); found {
+			if value, exists := source.FindValue(name, row); exists {
 				appendValue(field, value)
 			}
 		}
@@ -54,7 +55,8 @@ func TestAppendRecordsEqualsAppendBlock(t *testing.T) {
 			var rows []blocktest.Row
 			for index, row := range drawRows(t) {
 				rows = append(rows, blocktest.Row{
-					"time": row["time"], "service": row["service"], "body": row["body"], "attr.dense": strconv.Itoa(index),
+					"time": row["time"], "service": row["service"], "body": row["body"],
+					"attr.dense":                     strconv.Itoa(index),
 					"attr." + strconv.Itoa(index%50): row["body"],
 				})
 			}
@@ -68,7 +70,8 @@ func TestAppendRecordsEqualsAppendBlock(t *testing.T) {
 		if err := snapshot.Validate(); err != nil {
 			t.Fatal(err)
 		}
-		if actualRows, expectedRows := blocktest.FormatRows(snapshot), blocktest.FormatRows(expected.Snapshot()); !slices.Equal(actualRows, expectedRows) {
+		actualRows, expectedRows := blocktest.FormatRows(snapshot), blocktest.FormatRows(expected.Snapshot())
+		if !slices.Equal(actualRows, expectedRows) {
 			t.Errorf("rows = %q, expected %q", actualRows, expectedRows)
 		}
 		if sizeBytes := actual.SizeBytes(); sizeBytes < snapshot.SizeBytes()/2 || sizeBytes > snapshot.SizeBytes() {
@@ -82,13 +85,14 @@ func TestBuilderKeepsTheValuesOfALargeDictionary(t *testing.T) {
 	for index := range rows {
 		rows[index] = blocktest.Row{"attr.few": strconv.Itoa(index % 500), "attr.many": strconv.Itoa(index % 2500)}
 	}
-	built := blocktest.Build("tenant", model.Traces, rows...)
+	builtBlock := blocktest.Build("tenant", model.Traces, rows...)
 	for index, row := range rows {
-		if actual := string(built.FindColumn("attr.many", block.String).GetBytes(index)); actual != row["attr.many"] {
+		actual := string(builtBlock.FindColumn("attr.many", block.String).GetBytes(index))
+		if actual != row["attr.many"] {
 			t.Fatalf("row=%d has value=%q, expected %q", index, actual, row["attr.many"])
 		}
 	}
-	if entryCount := built.FindColumn("attr.few", block.String).Dictionary.Len(); entryCount != 500 {
+	if entryCount := builtBlock.FindColumn("attr.few", block.String).Dictionary.Len(); entryCount != 500 {
 		t.Errorf("entry_count=%d, expected 500", entryCount)
 	}
 }
@@ -99,11 +103,13 @@ func TestInternTableNumbersDistinctValues(t *testing.T) {
 		var dictionary block.Dictionary
 		table.Reset(0)
 		codes := map[string]uint32{}
-		for _, value := range rapid.SliceOfN(rapid.StringMatching(`a{0,20}[\x00b]{0,3}a{0,2}`), 300, 300).Draw(t, "values") {
+		for _, value := range rapid.SliceOfN(rapid.StringMatching(`a{0,20}[\x00b]{0,3}a{0,2}`), 300, 300).Draw(t,
+			"values") {
 			if _, isKnown := codes[value]; !isKnown {
 				codes[value] = uint32(len(codes))
 			}
-			if code := table.Intern(&dictionary, []byte(value)); code != codes[value] || string(dictionary.Get(code)) != value {
+			code := table.Intern(&dictionary, []byte(value))
+			if code != codes[value] || string(dictionary.Get(code)) != value {
 				t.Fatalf("Intern(%q) = %d, expected %d", value, code, codes[value])
 			}
 		}

@@ -17,8 +17,8 @@ type SchemaRows struct {
 	Spans       []Span // Ascending.
 }
 
-// SchemaIndex locates the rows of each schema in the snapshots of one Builder of metrics. Like a ServiceIndex, it indexes
-// a row at the first lookup that includes it. The zero value is empty. It is safe for concurrent use.
+// SchemaIndex locates the rows of each schema in the snapshots of one Builder of metrics. Like a ServiceIndex, it
+// indexes a row at the first lookup that includes it. The zero value is empty. It is safe for concurrent use.
 type SchemaIndex struct {
 	mutex           sync.Mutex
 	rowCount        int
@@ -36,7 +36,9 @@ func (x *SchemaIndex) ListSchemas(snapshot *Block) []SchemaRows {
 		x.addSeriesLocked(&series.Dictionary)
 		x.addRowsLocked(snapshot.FindColumn(ColumnOrigin, Bytes).Codes, series.Codes)
 	}
-	return slices.DeleteFunc(slices.Clone(x.schemas), func(schema SchemaRows) bool { return int(schema.FirstSeries) >= series.Dictionary.Len() })
+	return slices.DeleteFunc(slices.Clone(x.schemas), func(schema SchemaRows) bool {
+		return int(schema.FirstSeries) >= series.Dictionary.Len()
+	})
 }
 
 func (x *SchemaIndex) addSeriesLocked(dictionary *Dictionary) {
@@ -46,8 +48,8 @@ func (x *SchemaIndex) addSeriesLocked(dictionary *Dictionary) {
 	var key []byte
 	for code := uint32(len(x.indexesBySeries)); int(code) < dictionary.Len(); code++ {
 		key = AppendSchemaKey(key[:0], dictionary.Get(code))
-		index, found := x.indexesByKey[string(key)]
-		if !found {
+		index, exists := x.indexesByKey[string(key)]
+		if !exists {
 			index = uint32(len(x.schemas))
 			x.indexesByKey[string(key)], x.schemas = index, append(x.schemas, SchemaRows{FirstSeries: code})
 		}
@@ -62,7 +64,8 @@ func (x *SchemaIndex) addRowsLocked(origins, series []uint32) {
 		for endRow < len(series) && indexes[series[endRow]] == index && origins[endRow] == origins[firstRow] {
 			endRow++
 		}
-		x.schemas[index].Spans, firstRow = append(x.schemas[index].Spans, Span{uint32(firstRow), uint32(endRow), origins[firstRow]}), endRow
+		x.schemas[index].Spans, firstRow = append(x.schemas[index].Spans,
+			Span{uint32(firstRow), uint32(endRow), origins[firstRow]}), endRow
 	}
 	x.rowCount = len(series)
 }

@@ -15,8 +15,10 @@ func TestSchemaIndexServesEarlierAndLaterSnapshots(t *testing.T) {
 		builder.AppendBlock(blocktest.Build("tenant", model.Metrics, rows...))
 		return builder.Snapshot()
 	}
-	earlier := appendRows(blocktest.Row{"name": "a", "attr.key": 1}, blocktest.Row{"name": "a", "attr.key": 2}, blocktest.Row{"name": "a", "attr.key": ""})
-	later := appendRows(blocktest.Row{"name": "a", "attr.key": 3}, blocktest.Row{"name": "a", "attr.key": 1, "host": "other"}, blocktest.Row{"name": "b"})
+	earlier := appendRows(blocktest.Row{"name": "a", "attr.key": 1}, blocktest.Row{"name": "a", "attr.key": 2},
+		blocktest.Row{"name": "a", "attr.key": ""})
+	later := appendRows(blocktest.Row{"name": "a", "attr.key": 3},
+		blocktest.Row{"name": "a", "attr.key": 1, "host": "other"}, blocktest.Row{"name": "b"})
 	var index block.SchemaIndex
 	for _, testCase := range []struct {
 		snapshot *block.Block
@@ -27,7 +29,8 @@ func TestSchemaIndexServesEarlierAndLaterSnapshots(t *testing.T) {
 		{earlier, "[{0 [{0 2 0} {3 4 0} {4 5 1}]} {2 [{2 3 0}]}]"},
 	} {
 		if actual := fmt.Sprint(index.ListSchemas(testCase.snapshot)); actual != testCase.expected {
-			t.Errorf("with row_count=%d, schemas=%s, expected %s", testCase.snapshot.RowCount, actual, testCase.expected)
+			t.Errorf("with row_count=%d, schemas=%s, expected %s",
+				testCase.snapshot.RowCount, actual, testCase.expected)
 		}
 	}
 }

@@ -97,38 +97,42 @@ func (s *Series) Encode() []byte {
 	return buffer
 }
 
-// GetSeriesName returns the name of an encoded Series without parsing the rest. The result aliases encoded.
-func GetSeriesName(encoded []byte) []byte {
-	reader := wire.NewReader(encoded)
+// GetSeriesName returns the name of an encoded Series without parsing the rest. The result aliases data.
+func GetSeriesName(data []byte) []byte {
+	reader := wire.NewReader(data)
 	return reader.ReadBytes()
 }
 
 var seriesCache = NewParseCache(64<<20, parseSeries)
 
-// ParseSeries returns the immutable parsed form of encoded from a process-wide cache. It does not retain encoded.
+// ParseSeries returns the immutable parsed form of data from a process-wide cache. It does not retain data.
 // Fields after a malformed one are empty.
-func ParseSeries(encoded []byte) *Series { return seriesCache.Get(encoded) }
+func ParseSeries(data []byte) *Series { return seriesCache.Get(data) }
 
 // ParseDescriptor returns the parts of an encoded Series, which alias it: bounds are little-endian doubles, and
 // attributes are KeyValue fields. It does not allocate. Fields after a malformed one are empty.
-func ParseDescriptor(encoded []byte) (descriptor Descriptor, bounds, attributes []byte) {
-	reader := wire.NewReader(encoded)
+func ParseDescriptor(data []byte) (descriptor Descriptor, bounds, attributes []byte) {
+	reader := wire.NewReader(data)
 	descriptor.Name = reader.ReadBytes()
 	if header := reader.ReadFixed(3); header != nil {
 		descriptor.Kind, descriptor.Temporality = min(MetricKind(header[0]), Summary), Temporality(header[1])
-		descriptor.Monotonic, descriptor.RemoteWrite = header[2]&seriesFlagMonotonic != 0, header[2]&seriesFlagRemoteWrite != 0
+		descriptor.Monotonic, descriptor.RemoteWrite = header[2]&seriesFlagMonotonic != 0,
+			header[2]&seriesFlagRemoteWrite != 0
 	}
-	descriptor.Unit, descriptor.Description, descriptor.Extra = reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes()
+	descriptor.Unit, descriptor.Description, descriptor.Extra = reader.ReadBytes(),
+		reader.ReadBytes(), reader.ReadBytes()
 	bounds = reader.ReadBytes()
 	return descriptor, bounds, reader.Remaining()
 }
 
-func parseSeries(encoded []byte) *Series {
-	descriptor, bounds, attributes := ParseDescriptor(encoded)
+func parseSeries(data []byte) *Series {
+	descriptor, bounds, attributes := ParseDescriptor(data)
 	series := &Series{
-		Name: string(descriptor.Name), Unit: string(descriptor.Unit), Description: string(descriptor.Description), Extra: descriptor.Extra,
-		Kind: descriptor.Kind, Temporality: descriptor.Temporality, Monotonic: descriptor.Monotonic, RemoteWrite: descriptor.RemoteWrite,
-		Attributes: ParseAttributes(attributes, SeriesAttributeField),
+		Name: string(descriptor.Name), Unit: string(descriptor.Unit), Description: string(descriptor.Description),
+		Extra: descriptor.Extra,
+		Kind:  descriptor.Kind, Temporality: descriptor.Temporality, Monotonic: descriptor.Monotonic,
+		RemoteWrite: descriptor.RemoteWrite,
+		Attributes:  ParseAttributes(attributes, SeriesAttributeField),
 	}
 	for ; len(bounds) >= 8; bounds = bounds[8:] {
 		series.Bounds = append(series.Bounds, math.Float64frombits(binary.LittleEndian.Uint64(bounds)))

@@ -11,32 +11,34 @@ type SeriesRun struct {
 	FirstRow, RowCount uint32
 }
 
-// RunTable describes rows of metrics by run instead of by row. Its dictionaries can have repeated and unreferenced entries.
+// RunTable describes rows of metrics by run instead of by row. Its dictionaries can have repeated and unreferenced
+// entries.
 type RunTable struct {
 	Resources Dictionary // OTLP Resource messages.
 	Series    Dictionary // ColumnSeries values.
 	Runs      []SeriesRun
 }
 
-// GetOriginResource returns the Resource message of an encoded Origin without parsing the rest. The result aliases encoded.
-func GetOriginResource(encoded []byte) []byte {
+// GetOriginResource returns the Resource message of an encoded Origin without parsing the rest. The result aliases
+// data.
+func GetOriginResource(data []byte) []byte {
 	const precedingFieldCount = 4 // Service, version, host and source.
-	reader := wire.NewReader(encoded)
+	reader := wire.NewReader(data)
 	for range precedingFieldCount {
 		reader.ReadBytes()
 	}
 	return reader.ReadBytes()
 }
 
-// SplitSeries returns the encoded Descriptor and the KeyValue fields of an encoded Series. Both alias encoded.
-func SplitSeries(encoded []byte) (descriptor, attributes []byte) {
-	reader := wire.NewReader(encoded)
+// SplitSeries returns the encoded Descriptor and the KeyValue fields of an encoded Series. Both alias data.
+func SplitSeries(data []byte) (descriptor, attributes []byte) {
+	reader := wire.NewReader(data)
 	reader.ReadBytes()  // Name.
 	reader.ReadFixed(3) // Kind, temporality and flags.
 	for range 3 {
 		reader.ReadBytes() // Unit, description and extra.
 	}
-	descriptor = encoded[:len(encoded)-len(reader.Remaining())]
+	descriptor = data[:len(data)-len(reader.Remaining())]
 	reader.ReadBytes() // Bounds.
 	return descriptor, reader.Remaining()
 }

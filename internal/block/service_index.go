@@ -42,8 +42,8 @@ func (x *ServiceIndex) ListRuns(snapshot *Block, services []string) []Run {
 	}
 	var indexes []uint32
 	for _, service := range services {
-		if found := x.services[service]; found != nil {
-			indexes = append(indexes, found.indexes...)
+		if foundRuns := x.services[service]; foundRuns != nil {
+			indexes = append(indexes, foundRuns.indexes...)
 		}
 	}
 	slices.Sort(indexes)
@@ -64,10 +64,14 @@ func (x *ServiceIndex) addRowsLocked(snapshot *Block) {
 	}
 	for firstRow := x.rowCount; firstRow < snapshot.RowCount; {
 		service, endRow := x.servicesByOrigin[origins.Codes[firstRow]], firstRow+1
-		for maxEndRow := min(firstRow+maxRunRows, snapshot.RowCount); endRow < maxEndRow && x.servicesByOrigin[origins.Codes[endRow]] == service; {
+		for maxEndRow := min(firstRow+maxRunRows, snapshot.RowCount); endRow < maxEndRow &&
+			x.servicesByOrigin[origins.Codes[endRow]] == service; {
 			endRow++
 		}
-		runTimes := model.TimeRange{Start: slices.Min(times[firstRow:endRow]), End: min(slices.Max(times[firstRow:endRow]), math.MaxInt64-1) + 1}
+		runTimes := model.TimeRange{
+			Start: slices.Min(times[firstRow:endRow]),
+			End:   min(slices.Max(times[firstRow:endRow]), math.MaxInt64-1) + 1,
+		}
 		service.indexes = append(service.indexes, uint32(len(x.runs)))
 		x.runs, firstRow = append(x.runs, Run{uint32(firstRow), uint32(endRow), runTimes}), endRow
 	}

@@ -21,12 +21,14 @@ func TestServiceIndexFindsRowsOfOldAndNewSnapshots(t *testing.T) {
 		for range 1 + random.IntN(3) {
 			service := string(rune('a' + random.IntN(4)))
 			for range []int{1, 7, 5000}[random.IntN(3)] {
-				rows, rowServices = append(rows, blocktest.Row{"time": random.Int64N(1000), "service": service}), append(rowServices, service)
+				rows, rowServices = append(rows, blocktest.Row{"time": random.Int64N(1000), "service": service}),
+					append(rowServices, service)
 			}
 		}
 		builder.AppendBlock(blocktest.Build("tenant", model.Logs, rows...))
 		snapshots = append(snapshots, builder.Snapshot())
-		snapshot, services := snapshots[random.IntN(len(snapshots))], [][]string{nil, {"b"}, {"absent"}, {"a", "c"}}[random.IntN(4)]
+		snapshot := snapshots[random.IntN(len(snapshots))]
+		services := [][]string{nil, {"b"}, {"absent"}, {"a", "c"}}[random.IntN(4)]
 		var expected, actual []uint32
 		for row, service := range rowServices[:snapshot.RowCount] {
 			if len(services) == 0 || slices.Contains(services, service) {
@@ -35,7 +37,8 @@ func TestServiceIndexFindsRowsOfOldAndNewSnapshots(t *testing.T) {
 		}
 		for _, run := range index.ListRuns(snapshot, services) {
 			for row := run.FirstRow; row < min(run.EndRow, uint32(snapshot.RowCount)); row++ {
-				if actual = append(actual, row); !run.Times.Contains(snapshot.GetTimes()[row]) {
+				actual = append(actual, row)
+				if !run.Times.Contains(snapshot.GetTimes()[row]) {
 					t.Fatalf("run=%+v does not contain the time of row=%d", run, row)
 				}
 			}

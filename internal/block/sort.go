@@ -46,7 +46,8 @@ func (b *Block) computeSortOrder(memory Allocator) []uint32 {
 	for first := 0; first < len(order); {
 		originRank, seriesRank := originRanks[order[first]], seriesRanks[order[first]]
 		end, isSorted := first+1, true
-		for ; end < len(order) && originRanks[order[end]] == originRank && seriesRanks[order[end]] == seriesRank; end++ {
+		for ; end < len(order) && originRanks[order[end]] == originRank &&
+			seriesRanks[order[end]] == seriesRank; end++ {
 			isSorted = isSorted && times[order[end-1]] <= times[order[end]]
 		}
 		if !isSorted {
@@ -103,10 +104,10 @@ func sortByRank(order, ranks []uint32, rankCount int, memory Allocator) []uint32
 	for rank := range rankCount {
 		offsets[rank+1] += offsets[rank]
 	}
-	sorted := memory.Indexes(len(order))
+	sortedValues := memory.Indexes(len(order))
 	for _, row := range order {
-		sorted[offsets[ranks[row]]] = row
+		sortedValues[offsets[ranks[row]]] = row
 		offsets[ranks[row]]++
 	}
-	return sorted
+	return sortedValues
 }

@@ -63,16 +63,16 @@ func VisitFeatureFlags(extra []byte, visit func(key, variant string)) {
 // findFirstText returns the first nonempty text of the attributes with keys.
 func findFirstText(attributes []Attribute, keys []string) string {
 	for _, key := range keys {
-		if value, found := FindAttribute(attributes, key); found && value.String() != "" {
+		if value, exists := FindAttribute(attributes, key); exists && value.String() != "" {
 			return value.String()
 		}
 	}
 	return ""
 }
 
-// findField returns the first length-delimited field of encoded with the given tag, or nil.
-func findField(encoded []byte, tag uint64) []byte {
-	for message := wire.NewMessage(encoded); message.Next(); {
+// findField returns the first length-delimited field of data with the given tag, or nil.
+func findField(data []byte, tag uint64) []byte {
+	for message := wire.NewMessage(data); message.Next(); {
 		if message.Tag == tag {
 			return message.Bytes()
 		}

@@ -65,7 +65,9 @@ func subtractOffset(values []uint32, offset uint32) []uint32 {
 func (b *Block) Take(rows []uint32) *Block { return b.take(rows, heapAllocator) }
 
 func (b *Block) take(rows []uint32, memory Allocator) *Block {
-	result := &Block{Tenant: b.Tenant, Signal: b.Signal, RowCount: len(rows), Columns: make([]Column, 0, len(b.Columns))}
+	result := &Block{
+		Tenant: b.Tenant, Signal: b.Signal, RowCount: len(rows), Columns: make([]Column, 0, len(b.Columns)),
+	}
 	selector := rowSelector{rows: rows, sourceRowCount: b.RowCount, isAscending: slices.IsSorted(rows), memory: memory}
 	for index := range b.Columns {
 		source := &b.Columns[index]
@@ -174,8 +176,9 @@ func (s *rowSelector) selectValues(column *Column) (valueIndexes, resultRows []u
 	}
 	if len(s.rows)*sparseRatio < s.sourceRowCount {
 		for resultRow, row := range s.rows {
-			if valueIndex, found := slices.BinarySearch(column.Rows, row); found {
-				s.valueIndexes, s.resultRows = append(s.valueIndexes, uint32(valueIndex)), append(s.resultRows, uint32(resultRow))
+			if valueIndex, exists := slices.BinarySearch(column.Rows, row); exists {
+				s.valueIndexes, s.resultRows = append(s.valueIndexes, uint32(valueIndex)), append(s.resultRows,
+					uint32(resultRow))
 			}
 		}
 		return s.valueIndexes, s.resultRows

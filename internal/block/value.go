@@ -63,9 +63,9 @@ const (
 )
 
 // ParseAnyValue returns the value of an OTLP AnyValue message. It ignores malformed fields.
-func ParseAnyValue(encoded []byte) Value {
+func ParseAnyValue(data []byte) Value {
 	value := Value{Type: Nested}
-	for message := wire.NewMessage(encoded); message.Next(); {
+	for message := wire.NewMessage(data); message.Next(); {
 		switch message.Tag {
 		case TagStringValue:
 			value = Value{Type: String, Bytes: message.Bytes()}
@@ -85,9 +85,9 @@ func ParseAnyValue(encoded []byte) Value {
 }
 
 // ParseKeyValue returns the key and value of an OTLP KeyValue message. It ignores malformed fields.
-func ParseKeyValue(encoded []byte) (key []byte, value Value) {
+func ParseKeyValue(data []byte) (key []byte, value Value) {
 	value.Type = Nested
-	for message := wire.NewMessage(encoded); message.Next(); {
+	for message := wire.NewMessage(data); message.Next(); {
 		switch message.Tag {
 		case 1<<3 | wire.Delimited:
 			key = message.Bytes()
@@ -98,10 +98,10 @@ func ParseKeyValue(encoded []byte) (key []byte, value Value) {
 	return key, value
 }
 
-// ParseAttributes returns the KeyValue fields of encoded that have the given field number, in their encoded order.
-func ParseAttributes(encoded []byte, fieldNumber int) []Attribute {
+// ParseAttributes returns the KeyValue fields of data that have the given field number, in their encoded order.
+func ParseAttributes(data []byte, fieldNumber int) []Attribute {
 	var attributes []Attribute
-	for message := wire.NewMessage(encoded); message.Next(); {
+	for message := wire.NewMessage(data); message.Next(); {
 		if message.Tag == uint64(fieldNumber)<<3|wire.Delimited {
 			key, value := ParseKeyValue(message.Bytes())
 			attributes = append(attributes, Attribute{Key: string(key), Value: value})
@@ -192,7 +192,7 @@ func FindAttribute(attributes []Attribute, path string) (Value, bool) {
 	}, path)
 }
 
-func findPath[Key string | []byte](fields iter.Seq2[Key, Value], path string) (result Value, found bool) {
+func findPath[Key string | []byte](fields iter.Seq2[Key, Value], path string) (result Value, exists bool) {
 	for key, value := range fields {
 		if len(key) > len(path) || path[:len(key)] != string(key) {
 			continue
@@ -200,11 +200,11 @@ func findPath[Key string | []byte](fields iter.Seq2[Key, Value], path string) (r
 		if len(key) == len(path) {
 			return value, true
 		}
-		if !found && path[len(key)] == '.' {
-			result, found = value.FindPath(path[len(key)+1:])
+		if !exists && path[len(key)] == '.' {
+			result, exists = value.FindPath(path[len(key)+1:])
 		}
 	}
-	return result, found
+	return result, exists
 }
 
 // sortAttributes sorts by key. Attributes with equal keys keep their order.
@@ -283,8 +283,8 @@ func CloseJSONContainer(buffer []byte, closer byte) []byte {
 func (v Value) appendJSON(buffer []byte) []byte {
 	switch {
 	case v.Type == String, v.Type == Bytes, v.Type == Float && (math.IsNaN(v.Float()) || math.IsInf(v.Float(), 0)):
-		quoted, _ := json.Marshal(v.String()) //nolint:errchkjson // A string always encodes.
-		return append(buffer, quoted...)
+		quotedText, _ := json.Marshal(v.String()) //nolint:errchkjson // A string always encodes.
+		return append(buffer, quotedText...)
 	case v.Type == Nested && !v.IsArray() && !v.IsMap():
 		return append(buffer, "null"...)
 	default:

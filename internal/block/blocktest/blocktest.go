@@ -63,12 +63,12 @@ func convertRow(signal model.Signal, row Row) map[string]block.Value {
 			values[key] = NewValue(value)
 		}
 	}
-	if _, found := values[block.ColumnOrigin]; !found {
+	if _, exists := values[block.ColumnOrigin]; !exists {
 		source, _ := row["source"].(string)
 		origin := block.AppendOriginScope(block.AppendOriginResource(nil, source, resource, nil), nil, nil)
 		values[block.ColumnOrigin] = NewValue(origin)
 	}
-	if _, found := values[block.ColumnSeries]; !found && signal == model.Metrics {
+	if _, exists := values[block.ColumnSeries]; !exists && signal == model.Metrics {
 		values[block.ColumnSeries] = NewValue(series.Encode())
 	}
 	if body, isString := row[block.ColumnBody].(string); isString && row[block.ColumnTemplate] == nil {
@@ -104,41 +104,41 @@ func setSeriesField(series *block.Series, key string, value any) bool {
 
 // NewValue converts a value of a Row. It panics on other types.
 func NewValue(value any) block.Value {
-	switch typed := value.(type) {
+	switch typedValue := value.(type) {
 	case block.Value:
-		return typed
+		return typedValue
 	case nil:
 		return block.Value{Type: block.Nested}
 	case int:
-		return block.NewInt(int64(typed))
+		return block.NewInt(int64(typedValue))
 	case int64:
-		return block.NewInt(typed)
+		return block.NewInt(typedValue)
 	case uint64:
-		return block.NewInt(int64(typed))
+		return block.NewInt(int64(typedValue))
 	case time.Duration:
-		return block.NewInt(int64(typed))
+		return block.NewInt(int64(typedValue))
 	case time.Time:
-		return block.NewInt(typed.UnixNano())
+		return block.NewInt(typedValue.UnixNano())
 	case float64:
-		return block.NewFloat(typed)
+		return block.NewFloat(typedValue)
 	case bool:
-		return block.NewBool(typed)
+		return block.NewBool(typedValue)
 	case string:
-		return block.NewString(typed)
+		return block.NewString(typedValue)
 	case []byte:
-		return block.Value{Type: block.Bytes, Bytes: typed}
+		return block.Value{Type: block.Bytes, Bytes: typedValue}
 	case []int64:
-		return block.Value{Type: block.IntList, List: typed}
+		return block.Value{Type: block.IntList, List: typedValue}
 	case []any:
 		var elements []byte
-		for _, element := range typed {
+		for _, element := range typedValue {
 			elements = wire.AppendDelimitedField(elements, 1, NewValue(element).AppendAnyValue(nil))
 		}
 		return block.Value{Type: block.Nested, Bytes: wire.AppendDelimitedField(nil, block.TagArrayValue>>3, elements)}
 	case map[string]any:
 		var fields []byte
-		for _, key := range slices.Sorted(maps.Keys(typed)) {
-			fields = block.AppendKeyValue(fields, 1, key, NewValue(typed[key]))
+		for _, key := range slices.Sorted(maps.Keys(typedValue)) {
+			fields = block.AppendKeyValue(fields, 1, key, NewValue(typedValue[key]))
 		}
 		return block.Value{Type: block.Nested, Bytes: wire.AppendDelimitedField(nil, block.TagMapValue>>3, fields)}
 	default:
@@ -176,7 +176,9 @@ func FormatRows(blocks ...*block.Block) []string {
 // AddLogIndex returns the rows of source, which has no block.ColumnLogIndex, with that column set to logIndex.
 func AddLogIndex(source *block.Block, logIndex uint64) *block.Block {
 	result := *source
-	indexes := block.Column{Name: block.ColumnLogIndex, Type: block.Int, Ints: slices.Repeat([]int64{int64(logIndex)}, source.RowCount)}
+	indexes := block.Column{
+		Name: block.ColumnLogIndex, Type: block.Int, Ints: slices.Repeat([]int64{int64(logIndex)}, source.RowCount),
+	}
 	result.Columns = append(slices.Clone(source.Columns), indexes)
 	result.SortColumns()
 	return &result
