@@ -160,14 +160,19 @@ func TestErrors(t *testing.T) {
 
 func TestSpanConversion(t *testing.T) {
 	const traceID, request = "0102030405060708090a0b0c0d0e0f10", `{"resourceSpans":[{
-		"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"api"}},{"key":"zone","value":{"stringValue":"a"}}]},
+		"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"api"}},{"key":"zone",
+			"value":{"stringValue":"a"}}]},
 		"scopeSpans":[{"scope":{"name":"library","version":"1"},"spans":[{
-			"traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"0000000000000002","parentSpanId":"0000000000000001","flags":257,
+			"traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"0000000000000002","parentSpanId":"0000000000000001",
+				"flags":257,
 			"name":"charge","kind":3,"startTimeUnixNano":"1800000000000001000","endTimeUnixNano":"1800000000000004500",
-			"attributes":[{"key":"big","value":{"intValue":"9007199254740993"}},{"key":"list","value":{"arrayValue":{"values":[{"boolValue":true}]}}},
+			"attributes":[{"key":"big","value":{"intValue":"9007199254740993"}},{"key":"list",
+				"value":{"arrayValue":{"values":[{"boolValue":true}]}}},
 				{"key":"ratio","value":{"doubleValue":0.5}},{"key":"small","value":{"intValue":"7"}}],
-			"events":[{"timeUnixNano":"1800000000000002000","name":"exception","attributes":[{"key":"raw","value":{"bytesValue":"AQ=="}}]}],
-			"links":[{"traceId":"ff02030405060708090a0b0c0d0e0f10","spanId":"0000000000000009"}],"status":{"code":2,"message":"declined"}}]}]}]}`
+			"events":[{"timeUnixNano":"1800000000000002000","name":"exception","attributes":[{"key":"raw",
+				"value":{"bytesValue":"AQ=="}}]}],
+			"links":[{"traceId":"ff02030405060708090a0b0c0d0e0f10","spanId":"0000000000000009"}],"status":{"code":2,
+				"message":"declined"}}]}]}]}`
 	payload, err := otlp.ConvertJSON(model.Traces, []byte(request))
 	if err != nil {
 		t.Fatal(err)

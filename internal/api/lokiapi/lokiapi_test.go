@@ -245,7 +245,8 @@ func formatSeries(response gjson.Result) string {
 }
 
 func TestInstantMetricQueries(t *testing.T) {
-	const rows, byService = `{service_name="db"} | logfmt | unwrap rows [1m]`, `sum by (service_name) (count_over_time({}[1m]))`
+	const rows = `{service_name="db"} | logfmt | unwrap rows [1m]`
+	const byService = `sum by (service_name) (count_over_time({}[1m]))`
 	for text, expected := range map[string]string{
 		`vector(1)+vector(1)`:                      "{} 2",
 		`count_over_time({service_name="db"}[1m])`: "{detected_level:unknown,host_name:db-1,service_name:db} 2",

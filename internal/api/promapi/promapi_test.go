@@ -95,20 +95,27 @@ func newExampleRouter() *api.Router {
 		mustSucceed(otlp.Decode(mustSucceed(metadata.Marshal()), options)).Records.ToBlock(),
 		mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Records.ToBlock(),
 		decodeMetrics("a", `
-		{"name":"http.sent","unit":"By","description":"Sent.","sum":{"isMonotonic":true,"aggregationTemporality":2,"dataPoints":[
+		{"name":"http.sent","unit":"By","description":"Sent.","sum":{"isMonotonic":true,"aggregationTemporality":2,
+			"dataPoints":[
 			{T130,"asInt":30},{T110,"asInt":10},{T125,"flags":3,"asInt":0},{T120,"asDouble":20}]}},
 		{"name":"orders","sum":{"isMonotonic":true,"aggregationTemporality":1,"dataPoints":[
 			{T110,"asInt":1},{T120,"asInt":9},{T130,"asInt":2},{T140,"asInt":4},{T140,"asInt":4}]}},
 		{"name":"gone","gauge":{"dataPoints":[{T110,"asInt":1,"exemplars":[{T109,"asInt":1}]},{T120,"flags":1}]}},
-		{"name":"conflicting","gauge":{"dataPoints":[{T110,"asInt":2},{T110,"asInt":5},{T110,"asInt":3},{T110,"flags":1},{T120.0001,"asInt":9},{T120.0002,"asInt":1}]}},
+		{"name":"conflicting","gauge":{"dataPoints":[{T110,"asInt":2},{T110,"asInt":5},{T110,"asInt":3},{T110,
+			"flags":1},{T120.0001,"asInt":9},{T120.0002,"asInt":1}]}},
 		{"name":"not.a.number","gauge":{"dataPoints":[{T110,"asDouble":"NaN","attributes":[
-			{"key":"a.b","value":{"intValue":1}},{"key":"a_b","value":{"boolValue":true}},{"key":"host.name","value":{"stringValue":"own"}}]}]}},
-		{"name":"latency","unit":"ms","histogram":{"aggregationTemporality":2,"dataPoints":[{T130,"count":10,"sum":70,"explicitBounds":[5,10],
+			{"key":"a.b","value":{"intValue":1}},{"key":"a_b","value":{"boolValue":true}},{"key":"host.name",
+				"value":{"stringValue":"own"}}]}]}},
+		{"name":"latency","unit":"ms","histogram":{"aggregationTemporality":2,"dataPoints":[{T130,"count":10,"sum":70,
+			"explicitBounds":[5,10],
 			"bucketCounts":[4,4,2],"exemplars":[{T129,"asDouble":7,"traceId":"0102030405060708090a0b0c0d0e0f10"}]}]}},
-		{"name":"wait","histogram":{"aggregationTemporality":1,"dataPoints":[{T130,"count":9,"explicitBounds":[5],"bucketCounts":[8,1]},
+		{"name":"wait","histogram":{"aggregationTemporality":1,"dataPoints":[{T130,"count":9,"explicitBounds":[5],
+			"bucketCounts":[8,1]},
 			{T140,"count":3,"explicitBounds":[5],"bucketCounts":[1,2]}]}},
-		{"name":"pause","summary":{"dataPoints":[{T125,"flags":1},{T130,"count":3,"sum":4,"quantileValues":[{"value":1},{"quantile":0.99,"value":2}]}]}},
-		{"name":"size","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[{T130,"count":7,"sum":9,"zeroCount":1,"zeroThreshold":0.5,
+		{"name":"pause","summary":{"dataPoints":[{T125,"flags":1},{T130,"count":3,"sum":4,"quantileValues":[{"value":1},
+			{"quantile":0.99,"value":2}]}]}},
+		{"name":"size","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[{T130,"count":7,"sum":9,
+			"zeroCount":1,"zeroThreshold":0.5,
 			"positive":{"offset":1,"bucketCounts":[2,0,3]},"negative":{"bucketCounts":[1]}}]}}`),
 		decodeMetrics("b", `{"name":"size","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[
 			{T130,"count":5,"sum":11,"scale":10,"positive":{"offset":1024,"bucketCounts":[1,1,1,1,1]}}]}}`))

@@ -91,7 +91,8 @@ func TestExportText(t *testing.T) {
 		{"JSON lines", "jsonl", `"fields":["value"],"limit":1`, `{"time":"1970-01-01T00:00:01Z","value":1.5}` + "\n"},
 		{
 			"whole records", "csv", `"limit":1`,
-			"time,service,version,host,source,scope,name,type,temporality,unit,start_time,value,count,sum,min,max,attributes\n" +
+			"time,service,version,host,source,scope,name,type,temporality,unit," +
+				"start_time,value,count,sum,min,max,attributes\n" +
 				"1970-01-01T00:00:01Z,a,,,,,\"say \"\"x\"\",\n\",gauge,,,,1.5,,,,," +
 				`"{""resource.service.name"":""a"",""attr.tags"":[""]"",1]}"` + "\n",
 		},
