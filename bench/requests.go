@@ -166,7 +166,8 @@ func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, resu
 				fmt.Sprintf("%s in %s: %s", reportedCause.Kind, reportedCause.Service, reportedCause.Summary))
 		}
 	}
-	if len(missing)+len(unexpectedCauses) == 0 && (len(result.Causes) > 0 || result.Verdict == client.VerdictNoAnomaly) {
+	if len(missing)+len(unexpectedCauses) == 0 &&
+		(len(result.Causes) > 0 || result.Verdict == client.VerdictNoAnomaly) {
 		return nil
 	}
 	return fmt.Errorf("id=%s service=%q: verdict=%s, missing=%v, unexpected=%.300q, gaps=%.300q",
