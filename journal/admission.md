@@ -115,3 +115,12 @@ had 3.1 to 3.4 ms before and 3.6 to 5.3 ms during the burst. The gain of the des
 
 The price is that the burst stores about 3x instead of up to 20x. A burst of 8x had stayed within the target in one run, so the threshold is
 stricter than necessary here. It was not tuned.
+
+The runs behind the figures in [Overload](../docs/overload.md#measurements):
+
+| Measure | Three runs |
+|---|---|
+| Quiet p99 before and during a burst of 36 s, which stored 2.7x to 3.2x, ms | 4.5 / 3.2 / 3.4; 6.2 / 4.0 / 4.1 |
+| Storm: second batches acknowledged, with a node killed and restarted, s | 4.5 / 4.9 / 4.1 |
+| Storm: 120,000 resends and 60,000 new batches acknowledged, s | 7.1 / 5.5 / 5.3 |
+| Storm: peak RSS with a budget of 1,024, MiB | 886 / 892 / 889 |

@@ -3,7 +3,7 @@
 ## Problem
 
 The fault suite was written together with the store and uses its client, so both can share a wrong assumption. A model that had written
-none of the store did this check. It wrote `test/promises` from the brief, the client contract and the docs, without reading the fault
+none of the store did this check. It wrote `test/promises` from the requirements and the docs, without reading the fault
 suite's checker or the client. It then fixed some of what it found, and another model [reviewed those fixes](start-verification-and-scrubbing.md).
 
 ## Promises
