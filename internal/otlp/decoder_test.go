@@ -123,11 +123,14 @@ func TestLogTimeFallsBackToObservedThenReceiveTime(t *testing.T) {
 func TestJSONSpellingsAreEquivalent(t *testing.T) {
 	const canonical = `{"traceId":"5b8efff798038103d269b633813fc60c","kind":2,"name":"é😀/` + "\xff" +
 		`","startTimeUnixNano":"1800000000000000000",
-		"endTimeUnixNano":$T,"attributes":[{"key":"n","value":{"intValue":"9007199254740993"}},{"key":"b","value":{"bytesValue":"+/8="}}]}`
-	const variant = ` { "future" : [ { "x" : [ -1.5e3 , true , null , "\"]" ] } ] , "trace_id" : "5B8EFFF798038103D269B633813FC60C", "parentSpanId":"",
+		"endTimeUnixNano":$T,"attributes":[{"key":"n","value":{"intValue":"9007199254740993"}},
+		{"key":"b","value":{"bytesValue":"+/8="}}]}`
+	const variant = ` { "future" : [ { "x" : [ -1.5e3 , true , null , "\"]" ] } ] ,
+		"trace_id" : "5B8EFFF798038103D269B633813FC60C", "parentSpanId":"",
 		"kind":"SPAN_KIND_SERVER", "name":"\u00e9\ud83d\ude00\/` + "\xff" +
 		`", "status":null, "flags":"0", "start_time_unix_nano":1.8e18,` + "\r\n" + `
-		"endTimeUnixNano":1800000000000000001,"attributes":[{"value":{"bytesValue":"-_8"},"key":"b"},{"key":"n","value":{"int_value":9007199254740993}}]}`
+		"endTimeUnixNano":1800000000000000001,"attributes":[{"value":{"bytesValue":"-_8"},"key":"b"},
+		{"key":"n","value":{"int_value":9007199254740993}}]}`
 	expected := decodeRecords(model.Traces, canonical).Records.ToBlock()
 	actual := decodeRecords(model.Traces, variant).Records.ToBlock()
 	if !slices.Equal(blocktest.FormatRows(expected), blocktest.FormatRows(actual)) {
