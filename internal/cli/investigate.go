@@ -47,8 +47,11 @@ func newInvestigateCommand() *cobra.Command {
 			var result client.Investigation
 			if storedID != "" {
 				result, err = connection.GetInvestigation(command.Context(), storedID)
-			} else if err = completeWindows(&request); err == nil {
-				result, err = connection.Investigate(command.Context(), request)
+			} else {
+				err = completeWindows(&request)
+				if err == nil {
+					result, err = connection.Investigate(command.Context(), request)
+				}
 			}
 			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
 				printInvestigation(command.OutOrStdout(), result)
