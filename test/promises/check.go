@@ -36,7 +36,7 @@ const (
 
 const (
 	freshnessLimit = 10 * time.Second
-	// outageLimit is how long a pinned read may fail on every attempt. Each injected fault must be shorter.
+	// outageLimit is how long a write or a pinned read may fail on every attempt. Each injected fault must be shorter.
 	outageLimit = time.Minute
 	// clockTolerance bounds the difference between the checker's clock and the cluster's.
 	clockTolerance = time.Second
@@ -77,8 +77,8 @@ type checker struct {
 	faultEvents []*event
 }
 
-// checkHistory checks every promise against events.
-func checkHistory(events []*event) *report {
+// checkHistory checks every promise against events, and the freshness of stockHistory.
+func checkHistory(events []*event, stockHistory *stocksenders.History) *report {
 	c := &checker{
 		report: report{counts: map[string]int{}},
 		events: slices.SortedStableFunc(slices.Values(events), func(a, b *event) int {
@@ -93,6 +93,7 @@ func checkHistory(events []*event) *report {
 	c.checkSnapshots()
 	c.checkObservations()
 	c.checkFinalSnapshot()
+	c.checkStockFreshness(stockHistory)
 	return &c.report
 }
 
@@ -169,6 +170,10 @@ func (c *checker) checkWrites() {
 			if !isRetryable(write.Status) {
 				c.addViolation(violationStatus, write, "a valid batch of stream=%s index=%d was refused",
 					streamBatch.Stream, streamBatch.Index)
+			} else if streamBatch.acknowledgedAt == 0 && write.Status != http.StatusTooManyRequests &&
+				write.Start-streamBatch.unrefusedAt > int64(outageLimit) {
+				c.addViolation(violationAvailability, write, "stream=%s index=%d has failed since %s",
+					streamBatch.Stream, streamBatch.Index, formatTime(streamBatch.unrefusedAt))
 			}
 			continue
 		}

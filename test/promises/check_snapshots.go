@@ -110,7 +110,11 @@ func (c *checker) checkFreshness(request *event, streamName string, sequence int
 	if sequence+1 >= int64(len(batches)) || !batches[sequence+1].isAcknowledgedBefore(request.Start) {
 		return
 	}
-	acknowledgedAt := batches[sequence+1].acknowledgedAt
+	c.checkStaleness(request, streamName, sequence+1, batches[sequence+1].acknowledgedAt)
+}
+
+// checkStaleness checks the age of an acknowledged batch that request did not see.
+func (c *checker) checkStaleness(request *event, streamName string, batchIndex, acknowledgedAt int64) {
 	staleness := time.Duration(request.Start - acknowledgedAt)
 	c.overallStaleness = max(c.overallStaleness, staleness)
 	// A fault excuses a delay only until the cluster has operated normally for the whole limit.
@@ -120,7 +124,7 @@ func (c *checker) checkFreshness(request *event, streamName string, sequence int
 	c.normalStaleness = max(c.normalStaleness, staleness)
 	if staleness > freshnessLimit {
 		c.addViolation(violationStale, request, "stream=%s lacks index=%d, acknowledged %v earlier",
-			streamName, sequence+1, staleness)
+			streamName, batchIndex, staleness)
 	}
 }
 

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/epochstore/epochstore/test/stocksenders"
 )
 
 const (
@@ -173,10 +176,13 @@ func TestCheckHistory(t *testing.T) {
 			violationHiddenLag},
 		{"batch never acknowledged", func(h testHistory) { h["write 2"].Status = 503 }, violationAvailability},
 		{"final read fails", func(h testHistory) { h["final totals"].Status = 503 }, violationAvailability},
-		{"pinned read keeps failing", func(
-			h testHistory,
-		) {
+		{"pinned read keeps failing", func(h testHistory) {
 			h["expired read"].Status, h["expired read"].RetryingSince = 503, 40*second
+		}, violationAvailability},
+		{"write keeps failing", func(h testHistory) {
+			failedBatch := h["write 2"].Batch
+			h["first attempt"] = &event{Kind: kindWrite, Batch: failedBatch, Status: 503, Start: -60 * second}
+			h["last attempt"] = &event{Kind: kindWrite, Batch: failedBatch, Status: 503, Start: 4 * second}
 		}, violationAvailability},
 		{"no final snapshot", func(h testHistory) { delete(h, "final") }, violationAvailability},
 	}
@@ -198,7 +204,7 @@ func TestCheckHistory(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			violations := checkHistory(events).violations
+			violations := checkHistory(events, &stocksenders.History{}).violations
 			hasExpectedKind := slices.ContainsFunc(violations, func(foundViolation violation) bool {
 				return foundViolation.kind == testCase.expectedKind
 			})
@@ -206,5 +212,39 @@ func TestCheckHistory(t *testing.T) {
 				t.Errorf("violations=%v, expected kind=%q", violations, testCase.expectedKind)
 			}
 		})
+	}
+}
+
+func TestCheckStockFreshness(t *testing.T) {
+	for _, testCase := range []struct {
+		name                string
+		acknowledgedAt      int64
+		recordCount         int
+		usesAgent, hasFault bool
+		expectedCount       int
+	}{
+		{name: "absent old batch", acknowledgedAt: 19 * second, expectedCount: 1},
+		{name: "visible old batch", acknowledgedAt: 19 * second, recordCount: 5},
+		{name: "absent recent batch", acknowledgedAt: 21 * second},
+		{name: "acknowledged by the agent", acknowledgedAt: 19 * second, usesAgent: true},
+		{name: "during a fault", acknowledgedAt: 19 * second, hasFault: true},
+	} {
+		history, requestedAt := buildValidHistory(), time.Unix(30, 0)
+		if testCase.hasFault {
+			history["fault"] = &event{Kind: kindPin, Start: 25 * second, End: 26 * second, Status: 503}
+		}
+		violations := checkHistory(slices.Collect(maps.Values(history)), &stocksenders.History{
+			Streams: []*stocksenders.Stream{{
+				UsesAgent: testCase.usesAgent, Instances: []stocksenders.Instance{{Host: "host"}},
+				Batches: []*stocksenders.Batch{{AcknowledgedAt: time.Unix(0, testCase.acknowledgedAt)}},
+			}},
+			Observations: []stocksenders.Observation{{
+				RequestedAt: requestedAt, Time: requestedAt,
+				RecordCounts: map[string][]int{"host": {testCase.recordCount}},
+			}},
+		}).violations
+		if len(violations) != testCase.expectedCount {
+			t.Errorf("%s: violations=%v, expected count=%d", testCase.name, violations, testCase.expectedCount)
+		}
 	}
 }

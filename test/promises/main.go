@@ -106,7 +106,7 @@ func runCheck(settings options) (*report, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := checkHistory(events)
+	result := checkHistory(events, stockHistory)
 	result.stockSenders = stocksenders.Check(stockHistory)
 	return result, nil
 }

@@ -37,7 +37,7 @@ func encodeJSON(value any) []byte {
 // listReads returns the reads that are repeated. Each one's requests depend only on the snapshot.
 func (w *workload) listReads() []func(sender, *snapshot) {
 	reads := []func(sender, *snapshot){
-		w.readCoverage, w.readInvestigation, w.readOverviews, w.readPromQL, w.readLoki, w.readJaeger,
+		w.readCoverage, w.readInvestigation, w.readOverviews, w.readPromQL, w.readLoki, w.readJaeger, w.readExport,
 	}
 	for _, signal := range signals {
 		reads = append(reads,

@@ -30,6 +30,7 @@ type Repeat struct {
 // Stream is the batches of one sender and signal. Batch i has the records of each instance in second i of the history.
 type Stream struct {
 	Sender, Signal string
+	UsesAgent      bool // The agent, not the store, then acknowledges the batches.
 	Instances      []Instance
 	Batches        []*Batch
 }
@@ -50,6 +51,7 @@ type Batch struct {
 type Observation struct {
 	Snapshot, Signal string // A read without a snapshot has neither Snapshot nor Epoch.
 	Epoch            int64
+	RequestedAt      time.Time // The start of the first attempt.
 	Time             time.Time
 	IsFinal          bool             // Every batch must be in it.
 	RecordCounts     map[string][]int // By host and batch index.

@@ -60,12 +60,12 @@ func (w *workload) addObservations(observations []Observation, err error) {
 
 // observeNewestEpoch reads one signal without a snapshot.
 func (w *workload) observeNewestEpoch(ctx context.Context) ([]Observation, error) {
-	signal := pickRandom(signals)
+	signal, requestedAt := pickRandom(signals), time.Now()
 	counts, err := w.countRecords(ctx, "", signal)
 	if err != nil {
 		return nil, err
 	}
-	return []Observation{{Signal: signal, Time: time.Now(), RecordCounts: counts}}, nil
+	return []Observation{{Signal: signal, RequestedAt: requestedAt, Time: time.Now(), RecordCounts: counts}}, nil
 }
 
 // observeSnapshot returns an observation of a new snapshot for each signal.
@@ -74,6 +74,7 @@ func (w *workload) observeSnapshot(ctx context.Context) ([]Observation, error) {
 		ID    string
 		Epoch int64
 	}
+	requestedAt := time.Now()
 	if err := w.callAPI(ctx, "", "snapshots", object{}, &snapshot); err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func (w *workload) observeSnapshot(ctx context.Context) ([]Observation, error) {
 			return nil, err
 		}
 		observations = append(observations, Observation{
-			Snapshot: snapshot.ID, Epoch: snapshot.Epoch, Signal: signal, Time: now,
+			Snapshot: snapshot.ID, Epoch: snapshot.Epoch, Signal: signal, RequestedAt: requestedAt, Time: now,
 			RecordCounts: counts, Claims: claims[signal],
 		})
 	}

@@ -61,7 +61,9 @@ func Run(ctx, requestContext context.Context, options Options) *History {
 			continue
 		}
 		for _, signal := range source.listSignals() {
-			stream := &Stream{Sender: source.name, Signal: signal, Instances: source.instances}
+			stream := &Stream{
+				Sender: source.name, Signal: signal, UsesAgent: source.usesAgent, Instances: source.instances,
+			}
 			w.history.Streams = append(w.history.Streams, stream)
 			w.tasks.Go(func() { w.runStream(requestContext, source, stream) })
 		}

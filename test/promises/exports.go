@@ -1,0 +1,41 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"time"
+)
+
+// exportRange exceeds the tier ages of a test cluster, so that an export reads every tier.
+const exportRange = 90 * time.Second
+
+// readExport exports one stream twice in a random format. The JSON Lines format also gives the stream's totals.
+func (w *workload) readExport(send sender, pinned *snapshot) {
+	signal, format := pickRandom(signals), pickRandom([]string{"jsonl", "csv", "parquet"})
+	streamName, from := pinned.sampledSource+"/"+signal, pinned.SealedAt.Add(-exportRange).UnixNano()
+	exportRequest := buildRead(pinned, "export", http.MethodPost, "/api/v1/export?format="+format, encodeJSON(object{
+		"signal": signal, "start": formatTime(from), "end": formatTime(pinned.SealedAt.Add(time.Hour).UnixNano()),
+		"filter": []object{{"field": "source", "op": "=", "value": pinned.sampledSource}},
+	}))
+	exportRequest.parse = func(recorded *event, _ http.Header, body []byte) error {
+		if format != "jsonl" {
+			return nil
+		}
+		var exported totals
+		for line := range bytes.Lines(body) {
+			var row object
+			if err := json.Unmarshal(line, &row); err != nil {
+				return err
+			}
+			serial, _ := row[getSerialField(signal)].(float64)
+			exported = totals{exported.Count + 1, exported.SerialSum + int64(serial)}
+		}
+		recorded.Observation = &observation{
+			Suffix: streamName, From: from, Totals: map[string]totals{streamName: exported},
+		}
+		return nil
+	}
+	send(exportRequest)
+	send(exportRequest)
+}
