@@ -21,6 +21,13 @@
 // little-endian frames: the uint32 payload length, the uint32 record count, an ignored int64 send time, the uint16
 // length of the source ID, the source ID, and the uncompressed OTLP protobuf request.
 //
+// # Aggregations
+//
+// An investigation is the aggregates of spans, logs, gauges, counters and histogram buckets in two 5-minute windows,
+// each shifted by its own milliseconds up to 15 s, and the facets of outliers, five error logs and one trace. A fifth
+// are fleet-wide. The data is compacted, ingest is stopped, 100 queries are in flight, and the answers are checked
+// against the corpus. --corpus also needs manifest.json, with start, end and the dependencies of each service.
+//
 // # Reads
 //
 // Each case runs as the first request after a restart of all processes, and then five times warm. The stores alternate,

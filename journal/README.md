@@ -66,6 +66,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 ## Queries
 
 - [The query engine](query-engine.md)
+- [Aggregates with their own windows](aggregate-indexes.md)
 - [Reading a few rows of a block](selective-decoding.md)
 - [Scans of one service](service-scans.md)
 - [Finding the series of a metric](series-index.md)
