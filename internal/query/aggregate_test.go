@@ -62,7 +62,7 @@ func TestIndexedAggregatesEqualScans(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
 			rows := blocktest.Build("tenant", model.Logs, generateMeasuredRows(random, rowCount)...)
-			scanning, indexed := newMemoryEngine([]*block.Block{rows}), newPartEngine(t, rows)
+			scanning, indexedEngine := newMemoryEngine([]*block.Block{rows}), newPartEngine(t, rows)
 			var grouping Request
 			for index := range 20 {
 				if index%4 == 0 {
@@ -77,13 +77,13 @@ func TestIndexedAggregatesEqualScans(t *testing.T) {
 				if !slices.Contains(request.GroupBy, "attr.*") {
 					request.Step = pickOne(random, "", "7s", "1m")
 				}
-				listRows := func(engine *Engine) (encoded []string) {
+				listRows := func(engine *Engine) (encodedRows []string) {
 					for _, row := range readAllPages(t, []*Engine{engine}, random, memorySnapshot, request) {
-						encoded = append(encoded, string(row.JSON))
+						encodedRows = append(encodedRows, string(row.JSON))
 					}
-					return encoded
+					return encodedRows
 				}
-				if expected, actual := listRows(scanning), listRows(indexed); !slices.Equal(expected, actual) {
+				if expected, actual := listRows(scanning), listRows(indexedEngine); !slices.Equal(expected, actual) {
 					t.Fatalf("request=%+v (-scanned +indexed):\n%s", request, cmp.Diff(expected, actual))
 				}
 			}

@@ -22,7 +22,7 @@ type shardStore struct {
 	services []string
 }
 
-func generateShard(b *testing.B) (memtable, flushed *shardStore) {
+func generateShard(b *testing.B) (memtable, flushedStore *shardStore) {
 	b.Helper()
 	const shardCount = 96
 	fleet, err := loadgen.NewFleet(loadgen.Config{Seed: 1, Scale: 1})
@@ -39,7 +39,7 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 	services := map[string]bool{}
 	builders := map[model.Signal]*block.Builder{}
 	_, err = fleet.Generate(b.Context(), options, func(batch *loadgen.Batch) error {
-		decoded, err := otlp.Decode(batch.Payload,
+		decodedBatch, err := otlp.Decode(batch.Payload,
 			otlp.Options{Signal: batch.Signal, Tenant: "tenant", Source: batch.Source, MaxTime: math.MaxInt64})
 		if err != nil {
 			return err
@@ -50,7 +50,7 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 			builders[batch.Signal] = block.NewBuilder("tenant", batch.Signal)
 		}
 		logIndex, services[batch.Service] = logIndex+1, true
-		builders[batch.Signal].AppendRecords(decoded.Records, logIndex)
+		builders[batch.Signal].AppendRecords(decodedBatch.Records, logIndex)
 		return nil
 	})
 	if err != nil {
@@ -63,25 +63,26 @@ func generateShard(b *testing.B) (memtable, flushed *shardStore) {
 	memtable = &shardStore{
 		Store: scantest.NewStore(blocks), times: options.Times, services: slices.Sorted(maps.Keys(services)),
 	}
-	flushed = new(*memtable)
-	flushed.Store = scantest.NewStore(nil)
-	if err := flushed.AddPart(false, blocks...); err != nil {
+	flushedStore = new(*memtable)
+	flushedStore.Store = scantest.NewStore(nil)
+	if err := flushedStore.AddPart(false, blocks...); err != nil {
 		b.Fatal(err)
 	}
-	return memtable, flushed
+	return memtable, flushedStore
 }
 
 // BenchmarkOneService runs the reads of an investigation on one shard, for each of its services in turn, with empty
 // caches.
 func BenchmarkOneService(b *testing.B) {
-	memtable, flushed := generateShard(b)
+	memtable, flushedStore := generateShard(b)
 	ctx := newSerialContext(b)
 	execute := func(request Request) func(*Engine, model.TimeRange, []Filter) error {
 		return func(engine *Engine, times model.TimeRange, filters []Filter) error {
-			filtered := request
-			filtered.Start, filtered.End, filtered.Filter = model.Time(times.Start), model.Time(times.End),
+			filteredRequest := request
+			filteredRequest.Start, filteredRequest.End, filteredRequest.Filter = model.Time(times.Start),
+				model.Time(times.End),
 				slices.Concat(filters, request.Filter)
-			_, err := engine.Execute(ctx, memorySnapshot, filtered)
+			_, err := engine.Execute(ctx, memorySnapshot, filteredRequest)
 			return err
 		}
 	}
@@ -116,9 +117,9 @@ func BenchmarkOneService(b *testing.B) {
 		{name: "list_logs", run: execute(Request{Signal: model.Logs, Limit: 5})},
 		{name: "absent_service", isAbsent: true, run: execute(meanDuration)},
 	}
-	for _, store := range []*shardStore{memtable, flushed} {
+	for _, store := range []*shardStore{memtable, flushedStore} {
 		for _, read := range reads {
-			b.Run(map[*shardStore]string{memtable: "memtable/", flushed: "flushed/"}[store]+
+			b.Run(map[*shardStore]string{memtable: "memtable/", flushedStore: "flushed/"}[store]+
 				read.name, func(b *testing.B) {
 				engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store, CacheBytes: 1})
 				for index := 0; b.Loop(); index++ {

@@ -66,11 +66,11 @@ func newTestCluster(t *testing.T, random *rand.Rand, options Options) *testClust
 			MaxVersion: model.MaxClusterVersion,
 		}})
 	}
-	placed := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
+	placeCommand := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
 	for shardID := range model.ShardID(testShardCount) {
-		placed.DesiredNodes[shardID] = listTestReplicas(shardID)
+		placeCommand.DesiredNodes[shardID] = listTestReplicas(shardID)
 	}
-	c.apply(catalog.Command{Place: &placed})
+	c.apply(catalog.Command{Place: &placeCommand})
 	return c
 }
 
@@ -186,9 +186,9 @@ func (c *testCluster) rewrite() {
 		}
 		inputs, command.Inputs = append(inputs, input), append(command.Inputs, entry.ID)
 	}
-	for _, flushed := range plan.Histories {
+	for _, flushedPart := range plan.Histories {
 		history := c.storeFile(part.File{})
-		history.Log = flushed.Log
+		history.Log = flushedPart.Log
 		command.Histories = append(command.Histories, history)
 	}
 	if len(inputs) == 0 {

@@ -33,12 +33,12 @@ func (c cursor) encode() string {
 
 func decodeCursor(text string) (cursor, error) {
 	const maxSkipCount = 1 << 40
-	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	reader := wire.NewReader(encoded)
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	reader := wire.NewReader(data)
 	version := reader.ReadUvarint()
 	result := cursor{snapshotID: reader.ReadString(), requestHash: reader.ReadUint64(), afterKey: reader.ReadBytes()}
 	result.skipCount = int(min(reader.ReadUvarint(), maxSkipCount))
-	expectedChecksum := xxh3.Hash(encoded[:len(encoded)-len(reader.Remaining())])
+	expectedChecksum := xxh3.Hash(data[:len(data)-len(reader.Remaining())])
 	if err != nil || version != cursorVersion || reader.ReadUint64() != expectedChecksum || reader.Err() != nil {
 		return cursor{}, errInvalidCursor(text)
 	}

@@ -30,7 +30,8 @@ func TestRecordsShowEventsBucketsAndExemplars(t *testing.T) {
 				Events: []*tracepb.Span_Event{{TimeUnixNano: 1e9, Name: "retry", Attributes: attributes}, {}},
 				Links:  []*tracepb.Span_Link{{SpanId: []byte{0xab}}},
 			},
-			`"events":[{"time":"1970-01-01T00:00:01Z","name":"retry","attributes":{"k":"1152921504606846976"}},{}],"links":[{"span_id":"ab"}]}`,
+			`"events":[{"time":"1970-01-01T00:00:01Z","name":"retry","attributes":{"k":"1152921504606846976"}},{}],` +
+				`"links":[{"span_id":"ab"}]}`,
 		},
 		{
 			"exponential histogram", model.Metrics, block.ExponentialHistogram,

@@ -53,8 +53,8 @@ func newNumberedRow(number int) blocktest.Row {
 func TestStalledNodeIsHedged(t *testing.T) {
 	c, snapshot := newLoadedCluster(t, Options{HedgeDelay: 10 * time.Millisecond}, 1, newNumberedRow)
 	var statistics dispatch.Statistics
-	for index, stalled := range c.nodes {
-		stalled.isStalled.Store(true)
+	for index, stalledNode := range c.nodes {
+		stalledNode.isStalled.Store(true)
 		request := countRequest
 		request.Start = model.Time(index)
 		for _, node := range c.nodes {
@@ -62,9 +62,9 @@ func TestStalledNodeIsHedged(t *testing.T) {
 		}
 		result, err := c.nodes[0].engine.Execute(dispatch.WithStatistics(t.Context(), &statistics), snapshot, request)
 		if expected := float64(loadedBatchCount - index); err != nil || result.Rows[0].Values[0] != expected {
-			t.Fatalf("stalled node=%s: result=%+v err=%v, expected count=%v", stalled.id, result, err, expected)
+			t.Fatalf("stalled node=%s: result=%+v err=%v, expected count=%v", stalledNode.id, result, err, expected)
 		}
-		stalled.isStalled.Store(false)
+		stalledNode.isStalled.Store(false)
 	}
 	if statistics.Get(dispatch.CounterRetries) == 0 {
 		t.Error("no task was sent to another copy")
@@ -136,8 +136,8 @@ func TestScanContinuesAfterAFullResponse(t *testing.T) {
 	})
 	var times []int64
 	err := c.nodes[0].engine.Scan(newSerialContext(t), snapshot, ScanRequest{Signal: model.Logs, Times: model.AllTime},
-		func(scanned *block.Block) error {
-			times = append(times, scanned.GetTimes()...)
+		func(scannedBlock *block.Block) error {
+			times = append(times, scannedBlock.GetTimes()...)
 			return nil
 		})
 	if slices.Sort(times); err != nil || len(times) != 2*loadedBatchCount ||
@@ -160,9 +160,9 @@ func TestScanAppliesSelectorAndDistinct(t *testing.T) {
 	request := ScanRequest{Signal: model.Logs, Times: model.AllTime, Columns: []string{}, Selector: "host",
 		SelectorArgument: []byte("h1"), Distinct: true}
 	errStop := errors.New("stop")
-	err := c.nodes[0].engine.Scan(t.Context(), snapshot, request, func(scanned *block.Block) error {
-		if scanned.RowCount != 1 || scanned.GetOrigin(0).Host != "h1" || len(scanned.Columns) != 2 {
-			t.Errorf("rows=%q, expected the time and origin of one row of host=h1", blocktest.FormatRows(scanned))
+	err := c.nodes[0].engine.Scan(t.Context(), snapshot, request, func(scannedBlock *block.Block) error {
+		if scannedBlock.RowCount != 1 || scannedBlock.GetOrigin(0).Host != "h1" || len(scannedBlock.Columns) != 2 {
+			t.Errorf("rows=%q, expected the time and origin of one row of host=h1", blocktest.FormatRows(scannedBlock))
 		}
 		return errStop
 	})

@@ -26,14 +26,14 @@ func (c *coordinator) narrowToFirstRows(
 		Units []dispatch.Unit
 	}
 	work := dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: units, Ranges: []model.TimeRange{times}, Page: page}
-	encoded, err := getResult(ctx, c, &work, func(ctx context.Context) ([]byte, int64, error) {
+	data, err := getResult(ctx, c, &work, func(ctx context.Context) ([]byte, int64, error) {
 		times, units, err := c.findFirstRows(ctx, times, units, page)
-		encoded := wire.Marshal(firstRows{times, units})
-		return encoded, int64(cap(encoded)), err
+		data := wire.Marshal(firstRows{times, units})
+		return data, int64(cap(data)), err
 	})
 	var result firstRows
 	if err == nil {
-		err = wire.Unmarshal(encoded, &result)
+		err = wire.Unmarshal(data, &result)
 	}
 	return result.Times, result.Units, err
 }

@@ -33,19 +33,20 @@ func TestReadInFlightOutlastsMerges(t *testing.T) {
 			holdCount.Add(1)
 			return func() { holdCount.Add(-1) }
 		}
-		var sealed sealedRows
+		var epochRows sealedRows
 		for step := range int64(60) {
 			signal, shardID := pickOne(random, model.Signals[:]...), model.ShardID(step%testShardCount)
 			rows := generateRows(random, signal, step*(testSpanNanos/second)/60*second)
 			batch := blocktest.Build("tenant", signal, rows...)
-			sealed.rows[signal], sealed.blocks = append(sealed.rows[signal], rows...), append(sealed.blocks, batch)
+			epochRows.rows[signal], epochRows.blocks = append(epochRows.rows[signal],
+				rows...), append(epochRows.blocks, batch)
 			c.appendBatch(shardID, batch)
 			if step%10 == 0 {
 				c.flush(shardID)
 			}
 		}
-		sealed.snapshot = c.sealAndPin()
-		pickOne(random, checkQuery, checkScan, checkCounts)(t, c, sealed, generateRequest(random))
+		epochRows.snapshot = c.sealAndPin()
+		pickOne(random, checkQuery, checkScan, checkCounts)(t, c, epochRows, generateRequest(random))
 		c.deleteMergedParts(func() {})
 		if holdCount.Load() != 0 || c.countMergedParts() != 0 {
 			t.Errorf("seed=%d: %d holds and %d merged parts outlast the read", seed, holdCount.Load(),

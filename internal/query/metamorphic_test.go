@@ -83,13 +83,13 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 	}
 }
 
-func checkSnapshot(t *testing.T, c *testCluster, sealed sealedRows) {
+func checkSnapshot(t *testing.T, c *testCluster, epochRows sealedRows) {
 	t.Helper()
 	for _, check := range pickOne(c.random, [][]func(*testing.T, *testCluster, sealedRows, Request){
 		{checkQuery, checkScan, checkServices}, {checkServices, checkQuery}, {checkScan, checkQuery},
 		{checkCounts, checkCounts},
 	}...) {
-		check(t, c, sealed, generateRequest(c.random))
+		check(t, c, epochRows, generateRequest(c.random))
 	}
 }
 
@@ -114,26 +114,27 @@ func readAllPages(
 	}
 }
 
-func checkQuery(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+func checkQuery(t *testing.T, c *testCluster, epochRows sealedRows, request Request) {
 	t.Helper()
 	var engines []*Engine
 	for _, node := range c.nodes {
 		engines = append(engines, node.engine)
 	}
 	request.Limit = pickOne(c.random, 1, 3, 50, 5000)
-	actual := readAllPages(t, engines, c.random, sealed.snapshot, request)
+	actual := readAllPages(t, engines, c.random, epochRows.snapshot, request)
 	var descriptions []string
 	for _, row := range actual {
 		descriptions = append(descriptions, describeRow(row))
 	}
-	if difference := cmp.Diff(describeReference(sealed.rows[request.Signal], request), descriptions); difference != "" {
+	difference := cmp.Diff(describeReference(epochRows.rows[request.Signal], request), descriptions)
+	if difference != "" {
 		t.Fatalf("request=%+v differs from the reference (-expected +actual):\n%s", request, difference)
 	}
-	compareWithMemoryEngine(t, c, sealed, request, actual)
+	compareWithMemoryEngine(t, c, epochRows, request, actual)
 }
 
 // checkCounts makes a request whose aggregates have filters of their own.
-func checkCounts(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+func checkCounts(t *testing.T, c *testCluster, epochRows sealedRows, request Request) {
 	t.Helper()
 	request.Limit, request.Step = MaxLimit, pickOne(c.random, "", "20s", "2m")
 	request.Filter = pickOne(c.random, nil, []Filter{{Field: "service", Op: OpEqual, Value: "a"}})
@@ -153,21 +154,21 @@ func checkCounts(t *testing.T, c *testCluster, sealed sealedRows, request Reques
 			{Field: "host", Op: OpEqual, Value: "h1"},
 		}
 	}
-	compareWithMemoryEngine(t, c, sealed, request,
-		readAllPages(t, []*Engine{c.nodes[0].engine}, c.random, sealed.snapshot, request))
+	compareWithMemoryEngine(t, c, epochRows, request,
+		readAllPages(t, []*Engine{c.nodes[0].engine}, c.random, epochRows.snapshot, request))
 }
 
-func compareWithMemoryEngine(t *testing.T, c *testCluster, sealed sealedRows, request Request, actual []Row) {
+func compareWithMemoryEngine(t *testing.T, c *testCluster, epochRows sealedRows, request Request, actual []Row) {
 	t.Helper()
 	request.Limit = MaxLimit
-	expected := readAllPages(t, []*Engine{newMemoryEngine(sealed.blocks)}, c.random, memorySnapshot, request)
+	expected := readAllPages(t, []*Engine{newMemoryEngine(epochRows.blocks)}, c.random, memorySnapshot, request)
 	if !slices.EqualFunc(actual, expected, func(a, b Row) bool { return bytes.Equal(a.JSON, b.JSON) }) {
 		t.Fatalf("request=%+v differs from one page of the memory engine (-expected +actual):\n%s",
 			request, cmp.Diff(expected, actual))
 	}
 }
 
-func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+func checkScan(t *testing.T, c *testCluster, epochRows sealedRows, request Request) {
 	t.Helper()
 	scan := ScanRequest{
 		Signal: request.Signal, Times: model.TimeRange{Start: int64(request.Start), End: int64(request.End)},
@@ -175,14 +176,14 @@ func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request)
 		Limit:  pickOne(c.random, 0, 1, 20), Descending: request.Order == OrderDescending,
 	}
 	var actual []string
-	err := pickOne(c.random, c.nodes...).engine.Scan(t.Context(), sealed.snapshot, scan,
-		func(scanned *block.Block) error {
-			actual = append(actual, blocktest.FormatRows(scanned)...)
+	err := pickOne(c.random, c.nodes...).engine.Scan(t.Context(), epochRows.snapshot, scan,
+		func(scannedBlock *block.Block) error {
+			actual = append(actual, blocktest.FormatRows(scannedBlock)...)
 			return nil
 		})
-	rows := selectReference(sealed.rows[request.Signal], request)
-	requested := kernel.Page{Descending: scan.Descending}
-	getRank := func(row blocktest.Row) int64 { return requested.ToRank(row["time"].(int64)) }
+	rows := selectReference(epochRows.rows[request.Signal], request)
+	requestedPage := kernel.Page{Descending: scan.Descending}
+	getRank := func(row blocktest.Row) int64 { return requestedPage.ToRank(row["time"].(int64)) }
 	if slices.SortFunc(rows, func(a, b blocktest.Row) int { return int(getRank(a) - getRank(b)) }); scan.Limit > 0 &&
 		len(rows) > scan.Limit {
 		lastRank := getRank(rows[scan.Limit-1])
@@ -195,17 +196,17 @@ func checkScan(t *testing.T, c *testCluster, sealed sealedRows, request Request)
 	}
 }
 
-func checkServices(t *testing.T, c *testCluster, sealed sealedRows, request Request) {
+func checkServices(t *testing.T, c *testCluster, epochRows sealedRows, request Request) {
 	t.Helper()
 	start := c.random.Int64N(testSpanNanos)
 	times := model.TimeRange{Start: start, End: start + 1 + c.random.Int64N(testSpanNanos>>c.random.IntN(8))}
 	request, expected := Request{Signal: request.Signal}, map[string]bool{}
 	request.Start, request.End = model.Time(times.Start), model.Time(times.End)
-	for _, row := range selectReference(sealed.rows[request.Signal], request) {
+	for _, row := range selectReference(epochRows.rows[request.Signal], request) {
 		expected[row["service"].(string)] = true
 	}
 	engine := pickOne(c.random, c.nodes...).engine
-	actual, err := engine.ListServices(t.Context(), sealed.snapshot, times, request.Signal)
+	actual, err := engine.ListServices(t.Context(), epochRows.snapshot, times, request.Signal)
 	if err != nil || !slices.Equal(actual, slices.Sorted(maps.Keys(expected))) {
 		t.Fatalf("times=%v signal=%s: services=%q err=%v, expected %v", times, request.Signal, actual, err, expected)
 	}

@@ -113,7 +113,7 @@ func TestStreamRowsExceedsTheMemoryOfAQuery(t *testing.T) {
 	}
 	controller := admission.NewController(admission.Options{MemoryBytes: 32 << 20})
 	for limit, expectedCount := range map[int]int{0: blockCount * blockRowCount, 9000: 9000} {
-		ctx, admitted := controller.Start(t.Context(), admission.Read, "tenant")
+		ctx, admittedRequest := controller.Start(t.Context(), admission.Read, "tenant")
 		request, rowCount := Request{Signal: model.Logs, End: math.MaxInt64, Limit: limit}, 0
 		err := newMemoryEngine(blocks).StreamRows(ctx, memorySnapshot, request, func(rows []Row) error {
 			for _, row := range rows {
@@ -124,10 +124,10 @@ func TestStreamRowsExceedsTheMemoryOfAQuery(t *testing.T) {
 			}
 			return nil
 		})
-		if err != nil || rowCount != expectedCount || admitted.GetReservedBytes() != 0 {
+		if err != nil || rowCount != expectedCount || admittedRequest.GetReservedBytes() != 0 {
 			t.Errorf("limit=%d: err=%v row_count=%d reserved_bytes=%d, expected %d rows and no reservation",
-				limit, err, rowCount, admitted.GetReservedBytes(), expectedCount)
+				limit, err, rowCount, admittedRequest.GetReservedBytes(), expectedCount)
 		}
-		admitted.Finish()
+		admittedRequest.Finish()
 	}
 }

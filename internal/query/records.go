@@ -35,7 +35,8 @@ func selectPage(p kernel.Page, records []kernel.Record) (rows []Row, nextKey []b
 		if !bytes.Equal(r.Key, nextKey) {
 			nextKey, nextSkipCount = r.Key, 0
 		}
-		if nextSkipCount++; nextSkipCount > p.SkipCount || !bytes.Equal(r.Key, p.AfterKey) {
+		nextSkipCount++
+		if nextSkipCount > p.SkipCount || !bytes.Equal(r.Key, p.AfterKey) {
 			rows = append(rows, Row{JSON: r.Encoded, Time: model.Time(r.TimeNanos)})
 		}
 	}

@@ -67,8 +67,8 @@ type Request struct {
 }
 
 // ParseRequest decodes a request whose times, in filters too, can be offsets from now.
-func ParseRequest(encoded []byte, now model.Time) (request Request, err error) {
-	if err := request.decodeJSON(encoded, now); err != nil {
+func ParseRequest(data []byte, now model.Time) (request Request, err error) {
+	if err := request.decodeJSON(data, now); err != nil {
 		return request, err
 	}
 	err = resolveFilterTimes(request.Filter, now)
@@ -88,24 +88,24 @@ func (r Request) MarshalJSON() ([]byte, error) {
 }
 
 // UnmarshalJSON requires signal, and makes an absent start or end unbounded.
-func (r *Request) UnmarshalJSON(encoded []byte) error {
-	return r.decodeJSON(encoded, model.Time(time.Now().UnixNano()))
+func (r *Request) UnmarshalJSON(data []byte) error {
+	return r.decodeJSON(data, model.Time(time.Now().UnixNano()))
 }
 
-func (r *Request) decodeJSON(encoded []byte, now model.Time) error {
+func (r *Request) decodeJSON(data []byte, now model.Time) error {
 	var body struct {
 		client.QueryRequest
 		Start model.TimeText `json:"start"`
 		End   model.TimeText `json:"end"`
 	}
-	encoded = bytes.TrimPrefix(encoded, []byte("\ufeff"))
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&body); err != nil {
 		return model.Errorf(model.CodeInvalidArgument, "the query is not valid JSON of the expected form: %v", err)
 	}
-	if len(bytes.TrimSpace(encoded[decoder.InputOffset():])) > 0 {
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
 		return model.Errorf(model.CodeInvalidArgument, "the query has data after its JSON object, at offset=%d",
 			decoder.InputOffset())
 	}

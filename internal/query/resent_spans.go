@@ -127,7 +127,7 @@ func (c *coordinator) removeResentSpans(
 		request.Columns = otlp.SpanIdentityColumns
 	}
 	spanSet, err := c.engine.scanSpans(ctx, snapshot, request, c.memory)
-	// The distinct spans must fill the page, and show whether another follows.
+	// The distinct spans must fill a page of request.Limit rows, and show whether another follows.
 	for err == nil && isListing && spanSet.rowCount >= request.Limit &&
 		spanSet.countDistinct(cursorTime) <= page.Limit {
 		request.Limit *= 2

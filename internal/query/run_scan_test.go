@@ -28,12 +28,12 @@ func countRunRows(t *testing.T, c *testCluster, snapshot catalog.Snapshot, paddi
 		ListColumns: func(series []byte) ([]string, bool) {
 			return nil, string(block.GetSeriesName(series)) == "points"
 		},
-		Reduce: func(table *block.RunTable, points *block.Block) (encoded []byte) {
+		Reduce: func(table *block.RunTable, points *block.Block) (data []byte) {
 			for _, run := range table.Runs {
-				encoded = append(encoded,
+				data = append(data,
 					strings.Repeat(string(block.GetSeriesName(table.Series.Get(run.Series)))+" ", int(run.RowCount))...)
 			}
-			return append(encoded, make([]byte, min(points.RowCount, 1)*paddingBytes)...)
+			return append(data, make([]byte, min(points.RowCount, 1)*paddingBytes)...)
 		},
 	}
 	for _, node := range c.nodes {

@@ -23,8 +23,8 @@ const scanBatchUnits = 512
 func (e *Engine) Scan(
 	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(*block.Block) error,
 ) error {
-	return e.ScanReduced(ctx, snapshot, request, func(encoded []byte) error {
-		result, err := block.Decode(encoded)
+	return e.ScanReduced(ctx, snapshot, request, func(data []byte) error {
+		result, err := block.Decode(data)
 		if err != nil {
 			return err
 		}

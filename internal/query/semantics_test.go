@@ -106,7 +106,8 @@ func TestFilters(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			result, err := executeJSON(t, engine,
-				`{"signal":"logs","filter":[{"field":"`+testCase.field+`","op":"`+testCase.op+`","value":`+testCase.value+`}]}`)
+				`{"signal":"logs","filter":[{"field":"`+testCase.field+`","op":"`+testCase.op+
+					`","value":`+testCase.value+`}]}`)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -125,7 +126,8 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 	testCases := []struct{ name, request, expectedRows string }{
 		{
 			"log", `"signal":"logs","limit":1`,
-			`{"time":"1970-01-01T00:00:01Z","service":"a","host":"h1","source":"s","severity":"error","severity_number":0,"body":"paid 10 <EUR>\n",` +
+			`{"time":"1970-01-01T00:00:01Z","service":"a","host":"h1","source":"s","severity":"error",` +
+				`"severity_number":0,"body":"paid 10 <EUR>\n",` +
 				`"template":"TEMPLATE","trace_id":"30313233343536373839616263646566","span_id":"00000000000000ff",` +
 				`"severity_text":"ERROR","resource.host.name":"h1",` +
 				`"resource.service.name":"a","attr.big":"9007199254740993","attr.n":1,"attr.tags":["x",7]}`,
@@ -136,37 +138,52 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 			`{"time":"1970-01-01T00:00:02Z","body":"invalid ` + "\ufffd" + `","attr.big":9007199254740992}`,
 		},
 		{
-			"spans, newest first", `"signal":"traces","order":"desc","fields":["kind","status","duration_ns","start_time","parent_span_id"]`,
-			`{"time":"1970-01-01T00:00:06Z","kind":"unspecified","status":"unset","duration_ns":0,"start_time":"1970-01-01T00:00:06Z","parent_span_id":"0000000000000001"}` +
-				`{"time":"1970-01-01T00:00:05Z","kind":"server","status":"error","duration_ns":1000000000,"start_time":"1970-01-01T00:00:04Z"}`,
+			"spans, newest first",
+			`"signal":"traces","order":"desc","fields":["kind","status","duration_ns","start_time","parent_span_id"]`,
+			`{"time":"1970-01-01T00:00:06Z","kind":"unspecified","status":"unset","duration_ns":0,` +
+				`"start_time":"1970-01-01T00:00:06Z","parent_span_id":"0000000000000001"}` +
+				`{"time":"1970-01-01T00:00:05Z","kind":"server","status":"error","duration_ns":1000000000,` +
+				`"start_time":"1970-01-01T00:00:04Z"}`,
 		},
 		{
 			"histogram point", `"signal":"metrics","start":"1970-01-01T00:00:04Z"`,
-			`{"time":"1970-01-01T00:00:04Z","service":"a","name":"latency","type":"histogram","count":3,"sum":4.5,"resource.service.name":"a","bounds":[1],"buckets":[1,2]}`,
+			`{"time":"1970-01-01T00:00:04Z","service":"a","name":"latency","type":"histogram","count":3,"sum":4.5,` +
+				`"resource.service.name":"a","bounds":[1],"buckets":[1,2]}`,
 		},
 		{
-			"groups by step and type", `"signal":"logs","step":"10s","group_by":["attr.n"],"aggregates":[{"op":"count"}]`,
-			`{"time":"1970-01-01T00:00:00Z","group":{"attr.n":1},"values":[1]}{"time":"1970-01-01T00:00:00Z","group":{"attr.n":"1"},"values":[1]}` +
-				`{"time":"1970-01-01T00:00:10Z","group":{"attr.n":null},"values":[1]}{"time":"1970-01-01T00:00:10Z","group":{"attr.n":1},"values":[1]}` +
+			"groups by step and type",
+			`"signal":"logs","step":"10s","group_by":["attr.n"],"aggregates":[{"op":"count"}]`,
+			`{"time":"1970-01-01T00:00:00Z","group":{"attr.n":1},"values":[1]}{"time":"1970-01-01T00:00:00Z",` +
+				`"group":{"attr.n":"1"},"values":[1]}` +
+				`{"time":"1970-01-01T00:00:10Z","group":{"attr.n":null},"values":[1]}{"time":"1970-01-01T00:00:10Z",` +
+				`"group":{"attr.n":1},"values":[1]}` +
 				`{"time":"1970-01-01T00:00:10Z","group":{"attr.n":2.5},"values":[1]}`,
 		},
 		{
-			"every aggregate", `"signal":"logs","aggregates":[{"op":"count","field":"attr.n"},{"op":"sum","field":"attr.n"},{"op":"avg","field":"attr.n"},` +
-				`{"op":"min","field":"attr.n"},{"op":"max","field":"attr.big"},{"op":"quantile","field":"attr.n","q":0.99},` +
+			"every aggregate",
+			`"signal":"logs","aggregates":[{"op":"count","field":"attr.n"},{"op":"sum","field":"attr.n"},{"op":"avg",` +
+				`"field":"attr.n"},` +
+				`{"op":"min","field":"attr.n"},{"op":"max","field":"attr.big"},{"op":"quantile",` +
+				`"field":"attr.n","q":0.99},` +
 				`{"op":"count","filter":[{"field":"service","op":"=","value":"b"}]}]`,
 			`{"group":{},"values":[4,4.5,1.5,1,"9007199254740993",2.5,3]}`,
 		},
 		{
-			"no records", `"signal":"logs","end":"0","aggregates":[{"op":"count"},{"op":"sum","field":"attr.n"},{"op":"max","field":"attr.n"}]`,
+			"no records",
+			`"signal":"logs","end":"0","aggregates":[{"op":"count"},{"op":"sum","field":"attr.n"},{"op":"max",` +
+				`"field":"attr.n"}]`,
 			`{"group":{},"values":[0,0,null]}`,
 		},
 		{
 			"sums beyond 64 bits and infinite",
-			`"signal":"metrics","end":"1970-01-01T00:00:04Z","group_by":["name","attr.core"],"aggregates":[{"op":"sum","field":"value"}]`,
-			`{"group":{"name":"bytes","attr.core":null},"values":["18446744073709551614"]}{"group":{"name":"cpu","attr.core":0},"values":["Infinity"]}`,
+			`"signal":"metrics","end":"1970-01-01T00:00:04Z","group_by":["name","attr.core"],` +
+				`"aggregates":[{"op":"sum","field":"value"}]`,
+			`{"group":{"name":"bytes","attr.core":null},"values":["18446744073709551614"]}{"group":{"name":"cpu",` +
+				`"attr.core":0},"values":["Infinity"]}`,
 		},
 		{
-			"wildcard", `"signal":"logs","group_by":["resource.*"],"aggregates":[{"op":"count"}],"order":"desc","limit":2`,
+			"wildcard",
+			`"signal":"logs","group_by":["resource.*"],"aggregates":[{"op":"count"}],"order":"desc","limit":2`,
 			`{"group":{"resource.zone":"z"},"values":[1]}{"group":{"resource.service.name":"b"},"values":[3]}`,
 		},
 	}
@@ -209,19 +226,20 @@ func TestInvalidRequestsNameTheProblem(t *testing.T) {
 		`{"signal":"logs","fields":["duration_ns"]}`:  `field="duration_ns" is not a field of signal=logs`,
 		`{"signal":"logs","cursor":"AAAA"}`:           `cursor="AAAA"`,
 
-		`{"signal":"traces","cursor":"` + firstPage.NextCursor + `"}`:                    "another request",
-		`{"signal":"logs","filter":[{"field":"body","op":"like","value":"x"}]}`:          `op="like"`,
-		`{"signal":"logs","filter":[{"field":"body","op":"regex","value":"("}]}`:         "missing closing )",
-		`{"signal":"logs","filter":[{"field":"body","op":"in","value":"x"}]}`:            "takes an array",
-		`{"signal":"logs","filter":[{"field":"body","op":"=","value":{}}]}`:              "not a string, number",
-		`{"signal":"logs","filter":[{"field":"body","op":"<"}]}`:                         "needs a value",
-		`{"signal":"logs","filter":[{"field":"severity_number","op":">","value":"1s"}]}`: `needs a number, not value="1s"`,
-		`{"signal":"logs","step":"0s","aggregates":[{"op":"count"}]}`:                    `step="0s"`,
-		`{"signal":"logs","aggregates":[{"op":"median","field":"attr.n"}]}`:              `op="median"`,
-		`{"signal":"logs","aggregates":[{"op":"sum"}]}`:                                  "needs a field",
-		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n"}]}`:            "needs q",
-		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n","q":99}]}`:     "q=99",
-		`{"signal":"logs","group_by":["attr.*","host"],"aggregates":[{"op":"count"}]}`:   "has a wildcard",
+		`{"signal":"traces","cursor":"` + firstPage.NextCursor + `"}`:            "another request",
+		`{"signal":"logs","filter":[{"field":"body","op":"like","value":"x"}]}`:  `op="like"`,
+		`{"signal":"logs","filter":[{"field":"body","op":"regex","value":"("}]}`: "missing closing )",
+		`{"signal":"logs","filter":[{"field":"body","op":"in","value":"x"}]}`:    "takes an array",
+		`{"signal":"logs","filter":[{"field":"body","op":"=","value":{}}]}`:      "not a string, number",
+		`{"signal":"logs","filter":[{"field":"body","op":"<"}]}`:                 "needs a value",
+		`{"signal":"logs","filter":[{"field":"severity_number","op":">",` +
+			`"value":"1s"}]}`: `needs a number, not value="1s"`,
+		`{"signal":"logs","step":"0s","aggregates":[{"op":"count"}]}`:                  `step="0s"`,
+		`{"signal":"logs","aggregates":[{"op":"median","field":"attr.n"}]}`:            `op="median"`,
+		`{"signal":"logs","aggregates":[{"op":"sum"}]}`:                                "needs a field",
+		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n"}]}`:          "needs q",
+		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n","q":99}]}`:   "q=99",
+		`{"signal":"logs","group_by":["attr.*","host"],"aggregates":[{"op":"count"}]}`: "has a wildcard",
 	}
 	for body, expected := range testCases {
 		if _, err := executeJSON(t, engine, body); !model.HasCode(err, model.CodeInvalidArgument) ||

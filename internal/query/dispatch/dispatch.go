@@ -74,7 +74,7 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excludedNodes []model.
 	if len(work.Units) == 0 {
 		return nil, nil
 	}
-	// Any node can read an object, but after this many failures the object store is the likely cause.
+	// Any node can read an object, but after maxNodesPerAttempt failures the object store is the likely cause.
 	const maxNodesPerAttempt = 3
 	if len(excludedNodes) >= maxNodesPerAttempt {
 		return nil, model.Errorf(model.CodeUnavailable, "node_count=%d could not read %s", len(excludedNodes),
@@ -84,8 +84,8 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excludedNodes []model.
 	unitsByNode := map[model.Peer][]Unit{}
 	for index := range work.Units {
 		u := &work.Units[index]
-		node, found := f.placement.chooseNode(u, candidates)
-		if !found {
+		node, exists := f.placement.chooseNode(u, candidates)
+		if !exists {
 			return nil, model.Errorf(model.CodeUnavailable, "no reachable node has a copy of %s", u)
 		}
 		unitsByNode[node] = append(unitsByNode[node], *u)
@@ -149,16 +149,16 @@ func (f fanOut) getHedgeDelay(work *Task) time.Duration {
 }
 
 func (f fanOut) callNode(ctx context.Context, node model.Peer, work Task) ([]Response, error) {
-	var encoded []byte
+	var data []byte
 	var err error
 	if transport := f.options.Transport; node.ID == transport.Self().ID {
-		encoded, err = f.runLocal(ctx, &work)
+		data, err = f.runLocal(ctx, &work)
 	} else {
-		encoded, err = transport.Call(ctx, node, rpc.Bulk, TaskMethod, wire.Marshal(&work))
+		data, err = transport.Call(ctx, node, rpc.Bulk, TaskMethod, wire.Marshal(&work))
 	}
 	if err != nil {
 		return nil, err
 	}
-	payload, err := GetStatistics(ctx).mergeTrailer(encoded)
+	payload, err := GetStatistics(ctx).mergeTrailer(data)
 	return []Response{{work.Units, payload}}, err
 }

@@ -73,12 +73,12 @@ func (c candidate) computeScore(key uint64, isPreferred bool) uint64 {
 
 // chooseNode returns the best candidate that can read u: a node with a copy, or any node for an object.
 // A shard's leader is preferred, because it alone has the log range decoded.
-func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosen model.Peer, found bool) {
+func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer model.Peer, exists bool) {
 	state := p.catalog.State()
 	var bestScore uint64
 	consider := func(node candidate, key uint64, isPreferred bool) {
-		if score := node.computeScore(key, isPreferred); !found || score > bestScore {
-			chosen, bestScore, found = node.Peer, score, true
+		if score := node.computeScore(key, isPreferred); !exists || score > bestScore {
+			chosenPeer, bestScore, exists = node.Peer, score, true
 		}
 	}
 	if u.Part == 0 {
@@ -90,11 +90,11 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosen model.Pe
 				consider(node, uint64(u.Log.Shard), node.ID == replicas.Leader)
 			}
 		}
-		return chosen, found
+		return chosenPeer, exists
 	}
 	entry := u.FindEntry(state)
 	if entry == nil {
-		return chosen, false
+		return chosenPeer, false
 	}
 	hasObject := slices.ContainsFunc(entry.Locations, IsCold)
 	for _, node := range candidates {
@@ -105,5 +105,5 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosen model.Pe
 			consider(node, uint64(u.Part), hasCopy)
 		}
 	}
-	return chosen, found
+	return chosenPeer, exists
 }

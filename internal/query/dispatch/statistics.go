@@ -60,15 +60,15 @@ func (s *Statistics) AppendTrailer(payload []byte) []byte {
 }
 
 // mergeTrailer adds the counters at the end of a task's response and returns the payload before them.
-func (s *Statistics) mergeTrailer(encoded []byte) ([]byte, error) {
-	payloadBytes := len(encoded) - 8*int(counterCount)
+func (s *Statistics) mergeTrailer(data []byte) ([]byte, error) {
+	payloadBytes := len(data) - 8*int(counterCount)
 	if payloadBytes < 0 {
-		return nil, model.Errorf(model.CodeCorrupt, "task response of size_bytes=%d has no statistics", len(encoded))
+		return nil, model.Errorf(model.CodeCorrupt, "task response of size_bytes=%d has no statistics", len(data))
 	}
 	for counter := range counterCount {
-		s.Add(counter, int64(binary.LittleEndian.Uint64(encoded[payloadBytes+8*int(counter):])))
+		s.Add(counter, int64(binary.LittleEndian.Uint64(data[payloadBytes+8*int(counter):])))
 	}
-	return encoded[:payloadBytes:payloadBytes], nil
+	return data[:payloadBytes:payloadBytes], nil
 }
 
 // TrailerBytes is the spare capacity in which a payload takes its statistics without a copy.

@@ -36,8 +36,8 @@ func (l UnitList) MarshalBinary() ([]byte, error) {
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (l *UnitList) UnmarshalBinary(encoded []byte) error {
-	reader := wire.NewReader(encoded)
+func (l *UnitList) UnmarshalBinary(data []byte) error {
+	reader := wire.NewReader(data)
 	*l = make(UnitList, reader.ReadCount())
 	for index := range *l {
 		u := &(*l)[index]

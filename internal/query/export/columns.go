@@ -112,7 +112,7 @@ func (s *rowSplitter) splitRecord(row *query.Row) {
 	clear(s.cells)
 	start := len(s.text)
 	for name, value := range iterateMembers(row.JSON) {
-		if index, found := s.indexes[string(name)]; found {
+		if index, exists := s.indexes[string(name)]; exists {
 			s.cells[index] = value
 		} else {
 			s.text = append(append(append(append(s.text, ','), name...), ':'), value...)
@@ -183,9 +183,9 @@ func (s *rowSplitter) decodeText(value []byte) []byte {
 	}
 	start := len(s.text)
 	for remaining := value[1 : len(value)-1]; ; {
-		plain, escapedText, found := bytes.Cut(remaining, []byte{'\\'})
+		plain, escapedText, exists := bytes.Cut(remaining, []byte{'\\'})
 		s.text = append(s.text, plain...)
-		if !found {
+		if !exists {
 			return s.text[start:]
 		}
 		switch remaining = escapedText[1:]; escapedText[0] {

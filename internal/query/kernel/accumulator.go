@@ -129,7 +129,7 @@ func (a *accumulator) getSizeBytes() int64 {
 	const limbBytes = 32
 	sizeBytes := int64(8*len(a.counts) + 16*len(a.extremes) + (int(unsafe.Sizeof(exact.Sum{}))+limbBytes)*len(a.sums) +
 		int(unsafe.Sizeof(exact.Histogram{}))*len(a.histograms))
-	// A sample keeps the cost of an estimate independent of the number of groups.
+	// maxSampleCount keeps the cost of an estimate independent of the number of groups.
 	const maxSampleCount = 256
 	stride := len(a.histograms)/maxSampleCount + 1
 	for group := 0; group < len(a.histograms); group += stride {

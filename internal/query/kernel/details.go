@@ -89,15 +89,15 @@ func appendDetails(buffer []byte, source *block.Block, row int) []byte {
 	return appendMessageMembers(buffer, members, source.FindColumn(block.ColumnExtra, block.Bytes).GetRowBytes(row))
 }
 
-func appendMessageMembers(buffer []byte, members []member, encoded []byte) []byte {
-	if len(encoded) == 0 {
+func appendMessageMembers(buffer []byte, members []member, data []byte) []byte {
+	if len(data) == 0 {
 		return buffer
 	}
 	for _, m := range members {
 		start := len(buffer)
 		buffer = append(append(AppendJSONString(buffer, m.name), ':'), m.container[:len(m.container)/2]...)
 		valueStart := len(buffer)
-		for message := wire.NewMessage(encoded); message.Next(); {
+		for message := wire.NewMessage(data); message.Next(); {
 			if message.Tag>>3 != m.fieldNumber {
 				continue
 			}

@@ -115,7 +115,7 @@ func (e *Evaluator) addValue(value block.Value, derive deriveFunc) uint32 {
 
 func (e *Evaluator) resolveDictionary(column *block.Column, derive deriveFunc, rows []uint32) {
 	positions, valueIndexes := e.locate(column, rows)
-	// The table is all zeros between calls, so that a few rows of a large dictionary do not pay for clearing it.
+	// idsByCode is all zeros between calls, so that a few rows of a large dictionary do not pay for clearing it.
 	if len(e.idsByCode) < column.Dictionary.Len() {
 		e.idsByCode = make([]uint32, column.Dictionary.Len()*5/4)
 	}

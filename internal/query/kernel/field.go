@@ -90,7 +90,7 @@ func newEnumField(name, prefix string, names ...string) *field {
 }
 
 // newTextField returns a field whose value is text derived from the entries of a dictionary column. Empty text is null.
-func newTextField(name, column string, getText func(encoded []byte) []byte) *field {
+func newTextField(name, column string, getText func(data []byte) []byte) *field {
 	return newField(name, formatText, layer{column, func(storedValue block.Value, _ *[]byte) block.Value {
 		if text := getText(storedValue.Bytes); len(text) > 0 {
 			return newString(text)
@@ -190,7 +190,7 @@ var intrinsicFields = func() [model.SignalCount][]*field {
 // attributeList is a column whose values embed attributes.
 type attributeList struct {
 	column string
-	parse  func(encoded []byte) []block.Attribute
+	parse  func(data []byte) []block.Attribute
 }
 
 // findAttributeList returns the column that embeds the attribute fields with the given prefix. Span and log attributes
@@ -213,7 +213,7 @@ func newAttributeField(signal model.Signal, prefix, key string, isPath bool) *fi
 	if list, isEmbedded := findAttributeList(signal, prefix); isEmbedded {
 		result.layers = []layer{{list.column, func(storedValue block.Value, _ *[]byte) block.Value {
 			attributes := list.parse(storedValue.Bytes)
-			if value, found := block.FindAttribute(attributes, key); found &&
+			if value, exists := block.FindAttribute(attributes, key); exists &&
 				(isPath || slices.ContainsFunc(attributes, func(attribute block.Attribute) bool {
 					return attribute.Key == key
 				})) {
@@ -234,7 +234,7 @@ func newAttributeField(signal model.Signal, prefix, key string, isPath bool) *fi
 
 func newPathLayer(column, path string) layer {
 	return layer{column, func(storedValue block.Value, _ *[]byte) block.Value {
-		if value, found := storedValue.FindPath(path); found {
+		if value, exists := storedValue.FindPath(path); exists {
 			return value
 		}
 		return null
@@ -266,11 +266,11 @@ func parseField(signal model.Signal, name string) (*field, error) {
 		}
 	}
 	for _, prefix := range []string{block.AttributePrefix, resourcePrefix} {
-		if key, found := strings.CutPrefix(name, prefix); found {
+		if key, exists := strings.CutPrefix(name, prefix); exists {
 			return newAttributeField(signal, prefix, key, true), nil
 		}
 	}
-	if path, found := strings.CutPrefix(name, FieldBody+"."); found && signal == model.Logs {
+	if path, exists := strings.CutPrefix(name, FieldBody+"."); exists && signal == model.Logs {
 		return newField(name, formatAny, newPathLayer(block.ColumnBody, path)), nil
 	}
 	return nil, model.Errorf(model.CodeInvalidArgument,
@@ -282,8 +282,8 @@ func parseField(signal model.Signal, name string) (*field, error) {
 func (e *Evaluator) listAttributeFields(source *block.Block, rows []uint32, prefix string) []*field {
 	keys := map[string]struct{}{}
 	if list, isEmbedded := findAttributeList(source.Signal, prefix); isEmbedded {
-		for _, encoded := range e.resolve(newRawField(list.column), source, rows).values[1:] {
-			for _, attribute := range list.parse(encoded.Bytes) {
+		for _, encodedValue := range e.resolve(newRawField(list.column), source, rows).values[1:] {
+			for _, attribute := range list.parse(encodedValue.Bytes) {
 				keys[attribute.Key] = struct{}{}
 			}
 		}

@@ -145,14 +145,14 @@ func (e *Evaluator) matchVector(fieldValues vector, matchValue func(*block.Value
 
 // FilterEncoded removes from rows those whose value in a Bytes column, such as the origin, match rejects.
 func (e *Evaluator) FilterEncoded(
-	column string, match func(encoded []byte) bool, source *block.Block, rows []uint32,
+	column string, match func(data []byte) bool, source *block.Block, rows []uint32,
 ) []uint32 {
-	if found := source.FindColumn(column, block.Bytes); found != nil {
-		return compact(rows, e.matchDictionary(found, rows, false, func(encoded []byte) bool {
+	if foundColumn := source.FindColumn(column, block.Bytes); foundColumn != nil {
+		return compact(rows, e.matchDictionary(foundColumn, rows, false, func(data []byte) bool {
 			if e.Context != nil {
 				admission.YieldOrAbort(e.Context)
 			}
-			return match(encoded)
+			return match(data)
 		}))
 	}
 	return rows[:0]

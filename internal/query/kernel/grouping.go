@@ -72,8 +72,8 @@ func (g *grouping) splitGroups(suffixIDs []uint32, suffixes *block.Dictionary) {
 		idsByPair := make(map[uint64]uint32, max(g.keys.Len(), suffixCount))
 		for position, suffixID := range suffixIDs {
 			pair := uint64(ids[position])<<32 | uint64(suffixID)
-			id, found := idsByPair[pair]
-			if !found {
+			id, exists := idsByPair[pair]
+			if !exists {
 				id = g.addGroup(ids[position], suffixes.Get(suffixID))
 				idsByPair[pair] = id
 			}
@@ -108,10 +108,10 @@ func (g *grouping) splitByStep(times []int64, rows []uint32, stepNanos int64) {
 	var id uint32
 	for position, row := range rows {
 		if position == 0 || uint64(times[row]-start) >= uint64(stepNanos) {
-			var found bool
+			var exists bool
 			start = model.FloorTime(times[row], stepNanos)
-			id, found = idsByStart[start]
-			if !found {
+			id, exists = idsByStart[start]
+			if !exists {
 				suffixes.Data = appendKeyStep(suffixes.Data, start)
 				id = suffixes.Append(nil)
 				idsByStart[start] = id
@@ -290,13 +290,13 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 		if slices.ContainsFunc(g.inputs, func(input measureInput) bool { return len(input.values) > 0 }) {
 			g.sortByGroup(g.ids)
 		}
-		encoded, first := appendPartialKeys(g.partial[:0], &g.keys, block.GetRowSequence(len(g.ends)), a.kindCount),
+		data, first := appendPartialKeys(g.partial[:0], &g.keys, block.GetRowSequence(len(g.ends)), a.kindCount),
 			uint32(0)
 		for group, end := range g.ends {
 			for index := range g.accumulators {
 				state := &g.accumulators[index]
 				if state.kindIndex < 0 && weights == nil { // The state of a count of all rows.
-					encoded = binary.AppendUvarint(encoded, uint64(end-first))
+					data = binary.AppendUvarint(data, uint64(end-first))
 					continue
 				}
 				g.values = g.values[:0]
@@ -307,11 +307,11 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 				state.removeGroups()
 				state.addGroup()
 				state.add(0, state.getInputKind(kinds), end-first, g.values)
-				encoded = state.appendEncoded(encoded, 0)
+				data = state.appendEncoded(data, 0)
 			}
 			first = end
 		}
-		partial, g.partial = append(partial, encoded...), encoded
+		partial, g.partial = append(partial, data...), data
 	})
 	return partial
 }

@@ -25,8 +25,8 @@ type Row struct {
 func (r Row) MarshalJSON() ([]byte, error) { return r.JSON, nil }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (r *Row) UnmarshalJSON(encoded []byte) error {
-	*r = Row{JSON: bytes.Clone(encoded)}
+func (r *Row) UnmarshalJSON(data []byte) error {
+	*r = Row{JSON: bytes.Clone(data)}
 	return nil
 }
 
@@ -88,20 +88,20 @@ func (t *Table) buildRows(groups []uint32) []Row {
 	}
 	rows, previous := make([]Row, len(groups)), make([]rowMember, 1+memberCount)
 	values, members := make([]float64, len(groups)*valueCount), make([]any, len(groups)*memberCount)
-	encoded, ends := t.encoded[:0], make([]int, len(groups))
+	data, ends := t.encoded[:0], make([]int, len(groups))
 	for index, group := range groups {
 		row := &rows[index]
 		row.Values, values = values[:valueCount:valueCount], values[valueCount:]
 		row.Group, members = members[:0:memberCount], members[memberCount:]
-		if cap(encoded)-len(encoded) < len(encoded)/(index+1) { // Doubling copies less than append.
-			encoded = slices.Grow(encoded, len(encoded))
+		if cap(data)-len(data) < len(data)/(index+1) { // Doubling copies less than append.
+			data = slices.Grow(data, len(data))
 		}
-		encoded = t.appendGroupJSON(encoded, group, row, previous)
-		ends[index] = len(encoded)
+		data = t.appendGroupJSON(data, group, row, previous)
+		ends[index] = len(data)
 	}
-	t.encoded, encoded = encoded, bytes.Clone(encoded)
+	t.encoded, data = data, bytes.Clone(data)
 	for index, start := 0, 0; index < len(rows); index++ {
-		rows[index].JSON, start = encoded[start:ends[index]:ends[index]], ends[index]
+		rows[index].JSON, start = data[start:ends[index]:ends[index]], ends[index]
 	}
 	return rows
 }
@@ -118,19 +118,19 @@ func (t *Table) appendGroupJSON(buffer []byte, group uint32, row *Row, previous 
 		buffer, key = append(append(buffer, step.json...), ','), key[8:]
 	}
 	dimensions := t.aggregation.dimensions
-	var encoded []byte
+	var data []byte
 	if t.aggregation.IsWildcard() {
-		encoded, key = splitKey(key)
-		dimensions, previous[1].encoded = []*field{{name: decodeKeyValue(encoded).String()}}, nil
+		data, key = splitKey(key)
+		dimensions, previous[1].encoded = []*field{{name: decodeKeyValue(data).String()}}, nil
 		row.Group = append(row.Group, dimensions[0].name)
 	}
 	buffer = append(buffer, `"group":{`...)
 	for index, dimension := range dimensions {
 		member := &previous[1+index]
-		encoded, key = splitKey(key)
-		if !bytes.Equal(member.encoded, encoded) {
-			value := decodeKeyValue(encoded)
-			*member = rowMember{encoded, dimension.appendMember(member.json[:0], value), convertToGo(value)}
+		data, key = splitKey(key)
+		if !bytes.Equal(member.encoded, data) {
+			value := decodeKeyValue(data)
+			*member = rowMember{data, dimension.appendMember(member.json[:0], value), convertToGo(value)}
 		}
 		buffer, row.Group = append(buffer, member.json...), append(row.Group, member.value)
 	}

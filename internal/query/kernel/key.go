@@ -80,36 +80,36 @@ func splitKey(key []byte) (first, remainder []byte) {
 }
 
 // decodeKeyValue decodes the first result of splitKey.
-func decodeKeyValue(encoded []byte) block.Value {
+func decodeKeyValue(data []byte) block.Value {
 	switch {
-	case len(encoded) == 1 && (encoded[0] == tagFalse || encoded[0] == tagTrue):
-		return block.NewBool(encoded[0] == tagTrue)
-	case len(encoded) == 1+numberSizeBytes && encoded[0] == tagNumber:
-		return decodeKeyNumber(encoded[1:])
-	case len(encoded) < 3:
+	case len(data) == 1 && (data[0] == tagFalse || data[0] == tagTrue):
+		return block.NewBool(data[0] == tagTrue)
+	case len(data) == 1+numberSizeBytes && data[0] == tagNumber:
+		return decodeKeyNumber(data[1:])
+	case len(data) < 3:
 		return null
 	}
-	value := newString(encoded[1 : len(encoded)-2])
+	value := newString(data[1 : len(data)-2])
 	if bytes.IndexByte(value.Bytes, 0) >= 0 {
 		value.Bytes = bytes.ReplaceAll(value.Bytes, []byte{0, 0xff}, []byte{0})
 	}
-	if encoded[0] == tagNested {
+	if data[0] == tagNested {
 		value.Type = block.Nested
 	}
 	return value
 }
 
-func decodeKeyNumber(encoded []byte) block.Value {
-	sortable := binary.BigEndian.Uint64(encoded)
+func decodeKeyNumber(data []byte) block.Value {
+	sortable := binary.BigEndian.Uint64(data)
 	if sortable&signBit == 0 {
 		sortable = ^sortable
 	} else {
 		sortable &^= signBit
 	}
 	roundedValue, roundingError := math.Float64frombits(sortable),
-		int64(binary.BigEndian.Uint16(encoded[8:]))-errorOffset
+		int64(binary.BigEndian.Uint16(data[8:]))-errorOffset
 	switch {
-	case encoded[10] == 1:
+	case data[10] == 1:
 		return block.NewFloat(roundedValue)
 	case roundedValue >= 1<<63:
 		return block.NewInt(roundingError + 1 + math.MaxInt64)
@@ -135,7 +135,7 @@ func (s *keySet) reset() {
 }
 
 // find returns the number of key. If there is none, slot is the argument for insert.
-func (s *keySet) find(key []byte) (number uint32, slot uint64, found bool) {
+func (s *keySet) find(key []byte) (number uint32, slot uint64, exists bool) {
 	if s.slots == nil {
 		s.reset()
 	}
@@ -205,8 +205,8 @@ func (s *keySet) insert(key []byte, slot uint64) uint32 {
 }
 
 func (s *keySet) findOrInsert(key []byte) uint32 {
-	number, slot, found := s.find(key)
-	if !found {
+	number, slot, exists := s.find(key)
+	if !exists {
 		number = s.insert(key, slot)
 	}
 	return number

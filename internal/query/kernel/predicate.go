@@ -342,7 +342,7 @@ func matchOrdered[Value any](p *Predicate, literals []Value, value Value, compar
 	case 1:
 		return p.acceptedOrders[compare(value, literals[0])+1]
 	default:
-		_, found := slices.BinarySearchFunc(literals, value, compare)
-		return found
+		_, exists := slices.BinarySearchFunc(literals, value, compare)
+		return exists
 	}
 }

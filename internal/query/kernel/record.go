@@ -80,17 +80,17 @@ func (p *Projection) ListColumns() []string {
 
 // VisitRecords calls visit with the key and the JSON object of each row, which are valid only during the call.
 // Null fields are omitted.
-func (e *Evaluator) VisitRecords(p *Projection, source *block.Block, rows []uint32, visit func(key, encoded []byte)) {
+func (e *Evaluator) VisitRecords(p *Projection, source *block.Block, rows []uint32, visit func(key, data []byte)) {
 	const batchRowCount = 256 // The records of a batch grow column by column, in reused buffers.
 	var key []byte
 	for batch := range slices.Chunk(rows, batchRowCount) {
 		e.records = block.Resize(e.records, len(batch))
 		e.encodeBatch(p, source, batch, e.records)
 		prefixes := e.BuildKeyPrefixes(source, batch)
-		for position, encoded := range e.records {
-			hash := xxh3.Hash128(encoded).Bytes()
+		for position, data := range e.records {
+			hash := xxh3.Hash128(data).Bytes()
 			key = append(append(key[:0], prefixes.Get(uint32(position))...), hash[:]...)
-			visit(key, encoded)
+			visit(key, data)
 		}
 	}
 }
@@ -132,8 +132,8 @@ func (e *Evaluator) appendAttributes(records [][]byte, source *block.Block, rows
 	for _, prefix := range []string{resourcePrefix, block.AttributePrefix} {
 		if list, isEmbedded := findAttributeList(source.Signal, prefix); isEmbedded {
 			e.appendMembers(records, e.resolve(newRawField(list.column), source, rows),
-				func(buffer []byte, encoded block.Value) []byte {
-					return appendAttributeMembers(buffer, prefix, list.parse(encoded.Bytes))
+				func(buffer []byte, encodedValue block.Value) []byte {
+					return appendAttributeMembers(buffer, prefix, list.parse(encodedValue.Bytes))
 				})
 		}
 	}

@@ -31,7 +31,7 @@ func (s *Selection[Element]) Add(element Element) bool {
 }
 
 // GetBound returns an element that no selected one exceeds, once there are limit of them. It is exact after List.
-func (s *Selection[Element]) GetBound() (bound Element, found bool) {
+func (s *Selection[Element]) GetBound() (bound Element, exists bool) {
 	if !s.isFull && len(s.List()) < s.limit {
 		return bound, false
 	}

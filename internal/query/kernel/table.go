@@ -88,8 +88,8 @@ func (t *Table) internKey(key []byte) uint32 {
 		}
 		return t.discardedGroup - 1
 	}
-	group, slot, found := t.groups.find(key)
-	if found {
+	group, slot, exists := t.groups.find(key)
+	if exists {
 		return group
 	}
 	if t.aggregation.IsWildcard() {
@@ -171,13 +171,13 @@ func (t *Table) EncodePartial(spareBytes int) []byte {
 
 // encodeGroups sets t.encoded to a partial result.
 func (t *Table) encodeGroups(groups []uint32) {
-	encoded := appendPartialKeys(t.encoded[:0], &t.groups.keys, groups, 0)
+	data := appendPartialKeys(t.encoded[:0], &t.groups.keys, groups, 0)
 	for _, group := range groups {
 		for index := range t.accumulators {
-			encoded = t.accumulators[index].appendEncoded(encoded, group)
+			data = t.accumulators[index].appendEncoded(data, group)
 		}
 	}
-	t.encoded = encoded
+	t.encoded = data
 }
 
 // appendPartialKeys appends the start of a partial result: the size of its keys, and those without their last

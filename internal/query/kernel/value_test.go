@@ -14,11 +14,11 @@ func TestAppendJSONStringRoundTrips(t *testing.T) {
 		"\x7f", "é", "€", "\xff", "\xa2", "\xe2\x82"})
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(pieces).Draw(t, "pieces"), "")
-		encoded := AppendJSONString(nil, text)
+		data := AppendJSONString(nil, text)
 		var actual string
-		if err := json.Unmarshal(encoded, &actual); err != nil || !utf8.Valid(encoded) ||
+		if err := json.Unmarshal(data, &actual); err != nil || !utf8.Valid(data) ||
 			actual != string([]rune(text)) {
-			t.Fatalf("text=%q is encoded as %q: err=%v", text, encoded, err)
+			t.Fatalf("text=%q is encoded as %q: err=%v", text, data, err)
 		}
 	})
 }

@@ -89,15 +89,15 @@ func (w *worker) getAggregateKey(c *chunk) cacheKey {
 	if members == nil {
 		key.kind, key.computation, members = entryPartial, w.program.partialHash, []chunk{*c}
 	}
-	var encoded []byte
+	var data []byte
 	for index := range members {
 		for _, rows := range members[index].rowRanges {
 			for _, number := range [...]int{members[index].blockIndex, rows.first, rows.end} {
-				encoded = binary.AppendUvarint(encoded, uint64(number))
+				data = binary.AppendUvarint(data, uint64(number))
 			}
 		}
 	}
-	key.variant = string(encoded)
+	key.variant = string(data)
 	return key
 }
 

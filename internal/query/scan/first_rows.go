@@ -22,7 +22,7 @@ func NewFirstRanks(limit int) FirstRanks {
 
 // GetLast returns a rank that none of the first rows exceeds. It is exact after List.
 func (f FirstRanks) GetLast() int64 {
-	if last, found := f.GetBound(); found {
+	if last, exists := f.GetBound(); exists {
 		return last
 	}
 	return math.MaxInt64

@@ -67,9 +67,9 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 		}
 	}
 	if p.selector.Narrow != nil {
-		shared := source
-		shared.SelectorArgument = p.selector.SharedArgument
-		p.hash = xxh3.Hash128(wire.Marshal(shared))
+		sharedShape := source
+		sharedShape.SelectorArgument = p.selector.SharedArgument
+		p.hash = xxh3.Hash128(wire.Marshal(sharedShape))
 	}
 	p.filterColumns = append(p.filterColumns, p.selector.FilterColumns...)
 	if p.selector.MatchOrigin != nil || source.Distinct {
@@ -130,6 +130,6 @@ func hashAggregate(source Shape) (partialHash, indexHash xxh3.Uint128) {
 	source.Conditions = slices.DeleteFunc(slices.Clone(source.Conditions), func(condition kernel.Condition) bool {
 		return condition.Field == kernel.FieldService
 	})
-	encoded := wire.Marshal(source)
-	return xxh3.Hash128(binary.AppendVarint(encoded, stepNanos)), xxh3.Hash128(encoded)
+	data := wire.Marshal(source)
+	return xxh3.Hash128(binary.AppendVarint(data, stepNanos)), xxh3.Hash128(data)
 }

@@ -67,7 +67,7 @@ func findBlocks(blocks []part.BlockInfo, tenant string, signal model.Signal, ser
 
 // MatchService reports whether p can select rows of service.
 func (p *Program) MatchService(service string) bool {
-	if _, found := slices.BinarySearch(p.Services, service); !found && len(p.Services) > 0 {
+	if _, exists := slices.BinarySearch(p.Services, service); !exists && len(p.Services) > 0 {
 		return false
 	}
 	if p.selector.MatchService != nil && !p.selector.MatchService(service) {

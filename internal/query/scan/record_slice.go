@@ -68,11 +68,11 @@ func (w *worker) readSlice(ctx context.Context) ([]byte, error) {
 		defer groupBufferPool.Put(buffers)
 		buffers.records = buffers.records[:0]
 		var retainedBytes int64
-		evaluator.VisitRecords(w.program.projection, source, rows, func(key, encoded []byte) {
+		evaluator.VisitRecords(w.program.projection, source, rows, func(key, data []byte) {
 			if len(buffers.records) >= groupBytes {
 				retainedBytes += response.addGroup(buffers)
 			}
-			buffers.records = appendRecord(buffers.records, key, encoded)
+			buffers.records = appendRecord(buffers.records, key, data)
 		})
 		return w.memory.Reserve(2 * (retainedBytes + response.addGroup(buffers)))
 	})

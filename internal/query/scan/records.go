@@ -13,8 +13,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-func appendRecord(buffer, key, encoded []byte) []byte {
-	return wire.AppendBytes(wire.AppendBytes(buffer, key), encoded)
+func appendRecord(buffer, key, data []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(buffer, key), data)
 }
 
 // EncodeRecords returns the payload of records.
@@ -34,8 +34,8 @@ func EncodeRecords(records []kernel.Record) []byte {
 func DecodeRecords(payload []byte, visit func(kernel.Record)) error {
 	reader := wire.NewReader(payload)
 	for len(reader.Remaining()) > 0 {
-		if key, encoded := reader.ReadBytes(), reader.ReadBytes(); len(key) >= kernel.MinRecordKeyBytes {
-			visit(kernel.Record{TimeNanos: kernel.GetKeyTime(key), Key: key, Encoded: encoded})
+		if key, data := reader.ReadBytes(), reader.ReadBytes(); len(key) >= kernel.MinRecordKeyBytes {
+			visit(kernel.Record{TimeNanos: kernel.GetKeyTime(key), Key: key, Encoded: data})
 		} else {
 			reader.Fail()
 		}
@@ -107,8 +107,8 @@ func (w *worker) buildRecords(ctx context.Context, evaluator *kernel.Evaluator, 
 		return nil, err
 	}
 	records := make([]kernel.Record, 0, len(rows))
-	evaluator.VisitRecords(w.program.projection, source, rows, func(key, encoded []byte) {
-		buffer := append(append(make([]byte, 0, len(key)+len(encoded)), key...), encoded...)
+	evaluator.VisitRecords(w.program.projection, source, rows, func(key, data []byte) {
+		buffer := append(append(make([]byte, 0, len(key)+len(data)), key...), data...)
 		records = append(records, kernel.Record{
 			TimeNanos: kernel.GetKeyTime(key), Key: buffer[:len(key):len(key)], Encoded: buffer[len(key):],
 		})

@@ -177,7 +177,7 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 			return s.Reduce(selection.withRuns(result.clipRuns(runs, s.Ranges[0])), result.points), nil
 		}
 	}
-	return s.getScanResult(ctx, c, func(ctx context.Context) (encoded []byte, err error) {
+	return s.getScanResult(ctx, c, func(ctx context.Context) (data []byte, err error) {
 		err = c.reader.VisitRuns(ctx, c.blockIndex, columns, runs, func(points *block.Block) {
 			s.statistics.Add(dispatch.CounterScannedRows, int64(points.RowCount))
 			rows := block.GetRowSequence(points.RowCount)
@@ -188,9 +188,9 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 			if len(rows) < points.RowCount {
 				points = points.Take(rows)
 			}
-			encoded = s.Reduce(selection.withRuns(renumberRuns(runs, rows)), points)
+			data = s.Reduce(selection.withRuns(renumberRuns(runs, rows)), points)
 		})
-		return encoded, err
+		return data, err
 	})
 }
 

@@ -136,10 +136,10 @@ func (x *indexedRows) ListResources() (resources block.Dictionary, protocols []p
 		protocol := part.GetProtocol(block.ParseSeries(x.series.Dictionary.Get(schema.FirstSeries)))
 		x.visitSpans(schema, func(_, _ int, origin uint32) { byOrigin[origin] |= protocol })
 	}
-	for origin, found := range byOrigin {
-		if found != 0 {
+	for origin, foundProtocols := range byOrigin {
+		if foundProtocols != 0 {
 			resources.Append(block.GetOriginResource(x.origins.Dictionary.Get(uint32(origin))))
-			protocols = append(protocols, found)
+			protocols = append(protocols, foundProtocols)
 		}
 	}
 	return resources, protocols, nil

@@ -35,10 +35,10 @@ func (p *scanProgress) claimChunk(c *chunk, isLogRange bool) bool {
 	return true
 }
 
-func (p *scanProgress) addBlock(encoded []byte) {
+func (p *scanProgress) addBlock(data []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.blocks, p.sizeBytes = append(p.blocks, encoded), p.sizeBytes+len(encoded)
+	p.blocks, p.sizeBytes = append(p.blocks, data), p.sizeBytes+len(data)
 }
 
 // scan answers KindScan with the unread blocks of each unit, and then the selected rows of the others.
@@ -48,15 +48,15 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	progress := scanProgress{isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units))}
-	addResult := func(encoded []byte, err error) error {
-		if err != nil || len(encoded) == 0 {
+	addResult := func(data []byte, err error) error {
+		if err != nil || len(data) == 0 {
 			return err
 		}
 		if narrow := w.program.selector.Narrow; narrow != nil {
-			encoded = narrow(encoded)
+			data = narrow(data)
 		}
-		progress.addBlock(encoded)
-		return w.memory.Reserve(2 * int64(len(encoded)))
+		progress.addBlock(data)
+		return w.memory.Reserve(2 * int64(len(data)))
 	}
 	scanChunk := w.scanChunk
 	if w.program.selector.Runs != nil {
@@ -70,10 +70,10 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 	uncachedChunks := chunks[:0]
 	for index := range chunks { // A cached result costs less than starting a goroutine.
 		c := &chunks[index]
-		if encoded, isCached := w.findScanResult(c); !isCached {
+		if data, isCached := w.findScanResult(c); !isCached {
 			uncachedChunks = append(uncachedChunks, *c)
 		} else if progress.claimChunk(c, w.Units[c.unitIndex].Part == 0) {
-			if err := addResult(encoded, nil); err != nil {
+			if err := addResult(data, nil); err != nil {
 				return nil, err
 			}
 		}
@@ -95,8 +95,8 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 			payload = binary.AppendUvarint(payload, uint64(blockIndex))
 		}
 	}
-	for _, encoded := range progress.blocks {
-		payload = wire.AppendBytes(payload, encoded)
+	for _, data := range progress.blocks {
+		payload = wire.AppendBytes(payload, data)
 	}
 	return payload, nil
 }
@@ -108,11 +108,11 @@ func (w *worker) getScanKey(c *chunk) cacheKey {
 	}
 }
 
-func (w *worker) findScanResult(c *chunk) (encoded []byte, isCached bool) {
+func (w *worker) findScanResult(c *chunk) (data []byte, isCached bool) {
 	if c.memtable == nil {
-		encoded, isCached = w.findCached(w.getScanKey(c)).([]byte)
+		data, isCached = w.findCached(w.getScanKey(c)).([]byte)
 	}
-	return encoded, isCached
+	return data, isCached
 }
 
 // getScanResult caches the result of compute for a part, because a few seconds of rows cost as much to decode as their

@@ -25,7 +25,8 @@ type Selector struct {
 	// MatchOrigin selects. It must not modify partial, and MatchService must be nil.
 	Narrow         func(partial []byte) []byte
 	SharedArgument []byte
-	// Runs replaces all of these in a scan of metrics. The request's filter then only prunes, and must be on the service.
+	// Runs replaces all of these in a scan of metrics. The request's filter then only prunes, and must be on the
+	// service.
 	Runs *RunSelector
 }
 
@@ -35,8 +36,8 @@ func (e *Executor) RegisterSelector(name string, compile func(argument []byte) (
 }
 
 func (e *Executor) compileSelector(name string, argument []byte) (Selector, error) {
-	compile, found := e.selectors.Load(name)
-	if !found {
+	compile, exists := e.selectors.Load(name)
+	if !exists {
 		return Selector{}, model.Errorf(model.CodeUnavailable, "selector=%q is not registered on this node", name)
 	}
 	return compile.(func([]byte) (Selector, error))(argument)
