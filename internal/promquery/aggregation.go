@@ -106,8 +106,8 @@ func (t *groupTable) findOrAddGroup(origin *target, o *output) (*group, error) {
 	t.visitGroupLabels(origin, o, func(name, value string) {
 		t.key = wire.AppendBytes(wire.AppendBytes(t.key, name), value)
 	})
-	if found := t.groups[string(t.key)]; found != nil {
-		return found, nil
+	if foundGroup := t.groups[string(t.key)]; foundGroup != nil {
+		return foundGroup, nil
 	}
 	// The result's points need less than its cells, which are garbage by then.
 	if err := t.reader.reserveBytes(t.stepCount*bytesPerCell + bytesPerGroup); err != nil {

@@ -32,8 +32,8 @@ func appendFrames(buffer []byte, frames *pack.FrameWriter) []byte {
 	return append(wire.AppendBytes(buffer, frames.Control), frames.Bits...)
 }
 
-func openFrames(encoded []byte) pack.FrameReader {
-	reader := wire.NewReader(encoded)
+func openFrames(data []byte) pack.FrameReader {
+	reader := wire.NewReader(data)
 	return pack.FrameReader{Control: wire.NewReader(reader.ReadBytes()), Bits: reader}
 }
 
@@ -80,27 +80,27 @@ func newChunkWriter(table *block.RunTable) *chunkWriter {
 
 // addChunk appends a chunk of the output o of run. The times of a result's chunks are all empty, or none is.
 func (w *chunkWriter) addChunk(run block.SeriesRun, o *output, times []int64, payload []byte) {
-	encoded := w.series.appendEntry(w.resources.appendEntry(w.encoded, run.Resource), run.Series)
+	data := w.series.appendEntry(w.resources.appendEntry(w.encoded, run.Resource), run.Series)
 	switch o.component { //nolint:exhaustive // Only these two have more than an index.
 	case componentTargetInfo:
-		encoded = append(encoded, 0)
+		data = append(data, 0)
 	case componentQuantile:
-		encoded = binary.LittleEndian.AppendUint64(binary.AppendUvarint(encoded, uint64(o.index+1)),
+		data = binary.LittleEndian.AppendUint64(binary.AppendUvarint(data, uint64(o.index+1)),
 			math.Float64bits(o.quantile))
 	default:
-		encoded = binary.AppendUvarint(encoded, uint64(o.index+1))
+		data = binary.AppendUvarint(data, uint64(o.index+1))
 	}
 	if slices.Equal(times, w.previousTimes) {
-		encoded = append(encoded, 0)
+		data = append(data, 0)
 	} else {
 		w.previousTimes = append(w.previousTimes[:0], times...)
 		w.frames.Reset()
 		w.frames.AppendInts(times)
 		w.scratch = appendFrames(w.scratch[:0], &w.frames)
-		encoded = wire.AppendBytes(binary.AppendVarint(binary.AppendUvarint(encoded, uint64(len(times))), times[0]),
+		data = wire.AppendBytes(binary.AppendVarint(binary.AppendUvarint(data, uint64(len(times))), times[0]),
 			w.scratch)
 	}
-	w.encoded, w.chunkCount = wire.AppendBytes(encoded, payload), w.chunkCount+1
+	w.encoded, w.chunkCount = wire.AppendBytes(data, payload), w.chunkCount+1
 }
 
 // finish invalidates w. It returns nil if there is no chunk.

@@ -74,11 +74,11 @@ func (p *digestPartition) addChunks(chunks []chunk, order []hashedChunk) error {
 		groups, err := p.findOutputGroups(first, outputIndexes)
 		for index := 0; index < len(members) && err == nil; index++ {
 			source := &chunks[members[index].index]
-			sourceIndexes, encoded := splitDigest(source)
-			if len(encoded) == 0 || !bytes.Equal(sourceIndexes, outputIndexes) || !haveSameSeries(source, first) {
+			sourceIndexes, data := splitDigest(source)
+			if len(data) == 0 || !bytes.Equal(sourceIndexes, outputIndexes) || !haveSameSeries(source, first) {
 				return errUnsupported
 			}
-			p.segments, err = appendDecodedSegments(p.segments, encoded, len(groups))
+			p.segments, err = appendDecodedSegments(p.segments, data, len(groups))
 		}
 		if err != nil {
 			return storageError{err}
@@ -121,9 +121,9 @@ func (p *digestPartition) addRates(groups []*group) error {
 	for position, destination := range groups {
 		values := p.values[:0]
 		for index := range segments {
-			encoded := segments[index].values
-			for offset := 8 * position; offset < len(encoded); offset += 8 * len(groups) {
-				values = append(values, int64(binary.LittleEndian.Uint64(encoded[offset:])))
+			data := segments[index].values
+			for offset := 8 * position; offset < len(data); offset += 8 * len(groups) {
+				values = append(values, int64(binary.LittleEndian.Uint64(data[offset:])))
 			}
 		}
 		p.values = values

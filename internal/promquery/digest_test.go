@@ -99,13 +99,13 @@ func TestDigestsGiveTheResultsOfSamples(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			rows := blocktest.Build(testTenant, model.Metrics, drawCounterRows(random, testCase.modifyRow)...)
-			merged, mixed := newTestStore(), newTestStore(rows.Slice(rows.RowCount/2, rows.RowCount))
-			if err := errors.Join(merged.AddPart(false, rows),
-				mixed.AddPart(false, rows.Slice(0, rows.RowCount/2))); err != nil {
+			mergedStore, mixedStore := newTestStore(), newTestStore(rows.Slice(rows.RowCount/2, rows.RowCount))
+			if err := errors.Join(mergedStore.AddPart(false, rows),
+				mixedStore.AddPart(false, rows.Slice(0, rows.RowCount/2))); err != nil {
 				t.Fatal(err)
 			}
-			engines, neededSamples := []*Engine{newTestEngine(newTestStore(rows)), newTestEngine(merged),
-				newTestEngine(mixed)}, false
+			engines, neededSamples := []*Engine{newTestEngine(newTestStore(rows)), newTestEngine(mergedStore),
+				newTestEngine(mixedStore)}, false
 			for index := range 150 {
 				text := fmt.Sprintf([]string{
 					"sum by (instance, le) (rate(latency_bucket[%ds]))", `min(increase(latency_bucket{le!="1"}[%ds]))`,

@@ -38,9 +38,10 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 		for _, source := range element.(*storedSeries).chunks {
 			payload := wire.NewReader(source.payload)
 			for range payload.ReadCount() {
-				if found := convertExemplar(payload.ReadBytes(),
-					source.output.family.series.RemoteWrite); found.Ts >= selection.Start && found.Ts <= selection.End {
-					exemplars = append(exemplars, found)
+				if foundExemplar := convertExemplar(payload.ReadBytes(),
+					source.output.family.series.RemoteWrite); foundExemplar.Ts >= selection.Start &&
+					foundExemplar.Ts <= selection.End {
+					exemplars = append(exemplars, foundExemplar)
 				}
 			}
 			if err := payload.Err(); err != nil {
@@ -73,8 +74,8 @@ func (s *selector) encodeExemplars(table *block.RunTable, points *block.Block) [
 		for _, o := range metricFamily.matching {
 			if exemplars := byOutput[o]; len(exemplars) > 0 {
 				payload := binary.AppendUvarint(nil, uint64(len(exemplars)))
-				for _, encoded := range exemplars {
-					payload = wire.AppendBytes(payload, encoded)
+				for _, data := range exemplars {
+					payload = wire.AppendBytes(payload, data)
 				}
 				writer.addChunk(run, o, nil, payload)
 			}
@@ -93,10 +94,10 @@ func (f *family) findExemplarOutput(value float64) *output {
 	return nil
 }
 
-func convertExemplar(encoded []byte, keepsKeys bool) exemplar.Exemplar {
+func convertExemplar(data []byte, keepsKeys bool) exemplar.Exemplar {
 	result := exemplar.Exemplar{HasTs: true}
-	builder := labels.NewBuilder(labels.New(translateAttributes(block.ParseAttributes(encoded, 7), keepsKeys)...))
-	for message := wire.NewMessage(encoded); message.Next(); {
+	builder := labels.NewBuilder(labels.New(translateAttributes(block.ParseAttributes(data, 7), keepsKeys)...))
+	for message := wire.NewMessage(data); message.Next(); {
 		switch message.Tag {
 		case 2<<3 | wire.Fixed64:
 			result.Ts = floorMillis(int64(message.Scalar))

@@ -58,8 +58,8 @@ var (
 	}()
 )
 
-func translateSeries(encoded []byte) *family {
-	result := newFamily(block.ParseSeries(encoded))
+func translateSeries(data []byte) *family {
+	result := newFamily(block.ParseSeries(data))
 	result.canHaveMetadataLabels = slices.ContainsFunc(result.labels, func(label labels.Label) bool {
 		return slices.Contains(metadataLabels, label.Name)
 	})

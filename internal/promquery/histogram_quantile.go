@@ -86,8 +86,8 @@ func groupBuckets(input promql.Matrix) ([]classicHistogram, error) {
 			return nil, errUnsupported
 		}
 		key = series.Metric.BytesWithoutLabels(key, labels.BucketLabel)
-		index, found := indexes[string(key)]
-		if !found {
+		index, exists := indexes[string(key)]
+		if !exists {
 			index, indexes[string(key)] = len(histograms), len(histograms)
 			histograms = append(histograms,
 				classicHistogram{labels: series.Metric.MatchLabels(false, labels.BucketLabel)})

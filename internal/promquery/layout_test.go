@@ -63,8 +63,8 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 			continue
 		}
 		var outputs []*output
-		stored := familyCache.Get(source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
-		for _, o := range stored.outputs {
+		storedFamily := familyCache.Get(source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
+		for _, o := range storedFamily.outputs {
 			if o.component != componentQuantile {
 				outputs = append(outputs, &o)
 				continue
@@ -73,7 +73,7 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 				outputs = append(outputs, o.withQuantile(quantile))
 			}
 		}
-		if findRequiredValue(matchers, nameLabel) == targetInfo && !stored.series.RemoteWrite {
+		if findRequiredValue(matchers, nameLabel) == targetInfo && !storedFamily.series.RemoteWrite {
 			outputs = []*output{&targetInfoFamily.outputs[0]}
 		}
 		for _, o := range outputs {
@@ -133,15 +133,17 @@ func TestMemtablesAndPartsGiveTheSameAnswers(t *testing.T) {
 		for index, row := range flushedRows {
 			row["log_index"] = 1 + min(index/third, 1) // The cut is 1.
 		}
-		flushed := blocktest.Build(testTenant, model.Metrics, flushedRows...)
-		inMemory, merged, mixed := newTestStore(source), newTestStore(), newTestStore(source.Slice(third, 2*third))
-		for _, err := range []error{merged.AddPart(false, source), mixed.AddPart(true, flushed),
-			mixed.AddPart(false, source.Slice(2*third, len(rows)))} {
+		flushedBlock := blocktest.Build(testTenant, model.Metrics, flushedRows...)
+		inMemory := newTestStore(source)
+		mergedStore := newTestStore()
+		mixedStore := newTestStore(source.Slice(third, 2*third))
+		for _, err := range []error{mergedStore.AddPart(false, source), mixedStore.AddPart(true, flushedBlock),
+			mixedStore.AddPart(false, source.Slice(2*third, len(rows)))} {
 			if err != nil {
 				t.Fatal(err)
 			}
 		}
-		compareEngines(t, source, newTestEngine(inMemory), newTestEngine(merged), newTestEngine(mixed))
+		compareEngines(t, source, newTestEngine(inMemory), newTestEngine(mergedStore), newTestEngine(mixedStore))
 	}
 }
 

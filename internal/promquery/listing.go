@@ -67,7 +67,7 @@ func (r *Reader) scanStrings(ctx context.Context, selection Selection, argument 
 			reader, addedBytes := wire.NewReader(partial), 0
 			for len(reader.Remaining()) > 0 {
 				text := reader.ReadBytes()
-				if _, found := union[string(text)]; !found {
+				if _, exists := union[string(text)]; !exists {
 					union[string(text)], addedBytes = struct{}{}, addedBytes+len(text)+entryOverheadBytes
 				}
 			}

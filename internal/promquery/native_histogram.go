@@ -63,9 +63,9 @@ func decodeSint32(value uint64) int32 { return int32(uint32(value)>>1) ^ -int32(
 
 // convertBuckets converts OTLP Buckets to a schema. A bucket that is wider than the schema's widest keeps its upper
 // bound.
-func convertBuckets(encoded []byte, scale, schema int32) (spans []histogram.Span, counts []float64) {
+func convertBuckets(data []byte, scale, schema int32) (spans []histogram.Span, counts []float64) {
 	var index, previous int64
-	for message := wire.NewMessage(encoded); message.Next(); {
+	for message := wire.NewMessage(data); message.Next(); {
 		if message.Tag == tagBucketOffset {
 			index = int64(decodeSint32(message.Scalar))
 		}
@@ -88,7 +88,7 @@ func convertBuckets(encoded []byte, scale, schema int32) (spans []histogram.Span
 		spans[len(spans)-1].Length++
 		counts, previous = append(counts, float64(count)), result
 	}
-	for message := wire.NewMessage(encoded); message.Next(); {
+	for message := wire.NewMessage(data); message.Next(); {
 		switch message.Tag {
 		case tagUnpackedBucket:
 			addBucket(message.Scalar)

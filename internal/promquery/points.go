@@ -232,13 +232,13 @@ func (p *pointColumns) listQuantiles(run block.SeriesRun) (quantiles []float64) 
 	return slices.Compact(quantiles)
 }
 
-func findQuantile(extra []byte, quantile float64) (value float64, found bool) {
+func findQuantile(extra []byte, quantile float64) (value float64, exists bool) {
 	visitQuantiles(extra, func(candidate, candidateValue float64) {
 		if candidate == quantile {
-			value, found = candidateValue, true
+			value, exists = candidateValue, true
 		}
 	})
-	return value, found
+	return value, exists
 }
 
 // visitQuantiles visits the quantile_values in the extra fields of a SummaryDataPoint.

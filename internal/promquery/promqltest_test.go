@@ -150,10 +150,10 @@ func (c *comparingEngine) compare(source storage.Queryable, text string, steps S
 	}
 
 	plain := &evaluation{queryable: queryable{reader: reader}, lookbackDelta: defaultLookbackDelta}
-	prepared, _, err := plain.prepareQuery(ctx, &plain.queryable, text, steps)
+	preparedQuery, _, err := plain.prepareQuery(ctx, &plain.queryable, text, steps)
 	expected := &promql.Result{Err: err}
 	if err == nil {
-		expected = prepared.Exec(ctx)
+		expected = preparedQuery.Exec(ctx)
 	}
 	actualText, expectedText := summarizeResult(actual), summarizeResult(expected)
 	if averageOperator.MatchString(text) {
@@ -169,8 +169,8 @@ var averageOperator, fraction = regexp.MustCompile(`\bavg\b`), regexp.MustCompil
 
 func roundNumbers(text string) string {
 	return fraction.ReplaceAllStringFunc(text, func(number string) string {
-		parsed, _ := strconv.ParseFloat(number, 64)
-		return strconv.FormatFloat(parsed, 'f', -1, 32)
+		parsedValue, _ := strconv.ParseFloat(number, 64)
+		return strconv.FormatFloat(parsedValue, 'f', -1, 32)
 	})
 }
 

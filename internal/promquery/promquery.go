@@ -156,7 +156,8 @@ type seriesSet struct {
 }
 
 func (s *seriesSet) Next() bool {
-	if s.index++; s.index == 0 && s.load != nil {
+	s.index++
+	if s.index == 0 && s.load != nil {
 		s.load()
 	}
 	return s.index < len(s.series)

@@ -147,8 +147,8 @@ func (e *digestEncoder) appendTimes(times []int64) {
 }
 
 // appendDecodedSegments appends the encoded segments of a digest with outputCount outputs.
-func appendDecodedSegments(segments []segment, encoded []byte, outputCount int) ([]segment, error) {
-	reader := wire.NewReader(encoded)
+func appendDecodedSegments(segments []segment, data []byte, outputCount int) ([]segment, error) {
+	reader := wire.NewReader(data)
 	for len(reader.Remaining()) > 0 {
 		next := segment{sampleCount: int(uint32(reader.ReadUvarint())), firstMillis: int64(reader.ReadUint64())}
 		next.lastMillis = next.firstMillis + int64(reader.ReadUvarint())
@@ -212,7 +212,7 @@ func (e *digestEncoder) appendWholeHistogram(run block.SeriesRun, outputs []*out
 
 // appendBuckets appends the values of outputs in one point.
 func (e *digestEncoder) appendBuckets(outputs []*output, counts []int64, total int64) {
-	sum, summedCount, encoded := uint64(0), 0, e.segments
+	sum, summedCount, data := uint64(0), 0, e.segments
 	for _, o := range outputs {
 		if o.component == componentCount { // The last output.
 			sum, summedCount = uint64(total), len(counts)
@@ -220,7 +220,7 @@ func (e *digestEncoder) appendBuckets(outputs []*output, counts []int64, total i
 		for ; summedCount < min(o.bucketIndex+1, len(counts)); summedCount++ {
 			sum += uint64(counts[summedCount])
 		}
-		encoded = binary.LittleEndian.AppendUint64(encoded, math.Float64bits(float64(sum)))
+		data = binary.LittleEndian.AppendUint64(data, math.Float64bits(float64(sum)))
 	}
-	e.segments = encoded
+	e.segments = data
 }

@@ -74,7 +74,7 @@ func newServiceFilter(job string) []query.Filter {
 		return nil // The series are stored under the workloads that they describe.
 	}
 	services := []string{block.UnknownService}
-	for found := true; found; _, job, found = strings.Cut(job, "/") {
+	for exists := true; exists; _, job, exists = strings.Cut(job, "/") {
 		services = append(services, job)
 	}
 	return []query.Filter{{Field: "service", Op: query.OpIn, Value: services}}

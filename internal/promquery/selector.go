@@ -33,9 +33,9 @@ type selector struct {
 }
 
 // compileSelector reverses newScanRequests.
-func compileSelector(encoded []byte) (query.Selector, error) {
+func compileSelector(data []byte) (query.Selector, error) {
 	var argument selectorArgument
-	if err := wire.Unmarshal(encoded, &argument); err != nil {
+	if err := wire.Unmarshal(data, &argument); err != nil {
 		return query.Selector{}, err
 	}
 	s := &selector{reduction: argument.Reduction, labelName: argument.LabelName,
@@ -128,7 +128,7 @@ func (s *selector) getSelectedFamily(encodedSeries []byte) *selectedFamily {
 	}
 	const maxMemoizedCount = 4096
 	key := s.getFamily(encodedSeries)
-	if metricFamily, found := s.families.Load(key); found {
+	if metricFamily, exists := s.families.Load(key); exists {
 		return metricFamily.(*selectedFamily)
 	}
 	metricFamily := s.selectFamily(encodedSeries)

@@ -55,7 +55,7 @@ const resourceAttributesField = 1
 // resource. It allocates little, because a selector can call it for every host of a part.
 func translateResource(resource []byte, names []string) *target {
 	const expectedCount = 16
-	attributes, found := make([]block.Attribute, 0, expectedCount), make([]labels.Label, 0, expectedCount)
+	attributes, foundLabels := make([]block.Attribute, 0, expectedCount), make([]labels.Label, 0, expectedCount)
 	for message := wire.NewMessage(resource); message.Next(); {
 		if message.Tag == resourceAttributesField<<3|wire.Delimited {
 			key, value := block.ParseKeyValue(message.Bytes())
@@ -63,18 +63,19 @@ func translateResource(resource []byte, names []string) *target {
 		}
 	}
 	if slices.Contains(names, instanceLabel) || slices.Contains(names, jobLabel) {
-		found = normalizeLabels(appendIdentity(found, resource, attributes))
+		foundLabels = normalizeLabels(appendIdentity(foundLabels, resource, attributes))
 	}
-	identityCount := len(found)
+	identityCount := len(foundLabels)
 	for _, name := range names {
 		index := slices.Index(promotedLabels, name)
 		for position := 0; index >= 0 && position < len(attributes); position++ {
 			if attributes[position].Key == promotedKeys[index] {
-				found = append(found, labels.Label{Name: name, Value: formatValue(attributes[position].Value)})
+				foundLabels = append(foundLabels,
+					labels.Label{Name: name, Value: formatValue(attributes[position].Value)})
 			}
 		}
 	}
-	all := slices.Concat(found[:identityCount], normalizeLabels(found[identityCount:]))
+	all := slices.Concat(foundLabels[:identityCount], normalizeLabels(foundLabels[identityCount:]))
 	return &target{identity: all[:identityCount], promoted: all[identityCount:], resource: resource}
 }
 
@@ -97,7 +98,7 @@ func findFirstValue(resource []byte, name string) string {
 // appendIdentity appends the instance and the job of a resource, which can be empty.
 func appendIdentity(list []labels.Label, resource []byte, attributes []block.Attribute) []labels.Label {
 	getText := func(key string) string {
-		if value, found := block.FindAttribute(attributes, key); found {
+		if value, exists := block.FindAttribute(attributes, key); exists {
 			return formatValue(value)
 		}
 		return ""
