@@ -37,7 +37,7 @@ type routedBatch struct {
 	// JSONBytes is the decompressed size of the request if that was JSON. It replaces the protobuf size in the rate.
 	JSONBytes int64
 	Body      []byte
-	// IsPredicted reports that the route is from sourceHints or a declared size, so that the leader must verify it.
+	// IsPredicted reports that the route was chosen without the whole payload, so that the leader must verify it.
 	IsPredicted bool
 	isRelayed   bool // See detectRelay.
 }
@@ -98,7 +98,7 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 	case trustsDeclaredSize && batch.Encoding == otlp.EncodingGzip:
 		batch.IsPredicted = true
 		batch.inspectGzip(shardCount)
-	case trustsDeclaredSize && batch.isDeclaredSmall():
+	case trustsDeclaredSize && (batch.isDeclaredSmall() || !s.options.Catalog.HasSpreadSender(request.Tenant)):
 		batch.IsPredicted = true
 	case needsPayload || (batch.isUnordered() && batch.Encoding != otlp.EncodingIdentity):
 		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -59,5 +60,51 @@ func TestAnonymousBatchHasOneSourceInEveryEncoding(t *testing.T) {
 	}
 	if len(sources) < resourceCount/2 {
 		t.Errorf("source_count=%d, expected at least %d", len(sources), resourceCount/2)
+	}
+}
+
+func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
+	transport, state := rpctest.NewTransport(t, 1), catalog.NewState()
+	self := transport.Self()
+	for index, command := range []catalog.Command{
+		{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 2}}},
+		{RegisterNode: &catalog.Node{Peer: self, Name: "a", Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion}},
+		{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {self.ID}, 1: {self.ID}}}},
+	} {
+		if result := state.Apply(uint64(index+1), catalog.EncodeCommand(command)); result.Error != nil {
+			t.Fatal(result.Error)
+		}
+	}
+	service := NewService(Options{Transport: transport, Catalog: state})
+	logs := plog.NewLogs()
+	for range 2 {
+		group := logs.ResourceLogs().AppendEmpty()
+		group.Resource().Attributes().PutStr("host.name", "host")
+		group.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty().Body().SetStr(strings.Repeat("x", minSpreadBytes/2))
+	}
+	payload, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	encoder, _ := zstd.NewWriter(nil) // It fails only for invalid options.
+	for source, isGateway := range map[string]bool{"host": false, "gateway": true} {
+		request := &Request{Tenant: "tenant", Signal: model.Logs, Source: source, Encoding: otlp.EncodingZstd}
+		request.Body = encoder.EncodeAll(payload, nil)
+		predicted, err := service.route(t.Context(), request, true)
+		if err != nil || !predicted.IsPredicted {
+			t.Fatalf("source=%q has no predicted route: error=%v", source, err)
+		}
+		predicted.detectRelay(payload)
+		if err := predicted.verifyRoute(payload); (err != nil) != isGateway {
+			t.Errorf("source=%q: verifyRoute returned error=%v", source, err)
+		}
+		exact, err := service.route(t.Context(), request, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if exact.Metadata.IsShared != isGateway || !isGateway && exact.Shard != predicted.Shard {
+			t.Errorf("source=%q: is_shared=%t, shard=%d, predicted_shard=%d",
+				source, exact.Metadata.IsShared, exact.Shard, predicted.Shard)
+		}
 	}
 }
