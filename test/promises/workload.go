@@ -98,6 +98,8 @@ func (w *workload) run() {
 		}
 	}
 	repeatDuringLoad(pinnerCount, time.Second, w.auditNewSnapshot)
+	// These audits overlap, so that pins continue while other requests wait for an unreachable node.
+	repeatDuringLoad(1, time.Second, func() { workers.Go(w.auditNewSnapshot) })
 	repeatDuringLoad(w.readerCount, 50*time.Millisecond, w.repeatRandomRead)
 	repeatDuringLoad(2, 500*time.Millisecond, func() { w.readTotals(w.send, &snapshot{}, pickRandom(signals)) })
 	if w.fleetTenant != "" {
