@@ -45,7 +45,6 @@ type scheduler struct {
 	holders         []*slot
 	waiterCount     int
 	isExpiryPending bool
-	mergePause      mergePause
 }
 
 type classQueue struct {
@@ -117,7 +116,7 @@ func (s *scheduler) hasFreeSlotLocked(class Class, now time.Duration) bool {
 	if class == Ingest {
 		return freeCount > 0
 	}
-	return !s.mergePause.appliesTo(class, now) && s.countSharedSlotsLocked(class, now) < min(s.sharedSlotCount, freeCount)
+	return s.countSharedSlotsLocked(class, now) < min(s.sharedSlotCount, freeCount)
 }
 
 // acquire ends the slice of target, if it has one, and waits for its next. It returns at once if another goroutine
@@ -177,9 +176,6 @@ func (s *scheduler) acquireOrEnqueue(target *slot, limits *QueueLimits) (queued 
 	queue.push(queued, target.hasStarted)
 	target.isQueued = true
 	s.waiterCount++
-	if request.class == Investigation && int64(queue.waiterCount) > s.processorCount {
-		s.mergePause.extend(now)
-	}
 	s.releaseLocked(target, now)
 	s.grantLocked(now)
 	return queued, nil
@@ -234,7 +230,7 @@ func (s *scheduler) grantLocked(now time.Duration) {
 func (s *scheduler) selectWaiterLocked(now time.Duration) *waiter {
 	for class := range classCount {
 		queue := &s.classes[class]
-		if queue.waiterCount > 0 && now >= queue.guaranteedAt && !s.mergePause.appliesTo(class, now) &&
+		if queue.waiterCount > 0 && now >= queue.guaranteedAt &&
 			s.countSharedSlotsLocked(class, now) < s.sharedSlotCount &&
 			queue.held*100 < policies[class].guaranteedCPUPercent*s.sharedSlotCount {
 			return queue.peek()
