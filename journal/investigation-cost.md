@@ -36,3 +36,17 @@ spans in place of 845,000. `bench/accuracy` was unchanged.
 
 One request with empty caches, at 1/100 of the load, costs 0.18 CPU-s scoped and 0.29 fleet-wide (medians of 41; the aims were 0.08 and 0.10). Raw scans
 dominate: zstd, the trace ID filters and the aggregates of evidence.
+
+## At full load
+
+24 machines, windows of 2 to 6 minutes. Before the incidents began, three rounds with own windows had a p99 of 1.02, 1.12 and 0.86 s, and two with only
+`service` 0.72 and 0.45 s. A round cost 12.7 CPU-s, of which the screen took 7, or 40 µs a service.
+
+A first round with incidents and empty caches cost 27 CPU-s, 16 of them on the rollups' owners. It has no p99: an object store server had been lost, and
+requests kept retrying their raw reads in place of answering with a gap. `docs/scaling.md` has the last complete run.
+
+With the catch-up changes of `rollup-recovery.md`, one rolling restart of all nodes left no incomplete partition within a minute of its start. Two of six
+generators exited in that minute, so the end of the recovery ran at two thirds of the load.
+
+Merges take about 7 slots beside the requests. The reverted commit "Pause merges during a burst of investigations" would lend those to a round, but it
+breaks the merges' guaranteed share, and no run measured its gain.
