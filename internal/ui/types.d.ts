@@ -37,7 +37,9 @@ interface Gap {
   lagging_sources: string[] | null; lag_seconds: number;
 }
 interface Evidence { signal: Signal; summary: string; query: Query; rows: RecordRow[] | AggregateRow[] }
-interface Figure { signal: Signal; name: string; unit: string; baseline: number; current: number }
+interface Figure {
+  signal: Signal; name: string; unit: string; baseline: number; current: number; baseline_unknown?: boolean;
+}
 interface ReportEvent { time: string; service: string; summary: string }
 interface Cause {
   rank: number; service: string; kind: string; attributes: RecordRow | null; onset: string; score: number;

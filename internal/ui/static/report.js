@@ -28,8 +28,8 @@ function createTimeline(events) {
 /** @param {Investigation} report @param {Cause} cause @returns {HTMLElement} */
 function createMeasurements(report, cause) {
   const service = getChartedService(report, cause);
-  const figures = (cause.figures ?? []).map(({ signal, name, unit, baseline, current }) => [
-    createBadge(signal), name, formatQuantity(baseline, unit),
+  const figures = (cause.figures ?? []).map(({ signal, name, unit, baseline, current, baseline_unknown }) => [
+    createBadge(signal), name, baseline_unknown ? "unknown" : formatQuantity(baseline, unit),
     createElement("strong", {}, formatQuantity(current, unit)),
   ]);
   const createContent = () => [
