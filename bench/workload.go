@@ -230,7 +230,7 @@ func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
 
 func newLoadCommand() *cobra.Command {
 	var load workload
-	var partitionText, outputFile string
+	var partitionText, outputFile, session string
 	var sendsBaselines bool
 	var duration, resendOffset time.Duration
 	command := &cobra.Command{
@@ -251,6 +251,7 @@ func newLoadCommand() *cobra.Command {
 			}
 			options := load.newLiveOptions(partition)
 			options.Times.End, options.FreshnessInterval = load.liveStart.Add(duration).UnixNano(), time.Second
+			options.Session = session
 			if resendOffset > 0 {
 				options.ResendTime = load.liveStart.Add(resendOffset)
 			}
@@ -274,6 +275,7 @@ func newLoadCommand() *cobra.Command {
 	command.Flags().DurationVar(&duration, "duration", 25*time.Minute, "length of the live range")
 	command.Flags().DurationVar(&resendOffset, "resend-after", 0,
 		"time after --start at which every source resends its last 10 s at once")
+	command.Flags().StringVar(&session, "session", "", "source session; that of an interrupted run resumes it")
 	command.Flags().StringVar(&outputFile, "output", "", "write the report to this JSON file")
 	command.MarkFlagsRequiredTogether("url", "start")
 	return command
