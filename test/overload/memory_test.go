@@ -50,8 +50,10 @@ type testNode struct {
 }
 
 func startNode(t *testing.T) *testNode {
-	// A concurrent collection would count all that is allocated during it as live.
-	options := devcluster.Options{NodeCount: 3, Environment: []string{"GOMAXPROCS=4", "GODEBUG=gcstoptheworld=1"}}
+	// A concurrent collection would count all that is allocated during it as live. Setting GOGC disables the
+	// memory limit, at which continuous collections would delay the samples until the stalled requests time out.
+	environment := []string{"GOMAXPROCS=4", "GODEBUG=gcstoptheworld=1", "GOGC=200"}
+	options := devcluster.Options{NodeCount: 3, Environment: environment}
 	cluster, connection := devclustertest.Start(t, options, fmt.Sprintf("node: {memory_bytes: %d}", budgetBytes))
 	urls, end := cluster.ListURLs(), time.Now().Add(-time.Minute)
 	n := &testNode{
