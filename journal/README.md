@@ -79,6 +79,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 ## Investigations
 
 - [A symptom-first engine](symptom-first.md)
+- [Weak faults and chance causes](weak-evidence.md)
 - [Symptoms in metrics, and ranking without traces](metric-symptoms.md)
 - [One package for the telemetry conventions](conventions.md)
 - [Rollups as a materialized view with owners](rollups.md)
