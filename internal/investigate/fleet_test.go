@@ -329,5 +329,8 @@ func (f *testFleet) analyze(t *testing.T, request Request) *report.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if result.Verdict == report.VerdictInconclusive && len(result.Gaps) == 0 {
+		t.Errorf("verdict=%s with summary=%q has no gaps", result.Verdict, result.Summary)
+	}
 	return result
 }

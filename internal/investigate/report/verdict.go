@@ -69,6 +69,9 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		result.Coverage = result.Coverage[:min(len(result.Coverage), maxCoverageLength)]
 		result.Gaps = append(result.Gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
 	}
+	if result.Verdict == VerdictInconclusive && len(result.Gaps) == 0 {
+		result.Gaps = []string{result.Summary}
+	}
 	return result, nil
 }
 
