@@ -100,13 +100,25 @@ func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, sour
 				Labels: slices.SortedFunc(slices.Values(current.labels), compareLabels),
 				Source: source.GetOrigin(int(row)).Source, Ordinal: ordinals.GetRowInt(int(row)),
 			})
-			sizeBytes += measureEntries(entries[len(entries)-1:])
+			sizeBytes += MeasureEntries(entries[len(entries)-1:])
 			if err := memory.growTo(sizeBytes); err != nil {
 				return nil, err
 			}
 		}
 	}
-	return wire.Marshal(entryPartial{t.keepFirst(entries), query.DescribeRows(times)}), nil
+	return encodeEntries(entryPartial{t.keepFirst(entries), query.DescribeRows(times)}), nil
+}
+
+func encodeEntries(partial entryPartial) []byte {
+	const headerBytes, entryBytes, labelBytes = 96, 40, 15 // Upper bounds for keys, numbers and length prefixes.
+	capacityBytes := headerBytes
+	for _, entry := range partial.Entries {
+		capacityBytes += entryBytes + len(entry.Line) + len(entry.Source)
+		for _, label := range entry.Labels {
+			capacityBytes += labelBytes + len(label.Name) + len(label.Value)
+		}
+	}
+	return wire.MarshalWithCapacity(partial, capacityBytes)
 }
 
 // EntryRequest is a log query.
@@ -139,10 +151,10 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 	err = e.queries.ScanInBatches(ctx, snapshot, scan, func(data []byte) (query.ScannedRows, error) {
 		var partial entryPartial
 		err := wire.Unmarshal(data, &partial)
-		entries, sizeBytes = append(entries, partial.Entries...), sizeBytes+measureEntries(partial.Entries)
+		entries, sizeBytes = append(entries, partial.Entries...), sizeBytes+MeasureEntries(partial.Entries)
 		if len(entries) >= 2*request.Limit || sizeBytes >= admission.GetRequestLimit(ctx)/2 {
 			entries = selection.keepFirst(entries)
-			sizeBytes = measureEntries(entries)
+			sizeBytes = MeasureEntries(entries)
 		}
 		return partial.Rows, cmp.Or(err, memory.growTo(sizeBytes))
 	}, func() bool { return len(entries) >= request.Limit })
@@ -152,8 +164,8 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 	return selection.keepFirst(entries), nil
 }
 
-// measureEntries returns the memory of entries and of their encoding.
-func measureEntries(entries []Entry) (sizeBytes int64) {
+// MeasureEntries returns the memory of entries and of their encoding.
+func MeasureEntries(entries []Entry) (sizeBytes int64) {
 	const entryBytes, labelBytes = 80, 40
 	const copyCount = 4 // The text, a buffer that doubles, and the result.
 	for _, entry := range entries {

@@ -194,7 +194,14 @@ func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, s
 	return t.encodePartial(), nil
 }
 
-func (t *table) encodePartial() (partial []byte) {
+func (t *table) encodePartial() []byte {
+	// A buffer that grows would hold long label sets twice, above tableCopyCount.
+	const prefixBytes, typicalAccumulatorBytes = 5, 8
+	expectedBytes := 0
+	for labelSet, accumulators := range t.series {
+		expectedBytes += prefixBytes + len(labelSet) + typicalAccumulatorBytes*len(accumulators)
+	}
+	partial := make([]byte, 0, expectedBytes)
 	for labelSet, accumulators := range t.series {
 		partial = binary.AppendUvarint(wire.AppendBytes(partial, labelSet), uint64(len(accumulators)))
 		for steps, stepAccumulator := range accumulators {

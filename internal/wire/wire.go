@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 
@@ -13,7 +14,7 @@ import (
 
 var (
 	encodeMode = mustCreateMode(
-		cbor.EncOptions{Sort: cbor.SortBytewiseLexical, NaNConvert: cbor.NaNConvertNone}.EncMode())
+		cbor.EncOptions{Sort: cbor.SortBytewiseLexical, NaNConvert: cbor.NaNConvertNone}.UserBufferEncMode())
 	decodeMode = createDecodeMode(cbor.ExtraDecErrorNone)
 	strictMode = createDecodeMode(cbor.ExtraDecErrorUnknownField)
 )
@@ -39,6 +40,16 @@ func Marshal(value any) []byte {
 		panic(fmt.Errorf("encode %T: %w", value, err))
 	}
 	return data
+}
+
+// MarshalWithCapacity is Marshal into a new buffer of capacityBytes, for a value that can be large. Marshal would leave
+// a copy of that size in the library's buffer pool, which small messages then keep alive.
+func MarshalWithCapacity(value any, capacityBytes int) []byte {
+	buffer := bytes.NewBuffer(make([]byte, 0, capacityBytes))
+	if err := encodeMode.MarshalToBuffer(value, buffer); err != nil {
+		panic(fmt.Errorf("encode %T: %w", value, err))
+	}
+	return buffer.Bytes()
 }
 
 // Unmarshal decodes CBOR into destination, ignoring unknown fields. It does not retain encoded.

@@ -2,12 +2,14 @@
 package lokiapi
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/logql"
@@ -154,6 +156,11 @@ func (h *handler) listEntries(read *queryapi.Read, times model.TimeRange) ([]byt
 		return nil, read.Err
 	}
 	entries, err := h.engine.ListEntries(read.Context(), read.Snapshot, request)
+	memory := admission.NewAccount(read.Context())
+	defer memory.Close()
+	if err := cmp.Or(err, memory.Reserve(logql.MeasureEntries(entries))); err != nil {
+		return nil, err
+	}
 	body := []byte(successPrefix + `{"resultType":"streams",`)
-	return append(appendStreams(body, "result", entries, isCategorized(read.Request)), resultSuffix...), err
+	return append(appendStreams(body, "result", entries, isCategorized(read.Request)), resultSuffix...), nil
 }

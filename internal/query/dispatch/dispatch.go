@@ -2,6 +2,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -91,10 +92,15 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excludedNodes []model.
 		unitsByNode[node] = append(unitsByNode[node], *u)
 	}
 	nodes, responses := slices.Collect(maps.Keys(unitsByNode)), make([][]Response, len(unitsByNode))
+	responseMemory := admission.NewAccount(ctx) // Of the responses that wait for the slowest node.
+	defer responseMemory.Close()
 	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
 		share := work
 		share.Units = unitsByNode[nodes[index]]
 		responses[index], err = f.callWithFailover(ctx, nodes[index], share, excludedNodes)
+		for _, response := range responses[index] {
+			err = cmp.Or(err, responseMemory.Reserve(int64(len(response.Payload))))
+		}
 		return err
 	})
 	if err != nil {

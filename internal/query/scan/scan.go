@@ -55,8 +55,11 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 		if narrow := w.program.selector.Narrow; narrow != nil {
 			data = narrow(data)
 		}
+		if err := w.memory.Reserve(2 * int64(len(data))); err != nil {
+			return err
+		}
 		progress.addBlock(data)
-		return w.memory.Reserve(2 * int64(len(data)))
+		return nil
 	}
 	scanChunk := w.scanChunk
 	if w.program.selector.Runs != nil {
