@@ -11,28 +11,30 @@ import (
 const exportRange = 90 * time.Second
 
 // readExport exports one stream twice in a random format. The JSON Lines format also gives the stream's totals.
-func (w *workload) readExport(send sender, pinned *snapshot) {
+func (w *workload) readExport(send sender, pinnedSnapshot *snapshot) {
 	signal, format := pickRandom(signals), pickRandom([]string{"jsonl", "csv", "parquet"})
-	streamName, from := pinned.sampledSource+"/"+signal, pinned.SealedAt.Add(-exportRange).UnixNano()
-	exportRequest := buildRead(pinned, "export", http.MethodPost, "/api/v1/export?format="+format, encodeJSON(object{
-		"signal": signal, "start": formatTime(from), "end": formatTime(pinned.SealedAt.Add(time.Hour).UnixNano()),
-		"filter": []object{{"field": "source", "op": "=", "value": pinned.sampledSource}},
-	}))
-	exportRequest.parse = func(recorded *event, _ http.Header, body []byte) error {
+	streamName, from := pinnedSnapshot.sampledSource+"/"+signal, pinnedSnapshot.SealedAt.Add(-exportRange).UnixNano()
+	exportRequest := buildRead(pinnedSnapshot, "export", http.MethodPost, "/api/v1/export?format="+format,
+		encodeJSON(object{
+			"signal": signal, "start": formatTime(from),
+			"end":    formatTime(pinnedSnapshot.SealedAt.Add(time.Hour).UnixNano()),
+			"filter": []object{{"field": "source", "op": "=", "value": pinnedSnapshot.sampledSource}},
+		}))
+	exportRequest.parse = func(historyEvent *event, _ http.Header, body []byte) error {
 		if format != "jsonl" {
 			return nil
 		}
-		var exported totals
+		var exportedTotals totals
 		for line := range bytes.Lines(body) {
 			var row object
 			if err := json.Unmarshal(line, &row); err != nil {
 				return err
 			}
 			serial, _ := row[getSerialField(signal)].(float64)
-			exported = totals{exported.Count + 1, exported.SerialSum + int64(serial)}
+			exportedTotals = totals{exportedTotals.Count + 1, exportedTotals.SerialSum + int64(serial)}
 		}
-		recorded.Observation = &observation{
-			Suffix: streamName, From: from, Totals: map[string]totals{streamName: exported},
+		historyEvent.Observation = &observation{
+			Suffix: streamName, From: from, Totals: map[string]totals{streamName: exportedTotals},
 		}
 		return nil
 	}

@@ -83,7 +83,8 @@ class Cluster:
         description_path.unlink(missing_ok=True)
         self.dev = {"log_file": self.directory / "dev.log", "argv": [
             self.arguments.epochstore, "dev", "--data-dir", self.directory / "data",
-            "--nodes", str(self.arguments.nodes), "--base-port", str(self.arguments.base_port), "--config", self.directory / "config.yaml"]}
+            "--nodes", str(self.arguments.nodes), "--base-port", str(self.arguments.base_port),
+            "--config", self.directory / "config.yaml"]}
         start_process(self.dev)
         wait_until(description_path.exists, "cluster.json")
         description = json.loads(description_path.read_text())
@@ -267,7 +268,8 @@ def main():
                                     "-grpc-addresses", ",".join(node["grpc_address"] for node in cluster.nodes),
                                     "-records", str(arguments.records),
                                     "-tenant", TENANT, "-agent-url", f"http://{cluster.agent_address}",
-                                    "-duration", f"{arguments.seconds}s", "-history", cluster.directory / "history.jsonl"])
+                                    "-duration", f"{arguments.seconds}s",
+                                    "-history", cluster.directory / "history.jsonl"])
         deadline, pending_faults = time.monotonic() + arguments.seconds - 10, []
         time.sleep(15)
         while time.monotonic() < deadline:
