@@ -57,12 +57,12 @@ func (s *Store) advanceGroup(ctx context.Context, group []*replica, previous *po
 	var mutex sync.Mutex
 	fetchPartials := func(ctx context.Context, node model.Peer, ranges []epochRange) error {
 		request := wire.Marshal(partialsRequest{listEntries(ranges), record.Partitions})
-		compressed, err := s.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, request)
+		compressedData, err := s.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, request)
 		if err != nil {
 			return err
 		}
-		s.metrics.receivedBytes.Add(float64(len(compressed)))
-		response := partialsResponse{Compressed: compressed}
+		s.metrics.receivedBytes.Add(float64(len(compressedData)))
+		response := partialsResponse{Compressed: compressedData}
 		for _, next := range ranges {
 			response.EpochIndexes = append(response.EpochIndexes, next.epochIndex)
 		}
@@ -105,30 +105,31 @@ func (s *Store) applyAdvance(ctx context.Context, record *advance, group []*repl
 			return err
 		}
 	}
-	var changed []*replica
+	var changedReplicas []*replica
 	for _, r := range group {
 		if len(partials[r.partition]) > 0 {
-			changed = append(changed, r)
+			changedReplicas = append(changedReplicas, r)
 		} else if err := s.applyPartials(nil, r, record.Positions, nil); err != nil {
 			return err
 		}
 	}
 	// A cancellation would leave the replicas at different epochs, from each of which the next start has to catch up.
 	ctx = context.WithoutCancel(ctx)
-	return computeEach(ctx, len(changed), func(_ context.Context, tools *workspace, index int) error {
-		return s.applyPartials(tools, changed[index], record.Positions, partials[changed[index].partition])
+	return computeEach(ctx, len(changedReplicas), func(_ context.Context, tools *workspace, index int) error {
+		return s.applyPartials(tools, changedReplicas[index], record.Positions,
+			partials[changedReplicas[index].partition])
 	})
 }
 
-// callLogHolders calls the best node of each range that is not in excluded, and after a failure the next one.
+// callLogHolders calls the best node of each range that is not in excludedNodeIDs, and after a failure the next one.
 func (s *Store) callLogHolders(
-	ctx context.Context, ranges []epochRange, excluded []model.NodeID,
+	ctx context.Context, ranges []epochRange, excludedNodeIDs []model.NodeID,
 	call func(context.Context, model.Peer, []epochRange) error,
 ) error {
 	byNode, unhealthy := map[model.Peer][]epochRange{}, s.placement.getAssignment().unhealthy
 	for _, next := range ranges {
-		node, found := s.chooseNode(next.entries, unhealthy, excluded)
-		if !found {
+		node, exists := s.chooseNode(next.entries, unhealthy, excludedNodeIDs)
+		if !exists {
 			return model.Errorf(model.CodeUnavailable, "no reachable node has the log range=%+v", next.entries)
 		}
 		byNode[node] = append(byNode[node], next)
@@ -143,7 +144,7 @@ func (s *Store) callLogHolders(
 			model.HasCode(err, model.CodeRateLimited) {
 			return err
 		}
-		return s.callLogHolders(ctx, byNode[node], append(slices.Clip(excluded), node.ID), call)
+		return s.callLogHolders(ctx, byNode[node], append(slices.Clip(excludedNodeIDs), node.ID), call)
 	})
 }
 
@@ -156,17 +157,17 @@ func listEntries(ranges []epochRange) []model.LogRange {
 }
 
 // chooseNode prefers the leader, which alone has the rows decoded. This node can read any flush.
-func (s *Store) chooseNode(entries model.LogRange, unhealthy, excluded []model.NodeID) (model.Peer, bool) {
+func (s *Store) chooseNode(entries model.LogRange, unhealthy, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
 	state := s.options.Catalog.State()
 	shard := state.GetShard(entries.Shard)
 	candidates := slices.Concat([]model.NodeID{shard.Leader}, shard.Voters)
 	if shard.FlushedIndex >= entries.Through {
 		candidates = append(candidates, s.self.ID)
 	}
-	for _, avoided := range [][]model.NodeID{unhealthy, nil} {
+	for _, avoidedNodeIDs := range [][]model.NodeID{unhealthy, nil} {
 		for _, id := range candidates {
 			node := state.GetNode(id)
-			if node != nil && !slices.Contains(excluded, id) && !slices.Contains(avoided, id) {
+			if node != nil && !slices.Contains(excludedNodeIDs, id) && !slices.Contains(avoidedNodeIDs, id) {
 				return node.Peer, true
 			}
 		}
@@ -180,12 +181,12 @@ func (p partialsResponse) decodePartials(memory *admission.Account, partials map
 	if err := memory.Reserve(int64(sizeBytes)); err != nil {
 		return err
 	}
-	decoded, err := s2.Decode(nil, p.Compressed)
+	decodedData, err := s2.Decode(nil, p.Compressed)
 	if err != nil {
 		return err
 	}
 	var tenant string
-	reader := wire.NewReader(decoded)
+	reader := wire.NewReader(decodedData)
 	for _, epochIndex := range p.EpochIndexes {
 		list := wire.NewReader(reader.ReadBytes())
 		for len(list.Remaining()) > 0 {
@@ -230,14 +231,14 @@ func (s *Store) applyPartials(tools *workspace, r *replica, positions []*positio
 				partials, remaining = append(partials, remaining[0].Partial), remaining[1:]
 			}
 			key := serviceKey{first.tenant, first.Service}
-			combined, gap, err := r.counters.appendPieces(pieces[:0], &tools.combiner, key, partials)
+			combinedPieces, gap, err := r.counters.appendPieces(pieces[:0], &tools.combiner, key, partials)
 			if err != nil {
 				return err
 			}
 			if gap != nil {
 				gaps = append(gaps, gap)
 			}
-			pieces = combined
+			pieces = combinedPieces
 			tools.builder.AddDelta(key.tenant, key.service, pieces)
 		}
 		if hasRows {

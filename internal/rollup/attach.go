@@ -112,7 +112,7 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	if epoch == nil || epoch.Number < previous.Epoch {
 		return nil
 	}
-	unflushed, err := s.fetchUnflushedExtents(ctx, previous, epoch)
+	unflushedSegments, err := s.fetchUnflushedExtents(ctx, previous, epoch)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	if previous.ImportCount != importCount && slices.ContainsFunc(parts, isPending) {
 		return nil // A rebuild before the epoch of an import would omit its rows.
 	}
-	gaps, horizons := listGaps(append(parts, &catalog.Part{Segments: unflushed}), replicas)
+	gaps, horizons := listGaps(append(parts, &catalog.Part{Segments: unflushedSegments}), replicas)
 	next := newPosition(epoch, importCount)
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons)
@@ -155,11 +155,11 @@ func (s *Store) fetchUnflushedExtents(
 	}
 	var mutex sync.Mutex
 	err = s.callLogHolders(ctx, ranges, nil, func(ctx context.Context, node model.Peer, ranges []epochRange) error {
-		received, err := rpc.Invoke[[]model.LogRange, []model.Segment](
+		receivedSegments, err := rpc.Invoke[[]model.LogRange, []model.Segment](
 			ctx, s.options.Transport, node, rpc.Bulk, extentsMethod, listEntries(ranges))
 		mutex.Lock()
 		defer mutex.Unlock()
-		extents = append(extents, received...)
+		extents = append(extents, receivedSegments...)
 		return err
 	})
 	return extents, err
@@ -175,7 +175,7 @@ func listGaps(parts []*catalog.Part, replicas []*replica) (map[Partition][]*segm
 				key.service = rows.FirstService
 			}
 			if rows.Signal == model.Metrics {
-				if horizon, found := horizons[rows.Tenant]; !found || rows.Times.End > horizon {
+				if horizon, exists := horizons[rows.Tenant]; !exists || rows.Times.End > horizon {
 					horizons[rows.Tenant] = rows.Times.End
 				}
 				rows.Times.End += summary.LookbackNanos // A point changes the increase of its successor.

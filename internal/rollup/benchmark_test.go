@@ -27,12 +27,12 @@ func generateEpochs(b *testing.B, serviceCount int, times model.TimeRange) (epoc
 	builders := map[int64]*[model.SignalCount]*block.Builder{}
 	options := loadgen.GenerateOptions{Times: times, ConstantRate: true, WorkerCount: 1}
 	_, err = fleet.Generate(b.Context(), options, func(batch *loadgen.Batch) error {
-		decoded, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Source: batch.Source})
+		decodedBatch, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Source: batch.Source})
 		if err != nil {
 			return err
 		}
-		defer decoded.Release()
-		rows := decoded.Records.ToBlock()
+		defer decodedBatch.Release()
+		rows := decodedBatch.Records.ToBlock()
 		if rows.RowCount == 0 {
 			return nil
 		}

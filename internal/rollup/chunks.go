@@ -71,10 +71,10 @@ func (c *chunkSet) findChunk(service string) *summary.Chunk {
 	if c == nil {
 		return nil
 	}
-	index, found := sort.Find(len(c.chunks), func(index int) int {
+	index, exists := sort.Find(len(c.chunks), func(index int) int {
 		return strings.Compare(service, c.chunks[index].Service)
 	})
-	if !found {
+	if !exists {
 		return nil
 	}
 	return &c.chunks[index]
@@ -104,20 +104,20 @@ func (c *chunkSet) hasCells(key *chunkKey, times model.TimeRange, epoch model.Ep
 
 // findChangesLocked returns the part of times that the epochs after epoch can have altered.
 func (r *replica) findChangesLocked(tenant string, times model.TimeRange, epoch model.EpochNumber) segment.TimeSet {
-	var changed segment.TimeSet
+	var changedTimes segment.TimeSet
 	for _, later := range slices.Backward(r.changes[tenant]) {
 		if later.Epoch <= epoch {
 			break
 		}
 		if later.Times.Overlaps(times) {
-			changed = changed.Union(later.Times.Intersect(segment.TimeSet{times}))
+			changedTimes = changedTimes.Union(later.Times.Intersect(segment.TimeSet{times}))
 		}
 	}
-	return changed
+	return changedTimes
 }
 
 // divideGrids returns the same cells in grids that each lie in one chunk, and those chunks.
-func divideGrids(grids summary.Grids, isPartition bool) (divided, chunkGrids summary.Grids) {
+func divideGrids(grids summary.Grids, isPartition bool) (dividedGrids, chunkGrids summary.Grids) {
 	for _, grid := range grids {
 		chunkNanos := grid.StepNanos * segment.GetChunkCellCount(grid.StepNanos)
 		if isPartition && grid.StepNanos == summary.BucketNanos {
@@ -126,43 +126,44 @@ func divideGrids(grids summary.Grids, isPartition bool) (divided, chunkGrids sum
 		for remaining := grid.GetTimes(); !remaining.IsEmpty(); {
 			start := model.FloorTime(remaining.Start, chunkNanos)
 			chunkTimes := model.TimeRange{Start: start, End: start + min(chunkNanos, math.MaxInt64-max(start, 0))}
-			divided = append(divided, summary.NewGrid(remaining.Intersect(chunkTimes), grid.StepNanos))
-			chunkGrids, remaining.Start = append(chunkGrids, summary.NewGrid(chunkTimes, grid.StepNanos)), chunkTimes.End
+			dividedGrids = append(dividedGrids, summary.NewGrid(remaining.Intersect(chunkTimes), grid.StepNanos))
+			chunkGrids, remaining.Start = append(chunkGrids,
+				summary.NewGrid(chunkTimes, grid.StepNanos)), chunkTimes.End
 		}
 	}
-	return divided, chunkGrids
+	return dividedGrids, chunkGrids
 }
 
 // readWithChunks is pieceRead.readReplica, but takes the grids that it can from chunks.
-func (r *summaryRead) readWithChunks(ctx context.Context, tools *workspace, selected scope) (bool, error) {
-	sets, uncached := make([]*chunkSet, len(r.chunkGrids)), r.pieces
-	uncached.ranges = slices.Clone(uncached.ranges)
+func (r *summaryRead) readWithChunks(ctx context.Context, tools *workspace, selectedScope scope) (bool, error) {
+	sets, uncachedRead := make([]*chunkSet, len(r.chunkGrids)), r.pieces
+	uncachedRead.ranges = slices.Clone(uncachedRead.ranges)
 	var services []string // Those in sets that are not visited yet.
 	for index := range sets {
-		set, err := r.loadChunkSet(ctx, tools, selected, index)
+		set, err := r.loadChunkSet(ctx, tools, selectedScope, index)
 		if err != nil {
 			return false, err
 		} else if set == nil {
 			continue
 		}
-		sets[index], uncached.ranges[index].Layers = set, 0
+		sets[index], uncachedRead.ranges[index].Layers = set, 0
 		services = set.addServices(services)
 	}
 	chunks := make([]*summary.Chunk, len(sets))
-	visit := func(found servicePieces) error {
+	visit := func(foundPieces servicePieces) error {
 		for index, set := range sets {
-			chunks[index] = set.findChunk(found.Service)
+			chunks[index] = set.findChunk(foundPieces.Service)
 		}
-		return r.visitService(tools, found, chunks)
+		return r.visitService(tools, foundPieces, chunks)
 	}
 	if slices.Contains(sets, nil) || len(sets) == 0 {
-		uncached.visit = func(_ *workspace, found servicePieces) error {
-			if index, isListed := slices.BinarySearch(services, found.Service); isListed {
+		uncachedRead.visit = func(_ *workspace, foundPieces servicePieces) error {
+			if index, isListed := slices.BinarySearch(services, foundPieces.Service); isListed {
 				services = slices.Delete(services, index, index+1)
 			}
-			return visit(found)
+			return visit(foundPieces)
 		}
-		if isRead, err := uncached.readReplica(ctx, tools, selected); err != nil || !isRead {
+		if isRead, err := uncachedRead.readReplica(ctx, tools, selectedScope); err != nil || !isRead {
 			return false, err
 		}
 	}
@@ -194,17 +195,17 @@ func (c *chunkSet) addServices(services []string) []string {
 // errIncompleteChunk states that this node's replica lacks a cell of a chunk.
 var errIncompleteChunk = errors.New("a chunk of the rollups has a gap")
 
-// loadChunkSet returns the chunks of selected that contain one grid, or nil if that is to be read from pieces.
+// loadChunkSet returns the chunks of selectedScope that contain one grid, or nil if that is to be read from pieces.
 func (r *summaryRead) loadChunkSet(
-	ctx context.Context, tools *workspace, selected scope, gridIndex int,
+	ctx context.Context, tools *workspace, selectedScope scope, gridIndex int,
 ) (*chunkSet, error) {
 	store, snapshot, times := r.pieces.store, r.pieces.snapshot, r.request.Grids[gridIndex].GetTimes()
-	key := chunkKey{selected, snapshot.Tenant, r.request.Tables, r.chunkGrids[gridIndex]}
+	key := chunkKey{selectedScope, snapshot.Tenant, r.request.Tables, r.chunkGrids[gridIndex]}
 	if key.grid.StartNanos < r.retainedFromNanos {
 		return nil, nil
 	}
-	set, found := store.chunks.decoded.Get(key)
-	if !found {
+	set, exists := store.chunks.decoded.Get(key)
+	if !exists {
 		if !store.chunks.admitChunk(key) {
 			return nil, nil
 		}
@@ -232,9 +233,9 @@ func (r *summaryRead) decodeChunkSet(ctx context.Context, tools *workspace, key 
 	set := &chunkSet{replica: weak.Make(read.store.replicas[key.Partition].Load()), epoch: epoch, checkedEpoch: epoch}
 	request := Request{Grids: summary.Grids{key.grid}, Tables: key.tables}
 	read.ranges = request.listRanges()
-	read.visit = func(tools *workspace, found servicePieces) error {
+	read.visit = func(tools *workspace, foundPieces servicePieces) error {
 		tools.decoder.Grids, tools.decoder.Reserve = request.Grids, read.memory.Reserve
-		chunk, err := tools.decoder.DecodeChunk(found.Service, found.Pieces[0])
+		chunk, err := tools.decoder.DecodeChunk(foundPieces.Service, foundPieces.Pieces[0])
 		set.chunks, sizeBytes = append(set.chunks, chunk), sizeBytes+chunk.GetSizeBytes()
 		return err
 	}
@@ -242,6 +243,8 @@ func (r *summaryRead) decodeChunkSet(ctx context.Context, tools *workspace, key 
 	if err == nil && !isRead {
 		err = errIncompleteChunk
 	}
-	slices.SortFunc(set.chunks, func(left, right summary.Chunk) int { return strings.Compare(left.Service, right.Service) })
+	slices.SortFunc(set.chunks, func(left, right summary.Chunk) int {
+		return strings.Compare(left.Service, right.Service)
+	})
 	return set, sizeBytes, err
 }

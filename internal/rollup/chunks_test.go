@@ -18,7 +18,8 @@ func (c *testCluster) sealLogs(timeNanos int64, versionCount int) catalog.Snapsh
 	rows := make([]blocktest.Row, versionCount)
 	for index := range rows {
 		rows[index] = blocktest.Row{
-			"time": timeNanos, "service": testServices[0], "version": fmt.Sprint(timeNanos, "-", index), "body": "started",
+			"time": timeNanos, "service": testServices[0], "version": fmt.Sprint(timeNanos, "-", index),
+			"body": "started",
 		}
 	}
 	c.appendBatch(0, blocktest.Build(testTenants[0], model.Logs, rows...))
@@ -40,7 +41,8 @@ func TestChunksServeOtherEpochsUntilTheirCellsChange(t *testing.T) {
 	snapshots = append(snapshots, c.sealLogs(startNanos+summary.MinuteNanos, 1))
 	c.verifyRead(store, snapshots[1], request)
 	if actual := store.chunks.decoded.GetStatistics(); actual.MissCount != missCount || actual.EntryCount != 1 {
-		t.Errorf("after a record in another cell, the cache has statistics=%+v, expected miss_count=%d", actual, missCount)
+		t.Errorf("after a record in another cell, the cache has statistics=%+v, expected miss_count=%d",
+			actual, missCount)
 	}
 	snapshots = append(snapshots, c.sealLogs(startNanos+summary.BucketNanos, 1))
 	for _, index := range []int{2, 0, 1, 2} {
@@ -71,18 +73,19 @@ func TestVisitWithReusedBuffersEqualsRead(t *testing.T) {
 		request, expected := generateRequest(random, c.nowNanos), map[string]string{}
 		summaries, err := c.stores[0].Read(t.Context(), snapshot, request)
 		c.requireSuccess(err)
-		for _, decoded := range summaries {
-			expected[decoded.Service] = fmt.Sprint(*decoded)
+		for _, decodedSummary := range summaries {
+			expected[decodedSummary.Service] = fmt.Sprint(*decodedSummary)
 		}
 		for _, request.IsCached = range []bool{false, true, true} {
 			var mutex sync.Mutex
 			actual := map[string]string{}
-			c.requireSuccess(c.stores[0].Visit(t.Context(), snapshot, request, func(decoded *summary.Summary) error {
-				mutex.Lock()
-				defer mutex.Unlock()
-				actual[decoded.Service] += fmt.Sprint(*decoded)
-				return nil
-			}))
+			c.requireSuccess(
+				c.stores[0].Visit(t.Context(), snapshot, request, func(decodedSummary *summary.Summary) error {
+					mutex.Lock()
+					defer mutex.Unlock()
+					actual[decodedSummary.Service] += fmt.Sprint(*decodedSummary)
+					return nil
+				}))
 			if !maps.Equal(actual, expected) {
 				t.Fatalf("request=%+v: the summaries of Visit differ from those of Read", request)
 			}

@@ -47,8 +47,8 @@ func newTestCluster(t testing.TB, nodeCount int) *testCluster {
 	for range nodeCount {
 		c.addNode()
 	}
-	placed := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {1}, 1: {1}, 2: {1}}}
-	c.applyCommand(catalog.Command{Place: &placed})
+	placedCommand := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {1}, 1: {1}, 2: {1}}}
+	c.applyCommand(catalog.Command{Place: &placedCommand})
 	c.sealEpoch()
 	c.runOnAll((*Store).updateReplicas)
 	return c
@@ -121,8 +121,8 @@ func (c *testCluster) appendBatch(shardID int, batch *block.Block) {
 
 func (c *testCluster) sealEpoch() *catalog.Epoch { return c.sealEpochAfter(0) }
 
-func (c *testCluster) sealEpochAfter(elapsed time.Duration) *catalog.Epoch {
-	command := catalog.SealCommand{WallTime: c.nowNanos, Elapsed: elapsed}
+func (c *testCluster) sealEpochAfter(elapsedTime time.Duration) *catalog.Epoch {
+	command := catalog.SealCommand{WallTime: c.nowNanos, Elapsed: elapsedTime}
 	var voters []model.NodeID
 	for _, store := range c.stores {
 		isLost, isDown := c.downNodes[store.self.ID]
@@ -178,9 +178,9 @@ func (c *testCluster) mergeFlushes() {
 			CommitEpochs: plan.CommitEpochs[entry.ID],
 		}), append(command.Inputs, entry.ID)
 	}
-	for _, flushed := range plan.Histories {
+	for _, flushedPart := range plan.Histories {
 		history := c.storePart(part.File{})
-		history.Log = flushed.Log
+		history.Log = flushedPart.Log
 		command.Histories = append(command.Histories, history)
 	}
 	if len(readers) == 0 {

@@ -35,7 +35,7 @@ type serviceCounters struct {
 }
 
 func (c *counterState) getHorizonLocked(tenant string) int64 {
-	if horizon, found := c.horizons[tenant]; found {
+	if horizon, exists := c.horizons[tenant]; exists {
 		return horizon
 	}
 	return math.MinInt64
@@ -85,7 +85,7 @@ func (c *counterState) raiseHorizons(horizons map[string]int64) {
 		c.setHorizonLocked(tenant, max(c.getHorizonLocked(tenant), horizon))
 	}
 	for key, service := range c.services {
-		if horizon, found := horizons[key.tenant]; found {
+		if horizon, exists := horizons[key.tenant]; exists {
 			service.HorizonNanos = max(service.HorizonNanos, horizon)
 		}
 	}
@@ -108,19 +108,19 @@ type storedStreams struct {
 func (c *counterState) captureState() storedCounters {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	stored := storedCounters{Horizons: maps.Clone(c.horizons)}
+	storedState := storedCounters{Horizons: maps.Clone(c.horizons)}
 	for key, service := range c.services {
-		stored.Services = append(stored.Services,
+		storedState.Services = append(storedState.Services,
 			storedStreams{key.tenant, key.service, service.HorizonNanos, service.endNanos, service.EncodePoints()})
 	}
-	return stored
+	return storedState
 }
 
-func (c *counterState) restoreState(stored storedCounters) {
+func (c *counterState) restoreState(storedState storedCounters) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.horizons = stored.Horizons
-	for _, streams := range stored.Services {
+	c.horizons = storedState.Horizons
+	for _, streams := range storedState.Services {
 		service := c.getServiceLocked(serviceKey{streams.Tenant, streams.Service})
 		service.HorizonNanos, service.endNanos = streams.HorizonNanos, streams.EndNanos
 		service.RestorePoints(streams.Points)

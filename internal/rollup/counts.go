@@ -24,48 +24,49 @@ const (
 // VisitCounts implements query.CountIndex. It omits the cells that an owner lacks, because a query counts rows faster
 // than they are summarized.
 func (s *Store) VisitCounts(
-	ctx context.Context, snapshot catalog.Snapshot, counted query.CountRequest, visit func(string, []query.Count) error,
+	ctx context.Context, snapshot catalog.Snapshot, countRequest query.CountRequest,
+	visit func(string, []query.Count) error,
 ) ([]model.TimeRange, error) {
-	if counted.StepNanos%summary.BucketNanos != 0 {
+	if countRequest.StepNanos%summary.BucketNanos != 0 {
 		return nil, query.ErrNotIndexed
 	}
 	tables := [...]summary.Tables{
 		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances,
 		query.CountByTemplate: summary.Templates,
 	}
-	request := Request{Services: counted.Services, Tables: tables[counted.Field]}
+	request := Request{Services: countRequest.Services, Tables: tables[countRequest.Field]}
 	if len(request.Services) == 0 {
 		request.Partitions = ListPartitions()
 	}
 	// A layer can have a gap that a coarser one lacks, and the edges of the first answer need finer layers.
-	indexed := segment.NewTimeSet(counted.Times)
+	indexedTimes := segment.NewTimeSet(countRequest.Times)
 	for attempt, isStable := 0, false; !isStable; attempt++ {
 		request.Grids = nil
-		for _, times := range indexed {
-			request.Grids = appendInnerGrids(request.Grids, times, counted.StepNanos)
+		for _, times := range indexedTimes {
+			request.Grids = appendInnerGrids(request.Grids, times, countRequest.StepNanos)
 		}
 		const maxAttemptCount = 6
-		stored, err := s.findStoredTimes(ctx, snapshot, &request)
+		timesResponse, err := s.findStoredTimes(ctx, snapshot, &request)
 		if err != nil || attempt == maxAttemptCount {
 			return nil, query.ErrNotIndexed
 		}
-		indexed, isStable = indexed.Subtract(stored.Missing), len(stored.Missing) == 0
-		request.Grids = clipGrids(request.Grids, stored.Extent)
+		indexedTimes, isStable = indexedTimes.Subtract(timesResponse.Missing), len(timesResponse.Missing) == 0
+		request.Grids = clipGrids(request.Grids, timesResponse.Extent)
 	}
 	if request.Grids.Validate() != nil {
 		return nil, query.ErrNotIndexed
 	}
-	var covered []model.TimeRange
-	for _, times := range indexed {
-		covered = append(covered, getInnerTimes(times, summary.BucketNanos))
+	var coveredRanges []model.TimeRange
+	for _, times := range indexedTimes {
+		coveredRanges = append(coveredRanges, getInnerTimes(times, summary.BucketNanos))
 	}
-	omitted := segment.NewTimeSet(counted.Times).Subtract(segment.NewTimeSet(covered...))
-	return omitted, s.Visit(ctx, snapshot, request, func(decoded *summary.Summary) error {
-		counts, err := listCounts(decoded, request.Grids, counted.Signal)
+	omittedTimes := segment.NewTimeSet(countRequest.Times).Subtract(segment.NewTimeSet(coveredRanges...))
+	return omittedTimes, s.Visit(ctx, snapshot, request, func(decodedSummary *summary.Summary) error {
+		counts, err := listCounts(decodedSummary, request.Grids, countRequest.Signal)
 		if err != nil || len(counts) == 0 {
 			return err
 		}
-		return visit(decoded.Service, counts)
+		return visit(decodedSummary.Service, counts)
 	})
 }
 
@@ -98,16 +99,18 @@ func appendInnerGrids(grids summary.Grids, times model.TimeRange, multipleNanos 
 }
 
 // clipGrids returns the cells of grids that overlap times.
-func clipGrids(grids summary.Grids, times model.TimeRange) (clipped summary.Grids) {
+func clipGrids(grids summary.Grids, times model.TimeRange) (clippedGrids summary.Grids) {
 	for _, grid := range grids {
-		if shared := grid.GetTimes().Intersect(times); !shared.IsEmpty() {
-			clipped = append(clipped, summary.NewGrid(shared, grid.StepNanos))
+		if sharedRange := grid.GetTimes().Intersect(times); !sharedRange.IsEmpty() {
+			clippedGrids = append(clippedGrids, summary.NewGrid(sharedRange, grid.StepNanos))
 		}
 	}
-	return clipped
+	return clippedGrids
 }
 
-func listCounts(decoded *summary.Summary, grids summary.Grids, signal model.Signal) (counts []query.Count, err error) {
+func listCounts(
+	decodedSummary *summary.Summary, grids summary.Grids, signal model.Signal,
+) (counts []query.Count, err error) {
 	addCount := func(cellIndex int, value string, isError bool, recordCount int64) {
 		if recordCount > 0 {
 			timeNanos := grids.GetCellTimes(cellIndex).Start
@@ -115,14 +118,14 @@ func listCounts(decoded *summary.Summary, grids summary.Grids, signal model.Sign
 				RecordCount: recordCount})
 		}
 	}
-	for index, cell := range decoded.Activity {
+	for index, cell := range decodedSummary.Activity {
 		if signal == model.Traces {
 			addCount(index, "", true, cell.ErrorStatusCount)
 			cell.SpanCount -= cell.ErrorStatusCount
 		}
 		addCount(index, "", false, cell.CountRecords(signal))
 	}
-	for _, template := range decoded.Templates {
+	for _, template := range decodedSummary.Templates {
 		if template.IsOverflow {
 			return nil, query.ErrNotIndexed
 		}
@@ -130,7 +133,7 @@ func listCounts(decoded *summary.Summary, grids summary.Grids, signal model.Sign
 			addCount(index, template.Text, false, count)
 		}
 	}
-	for _, instance := range decoded.Instances {
+	for _, instance := range decodedSummary.Instances {
 		if instance.IsOverflow {
 			return nil, query.ErrNotIndexed
 		}
@@ -152,48 +155,50 @@ func (s *Store) findStoredTimes(
 	ctx context.Context, snapshot catalog.Snapshot, request *Request,
 ) (total storedTimes, err error) {
 	current, byNode := s.placement.getAssignment(), map[model.Peer][]scope{}
-	for _, selected := range request.listScopes(snapshot.Tenant) {
-		owner := current.findOwner(selected.Partition)
+	for _, selectedScope := range request.listScopes(snapshot.Tenant) {
+		owner := current.findOwner(selectedScope.Partition)
 		if owner.ID == 0 {
 			return total, query.ErrNotIndexed
 		}
-		byNode[owner] = append(byNode[owner], selected)
+		byNode[owner] = append(byNode[owner], selectedScope)
 	}
 	var mutex sync.Mutex
 	nodes := slices.Collect(maps.Keys(byNode))
 	err = admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
 		node := nodes[index]
-		stored, err := rpc.Invoke[piecesRequest, storedTimes](ctx, s.options.Transport, node, rpc.Bulk,
+		timesResponse, err := rpc.Invoke[piecesRequest, storedTimes](ctx, s.options.Transport, node, rpc.Bulk,
 			storedTimesMethod,
 			newPiecesRequest(snapshot, byNode[node], request.listRanges()))
 		mutex.Lock()
 		defer mutex.Unlock()
-		total = storedTimes{total.Missing.Union(stored.Missing).Simplify(), total.Extent.Union(stored.Extent)}
+		total = storedTimes{
+			total.Missing.Union(timesResponse.Missing).Simplify(), total.Extent.Union(timesResponse.Extent),
+		}
 		return err
 	})
 	return total, err
 }
 
-func (s *Store) handleStoredTimes(ctx context.Context, request piecesRequest) (stored storedTimes, err error) {
+func (s *Store) handleStoredTimes(ctx context.Context, request piecesRequest) (timesResponse storedTimes, err error) {
 	defer admission.RecoverPanic(&err)
 	read, err := s.newRemoteRead(ctx, &request)
 	if err == nil {
 		err = s.waitForEpoch(ctx, request.Scopes, request.Epoch)
 	}
 	if err != nil {
-		return stored, err
+		return timesResponse, err
 	}
 	var missing []model.TimeRange
-	for _, selected := range request.Scopes {
-		for _, plan := range read.planScope(selected) {
+	for _, selectedScope := range request.Scopes {
+		for _, plan := range read.planScope(selectedScope) {
 			for _, cells := range slices.Concat(plan.missing...) {
 				missing = append(missing, cells.times)
 			}
 			for _, cells := range plan.stored {
-				stored.Extent = stored.Extent.Union(cells.source.segments.GetExtent(request.Tenant))
+				timesResponse.Extent = timesResponse.Extent.Union(cells.source.segments.GetExtent(request.Tenant))
 			}
 		}
 	}
-	stored.Missing = segment.NewTimeSet(missing...).Simplify()
-	return stored, nil
+	timesResponse.Missing = segment.NewTimeSet(missing...).Simplify()
+	return timesResponse, nil
 }

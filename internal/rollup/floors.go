@@ -61,8 +61,8 @@ func (s *Store) raiseFloors() {
 	for _, class := range evictionOrder {
 		var starts []int64
 		for _, r := range s.listReplicas() {
-			for _, stored := range r.getNewestView().segments {
-				for layer, oldest := range stored.OldestByLayer {
+			for _, storedSegment := range r.getNewestView().segments {
+				for layer, oldest := range storedSegment.OldestByLayer {
 					if class.layers.Has(layer) && oldest < epoch.SealedAt-class.minAgeNanos {
 						starts = append(starts, oldest)
 					}
@@ -112,15 +112,15 @@ func (s *Store) lowerFloors() {
 
 // needsTrimming reports whether a file has cells below the floors. Retention advances continuously, so it waits for a
 // quarter of the file's time range, or a day.
-func (s *Store) needsTrimming(stored *segment.Segment) bool {
+func (s *Store) needsTrimming(storedSegment *segment.Segment) bool {
 	floors := s.floors.Load()
-	for layer, oldest := range stored.OldestByLayer {
+	for layer, oldest := range storedSegment.OldestByLayer {
 		if oldest < floors[layer] {
 			return true
 		}
 	}
-	for tenant, oldest := range stored.OldestByTenant {
-		delayNanos := min(stored.Extents[tenant].GetBounds().End/4-oldest/4, dayNanos)
+	for tenant, oldest := range storedSegment.OldestByTenant {
+		delayNanos := min(storedSegment.Extents[tenant].GetBounds().End/4-oldest/4, dayNanos)
 		if oldest+delayNanos < s.options.Catalog.State().GetExpiredThrough(tenant) {
 			return true
 		}

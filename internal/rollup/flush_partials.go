@@ -22,14 +22,16 @@ func (s *Store) listFlushPartials(
 	build := func(ctx context.Context) (*dividedPartials, int64, error) {
 		return s.buildFlushPartials(ctx, flush, s.listCuts(flush.Log, bounds))
 	}
-	divided, err := s.logPartials.GetOrCompute(ctx, partialsKey{flush.Log, true}, build)
-	if err == nil && (!slices.Contains(divided.cuts, bounds[0]) || !slices.Contains(divided.cuts, bounds[1])) {
-		divided, _, err = build(ctx)
+	epochPartials, err := s.logPartials.GetOrCompute(ctx, partialsKey{flush.Log, true}, build)
+	if err == nil &&
+		(!slices.Contains(epochPartials.cuts, bounds[0]) || !slices.Contains(epochPartials.cuts, bounds[1])) {
+		epochPartials, _, err = build(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return divided.partials[slices.Index(divided.cuts, bounds[0]):slices.Index(divided.cuts, bounds[1])], nil
+	return epochPartials.partials[slices.Index(epochPartials.cuts, bounds[0]):slices.Index(epochPartials.cuts,
+		bounds[1])], nil
 }
 
 // listCuts returns bounds, the bounds of entries, and the cuts of readable epochs between those, in ascending order.
@@ -64,21 +66,21 @@ func (s *Store) buildFlushPartials(
 		}
 		for index := 0; index < len(partials) && err == nil; index++ {
 			if rows := rowsByRange[index]; len(rows) > 0 {
-				var built []tenantPartial
-				built, err = appendPartials(ctx, nil, source.Take(rows), 0, len(rows))
+				var builtPartials []tenantPartial
+				builtPartials, err = appendPartials(ctx, nil, source.Take(rows), 0, len(rows))
 				mutex.Lock()
-				partials[index] = append(partials[index], built...)
+				partials[index] = append(partials[index], builtPartials...)
 				mutex.Unlock()
 			}
 		}
 		return err
 	})
-	divided := &dividedPartials{cuts: cuts}
+	epochPartials := &dividedPartials{cuts: cuts}
 	for index := range partials {
-		divided.partials = append(divided.partials, encodePartials(partials[index]))
-		sizeBytes += divided.partials[index].getSizeBytes()
+		epochPartials.partials = append(epochPartials.partials, encodePartials(partials[index]))
+		sizeBytes += epochPartials.partials[index].getSizeBytes()
 	}
-	return divided, sizeBytes, err
+	return epochPartials, sizeBytes, err
 }
 
 // visitFlushedTimes calls visit with the times of the rows that flush has of entries.

@@ -121,15 +121,15 @@ func (s *Store) requestAdvance() {
 func (s *Store) anticipateReads(ctx context.Context) {
 	const idleTimeout = 30 * time.Second
 	var pinnedAt time.Time
-	var requested model.EpochNumber
+	var requestedEpoch model.EpochNumber
 	for ctx.Err() == nil {
 		state := s.options.Catalog.State()
 		index, newest := state.GetIndex(), state.GetNewestEpoch()
 		if newest != nil && state.HasPins(newest.Number) {
 			pinnedAt = time.Now()
 		}
-		if time.Since(pinnedAt) < idleTimeout && newest.Number != requested {
-			requested = newest.Number
+		if time.Since(pinnedAt) < idleTimeout && newest.Number != requestedEpoch {
+			requestedEpoch = newest.Number
 			s.requestAdvance()
 		}
 		if s.options.Catalog.WaitForIndex(ctx, index+1) != nil || state.GetIndex() == index {
@@ -140,8 +140,8 @@ func (s *Store) anticipateReads(ctx context.Context) {
 
 // waitForEpoch waits until the current replicas of scopes have reached epoch, or gives up after maxEpochWait.
 func (s *Store) waitForEpoch(ctx context.Context, scopes []scope, epoch model.EpochNumber) error {
-	return s.waitWhileBehind(ctx, scopes, func(selected scope) bool {
-		r := s.replicas[selected.Partition].Load()
+	return s.waitWhileBehind(ctx, scopes, func(selectedScope scope) bool {
+		r := s.replicas[selectedScope.Partition].Load()
 		if r == nil {
 			return false
 		}
@@ -152,8 +152,8 @@ func (s *Store) waitForEpoch(ctx context.Context, scopes []scope, epoch model.Ep
 
 // waitForAttachment waits until the replicas of scopes are loaded and current, or gives up after maxEpochWait.
 func (s *Store) waitForAttachment(ctx context.Context, scopes []scope) error {
-	return s.waitWhileBehind(ctx, scopes, func(selected scope) bool {
-		r := s.replicas[selected.Partition].Load()
+	return s.waitWhileBehind(ctx, scopes, func(selectedScope scope) bool {
+		r := s.replicas[selectedScope.Partition].Load()
 		return s.isRunning.Load() && (!s.isLoaded.Load() || r != nil && r.isAttaching())
 	})
 }

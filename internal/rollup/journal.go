@@ -62,17 +62,17 @@ func (j *journal) rotateFile() (olderPaths []string, err error) {
 // appendRecord must follow the application of record, so that a checkpoint includes all records of the files that it
 // deletes.
 func (j *journal) appendRecord(record *advance) (err error) {
-	pooled := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(pooled)
-	buffer := bytes.NewBuffer((*pooled)[:0])
+	pooledBuffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(pooledBuffer)
+	buffer := bytes.NewBuffer((*pooledBuffer)[:0])
 	if err := cbor.MarshalToBuffer(record, buffer); err != nil {
 		return err
 	}
-	*pooled = appendChecksum(buffer.Bytes())
+	*pooledBuffer = appendChecksum(buffer.Bytes())
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if j.file != nil {
-		err = cbor.NewEncoder(j.file).Encode(*pooled)
+		err = cbor.NewEncoder(j.file).Encode(*pooledBuffer)
 	}
 	if err != nil {
 		j.closeLocked()
@@ -93,17 +93,17 @@ func (j *journal) closeLocked() {
 	j.file = nil
 }
 
-func appendChecksum(encoded []byte) []byte {
-	return binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded))
+func appendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
 }
 
 // decodeChecksummed decodes the CBOR value in a result of appendChecksum.
-func decodeChecksummed(encoded []byte, destination any) error {
-	length := len(encoded) - 8
-	if length < 0 || xxh3.Hash(encoded[:length]) != binary.LittleEndian.Uint64(encoded[length:]) {
+func decodeChecksummed(data []byte, destination any) error {
+	length := len(data) - 8
+	if length < 0 || xxh3.Hash(data[:length]) != binary.LittleEndian.Uint64(data[length:]) {
 		return errors.New("checksum mismatch")
 	}
-	return wire.Unmarshal(encoded[:length], destination)
+	return wire.Unmarshal(data[:length], destination)
 }
 
 // replayJournal applies each intact record to the replicas that are at its PreviousEpoch.
@@ -125,9 +125,9 @@ func (s *Store) replayFile(ctx context.Context, path string) error {
 	}
 	defer file.Close()
 	for decoder := cbor.NewDecoder(file); ; {
-		var encoded []byte
+		var data []byte
 		var record advance
-		if decoder.Decode(&encoded) != nil || decodeChecksummed(encoded, &record) != nil {
+		if decoder.Decode(&data) != nil || decodeChecksummed(data, &record) != nil {
 			return nil // The end of the file, or an incomplete record.
 		}
 		if err := s.replayRecord(ctx, &record); err != nil {

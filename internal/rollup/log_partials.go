@@ -97,15 +97,15 @@ func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange) (par
 		build := func(ctx context.Context) (*dividedPartials, int64, error) {
 			return s.buildMemtablePartials(ctx, entries)
 		}
-		built, err := s.logPartials.GetOrCompute(ctx, partialsKey{entries: entries}, build)
+		builtPartials, err := s.logPartials.GetOrCompute(ctx, partialsKey{entries: entries}, build)
 		if err == nil {
-			partials = append(partials, built.partials...)
+			partials = append(partials, builtPartials.partials...)
 		}
 		return err
 	}
 	err := s.readLogRange(ctx, entries, readMemtable, func(flush *catalog.Part, entries model.LogRange) error {
-		flushed, err := s.listFlushPartials(ctx, flush, entries)
-		partials = append(partials, flushed...)
+		flushedPartials, err := s.listFlushPartials(ctx, flush, entries)
+		partials = append(partials, flushedPartials...)
 		return err
 	})
 	return partials, err
@@ -118,12 +118,14 @@ func (s *Store) summarizeLedShards(ctx context.Context) error {
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
 	state := s.options.Catalog.State()
-	for _, led := range state.ListShards() {
+	for _, ledShard := range state.ListShards() {
 		epoch := state.GetNewestEpoch()
-		for index := 0; index < epochCount && epoch != nil && led.Leader == s.self.ID; index++ {
+		for index := 0; index < epochCount && epoch != nil && ledShard.Leader == s.self.ID; index++ {
 			previous := state.GetEpoch(epoch.Number - 1)
 			if previous != nil {
-				entries := model.LogRange{Shard: led.ID, After: previous.Cuts[led.ID], Through: epoch.Cuts[led.ID]}
+				entries := model.LogRange{
+					Shard: ledShard.ID, After: previous.Cuts[ledShard.ID], Through: epoch.Cuts[ledShard.ID],
+				}
 				_, _ = s.getLogPartials(ctx, entries) // The request of a replica reports an error.
 			}
 			epoch = previous
@@ -143,8 +145,8 @@ func (s *Store) buildMemtablePartials(ctx context.Context, entries model.LogRang
 	if err != nil {
 		return nil, 0, err
 	}
-	encoded := encodePartials(partials)
-	return &dividedPartials{partials: []*logPartials{encoded}}, encoded.getSizeBytes(), nil
+	encodedPartials := encodePartials(partials)
+	return &dividedPartials{partials: []*logPartials{encodedPartials}}, encodedPartials.getSizeBytes(), nil
 }
 
 func appendPartials(
@@ -250,6 +252,6 @@ func (s *Store) readLogRange(
 
 // isFlushed reports whether the first of entries is flushed.
 func (s *Store) isFlushed(entries model.LogRange) bool {
-	known := s.options.Catalog.State().GetShard(entries.Shard) // Nil until a starting node has the catalog.
-	return known != nil && known.FlushedIndex > entries.After
+	knownShard := s.options.Catalog.State().GetShard(entries.Shard) // Nil until a starting node has the catalog.
+	return knownShard != nil && knownShard.FlushedIndex > entries.After
 }

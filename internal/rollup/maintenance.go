@@ -41,11 +41,11 @@ type segmentUsage struct{ memoryBytes, diskBytes int64 }
 
 func (s *Store) measureSegments() (usage segmentUsage) {
 	for _, r := range s.listReplicas() {
-		for _, stored := range r.getNewestView().segments {
-			if stored.IsFile() {
-				usage.diskBytes += stored.SizeBytes
+		for _, storedSegment := range r.getNewestView().segments {
+			if storedSegment.IsFile() {
+				usage.diskBytes += storedSegment.SizeBytes
 			} else {
-				usage.memoryBytes += stored.SizeBytes
+				usage.memoryBytes += storedSegment.SizeBytes
 			}
 		}
 	}
@@ -62,9 +62,9 @@ func (s *Store) maintainReplicas(ctx context.Context) error {
 	err = s.writeCheckpoint(ctx)
 	if err != nil && s.measureSegments().memoryBytes > s.getMemoryShare(segmentPercent) {
 		for _, r := range s.listReplicas() {
-			for _, stored := range r.getNewestView().segments {
-				if isInMemory(stored) {
-					r.dropSegment(stored)
+			for _, storedSegment := range r.getNewestView().segments {
+				if isInMemory(storedSegment) {
+					r.dropSegment(storedSegment)
 				}
 			}
 		}
@@ -72,7 +72,9 @@ func (s *Store) maintainReplicas(ctx context.Context) error {
 	return err
 }
 
-func isInMemory(stored *segment.Segment) bool { return !stored.IsFile() && !isPlaceholder(stored) }
+func isInMemory(storedSegment *segment.Segment) bool {
+	return !storedSegment.IsFile() && !isPlaceholder(storedSegment)
+}
 
 func (s *Store) forgetViews() {
 	for lifetime := maxViewLifetime; lifetime >= time.Second; lifetime -= lifetime / 4 {
@@ -109,11 +111,11 @@ func (s *Store) mergeDeltas(ctx context.Context) error {
 			if first == end {
 				continue
 			}
-			merged, err := segments[first:end].Merge(ctx, s.getMergeOptions(tools, segments[:first], false))
+			mergedSegment, err := segments[first:end].Merge(ctx, s.getMergeOptions(tools, segments[:first], false))
 			if err != nil {
 				return err
 			}
-			r.replaceSegments(segments[first:end], merged)
+			r.replaceSegments(segments[first:end], mergedSegment)
 		}
 		return nil
 	})
@@ -122,7 +124,7 @@ func (s *Store) mergeDeltas(ctx context.Context) error {
 func (s *Store) getMergeOptions(tools *workspace, older segment.List, isForFile bool) segment.MergeOptions {
 	floors := map[string]layerFloors{}
 	getFloor := func(tenant string, layer segment.Layer) int64 {
-		if _, found := floors[tenant]; !found {
+		if _, exists := floors[tenant]; !exists {
 			floors[tenant] = s.getFloors(tenant)
 		}
 		return floors[tenant][layer]
@@ -204,20 +206,21 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *replica) (replicaState, error) {
 	state, segments := s.captureState(r)
 	for inputs := s.findRewriteInputs(segments); len(inputs) > 0; inputs = s.findRewriteInputs(segments) {
-		merged, err := inputs.Merge(ctx, s.getMergeOptions(tools, segments[:slices.Index(segments, inputs[0])], true))
+		mergedSegment, err := inputs.Merge(ctx,
+			s.getMergeOptions(tools, segments[:slices.Index(segments, inputs[0])], true))
 		if err != nil {
 			return state, err
 		}
-		outputs, err := s.directory.WriteFiles(merged)
+		outputs, err := s.directory.WriteFiles(mergedSegment)
 		if err != nil {
 			return state, err
 		}
 		r.replaceSegments(inputs, outputs...)
 		segments, _ = segments.Replace(inputs, outputs)
 	}
-	for _, stored := range segments {
-		if stored.IsFile() {
-			state.Files = append(state.Files, stored.Description)
+	for _, storedSegment := range segments {
+		if storedSegment.IsFile() {
+			state.Files = append(state.Files, storedSegment.Description)
 		}
 	}
 	return state, nil
@@ -225,22 +228,24 @@ func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *repl
 
 // findRewriteInputs returns the next segments that a checkpoint merges and writes.
 func (s *Store) findRewriteInputs(segments segment.List) segment.List {
-	for first, stored := range segments {
+	for first, storedSegment := range segments {
 		end, sizeBytes := first, int64(0)
 		for ; end < len(segments) && isInMemory(segments[end]) && sizeBytes < maxSegmentBytes; end++ {
 			sizeBytes += segments[end].SizeBytes
 		}
-		if end > first || s.needsTrimming(stored) {
+		if end > first || s.needsTrimming(storedSegment) {
 			return segments[first:max(end, first+1)]
 		}
 	}
 	const minMergedFiles = 3
 	for _, layers := range segment.FileLayers {
-		isOther := func(stored *segment.Segment) bool { return stored.IsFile() && stored.Layers != layers }
-		related := slices.DeleteFunc(slices.Clone(segments), isOther)
-		first, end := related.FindMergeInputs(minMergedFiles, 2*maxSegmentBytes, (*segment.Segment).IsFile)
+		isOther := func(storedSegment *segment.Segment) bool {
+			return storedSegment.IsFile() && storedSegment.Layers != layers
+		}
+		relatedSegments := slices.DeleteFunc(slices.Clone(segments), isOther)
+		first, end := relatedSegments.FindMergeInputs(minMergedFiles, 2*maxSegmentBytes, (*segment.Segment).IsFile)
 		if first < end {
-			return related[first:end]
+			return relatedSegments[first:end]
 		}
 	}
 	return nil

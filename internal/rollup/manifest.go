@@ -53,8 +53,8 @@ func (s *Store) captureState(r *replica) (replicaState, segment.List) {
 	r.mutex.Lock()
 	newest := r.getNewestLocked()
 	for _, gap := range newest.gaps {
-		expired := getTimesBefore(s.options.Catalog.State().GetExpiredThrough(gap.Tenant))
-		if len(gap.Times.Subtract(expired)) == 0 {
+		expiredTimes := getTimesBefore(s.options.Catalog.State().GetExpiredThrough(gap.Tenant))
+		if len(gap.Times.Subtract(expiredTimes)) == 0 {
 			newest.gaps = newest.gaps.Remove(gap)
 		}
 	}
@@ -79,9 +79,9 @@ func (s *Store) captureState(r *replica) (replicaState, segment.List) {
 
 // writeManifest durably replaces the manifest, after the files that it lists. A power loss thus keeps a checkpoint.
 func (s *Store) writeManifest(ctx context.Context, states []replicaState) error {
-	encoded := appendChecksum(wire.Marshal(manifest{formatVersion, s.self.ID, *s.floors.Load(), states}))
+	data := appendChecksum(wire.Marshal(manifest{formatVersion, s.self.ID, *s.floors.Load(), states}))
 	path := filepath.Join(s.options.Directory, manifestName)
-	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
+	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
 		return err
 	}
 	paths, isListed := []string{s.options.Directory, path + ".tmp"}, map[uint64]bool{}
@@ -158,16 +158,16 @@ func (s *Store) deleteObsoleteFiles(minAge time.Duration) {
 	}
 }
 
-func (s *Store) readManifest() (stored manifest, err error) {
-	encoded, err := os.ReadFile(filepath.Join(s.options.Directory, manifestName))
+func (s *Store) readManifest() (storedManifest manifest, err error) {
+	data, err := os.ReadFile(filepath.Join(s.options.Directory, manifestName))
 	if err != nil {
-		return stored, err
+		return storedManifest, err
 	}
-	err = decodeChecksummed(encoded, &stored)
-	if err == nil && (stored.Version != formatVersion || stored.Node != s.self.ID) {
-		err = fmt.Errorf("it has version=%d and belongs to node=%s", stored.Version, stored.Node)
+	err = decodeChecksummed(data, &storedManifest)
+	if err == nil && (storedManifest.Version != formatVersion || storedManifest.Node != s.self.ID) {
+		err = fmt.Errorf("it has version=%d and belongs to node=%s", storedManifest.Version, storedManifest.Node)
 	}
-	return stored, err
+	return storedManifest, err
 }
 
 // loadReplicas restores the replicas from the last checkpoint and the journal. They are not current yet.
@@ -176,15 +176,15 @@ func (s *Store) loadReplicas(ctx context.Context) {
 	defer s.maintenanceMutex.Unlock()
 	defer s.isLoaded.Store(true)
 	s.nextCheckpoint = time.Now().Add(rand.N(checkpointInterval))
-	stored, err := s.readManifest()
+	storedManifest, err := s.readManifest()
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			s.options.Logger.Warn("the rollups will be rebuilt, because their manifest is unusable", "error", err)
 		}
 		return
 	}
-	s.floors.Store(&stored.Floors)
-	for _, state := range stored.Replicas {
+	s.floors.Store(&storedManifest.Floors)
+	for _, state := range storedManifest.Replicas {
 		r := newReplica(state.Partition)
 		r.position, r.views[0].epoch, r.views[0].gaps = &state.Position, state.Position.Epoch, state.Gaps
 		r.changes, r.firstEpoch = state.Changes, state.FirstEpoch

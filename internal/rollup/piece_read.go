@@ -41,23 +41,23 @@ type serviceList struct {
 
 // getPieces returns the Pieces of service, which it adds if necessary.
 func (l *serviceList) getPieces(service string, rangeCount int) [][]summary.Piece {
-	if index, found := l.indexes[service]; found {
+	if index, exists := l.indexes[service]; exists {
 		return l.list[index].Pieces
 	}
 	if l.indexes == nil {
 		l.indexes = map[string]int{}
 	}
 	l.indexes[service], l.list = len(l.list), slices.Grow(l.list, 1)[:len(l.list)+1]
-	added := &l.list[len(l.list)-1]
-	added.Service, added.Pieces = service, slices.Grow(added.Pieces[:0], rangeCount)[:rangeCount]
-	return added.Pieces
+	addedPieces := &l.list[len(l.list)-1]
+	addedPieces.Service, addedPieces.Pieces = service, slices.Grow(addedPieces.Pieces[:0], rangeCount)[:rangeCount]
+	return addedPieces.Pieces
 }
 
 func (l *serviceList) reset() {
-	for _, found := range l.list {
-		for index, pieces := range found.Pieces {
+	for _, foundPieces := range l.list {
+		for index, pieces := range foundPieces.Pieces {
 			clear(pieces)
-			found.Pieces[index] = pieces[:0]
+			foundPieces.Pieces[index] = pieces[:0]
 		}
 	}
 	clear(l.indexes)
@@ -85,12 +85,12 @@ func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error
 	var local []scope
 	if !p.needsRows() {
 		scopes, err = p.readStored(ctx, scopes)
-		scopes = slices.DeleteFunc(scopes, func(selected scope) bool {
-			r := p.store.replicas[selected.Partition].Load()
+		scopes = slices.DeleteFunc(scopes, func(selectedScope scope) bool {
+			r := p.store.replicas[selectedScope.Partition].Load()
 			isLocal := r != nil && r.attachedEpoch.Load() <= uint64(p.snapshot.Epoch.Number) &&
-				!slices.ContainsFunc(p.planScope(selected), p.store.canPeerHave)
+				!slices.ContainsFunc(p.planScope(selectedScope), p.store.canPeerHave)
 			if isLocal {
-				local = append(local, selected)
+				local = append(local, selectedScope)
 			}
 			return isLocal
 		})
@@ -140,14 +140,14 @@ func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining [
 func (p *pieceRead) selectLocalScopes(scopes []scope) (local, others []scope) {
 	var empty []scope
 	previousFloors := p.store.floors.Load()
-	for _, selected := range scopes {
-		switch r := p.store.replicas[selected.Partition].Load(); {
+	for _, selectedScope := range scopes {
+		switch r := p.store.replicas[selectedScope.Partition].Load(); {
 		case r == nil:
-			others = append(others, selected)
-		case selected.Service == segment.AllServices && r.isEmpty(p.snapshot.Tenant, p.snapshot.Epoch.Number):
-			empty = append(empty, selected)
+			others = append(others, selectedScope)
+		case selectedScope.Service == segment.AllServices && r.isEmpty(p.snapshot.Tenant, p.snapshot.Epoch.Number):
+			empty = append(empty, selectedScope)
 		default:
-			local = append(local, selected)
+			local = append(local, selectedScope)
 		}
 	}
 	floors := p.store.getFloors(p.snapshot.Tenant)
@@ -158,9 +158,9 @@ func (p *pieceRead) selectLocalScopes(scopes []scope) (local, others []scope) {
 	return local, others
 }
 
-// readReplica visits the services of selected if this node's replica has all their cells, and otherwise none.
-func (p *pieceRead) readReplica(ctx context.Context, tools *workspace, selected scope) (isRead bool, err error) {
-	plans := p.planScope(selected)
+// readReplica visits the services of selectedScope if this node's replica has all their cells, and otherwise none.
+func (p *pieceRead) readReplica(ctx context.Context, tools *workspace, selectedScope scope) (isRead bool, err error) {
+	plans := p.planScope(selectedScope)
 	if slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
 		return false, nil
 	}
@@ -186,32 +186,32 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	if err != nil {
 		return err
 	}
-	scanned, err := p.scanMissingCells(ctx, slices.Concat(plans...))
+	scannedResults, err := p.scanMissingCells(ctx, slices.Concat(plans...))
 	if err != nil {
 		return err
 	}
 	var mutex sync.Mutex
-	var damaged []scope
+	var damagedScopes []scope
 	err = computeEach(ctx, len(scopes), func(ctx context.Context, tools *workspace, index int) error {
-		if err := p.readPlans(ctx, tools, plans[index], scanned); !errors.Is(err, errDamaged) {
+		if err := p.readPlans(ctx, tools, plans[index], scannedResults); !errors.Is(err, errDamaged) {
 			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		damaged = append(damaged, scopes[index])
+		damagedScopes = append(damagedScopes, scopes[index])
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return p.readWithRows(ctx, damaged)
+	return p.readWithRows(ctx, damagedScopes)
 }
 
 // planAfterFill returns the plans of each scope, once its replica has caught up and Store.fillGaps has run.
 func (p *pieceRead) planAfterFill(ctx context.Context, scopes []scope) ([][]cellPlan, error) {
 	planScopes := func() (plans [][]cellPlan) {
-		for _, selected := range scopes {
-			plans = append(plans, p.planScope(selected))
+		for _, selectedScope := range scopes {
+			plans = append(plans, p.planScope(selectedScope))
 		}
 		return plans
 	}
@@ -276,7 +276,7 @@ var errDamaged = errors.New("a rollup file is damaged")
 
 // readPlans visits the services of the plans of one scope, or none of them if it returns errDamaged.
 func (p *pieceRead) readPlans(
-	ctx context.Context, tools *workspace, plans []cellPlan, scanned map[scanIdentity]scanResult,
+	ctx context.Context, tools *workspace, plans []cellPlan, scannedResults map[scanIdentity]scanResult,
 ) error {
 	services := &tools.services
 	defer services.reset()
@@ -293,7 +293,7 @@ func (p *pieceRead) readPlans(
 			pieces := services.getPieces(service, len(p.ranges))
 			pieces[rangeIndex] = append(pieces[rangeIndex], piece)
 		}
-		err := plan.visitPieces(ctx, &tools.buffer, scanned, addPiece)
+		err := plan.visitPieces(ctx, &tools.buffer, scannedResults, addPiece)
 		if damage, isDamaged := errors.AsType[*segment.DamageError](err); isDamaged {
 			p.store.dropDamagedFile(plan.source.replica, damage)
 			return errDamaged
@@ -301,8 +301,8 @@ func (p *pieceRead) readPlans(
 			return err
 		}
 	}
-	for index, found := range services.list {
-		if err := cmp.Or(yieldAfterFirst(ctx, index), p.visit(tools, found)); err != nil {
+	for index, foundPieces := range services.list {
+		if err := cmp.Or(yieldAfterFirst(ctx, index), p.visit(tools, foundPieces)); err != nil {
 			return err
 		}
 	}

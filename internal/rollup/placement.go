@@ -19,8 +19,8 @@ const (
 	replicaCount = 2
 	// rankedNodeCount also includes the nodes that maintained a partition before others joined.
 	rankedNodeCount = 6
-	// suspicionDuration is how long a node is avoided after a failed call. The catalog reports a dead node sooner.
-	suspicionDuration = 3 * time.Second
+	// failureBackoff is how long a node is avoided after a failed call. The catalog reports a dead node sooner.
+	failureBackoff = 3 * time.Second
 )
 
 // Partition is a fixed share of the services of all tenants.
@@ -79,7 +79,7 @@ func (p *placement) getAssignment() (current assignment) {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 {
 			members = append(members, member{node.Peer, node.Draining, node.Lost})
 		}
-		if failedAt, found := p.failures[node.ID]; !node.Up || found && time.Since(failedAt) < suspicionDuration {
+		if failedAt, exists := p.failures[node.ID]; !node.Up || exists && time.Since(failedAt) < failureBackoff {
 			current.unhealthy = append(current.unhealthy, node.ID)
 		}
 	}
@@ -94,9 +94,9 @@ func (p *placement) getAssignment() (current assignment) {
 // only after balancing, so that a loss changes no other node's rank.
 func rankNodes(members []member) *[PartitionCount][]model.Peer {
 	ranks := new([PartitionCount][]model.Peer)
-	for partition, sorted := range sortMembers(members) {
+	for partition, sortedMembers := range sortMembers(members) {
 		var replicas, others []model.Peer
-		for _, node := range sorted {
+		for _, node := range sortedMembers {
 			switch {
 			case node.isLost:
 			case len(replicas) < replicaCount && !node.isDraining:
@@ -136,26 +136,26 @@ func sortMembers(members []member) [][]member {
 
 // listHealthyNodes returns the healthy nodes among the first rankCount of partition.
 func (a assignment) listHealthyNodes(partition Partition, rankCount int) []model.Peer {
-	ranked := a.ranks[partition]
-	return slices.DeleteFunc(slices.Clone(ranked[:min(len(ranked), rankCount)]), func(node model.Peer) bool {
+	rankedPeers := a.ranks[partition]
+	return slices.DeleteFunc(slices.Clone(rankedPeers[:min(len(rankedPeers), rankCount)]), func(node model.Peer) bool {
 		return slices.Contains(a.unhealthy, node.ID)
 	})
 }
 
 // findRank returns the index of node among those of partition, or rankedNodeCount.
 func (a assignment) findRank(partition Partition, node model.NodeID) int {
-	for rank, ranked := range a.ranks[partition] {
-		if ranked.ID == node {
+	for rank, rankedPeer := range a.ranks[partition] {
+		if rankedPeer.ID == node {
 			return rank
 		}
 	}
 	return rankedNodeCount
 }
 
-// findOwner returns the first healthy node of partition, or the zero Peer. It skips avoided only for a replica.
-func (a assignment) findOwner(partition Partition, avoided ...model.NodeID) model.Peer {
+// findOwner returns the first healthy node of partition, or the zero Peer. It skips avoidedNodeIDs only for a replica.
+func (a assignment) findOwner(partition Partition, avoidedNodeIDs ...model.NodeID) model.Peer {
 	for rank, node := range a.ranks[partition] {
-		if rank < replicaCount && !slices.Contains(a.unhealthy, node.ID) && !slices.Contains(avoided, node.ID) {
+		if rank < replicaCount && !slices.Contains(a.unhealthy, node.ID) && !slices.Contains(avoidedNodeIDs, node.ID) {
 			return node
 		}
 	}
@@ -168,23 +168,23 @@ func (a assignment) findOwner(partition Partition, avoided ...model.NodeID) mode
 }
 
 // FindOwners returns, for each service, the node that reads it fastest, or the zero Peer if there is no such node.
-// It prefers a standby to the nodes in avoided.
-func (r *Reader) FindOwners(tenant string, services []string, avoided ...model.NodeID) []model.Peer {
+// It prefers a standby to the nodes in avoidedNodeIDs.
+func (r *Reader) FindOwners(tenant string, services []string, avoidedNodeIDs ...model.NodeID) []model.Peer {
 	partitions := make([]Partition, len(services))
 	for index, service := range services {
 		partitions[index] = GetPartition(tenant, service)
 	}
-	return r.FindPartitionOwners(partitions, avoided...)
+	return r.FindPartitionOwners(partitions, avoidedNodeIDs...)
 }
 
 // FindPartitionOwners is FindOwners for partitions.
-func (r *Reader) FindPartitionOwners(partitions []Partition, avoided ...model.NodeID) []model.Peer {
+func (r *Reader) FindPartitionOwners(partitions []Partition, avoidedNodeIDs ...model.NodeID) []model.Peer {
 	if len(partitions) == 0 {
 		return nil
 	}
 	current, owners := r.placement.getAssignment(), make([]model.Peer, len(partitions))
 	for index, partition := range partitions {
-		owners[index] = current.findOwner(partition, avoided...)
+		owners[index] = current.findOwner(partition, avoidedNodeIDs...)
 	}
 	return owners
 }

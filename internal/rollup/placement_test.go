@@ -19,11 +19,14 @@ func TestOwnersAreBalancedAndStandbysSucceedThem(t *testing.T) {
 		}
 		ranks, ownedCounts := rankNodes(members), map[model.NodeID]int{}
 		members[0].isLost = true
-		for partition, ranked := range rankNodes(members) {
+		for partition, rankedPeers := range rankNodes(members) {
 			ownedCounts[ranks[partition][0].ID]++
-			expected := slices.DeleteFunc(ranks[partition], func(node model.Peer) bool { return node == members[0].Peer })
-			if !slices.Equal(ranked[:len(expected)], expected) {
-				t.Fatalf("partition=%d has ranks=%v after a loss, expected the prefix %v", partition, ranked, expected)
+			expected := slices.DeleteFunc(ranks[partition], func(node model.Peer) bool {
+				return node == members[0].Peer
+			})
+			if !slices.Equal(rankedPeers[:len(expected)], expected) {
+				t.Fatalf("partition=%d has ranks=%v after a loss, expected the prefix %v",
+					partition, rankedPeers, expected)
 			}
 		}
 		actual, limit := slices.Max(slices.Collect(maps.Values(ownedCounts))), PartitionCount/nodeCount+2
@@ -39,7 +42,8 @@ func TestNewOwnerReadsEarlierEpochsFromThePreviousOwner(t *testing.T) {
 	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
 	c.addNode()
 	c.completeAll()
-	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}, summary.MinuteNanos)
+	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos},
+		summary.MinuteNanos)
 	c.verifyRead(c.stores[1], snapshot,
 		Request{Partitions: ListPartitions(), Grids: summary.Grids{grid}, Tables: summary.Health})
 	if scanCount := c.countRowScans(); scanCount > 0 {

@@ -35,22 +35,22 @@ type missingCells struct {
 
 func (c cellPlan) hasMissingCells() bool { return c.missing != nil }
 
-// planScope returns the plan of selected and, for a partition, one for each service that has gaps of its own. The first
-// plan does not apply to those services.
-func (p *pieceRead) planScope(selected scope) []cellPlan {
+// planScope returns the plan of selectedScope and, for a partition, one for each service that has gaps of its own. The
+// first plan does not apply to those services.
+func (p *pieceRead) planScope(selectedScope scope) []cellPlan {
 	var views []view
 	var floors layerFloors
 	if p.store != nil {
-		views, floors = p.store.listViews(p.snapshot, selected.Partition)
+		views, floors = p.store.listViews(p.snapshot, selectedScope.Partition)
 	}
-	plans := []cellPlan{p.planCells(views, &floors, selected)}
-	for index := 0; index < len(views) && selected.Service == segment.AllServices; index++ {
+	plans := []cellPlan{p.planCells(views, &floors, selectedScope)}
+	for index := 0; index < len(views) && selectedScope.Service == segment.AllServices; index++ {
 		for _, gap := range views[index].gaps.SelectTenant(p.snapshot.Tenant) {
 			usesGap := slices.ContainsFunc(plans[0].stored, func(cells storedCells) bool {
 				return cells.source == &views[index] && gap.Layers.Has(cells.layer) && gap.Times.Overlaps(cells.times)
 			})
 			if usesGap && !slices.ContainsFunc(plans, func(plan cellPlan) bool { return plan.Service == gap.Service }) {
-				plans = append(plans, p.planCells(views, &floors, scope{selected.Partition, gap.Service}))
+				plans = append(plans, p.planCells(views, &floors, scope{selectedScope.Partition, gap.Service}))
 			}
 		}
 	}
@@ -70,9 +70,9 @@ func (s *Store) listViews(snapshot catalog.Snapshot, partition Partition) (views
 	return views, floors
 }
 
-// planCells returns the plan of selected in views, which can be empty.
-func (p *pieceRead) planCells(views []view, floors *layerFloors, selected scope) cellPlan {
-	plan := cellPlan{scope: selected, tenant: p.snapshot.Tenant}
+// planCells returns the plan of selectedScope in views, which can be empty.
+func (p *pieceRead) planCells(views []view, floors *layerFloors, selectedScope scope) cellPlan {
+	plan := cellPlan{scope: selectedScope, tenant: p.snapshot.Tenant}
 	if len(views) > 0 {
 		plan.source = &views[0]
 	}
@@ -145,7 +145,7 @@ func addMissingCells(missing []missingCells, layer segment.Layer, times model.Ti
 }
 
 // listScannedCells returns the missing cells, with the adjacent and overlapping ones of different ranges joined.
-func (c cellPlan) listScannedCells() (joined []missingCells) {
+func (c cellPlan) listScannedCells() (joinedCells []missingCells) {
 	if c.missing == nil {
 		return nil
 	}
@@ -156,10 +156,10 @@ func (c cellPlan) listScannedCells() (joined []missingCells) {
 	}
 	for key := range ranges {
 		for _, times := range segment.NewTimeSet(ranges[key]...) {
-			joined = append(joined, missingCells{key.tables, times, key.metricStepNanos})
+			joinedCells = append(joinedCells, missingCells{key.tables, times, key.metricStepNanos})
 		}
 	}
-	return joined
+	return joinedCells
 }
 
 func (m missingCells) overlaps(other missingCells) bool {
@@ -167,7 +167,7 @@ func (m missingCells) overlaps(other missingCells) bool {
 }
 
 func (c cellPlan) visitPieces(
-	ctx context.Context, buffer *segment.Buffer, scanned map[scanIdentity]scanResult,
+	ctx context.Context, buffer *segment.Buffer, scannedResults map[scanIdentity]scanResult,
 	visit func(rangeIndex int, service string, piece summary.Piece),
 ) error {
 	for _, cells := range c.stored {
@@ -179,11 +179,11 @@ func (c cellPlan) visitPieces(
 			return err
 		}
 	}
-	joined := c.listScannedCells()
+	joinedCells := c.listScannedCells()
 	for rangeIndex, missing := range c.missing {
 		for _, cells := range missing {
-			scannedCells := joined[slices.IndexFunc(joined, cells.overlaps)]
-			result := scanned[scanIdentity{scannedCells, c.Service == segment.AllServices}]
+			scannedCells := joinedCells[slices.IndexFunc(joinedCells, cells.overlaps)]
+			result := scannedResults[scanIdentity{scannedCells, c.Service == segment.AllServices}]
 			if c.Service != segment.AllServices {
 				result = scanResult{c.Service: result[c.Service]}
 			}

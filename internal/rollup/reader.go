@@ -1,8 +1,8 @@
 // Package rollup maintains the summaries of all services as data is sealed, and reads them under a snapshot.
 //
 // Each Partition has a replica on two nodes. A replica adds the new rows of every epoch to a log-structured list of
-// segments, and records as gaps the cells that it cannot vouch for. A read takes those from another replica or from the
-// rows, and a background task rebuilds them in the same way.
+// segments, and records as gaps the cells that it cannot prove complete. A read takes those from another replica or
+// from the rows, and a background task rebuilds them in the same way.
 //
 // Invariants:
 //   - A result is a function of the request and the snapshot's rows. It does not depend on the node, or on which
@@ -73,10 +73,10 @@ func (r *Reader) Visit(
 func (r *Reader) Read(ctx context.Context, snapshot catalog.Snapshot, request Request) ([]*summary.Summary, error) {
 	var mutex sync.Mutex
 	var summaries []*summary.Summary
-	err := r.decodeEach(ctx, snapshot, request, true, func(decoded *summary.Summary) error {
+	err := r.decodeEach(ctx, snapshot, request, true, func(decodedSummary *summary.Summary) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		summaries = append(summaries, decoded)
+		summaries = append(summaries, decodedSummary)
 		return nil
 	})
 	slices.SortFunc(summaries, func(left, right *summary.Summary) int {
@@ -94,16 +94,16 @@ func (r *Reader) ListServices(
 	var services []string
 	grids := appendInnerGrids(nil, summary.AlignTimes(times, summary.MinuteNanos), 0)
 	request := Request{Partitions: ListPartitions(), Grids: grids, Tables: summary.Activity}
-	err := r.Visit(ctx, snapshot, request, func(decoded *summary.Summary) error {
+	err := r.Visit(ctx, snapshot, request, func(decodedSummary *summary.Summary) error {
 		var total summary.ActivityCell
-		for index := range decoded.Activity {
-			total.Add(&decoded.Activity[index])
+		for index := range decodedSummary.Activity {
+			total.Add(&decodedSummary.Activity[index])
 		}
 		hasRecords := func(signal model.Signal) bool { return total.CountRecords(signal) > 0 }
 		if len(signals) == 0 || slices.ContainsFunc(signals, hasRecords) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			services = append(services, decoded.Service)
+			services = append(services, decodedSummary.Service)
 		}
 		return nil
 	})
@@ -129,14 +129,19 @@ func (r *Reader) decodeEach(
 	if isCached {
 		request.Grids, chunkGrids = divideGrids(request.Grids, len(request.Partitions) > 0)
 	}
-	read := &summaryRead{request: request, chunkGrids: chunkGrids, isRetained: isRetained, reserve: reserve, visit: visit}
+	read := &summaryRead{
+		request: request, chunkGrids: chunkGrids, isRetained: isRetained, reserve: reserve, visit: visit,
+	}
 	read.pieces = pieceRead{
 		Reader: r, snapshot: snapshot, ranges: request.listRanges(), metricName: request.MetricName, memory: memory,
-		visit: func(tools *workspace, found servicePieces) error { return read.visitService(tools, found, nil) },
+		visit: func(tools *workspace, foundPieces servicePieces) error {
+			return read.visitService(tools, foundPieces, nil)
+		},
 	}
 	if isCached {
 		read.pieces.readLocal = read.readWithChunks
-		read.retainedFromNanos = r.store.options.Catalog.State().GetExpiredThrough(snapshot.Tenant) + summary.LookbackNanos
+		read.retainedFromNanos = r.store.options.Catalog.State().GetExpiredThrough(snapshot.Tenant) +
+			summary.LookbackNanos
 	}
 	return read.pieces.readAnywhere(ctx, request.listScopes(snapshot.Tenant))
 }
@@ -153,15 +158,15 @@ type summaryRead struct {
 	visit             func(*summary.Summary) error
 }
 
-func (r *summaryRead) visitService(tools *workspace, found servicePieces, chunks []*summary.Chunk) error {
+func (r *summaryRead) visitService(tools *workspace, foundPieces servicePieces, chunks []*summary.Chunk) error {
 	decoder := &tools.decoder
 	decoder.Grids, decoder.Tables, decoder.IsRetained = r.request.Grids, r.request.Tables, r.isRetained
 	decoder.Reserve = r.reserve
-	decoded, err := decoder.Decode(found.Service, found.Pieces, chunks)
+	decodedSummary, err := decoder.Decode(foundPieces.Service, foundPieces.Pieces, chunks)
 	if err != nil || len(r.request.Partitions) > 0 && !decoder.HasRecords() {
 		return err
 	}
-	return r.visit(decoded)
+	return r.visit(decodedSummary)
 }
 
 func (r *Request) listRanges() []layerRange {

@@ -67,8 +67,8 @@ func (s *Store) selectNewestTimes(ctx context.Context, j *rebuildJob) (model.Tim
 func estimateRows(plan catalog.Plan, tenant string, times model.TimeRange) (rowCount float64) {
 	for _, part := range plan.Parts {
 		for _, rows := range part.Segments {
-			if shared := rows.Times.Intersect(times); rows.Tenant == tenant && !shared.IsEmpty() {
-				share := float64(shared.End-shared.Start) / float64(uint64(rows.Times.End-rows.Times.Start))
+			if sharedRange := rows.Times.Intersect(times); rows.Tenant == tenant && !sharedRange.IsEmpty() {
+				share := float64(sharedRange.End-sharedRange.Start) / float64(uint64(rows.Times.End-rows.Times.Start))
 				rowCount += share * float64(rows.RowCount)
 			}
 		}
@@ -79,8 +79,8 @@ func estimateRows(plan catalog.Plan, tenant string, times model.TimeRange) (rowC
 // beginRebuilds returns an epoch, and the replicas of scopes that are at that epoch, each with a placeholder.
 func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas map[Partition]*replica) {
 	replicas = map[Partition]*replica{}
-	for _, selected := range scopes {
-		r := s.replicas[selected.Partition].Load()
+	for _, selectedScope := range scopes {
+		r := s.replicas[selectedScope.Partition].Load()
 		if r == nil || replicas[r.partition] != nil {
 			continue
 		}
@@ -104,8 +104,8 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 			r.finishRebuild(rebuilt[partition])
 		}
 	}()
-	scopes := slices.DeleteFunc(slices.Clone(j.scopes), func(selected scope) bool {
-		return replicas[selected.Partition] == nil
+	scopes := slices.DeleteFunc(slices.Clone(j.scopes), func(selectedScope scope) bool {
+		return replicas[selectedScope.Partition] == nil
 	})
 	if len(scopes) == 0 {
 		return nil
@@ -117,17 +117,17 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 		ranges: []layerRange{{j.layers, times}}, memory: admission.NewAccount(ctx),
 	}
 	defer read.memory.Close()
-	read.visit = func(tools *workspace, found servicePieces) (err error) {
+	read.visit = func(tools *workspace, foundPieces servicePieces) (err error) {
 		var builder segment.Builder
 		for layer := range j.layers.All() {
-			pieces := appendSelectedPieces(nil, found.Pieces[0], layer.GetTable(), times)
-			if err := builder.AddLayer(&tools.merger, j.tenant, found.Service, layer, pieces); err != nil {
+			pieces := appendSelectedPieces(nil, foundPieces.Pieces[0], layer.GetTable(), times)
+			if err := builder.AddLayer(&tools.merger, j.tenant, foundPieces.Service, layer, pieces); err != nil {
 				return err
 			}
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		builders[GetPartition(j.tenant, found.Service)].AddBuilder(&builder)
+		builders[GetPartition(j.tenant, foundPieces.Service)].AddBuilder(&builder)
 		return nil
 	}
 	var unread []scope
@@ -140,15 +140,15 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 		return err
 	}
 	erasures := map[Partition]segment.Regions{}
-	for _, selected := range scopes {
-		if !slices.Contains(unread, selected) {
-			erasures[selected.Partition] = erasures[selected.Partition].Add(&segment.Region{
-				Tenant: j.tenant, Service: selected.Service, Layers: j.layers, Times: segment.TimeSet{times},
+	for _, selectedScope := range scopes {
+		if !slices.Contains(unread, selectedScope) {
+			erasures[selectedScope.Partition] = erasures[selectedScope.Partition].Add(&segment.Region{
+				Tenant: j.tenant, Service: selectedScope.Service, Layers: j.layers, Times: segment.TimeSet{times},
 			})
 		}
 	}
-	for partition, erased := range erasures {
-		rebuilt[partition] = builders[partition].Build(erased)
+	for partition, erasedRegions := range erasures {
+		rebuilt[partition] = builders[partition].Build(erasedRegions)
 		s.metrics.rebuiltBytes.Add(float64(rebuilt[partition].SizeBytes))
 	}
 	return nil

@@ -178,10 +178,10 @@ func (s *Store) runBackgroundStep(ctx context.Context, job *rebuildJob) error {
 // findGapTimes returns the cells in which a scope of job has a gap in one of its layers.
 func (s *Store) findGapTimes(job *rebuildJob) segment.TimeSet {
 	var ranges []model.TimeRange
-	for _, selected := range job.scopes {
-		if r := s.replicas[selected.Partition].Load(); r != nil {
+	for _, selectedScope := range job.scopes {
+		if r := s.replicas[selectedScope.Partition].Load(); r != nil {
 			for layer := range job.layers.All() {
-				ranges = append(ranges, r.getNewestView().gaps.GetTimes(job.tenant, selected.Service, layer)...)
+				ranges = append(ranges, r.getNewestView().gaps.GetTimes(job.tenant, selectedScope.Service, layer)...)
 			}
 		}
 	}
@@ -225,10 +225,11 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool
 }
 
 // selectBackgroundClass returns the priority of a step for which no read waits. The rows of whole partitions cost as
-// much as their ingest, so they get only idle slots. Other steps are small, and urgent for the newest cells of an owner.
+// much as their ingest, so they get only idle slots. Other steps are small, and urgent for the newest cells of an
+// owner.
 func (s *Store) selectBackgroundClass(job *rebuildJob, times model.TimeRange) admission.Class {
 	current := s.placement.getAssignment()
-	isOwned := func(selected scope) bool { return current.findOwner(selected.Partition).ID == s.self.ID }
+	isOwned := func(selectedScope scope) bool { return current.findOwner(selectedScope.Partition).ID == s.self.ID }
 	isRecent := times.End > s.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos
 	switch {
 	case job.usesRows && job.isPartition:
@@ -278,11 +279,11 @@ func (p *rebuildPlanner) planJobs(layers segment.Layers) []*rebuildJob {
 	for _, r := range p.group {
 		gaps := r.getNewestView().gaps
 		for _, gap := range gaps {
-			for _, planned := range p.planGap(r.partition, gaps, gap, layers) {
-				if job := jobs[planned.rebuildSource]; job == nil {
-					jobs[planned.rebuildSource] = planned
+			for _, plannedJob := range p.planGap(r.partition, gaps, gap, layers) {
+				if job := jobs[plannedJob.rebuildSource]; job == nil {
+					jobs[plannedJob.rebuildSource] = plannedJob
 				} else {
-					job.scopes, job.times = append(job.scopes, planned.scopes...), job.times.Union(planned.times)
+					job.scopes, job.times = append(job.scopes, plannedJob.scopes...), job.times.Union(plannedJob.times)
 				}
 			}
 		}

@@ -42,12 +42,12 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 	}
 	var remaining []scope
 	current, byNode := p.placement.getAssignment(), map[model.Peer][]scope{}
-	for _, selected := range scopes {
-		nodes := current.listHealthyNodes(selected.Partition, replicaCount+1)
+	for _, selectedScope := range scopes {
+		nodes := current.listHealthyNodes(selectedScope.Partition, replicaCount+1)
 		if rank < len(nodes) && nodes[rank].ID != p.store.self.ID {
-			byNode[nodes[rank]] = append(byNode[nodes[rank]], selected)
+			byNode[nodes[rank]] = append(byNode[nodes[rank]], selectedScope)
 		} else {
-			remaining = append(remaining, selected)
+			remaining = append(remaining, selectedScope)
 		}
 	}
 	var mutex sync.Mutex
@@ -81,19 +81,19 @@ func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []
 	}
 	var services [][]byte
 	reader := wire.NewReader(response)
-	for encoded := reader.ReadBytes(); len(encoded) > 0; encoded = reader.ReadBytes() {
-		services = append(services, encoded)
+	for data := reader.ReadBytes(); len(data) > 0; data = reader.ReadBytes() {
+		services = append(services, data)
 	}
 	var unread []scope
 	if err := wire.Unmarshal(reader.ReadBytes(), &unread); err != nil {
 		return nil, err
 	}
 	return unread, computeEach(ctx, len(services), func(_ context.Context, tools *workspace, index int) error {
-		var found servicePieces
-		if err := wire.Unmarshal(services[index], &found); err != nil {
+		var foundPieces servicePieces
+		if err := wire.Unmarshal(services[index], &foundPieces); err != nil {
 			return err
 		}
-		return p.visit(tools, found)
+		return p.visit(tools, foundPieces)
 	})
 }
 
@@ -121,12 +121,12 @@ func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest [
 	var mutex sync.Mutex
 	read.memory = admission.NewAccount(ctx)
 	defer read.memory.Close()
-	read.visit = func(_ *workspace, found servicePieces) error {
-		encoded := wire.Marshal(found)
+	read.visit = func(_ *workspace, foundPieces servicePieces) error {
+		data := wire.Marshal(foundPieces)
 		mutex.Lock()
 		defer mutex.Unlock()
-		response = wire.AppendBytes(response, encoded)
-		return read.memory.Reserve(int64(len(encoded)))
+		response = wire.AppendBytes(response, data)
+		return read.memory.Reserve(int64(len(data)))
 	}
 	var unread []scope
 	if request.UsesRows {

@@ -128,16 +128,16 @@ func (r *replica) listViews(tenant string, epoch model.EpochNumber) (views []vie
 	if count == len(r.views) {
 		return views
 	}
-	var changed []model.TimeRange
+	var changedRanges []model.TimeRange
 	for _, later := range slices.Backward(r.changes[tenant]) {
 		if later.Epoch <= epoch {
 			break
 		}
-		changed = append(changed, later.Times...)
+		changedRanges = append(changedRanges, later.Times...)
 	}
 	newest := *r.getNewestLocked()
 	newest.gaps = newest.gaps.SelectTenant(tenant).Add(
-		&segment.Region{Tenant: tenant, Layers: segment.StoredLayers, Times: segment.NewTimeSet(changed...)})
+		&segment.Region{Tenant: tenant, Layers: segment.StoredLayers, Times: segment.NewTimeSet(changedRanges...)})
 	return append(views, newest)
 }
 
@@ -145,10 +145,10 @@ func (r *replica) listViews(tenant string, epoch model.EpochNumber) (views []vie
 func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segment.Region) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	added := *r.getNewestLocked()
-	added.epoch, added.addedAt, added.addedBytes = next.Epoch, time.Now(), 0
+	addedView := *r.getNewestLocked()
+	addedView.epoch, addedView.addedAt, addedView.addedBytes = next.Epoch, time.Now(), 0
 	if delta != nil {
-		added.segments, added.addedBytes = append(slices.Clip(added.segments), delta), delta.SizeBytes
+		addedView.segments, addedView.addedBytes = append(slices.Clip(addedView.segments), delta), delta.SizeBytes
 		for tenant, times := range delta.Extents {
 			r.addChangeLocked(tenant, change{next.Epoch, times})
 		}
@@ -158,7 +158,7 @@ func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segme
 	}
 	// A rebuild fills the gaps of the newest view with the rows of next, so that view must not serve earlier epochs.
 	if delta != nil || len(gaps) > 0 || len(r.views) == 0 {
-		r.views = append(r.views, added)
+		r.views = append(r.views, addedView)
 	}
 	r.position = next
 	r.addGapsLocked(gaps...)
@@ -175,10 +175,10 @@ func (r *replica) addGapsLocked(gaps ...*segment.Region) {
 	}
 }
 
-func (r *replica) addChangeLocked(tenant string, added change) {
+func (r *replica) addChangeLocked(tenant string, addedChange change) {
 	const maxChangeCount = 2048
 	changes := r.changes[tenant]
-	for len(changes) > 0 && len(changes[len(changes)-1].Times.Subtract(added.Times)) == 0 {
+	for len(changes) > 0 && len(changes[len(changes)-1].Times.Subtract(addedChange.Times)) == 0 {
 		changes = changes[:len(changes)-1]
 	}
 	if len(changes) >= maxChangeCount { // A change can always be attributed to a later epoch.
@@ -188,7 +188,7 @@ func (r *replica) addChangeLocked(tenant string, added change) {
 		}
 		changes = changes[:len(changes)/2]
 	}
-	r.changes[tenant] = append(changes, added)
+	r.changes[tenant] = append(changes, addedChange)
 }
 
 // forgetViews drops the views that were superseded before deadline, and returns the size of the deltas of the others.
@@ -200,8 +200,8 @@ func (r *replica) forgetViews(deadline time.Time) (retainedBytes int64) {
 		count++
 	}
 	r.views = slices.Delete(r.views, 0, count)
-	for _, retained := range r.views[1:] {
-		retainedBytes += retained.addedBytes
+	for _, retainedView := range r.views[1:] {
+		retainedBytes += retainedView.addedBytes
 	}
 	return retainedBytes
 }
@@ -212,9 +212,9 @@ func (r *replica) listViewedFiles() (fileIDs []uint64) {
 	defer r.mutex.Unlock()
 	var previous segment.List
 	for _, next := range r.views {
-		for index, stored := range next.segments {
-			if (index >= len(previous) || previous[index] != stored) && stored.IsFile() {
-				fileIDs = append(fileIDs, stored.FileID)
+		for index, storedSegment := range next.segments {
+			if (index >= len(previous) || previous[index] != storedSegment) && storedSegment.IsFile() {
+				fileIDs = append(fileIDs, storedSegment.FileID)
 			}
 		}
 		previous = next.segments
@@ -231,20 +231,20 @@ func (r *replica) replaceSegments(inputs segment.List, outputs ...*segment.Segme
 
 func (r *replica) replaceSegmentsLocked(inputs segment.List, outputs ...*segment.Segment) bool {
 	newest := r.getNewestLocked()
-	replaced, hasInputs := newest.segments.Replace(inputs, outputs)
-	newest.segments = replaced
+	newSegments, hasInputs := newest.segments.Replace(inputs, outputs)
+	newest.segments = newSegments
 	return hasInputs
 }
 
 // dropSegment turns the cells of a segment into gaps. Afterwards no view has the segment.
-func (r *replica) dropSegment(dropped *segment.Segment) {
+func (r *replica) dropSegment(droppedSegment *segment.Segment) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.views = slices.Delete(r.views, 0, len(r.views)-1)
-	if r.replaceSegmentsLocked(segment.List{dropped}) {
-		for tenant, times := range dropped.Extents {
+	if r.replaceSegmentsLocked(segment.List{droppedSegment}) {
+		for tenant, times := range droppedSegment.Extents {
 			gap := newGap(tenant, segment.AllServices, summary.AllTables, times)
-			gap.Layers = dropped.Layers
+			gap.Layers = droppedSegment.Layers
 			r.addGapsLocked(gap)
 		}
 	}

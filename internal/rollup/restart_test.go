@@ -15,13 +15,13 @@ import (
 )
 
 // ingestWhileStopped seals an epoch that no replica follows.
-func (c *testCluster) ingestWhileStopped(elapsed time.Duration) {
+func (c *testCluster) ingestWhileStopped(elapsedTime time.Duration) {
 	random := rand.New(rand.NewPCG(uint64(c.nowNanos), 0))
 	for shardID := range 30 {
 		c.nowNanos += int64(time.Second)
 		c.appendBatch(shardID%testShardCount, generateBatch(random, c.nowNanos))
 	}
-	c.sealEpochAfter(elapsed)
+	c.sealEpochAfter(elapsedTime)
 }
 
 func (c *testCluster) requireNoGaps() {
@@ -106,8 +106,11 @@ func TestLongStoppedNodeCopiesInsteadOfSummarizing(t *testing.T) {
 	c.completeAll()
 	c.requireNoGaps()
 	// The copied cells have the rows of the epoch after snapshot.
-	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}, summary.MinuteNanos)
-	c.verifyRead(c.stores[0], snapshot, Request{Services: testServices, Grids: summary.Grids{grid}, Tables: storedTables})
+	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos},
+		summary.MinuteNanos)
+	c.verifyRead(c.stores[0], snapshot, Request{
+		Services: testServices, Grids: summary.Grids{grid}, Tables: storedTables,
+	})
 }
 
 func TestMergedFilesAreDeletedAfterTheirViews(t *testing.T) {
@@ -121,9 +124,9 @@ func TestMergedFilesAreDeletedAfterTheirViews(t *testing.T) {
 		var expected []uint64
 		for _, r := range store.listReplicas() {
 			r.forgetViews(deadline)
-			for _, retained := range r.views {
-				for _, stored := range slices.DeleteFunc(slices.Clone(retained.segments), isInMemory) {
-					expected = append(expected, stored.FileID)
+			for _, retainedView := range r.views {
+				for _, storedSegment := range slices.DeleteFunc(slices.Clone(retainedView.segments), isInMemory) {
+					expected = append(expected, storedSegment.FileID)
 				}
 			}
 		}

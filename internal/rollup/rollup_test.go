@@ -92,7 +92,8 @@ func (c *testCluster) verifyRead(store *Store, snapshot catalog.Snapshot, reques
 		actual, err := store.Read(c.t.Context(), snapshot, request)
 		c.requireSuccess(err)
 		if !reflect.DeepEqual(actual, expected) {
-			c.t.Fatalf("node=%s epoch=%d services=%v grids=%+v tables=%b is_cached=%t: the summaries differ from the rows",
+			c.t.Fatalf(
+				"node=%s epoch=%d services=%v grids=%+v tables=%b is_cached=%t: the summaries differ from the rows",
 				store.self.ID, snapshot.Epoch.Number, request.Services, request.Grids, request.Tables, request.IsCached)
 		}
 	}
@@ -279,13 +280,13 @@ func TestStandbyAnswersAndIsCopiedAfterALoss(t *testing.T) {
 	c.ingestInOrder(60)
 	c.flushAndMerge()
 	dataNanos := c.nowNanos
-	for _, lost := range c.stores[1:] {
-		c.downNodes[lost.self.ID] = false
-		c.requireSuccess(lost.options.Transport.Close())
+	for _, lostStore := range c.stores[1:] {
+		c.downNodes[lostStore.self.ID] = false
+		c.requireSuccess(lostStore.options.Transport.Close())
 		c.sealEpoch()
 		c.verifyStoredReads()
 		// At this age nothing is rebuilt from rows, so the new replicas must be copies.
-		c.downNodes[lost.self.ID], c.nowNanos = true, dataNanos+2*eagerRebuildNanos
+		c.downNodes[lostStore.self.ID], c.nowNanos = true, dataNanos+2*eagerRebuildNanos
 		c.completeAll()
 		c.nowNanos = dataNanos
 	}

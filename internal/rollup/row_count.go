@@ -12,9 +12,9 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// CountStoredRows returns the number of rows of signal that services have in the buckets that overlap times. Epochs only
-// add rows, so two snapshots with the same count have the same rows there, however those are stored. isKnown is false
-// if the count would need a scan, which it does once retention can have removed one of the rows.
+// CountStoredRows returns the number of rows of signal that services have in the buckets that overlap times. Epochs
+// only add rows, so two snapshots with the same count have the same rows there, however those are stored. isKnown is
+// false if the count would need a scan, which it does once retention can have removed one of the rows.
 func (r *Reader) CountStoredRows(
 	ctx context.Context, snapshot catalog.Snapshot, signal model.Signal, services []string, times model.TimeRange,
 ) (rowCount int64, isKnown bool, err error) {
@@ -25,15 +25,17 @@ func (r *Reader) CountStoredRows(
 	grids := appendInnerGrids(nil, summary.AlignTimes(times, summary.BucketNanos), 0)
 	var total atomic.Int64
 	read := summaryRead{request: Request{Services: services, Grids: grids, Tables: summary.Activity}}
-	read.visit = func(decoded *summary.Summary) error {
-		for index := range decoded.Activity {
-			total.Add(decoded.Activity[index].CountRecords(signal))
+	read.visit = func(decodedSummary *summary.Summary) error {
+		for index := range decodedSummary.Activity {
+			total.Add(decodedSummary.Activity[index].CountRecords(signal))
 		}
 		return nil
 	}
 	pieces := pieceRead{
 		Reader: r, snapshot: snapshot, ranges: read.request.listRanges(), memory: admission.NewAccount(ctx),
-		visit: func(tools *workspace, found servicePieces) error { return read.visitService(tools, found, nil) },
+		visit: func(tools *workspace, foundPieces servicePieces) error {
+			return read.visitService(tools, foundPieces, nil)
+		},
 	}
 	defer pieces.memory.Close()
 	remaining, err := pieces.readStored(ctx, read.request.listScopes(snapshot.Tenant))

@@ -47,14 +47,14 @@ type selectorArgument struct {
 	IsShared bool `cbor:"4,keyasint,omitempty"`
 }
 
-func compileSelector(encoded []byte) (selector query.Selector, err error) {
+func compileSelector(data []byte) (selector query.Selector, err error) {
 	var argument selectorArgument
-	if err := wire.Unmarshal(encoded, &argument); err != nil {
+	if err := wire.Unmarshal(data, &argument); err != nil {
 		return selector, err
 	}
 	matchService := func(service string) bool {
-		_, found := slices.BinarySearch(argument.Partitions, GetPartition(argument.Tenant, service))
-		return found
+		_, exists := slices.BinarySearch(argument.Partitions, GetPartition(argument.Tenant, service))
+		return exists
 	}
 	if len(argument.Partitions) > 0 {
 		selector.MatchService = matchService
@@ -63,20 +63,20 @@ func compileSelector(encoded []byte) (selector query.Selector, err error) {
 	if len(argument.Partitions) > 0 && argument.IsShared {
 		selector.MatchService = nil
 		selector.SharedArgument = wire.Marshal(selectorArgument{Tenant: argument.Tenant, Tables: argument.Tables})
-		selector.Narrow = func(encoded []byte) (narrowed []byte) {
-			for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
+		selector.Narrow = func(data []byte) (narrowedData []byte) {
+			for reader := wire.NewReader(data); len(reader.Remaining()) > 0; {
 				if partial := summary.ReadPartial(&reader); matchService(partial.Service) {
-					narrowed = partial.AppendEncoded(narrowed)
+					narrowedData = partial.AppendEncoded(narrowedData)
 				}
 			}
-			return narrowed
+			return narrowedData
 		}
 	}
-	selector.Reduce = func(_ context.Context, rows *block.Block) (encoded []byte, _ error) {
+	selector.Reduce = func(_ context.Context, rows *block.Block) (data []byte, _ error) {
 		for _, partial := range summary.Build(rows, 0, rows.RowCount, argument.Tables) {
-			encoded = partial.AppendEncoded(encoded)
+			data = partial.AppendEncoded(data)
 		}
-		return encoded, nil
+		return data, nil
 	}
 	return selector, nil
 }
@@ -101,8 +101,8 @@ func (r *Reader) scanRows(ctx context.Context, snapshot catalog.Snapshot, scan r
 			return err
 		})
 		result := scanResult{}
-		for _, scanned := range bySignal {
-			for service, pieces := range scanned {
+		for _, scannedResult := range bySignal {
+			for service, pieces := range scannedResult {
 				result[service] = append(result[service], pieces...)
 				for _, piece := range pieces {
 					sizeBytes += int64(unsafe.Sizeof(piece)) + int64(cap(piece.Data))
@@ -153,13 +153,13 @@ func (r *Reader) scanWithLookback(
 	}
 	memory, partials := admission.NewAccount(ctx), map[string][]summary.Partial{}
 	defer memory.Close()
-	err = r.queries.ScanReduced(ctx, snapshot, request, func(encoded []byte) error {
-		reader := wire.NewReader(encoded)
+	err = r.queries.ScanReduced(ctx, snapshot, request, func(data []byte) error {
+		reader := wire.NewReader(data)
 		for len(reader.Remaining()) > 0 {
 			partial := summary.ReadPartial(&reader)
 			partials[partial.Service] = append(partials[partial.Service], partial)
 		}
-		return cmp.Or(reader.Err(), memory.Reserve(int64(len(encoded))))
+		return cmp.Or(reader.Err(), memory.Reserve(int64(len(data))))
 	})
 	if err != nil {
 		return nil, err
@@ -185,26 +185,26 @@ func (r *Reader) scanWithLookback(
 }
 
 // mergeTables returns one piece for each table of pieces, whose order it changes.
-func mergeTables(merger *summary.Merger, pieces []summary.Piece) (merged []summary.Piece, err error) {
+func mergeTables(merger *summary.Merger, pieces []summary.Piece) (mergedPieces []summary.Piece, err error) {
 	slices.SortFunc(pieces, func(left, right summary.Piece) int { return cmp.Compare(left.Table, right.Table) })
 	for first, end := 0, 1; end <= len(pieces) && err == nil; end++ {
 		if end == len(pieces) || pieces[end].Table != pieces[first].Table {
-			merged, err = merger.AppendMerged(merged, pieces[first:end], pieces[first].StepNanos, 0)
+			mergedPieces, err = merger.AppendMerged(mergedPieces, pieces[first:end], pieces[first].StepNanos, 0)
 			first = end
 		}
 	}
-	return merged, err
+	return mergedPieces, err
 }
 
 // appendSelectedPieces appends the cells of pieces that are in tables and times.
 func appendSelectedPieces(
-	selected, pieces []summary.Piece, tables summary.Tables, times model.TimeRange,
+	selectedPieces, pieces []summary.Piece, tables summary.Tables, times model.TimeRange,
 ) []summary.Piece {
 	for _, piece := range pieces {
 		piece.Times = piece.Times.Intersect(times)
 		if piece.Table&tables != 0 && !piece.Times.IsEmpty() {
-			selected = append(selected, piece)
+			selectedPieces = append(selectedPieces, piece)
 		}
 	}
-	return selected
+	return selectedPieces
 }

@@ -91,8 +91,8 @@ func (d *Directory) DeleteFile(fileID uint64) error {
 // does not sync.
 func (d *Directory) WriteFiles(source *Segment) (files List, err error) {
 	for _, layers := range FileLayers {
-		if selected := source.selectLayers(layers); len(selected.Extents) > 0 {
-			file, err := d.writeFile(selected)
+		if selectedSegment := source.selectLayers(layers); len(selectedSegment.Extents) > 0 {
+			file, err := d.writeFile(selectedSegment)
 			if err != nil {
 				return nil, err
 			}
@@ -116,19 +116,19 @@ func (s *Segment) selectLayers(layers Layers) *Segment {
 				erasure.Times})
 		}
 	}
-	selected := builder.Build(erasures)
-	selected.Layers = layers
-	return selected
+	selectedSegment := builder.Build(erasures)
+	selectedSegment.Layers = layers
+	return selectedSegment
 }
 
 func (d *Directory) writeFile(source *Segment) (*Segment, error) {
 	description, data := source.Description, make([]byte, 0, source.SizeBytes)
 	description.FileID = rand.Uint64() | 1
 	description.OldestByLayer, description.OldestByTenant = map[Layer]int64{}, map[string]int64{}
-	for _, written := range source.entries {
-		data = append(data, written.data...)
-		updateMinimum(description.OldestByLayer, written.layer, written.times.Start)
-		updateMinimum(description.OldestByTenant, written.tenant, written.times.Start)
+	for _, writtenEntry := range source.entries {
+		data = append(data, writtenEntry.data...)
+		updateMinimum(description.OldestByLayer, writtenEntry.layer, writtenEntry.times.Start)
+		updateMinimum(description.OldestByTenant, writtenEntry.tenant, writtenEntry.times.Start)
 	}
 	index := encodeIndex(source.entries)
 	data = append(data, index...)
@@ -144,7 +144,7 @@ func (d *Directory) writeFile(source *Segment) (*Segment, error) {
 }
 
 func updateMinimum[Key comparable](minima map[Key]int64, key Key, value int64) {
-	if minimum, found := minima[key]; !found || value < minimum {
+	if minimum, exists := minima[key]; !exists || value < minimum {
 		minima[key] = value
 	}
 }
@@ -166,29 +166,29 @@ func (s *Segment) openFile(ctx context.Context) (*openedFile, error) {
 }
 
 func (s *Segment) readIndex(file *os.File) (fileIndex, error) {
-	encoded := make([]byte, s.IndexBytes)
-	if _, err := file.ReadAt(encoded, s.SizeBytes-s.IndexBytes); err != nil {
+	data := make([]byte, s.IndexBytes)
+	if _, err := file.ReadAt(data, s.SizeBytes-s.IndexBytes); err != nil {
 		return fileIndex{}, err
 	}
-	if crc32.Checksum(encoded, checksumTable) != s.Checksum {
+	if crc32.Checksum(data, checksumTable) != s.Checksum {
 		return fileIndex{}, errChecksum
 	}
-	return decodeIndex(encoded)
+	return decodeIndex(data)
 }
 
 func (s *Segment) readAllEntries(ctx context.Context) ([]entry, error) {
 	if !s.IsFile() {
 		return s.entries, nil
 	}
-	opened, err := s.openFile(ctx)
+	openedFile, err := s.openFile(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var entries []entry
-	for index := range opened.sections {
-		entries = opened.appendEntries(entries, &opened.sections[index], Selector{Times: model.AllTime})
+	for index := range openedFile.sections {
+		entries = openedFile.appendEntries(entries, &openedFile.sections[index], Selector{Times: model.AllTime})
 	}
-	return entries, s.loadEntries(opened.file, entries, new(Buffer))
+	return entries, s.loadEntries(openedFile.file, entries, new(Buffer))
 }
 
 // loadEntries sets the data of entries, with one read for each run of adjacent ones.
@@ -206,9 +206,9 @@ func (s *Segment) loadEntries(file *os.File, entries []entry, buffer *Buffer) er
 			return &DamageError{s, err}
 		}
 		for index := range count {
-			loaded := &entries[index]
-			loaded.data, data = data[:loaded.sizeBytes], data[loaded.sizeBytes:]
-			if crc32.Checksum(loaded.data, checksumTable) != loaded.checksum {
+			loadedEntry := &entries[index]
+			loadedEntry.data, data = data[:loadedEntry.sizeBytes], data[loadedEntry.sizeBytes:]
+			if crc32.Checksum(loadedEntry.data, checksumTable) != loadedEntry.checksum {
 				return &DamageError{s, errChecksum}
 			}
 		}

@@ -30,9 +30,9 @@ func encodeIndex(entries []entry) []byte {
 	for index := range entries {
 		numbers[entries[index].tenant], numbers[entries[index].service] = 0, 0
 	}
-	encoded := binary.AppendUvarint(nil, uint64(len(numbers)))
+	indexData := binary.AppendUvarint(nil, uint64(len(numbers)))
 	for number, name := range slices.Sorted(maps.Keys(numbers)) {
-		numbers[name], encoded = uint64(number), wire.AppendBytes(encoded, name)
+		numbers[name], indexData = uint64(number), wire.AppendBytes(indexData, name)
 	}
 	for len(entries) > 0 {
 		var list []byte
@@ -45,10 +45,10 @@ func encodeIndex(entries []entry) []byte {
 			list = binary.LittleEndian.AppendUint32(list, crc32.Checksum(data, checksumTable))
 			sizeBytes += len(data)
 		}
-		encoded = wire.AppendUvarints(encoded, numbers[first.tenant], uint64(first.layer), uint64(sizeBytes))
-		encoded = wire.AppendBytes(binary.AppendVarint(encoded, first.chunkStart/first.layer.getChunkNanos()), list)
+		indexData = wire.AppendUvarints(indexData, numbers[first.tenant], uint64(first.layer), uint64(sizeBytes))
+		indexData = wire.AppendBytes(binary.AppendVarint(indexData, first.chunkStart/first.layer.getChunkNanos()), list)
 	}
-	return encoded
+	return indexData
 }
 
 func (k *entryKey) hasSectionOf(other *entryKey) bool {
@@ -56,8 +56,8 @@ func (k *entryKey) hasSectionOf(other *entryKey) bool {
 }
 
 // decodeIndex parses a verified result of encodeIndex, which it retains.
-func decodeIndex(encoded []byte) (index fileIndex, err error) {
-	reader := wire.NewReader(encoded)
+func decodeIndex(indexData []byte) (index fileIndex, err error) {
+	reader := wire.NewReader(indexData)
 	index.names = make([]string, reader.ReadCount())
 	for number := range index.names {
 		index.names[number] = reader.ReadString()
@@ -79,7 +79,7 @@ func (x *fileIndex) getSizeBytes() int64 {
 }
 
 // appendSelectedEntries appends the entries that overlap selector, without their data.
-func (x *fileIndex) appendSelectedEntries(selected []entry, selector Selector) []entry {
+func (x *fileIndex) appendSelectedEntries(selectedEntries []entry, selector Selector) []entry {
 	first := entryKey{tenant: selector.Tenant, layer: selector.Layer}
 	first.chunkStart = model.FloorTime(selector.Times.Start, selector.Layer.getChunkNanos())
 	sections := x.sections[sort.Search(len(x.sections), func(index int) bool {
@@ -90,13 +90,13 @@ func (x *fileIndex) appendSelectedEntries(selected []entry, selector Selector) [
 		if next.layer != first.layer || next.chunkStart >= selector.Times.End || next.tenant != first.tenant {
 			break
 		}
-		selected = x.appendEntries(selected, next, selector)
+		selectedEntries = x.appendEntries(selectedEntries, next, selector)
 	}
-	return selected
+	return selectedEntries
 }
 
 // appendEntries appends the entries of source that have the service and overlap the times of selector.
-func (x *fileIndex) appendEntries(selected []entry, source *section, selector Selector) []entry {
+func (x *fileIndex) appendEntries(selectedEntries []entry, source *section, selector Selector) []entry {
 	reader, stepNanos := wire.NewReader(source.encoded), source.layer.GetStepNanos()
 	next := entry{entryKey: source.entryKey, offset: source.offset}
 	for ; len(reader.Remaining()) > 0; next.offset += int64(next.sizeBytes) {
@@ -105,8 +105,8 @@ func (x *fileIndex) appendEntries(selected []entry, source *section, selector Se
 		next.times.End = next.chunkStart + int64(reader.ReadUvarint())*stepNanos
 		next.sizeBytes, next.checksum = uint32(reader.ReadUvarint()), binary.LittleEndian.Uint32(reader.ReadFixed(4))
 		if selector.matchEntry(&next) {
-			selected = append(selected, next)
+			selectedEntries = append(selectedEntries, next)
 		}
 	}
-	return selected
+	return selectedEntries
 }

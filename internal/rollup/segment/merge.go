@@ -44,11 +44,11 @@ func (l List) FindMergeInputs(minCount int, maxBytes int64, isEligible func(*Seg
 // Replace returns l with outputs at the index of the first of inputs, and without those. If l lacks one of them, it
 // returns l and false. No segment between the inputs may share a layer with them.
 func (l List) Replace(inputs, outputs List) (List, bool) {
-	kept := slices.DeleteFunc(slices.Clone(l), func(s *Segment) bool { return slices.Contains(inputs, s) })
-	if len(kept)+len(inputs) != len(l) {
+	keptSegments := slices.DeleteFunc(slices.Clone(l), func(s *Segment) bool { return slices.Contains(inputs, s) })
+	if len(keptSegments)+len(inputs) != len(l) {
 		return l, false
 	}
-	return slices.Insert(kept, slices.Index(l, inputs[0]), outputs...), true
+	return slices.Insert(keptSegments, slices.Index(l, inputs[0]), outputs...), true
 }
 
 // Merge returns one segment in memory that is equivalent to l.
@@ -57,7 +57,7 @@ func (l List) Merge(ctx context.Context, options MergeOptions) (*Segment, error)
 	if !options.IsForFile && !slices.ContainsFunc(l, isLayered) {
 		return l.mergeAlike(ctx, options)
 	}
-	var layered List
+	var layeredSegments List
 	for len(l) > 0 {
 		next, count := l[0], 1
 		if next.isDelta {
@@ -72,9 +72,9 @@ func (l List) Merge(ctx context.Context, options MergeOptions) (*Segment, error)
 				return nil, err
 			}
 		}
-		layered, l = append(layered, next), l[count:]
+		layeredSegments, l = append(layeredSegments, next), l[count:]
 	}
-	return layered.mergeAlike(ctx, options)
+	return layeredSegments.mergeAlike(ctx, options)
 }
 
 // buildLayers converts a merged delta to a segment with all layers, each from the next finer one.
@@ -89,8 +89,8 @@ func (s *Segment) buildLayers(ctx context.Context, merger *summary.Merger) (*Seg
 				return nil, err
 			}
 			pieces = pieces[:0]
-			for _, added := range builder.entries[firstIndex:] {
-				pieces = append(pieces, added.getPiece(added.times))
+			for _, addedEntry := range builder.entries[firstIndex:] {
+				pieces = append(pieces, addedEntry.getPiece(addedEntry.times))
 			}
 		}
 		if err := admission.Yield(ctx); err != nil {
@@ -135,11 +135,11 @@ func (l List) mergeAlike(ctx context.Context, options MergeOptions) (*Segment, e
 		}
 		inputs = inputs[count:]
 	}
-	merged := merger.builder.Build(slices.DeleteFunc(*erasures, func(erasure *Region) bool {
+	mergedSegment := merger.builder.Build(slices.DeleteFunc(*erasures, func(erasure *Region) bool {
 		return !options.Older.Overlaps(erasure.Tenant, erasure.Times.GetBounds())
 	}))
-	merged.isDelta = merger.isDelta
-	return merged, nil
+	mergedSegment.isDelta = merger.isDelta
+	return mergedSegment, nil
 }
 
 type entryMerger struct {
@@ -154,29 +154,29 @@ type entryMerger struct {
 func (m *entryMerger) mergeEntries(inputs []mergeInput) error {
 	key, times := inputs[0].entryKey, model.AllTime
 	if !m.isDelta {
-		dropped := model.TimeRange{Start: math.MinInt64, End: m.GetFloor(key.tenant, key.layer)}
-		if aligned := summary.AlignTimes(dropped, key.layer.GetStepNanos()); !aligned.IsEmpty() {
-			times.Start = aligned.End
+		droppedRange := model.TimeRange{Start: math.MinInt64, End: m.GetFloor(key.tenant, key.layer)}
+		if alignedRange := summary.AlignTimes(droppedRange, key.layer.GetStepNanos()); !alignedRange.IsEmpty() {
+			times.Start = alignedRange.End
 		}
 	}
 	m.pieces = m.pieces[:0]
 	for _, input := range inputs {
 		m.erasures = m.erasures[:0]
-		if erased := input.erasures.GetTimes(key.tenant, key.service, key.layer); len(erased) > 0 {
-			m.erasures = append(m.erasures, &Region{Times: erased})
+		if erasedTimes := input.erasures.GetTimes(key.tenant, key.service, key.layer); len(erasedTimes) > 0 {
+			m.erasures = append(m.erasures, &Region{Times: erasedTimes})
 		}
 		input.visitPieces(times, m.erasures, func(piece summary.Piece) { m.pieces = append(m.pieces, piece) })
 	}
 	switch {
 	case len(inputs) == 1 && len(m.pieces) == 1 && m.pieces[0].Times == inputs[0].times:
 		// The copy releases the buffer that the data shares with other entries.
-		copied := entry{entryKey: key, times: inputs[0].times, data: bytes.Clone(inputs[0].data)}
-		m.builder.entries = append(m.builder.entries, copied)
+		copiedEntry := entry{entryKey: key, times: inputs[0].times, data: bytes.Clone(inputs[0].data)}
+		m.builder.entries = append(m.builder.entries, copiedEntry)
 		return nil
 	case m.isDelta:
 		var storage [1]summary.Piece
-		merged, err := m.Merger.AppendMerged(storage[:0], m.pieces, key.layer.GetStepNanos(), 0)
-		m.builder.AddDelta(key.tenant, key.service, merged)
+		mergedPieces, err := m.Merger.AppendMerged(storage[:0], m.pieces, key.layer.GetStepNanos(), 0)
+		m.builder.AddDelta(key.tenant, key.service, mergedPieces)
 		return err
 	default:
 		return m.builder.AddLayer(m.Merger, key.tenant, key.service, key.layer, m.pieces)

@@ -52,42 +52,44 @@ func (r Regions) GetTimes(tenant, service string, layer Layer) (times TimeSet) {
 	return times
 }
 
-// Add returns the union of r and added.
-func (r Regions) Add(added ...*Region) Regions {
-	for _, region := range added {
+// Add returns the union of r and addedRegions.
+func (r Regions) Add(addedRegions ...*Region) Regions {
+	for _, region := range addedRegions {
 		r = r.update(region, region.Service, TimeSet.Union)
 	}
 	return r
 }
 
 // AddSuperset is Add, but bounds the size of the result by including further times.
-func (r Regions) AddSuperset(added ...*Region) Regions {
-	for _, region := range added {
+func (r Regions) AddSuperset(addedRegions ...*Region) Regions {
+	for _, region := range addedRegions {
 		r = r.update(region, region.Service, func(left, right TimeSet) TimeSet { return left.Union(right).Simplify() })
 	}
 	return r
 }
 
-// Remove returns r without removed. A region of AllServices is unchanged by the removal of one service.
-func (r Regions) Remove(removed *Region) Regions {
-	for _, region := range r.SelectTenant(removed.Tenant) {
-		isSelected := removed.Service == AllServices || removed.Service == region.Service
-		if isSelected && region.Layers&removed.Layers != 0 {
-			r = r.update(removed, region.Service, TimeSet.Subtract)
+// Remove returns r without removedRegion. A region of AllServices is unchanged by the removal of one service.
+func (r Regions) Remove(removedRegion *Region) Regions {
+	for _, region := range r.SelectTenant(removedRegion.Tenant) {
+		isSelected := removedRegion.Service == AllServices || removedRegion.Service == region.Service
+		if isSelected && region.Layers&removedRegion.Layers != 0 {
+			r = r.update(removedRegion, region.Service, TimeSet.Subtract)
 		}
 	}
 	return r
 }
 
 // update combines the times of service with those of operand, in the tenant and the layers of operand.
-func (r Regions) update(operand *Region, service string, combine func(stored, operand TimeSet) TimeSet) Regions {
-	var updated Regions
+func (r Regions) update(operand *Region, service string, combine func(storedSet, operand TimeSet) TimeSet) Regions {
+	var updatedRegions Regions
 	addRegion := func(layers Layers, times TimeSet) {
-		index := slices.IndexFunc(updated, func(region *Region) bool { return slices.Equal(region.Times, times) })
+		index := slices.IndexFunc(updatedRegions, func(region *Region) bool {
+			return slices.Equal(region.Times, times)
+		})
 		if index >= 0 {
-			updated[index].Layers |= layers
+			updatedRegions[index].Layers |= layers
 		} else if layers != 0 && len(times) > 0 {
-			updated = append(updated, &Region{operand.Tenant, service, layers, times})
+			updatedRegions = append(updatedRegions, &Region{operand.Tenant, service, layers, times})
 		}
 	}
 	first, end := r.findService(operand.Tenant, service)
@@ -98,5 +100,5 @@ func (r Regions) update(operand *Region, service string, combine func(stored, op
 		newLayers &^= region.Layers
 	}
 	addRegion(newLayers, combine(nil, operand.Times))
-	return slices.Concat(r[:first], updated, r[end:])
+	return slices.Concat(r[:first], updatedRegions, r[end:])
 }

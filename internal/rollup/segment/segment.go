@@ -97,9 +97,9 @@ func (b *Builder) AddDelta(tenant, service string, pieces []summary.Piece) {
 
 // BuildDelta returns a segment that adds the pieces to all layers.
 func (b *Builder) BuildDelta() *Segment {
-	built := b.Build(nil)
-	built.isDelta = true
-	return built
+	builtSegment := b.Build(nil)
+	builtSegment.isDelta = true
+	return builtSegment
 }
 
 // AddLayer adds the sum of pieces to one layer, for Build. Their steps must divide that of the layer.
@@ -118,27 +118,29 @@ func (b *Builder) AddBuilder(other *Builder) { b.entries = append(b.entries, oth
 // Build returns a segment that erases the given cells and then adds the pieces. It empties b.
 func (b *Builder) Build(erasures Regions) *Segment {
 	sortEntries(b.entries)
-	built := &Segment{Description: Description{Extents: map[string]TimeSet{}, Erasures: erasures, Layers: StoredLayers}}
+	builtSegment := &Segment{
+		Description: Description{Extents: map[string]TimeSet{}, Erasures: erasures, Layers: StoredLayers},
+	}
 	var ranges []model.TimeRange
 	for index := range b.entries {
-		added := &b.entries[index]
-		built.SizeBytes += entryOverheadBytes + int64(len(added.data))
-		if last := len(ranges) - 1; last >= 0 && ranges[last].Overlaps(added.times) {
-			ranges[last] = ranges[last].Union(added.times)
+		addedEntry := &b.entries[index]
+		builtSegment.SizeBytes += entryOverheadBytes + int64(len(addedEntry.data))
+		if last := len(ranges) - 1; last >= 0 && ranges[last].Overlaps(addedEntry.times) {
+			ranges[last] = ranges[last].Union(addedEntry.times)
 		} else {
-			ranges = append(ranges, added.times)
+			ranges = append(ranges, addedEntry.times)
 		}
-		if index+1 == len(b.entries) || b.entries[index+1].tenant != added.tenant {
-			built.Extents[added.tenant], ranges = slices.Clone(NewTimeSet(ranges...).Simplify()), ranges[:0]
+		if index+1 == len(b.entries) || b.entries[index+1].tenant != addedEntry.tenant {
+			builtSegment.Extents[addedEntry.tenant], ranges = slices.Clone(NewTimeSet(ranges...).Simplify()), ranges[:0]
 		}
 	}
-	built.entries = slices.Clone(b.entries)
+	builtSegment.entries = slices.Clone(b.entries)
 	clear(b.entries)
 	b.entries = b.entries[:0]
 	for _, erasure := range erasures {
-		built.Extents[erasure.Tenant] = built.Extents[erasure.Tenant].Union(erasure.Times).Simplify()
+		builtSegment.Extents[erasure.Tenant] = builtSegment.Extents[erasure.Tenant].Union(erasure.Times).Simplify()
 	}
-	return built
+	return builtSegment
 }
 
 // List is segments from the oldest to the newest. It is immutable.
@@ -181,8 +183,10 @@ func (l List) Read(ctx context.Context, selector Selector, buffer *Buffer, visit
 			return err
 		}
 		for index := range entries {
-			found := &entries[index]
-			found.visitPieces(selector.Times, erasures, func(piece summary.Piece) { visit(found.service, piece) })
+			foundEntry := &entries[index]
+			foundEntry.visitPieces(selector.Times, erasures, func(piece summary.Piece) {
+				visit(foundEntry.service, piece)
+			})
 		}
 		for _, erasure := range s.Erasures.SelectTenant(selector.Tenant) {
 			if erasure.Layers.Has(selector.Layer) && erasure.Times.Overlaps(selector.Times) {
@@ -218,15 +222,15 @@ func (s *Segment) readEntries(ctx context.Context, selector Selector, buffer *Bu
 		buffer.entries = s.appendSelectedEntries(buffer.entries[:0], selector)
 		return buffer.entries, nil
 	}
-	opened, err := s.openFile(ctx)
+	openedFile, err := s.openFile(ctx)
 	if err != nil {
 		return nil, err
 	}
-	buffer.entries = opened.appendSelectedEntries(buffer.entries[:0], selector)
-	return buffer.entries, s.loadEntries(opened.file, buffer.entries, buffer)
+	buffer.entries = openedFile.appendSelectedEntries(buffer.entries[:0], selector)
+	return buffer.entries, s.loadEntries(openedFile.file, buffer.entries, buffer)
 }
 
-func (s *Segment) appendSelectedEntries(selected []entry, selector Selector) []entry {
+func (s *Segment) appendSelectedEntries(selectedEntries []entry, selector Selector) []entry {
 	entries := s.entries
 	first, lastChunkStart := entryKey{tenant: selector.Tenant, layer: selector.Layer}, int64(0)
 	if s.isDelta {
@@ -244,8 +248,8 @@ func (s *Segment) appendSelectedEntries(selected []entry, selector Selector) []e
 			break
 		}
 		if selector.matchEntry(candidate) {
-			selected = append(selected, *candidate)
+			selectedEntries = append(selectedEntries, *candidate)
 		}
 	}
-	return selected
+	return selectedEntries
 }

@@ -56,14 +56,14 @@ func (s TimeSet) Subtract(other TimeSet) (difference TimeSet) {
 		return s
 	}
 	for _, rest := range s {
-		for _, removed := range other {
-			if !removed.Overlaps(rest) {
+		for _, removedRange := range other {
+			if !removedRange.Overlaps(rest) {
 				continue
 			}
-			if rest.Start < removed.Start {
-				difference = append(difference, model.TimeRange{Start: rest.Start, End: removed.Start})
+			if rest.Start < removedRange.Start {
+				difference = append(difference, model.TimeRange{Start: rest.Start, End: removedRange.Start})
 			}
-			rest.Start = removed.End
+			rest.Start = removedRange.End
 		}
 		if !rest.IsEmpty() {
 			difference = append(difference, rest)
@@ -77,11 +77,11 @@ func (s TimeSet) Intersect(other TimeSet) TimeSet { return s.Subtract(s.Subtract
 
 // Align returns the cells of stepNanos that overlap s.
 func (s TimeSet) Align(stepNanos int64) TimeSet {
-	aligned := make([]model.TimeRange, len(s))
+	alignedRanges := make([]model.TimeRange, len(s))
 	for index, times := range s {
-		aligned[index] = summary.AlignTimes(times, stepNanos)
+		alignedRanges[index] = summary.AlignTimes(times, stepNanos)
 	}
-	return NewTimeSet(aligned...)
+	return NewTimeSet(alignedRanges...)
 }
 
 // maxRangeCount bounds the size of a stored TimeSet.
@@ -96,11 +96,11 @@ func (s TimeSet) Simplify() TimeSet {
 	for index := range distances {
 		distances[index] = uint64(s[index+1].Start - s[index].End)
 	}
-	limit, joined := slices.Sorted(slices.Values(distances))[len(s)-maxRangeCount-1], slices.Clone(s)
+	limit, joinedSet := slices.Sorted(slices.Values(distances))[len(s)-maxRangeCount-1], slices.Clone(s)
 	for index, distance := range distances {
 		if distance <= limit {
-			joined[index].End = s[index+1].Start
+			joinedSet[index].End = s[index+1].Start
 		}
 	}
-	return slices.Clone(NewTimeSet(joined...))
+	return slices.Clone(NewTimeSet(joinedSet...))
 }

@@ -21,18 +21,18 @@ func TestTimeSetsMatchTheirTimestamps(t *testing.T) {
 	}
 	for range 100 {
 		left, right := generateSet(), generateSet()
-		union, difference, shared := left.Union(right), left.Subtract(right), left.Intersect(right)
-		simplified := left.Simplify()
+		union, difference, sharedSet := left.Union(right), left.Subtract(right), left.Intersect(right)
+		simplifiedSet := left.Simplify()
 		for timeNanos := range int64(endNanos) {
 			has := func(set TimeSet) bool { return set.Overlaps(model.TimeRange{Start: timeNanos, End: timeNanos + 1}) }
 			inLeft, inRight := has(left), has(right)
-			actual := []bool{has(union), has(difference), has(shared), has(simplified) && inLeft}
+			actual := []bool{has(union), has(difference), has(sharedSet), has(simplifiedSet) && inLeft}
 			if !slices.Equal(actual, []bool{inLeft || inRight, inLeft && !inRight, inLeft && inRight, inLeft}) {
 				t.Fatalf("left=%v right=%v time=%d: the results contain it: %v", left, right, timeNanos, actual)
 			}
 		}
-		if len(simplified) > maxRangeCount {
-			t.Fatalf("Simplify returned range_count=%d, expected at most %d", len(simplified), maxRangeCount)
+		if len(simplifiedSet) > maxRangeCount {
+			t.Fatalf("Simplify returned range_count=%d, expected at most %d", len(simplifiedSet), maxRangeCount)
 		}
 	}
 }

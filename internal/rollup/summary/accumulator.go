@@ -80,7 +80,7 @@ func getCell[Cell any](a *accumulator, offset int) *Cell {
 
 // encodeCells calls visit with the encoding of each table of slots, which is valid during the call. It requires
 // sortKeys.
-func (a *accumulator) encodeCells(slots []cellSlot, visit func(table Tables, encoded []byte)) {
+func (a *accumulator) encodeCells(slots []cellSlot, visit func(table Tables, data []byte)) {
 	slices.SortFunc(slots, func(left, right cellSlot) int {
 		if left.table == right.table && left.key == right.key {
 			return cmp.Compare(left.number, right.number)

@@ -165,16 +165,16 @@ func (b *builder) newPosition(originCode uint32, number int64) position {
 		b.origins = append(b.origins, b.newOrigin(b.originColumn.Dictionary.Get(originCode)))
 		*slot = len(b.origins)
 	}
-	found := b.origins[*slot-1]
-	service := &b.services[found.serviceIndex]
-	activityOffset := b.activityOffsets.findSlot(uint64(found.serviceIndex)<<32 | uint64(uint32(number)))
+	foundOrigin := b.origins[*slot-1]
+	service := &b.services[foundOrigin.serviceIndex]
+	activityOffset := b.activityOffsets.findSlot(uint64(foundOrigin.serviceIndex)<<32 | uint64(uint32(number)))
 	if *activityOffset == 0 {
 		*activityOffset = b.addCell(&service.slots, Activity, b.addBufferedKey(appendRoleKey(b.buffer, 0)), number)
 		bucket := model.TimeRange{Start: number * BucketNanos, End: (number + 1) * BucketNanos}
 		service.times = service.times.Union(bucket)
 	}
-	instanceOffset := b.addCell(&service.slots, Instances, found.instanceKey, number)
-	return position{found, originCode, number, *activityOffset, instanceOffset}
+	instanceOffset := b.addCell(&service.slots, Instances, foundOrigin.instanceKey, number)
+	return position{foundOrigin, originCode, number, *activityOffset, instanceOffset}
 }
 
 // addBufferedKey is addKey for a key that was appended to b.buffer.
@@ -183,22 +183,22 @@ func (b *builder) addBufferedKey(key []byte) uint32 {
 	return b.addKey(key)
 }
 
-func (b *builder) newOrigin(encoded []byte) origin {
-	stored := block.GetOriginIdentity(encoded)
-	serviceIndex := b.serviceNames.addKey(stored.Service)
+func (b *builder) newOrigin(encodedData []byte) origin {
+	storedIdentity := block.GetOriginIdentity(encodedData)
+	serviceIndex := b.serviceNames.addKey(storedIdentity.Service)
 	if int(serviceIndex) == len(b.services) {
 		if len(b.services) == cap(b.services) {
 			b.services = append(b.services, serviceBuilder{})
 		}
 		b.services = b.services[:serviceIndex+1]
-		reused := &b.services[serviceIndex]
-		*reused = serviceBuilder{slots: reused.slots[:0], points: reused.points[:0]}
+		reusedBuilder := &b.services[serviceIndex]
+		*reusedBuilder = serviceBuilder{slots: reusedBuilder.slots[:0], points: reusedBuilder.points[:0]}
 	}
-	resource := block.GetOriginResource(encoded)
+	resource := block.GetOriginResource(encodedData)
 	identity := block.ParseIdentity(resource)
-	identity.Version, identity.Host = stored.Version, stored.Host
+	identity.Version, identity.Host = storedIdentity.Version, storedIdentity.Host
 	// The source is no part of a stream's identity: one process can send through several gateways.
-	reader := wire.NewReader(encoded)
+	reader := wire.NewReader(encodedData)
 	for range 4 { // The service, the version, the host and the source.
 		reader.ReadBytes()
 	}
@@ -317,9 +317,9 @@ func (b *builder) encodePartials() []Partial {
 	partials := make([]Partial, len(b.services))
 	for index := range b.services {
 		service, data := &b.services[index], b.buffer
-		b.encodeCells(service.slots, func(table Tables, encoded []byte) {
+		b.encodeCells(service.slots, func(table Tables, encodedData []byte) {
 			if table&b.tables != 0 {
-				data = wire.AppendBytes(binary.AppendUvarint(data, uint64(table)), encoded)
+				data = wire.AppendBytes(binary.AppendUvarint(data, uint64(table)), encodedData)
 			}
 		})
 		if len(service.points) > 0 {

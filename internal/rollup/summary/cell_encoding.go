@@ -33,28 +33,28 @@ func appendCounts(buffer []byte, fields []int64) []byte {
 
 // appendMetricCell appends the length and the encoding of a MetricCell.
 func appendMetricCell(buffer []byte, fields *[metricFieldCount]int64) []byte {
-	var encoded [1 + maxMetricCellBytes]byte
+	var encodedBytes [1 + maxMetricCellBytes]byte
 	lengths, offset := 0, 1+metricHeaderBytes
 	for index, field := range fields {
-		binary.LittleEndian.PutUint64(encoded[offset:], uint64(field))
+		binary.LittleEndian.PutUint64(encodedBytes[offset:], uint64(field))
 		length := (bits.Len64(uint64(field)) + 7) / 8
 		lengths, offset = lengths|length<<(4*index), offset+length
 	}
-	encoded[0] = byte(offset - 1)
-	binary.LittleEndian.PutUint32(encoded[1:], uint32(lengths))
-	return append(buffer, encoded[:offset]...)
+	encodedBytes[0] = byte(offset - 1)
+	binary.LittleEndian.PutUint32(encodedBytes[1:], uint32(lengths))
+	return append(buffer, encodedBytes[:offset]...)
 }
 
-// addEncodedCell adds to fields the cell with which encoded starts.
-func (s *schema) addEncodedCell(fields []int64, encoded []byte) {
+// addEncodedCell adds to fields the cell with which data starts.
+func (s *schema) addEncodedCell(fields []int64, data []byte) {
 	if s.isMetric {
-		addEncodedMetricCell((*[metricFieldCount]int64)(fields), encoded)
+		addEncodedMetricCell((*[metricFieldCount]int64)(fields), data)
 		return
 	}
-	mask, offset := readUvarint(encoded, 0)
+	mask, offset := readUvarint(data, 0)
 	var value uint64
 	for mask &= 1<<s.fieldCount - 1; mask != 0; mask &= mask - 1 {
-		value, offset = readUvarint(encoded, offset)
+		value, offset = readUvarint(data, offset)
 		fields[bits.TrailingZeros64(mask)] += int64(value)
 	}
 }
@@ -62,14 +62,14 @@ func (s *schema) addEncodedCell(fields []int64, encoded []byte) {
 // lengthMasks has the bits of a field by its length.
 var lengthMasks = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
 
-func addEncodedMetricCell(fields *[metricFieldCount]int64, encoded []byte) {
+func addEncodedMetricCell(fields *[metricFieldCount]int64, data []byte) {
 	const offsetMask = 63 // No valid offset is greater.
-	if len(encoded) < offsetMask+8 {
-		var padded [offsetMask + 8]byte
-		copy(padded[:], encoded)
-		encoded = padded[:]
+	if len(data) < offsetMask+8 {
+		var paddedData [offsetMask + 8]byte
+		copy(paddedData[:], data)
+		data = paddedData[:]
 	}
-	cell := (*[offsetMask + 8]byte)(encoded)
+	cell := (*[offsetMask + 8]byte)(data)
 	lengths, offset := binary.LittleEndian.Uint32(cell[:]), uint32(metricHeaderBytes)
 	readField := func() int64 {
 		value := binary.LittleEndian.Uint64(cell[offset&offsetMask:]) & lengthMasks[lengths&15]
@@ -87,9 +87,9 @@ func addEncodedMetricCell(fields *[metricFieldCount]int64, encoded []byte) {
 func countVarintBytes(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
 
 // readUvarint returns the number at offset and the offset after it. Unlike wire.Reader, it is inlined.
-func readUvarint(encoded []byte, offset int) (value uint64, end int) {
-	for shift := uint(0); uint(offset) < uint(len(encoded)); shift += 7 {
-		next := encoded[offset]
+func readUvarint(data []byte, offset int) (value uint64, end int) {
+	for shift := uint(0); uint(offset) < uint(len(data)); shift += 7 {
+		next := data[offset]
 		offset++
 		value |= uint64(next&0x7f) << (shift & 63)
 		if next < 0x80 {

@@ -214,11 +214,11 @@ func encodeExtreme(value float64) int64 {
 }
 
 func decodeExtreme(code int64) float64 {
-	switch shifted := uint32(code) << extremeShift; {
+	switch shiftedCode := uint32(code) << extremeShift; {
 	case code == 0:
 		return 0
-	case shifted&floatSignBit != 0:
-		return float64(math.Float32frombits(shifted &^ floatSignBit))
+	case shiftedCode&floatSignBit != 0:
+		return float64(math.Float32frombits(shiftedCode &^ floatSignBit))
 	default:
 		return float64(math.Float32frombits(^uint32(code) << extremeShift))
 	}

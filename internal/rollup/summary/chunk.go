@@ -96,10 +96,10 @@ func (d *Decoder) DecodeChunk(service string, pieces []Piece) (Chunk, error) {
 				words = slices.Grow(words, length)
 			}
 			d.addRows(layout, cells, &extent, d.rows[index])
-			added := chunkSeries{key: key, cellMask: extent.mask, offset: uint32(len(words))}
+			addedSeries := chunkSeries{key: key, cellMask: extent.mask, offset: uint32(len(words))}
 			cells = cells[extent.first*layout.fieldCount : extent.end*layout.fieldCount]
-			words, added.columnMask = appendColumns(words, cells, layout.fieldCount)
-			series = append(series, added)
+			words, addedSeries.columnMask = appendColumns(words, cells, layout.fieldCount)
+			series = append(series, addedSeries)
 		}
 		chunk.tableStarts[tableIndex+1] = int32(len(series))
 	}
@@ -124,14 +124,14 @@ func (c *Chunk) selectSeries(table Tables, grid Grid) (series []chunkSeries, fir
 // addChunkKeys adds to d.keys those of chunk that have a record in grid.
 func (d *Decoder) addChunkKeys(table Tables, chunk *Chunk, grid Grid) {
 	series, _, cellMask := chunk.selectSeries(table, grid)
-	known, knownCount := d.keys, len(d.keys)
+	knownKeys, knownCount := d.keys, len(d.keys)
 	for index := range series {
 		key := series[index].key
-		for len(known) > 0 && compareKeys(known[0], key) < 0 {
-			known = known[1:]
+		for len(knownKeys) > 0 && compareKeys(knownKeys[0], key) < 0 {
+			knownKeys = knownKeys[1:]
 		}
-		if len(known) > 0 && compareKeys(known[0], key) == 0 {
-			known = known[1:]
+		if len(knownKeys) > 0 && compareKeys(knownKeys[0], key) == 0 {
+			knownKeys = knownKeys[1:]
 		} else if series[index].cellMask&cellMask != 0 {
 			d.keys = append(d.keys, key)
 		}
@@ -146,22 +146,24 @@ func (d *Decoder) addChunkCells(table Tables, fields []int64, chunk *Chunk, grid
 	series, firstChunkCell, cellMask := chunk.selectSeries(table, grid)
 	layout, cellCount, keyIndex := table.getSchema(), d.Grids.CountCells(), -1
 	for index := range series {
-		stored := &series[index]
-		selected := stored.cellMask & cellMask
-		if selected == 0 {
+		storedSeries := &series[index]
+		selectedMask := storedSeries.cellMask & cellMask
+		if selectedMask == 0 {
 			continue
 		}
-		keyIndex = d.findKey(stored.key, keyIndex+1)
-		seriesIndex, first, end := d.seriesIndexes[keyIndex], bits.TrailingZeros32(selected), bits.Len32(selected)
+		keyIndex = d.findKey(storedSeries.key, keyIndex+1)
+		seriesIndex := d.seriesIndexes[keyIndex]
+		first := bits.TrailingZeros32(selectedMask)
+		end := bits.Len32(selectedMask)
 		cell := firstCell + first - firstChunkCell
 		destination, extent := fields[(seriesIndex*cellCount+cell)*layout.fieldCount:], &d.extents[seriesIndex]
 		extent.first, extent.end = min(extent.first, cell), max(extent.end, cell+end-first)
 		if !d.isFolded {
-			chunk.copyCells(destination, layout.fieldCount, stored, first, end-first)
+			chunk.copyCells(destination, layout.fieldCount, storedSeries, first, end-first)
 			continue
 		}
 		source := d.getEmptyCells((end - first) * layout.fieldCount)
-		chunk.copyCells(source, layout.fieldCount, stored, first, end-first)
+		chunk.copyCells(source, layout.fieldCount, storedSeries, first, end-first)
 		for offset := 0; offset < len(source); offset += layout.fieldCount {
 			layout.addFields(destination[offset:], source[offset:])
 		}

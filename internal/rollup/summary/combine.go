@@ -55,13 +55,13 @@ func (c *Combiner) AppendPieces(
 	for _, partial := range partials {
 		reader := wire.NewReader(partial.Data)
 		for len(reader.Remaining()) > 0 {
-			tag, encoded := reader.ReadUvarint(), reader.ReadBytes()
+			tag, data := reader.ReadUvarint(), reader.ReadBytes()
 			switch {
 			case tag&(tag-1) != 0 || tag > uint64(AllTables):
 				reader.Fail()
 			case tag != pointsTag:
-				pieces = append(pieces, Piece{Tables(tag), BucketNanos, partial.Times, encoded})
-			case c.addPointInput(encoded) == nil:
+				pieces = append(pieces, Piece{Tables(tag), BucketNanos, partial.Times, data})
+			case c.addPointInput(data) == nil:
 				pointTimes = pointTimes.Union(partial.Times)
 			default:
 				reader.Fail()
@@ -79,24 +79,24 @@ func (c *Combiner) AppendPieces(
 			return nil, err
 		}
 	}
-	addPiece := func(table Tables, stepNanos int64, encoded []byte) {
-		if len(encoded) > 0 {
-			pieces = append(pieces, Piece{table, stepNanos, AlignTimes(pointTimes, stepNanos), bytes.Clone(encoded)})
+	addPiece := func(table Tables, stepNanos int64, data []byte) {
+		if len(data) > 0 {
+			pieces = append(pieces, Piece{table, stepNanos, AlignTimes(pointTimes, stepNanos), bytes.Clone(data)})
 		}
 	}
 	c.health.sortKeys()
-	c.health.encodeCells(c.healthSlots, func(table Tables, encoded []byte) { addPiece(table, BucketNanos, encoded) })
+	c.health.encodeCells(c.healthSlots, func(table Tables, data []byte) { addPiece(table, BucketNanos, data) })
 	addPiece(Metrics, metricStepNanos, c.metrics.encoded)
 	return pieces, nil
 }
 
-func (c *Combiner) addPointInput(encoded []byte) error {
+func (c *Combiner) addPointInput(data []byte) error {
 	if len(c.inputs) == 0 {
 		c.health.reset()
 		c.healthOffsets.reset()
 		c.metrics.reset()
 	}
-	reader, firstContext, firstKey := wire.NewReader(encoded), len(c.contexts), len(c.healthKeys)
+	reader, firstContext, firstKey := wire.NewReader(data), len(c.contexts), len(c.healthKeys)
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
 		timeNanos, kind, argument := list.ReadUint64(), list.ReadUvarint(), list.ReadUvarint()
 		c.contexts = append(c.contexts, exportState{pointContext{int64(timeNanos), pointKind(kind), argument},
@@ -117,28 +117,28 @@ func (c *Combiner) addPointInput(encoded []byte) error {
 func (c *Combiner) readPoints(rows []row) (header uint64, healthKey uint32, err error) {
 	c.points = c.points[:0]
 	for index := range rows {
-		input, encoded := &c.inputs[rows[index].inputIndex], c.set.getValue(&rows[index])
+		input, data := &c.inputs[rows[index].inputIndex], c.set.getValue(&rows[index])
 		var offset int
-		header, offset = readUvarint(encoded, 0)
+		header, offset = readUvarint(data, 0)
 		if number := header >> healthKeyShift; number > uint64(len(input.healthKeys)) {
 			return 0, 0, errMalformedPiece
 		} else if number > 0 {
 			healthKey = input.healthKeys[number-1]
 		}
-		for offset < len(encoded) {
+		for offset < len(data) {
 			var number, observations uint64
 			var value float64
-			number, offset = readUvarint(encoded, offset)
-			value, offset = readValue(encoded, offset)
+			number, offset = readUvarint(data, offset)
+			value, offset = readValue(data, offset)
 			if semconv.Instrument(header&instrumentMask) == semconv.Distribution {
-				observations, offset = readUvarint(encoded, offset)
+				observations, offset = readUvarint(data, offset)
 			}
-			if number >= uint64(input.contextCount) || offset > len(encoded) {
+			if number >= uint64(input.contextCount) || offset > len(data) {
 				return 0, 0, errMalformedPiece
 			}
 			contextIndex := input.firstContext + int(number)
-			added := streamPoint{c.contexts[contextIndex].timeNanos, int64(observations), value}
-			c.points = append(c.points, listedPoint{added, contextIndex})
+			addedPoint := streamPoint{c.contexts[contextIndex].timeNanos, int64(observations), value}
+			c.points = append(c.points, listedPoint{addedPoint, contextIndex})
 		}
 	}
 	if len(c.points) > 1 {
@@ -184,25 +184,26 @@ func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos
 }
 
 func (c *MetricCell) addPoint(
-	added streamPoint, export *exportState, instrument semconv.Instrument, keyHash uint64, streams *Streams,
+	addedPoint streamPoint, export *exportState, instrument semconv.Instrument, keyHash uint64, streams *Streams,
 ) {
 	switch export.kind {
 	case gaugePoint:
-		c.AddValue(added.value)
+		c.AddValue(addedPoint.value)
 	case deltaPoint:
-		c.AddIncrease(instrument, added.value, added.observations, int64(export.argument))
+		c.AddIncrease(instrument, addedPoint.value, addedPoint.observations, int64(export.argument))
 	default:
 		export.streamIndex = streams.findState(keyHash^export.argument, export.streamIndex)
-		previous, isKnown := streams.addPoint(export.streamIndex, added)
+		previous, isKnown := streams.addPoint(export.streamIndex, addedPoint)
 		if !isKnown {
 			c.Count++
 			return
 		}
 		// The sum of a distribution falls without a reset if observations are negative.
-		if added.observations < previous.observations || instrument == semconv.Counter && added.value < previous.value {
+		if addedPoint.observations < previous.observations ||
+			instrument == semconv.Counter && addedPoint.value < previous.value {
 			previous.value, previous.observations = 0, 0
 		}
-		c.AddIncrease(instrument, added.value-previous.value, added.observations-previous.observations,
-			(added.timeNanos-previous.timeNanos)/1e6)
+		c.AddIncrease(instrument, addedPoint.value-previous.value, addedPoint.observations-previous.observations,
+			(addedPoint.timeNanos-previous.timeNanos)/1e6)
 	}
 }

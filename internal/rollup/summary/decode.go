@@ -59,8 +59,8 @@ func (d *Decoder) Decode(service string, pieces [][]Piece, chunks []*Chunk) (*Su
 	}
 	s := &d.summary
 	if d.IsRetained {
-		reused := d.fields
-		defer func() { d.fields = reused }()
+		reusedFields := d.fields
+		defer func() { d.fields = reusedFields }()
 		s, d.fields = new(Summary), [TableCount][]int64{}
 	}
 	s.Service, d.hasRecords = service, false
@@ -198,12 +198,12 @@ func (d *Decoder) listPieceKeys(table Tables, pieces [][]Piece) error {
 
 // skipEarlierCells removes from r the cells before the selected ones, and reports whether one of those follows.
 func (d *Decoder) skipEarlierCells(r *row) bool {
-	selected, input := &d.placements[r.inputIndex], d.set.inputs[r.inputIndex]
+	selectedPlacement, input := &d.placements[r.inputIndex], d.set.inputs[r.inputIndex]
 	for offset, number := int(r.valueStart), r.firstNumber; offset < int(r.valueEnd); {
 		difference, _, end := readCell(input, offset)
-		if number+difference >= selected.firstNumber {
+		if number+difference >= selectedPlacement.firstNumber {
 			r.valueStart, r.firstNumber = uint32(offset), number
-			return number+difference < selected.endNumber
+			return number+difference < selectedPlacement.endNumber
 		}
 		offset, number = end, number+difference
 	}
@@ -281,18 +281,18 @@ func (d *Decoder) addRows(layout *schema, series []int64, extent *cellExtent, ro
 
 // addRow adds the selected cells of a result of skipEarlierCells to series.
 func (d *Decoder) addRow(layout *schema, series []int64, extent *cellExtent, r *row) {
-	selected, input := &d.placements[r.inputIndex], d.set.inputs[r.inputIndex]
+	selectedPlacement, input := &d.placements[r.inputIndex], d.set.inputs[r.inputIndex]
 	for offset, number := int(r.valueStart), r.firstNumber; offset < int(r.valueEnd); {
 		difference, start, end := readCell(input, offset)
 		offset, number = end, number+difference
-		if number >= selected.endNumber {
+		if number >= selectedPlacement.endNumber {
 			return
 		}
-		cellIndex := uint64(number - selected.gridNumber)
-		if selected.ratio > 1 {
-			cellIndex /= selected.ratio
+		cellIndex := uint64(number - selectedPlacement.gridNumber)
+		if selectedPlacement.ratio > 1 {
+			cellIndex /= selectedPlacement.ratio
 		}
-		cell := selected.firstCell + int(cellIndex)
+		cell := selectedPlacement.firstCell + int(cellIndex)
 		*extent = cellExtent{min(extent.first, cell), max(extent.end, cell+1), extent.mask | 1<<(cell%MaxChunkCells)}
 		layout.addEncodedCell(series[cell*layout.fieldCount:], input[start:])
 	}

@@ -32,8 +32,8 @@ type Grid struct {
 
 // NewGrid returns the cells of stepNanos that overlap times.
 func NewGrid(times model.TimeRange, stepNanos int64) Grid {
-	aligned := AlignTimes(times, stepNanos)
-	return Grid{aligned.Start, stepNanos, int(uint64(aligned.End-aligned.Start) / uint64(stepNanos))}
+	alignedRange := AlignTimes(times, stepNanos)
+	return Grid{alignedRange.Start, stepNanos, int(uint64(alignedRange.End-alignedRange.Start) / uint64(stepNanos))}
 }
 
 // AlignTimes returns the range of the cells of stepNanos that overlap times and ValidTimes.

@@ -47,7 +47,9 @@ type parsedKey struct {
 // parsedKeys is indexed by Tables.GetIndex, so that a table with many keys displaces none of another.
 var parsedKeys = func() (caches [TableCount]*block.ParseCache[*parsedKey]) {
 	for table := range AllTables.All() {
-		caches[table.GetIndex()] = block.NewParseCache(8<<20, func(key []byte) *parsedKey { return parseKey(table, key) })
+		caches[table.GetIndex()] = block.NewParseCache(8<<20, func(key []byte) *parsedKey {
+			return parseKey(table, key)
+		})
 	}
 	return caches
 }()
@@ -56,22 +58,22 @@ var parsedKeys = func() (caches [TableCount]*block.ParseCache[*parsedKey]) {
 func getParsedKey(table Tables, key []byte) *parsedKey { return parsedKeys[table.GetIndex()].Get(key) }
 
 func parseKey(table Tables, key []byte) *parsedKey {
-	encoded := string(key)
-	class, remainder, _ := strings.Cut(encoded, levelSeparator)
+	encodedText := string(key)
+	class, remainder, _ := strings.Cut(encodedText, levelSeparator)
 	group, member, hasMember := strings.Cut(remainder, levelSeparator)
-	parsed := &parsedKey{encoded, key, class, group, member, !hasMember, "", nil}
+	newKey := &parsedKey{encodedText, key, class, group, member, !hasMember, "", nil}
 	if table == Templates {
-		parsed.template = group + member
+		newKey.template = group + member
 	}
 	if table&MetricTables != 0 {
-		parsed.metric = &Metric{Name: cutField(&group), IsOverflow: parsed.isOverflow, KeyHash: xxh3.Hash128(key)}
-		parsed.metric.Instrument = semconv.Instrument(cutNumber(&group))
-		parsed.metric.Unit = group
+		newKey.metric = &Metric{Name: cutField(&group), IsOverflow: newKey.isOverflow, KeyHash: xxh3.Hash128(key)}
+		newKey.metric.Instrument = semconv.Instrument(cutNumber(&group))
+		newKey.metric.Unit = group
 		for member != "" {
-			parsed.metric.Labels = append(parsed.metric.Labels, Label{cutField(&member), cutField(&member)})
+			newKey.metric.Labels = append(newKey.metric.Labels, Label{cutField(&member), cutField(&member)})
 		}
 	}
-	return parsed
+	return newKey
 }
 
 func compareKeys(left, right *parsedKey) int {

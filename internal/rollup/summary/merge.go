@@ -34,9 +34,9 @@ type chunkEncoder struct {
 // AppendMerged appends the sum of pieces, which have one table and steps that divide stepNanos. It appends one Piece
 // for each interval of chunkNanos that has a record, in time order, or at most one if chunkNanos is 0. The Times of
 // each is the range of its cells.
-func (m *Merger) AppendMerged(merged, pieces []Piece, stepNanos, chunkNanos int64) ([]Piece, error) {
+func (m *Merger) AppendMerged(mergedPieces, pieces []Piece, stepNanos, chunkNanos int64) ([]Piece, error) {
 	if len(pieces) == 0 {
-		return merged, nil
+		return mergedPieces, nil
 	}
 	defer m.set.reset()
 	for index := range pieces {
@@ -55,9 +55,9 @@ func (m *Merger) AppendMerged(merged, pieces []Piece, stepNanos, chunkNanos int6
 		return cmp.Compare(left.times.Start, right.times.Start)
 	})
 	for _, encoder := range encoders {
-		merged = append(merged, Piece{table, stepNanos, encoder.times, bytes.Clone(encoder.encoded)})
+		mergedPieces = append(mergedPieces, Piece{table, stepNanos, encoder.times, bytes.Clone(encoder.encoded)})
 	}
-	return merged, nil
+	return mergedPieces, nil
 }
 
 func compareNumbers(left, right cellReference) int { return cmp.Compare(left.number, right.number) }

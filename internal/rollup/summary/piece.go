@@ -62,8 +62,8 @@ func (e *rowEncoder) finishRow(key []byte) {
 		return
 	}
 	sharedLength := countSharedBytes(key, e.previousKey)
-	encoded := wire.AppendBytes(binary.AppendUvarint(e.encoded, uint64(sharedLength)), key[sharedLength:])
-	e.encoded = wire.AppendBytes(binary.AppendVarint(encoded, e.firstNumber-e.previousFirstNumber), e.value)
+	data := wire.AppendBytes(binary.AppendUvarint(e.encoded, uint64(sharedLength)), key[sharedLength:])
+	e.encoded = wire.AppendBytes(binary.AppendVarint(data, e.firstNumber-e.previousFirstNumber), e.value)
 	e.previousKey = append(e.previousKey[:sharedLength], key[sharedLength:]...)
 	e.previousFirstNumber, e.value = e.firstNumber, e.value[:0]
 }
@@ -106,59 +106,62 @@ func (s *rowSet) reset() {
 func (s *rowSet) getKey(r *row) []byte   { return s.keys[r.keyStart:r.keyEnd] }
 func (s *rowSet) getValue(r *row) []byte { return s.inputs[r.inputIndex][r.valueStart:r.valueEnd] }
 
-func (s *rowSet) addInput(encoded []byte) error {
-	keys, rows, added := s.keys, s.rows, row{inputIndex: uint32(len(s.inputs))}
-	var repeated []row // The rows of the first input that the next ones can repeat.
+func (s *rowSet) addInput(data []byte) error {
+	keys, rows, addedRow := s.keys, s.rows, row{inputIndex: uint32(len(s.inputs))}
+	var repeatedRows []row // The rows of the first input that the next ones can repeat.
 	if len(s.runEnds) > 0 {
-		repeated = rows[:s.runEnds[0]]
+		repeatedRows = rows[:s.runEnds[0]]
 	}
-	for offset := 0; offset < len(encoded); offset = int(added.valueEnd) {
-		sharedLength, start := readUvarint(encoded, offset)
-		length, start := readUvarint(encoded, start)
-		if sharedLength > uint64(added.keyEnd-added.keyStart) || length > uint64(len(encoded)-start) {
+	for offset := 0; offset < len(data); offset = int(addedRow.valueEnd) {
+		sharedLength, start := readUvarint(data, offset)
+		length, start := readUvarint(data, start)
+		if sharedLength > uint64(addedRow.keyEnd-addedRow.keyStart) || length > uint64(len(data)-start) {
 			return errMalformedPiece
 		}
-		suffix := encoded[start:][:length]
-		if len(repeated) > 0 && uint64(repeated[0].sharedLength) == sharedLength &&
-			string(keys[repeated[0].keyStart+repeated[0].sharedLength:repeated[0].keyEnd]) == string(suffix) {
-			added.keyStart, added.keyEnd, repeated = repeated[0].keyStart, repeated[0].keyEnd, repeated[1:]
+		suffix := data[start:][:length]
+		if len(repeatedRows) > 0 && uint64(repeatedRows[0].sharedLength) == sharedLength &&
+			string(
+				keys[repeatedRows[0].keyStart+repeatedRows[0].sharedLength:repeatedRows[0].keyEnd]) == string(suffix) {
+			addedRow.keyStart, addedRow.keyEnd, repeatedRows = repeatedRows[0].keyStart,
+				repeatedRows[0].keyEnd, repeatedRows[1:]
 		} else {
 			keyStart := uint32(len(keys))
-			keys = append(append(keys, keys[added.keyStart:][:sharedLength]...), suffix...)
-			added.keyStart, added.keyEnd, added.sharedLength = keyStart, uint32(len(keys)), uint32(sharedLength)
-			repeated, s.hasOtherKeys = nil, len(s.inputs) > 0
+			keys = append(append(keys, keys[addedRow.keyStart:][:sharedLength]...), suffix...)
+			addedRow.keyStart, addedRow.keyEnd, addedRow.sharedLength = keyStart,
+				uint32(len(keys)), uint32(sharedLength)
+			repeatedRows, s.hasOtherKeys = nil, len(s.inputs) > 0
 		}
-		difference, start := readUvarint(encoded, start+int(length))
-		length, start = readUvarint(encoded, start)
-		if length > uint64(len(encoded)-start) {
+		difference, start := readUvarint(data, start+int(length))
+		length, start = readUvarint(data, start)
+		if length > uint64(len(data)-start) {
 			return errMalformedPiece
 		}
-		added.valueStart, added.valueEnd = uint32(start), uint32(start)+uint32(length)
-		added.firstNumber += int64(difference>>1) ^ -int64(difference&1)
-		rows = append(rows, added)
+		addedRow.valueStart, addedRow.valueEnd = uint32(start), uint32(start)+uint32(length)
+		addedRow.firstNumber += int64(difference>>1) ^ -int64(difference&1)
+		rows = append(rows, addedRow)
 	}
-	s.hasOtherKeys = s.hasOtherKeys || len(repeated) > 0
-	s.keys, s.rows, s.inputs, s.runEnds = keys, rows, append(s.inputs, encoded), append(s.runEnds, len(rows))
+	s.hasOtherKeys = s.hasOtherKeys || len(repeatedRows) > 0
+	s.keys, s.rows, s.inputs, s.runEnds = keys, rows, append(s.inputs, data), append(s.runEnds, len(rows))
 	return nil
 }
 
 // sortRows merges the sorted runs of the inputs in pairs.
 func (s *rowSet) sortRows() {
 	for len(s.runEnds) > 1 {
-		merged, start := s.merged[:0], 0
+		mergedRows, start := s.merged[:0], 0
 		for index := 0; index < len(s.runEnds); index += 2 {
 			middle, end := s.runEnds[index], s.runEnds[min(index+1, len(s.runEnds)-1)]
 			left, right := s.rows[start:middle], s.rows[middle:end]
 			for len(left) > 0 && len(right) > 0 {
 				if bytes.Compare(s.getKey(&left[0]), s.getKey(&right[0])) <= 0 {
-					merged, left = append(merged, left[0]), left[1:]
+					mergedRows, left = append(mergedRows, left[0]), left[1:]
 				} else {
-					merged, right = append(merged, right[0]), right[1:]
+					mergedRows, right = append(mergedRows, right[0]), right[1:]
 				}
 			}
-			merged, start, s.runEnds[index/2] = append(append(merged, left...), right...), end, end
+			mergedRows, start, s.runEnds[index/2] = append(append(mergedRows, left...), right...), end, end
 		}
-		s.rows, s.merged, s.runEnds = merged, s.rows, s.runEnds[:(len(s.runEnds)+1)/2]
+		s.rows, s.merged, s.runEnds = mergedRows, s.rows, s.runEnds[:(len(s.runEnds)+1)/2]
 	}
 }
 

@@ -112,17 +112,17 @@ func (b *builder) addPoints() {
 		if series.tables == 0 {
 			continue
 		}
-		switch added, isValid := reader.readPoint(row, b.times[row], series.kind, at.processHash); {
+		switch addedPoint, isValid := reader.readPoint(row, b.times[row], series.kind, at.processHash); {
 		case !isValid:
 		case series.isListed:
 			service := &b.services[at.serviceIndex]
 			service.points = append(service.points, uint64(series.key)<<32|uint64(len(b.points)))
-			b.points, b.pointSeries = append(b.points, added), append(b.pointSeries, uint32(*slot-1))
+			b.points, b.pointSeries = append(b.points, addedPoint), append(b.pointSeries, uint32(*slot-1))
 		case series.kind == gaugePoint:
-			b.getHealthCell(at, series).AddValue(added.value)
+			b.getHealthCell(at, series).AddValue(addedPoint.value)
 		default:
 			cell := b.getHealthCell(at, series)
-			cell.AddIncrease(series.instrument, added.value, added.observations, int64(added.argument))
+			cell.AddIncrease(series.instrument, addedPoint.value, addedPoint.observations, int64(addedPoint.argument))
 		}
 	}
 }
@@ -135,8 +135,8 @@ func (b *builder) getHealthCell(at *position, series *seriesDescription) *Metric
 	return getCell[MetricCell](&b.accumulator, *offset)
 }
 
-func (b *builder) describeSeries(encoded []byte) seriesDescription {
-	descriptor, attributes := block.SplitSeries(encoded)
+func (b *builder) describeSeries(data []byte) seriesDescription {
+	descriptor, attributes := block.SplitSeries(data)
 	if b.lastMetric == nil || !bytes.Equal(descriptor, b.lastMetric.descriptor) {
 		b.lastMetric = metricDescriptions.Get(descriptor)
 	}
@@ -195,17 +195,17 @@ func (b *builder) appendPoints(buffer []byte, references []uint64) []byte {
 	var lastContext *pointContext
 	var contextIndex uint64
 	for index, reference := range references {
-		added, series := &b.points[uint32(reference)], &b.series[b.pointSeries[uint32(reference)]]
+		addedPoint, series := &b.points[uint32(reference)], &b.series[b.pointSeries[uint32(reference)]]
 		value := b.encoder.value
 		if len(value) == 0 {
 			value = b.appendSeriesHeader(value, series)
 		}
-		if lastContext == nil || *lastContext != added.pointContext {
-			lastContext, contextIndex = &added.pointContext, b.addContext(added.pointContext)
+		if lastContext == nil || *lastContext != addedPoint.pointContext {
+			lastContext, contextIndex = &addedPoint.pointContext, b.addContext(addedPoint.pointContext)
 		}
-		value = appendValue(binary.AppendUvarint(value, contextIndex), added.value)
+		value = appendValue(binary.AppendUvarint(value, contextIndex), addedPoint.value)
 		if series.instrument == semconv.Distribution {
-			value = binary.AppendUvarint(value, uint64(added.observations))
+			value = binary.AppendUvarint(value, uint64(addedPoint.observations))
 		}
 		b.encoder.value = value
 		if index+1 == len(references) || references[index+1]>>32 != reference>>32 {
@@ -238,13 +238,13 @@ func (b *builder) appendSeriesHeader(buffer []byte, series *seriesDescription) [
 	return binary.AppendUvarint(buffer, uint64(header))
 }
 
-func (b *builder) addContext(added pointContext) uint64 {
-	index, found := b.contextIndexes[added]
-	if !found {
+func (b *builder) addContext(addedContext pointContext) uint64 {
+	index, exists := b.contextIndexes[addedContext]
+	if !exists {
 		index = uint64(len(b.contextIndexes))
-		b.contextIndexes[added] = index
-		b.contexts = binary.LittleEndian.AppendUint64(b.contexts, uint64(added.timeNanos))
-		b.contexts = wire.AppendUvarints(b.contexts, uint64(added.kind), added.argument)
+		b.contextIndexes[addedContext] = index
+		b.contexts = binary.LittleEndian.AppendUint64(b.contexts, uint64(addedContext.timeNanos))
+		b.contexts = wire.AppendUvarints(b.contexts, uint64(addedContext.kind), addedContext.argument)
 	}
 	return index
 }
@@ -257,14 +257,14 @@ func appendValue(buffer []byte, value float64) []byte {
 	return binary.LittleEndian.AppendUint64(append(buffer, 0), math.Float64bits(value))
 }
 
-// readValue returns the value at offset and the offset after it, which exceeds the length if encoded is truncated.
-func readValue(encoded []byte, offset int) (value float64, end int) {
-	number, offset := readUvarint(encoded, offset)
+// readValue returns the value at offset and the offset after it, which exceeds the length if data is truncated.
+func readValue(data []byte, offset int) (value float64, end int) {
+	number, offset := readUvarint(data, offset)
 	if number > 0 {
 		return float64(int64(number - 1)), offset
 	}
-	if offset+8 <= len(encoded) {
-		value = math.Float64frombits(binary.LittleEndian.Uint64(encoded[offset:]))
+	if offset+8 <= len(data) {
+		value = math.Float64frombits(binary.LittleEndian.Uint64(data[offset:]))
 	}
 	return value, offset + 8
 }

@@ -61,20 +61,20 @@ const encodedStreamBytes = 32
 
 // EncodePoints returns the ID and the newest point of each stream.
 func (s *Streams) EncodePoints() []byte {
-	encoded := make([]byte, 0, encodedStreamBytes*len(s.states))
+	data := make([]byte, 0, encodedStreamBytes*len(s.states))
 	for _, state := range s.states {
 		for _, field := range [...]uint64{
 			state.id, uint64(state.timeNanos), uint64(state.observations), math.Float64bits(state.value),
 		} {
-			encoded = binary.LittleEndian.AppendUint64(encoded, field)
+			data = binary.LittleEndian.AppendUint64(data, field)
 		}
 	}
-	return encoded
+	return data
 }
 
 // RestorePoints adds the streams of a result of EncodePoints to s, which must have none.
-func (s *Streams) RestorePoints(encoded []byte) {
-	for reader := wire.NewReader(encoded); len(reader.Remaining()) >= encodedStreamBytes; {
+func (s *Streams) RestorePoints(data []byte) {
+	for reader := wire.NewReader(data); len(reader.Remaining()) >= encodedStreamBytes; {
 		id, timeNanos, observations := reader.ReadUint64(), int64(reader.ReadUint64()), int64(reader.ReadUint64())
 		point := streamPoint{timeNanos, observations, math.Float64frombits(reader.ReadUint64())}
 		s.addState(streamState{streamPoint: point, id: id})
@@ -88,8 +88,8 @@ func (s *Streams) findState(streamID uint64, previousIndex uint32) uint32 {
 	if hasPrevious && s.states[s.states[previousIndex].nextIndex].id == streamID {
 		return s.states[previousIndex].nextIndex
 	}
-	index, found := s.indexes[streamID]
-	if !found {
+	index, exists := s.indexes[streamID]
+	if !exists {
 		index = s.addState(streamState{streamPoint: streamPoint{timeNanos: math.MinInt64}, id: streamID})
 	}
 	if hasPrevious {
@@ -98,28 +98,29 @@ func (s *Streams) findState(streamID uint64, previousIndex uint32) uint32 {
 	return index
 }
 
-func (s *Streams) addState(added streamState) uint32 {
+func (s *Streams) addState(addedState streamState) uint32 {
 	if s.indexes == nil {
 		s.indexes = map[uint64]uint32{}
 	}
 	index := uint32(len(s.states))
-	added.nextIndex = 0
-	s.states, s.indexes[added.id] = append(s.states, added), index
+	addedState.nextIndex = 0
+	s.states, s.indexes[addedState.id] = append(s.states, addedState), index
 	return index
 }
 
-// addPoint returns the predecessor of added in the stream with the given index, if it has one within LookbackNanos.
-func (s *Streams) addPoint(index uint32, added streamPoint) (predecessor streamPoint, isKnown bool) {
+// addPoint returns the predecessor of addedPoint in the stream with the given index, if it has one within
+// LookbackNanos.
+func (s *Streams) addPoint(index uint32, addedPoint streamPoint) (predecessor streamPoint, isKnown bool) {
 	state := &s.states[index]
 	predecessor = state.streamPoint
-	isLate := compareStreamPoints(added, predecessor) < 0
-	if isLate || max(added.timeNanos-LookbackNanos, predecessor.timeNanos) < s.HorizonNanos {
-		s.Disorder = s.Disorder.Union(model.TimeRange{Start: added.timeNanos, End: added.timeNanos + 1})
+	isLate := compareStreamPoints(addedPoint, predecessor) < 0
+	if isLate || max(addedPoint.timeNanos-LookbackNanos, predecessor.timeNanos) < s.HorizonNanos {
+		s.Disorder = s.Disorder.Union(model.TimeRange{Start: addedPoint.timeNanos, End: addedPoint.timeNanos + 1})
 	}
 	if !isLate {
-		state.streamPoint, state.generation = added, s.generation
+		state.streamPoint, state.generation = addedPoint, s.generation
 	}
-	return predecessor, !isLate && predecessor.timeNanos >= added.timeNanos-LookbackNanos
+	return predecessor, !isLate && predecessor.timeNanos >= addedPoint.timeNanos-LookbackNanos
 }
 
 // ForgetIdleStreams forgets the streams that have had no point since the previous call and none from endNanos on.

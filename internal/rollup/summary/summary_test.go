@@ -38,11 +38,11 @@ func combinePartials(t testing.TB, streams *summary.Streams, partials []summary.
 func decodePieces(t testing.TB, pieces []summary.Piece, grids ...summary.Grid) *summary.Summary {
 	t.Helper()
 	decoder := summary.Decoder{Grids: grids, Tables: summary.AllTables}
-	decoded, err := decoder.Decode("service", slices.Repeat([][]summary.Piece{pieces}, len(grids)), nil)
+	decodedSummary, err := decoder.Decode("service", slices.Repeat([][]summary.Piece{pieces}, len(grids)), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return decoded
+	return decodedSummary
 }
 
 func summarizeRows(t testing.TB, signal model.Signal, rows ...blocktest.Row) *summary.Summary {
@@ -204,40 +204,43 @@ func TestSummaryDoesNotDependOnPiecesOrMerges(t *testing.T) {
 				"attr.peer.service": fmt.Sprint("peer", index%3),
 			})
 		}
-		var whole, divided []summary.Piece
+		var whole, dividedPieces []summary.Piece
 		streams := summary.NewStreams()
 		for _, signal := range model.Signals {
 			whole = append(whole, combinePartials(t, summary.NewStreams(), buildPartials(signal, rows[signal]...))...)
 			for batch := range slices.Chunk(rows[signal], 20+random.IntN(300)) {
-				divided = append(divided, combinePartials(t, streams, buildPartials(signal, batch...))...)
+				dividedPieces = append(dividedPieces, combinePartials(t, streams, buildPartials(signal, batch...))...)
 			}
 		}
 		for _, step := range []int64{summary.BucketNanos, summary.MinuteNanos, summary.FiveMinuteNanos} {
-			divided = mergeRandomly(t, random, divided, step)
+			dividedPieces = mergeRandomly(t, random, dividedPieces, step)
 			first := summary.Grid{StartNanos: startNanos + step*random.Int64N(2), StepNanos: step,
 				CellCount: 1 + random.IntN(9)}
 			second := summary.Grid{StartNanos: startNanos + summary.FiveMinuteNanos, StepNanos: step,
 				CellCount: random.IntN(3)}
-			if !reflect.DeepEqual(decodePieces(t, divided, first, second), decodePieces(t, whole, first, second)) {
+			if !reflect.DeepEqual(decodePieces(t, dividedPieces, first, second),
+				decodePieces(t, whole, first, second)) {
 				t.Fatalf("seed=%d step_nanos=%d: the merged pieces have another summary than the rows", seed, step)
 			}
 		}
 	}
 }
 
-func mergeRandomly(t *testing.T, random *rand.Rand, pieces []summary.Piece, stepNanos int64) (merged []summary.Piece) {
+func mergeRandomly(
+	t *testing.T, random *rand.Rand, pieces []summary.Piece, stepNanos int64,
+) (mergedPieces []summary.Piece) {
 	var merger summary.Merger
 	for table := range summary.AllTables.All() {
-		selected := slices.DeleteFunc(slices.Clone(pieces), func(piece summary.Piece) bool {
+		selectedPieces := slices.DeleteFunc(slices.Clone(pieces), func(piece summary.Piece) bool {
 			return piece.Table != table
 		})
-		for inputs := range slices.Chunk(selected, 1+random.IntN(30)) {
+		for inputs := range slices.Chunk(selectedPieces, 1+random.IntN(30)) {
 			var err error
-			merged, err = merger.AppendMerged(merged, inputs, stepNanos, stepNanos*random.Int64N(4))
+			mergedPieces, err = merger.AppendMerged(mergedPieces, inputs, stepNanos, stepNanos*random.Int64N(4))
 			if err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
-	return merged
+	return mergedPieces
 }
