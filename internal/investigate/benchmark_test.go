@@ -24,25 +24,27 @@ func generatePieces(t testing.TB, times model.TimeRange) map[string][]summary.Pi
 	partials, pieces := map[string][]summary.Partial{}, map[string][]summary.Piece{}
 	options := loadgen.GenerateOptions{Times: times, ConstantRate: true, WorkerCount: 1}
 	_, err = fleet.Generate(t.Context(), options, func(batch *loadgen.Batch) error {
-		decoded, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Source: batch.Source})
+		decodedBatch, err := otlp.Decode(batch.Payload, otlp.Options{Signal: batch.Signal, Source: batch.Source})
 		if err != nil {
 			return err
 		}
-		defer decoded.Release()
-		rows := decoded.Records.ToBlock()
+		defer decodedBatch.Release()
+		rows := decodedBatch.Records.ToBlock()
 		for _, partial := range summary.Build(rows, 0, rows.RowCount, summary.AllTables&^summary.Metrics) {
 			partials[partial.Service] = append(partials[partial.Service], partial)
 		}
 		return nil
 	})
 	for service := range partials {
-		combined, combineErr := new(summary.Combiner).AppendPieces(nil, partials[service], summary.NewStreams(), minute)
+		combinedPieces, combineErr := new(summary.Combiner).AppendPieces(nil, partials[service],
+			summary.NewStreams(), minute)
 		for table := range summary.AllTables.All() {
-			selected := slices.DeleteFunc(slices.Clone(combined), func(piece summary.Piece) bool {
+			selectedPieces := slices.DeleteFunc(slices.Clone(combinedPieces), func(piece summary.Piece) bool {
 				return piece.Table != table
 			})
-			merged, mergeErr := new(summary.Merger).AppendMerged(pieces[service], selected, summary.BucketNanos, 0)
-			pieces[service], err = merged, cmp.Or(err, combineErr, mergeErr)
+			mergedPieces, mergeErr := new(summary.Merger).AppendMerged(pieces[service], selectedPieces,
+				summary.BucketNanos, 0)
+			pieces[service], err = mergedPieces, cmp.Or(err, combineErr, mergeErr)
 		}
 	}
 	if err != nil {
@@ -51,16 +53,16 @@ func generatePieces(t testing.TB, times model.TimeRange) map[string][]summary.Pi
 	return pieces
 }
 
-func divideIntoChunks(grids summary.Grids) (divided summary.Grids) {
+func divideIntoChunks(grids summary.Grids) (dividedGrids summary.Grids) {
 	for _, grid := range grids {
 		for first := 0; first < grid.CellCount; first += summary.MaxChunkCells {
-			divided = append(divided, summary.Grid{
+			dividedGrids = append(dividedGrids, summary.Grid{
 				StartNanos: grid.StartNanos + int64(first)*grid.StepNanos, StepNanos: grid.StepNanos,
 				CellCount: min(grid.CellCount-first, summary.MaxChunkCells),
 			})
 		}
 	}
-	return divided
+	return dividedGrids
 }
 
 // BenchmarkExamine measures one healthy service whose cells are cached, with windows of about 10 minutes.

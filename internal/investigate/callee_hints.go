@@ -41,7 +41,8 @@ func (r reader) storeHint(service string, names []string) {
 // storeFleetHints stores the hints of all services of the tenant, unless they are recent.
 func (r reader) storeFleetHints(services []*detect.Findings) {
 	const refreshInterval = 5 * time.Minute
-	if marker, _ := r.calleeHints.Get(hintKey{tenant: r.snapshot.Tenant}); time.Since(marker.createdAt) < refreshInterval {
+	marker, _ := r.calleeHints.Get(hintKey{tenant: r.snapshot.Tenant})
+	if time.Since(marker.createdAt) < refreshInterval {
 		return
 	}
 	r.storeHint("", nil)
@@ -50,13 +51,14 @@ func (r reader) storeFleetHints(services []*detect.Findings) {
 	}
 }
 
-// readHealth adds to known the health of those of names that it lacks, and of what they probably call, directly or not.
-func (a *analysis) readHealth(ctx context.Context, names []string, known map[string]*detect.Findings) error {
+// readHealth adds to knownFindings the health of those of names that it lacks, and of what they probably call, directly
+// or not.
+func (a *analysis) readHealth(ctx context.Context, names []string, knownFindings map[string]*detect.Findings) error {
 	task := servicesTask{Layout: a.layout}
 	addNames := func(names []string) {
 		for _, name := range names {
-			if _, isKnown := known[name]; !isKnown && a.scope.Services[name] == nil {
-				known[name], task.Services = nil, append(task.Services, name)
+			if _, isKnown := knownFindings[name]; !isKnown && a.scope.Services[name] == nil {
+				knownFindings[name], task.Services = nil, append(task.Services, name)
 			}
 		}
 	}
@@ -70,7 +72,7 @@ func (a *analysis) readHealth(ctx context.Context, names []string, known map[str
 	}
 	services, err := healthStep.runOnOwners(ctx, a.reader, task)
 	for _, service := range services {
-		known[service.Service] = service
+		knownFindings[service.Service] = service
 	}
 	return err
 }

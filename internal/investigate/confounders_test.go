@@ -71,7 +71,7 @@ func TestAnalyzeDatesARolloutBetweenTheWindows(t *testing.T) {
 	}
 }
 
-func TestAnalyzeDoesNotBlameAReleaseOnAHostThatWasAlwaysSlow(t *testing.T) {
+func TestAnalyzeDoesNotReportAReleaseOnAHostThatWasAlwaysSlow(t *testing.T) {
 	fleet := testFleet{
 		instrumentation: peerNames, window: testWindow, hostMillis: map[string]float64{"inventory-0": 80},
 		getVersion: rollOut("inventory", 1, 0),
@@ -107,7 +107,7 @@ func TestAnalyzeDoesNotTakeRetriesWithoutClientSpansForTraffic(t *testing.T) {
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "tax service map[]")
 }
 
-func TestAnalyzeBlamesAReleaseInLogsWhileTheSourcesOfReplacedHostsLag(t *testing.T) {
+func TestAnalyzeReportsAReleaseInLogsWhileTheSourcesOfReplacedHostsLag(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0),
 		applyFault: func(request *testRequest, _ *rand.Rand) {
 			if isNewVersion(request) {
@@ -166,7 +166,7 @@ func TestAnalyzeNamesACrashedCalleeWithoutClientSpansOrMetrics(t *testing.T) {
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "inventory service map[]")
 }
 
-func TestAnalyzeDoesNotBlameAReleaseForWarningsAtStartup(t *testing.T) {
+func TestAnalyzeDoesNotReportAReleaseForWarningsAtStartup(t *testing.T) {
 	for duration, expected := range map[time.Duration]string{
 		2 * time.Second: "", testWindow: "tax release map[service.version:v2]",
 	} {
@@ -196,9 +196,10 @@ func TestAnalyzeJoinsTheCountersOfSharedSources(t *testing.T) {
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 }
 
-func TestAnalyzeNeedsASymptomToBlameASmallPool(t *testing.T) {
+func TestAnalyzeNeedsASymptomToReportASmallPool(t *testing.T) {
 	getGauges := func(service string, _ int, sinceOnset time.Duration, gauges map[string]float64) map[string]float64 {
-		if gauges["pool_active"] = 2; service == "tax" && sinceOnset >= 0 {
+		gauges["pool_active"] = 2
+		if service == "tax" && sinceOnset >= 0 {
 			gauges["pool_active"] = 8
 		}
 		return gauges
@@ -227,7 +228,8 @@ func TestAnalyzeNamesTheZoneOfAHostThatIsAloneInIt(t *testing.T) {
 	fleet.instrumentation, fleet.window, fleet.zoneCount = peerNames, testWindow, hostsPerService
 	result := fleet.analyze(t, fleet.newRequest("storefront"))
 	checkCauses(t, result, "tax attribute map[cloud.availability_zone:zone-2]; tax host map[host.name:tax-2]")
-	if first := result.Causes[0]; first.Kind != string(attribution.KindHost) || !strings.Contains(first.Summary, "zone-2") {
+	first := result.Causes[0]
+	if first.Kind != string(attribution.KindHost) || !strings.Contains(first.Summary, "zone-2") {
 		t.Errorf("kind=%s summary=%q, expected a host whose summary names its zone", first.Kind, first.Summary)
 	}
 }
@@ -235,14 +237,14 @@ func TestAnalyzeNamesTheZoneOfAHostThatIsAloneInIt(t *testing.T) {
 func TestAnalyzeDoesNotTakeMissedPointsOfACounterForASurge(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Metrics}}
 	fleet.generateRows()
-	missed := model.TimeRange{Start: fleet.getOnset() + 5*second, End: fleet.getOnset() + 40*second}
+	missedRange := model.TimeRange{Start: fleet.getOnset() + 5*second, End: fleet.getOnset() + 40*second}
 	fleet.rows[model.Metrics] = slices.DeleteFunc(fleet.rows[model.Metrics], func(row blocktest.Row) bool {
-		return missed.Contains(row["time"].(int64))
+		return missedRange.Contains(row["time"].(int64))
 	})
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 }
 
-func TestAnalyzeDoesNotBlameTheRolloutOfAVictimWhileAllSpansLag(t *testing.T) {
+func TestAnalyzeDoesNotReportTheRolloutOfACallerWhileAllSpansLag(t *testing.T) {
 	const start = 2*testWindow - time.Duration(lagNanos)
 	fleet := testFleet{
 		instrumentation: peerNames, window: 2 * testWindow,

@@ -25,16 +25,16 @@ func (a *analysis) loadCoverage(ctx context.Context) (err error) {
 // loadProgress returns the progress of those of services that have an incomplete signal.
 func (a *analysis) loadProgress(ctx context.Context, services []string) (_ map[string]detect.Progress, err error) {
 	coverages, result := a.coverage, map[string]detect.Progress{}
-	hasOmissions := func(covered coverage.Coverage) bool { return covered.OmittedCount > 0 }
+	hasOmissions := func(signalCoverage coverage.Coverage) bool { return signalCoverage.OmittedCount > 0 }
 	if len(services) > 0 && slices.ContainsFunc(coverages, hasOmissions) {
 		coverages, err = a.GetCoverage(ctx, a.snapshot, services, a.windows.current)
 	}
-	for _, covered := range coverages {
-		if !covered.Complete && slices.Contains(services, covered.Service) {
-			progress := result[covered.Service]
-			progress.IsIncomplete[covered.Signal] = true
-			progress.DeliveredThrough[covered.Signal] = covered.DeliveredThrough
-			result[covered.Service] = progress
+	for _, signalCoverage := range coverages {
+		if !signalCoverage.Complete && slices.Contains(services, signalCoverage.Service) {
+			progress := result[signalCoverage.Service]
+			progress.IsIncomplete[signalCoverage.Signal] = true
+			progress.DeliveredThrough[signalCoverage.Signal] = signalCoverage.DeliveredThrough
+			result[signalCoverage.Service] = progress
 		}
 	}
 	return result, err
@@ -48,15 +48,16 @@ func (a *analysis) addHeldEpochOmission() {
 }
 
 func (a *analysis) addAssumptionNotes() {
-	hasForgottenOrigins := func(covered coverage.Coverage) bool { return covered.HasForgottenOrigins }
+	hasForgottenOrigins := func(signalCoverage coverage.Coverage) bool { return signalCoverage.HasForgottenOrigins }
 	if index := slices.IndexFunc(a.coverage, hasForgottenOrigins); index >= 0 {
 		a.notes = append(a.notes, fmt.Sprintf("Instances that went silent without closing, such as of %s, are no "+
 			"longer tracked. If they still run, their records are missing.", a.coverage[index].Service))
 	}
-	hasRecentRecording := func(covered coverage.Coverage) bool { return covered.HasRecentRecording }
+	hasRecentRecording := func(signalCoverage coverage.Coverage) bool { return signalCoverage.HasRecentRecording }
 	if index := slices.IndexFunc(a.coverage, hasRecentRecording); index >= 0 {
-		a.notes = append(a.notes, fmt.Sprintf("The history of new services, such as %s, arrived within the last minute. "+
-			"If it was sent out of order, some of it can still be missing.", a.coverage[index].Service))
+		a.notes = append(a.notes,
+			fmt.Sprintf("The history of new services, such as %s, arrived within the last minute. "+
+				"If it was sent out of order, some of it can still be missing.", a.coverage[index].Service))
 	}
 }
 
@@ -66,20 +67,20 @@ func (a *analysis) retireSilentOrigins(ctx context.Context) error {
 	a.addAssumptionNotes()
 	task, endedServices := servicesTask{Stops: map[string]instanceStops{}}, []string{}
 	for index := range a.coverage {
-		covered := &a.coverage[index]
-		stops, found := task.Stops[covered.Service]
+		signalCoverage := &a.coverage[index]
+		stops, exists := task.Stops[signalCoverage.Service]
 		switch {
-		case covered.SilentCount == 0:
-		case a.hasServiceEnded(covered):
-			covered.RetireSilent(a.windows.current)
-			endedServices = append(endedServices, covered.Service)
-		case found || len(task.Services) < maxDetailedServices:
-			if !found {
-				task.Services, stops.EndTime = append(task.Services, covered.Service), a.windows.current.End
+		case signalCoverage.SilentCount == 0:
+		case a.hasServiceEnded(signalCoverage):
+			signalCoverage.RetireSilent(a.windows.current)
+			endedServices = append(endedServices, signalCoverage.Service)
+		case exists || len(task.Services) < maxDetailedServices:
+			if !exists {
+				task.Services, stops.EndTime = append(task.Services, signalCoverage.Service), a.windows.current.End
 			}
 			stops.IsStrict = true
-			stops.addOrigins(covered)
-			task.Stops[covered.Service] = stops
+			stops.addOrigins(signalCoverage)
+			task.Stops[signalCoverage.Service] = stops
 		}
 	}
 	if len(endedServices) > 0 {
@@ -95,7 +96,9 @@ func (a *analysis) retireSilentOrigins(ctx context.Context) error {
 }
 
 // retireLongSilentOrigins repeats strictTask without IsStrict for the services with an old stop that it did not retire.
-func (a *analysis) retireLongSilentOrigins(ctx context.Context, strictTask servicesTask, retiredServices []string) error {
+func (a *analysis) retireLongSilentOrigins(
+	ctx context.Context, strictTask servicesTask, retiredServices []string,
+) error {
 	task := servicesTask{Stops: map[string]instanceStops{}}
 	for _, service := range strictTask.Services {
 		stops := strictTask.Stops[service]
@@ -119,20 +122,22 @@ func (a *analysis) retireScaledDownServices(ctx context.Context, task servicesTa
 	}
 	services, err := stopStep.runOnOwners(ctx, a.reader, task)
 	for index := range a.coverage {
-		if covered := &a.coverage[index]; covered.SilentCount > 0 && slices.Contains(services, covered.Service) {
-			covered.RetireSilent(a.windows.current)
+		signalCoverage := &a.coverage[index]
+		if signalCoverage.SilentCount > 0 && slices.Contains(services, signalCoverage.Service) {
+			signalCoverage.RetireSilent(a.windows.current)
 		}
 	}
 	return services, err
 }
 
-// hasServiceEnded reports whether the service of covered is a finished job, or has been removed with its callers.
-func (a *analysis) hasServiceEnded(covered *coverage.Coverage) bool {
-	service := a.scope.Services[covered.Service]
-	return covered.Service != a.scope.Root && !covered.HasSilentDeclaration &&
-		covered.LastSilentTime+longSilenceNanos <= a.windows.current.Start &&
+// hasServiceEnded reports whether the service of signalCoverage is a finished job, or has been removed with its
+// callers.
+func (a *analysis) hasServiceEnded(signalCoverage *coverage.Coverage) bool {
+	service := a.scope.Services[signalCoverage.Service]
+	return signalCoverage.Service != a.scope.Root && !signalCoverage.HasSilentDeclaration &&
+		signalCoverage.LastSilentTime+longSilenceNanos <= a.windows.current.Start &&
 		(service == nil || service.CurrentRecords == detect.RecordCounts{}) &&
-		len(a.scope.Graph.ListCallers(covered.Service)) == 0
+		len(a.scope.Graph.ListCallers(signalCoverage.Service)) == 0
 }
 
 // hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are overdue.
@@ -145,11 +150,11 @@ func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
 		return false
 	}
 	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
-	return slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
-		isMostlyOverdue := covered.TimelyCount < max(covered.LaggingCount+covered.SilentCount, 1)
-		return covered.Status >= coverage.StatusSilent &&
-			covered.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
-			(covered.Signal == model.Traces || (covered.Signal == symptom.Signal && isMostlyOverdue)) &&
-			slices.Contains(callees, covered.Service)
+	return slices.ContainsFunc(a.coverage, func(signalCoverage coverage.Coverage) bool {
+		isMostlyOverdue := signalCoverage.TimelyCount < max(signalCoverage.LaggingCount+signalCoverage.SilentCount, 1)
+		return signalCoverage.Status >= coverage.StatusSilent &&
+			signalCoverage.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
+			(signalCoverage.Signal == model.Traces || (signalCoverage.Signal == symptom.Signal && isMostlyOverdue)) &&
+			slices.Contains(callees, signalCoverage.Service)
 	})
 }

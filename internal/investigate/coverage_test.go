@@ -45,14 +45,14 @@ func TestHasUnseenCallee(t *testing.T) {
 }
 
 func TestRetirementWithoutEvidenceAddsANote(t *testing.T) {
-	for expected, covered := range map[string]coverage.Coverage{
+	for expected, signalCoverage := range map[string]coverage.Coverage{
 		"such as of job, are no longer tracked": {
 			Service: "job", Assumptions: coverage.Assumptions{HasForgottenOrigins: true},
 		},
 		"such as job, arrived":        {Service: "job", Assumptions: coverage.Assumptions{HasRecentRecording: true}},
 		"such as job, count as ended": {Service: "job", Status: coverage.StatusSilent, SilentCount: 1},
 	} {
-		a := &analysis{scope: &localize.Scope{}, coverage: []coverage.Coverage{covered}}
+		a := &analysis{scope: &localize.Scope{}, coverage: []coverage.Coverage{signalCoverage}}
 		a.windows.current = model.TimeRange{Start: 2 * hour, End: 3 * hour}
 		if err := a.retireSilentOrigins(t.Context()); err != nil || len(a.notes) != 1 ||
 			!strings.Contains(a.notes[0], expected) {

@@ -95,11 +95,11 @@ func (r reader) estimateServiceCount(ctx context.Context, grid summary.Grid) (cb
 // discoverCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
 // Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
 func (a *analysis) discoverCalls(ctx context.Context) error {
-	var traced, names, producers []string
+	var tracedServices, names, producers []string
 	for _, name := range a.scope.ListServices() {
 		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 &&
 			(!a.isFleetWide || len(service.Symptoms) > 0) {
-			traced = append(traced, name)
+			tracedServices = append(tracedServices, name)
 			if a.hasUnknownCallees(service) {
 				names = append(names, name)
 			} else if !a.isFleetWide && slices.ContainsFunc(service.Peers, isBroker) {
@@ -108,15 +108,16 @@ func (a *analysis) discoverCalls(ctx context.Context) error {
 		}
 	}
 	hasNamedCalls := a.hasNamedCalls()
-	if len(traced) == 0 || len(names)+len(producers) == 0 && hasNamedCalls {
+	if len(tracedServices) == 0 || len(names)+len(producers) == 0 && hasNamedCalls {
 		return nil
 	}
 	isSmall, err := a.isSmallTenant(ctx)
-	if err == nil && isSmall && !hasNamedCalls && !a.isFleetWide && !hasDefiniteSymptom(a.scope.Services[a.scope.Root]) {
+	if err == nil && isSmall && !hasNamedCalls && !a.isFleetWide &&
+		!hasDefiniteSymptom(a.scope.Services[a.scope.Root]) {
 		hasNamedCalls, err = a.hasNamedCallsInTenant(ctx) // If so, the healthy root is a leaf.
 	}
 	if isSmall && !hasNamedCalls {
-		names = traced // The fleet may record no client spans between its services.
+		names = tracedServices // The fleet may record no client spans between its services.
 	} else if isSmall {
 		names = append(names, producers...) // No attribute names a consumer.
 	}

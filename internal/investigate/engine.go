@@ -120,7 +120,7 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 		return nil, err
 	}
 	timer.endStep("coverage")
-	ended, err := a.detectSymptoms(ctx)
+	endedSymptoms, err := a.detectSymptoms(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -145,13 +145,13 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	return (&report.Analysis{
 		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.current, Baseline: windows.baseline,
 		IsCurrentChosen: request.Current.IsZero(), Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
-		Ended: ended,
+		Ended: endedSymptoms,
 		Notes: a.notes, Omissions: a.omissions,
 	}).BuildResult()
 }
 
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
-func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom, _ error) {
+func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
 		a.examineScope, a.retireSilentOrigins, a.dateOnsets, a.examineNamedFilter, a.measureQueueDelays,
 	} {
@@ -164,13 +164,13 @@ func (a *analysis) detectSymptoms(ctx context.Context) (ended []*detect.Symptom,
 	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
 	if a.request.Current.IsZero() {
-		ended = a.removeEndedSymptoms()
+		endedSymptoms = a.removeEndedSymptoms()
 	}
 	a.scope.ConnectLogMentions()
 	if a.isFleetWide {
-		return ended, a.discoverCalls(ctx)
+		return endedSymptoms, a.discoverCalls(ctx)
 	}
-	return ended, nil
+	return endedSymptoms, nil
 }
 
 // diagnoseCandidates returns the ranked causes.
@@ -184,7 +184,7 @@ func (a *analysis) diagnoseCandidates(
 		}
 		return isUncertain
 	})
-	// Most provisional candidates are noise, and each costs a sample.
+	// Most provisional candidates are noise, and each costs a sample, hence maxProvisionalCount.
 	provisionalCount, maxProvisionalCount := 0, 5+len(a.scope.Services)/smallScopeSize
 	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
 		if candidate.IsProvisional() {
@@ -194,7 +194,8 @@ func (a *analysis) diagnoseCandidates(
 	})
 	if provisionalCount > maxProvisionalCount {
 		a.notes = append(a.notes,
-			fmt.Sprintf("Only the strongest %d of %d weak changes were examined.", maxProvisionalCount, provisionalCount))
+			fmt.Sprintf("Only the strongest %d of %d weak changes were examined.",
+				maxProvisionalCount, provisionalCount))
 	}
 	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
 	err := admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {

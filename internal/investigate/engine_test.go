@@ -126,7 +126,7 @@ var scenarios = []scenario{
 		"leaking release", testFleet{getVersion: rollOut("inventory", hostsPerService, 0), getGauges: leakMemory},
 		"inventory release map[service.version:v2]",
 	},
-	{"release of a victim", testFleet{
+	{"release of an affected caller", testFleet{
 		getVersion: rollOut("cart", hostsPerService, 0), applyFault: failWhen(isService("inventory")),
 	}, "inventory service map[]"},
 	{
@@ -207,11 +207,12 @@ func findScenario(name string) scenario {
 
 func TestAnalyzeNamesTheCauseWithEachInstrumentation(t *testing.T) {
 	for _, testCase := range scenarios {
-		for index, recorded := range instrumentations {
-			t.Run(testCase.name+"/"+string(recorded), func(t *testing.T) {
+		for index, recordedInstrumentation := range instrumentations {
+			t.Run(testCase.name+"/"+string(recordedInstrumentation), func(t *testing.T) {
 				t.Parallel()
 				fleet := testCase.fleet
-				fleet.seed, fleet.instrumentation, fleet.window = testSeed+uint64(index), recorded, testWindow
+				fleet.seed, fleet.instrumentation, fleet.window = testSeed+uint64(index),
+					recordedInstrumentation, testWindow
 				checkCauses(t, fleet.analyze(t, fleet.newRequest([]string{"storefront", ""}[index%2])),
 					testCase.expected)
 			})
@@ -221,7 +222,7 @@ func TestAnalyzeNamesTheCauseWithEachInstrumentation(t *testing.T) {
 
 func TestAnalyzeNamesTheCauseInLongWindows(t *testing.T) {
 	for index, name := range []string{
-		"attribute", "two faults", "release of a victim", "crash", "zone of every service", "no fault",
+		"attribute", "two faults", "release of an affected caller", "crash", "zone of every service", "no fault",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -235,12 +236,12 @@ func TestAnalyzeNamesTheCauseInLongWindows(t *testing.T) {
 }
 
 func TestAnalyzeNamesTheCauseInALargeFleet(t *testing.T) {
-	for _, recorded := range []instrumentation{peerAddresses, anonymousCalls, serverSpans} {
-		t.Run(string(recorded), func(t *testing.T) {
+	for _, recordedInstrumentation := range []instrumentation{peerAddresses, anonymousCalls, serverSpans} {
+		t.Run(string(recordedInstrumentation), func(t *testing.T) {
 			t.Parallel()
-			testCase := findScenario("release of a victim")
+			testCase := findScenario("release of an affected caller")
 			fleet := testCase.fleet
-			fleet.instrumentation, fleet.window = recorded, 3*time.Minute
+			fleet.instrumentation, fleet.window = recordedInstrumentation, 3*time.Minute
 			fleet.generateRows()
 			for index := range 1000 {
 				fleet.rows[model.Logs] = append(fleet.rows[model.Logs],
@@ -258,8 +259,8 @@ func TestAnalyzeNamesTheCauseInALargeFleet(t *testing.T) {
 
 func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 	for signal, names := range map[model.Signal][]string{
-		model.Traces: {"no fault", "failing canary", "release of a victim", "host", "surge"},
-		model.Logs:   {"no fault", "harmless release", "failing canary", "release of a victim", "logs only"},
+		model.Traces: {"no fault", "failing canary", "release of an affected caller", "host", "surge"},
+		model.Logs:   {"no fault", "harmless release", "failing canary", "release of an affected caller", "logs only"},
 		model.Metrics: {
 			"no fault", "harmless release", "failing canary", "host", "leaking release", "leak toward a limit", "CPU",
 		},
@@ -272,7 +273,7 @@ func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 				fleet.seed, fleet.instrumentation, fleet.window, fleet.signals = testSeed, peerNames, testWindow,
 					[]model.Signal{signal}
 				result := fleet.analyze(t, fleet.newRequest(""))
-				// Without a call graph, victims can follow the cause.
+				// Without a call graph, affected callers can follow the cause.
 				result.Causes = result.Causes[:min(len(result.Causes), 1)]
 				checkCauses(t, result, testCase.expected)
 			})
@@ -280,15 +281,18 @@ func TestAnalyzeNamesTheCauseFromOneSignal(t *testing.T) {
 	}
 }
 
-func TestAnalyzeStatesLaggingSourcesAndBlamesNoHarmlessRelease(t *testing.T) {
-	for _, name := range []string{"no fault", "release of a victim", "release of the caller of a slow dependency"} {
-		for _, recorded := range []instrumentation{peerNames, serverSpans} {
+func TestAnalyzeStatesLaggingSourcesAndReportsNoHarmlessRelease(t *testing.T) {
+	for _, name := range []string{
+		"no fault", "release of an affected caller", "release of the caller of a slow dependency",
+	} {
+		for _, recordedInstrumentation := range []instrumentation{peerNames, serverSpans} {
 			for _, signal := range model.Signals {
 				for _, services := range [][]string{{"inventory"}, testServices} {
-					t.Run(fmt.Sprint(name, "/", recorded, "/", signal, services), func(t *testing.T) {
+					t.Run(fmt.Sprint(name, "/", recordedInstrumentation, "/", signal, services), func(t *testing.T) {
 						t.Parallel()
 						fleet := findScenario(name).fleet
-						fleet.seed, fleet.instrumentation, fleet.window = testSeed, recorded, time.Duration(lagNanos)
+						fleet.seed, fleet.instrumentation, fleet.window = testSeed, recordedInstrumentation,
+							time.Duration(lagNanos)
 						fleet.lagging = map[model.Signal][]string{signal: services}
 						result := fleet.analyze(t, fleet.newRequest("storefront"))
 						if result.Verdict == report.VerdictNoAnomaly ||
@@ -313,7 +317,7 @@ func TestAnalyzeStatesLaggingSourcesAndBlamesNoHarmlessRelease(t *testing.T) {
 	}
 }
 
-func TestAnalyzeDoesNotBlameAReleaseThatRanWellBeforeTheFault(t *testing.T) {
+func TestAnalyzeDoesNotReportAReleaseThatRanWellBeforeTheFault(t *testing.T) {
 	fleet := testFleet{
 		instrumentation: peerNames, window: 4 * time.Minute,
 		getVersion: rollOut("cart", hostsPerService, -2*time.Minute), applyFault: failWhen(isService("cart")),
@@ -369,7 +373,8 @@ func TestAnalyzeChoosesTheWindows(t *testing.T) {
 	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
 	result := fleet.analyze(t, Request{Service: "storefront"})
 	checkCauses(t, result, testCase.expected)
-	if distance := time.Duration(result.Causes[0].Onset.UnixNano() - fleet.getOnset()).Abs(); distance > 20*time.Second ||
+	distance := time.Duration(result.Causes[0].Onset.UnixNano() - fleet.getOnset()).Abs()
+	if distance > 20*time.Second ||
 		result.Baseline.End.UnixNano() > fleet.getOnset() {
 		t.Errorf("onset=%s baseline=%v, expected an onset and a baseline end near %s", result.Causes[0].Onset,
 			result.Baseline, model.Time(fleet.getOnset()))
@@ -393,8 +398,8 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 				})
 			}
 			engine := fleet.newEngine(97)
-			shuffled, err := engine.Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest(""))
-			if actual, _ := json.Marshal(shuffled); err != nil || !bytes.Equal(actual, expected) {
+			shuffledResult, err := engine.Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest(""))
+			if actual, _ := json.Marshal(shuffledResult); err != nil || !bytes.Equal(actual, expected) {
 				t.Fatalf("err=%v result=%s, expected %s", err, actual, expected)
 			}
 			for _, evidence := range result.Causes[0].Evidence {
@@ -402,12 +407,13 @@ func TestAnalyzeIsIndependentOfRowOrderAndItsEvidenceReplays(t *testing.T) {
 				if err := json.Unmarshal(evidence.Query, &request); err != nil || request.Snapshot != result.Snapshot {
 					t.Fatalf("query=%s: err=%v, expected snapshot=%s", evidence.Query, err, result.Snapshot)
 				}
-				replayed, err := engine.Queries.Execute(t.Context(), fleet.getSnapshot(), request)
+				replayedResult, err := engine.Queries.Execute(t.Context(), fleet.getSnapshot(), request)
 				if err != nil {
 					t.Fatal(err)
 				}
 				expectedRows, _ := json.Marshal(evidence.Rows)
-				if rows, _ := json.Marshal(replayed.Rows); len(replayed.Rows) == 0 || !bytes.Equal(rows, expectedRows) {
+				rows, _ := json.Marshal(replayedResult.Rows)
+				if len(replayedResult.Rows) == 0 || !bytes.Equal(rows, expectedRows) {
 					t.Errorf("query=%s returned %s, expected %s", evidence.Query, rows, evidence.Rows)
 				}
 			}
@@ -427,7 +433,8 @@ func TestRequestValidation(t *testing.T) {
 	} {
 		if err := validateRequest(&request); !model.HasCode(err, model.CodeInvalidArgument) ||
 			!strings.Contains(err.Error(), expectedText) {
-			t.Errorf("validateRequest(%+v) = %v, expected an invalid argument error with %q", request, err, expectedText)
+			t.Errorf("validateRequest(%+v) = %v, expected an invalid argument error with %q",
+				request, err, expectedText)
 		}
 	}
 }

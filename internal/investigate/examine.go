@@ -74,7 +74,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 	timeline := task.Layout.buildTimeline()
 	for tables := range servicesByTables {
 		task.Services = servicesByTables[tables]
-		examined, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
+		examinedFindings, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
 			findings := findSymptoms(timeline, task, rollups)
 			findings.HasDetails = true
 			localize.RemoveUntracedSymptoms(findings, task.MinDeviance)
@@ -86,7 +86,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 		if err != nil {
 			return nil, err
 		}
-		services = append(services, examined...)
+		services = append(services, examinedFindings...)
 	}
 	return services, nil
 }

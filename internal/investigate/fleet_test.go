@@ -190,7 +190,8 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 		if callID != id {
 			f.addSpan(request, trace, callID, id, nowNanos, endNanos, isCallError, row)
 		}
-		if nowNanos, isError = endNanos, isError || isCallError; isCallError {
+		nowNanos, isError = endNanos, isError || isCallError
+		if isCallError {
 			f.addRow(model.Logs, request, nowNanos,
 				blocktest.Row{"severity_text": "ERROR", "body": "call to " + callee + " failed"})
 		}
@@ -234,7 +235,8 @@ func (f *testFleet) addPoints(service string, hostIndex int, timeNanos int64) {
 		"uptime_seconds":     30 + float64(timeNanos-testStart)/1e9,
 	}
 	if f.getGauges != nil {
-		if gauges = f.getGauges(service, hostIndex, time.Duration(timeNanos-f.getOnset()), gauges); gauges == nil {
+		gauges = f.getGauges(service, hostIndex, time.Duration(timeNanos-f.getOnset()), gauges)
+		if gauges == nil {
 			return
 		}
 	}

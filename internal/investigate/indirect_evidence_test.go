@@ -58,7 +58,7 @@ func TestAnAttributeOfACallerIsACause(t *testing.T) {
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "inventory attribute map[country:DE]")
 }
 
-func TestInvalidRequestsOfOneKindOfClientAreBlamedOnTheirSender(t *testing.T) {
+func TestInvalidRequestsOfOneKindOfClientAreAttributedToTheirSender(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: testWindow}
 	fleet.changeRequests("tax", func(row blocktest.Row, isAfterOnset bool) {
 		if isAfterOnset && row["attr.country"] == "DE" {
@@ -151,9 +151,11 @@ func TestTheOverviewListsACrashedServiceBeforeItsCallers(t *testing.T) {
 
 func TestAFaultInTheLastSecondsIsNeverNoAnomaly(t *testing.T) {
 	faults := map[string]func(*testRequest){
-		"latency":    func(request *testRequest) { request.addedMillis = 80 },
-		"failures":   func(request *testRequest) { request.isError = request.country == "DE" },
-		"error logs": func(request *testRequest) { request.logLine = map[string]string{"DE": "bad row"}[request.country] },
+		"latency":  func(request *testRequest) { request.addedMillis = 80 },
+		"failures": func(request *testRequest) { request.isError = request.country == "DE" },
+		"error logs": func(request *testRequest) {
+			request.logLine = map[string]string{"DE": "bad row"}[request.country]
+		},
 	}
 	for name, applyFault := range faults {
 		fleet := testFleet{instrumentation: peerNames, window: 4 * testWindow}
@@ -183,7 +185,9 @@ func TestASampleHasABaselineAfterAGapInTheData(t *testing.T) {
 }
 
 func TestMemoryWithoutALimitIsACauseOnlyWhileItGrows(t *testing.T) {
-	for growthDuration, expected := range map[time.Duration]string{time.Hour: "tax resource map[]", 20 * time.Second: ""} {
+	for growthDuration, expected := range map[time.Duration]string{
+		time.Hour: "tax resource map[]", 20 * time.Second: "",
+	} {
 		fleet := testFleet{instrumentation: peerNames, window: 3 * testWindow}
 		fleet.getGauges = func(service string, _ int, age time.Duration, gauges map[string]float64) map[string]float64 {
 			if service == "tax" {
@@ -217,7 +221,9 @@ func TestANamedFilterOfLogsNamesAHostWithoutWindows(t *testing.T) {
 		}
 	}
 	for value, expected := range map[string]string{"miss": "cart host map[host.name:cart-3]", "stale": ""} {
-		symptom := client.NamedSymptom{Signal: client.Logs, Filter: []query.Filter{report.FilterEqual("attr.cache", value)}}
+		symptom := client.NamedSymptom{
+			Signal: client.Logs, Filter: []query.Filter{report.FilterEqual("attr.cache", value)},
+		}
 		checkCauses(t, fleet.analyzeRows(t, Request{Service: "storefront", Symptom: symptom}), expected)
 	}
 }
@@ -232,7 +238,8 @@ func TestABacklogConfirmsThatASilentConsumerIsDown(t *testing.T) {
 		})
 		if timeNanos < fleet.getOnset() {
 			fleet.rows[model.Traces] = append(fleet.rows[model.Traces], blocktest.Row{
-				"time": timeNanos, "service": "mailer", "kind": semconv.KindConsumer, "name": "process", "duration_ns": 1000,
+				"time": timeNanos, "service": "mailer", "kind": semconv.KindConsumer,
+				"name": "process", "duration_ns": 1000,
 			})
 		}
 	}

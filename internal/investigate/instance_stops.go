@@ -29,9 +29,11 @@ type instanceStops struct {
 	IsStrict bool `cbor:"4,keyasint,omitempty"`
 }
 
-func (s *instanceStops) addOrigins(covered *coverage.Coverage) {
-	s.Times = s.Times.Union(model.TimeRange{Start: covered.Silent[0].Watermark, End: covered.LastSilentTime + 1})
-	for _, origin := range covered.Silent {
+func (s *instanceStops) addOrigins(signalCoverage *coverage.Coverage) {
+	s.Times = s.Times.Union(model.TimeRange{
+		Start: signalCoverage.Silent[0].Watermark, End: signalCoverage.LastSilentTime + 1,
+	})
+	for _, origin := range signalCoverage.Silent {
 		s.Hosts = append(s.Hosts, origin.Host)
 	}
 }
@@ -45,13 +47,15 @@ func (r reader) listScaledDownServices(ctx context.Context, task servicesTask) (
 		}
 		times := model.TimeRange{
 			Start: model.FloorTime(stops.Times.Start-stopComparisonNanos, stepNanos),
-			End:   model.FloorTime(min(stops.Times.End+stopComparisonNanos, stops.EndTime-summary.BucketNanos), stepNanos),
+			End: model.FloorTime(min(stops.Times.End+stopComparisonNanos, stops.EndTime-summary.BucketNanos),
+				stepNanos),
 		}
 		if times.IsEmpty() || times.End-times.Start > 2*day {
 			continue
 		}
 		request := rollup.Request{
-			Services: []string{service}, Grids: summary.Grids{summary.NewGrid(times, stepNanos)}, Tables: summary.Instances,
+			Services: []string{service}, Grids: summary.Grids{summary.NewGrid(times, stepNanos)},
+			Tables: summary.Instances,
 		}
 		err := r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
 			if stops.hasShiftedTraffic(rollups.Instances, times, stepNanos) {
@@ -71,11 +75,13 @@ func (r reader) listScaledDownServices(ctx context.Context, task servicesTask) (
 func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times model.TimeRange, stepNanos int64) bool {
 	const minSilentCellCount = 2
 	cellCount, comparedCount := int((times.End-times.Start)/stepNanos), int(stopComparisonNanos/stepNanos)
-	stopped := slices.DeleteFunc(slices.Clone(instances), func(instance summary.Instance) bool {
+	stoppedInstances := slices.DeleteFunc(slices.Clone(instances), func(instance summary.Instance) bool {
 		return instance.EndCell > cellCount-minSilentCellCount || instance.EndCell < comparedCount
 	})
 	for _, host := range s.Hosts {
-		if !slices.ContainsFunc(stopped, func(instance summary.Instance) bool { return instance.Host == host }) {
+		if !slices.ContainsFunc(stoppedInstances, func(instance summary.Instance) bool {
+			return instance.Host == host
+		}) {
 			return false
 		}
 	}
@@ -86,18 +92,19 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 		totals = sumInstanceCounts(instances, cellCount, getCount)
 	}
 	firstCell := slices.IndexFunc(totals, func(count float64) bool { return count > 0 })
-	slices.SortFunc(stopped, func(a, b summary.Instance) int { return a.EndCell - b.EndCell })
-	for len(stopped) > 0 {
+	slices.SortFunc(stoppedInstances, func(a, b summary.Instance) int { return a.EndCell - b.EndCell })
+	for len(stoppedInstances) > 0 {
 		count := 1 // Of the instances that stop within one comparison.
-		for count < len(stopped) && stopped[count].EndCell < stopped[0].EndCell+comparedCount/2 {
+		for count < len(stoppedInstances) &&
+			stoppedInstances[count].EndCell < stoppedInstances[0].EndCell+comparedCount/2 {
 			count++
 		}
-		stopCell := stopped[count-1].EndCell - 1
+		stopCell := stoppedInstances[count-1].EndCell - 1
 		startCell := max(stopCell-comparedCount, firstCell, 0)
 		if startCell >= stopCell {
 			return false
 		}
-		share, _ := estimateMean(sumInstanceCounts(stopped[:count], cellCount, getCount)[startCell:stopCell])
+		share, _ := estimateMean(sumInstanceCounts(stoppedInstances[:count], cellCount, getCount)[startCell:stopCell])
 		before, beforeVariance := estimateMean(totals[startCell:stopCell])
 		after, afterVariance := estimateMean(totals[stopCell+1 : min(stopCell+1+comparedCount, cellCount)])
 		tolerance := share / 3
@@ -107,7 +114,7 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 		if after == 0 || before-after >= tolerance {
 			return false
 		}
-		stopped = stopped[count:]
+		stoppedInstances = stoppedInstances[count:]
 	}
 	return true
 }

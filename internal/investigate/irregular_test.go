@@ -42,7 +42,8 @@ func drawIrregularRow(random *rand.Rand, signal model.Signal, isLate bool) block
 			row["status"], row["duration_ns"] = random.IntN(3), drawOne[int64](random, 1e9, math.MaxInt64)
 		}
 	case model.Logs:
-		if row["body"] = drawOne[any](random, "", "ready", map[string]any{"key": 1}, nil); isLate {
+		row["body"] = drawOne[any](random, "", "ready", map[string]any{"key": 1}, nil)
+		if isLate {
 			row["body"], row["severity_number"] = drawOne[any](random, "call to b failed \xff", 5, "\x00"),
 				random.IntN(24)
 		}

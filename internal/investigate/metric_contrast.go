@@ -98,7 +98,7 @@ const minAffectedChange = 0.2
 
 // contrastInstances finds the hosts, versions or zones to which a metric symptom is confined.
 func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
-	// An instance counts as this many records, unless the metric counts failed requests.
+	// An instance counts as instanceWeight records, unless the metric counts failed requests.
 	const instanceWeight = 10
 	instances, err := a.readInstanceLevels(ctx, symptom)
 	table, contrast := attribution.Table{}, attribution.Contrast{VersionCounts: map[string]attribution.Counts{}}

@@ -45,17 +45,17 @@ func formatNamedSymptom(symptom client.NamedSymptom) string {
 
 // findNamedServices finds the services in scope whose current records have the fields or the metric of the symptom.
 func (a *analysis) findNamedServices(ctx context.Context) error {
-	named := a.request.Symptom
-	if named.IsZero() || len(a.scope.Services) == 0 {
+	namedSymptom := a.request.Symptom
+	if namedSymptom.IsZero() || len(a.scope.Services) == 0 {
 		return nil
 	}
 	request := query.Request{
-		Signal: getNamedSignal(named), Filter: report.ListPopulationFilters("", named.Filter),
+		Signal: getNamedSignal(namedSymptom), Filter: report.ListPopulationFilters("", namedSymptom.Filter),
 		GroupBy:    []string{"service"},
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: named.Filter}}, Limit: query.MaxLimit,
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: namedSymptom.Filter}}, Limit: query.MaxLimit,
 	}
-	if named.Metric != "" {
-		request.Filter = append(request.Filter, report.FilterEqual("name", named.Metric))
+	if namedSymptom.Metric != "" {
+		request.Filter = append(request.Filter, report.FilterEqual("name", namedSymptom.Metric))
 	}
 	if !a.isFleetWide && len(a.scope.Services) <= maxDetailedServices {
 		request.Filter = append(request.Filter, filterIn("service", a.scope.ListServices()))
@@ -72,12 +72,12 @@ func (a *analysis) findNamedServices(ctx context.Context) error {
 	}
 	if len(a.namedServices) > smallScopeSize {
 		a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s was examined in only %d of %d services.",
-			named, smallScopeSize, len(a.namedServices)))
+			namedSymptom, smallScopeSize, len(a.namedServices)))
 		a.namedServices = a.namedServices[:smallScopeSize]
 	}
 	if len(a.namedServices) == 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.",
-			request.Signal, named))
+			request.Signal, namedSymptom))
 	}
 	return err
 }

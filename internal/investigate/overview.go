@@ -95,10 +95,10 @@ func (e *Engine) GetOverview(
 		task.Services, entries[service.Service] = append(task.Services, service.Service), &overview.Services[index]
 	}
 	series, err := overviewStep.runOnOwners(ctx, r, task)
-	for _, computed := range series {
-		entry := entries[computed.Service]
-		computed.Severity, computed.Symptoms = entry.Severity, entry.Symptoms
-		*entry = computed
+	for _, computedOverview := range series {
+		entry := entries[computedOverview.Service]
+		computedOverview.Severity, computedOverview.Symptoms = entry.Severity, entry.Symptoms
+		*entry = computedOverview
 	}
 	return overview, err
 }
@@ -143,18 +143,18 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		Start: end - defaultCurrentNanos, End: end,
 	}})
 	var health []*detect.Findings
-	listed := names
+	listedServices := names
 	err := admission.CallAll(ctx, func(ctx context.Context) (err error) {
 		health, err = healthStep.runOnOwners(ctx, r, servicesTask{Services: names, Layout: layout})
 		return err
 	}, func(ctx context.Context) (err error) {
 		if len(names) == 0 {
-			listed, err = r.Rollups.ListServices(ctx, r.snapshot, times)
+			listedServices, err = r.Rollups.ListServices(ctx, r.snapshot, times)
 		}
 		return err
 	})
-	symptoms, services := map[string][]detect.Symptom{}, make([]ServiceOverview, 0, len(listed))
-	for _, name := range listed {
+	symptoms, services := map[string][]detect.Symptom{}, make([]ServiceOverview, 0, len(listedServices))
+	for _, name := range listedServices {
 		symptoms[name] = nil
 	}
 	for _, findings := range health {
@@ -178,7 +178,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 				service.Severity = max(service.Severity, report.RoundFigure(symptom.Severity))
 			}
 		}
-		if _, isListed := slices.BinarySearch(listed, name); isListed || len(service.Symptoms) > 0 {
+		if _, isListed := slices.BinarySearch(listedServices, name); isListed || len(service.Symptoms) > 0 {
 			services = append(services, service)
 		}
 	}
@@ -219,7 +219,8 @@ func (r reader) computeOverviews(ctx context.Context, task servicesTask) ([]Serv
 		for step, activity := range rollups.Activity {
 			requests := &rollups.Requests[step]
 			overview.Requests[step], overview.Errors[step] = requests.Count, requests.FailureCount
-			overview.MeanLatencyMillis[step] = report.RoundFigure(float64(requests.DurationMicros) / 1000 / float64(requests.Count))
+			overview.MeanLatencyMillis[step] = report.RoundFigure(
+				float64(requests.DurationMicros) / 1000 / float64(requests.Count))
 			overview.Logs[step], overview.ErrorLogs[step] = activity.LogCount, activity.ErrorLogCount
 		}
 		return overview

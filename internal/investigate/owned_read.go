@@ -40,8 +40,8 @@ func (o ownedRead[Task, Result]) getStep() remoteStep[cbor.RawMessage] {
 		if err := wire.Unmarshal(request.Argument, &task); err != nil {
 			return nil, err
 		}
-		encoded, err := o.run(r, ctx, task)
-		return []cbor.RawMessage{encoded}, err
+		encodedMessage, err := o.run(r, ctx, task)
+		return []cbor.RawMessage{encodedMessage}, err
 	}
 	return remoteStep[cbor.RawMessage]{o.method, run}
 }
@@ -50,14 +50,14 @@ func (o ownedRead[Task, Result]) register(e *Engine) { o.getStep().register(e) }
 
 func (o ownedRead[Task, Result]) runOnOwner(
 	ctx context.Context, r reader, service string, task Task,
-) (decoded Result, err error) {
+) (decodedResult Result, err error) {
 	request := servicesTask{Services: []string{service}, Argument: wire.Marshal(task)}
 	options := admission.HedgeOptions{Delay: time.Second, IsCPUBound: true} // The standby has to read the rows again.
-	encoded, err := o.getStep().dispatchTask(ctx, r, request, options)
+	encodedMessages, err := o.getStep().dispatchTask(ctx, r, request, options)
 	if err == nil {
-		err = wire.Unmarshal(encoded[0], &decoded)
+		err = wire.Unmarshal(encodedMessages[0], &decodedResult)
 	}
-	return decoded, err
+	return decodedResult, err
 }
 
 // readKey identifies a read and the exact rows that it covers, so that no cached value is ever stale.
@@ -99,13 +99,14 @@ func (r reader) hashWithEpoch(arguments ...any) xxh3.Uint128 {
 func (e *Engine) getEncodedResult(
 	ctx context.Context, key readKey, compute func(context.Context) (any, error),
 ) (cbor.RawMessage, error) {
-	return e.results.GetOrCompute(ctx, key, func(ctx context.Context) (encoded cbor.RawMessage, _ int64, _ error) {
-		result, err := compute(ctx)
-		if err == nil {
-			encoded = wire.Marshal(result)
-		}
-		return encoded, int64(cap(encoded)), err
-	})
+	return e.results.GetOrCompute(ctx, key,
+		func(ctx context.Context) (encodedMessage cbor.RawMessage, _ int64, _ error) {
+			result, err := compute(ctx)
+			if err == nil {
+				encodedMessage = wire.Marshal(result)
+			}
+			return encodedMessage, int64(cap(encodedMessage)), err
+		})
 }
 
 // ClearCaches empties the cache of samples and query results.

@@ -36,11 +36,11 @@ func setTimes(request query.Request, times model.TimeRange) query.Request {
 func (r reader) queryOwner(ctx context.Context, service string, requests ...query.Request) ([][]query.Row, error) {
 	task := make([]json.RawMessage, len(requests))
 	for index, request := range requests {
-		encoded, err := json.Marshal(request)
+		data, err := json.Marshal(request)
 		if err != nil {
 			return nil, fmt.Errorf("encode a query of service=%q: %w", service, err)
 		}
-		task[index] = encoded
+		task[index] = data
 	}
 	return queryRead.runOnOwner(ctx, r, service, task)
 }
@@ -54,9 +54,9 @@ func (r reader) executeQueries(ctx context.Context, requests []json.RawMessage) 
 	return wire.Marshal(rows), err
 }
 
-func (r reader) executeQuery(ctx context.Context, encoded json.RawMessage) (cbor.RawMessage, error) {
+func (r reader) executeQuery(ctx context.Context, encodedMessage json.RawMessage) (cbor.RawMessage, error) {
 	var request query.Request
-	if err := request.UnmarshalJSON(encoded); err != nil {
+	if err := request.UnmarshalJSON(encodedMessage); err != nil {
 		return nil, err
 	}
 	services, err := request.ListServices()
@@ -68,7 +68,7 @@ func (r reader) executeQuery(ctx context.Context, encoded json.RawMessage) (cbor
 	if err != nil {
 		return nil, err
 	}
-	key := readKey{xxh3.Hash128(encoded), [2]rowsID{rows}}
+	key := readKey{xxh3.Hash128(encodedMessage), [2]rowsID{rows}}
 	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 		return r.queryRows(ctx, request, times)
 	})

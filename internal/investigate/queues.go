@@ -102,20 +102,21 @@ func (r reader) joinDeliveries(ctx context.Context, task queueTask) (cbor.RawMes
 	consumers := [...][]*callgraph.Span{selectConsumers(sample.Baseline), selectConsumers(sample.Current)}
 	var services []string
 	for index := 0; index < len(consumers) && !task.IsExhaustive; index++ {
-		found, err := r.findProducerServices(ctx, consumers[index])
+		producerServices, err := r.findProducerServices(ctx, consumers[index])
 		if err != nil {
 			return nil, err
 		}
-		services = slices.Compact(slices.Sorted(slices.Values(append(services, found...))))
+		services = slices.Compact(slices.Sorted(slices.Values(append(services, producerServices...))))
 	}
-	var encoded [len(consumers)]cbor.RawMessage
+	var encodedMessages [len(consumers)]cbor.RawMessage
 	if len(services) > 0 || task.IsExhaustive {
-		err = admission.ForEach(ctx, len(encoded), len(encoded), func(ctx context.Context, index int) (err error) {
-			encoded[index], err = r.joinProducers(ctx, &task.Sample[index], consumers[index], services)
-			return err
-		})
+		err = admission.ForEach(ctx, len(encodedMessages), len(encodedMessages),
+			func(ctx context.Context, index int) (err error) {
+				encodedMessages[index], err = r.joinProducers(ctx, &task.Sample[index], consumers[index], services)
+				return err
+			})
 	}
-	return wire.Marshal(encoded), err
+	return wire.Marshal(encodedMessages), err
 }
 
 // selectConsumers returns a random subset of the consumer spans of a sample, by ascending end time.

@@ -144,7 +144,7 @@ type taskPart struct {
 	node model.Peer // Zero if they have no owner.
 }
 
-func (r reader) divideTask(task servicesTask, avoided ...model.NodeID) (parts []*taskPart) {
+func (r reader) divideTask(task servicesTask, avoidedNodeIDs ...model.NodeID) (parts []*taskPart) {
 	partsByNode := map[model.NodeID]*taskPart{}
 	getPart := func(node model.Peer) *taskPart {
 		if partsByNode[node.ID] == nil {
@@ -154,11 +154,11 @@ func (r reader) divideTask(task servicesTask, avoided ...model.NodeID) (parts []
 		}
 		return partsByNode[node.ID]
 	}
-	for index, node := range r.Rollups.FindPartitionOwners(task.Partitions, avoided...) {
+	for index, node := range r.Rollups.FindPartitionOwners(task.Partitions, avoidedNodeIDs...) {
 		part := getPart(node)
 		part.Partitions = append(part.Partitions, task.Partitions[index])
 	}
-	for index, node := range r.Rollups.FindOwners(task.Tenant, task.Services, avoided...) {
+	for index, node := range r.Rollups.FindOwners(task.Tenant, task.Services, avoidedNodeIDs...) {
 		part := getPart(node)
 		part.Services = append(part.Services, task.Services[index])
 	}
@@ -173,11 +173,11 @@ func selectKeys[Value any](values map[string]Value, keys []string) map[string]Va
 	if len(values) == 0 {
 		return nil
 	}
-	selected := map[string]Value{}
+	selectedValues := map[string]Value{}
 	for _, key := range keys {
-		if value, found := values[key]; found {
-			selected[key] = value
+		if value, exists := values[key]; exists {
+			selectedValues[key] = value
 		}
 	}
-	return selected
+	return selectedValues
 }

@@ -84,11 +84,11 @@ func (a *analysis) screenWindow(ctx context.Context, defaultCurrent model.TimeRa
 	if a.request.Service != "" {
 		cells.lookback = append(slices.Clip(cells.lookback), weekResolution)
 	}
-	screened := a.windows
+	screenedWindows := a.windows
 	if a.request.Service == "" {
-		screened = screened.extendToMinute()
+		screenedWindows = screenedWindows.extendToMinute()
 	}
-	a.layout, a.isFleetWide = cells.layOutCells(screened), false
+	a.layout, a.isFleetWide = cells.layOutCells(screenedWindows), false
 	a.scope = &localize.Scope{
 		Timeline: a.layout.buildTimeline(), Root: a.request.Service, Services: map[string]*detect.Findings{},
 		Deliveries: map[string][2]localize.Delivery{},
@@ -112,14 +112,14 @@ func (a *analysis) screenWindow(ctx context.Context, defaultCurrent model.TimeRa
 
 // widenScope adds the services without traces, because nothing tells which of them a root without traces calls.
 func (a *analysis) widenScope(ctx context.Context) error {
-	known := maps.Clone(a.scope.Services)
+	knownFindings := maps.Clone(a.scope.Services)
 	if err := a.screenFleet(ctx); err != nil {
 		return err
 	}
 	maps.DeleteFunc(a.scope.Services, func(name string, service *detect.Findings) bool {
-		return known[name] == nil && service.Rates[model.Traces] > 0
+		return knownFindings[name] == nil && service.Rates[model.Traces] > 0
 	})
-	if len(a.scope.Services) > len(known) {
+	if len(a.scope.Services) > len(knownFindings) {
 		a.notes = append(a.notes, a.scope.Root+" has no traces, so all services without traces were examined.")
 	}
 	return nil
@@ -135,14 +135,15 @@ func (a *analysis) screenFleet(ctx context.Context) error {
 
 // screenDownstream adds those of names that have records, and the services that their peer attributes name.
 func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
-	known := map[string]*detect.Findings{}
+	knownFindings := map[string]*detect.Findings{}
 	for len(names) > 0 {
-		if err := a.readHealth(ctx, names, known); err != nil {
+		if err := a.readHealth(ctx, names, knownFindings); err != nil {
 			return err
 		}
 		var nextNames []string
 		for _, name := range names {
-			if service := known[name]; service != nil && !service.Extent.IsEmpty() && a.scope.Services[name] == nil {
+			service := knownFindings[name]
+			if service != nil && !service.Extent.IsEmpty() && a.scope.Services[name] == nil {
 				callees := listCalleeNames(service)
 				a.storeHint(name, callees)
 				a.scope.Services[name], nextNames = service, append(nextNames, callees...)
@@ -169,8 +170,9 @@ func (a *analysis) selectDetailedServices() []string {
 	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < minDetailScore })
 	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
 	if len(names) > maxDetailedServices {
-		a.omissions = append(a.omissions, fmt.Sprintf("The health of %d services has moved, and only the worst %d were examined.",
-			len(names), maxDetailedServices))
+		a.omissions = append(a.omissions,
+			fmt.Sprintf("The health of %d services has moved, and only the worst %d were examined.",
+				len(names), maxDetailedServices))
 		return names[:maxDetailedServices]
 	}
 	a.notes = append(a.notes, fmt.Sprintf(
@@ -209,10 +211,10 @@ func (a *analysis) examineScope(ctx context.Context) error {
 }
 
 // removeEndedSymptoms leaves only the harm that is going on, and returns the rest.
-func (a *analysis) removeEndedSymptoms() (ended []*detect.Symptom) {
+func (a *analysis) removeEndedSymptoms() (endedSymptoms []*detect.Symptom) {
 	for _, symptom := range a.scope.ListSymptoms() {
 		if !symptom.IsOngoing && !symptom.IsProvisional {
-			ended = append(ended, new(*symptom))
+			endedSymptoms = append(endedSymptoms, new(*symptom))
 		}
 	}
 	for _, service := range a.scope.Services {
@@ -220,5 +222,5 @@ func (a *analysis) removeEndedSymptoms() (ended []*detect.Symptom) {
 			return !symptom.IsOngoing
 		})
 	}
-	return ended
+	return endedSymptoms
 }

@@ -58,7 +58,7 @@ type Service struct {
 // NewService returns a Service.
 func NewService(options ServiceOptions) *Service {
 	active := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: maxActiveCount})
-	// A long queue that drains slowly would only hold requests until their clients time out.
+	// A queue whose delay exceeds maxStandingDelay would only hold requests until their clients time out.
 	getTenantLimit := func(tenant string) int64 {
 		const maxStandingDelay, guaranteedCount = 5 * time.Second, 200
 		if active.GetStandingDelay(tenant) > maxStandingDelay {
@@ -87,7 +87,7 @@ func NewService(options ServiceOptions) *Service {
 // Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
 func (s *Service) Investigate(
 	ctx context.Context, tenant string, request Request,
-) (encoded json.RawMessage, err error) {
+) (encodedMessage json.RawMessage, err error) {
 	if err := validateRequest(&request); err != nil {
 		return nil, err
 	}
@@ -95,8 +95,8 @@ func (s *Service) Investigate(
 		return nil, err
 	}
 	defer s.running.Release(tenant, 1)
-	ctx, admitted := admission.Start(ctx, admission.Investigation, tenant)
-	defer admitted.Finish()
+	ctx, admittedRequest := admission.Start(ctx, admission.Investigation, tenant)
+	defer admittedRequest.Finish()
 	timer := s.startSteps()
 	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
 	if err != nil {
@@ -117,10 +117,10 @@ func (s *Service) Investigate(
 		return nil, err
 	}
 	timer = s.startSteps()
-	encoded, err = s.Results.Put(ctx, tenant, result)
+	encodedMessage, err = s.Results.Put(ctx, tenant, result)
 	timer.endStep("store")
 	s.durations.WithLabelValues(result.Verdict).Observe(time.Since(startTime).Seconds())
-	return encoded, err
+	return encodedMessage, err
 }
 
 func (s *Service) analyzeInTurn(
@@ -152,10 +152,11 @@ func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Re
 	a := &analysis{request: request}
 	isCovered := func() bool {
 		return a.loadCoverage(ctx) == nil && len(a.coverage) > 0 &&
-			!slices.ContainsFunc(a.coverage, func(covered coverage.Coverage) bool {
+			!slices.ContainsFunc(a.coverage, func(signalCoverage coverage.Coverage) bool {
 				// A chosen window ends where coverage ends, so it needs no records that are not yet due.
-				return covered.Status == coverage.StatusLagging ||
-					!request.Current.IsZero() && covered.CoveredWithoutSilent < a.windows.current.End && !covered.Complete
+				return signalCoverage.Status == coverage.StatusLagging ||
+					!request.Current.IsZero() && signalCoverage.CoveredWithoutSilent < a.windows.current.End &&
+						!signalCoverage.Complete
 			})
 	}
 	var lastEpoch model.EpochNumber

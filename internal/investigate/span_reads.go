@@ -56,8 +56,8 @@ func (r reader) reduceSample(
 	ctx context.Context, selection sampleSelection, task any, reduce func(*callgraph.Sample) any,
 ) (_ cbor.RawMessage, err error) {
 	key := readKey{request: xxh3.Hash128(wire.Marshal(task))}
-	for index, selected := range selection {
-		key.rows[index], err = r.identifyRows(ctx, model.Traces, selected.Services, selected.Times)
+	for index, spanSelection := range selection {
+		key.rows[index], err = r.identifyRows(ctx, model.Traces, spanSelection.Services, spanSelection.Times)
 		if err != nil {
 			return nil, err
 		}
@@ -79,14 +79,14 @@ func (r reader) reduceSample(
 func (r reader) loadSample(ctx context.Context, selection sampleSelection) (*callgraph.Sample, error) {
 	var spans [len(selection)][]*callgraph.Span
 	err := admission.ForEach(ctx, len(spans), len(spans), func(ctx context.Context, index int) error {
-		selected := &selection[index]
-		rows, err := r.identifyRows(ctx, model.Traces, selected.Services, selected.Times)
+		spanSelection := &selection[index]
+		rows, err := r.identifyRows(ctx, model.Traces, spanSelection.Services, spanSelection.Times)
 		if err != nil {
 			return err
 		}
-		key := readKey{xxh3.Hash128(wire.Marshal(selected)), [2]rowsID{rows}}
+		key := readKey{xxh3.Hash128(wire.Marshal(spanSelection)), [2]rowsID{rows}}
 		spans[index], err = r.samples.GetOrCompute(ctx, key,
-			func(ctx context.Context) ([]*callgraph.Span, int64, error) { return r.readSpans(ctx, selected) })
+			func(ctx context.Context) ([]*callgraph.Span, int64, error) { return r.readSpans(ctx, spanSelection) })
 		return err
 	})
 	windows := callgraph.Windows{Baseline: selection[0].Times, Current: selection[1].Times}
@@ -120,8 +120,9 @@ func (r reader) readSpans(
 		return nil, 0, err
 	}
 	blocks := slices.Concat(results...)
-	for _, scanned := range blocks {
-		sizeBytes += int64(2*scanned.SizeBytes() + spanBytes*scanned.RowCount) // Parsed origins can double a block.
+	for _, scannedBlock := range blocks {
+		// Parsed origins can double scannedBlock.SizeBytes.
+		sizeBytes += int64(2*scannedBlock.SizeBytes() + spanBytes*scannedBlock.RowCount)
 	}
 	err = admission.Run(ctx, func(context.Context) error {
 		spans = callgraph.JoinSpans(blocks, selection.Times)
@@ -143,9 +144,9 @@ func (r reader) scanSpans(
 	request := query.ScanRequest{
 		Signal: model.Traces, Times: times, Filter: filters, Columns: append(callgraph.ListColumns(), extraColumns...),
 	}
-	err = r.Queries.Scan(ctx, r.snapshot, request, func(scanned *block.Block) error {
-		if scanned.RowCount > 0 {
-			blocks = append(blocks, scanned)
+	err = r.Queries.Scan(ctx, r.snapshot, request, func(scannedBlock *block.Block) error {
+		if scannedBlock.RowCount > 0 {
+			blocks = append(blocks, scannedBlock)
 		}
 		return nil
 	})

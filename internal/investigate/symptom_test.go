@@ -59,7 +59,9 @@ func TestANamedFilterIsASymptom(t *testing.T) {
 	})
 	request := fleet.newRequest("storefront")
 	checkCauses(t, fleet.analyzeRows(t, request), "")
-	request.Symptom = client.NamedSymptom{Filter: []query.Filter{report.FilterEqual("attr.payment.outcome", "declined")}}
+	request.Symptom = client.NamedSymptom{
+		Filter: []query.Filter{report.FilterEqual("attr.payment.outcome", "declined")},
+	}
 	checkCauses(t, fleet.analyzeRows(t, request), "cart attribute map[country:DE]")
 	request.Symptom.Filter[0].Field = "attr.misspelled"
 	if result := fleet.analyzeRows(t, request); result.Verdict != report.VerdictInconclusive {
@@ -184,7 +186,7 @@ func TestTheOverviewListsHarmedServicesFirst(t *testing.T) {
 
 func TestAServiceOfTheSameNameInAnotherNamespaceIsOutOfScope(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Traces}}
-	var unrelated []blocktest.Row
+	var unrelatedRows []blocktest.Row
 	fleet.changeRequests("tax", func(row blocktest.Row, isAfterOnset bool) {
 		span := blocktest.Row{
 			"time": row["time"], "service": "tax", "resource.service.namespace": "payroll", "kind": semconv.KindServer,
@@ -194,9 +196,9 @@ func TestAServiceOfTheSameNameInAnotherNamespaceIsOutOfScope(t *testing.T) {
 		if isAfterOnset {
 			span["status"] = semconv.StatusError
 		}
-		unrelated = append(unrelated, span)
+		unrelatedRows = append(unrelatedRows, span)
 	})
-	fleet.rows[model.Traces] = append(fleet.rows[model.Traces], unrelated...)
+	fleet.rows[model.Traces] = append(fleet.rows[model.Traces], unrelatedRows...)
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 	checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("")), "tax service map[]")
 }

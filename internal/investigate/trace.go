@@ -30,17 +30,17 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 			isSplit[symptom] = true
 		}
 	}
-	sampled, err := a.traceGroups(ctx, parts)
+	sampledTrails, err := a.traceGroups(ctx, parts)
 	if err != nil {
 		return nil, err
 	}
-	trails := slices.DeleteFunc(slices.Clone(sampled), func(trail *localize.Trail) bool {
+	trails := slices.DeleteFunc(slices.Clone(sampledTrails), func(trail *localize.Trail) bool {
 		return isSplit[trail.Symptom]
 	})
 	var inconclusive []localize.Group
 	for _, split := range splits {
-		joined, isConclusive := split.JoinTrails(splits, sampled)
-		trails = append(trails, joined...)
+		joinedTrails, isConclusive := split.JoinTrails(splits, sampledTrails)
+		trails = append(trails, joinedTrails...)
 		if !isConclusive {
 			inconclusive = append(inconclusive, split.GetGroup())
 		}
@@ -54,8 +54,9 @@ func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (tr
 	results := make([]traceResult, len(groups))
 	err := admission.ForEach(ctx, len(groups), maxSampleCount, func(ctx context.Context, index int) (err error) {
 		results[index], err = a.traceGroup(ctx, &groups[index])
-		if enlarged, isNeeded := a.scope.EnlargeSample(groups[index], results[index].Trails); isNeeded && err == nil {
-			results[index], err = a.traceGroup(ctx, &enlarged)
+		enlargedGroup, isNeeded := a.scope.EnlargeSample(groups[index], results[index].Trails)
+		if isNeeded && err == nil {
+			results[index], err = a.traceGroup(ctx, &enlargedGroup)
 		}
 		return err
 	})

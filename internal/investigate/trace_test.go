@@ -31,19 +31,19 @@ func TestSplitGroupSamplesOnlyTheOrigins(t *testing.T) {
 			if err := errors.Join(a.screenScope(t.Context()), a.examineScope(t.Context())); err != nil {
 				t.Fatal(err)
 			}
-			var sampled []string
+			var sampledServices []string
 			for _, group := range a.scope.GroupSymptoms(traceSampleSize) {
 				parts := []localize.Group{group}
 				if split := a.scope.SplitGroup(&group); split != nil {
 					parts = split.Parts
 				}
 				for _, part := range parts {
-					sampled = append(sampled, part.Services...)
+					sampledServices = append(sampledServices, part.Services...)
 				}
 			}
-			slices.Sort(sampled)
-			if !slices.Equal(sampled, expected) {
-				t.Errorf("sampled services=%q, expected %q", sampled, expected)
+			slices.Sort(sampledServices)
+			if !slices.Equal(sampledServices, expected) {
+				t.Errorf("sampled services=%q, expected %q", sampledServices, expected)
 			}
 		})
 	}

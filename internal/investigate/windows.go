@@ -67,9 +67,9 @@ func resolveWindows(request Request, defaultCurrent model.TimeRange) (windows wi
 
 // extendToMinute starts a long current window at a whole minute, which replaces up to five cells by one.
 func (w windowPair) extendToMinute() windowPair {
-	extended := model.TimeRange{Start: model.FloorTime(w.current.Start, minute), End: w.current.End}
-	if w.current.End-w.current.Start > 3*minute && !w.baseline.Overlaps(extended) {
-		w.current = extended
+	extendedRange := model.TimeRange{Start: model.FloorTime(w.current.Start, minute), End: w.current.End}
+	if w.current.End-w.current.Start > 3*minute && !w.baseline.Overlaps(extendedRange) {
+		w.current = extendedRange
 	}
 	return w
 }

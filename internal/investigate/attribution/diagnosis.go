@@ -267,7 +267,7 @@ func traceSurge(scope *localize.Scope, service string, symptom *detect.Symptom) 
 
 // findSurge returns the increase of the requests of service during symptom or, with a callee, of its calls per request.
 func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Symptom) *detect.Symptom {
-	// Without a visible step, less than this ratio to a distant baseline can be the time of day.
+	// Without a visible step, less than minUndatedRatio to a distant baseline can be the time of day.
 	const minUndatedRatio, maxOnsetDifference = 2.5, time.Minute
 	// So can a rate that the service has handled without harm for maxUndatedLead.
 	const maxUndatedLead = 30 * time.Second
@@ -278,7 +278,8 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 	for index, surge := range findings.Observations {
 		isMatch := surge.IsOutbound == (callee != "") &&
 			(surge.Peer == "" || scope.ResolvePeerName(service, surge.Peer) == callee)
-		delay := time.Duration(scope.Timeline.Cells[surge.Cells.First].Start - scope.Timeline.Cells[symptom.Cells.First].End)
+		delay := time.Duration(
+			scope.Timeline.Cells[surge.Cells.First].Start - scope.Timeline.Cells[symptom.Cells.First].End)
 		if isMatch && localize.Coincide(&surge, symptom) && delay < maxOnsetDifference &&
 			(surge.HasOnset || delay > -maxUndatedLead && surge.Current >= minUndatedRatio*surge.Baseline) {
 			return &findings.Observations[index]
@@ -287,7 +288,7 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 	return nil
 }
 
-// applyBadRequests blames the caller for rejections if it was just released, or if it asks for what does not exist.
+// applyBadRequests attributes rejections to the caller if it was just released, or if it asks for what does not exist.
 func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
 	const grpcNotFound = 5
 	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections {

@@ -78,16 +78,16 @@ func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
 	test := changepoint.Test{Distribution: changepoint.Binomial, IsDecrease: true, MinRatio: 1.3, MinZ: 3.5}
 	key.IsIndirect = true
 	separator := &Separator{Key: key, Class: semconv.ClassifyKey(key.Name), IsMissing: true}
-	var known Counts
+	var knownCounts Counts
 	for _, counts := range countsByValue {
 		if counts.Baseline.Weight > 0 {
-			known = known.add(counts, 1)
+			knownCounts = knownCounts.add(counts, 1)
 		}
 	}
 	for value, counts := range countsByValue {
 		shift := changepoint.CompareSamples(
-			changepoint.Sample{Sum: counts.Baseline.Weight, Weight: known.Baseline.Weight},
-			changepoint.Sample{Sum: counts.Current.Weight, Weight: known.Current.Weight}, test)
+			changepoint.Sample{Sum: counts.Baseline.Weight, Weight: knownCounts.Baseline.Weight},
+			changepoint.Sample{Sum: counts.Current.Weight, Weight: knownCounts.Current.Weight}, test)
 		if shift.IsSignificant() {
 			separator.Values, separator.Affected = append(separator.Values, value), separator.Affected.add(counts, 1)
 		}

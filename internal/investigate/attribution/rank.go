@@ -14,25 +14,27 @@ import (
 const minRelativeScore = 0.55
 
 // Rank merges the diagnoses that state one cause, removes side effects, and sorts the rest by descending score.
-func Rank(scope *localize.Scope, diagnoses []*Diagnosis) (ranked []*Diagnosis) {
+func Rank(scope *localize.Scope, diagnoses []*Diagnosis) (rankedDiagnoses []*Diagnosis) {
 	slices.SortStableFunc(diagnoses, func(left, right *Diagnosis) int { return cmp.Compare(right.Score, left.Score) })
 	for _, d := range diagnoses {
-		index := slices.IndexFunc(ranked, func(other *Diagnosis) bool { return d.isSameCause(scope, other) })
+		index := slices.IndexFunc(rankedDiagnoses, func(other *Diagnosis) bool { return d.isSameCause(scope, other) })
 		if index >= 0 {
-			ranked[index] = mergeDiagnoses(scope, ranked[index], d)
-		} else if !slices.ContainsFunc(ranked, func(other *Diagnosis) bool { return d.isSideEffect(scope, other) }) &&
+			rankedDiagnoses[index] = mergeDiagnoses(scope, rankedDiagnoses[index], d)
+		} else if !slices.ContainsFunc(rankedDiagnoses, func(other *Diagnosis) bool {
+			return d.isSideEffect(scope, other)
+		}) &&
 			!slices.ContainsFunc(diagnoses, d.isDeadlineOf) && !slices.ContainsFunc(diagnoses, d.isMechanismOf) {
-			ranked = append(ranked, d)
+			rankedDiagnoses = append(rankedDiagnoses, d)
 		}
 	}
-	if len(ranked) > 0 && ranked[0].Zone != nil {
+	if len(rankedDiagnoses) > 0 && rankedDiagnoses[0].Zone != nil {
 		// The data cannot tell the host from its zone.
-		zone := *ranked[0]
+		zone := *rankedDiagnoses[0]
 		zone.Kind, zone.Separator, zone.Zone, zone.Candidate = KindAttribute, zone.Zone, nil, new(*zone.Candidate)
-		zone.Score = ranked[len(ranked)-1].Score
-		ranked = append(ranked, &zone)
+		zone.Score = rankedDiagnoses[len(rankedDiagnoses)-1].Score
+		rankedDiagnoses = append(rankedDiagnoses, &zone)
 	}
-	return ranked
+	return rankedDiagnoses
 }
 
 // isMechanismOf reports whether d states only that the machine on which other runs is short of a resource.
@@ -53,7 +55,8 @@ func (d *Diagnosis) isDeadlineOf(other *Diagnosis) bool {
 
 // isSameCause reports whether both name one service and kind, or one attribute value in services with a common caller.
 func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
-	if d.Service == other.Service && d.Kind == other.Kind || d.isExporterOf(scope, other) || other.isExporterOf(scope, d) {
+	if d.Service == other.Service && d.Kind == other.Kind || d.isExporterOf(scope, other) ||
+		other.isExporterOf(scope, d) {
 		return true
 	}
 	isEqual := func(first, second *Separator) bool {
@@ -84,17 +87,18 @@ func (d *Diagnosis) isSideEffect(scope *localize.Scope, stronger *Diagnosis) boo
 
 // mergeDiagnoses returns the deeper of two diagnoses of one cause, with the symptoms of both and the higher score.
 func mergeDiagnoses(scope *localize.Scope, stronger, weaker *Diagnosis) *Diagnosis {
-	merged := *stronger
+	mergedDiagnosis := *stronger
 	if stronger.Service != weaker.Service && scope.Graph.FindPath(stronger.Service, weaker.Service) != nil {
-		merged = *weaker
+		mergedDiagnosis = *weaker
 	}
-	if merged.Zone != nil && stronger.Service != weaker.Service &&
+	if mergedDiagnosis.Zone != nil && stronger.Service != weaker.Service &&
 		stronger.Separator.Values[0] != weaker.Separator.Values[0] {
-		merged.Kind, merged.Separator, merged.Zone = KindAttribute, merged.Zone, nil
+		mergedDiagnosis.Kind, mergedDiagnosis.Separator, mergedDiagnosis.Zone = KindAttribute, mergedDiagnosis.Zone, nil
 	}
-	merged.Candidate = &localize.Candidate{
-		Service: merged.Candidate.Service, Trails: merged.Trails, Links: slices.Concat(stronger.Links, weaker.Links),
+	mergedDiagnosis.Candidate = &localize.Candidate{
+		Service: mergedDiagnosis.Candidate.Service, Trails: mergedDiagnosis.Trails,
+		Links: slices.Concat(stronger.Links, weaker.Links),
 		Score: stronger.Score,
 	}
-	return &merged
+	return &mergedDiagnosis
 }

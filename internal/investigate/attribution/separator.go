@@ -139,7 +139,8 @@ func (t *Table) listWorstValues(countsByValue map[any]Counts) (values []any) {
 			index--
 		}
 		if length := min(len(values)+1, maxSeparatorValues); index < length {
-			values, excesses = slices.Insert(values, index, value)[:length], slices.Insert(excesses, index, excess)[:length]
+			values, excesses = slices.Insert(values, index, value)[:length],
+				slices.Insert(excesses, index, excess)[:length]
 		}
 	}
 	return values
@@ -155,26 +156,27 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		return nil
 	}
 	values := t.listWorstValues(countsByValue)
-	// The best of many values is more extreme by chance.
+	// cardinalityPenalty corrects for selecting the best of len(countsByValue) values.
 	cardinalityPenalty := 2 * math.Log(max(float64(len(countsByValue))/usualValueCount, 1))
-	var affected Counts
+	var affectedCounts Counts
 	for index, value := range values {
-		affected = affected.add(countsByValue[value], 1)
-		others := t.Total.add(affected, -1)
-		excess, otherExcess := t.getExcess(affected), t.getExcess(others)
-		score := changepoint.ComputeBinomialDeviance(affected.Current,
+		affectedCounts = affectedCounts.add(countsByValue[value], 1)
+		others := t.Total.add(affectedCounts, -1)
+		excess, otherExcess := t.getExcess(affectedCounts), t.getExcess(others)
+		score := changepoint.ComputeBinomialDeviance(affectedCounts.Current,
 			others.Current) - extraValuePenalty*float64(index) - cardinalityPenalty*float64(index+1)
 		tolerance := 1.0
 		if score >= clearDeviance {
 			tolerance = clearTolerance
 		}
-		if score < minSeparatorDeviance || excess < affected.Current.Sum/2 || affected.Current.Sum < minBadCount ||
+		if score < minSeparatorDeviance || excess < affectedCounts.Current.Sum/2 ||
+			affectedCounts.Current.Sum < minBadCount ||
 			otherExcess > tolerance*maxOtherExcess*excess ||
-			otherExcess/others.Current.Weight > tolerance*maxOtherRatio*excess/affected.Current.Weight {
+			otherExcess/others.Current.Weight > tolerance*maxOtherRatio*excess/affectedCounts.Current.Weight {
 			continue
 		}
 		score += classPriors[class]
-		if class == semconv.KeyVersion && t.isNew(affected) {
+		if class == semconv.KeyVersion && t.isNew(affectedCounts) {
 			score += newVersionPrior
 		}
 		if key.Name == "service.version" || key.Name == "host.name" || !key.IsResource && !key.IsIndirect {
@@ -182,7 +184,8 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		}
 		if best == nil || score > best.Score {
 			best = &Separator{
-				Key: key, Class: class, Values: values[:index+1], Affected: affected, Others: others, Score: score,
+				Key: key, Class: class, Values: values[:index+1], Affected: affectedCounts,
+				Others: others, Score: score,
 			}
 		}
 	}

@@ -54,13 +54,14 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		delete(table.Values[key], nil)
 	}
 	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
-		affected, others := separator.divideSpans(current)
+		affectedSpans, others := separator.divideSpans(current)
 		earlier, _ := separator.divideSpans(baseline)
 		// A value of a caller needs a control group from that caller, or all of its attributes would qualify.
 		others = slices.DeleteFunc(others, func(span localize.LabeledSpan) bool {
 			return !involvesService(span.Span, separator.Service)
 		})
-		return separator.isOutcome(append(earlier, affected...), others) || !hasConcurrentControl(affected, others)
+		return separator.isOutcome(append(earlier, affectedSpans...), others) ||
+			!hasConcurrentControl(affectedSpans, others)
 	})
 	if len(contrast.Separators) > 0 {
 		contrast.IsHarmful = isHarmful(contrast.Separators[0].divideSpans(current))
@@ -134,14 +135,14 @@ func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
 	return keys
 }
 
-// appendRelatedSpans appends span, the request during which it ran, and the requests of other services that led to that.
-// Each request is followed by its inner spans.
-func appendRelatedSpans(related []*callgraph.Span, span *callgraph.Span) []*callgraph.Span {
-	related = append(append(related, span), span.InnerSpans...)
+// appendRelatedSpans appends span, the request during which it ran, and the requests of other services that led to
+// that. Each request is followed by its inner spans.
+func appendRelatedSpans(relatedSpans []*callgraph.Span, span *callgraph.Span) []*callgraph.Span {
+	relatedSpans = append(append(relatedSpans, span), span.InnerSpans...)
 	for entry := span.Parent.GetEntry(); entry != nil; entry = entry.Parent.GetEntry() {
-		related = append(append(related, entry), entry.InnerSpans...)
+		relatedSpans = append(append(relatedSpans, entry), entry.InnerSpans...)
 	}
-	return related
+	return relatedSpans
 }
 
 // getCounterpart returns the handler of a call, or the span of the service that sent a request, or nil.
@@ -262,13 +263,13 @@ func (f *spanValueFinder) internValue(value block.Value) any {
 	if value.Type != block.String {
 		return convertValue(value)
 	}
-	interned := f.texts[string(value.Bytes)]
-	if interned == nil {
+	internedText := f.texts[string(value.Bytes)]
+	if internedText == nil {
 		text := string(value.Bytes)
-		interned = text
-		f.texts[text] = interned
+		internedText = text
+		f.texts[text] = internedText
 	}
-	return interned
+	return internedText
 }
 
 // convertValue returns nil for a value that is not a finite scalar.
@@ -287,26 +288,26 @@ func convertValue(value block.Value) any {
 	}
 }
 
-func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affected, others []localize.LabeledSpan) {
+func (s *Separator) divideSpans(spans []localize.LabeledSpan) (affectedSpans, others []localize.LabeledSpan) {
 	findValue := newValueFinder(s.Key)
 	for _, span := range spans {
 		if slices.Contains(s.Values, findValue(span.Span)) {
-			affected = append(affected, span)
+			affectedSpans = append(affectedSpans, span)
 		} else {
 			others = append(others, span)
 		}
 	}
-	return affected, others
+	return affectedSpans, others
 }
 
 // isOutcome reports whether the values state a failure instead of causing it, like an error code under an unknown key.
 // Such a value occurs only in unsuccessful requests. So can a new input, but that is a name under a key that others
 // have.
-func (s *Separator) isOutcome(affected, others []localize.LabeledSpan) bool {
+func (s *Separator) isOutcome(affectedSpans, others []localize.LabeledSpan) bool {
 	if s.IsResource || s.Class == semconv.KeyFlag ||
-		slices.ContainsFunc(affected, func(span localize.LabeledSpan) bool {
-			return !slices.ContainsFunc(appendRelatedSpans(nil, span.Span), func(related *callgraph.Span) bool {
-				return related.Outcome != semconv.OutcomeOK && (related.IsEntry || related == span.Span)
+		slices.ContainsFunc(affectedSpans, func(span localize.LabeledSpan) bool {
+			return !slices.ContainsFunc(appendRelatedSpans(nil, span.Span), func(relatedSpan *callgraph.Span) bool {
+				return relatedSpan.Outcome != semconv.OutcomeOK && (relatedSpan.IsEntry || relatedSpan == span.Span)
 			})
 		}) {
 		return false
@@ -319,13 +320,13 @@ func (s *Separator) isOutcome(affected, others []localize.LabeledSpan) bool {
 		!slices.ContainsFunc(others, func(span localize.LabeledSpan) bool { return findValue(span.Span) != nil })
 }
 
-// hasConcurrentControl reports whether others are good at the times at which affected are bad. Otherwise the values may
-// only have replaced the others, in a rollout or a restart, before an unrelated fault.
-func hasConcurrentControl(affected, others []localize.LabeledSpan) bool {
+// hasConcurrentControl reports whether others are good at the times at which affectedSpans are bad. Otherwise the
+// values may only have replaced the others, in a rollout or a restart, before an unrelated fault.
+func hasConcurrentControl(affectedSpans, others []localize.LabeledSpan) bool {
 	const stratumNanos, minExpectedCount = int64(10 * time.Second), 4
 	strata := map[int64]Counts{}
 	var starts model.TimeRange
-	for _, span := range affected {
+	for _, span := range affectedSpans {
 		starts = starts.Union(model.TimeRange{Start: span.GetStart(), End: span.GetStart() + 1})
 		strata[span.EndNanos/stratumNanos] = strata[span.EndNanos/stratumNanos].add(Counts{Current: toSample(span)}, 1)
 	}
@@ -339,13 +340,13 @@ func hasConcurrentControl(affected, others []localize.LabeledSpan) bool {
 	return expectedCount >= minExpectedCount && badCount <= expectedCount/2
 }
 
-// isHarmful reports whether affected fail often, or take much longer than others, for longer than a process needs to
-// warm up.
-func isHarmful(affected, others []localize.LabeledSpan) bool {
+// isHarmful reports whether affectedSpans fail often, or take much longer than others, for longer than a process needs
+// to warm up.
+func isHarmful(affectedSpans, others []localize.LabeledSpan) bool {
 	const minFailureShare, minRatio, minDuration = 0.03, 2, 25 * time.Second
 	var badTimes []int64
 	failureCount := 0.0
-	for _, span := range affected {
+	for _, span := range affectedSpans {
 		if span.IsBad {
 			badTimes = append(badTimes, span.EndNanos)
 		}
@@ -353,12 +354,13 @@ func isHarmful(affected, others []localize.LabeledSpan) bool {
 			failureCount++
 		}
 	}
-	var sampled model.TimeRange
+	var sampledRange model.TimeRange
 	for _, span := range others {
-		sampled = sampled.Union(model.TimeRange{Start: span.EndNanos, End: span.EndNanos + 1})
+		sampledRange = sampledRange.Union(model.TimeRange{Start: span.EndNanos, End: span.EndNanos + 1})
 	}
-	return slices.Max(badTimes)-slices.Min(badTimes) >= min(int64(minDuration), (sampled.End-sampled.Start)/2) &&
-		(failureCount >= minFailureShare*float64(len(affected)) || isMuchSlower(affected, others, minRatio))
+	return slices.Max(badTimes)-slices.Min(badTimes) >= min(int64(minDuration),
+		(sampledRange.End-sampledRange.Start)/2) &&
+		(failureCount >= minFailureShare*float64(len(affectedSpans)) || isMuchSlower(affectedSpans, others, minRatio))
 }
 
 // isMuchSlower reports whether the median of spans is minRatio times that of others, plus a margin: a small one in

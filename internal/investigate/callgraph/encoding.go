@@ -27,46 +27,46 @@ type encodedSpan struct {
 // MarshalCBOR encodes s as an example for another node. The decoded span has no Children, only the Operation of its
 // Parent, and only the first of its InnerSpans with an error message. Its Operation is not canonical.
 func (s *Span) MarshalCBOR() ([]byte, error) {
-	encoded := encodedSpan{
+	wireSpan := encodedSpan{
 		Operation: s.Operation, EndNanos: s.EndNanos, Duration: s.Duration, OwnNanos: s.OwnNanos, Outcome: s.Outcome,
 		IsEntry: s.IsEntry, ID: s.id, ParentID: s.parentID,
 		Row: s.Block.Take([]uint32{uint32(s.Row)}).AppendEncoded(nil),
 	}
 	if s.Parent != nil {
-		encoded.ParentOperation = s.Parent.Operation
+		wireSpan.ParentOperation = s.Parent.Operation
 	}
 	index := slices.IndexFunc(s.InnerSpans, func(inner *Span) bool { return inner.getOwnMessage() != "" })
 	if index >= 0 {
-		encoded.InnerSpans = s.InnerSpans[index : index+1]
+		wireSpan.InnerSpans = s.InnerSpans[index : index+1]
 	}
-	return wire.Marshal(&encoded), nil
+	return wire.Marshal(&wireSpan), nil
 }
 
 // UnmarshalCBOR decodes the result of MarshalCBOR.
 func (s *Span) UnmarshalCBOR(data []byte) error {
-	var encoded encodedSpan
-	if err := wire.Unmarshal(data, &encoded); err != nil {
+	var wireSpan encodedSpan
+	if err := wire.Unmarshal(data, &wireSpan); err != nil {
 		return err
 	}
-	row, err := block.Decode(encoded.Row)
+	row, err := block.Decode(wireSpan.Row)
 	*s = Span{
-		Operation: encoded.Operation, EndNanos: encoded.EndNanos, Duration: encoded.Duration,
-		OwnNanos: encoded.OwnNanos, Outcome: encoded.Outcome, IsEntry: encoded.IsEntry,
-		InnerSpans: encoded.InnerSpans, Block: row,
-		id: encoded.ID, parentID: encoded.ParentID, origin: new(atomic.Pointer[block.Origin]),
+		Operation: wireSpan.Operation, EndNanos: wireSpan.EndNanos, Duration: wireSpan.Duration,
+		OwnNanos: wireSpan.OwnNanos, Outcome: wireSpan.Outcome, IsEntry: wireSpan.IsEntry,
+		InnerSpans: wireSpan.InnerSpans, Block: row,
+		id: wireSpan.ID, parentID: wireSpan.ParentID, origin: new(atomic.Pointer[block.Origin]),
 	}
-	if encoded.ParentOperation != nil {
-		s.Parent = &Span{Operation: encoded.ParentOperation}
+	if wireSpan.ParentOperation != nil {
+		s.Parent = &Span{Operation: wireSpan.ParentOperation}
 	}
 	return err
 }
 
 // OmitAttributes returns a copy of s without attributes, events and resource, which is much smaller to encode.
 func (s *Span) OmitAttributes() *Span {
-	reduced := *s
-	reduced.InnerSpans, reduced.Parent = nil, nil
-	reduced.Block = s.Block.Project(func(name string) bool {
+	reducedSpan := *s
+	reducedSpan.InnerSpans, reducedSpan.Parent = nil, nil
+	reducedSpan.Block = s.Block.Project(func(name string) bool {
 		return name == block.ColumnTraceID || name == block.ColumnStatusMessage
 	})
-	return &reduced
+	return &reducedSpan
 }

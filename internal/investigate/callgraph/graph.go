@@ -10,8 +10,8 @@ import (
 
 // Graph is the calls between services and their dependencies. The zero value is empty. Its lists are sorted.
 type Graph struct {
-	// ListImpliedEdges, if set, returns further edges of a service. It is called once, when those are first read, because
-	// an investigation of a fleet reads few of them.
+	// ListImpliedEdges, if set, returns further edges of a service. It is called once, when those are first read,
+	// because an investigation of a fleet reads few of them.
 	ListImpliedEdges func(service string) (callees, callers []string)
 
 	mutex    sync.Mutex // Lets reads, which can add vertices, run concurrently.
@@ -33,9 +33,9 @@ type vertex struct {
 	hasImpliedEdges bool
 }
 
-func (v *vertex) addEdge(selected direction, name string) {
-	if index, isKnown := slices.BinarySearch(v.edges[selected], name); !isKnown {
-		v.edges[selected] = slices.Insert(v.edges[selected], index, name)
+func (v *vertex) addEdge(selectedDirection direction, name string) {
+	if index, isKnown := slices.BinarySearch(v.edges[selectedDirection], name); !isKnown {
+		v.edges[selectedDirection] = slices.Insert(v.edges[selectedDirection], index, name)
 	}
 }
 
@@ -43,12 +43,12 @@ func (g *Graph) addVertex(name string) *vertex {
 	if g.vertices == nil {
 		g.vertices = map[string]*vertex{}
 	}
-	added := g.vertices[name]
-	if added == nil {
-		added = new(vertex)
-		g.vertices[name] = added
+	addedVertex := g.vertices[name]
+	if addedVertex == nil {
+		addedVertex = new(vertex)
+		g.vertices[name] = addedVertex
 	}
-	return added
+	return addedVertex
 }
 
 // AddCall adds an edge.
@@ -59,22 +59,22 @@ func (g *Graph) AddCall(caller, callee string) {
 	}
 }
 
-func (g *Graph) listEdges(service string, selected direction) []string {
+func (g *Graph) listEdges(service string, selectedDirection direction) []string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	found := g.addVertex(service)
-	if g.ListImpliedEdges != nil && !found.hasImpliedEdges {
-		found.hasImpliedEdges = true
+	foundVertex := g.addVertex(service)
+	if g.ListImpliedEdges != nil && !foundVertex.hasImpliedEdges {
+		foundVertex.hasImpliedEdges = true
 		callees, callers := g.ListImpliedEdges(service)
-		for implied, names := range [...][]string{toCallees: callees, toCallers: callers} {
+		for edgeDirection, names := range [...][]string{toCallees: callees, toCallers: callers} {
 			for _, name := range names {
 				if name != service {
-					found.addEdge(direction(implied), name)
+					foundVertex.addEdge(direction(edgeDirection), name)
 				}
 			}
 		}
 	}
-	return slices.Clip(found.edges[selected])
+	return slices.Clip(foundVertex.edges[selectedDirection])
 }
 
 // ListCallees returns what service calls directly. The caller must not modify the result.
@@ -85,47 +85,48 @@ func (g *Graph) ListCallers(service string) []string { return g.listEdges(servic
 
 // ListDownstream returns services and all that they call, directly or not, the nearest first.
 func (g *Graph) ListDownstream(services ...string) []string {
-	reached, _ := g.traverse(toCallees, services)
-	return reached
+	reachedServices, _ := g.traverse(toCallees, services)
+	return reachedServices
 }
 
 // ListUpstream returns services and all that call them, directly or not, the nearest first.
 func (g *Graph) ListUpstream(services ...string) []string {
-	reached, _ := g.traverse(toCallers, services)
-	return reached
+	reachedServices, _ := g.traverse(toCallers, services)
+	return reachedServices
 }
 
 // FindPath returns a shortest chain of calls from caller to callee, both included, or nil.
 func (g *Graph) FindPath(caller, callee string) (path []string) {
-	reached, predecessors := g.traverse(toCallees, []string{caller})
-	for index := slices.Index(reached, callee); index >= 0; index = predecessors[index] {
-		path = append(path, reached[index])
+	reachedServices, predecessors := g.traverse(toCallees, []string{caller})
+	for index := slices.Index(reachedServices, callee); index >= 0; index = predecessors[index] {
+		path = append(path, reachedServices[index])
 	}
 	slices.Reverse(path)
 	return path
 }
 
-// traverse searches breadth-first. predecessors has, for each of reached, an index into it, or -1 for a root.
-func (g *Graph) traverse(selected direction, roots []string) (reached []string, predecessors []int) {
+// traverse searches breadth-first. predecessors has, for each of reachedServices, an index into it, or -1 for a root.
+func (g *Graph) traverse(selectedDirection direction, roots []string) (reachedServices []string, predecessors []int) {
 	const maxScannedCount = 32 // A linear search of so few is faster than filling a map.
-	reached, predecessors = make([]string, 0, maxScannedCount), make([]int, 0, maxScannedCount)
+	reachedServices, predecessors = make([]string, 0, maxScannedCount), make([]int, 0, maxScannedCount)
 	isReached := map[string]bool{}
 	visit := func(predecessor int, services []string) {
 		for _, service := range services {
-			if slices.Contains(reached[:min(len(reached), maxScannedCount)], service) || isReached[service] {
+			if slices.Contains(reachedServices[:min(len(reachedServices), maxScannedCount)], service) ||
+				isReached[service] {
 				continue
 			}
-			if len(reached) >= maxScannedCount {
+			if len(reachedServices) >= maxScannedCount {
 				isReached[service] = true
 			}
-			reached, predecessors = append(reached, service), append(predecessors, predecessor)
+			reachedServices, predecessors = append(reachedServices, service), append(predecessors, predecessor)
 		}
 	}
 	visit(-1, roots)
-	for index := 0; index < len(reached); index++ { //nolint:intrange // visit extends reached.
-		visit(index, g.listEdges(reached[index], selected))
+	for index := 0; index < len(reachedServices); index++ { //nolint:intrange // visit extends reached.
+		visit(index, g.listEdges(reachedServices[index], selectedDirection))
 	}
-	return reached, predecessors
+	return reachedServices, predecessors
 }
 
 // Call is an edge that a sample shows.

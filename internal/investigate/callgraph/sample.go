@@ -40,7 +40,7 @@ type rowPosition struct {
 // sortPositions orders positions by their uniform hashes: by counting the leading bits, and then within each bucket.
 func sortPositions(positions []rowPosition) []rowPosition {
 	bucketBits := bits.Len(uint(len(positions) / 2))
-	offsets, sorted := make([]int, 1<<bucketBits+1), make([]rowPosition, len(positions))
+	offsets, sortedPositions := make([]int, 1<<bucketBits+1), make([]rowPosition, len(positions))
 	for _, position := range positions {
 		offsets[position.traceHash>>(64-bucketBits)+1]++
 	}
@@ -49,19 +49,19 @@ func sortPositions(positions []rowPosition) []rowPosition {
 	}
 	for _, position := range positions {
 		offset := &offsets[position.traceHash>>(64-bucketBits)]
-		sorted[*offset] = position
+		sortedPositions[*offset] = position
 		*offset++
 	}
 	first := 0
 	for _, end := range offsets {
 		if end > first+1 {
-			slices.SortFunc(sorted[first:end], func(left, right rowPosition) int {
+			slices.SortFunc(sortedPositions[first:end], func(left, right rowPosition) int {
 				return cmp.Compare(left.traceHash, right.traceHash)
 			})
 		}
 		first = end
 	}
-	return sorted
+	return sortedPositions
 }
 
 // allocateSpans returns empty spans in the order of their trace hashes, and the span of each row of blocks. Each trace
@@ -137,7 +137,7 @@ func compareSpans(left, right *Span) int {
 // ones.
 func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 	spans := readSpans(blocks, times)
-	joined := spans[:0]
+	joinedSpans := spans[:0]
 	for first, end := 0, 0; first < len(spans); first = end {
 		for end < len(spans) && spans[end].traceHash == spans[first].traceHash {
 			end++
@@ -148,9 +148,9 @@ func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 		})
 		findParents(trace)
 		buildTree(trace)
-		joined = append(joined, slices.DeleteFunc(trace, (*Span).isInternal)...)
+		joinedSpans = append(joinedSpans, slices.DeleteFunc(trace, (*Span).isInternal)...)
 	}
-	return joined
+	return joinedSpans
 }
 
 // findParents sets the direct Parent of each span of one trace, which is sorted by compareSpans, and IsEntry.

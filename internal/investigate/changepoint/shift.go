@@ -104,7 +104,7 @@ func findLastStep(series Series, test *Test) (onset int) {
 	const minComparedCells = 18
 	var after, before Sample
 	var afterCount, beforeCount, bestScore float64
-	// No cell weighs more than the heaviest of the latest ones, or a day would outweigh the last minutes.
+	// Weights are capped at maxWeight, the maximum of the latest cells, or a day would outweigh the last minutes.
 	maxWeight := 0.0
 	for cell, cellCount := len(series)-1, 0; cell >= 0 && cellCount < minComparedCells; cell-- {
 		if series[cell].Weight > 0 {
@@ -251,7 +251,7 @@ func (t *Timeline) measureCells(series Series, test *Test, baseline, cells Inter
 	if before.Weight == 0 || after.Weight == 0 || effect <= 0 {
 		return shift
 	}
-	// A shift must also exceed the baseline's worst burst of the same length, by half of the margin.
+	// A shift must also exceed burstLevel, the baseline's worst burst of the same length, by half of the margin.
 	burstLevel := t.findWorstLevel(series, test, baseline, t.GetDuration(cells), after.Weight/2)
 	shift.Effect = max(0, min(effect, 2*test.computeEffect(burstLevel, shift.Current)))
 	shift.Z = test.computeZ(series, baseline, cells)
@@ -288,8 +288,8 @@ func findWorstInterval(series Series, test *Test, cells Interval, baselineLevel 
 	}
 	// A large shift is dated by its own level, so that noise before it does not move the onset.
 	boundary := test.getBoundary(baselineLevel, series.Sum(worst).GetLevel())
-	if refined := findMaxExcess(series, test, worst, boundary); refined.First < refined.End {
-		worst.First = refined.First
+	if refinedInterval := findMaxExcess(series, test, worst, boundary); refinedInterval.First < refinedInterval.End {
+		worst.First = refinedInterval.First
 	}
 	return worst
 }

@@ -25,36 +25,36 @@ func (f *Findings) listFloats() [2 + model.SignalCount]*float64 {
 // thousands of those. Any other fields follow as CBOR.
 func (f *Findings) MarshalBinary() ([]byte, error) {
 	const fixedBytes, peerBytes = 96, 32
-	encoded := wire.AppendBytes(make([]byte, 0, fixedBytes+len(f.Service)+peerBytes*len(f.Peers)), f.Service)
-	encoded = binary.AppendUvarint(encoded, uint64(len(f.Peers)))
+	data := wire.AppendBytes(make([]byte, 0, fixedBytes+len(f.Service)+peerBytes*len(f.Peers)), f.Service)
+	data = binary.AppendUvarint(data, uint64(len(f.Peers)))
 	for _, peer := range f.Peers {
 		flags := uint64(peer.Field) << 1
 		if peer.IsOverflow {
 			flags++
 		}
-		encoded = wire.AppendUvarints(wire.AppendBytes(encoded, peer.Name), uint64(peer.Kind), flags)
+		data = wire.AppendUvarints(wire.AppendBytes(data, peer.Name), uint64(peer.Kind), flags)
 	}
 	for signal := range model.SignalCount {
-		encoded = wire.AppendUvarints(encoded, uint64(f.BaselineRecords[signal]), uint64(f.CurrentRecords[signal]))
+		data = wire.AppendUvarints(data, uint64(f.BaselineRecords[signal]), uint64(f.CurrentRecords[signal]))
 	}
-	encoded = binary.AppendVarint(binary.AppendVarint(encoded, f.Extent.Start), f.Extent.End-f.Extent.Start)
+	data = binary.AppendVarint(binary.AppendVarint(data, f.Extent.Start), f.Extent.End-f.Extent.Start)
 	others := findingsPool.Get().(*Findings)
 	defer findingsPool.Put(others)
 	*others = *f
 	for _, field := range others.listFloats() {
-		encoded, *field = binary.LittleEndian.AppendUint64(encoded, math.Float64bits(*field)), 0
+		data, *field = binary.LittleEndian.AppendUint64(data, math.Float64bits(*field)), 0
 	}
 	others.Service, others.Peers, others.Extent = "", nil, model.TimeRange{}
 	others.BaselineRecords, others.CurrentRecords = RecordCounts{}, RecordCounts{}
 	if reflect.ValueOf(others).Elem().IsZero() {
-		return encoded, nil
+		return data, nil
 	}
-	return append(encoded, wire.Marshal((*keyedFindings)(others))...), nil
+	return append(data, wire.Marshal((*keyedFindings)(others))...), nil
 }
 
 // UnmarshalBinary reverses MarshalBinary.
-func (f *Findings) UnmarshalBinary(encoded []byte) error {
-	reader, text := wire.NewReader(encoded), string(encoded)
+func (f *Findings) UnmarshalBinary(data []byte) error {
+	reader, text := wire.NewReader(data), string(data)
 	readString := func() string {
 		length := len(reader.ReadBytes())
 		return text[len(text)-len(reader.Remaining())-length:][:length]
@@ -65,7 +65,9 @@ func (f *Findings) UnmarshalBinary(encoded []byte) error {
 	}
 	for index := range f.Peers {
 		name, kind, flags := readString(), semconv.PeerKind(reader.ReadUvarint()), reader.ReadUvarint()
-		f.Peers[index] = summary.Peer{Name: name, Kind: kind, Field: semconv.SpanField(flags >> 1), IsOverflow: flags&1 != 0}
+		f.Peers[index] = summary.Peer{
+			Name: name, Kind: kind, Field: semconv.SpanField(flags >> 1), IsOverflow: flags&1 != 0,
+		}
 	}
 	for signal := range model.SignalCount {
 		f.BaselineRecords[signal], f.CurrentRecords[signal] = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())

@@ -83,8 +83,9 @@ func (f *Findings) AdoptOnsets(
 		for index, change := range changes {
 			maxZ := 0.0
 			for _, other := range slices.Concat(adjacent.Symptoms, adjacent.Observations) {
-				offset := time.Duration(timeline.GetTimes(change.Cells).Start - adjacentTimeline.GetTimes(other.Cells).Start)
-				// Noise can delay the onset of a sparse series, so the clearest one decides.
+				offset := time.Duration(
+					timeline.GetTimes(change.Cells).Start - adjacentTimeline.GetTimes(other.Cells).Start)
+				// Noise can delay the onset of a sparse series, so the one with the highest Z decides.
 				if other.Kind == change.Kind && other.Z > maxZ {
 					changes[index].HasOnset = change.HasOnset || other.HasOnset && offset.Abs() <= minAbsence
 					maxZ = other.Z
@@ -145,7 +146,7 @@ func FindSymptoms(input Input) *Findings {
 			continue // Spans show these for each operation.
 		}
 		if symptom.Kind == Latency && symptom.IsOutbound && symptom.Peer == "" {
-			continue // Slow calls are no harm by themselves, and these name no suspect.
+			continue // Slow calls are no harm by themselves, and these name no candidate cause.
 		}
 		d.findings.Score = max(d.findings.Score, symptom.Strength)
 		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
@@ -153,7 +154,8 @@ func FindSymptoms(input Input) *Findings {
 	return new(d.findings)
 }
 
-// HasRequests reports whether both windows have request spans, which then replace the metrics of latency and throughput.
+// HasRequests reports whether both windows have request spans, which then replace the metrics of latency and
+// throughput.
 func HasRequests(timeline *changepoint.Timeline, rollups *summary.Summary) bool {
 	return hasSpans(rollups.Requests[:timeline.CurrentStart]) && hasSpans(rollups.Requests[timeline.CurrentStart:])
 }

@@ -94,7 +94,7 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	if !failures.IsSignificant() && d.Timeline.IsOpen {
 		d.findStandingFailures(groups, &failures)
 	}
-	// A process that starts or stops can fail a burst of requests.
+	// A process that starts or stops can fail a burst of requests, which minCellCount excludes.
 	const minCellCount = 3
 	failures.IsProvisional = failures.Version == "" || failures.ShiftedCellCount < minCellCount
 	latency.IsTooRecent = latency.Version != "" && latency.IsOngoing && d.isPause(&latency.Shift) &&
@@ -210,8 +210,8 @@ func (d *detector) findRollouts() {
 			continue
 		}
 		lastCells[instance.Version] = max(lastCells[instance.Version], cell)
-		if known, isKnown := firstCells[instance.Version]; isKnown {
-			cell = min(cell, known)
+		if knownFirstCell, isKnown := firstCells[instance.Version]; isKnown {
+			cell = min(cell, knownFirstCell)
 		} else {
 			versions = append(versions, instance.Version)
 		}

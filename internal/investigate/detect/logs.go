@@ -142,7 +142,9 @@ func (d *detector) isObserved(cell int, isSteady bool) bool {
 // fillPerRequest returns log records for each request or, for a service without spans, for each log record.
 func (d *detector) fillPerRequest(counts []int64) changepoint.Series {
 	exposures := d.logExposures
-	return d.fillSeries(func(cell int) (float64, float64) { return float64(counts[cell]), exposures[cell].requestCount })
+	return d.fillSeries(func(cell int) (float64, float64) {
+		return float64(counts[cell]), exposures[cell].requestCount
+	})
 }
 
 func (d *detector) fillLogRatio(getCount, getExposure func(cell int) int64) changepoint.Series {
@@ -167,7 +169,8 @@ func (d *detector) findMissingTemplate() {
 		shift := d.Timeline.FindShift(d.fillPerRequest(template.Cells), missingLogTest)
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
-		} else if shift.IsOngoing && shift.Baseline >= minRequestShare && d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
+		} else if shift.IsOngoing && shift.Baseline >= minRequestShare &&
+			d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
 			isRegular(template.Cells[shift.BaselineCells.First:shift.BaselineCells.End]) && !d.hasNewTemplate(&shift) &&
 			d.getRate(template.Cells, shift.Cells) < d.getRate(template.Cells, shift.BaselineCells)/2 {
 			candidates = append(candidates, Symptom{Shift: shift, Name: template.Text})
@@ -199,7 +202,7 @@ func (d *detector) findMissingTemplate() {
 				func(cell int) int64 { return reference[cell] },
 			), test, &candidate.Shift)
 		}
-		// The clearest of many templates is more extreme by chance.
+		// searchDeviance corrects for selecting the most significant of Summary.Templates.
 		searchDeviance := 2 * math.Log(float64(len(d.Summary.Templates)))
 		if candidate.Effect >= 1 && candidate.Z > clearest.Z &&
 			candidate.Z*candidate.Z >= changepoint.DefaultMinZ*changepoint.DefaultMinZ+searchDeviance {

@@ -245,8 +245,9 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 // isSlowAtEnd reports whether the typical duration in the last of cells is harm, compared with the baseline of shift.
 func isSlowAtEnd(cells []summary.SpanCell, shift *changepoint.Shift) bool {
 	last := &cells[len(cells)-1]
-	return shift.IsSignificant() && last.Count > 0 && summary.GetLevelNanos(float64(last.LevelSum)/float64(last.Count)) >
-		(tailRatio*shift.Baseline+harmMarginMillis)*float64(time.Millisecond)
+	return shift.IsSignificant() && last.Count > 0 &&
+		summary.GetLevelNanos(float64(last.LevelSum)/float64(last.Count)) >
+			(tailRatio*shift.Baseline+harmMarginMillis)*float64(time.Millisecond)
 }
 
 // isPause reports whether slow spans are as brief as a garbage collection or a cold start: within maxPause, and either

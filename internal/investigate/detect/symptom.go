@@ -44,7 +44,7 @@ type Symptom struct {
 	Signal  model.Signal `cbor:"22,keyasint,omitzero"`
 	// Name is the span name, log template or metric name. It is empty for all requests or logs of the service.
 	Name string `cbor:"23,keyasint,omitzero"`
-	// Peer is set if the series measures calls from Service to that peer, which is then the first suspect.
+	// Peer is set if the series measures calls from Service to that peer, which is then the first candidate cause.
 	Peer string `cbor:"24,keyasint,omitzero"`
 	// IsOutbound is set if the series measures calls of Service, to a known Peer or not.
 	IsOutbound bool `cbor:"25,keyasint,omitzero"`
@@ -111,7 +111,8 @@ const (
 	MeasureIncrease                       // The increase of a counter. The levels of the Shift are rates.
 	MeasureStreamRate                     // MeasureRate of the average stream.
 	MeasureObservationMean                // The increase of the sum / the increase of the count.
-	MeasureShare                          // The share of the increase whose labels state the Kind Failures or Rejections.
+	// The share of the increase whose labels state the Kind Failures or Rejections.
+	MeasureShare
 )
 
 // ComputeSeverity returns a Severity below maxSeverity, which is 1 for harm to requests and less for indirect signs. It

@@ -80,7 +80,7 @@ func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare 
 		}
 		return float64(d.Summary.Activity[cell].LogCount), d.Timeline.GetSeconds(cell)
 	})
-	// Logs that are much rarer than requests do not count them.
+	// A log rate below minRateRatio of the request rate does not measure requests.
 	const minRateRatio = 0.1
 	for _, series := range [...]changepoint.Series{d.GetMetricTraffic(), logs} {
 		if series == nil {

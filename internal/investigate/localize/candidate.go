@@ -69,7 +69,7 @@ type localizer struct {
 func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 	l := &localizer{Scope: s, assignments: map[*detect.Symptom]*Candidate{}}
 	for _, trail := range trails {
-		candidate := l.assignSymptom(trail.Symptom, l.findSuspect(trail, trails), trail.Share)
+		candidate := l.assignSymptom(trail.Symptom, l.findResponsibleService(trail, trails), trail.Share)
 		candidate.Trails = append(candidate.Trails, trail)
 	}
 	l.assignUnsampled(trails)
@@ -112,7 +112,7 @@ func (l *localizer) assignUnsampled(trails []*Trail) {
 			})
 		}
 		if index >= 0 {
-			l.assignSymptom(symptom, l.findSuspect(trails[index], trails), trails[index].Share)
+			l.assignSymptom(symptom, l.findResponsibleService(trails[index], trails), trails[index].Share)
 		}
 	}
 }
@@ -144,7 +144,8 @@ func (l *localizer) canInheritUnseen(candidate *Candidate) bool {
 		candidate.hasOnly(detect.Latency) &&
 		slices.ContainsFunc(l.candidates, func(other *Candidate) bool {
 			return len(other.Trails) > 0 && !other.IsProvisional() &&
-				l.Timeline.GetTimes(other.GetSymptom().Cells).Overlaps(l.Timeline.GetTimes(candidate.GetSymptom().Cells))
+				l.Timeline.GetTimes(other.GetSymptom().Cells).Overlaps(
+					l.Timeline.GetTimes(candidate.GetSymptom().Cells))
 		})
 }
 
@@ -168,8 +169,8 @@ func (l *localizer) assignSymptom(symptom *detect.Symptom, service string, share
 	return candidate
 }
 
-// findSuspect returns the service or dependency that is responsible for the origin of trail.
-func (l *localizer) findSuspect(trail *Trail, trails []*Trail) string {
+// findResponsibleService returns the service or dependency that is responsible for the origin of trail.
+func (l *localizer) findResponsibleService(trail *Trail, trails []*Trail) string {
 	switch {
 	case trail.StoppedCallee != "":
 		return trail.StoppedCallee

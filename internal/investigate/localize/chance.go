@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// maxMissingDeviance is the evidence that a symptom can lack and still be traced. It bounds the cost of chance shifts.
+	// maxMissingDeviance is the evidence that a symptom can lack and still be traced. It bounds the cost of chance
+	// shifts.
 	maxMissingDeviance = 16
 	// maxWeakServices limits the services with such symptoms.
 	maxWeakServices = 3
@@ -58,7 +59,8 @@ func (s *Scope) RemoveChanceSymptoms() {
 	slices.SortStableFunc(symptoms, func(left, right *detect.Symptom) int { return cmp.Compare(right.Z, left.Z) })
 	isWeak := func(symptom *detect.Symptom) bool {
 		deviance := getDeviance(symptom)
-		spanCount := s.SumRates(model.Traces, symptom.Service) * s.Timeline.GetDuration(s.Timeline.GetCurrent()).Seconds()
+		spanCount := s.SumRates(model.Traces,
+			symptom.Service) * s.Timeline.GetDuration(s.Timeline.GetCurrent()).Seconds()
 		return symptom.IsTraceable() && deviance < minDeviance && deviance >= minDeviance-maxMissingDeviance &&
 			(symptom.IsSignificant() || spanCount <= maxWeakSpanCount)
 	}

@@ -40,7 +40,8 @@ func (s *Scope) SetFleet(services []*detect.Findings) {
 	const usualPeerCount = 4
 	index := &peerIndex{
 		services: make(map[string]*detect.Findings, len(services)),
-		buckets:  make([]int32, usualPeerCount*len(services)+1), entries: make([]peerEntry, 0, usualPeerCount*len(services)),
+		buckets:  make([]int32, usualPeerCount*len(services)+1),
+		entries:  make([]peerEntry, 0, usualPeerCount*len(services)),
 	}
 	for _, service := range services {
 		index.services[service.Service] = service

@@ -35,7 +35,9 @@ func TestSetFleetImpliesTheCallsOfConnectPeers(t *testing.T) {
 	actual.Graph.AddCall("tax", "queue")
 	expected.Graph.AddCall("tax", "queue")
 	for _, name := range vertices {
-		describeEdges := func(s *Scope) string { return fmt.Sprint(s.Graph.ListCallees(name), s.Graph.ListCallers(name)) }
+		describeEdges := func(s *Scope) string {
+			return fmt.Sprint(s.Graph.ListCallees(name), s.Graph.ListCallers(name))
+		}
 		if describeEdges(&actual) != describeEdges(&expected) {
 			t.Errorf("service=%q has edges=%s, expected %s", name, describeEdges(&actual), describeEdges(&expected))
 		}

@@ -31,12 +31,12 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 	})
 	for len(remaining) > 0 {
 		lead := remaining[0]
-		related := slices.Concat(s.Graph.ListUpstream(lead.Service), s.Graph.ListDownstream(lead.Service))
+		relatedServices := slices.Concat(s.Graph.ListUpstream(lead.Service), s.Graph.ListDownstream(lead.Service))
 		firstMinute := s.SelectWindows(lead, 1, 0)
 		var group Group
 		remaining = slices.DeleteFunc(remaining, func(symptom *detect.Symptom) bool {
 			times := s.Timeline.GetTimes(symptom.Cells)
-			isMember := symptom == lead || slices.Contains(related, symptom.Service) &&
+			isMember := symptom == lead || slices.Contains(relatedServices, symptom.Service) &&
 				times.Contains((firstMinute.Current.Start+firstMinute.Current.End)/2) &&
 				times.Start > firstMinute.Baseline.Start
 			if isMember {
@@ -137,19 +137,19 @@ func (s *Scope) EnlargeSample(group Group, trails []*Trail) (_ Group, isNeeded b
 
 // listSampledServices returns services and what they call. Calls are followed only through services with details, since
 // the health of the others has not moved.
-func (s *Scope) listSampledServices(services []string) (sampled []string) {
+func (s *Scope) listSampledServices(services []string) (sampledServices []string) {
 	add := func(names []string) {
 		for _, name := range names {
-			if len(sampled) < maxGroupServices && s.SumRates(model.Traces, name) > 0 &&
-				!slices.Contains(sampled, name) {
-				sampled = append(sampled, name)
+			if len(sampledServices) < maxGroupServices && s.SumRates(model.Traces, name) > 0 &&
+				!slices.Contains(sampledServices, name) {
+				sampledServices = append(sampledServices, name)
 			}
 		}
 	}
 	add(services)
-	for index := 0; index < len(sampled); index++ { //nolint:intrange // add extends sampled.
-		if s.Services[sampled[index]].HasDetails {
-			add(s.Graph.ListCallees(sampled[index]))
+	for index := 0; index < len(sampledServices); index++ { //nolint:intrange // add extends sampled.
+		if s.Services[sampledServices[index]].HasDetails {
+			add(s.Graph.ListCallees(sampledServices[index]))
 		}
 	}
 	for _, name := range services {
@@ -157,5 +157,5 @@ func (s *Scope) listSampledServices(services []string) (sampled []string) {
 			add(s.Graph.ListCallers(name)) // They show which of its namespaces is in scope.
 		}
 	}
-	return sampled
+	return sampledServices
 }

@@ -54,8 +54,8 @@ func (f *Fault) LabelSpans(sample *callgraph.Sample) (baseline, current []Labele
 		midpoint := math.Sqrt(float64(getQuantile(ownTimes, 0.5)) * float64(f.SlowNanos))
 		return kinds[detect.Latency] && span.OwnNanos > max(getSlowThreshold(ownTimes), int64(midpoint))
 	}
-	label := func(spans []*callgraph.Span) (labeled []LabeledSpan) {
-		labeled = make([]LabeledSpan, 0, len(spans))
+	label := func(spans []*callgraph.Span) (labeledSpans []LabeledSpan) {
+		labeledSpans = make([]LabeledSpan, 0, len(spans))
 		selections := map[*callgraph.Operation]bool{}
 		for _, span := range spans {
 			isSelected, isKnown := selections[span.Operation]
@@ -73,10 +73,10 @@ func (f *Fault) LabelSpans(sample *callgraph.Sample) (baseline, current []Labele
 				isUnrelated = handler.Service != origin.Peer
 			}
 			if !isUnrelated {
-				labeled = append(labeled, LabeledSpan{span, isBad(span)})
+				labeledSpans = append(labeledSpans, LabeledSpan{span, isBad(span)})
 			}
 		}
-		return labeled
+		return labeledSpans
 	}
 	return label(sample.Baseline), label(sample.Current)
 }

@@ -56,10 +56,10 @@ func (s *Scope) AddQueueDelay(service string, deliveries []Delivery) {
 		return cmp.Compare(left.GetDelay(), right.GetDelay())
 	})
 	findMedian := func(cells changepoint.Interval) Delivery {
-		selected := slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
+		selectedDeliveries := slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
 			return !s.Timeline.GetTimes(cells).Contains(delivery.Consumer.EndNanos)
 		})
-		return selected[len(selected)/2]
+		return selectedDeliveries[len(selectedDeliveries)/2]
 	}
 	s.Deliveries[service] = [2]Delivery{findMedian(shift.BaselineCells), findMedian(shift.Cells)}
 	s.Services[service].Symptoms = append(s.Services[service].Symptoms, detect.Symptom{

@@ -74,8 +74,9 @@ func (p profile) traceLatency(span *callgraph.Span) contribution {
 		}
 		if counts := usual.childCounts[group.operation]; counts[1] > 0 && group.count*counts[1] >= 2*counts[0] {
 			addedShare := 1 - float64(counts[0])/float64(counts[1]*group.count)
-			if added := int64(addedShare * float64(min(total, total-excess))); added > largestExcess {
-				largestExcess, largest, isSlower = added, contribution{OriginRepeats, slowest, detect.Traffic}, false
+			if addedNanos := int64(addedShare * float64(min(total, total-excess))); addedNanos > largestExcess {
+				largestExcess, largest, isSlower = addedNanos,
+					contribution{OriginRepeats, slowest, detect.Traffic}, false
 			}
 		}
 	}

@@ -148,16 +148,16 @@ func (p profile) findAwaitedCallee(source contribution) string {
 }
 
 // getQuantile returns 0 for no values.
-func getQuantile(sorted []int64, quantile float64) int64 {
-	if len(sorted) == 0 {
+func getQuantile(sortedValues []int64, quantile float64) int64 {
+	if len(sortedValues) == 0 {
 		return 0
 	}
-	return sorted[int(quantile*float64(len(sorted)))]
+	return sortedValues[int(quantile*float64(len(sortedValues)))]
 }
 
 // getSlowThreshold returns the value above which a span is slower than the sorted values usually are.
-func getSlowThreshold(sorted []int64) int64 {
-	return max(getQuantile(sorted, 0.9), getQuantile(sorted, 0.5)*3/2)
+func getSlowThreshold(sortedValues []int64) int64 {
+	return max(getQuantile(sortedValues, 0.9), getQuantile(sortedValues, 0.5)*3/2)
 }
 
 func (p profile) isSlow(span *callgraph.Span) bool {

@@ -41,14 +41,14 @@ func (s *Scope) SplitGroup(group *Group) *Split {
 	split := &Split{scope: s, group: group, sources: map[*detect.Symptom]string{}}
 	observers := map[string]string{} // The first service with a part that shows the harm of each dependency.
 	for _, symptom := range group.Symptoms {
-		source, unexplained := s.findSource(symptom, observers)
+		source, unexplainedCallees := s.findSource(symptom, observers)
 		if source != "" {
 			split.sources[symptom] = source
 			continue
 		}
 		part := split.getPart(symptom.Service)
 		part.Symptoms = append(part.Symptoms, symptom)
-		for _, callee := range unexplained {
+		for _, callee := range unexplainedCallees {
 			if s.SumRates(model.Traces, callee) > 0 {
 				part.Services = append(part.Services, callee)
 			} else if !symptom.IsProvisional {
@@ -95,12 +95,12 @@ func (s *Split) findFailingCaller(part *Group) (worst string) {
 // namesAllCalls reports whether service has a client span with a peer name for each of its known callees.
 func (s *Scope) namesAllCalls(service string) bool {
 	findings := s.Services[service]
-	var named []string
+	var namedCallees []string
 	for _, peer := range findings.Peers {
-		named = append(named, s.ResolvePeer(peer))
+		namedCallees = append(namedCallees, s.ResolvePeer(peer))
 	}
 	return !findings.HasUnnamedCalls && !slices.ContainsFunc(s.Graph.ListCallees(service), func(callee string) bool {
-		return !slices.Contains(named, callee)
+		return !slices.Contains(namedCallees, callee)
 	})
 }
 
@@ -126,10 +126,11 @@ func (s *Scope) findHarm(service string, symptom *detect.Symptom) *detect.Harm {
 }
 
 // findSource returns the callee or dependency from which symptom is inherited, if any, and those whose harm is
-// unexplained. A callee's own requests explain the calls to it, and another service's part those to a dependency.
+// unexplainedCallees. A callee's own requests explain the calls to it, and another service's part those to a
+// dependency.
 func (s *Scope) findSource(
 	symptom *detect.Symptom, observers map[string]string,
-) (source string, unexplained []string) {
+) (source string, unexplainedCallees []string) {
 	harm := s.findHarm(symptom.Service, symptom)
 	if symptom.IsOutbound && symptom.Kind == detect.Failures {
 		harm = &detect.Harm{Requests: symptom.BadRate, Calls: map[string]float64{symptom.Peer: symptom.BadRate}}
@@ -137,24 +138,24 @@ func (s *Scope) findSource(
 	if harm == nil || symptom.Host != "" {
 		return "", nil
 	}
-	var inherited, largest float64
+	var inheritedExcess, largest float64
 	for _, peer := range slices.Sorted(maps.Keys(harm.Calls)) {
 		callee, excess := s.ResolvePeerName(symptom.Service, peer), harm.Calls[peer]
 		calleeHarm, observer := s.findHarm(callee, symptom), cmp.Or(observers[callee], symptom.Service)
 		if callee == symptom.Service ||
 			observer == symptom.Service && (calleeHarm == nil || calleeHarm.Requests < minInheritedShare*excess) {
-			unexplained = append(unexplained, callee)
+			unexplainedCallees = append(unexplainedCallees, callee)
 			continue
 		}
-		inherited += excess
+		inheritedExcess += excess
 		if excess > largest {
 			source, largest = callee, excess
 		}
 	}
-	if inherited < minInheritedShare*harm.Requests || inherited > maxInheritedShare*harm.Requests {
-		return "", unexplained
+	if inheritedExcess < minInheritedShare*harm.Requests || inheritedExcess > maxInheritedShare*harm.Requests {
+		return "", unexplainedCallees
 	}
-	return source, unexplained
+	return source, unexplainedCallees
 }
 
 // InheritsAllHarm reports whether the spans of service show harm, and its callees explain all of it.
@@ -172,20 +173,20 @@ func (s *Scope) InheritsAllHarm(service *detect.Findings) (hasHarm bool) {
 
 // JoinTrails returns the trails of the group, given those of the parts of all splits and of the groups without one. It
 // returns false if they contradict the rollups, or depend on spans outside their samples.
-func (s *Split) JoinTrails(splits []*Split, sampled []*Trail) (trails []*Trail, isConclusive bool) {
+func (s *Split) JoinTrails(splits []*Split, sampledTrails []*Trail) (trails []*Trail, isConclusive bool) {
 	for _, symptom := range s.group.Symptoms {
 		if source := s.sources[symptom]; source != "" {
-			if origin := findOrigin(splits, sampled, source, symptom); origin != nil {
+			if origin := findOrigin(splits, sampledTrails, source, symptom); origin != nil {
 				trails = append(trails, origin.extendTo(symptom, nil, origin.Share))
 			}
 		}
-		for _, trail := range sampled {
+		for _, trail := range sampledTrails {
 			switch {
 			case trail.Symptom != symptom:
 			case !trail.IsTruncated:
 				trails = append(trails, trail)
 			default:
-				origin := findOrigin(splits, sampled, trail.Peer, symptom)
+				origin := findOrigin(splits, sampledTrails, trail.Peer, symptom)
 				if origin == nil {
 					return nil, false
 				}
@@ -200,21 +201,21 @@ func (s *Split) JoinTrails(splits []*Split, sampled []*Trail) (trails []*Trail, 
 }
 
 // findOrigin follows the harm of symptom from the callee or dependency source to a sampled trail, or returns nil.
-func findOrigin(splits []*Split, sampled []*Trail, source string, symptom *detect.Symptom) *Trail {
+func findOrigin(splits []*Split, sampledTrails []*Trail, source string, symptom *detect.Symptom) *Trail {
 	const maxDepth = 16
 	isAlike := func(other *detect.Symptom) bool { return other.Kind == symptom.Kind && Coincide(other, symptom) }
 	for depth := 0; depth < maxDepth && source != ""; depth++ {
-		index := slices.IndexFunc(sampled, func(trail *Trail) bool {
+		index := slices.IndexFunc(sampledTrails, func(trail *Trail) bool {
 			return isAlike(trail.Symptom) &&
 				(trail.Symptom.Service == source || trail.Type == OriginDependency && trail.Peer == source)
 		})
 		switch {
 		case index < 0:
 			source = findNextSource(splits, source, isAlike)
-		case sampled[index].IsTruncated:
-			source = sampled[index].Peer
+		case sampledTrails[index].IsTruncated:
+			source = sampledTrails[index].Peer
 		default:
-			return sampled[index]
+			return sampledTrails[index]
 		}
 	}
 	return nil
@@ -237,7 +238,7 @@ func (s *Split) GetGroup() Group { return *s.group }
 
 // extendTo returns a trail from symptom, which inherits the symptom of t, to the origin of t.
 func (t *Trail) extendTo(symptom *detect.Symptom, request *callgraph.Span, share float64) *Trail {
-	extended := *t
-	extended.Symptom, extended.Request, extended.Share = symptom, request, share
-	return &extended
+	extendedTrail := *t
+	extendedTrail.Symptom, extendedTrail.Request, extendedTrail.Share = symptom, request, share
+	return &extendedTrail
 }

@@ -43,7 +43,7 @@ func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom
 			cmp.Compare(left.Name, right.Name), cmp.Compare(left.Peer, right.Peer), cmp.Compare(left.Host, right.Host))
 	})
 	for _, symptom := range symptoms {
-		traced := tracedSymptom{
+		requestSymptom := tracedSymptom{
 			Service: symptom.Service, Kind: symptom.Kind, Name: symptom.Name, Peer: symptom.Peer, Host: symptom.Host,
 			IsOutbound: symptom.IsOutbound, IsShared: s.Services[symptom.Service].IsShared,
 			Times: s.Timeline.GetTimes(symptom.Cells).Intersect(group.Windows.Current),
@@ -51,10 +51,10 @@ func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom
 		for _, service := range group.Services {
 			drop := s.FindSymptom(service, symptom, detect.Throughput)
 			if drop != nil && drop.Current < drop.Baseline/5 {
-				traced.StoppedServices = append(traced.StoppedServices, service)
+				requestSymptom.StoppedServices = append(requestSymptom.StoppedServices, service)
 			}
 		}
-		request.Symptoms = append(request.Symptoms, traced)
+		request.Symptoms = append(request.Symptoms, requestSymptom)
 	}
 	for _, service := range group.Services {
 		for _, peer := range s.Services[service].Peers {

@@ -41,10 +41,10 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail)
 			} else if baselineCount == 0 {
 				expected.Weight = currentCount
 			}
-			observed := changepoint.Sample{Sum: float64(len(trail.spans)), Weight: currentCount}
-			trail.Share = max(0, observed.GetLevel()-expected.GetLevel())
+			observedSample := changepoint.Sample{Sum: float64(len(trail.spans)), Weight: currentCount}
+			trail.Share = max(0, observedSample.GetLevel()-expected.GetLevel())
 			totalExcess += trail.Share
-			if trail.Share > 0 && changepoint.ComputeBinomialDeviance(expected, observed) >= minOriginDeviance {
+			if trail.Share > 0 && changepoint.ComputeBinomialDeviance(expected, observedSample) >= minOriginDeviance {
 				significant = append(significant, trail)
 			}
 		}

@@ -110,19 +110,19 @@ func (t *Trail) setStoppedCallee(baseline []*callgraph.Span, stoppedServices []s
 }
 
 // findStoppedCallee returns the one of stoppedServices that the requests among baseline most often call first, or "".
-func findStoppedCallee(baseline []*callgraph.Span, stoppedServices []string) (stopped string) {
+func findStoppedCallee(baseline []*callgraph.Span, stoppedServices []string) (stoppedService string) {
 	counts := map[string]int{}
 	for _, span := range baseline {
 		for _, child := range span.Children {
 			callee := cmp.Or(child.GetHandler(), child).Service
 			if span.IsEntry && callee != span.Service && slices.Contains(stoppedServices, callee) {
 				counts[callee]++
-				if counts[callee] > counts[stopped] {
-					stopped = callee
+				if counts[callee] > counts[stoppedService] {
+					stoppedService = callee
 				}
 				break
 			}
 		}
 	}
-	return stopped
+	return stoppedService
 }

@@ -72,17 +72,17 @@ func (l *localizer) assignHarm(symptom *detect.Symptom, isVisited map[*detect.Sy
 		return l.assignments[symptom]
 	}
 	isVisited[symptom] = true
-	suspect, callees := symptom.Service, l.Graph.ListCallees(symptom.Service)
+	responsibleService, callees := symptom.Service, l.Graph.ListCallees(symptom.Service)
 	if symptom.Peer != "" {
-		suspect = l.ResolvePeerName(symptom.Service, symptom.Peer)
-		callees = []string{suspect}
+		responsibleService = l.ResolvePeerName(symptom.Service, symptom.Peer)
+		callees = []string{responsibleService}
 	}
 	if explanation := l.findExplanation(symptom, callees); explanation != nil {
 		if candidate := l.assignHarm(explanation, isVisited); candidate != nil {
-			suspect = candidate.Service
+			responsibleService = candidate.Service
 		}
 	}
-	return l.assignSymptom(symptom, suspect, l.estimateOwnShare(symptom))
+	return l.assignSymptom(symptom, responsibleService, l.estimateOwnShare(symptom))
 }
 
 // isIsolated reports whether no span or label names a caller or a callee of service.
@@ -99,10 +99,10 @@ func (l *localizer) estimateOwnShare(symptom *detect.Symptom) float64 {
 	} else if isLocal(symptom) || !l.isIsolated(symptom.Service) {
 		return 1
 	}
-	sized := symptom // A quantile has no Excess, but the mean of the same requests does.
+	sizedSymptom := symptom // A quantile has no Excess, but the mean of the same requests does.
 	for index, own := range l.Services[symptom.Service].Symptoms {
-		if own.Kind == symptom.Kind && own.Excess > sized.Excess {
-			sized = &l.Services[symptom.Service].Symptoms[index]
+		if own.Kind == symptom.Kind && own.Excess > sizedSymptom.Excess {
+			sizedSymptom = &l.Services[symptom.Service].Symptoms[index]
 		}
 	}
 	share := 1.0
@@ -110,8 +110,9 @@ func (l *localizer) estimateOwnShare(symptom *detect.Symptom) float64 {
 		lead := l.Timeline.Cells[symptom.Cells.First].Start - l.Timeline.Cells[other.Cells.First].End
 		isEarlier := other.HasOnset && lead > max(minLead, 2*symptom.IntervalNanos) &&
 			other.Severity >= possiblyInheritedShare*symptom.Severity
-		isLarger := sized.Excess > 0 && other.Excess >= minExcessRatio*sized.Excess && other.Kind == sized.Kind &&
-			(other.Kind != detect.Latency || other.Name == sized.Name)
+		isLarger := sizedSymptom.Excess > 0 && other.Excess >= minExcessRatio*sizedSymptom.Excess &&
+			other.Kind == sizedSymptom.Kind &&
+			(other.Kind != detect.Latency || other.Name == sizedSymptom.Name)
 		switch {
 		case other.Service == symptom.Service || !Coincide(symptom, other) || !canExplain(other, symptom):
 		case isLocal(other) &&
@@ -193,7 +194,7 @@ func canExplain(cause, effect *detect.Symptom) bool {
 // assignAbsence assigns lost requests or log statements to a fault that the same callers run into. Without one,
 // requests are lost where they enter.
 func (l *localizer) assignAbsence(symptom *detect.Symptom) {
-	// An absence is weak evidence for a fault elsewhere.
+	// inheritedShare is low because an absence is weak evidence for a fault elsewhere.
 	const inheritedShare = 0.25
 	upstream := l.Graph.ListUpstream(symptom.Service)
 	var best *Candidate

@@ -32,18 +32,18 @@ type CausePlan struct {
 	logExamples    *Query
 }
 
-// PlanCause returns the queries for diagnosis. named is the filter of the request's symptom. Unless isDetailed, the
-// queries show only the fault itself.
+// PlanCause returns the queries for diagnosis. namedFilters is the filter of the request's symptom. Unless isDetailed,
+// the queries show only the fault itself.
 func PlanCause(
-	scope *localize.Scope, diagnosis *attribution.Diagnosis, named []query.Filter, isDetailed bool,
+	scope *localize.Scope, diagnosis *attribution.Diagnosis, namedFilters []query.Filter, isDetailed bool,
 ) *CausePlan {
-	p := &CausePlan{scope: scope, diagnosis: diagnosis, named: named, impactSymptom: diagnosis.GetSymptom()}
-	planned := map[*detect.Symptom]measurement{}
+	p := &CausePlan{scope: scope, diagnosis: diagnosis, named: namedFilters, impactSymptom: diagnosis.GetSymptom()}
+	measurementsBySymptom := map[*detect.Symptom]measurement{}
 	planOnce := func(symptom *detect.Symptom) measurement {
-		if _, isPlanned := planned[symptom]; !isPlanned {
-			planned[symptom] = p.planSymptom(symptom)
+		if _, isPlanned := measurementsBySymptom[symptom]; !isPlanned {
+			measurementsBySymptom[symptom] = p.planSymptom(symptom)
 		}
-		return planned[symptom]
+		return measurementsBySymptom[symptom]
 	}
 	if len(diagnosis.Trails) > 0 {
 		p.planOrigin(diagnosis.Trails[0])
@@ -140,8 +140,8 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 		cause.ExampleTraceID = p.example.GetTraceID()
 	}
 	sentences := []string{p.describeOnset(&cause)}
-	for index, measured := range slices.Concat(p.fault, []measurement{p.impact}, p.support) {
-		figure, clause := measured.evaluate()
+	for index, causeMeasurement := range slices.Concat(p.fault, []measurement{p.impact}, p.support) {
+		figure, clause := causeMeasurement.evaluate()
 		if clause == "" || slices.Contains(cause.Figures, figure) {
 			continue
 		}
@@ -150,11 +150,11 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 			sentences = append(sentences, toSentence(clause))
 		}
 	}
-	if measured := p.fault[0].current; 2*measured.getSeconds() <
+	if measuredQuery := p.fault[0].current; 2*measuredQuery.getSeconds() <
 		p.scope.Timeline.GetDuration(symptom.Cells).Seconds() &&
-		len(measured.Request.Aggregates) > 0 {
+		len(measuredQuery.Request.Aggregates) > 0 {
 		sentences = append(sentences, fmt.Sprintf("That is measured from %s to %s.",
-			formatClock(int64(measured.Request.Start)), formatClock(int64(measured.Request.End))))
+			formatClock(int64(measuredQuery.Request.Start)), formatClock(int64(measuredQuery.Request.End))))
 	}
 	if d.Zone != nil {
 		sentences = append(sentences, "It is the only host of the service with "+formatSeparator(d.Zone)+".")
@@ -184,7 +184,8 @@ func (p *CausePlan) describeOnset(cause *Cause) string {
 // isRefuted reports whether only a sample supports the cause, and all records together are no worse than before.
 func (p *CausePlan) isRefuted() bool {
 	figure, clause := p.fault[0].evaluate()
-	return p.diagnosis.IsProvisional() && len(p.diagnosis.Trails) > 0 && clause != "" && figure.Current <= figure.Baseline
+	return p.diagnosis.IsProvisional() && len(p.diagnosis.Trails) > 0 && clause != "" &&
+		figure.Current <= figure.Baseline
 }
 
 func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ error) {

@@ -119,10 +119,10 @@ func (p *CausePlan) planSymptom(symptom *detect.Symptom) measurement {
 }
 
 // FilterRecords selects, among the records of its service, those that a symptom of logs or a named one counts.
-func FilterRecords(symptom *detect.Symptom, named []query.Filter) []query.Filter {
+func FilterRecords(symptom *detect.Symptom, namedFilters []query.Filter) []query.Filter {
 	switch {
 	case symptom.Kind == detect.Named:
-		return named
+		return namedFilters
 	case symptom.Name == "":
 		return []query.Filter{{Field: "severity", Op: query.OpGreaterOrEqual, Value: "error"}}
 	default:
@@ -133,10 +133,10 @@ func FilterRecords(symptom *detect.Symptom, named []query.Filter) []query.Filter
 // planRate measures the records per second that request selects.
 func (p *CausePlan) planRate(name string, windows callgraph.Windows, request query.Request) measurement {
 	request.Aggregates = []query.Aggregate{countRows}
-	compared := p.addComparison("Count of "+name, windows, request)
-	compared.figure.Name, compared.figure.Unit = "rate of "+name, detect.UnitPerSecond
-	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / q.getSeconds() }
-	return compared
+	comparisonMeasurement := p.addComparison("Count of "+name, windows, request)
+	comparisonMeasurement.figure.Name, comparisonMeasurement.figure.Unit = "rate of "+name, detect.UnitPerSecond
+	comparisonMeasurement.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / q.getSeconds() }
+	return comparisonMeasurement
 }
 
 func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
@@ -151,14 +151,14 @@ func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 		separator.Service == symptom.Service {
 		request.GroupBy = []string{separator.GetField()}
 	}
-	compared := p.planRate(name, windows, request)
+	comparisonMeasurement := p.planRate(name, windows, request)
 	examples := query.Request{Signal: model.Logs, Filter: filters, Limit: exampleCount}
 	if symptom.Kind == detect.MissingLogs {
 		p.addQuery("Example log records from the baseline.", windows.Baseline, examples)
 	} else {
 		p.logExamples = p.addQuery("Example log records.", windows.Current, examples)
 	}
-	return compared
+	return comparisonMeasurement
 }
 
 func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
@@ -167,25 +167,27 @@ func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
 		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: p.named}, countRows},
 	}
 	if separator := p.diagnosis.Separator; separator != nil && separator.Service == symptom.Service {
-		affected := listGroups(separator)[0].filters
+		affectedFilters := listGroups(separator)[0].filters
 		request.Aggregates = append(request.Aggregates,
-			query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.named, affected)},
-			query.Aggregate{Op: query.OpCount, Filter: affected})
+			query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.named, affectedFilters)},
+			query.Aggregate{Op: query.OpCount, Filter: affectedFilters})
 	}
-	compared := p.addComparison("Count of the records with the symptom and of all; then the same for those of the cause",
+	comparisonMeasurement := p.addComparison(
+		"Count of the records with the symptom and of all; then the same for those of the cause",
 		p.selectWindows(symptom, symptom.Service), request)
-	compared.figure.Name, compared.figure.Unit = "share of "+symptom.Service+" records with "+symptom.Name,
+	comparisonMeasurement.figure.Name, comparisonMeasurement.figure.Unit = "share of "+symptom.Service+
+		" records with "+symptom.Name,
 		detect.UnitRatio
-	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
-	return compared
+	comparisonMeasurement.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
+	return comparisonMeasurement
 }
 
-// ListPopulationFilters selects the records of service, or of any if it is empty, that have the fields of named.
-func ListPopulationFilters(service string, named []query.Filter) (filters []query.Filter) {
+// ListPopulationFilters selects the records of service, or of any if it is empty, that have the fields of namedFilters.
+func ListPopulationFilters(service string, namedFilters []query.Filter) (filters []query.Filter) {
 	if service != "" {
 		filters = append(filters, FilterEqual("service", service))
 	}
-	for _, filter := range named {
+	for _, filter := range namedFilters {
 		if filter.Op != query.OpExists && filter.Value != nil {
 			filters = append(filters, query.Filter{Field: filter.Field, Op: query.OpExists})
 		}

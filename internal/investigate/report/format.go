@@ -17,8 +17,8 @@ func RoundFigure(value float64) float64 {
 	}
 	const maxMagnitude = 1e300 // JSON has no infinity.
 	value = min(max(value, -maxMagnitude), maxMagnitude)
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 3, 64), 64)
-	return rounded
+	roundedValue, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 3, 64), 64)
+	return roundedValue
 }
 
 func formatQuantity(value float64, unit string) string {

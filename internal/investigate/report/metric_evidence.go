@@ -228,7 +228,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		}
 		return p.addQuery(subject+text, times, request)
 	}
-	compared := measurement{
+	comparedMeasurement := measurement{
 		figure:   Figure{Signal: convertSignal(model.Metrics), Unit: symptom.Unit},
 		current:  addWindow(", during the anomaly.", queries[1].Times),
 		baseline: addWindow(", in the baseline.", queries[0].Times),
@@ -238,12 +238,12 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	case detect.MeasureShare:
 		name = "share of " + string(symptom.Kind) + " in "
 	case detect.MeasureStreamRate:
-		compared.figure.Unit = detect.UnitPerSecond
+		comparedMeasurement.figure.Unit = detect.UnitPerSecond
 	}
-	compared.figure.Name = name + symptom.Service + " " + formatMetric(symptom)
-	compared.computeLevel = func(q *Query) float64 {
+	comparedMeasurement.figure.Name = name + symptom.Service + " " + formatMetric(symptom)
+	comparedMeasurement.computeLevel = func(q *Query) float64 {
 		window := queries[1]
-		if q == compared.baseline {
+		if q == comparedMeasurement.baseline {
 			window = queries[0]
 		}
 		if len(q.Rows) == maxStreamRows && symptom.Measure == detect.MeasureRate {
@@ -252,5 +252,5 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		level, _ := window.ComputeLevel(q.Rows)
 		return level
 	}
-	return compared
+	return comparedMeasurement
 }

@@ -114,8 +114,8 @@ func listGroups(separator *attribution.Separator) []recordGroup {
 	for _, value := range separator.Values {
 		others.filters = append(others.filters, query.Filter{Field: field, Op: query.OpNotEqual, Value: value})
 	}
-	affected := []query.Filter{{Field: field, Op: query.OpIn, Value: separator.Values}}
-	return []recordGroup{{" with " + formatSeparator(separator), affected}, others}
+	affectedFilters := []query.Filter{{Field: field, Op: query.OpIn, Value: separator.Values}}
+	return []recordGroup{{" with " + formatSeparator(separator), affectedFilters}, others}
 }
 
 func describeGroups(groups []recordGroup) string {
@@ -156,10 +156,11 @@ func (p *CausePlan) planSpans(
 	if outcome != semconv.OutcomeOK {
 		request.GroupBy = spans.listStatusFields()
 	}
-	compared := p.addComparison("Count and mean duration of "+spans.String()+describeGroups(groups), windows, request)
+	comparedMeasurement := p.addComparison("Count and mean duration of "+spans.String()+describeGroups(groups),
+		windows, request)
 	for index, group := range groups {
-		compared.figure.Name, compared.figure.Unit = name+spans.String()+group.suffix, unit
-		compared.computeLevel = func(q *Query) float64 {
+		comparedMeasurement.figure.Name, comparedMeasurement.figure.Unit = name+spans.String()+group.suffix, unit
+		comparedMeasurement.computeLevel = func(q *Query) float64 {
 			switch unit {
 			case detect.UnitMillis:
 				return sumColumn(q, 2*index+1) / float64(time.Millisecond)
@@ -174,7 +175,7 @@ func (p *CausePlan) planSpans(
 			}
 			return badCount / sumColumn(q, 2*index)
 		}
-		measurements = append(measurements, compared)
+		measurements = append(measurements, comparedMeasurement)
 	}
 	return measurements
 }
@@ -182,15 +183,17 @@ func (p *CausePlan) planSpans(
 // planCallRatio counts all calls of the service, because the attribute key of the peer is unknown.
 func (p *CausePlan) planCallRatio(calls spanSelection, windows callgraph.Windows) measurement {
 	requests := FilterRequests(calls.service)
-	compared := p.addComparison("Count of the calls and of the requests of "+calls.service, windows, query.Request{
-		Signal: model.Traces, Filter: requests[:1],
-		Aggregates: []query.Aggregate{
-			{Op: query.OpCount, Filter: calls.listFilters()[1:]}, {Op: query.OpCount, Filter: requests[1:]},
-		},
-	})
-	compared.figure.Name, compared.figure.Unit = "number of "+calls.service+" calls", detect.UnitPerRequest
-	compared.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
-	return compared
+	comparedMeasurement := p.addComparison("Count of the calls and of the requests of "+calls.service,
+		windows, query.Request{
+			Signal: model.Traces, Filter: requests[:1],
+			Aggregates: []query.Aggregate{
+				{Op: query.OpCount, Filter: calls.listFilters()[1:]}, {Op: query.OpCount, Filter: requests[1:]},
+			},
+		})
+	comparedMeasurement.figure.Name, comparedMeasurement.figure.Unit = "number of "+calls.service+
+		" calls", detect.UnitPerRequest
+	comparedMeasurement.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
+	return comparedMeasurement
 }
 
 // addSpanQuery adds a query for spans, which are sorted by end time.
@@ -215,9 +218,9 @@ func (p *CausePlan) planQueueDelay(service string) measurement {
 	const subject = "The producer and the consumer of a message with the median delay"
 	deliveries, queries := p.scope.Deliveries[service], map[*Query]localize.Delivery{}
 	addDelivery := func(text string, delivery localize.Delivery) *Query {
-		added := p.addSpanQuery(subject+text, delivery.Producer, delivery.Consumer)
-		queries[added] = delivery
-		return added
+		addedQuery := p.addSpanQuery(subject+text, delivery.Producer, delivery.Consumer)
+		queries[addedQuery] = delivery
+		return addedQuery
 	}
 	p.example = cmp.Or(p.example, deliveries[1].Consumer)
 	return measurement{

@@ -78,8 +78,8 @@ func (a *Analysis) BuildResult() (*Result, error) {
 // countIncomplete returns the number of incomplete signals, including those that a.Coverage omits.
 func (a *Analysis) countIncomplete() (signalCount int) {
 	for index := range a.Coverage {
-		if covered := &a.Coverage[index]; !covered.Complete {
-			signalCount += 1 + covered.OmittedCount
+		if signalCoverage := &a.Coverage[index]; !signalCoverage.Complete {
+			signalCount += 1 + signalCoverage.OmittedCount
 		}
 	}
 	return signalCount
@@ -87,18 +87,19 @@ func (a *Analysis) countIncomplete() (signalCount int) {
 
 func (a *Analysis) listIncompleteCoverage() []Coverage {
 	entries := []Coverage{}
-	for _, covered := range a.Coverage {
-		if covered.Complete {
+	for _, signalCoverage := range a.Coverage {
+		if signalCoverage.Complete {
 			continue
 		}
 		entry := Coverage{
-			Service: covered.Service, Signal: convertSignal(covered.Signal), Status: covered.Status.String(),
+			Service: signalCoverage.Service, Signal: convertSignal(signalCoverage.Signal),
+			Status:         signalCoverage.Status.String(),
 			LaggingSources: []string{},
-			CoveredThrough: model.Time(covered.CoveredThrough).UTC(),
+			CoveredThrough: model.Time(signalCoverage.CoveredThrough).UTC(),
 			LagSeconds: RoundFigure(max(0,
-				float64(a.Current.End)-float64(covered.CoveredThrough)) / float64(time.Second)),
+				float64(a.Current.End)-float64(signalCoverage.CoveredThrough)) / float64(time.Second)),
 		}
-		for _, source := range slices.Concat(covered.Lagging, covered.Silent, covered.NotYetDue) {
+		for _, source := range slices.Concat(signalCoverage.Lagging, signalCoverage.Silent, signalCoverage.NotYetDue) {
 			entry.LaggingSources = append(entry.LaggingSources, source.Source)
 		}
 		entries = append(entries, entry)
@@ -158,14 +159,14 @@ func (a *Analysis) listRuledOut() []RuledOut {
 			origins[link.Service] = plan.diagnosis.Service
 		}
 	}
-	releases, inherited := []RuledOut{}, []RuledOut{}
+	releases, inheritingServices := []RuledOut{}, []RuledOut{}
 	for _, name := range a.Scope.ListServices() {
 		reason := "the data that has arrived shows no harm from it"
 		if causes[name] != nil {
 			reason = "the fault is not confined to this version, or did not start with it"
 		} else if origins[name] != "" {
 			reason = "the service inherits its symptoms from " + origins[name]
-			inherited = append(inherited, RuledOut{
+			inheritingServices = append(inheritingServices, RuledOut{
 				Service: name, Kind: string(attribution.KindService), Reason: toSentence(reason),
 			})
 		}
@@ -182,7 +183,7 @@ func (a *Analysis) listRuledOut() []RuledOut {
 			}
 		}
 	}
-	return append(releases, inherited...)[:min(len(releases)+len(inherited), maxListLength)]
+	return append(releases, inheritingServices...)[:min(len(releases)+len(inheritingServices), maxListLength)]
 }
 
 func (a *Analysis) listObservations() []Event {

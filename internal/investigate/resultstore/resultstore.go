@@ -59,14 +59,14 @@ type Store struct {
 // emptyIDPrefix starts the JSON of a Result without an ID.
 const emptyIDPrefix = `{"id":""`
 
-func insertID(encoded []byte, id string) json.RawMessage {
-	return append([]byte(`{"id":"`+id+`"`), encoded[len(emptyIDPrefix):]...)
+func insertID(data []byte, id string) json.RawMessage {
+	return append([]byte(`{"id":"`+id+`"`), data[len(emptyIDPrefix):]...)
 }
 
 // Put commits result to a shard log and returns its JSON. The ID is the record's key, which starts with its
 // time, and the commit token, so that any node can wait for the record and read it without a search.
 func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (json.RawMessage, error) {
-	encoded, err := json.Marshal(result)
+	data, err := json.Marshal(result)
 	if err != nil {
 		return nil, fmt.Errorf("encode the result: %w", err)
 	}
@@ -83,27 +83,32 @@ func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (
 		return nil, fmt.Errorf("encode the list entry: %w", err)
 	}
 	newAttribute := func(key, value string) *commonpb.KeyValue {
-		return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}}
+		return &commonpb.KeyValue{
+			Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}},
+		}
 	}
-	body, err := proto.Marshal(&logspb.LogsData{ResourceLogs: []*logspb.ResourceLogs{{ScopeLogs: []*logspb.ScopeLogs{{LogRecords: []*logspb.LogRecord{{
+	logRecords := []*logspb.LogRecord{{
 		TimeUnixNano: uint64(createdAt),
 		Body: &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: append([]byte{recordVersion},
-			s2.Encode(nil, encoded)...)}},
+			s2.Encode(nil, data)...)}},
 		Attributes: []*commonpb.KeyValue{
 			newAttribute(keyAttribute, key), newAttribute(entryAttribute, string(entry)),
 		},
-	}}}}}}})
+	}}
+	body, err := proto.Marshal(&logspb.LogsData{
+		ResourceLogs: []*logspb.ResourceLogs{{ScopeLogs: []*logspb.ScopeLogs{{LogRecords: logRecords}}}},
+	})
 	if err != nil {
 		return nil, fmt.Errorf("encode the record: %w", err)
 	}
-	written, err := s.writeRecord(ctx, ingest.Request{
+	writeResult, err := s.writeRecord(ctx, ingest.Request{
 		Tenant: storeTenantPrefix + tenant, Signal: model.Logs, Body: body, BatchID: key,
 		Source: fmt.Sprint("results-", keyBuffer[keyBytes-1]%sourceCount),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store the result: %w", err)
 	}
-	return insertID(encoded, key+"-"+model.FormatCommitToken(written.Position)), nil
+	return insertID(data, key+"-"+model.FormatCommitToken(writeResult.Position)), nil
 }
 
 // writeRecord retries a transient failure, such as a leader election, since the batch ID makes that safe.
@@ -111,17 +116,18 @@ func (s *Store) writeRecord(ctx context.Context, request ingest.Request) (ingest
 	const retryInterval = 100 * time.Millisecond
 	deadline := time.Now().Add(commitTimeout)
 	for {
-		written, err := s.Write(ctx, request)
-		if err == nil && written.RejectedCount > 0 {
-			return written, model.Errorf(model.CodeUnavailable, "the record was rejected: %s", written.RejectedMessage)
+		writeResult, err := s.Write(ctx, request)
+		if err == nil && writeResult.RejectedCount > 0 {
+			return writeResult, model.Errorf(model.CodeUnavailable, "the record was rejected: %s",
+				writeResult.RejectedMessage)
 		}
 		if err == nil || !model.AsError(err).IsRetryable() || time.Now().After(deadline) {
-			return written, err
+			return writeResult, err
 		}
 		select {
 		case <-time.After(retryInterval):
 		case <-ctx.Done():
-			return written, err
+			return writeResult, err
 		}
 	}
 }
@@ -147,10 +153,10 @@ func (s *Store) Get(ctx context.Context, tenant, id string) (json.RawMessage, er
 		return nil, err
 	}
 	createdAt, epoch := int64(binary.BigEndian.Uint64(keyBuffer)), snapshot.Epoch
-	encoded, err := s.readRecord(ctx, snapshot, id, createdAt)
+	encodedMessage, err := s.readRecord(ctx, snapshot, id, createdAt)
 	isPending := hasToken && int(position.Shard) < len(epoch.Cuts) && epoch.Cuts[position.Shard] < position.Index
 	if !isPending || !model.HasCode(err, model.CodeNotFound) {
-		return encoded, err
+		return encodedMessage, err
 	}
 	waitContext, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -181,9 +187,9 @@ func (s *Store) readRecord(
 		Signal: model.Logs, Times: model.TimeRange{Start: createdAt, End: createdAt + 1},
 		Filter:  []query.Filter{{Field: block.AttributePrefix + keyAttribute, Op: query.OpEqual, Value: key}},
 		Columns: []string{block.ColumnBody},
-	}, func(scanned *block.Block) error {
-		if scanned.RowCount > 0 {
-			blocks = append(blocks, scanned)
+	}, func(scannedBlock *block.Block) error {
+		if scannedBlock.RowCount > 0 {
+			blocks = append(blocks, scannedBlock)
 		}
 		return nil
 	})
@@ -198,11 +204,11 @@ func (s *Store) readRecord(
 		return nil, model.Errorf(model.CodeCorrupt, "investigation id=%q does not have record_version=%d", id,
 			recordVersion)
 	}
-	encoded, err := s2.Decode(nil, record[1:])
-	if err != nil || !strings.HasPrefix(string(encoded), emptyIDPrefix) {
+	data, err := s2.Decode(nil, record[1:])
+	if err != nil || !strings.HasPrefix(string(data), emptyIDPrefix) {
 		return nil, model.Errorf(model.CodeCorrupt, "investigation id=%q has a malformed record", id)
 	}
-	return insertID(encoded, id), nil
+	return insertID(data, id), nil
 }
 
 // List returns the newest stored investigations that were created before the given time, the newest first.
@@ -221,8 +227,8 @@ func (s *Store) List(
 	const valuePrefixPattern = `(?i)":"(?:[^"\\]|\\.)*`
 	var filters []query.Filter
 	for word := range strings.FieldsSeq(search) {
-		quoted, _ := json.Marshal(word) // Every string has an encoding.
-		pattern := valuePrefixPattern + regexp.QuoteMeta(string(quoted[1:len(quoted)-1]))
+		quotedText, _ := json.Marshal(word) // Every string has an encoding.
+		pattern := valuePrefixPattern + regexp.QuoteMeta(string(quotedText[1:len(quotedText)-1]))
 		filters = append(filters, query.Filter{Field: entryField, Op: query.OpRegex, Value: pattern})
 	}
 	result, err := s.Queries.Execute(ctx, snapshot, query.Request{

@@ -112,12 +112,13 @@ func ListPeers(series []summary.Metric) (peers []string) {
 	return slices.Compact(peers)
 }
 
-// addSymptom adds a shift of f. Its levels are those of reported, the series that the evidence query returns, although
-// the shift can have been found in a transformation of that series. The result is valid until the next call.
+// addSymptom adds a shift of f. Its levels are those of reportedSeries, the series that the evidence query returns,
+// although the shift can have been found in a transformation of that series. The result is valid until the next call.
 func (d *detector) addSymptom(
-	f *family, kind detect.Kind, shift changepoint.Shift, measure detect.Measure, reported changepoint.Series,
+	f *family, kind detect.Kind, shift changepoint.Shift, measure detect.Measure, reportedSeries changepoint.Series,
 ) *detect.Symptom {
-	shift.Baseline, shift.Current = reported.Sum(shift.BaselineCells).GetLevel(), reported.Sum(shift.Cells).GetLevel()
+	shift.Baseline, shift.Current = reportedSeries.Sum(shift.BaselineCells).GetLevel(),
+		reportedSeries.Sum(shift.Cells).GetLevel()
 	symptom := detect.Symptom{
 		Shift: shift, Service: d.service, Kind: kind, Signal: model.Metrics, Name: f.name, Peer: f.Peer,
 		IsOutbound: f.IsClient && f.Class != semconv.ClassResource && f.Class != semconv.ClassLag,
@@ -132,7 +133,7 @@ func (d *detector) addSymptom(
 	symptom.IntervalNanos, symptom.OutcomeKeys = total.ElapsedMillis/max(total.IntervalCount, 1)*1e6, f.outcomeKeys
 	if f.Instrument == semconv.Gauge {
 		cells := shift.BaselineCells
-		symptom.IntervalNanos = int64(d.timeline.GetDuration(cells)) / int64(max(reported.CountCells(cells), 1))
+		symptom.IntervalNanos = int64(d.timeline.GetDuration(cells)) / int64(max(reportedSeries.CountCells(cells), 1))
 	}
 	d.symptoms = append(d.symptoms, symptom)
 	return &d.symptoms[len(d.symptoms)-1]

@@ -18,7 +18,7 @@ var (
 )
 
 // selectTraffic returns the family that counts the most requests that the service handles, and its rates.
-func (d *detector) selectTraffic() (selected *family, rates changepoint.Series) {
+func (d *detector) selectTraffic() (selectedFamily *family, rates changepoint.Series) {
 	maxCount := 0.0
 	for _, f := range d.families {
 		isHistogram := f.Class == semconv.ClassLatency && f.Instrument != semconv.Gauge && f.IsRequest
@@ -30,13 +30,13 @@ func (d *detector) selectTraffic() (selected *family, rates changepoint.Series) 
 			count = d.buildRates(f).Sum(changepoint.Interval{End: len(f.cells)}).Sum
 		}
 		if count > maxCount {
-			selected, maxCount = f, count
+			selectedFamily, maxCount = f, count
 		}
 	}
-	if selected == nil {
+	if selectedFamily == nil {
 		return nil, nil
 	}
-	return selected, d.buildRates(selected)
+	return selectedFamily, d.buildRates(selectedFamily)
 }
 
 func (f *family) countAllEvents() (count float64) {

@@ -96,10 +96,10 @@ func (d *detector) findLimit(f *family) (limit float64) {
 		// The free part of a runtime's heap is not a limit, because the heap grows.
 		case other.Measure == semconv.MeasureFree && (f.Pool == "" || f.IsHost || f.Resource == semconv.ResourceDisk),
 			other.IsUnused && other.name == f.name && f.Resource == semconv.ResourceDisk:
-			used, free := d.buildMaxima(f), d.buildMaxima(other)
+			usedSeries, free := d.buildMaxima(f), d.buildMaxima(other)
 			limit = max(limit, findMaxLevel(d.buildSeries(func(cell int) (sum, weight float64) {
 				// A container without a limit reports that nothing is available.
-				return used[cell].Sum + scale*free[cell].Sum, min(used[cell].Weight, free[cell].Sum)
+				return usedSeries[cell].Sum + scale*free[cell].Sum, min(usedSeries[cell].Weight, free[cell].Sum)
 			})))
 		}
 	}
@@ -157,7 +157,8 @@ func (d *detector) detectSaturation(f *family) {
 		return
 	}
 	shift := d.timeline.FindShift(series, test)
-	if !d.isSustained(f, series, &shift) || current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
+	if !d.isSustained(f, series, &shift) ||
+		current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
 		return
 	}
 	d.addLoad(f, detect.Saturation, shift, &current)

@@ -21,10 +21,10 @@ func (d *detector) detectUnavailableTargets(f *family) {
 	if index := slices.IndexFunc(d.families, func(f *family) bool {
 		return f.Class == semconv.ClassDesired
 	}); index >= 0 {
-		desired, _ := d.buildMeans(d.families[index])
+		desiredSeries, _ := d.buildMeans(d.families[index])
 		shares, isCount = d.buildSeries(func(cell int) (sum, weight float64) {
-			return min(values[cell].GetLevel()/desired[cell].GetLevel(), 1),
-				min(values[cell].Weight, desired[cell].Sum, 1)
+			return min(values[cell].GetLevel()/desiredSeries[cell].GetLevel(), 1),
+				min(values[cell].Weight, desiredSeries[cell].Sum, 1)
 		}), false
 	}
 	shift := d.timeline.FindShift(shares, changepoint.Test{IsDecrease: true, MinRatio: 1.01})

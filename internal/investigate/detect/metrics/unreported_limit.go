@@ -9,8 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// detectUnreportedLimit tests the two shapes that imply a limit although no metric states one. Use of the CPU that stops
-// at a whole number of cores has reached a quota, or the one thread of an event loop. Memory that was steady, has
+// detectUnreportedLimit tests the two shapes that imply a limit although no metric states one. Use of the CPU that
+// stops at a whole number of cores has reached a quota, or the one thread of an event loop. Memory that was steady, has
 // doubled and is still growing reaches any limit. Other increases are no symptom.
 func (d *detector) detectUnreportedLimit(f *family) {
 	isCPUTime := f.Resource == semconv.ResourceCPU && f.Instrument == semconv.Counter && f.IsTime
@@ -48,8 +48,8 @@ func isWholeCores(coreCount float64) bool {
 	return limit-maxDeficit <= coreCount && coreCount <= limit+maxExcess
 }
 
-// isLeak reports whether memory is still growing after a steady baseline, and by more than the traffic has. The baseline
-// of a process that is warming up is not steady.
+// isLeak reports whether memory is still growing after a steady baseline, and by more than the traffic has. The
+// baseline of a process that is warming up is not steady.
 func (d *detector) isLeak(values changepoint.Series, shift *changepoint.Shift) bool {
 	const minBaselineShare, minRatio = 0.7, 1.7
 	baseline := values[shift.BaselineCells.First:shift.BaselineCells.End]
