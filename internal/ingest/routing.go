@@ -199,7 +199,8 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 	stream := &b.Metadata.Stream
 	if isJSON {
 		b.JSONBytes = int64(len(payload))
-		if payload, err = otlp.ConvertJSON(stream.Signal, payload); err != nil {
+		payload, err = otlp.ConvertJSON(stream.Signal, payload)
+		if err != nil {
 			return err
 		}
 		b.Encoding, b.Body = otlp.EncodingIdentity, payload

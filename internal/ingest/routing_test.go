@@ -41,11 +41,11 @@ func TestAnonymousBatchHasOneSourceInEveryEncoding(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		var compressed bytes.Buffer
-		writer := gzip.NewWriter(&compressed)
+		var compressedBuffer bytes.Buffer
+		writer := gzip.NewWriter(&compressedBuffer)
 		_, _ = writer.Write(payload) // A bytes.Buffer returns no error.
 		_ = writer.Close()
-		body := compressed.Bytes()
+		body := compressedBuffer.Bytes()
 		if otherHostIndex < resourceCount/2 {
 			body[len(body)-8]++ // Routing must stop before the checksum.
 		}
@@ -68,7 +68,9 @@ func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
 	self := transport.Self()
 	for index, command := range []catalog.Command{
 		{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 2}}},
-		{RegisterNode: &catalog.Node{Peer: self, Name: "a", Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion}},
+		{RegisterNode: &catalog.Node{
+			Peer: self, Name: "a", Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+		}},
 		{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {self.ID}, 1: {self.ID}}}},
 	} {
 		if result := state.Apply(uint64(index+1), catalog.EncodeCommand(command)); result.Error != nil {
@@ -90,21 +92,21 @@ func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
 	for source, isGateway := range map[string]bool{"host": false, "gateway": true} {
 		request := &Request{Tenant: "tenant", Signal: model.Logs, Source: source, Encoding: otlp.EncodingZstd}
 		request.Body = encoder.EncodeAll(payload, nil)
-		predicted, err := service.route(t.Context(), request, true)
-		if err != nil || !predicted.IsPredicted {
+		predictedBatch, err := service.route(t.Context(), request, true)
+		if err != nil || !predictedBatch.IsPredicted {
 			t.Fatalf("source=%q has no predicted route: error=%v", source, err)
 		}
-		predicted.detectRelay(payload)
-		if err := predicted.verifyRoute(payload); (err != nil) != isGateway {
+		predictedBatch.detectRelay(payload)
+		if err := predictedBatch.verifyRoute(payload); (err != nil) != isGateway {
 			t.Errorf("source=%q: verifyRoute returned error=%v", source, err)
 		}
 		exact, err := service.route(t.Context(), request, false)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if exact.Metadata.IsShared != isGateway || !isGateway && exact.Shard != predicted.Shard {
+		if exact.Metadata.IsShared != isGateway || !isGateway && exact.Shard != predictedBatch.Shard {
 			t.Errorf("source=%q: is_shared=%t, shard=%d, predicted_shard=%d",
-				source, exact.Metadata.IsShared, exact.Shard, predicted.Shard)
+				source, exact.Metadata.IsShared, exact.Shard, predictedBatch.Shard)
 		}
 	}
 }
