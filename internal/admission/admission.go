@@ -132,7 +132,7 @@ func (s *scope) Value(key any) any {
 var unlimitedScope = newScope(context.Background(), nil, Read, "")
 
 func getScope(ctx context.Context) *scope {
-	if current, found := ctx.Value(scopeKey{}).(*scope); found {
+	if current, exists := ctx.Value(scopeKey{}).(*scope); exists {
 		return current
 	}
 	return unlimitedScope
@@ -146,9 +146,9 @@ func newScope(ctx context.Context, controller *Controller, class Class, tenant s
 
 // Start returns the context of a new request. The caller must call Finish.
 func (c *Controller) Start(ctx context.Context, class Class, tenant string) (context.Context, *Request) {
-	started, parent := newScope(ctx, c, class, tenant), getScope(ctx)
-	started.slot, started.hasWorkingMemory = parent.slot, parent.hasWorkingMemory
-	return started, started.request
+	startedScope, parent := newScope(ctx, c, class, tenant), getScope(ctx)
+	startedScope.slot, startedScope.hasWorkingMemory = parent.slot, parent.hasWorkingMemory
+	return startedScope, startedScope.request
 }
 
 // StartBatch is Start for Ingest and Upload, in which the signals of a tenant also share memory fairly.

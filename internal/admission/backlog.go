@@ -17,7 +17,8 @@ const (
 	maxMemoryDelay          = 5 * time.Second
 )
 
-// CheckBacklog refuses a new request, with CodeRateLimited, if its class and tenant have a lasting backlog on this node.
+// CheckBacklog refuses a new request, with CodeRateLimited, if its class and tenant have a lasting backlog on this
+// node.
 func (r *Request) CheckBacklog() error {
 	if r.controller == nil {
 		return nil
@@ -37,7 +38,7 @@ func (r *Request) CheckBacklog() error {
 	case waitingCount >= max(backlogRequestsPerSlot*int(s.sharedSlotCount), minBacklogRequestCount) &&
 		max(slotDuration, memoryDuration) >= maxBacklogDuration:
 	case memoryCount >= slowBacklogRequestCount && memoryDelay > maxMemoryDelay:
-	// More reads would divide the guaranteed share until each of them timed out.
+	// More than slowBacklogRequestCount reads would divide guaranteedCPUPercent until each of them timed out.
 	case isPreempted && executingCount >= slowBacklogRequestCount && executingDuration >= maxBacklogDuration:
 	default:
 		return nil

@@ -68,11 +68,11 @@ type Suspension struct {
 // Suspend releases the CPU slot of ctx, if it has one, for a call that blocks: `defer admission.Suspend(ctx).Resume()`.
 // RPC calls, object store requests, waits for a cache's computation and all waits of this package do so themselves.
 func Suspend(ctx context.Context) Suspension {
-	held := getScope(ctx).slot
-	if held != nil {
-		held.request.controller.scheduler.release(held, false)
+	heldSlot := getScope(ctx).slot
+	if heldSlot != nil {
+		heldSlot.request.controller.scheduler.release(heldSlot, false)
 	}
-	return Suspension{ctx, held, held != nil && setSlotHolder(false)}
+	return Suspension{ctx, heldSlot, heldSlot != nil && setSlotHolder(false)}
 }
 
 // Resume waits for the slot again, or until the context ends. The goroutine that called Suspend calls it.
@@ -88,9 +88,9 @@ func (s Suspension) GetContext() context.Context {
 	if s.slot == nil {
 		return s.ctx
 	}
-	detached := *getScope(s.ctx)
-	detached.Context, detached.slot = s.ctx, nil
-	return &detached
+	detachedScope := *getScope(s.ctx)
+	detachedScope.Context, detachedScope.slot = s.ctx, nil
+	return &detachedScope
 }
 
 // WaitForClose waits until done is closed, with the CPU slot of ctx suspended, or returns the error of ctx.

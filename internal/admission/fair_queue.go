@@ -104,24 +104,24 @@ func (q *fairQueue) addHeld(tenant string, weight int64) {
 }
 
 // push adds a waiter. Work that has started goes ahead of its request's other work, which has allocated nothing yet.
-func (q *fairQueue) push(added *waiter, hasStarted bool) {
-	queue := q.getTenant(added.tenant)
+func (q *fairQueue) push(addedWaiter *waiter, hasStarted bool) {
+	queue := q.getTenant(addedWaiter.tenant)
 	q.waiterCount++
-	added.queuedAt, added.granted = time.Now(), make(chan struct{})
+	addedWaiter.queuedAt, addedWaiter.granted = time.Now(), make(chan struct{})
 	if queue.turns.Len() == 0 {
-		queue.waitingSince = added.queuedAt
+		queue.waitingSince = addedWaiter.queuedAt
 	}
-	request := queue.requests[added.request]
+	request := queue.requests[addedWaiter.request]
 	if request == nil {
 		if queue.requests == nil {
 			queue.requests = map[*Request]*requestQueue{}
 		}
 		request = &requestQueue{}
-		queue.requests[added.request], request.turn = request, queue.turns.PushBack(request)
+		queue.requests[addedWaiter.request], request.turn = request, queue.turns.PushBack(request)
 	}
-	added.element = request.waiters.PushBack(added)
+	addedWaiter.element = request.waiters.PushBack(addedWaiter)
 	if hasStarted {
-		request.waiters.MoveToFront(added.element)
+		request.waiters.MoveToFront(addedWaiter.element)
 	}
 }
 
@@ -151,20 +151,20 @@ func (q *fairQueue) pop(next *waiter) {
 }
 
 // remove reports whether the waiter was still in the queue.
-func (q *fairQueue) remove(removed *waiter) bool {
-	if removed.element == nil {
+func (q *fairQueue) remove(removedWaiter *waiter) bool {
+	if removedWaiter.element == nil {
 		return false
 	}
-	queue := q.tenants[removed.tenant]
-	request := queue.requests[removed.request]
-	request.waiters.Remove(removed.element)
-	removed.element = nil
+	queue := q.tenants[removedWaiter.tenant]
+	request := queue.requests[removedWaiter.request]
+	request.waiters.Remove(removedWaiter.element)
+	removedWaiter.element = nil
 	q.waiterCount--
 	if request.waiters.Len() == 0 {
 		queue.turns.Remove(request.turn)
-		delete(queue.requests, removed.request)
+		delete(queue.requests, removedWaiter.request)
 	}
-	q.addHeld(removed.tenant, 0)
+	q.addHeld(removedWaiter.tenant, 0)
 	return true
 }
 

@@ -57,10 +57,10 @@ func Hedge[Result any](
 		}
 		go func() {
 			growStack(0)
-			var finished outcome
-			defer func() { outcomes <- finished }()
-			defer RecoverPanic(&finished.err)
-			finished.result, finished.err = call(ctx, attempt)
+			var finishedOutcome outcome
+			defer func() { outcomes <- finishedOutcome }()
+			defer RecoverPanic(&finishedOutcome.err)
+			finishedOutcome.result, finishedOutcome.err = call(ctx, attempt)
 		}()
 	}
 	for startAttempt(); ; {
@@ -73,11 +73,11 @@ func Hedge[Result any](
 			default:
 				delayElapsed = time.After(options.Delay)
 			}
-		case finished := <-outcomes:
+		case finishedOutcome := <-outcomes:
 			failedCount++
-			if finished.err == nil || failedCount == options.AttemptCount || ctx.Err() != nil ||
-				(options.IsFinal != nil && options.IsFinal(finished.err) && failedCount == startedCount) {
-				return finished.result, finished.err
+			if finishedOutcome.err == nil || failedCount == options.AttemptCount || ctx.Err() != nil ||
+				(options.IsFinal != nil && options.IsFinal(finishedOutcome.err) && failedCount == startedCount) {
+				return finishedOutcome.result, finishedOutcome.err
 			}
 			if failedCount == startedCount {
 				hasProgress.Store(false)

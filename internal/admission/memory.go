@@ -65,7 +65,7 @@ func (p *memoryPool) checkLocked(request *Request, sizeBytes int64, isWorking bo
 			"narrow its time range, filter, grouping or limit", limitBytes)
 	}
 	freeBytes := min(p.getShare(policy.memoryPercent)-class.usedBytes, p.getShare(policy.poolPercent)-p.usedBytes)
-	// Dynamic thresholds: the more that a request, its tenant and its signal hold, the more they must leave free.
+	// Dynamic thresholds: the more that a request, its tenant and its signal hold, the higher headroomBytes is.
 	// However many are busy, memory remains for one that is not, and no share needs to be configured.
 	usage, headroomBytes := class.tenants[request.tenant], requestBytes/2
 	if policy.isQuery {

@@ -109,8 +109,8 @@ func TestUseMemoryLimitsConcurrency(t *testing.T) {
 				return nil
 			})
 		})
-		if elapsed := time.Since(startedAt); err != nil || elapsed != 25*time.Second {
-			t.Errorf("err=%v after elapsed=%s, expected none after 25s", err, elapsed)
+		if elapsedTime := time.Since(startedAt); err != nil || elapsedTime != 25*time.Second {
+			t.Errorf("err=%v after elapsed=%s, expected none after 25s", err, elapsedTime)
 		}
 		expectIdle(t, controller)
 	})

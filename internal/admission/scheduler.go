@@ -72,15 +72,15 @@ func newScheduler(processorCount int64) *scheduler {
 	s := &scheduler{
 		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1), origin: time.Now(),
 	}
-	// Decoding does not yield, so no tenant gets all the slots.
+	// Decoding does not yield, so a tenant gets at most 3/4 of processorCount.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
 	return s
 }
 
 func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
 
-func (s *scheduler) getSliceAge(held *slot, now time.Duration) time.Duration {
-	return now - time.Duration(held.sliceStartNanos.Load())
+func (s *scheduler) getSliceAge(heldSlot *slot, now time.Duration) time.Duration {
+	return now - time.Duration(heldSlot.sliceStartNanos.Load())
 }
 
 func (s *scheduler) hasWaiters(class Class) bool {
@@ -91,9 +91,9 @@ func (s *scheduler) hasWaiters(class Class) bool {
 
 // countSharedSlotsLocked returns the number of shared slots that class has to wait for.
 func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (count int64) {
-	for _, held := range s.holders {
-		owner := held.request.class
-		if owner != Ingest && (owner <= class || s.getSliceAge(held, now) < displacementDelay) {
+	for _, heldSlot := range s.holders {
+		owner := heldSlot.request.class
+		if owner != Ingest && (owner <= class || s.getSliceAge(heldSlot, now) < displacementDelay) {
 			count++
 		}
 	}
@@ -132,28 +132,28 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 		s.rescheduledAtNanos.Store(now)
 		defer runtime.Gosched()
 	}
-	queued, err := s.acquireOrEnqueue(target, &limits)
-	if queued == nil {
+	queuedWaiter, err := s.acquireOrEnqueue(target, &limits)
+	if queuedWaiter == nil {
 		return err
 	}
 	select {
-	case <-queued.granted:
+	case <-queuedWaiter.granted:
 		return nil
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-limits.startTimeout():
-		err = limits.newRefusal(queued.tenant, limits.Timeout)
+		err = limits.newRefusal(queuedWaiter.tenant, limits.Timeout)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.classes[target.request.class].remove(queued) {
+	if s.classes[target.request.class].remove(queuedWaiter) {
 		s.waiterCount--
 		target.isQueued = false
 	}
 	return err
 }
 
-func (s *scheduler) acquireOrEnqueue(target *slot, limits *QueueLimits) (queued *waiter, err error) {
+func (s *scheduler) acquireOrEnqueue(target *slot, limits *QueueLimits) (queuedWaiter *waiter, err error) {
 	request, now := target.request, s.getTime()
 	queue := &s.classes[request.class].fairQueue
 	s.mutex.Lock()
@@ -171,14 +171,14 @@ func (s *scheduler) acquireOrEnqueue(target *slot, limits *QueueLimits) (queued 
 	if err := limits.checkStandingDelay(queue, request.tenant); err != nil {
 		return nil, err
 	}
-	queued = &waiter{request: request, tenant: request.tenant, slot: target}
+	queuedWaiter = &waiter{request: request, tenant: request.tenant, slot: target}
 	// The push precedes the release, which would delete the tenant's position in the rotation.
-	queue.push(queued, target.hasStarted)
+	queue.push(queuedWaiter, target.hasStarted)
 	target.isQueued = true
 	s.waiterCount++
 	s.releaseLocked(target, now)
 	s.grantLocked(now)
-	return queued, nil
+	return queuedWaiter, nil
 }
 
 func (s *scheduler) holdLocked(target *slot, now time.Duration) {
@@ -195,15 +195,15 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	target.isHeld = false
 	index := slices.Index(s.holders, target)
 	s.holders = slices.Delete(s.holders, index, index+1)
-	queue, elapsed := &s.classes[target.request.class], max(s.getSliceAge(target, now), 0)
+	queue, elapsedTime := &s.classes[target.request.class], max(s.getSliceAge(target, now), 0)
 	queue.addHeld(target.request.tenant, -1)
-	queue.busyTime += elapsed
-	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+3*elapsed/time.Duration(2*s.sharedSlotCount),
+	queue.busyTime += elapsedTime
+	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+3*elapsedTime/time.Duration(2*s.sharedSlotCount),
 		now+maxSaturationLead)
 	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {
 		// The upper bound keeps time that no other class needed from counting against the guarantee later.
-		repayment := elapsed * 100 / time.Duration(percent*s.sharedSlotCount)
-		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsed-maxGuaranteedCredit), now) + repayment
+		repayment := elapsedTime * 100 / time.Duration(percent*s.sharedSlotCount)
+		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsedTime-maxGuaranteedCredit), now) + repayment
 	}
 }
 
@@ -250,10 +250,10 @@ func (s *scheduler) expireSlots() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.getTime()
-	for _, held := range slices.Clone(s.holders) {
-		if s.getSliceAge(held, now) >= slotLease {
-			s.classes[held.request.class].expiredCount++
-			s.releaseLocked(held, now)
+	for _, heldSlot := range slices.Clone(s.holders) {
+		if s.getSliceAge(heldSlot, now) >= slotLease {
+			s.classes[heldSlot.request.class].expiredCount++
+			s.releaseLocked(heldSlot, now)
 		}
 	}
 	s.isExpiryPending = false

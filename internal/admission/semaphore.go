@@ -31,13 +31,13 @@ func NewSemaphore(options SemaphoreOptions) *Semaphore {
 // Acquire waits for weight, with the CPU slot of ctx suspended. A weight above the capacity is granted alone.
 // The error is that of ctx, or CodeRateLimited.
 func (s *Semaphore) Acquire(ctx context.Context, tenant string, weight int64) error {
-	queued, err := s.acquireOrEnqueue(ctx, tenant, weight)
-	if queued == nil {
+	queuedWaiter, err := s.acquireOrEnqueue(ctx, tenant, weight)
+	if queuedWaiter == nil {
 		return err
 	}
 	defer Suspend(ctx).Resume()
 	select {
-	case <-queued.granted:
+	case <-queuedWaiter.granted:
 		return nil
 	case <-ctx.Done():
 		err = ctx.Err()
@@ -46,14 +46,16 @@ func (s *Semaphore) Acquire(ctx context.Context, tenant string, weight int64) er
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.queue.remove(queued) {
+	if !s.queue.remove(queuedWaiter) {
 		return nil
 	}
 	s.grantLocked()
 	return err
 }
 
-func (s *Semaphore) acquireOrEnqueue(ctx context.Context, tenant string, weight int64) (queued *waiter, err error) {
+func (s *Semaphore) acquireOrEnqueue(
+	ctx context.Context, tenant string, weight int64,
+) (queuedWaiter *waiter, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queue.waiterCount == 0 && s.hasCapacityLocked(weight) && s.queue.isBelowTenantLimit(tenant) {
@@ -63,10 +65,10 @@ func (s *Semaphore) acquireOrEnqueue(ctx context.Context, tenant string, weight 
 	if err := s.options.checkStandingDelay(&s.queue, tenant); err != nil {
 		return nil, err
 	}
-	queued = &waiter{request: getScope(ctx).request, tenant: tenant, weight: weight}
-	s.queue.push(queued, false)
+	queuedWaiter = &waiter{request: getScope(ctx).request, tenant: tenant, weight: weight}
+	s.queue.push(queuedWaiter, false)
 	s.grantLocked()
-	return queued, nil
+	return queuedWaiter, nil
 }
 
 // Release returns weight that tenant has acquired.
