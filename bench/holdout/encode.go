@@ -73,7 +73,8 @@ func putAttributes(attributes pcommon.Map, keysAndValues []string) {
 
 func fillResource(resource pcommon.Resource, r record) {
 	putAttributes(resource.Attributes(), []string{
-		"service.name", r.host.service.name, "service.version", r.identity.version, "host.name", r.identity.name, "cloud.availability_zone", r.host.zone,
+		"service.name", r.host.service.name, "service.version", r.identity.version, "host.name", r.identity.name,
+		"cloud.availability_zone", r.host.zone,
 	})
 }
 

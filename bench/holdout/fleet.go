@@ -17,13 +17,17 @@ type domain struct {
 }
 
 var domains = []domain{
-	{strings.Fields("player-edge manifest drm-license transcoder subtitles recommender watch-history ad-stitcher thumbnails entitlements cdn-steering playlists ratings encoder-farm profiles"),
+	{strings.Fields("player-edge manifest drm-license transcoder subtitles recommender watch-history ad-stitcher " +
+		"thumbnails entitlements cdn-steering playlists ratings encoder-farm profiles"),
 		"device.platform", strings.Fields("roku tizen webos android ios")},
-	{strings.Fields("ClinicPortal Scheduling LabResults Pharmacy Imaging Triage Referrals Consent PatientIndex Claims Formulary Vitals Discharge BedBoard Allergies"),
+	{strings.Fields("ClinicPortal Scheduling LabResults Pharmacy Imaging Triage Referrals Consent PatientIndex " +
+		"Claims Formulary Vitals Discharge BedBoard Allergies"),
 		"facility", strings.Fields("north-wing st-anne riverside mobile-unit eastgate childrens oncology")},
-	{strings.Fields("dispatch_api route_planner geocoder eta fleet_state customs tariffs label_printer depot_sync tracking manifests driver_app slots fuel proof_of_delivery"),
+	{strings.Fields("dispatch_api route_planner geocoder eta fleet_state customs tariffs label_printer depot_sync " +
+		"tracking manifests driver_app slots fuel proof_of_delivery"),
 		"carrier.code", strings.Fields("DHX UPX FDX PNL")},
-	{strings.Fields("lobby matchmaker leaderboard loot guilds chat anticheat replay presence quests shards avatars seasons mailbox telemetry-relay"),
+	{strings.Fields("lobby matchmaker leaderboard loot guilds chat anticheat replay presence quests shards avatars " +
+		"seasons mailbox telemetry-relay"),
 		"game.mode", strings.Fields("ranked casual arena coop raid tutorial duel custom")},
 }
 
@@ -35,8 +39,10 @@ type metricNames struct {
 }
 
 var metricConventions = []metricNames{
-	{"rpc.server.calls", "rpc.server.duration", "system.cpu.utilization", "jvm.memory.used", "db.client.connections.usage", "outbox.backlog", 1, 1 << 20, false},
-	{"handled_total", "handler_seconds", "process_cpu_seconds_total", "process_resident_memory_bytes", "hikaricp_connections_active", "consumer_lag_messages", 1, 1 << 20, true},
+	{"rpc.server.calls", "rpc.server.duration", "system.cpu.utilization", "jvm.memory.used",
+		"db.client.connections.usage", "outbox.backlog", 1, 1 << 20, false},
+	{"handled_total", "handler_seconds", "process_cpu_seconds_total", "process_resident_memory_bytes",
+		"hikaricp_connections_active", "consumer_lag_messages", 1, 1 << 20, true},
 	{"app.hits", "app.elapsed", "node.cpu.pct", "runtime.heap_mb", "workers.pool.busy", "jobs.waiting", 100, 1, false},
 }
 
@@ -111,19 +117,24 @@ func buildFleet(random *rand.Rand) *fleet {
 		s := &service{
 			name: name, version: fmt.Sprintf("r%d", build), nextVersion: fmt.Sprintf("r%d", build+1),
 			latency:      scaleDuration(time.Millisecond, drawLogUniform(random, 2, 60)),
-			latencySigma: drawUniform(random, 0.15, 0.7), errorRate: pickElement(random, []float64{0, 0, 0.001, 0.003, 0.01}),
-			cpu: drawUniform(random, 0.1, 0.4), memoryMebibytes: drawUniform(random, 200, 900),
+			latencySigma: drawUniform(random, 0.15, 0.7),
+			errorRate:    pickElement(random, []float64{0, 0, 0.001, 0.003, 0.01}),
+			cpu:          drawUniform(random, 0.1, 0.4), memoryMebibytes: drawUniform(random, 200, 900),
 		}
 		f.growHosts(random, s, 1+random.IntN(8))
 		if index > 0 {
 			s.parent = pickElement(random, f.services)
-			s.parent.calls = append(s.parent.calls, call{callee: s, probability: pickElement(random, []float64{1, 1, 1, 0.8, 0.6})})
+			s.parent.calls = append(s.parent.calls,
+				call{callee: s, probability: pickElement(random, []float64{1, 1, 1, 0.8, 0.6})})
 			if other := pickElement(random, f.services); other != s.parent && random.Float64() < 0.25 {
 				other.calls = append(other.calls, call{callee: s, probability: 0.4})
 			}
 		}
 		if random.Float64() < 0.25 {
-			s.calls = append(s.calls, call{dependency: &dependency{strings.ToLower(name) + "-kv.internal", "server.address", time.Millisecond}, probability: 1})
+			s.calls = append(s.calls, call{
+				dependency:  &dependency{strings.ToLower(name) + "-kv.internal", "server.address", time.Millisecond},
+				probability: 1,
+			})
 		}
 		f.services = append(f.services, s)
 	}

@@ -110,11 +110,15 @@ func sendAndInvestigate(client tenantClient, c *incident, streams []*stream, isD
 
 func printMiss(c *incident, result *investigation, o outcome) {
 	text := &strings.Builder{}
-	fmt.Fprintf(text, "MISS %s rate=%.0f window=%s onset=%.0fs offset=%s headers=%s single_source=%t client_spans=%t peers=%t metrics=%t logs=%t late=%s variations=%v\n  expected=%v",
-		c.tenant, c.requestRate, c.current.End.Sub(c.current.Start), c.onset.Sub(c.current.Start).Seconds(), c.current.Start.Sub(c.baseline.Start),
-		c.headerMode, c.isSingleSource, c.hasClientSpans, c.hasPeerAttributes, c.hasMetrics, c.hasLogs, c.lateSignal, c.variations, c.expected)
+	fmt.Fprintf(text, "MISS %s rate=%.0f window=%s onset=%.0fs offset=%s headers=%s single_source=%t client_spans=%t "+
+		"peers=%t metrics=%t logs=%t late=%s variations=%v\n  expected=%v",
+		c.tenant, c.requestRate, c.current.End.Sub(c.current.Start), c.onset.Sub(c.current.Start).Seconds(),
+		c.current.Start.Sub(c.baseline.Start),
+		c.headerMode, c.isSingleSource, c.hasClientSpans, c.hasPeerAttributes, c.hasMetrics, c.hasLogs, c.lateSignal,
+		c.variations, c.expected)
 	for _, f := range c.faults {
-		fmt.Fprintf(text, " (error_rate=%.2f latency=%s resource=%s)", f.errorRate, f.addedLatency.Round(time.Millisecond), f.resource)
+		fmt.Fprintf(text, " (error_rate=%.2f latency=%s resource=%s)",
+			f.errorRate, f.addedLatency.Round(time.Millisecond), f.resource)
 	}
 	text.WriteString("\n  verdict=" + result.Verdict)
 	for _, actual := range result.Causes[:min(3, len(result.Causes))] {
@@ -127,7 +131,8 @@ func printMiss(c *incident, result *investigation, o outcome) {
 }
 
 func printOutcomes(outcomes [][]outcome) {
-	fmt.Println("| Scenario | Cases | Top-1 (control: no_anomaly) | Top-3 (control: no cause) | Cases with violations |\n|---|---|---|---|---|")
+	fmt.Println("| Scenario | Cases | Top-1 (control: no_anomaly) | Top-3 (control: no cause) | Cases with " +
+		"violations |\n|---|---|---|---|---|")
 	var incidents, controls []outcome
 	for index, s := range scenarios {
 		printRow(s.name, outcomes[index])

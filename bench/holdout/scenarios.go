@@ -97,7 +97,9 @@ func buildIncident(s scenario, seed uint64, variationRate float64, anchor time.T
 	length := time.Duration(drawLogUniform(random, 30, min(600, maxWindowRequests/c.requestRate))) * time.Second
 	end := anchor.Add(-trailingMargin - time.Duration(random.IntN(60_000))*time.Millisecond)
 	c.current = window{end.Add(-length), end}
-	offset := pickElement(random, []time.Duration{length, length, length, time.Hour, 5 * time.Hour, 24 * time.Hour, 7 * 24 * time.Hour, 21 * 24 * time.Hour})
+	offset := pickElement(random, []time.Duration{
+		length, length, length, time.Hour, 5 * time.Hour, 24 * time.Hour, 7 * 24 * time.Hour, 21 * 24 * time.Hour,
+	})
 	c.baseline = window{c.current.Start.Add(-offset), end.Add(-offset)}
 	if offset > length {
 		c.baselineRateRatio = drawUniform(random, 0.8, 1.25)
@@ -221,8 +223,12 @@ func (c *incident) addTrafficSurge() {
 	if c.random.IntN(2) == 0 {
 		c.target = c.services[0]
 	}
-	c.faults = append(c.faults, fault{service: c.target, addedLatency: 3 * c.target.latency, errorRate: pickElement(c.random, []float64{0, 0.08})})
-	c.expected = append(c.expected, expectedCause{Services: []string{c.services[0].name, c.target.name}, Kinds: []string{"traffic"}})
+	c.faults = append(c.faults, fault{
+		service: c.target, addedLatency: 3 * c.target.latency, errorRate: pickElement(c.random, []float64{0, 0.08}),
+	})
+	c.expected = append(c.expected, expectedCause{
+		Services: []string{c.services[0].name, c.target.name}, Kinds: []string{"traffic"},
+	})
 }
 
 func (c *incident) addLogFault() {
@@ -246,7 +252,8 @@ func (c *incident) addMetricFault() {
 }
 
 func (c *incident) pickOtherService() *service {
-	return pickElement(c.random, slices.DeleteFunc(slices.Clone(c.services[1:]), func(s *service) bool { return s == c.target }))
+	return pickElement(c.random,
+		slices.DeleteFunc(slices.Clone(c.services[1:]), func(s *service) bool { return s == c.target }))
 }
 
 func (c *incident) addTwoFaults() {

@@ -40,7 +40,8 @@ type outcome struct {
 
 func runInvestigation(client tenantClient, c *incident, commitTokens []string) (*investigation, error) {
 	var snapshot struct{ ID string }
-	if _, err := client.postJSON("/api/v1/snapshots", map[string]any{"commit_tokens": commitTokens}, &snapshot); err != nil {
+	if _, err := client.postJSON("/api/v1/snapshots", map[string]any{"commit_tokens": commitTokens},
+		&snapshot); err != nil {
 		return nil, err
 	}
 	request := map[string]any{"current": c.current, "baseline": c.baseline, "snapshot": snapshot.ID}
@@ -95,7 +96,8 @@ func checkCauses(client tenantClient, c *incident, result *investigation) (viola
 			var replay struct{ Rows []any }
 			_, err := client.postJSON("/api/v1/query", evidence.Query, &replay)
 			if err != nil || len(replay.Rows) == 0 || !reflect.DeepEqual(replay.Rows, evidence.Rows) {
-				violations = append(violations, fmt.Sprintf("evidence is empty or differs on replay: query=%s error=%v", evidence.Query, err))
+				violations = append(violations,
+					fmt.Sprintf("evidence is empty or differs on replay: query=%s error=%v", evidence.Query, err))
 			}
 		}
 	}

@@ -42,9 +42,11 @@ func (c tenantClient) postBody(path string, header http.Header, body []byte) ([]
 		if err != nil || response.StatusCode < http.StatusMultipleChoices {
 			return responseBody, response.Header, err
 		}
-		isRetryable := response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable
+		isRetryable := response.StatusCode == http.StatusTooManyRequests ||
+			response.StatusCode == http.StatusServiceUnavailable
 		if !isRetryable || attempt == maxAttempts {
-			return nil, nil, fmt.Errorf("POST path=%s tenant=%s: status=%d body=%q", path, c.tenant, response.StatusCode, responseBody)
+			return nil, nil, fmt.Errorf("POST path=%s tenant=%s: status=%d body=%q",
+				path, c.tenant, response.StatusCode, responseBody)
 		}
 		time.Sleep(time.Second)
 	}
@@ -90,7 +92,8 @@ func buildStreams(c *incident, records map[string][]record) []*stream {
 	var cutTimes []time.Time
 	for _, segment := range c.listSegments() {
 		for index := range batchesPerSegment {
-			cutTimes = append(cutTimes, segment.End.Add(-segment.End.Sub(segment.Start)*time.Duration(index)/batchesPerSegment))
+			cutTimes = append(cutTimes,
+				segment.End.Add(-segment.End.Sub(segment.Start)*time.Duration(index)/batchesPerSegment))
 		}
 	}
 	if c.lateSignal != "" {
@@ -118,7 +121,9 @@ func buildStreams(c *incident, records map[string][]record) []*stream {
 // sendBatches sends the batches of s that end at or before through.
 func (s *stream) sendBatches(client tenantClient, headerMode string, through time.Time) error {
 	for ; len(s.cutTimes) > 0 && !s.cutTimes[0].After(through); s.cutTimes = s.cutTimes[1:] {
-		count, _ := slices.BinarySearchFunc(s.records, s.cutTimes[0], func(r record, cut time.Time) int { return r.time.Compare(cut) })
+		count, _ := slices.BinarySearchFunc(s.records, s.cutTimes[0], func(r record, cut time.Time) int {
+			return r.time.Compare(cut)
+		})
 		if count == 0 && headerMode == "none" {
 			continue
 		}

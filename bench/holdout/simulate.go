@@ -69,8 +69,12 @@ func (c *incident) listSegments() []window {
 func simulateIncident(c *incident) map[string][]record {
 	s := &simulation{c, map[string][]record{}}
 	for _, segment := range c.listSegments() {
-		for at := segment.Start; at.Before(segment.End); at = at.Add(scaleDuration(time.Second, c.random.ExpFloat64()/c.requestRate/c.getLoadFactor(at))) {
-			r := request{operation: pickElement(c.random, operations), attributeValue: pickElement(c.random, c.domain.attributeValues)}
+		for at := segment.Start; at.Before(segment.End); at = at.Add(
+			scaleDuration(time.Second, c.random.ExpFloat64()/c.requestRate/c.getLoadFactor(at))) {
+			r := request{
+				operation:      pickElement(c.random, operations),
+				attributeValue: pickElement(c.random, c.domain.attributeValues),
+			}
 			binary.BigEndian.PutUint64(r.traceID[:], c.random.Uint64())
 			binary.BigEndian.PutUint64(r.traceID[8:], c.random.Uint64())
 			s.serveRequest(c.services[0], r, pcommon.SpanID{}, at)
@@ -88,10 +92,13 @@ func simulateIncident(c *incident) map[string][]record {
 	for _, service := range c.services {
 		for _, h := range service.hosts {
 			if !h.upgradeTime.IsZero() {
-				s.addLog(h, h.upgradeTime, request{}, plog.SeverityNumberInfo, "booted build "+service.nextVersion+", accepting connections")
+				s.addLog(h, h.upgradeTime, request{}, plog.SeverityNumberInfo,
+					"booted build "+service.nextVersion+", accepting connections")
 				if c.hasVariation(startupWarnings) {
-					s.addLog(h, h.upgradeTime, request{}, plog.SeverityNumberWarn, "option legacy_codec is obsolete and was ignored")
-					s.addLog(h, h.upgradeTime.Add(time.Second), request{}, plog.SeverityNumberWarn, "cache snapshot not found, starting cold")
+					s.addLog(h, h.upgradeTime, request{}, plog.SeverityNumberWarn,
+						"option legacy_codec is obsolete and was ignored")
+					s.addLog(h, h.upgradeTime.Add(time.Second), request{}, plog.SeverityNumberWarn,
+						"cache snapshot not found, starting cold")
 				}
 			}
 			if c.hasMetrics {
@@ -122,7 +129,8 @@ func (s *simulation) finishRecords(signal string) {
 		})
 	}
 	s.records[signal] = slices.DeleteFunc(s.records[signal], func(r record) bool {
-		return signal == "traces" && (s.hasVariation(noTraces) || (s.hasVariation(sampledTraces) && r.traceID[0]%4 != 0))
+		return signal == "traces" &&
+			(s.hasVariation(noTraces) || (s.hasVariation(sampledTraces) && r.traceID[0]%4 != 0))
 	})
 	s.sortRecords(signal)
 }
@@ -148,7 +156,8 @@ func (c *incident) getLoadFactor(at time.Time) float64 {
 // findFault returns the fault that applies to h, or to its call of d, or the zero fault.
 func (c *incident) findFault(h *host, d *dependency, attributeValue string, at time.Time) fault {
 	for _, f := range c.faults {
-		isMatch := !at.Before(c.onset) && !c.isFaultOver(at) && f.dependency == d && (d != nil || f.service == nil || f.service == h.service) &&
+		isMatch := !at.Before(c.onset) && !c.isFaultOver(at) && f.dependency == d &&
+			(d != nil || f.service == nil || f.service == h.service) &&
 			(f.host == nil || f.host == h) && (f.zone == "" || f.zone == h.zone) &&
 			(f.attributeValue == "" || f.attributeValue == attributeValue) && (!f.isUpgradedOnly || h.isUpgraded(at))
 		if isMatch {
@@ -166,7 +175,9 @@ func (s *simulation) drawLatency(median time.Duration, sigma float64, f fault) t
 	return latency + scaleDuration(f.addedLatency, drawUniform(s.random, 0.6, 1.4))
 }
 
-func (s *simulation) startSpan(h *host, r request, parentID pcommon.SpanID, kind ptrace.SpanKind, name string, at time.Time) record {
+func (s *simulation) startSpan(
+	h *host, r request, parentID pcommon.SpanID, kind ptrace.SpanKind, name string, at time.Time,
+) record {
 	span := record{host: h, traceID: r.traceID, parentID: parentID, kind: kind, text: name, start: at}
 	binary.BigEndian.PutUint64(span.spanID[:], s.random.Uint64()|1)
 	return span
@@ -174,7 +185,8 @@ func (s *simulation) startSpan(h *host, r request, parentID pcommon.SpanID, kind
 
 func (s *simulation) addLog(h *host, at time.Time, r request, severity plog.SeverityNumber, body string) {
 	if s.hasLogs {
-		s.records["logs"] = append(s.records["logs"], record{time: at, host: h, traceID: r.traceID, severity: severity, text: body})
+		s.records["logs"] = append(s.records["logs"],
+			record{time: at, host: h, traceID: r.traceID, severity: severity, text: body})
 	}
 }
 
@@ -186,11 +198,14 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 		return at.Add(time.Millisecond), true
 	}
 	span := s.startSpan(h, r, parentID, ptrace.SpanKindServer, callee.name+"/"+r.operation, at)
-	span.attributes = []string{s.domain.attributeKey, r.attributeValue, "caller.ref", fmt.Sprintf("u%d", s.random.IntN(5000))}
+	span.attributes = []string{
+		s.domain.attributeKey, r.attributeValue, "caller.ref", fmt.Sprintf("u%d", s.random.IntN(5000)),
+	}
 	if s.hasVariation(entryAttribute) && callee != s.services[0] && callee != s.target {
 		span.attributes = span.attributes[2:]
 	}
-	at = at.Add(s.drawLatency(scaleDuration(callee.latency, h.latencyFactor*float64(len(r.operation))/6), callee.latencySigma, f) + s.getExtraLatency(h, at))
+	at = at.Add(s.drawLatency(scaleDuration(callee.latency, h.latencyFactor*float64(len(r.operation))/6),
+		callee.latencySigma, f) + s.getExtraLatency(h, at))
 	if s.hasVariation(internalSpans) {
 		inner := s.startSpan(h, r, span.spanID, ptrace.SpanKindInternal, "Controller.run", span.start)
 		inner.time, inner.isFailed = s.executeCalls(h, r, inner.spanID, at)
@@ -200,7 +215,8 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 		at, span.isFailed = s.executeCalls(h, r, span.spanID, at)
 	}
 	if span.isFailed {
-		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("giving up on %s: downstream answered badly after %d ms", r.operation, at.Sub(span.start).Milliseconds()))
+		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf(
+			"giving up on %s: downstream answered badly after %d ms", r.operation, at.Sub(span.start).Milliseconds()))
 	}
 	errorRate := callee.errorRate
 	if s.hasVariation(chronicOutliers) && callee == s.target && r.attributeValue == s.domain.attributeValues[0] {
@@ -212,19 +228,24 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 	}
 	if !span.isFailed && s.random.Float64() < f.errorRate {
 		span.isFailed = true
-		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("could not finish job %x: unexpected state", s.random.Uint32()))
+		s.addLog(h, at, r, plog.SeverityNumberError,
+			fmt.Sprintf("could not finish job %x: unexpected state", s.random.Uint32()))
 	}
 	switch draw := s.random.Float64(); {
 	case draw < f.logRate && s.hasVariation(warningLogs):
 		s.addLog(h, at, r, plog.SeverityNumberWarn, fmt.Sprintf("serving defaults for entry %d", s.random.IntN(1e6)))
 	case draw < f.logRate:
-		s.addLog(h, at, r, plog.SeverityNumberError, fmt.Sprintf("audit entry %d discarded, checksum differs", s.random.IntN(1e6)))
+		s.addLog(h, at, r, plog.SeverityNumberError,
+			fmt.Sprintf("audit entry %d discarded, checksum differs", s.random.IntN(1e6)))
 	case draw > 0.99:
-		s.addLog(h, at, r, plog.SeverityNumberWarn, fmt.Sprintf("client u%d uses a deprecated field", s.random.IntN(5000)))
+		s.addLog(h, at, r, plog.SeverityNumberWarn,
+			fmt.Sprintf("client u%d uses a deprecated field", s.random.IntN(5000)))
 	case draw > 0.7 && h.isUpgraded(at):
-		s.addLog(h, at, r, plog.SeverityNumberInfo, fmt.Sprintf("op=%s outcome=done elapsed=%dms", r.operation, at.Sub(span.start).Milliseconds()))
+		s.addLog(h, at, r, plog.SeverityNumberInfo,
+			fmt.Sprintf("op=%s outcome=done elapsed=%dms", r.operation, at.Sub(span.start).Milliseconds()))
 	case draw > 0.7:
-		s.addLog(h, at, r, plog.SeverityNumberInfo, fmt.Sprintf("%s took %d ms", r.operation, at.Sub(span.start).Milliseconds()))
+		s.addLog(h, at, r, plog.SeverityNumberInfo,
+			fmt.Sprintf("%s took %d ms", r.operation, at.Sub(span.start).Milliseconds()))
 	}
 	span.time = at
 	s.records["traces"] = append(s.records["traces"], span)
@@ -232,7 +253,9 @@ func (s *simulation) serveRequest(callee *service, r request, parentID pcommon.S
 }
 
 // executeCalls simulates the calls of one request to h until one fails.
-func (s *simulation) executeCalls(h *host, r request, parentID pcommon.SpanID, start time.Time) (end time.Time, isFailed bool) {
+func (s *simulation) executeCalls(
+	h *host, r request, parentID pcommon.SpanID, start time.Time,
+) (end time.Time, isFailed bool) {
 	end = start
 	for _, c := range h.service.calls {
 		if (isFailed && !s.hasVariation(parallelCalls)) || s.random.Float64() >= c.probability {
@@ -242,7 +265,8 @@ func (s *simulation) executeCalls(h *host, r request, parentID pcommon.SpanID, s
 			start = end
 		}
 		callEnd, isCallFailed := s.executeCall(h, c, r, parentID, start)
-		for attempt := 1; isCallFailed && attempt < 3 && s.hasVariation(retriedCalls) && c.callee == s.target && s.hasClientSpans; attempt++ {
+		for attempt := 1; isCallFailed && attempt < 3 && s.hasVariation(retriedCalls) && c.callee == s.target &&
+			s.hasClientSpans; attempt++ {
 			callEnd, isCallFailed = s.executeCall(h, c, r, parentID, callEnd.Add(2*time.Millisecond))
 		}
 		if callEnd.After(end) {
@@ -287,7 +311,8 @@ func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration)
 	buckets := make([]uint64, len(histogramBounds)+1)
 	start := s.baseline.Start.Add(-time.Hour)
 	for _, segment := range s.listSegments() {
-		for at := segment.Start.Add(scaleDuration(interval, s.random.Float64())); at.Before(segment.End); at = at.Add(interval) {
+		for at := segment.Start.Add(
+			scaleDuration(interval, s.random.Float64())); at.Before(segment.End); at = at.Add(interval) {
 			if h.isUpgraded(at) && start.Before(h.upgradeTime) {
 				start, successCount, failureCount, durationSum, cpuSeconds = h.upgradeTime, 0, 0, 0, 0
 				clear(buckets)
@@ -312,7 +337,7 @@ func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration)
 			cpu := min(1, h.service.cpu*(0.5+0.5*load)*drawUniform(s.random, 0.8, 1.2))
 			memory := h.service.memoryMebibytes * h.latencyFactor * drawUniform(s.random, 0.93, 1.07)
 			pool, backlog := min(50, math.Round(load*drawUniform(s.random, 2, 9))), float64(s.random.IntN(12))
-			if s.hasVariation(victimPools) {
+			if s.hasVariation(callerPools) {
 				// By Little's law, the mean number of requests in flight is their total duration per second.
 				usual := s.requestRate * h.service.getTypicalLatency().Seconds() / float64(len(h.service.hosts))
 				pool = min(50, math.Round(2+5*(durationSum-previousSum)/interval.Seconds()/max(usual, 0.01)))
@@ -340,8 +365,10 @@ func (s *simulation) scrapeHost(h *host, spans []record, interval time.Duration)
 				cpu = cpuSeconds
 			}
 			for _, point := range []record{
-				{text: names.requests, value: successCount, isCounter: true, attributes: []string{"outcome", "success"}},
-				{text: names.requests, value: failureCount, isCounter: true, attributes: []string{"outcome", "failure"}},
+				{text: names.requests, value: successCount, isCounter: true,
+					attributes: []string{"outcome", "success"}},
+				{text: names.requests, value: failureCount, isCounter: true,
+					attributes: []string{"outcome", "failure"}},
 				{text: names.duration, value: durationSum, buckets: slices.Clone(buckets)},
 				{text: names.cpu, value: cpu * names.cpuScale, isCounter: names.isCPUCounter},
 				{text: names.memory, value: math.Round(memory * names.memoryScale)},
