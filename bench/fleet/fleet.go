@@ -41,20 +41,20 @@ type server struct {
 // runScenarios runs all scenarios concurrently, each on its own fleet and in its own tenant.
 func (p programPaths) runScenarios(ctx context.Context, scenarios []scenario, scores *scorer) error {
 	// All fleets start before any has traffic, so that their startup disturbs no baseline.
-	var started, finished sync.WaitGroup
-	started.Add(len(scenarios))
+	var startedGroup, finishedGroup sync.WaitGroup
+	startedGroup.Add(len(scenarios))
 	failures := make([]error, len(scenarios))
 	for index, current := range scenarios {
-		finished.Go(func() {
+		finishedGroup.Go(func() {
 			f := &fleet{
 				programs: p, directory: filepath.Join(scores.outputDirectory, current.name),
 				servers: map[string]*server{},
 			}
 			defer f.stop()
 			proxy, err := f.start(ctx, scores.url, current.name)
-			started.Done()
+			startedGroup.Done()
 			if err == nil {
-				started.Wait()
+				startedGroup.Wait()
 				err = f.runScenario(ctx, current, proxy, scores)
 			}
 			if err != nil {
@@ -63,7 +63,7 @@ func (p programPaths) runScenarios(ctx context.Context, scenarios []scenario, sc
 			}
 		})
 	}
-	finished.Wait()
+	finishedGroup.Wait()
 	return errors.Join(failures...)
 }
 
@@ -130,10 +130,11 @@ func (f *fleet) runScenario(ctx context.Context, current scenario, proxy *record
 // getServer returns the server with this host name. The first call assigns its port.
 func (f *fleet) getServer(host string) *server {
 	if f.servers[host] == nil {
-		added := &server{port: f.nextPort}
-		added.Name, added.LogFile, added.OnExit = host, filepath.Join(f.directory, host+".log"), logExit
-		f.servers[host] = added
-		f.cleanups = append(f.cleanups, func() { added.Stop(stopTimeout) })
+		addedServer := &server{port: f.nextPort}
+		addedServer.Name, addedServer.LogFile, addedServer.OnExit = host, filepath.Join(f.directory,
+			host+".log"), logExit
+		f.servers[host] = addedServer
+		f.cleanups = append(f.cleanups, func() { addedServer.Stop(stopTimeout) })
 		f.nextPort++
 	}
 	return f.servers[host]

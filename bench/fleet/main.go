@@ -97,11 +97,13 @@ func selectScenarios(pattern string) ([]scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--scenarios: %w", err)
 	}
-	selected := slices.DeleteFunc(listScenarios(), func(s scenario) bool { return !expression.MatchString(s.name) })
-	if len(selected) == 0 {
+	selectedScenarios := slices.DeleteFunc(listScenarios(), func(s scenario) bool {
+		return !expression.MatchString(s.name)
+	})
+	if len(selectedScenarios) == 0 {
 		return nil, fmt.Errorf("--scenarios=%q matches no scenario", pattern)
 	}
-	return selected, nil
+	return selectedScenarios, nil
 }
 
 func createOutputDirectory(path string) (string, error) {

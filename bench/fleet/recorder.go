@@ -67,15 +67,15 @@ func (r *recorder) forwardRequest(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	received := event{Path: request.URL.Path, Header: request.Header, Body: body}
-	response, err := received.sendRequest(request.Context(), r.clusterURL, r.tenant)
+	receivedEvent := event{Path: request.URL.Path, Header: request.Header, Body: body}
+	response, err := receivedEvent.sendRequest(request.Context(), r.clusterURL, r.tenant)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
-		log.Printf("%s: path=%s got status=%d", r.tenant, received.Path, response.StatusCode)
-	} else if err := r.appendEvent(received); err != nil {
+		log.Printf("%s: path=%s got status=%d", r.tenant, receivedEvent.Path, response.StatusCode)
+	} else if err := r.appendEvent(receivedEvent); err != nil {
 		return err
 	}
 	maps.Copy(writer.Header(), response.Header)
@@ -84,11 +84,11 @@ func (r *recorder) forwardRequest(writer http.ResponseWriter, request *http.Requ
 	return err
 }
 
-func (r *recorder) appendEvent(added event) error {
+func (r *recorder) appendEvent(addedEvent event) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	added.Time = time.Now()
-	return r.encoder.Encode(added)
+	addedEvent.Time = time.Now()
+	return r.encoder.Encode(addedEvent)
 }
 
 func (r *recorder) close() {

@@ -114,21 +114,23 @@ func sendHistory(ctx context.Context, events []event, offset time.Duration, clus
 	return nil
 }
 
-func sendShiftedRequest(ctx context.Context, recorded event, offset time.Duration, clusterURL, tenant string) error {
-	shifted, err := shiftRequest(recorded, offset)
+func sendShiftedRequest(
+	ctx context.Context, recordedEvent event, offset time.Duration, clusterURL, tenant string,
+) error {
+	shiftedEvent, err := shiftRequest(recordedEvent, offset)
 	if err != nil {
 		return err
 	}
 	// A history arrives much faster than it was recorded, so the cluster may throttle it.
 	return retryUntilSuccess(ctx, func() error {
-		response, err := shifted.sendRequest(ctx, clusterURL, tenant)
+		response, err := shiftedEvent.sendRequest(ctx, clusterURL, tenant)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		if response.StatusCode >= http.StatusMultipleChoices {
-			return fmt.Errorf("path=%s got status=%d: %q", recorded.Path, response.StatusCode, body)
+			return fmt.Errorf("path=%s got status=%d: %q", recordedEvent.Path, response.StatusCode, body)
 		}
 		return err
 	})

@@ -27,14 +27,15 @@ func writeReport(output io.Writer, checks []check) error {
 	})
 	rows, groups := map[string]string{}, map[string][]grade{}
 	var healthyGrades []grade
-	for _, completed := range checks {
-		if completed.scenario.expected == nil {
-			healthyGrades = append(healthyGrades, completed.grade)
+	for _, completedCheck := range checks {
+		if completedCheck.scenario.expected == nil {
+			healthyGrades = append(healthyGrades, completedCheck.grade)
 			continue
 		}
-		rows[completed.scenario.name] += fmt.Sprintf("\t+%s %s: %s", completed.delay, completed.scope, completed.grade)
-		group := fmt.Sprintf("%s faults at +%s", completed.scenario.getSetName(), completed.delay)
-		groups[group] = append(groups[group], completed.grade)
+		rows[completedCheck.scenario.name] += fmt.Sprintf("\t+%s %s: %s", completedCheck.delay, completedCheck.scope,
+			completedCheck.grade)
+		group := fmt.Sprintf("%s faults at +%s", completedCheck.scenario.getSetName(), completedCheck.delay)
+		groups[group] = append(groups[group], completedCheck.grade)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
@@ -59,15 +60,16 @@ func writeReport(output io.Writer, checks []check) error {
 	return errors.Join(failures...)
 }
 
-// writeShare writes and returns the percentage of grades that are among selected.
-func writeShare(output io.Writer, title string, grades []grade, selected ...grade) float64 {
+// writeShare writes and returns the percentage of grades that are among selectedGrades.
+func writeShare(output io.Writer, title string, grades []grade, selectedGrades ...grade) float64 {
 	selectedCount := 0
 	for _, actual := range grades {
-		if slices.Contains(selected, actual) {
+		if slices.Contains(selectedGrades, actual) {
 			selectedCount++
 		}
 	}
 	percent := 100 * float64(selectedCount) / float64(len(grades))
-	fmt.Fprintf(output, "%s: %v in %d of %d checks (%.1f%%)\n", title, selected, selectedCount, len(grades), percent)
+	fmt.Fprintf(output, "%s: %v in %d of %d checks (%.1f%%)\n",
+		title, selectedGrades, selectedCount, len(grades), percent)
 	return percent
 }

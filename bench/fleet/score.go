@@ -84,20 +84,20 @@ func (s *scorer) runChecks(ctx context.Context, current scenario, tenant string,
 	}
 	for _, arguments := range [][]string{{entryService}, nil} {
 		scope := cmp.Or(append(arguments, "fleet")...)
-		completed := check{scenario: current, delay: delay, scope: scope, grade: gradeError}
+		completedCheck := check{scenario: current, delay: delay, scope: scope, grade: gradeError}
 		result, err := s.runInvestigation(ctx, tenant, arguments)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		description := fmt.Sprint(err)
 		if err == nil {
-			completed.grade, description = gradeResult(result, current.expected), describeResult(result)
+			completedCheck.grade, description = gradeResult(result, current.expected), describeResult(result)
 		}
-		log.Printf("%s +%s %s: %s: %s", current.name, delay, completed.scope, completed.grade, description)
+		log.Printf("%s +%s %s: %s: %s", current.name, delay, completedCheck.scope, completedCheck.grade, description)
 		s.mutex.Lock()
-		s.checks = append(s.checks, completed)
+		s.checks = append(s.checks, completedCheck)
 		s.mutex.Unlock()
-		fileName := fmt.Sprintf("result-%04.0f-%s.json", delay.Seconds(), completed.scope)
+		fileName := fmt.Sprintf("result-%04.0f-%s.json", delay.Seconds(), completedCheck.scope)
 		if err := os.WriteFile(filepath.Join(directory, fileName), result.Body, 0o644); err != nil {
 			return err
 		}

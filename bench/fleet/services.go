@@ -55,12 +55,12 @@ type settings struct {
 func (s *settings) publishChange(change func(*settings)) error {
 	s.mutex.Lock()
 	change(s)
-	encoded, err := json.Marshal(s)
+	data, err := json.Marshal(s)
 	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(s.path, encoded, 0o644)
+	return renameio.WriteFile(s.path, data, 0o644)
 }
 
 func (s *settings) pickPort(service string) int {

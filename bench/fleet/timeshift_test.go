@@ -25,11 +25,11 @@ func TestShiftTimestamps(t *testing.T) {
 			if err := protojson.Unmarshal([]byte(text), message); err != nil {
 				t.Fatal(err)
 			}
-			encoded, err := proto.Marshal(message)
+			data, err := proto.Marshal(message)
 			if err != nil {
 				t.Fatal(err)
 			}
-			return encoded
+			return data
 		}
 	}
 	for path, encodeRequest := range map[string]func(time.Time) []byte{
