@@ -83,7 +83,7 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 	length := int64(drawElement(random, size.windows))
 	start := day.Add(-24*time.Hour).UnixNano() + random.Int64N(int64(20*time.Hour/time.Second))*int64(time.Second)
 	onset := start + random.Int64N(length/3)
-	// A leak takes minutes to have an effect.
+	// ScenarioMemoryLeak takes minutes to have an effect.
 	if size.hasLateOnset && random.IntN(2) == 0 && scenario != loadgen.ScenarioMemoryLeak {
 		onset = start + length - int64(skewDelay) + random.Int64N(int64(snapshotDelay))
 	}
@@ -108,7 +108,9 @@ func planCase(scenario loadgen.Scenario, seed uint64, size fleetSize, day time.T
 }
 
 // load sends the batches that a snapshot just after the current window has, and returns those that lag holds back.
-func (c *generatedCase) load(ctx context.Context, target store, lag loadgen.Lag) (held []loadgen.Batch, err error) {
+func (c *generatedCase) load(
+	ctx context.Context, target store, lag loadgen.Lag,
+) (heldBatchs []loadgen.Batch, err error) {
 	end := c.request.Current.End.UnixNano() + int64(snapshotDelay)
 	ranges := []model.TimeRange{
 		{
@@ -126,20 +128,21 @@ func (c *generatedCase) load(ctx context.Context, target store, lag loadgen.Lag)
 		}
 		_, err = c.fleet.Generate(ctx, options, func(batch *loadgen.Batch) error {
 			if times.End < end {
-				batch.Sequence = 0 // Each range numbers its batches from the start, so the earlier one is sent without headers.
+				// Each range numbers its batches from the start, so the earlier one is sent without headers.
+				batch.Sequence = 0
 			}
 			if batch.SendTime <= end {
 				return target.send(ctx, batch)
 			}
-			held = append(held, *batch)
-			held[len(held)-1].Payload = bytes.Clone(batch.Payload)
+			heldBatchs = append(heldBatchs, *batch)
+			heldBatchs[len(heldBatchs)-1].Payload = bytes.Clone(batch.Payload)
 			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	return held, nil
+	return heldBatchs, nil
 }
 
 // findRank returns the rank of the reported cause that has the service, kind and attributes of expected, or 0.
@@ -153,7 +156,7 @@ func findRank(result *report.Result, expected loadgen.Cause) int {
 	})
 }
 
-func (c *generatedCase) blamesHarmlessRelease(result *report.Result) bool {
+func (c *generatedCase) reportsHarmlessRelease(result *report.Result) bool {
 	return slices.ContainsFunc(c.incident.HarmlessReleases, func(release loadgen.Release) bool {
 		return findRank(result, loadgen.Cause{Service: release.Service, Kind: "release"}) > 0
 	})
@@ -171,7 +174,7 @@ func (c *generatedCase) scoreResult(result *report.Result) []check {
 	}
 	return []check{
 		{"top-1", isFirst}, {"top-3", areAllListed}, {"no extra cause", len(result.Causes) <= len(c.incident.Causes)},
-		{"harmless release passed over", !c.blamesHarmlessRelease(result)},
+		{"harmless release passed over", !c.reportsHarmlessRelease(result)},
 	}
 }
 
@@ -217,7 +220,7 @@ func (c *generatedCase) runSkewed(ctx context.Context, target store) (outcome, e
 		Signals: []model.Signal{drawElement(c.random, model.Signals[:])}, Delay: skewDelay,
 		SourceFraction: drawElement(c.random, []float64{0.5, 1}),
 	}
-	held, err := c.load(ctx, target, lag)
+	heldBatchs, err := c.load(ctx, target, lag)
 	if err != nil {
 		return outcome{}, err
 	}
@@ -225,8 +228,8 @@ func (c *generatedCase) runSkewed(ctx context.Context, target store) (outcome, e
 	if err != nil {
 		return outcome{}, err
 	}
-	for index := range held {
-		if err := target.send(ctx, &held[index]); err != nil {
+	for index := range heldBatchs {
+		if err := target.send(ctx, &heldBatchs[index]); err != nil {
 			return outcome{}, err
 		}
 	}
@@ -234,12 +237,12 @@ func (c *generatedCase) runSkewed(ctx context.Context, target store) (outcome, e
 	if err != nil {
 		return outcome{}, err
 	}
-	skewed := c.newOutcome(late, []check{
+	skewedOutcome := c.newOutcome(late, []check{
 		{"skewed: not no_anomaly", early.Verdict != report.VerdictNoAnomaly},
 		{"skewed: gap stated", len(early.Coverage) > 0},
-		{"skewed: harmless release passed over", !c.blamesHarmlessRelease(early)},
+		{"skewed: harmless release passed over", !c.reportsHarmlessRelease(early)},
 		{"caught up: top-1", c.scoreResult(late)[0].isPassed},
 	})
-	skewed.group = fmt.Sprintf("%s of %.0f%% of sources", lag.Signals[0], 100*lag.SourceFraction)
-	return skewed, nil
+	skewedOutcome.group = fmt.Sprintf("%s of %.0f%% of sources", lag.Signals[0], 100*lag.SourceFraction)
+	return skewedOutcome, nil
 }

@@ -53,7 +53,8 @@ func main() {
 	flag.DurationVar(&o.baselineGap, "baseline-gap", 0, "time without data between the windows")
 	isVerbose := flag.Bool("verbose", false, "print every result")
 	flag.Parse()
-	if o.day = fixedDay; o.url != "" {
+	o.day = fixedDay
+	if o.url != "" {
 		o.day = time.Now().Truncate(24 * time.Hour)
 	}
 	outcomes, err := runSuite(context.Background(), o)
@@ -96,7 +97,8 @@ func runSuite(ctx context.Context, o options) ([]outcome, error) {
 				defer cluster.Close()
 				target = &clusterStore{cluster, map[streamKey][]client.Batch{}}
 			}
-			if outcomes[index], err = run(ctx, target); err != nil {
+			outcomes[index], err = run(ctx, target)
+			if err != nil {
 				return fmt.Errorf("case index=%d: %w", index, err)
 			}
 			return nil
@@ -110,7 +112,8 @@ func listGeneratedCases(o options) (runners []caseRunner, err error) {
 	if !isKnown {
 		return nil, fmt.Errorf("-size=%q is not small, standard or large", o.size)
 	}
-	if size.history, size.baselineGap = o.history, o.baselineGap; o.window > 0 {
+	size.history, size.baselineGap = o.history, o.baselineGap
+	if o.window > 0 {
 		size.windows = []time.Duration{o.window}
 	}
 	scenarios, run := loadgen.FaultScenarios, (*generatedCase).runComplete
@@ -133,11 +136,11 @@ func listGeneratedCases(o options) (runners []caseRunner, err error) {
 	}
 	for index := range o.caseCount {
 		runners = append(runners, func(ctx context.Context, target store) (outcome, error) {
-			planned, err := planCase(scenarios[index%len(scenarios)], o.firstSeed+uint64(index), size, o.day)
+			plannedCase, err := planCase(scenarios[index%len(scenarios)], o.firstSeed+uint64(index), size, o.day)
 			if err != nil {
 				return outcome{}, err
 			}
-			return run(planned, ctx, target)
+			return run(plannedCase, ctx, target)
 		})
 	}
 	return runners, nil

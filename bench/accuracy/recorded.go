@@ -45,19 +45,19 @@ func listRecordedCases(o options) (runners []caseRunner, err error) {
 			o.scenario)
 	}
 	for _, path := range paths {
-		encoded, err := os.ReadFile(path)
+		data, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		var recorded recordedCase
-		if err := json.Unmarshal(encoded, &recorded); err != nil {
+		var recording recordedCase
+		if err := json.Unmarshal(data, &recording); err != nil {
 			return nil, fmt.Errorf("parse path=%s: %w", path, err)
 		}
-		if recorded.IsSignalMissing {
+		if recording.IsSignalMissing {
 			continue
 		}
 		runners = append(runners, func(ctx context.Context, target store) (outcome, error) {
-			return recorded.run(ctx, target, filepath.Join(filepath.Dir(path), "..", ".."), o.isScoped)
+			return recording.run(ctx, target, filepath.Join(filepath.Dir(path), "..", ".."), o.isScoped)
 		})
 	}
 	return runners, nil
@@ -84,20 +84,20 @@ func (c *recordedCase) run(ctx context.Context, target store, rootDirectory stri
 	rank := 1 + slices.IndexFunc(result.Causes, func(cause report.Cause) bool {
 		return cause.Service == c.RootCauseService || slices.Contains(c.AcceptedServices, cause.Service)
 	})
-	scored := outcome{
+	scoredOutcome := outcome{
 		group:  filepath.Base(rootDirectory) + " " + cmp.Or(c.FaultType, "control"),
 		label:  fmt.Sprintf("%s %s expected=%s", c.ID, c.FaultType, c.RootCauseService),
 		result: result, checks: []check{{"top-1", rank == 1}, {"top-3", rank > 0 && rank <= 3}},
 	}
 	if c.RootCauseService == "" {
-		scored.checks = []check{{"no cause", len(result.Causes) == 0}}
+		scoredOutcome.checks = []check{{"no cause", len(result.Causes) == 0}}
 	}
-	return scored, nil
+	return scoredOutcome, nil
 }
 
 // sendFile sends the frames of a file as a stock exporter would, without optional headers.
 func sendFile(ctx context.Context, target store, path string, signal model.Signal) error {
-	compressed, err := os.ReadFile(path)
+	compressedData, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func sendFile(ctx context.Context, target store, path string, signal model.Signa
 		return err
 	}
 	defer decoder.Close()
-	frames, err := decoder.DecodeAll(compressed, nil)
+	frames, err := decoder.DecodeAll(compressedData, nil)
 	if err != nil {
 		return err
 	}

@@ -41,12 +41,12 @@ func listReplayCases(o options) (runners []caseRunner, err error) {
 	if o.url != "" {
 		return nil, errors.New("-suite=replay runs only in process, without -url")
 	}
-	encoded, err := os.ReadFile(o.labelsPath)
+	data, err := os.ReadFile(o.labelsPath)
 	if err != nil {
 		return nil, fmt.Errorf("read -labels: %w", err)
 	}
 	var labels map[string]replayLabel
-	if err := json.Unmarshal(encoded, &labels); err != nil {
+	if err := json.Unmarshal(data, &labels); err != nil {
 		return nil, fmt.Errorf("parse -labels=%q: %w", o.labelsPath, err)
 	}
 	paths, err := filepath.Glob(filepath.Join(o.recordings, "*"+o.scenario+"*.xz"))
@@ -64,11 +64,11 @@ func listReplayCases(o options) (runners []caseRunner, err error) {
 		}
 		for _, delay := range replayDelays {
 			runners = append(runners, func(ctx context.Context, _ store) (outcome, error) {
-				scored, err := runReplay(ctx, path, time.Unix(onsetSeconds, 0).Add(delay), labels[fields[1]],
+				scoredOutcome, err := runReplay(ctx, path, time.Unix(onsetSeconds, 0).Add(delay), labels[fields[1]],
 					o.isScoped)
-				scored.group = filepath.Base(filepath.Dir(path)) + " " + fields[1]
-				scored.label = fmt.Sprintf("%s after %s", scored.group, delay)
-				return scored, err
+				scoredOutcome.group = filepath.Base(filepath.Dir(path)) + " " + fields[1]
+				scoredOutcome.label = fmt.Sprintf("%s after %s", scoredOutcome.group, delay)
+				return scoredOutcome, err
 			})
 		}
 	}

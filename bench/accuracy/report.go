@@ -24,9 +24,9 @@ type outcome struct {
 }
 
 func (o *outcome) listFailures() (names []string) {
-	for _, checked := range o.checks {
-		if !checked.isPassed {
-			names = append(names, checked.name)
+	for _, caseCheck := range o.checks {
+		if !caseCheck.isPassed {
+			names = append(names, caseCheck.name)
 		}
 	}
 	return names
@@ -34,11 +34,11 @@ func (o *outcome) listFailures() (names []string) {
 
 // countPassed counts the outcomes of a group that pass a check, and those that have it. An empty group selects all.
 func countPassed(outcomes []outcome, group, checkName string) (passedCount, totalCount int) {
-	for _, scored := range outcomes {
-		for _, checked := range scored.checks {
-			if checked.name == checkName && (group == "" || scored.group == group) {
+	for _, scoredOutcome := range outcomes {
+		for _, caseCheck := range scoredOutcome.checks {
+			if caseCheck.name == checkName && (group == "" || scoredOutcome.group == group) {
 				totalCount++
-				if checked.isPassed {
+				if caseCheck.isPassed {
 					passedCount++
 				}
 			}
@@ -49,18 +49,18 @@ func countPassed(outcomes []outcome, group, checkName string) (passedCount, tota
 
 // writeFailures lists the cases that fail a check. With isVerbose it adds the whole result of every case.
 func writeFailures(writer io.Writer, outcomes []outcome, isVerbose bool) error {
-	for _, scored := range outcomes {
-		failures := scored.listFailures()
+	for _, scoredOutcome := range outcomes {
+		failures := scoredOutcome.listFailures()
 		if len(failures) == 0 && !isVerbose {
 			continue
 		}
-		fmt.Fprintf(writer, "%s failed=%q verdict=%s\n", scored.label, failures, scored.result.Verdict)
-		for _, cause := range scored.result.Causes {
+		fmt.Fprintf(writer, "%s failed=%q verdict=%s\n", scoredOutcome.label, failures, scoredOutcome.result.Verdict)
+		for _, cause := range scoredOutcome.result.Causes {
 			fmt.Fprintf(writer, "    %d. score=%g %s %s: %s\n", cause.Rank, cause.Score, cause.Service, cause.Kind,
 				cause.Summary)
 		}
 		if isVerbose {
-			if err := json.NewEncoder(writer).Encode(scored.result); err != nil {
+			if err := json.NewEncoder(writer).Encode(scoredOutcome.result); err != nil {
 				return err
 			}
 		}
@@ -71,13 +71,13 @@ func writeFailures(writer io.Writer, outcomes []outcome, isVerbose bool) error {
 // writeTable writes a Markdown table with a row for each group and a column for each check.
 func writeTable(writer io.Writer, outcomes []outcome) {
 	var groups, checkNames []string
-	for _, scored := range outcomes {
-		if !slices.Contains(groups, scored.group) {
-			groups = append(groups, scored.group)
+	for _, scoredOutcome := range outcomes {
+		if !slices.Contains(groups, scoredOutcome.group) {
+			groups = append(groups, scoredOutcome.group)
 		}
-		for _, checked := range scored.checks {
-			if !slices.Contains(checkNames, checked.name) {
-				checkNames = append(checkNames, checked.name)
+		for _, caseCheck := range scoredOutcome.checks {
+			if !slices.Contains(checkNames, caseCheck.name) {
+				checkNames = append(checkNames, caseCheck.name)
 			}
 		}
 	}

@@ -62,15 +62,15 @@ func (m *memoryStore) send(_ context.Context, batch *loadgen.Batch) error {
 
 func (m *memoryStore) appendBatch(batch *loadgen.Batch, format otlp.Format) error {
 	options := otlp.Options{Format: format, Signal: batch.Signal, Tenant: memoryTenant, Source: batch.Source}
-	decoded, err := otlp.Decode(batch.Payload, options)
+	decodedBatch, err := otlp.Decode(batch.Payload, options)
 	if err != nil {
 		return err
 	}
-	defer decoded.Release()
+	defer decodedBatch.Release()
 	if m.builders[batch.Signal] == nil {
 		m.builders[batch.Signal] = block.NewBuilder(memoryTenant, batch.Signal)
 	}
-	m.builders[batch.Signal].AppendRecords(decoded.Records, 0)
+	m.builders[batch.Signal].AppendRecords(decodedBatch.Records, 0)
 	if batch.Sequence > 0 {
 		m.watermarks[streamKey{batch.Service, batch.Signal, batch.Source}] = batch.Watermark
 	}
@@ -123,12 +123,12 @@ func (m *memoryStore) investigate(ctx context.Context, request investigate.Reque
 	if err != nil {
 		return nil, err
 	}
-	return result, replayEvidence(result, func(encoded json.RawMessage) (*query.Result, error) {
-		var replayed query.Request
-		if err := json.Unmarshal(encoded, &replayed); err != nil {
+	return result, replayEvidence(result, func(queryJSON json.RawMessage) (*query.Result, error) {
+		var replayedRequest query.Request
+		if err := json.Unmarshal(queryJSON, &replayedRequest); err != nil {
 			return nil, err
 		}
-		return queries.Execute(ctx, snapshot, replayed)
+		return queries.Execute(ctx, snapshot, replayedRequest)
 	})
 }
 
@@ -138,11 +138,11 @@ func replayEvidence(result *report.Result, execute func(json.RawMessage) (*query
 			return fmt.Errorf("cause rank=%d has no evidence", cause.Rank)
 		}
 		for _, evidence := range cause.Evidence {
-			replayed, err := execute(evidence.Query)
+			replayedResult, err := execute(evidence.Query)
 			if err != nil {
 				return fmt.Errorf("replay query=%s: %w", evidence.Query, err)
 			}
-			actual, actualErr := json.Marshal(replayed.Rows)
+			actual, actualErr := json.Marshal(replayedResult.Rows)
 			expected, expectedErr := json.Marshal(evidence.Rows)
 			if actualErr != nil || expectedErr != nil || !bytes.Equal(actual, expected) {
 				return fmt.Errorf("query=%s returned rows=%s, expected %s", evidence.Query, actual, expected)
@@ -161,15 +161,15 @@ type clusterStore struct {
 const maxConcurrentStreams = 32
 
 func (c *clusterStore) send(_ context.Context, batch *loadgen.Batch) error {
-	sent := client.Batch{
+	sentBatch := client.Batch{
 		StreamKey: client.StreamKey{Source: batch.Source, Signal: client.Signal(batch.Signal.String())},
 		Payload:   client.Payload{Body: bytes.Clone(batch.Payload)}, Sequence: batch.Sequence,
 	}
 	if batch.Sequence > 0 {
-		sent.Watermark = time.Unix(0, batch.Watermark)
+		sentBatch.Watermark = time.Unix(0, batch.Watermark)
 	}
 	key := streamKey{batch.Service, batch.Signal, batch.Source}
-	c.pending[key] = append(c.pending[key], sent)
+	c.pending[key] = append(c.pending[key], sentBatch)
 	return nil
 }
 
@@ -210,9 +210,9 @@ func (c *clusterStore) investigate(ctx context.Context, request investigate.Requ
 	if _, err := c.client.Call(ctx, http.MethodPost, "/api/v1/investigations", request, result); err != nil {
 		return nil, err
 	}
-	err = replayEvidence(result, func(encoded json.RawMessage) (*query.Result, error) {
+	err = replayEvidence(result, func(queryJSON json.RawMessage) (*query.Result, error) {
 		var page struct{ Rows []query.Row }
-		_, err := c.client.Call(ctx, http.MethodPost, "/api/v1/query", encoded, &page)
+		_, err := c.client.Call(ctx, http.MethodPost, "/api/v1/query", queryJSON, &page)
 		return &query.Result{Rows: page.Rows}, err
 	})
 	return result, cmp.Or(err, c.client.ReleaseSnapshot(ctx, snapshot.ID))
