@@ -11,7 +11,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Election timeouts](election-timeouts.md)
 - [Lost and old disks](lost-and-old-disks.md) ([partly superseded](restart-without-timeouts.md))
 - [Restart without timeouts](restart-without-timeouts.md) ([partly superseded](restart-after-a-slow-exit.md))
-- [Restart after a slow exit](restart-after-a-slow-exit.md)
+- [Restart after a slow exit](restart-after-a-slow-exit.md) ([partly superseded](remaining-limits.md))
 - [Limits that were losses or wrong answers](remaining-limits.md)
 - [Restart time](restart-time.md)
 - [The Raft loop has its own goroutine again](raft-loop-goroutine.md)
@@ -31,7 +31,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Watermarks and the stream table](watermarks.md) ([partly superseded](origin-progress.md))
 - [Window coverage at full scale](window-coverage.md) ([partly superseded](origin-progress.md))
 - [Progress by origin](origin-progress.md) ([partly superseded](sparse-and-silent-origins.md))
-- [Sparse and silent origins](sparse-and-silent-origins.md)
+- [Sparse and silent origins](sparse-and-silent-origins.md) ([partly superseded](remaining-limits.md))
 - [The prefix of a spread sender](spread-prefix.md)
 - [The cost of coverage](coverage-cost.md)
 - [The agent's spool](agent-spool.md) ([partly superseded](agent-batch-ids.md))
@@ -60,12 +60,12 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Who decides what the mover does](mover-planning.md)
 - [Pins that neither run out nor fill disks](pins.md)
 - [Reading and backing up through an eventually consistent store](object-store-client.md)
-- [Verifying files after a restart, and scrubbing objects](start-verification-and-scrubbing.md)
+- [Verifying files after a restart, and scrubbing objects](start-verification-and-scrubbing.md) ([partly superseded](remaining-limits.md))
 - [Noticing a bucket that does not work](object-store-probes.md)
 
 ## Queries
 
-- [The query engine](query-engine.md)
+- [The query engine](query-engine.md) ([partly superseded](aggregate-indexes.md))
 - [Aggregates with their own windows](aggregate-indexes.md)
 - [Reading a few rows of a block](selective-decoding.md)
 - [Scans of one service](service-scans.md)
@@ -78,13 +78,13 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 
 ## Investigations
 
-- [A symptom-first engine](symptom-first.md)
+- [A symptom-first engine](symptom-first.md) ([partly superseded](weak-evidence.md))
 - [Weak faults and chance causes](weak-evidence.md)
 - [Symptoms in metrics, and ranking without traces](metric-symptoms.md)
 - [One package for the telemetry conventions](conventions.md)
 - [Rollups as a materialized view with owners](rollups.md)
 - [Rollups through restarts, backfills and the loss of a machine](rollup-recovery.md)
-- [Raw reads that follow the incidents](shared-raw-reads.md)
+- [Raw reads that follow the incidents](shared-raw-reads.md) ([partly superseded](investigation-cost.md))
 - [The CPU cost of unshared investigations](investigation-cost.md)
 - [The investigation method](investigation-method.md) ([superseded](symptom-first.md))
 - [False causes in large fleets and short windows](false-causes.md) ([superseded](symptom-first.md))
