@@ -65,3 +65,27 @@ at most 5 at 7d1fcd1.
 Decoding and testing the detailed rollups is now the largest cost, about 10 of 32 CPU-s, and it follows the requests. Coarser baseline cells would save about
 a quarter of it, but change what counts as a burst. A block is sorted by origin, so a one-minute sample decompresses up to 65,536 rows of each column. That
 dominates one request alone on compacted data.
+
+## The resulting reads
+
+An [investigation](../docs/investigations.md) finds symptoms in [rollups](../docs/rollups.md). It reads records only for three purposes:
+
+| Read | Records in each window | Baseline | Result |
+|---|---|---|---|
+| Trace sample | 1,500 to 20,000 spans, for about 20 bad requests; four times as many if that finds no origin | Before the onset | The origin of each symptom, with an example span |
+| Contrast | 1,000 to 6,000 spans with all attributes, or log counts by resource attribute | Before the onset | The values that separate the bad records |
+| Evidence | About 4,000 records of one service | The request's | The rows of queries that can be replayed |
+
+A window lasts at least a minute, unless the request's is shorter. The time before the onset is used only if the onset is known from a series with
+z ≥ 10; otherwise the request's baseline is.
+
+A service is not sampled if 70 to 150% of its additional failures or time are in calls to a callee that shows as much, nor for a provisional symptom
+that is brief or has clear harm below it. Each other service is sampled with any callee that the rollups do not explain and, for failures, its main caller.
+Whole traces are read for rejections, unnamed calls and names that namespaces share, and when a sample contradicts the rollups.
+
+Queue delay comes from 200 messages in the last 5 minutes of each window, for up to 4 consumers, joined with producers up to 30 minutes earlier.
+Above about 64 services, only those that sent one of the first 16 messages are searched.
+
+Each read runs on the owner of its service's rollups, or else on the standby or the coordinator. Windows are whole minutes where they can be, and
+sampling rates are powers of two, so requests about one incident read the same rows. The owner caches spans and results in 1% of its memory budget.
+A key has the number of selected rows, which only new data changes, so no entry is stale.
