@@ -105,5 +105,6 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Independent promise check](independent-promise-check.md)
 - [Carrying the full load](full-load.md) ([superseded](unshared-requests.md))
 - [Measurements of release 0.2.0](measurements-0.2.0.md) ([partly superseded](unshared-requests.md))
+- [Measurements of release 0.3.0](measurements-0.3.0.md)
 - [Measuring accuracy on a live fleet](live-fleet.md)
 - [Unshared requests at full load](unshared-requests.md)
