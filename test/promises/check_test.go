@@ -95,6 +95,13 @@ func (h testHistory) editCoverage(name string, edit func(*streamCoverage)) {
 }
 
 func TestCheckHistory(t *testing.T) {
+	delaySecondBatch := func(h testHistory, middleStatus int) {
+		write := h["write 2"]
+		h["first attempt"] = &event{Kind: kindWrite, Batch: write.Batch, Status: 503, Start: 5 * second}
+		h["middle attempt"] = &event{Kind: kindWrite, Batch: write.Batch, Status: middleStatus, Start: 40 * second}
+		h["last attempt"] = &event{Kind: kindWrite, Batch: write.Batch, Status: 503, Start: 70 * second}
+		h["last attempt"].End, write.Start, write.End = 71*second, 72*second, 73*second
+	}
 	omitSecondBatch := func(h testHistory) {
 		h["final coverage"].Coverage = h["early coverage"].Coverage
 		h.setTotals("final totals", 2, 3)
@@ -179,11 +186,8 @@ func TestCheckHistory(t *testing.T) {
 		{"pinned read keeps failing", func(h testHistory) {
 			h["expired read"].Status, h["expired read"].RetryingSince = 503, 40*second
 		}, violationAvailability},
-		{"write keeps failing", func(h testHistory) {
-			failedBatch := h["write 2"].Batch
-			h["first attempt"] = &event{Kind: kindWrite, Batch: failedBatch, Status: 503, Start: -60 * second}
-			h["last attempt"] = &event{Kind: kindWrite, Batch: failedBatch, Status: 503, Start: 4 * second}
-		}, violationAvailability},
+		{"write keeps failing", func(h testHistory) { delaySecondBatch(h, 503) }, violationAvailability},
+		{"write is rate limited", func(h testHistory) { delaySecondBatch(h, 429) }, ""},
 		{"no final snapshot", func(h testHistory) { delete(h, "final") }, violationAvailability},
 	}
 	for _, testCase := range testCases {
