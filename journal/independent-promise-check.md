@@ -242,9 +242,9 @@ Both load generators verified their counts.
 
 | Finding | Cause | State |
 |---|---|---|
-| A process was killed and restarted 15 s after a machine was destroyed. The catalog waited 3 minutes, until `declare-lost`. All 132 violations are reads that failed meanwhile. | A witness needs the connection to close within 0.5 s of its last answered poll. A killed process of 2.9 to 5.1 GB took 0.61 to 0.93 s to close its sockets. The fault suite's processes are small. | [Fixed since](restart-after-a-slow-exit.md); not yet repeated on separate machines |
+| A process was killed and restarted 15 s after a machine was destroyed. The catalog waited 3 minutes, until `declare-lost`. All 132 violations are reads that failed meanwhile. | A witness needs the connection to close within 0.5 s of its last answered poll. A killed process of 2.9 to 5.1 GB took 0.61 to 0.93 s to close its sockets. The fault suite's processes are small. | [Fixed since](restart-after-a-slow-exit.md) |
 | Nine restarts after a power loss rebuilt all rollups. | The manifest was renamed without fsync. | Fixed: none in 6 restarts |
-| With two of five clocks 3 hours ahead and two correct nodes cut off, a pin had `expires_at` 3 hours late. | The median is that of the reachable nodes. | Open |
+| With two of five clocks 3 hours ahead and two correct nodes cut off, a pin had `expires_at` 3 hours late. | The median is that of the reachable nodes. | Fixed by `5268b9c` |
 
 **The checker missed the last finding**, because nothing read that snapshot after its real lease. A table of lease lengths showed it. The new rule
 reports it on the same record. Only one pin fell into that time, because the pinners were waiting for the cut-off nodes: partitions are sampled thinly.
@@ -260,3 +260,64 @@ Each replacement was run against changed copies of the code that it guards.
 | The query reference model | As strict. It fails without deduplication of named traces, and with deduplication of other requests. |
 | The clock of the `tier` tests, `f104c7e` | By reading: it only advances the time under the lock. No assertion or limit changed. |
 | The rejoin tests after the fix for slow exits | As strict: the same assertions, and 5 of 5 mutations of the new rule fail. |
+
+## Fifth check, for 0.3.0
+
+A model that had written none of the store repeated both schedules after the fixes of the fourth check.
+
+### Promises and their checks
+
+| Promise | Checked | Added | Left to other tests |
+|---|---|---|---|
+| Durability | Final snapshot, expected sequences | | Failed fsync |
+| No duplicates | Retries with and without IDs, also through the agent | | Retries after hours; 60,000 agents at once |
+| Repeatable reads | Queries, PromQL, LogQL, Jaeger, coverage, investigations | Exports in three formats | Upgrades, restores |
+| Leases | Length, expiry and release, at 150 s | Overlapping pins: 32 around a partition that had 3 | 2 hours; retention and disk pressure |
+| Prefix consistency | Sequenced and stock senders | Totals of JSON Lines exports | |
+| Completeness | Origins, agent watermarks, investigations | | Retirement; the bounds of 2 and 15 minutes |
+| Freshness | Senders with batch IDs, commit tokens | Gateways, Collectors and remote write | Delivery by the agent |
+| Explicit refusal | Statuses, `Retry-After`, a limited tenant | | A 20x burst |
+| Faults only cost time | No pinned read fails for a minute | Nor does a write | |
+
+The rule for writes was wrong at first. It gave 1,690 reports on 27 batches of the limited tenant, because gRPC reports a rate refusal as
+`UNAVAILABLE`. A 429 on the stream now restarts its timer, and the same record has no violation. One batch of that tenant waited 130 s.
+
+### Runs
+
+Five machines of 2 cores each, with the 1/100 load, whose counts were verified. Each run was made once. The second schedule gained a destroyed
+machine and, 15 s later, a kill of another node.
+
+| Build | Schedule | Batches | Of stock senders | Repeated reads | Complete windows | Violations |
+|---|---|---|---|---|---|---|
+| `4d79294` | Second, 560 s, before the additions | 114,552 | 12,796 | 30,449 | 5,095 | 0 |
+| `7a0e882` | First, 620 s | 122,563 | 14,141 | 18,215 | 5,947 | **8** |
+| `7a0e882` | Second, 560 s | 115,558 | 12,816 | 28,260 | 5,870 | **26** |
+| `7a0e882` | Loopback without that load, seed 54, 16 faults, a limit of 60 kB/s | 9,073 | 5,520 | 31,188 | 5,267 | 0 |
+
+Both earlier fixes hold. None of the three kills needed an operator; two of the processes were measured, at 4.1 and 5.0 GB. Every `expires_at`
+on separate machines was 141 to 150 s after its pin returned. Staleness was at most 3.0 s in normal operation, and 26 s during faults.
+
+### Finding: a late process joins a running agent
+
+All 34 violations are false completeness of the application that is 40 s late, before any fault. The agent declared a watermark 9.2 s before
+the start, while that application's records began 40 s before it. No record was lost.
+
+After its first 2 minutes, an agent's watermark is 10 s behind the processes that it knows, and never decreases. The current application's
+request arrived first. **Earlier runs missed this** because their load began within those 2 minutes; these agents had been idle for over 4, by
+accident. Restarting the 2 minutes at the first request would hide only this case, since a process can join at any time. A watermark that is at
+least 50 s old would match the bound of other senders, and delay coverage by 40 s.
+
+### Changes to tests
+
+`da28fb1` made `TestReservationsCoverTheLiveHeap` use stop-the-world collections, and **was weaker**. Above Go's memory limit, the first sample
+outlasted the stalled requests, so the worst mutation passed. `7682fda` disables that limit.
+
+| Mutation | Failing cases before | `da28fb1` | Without the memory limit |
+|---|---|---|---|
+| No reservation for query bodies, 3 runs | 3 of 3 | 0 | 3 |
+| None for uploads, exports and PromQL, 3 runs | 9 of 9 | 8 | 9 |
+| Every reservation divided by 4 | 7 of 9 | 4 | 4 |
+| Every reservation halved | 2 of 9 | 1 | Not run |
+
+In the last two rows, the old test also counted garbage as live. Without a mutation, the final test passed 5 of 5 runs. Its first case remains the
+least sensitive, because its baseline can be 170 MiB too high.
