@@ -307,6 +307,9 @@ request arrived first. **Earlier runs missed this** because their load began wit
 accident. Restarting the 2 minutes at the first request would hide only this case, since a process can join at any time. A watermark that is at
 least 50 s old would match the bound of other senders, and delay coverage by 40 s.
 
+It reproduces on a `dev` cluster whose agent has had a current process for 2 minutes: `covered_through` of a joining process was 25 s after its
+newest record. It is **open**, and stated as a limit.
+
 ### Changes to tests
 
 `da28fb1` made `TestReservationsCoverTheLiveHeap` use stop-the-world collections, and **was weaker**. Above Go's memory limit, the first sample
