@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/config"
@@ -61,6 +62,11 @@ var ErrPortInUse = errors.New("a port is not available")
 
 // checkAddressesAreFree waits, if isResuming, for the killed processes of the previous run to release their ports.
 func checkAddressesAreFree(addresses []string, isResuming bool) error {
+	if !isResuming {
+		// A child that another goroutine forks would keep listener, and so its port, until it has executed.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	for _, address := range addresses {
 		listener, err := net.Listen("tcp", address)
 		if err != nil && isResuming {
