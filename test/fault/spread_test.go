@@ -17,6 +17,8 @@ import (
 	"github.com/epochstore/epochstore/test/fault/workload"
 )
 
+const batchesPerPhase = 100
+
 // gatewaySender sends one batch at a time. Each has one record of each of two hosts, so it is spread.
 type gatewaySender struct {
 	*cluster
@@ -63,27 +65,58 @@ func (g *gatewaySender) sendBatch(connections ...*client.Client) {
 	})
 }
 
-// checkPrefix returns the number of the last visible batch, and fails the test unless all earlier ones are visible.
-func (g *gatewaySender) checkPrefix(connection *client.Client) (lastNumber int) {
-	var recordCount int64
-	g.waitUntil("the spread batches are read", 1, func(ctx context.Context) error {
-		request := client.QueryRequest{Signal: client.Logs, Start: g.startTime, End: g.startTime.Add(time.Second)}
-		newestRequest := request
-		newestRequest.Order, newestRequest.Limit = "desc", 1
-		result, err := connection.Query(ctx, newestRequest)
-		if err != nil || len(result.Rows) == 0 {
-			return err
-		}
-		var row struct{ Time time.Time }
-		g.require(json.Unmarshal(result.Rows[0], &row))
-		request.Snapshot, lastNumber = result.Snapshot, int(row.Time.Sub(g.startTime))
-		recordCount, err = connection.CountRecords(ctx, request)
-		return err
-	})
-	if recordCount != int64(2*lastNumber) {
+// readPrefix returns the number of the last batch in snapshot, and fails the test unless it has all earlier ones.
+// An empty snapshot selects a new one.
+func (g *gatewaySender) readPrefix(ctx context.Context, connection *client.Client, snapshot string) (int, error) {
+	request := client.QueryRequest{
+		Snapshot: snapshot, Signal: client.Logs, Start: g.startTime, End: g.startTime.Add(time.Second),
+	}
+	newestRequest := request
+	newestRequest.Order, newestRequest.Limit = "desc", 1
+	result, err := connection.Query(ctx, newestRequest)
+	if err != nil || len(result.Rows) == 0 {
+		return 0, err
+	}
+	var row struct{ Time time.Time }
+	g.require(json.Unmarshal(result.Rows[0], &row))
+	request.Snapshot = result.Snapshot
+	lastNumber := int(row.Time.Sub(g.startTime))
+	recordCount, err := connection.CountRecords(ctx, request)
+	if err == nil && recordCount != int64(2*lastNumber) {
 		g.t.Fatalf("a snapshot has batch=%d and record_count=%d, expected %d", lastNumber, recordCount, 2*lastNumber)
 	}
+	return lastNumber, err
+}
+
+// checkPrefix repeats readPrefix until it succeeds.
+func (g *gatewaySender) checkPrefix(connection *client.Client, snapshot string) (lastNumber int) {
+	g.waitUntil("the spread batches are read", 1, func(ctx context.Context) (err error) {
+		lastNumber, err = g.readPrefix(ctx, connection, snapshot)
+		return err
+	})
 	return lastNumber
+}
+
+// sendDuringPartition checks the prefix after each batch. The two isolated nodes can hold the only copies of some rows,
+// so from the first failed read it pins a snapshot after each batch instead, and returns those.
+func (g *gatewaySender) sendDuringPartition(majority, minority *client.Client) (snapshots []string) {
+	for range batchesPerPhase {
+		g.sendBatch(majority, minority)
+		mustPin := len(snapshots) > 0
+		g.waitUntil("the spread batches are read or pinned", 1, func(ctx context.Context) error {
+			if !mustPin {
+				_, err := g.readPrefix(ctx, majority, "")
+				mustPin = err != nil
+				return err
+			}
+			snapshot, err := majority.CreateSnapshot(ctx)
+			if err == nil {
+				snapshots = append(snapshots, snapshot.ID)
+			}
+			return err
+		})
+	}
+	return snapshots
 }
 
 func TestSnapshotsHoldAPrefixOfASpreadSender(t *testing.T) {
@@ -96,20 +129,23 @@ func TestSnapshotsHoldAPrefixOfASpreadSender(t *testing.T) {
 	})
 	majority, minority := sender.connectNode(connectedNodes[0]), sender.connectNode(isolatedNodes[0])
 	sendAndCheck := func() {
-		for range 100 {
+		for range batchesPerPhase {
 			sender.sendBatch(majority, minority)
-			sender.checkPrefix(majority)
+			sender.checkPrefix(majority, "")
 		}
 	}
 	sendAndCheck()
 	c.runFault(fault{t.Name(), func(c *cluster, _ []*node) {
 		c.cutLinks(isolatedNodes, connectedNodes, true)
-		sendAndCheck()
+		snapshots := sender.sendDuringPartition(majority, minority)
 		c.network.Heal()
+		for _, snapshot := range snapshots {
+			sender.checkPrefix(majority, snapshot)
+		}
 		sendAndCheck()
 	}}, c.nodes)
 	c.waitUntil("all spread batches are visible", 1, func(context.Context) error {
-		if lastNumber := sender.checkPrefix(majority); lastNumber < sender.batchCount {
+		if lastNumber := sender.checkPrefix(majority, ""); lastNumber < sender.batchCount {
 			return fmt.Errorf("last_batch=%d, expected %d", lastNumber, sender.batchCount)
 		}
 		return nil
