@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,7 +63,7 @@ var ErrPortInUse = errors.New("a port is not available")
 
 // checkAddressesAreFree waits, if isResuming, for the killed processes of the previous run to release their ports.
 func checkAddressesAreFree(addresses []string, isResuming bool) error {
-	if !isResuming {
+	if !isResuming && runtime.GOOS == "linux" { // Elsewhere, net.Listen itself takes ForkLock.
 		// A child that another goroutine forks would keep listener, and so its port, until it has executed.
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()

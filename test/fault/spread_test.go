@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,7 +107,10 @@ func (g *gatewaySender) sendDuringPartition(majority, minority *client.Client) (
 		g.waitUntil("the spread batches are read or pinned", 1, func(ctx context.Context) error {
 			if !mustPin {
 				_, err := g.readPrefix(ctx, majority, "")
-				mustPin = err != nil
+				if err != nil && (ctx.Err() != nil || strings.Contains(err.Error(), "HTTP 503")) {
+					g.t.Logf("pinning snapshots, because the read after batch=%d failed: %v", g.batchCount, err)
+					mustPin = true
+				}
 				return err
 			}
 			snapshot, err := majority.CreateSnapshot(ctx)
