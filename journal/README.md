@@ -107,4 +107,5 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Measurements of release 0.2.0](measurements-0.2.0.md) ([partly superseded](unshared-requests.md))
 - [Measurements of release 0.3.0](measurements-0.3.0.md)
 - [Measuring accuracy on a live fleet](live-fleet.md)
-- [Unshared requests at full load](unshared-requests.md)
+- [Unshared requests at full load](unshared-requests.md) ([superseded](sustained-full-load.md))
+- [Sustaining the full load](sustained-full-load.md)
