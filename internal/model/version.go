@@ -5,13 +5,16 @@ package model
 // the previous release runs only if that version is at least its own. See docs/compatibility.md.
 type ClusterVersion uint32
 
-// Version030 is the version of release 0.3.0. Earlier releases have lower values.
-const Version030 ClusterVersion = 3
+// The versions of releases 0.3.0 and 0.4.0. Earlier releases have lower values.
+const (
+	Version030 ClusterVersion = 3
+	Version040 ClusterVersion = 4
+)
 
 // The range of versions at which this build can run.
 const (
 	MinClusterVersion = Version030
-	MaxClusterVersion = Version030
+	MaxClusterVersion = Version040
 )
 
 // CheckSupported returns an error if v is above MaxClusterVersion.
