@@ -12,13 +12,20 @@ import (
 )
 
 const (
-	snapshotIDVersion  = 2
-	snapshotIDMACBytes = 10
+	// snapshotIDVersion is 0 because release 0.3.0, which wrote 2, answers 410 for lower values but accepts higher ones.
+	snapshotIDVersion    = 0
+	snapshotIDVersion030 = 2
+	snapshotIDMACBytes   = 10
+	// rulesVersion identifies the query, coverage and investigation rules of this build. A snapshot ID carries that of
+	// the node that issued it, and only nodes with the same rules read under it.
+	rulesVersion = model.Version040
 )
 
 var (
 	errNoEpoch      = model.Errorf(model.CodeUnavailable, "the cluster has not sealed an epoch yet")
 	errSnapshotGone = model.Errorf(model.CodeGone, "the snapshot has expired or was released")
+	errOtherRules   = model.Errorf(model.CodeGone, "the snapshot predates an upgrade or rollback that changed "+
+		"query results (a node of another release issued it); create a new snapshot")
 )
 
 // SnapshotReference is the content of a snapshot ID.
@@ -30,12 +37,14 @@ type SnapshotReference struct {
 	Ordinal       uint8 // Of a pin within its command.
 	// Delay is Snapshot.Delay of an unpinned epoch. The catalog stores that of a pin.
 	Delay time.Duration
+	// hasOtherRules is set for the ID of another release. Its pin can be released, but not read.
+	hasOtherRules bool
 }
 
 // formatSnapshotID signs the ID for one tenant. The signature tells an expired ID from an unknown one
 // without any record of expired pins.
 func formatSnapshotID(secret []byte, tenant string, reference SnapshotReference) string {
-	payload := wire.AppendUvarints([]byte{snapshotIDVersion},
+	payload := wire.AppendUvarints([]byte{snapshotIDVersion}, uint64(rulesVersion),
 		reference.CatalogIndex, uint64(reference.UnpinnedEpoch), uint64(reference.Ordinal), uint64(reference.Delay))
 	return hex.EncodeToString(append(payload, signSnapshotID(secret, tenant, payload)...))
 }
@@ -59,12 +68,18 @@ func (s *State) ParseSnapshotID(tenant, id string) (SnapshotReference, error) {
 		return SnapshotReference{}, model.Errorf(model.CodeNotFound, "snapshot=%.80q does not exist", id)
 	}
 	reader := wire.NewReader(payload)
-	if reader.ReadUvarint() < snapshotIDVersion {
-		return SnapshotReference{}, checkEpochVersion(&Epoch{ClusterVersion: model.Version030 - 1})
+	issuerRulesVersion := model.Version030
+	switch reader.ReadUvarint() {
+	case snapshotIDVersion:
+		issuerRulesVersion = model.ClusterVersion(reader.ReadUvarint())
+	case snapshotIDVersion030:
+	default:
+		return SnapshotReference{}, errOtherRules
 	}
 	return SnapshotReference{
 		CatalogIndex: reader.ReadUvarint(), UnpinnedEpoch: model.EpochNumber(reader.ReadUvarint()),
 		Ordinal: uint8(reader.ReadUvarint()), Delay: time.Duration(reader.ReadUvarint()),
+		hasOtherRules: issuerRulesVersion != rulesVersion,
 	}, nil
 }
 
@@ -73,6 +88,9 @@ func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapsho
 	snapshot := s.findSnapshot(tenant, reference)
 	if snapshot.Epoch == nil {
 		return Snapshot{}, errSnapshotGone
+	}
+	if reference.hasOtherRules {
+		return Snapshot{}, errOtherRules
 	}
 	if err := checkEpochVersion(snapshot.Epoch); err != nil {
 		return Snapshot{}, err

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	checkMethod = "coverage.check"
+	checkMethod = "coverage.check.v2"
 	// maxTimelySignals bounds, in each partition, the results without a lagging or silent origin of a request for all
 	// services.
 	maxTimelySignals = 32
