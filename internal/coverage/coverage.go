@@ -49,9 +49,10 @@ type Coverage struct {
 	CoveredThrough int64
 	// CoveredWithoutSilent is CoveredThrough without the silent origins.
 	CoveredWithoutSilent int64
-	// DeliveredThrough is the lowest newest record time of the origins that send regularly, lag or are silent. It is at
-	// least CoveredThrough. Between the two, only a retried request or a delayed burst of an idle origin can be
-	// missing.
+	// DeliveredThrough is the time before which the absence of records is evidence, whatever the Status. It is the
+	// lowest of: each open watermark; the newest record time of each origin that sends regularly, lags or is silent;
+	// and the present less the arrival delay of each other origin. It is at least CoveredThrough. Between the two, only
+	// a retried request or a delayed burst of an idle origin can be missing.
 	DeliveredThrough int64
 	// DeliveredWithoutSilent is DeliveredThrough without the silent origins.
 	DeliveredWithoutSilent int64

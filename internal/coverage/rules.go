@@ -22,6 +22,9 @@ const (
 	minRecordingAge = 5 * time.Minute
 	// maxPipelineDelay is the age of arriving records above which an origin lags. Tail sampling holds spans for 30 s.
 	maxPipelineDelay = 35 * time.Second
+	// maxWatermarkAge is the age of a watermark above which its stream lags. An agent holds its watermark back by
+	// LatenessBound for an idle application, and stops it for ReorderBound after a restart.
+	maxWatermarkAge = LatenessBound + ReorderBound + shard.MaxTimelyDelay
 	// maxTickSkew bounds the difference between the delivery times that two nodes assign at one moment.
 	maxTickSkew = 2 * time.Second
 	// maxReportAge is the age of a shard's last report above which the shard is cut off.
@@ -58,13 +61,14 @@ func (c clock) getWallTime(tick progress.Tick) int64 { return c.Time - int64(c.T
 // judgement is the effect of one origin on any window. Times are Unix nanoseconds.
 type judgement struct {
 	instance    *instance
-	coveredTime int64 // At least the time of its first record.
+	coveredTime int64
 	newestTime  int64 // Of its records, or its declared watermark.
-	state       originState
-	isRegular   bool // newestTime shows how far it has delivered.
-	isDeclared  bool
-	isIdle      bool // The absence of records means that it has none, if its host is live.
-	isQuiet     bool // It has had no delivery for longer than is timely.
+	// dueTime is the time up to which its records would have arrived, had it sent any.
+	dueTime    int64
+	state      originState
+	isDeclared bool
+	isIdle     bool // The absence of records means that it has none, if its host is live.
+	isQuiet    bool // It has had no delivery for longer than is timely.
 	// isOrderAssumed means that coveredTime holds only if its backfill was sent in order.
 	isOrderAssumed bool
 }
@@ -82,11 +86,20 @@ const (
 	stateUnlisted // A new instance has not sent this signal yet, or a declaring source has taken the origin over.
 )
 
-func (j *judgement) getDeliveredTime() int64 { return max(j.newestTime, j.coveredTime) }
+// getDeliveredTime returns the time before which the absence of a record of the origin is evidence.
+func (j *judgement) getDeliveredTime() int64 {
+	switch j.state {
+	case stateCurrent:
+		return max(j.newestTime, j.coveredTime, j.dueTime)
+	case stateLagging, stateSilent:
+		return max(j.newestTime, j.coveredTime)
+	default:
+		return math.MaxInt64
+	}
+}
 
 func (j *judgement) retire() {
-	j.state, j.coveredTime, j.isRegular = stateRetired, math.MaxInt64, false
-	j.isOrderAssumed = false
+	j.state, j.coveredTime, j.isOrderAssumed = stateRetired, math.MaxInt64, false
 }
 
 // end records evidence that the origin has ended. It is retired once it has been quiet for LatenessBound.
@@ -94,7 +107,7 @@ func (j *judgement) end(quietTime time.Duration) {
 	if quietTime >= LatenessBound {
 		j.retire()
 	} else if j.state != stateRetired {
-		j.state, j.isRegular = stateEnding, false
+		j.state = stateEnding
 	}
 }
 
@@ -102,7 +115,7 @@ func (j *judgement) end(quietTime time.Duration) {
 func (c clock) judgeDeclaration(d *declaration) judgement {
 	quietTime, age := c.Tick.Sub(d.delivery), c.getAge(d.watermark)
 	j := judgement{
-		coveredTime: max(d.watermark, d.firstTime), newestTime: d.watermark,
+		coveredTime: d.watermark, newestTime: d.watermark,
 		state: stateCurrent, isDeclared: true, isQuiet: quietTime > shard.MaxTimelyDelay,
 	}
 	switch {
@@ -111,11 +124,9 @@ func (c clock) judgeDeclaration(d *declaration) judgement {
 	case d.isSuperseded && j.isQuiet:
 		j.end(quietTime)
 	case age <= shard.MaxTimelyDelay:
-		j.isRegular = true
 	case quietTime >= LatenessBound:
 		j.state = stateSilent
-	// An agent holds its watermark back for up to LatenessBound while one of its applications is idle.
-	case j.isQuiet || d.isDelayed || age > LatenessBound+maxPipelineDelay:
+	case j.isQuiet || d.isDelayed || age > maxWatermarkAge:
 		j.state = stateLagging
 	}
 	return j
@@ -158,15 +169,11 @@ func (c clock) isRecording(service *serviceView) bool {
 	return hasOldRecord
 }
 
-// judgeOrigin judges an origin without declarations by its own records. firstTime is that of its instance, and
-// isRecording describes its service.
-func (c clock) judgeOrigin(
-	signal model.Signal, origin *progress.Progress, firstTime int64, isRecording bool,
-) judgement {
+// judgeOrigin judges an origin without declarations by its own records. isRecording describes its service.
+func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRecording bool) judgement {
 	backfillTime := c.getFirstArrivalTime(origin) - int64(ReorderBound)
 	j := judgement{
-		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime,
-		state: stateCurrent, isRegular: origin.GetContinuousDuration() >= progress.MinRegularDuration,
+		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime, state: stateCurrent,
 	}
 	settledTime := origin.GetNewestTimeBefore(c.OutageTick - progress.ToTick(ReorderBound))
 	j.coveredTime = max(j.coveredTime, settledTime)
@@ -178,14 +185,21 @@ func (c clock) judgeOrigin(
 		j.isOrderAssumed = true
 	}
 	quietTime, interval := c.getQuietTime(origin), origin.GetLongestInterval()
-	maxPause := progress.Unbounded
+	maxPause, isRegular := progress.Unbounded, origin.IsRegular()
 	if signal != model.Metrics {
-		maxPause = max(origin.GetMaxPause(firstTime), interval)
+		maxPause = max(origin.GetMaxPause(), interval)
 	} else if time.Duration(origin.NewestTime-origin.GetFirstTime()) > shard.MaxTimelyDelay {
 		// The second collection shows the interval. SDKs and scrapers lose single collections.
-		j.isRegular, maxPause = true, 2*interval
+		isRegular, maxPause = true, 2*interval
 	}
-	isDelayed := !isBackfill(origin) && c.getWallTime(origin.LastDelivery)-origin.NewestTime > int64(maxPipelineDelay)
+	var arrivalDelay time.Duration
+	if !isBackfill(origin) {
+		arrivalDelay = time.Duration(c.getWallTime(origin.LastDelivery) - origin.NewestTime)
+	}
+	if !isRegular { // Otherwise the next record is expected, and nothing after the newest one has been delivered.
+		j.dueTime = c.Time - int64(arrivalDelay)
+	}
+	isDelayed := arrivalDelay > maxPipelineDelay
 	j.isQuiet = quietTime > shard.MaxTimelyDelay
 	switch {
 	case isAwaitingRetries:
@@ -194,10 +208,9 @@ func (c clock) judgeOrigin(
 	case quietTime >= LatenessBound:
 		j.isIdle = true
 	default: // After a stall, the newest records of a continuous origin can arrive first.
-		j.isIdle = !isDelayed && !origin.IsContinuous(firstTime, min(j.coveredTime, origin.NewestTime))
+		j.isIdle = !isDelayed && !origin.IsContinuous(min(j.coveredTime, origin.NewestTime))
 	}
-	if signal != model.Metrics &&
-		(j.isRegular || origin.GetContinuousDuration() >= time.Duration(origin.NewestTime-firstTime)) {
+	if signal != model.Metrics && isRegular {
 		maxPause = min(maxPause, max(origin.GetMaxPauseAtRecentRate(), interval))
 	}
 	// A sparse origin needs no other signal of its host while it keeps its own cadence.
@@ -214,7 +227,7 @@ func (c clock) judgeOrigin(
 	case origin.IsStale:
 		j.end(quietTime)
 	case isSparse && quietTime >= LatenessBound:
-		j.state, j.isRegular = stateIdle, false
+		j.state = stateIdle
 	case quietTime >= interval+LatenessBound:
 		j.state = stateSilent
 	case isDelayed, quietTime > maxPause+shard.MaxTimelyDelay:

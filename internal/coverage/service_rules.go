@@ -115,10 +115,9 @@ func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffer
 			add(streamDeclaration.signal, j, streamDeclaration.firstTime)
 		}
 	}
-	firstTime, isLive := instanceJudgement.firstTime, instanceJudgement.isOpen
+	isLive := instanceJudgement.isOpen
 	for signal := range member.origins {
 		if origin := &member.origins[signal]; !origin.IsZero() {
-			firstTime = min(firstTime, origin.GetFirstTime())
 			isLive = isLive || (!origin.IsClosed && !v.isSenderClosed(origin) && c.getQuietTime(origin) < LatenessBound)
 		}
 	}
@@ -127,7 +126,7 @@ func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffer
 		if origin.IsZero() {
 			continue
 		}
-		j := c.judgeOrigin(signal, origin, firstTime, isRecording)
+		j := c.judgeOrigin(signal, origin, isRecording)
 		if !isLive && v.isSenderClosed(origin) {
 			j.retire()
 		}
@@ -225,7 +224,7 @@ func (c clock) applyHost(member *judgedInstance, host *hostState) {
 		}
 		j.coveredTime = max(j.coveredTime, min(host.coveredTime, c.Time-int64(LatenessBound)))
 		if host.isLive && c.getQuietTime(origin) >= LatenessBound {
-			j.state, j.isRegular = stateIdle, false
+			j.state = stateIdle
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) Sta
 		}
 		// This FirstDelivery keeps joinedProgress from counting as a backfill.
 		joinedProgress.IsClosed, joinedProgress.IsStale, joinedProgress.FirstDelivery = false, false, math.MinInt32
-		state = now.judgeOrigin(stream.Key.Signal, &joinedProgress, joinedProgress.GetFirstTime(), true).state
+		state = now.judgeOrigin(stream.Key.Signal, &joinedProgress, true).state
 	}
 	switch {
 	case state == stateRetired || state == stateEnding:

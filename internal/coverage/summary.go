@@ -51,9 +51,7 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 					continue
 				}
 				summary.coveredTime = min(summary.coveredTime, j.coveredTime)
-				if j.isRegular {
-					summary.deliveredTime = min(summary.deliveredTime, j.getDeliveredTime())
-				}
+				summary.deliveredTime = min(summary.deliveredTime, j.getDeliveredTime())
 			}
 			result.signals = append(result.signals, summary)
 		})

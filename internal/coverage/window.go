@@ -110,7 +110,7 @@ func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signa
 		}
 		if j.state == stateSilent {
 			c.DeliveredThrough = min(c.DeliveredThrough, j.getDeliveredTime())
-		} else if j.isRegular || j.state == stateLagging {
+		} else {
 			c.DeliveredWithoutSilent = min(c.DeliveredWithoutSilent, j.getDeliveredTime())
 		}
 	}

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,13 +23,29 @@ func (a *analysis) loadCoverage(ctx context.Context) (err error) {
 	return err
 }
 
-// loadProgress returns the progress of those of services that have an incomplete signal.
-func (a *analysis) loadProgress(ctx context.Context, services []string) (_ map[string]detect.Progress, err error) {
-	coverages, result := a.coverage, map[string]detect.Progress{}
+// getServiceCoverage returns the coverage of each incomplete signal of services, and perhaps of others. It reads those
+// that a.coverage omits, which have no silent origin to retire.
+func (a *analysis) getServiceCoverage(ctx context.Context, services []string) ([]coverage.Coverage, error) {
 	hasOmissions := func(signalCoverage coverage.Coverage) bool { return signalCoverage.OmittedCount > 0 }
-	if len(services) > 0 && slices.ContainsFunc(coverages, hasOmissions) {
-		coverages, err = a.GetCoverage(ctx, a.snapshot, services, a.windows.current)
+	if len(services) == 0 || !slices.ContainsFunc(a.coverage, hasOmissions) {
+		return a.coverage, nil
 	}
+	coverages, err := a.GetCoverage(ctx, a.snapshot, services, a.windows.current)
+	for index := range coverages {
+		if listedIndex, isListed := slices.BinarySearchFunc(a.coverage, coverages[index],
+			func(left, right coverage.Coverage) int {
+				return cmp.Or(cmp.Compare(left.Service, right.Service), cmp.Compare(left.Signal, right.Signal))
+			}); isListed {
+			coverages[index] = a.coverage[listedIndex]
+		}
+	}
+	return coverages, err
+}
+
+// loadProgress returns the progress of those of services that have an incomplete signal.
+func (a *analysis) loadProgress(ctx context.Context, services []string) (map[string]detect.Progress, error) {
+	result := map[string]detect.Progress{}
+	coverages, err := a.getServiceCoverage(ctx, services)
 	for _, signalCoverage := range coverages {
 		if !signalCoverage.Complete && slices.Contains(services, signalCoverage.Service) {
 			progress := result[signalCoverage.Service]
@@ -140,7 +157,7 @@ func (a *analysis) hasServiceEnded(signalCoverage *coverage.Coverage) bool {
 		len(a.scope.Graph.ListCallers(signalCoverage.Service)) == 0
 }
 
-// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are overdue.
+// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are missing.
 // A missing span can be that of the failed call. Other signals show the callee's health unless most origins lack them.
 func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
 	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
@@ -152,7 +169,7 @@ func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
 	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
 	return slices.ContainsFunc(a.coverage, func(signalCoverage coverage.Coverage) bool {
 		isMostlyOverdue := signalCoverage.TimelyCount < max(signalCoverage.LaggingCount+signalCoverage.SilentCount, 1)
-		return signalCoverage.Status >= coverage.StatusSilent &&
+		return !signalCoverage.Complete &&
 			signalCoverage.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
 			(signalCoverage.Signal == model.Traces || (signalCoverage.Signal == symptom.Signal && isMostlyOverdue)) &&
 			slices.Contains(callees, signalCoverage.Service)

@@ -33,27 +33,31 @@ var getPauseLengths = sync.OnceValue(func() *[slotCount + 1][slotCount + 1]uint8
 	return lengths
 })
 
-// countContinuousSlots returns the number of slots from firstTime through lastTime, as far back as p knows them, if
-// each has a record and they last MinRegularDuration. Otherwise it returns zero.
-func (p *Progress) countContinuousSlots(firstTime, lastTime int64) int {
+// countContinuousSlots returns the number of slots from the first record through lastTime, as far back as p knows them,
+// if each has a record and they last MinRegularDuration. Otherwise it returns zero.
+func (p *Progress) countContinuousSlots(lastTime int64) int {
 	shift := (p.NewestTime/int64(slotDuration) - lastTime/int64(slotDuration))
 	count := bits.TrailingZeros64(^(p.slots >> shift))
 	duration := time.Duration(count) * slotDuration
-	if duration < MinRegularDuration || (int64(count)+shift < slotCount && int64(duration) < lastTime-firstTime) {
+	hasPaused := int64(count)+shift < slotCount && int64(duration) < lastTime-p.GetFirstTime()
+	if duration < MinRegularDuration || hasPaused {
 		return 0
 	}
 	return count
 }
 
-// IsContinuous reports whether the origin had no pause from firstTime through lastTime, which is at most NewestTime.
-func (p *Progress) IsContinuous(firstTime, lastTime int64) bool {
-	return p.countContinuousSlots(firstTime, lastTime) > 0
+// IsContinuous reports whether the origin had no pause through lastTime, which is at most NewestTime.
+func (p *Progress) IsContinuous(lastTime int64) bool { return p.countContinuousSlots(lastTime) > 0 }
+
+// IsRegular reports whether the next record is expected: the origin has never paused, or not for MinRegularDuration.
+func (p *Progress) IsRegular() bool {
+	return p.GetContinuousDuration() >= min(MinRegularDuration, time.Duration(p.NewestTime-p.GetFirstTime()))
 }
 
 // GetMaxPause returns the longest time after NewestTime that can have no record by chance. It is Unbounded if the
-// origin has paused since firstTime.
-func (p *Progress) GetMaxPause(firstTime int64) time.Duration {
-	count := p.countContinuousSlots(firstTime, p.NewestTime)
+// origin has paused.
+func (p *Progress) GetMaxPause() time.Duration {
+	count := p.countContinuousSlots(p.NewestTime)
 	if count == 0 {
 		return Unbounded
 	}
