@@ -96,9 +96,10 @@ type PlaceCommand struct {
 
 // ShardReport is the progress of a shard, as its leader saw it.
 type ShardReport struct {
-	Shard           model.ShardID
-	AppliedIndex    uint64
-	OldestUnflushed int64 // See Epoch.OldestUnflushed.
+	Shard            model.ShardID
+	AppliedIndex     uint64
+	OldestUnflushed  int64        // See Epoch.OldestUnflushed.
+	UnflushedTenants TenantFilter `cbor:",omitempty"` // See Epoch.UnflushedTenants.
 	// The heartbeat sets the remaining fields.
 	ReportedAt int64
 	Leader     model.NodeID
@@ -123,6 +124,8 @@ type SealCommand struct {
 	LacksReports bool `cbor:",omitempty"`
 	// SpreadTenants have sent a spread batch since the previous seal.
 	SpreadTenants []string `cbor:",omitempty"`
+	// ReportedIndex is a catalog index that the leader of every shard had applied before its last report.
+	ReportedIndex uint64 `cbor:",omitempty"`
 }
 
 // ReserveCommand assigns copy IDs to locations that are about to be written.

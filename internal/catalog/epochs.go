@@ -76,7 +76,11 @@ func (c *contents) newEpoch(wallTime int64) *Epoch {
 		OldestUnflushed: make([]int64, shardCount),
 		ClusterVersion:  c.ClusterVersion,
 	}
+	if c.ClusterVersion >= model.Version040 {
+		epoch.UnflushedTenants = make([]TenantFilter, shardCount)
+	}
 	if previous := c.getNewestEpoch(); previous != nil {
+		copy(epoch.UnflushedTenants, previous.UnflushedTenants)
 		copy(epoch.Cuts, previous.Cuts)
 		copy(epoch.ReportedAt, previous.ReportedAt)
 		copy(epoch.OldestUnflushed, previous.OldestUnflushed)
@@ -106,6 +110,9 @@ func (c *contents) applyShardReport(epoch *Epoch, report ShardReport) {
 	epoch.Cuts[report.Shard] = report.AppliedIndex
 	epoch.ReportedAt[report.Shard] = report.ReportedAt
 	epoch.OldestUnflushed[report.Shard] = report.OldestUnflushed
+	if epoch.UnflushedTenants != nil {
+		epoch.UnflushedTenants[report.Shard] = report.UnflushedTenants
+	}
 	if shard := c.shards[report.Shard]; shard.Leader != report.Leader || !slices.Equal(shard.Voters, report.Voters) {
 		updatedShard := *shard
 		updatedShard.Leader, updatedShard.Voters = report.Leader, report.Voters

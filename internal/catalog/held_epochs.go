@@ -12,6 +12,7 @@ import (
 
 // A spread sender has batches in several shards, so only an epoch with a recent report of every shard holds a prefix of
 // them. While the epochs lack one, the new snapshots of its tenant keep the last epoch that had all: the held epoch.
+// So they do from its first spread batch until the leader of every shard knows to fence the tenant's other batches.
 
 // spreadTenantLifetime is the time after its last spread batch for which the epoch of a tenant can become held.
 const spreadTenantLifetime = 2 * time.Minute
@@ -20,6 +21,8 @@ const spreadTenantLifetime = 2 * time.Minute
 type spreadTenant struct {
 	ReportedAt time.Duration     `cbor:"1,keyasint"`           // Reading of the lease clock.
 	HeldEpoch  model.EpochNumber `cbor:"2,keyasint,omitempty"` // Zero selects the newest epoch.
+	// RegisteredIndex is that of the seal that added the tenant, or zero before cluster version 4.
+	RegisteredIndex uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // updateHeldEpochs must follow expirePins. previous precedes the epoch of command, and can be nil.
@@ -30,15 +33,20 @@ func (c *contents) updateHeldEpochs(command *SealCommand, previous *Epoch) {
 	tenants := map[string]spreadTenant{}
 	maps.Copy(tenants, c.SpreadTenants)
 	for _, name := range command.SpreadTenants {
-		tenants[name] = spreadTenant{c.LeaseTime, tenants[name].HeldEpoch}
+		tenant, isRegistered := tenants[name]
+		if !isRegistered && c.ClusterVersion >= model.Version040 {
+			tenant.RegisteredIndex = c.Index
+		}
+		tenant.ReportedAt = c.LeaseTime
+		tenants[name] = tenant
 	}
 	for name, tenant := range tenants {
-		switch {
-		case command.LacksReports && tenant.HeldEpoch == 0:
+		switch lacksReports := command.LacksReports || command.ReportedIndex < tenant.RegisteredIndex; {
+		case lacksReports && tenant.HeldEpoch == 0:
 			tenant.HeldEpoch = previous.Number
 			// A pinBatch without a live pin retains HeldEpoch, and has neither an ID nor a share of the quota.
 			c.addPins(name, pinGroup{Epoch: tenant.HeldEpoch, Deadline: math.MaxInt64}, pinBatch{Index: c.Index})
-		case !command.LacksReports && tenant.HeldEpoch != 0:
+		case !lacksReports && tenant.HeldEpoch != 0:
 			groups := c.pins[name].Groups
 			index := slices.IndexFunc(groups, func(group pinGroup) bool { return group.Deadline == math.MaxInt64 })
 			groups[index].Deadline, tenant.HeldEpoch = c.LeaseTime+RecentEpochLifetime, 0

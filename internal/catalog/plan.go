@@ -69,7 +69,7 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 	}
 	plan.SortParts()
 	for index, shard := range s.shards {
-		if shard.FlushedIndex < epoch.Cuts[index] && epoch.OldestUnflushed[index] < selector.Times.End {
+		if shard.FlushedIndex < epoch.Cuts[index] && epoch.canHaveUnflushedRows(shard.ID, &selector) {
 			plan.LogRanges = append(plan.LogRanges,
 				model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]})
 		}

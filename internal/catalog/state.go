@@ -52,6 +52,7 @@ type scalars struct {
 	Holds          []hold           `cbor:",omitempty"` // Sorted by epoch, then tenant. An update replaces the slice.
 	ExpiredThrough map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
 	UpgradeTime    int64            `cbor:",omitempty"` // See GetUpgradeTime.
+	Version040Time int64            `cbor:",omitempty"` // See GetVersion040Time.
 
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 }

@@ -72,8 +72,10 @@ type Epoch struct {
 	// OldestUnflushed is a lower bound of the record times in the shard's unflushed entries up to the cut,
 	// or math.MaxInt64 if they have no records.
 	OldestUnflushed []int64
-	LeaseTime       time.Duration // Reading of the lease clock at the seal.
-	Outage          Outage
+	// UnflushedTenants has the tenants of those records. It is nil before cluster version 4.
+	UnflushedTenants []TenantFilter `cbor:",omitempty"`
+	LeaseTime        time.Duration  // Reading of the lease clock at the seal.
+	Outage           Outage
 	// ClusterVersion selects the query rules of every read under the epoch.
 	ClusterVersion model.ClusterVersion `cbor:"SemanticsVersion"`
 }

@@ -20,7 +20,25 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
+	if c.Seal != nil && c.Seal.hasVersion040ReportFields() {
+		return model.Version040
+	}
 	return model.Version030
+}
+
+func (s *SealCommand) hasVersion040ReportFields() bool {
+	return s.ReportedIndex != 0 ||
+		slices.ContainsFunc(s.Shards, func(report ShardReport) bool { return report.UnflushedTenants != 0 })
+}
+
+// RemoveReportFieldsAfter clears the fields about the reports that version lacks.
+func (s *SealCommand) RemoveReportFieldsAfter(version model.ClusterVersion) {
+	if version < model.Version040 {
+		s.ReportedIndex = 0
+		for index := range s.Shards {
+			s.Shards[index].UnflushedTenants = 0
+		}
+	}
 }
 
 func (c *contents) raiseVersion() error {
@@ -38,6 +56,9 @@ func (c *contents) raiseVersion() error {
 			return model.Errorf(model.CodeConflict,
 				"node name=%q is down, and may have been rolled back; start or remove it", node.Name)
 		}
+	}
+	if epoch := c.getNewestEpoch(); epoch != nil && c.ClusterVersion < model.Version040 && target >= model.Version040 {
+		c.Version040Time = max(c.RetentionTime, epoch.SealedAt)
 	}
 	c.ClusterVersion = target
 	return nil
@@ -66,3 +87,7 @@ func (c *contents) upgradeToVersion030() {
 // GetUpgradeTime returns the highest clock reading in the last epoch before the upgrade to 0.3.0, in Unix nanoseconds.
 // It is zero if the cluster never ran an earlier release.
 func (s *State) GetUpgradeTime() int64 { return s.getScalars().UpgradeTime }
+
+// GetVersion040Time returns when an upgrade reached model.Version040, in Unix nanoseconds. It is zero before that, and
+// in a cluster that started at that version or a later one.
+func (s *State) GetVersion040Time() int64 { return s.getScalars().Version040Time }

@@ -31,6 +31,8 @@ type Status struct {
 	CommitIndex   uint64
 	Voters        []model.Peer
 	Learners      []model.Peer
+	// ConfirmedAt is, while IsLeader, a recent time before which no later leader can have committed an entry.
+	ConfirmedAt time.Time
 	// CaughtUp lists, on the leader only, the members that respond and have nearly all committed entries.
 	CaughtUp []model.NodeID
 	// AwaitedVoters lists the unreachable voters that keep the replica from rejoining.

@@ -66,6 +66,9 @@ func (r *replica) sendMessage(message *pb.Message) {
 	case pb.MsgApp, pb.MsgAppResp:
 		key.lane = rpc.Log
 	case pb.MsgHeartbeat:
+		if message.GetTerm() == r.leaderTerm {
+			message.Context = r.encodeHeartbeatContext()
+		}
 		r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if replicaID == message.GetTo() && message.GetTerm() == r.leaderTerm {
 				message.Index = new(progress.Match)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -22,7 +23,8 @@ const (
 type remoteReplica struct {
 	peer            model.Peer
 	deferral        deferral
-	lastContactTick int // Zero if it has sent nothing.
+	lastContactTick int       // Zero if it has sent nothing.
+	confirmedAt     time.Time // When this replica sent the last heartbeat that it has answered.
 }
 
 // replica is the Raft state of a Group. Only the loop uses it.
@@ -39,6 +41,7 @@ type replica struct {
 	isDirty          bool
 	isStopped        bool
 	timer            electionTimer
+	electedAt        time.Time         // Of the last leadership.
 	incomingSnapshot *incomingSnapshot // Set while its MsgSnap is stepped.
 
 	// These are zero unless Raft is the leader.
@@ -117,6 +120,8 @@ func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 			return // Raft would panic. The sender stops with ErrDiverged.
 		}
 		r.recordAppendResponse(message)
+	case pb.MsgHeartbeatResp:
+		r.recordHeartbeatResponse(message)
 	case pb.MsgVote:
 		r.timer.earlyCampaignTick = 0 // It would disturb this election.
 	default:
@@ -221,7 +226,10 @@ func (r *replica) updateRole() {
 	if isLeader && r.leaderTerm == 0 {
 		r.leaderTerm, r.timer = status.GetTerm(), electionTimer{}
 		r.recentCommits = [2]uint64{status.GetCommit(), status.GetCommit()}
-		r.group.updateStatus(func(*Status) { r.group.leaderTerm = r.leaderTerm })
+		r.electedAt = time.Now() // The first commit of the term, which precedes IsLeader, confirms this time.
+		r.group.updateStatus(func(groupStatus *Status) {
+			r.group.leaderTerm, groupStatus.ConfirmedAt = r.leaderTerm, r.electedAt
+		})
 		r.host.metrics.elections.Inc()
 		r.logger.Info("the replica became leader", "term", r.leaderTerm)
 	}

@@ -31,8 +31,10 @@ type Options struct {
 	SaveMembership func(clusterID uint64, addresses []string) error
 	// SaveClusterVersion durably records the cluster version. It is called often, also with an unchanged one. Optional.
 	SaveClusterVersion func(model.ClusterVersion) error
-	// ReportShards returns Shard, AppliedIndex and OldestUnflushed of the shards that this node leads. Optional.
+	// ReportShards returns the progress of the shards that this node leads. Optional.
 	ReportShards func() []ShardReport
+	// ListSpreadTenants returns the tenants that have an applied spread batch beyond the newest epoch. Optional.
+	ListSpreadTenants func() []string
 	// ReportDisk returns the usage of the data directory. Optional.
 	ReportDisk func() catalog.DiskUsage
 	// Retention becomes the cluster's policy when this node leads the catalog.
@@ -78,7 +80,7 @@ func NewClient(options Options) *Client {
 	client.feedTime.Store(&time.Time{})
 	client.leaderHint.Store(&model.Peer{})
 	client.pins.byTenant, client.holds.byLayout = map[string][]*pinRequest{}, map[catalog.Layout]*layoutHold{}
-	client.fence.requested, client.fence.spreadCounts = make(chan struct{}, 1), map[string]int{}
+	client.fence.requested = make(chan struct{}, 1)
 	client.registerHandlers()
 	return client
 }

@@ -97,6 +97,7 @@ func TestOneWrongClockDatesNoSealReportOrPin(t *testing.T) {
 			})
 			wrong := nodes[0]
 			waitUntil(t, "a shard report", func() bool {
+				transferShardLeadership(nodes, wrong)
 				epoch := wrong.State().GetNewestEpoch()
 				return epoch != nil && time.Since(time.Unix(0, epoch.ReportedAt[0])).Abs() < time.Hour
 			})

@@ -162,6 +162,7 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 		seal.Shards = append(seal.Shards, report)
 	}
 	l.fenced.completeSeal(seal, l.replica.state.GetShardCount(), now)
+	seal.RemoveReportFieldsAfter(l.replica.state.GetClusterVersion())
 	l.sealedAt = now
 	clear(l.reports)
 	clear(l.isSealedAsDown)

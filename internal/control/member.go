@@ -197,10 +197,10 @@ func (c *Client) saveMembership(addresses []string) error {
 	return c.options.SaveMembership(c.getClusterID(), addresses)
 }
 
-func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
-	// reportTime is read first, so that each report includes every batch acknowledged before it.
-	now, reportTime := time.Now(), c.clock.GetLowerBound()
-	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now)}
+// buildHeartbeat dates each report at the last confirmation of its leadership.
+func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime int64) heartbeat {
+	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
+	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
 	}
@@ -208,15 +208,28 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 		if c.options.ReportShards == nil || reportTime == 0 {
 			return nil
 		}
+		statuses := map[consensus.GroupID]consensus.Status{}
+		for _, group := range host.ListGroups() {
+			statuses[group.ID()] = group.Status()
+		}
 		for _, report := range c.options.ReportShards() {
-			if group := host.GetGroup(GetShardGroup(report.Shard)); group != nil {
-				report.ReportedAt, report.Leader = reportTime, message.Node
-				report.Voters = listPeerIDs(group.Status().Voters)
+			if status := statuses[GetShardGroup(report.Shard)]; status.IsLeader {
+				report.ReportedAt = reportTime - int64(max(now.Sub(status.ConfirmedAt), 0))
+				report.Leader, report.Voters = message.Node, listPeerIDs(status.Voters)
 				reports = append(reports, report)
 			}
 		}
 		return reports
 	})
+	if c.options.ListSpreadTenants != nil {
+		message.SpreadTenants = c.options.ListSpreadTenants()
+	}
+	return message
+}
+
+func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
+	now, reportTime := time.Now(), c.clock.GetLowerBound()
+	message := c.buildHeartbeat(host, now, reportTime)
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	// The next heartbeat supersedes a lost one.

@@ -54,6 +54,7 @@ type heartbeat struct {
 	// See reportFence.
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`
+	CatalogIndex  uint64   `cbor:",omitempty"` // Of the sender's copy.
 }
 
 // feedResponse continues the feed after the requested index with either entries or a checkpoint.

@@ -13,14 +13,17 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// The report fence orders the batches of a sender across shards, without synchronized clocks.
+// The report fence orders the batches of a tenant with a spread sender across shards, without synchronized clocks.
 //
 // Invariants:
-//   - For fenceDuration after it sends a fenced heartbeat or starts to lead a shard, a node acknowledges a spread batch
-//     only after the catalog's leader has received a report that includes it.
+//   - A report is dated at the last confirmation of its sender's leadership, so it precedes every successor's election.
+//   - For fenceDuration after it sends a fenced heartbeat or starts to lead a shard, a node acknowledges a batch of a
+//     tenant that it knows to spread only after the catalog's leader has received a report that includes it.
 //   - A seal without catalog.SealCommand.LacksReports has a fenced report of every shard, at most maxFencedReportAge
-//     old.
-//   - Its epoch therefore includes every spread batch that was acknowledged before the seal.
+//     old. Its ReportedIndex is the lowest catalog index that the leaders of the shards had applied.
+//   - Its epoch therefore includes every batch that was acknowledged before the seal, of each tenant whose spread
+//     sender was registered at or before ReportedIndex.
+//   - The first seal that includes a spread batch registers its tenant.
 
 const (
 	fenceDuration = 2 * time.Second
@@ -35,10 +38,9 @@ type reportFence struct {
 	requested chan struct{} // Has an element while a batch waits for a heartbeat that has not been started.
 	confirmed broadcast
 
-	mutex        sync.Mutex
-	isReachable  bool // The last heartbeat was answered.
-	shards       map[model.ShardID]shardFence
-	spreadCounts map[string]int // By tenant, the spread batches in flight. An entry stays until it has been reported.
+	mutex       sync.Mutex
+	isReachable bool // The last heartbeat was answered.
+	shards      map[model.ShardID]shardFence
 }
 
 type shardFence struct {
@@ -46,29 +48,34 @@ type shardFence struct {
 	confirmedIndex uint64
 }
 
-// StartSpreadBatch must precede the commit of a spread batch of tenant. finish must follow WaitForReport.
-func (c *Client) StartSpreadBatch(tenant string) (finish func()) {
-	addCount := func(count int) {
-		c.fence.mutex.Lock()
-		defer c.fence.mutex.Unlock()
-		c.fence.spreadCounts[tenant] += count
-	}
-	addCount(1)
-	return func() { addCount(-1) }
+// Leadership describes the start of the term in which this node leads a shard.
+type Leadership struct {
+	StartedAt  time.Time
+	FirstIndex uint64
 }
 
-// WaitForReport returns once this node, which has applied position as the leader, can acknowledge a spread batch there.
-func (c *Client) WaitForReport(ctx context.Context, position model.LogPosition) error {
-	f := &c.fence
-	// A later heartbeat includes position, so it does not extend the wait.
-	current, exists := f.getShard(position.Shard)
-	if !exists {
-		current.deadline = time.Now().Add(fenceDuration)
+// WaitForReport returns once this node, which has applied position during leadership, can acknowledge a batch of tenant
+// there.
+func (c *Client) WaitForReport(
+	ctx context.Context, tenant string, isSpread bool, position model.LogPosition, leadership Leadership,
+) error {
+	f, deadline := &c.fence, leadership.StartedAt.Add(fenceDuration)
+	switch {
+	case isSpread || c.state.HasSpreadSender(tenant):
+		// A later heartbeat includes position, so it does not extend the wait.
+		if current := f.getShard(position.Shard); current.deadline.After(deadline) {
+			deadline = current.deadline
+		}
+	case time.Now().Before(deadline):
+		// The last report of the previous leader still counts, and can have a later catalog index than this node.
+		position.Index = leadership.FirstIndex
+	default:
+		return nil
 	}
-	waitContext, cancel := context.WithDeadline(ctx, current.deadline)
+	waitContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	_ = f.confirmed.waitUntil(waitContext, func() bool { // The deadline also ends the fence.
-		if current, _ := f.getShard(position.Shard); current.confirmedIndex >= position.Index {
+		if f.getShard(position.Shard).confirmedIndex >= position.Index {
 			return true
 		}
 		select {
@@ -80,11 +87,10 @@ func (c *Client) WaitForReport(ctx context.Context, position model.LogPosition) 
 	return ctx.Err()
 }
 
-func (f *reportFence) getShard(id model.ShardID) (shardFence, bool) {
+func (f *reportFence) getShard(id model.ShardID) shardFence {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	current, exists := f.shards[id]
-	return current, exists
+	return f.shards[id]
 }
 
 // prepareHeartbeat sets the fields of message that depend on the fence, and its reports to the result of listReports.
@@ -92,16 +98,14 @@ func (f *reportFence) prepareHeartbeat(message *heartbeat, listReports func() []
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	message.Shards, message.IsFenced = listReports(), f.isReachable
-	message.SpreadTenants = slices.Collect(maps.Keys(f.spreadCounts))
-	shards := make(map[model.ShardID]shardFence, len(message.Shards))
-	for _, report := range message.Shards {
-		current, exists := f.shards[report.Shard]
-		if !exists || message.IsFenced {
-			current.deadline = time.Now().Add(fenceDuration)
-		}
-		shards[report.Shard] = current
+	if f.shards == nil {
+		f.shards = map[model.ShardID]shardFence{}
 	}
-	f.shards = shards
+	for _, report := range message.Shards {
+		if message.IsFenced {
+			f.shards[report.Shard] = shardFence{time.Now().Add(fenceDuration), f.shards[report.Shard].confirmedIndex}
+		}
+	}
 }
 
 // finishHeartbeat must be called before the next prepareHeartbeat.
@@ -115,11 +119,6 @@ func (f *reportFence) finishHeartbeat(message *heartbeat, hasResponse bool) {
 	}
 	for _, report := range message.Shards {
 		f.shards[report.Shard] = shardFence{f.shards[report.Shard].deadline, report.AppliedIndex}
-	}
-	for _, tenant := range message.SpreadTenants {
-		if f.spreadCounts[tenant] == 0 {
-			delete(f.spreadCounts, tenant)
-		}
 	}
 }
 
@@ -149,6 +148,7 @@ type fencedReports struct {
 type fencedReport struct {
 	sentAt       time.Time // A lower bound.
 	appliedIndex uint64
+	catalogIndex uint64
 }
 
 // addHeartbeat adds a heartbeat that arrived at now, which is clusterTime in Unix nanoseconds, or zero if that is
@@ -161,11 +161,15 @@ func (r *fencedReports) addHeartbeat(message *heartbeat, now time.Time, clusterT
 		r.spreadTenants[tenant] = true
 	}
 	for _, report := range message.Shards {
-		// A lower AppliedIndex comes from a deposed leader.
-		if message.IsFenced && clusterTime != 0 && report.AppliedIndex >= r.shards[report.Shard].appliedIndex {
-			age := time.Duration(max(clusterTime-report.ReportedAt, 0))
-			r.shards[report.Shard] = fencedReport{now.Add(-age), report.AppliedIndex}
+		current := r.shards[report.Shard]
+		if report.AppliedIndex < current.appliedIndex { // It comes from a deposed leader.
+			continue
 		}
+		current.appliedIndex, current.catalogIndex = report.AppliedIndex, message.CatalogIndex
+		if message.IsFenced && clusterTime != 0 {
+			current.sentAt = now.Add(-time.Duration(max(clusterTime-report.ReportedAt, 0)))
+		}
+		r.shards[report.Shard] = current
 	}
 }
 
@@ -174,5 +178,8 @@ func (r *fencedReports) completeSeal(seal *catalog.SealCommand, shardCount int, 
 	clear(r.spreadTenants)
 	for id := range model.ShardID(shardCount) {
 		seal.LacksReports = seal.LacksReports || now.Sub(r.shards[id].sentAt) > maxFencedReportAge
+		if index := r.shards[id].catalogIndex; id == 0 || index < seal.ReportedIndex {
+			seal.ReportedIndex = index
+		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -62,6 +63,8 @@ type Result struct {
 	RejectedMessage string
 	// The numbers of stored remote write float samples, native histograms and exemplars.
 	SampleCount, HistogramCount, ExemplarCount int64
+
+	leadership control.Leadership // Set on the leader.
 }
 
 // Options configures a Service.

@@ -3,27 +3,24 @@ package ingest
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// ReportFence is the part of control.Client that orders the batches of a sender across shards.
+// ReportFence is the part of control.Client that orders the batches of a tenant across shards.
 type ReportFence interface {
-	StartSpreadBatch(tenant string) (finish func())
-	WaitForReport(ctx context.Context, position model.LogPosition) error
+	WaitForReport(
+		ctx context.Context, tenant string, isSpread bool, position model.LogPosition, leadership control.Leadership,
+	) error
 }
 
-// appendInOrder is append. For a sender whose batches span shards, it returns once no snapshot can include that
-// sender's next batch without this one.
+// appendInOrder is append. It returns once no snapshot can include a later spread batch of the tenant without this one.
 func (s *Service) appendInOrder(ctx context.Context, incomingBatch *routedBatch) (Result, error) {
 	metadata := &incomingBatch.Metadata
-	if metadata.IsShared {
-		defer s.options.Fence.StartSpreadBatch(metadata.Stream.Tenant)()
-	}
 	result, err := s.append(ctx, incomingBatch)
-	// The small batches of a named gateway stay in the shard of its source.
-	if err == nil &&
-		(metadata.IsShared || incomingBatch.isRelayed && s.options.Catalog.HasSpreadSender(metadata.Stream.Tenant)) {
-		err = s.options.Fence.WaitForReport(ctx, result.Position)
+	if err == nil {
+		err = s.options.Fence.WaitForReport(
+			ctx, metadata.Stream.Tenant, metadata.IsShared, result.Position, result.leadership)
 	}
 	return result, err
 }

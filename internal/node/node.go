@@ -162,6 +162,7 @@ func (n *node) createControl() error {
 		SaveClusterVersion: n.directory.saveClusterVersion,
 		SeedAddresses:      slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
 		ReportShards:       func() []control.ShardReport { return n.shards.ReportShards() },
+		ListSpreadTenants:  func() []string { return n.shards.ListSpreadTenants() },
 		ReportDisk:         func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.archive.ExpandManifests(ctx, plan, selector)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -22,6 +23,8 @@ type Receipt struct {
 	Position      model.LogPosition // At or after the entry of the batch.
 	CommitLatency time.Duration     // From the end of the proposal's delay to its apply. Zero for a duplicate.
 	Term          uint64            // Of the leader that proposed it. Zero for a duplicate.
+	// Leadership is zero if another shard has the batch.
+	Leadership control.Leadership `cbor:"-"`
 }
 
 // attempt is the state of one call of append.
@@ -72,7 +75,10 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		case outcome.duplicateSequence != 0:
 			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
 			isRetry := batch.entry.contentKey != recordKey{} // Otherwise only the forwarding was repeated.
-			return Receipt{IsDuplicate: isRetry, Sequence: outcome.duplicateSequence, Position: position}, nil
+			return Receipt{
+				IsDuplicate: isRetry, Sequence: outcome.duplicateSequence, Position: position,
+				Leadership: r.leader.leadership,
+			}, nil
 		default:
 			return a.commitLocked()
 		}
@@ -305,6 +311,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	}
 	receipt := result.(Receipt)
 	receipt.CommitLatency, receipt.Term = max(time.Since(proposedAt)-delay, 1), leader.term
+	receipt.Leadership = leader.leadership
 	return receipt, nil
 }
 

@@ -65,6 +65,9 @@ func (r *replica) flush(ctx context.Context) error {
 	})
 	err = group.Wait()
 	if err == nil {
+		err = r.waitForSpreadCut(ctx, history.Headers)
+	}
+	if err == nil {
 		err = r.manager.options.Catalog.CommitFlush(ctx, command)
 	}
 	if err != nil {

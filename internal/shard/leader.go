@@ -2,14 +2,17 @@ package shard
 
 import (
 	"slices"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 // leaderState is what a leader needs, beyond the replicated state, to deduplicate in one term. replica.mutex guards it.
 type leaderState struct {
-	term      uint64
-	sequences map[recordKey]uint64 // Of replica.records.
+	term       uint64
+	leadership control.Leadership
+	sequences  map[recordKey]uint64 // Of replica.records.
 	// maxIndexTimes has, by source key, the highest index time of any batch. A batch above it is new.
 	maxIndexTimes map[model.StreamKey]int64
 	streamCounts  map[string]int                      // By tenant.
@@ -25,6 +28,7 @@ type pendingBatches struct {
 
 func newLeaderState(term uint64, table *Table, records []indexRecord) *leaderState {
 	leader := &leaderState{term: term, pending: map[model.StreamKey]*pendingBatches{}}
+	leader.leadership = control.Leadership{StartedAt: time.Now(), FirstIndex: table.Index}
 	leader.indexStreams(table)
 	leader.indexRecords(records)
 	return leader

@@ -163,6 +163,7 @@ func (m *Manager) ReportShards() []catalog.ShardReport {
 		if r.leader != nil {
 			reports = append(reports, catalog.ShardReport{
 				Shard: r.shard, AppliedIndex: r.table.Index, OldestUnflushed: r.oldestRecordTime,
+				UnflushedTenants: r.unflushedTenants,
 			})
 		}
 		r.mutex.Unlock()

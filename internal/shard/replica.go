@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -55,9 +56,11 @@ type replica struct {
 	records    []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
 	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
 	oldestRecordTime int64
-	headerBytes      int64         // The memory of headers and records.
-	applied          chan struct{} // If not nil, closes at the next apply.
-	leader           *leaderState  // Nil unless this replica leads and has applied all earlier terms.
+	unflushedTenants catalog.TenantFilter // Of the headers with records.
+	spreadIndexes    map[string]uint64    // By tenant, of its last spread batch. See ListSpreadTenants.
+	headerBytes      int64                // The memory of headers and records.
+	applied          chan struct{}        // If not nil, closes at the next apply.
+	leader           *leaderState         // Nil unless this replica leads and has applied all earlier terms.
 }
 
 func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *replica {
@@ -74,8 +77,25 @@ func (r *replica) reset(base *Table) {
 	defer r.mutex.Unlock()
 	r.memtable.reset(base.Index)
 	r.base, r.checkpoint, r.table = base, nil, base.Advance(nil, base.Index)
-	r.headers, r.records, r.oldestRecordTime, r.headerBytes = nil, nil, math.MaxInt64, 0
+	r.headers, r.records, r.spreadIndexes = nil, nil, map[string]uint64{}
+	r.summarizeHeadersLocked()
 	notifyWaiters(&r.applied)
+}
+
+// summarizeHeadersLocked recomputes the fields that addToSummaryLocked maintains.
+func (r *replica) summarizeHeadersLocked() {
+	r.oldestRecordTime, r.unflushedTenants, r.headerBytes = math.MaxInt64, 0, 0
+	for _, header := range r.headers {
+		r.addToSummaryLocked(header)
+	}
+}
+
+func (r *replica) addToSummaryLocked(header *Header) {
+	r.headerBytes += header.getSizeBytes()
+	if !header.Times.IsEmpty() {
+		r.oldestRecordTime = min(r.oldestRecordTime, header.Times.Start)
+		r.unflushedTenants |= catalog.NewTenantFilter(header.Stream.Tenant)
+	}
 }
 
 // notifyWaiters closes and clears a channel that getNotification created.
@@ -159,7 +179,7 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	}
 	header.Index = index
 	r.headers = append(r.headers, header)
-	r.headerBytes += header.getSizeBytes()
+	r.addToSummaryLocked(header)
 	if header.Command != nil {
 		r.applyCommandLocked(header)
 		return index
@@ -174,7 +194,9 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 	if r.leader != nil {
 		r.leader.addStream(stream, stream.FirstIndex == header.Index)
 	}
-	r.oldestRecordTime = min(r.oldestRecordTime, header.getOldestRecordTime())
+	if header.IsShared {
+		r.spreadIndexes[header.Stream.Tenant] = header.Index
+	}
 	record := indexRecord{sequence: stream.Sequence, logIndex: header.Index, time: header.ReceiveTime, isID: true}
 	record.key = logEntry.idKey
 	if record.key != (recordKey{}) {
@@ -243,11 +265,7 @@ func (r *replica) release(flushedIndex uint64) {
 	}
 	r.headers = slices.Clone(selectHeaders(r.headers, flushedIndex, math.MaxUint64))
 	r.records = slices.Clone(r.records[countRecordsThrough(r.records, flushedIndex):])
-	r.oldestRecordTime, r.headerBytes = math.MaxInt64, 0
-	for _, header := range r.headers {
-		r.headerBytes += header.getSizeBytes()
-		r.oldestRecordTime = min(r.oldestRecordTime, header.getOldestRecordTime())
-	}
+	r.summarizeHeadersLocked()
 	if r.leader != nil {
 		r.leader.indexRecords(r.records)
 	}

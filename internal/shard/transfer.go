@@ -74,7 +74,7 @@ func (h History) ListTransfers(shardCount int) map[model.ShardID][]Transfer {
 // epoch contains, and removes the originals once an epoch contains the copies. No epoch therefore gains or loses
 // progress.
 func (r *replica) transferOrigins(ctx context.Context, cuts []uint64) error {
-	state, cut := r.manager.options.Catalog.State(), cuts[r.shard]
+	cut := cuts[r.shard]
 	if err := r.waitForApply(ctx, cut); err != nil {
 		return err
 	}
@@ -98,8 +98,8 @@ func (r *replica) transferOrigins(ctx context.Context, cuts []uint64) error {
 		},
 	)
 	for _, position := range positions {
-		for err == nil && state.GetNewestEpoch().Cuts[position.Shard] < position.Index {
-			err = admission.Sleep(ctx, maintenanceInterval)
+		if err == nil {
+			err = r.manager.waitForCut(ctx, position)
 		}
 	}
 	if err == nil {
