@@ -165,8 +165,29 @@ func (c *contents) getLiveParts(ids []model.PartID) ([]Part, error) {
 	return parts, nil
 }
 
-// relocatePart never removes a part's last copy. It permits one copy to remain, because a corrupt copy
-// must be removable before its replacement exists.
+// validateRelocation refuses the result of a plan that another command has outdated. A command that adds copies must
+// leave one object or one file on each of two nodes. One that only removes may leave one copy on a node that is not
+// lost, because a corrupt copy must be removable before its replacement exists.
+func (c *contents) validateRelocation(command *RelocateCommand, updatedPart *Part) error {
+	locations := updatedPart.Locations
+	isValid := slices.ContainsFunc(locations, func(location Location) bool {
+		return location.Tier == model.Cold || (c.isMember(location.Node) && !c.nodes[location.Node].Lost)
+	})
+	if len(command.Add) > 0 {
+		expectedCount := 2
+		if slices.ContainsFunc(locations, func(location Location) bool { return location.Tier == model.Cold }) {
+			expectedCount = 1
+		}
+		isValid = len(locations) == expectedCount && isReplicated(updatedPart, c.isMember)
+	}
+	if !isValid && c.ClusterVersion >= model.Version040 {
+		return model.Errorf(model.CodeConflict, "part=%d needs an object or a copy on each of two nodes, "+
+			"but would have locations=%v", updatedPart.ID, locations)
+	}
+	return nil
+}
+
+// relocatePart never removes a part's last copy.
 func (c *contents) relocatePart(command *RelocateCommand) error {
 	part := c.parts.get(command.Part)
 	if part == nil {
@@ -189,6 +210,9 @@ func (c *contents) relocatePart(command *RelocateCommand) error {
 	}
 	updatedPart := *part
 	updatedPart.Locations = slices.Concat(keptLocations, command.Add)
+	if err := c.validateRelocation(command, &updatedPart); err != nil {
+		return err
+	}
 	c.parts.replace(&updatedPart)
 	for _, location := range command.Add {
 		delete(c.reservations, location.Copy)

@@ -60,6 +60,7 @@ type testNode struct {
 	status    catalog.NodeStatus // Guarded by testCluster.mutex.
 	directory string
 	stop      func()
+	stopMover func() // The node still serves its copies.
 }
 
 type nodeConfig struct {
@@ -76,6 +77,12 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func newTestCluster(t *testing.T, options MoverOptions, nodes ...nodeConfig) *testCluster {
+	return newTestClusterAtVersion(t, model.MaxClusterVersion, options, nodes...)
+}
+
+func newTestClusterAtVersion(
+	t *testing.T, version model.ClusterVersion, options MoverOptions, nodes ...nodeConfig,
+) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t, moverOptions: options, state: catalog.NewState(), objectDirectory: t.TempDir()}
 	c.moverOptions.PollInterval, c.moverOptions.GetTime = testPollInterval, c.getTime
@@ -90,6 +97,7 @@ func newTestCluster(t *testing.T, options MoverOptions, nodes ...nodeConfig) *te
 	requireSuccess(t, err)
 	c.mustCommit(catalog.Command{Initialize: &catalog.InitializeCommand{
 		Cluster: catalog.Cluster{ID: 1, ShardCount: testShardCount}, WallTime: testStartTime.UnixNano(),
+		ClusterVersion: version,
 	}})
 	c.setRetention(nil)
 	place := catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
@@ -163,10 +171,10 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 		MaxVersion: model.MaxClusterVersion,
 	}})
 	requireSuccess(c.t, mover.Reconcile(c.t.Context()))
-	node.stop = runMover(c.t, mover, transport)
+	node.stop, node.stopMover = runMover(c.t, mover, transport)
 }
 
-func runMover(t *testing.T, mover *Mover, transport *rpc.Transport) (stop func()) {
+func runMover(t *testing.T, mover *Mover, transport *rpc.Transport) (stop, stopMover func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { mover.Run(ctx) })
@@ -176,7 +184,10 @@ func runMover(t *testing.T, mover *Mover, transport *rpc.Transport) (stop func()
 		group.Wait()
 	}
 	t.Cleanup(stop)
-	return stop
+	return stop, func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 // setLiveness changes what the catalog believes about a node.

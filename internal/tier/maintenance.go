@@ -22,8 +22,11 @@ type localCopy struct {
 
 func (m *Mover) listLocalCopies() (copies []localCopy) {
 	for _, entry := range m.store.catalog.State().ListPartsOnNode(m.store.nodeID) {
-		location, _ := findLocation(entry.Locations, m.store.nodeID)
-		copies = append(copies, localCopy{entry, location})
+		for _, location := range entry.Locations {
+			if m.store.isLocal(location) {
+				copies = append(copies, localCopy{entry, location})
+			}
+		}
 	}
 	return copies
 }

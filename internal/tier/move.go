@@ -38,6 +38,10 @@ func (m *move) getClass(cause reason) admission.Class {
 }
 
 func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
+	if _, isRunning := m.movingParts.LoadOrStore(request.Part.ID, struct{}{}); isRunning {
+		return struct{}{}, model.Errorf(model.CodeConflict, "another planner is moving part=%d", request.Part.ID)
+	}
+	defer m.movingParts.Delete(request.Part.ID)
 	return struct{}{}, admission.UseMemory(ctx, request.Part.SizeBytes, func(ctx context.Context) error {
 		return m.movePart(ctx, request)
 	})
@@ -67,10 +71,30 @@ func (m *Mover) movePart(ctx context.Context, request move) error {
 		return m.store.writeCopy(ctx, target, data, entry.Checksum)
 	})
 	if err == nil {
+		err = m.checkLocations(ctx, entry)
+	}
+	if err == nil {
 		err = m.store.catalog.Relocate(ctx, entry.ID, writtenCopies, listCopyIDs(request.listRemoved()))
 	}
 	if err != nil {
 		m.store.Abandon(ctx, writtenCopies)
 	}
 	return err
+}
+
+// checkLocations returns CodeConflict if the part has moved since plannedPart was read. From model.Version040 on, the
+// catalog refuses the harmful results of such a plan itself.
+func (m *Mover) checkLocations(ctx context.Context, plannedPart *catalog.Part) error {
+	state := m.store.catalog.State()
+	if state.GetClusterVersion() < model.Version040 {
+		if err := m.store.catalog.Sync(ctx); err != nil {
+			return err
+		}
+	}
+	if current := state.GetPart(plannedPart.ID); current == nil ||
+		!slices.Equal(current.Locations, plannedPart.Locations) {
+		return model.Errorf(model.CodeConflict, "part=%d no longer has locations=%v",
+			plannedPart.ID, plannedPart.Locations)
+	}
+	return nil
 }

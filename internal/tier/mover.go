@@ -51,6 +51,7 @@ type Mover struct {
 	planner *planner
 
 	mergeSlots      *semaphore.Weighted
+	movingParts     sync.Map                  // The PartIDs of the moves that this node is executing.
 	coldRetryTime   atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
 	backupLeaseTime atomic.Int64              // The lease time at the start of this node's last backup.
 

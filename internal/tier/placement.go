@@ -12,9 +12,12 @@ import (
 const (
 	spareFraction       = 0.50 // A disk takes copies from fuller disks only up to this load.
 	evictionEndFraction = 0.55
-	evictionFraction    = 0.65 // Above it, copies move elsewhere until the load is evictionEndFraction.
-	pressureFraction    = 0.85 // Above it, the node reports disk pressure.
-	fullFraction        = 0.95 // A disk refuses writes beyond it.
+	// A disk takes copies that gain its role or zone up to this load. It is below evictionFraction, so that no eviction
+	// moves them back.
+	fitnessFraction  = 0.60
+	evictionFraction = 0.65 // Above it, copies move elsewhere until the load is evictionEndFraction.
+	pressureFraction = 0.85 // Above it, the node reports disk pressure.
+	fullFraction     = 0.95 // A disk refuses writes beyond it.
 )
 
 // placement chooses the nodes for new copies.
@@ -31,7 +34,9 @@ type placementRequest struct {
 	kept      []catalog.Location // The copies that it has already.
 	preferred []model.NodeID
 	excluded  []model.NodeID
-	maxLoad   float64 // The load that a chosen node may reach.
+	// failureCounts has the nodes on which earlier attempts have failed. Those with the fewest failures are chosen.
+	failureCounts map[model.NodeID]int
+	maxLoad       float64 // The load that a chosen node may reach.
 	// requiresRole forbids the fallback to nodes without the tier's role.
 	requiresRole bool
 }
@@ -96,8 +101,8 @@ func (p *placement) chooseLocations(request placementRequest) []catalog.Location
 	return locations[len(request.kept):]
 }
 
-// chooseNode ranks by fitness, by staying below evictionFraction and by preference. It breaks ties at random,
-// in proportion to free space.
+// chooseNode ranks by failures, by fitness, by staying below evictionFraction and by preference. It breaks ties at
+// random, in proportion to free space.
 func (p *placement) chooseNode(request placementRequest, others []catalog.Location) (best *catalog.Node) {
 	var bestRank int
 	var bestWeight float64
@@ -109,7 +114,7 @@ func (p *placement) chooseNode(request placementRequest, others []catalog.Locati
 			(request.requiresRole && node.Roles&getRole(request.tier) == 0) {
 			continue
 		}
-		rank := 4 * p.scoreNode(node, request.tier, others)
+		rank := 4*p.scoreNode(node, request.tier, others) - 16*request.failureCounts[node.ID]
 		if load <= evictionFraction {
 			rank += 2
 		}

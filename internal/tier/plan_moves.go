@@ -80,19 +80,24 @@ func (p *pass) getAgeJitter(entry *catalog.Part) time.Duration {
 	return time.Duration(fraction * float64(min(maxAgeJitter, p.policy.ShortestAge/windowsPerAge)))
 }
 
-// planRequiredMove restores the copies of a part that are on lost or draining nodes, or in the wrong tier.
+// planRequiredMove restores the copies of a part that are on lost or draining nodes, on one node, too many, or in the
+// wrong tier.
 func (p *pass) planRequiredMove(entry *catalog.Part) {
 	var keptArray [copyCount]catalog.Location
 	keptLocations, durableCount := keptArray[:0], 0
-	for _, location := range entry.Locations {
-		if node := p.placement.nodesByID[location.Node]; node != nil && !node.Lost {
+	for index, location := range entry.Locations {
+		_, sharesNode := findLocation(entry.Locations[:index], location.Node)
+		if node := p.placement.nodesByID[location.Node]; node != nil && !node.Lost && !sharesNode {
 			durableCount++
 			if !node.Draining {
 				keptLocations = append(keptLocations, location)
 			}
 		}
 	}
-	request := placementRequest{tier: entry.GetTier(), sizeBytes: entry.SizeBytes, maxLoad: fullFraction}
+	request := placementRequest{
+		tier: entry.GetTier(), sizeBytes: entry.SizeBytes, maxLoad: fullFraction,
+		failureCounts: p.getFailureCounts(entry),
+	}
 	var cause reason
 	policy := p.policy
 	policy.NowNanos -= int64(p.getAgeJitter(entry))
@@ -101,6 +106,10 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 		cause, request.kept = reasonRepair, slices.Clone(keptLocations)
 	case len(keptLocations) < copyCount:
 		cause, request.kept = reasonDrain, slices.Clone(keptLocations)
+	case len(entry.Locations) > copyCount:
+		// The second copy is linked under a new ID, because the catalog checks the result only of an addition.
+		cause, request.kept = reasonRebalance, slices.Clone(keptLocations[:1])
+		request.preferred = []model.NodeID{keptLocations[1].Node}
 	case requiredTier != entry.GetTier() && p.running[partKey{id: entry.ID}] == nil:
 		cause, request.tier = reasonAge, requiredTier
 		for _, location := range keptLocations {
@@ -119,7 +128,7 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 		return
 	} else if targets := p.placement.chooseLocations(request); targets != nil {
 		p.startMove(cause, &move{Part: entry, Kept: request.kept, Targets: targets})
-	} else if p.policy.LastTier == model.Cold {
+	} else if p.policy.LastTier == model.Cold && cause != reasonRebalance {
 		request.maxLoad = 2
 		if p.placement.chooseLocations(request) != nil {
 			// Enough nodes are up, but their disks are full, so entry moves to coldTargets.
@@ -157,6 +166,7 @@ func (p *pass) chooseEviction(node *catalog.Node, entry *catalog.Part) *move {
 	request := placementRequest{
 		tier: entry.GetTier(), sizeBytes: entry.SizeBytes, kept: listOtherLocations(entry, node.ID),
 		excluded: []model.NodeID{node.ID}, maxLoad: spareFraction, requiresRole: true,
+		failureCounts: p.getFailureCounts(entry),
 	}
 	targets := p.placement.chooseLocations(request)
 	if len(targets) == 0 && request.tier == model.Hot {
@@ -180,13 +190,13 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 	futurePolicy.NowNanos += int64(minRebalancedResidency)
 	var candidates []*catalog.Part
 	for _, entry := range diskParts {
-		if entry.GetTier() == tier && entry.IsLive() && entry.Kind == catalog.Rewritten {
+		if entry.GetTier() == tier && entry.IsLive() && entry.Kind != catalog.Flushed {
 			for _, location := range p.getFutureLocations(entry) {
 				tierPlacement.usedBytes[location.Node] += entry.SizeBytes
 			}
 			// A part younger than 2*MergeDelay is likely to be merged soon.
-			if len(entry.Locations) == copyCount && p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay &&
-				futurePolicy.getTier(entry.Times) <= tier {
+			if len(entry.Locations) == copyCount && entry.Locations[0].Node != entry.Locations[1].Node &&
+				p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && p.getRequiredTier(entry, futurePolicy) == tier {
 				candidates = append(candidates, entry)
 			}
 		}
@@ -237,9 +247,10 @@ func (p *pass) chooseRebalancing(
 				tierPlacement.getLoad(source, 0) > meanLoad &&
 				tierPlacement.getLoad(target, entry.SizeBytes) <= tierPlacement.getLoad(source, -entry.SizeBytes)
 			_, holdsCopy := findLocation(entry.Locations, target.ID)
-			if !holdsCopy && (gain > 0 || (gain == 0 && evensLoads)) &&
-				p.placement.getTargetLoad(target, entry.SizeBytes) <= spareFraction &&
-				p.running[partKey{id: entry.ID}] == nil {
+			targetLoad := p.placement.getTargetLoad(target, entry.SizeBytes)
+			isImprovement := (gain > 0 && targetLoad <= fitnessFraction) ||
+				(gain == 0 && evensLoads && targetLoad <= spareFraction)
+			if !holdsCopy && isImprovement && p.running[partKey{id: entry.ID}] == nil {
 				return &move{
 					Part: entry, Kept: others, Targets: []catalog.Location{{Tier: location.Tier, Node: target.ID}},
 				}
@@ -276,7 +287,7 @@ func (p *pass) startMove(cause reason, plannedMove *move) bool {
 		p.placement.usedBytes[location.Node] += entry.SizeBytes
 	}
 	store := p.store
-	p.startJob(&job{jobClass: class, inputs: []*catalog.Part{entry}, move: plannedMove},
+	p.startJob(&job{jobClass: class, inputs: []*catalog.Part{entry}, move: plannedMove, executor: executor.ID},
 		func(ctx context.Context) error {
 			ctx, request := admission.Start(ctx, plannedMove.getClass(cause), "")
 			defer request.Finish()

@@ -50,8 +50,9 @@ type jobClass struct {
 // job is a rewrite or a move. A part is in at most one of each at a time.
 type job struct {
 	jobClass
-	inputs []*catalog.Part
-	move   *move // Nil for a rewrite.
+	inputs   []*catalog.Part
+	move     *move        // Nil for a rewrite.
+	executor model.NodeID // Of move.
 }
 
 func (j *job) getKey(entry *catalog.Part) partKey { return partKey{entry.ID, j.move != nil} }
@@ -66,6 +67,22 @@ type partKey struct {
 type failure struct {
 	count     int
 	retryTime time.Time
+	// countsByNode counts the failed moves of the part by their executor and their targets. It is immutable.
+	countsByNode map[model.NodeID]int
+}
+
+// countNodes returns f.countsByNode after a job has failed with err.
+func (f failure) countNodes(failedJob *job, err error) map[model.NodeID]int {
+	if failedJob.move == nil || model.HasCode(err, model.CodeConflict) {
+		return f.countsByNode
+	}
+	counts := map[model.NodeID]int{}
+	maps.Copy(counts, f.countsByNode)
+	counts[failedJob.executor] = f.countsByNode[failedJob.executor] + 1
+	for _, target := range failedJob.move.Targets {
+		counts[target.Node] = f.countsByNode[target.Node] + 1
+	}
+	return counts
 }
 
 // planner derives jobs from the catalog. Its state is only an optimization: a new planner starts without any.
@@ -214,14 +231,21 @@ func (p *pass) hasCapacity(class jobClass) bool {
 	return p.runningJobs[class] < maxJobsPerNode*nodeCount && p.runningBytes[class] < bytesPerNode*int64(nodeCount)
 }
 
-// findReadableNode returns a node that is up and holds a copy, or nil.
-func (p *pass) findReadableNode(entry *catalog.Part) *catalog.Node {
+// getFailureCounts returns failure.countsByNode of the moves of a part.
+func (p *pass) getFailureCounts(entry *catalog.Part) map[model.NodeID]int {
+	return p.failures[partKey{entry.ID, true}].countsByNode
+}
+
+// findReadableNode returns the node with the fewest failed moves among those that are up and hold a copy, or nil.
+func (p *pass) findReadableNode(entry *catalog.Part) (best *catalog.Node) {
+	failureCounts := p.getFailureCounts(entry)
 	for _, location := range entry.Locations {
-		if node := p.placement.nodesByID[location.Node]; node != nil && node.Up {
-			return node
+		node := p.placement.nodesByID[location.Node]
+		if node != nil && node.Up && (best == nil || failureCounts[node.ID] < failureCounts[best.ID]) {
+			best = node
 		}
 	}
-	return nil
+	return best
 }
 
 // startJob runs execute on a new goroutine.
@@ -262,6 +286,7 @@ func (p *planner) finishJob(finishedJob *job, sizeBytes int64, err error) {
 			count := min(p.failures[key].count+1, 16)
 			p.failures[key] = failure{
 				count: count, retryTime: now.Add(min(p.options.PollInterval<<count, maxRetryDelay)),
+				countsByNode: p.failures[key].countNodes(finishedJob, err),
 			}
 		}
 	}

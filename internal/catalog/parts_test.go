@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestRelocationKeepsOneCopyOnEachOfTwoNodes(t *testing.T) {
+	for _, testCase := range []struct {
+		name       string
+		added      []Location
+		removed    []int // Indexes of the copies, which are on nodes 1 and 2.
+		lostNode   model.NodeID
+		isAccepted bool
+	}{
+		{name: "move of one copy", added: []Location{{Node: 3}}, removed: []int{0}, isAccepted: true},
+		{name: "move to the bucket", added: []Location{{Tier: model.Cold}}, removed: []int{0, 1}, isAccepted: true},
+		{name: "removal of a damaged copy", removed: []int{0}, isAccepted: true},
+		{name: "both copies on one node", added: []Location{{Node: 2}}, removed: []int{0}},
+		{name: "one copy remains", added: []Location{{Node: 3}}, removed: []int{0, 1}},
+		{name: "repeated repair", added: []Location{{Node: 2}}},
+		{name: "third copy", added: []Location{{Node: 3}}},
+		{name: "a file beside an object", added: []Location{{Tier: model.Cold}}, removed: []int{0}},
+		{name: "only a lost node's copy remains", removed: []int{0}, lostNode: 2},
+	} {
+		for _, version := range []model.ClusterVersion{model.Version030, model.Version040} {
+			f := newFixture(t)
+			f.state.ClusterVersion = version
+			part := f.flushPart()
+			f.mustApply(Command{Seal: &SealCommand{Nodes: []NodeStatus{{ID: testCase.lostNode, Lost: true}}}})
+			command := RelocateCommand{
+				Part: part.ID, Add: f.mustApply(Command{Reserve: &ReserveCommand{Locations: testCase.added}}).Locations,
+			}
+			for _, index := range testCase.removed {
+				command.Remove = append(command.Remove, part.Locations[index].Copy)
+			}
+			// A log of 0.3.0 must replay with its original results.
+			isExpected := testCase.isAccepted || version == model.Version030
+			if err := f.apply(Command{Relocate: &command}).Error; (err == nil) != isExpected {
+				t.Errorf("%s at version=%d: error=%v, expected is_accepted=%t", testCase.name, version, err, isExpected)
+			}
+		}
+	}
+}

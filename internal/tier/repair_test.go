@@ -1,0 +1,118 @@
+package tier
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+)
+
+// getSpareNode returns the first node without a copy of entry.
+func (c *testCluster) getSpareNode(entry *catalog.Part) *testNode {
+	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return isAbsentFrom(node)(entry) })]
+}
+
+func (c *testCluster) hasIntactCopiesOnTwoNodes(entry *catalog.Part) bool {
+	return len(entry.Locations) == copyCount && entry.Locations[0].Node != entry.Locations[1].Node &&
+		c.hasIntactCopies(entry.ID)
+}
+
+// writeReservedCopies writes one uncommitted hot copy of entry to each of nodes.
+func (c *testCluster) writeReservedCopies(entry *catalog.Part, nodes ...model.NodeID) []catalog.Location {
+	store := c.nodes[0].store
+	data, err := store.ReadFile(c.t.Context(), entry)
+	requireSuccess(c.t, err)
+	var targets []catalog.Location
+	for _, node := range nodes {
+		targets = append(targets, catalog.Location{Node: node})
+	}
+	locations, _, err := store.createCopies(c.t.Context(), targets, func(location catalog.Location) error {
+		return store.writeCopy(c.t.Context(), location, data, entry.Checksum)
+	})
+	requireSuccess(c.t, err)
+	return locations
+}
+
+func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
+	for _, version := range []model.ClusterVersion{model.Version030, model.Version040} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			c := newTestClusterAtVersion(t, version, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+			c.createRewrittenParts(1)
+			entry := c.listLiveParts()[0]
+			targets := []catalog.Location{{Node: c.getSpareNode(entry).store.nodeID}}
+			executor := c.getNode(entry.Locations[0].Node)
+			// The second move needs its kept copy, which the first one turns into garbage.
+			c.getNode(entry.Locations[1].Node).stopMover()
+			_, err := executor.runMove(t.Context(), move{Part: entry, Kept: entry.Locations[:1], Targets: targets})
+			requireSuccess(t, err)
+			_, err = executor.runMove(t.Context(), move{Part: entry, Kept: entry.Locations[1:], Targets: targets})
+			if !model.HasCode(err, model.CodeConflict) {
+				t.Errorf("the outdated move returned error=%v, expected a conflict", err)
+			}
+		})
+	}
+}
+
+func TestPartsThatAnEarlierReleaseMisplacedAreRepaired(t *testing.T) {
+	c := newTestClusterAtVersion(t, model.Version030, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(3)
+	for index, entry := range c.listLiveParts() {
+		spareNode := c.getSpareNode(entry).store.nodeID
+		addedNodes := [][]model.NodeID{{spareNode, spareNode}, {entry.Locations[0].Node}, {spareNode}}[index]
+		var removedCopies []model.CopyID
+		if len(addedNodes) == copyCount {
+			removedCopies = listCopyIDs(entry.Locations)
+		}
+		requireSuccess(t, c.Relocate(t.Context(), entry.ID, c.writeReservedCopies(entry, addedNodes...), removedCopies))
+	}
+	c.waitForAllParts("every part has one copy on each of two nodes", c.hasIntactCopiesOnTwoNodes)
+	c.waitUntilOnlyLiveCopiesRemain()
+	c.verifyNewestRows(c.nodes[0])
+}
+
+func TestRepairAvoidsADiskThatRefusesCopies(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm, zone: "first"})...)
+	c.createRewrittenParts(5)
+	// The catalog prefers this node for its zone, but no write to it succeeds.
+	c.mustCommit(catalog.Command{RegisterNode: &catalog.Node{
+		Peer: rpctest.NewTransport(t, 4).Self(), Name: "failing", Zone: "second", Roles: hotAndWarm,
+		MaxVersion: model.MaxClusterVersion,
+	}})
+	lostNode := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+	lostNode.stop()
+	c.setLiveness(lostNode, false, true)
+	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(lostNode))
+}
+
+func TestBatchIndexGetsASecondZoneOnAHalfFullDisk(t *testing.T) {
+	const capacityBytes = 1 << 20
+	c := newTestCluster(t, longHotAge, repeatNode(2, nodeConfig{roles: hotAndWarm, zone: "first"})...)
+	data := make([]byte, capacityBytes*55/100)
+	flushedFile, err := part.Encode(nil, part.Options{})
+	requireSuccess(t, err)
+	putPart := func(file part.File) catalog.Part {
+		entry, err := c.nodes[0].store.PutPart(t.Context(), file, model.Hot)
+		requireSuccess(t, err)
+		return entry
+	}
+	c.mustCommit(catalog.Command{Flush: &catalog.FlushCommand{
+		Log: model.LogRange{Through: 1}, Part: new(putPart(flushedFile)),
+		BatchIndexes: []catalog.Part{putPart(part.File{Data: data, Checksum: xxh3.Hash(data)})},
+	}})
+	c.waitUntil("only the batch index remains", func() bool {
+		c.advanceTime(time.Minute)
+		return len(c.state.ListLocalParts()) == 1
+	})
+	c.advanceTime(time.Hour)
+	remoteNode := c.addNode(nodeConfig{roles: hotAndWarm, zone: "second", capacityBytes: capacityBytes})
+	c.waitUntil("the batch index has a copy in the second zone", func() bool {
+		return len(remoteNode.listLocalCopies()) == 1
+	})
+}
