@@ -38,6 +38,8 @@ const (
 	defaultMaxBackoff            = 5 * time.Second
 	initialBackoff               = 50 * time.Millisecond
 	dialTimeout                  = 2 * time.Second
+	maxRedirectCount             = 10
+	minUploadBytesPerSecond      = 4 << 10
 	transportBufferBytes         = 64 << 10 // Most batches then need one write.
 )
 
@@ -49,8 +51,10 @@ type Options struct {
 	TLSConfig *tls.Config
 	// RetryTimeout is the time after which a call starts no further attempt. Zero retries until the context ends.
 	// A negative value disables retries.
-	RetryTimeout          time.Duration
-	IngestTimeout         time.Duration // Of one attempt to send a batch. Default: 15 s.
+	RetryTimeout time.Duration
+	// IngestTimeout bounds the first attempt to send a batch. For a large batch on a slow link, it doubles after each
+	// timeout. Default: 15 s.
+	IngestTimeout         time.Duration
 	MaxBackoff            time.Duration // Default: 5 s.
 	MaxConnectionsPerNode int           // Default: 256.
 	// SequenceGapTimeout is how long every attempt must report a sequence gap before the gap is returned as an error.
@@ -82,7 +86,7 @@ func New(options Options) (*Client, error) {
 	options.SequenceGapTimeout = cmp.Or(options.SequenceGapTimeout, defaultSequenceGapTimeout)
 	maxConnections := cmp.Or(options.MaxConnectionsPerNode, defaultMaxConnectionsPerNode)
 	c := &Client{options: options, baseHeaders: http.Header{}, createdAt: time.Now()}
-	c.httpClient = &http.Client{Transport: &http.Transport{
+	c.httpClient = &http.Client{CheckRedirect: checkRedirect, Transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     options.TLSConfig,
@@ -112,6 +116,15 @@ func New(options Options) (*Client, error) {
 	return c, validateHeaderValues(options.APIKey, options.Tenant)
 }
 
+// checkRedirect follows no redirect that turns a request into a GET without its body, whose success would confirm
+// nothing.
+func checkRedirect(next *http.Request, previous []*http.Request) error {
+	if next.Method != previous[0].Method || len(previous) >= maxRedirectCount {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
@@ -134,6 +147,9 @@ func (c *Client) Call(ctx context.Context, method, path string, request, result 
 	}
 	response, err := c.sendWithRetries(ctx, httpRequest{
 		method: method, path: path, header: http.Header{"Content-Type": {"application/json"}}, body: body,
+		isConfirmation: func(header http.Header) bool { // The API has no page, but proxies answer with one.
+			return !strings.HasPrefix(header.Get("Content-Type"), "text/html")
+		},
 	})
 	if err != nil || result == nil {
 		return response, err
@@ -153,6 +169,8 @@ type httpRequest struct {
 	body           []byte
 	attemptTimeout time.Duration // Zero is unlimited.
 	source         string        // Of a batch. Empty selects nodes in rotation.
+	// isConfirmation reports whether a response with a status of 2xx is the store's.
+	isConfirmation func(http.Header) bool
 }
 
 func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Response, error) {
@@ -162,10 +180,15 @@ func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Resp
 	if !hasAffinity {
 		nodeIndex = int(c.nextNode.Add(1) % uint64(len(c.nodes)))
 	}
-	lastGapFreeTime := startTime
+	var retryDeadline time.Time
+	if c.options.RetryTimeout != 0 {
+		retryDeadline = startTime.Add(c.options.RetryTimeout)
+	}
+	maxAttemptTimeout := request.attemptTimeout + time.Duration(len(request.body))*time.Second/minUploadBytesPerSecond
+	lastGapFreeTime, foreignCount := startTime, 0
 	for attemptCount := 1; ; attemptCount++ {
 		nodeIndex = c.selectNode(nodeIndex)
-		response, err := c.sendOnce(ctx, c.nodes[nodeIndex], request)
+		response, err := c.sendOnce(ctx, c.nodes[nodeIndex], request, retryDeadline)
 		if err == nil {
 			c.updateAffinity(request.source, nodeIndex, response.Header)
 			return response, nil
@@ -173,12 +196,22 @@ func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Resp
 		if !IsSequenceGap(err) {
 			lastGapFreeTime = time.Now()
 		}
-		if !isRetryable(err) || ctx.Err() != nil ||
+		if errors.Is(err, context.DeadlineExceeded) {
+			request.attemptTimeout = min(2*request.attemptTimeout, maxAttemptTimeout)
+		}
+		canRetry := isRetryable(err)
+		if foreignCount++; !isForeign(err) {
+			foreignCount = 0
+		} else if foreignCount < len(c.nodes) { // Another URL may lead to the store.
+			canRetry = true
+		}
+		if !canRetry || ctx.Err() != nil ||
 			(IsSequenceGap(err) && time.Since(lastGapFreeTime) > c.options.SequenceGapTimeout) {
+			c.updateAffinity(request.source, (nodeIndex+1)%len(c.nodes), nil) // The fault may be that node's alone.
 			return Response{}, err
 		}
 		delay := c.computeRetryDelay(err, attemptCount)
-		if c.options.RetryTimeout != 0 && time.Since(startTime)+delay > c.options.RetryTimeout {
+		if !retryDeadline.IsZero() && time.Until(retryDeadline) < delay {
 			return Response{}, err
 		}
 		if c.options.OnRetry != nil {
@@ -205,10 +238,12 @@ func (c *Client) computeRetryDelay(err error, attemptCount int) time.Duration {
 	return delay
 }
 
-func (c *Client) sendOnce(ctx context.Context, target *node, request httpRequest) (Response, error) {
+func (c *Client) sendOnce(
+	ctx context.Context, target *node, request httpRequest, retryDeadline time.Time,
+) (Response, error) {
 	watchedContext, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
-	defer time.AfterFunc(maxSilence, func() { c.watchAttempt(watchedContext, target, abandon) }).Stop()
+	defer time.AfterFunc(maxSilence, func() { c.watchAttempt(watchedContext, target, retryDeadline, abandon) }).Stop()
 	attemptContext := watchedContext
 	if request.attemptTimeout > 0 {
 		var cancel context.CancelFunc
@@ -234,7 +269,7 @@ func (c *Client) sendOnce(ctx context.Context, target *node, request httpRequest
 		}
 		return Response{}, err
 	}
-	if response.StatusCode/100 != 2 {
+	if response.StatusCode/100 != 2 || !request.isConfirmation(response.Header) {
 		return Response{}, parseError(response, body)
 	}
 	return Response{Header: response.Header, Body: body}, nil

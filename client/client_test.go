@@ -24,6 +24,13 @@ import (
 )
 
 func startServer(t *testing.T, handler http.HandlerFunc) string {
+	return startForeignServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Batch-Status", "stored")
+		handler(writer, request)
+	})
+}
+
+func startForeignServer(t *testing.T, handler http.HandlerFunc) string {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return server.URL
@@ -119,7 +126,7 @@ func TestErrorResponses(t *testing.T) {
 			StatusCode: 410, Code: "gone", Message: "released",
 		}},
 		{"OTLP JSON", nil, `{"code": 3, "message": "malformed"}`, Error{StatusCode: 400, Message: "malformed"}},
-		{"plain text", nil, "denied by proxy\n", Error{StatusCode: 403, Message: "denied by proxy"}},
+		{"plain text", nil, "denied by proxy\n", Error{StatusCode: 403, Message: "denied by proxy", IsForeign: true}},
 		{
 			"sequence gap",
 			http.Header{"Content-Type": {contentTypeProtobuf}, "X-Expected-Sequence": {"4"}, "Retry-After": {"2"}},

@@ -18,7 +18,7 @@ import (
 
 const maxErrorMessageBytes = 1024
 
-// Error is a response with a status other than 2xx, or an argument that cannot be sent.
+// Error is a response that does not confirm the request, or an argument that cannot be sent.
 type Error struct {
 	StatusCode int
 	Code       string // The API's error code. Empty for an ingest error.
@@ -26,6 +26,9 @@ type Error struct {
 	RetryAfter time.Duration
 	// ExpectedSequence is nonzero if the batch was refused because an earlier batch of its stream is missing.
 	ExpectedSequence uint64
+	// IsForeign means that the response lacks the store's format. It says nothing about the request, because a proxy
+	// or another service may have sent it.
+	IsForeign bool
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
@@ -34,6 +37,14 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e
 func HasStatus(err error, statusCode int) bool {
 	refusal, ok := errors.AsType[*Error](err)
 	return ok && refusal.StatusCode == statusCode
+}
+
+// IsRefusal reports whether the store itself, not a proxy, answered with the given HTTP status.
+func IsRefusal(err error, statusCode int) bool { return HasStatus(err, statusCode) && !isForeign(err) }
+
+func isForeign(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.IsForeign
 }
 
 // IsSequenceGap reports whether err wraps an *Error with an ExpectedSequence.
@@ -82,16 +93,25 @@ func parseError(response *http.Response, body []byte) *Error {
 	}
 	result.ExpectedSequence, _ = strconv.ParseUint(response.Header.Get("X-Expected-Sequence"), 10, 64)
 	var errorBody struct {
+		Code    any // A number in OTLP's Status.
 		Message string
 		Error   struct{ Code, Message string }
 	}
 	var status statuspb.Status
 	switch {
+	case response.StatusCode < http.StatusBadRequest:
+		result.IsForeign, result.Message = true, fmt.Sprintf(
+			"url=%s did not answer as the store: content_type=%q location=%q",
+			response.Request.URL.Redacted(), response.Header.Get("Content-Type"), response.Header.Get("Location"))
 	case response.Header.Get("Content-Type") == contentTypeProtobuf && proto.Unmarshal(body, &status) == nil:
 		result.Message = status.GetMessage()
 	case json.Unmarshal(body, &errorBody) == nil:
 		result.Code, result.Message = errorBody.Error.Code, cmp.Or(errorBody.Error.Message, errorBody.Message)
+		// The store answers a protobuf request in protobuf.
+		result.IsForeign = (result.Code == "" && errorBody.Code == nil) ||
+			response.Request.Header.Get("Content-Type") == contentTypeProtobuf
 	default:
+		result.IsForeign = true
 		result.Message = strings.TrimSpace(string(body[:min(len(body), maxErrorMessageBytes)]))
 	}
 	result.Message = cmp.Or(result.Message, http.StatusText(response.StatusCode))

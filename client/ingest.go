@@ -32,6 +32,8 @@ type Payload struct {
 	// If it is zero, the store estimates it.
 	Watermark time.Time
 	Closed    bool // Marks the last batch of the stream.
+	// ReceiveTime, if set, is the time of the logs in Body that have none. By default, it is the time of delivery.
+	ReceiveTime time.Time
 }
 
 // StreamKey identifies a sequence of batches within a tenant.
@@ -49,7 +51,8 @@ type Batch struct {
 	ID       string // An opaque alternative to Sequence.
 }
 
-// Acknowledgement confirms that a batch is durable on at least two machines.
+// Acknowledgement confirms that a batch is durable on at least two machines. That of an agent confirms only its own
+// disk, and has no Sequence or CommitToken.
 type Acknowledgement struct {
 	Sequence        uint64
 	IsDuplicate     bool   // An earlier attempt stored the batch.
@@ -57,6 +60,9 @@ type Acknowledgement struct {
 	RejectedCount   int64  // The invalid records, which were not stored.
 	RejectedMessage string
 	ServerTime      time.Time // The clock of the node that answered, in whole seconds.
+	// The tenant that has the batch, and its limits. They are zero in a response of release 0.3.0 or earlier.
+	Tenant                         string
+	MaxAttributes, MaxNestingDepth int
 }
 
 // NewSession returns a random session name.
@@ -81,17 +87,21 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 	setHeader("X-Batch-Sequence", strconv.FormatUint(batch.Sequence, 10), batch.Sequence != 0)
 	setHeader("X-Watermark", strconv.FormatInt(batch.Watermark.UnixNano(), 10), !batch.Watermark.IsZero())
 	setHeader("X-Source-Closed", "true", batch.Closed)
+	setHeader("X-Receive-Time", strconv.FormatInt(batch.ReceiveTime.UnixNano(), 10), !batch.ReceiveTime.IsZero())
 	response, err := c.sendWithRetries(ctx, httpRequest{
 		method: http.MethodPost, path: "/v1/" + string(batch.Signal), header: header, body: batch.Body,
 		attemptTimeout: c.options.IngestTimeout, source: batch.Source,
+		isConfirmation: func(header http.Header) bool { return header.Get("X-Batch-Status") != "" },
 	})
 	if err != nil {
 		return Acknowledgement{}, err
 	}
 	result := Acknowledgement{
 		IsDuplicate: response.Header.Get("X-Batch-Status") == "duplicate",
-		CommitToken: response.Header.Get("X-Commit-Token"),
+		CommitToken: response.Header.Get("X-Commit-Token"), Tenant: response.Header.Get("X-Scope-Orgid"),
 	}
+	result.MaxAttributes, _ = strconv.Atoi(response.Header.Get("X-Max-Attributes"))
+	result.MaxNestingDepth, _ = strconv.Atoi(response.Header.Get("X-Max-Nesting-Depth"))
 	result.ServerTime, _ = http.ParseTime(response.Header.Get("Date"))
 	result.Sequence, _ = strconv.ParseUint(response.Header.Get("X-Batch-Sequence"), 10, 64)
 	// The responses of the three signals have the same wire format.

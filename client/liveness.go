@@ -14,13 +14,15 @@ import (
 // maxSilence is how long a node may answer nothing, while requests wait, before it is probed.
 const maxSilence = 500 * time.Millisecond
 
-// watchAttempt calls cancel if target stops answering while another node is not down. It watches until ctx ends.
-func (c *Client) watchAttempt(ctx context.Context, target *node, cancel context.CancelCauseFunc) {
+// watchAttempt calls cancel if target stops answering while another node is not down, or after a positive
+// Options.RetryTimeout has ended at retryDeadline. It watches until ctx ends.
+func (c *Client) watchAttempt(
+	ctx context.Context, target *node, retryDeadline time.Time, cancel context.CancelCauseFunc,
+) {
 	for {
-		hasAlternative := slices.ContainsFunc(c.nodes, func(other *node) bool {
-			return other != target && !other.isDown.Load()
-		})
-		if hasAlternative && time.Since(c.createdAt)-time.Duration(target.lastResponseNanos.Load()) >= maxSilence {
+		canAbandon := c.nodes[c.selectNode(slices.Index(c.nodes, target)+1)].isAlternativeTo(target) ||
+			(c.options.RetryTimeout > 0 && time.Now().After(retryDeadline))
+		if canAbandon && time.Since(c.createdAt)-time.Duration(target.lastResponseNanos.Load()) >= maxSilence {
 			if err := c.probeNode(target); err != nil {
 				cancel(fmt.Errorf("url=%s has stopped answering: %s", target.url, err.Error()))
 				return
@@ -33,6 +35,8 @@ func (c *Client) watchAttempt(ctx context.Context, target *node, cancel context.
 		}
 	}
 }
+
+func (n *node) isAlternativeTo(other *node) bool { return n != other && !n.isDown.Load() }
 
 // probeNode requests /ready, and succeeds if target sends any response. Status 200 also marks target as up.
 // Concurrent calls share one request.

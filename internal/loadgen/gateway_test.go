@@ -15,7 +15,8 @@ import (
 
 func TestGatewaysSendEveryPayloadWithoutBatchHeaders(t *testing.T) {
 	var receivedBytes, requestCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Batch-Status", "stored")
 		reader, err := gzip.NewReader(request.Body)
 		if err != nil || request.Header.Get("X-Source-Id")+request.Header.Get("X-Watermark") != "" {
 			t.Errorf("header=%v, gzip error=%v", request.Header, err)

@@ -20,6 +20,7 @@ func TestRunnerSendsStreamsInOrderThroughRefusalsWithinBacklogLimit(t *testing.T
 	var mutex sync.Mutex
 	requestCount, closedCount, sequences := 0, 0, map[string]int{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Batch-Status", "stored")
 		_, _ = io.Copy(io.Discard, request.Body)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -72,7 +73,8 @@ func TestRunnerSendsStreamsInOrderThroughRefusalsWithinBacklogLimit(t *testing.T
 }
 
 func TestRunnerRequiresResentBatchesToBeDuplicates(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Batch-Status", "stored")
 		_, _ = io.Copy(io.Discard, request.Body)
 	}))
 	defer server.Close()
