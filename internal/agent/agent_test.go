@@ -27,14 +27,16 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const testLimitBytes = 8 * fileBlockBytes
+const testLimitBytes, testMaxAttributes = 8 * fileBlockBytes, 4000
 
 // mockStore applies the ID, sequence and watermark rules of the ingest API. It refuses the body "invalid" permanently,
 // and acknowledges "rejected" as a duplicate with three rejected records.
 type mockStore struct {
 	mutex    sync.Mutex
 	batchIDs []string
-	bodies   []string // By sequence.
+	bodies   []string      // By sequence.
+	headers  []http.Header // Of all requests.
+	tenant   string
 }
 
 func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -44,11 +46,24 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	body, batchID := string(content), request.Header.Get("X-Batch-Id")
 	sequence, _ := strconv.Atoi(request.Header.Get("X-Batch-Sequence"))
 	watermark, _ := strconv.ParseInt(request.Header.Get("X-Watermark"), 10, 64)
+	m.headers = append(m.headers, request.Header)
+	writer.Header().Set("Content-Type", "application/x-protobuf")
+	writer.Header().Set("X-Batch-Status", "stored")
+	writer.Header().Set("X-Scope-OrgID", m.tenant)
+	writer.Header().Set("X-Max-Attributes", strconv.Itoa(testMaxAttributes))
 	switch {
+	case request.Header.Get("Authorization") == "Bearer key-of-another-tenant":
+		writer.WriteHeader(http.StatusForbidden)
+	case request.Header.Get("Authorization") == "Bearer unknown-key":
+		writer.WriteHeader(http.StatusUnauthorized)
+	case body == "refused by a proxy":
+		http.Error(writer, "wrong port", http.StatusBadRequest)
+	case body == "large when decoded":
+		writer.WriteHeader(http.StatusRequestEntityTooLarge)
 	case body == "invalid", watermark > time.Now().Add(maxClockSkew).UnixNano():
 		writer.WriteHeader(http.StatusBadRequest)
 	case body == "large":
-		writer.WriteHeader(http.StatusRequestEntityTooLarge)
+		http.Error(writer, "the proxy's limit is lower", http.StatusRequestEntityTooLarge)
 	case body == "rejected":
 		writer.Header().Set("X-Batch-Status", "duplicate")
 		_, _ = writer.Write(wire.AppendDelimitedField(nil, 1, wire.AppendVarintField(nil, 1, 3)))
@@ -77,14 +92,18 @@ type harness struct {
 	spool     *spool
 	store     *mockStore
 	client    *client.Client
+	source    string
+	options   client.Options
+	tenant    *storeTenant
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{T: t, directory: filepath.Join(t.TempDir(), "logs"), store: &mockStore{}}
+	h := &harness{T: t, directory: filepath.Join(t.TempDir(), "logs"), store: &mockStore{}, source: "host"}
 	server := httptest.NewServer(h.store)
 	t.Cleanup(server.Close)
 	var err error
-	h.client, err = client.New(client.Options{URLs: []string{server.URL}, SequenceGapTimeout: time.Nanosecond})
+	h.options = client.Options{URLs: []string{server.URL}, SequenceGapTimeout: time.Nanosecond, APIKey: "key"}
+	h.client, err = client.New(h.options)
 	h.requireNoError(err)
 	h.reopen()
 	return h
@@ -99,7 +118,8 @@ func (h *harness) requireNoError(err error) {
 
 func (h *harness) reopen() {
 	var err error
-	h.spool, err = openSpool(h.directory, "host", testLimitBytes, time.Second, slog.New(slog.DiscardHandler))
+	h.spool, err = openSpool(h.directory, h.source, testLimitBytes, time.Second, slog.New(slog.DiscardHandler))
+	h.tenant = loadStoreTenant(filepath.Dir(h.directory), h.options)
 	h.requireNoError(err)
 }
 
@@ -114,7 +134,7 @@ func (h *harness) appendBodies(bodies ...string) {
 
 func (h *harness) createSender() *sender {
 	options := &Options{Source: "host", HeartbeatInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
-	return newSender(options, h.client, model.Logs, h.spool, prometheus.NewRegistry())
+	return newSender(options, h.client, h.tenant, model.Logs, h.spool, prometheus.NewRegistry())
 }
 
 func (h *harness) deliver() *sender {
@@ -156,6 +176,14 @@ func TestDeliveryAfterFault(t *testing.T) {
 		}, "abc"},
 		{"application resends after the crash", func(h *harness) { h.reopen(); h.appendBodies("a", "b") }, "abc"},
 		{"permanent refusal", func(h *harness) { h.appendBodies("invalid") }, "abc"},
+		{"too large for the store", func(h *harness) { h.appendBodies("large when decoded") }, "abc"},
+		{"unreadable file", func(h *harness) {
+			path := h.spool.getPath(1)
+			h.requireNoError(errors.Join(os.Remove(path), os.Symlink(path, path)))
+		}, "ac"},
+		{"corrupt session file", func(h *harness) {
+			h.requireNoError(os.WriteFile(filepath.Join(h.directory, sessionFileName), []byte("z"), 0o600))
+		}, "abc"},
 		{"corrupt header", func(h *harness) { h.corruptFile(1, 9) }, "ac"},
 		{"corrupt payload", func(h *harness) { h.corruptFile(1, batchHeaderBytes) }, "ac"},
 		{"application resends to an empty directory", func(h *harness) {
@@ -170,6 +198,7 @@ func TestDeliveryAfterFault(t *testing.T) {
 		{"replaced cluster", func(h *harness) { h.store.batchIDs, h.store.bodies = nil, nil }, "bc"},
 		{"watermark from a wrong clock", func(h *harness) {
 			header := batchHeader{digest: digest{1}, watermark: time.Now().Add(model.Day).UnixNano()}
+			header.Source = h.source
 			h.requireNoError(os.WriteFile(h.spool.getPath(2), encodeBatchFile(header, []byte("x")), 0o600))
 		}, "abxc"},
 	}
@@ -251,12 +280,14 @@ func TestFullSpoolRefusesAndHoldsWatermark(t *testing.T) {
 	}
 }
 
-func TestBatchAboveTheLimitOfAProxyIsKept(t *testing.T) {
-	h := newHarness(t)
-	h.appendBodies("large")
-	err := h.createSender().sendFile(h.Context(), h.spool.pending[0].index)
-	if pendingCount, _ := h.spool.getUsage(); err == nil || pendingCount != 1 {
-		t.Errorf("error=%v pending_count=%d, expected an error and 1", err, pendingCount)
+func TestBatchThatAProxyRefusesIsKept(t *testing.T) {
+	for _, body := range []string{"large", "refused by a proxy"} {
+		h := newHarness(t)
+		h.appendBodies(body)
+		err := h.createSender().sendFile(h.Context(), h.spool.pending[0].index)
+		if pendingCount, _ := h.spool.getUsage(); err == nil || pendingCount != 1 {
+			t.Errorf("body=%q: error=%v pending_count=%d, expected an error and 1", body, err, pendingCount)
+		}
 	}
 }
 
@@ -266,7 +297,7 @@ func newLogRequest(timeNanos int64, batchID string) ingest.Request {
 }
 
 func (h *harness) receiveRequests(requests ...ingest.Request) *receiver {
-	ingester, err := newReceiver([model.SignalCount]*spool{model.Logs: h.spool})
+	ingester, err := newReceiver([model.SignalCount]*spool{model.Logs: h.spool}, h.tenant)
 	h.requireNoError(err)
 	for _, request := range requests {
 		_, err := ingester.Write(h.Context(), request)
@@ -326,7 +357,7 @@ func FuzzDecodeBatchHeader(f *testing.F) {
 			return
 		}
 		decodedHeader, err := decodeBatchHeader("", encodeBatchFile(header, nil))
-		header.payloadChecksum = 0
+		header.payloadChecksum, header.hasMetadata, header.isSequenced = decodedHeader.payloadChecksum, true, false
 		if err != nil || decodedHeader != header {
 			t.Errorf("decoded=%+v, error=%v, expected %+v", decodedHeader, err, header)
 		}

@@ -3,8 +3,8 @@ package agent
 import (
 	"errors"
 	"io/fs"
-	"log/slog"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -13,54 +13,50 @@ type quarantinedFile struct {
 	sizeBytes int64 // Rounded up to fileBlockBytes.
 }
 
-// quarantine lists the files with records that the agent has acknowledged but cannot deliver. They use only the bytes
-// of the spool that pending batches do not need, so that a permanent rejection never blocks valid records.
+// quarantine lists the files with records that the agent has acknowledged but cannot deliver. They count against the
+// limit of the spool until an operator removes them.
 type quarantine struct {
-	logger        *slog.Logger
-	files         []quarantinedFile // Oldest first.
-	sizeBytes     int64
-	evictionCount int
+	files        []quarantinedFile
+	sizeBytes    int64
+	missingCount int // Pending files that something else has deleted.
 }
 
 func (q *quarantine) addFile(path string, sizeBytes int64) {
 	q.files, q.sizeBytes = append(q.files, quarantinedFile{path, sizeBytes}), q.sizeBytes+sizeBytes
 }
 
-// evictFiles deletes the oldest files until the rest fit in limitBytes.
-func (q *quarantine) evictFiles(limitBytes int64) error {
-	for q.sizeBytes > limitBytes {
-		file := q.files[0]
-		if err := os.Remove(file.path); err == nil {
-			q.evictionCount++
-			q.logger.Error("the spool is full, so a quarantined batch is dropped", "path", file.path)
-		} else if !errors.Is(err, fs.ErrNotExist) { // An operator may have removed it.
-			return err
+// forgetRemovedFiles frees the bytes of the files that an operator has removed.
+func (q *quarantine) forgetRemovedFiles() {
+	q.files = slices.DeleteFunc(q.files, func(file quarantinedFile) bool {
+		if _, err := os.Lstat(file.path); !errors.Is(err, fs.ErrNotExist) {
+			return false
 		}
-		q.files, q.sizeBytes = q.files[1:], q.sizeBytes-file.sizeBytes
-	}
-	return nil
+		q.sizeBytes -= file.sizeBytes
+		return true
+	})
 }
 
-// quarantineOldest renames the oldest pending file and returns its new path. Like deleteOldest, it does not sync.
+// quarantineOldest renames the oldest pending file and returns its new path. Like deleteOldest, it does not sync, and
+// it dequeues the file also after an error, which leaves the file for the next start.
 func (s *spool) quarantineOldest() (string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry := s.pending[0]
-	path := strings.TrimSuffix(s.getPath(entry.index), pendingSuffix) + rejectedSuffix
-	switch err := os.Rename(s.getPath(entry.index), path); {
-	case err == nil:
-		s.quarantine.addFile(path, entry.sizeBytes)
-	case errors.Is(err, fs.ErrNotExist):
-		s.quarantine.evictionCount++
-	default:
-		return "", err
+	entry := s.dequeueOldestLocked()
+	pendingPath := s.getPath(entry.index)
+	path := strings.TrimSuffix(pendingPath, pendingSuffix) + rejectedSuffix
+	err := os.Rename(pendingPath, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.quarantine.missingCount++
+		return pendingPath, nil
+	} else if err != nil {
+		path = pendingPath
 	}
-	s.pending, s.sizeBytes = s.pending[1:], s.sizeBytes-entry.sizeBytes
-	return path, nil
+	s.quarantine.addFile(path, entry.sizeBytes)
+	return path, err
 }
 
-func (s *spool) getEvictionCount() int {
+func (s *spool) getMissingCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.quarantine.evictionCount
+	return s.quarantine.missingCount
 }

@@ -1,12 +1,19 @@
 package agent
 
 import (
+	"bytes"
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 )
 
 func (h *harness) requireQuarantinedBodies(expected ...string) {
@@ -24,7 +31,7 @@ func (h *harness) requireQuarantinedBodies(expected ...string) {
 	}
 }
 
-func TestRejectedBatchesAreKeptUntilPendingOnesNeedTheSpace(t *testing.T) {
+func TestRejectedBatchesAreKeptUntilAnOperatorRemovesThem(t *testing.T) {
 	h := newHarness(t)
 	for _, body := range []string{"rejected", "invalid"} {
 		h.appendBodies(body)
@@ -37,10 +44,40 @@ func TestRejectedBatchesAreKeptUntilPendingOnesNeedTheSpace(t *testing.T) {
 		h.appendBodies(strconv.Itoa(index))
 	}
 	h.requireQuarantinedBodies("rejected", "invalid")
+	if err := h.spool.append(batchHeader{}, []byte("last"), nil); !model.HasCode(err, model.CodeRateLimited) {
+		t.Errorf("error=%v, expected rate_limited", err)
+	}
+	h.requireQuarantinedBodies("rejected", "invalid")
+	h.requireNoError(os.Remove(h.spool.quarantine.files[0].path))
 	h.appendBodies("last")
-	h.requireQuarantinedBodies("invalid")
-	if count := h.spool.getEvictionCount(); count != 1 {
-		t.Errorf("eviction_count=%d, expected 1", count)
+}
+
+func TestResentFileIsRefusedIfItIsCorrupt(t *testing.T) {
+	h := newHarness(t)
+	const body = "charged 1500 EUR"
+	h.receiveRequests(ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+		`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": "` + body + `"}}]}]}]}`)})
+	content, err := os.ReadFile(h.spool.getPath(0))
+	h.requireNoError(err)
+	resentBody := content[batchHeaderBytes:]
+	payload, err := otlp.Decompress(nil, otlp.EncodingZstd, resentBody, otlp.MaxPayloadBytes)
+	if err != nil || !bytes.Contains(payload, []byte(body)) {
+		t.Fatalf("the intact file has payload=%q and error=%v", payload, err)
+	}
+	resentBody[bytes.Index(resentBody, []byte(body))+8] ^= 8
+	if payload, err := otlp.Decompress(nil, otlp.EncodingZstd, resentBody, otlp.MaxPayloadBytes); err == nil {
+		t.Errorf("the corrupt file yields payload=%q", payload)
+	}
+}
+
+func TestBatchThatCannotBeDeletedDoesNotBlockLaterOnes(t *testing.T) {
+	h := newHarness(t)
+	h.appendBodies("a", "b")
+	path := h.spool.getPath(0) // Like a file of a read-only file system, a directory with a file cannot be removed.
+	h.requireNoError(errors.Join(os.Remove(path), os.MkdirAll(filepath.Join(path, "file"), 0o700)))
+	h.spool.deleteOldest()
+	if index, _ := h.spool.getOldestPending(); index != 1 {
+		t.Errorf("the next batch has index=%d, expected 1", index)
 	}
 }
 

@@ -201,15 +201,19 @@ func (r *Router) authorize(request *http.Request, scope auth.Scope) (string, err
 }
 
 // Authenticate returns the tenant for the values of the Authorization and X-Scope-OrgID headers.
-// The key is a bearer token or, for clients that offer only basic authentication, the password.
 func (r *Router) Authenticate(authorization, requestedTenant string, scope auth.Scope) (string, error) {
-	var secret string
+	return r.options.Keyring.Authenticate(ParseSecret(authorization), requestedTenant, scope)
+}
+
+// ParseSecret returns the API key of an Authorization header: a bearer token or, for clients that offer only basic
+// authentication, the password.
+func ParseSecret(authorization string) (secret string) {
 	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
 		secret = strings.TrimSpace(token)
 	} else if authorization != "" {
 		_, secret, _ = (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth()
 	}
-	return r.options.Keyring.Authenticate(secret, requestedTenant, scope)
+	return secret
 }
 
 func (r *Router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -24,11 +24,13 @@ func TestLogWithoutATimestampGetsTheClusterTime(t *testing.T) {
 		name          string
 		clusterOffset time.Duration // From the leader's clock. Zero is an unknown cluster time.
 		expectedCode  model.Code
+		spoolDuration time.Duration // Since an agent received the batch.
 	}{
-		{"slow leader", 500 * model.Day, ""},
-		{"fast leader", -3 * time.Hour, ""},
-		{"unknown cluster time", 0, model.CodeUnavailable},
-		{"cluster time past retention", -500 * model.Day, model.CodeUnavailable},
+		{"slow leader", 500 * model.Day, "", 0},
+		{"fast leader", -3 * time.Hour, "", 0},
+		{"unknown cluster time", 0, model.CodeUnavailable, 0},
+		{"cluster time past retention", -500 * model.Day, model.CodeUnavailable, 0},
+		{"delivered late by an agent", time.Hour, "", 5 * time.Hour},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			state, clock := catalog.NewState(), new(model.ClusterClock)
@@ -42,7 +44,15 @@ func TestLogWithoutATimestampGetsTheClusterTime(t *testing.T) {
 			metadata := shard.Metadata{Stream: model.StreamKey{Tenant: "tenant", Source: "host", Signal: model.Logs}}
 			ctx, ticket := admission.Start(t.Context(), admission.Ingest, "tenant")
 			defer ticket.Finish()
-			batch, err := service.decode(ctx, ticket, &routedBatch{Metadata: metadata, Body: body})
+			sentBatch := &routedBatch{Metadata: metadata, Body: body}
+			if testCase.spoolDuration != 0 {
+				sentBatch.ReceiveTime = clock.GetTime().Add(-testCase.spoolDuration).UnixNano()
+			}
+			forwardedBatch, err := decodeRoutedBatch(appendRoutedBatch(nil, sentBatch))
+			if err != nil {
+				t.Fatal(err)
+			}
+			batch, err := service.decode(ctx, ticket, forwardedBatch)
 			if getCode(err) != testCase.expectedCode {
 				t.Fatalf("error=%v, expected code=%q", err, testCase.expectedCode)
 			}
@@ -50,8 +60,8 @@ func TestLogWithoutATimestampGetsTheClusterTime(t *testing.T) {
 				return
 			}
 			offset := time.Until(time.Unix(0, batch.GetBlock().GetTimes()[0])).Round(time.Hour)
-			if offset != testCase.clusterOffset {
-				t.Errorf("the record has time offset=%s, expected %s", offset, testCase.clusterOffset)
+			if expected := testCase.clusterOffset - testCase.spoolDuration; offset != expected {
+				t.Errorf("the record has time offset=%s, expected %s", offset, expected)
 			}
 		})
 	}

@@ -79,7 +79,10 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding),
 		uint64(batch.JSONBytes))
-	buffer = append(buffer, wire.EncodeFlags(batch.IsPredicted))
+	buffer = append(buffer, wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0))
+	if batch.ReceiveTime != 0 {
+		buffer = binary.AppendVarint(buffer, batch.ReceiveTime)
+	}
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
 }
 
@@ -91,7 +94,10 @@ func decodeRoutedBatch(data []byte) (*routedBatch, error) {
 		Encoding:  otlp.Encoding(reader.ReadUvarint()),
 		JSONBytes: int64(reader.ReadUvarint()),
 	}
-	reader.ReadFlags(&batch.IsPredicted)
+	var hasReceiveTime bool
+	if reader.ReadFlags(&batch.IsPredicted, &hasReceiveTime); hasReceiveTime {
+		batch.ReceiveTime = reader.ReadVarint()
+	}
 	batch.Metadata = shard.ReadMetadata(&reader)
 	batch.Body = reader.Remaining()
 	return batch, reader.Err()

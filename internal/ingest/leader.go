@@ -101,6 +101,10 @@ func (s *Service) decode(
 			"X-Watermark=%s is more than %s after the server time %s; check the sender's clock",
 			model.Time(incomingBatch.Metadata.Watermark), maxClockSkew, model.Time(payload.Options.ReceiveTime))
 	}
+	// A time before retention comes from a wrong clock, or would lose the records, so the leader's replaces it.
+	if agentTime := incomingBatch.ReceiveTime; agentTime > payload.Options.MinTime {
+		payload.Options.ReceiveTime = min(payload.Options.ReceiveTime, agentTime)
+	}
 	payload.Options.Reserve = ticket.Reserve
 	err = s.decompress(ctx, ticket, incomingBatch, nil, func(decompressedData []byte) error {
 		incomingBatch.detectRelay(decompressedData)

@@ -37,6 +37,8 @@ type routedBatch struct {
 	// JSONBytes is the decompressed size of the request if that was JSON. It replaces the protobuf size in the rate.
 	JSONBytes int64
 	Body      []byte
+	// ReceiveTime is Request.ReceiveTime, or 0 while the leader can be of a release without it.
+	ReceiveTime int64
 	// IsPredicted reports that the route was chosen without the whole payload, so that the leader must verify it.
 	IsPredicted bool
 	isRelayed   bool // See detectRelay.
@@ -88,6 +90,9 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 			DeliveryID:  rand.Uint64(),
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
+	}
+	if request.ReceiveTime != 0 && s.options.Catalog.GetClusterVersion() >= model.Version040 {
+		batch.ReceiveTime = request.ReceiveTime
 	}
 	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
 	isPredictable := request.Source == "" && !request.IsJSON && batch.Encoding != otlp.EncodingIdentity

@@ -51,6 +51,7 @@ type Request struct {
 	Watermark    int64 // Unix nanoseconds. Valid if HasWatermark.
 	HasWatermark bool
 	Closed       bool
+	ReceiveTime  int64 // Unix nanoseconds at which an agent received the request, or 0.
 }
 
 // Result describes an acknowledged batch.
@@ -63,6 +64,10 @@ type Result struct {
 	RejectedMessage string
 	// The numbers of stored remote write float samples, native histograms and exemplars.
 	SampleCount, HistogramCount, ExemplarCount int64
+	// Limits are the tenant's. An agent applies them before it acknowledges a request.
+	Limits otlp.Limits
+	// IsSpooled means that an agent, not the cluster, has the batch. It has no Sequence, Position or Limits.
+	IsSpooled bool
 
 	leadership control.Leadership // Set on the leader.
 }
@@ -157,6 +162,8 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 		return Result{}, s.refuse(request.Tenant, request.Signal, err)
 	}
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
+	tenant := s.getTenant(request.Tenant)
+	result.Limits = otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth}
 	return result, nil
 }
 

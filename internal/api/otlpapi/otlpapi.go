@@ -112,6 +112,14 @@ func (h *handler) storeBatch(
 		status = "duplicate"
 	}
 	header["X-Batch-Status"] = []string{status}
+	if result.IsSpooled {
+		return result, nil
+	}
+	header["X-Scope-Orgid"] = []string{batch.Tenant}
+	if result.Limits != (otlp.Limits{}) {
+		header["X-Max-Attributes"] = []string{strconv.Itoa(result.Limits.MaxAttributeCount)}
+		header["X-Max-Nesting-Depth"] = []string{strconv.Itoa(result.Limits.MaxNestingDepth)}
+	}
 	header["X-Batch-Sequence"] = []string{strconv.FormatUint(result.Sequence, 10)}
 	header["X-Commit-Token"] = []string{model.FormatCommitToken(result.Position)}
 	if result.PreferredURL != "" {
@@ -137,6 +145,13 @@ func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
 			return model.Errorf(model.CodeInvalidArgument, "X-Watermark: %v", err)
 		}
 		batch.Watermark, batch.HasWatermark = int64(watermark), true
+	}
+	if text := header.Get("X-Receive-Time"); text != "" {
+		receiveTime, err := model.ParseTime(text[:min(len(text), 80)])
+		if err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "X-Receive-Time: %v", err)
+		}
+		batch.ReceiveTime = int64(receiveTime)
 	}
 	if text := header.Get("X-Source-Closed"); text != "" {
 		batch.Closed, err = strconv.ParseBool(text)

@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/otlpapi"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// listHeaderValues returns the given headers, joined by spaces, of each request that the store has received.
+func (h *harness) listHeaderValues(names ...string) (rows []string) {
+	for _, header := range h.store.headers {
+		var values []string
+		for _, name := range names {
+			values = append(values, header.Get(name))
+		}
+		rows = append(rows, strings.Join(values, " "))
+	}
+	return rows
+}
+
+func (h *harness) requireHeaderValues(names []string, expected ...string) {
+	h.Helper()
+	if actual := h.listHeaderValues(names...); !slices.Equal(actual, expected) {
+		h.Errorf("the store received %v=%q, expected %q", names, actual, expected)
+	}
+}
+
+func (h *harness) contactStore() {
+	h.requireNoError(h.createSender().sendHeartbeat(h.Context()))
+	h.store.headers = nil
+}
+
+func TestRequestOfAnotherTenantIsRefused(t *testing.T) {
+	h := newHarness(t)
+	h.store.tenant = "lending"
+	h.contactStore()
+	h.reopen()
+	for _, testCase := range []struct {
+		name, value string
+		isRefused   bool
+	}{
+		{"X-Scope-Orgid", "cards", true}, {"X-Scope-Orgid", "lending", false},
+		{"Authorization", "Bearer key-of-another-tenant", true}, {"Authorization", "Bearer second-key", false},
+		{"Authorization", "Bearer unknown-key", false},
+	} {
+		ctx := context.WithValue(t.Context(), requestHeaderKey{}, http.Header{testCase.name: {testCase.value}})
+		_, err := h.receiveRequests().Write(ctx, newLogRequest(1e18, ""))
+		if (err != nil) != testCase.isRefused || (err != nil && !model.HasCode(err, model.CodePermissionDenied)) {
+			t.Errorf("%+v: error=%v", testCase, err)
+		}
+	}
+}
+
+func TestPendingBatchNeverReachesAnotherTenant(t *testing.T) {
+	h := newHarness(t)
+	h.store.tenant = "cards"
+	h.contactStore()
+	h.receiveRequests(newLogRequest(1e18, ""))
+	h.store.tenant, h.options.APIKey = "lending", "second-key"
+	h.reopen()
+	h.deliver()
+	if stored := h.store.listStored(); len(stored) != 0 || len(h.spool.quarantine.files) != 1 {
+		t.Errorf("stored=%q quarantined=%v, expected one quarantined batch", stored, h.spool.quarantine.files)
+	}
+}
+
+func TestChangedSourceAppliesToNewBatchesAtOnce(t *testing.T) {
+	h := newHarness(t)
+	h.appendBodies("a")
+	h.source = "clone"
+	h.reopen()
+	h.appendBodies("b")
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Source-Id"}, "host", "clone")
+}
+
+func TestClosingBatchOfAnEarlierRunDoesNotEndTheStream(t *testing.T) {
+	h := newHarness(t)
+	h.requireNoError(h.spool.append(batchHeader{isClosed: true}, nil, nil))
+	h.reopen()
+	h.requireNoError(h.spool.append(batchHeader{isClosed: true}, nil, nil))
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Source-Closed"}, "", "true")
+}
+
+func TestApplicationKeepsItsOwnWatermark(t *testing.T) {
+	h := newHarness(t)
+	first, second := newLogRequest(1e18+1, ""), newLogRequest(1e18+2, "")
+	first.Source, first.Watermark, first.HasWatermark, second.Source = "tailer", 7, true, "tailer"
+	h.receiveRequests(first, second, newLogRequest(1e18+3, ""),
+		ingest.Request{Signal: model.Logs, Source: "tailer", Watermark: 9, HasWatermark: true, Closed: true})
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Source-Id", "X-Watermark", "X-Source-Closed"},
+		"host/tailer 7 ", "host/tailer  ", "host  ", "host/tailer 9 true")
+}
+
+func TestLogWithoutATimeKeepsItsReceiveTime(t *testing.T) {
+	h, startTime := newHarness(t), time.Now()
+	h.receiveRequests(newLogRequest(0, ""), newLogRequest(1e18, ""))
+	endTime := time.Now()
+	h.reopen()
+	h.deliver()
+	values := h.listHeaderValues("X-Receive-Time")
+	if actual, _ := strconv.ParseInt(values[0], 10, 64); actual < startTime.UnixNano() ||
+		actual > endTime.UnixNano() || values[1] != "" {
+		t.Errorf("receive_times=%q, expected one from %s to %s and none", values, startTime, endTime)
+	}
+}
+
+func TestAgentAppliesTheLimitsOfItsTenant(t *testing.T) {
+	h := newHarness(t)
+	h.store.tenant = "cards"
+	h.contactStore()
+	for attributeCount, expected := range map[int]int64{testMaxAttributes: 0, testMaxAttributes + 1: 1} {
+		var attributes []string
+		for index := range attributeCount {
+			attributes = append(attributes, fmt.Sprintf(`{"key": "%d", "value": {"boolValue": true}}`, index))
+		}
+		output, err := h.receiveRequests().encodeRequest(ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+			`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"attributes": [` + strings.Join(attributes, ",") + `]}]}]}]}`,
+		)})
+		if err != nil || output.result.RejectedCount != expected {
+			t.Errorf("attribute_count=%d: result=%+v error=%v, expected %d rejected",
+				attributeCount, output.result, err, expected)
+		}
+	}
+}
+
+func TestAgentReturnsNoCommitToken(t *testing.T) {
+	router, response := api.NewRouter(api.Options{}), httptest.NewRecorder()
+	otlpapi.Register(router, newHarness(t).receiveRequests())
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/logs",
+		strings.NewReader(string(newLogRequest(1e18, "").Body)))
+	request.Header.Set("Content-Type", "application/json")
+	router.ServeHTTP(response, request)
+	if header := response.Header(); header.Get("X-Batch-Status") != "stored" || header.Get("X-Commit-Token") != "" ||
+		header.Get("X-Batch-Sequence") != "" {
+		t.Errorf("status=%d header=%v, expected X-Batch-Status without a token or sequence", response.Code, header)
+	}
+}

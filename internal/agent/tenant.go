@@ -1,0 +1,156 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+const (
+	tenantFileName     = "tenant.json"
+	keyCheckTimeout    = 5 * time.Second
+	maxCheckedKeyCount = 1024
+)
+
+// tenantDescription is what the store has said about the agent's credentials.
+type tenantDescription struct {
+	Credentials     string `json:"credentials_sha256"`
+	Name            string `json:"tenant"` // Empty if the store does not name it.
+	MaxAttributes   int    `json:"max_attributes"`
+	MaxNestingDepth int    `json:"max_nesting_depth"`
+}
+
+// storeTenant follows the tenant to which the agent delivers, so that it takes no record of another one.
+type storeTenant struct {
+	path    string
+	options client.Options
+
+	mutex       sync.Mutex
+	description tenantDescription
+	isKnown     bool
+	keyErrors   map[[sha256.Size]byte]error // The result of checkKey for the keys of applications.
+}
+
+func loadStoreTenant(directory string, options client.Options) *storeTenant {
+	credentials := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", options.APIKey, options.Tenant)))
+	t := &storeTenant{
+		path: filepath.Join(directory, tenantFileName), options: options, keyErrors: map[[sha256.Size]byte]error{},
+		description: tenantDescription{Credentials: credentials, Name: options.Tenant}, isKnown: options.Tenant != "",
+	}
+	var saved tenantDescription
+	if data, err := os.ReadFile(t.path); err == nil && json.Unmarshal(data, &saved) == nil &&
+		saved.Credentials == credentials {
+		t.description, t.isKnown = saved, true
+	}
+	return t
+}
+
+// observeAcknowledgement records the tenant and its limits. An error means that only the next start lacks them.
+func (t *storeTenant) observeAcknowledgement(acknowledgement client.Acknowledgement) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isKnown = true
+	description := tenantDescription{
+		t.description.Credentials, acknowledgement.Tenant, acknowledgement.MaxAttributes, acknowledgement.MaxNestingDepth,
+	}
+	if description.Name == "" || description == t.description {
+		return nil
+	}
+	t.description = description
+	data, err := json.Marshal(description)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(t.path, data, 0o600, renameio.WithTempDir(filepath.Dir(t.path)))
+}
+
+// getName returns the tenant. It is empty until isKnown, and if the store is of release 0.3.0 or earlier.
+func (t *storeTenant) getName() (name string, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.description.Name, t.isKnown
+}
+
+func (t *storeTenant) getLimits() otlp.Limits {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return otlp.Limits{MaxAttributeCount: t.description.MaxAttributes, MaxNestingDepth: t.description.MaxNestingDepth}
+}
+
+// resolveRequest returns the tenant that owns a request with the given headers, or "" if that is not known yet. It
+// refuses a request that names, or has a key of, a tenant other than the agent's.
+func (t *storeTenant) resolveRequest(ctx context.Context, header http.Header) (string, error) {
+	name, isKnown := t.getName()
+	requestedName, key := header.Get("X-Scope-Orgid"), api.ParseSecret(header.Get("Authorization"))
+	switch {
+	case name != "" && requestedName != "" && requestedName != name:
+		return "", model.Errorf(model.CodePermissionDenied,
+			"the agent delivers to tenant=%q, not to X-Scope-OrgID=%.200q; run one agent for each tenant",
+			name, requestedName)
+	case key == "" || key == t.options.APIKey || t.options.APIKey == "":
+	case !isKnown:
+		return "", model.Errorf(model.CodeUnavailable,
+			"the request has its own API key, whose tenant the agent cannot check until it reaches the store")
+	case name != "":
+		return name, t.checkKey(ctx, name, key)
+	}
+	return cmp.Or(name, requestedName), nil
+}
+
+// checkKey returns an error if key may not write to tenant. A key that the store does not know names no tenant.
+func (t *storeTenant) checkKey(ctx context.Context, tenant, key string) error {
+	keyDigest := sha256.Sum256([]byte(key))
+	t.mutex.Lock()
+	keyError, isChecked := t.keyErrors[keyDigest]
+	t.mutex.Unlock()
+	if isChecked {
+		return keyError
+	}
+	options := t.options
+	options.APIKey, options.Tenant, options.OnRetry = key, tenant, nil
+	connection, err := client.New(options)
+	if err != nil {
+		return model.Errorf(model.CodeInvalidArgument, "Authorization: %v", err)
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
+	defer cancel()
+	switch _, err := connection.SendBatch(ctx, client.Batch{StreamKey: client.StreamKey{Signal: client.Logs}}); {
+	case client.IsRefusal(err, http.StatusForbidden):
+		keyError = model.Errorf(model.CodePermissionDenied,
+			"the agent delivers to tenant=%q, to which the request's API key may not write", tenant)
+	case err != nil && !client.IsRefusal(err, http.StatusUnauthorized):
+		return model.Errorf(model.CodeUnavailable, "check the tenant of the request's API key: %v", err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.keyErrors) >= maxCheckedKeyCount {
+		clear(t.keyErrors)
+	}
+	t.keyErrors[keyDigest] = keyError
+	return keyError
+}
+
+type requestHeaderKey struct{}
+
+// exposeRequestHeader puts the header of each request in its context, for the receiver.
+func exposeRequestHeader(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		next.ServeHTTP(writer,
+			request.WithContext(context.WithValue(request.Context(), requestHeaderKey{}, request.Header)))
+	})
+}
