@@ -166,13 +166,16 @@ func (c *contents) getLiveParts(ids []model.PartID) ([]Part, error) {
 }
 
 // validateRelocation refuses the result of a plan that another command has outdated. A command that adds copies must
-// leave one object or one file on each of two nodes. One that only removes may leave one copy on a node that is not
-// lost, because a corrupt copy must be removable before its replacement exists.
+// leave one object or one file on each of two nodes, unless it adds the only copy. One that only removes may leave one
+// copy on a node that is not lost, because a corrupt copy must be removable before its replacement exists.
 func (c *contents) validateRelocation(command *RelocateCommand, updatedPart *Part) error {
 	locations := updatedPart.Locations
 	isValid := slices.ContainsFunc(locations, func(location Location) bool {
 		return location.Tier == model.Cold || (c.isMember(location.Node) && !c.nodes[location.Node].Lost)
 	})
+	if len(command.Add) > 0 && len(locations)+len(command.Remove) == 1 {
+		return nil
+	}
 	if len(command.Add) > 0 {
 		expectedCount := 2
 		if slices.ContainsFunc(locations, func(location Location) bool { return location.Tier == model.Cold }) {

@@ -43,3 +43,13 @@ func TestRelocationKeepsOneCopyOnEachOfTwoNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestPartWithoutACopyAcceptsOne(t *testing.T) {
+	f := newFixture(t)
+	f.state.ClusterVersion = model.Version040
+	part := f.flushPart()
+	f.state.retireNode(1, DeclaredLost)
+	f.state.retireNode(2, DeclaredLost)
+	locations := f.mustApply(Command{Reserve: &ReserveCommand{Locations: []Location{{Node: 3}}}}).Locations
+	f.mustApply(Command{Relocate: &RelocateCommand{Part: part.ID, Add: locations}})
+}

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -67,6 +68,7 @@ type nodeConfig struct {
 	roles         catalog.Roles
 	zone          string
 	capacityBytes int64
+	diskTimeout   time.Duration // The default is waitTimeout.
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -157,8 +159,8 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	transport := rpctest.NewTransport(c.t, node.status.ID)
 	store, err := OpenStore(Options{
 		Directory: node.directory, Catalog: c, Transport: transport, Objects: c.objects,
-		CapacityBytes: config.capacityBytes,
-		Logger:        slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", uint64(node.status.ID)),
+		CapacityBytes: config.capacityBytes, DiskTimeout: cmp.Or(config.diskTimeout, waitTimeout),
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", uint64(node.status.ID)),
 	})
 	requireSuccess(c.t, err)
 	mover := NewMover(store, c.moverOptions)

@@ -1,10 +1,13 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,6 +36,14 @@ type copyIdentity struct {
 
 func identifyCopy(entry *catalog.Part, location catalog.Location) copyIdentity {
 	return copyIdentity{Copy: location.Copy, SizeBytes: entry.SizeBytes, Checksum: entry.Checksum}
+}
+
+// countChunkWork returns the bytes that the write of a chunk transfers. The last one syncs and verifies the whole copy.
+func (c copyIdentity) countChunkWork(offset int64, length int) int64 {
+	if offset+int64(length) < c.SizeBytes {
+		return int64(length)
+	}
+	return c.SizeBytes
 }
 
 // chunkHeader precedes the bytes of a write, and is the whole request of a read. It has a fixed binary layout, because
@@ -86,7 +97,7 @@ func (s *Store) registerHandlers() {
 			return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d",
 				header.SizeBytes, chunkBytes)
 		}
-		return s.readLocalCopy(header.Copy, header.Offset, rpc.AllocateResponse(int(header.SizeBytes)))
+		return s.readLocalCopyWithTimeout(header.Copy, header.Offset, rpc.AllocateResponse(int(header.SizeBytes)))
 	})
 	s.transport.HandleBorrowed(writeMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
 		header, chunk, err := decodeChunk(request)
@@ -100,38 +111,72 @@ func (s *Store) registerHandlers() {
 		return struct{}{}, s.disk.link(request.Source, request.Target)
 	})
 	rpc.Register(s.transport, verifyMethod, func(_ context.Context, expected copyIdentity) (struct{}, error) {
+		s.disk.dropCache(expected.Copy) // A failed checksum can also come from a cached page of an intact file.
 		return struct{}{}, s.verifyLocalCopy(expected)
 	})
 }
 
-// callNode resolves a member of the cluster for call, and adds its name to the error.
+// callNode resolves a member of the cluster for call, and adds its name to the error. It cancels call if the node
+// becomes lost, because a node with a hung disk keeps its connections.
 func callNode[Response any](
-	s *Store, id model.NodeID, method string, call func(model.Peer) (Response, error),
+	ctx context.Context, s *Store, id model.NodeID, method string,
+	call func(context.Context, model.Peer) (Response, error),
 ) (response Response, err error) {
 	node := s.catalog.State().GetNode(id)
 	if node == nil {
 		return response, model.Errorf(model.CodeUnavailable, "node id=%s is not a member", id)
 	}
-	response, err = call(node.Peer)
+	callContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if !node.Lost {
+		s.watchNode(callContext, id, cancel)
+	}
+	response, err = call(callContext, node.Peer)
 	if err != nil {
+		if ctx.Err() == nil {
+			err = cmp.Or(context.Cause(callContext), err)
+		}
 		err = fmt.Errorf("%s on node=%s: %w", method, node.Name, err)
 	}
 	return response, err
+}
+
+// watchNode calls cancel if a node becomes lost before ctx ends.
+func (s *Store) watchNode(ctx context.Context, id model.NodeID, cancel context.CancelCauseFunc) {
+	time.AfterFunc(time.Second, func() {
+		if ctx.Err() != nil {
+			return
+		}
+		if node := s.catalog.State().GetNode(id); node == nil || node.Lost {
+			cancel(model.Errorf(model.CodeUnavailable, "the node is lost"))
+		} else {
+			s.watchNode(ctx, id, cancel)
+		}
+	})
 }
 
 // invokeNode calls a CBOR method on a member of the cluster.
 func invokeNode[Request, Response any](
 	ctx context.Context, s *Store, id model.NodeID, method string, request Request,
 ) (Response, error) {
-	return callNode(s, id, method, func(peer model.Peer) (Response, error) {
+	return callNode(ctx, s, id, method, func(ctx context.Context, peer model.Peer) (Response, error) {
 		return rpc.Invoke[Request, Response](ctx, s.transport, peer, rpc.Bulk, method, request)
 	})
 }
 
-// transferChunk calls readMethod or writeMethod on another node.
-func (s *Store) transferChunk(ctx context.Context, id model.NodeID, method string, request []byte) ([]byte, error) {
-	return callNode(s, id, method, func(peer model.Peer) ([]byte, error) {
-		return s.transport.Call(ctx, peer, rpc.Bulk, method, request)
+// transferChunk calls readMethod or writeMethod on another node, whose disk has to transfer workBytes.
+func (s *Store) transferChunk(
+	ctx context.Context, id model.NodeID, method string, request []byte, workBytes int64,
+) ([]byte, error) {
+	timeout := computeDiskTimeout(2*defaultDiskTimeout, workBytes) // The node reports a stall of its disk itself.
+	return callNode(ctx, s, id, method, func(ctx context.Context, peer model.Peer) ([]byte, error) {
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		response, err := s.transport.Call(callContext, peer, rpc.Bulk, method, request)
+		if err != nil && callContext.Err() != nil && ctx.Err() == nil {
+			err = model.Errorf(model.CodeUnavailable, "no response within timeout=%s", timeout)
+		}
+		return response, err
 	})
 }
 
@@ -145,10 +190,10 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 	case location.Tier == model.Cold:
 		return s.objects.ReadRange(ctx, GetObjectKey(location.Copy), offset, length)
 	case s.isLocal(location):
-		return s.readLocalCopy(location.Copy, offset, make([]byte, length))
+		return s.readLocalCopyWithTimeout(location.Copy, offset, make([]byte, length))
 	case length <= chunkBytes:
 		return s.transferChunk(ctx, location.Node, readMethod,
-			chunkHeader{Copy: location.Copy, SizeBytes: length, Offset: offset}.appendEncoded(nil))
+			chunkHeader{Copy: location.Copy, SizeBytes: length, Offset: offset}.appendEncoded(nil), length)
 	}
 	data := make([]byte, 0, length)
 	for done := int64(0); done < length; done += chunkBytes {
@@ -169,15 +214,20 @@ func (s *Store) writeCopy(ctx context.Context, location catalog.Location, data [
 		return errNoObjectStore
 	case location.Tier == model.Cold:
 		return s.objects.Put(ctx, GetObjectKey(location.Copy), data)
-	case s.isLocal(location):
-		return s.disk.writeChunk(target, 0, data)
 	}
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
 	for offset := 0; offset == 0 || offset < len(data); offset += chunkBytes {
 		header := chunkHeader{Copy: target.Copy, SizeBytes: target.SizeBytes, Checksum: checksum, Offset: int64(offset)}
-		request := append(header.appendEncoded(buffer[:0]), data[offset:min(offset+chunkBytes, len(data))]...)
-		if _, err := s.transferChunk(ctx, location.Node, writeMethod, request); err != nil {
+		chunk := data[offset:min(offset+chunkBytes, len(data))]
+		var err error
+		if s.isLocal(location) {
+			err = s.disk.writeChunk(target, header.Offset, chunk)
+		} else {
+			_, err = s.transferChunk(ctx, location.Node, writeMethod,
+				append(header.appendEncoded(buffer[:0]), chunk...), target.countChunkWork(header.Offset, len(chunk)))
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -203,10 +253,25 @@ func (s *Store) readLocalCopy(id model.CopyID, offset int64, buffer []byte) ([]b
 	return data, err
 }
 
+// readLocalCopyWithTimeout is readLocalCopy for a buffer that the caller does not reuse after an error.
+func (s *Store) readLocalCopyWithTimeout(id model.CopyID, offset int64, buffer []byte) ([]byte, error) {
+	err := s.disk.reads.run(int64(len(buffer)), func() error {
+		_, err := s.readLocalCopy(id, offset, buffer)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return buffer, nil
+}
+
 // verifyLocalCopy records in damagedCopies whether a copy has the expected contents.
 func (s *Store) verifyLocalCopy(expected copyIdentity) error {
 	_, err, _ := s.verifications.Do(fmt.Sprint(expected), func() (any, error) {
 		err := s.disk.verify(expected)
+		if errors.Is(err, errDiskStalled) {
+			return nil, err
+		}
 		if err == nil {
 			s.damagedCopies.Delete(expected.Copy)
 		} else if _, wasDamaged := s.damagedCopies.LoadOrStore(expected.Copy, struct{}{}); !wasDamaged {

@@ -3,7 +3,6 @@ package tier
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/epochstore/epochstore/internal/fileutil"
@@ -36,6 +34,8 @@ type disk struct {
 	mutex     sync.Mutex
 	sizes     map[model.CopyID]int64 // Includes copies that are being written, at their full size.
 	usedBytes int64
+
+	reads, writes stallDetector
 }
 
 func openDisk(directory string, limitBytes int64) (*disk, error) {
@@ -113,8 +113,18 @@ func (d *disk) listCopies() []model.CopyID {
 	return slices.Collect(maps.Keys(d.sizes))
 }
 
-// writeChunk writes the bytes of a copy at offset. Chunks arrive in order; the last one completes the copy.
-func (d *disk) writeChunk(target copyIdentity, offset int64, chunk []byte) (err error) {
+// writeChunk writes up to chunkBytes of a copy at offset. Chunks arrive in order; the last one completes the copy.
+func (d *disk) writeChunk(target copyIdentity, offset int64, chunk []byte) error {
+	// A stalled write outlives the caller's buffer.
+	buffer := chunkBuffers.Get().(*chunkBuffer)
+	ownChunk := buffer[:copy(buffer[:], chunk)]
+	return d.writes.run(target.countChunkWork(offset, len(chunk)), func() error {
+		defer chunkBuffers.Put(buffer)
+		return d.writeToFile(target, offset, ownChunk)
+	})
+}
+
+func (d *disk) writeToFile(target copyIdentity, offset int64, chunk []byte) (err error) {
 	flags := os.O_WRONLY
 	if offset == 0 {
 		if err := d.allocate(target.Copy, target.SizeBytes); err != nil {
@@ -153,10 +163,13 @@ func (d *disk) link(source model.CopyID, target copyIdentity) error {
 	if err := d.allocate(target.Copy, target.SizeBytes); err != nil {
 		return err
 	}
-	if err := os.Link(d.getPath(source, copySuffix), d.getPath(target.Copy, copySuffix)); err != nil {
-		return err
-	}
-	return errors.Join(d.verify(target), fileutil.SyncDirectory(d.directory))
+	return d.writes.run(target.SizeBytes, func() error {
+		path := d.getPath(target.Copy, copySuffix)
+		if err := os.Link(d.getPath(source, copySuffix), path); err != nil {
+			return err
+		}
+		return errors.Join(verifyFile(path, target), fileutil.SyncDirectory(d.directory))
+	})
 }
 
 func (d *disk) readRange(id model.CopyID, offset int64, data []byte) ([]byte, error) {
@@ -172,7 +185,20 @@ func (d *disk) readRange(id model.CopyID, offset int64, data []byte) ([]byte, er
 }
 
 func (d *disk) verify(expected copyIdentity) error {
-	return verifyFile(d.getPath(expected.Copy, copySuffix), expected)
+	return d.reads.run(expected.SizeBytes, func() error {
+		return verifyFile(d.getPath(expected.Copy, copySuffix), expected)
+	})
+}
+
+// dropCache makes the next reads of a copy fetch it from the device.
+func (d *disk) dropCache(id model.CopyID) {
+	_ = d.reads.run(0, func() error { // The verification that follows reports any failure.
+		file, err := os.Open(d.getPath(id, copySuffix))
+		if err != nil {
+			return err
+		}
+		return errors.Join(dropCachedPages(file), file.Close())
+	})
 }
 
 // remove deletes a copy, complete or not. Removing an absent copy succeeds.
@@ -187,22 +213,4 @@ func (d *disk) remove(id model.CopyID) error {
 	d.usedBytes -= d.sizes[id]
 	delete(d.sizes, id)
 	return nil
-}
-
-func verifyFile(path string, expected copyIdentity) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	hasher := xxh3.New()
-	buffer := chunkBuffers.Get().(*chunkBuffer)
-	defer chunkBuffers.Put(buffer)
-	// The wrapper hides File.WriteTo, which would ignore the buffer.
-	sizeBytes, err := io.CopyBuffer(hasher, struct{ io.Reader }{file}, buffer[:])
-	if err == nil && (sizeBytes != expected.SizeBytes || hasher.Sum64() != expected.Checksum) {
-		return model.Errorf(model.CodeCorrupt, "file %s has size_bytes=%d and checksum=%016x, expected %d and %016x",
-			path, sizeBytes, hasher.Sum64(), expected.SizeBytes, expected.Checksum)
-	}
-	return err
 }

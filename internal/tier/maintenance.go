@@ -129,15 +129,15 @@ func (m *Mover) restoreDamagedCopies(ctx context.Context) error {
 func (m *Mover) restoreCopy(ctx context.Context, storedCopy localCopy) error {
 	identity := identifyCopy(storedCopy.entry, storedCopy.location)
 	damage := m.store.verifyLocalCopy(identity)
-	if damage == nil {
-		return nil
+	if damage == nil || errors.Is(damage, errDiskStalled) {
+		return damage
 	}
 	m.store.metrics.damagedCopies.Inc()
 	data, err := m.store.ReadFile(ctx, storedCopy.entry)
 	if err != nil {
 		return errors.Join(damage, err)
 	}
-	if err := m.store.disk.writeChunk(identity, 0, data); err != nil {
+	if err := m.store.writeCopy(ctx, storedCopy.location, data, identity.Checksum); err != nil {
 		// This disk cannot hold the copy. Once identity.Copy is out of the catalog, the planner replaces it.
 		return m.store.catalog.Relocate(ctx, storedCopy.entry.ID, nil, []model.CopyID{identity.Copy})
 	}

@@ -109,7 +109,7 @@ func (p *placement) chooseNode(request placementRequest, others []catalog.Locati
 	for _, node := range p.nodes {
 		load := p.getTargetLoad(node, request.sizeBytes)
 		_, holdsCopy := findLocation(others, node.ID)
-		if !node.Up || node.Draining || holdsCopy || load > request.maxLoad ||
+		if !node.Up || node.Lost || node.Draining || holdsCopy || load > request.maxLoad ||
 			slices.Contains(request.excluded, node.ID) ||
 			(request.requiresRole && node.Roles&getRole(request.tier) == 0) {
 			continue

@@ -117,10 +117,10 @@ func newPlanner(mover *Mover) *planner {
 	}
 }
 
-// getPlannerID returns the lowest ID of the nodes that are up, or 0.
+// getPlannerID returns the lowest ID of the nodes that are up and not lost, or 0.
 func (m *Mover) getPlannerID() (id model.NodeID) {
 	for _, node := range m.store.catalog.State().ListNodes() {
-		if node.Up && (id == 0 || node.ID < id) {
+		if node.Up && !node.Lost && (id == 0 || node.ID < id) {
 			id = node.ID
 		}
 	}

@@ -133,7 +133,7 @@ func (p *partSource) ReadLocalRange(
 	ctx context.Context, offset, length int64, allocate func(length int) []byte,
 ) []byte {
 	local, isLocal := findLocation(p.getCurrentEntry().Locations, p.store.nodeID)
-	if !isLocal {
+	if !isLocal || p.store.disk.reads.isStalled() {
 		return nil
 	}
 	// After a failure, ReadRange tries the other copies.
@@ -165,7 +165,7 @@ func (p *partSource) fetchRange(
 		if slices.Equal(previous, locations) {
 			code := model.CodeUnavailable
 			if model.HasCode(err, model.CodeMisconfigured) && len(locations) == 1 {
-				code = model.CodeMisconfigured // No retry or other node can read the object.
+				code = model.CodeMisconfigured // No retry on this node can read the object.
 			}
 			return nil, model.Errorf(code, "no copy of part=%d is readable: %v", p.entry.ID, err)
 		}

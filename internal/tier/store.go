@@ -21,7 +21,11 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-const abandonTimeout = 2 * time.Second
+const (
+	abandonTimeout = 2 * time.Second
+	// failedNodeExpiry is how long new parts avoid a node after a write to it has failed.
+	failedNodeExpiry = 30 * time.Second
+)
 
 var errNoObjectStore = model.Errorf(model.CodeUnavailable, "this node has no object store configured")
 
@@ -42,6 +46,7 @@ type Store struct {
 	verifications  singleflight.Group
 	copiesToVerify sync.Map // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
 	damagedCopies  sync.Map // The CopyIDs of local copies that failed verification.
+	writeFailures  sync.Map // By NodeID, the time.Time at which the write of a new part has last failed.
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.
@@ -50,6 +55,8 @@ func OpenStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open part directory=%s: %w", options.Directory, err)
 	}
+	directory.reads.baseTimeout = cmp.Or(options.DiskTimeout, defaultDiskTimeout)
+	directory.writes.baseTimeout = directory.reads.baseTimeout
 	cacheBytes := cmp.Or(options.CacheBytes, 512<<20)
 	store := &Store{
 		nodeID:     options.Transport.Self().ID,
@@ -117,6 +124,14 @@ func (s *Store) putOnDisks(
 	placement := newPlacement(s.catalog.State().ListNodes())
 	request := placementRequest{
 		tier: tier, sizeBytes: int64(len(data)), preferred: []model.NodeID{s.nodeID}, maxLoad: fullFraction,
+		failureCounts: map[model.NodeID]int{},
+	}
+	for id, failureTime := range s.writeFailures.Range {
+		if time.Since(failureTime.(time.Time)) < failedNodeExpiry {
+			request.failureCounts[id.(model.NodeID)] = 1
+		} else {
+			s.writeFailures.Delete(id)
+		}
 	}
 	var failures error
 	for len(request.kept) < copyCount {
@@ -127,7 +142,11 @@ func (s *Store) putOnDisks(
 				copyCount, len(data)), failures)
 		}
 		writtenCopies, failedCopies, err := s.createCopies(ctx, targets, func(location catalog.Location) error {
-			return s.writeCopy(ctx, location, data, checksum)
+			err := s.writeCopy(ctx, location, data, checksum)
+			if err != nil && ctx.Err() == nil {
+				s.writeFailures.Store(location.Node, time.Now())
+			}
+			return err
 		})
 		request.kept, failures = append(request.kept, writtenCopies...), errors.Join(failures, err)
 		for _, location := range failedCopies {

@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -37,6 +38,8 @@ type Options struct {
 	CapacityBytes int64
 	// CacheBytes limits the caches of part indexes and of cold byte ranges, together. The default is 512 MiB.
 	CacheBytes int64
-	Registerer prometheus.Registerer // Nil disables self-metrics.
-	Logger     *slog.Logger
+	// DiskTimeout, plus the transfer time at 2 MiB/s, limits each read and write of a file. The default is 10 s.
+	DiskTimeout time.Duration
+	Registerer  prometheus.Registerer // Nil disables self-metrics.
+	Logger      *slog.Logger
 }

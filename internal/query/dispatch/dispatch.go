@@ -16,6 +16,9 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
+// Any node can read an object, but after maxNodesPerAttempt failures the object store is the likely cause.
+const maxNodesPerAttempt = 3
+
 // Transport is the part of rpc.Transport that queries use.
 type Transport interface {
 	Self() model.Peer
@@ -62,12 +65,16 @@ func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) 
 	return responses, err
 }
 
-// shouldTryAgain is false for a refusal under overload, which another attempt would make worse, and for one by
-// the object store, which every node would get.
-func shouldTryAgain(ctx context.Context, err error) bool {
+// shouldTryAnotherNode is false for a refusal under overload, which another attempt would make worse.
+func shouldTryAnotherNode(ctx context.Context, err error) bool {
 	apiError := model.AsError(err)
 	return ctx.Err() == nil && (apiError.Code == model.CodeNotFound || apiError.IsRetryable()) &&
-		apiError.Code != model.CodeRateLimited && apiError.Code != model.CodeMisconfigured
+		apiError.Code != model.CodeRateLimited
+}
+
+// shouldTryAgain is also false once the object store has refused every node that was tried.
+func shouldTryAgain(ctx context.Context, err error) bool {
+	return shouldTryAnotherNode(ctx, err) && !model.HasCode(err, model.CodeMisconfigured)
 }
 
 // callNodes sends each unit to its best node that is not in excludedNodes.
@@ -75,8 +82,6 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excludedNodes []model.
 	if len(work.Units) == 0 {
 		return nil, nil
 	}
-	// Any node can read an object, but after maxNodesPerAttempt failures the object store is the likely cause.
-	const maxNodesPerAttempt = 3
 	if len(excludedNodes) >= maxNodesPerAttempt {
 		return nil, model.Errorf(model.CodeUnavailable, "node_count=%d could not read %s", len(excludedNodes),
 			&work.Units[0])
@@ -116,7 +121,10 @@ func (f fanOut) callWithFailover(
 	var errs [2]error // Of node and of the others.
 	options := admission.HedgeOptions{
 		AttemptCount: len(errs), Delay: f.getHedgeDelay(&work), IsCPUBound: true,
-		IsFinal: func(err error) bool { return !shouldTryAgain(ctx, err) },
+		IsFinal: func(err error) bool {
+			return !shouldTryAnotherNode(ctx, err) ||
+				(model.HasCode(err, model.CodeMisconfigured) && !f.hasOtherNode(node.ID, excludedNodes))
+		},
 	}
 	call := func(ctx context.Context, attempt admission.Attempt) (responses []Response, err error) {
 		defer func() { errs[attempt.Index] = err }()
@@ -127,8 +135,7 @@ func (f fanOut) callWithFailover(
 		}
 		responses, err = f.callNode(ctx, node, work)
 		// An outage of the object store must not move all other work away from the nodes that report it.
-		isArchived := func(u Unit) bool { return u.Archived != nil }
-		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, isArchived) {
+		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, f.isCold) {
 			f.placement.reportFailure(node.ID)
 		}
 		return responses, err
@@ -140,15 +147,22 @@ func (f fanOut) callWithFailover(
 	return responses, err
 }
 
+// hasOtherNode reports whether an object that node has failed to read can be read by another in this attempt.
+func (f fanOut) hasOtherNode(node model.NodeID, excludedNodes []model.NodeID) bool {
+	return len(excludedNodes)+1 < maxNodesPerAttempt &&
+		len(f.placement.listCandidates(append(slices.Clip(excludedNodes), node))) > 0
+}
+
+func (f fanOut) isCold(u Unit) bool {
+	entry := u.FindEntry(f.options.Catalog.State())
+	return entry != nil && entry.GetTier() == model.Cold
+}
+
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
 // So it is for objects, whose client hedges each request: only a stalled node is left to avoid.
 func (f fanOut) getHedgeDelay(work *Task) time.Duration {
 	const longDelayFactor = 4
-	state := f.options.Catalog.State()
-	if slices.ContainsFunc(work.Units, func(u Unit) bool {
-		entry := u.FindEntry(state)
-		return u.Part == 0 || entry != nil && entry.GetTier() == model.Cold
-	}) {
+	if slices.ContainsFunc(work.Units, func(u Unit) bool { return u.Part == 0 || f.isCold(u) }) {
 		return longDelayFactor * f.options.HedgeDelay
 	}
 	return f.options.HedgeDelay

@@ -1,0 +1,103 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const coldPartCount = 16
+
+// coldCluster is the catalog and the transport of nodes that fail their tasks with the codes in failures.
+type coldCluster struct {
+	Catalog
+	Transport
+	state     *catalog.State
+	failures  []model.Code // By node ID minus 1. Empty for a node that succeeds.
+	callCount atomic.Int64
+}
+
+func (c *coldCluster) State() *catalog.State { return c.state }
+func (c *coldCluster) Self() model.Peer      { return model.Peer{} }
+
+func (c *coldCluster) Call(_ context.Context, to model.Peer, _ rpc.Lane, _ string, _ []byte) ([]byte, error) {
+	c.callCount.Add(1)
+	if code := c.failures[to.ID-1]; code != "" {
+		return nil, model.Errorf(code, "injected failure")
+	}
+	return make([]byte, TrailerBytes), nil
+}
+
+// newColdCluster returns a cluster, its dispatcher and a task for its cold parts.
+func newColdCluster(t *testing.T, retryTimeout time.Duration, failures ...model.Code) (*coldCluster, *Dispatcher, Task) {
+	c := &coldCluster{state: catalog.NewState(), failures: failures}
+	commands := []catalog.Command{{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1}}}}
+	for index := range failures {
+		id := model.NodeID(index + 1)
+		commands = append(commands, catalog.Command{RegisterNode: &catalog.Node{
+			Peer: model.Peer{ID: id}, Name: id.String(), Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+		}})
+	}
+	var work Task
+	importCommand := catalog.ImportCommand{SourceCluster: 2}
+	for id := model.PartID(1); id <= coldPartCount; id++ {
+		work.Units = append(work.Units, Unit{Part: id})
+		importCommand.Parts = append(importCommand.Parts, catalog.Part{
+			ID: id, Kind: catalog.Rewritten, Locations: []catalog.Location{{Copy: model.CopyID(id), Tier: model.Cold}},
+		})
+	}
+	for index, command := range append(commands, catalog.Command{Import: &importCommand}) {
+		if err := c.state.Apply(uint64(index+1), catalog.EncodeCommand(command)).Error; err != nil {
+			t.Fatal(err)
+		}
+	}
+	return c, NewDispatcher(Options{
+		Transport: c, Catalog: c, HedgeDelay: time.Minute, RetryTimeout: retryTimeout,
+		Retries: prometheus.NewCounter(prometheus.CounterOpts{Name: "retries"}),
+	}), work
+}
+
+func TestColdReadAvoidsANodeThatTheBucketRefuses(t *testing.T) {
+	_, dispatcher, work := newColdCluster(t, time.Minute, "", "", model.CodeMisconfigured)
+	responses, err := dispatcher.Dispatch(t.Context(), work, nil)
+	unitCount := 0
+	for _, response := range responses {
+		unitCount += len(response.Units)
+	}
+	if err != nil || unitCount != coldPartCount {
+		t.Errorf("unit_count=%d, error=%v, expected %d", unitCount, err, coldPartCount)
+	}
+}
+
+func TestColdReadIsNotRetriedIfTheBucketRefusesEveryNode(t *testing.T) {
+	for _, nodeCount := range []int{1, 2, 3, 5} {
+		c, dispatcher, work := newColdCluster(t, time.Minute,
+			slices.Repeat([]model.Code{model.CodeMisconfigured}, nodeCount)...)
+		work.Units = work.Units[:1]
+		_, err := dispatcher.Dispatch(t.Context(), work, nil)
+		if !model.HasCode(err, model.CodeMisconfigured) || c.callCount.Load() != int64(min(nodeCount, 3)) {
+			t.Errorf("node_count=%d: error=%v after call_count=%d, expected code=%s after one call to up to 3 nodes",
+				nodeCount, err, c.callCount.Load(), model.CodeMisconfigured)
+		}
+	}
+}
+
+func TestBucketOutageMarksNoNodeAsFailed(t *testing.T) {
+	_, dispatcher, work := newColdCluster(t, 0, slices.Repeat([]model.Code{model.CodeUnavailable}, 3)...)
+	if _, err := dispatcher.Dispatch(t.Context(), work, nil); err == nil {
+		t.Fatal("the read succeeded during the outage")
+	}
+	for _, node := range dispatcher.placement.listCandidates(nil) {
+		if !node.isHealthy {
+			t.Errorf("node=%s is avoided", node.ID)
+		}
+	}
+}
