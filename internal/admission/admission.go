@@ -8,7 +8,7 @@
 //     take turns, and so do the requests of a tenant. Raft and sealing take no slot.
 //   - Holding a CPU slot cannot deadlock: blocking calls suspend it, and it expires after slotLease without Yield.
 //   - Reservations stay within the pool, and each Class leaves part of it to the higher ones. Only the sole holder of a
-//     Class that writes may exceed a limit, so that every batch, flush, repair and merge can run.
+//     Class that writes, or one large batch, may exceed a limit, so that every batch, flush, repair and merge can run.
 package admission
 
 import (

@@ -29,6 +29,8 @@ type classMemory struct {
 	usedBytes    int64
 	tenants      map[string]signalBytes // Only those that hold memory.
 	refusalCount int64
+	// oversizedBatch is the one request of Ingest or Upload that may exceed the limit of its class, or nil.
+	oversizedBatch *Request
 }
 
 type signalBytes [model.SignalCount]int64
@@ -65,6 +67,10 @@ func (p *memoryPool) checkLocked(request *Request, sizeBytes int64, isWorking bo
 			"narrow its time range, filter, grouping or limit", limitBytes)
 	}
 	freeBytes := min(p.getShare(policy.memoryPercent)-class.usedBytes, p.getShare(policy.poolPercent)-p.usedBytes)
+	if request.class <= Upload {
+		freeBytes = min(p.getShare(policy.memoryPercent)-class.usedBytes+p.getExcessLocked(request.class),
+			p.getShare(policy.poolPercent)-p.usedBytes+p.getExcessLocked(Ingest)+p.getExcessLocked(Upload))
+	}
 	// Dynamic thresholds: the more that a request, its tenant and its signal hold, the higher headroomBytes is.
 	// However many are busy, memory remains for one that is not, and no share needs to be configured.
 	usage, headroomBytes := class.tenants[request.tenant], requestBytes/2
@@ -73,7 +79,7 @@ func (p *memoryPool) checkLocked(request *Request, sizeBytes int64, isWorking bo
 	} else if request.class <= Upload {
 		headroomBytes += usage.sum() - request.heldBytes + (usage[request.signal]-request.heldBytes)/2
 	}
-	if sizeBytes+headroomBytes <= freeBytes ||
+	if p.admitOversizedLocked(request, requestBytes) || sizeBytes+headroomBytes <= freeBytes ||
 		(!policy.isQuery && class.usedBytes == request.heldBytes+request.workingBytes) {
 		return nil
 	}
@@ -81,6 +87,26 @@ func (p *memoryPool) checkLocked(request *Request, sizeBytes int64, isWorking bo
 	return model.Errorf(model.CodeRateLimited,
 		"tenant=%q has reserved_bytes=%d of a node's memory for class=%s and needs %d more, above available_bytes=%d",
 		request.tenant, usage.sum(), request.class, sizeBytes, max(freeBytes-headroomBytes, 0))
+}
+
+// admitOversizedLocked lets one batch of any size run beside the others of its class, unless those fill a quarter of it.
+// On a node in use, the batch would never find the class empty.
+func (p *memoryPool) admitOversizedLocked(request *Request, requestBytes int64) bool {
+	class, halfBytes := &p.classes[request.class], p.getRequestLimit(request.class)
+	if request.class <= Upload && class.oversizedBatch == nil && requestBytes > halfBytes &&
+		class.usedBytes-request.heldBytes <= halfBytes/2 {
+		class.oversizedBatch = request
+	}
+	return class.oversizedBatch == request
+}
+
+// getExcessLocked returns what the oversized batch of class holds beyond half of its limit. That does not count against
+// other batches, so that one slow request does not stop all tenants.
+func (p *memoryPool) getExcessLocked(class Class) int64 {
+	if request := p.classes[class].oversizedBatch; request != nil {
+		return max(request.heldBytes-p.getRequestLimit(class), 0)
+	}
+	return 0
 }
 
 func (p *memoryPool) addLocked(account *Account, sizeBytes int64) {
@@ -94,6 +120,9 @@ func (p *memoryPool) addLocked(account *Account, sizeBytes int64) {
 	account.heldBytes += sizeBytes
 	class.usedBytes += sizeBytes
 	p.usedBytes += sizeBytes
+	if class.oversizedBatch == request && request.heldBytes == 0 {
+		class.oversizedBatch = nil
+	}
 	usage := class.tenants[request.tenant]
 	usage[request.signal] += sizeBytes
 	if usage.sum() == 0 {

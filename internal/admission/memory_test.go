@@ -88,8 +88,10 @@ func TestOversizedRequests(t *testing.T) {
 	reserve(Read, 251, model.CodeInvalidArgument)
 	small := reserve(Ingest, 10, "")
 	reserve(Ingest, 200, "").Finish()
+	large := reserve(Ingest, 100, "")
 	reserve(Ingest, 5000, model.CodeRateLimited)
 	small.Finish()
+	large.Finish()
 	reserve(Ingest, 5000, "")
 }
 

@@ -94,3 +94,13 @@ func (s *State) HasSpreadSender(tenant string) bool {
 	_, exists := s.SpreadTenants[tenant]
 	return exists
 }
+
+// HasHeldEpochs reports whether a new snapshot of some tenant has an earlier epoch than the newest.
+func (s *State) HasHeldEpochs() bool {
+	for _, tenant := range s.getScalars().SpreadTenants {
+		if tenant.HeldEpoch != 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -10,10 +10,11 @@ import (
 
 const clockTimeout, clockPollInterval = 3 * time.Second, 20 * time.Millisecond
 
-// waitForClock returns nil once the cluster time is known, if the coverage of the batch depends on its receive time.
+// waitForClock returns nil once the cluster time is known, unless the batch names its source and declares its
+// watermark. The coverage of any other depends on its receive time, and findFormerRoute needs the catalog.
 // A restarted node can lead a shard before it reaches the catalog.
 func (s *Service) waitForClock(ctx context.Context, metadata *shard.Metadata) error {
-	if s.options.Clock.IsKnown() || (metadata.IsDeclared && !metadata.IsShared) {
+	if s.options.Clock.IsKnown() || (metadata.IsDeclared && !metadata.IsAnonymous) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)

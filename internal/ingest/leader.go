@@ -107,8 +107,7 @@ func (s *Service) decode(
 	}
 	payload.Options.Reserve = ticket.Reserve
 	err = s.decompress(ctx, ticket, incomingBatch, nil, func(decompressedData []byte) error {
-		incomingBatch.detectRelay(decompressedData)
-		if err := incomingBatch.verifyRoute(decompressedData); err != nil {
+		if err := incomingBatch.verifyRoute(decompressedData, s.options.Catalog.GetClusterVersion()); err != nil {
 			return err
 		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal,
@@ -117,6 +116,9 @@ func (s *Service) decode(
 		}
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressedData)))
 		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, decompressedData)
+		if err == nil {
+			batch.FormerRoute = s.findFormerRoute(incomingBatch, decompressedData, batch.GetOldestTime())
+		}
 		return err
 	})
 	if err == nil && replicatedTime == 0 && batch.Counts.RejectedCount > 0 {
@@ -136,9 +138,10 @@ func (s *Service) decode(
 func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replicatedTime int64) otlp.Options {
 	tenant, now := s.getTenant(tenantName), time.Now().UnixNano()
 	options := otlp.Options{
-		Format: format, Version: otlp.Version, ReceiveTime: s.options.Clock.GetTime().UnixNano(),
-		MaxTime: max(now, replicatedTime) + int64(maxClockSkew),
-		Limits:  otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
+		Format: format, Version: otlp.SelectVersion(s.options.Catalog.GetClusterVersion()),
+		ReceiveTime: s.options.Clock.GetTime().UnixNano(),
+		MaxTime:     max(now, replicatedTime) + int64(maxClockSkew),
+		Limits:      otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
 	}
 	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
 		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))

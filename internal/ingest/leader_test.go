@@ -66,14 +66,10 @@ func TestSmallBodyReservesWhatItExpandsTo(t *testing.T) {
 	} {
 		controller := admission.NewController(admission.Options{MemoryBytes: 100 << 20})
 		service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState()})
-		_, other := controller.Start(t.Context(), admission.Ingest, "other")
 		ctx, ticket := controller.Start(t.Context(), admission.Ingest, "tenant")
-		if err := other.Reserve(1); err != nil {
-			t.Fatal(err)
-		}
 		batch.Metadata.Stream = model.StreamKey{Tenant: "tenant", Source: "host", Signal: model.Logs}
-		if _, err := service.decode(ctx, ticket, batch); getCode(err) != model.CodeRateLimited {
-			t.Errorf("%s: error=%v, expected a refusal for lack of memory", name, err)
+		if _, err := service.decode(ctx, ticket, batch); ticket.GetReservedBytes() < 50<<20 {
+			t.Errorf("%s: reserved_bytes=%d and error=%v, expected at least 50 MiB", name, ticket.GetReservedBytes(), err)
 		}
 	}
 }

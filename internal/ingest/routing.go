@@ -41,7 +41,6 @@ type routedBatch struct {
 	ReceiveTime int64
 	// IsPredicted reports that the route was chosen without the whole payload, so that the leader must verify it.
 	IsPredicted bool
-	isRelayed   bool // See detectRelay.
 }
 
 func validateRequest(request *Request) error {
@@ -64,7 +63,8 @@ func validateRequest(request *Request) error {
 	return nil
 }
 
-// route validates a request and finds its source and shard. An exact retry gets the same shard in any encoding.
+// route validates a request and finds its source and shard. The result depends only on the headers and the
+// decompressed payload. A prediction depends on more, and the leader refuses it if it differs.
 func (s *Service) route(ctx context.Context, request *Request, canPredict bool) (*routedBatch, error) {
 	if err := validateRequest(request); err != nil {
 		return nil, err
@@ -96,7 +96,9 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 	}
 	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
 	isPredictable := request.Source == "" && !request.IsJSON && batch.Encoding != otlp.EncodingIdentity
-	trustsDeclaredSize := canPredict && !needsPayload && batch.isUnordered()
+	version := s.options.Catalog.GetClusterVersion()
+	// A leader of release 0.3.0 accepts some wrong predictions.
+	trustsDeclaredSize := canPredict && !needsPayload && batch.canSpread(version) && version >= model.Version040
 	switch {
 	case isPredictable && canPredict && s.sourceHints.predictSource(request, batch):
 		batch.IsPredicted = true
@@ -105,7 +107,7 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		batch.inspectGzip(shardCount)
 	case trustsDeclaredSize && (batch.isDeclaredSmall() || !s.options.Catalog.HasSpreadSender(request.Tenant)):
 		batch.IsPredicted = true
-	case needsPayload || (batch.isUnordered() && batch.Encoding != otlp.EncodingIdentity):
+	case needsPayload || (batch.canSpread(version) && batch.Encoding != otlp.EncodingIdentity):
 		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
 			return nil, err
 		}
@@ -125,10 +127,16 @@ func (b *routedBatch) isUnordered() bool {
 	return metadata.Sequence == 0 && !metadata.IsDeclared && !metadata.IsClosed
 }
 
-// detectRelay records whether the batch of a named source would be spread if it were large.
-func (b *routedBatch) detectRelay(payload []byte) {
-	b.isRelayed = !b.Metadata.IsAnonymous && b.isUnordered() &&
-		otlp.IsRelayed(b.Format, b.Metadata.Stream.Source, payload, len(payload))
+// canSpread reports whether the payload of a named source selects its shard. All uses of a batch ID must meet in one
+// shard, so that a reuse is noticed. Release 0.3.0 spreads batches with IDs too.
+func (b *routedBatch) canSpread(version model.ClusterVersion) bool {
+	return !b.Metadata.IsAnonymous && b.isUnordered() && (b.Metadata.BatchID == "" || version < model.Version040)
+}
+
+// isLargeRelay reports whether a payload of payloadBytes that starts with prefix is a large batch of a gateway.
+func (b *routedBatch) isLargeRelay(prefix []byte, payloadBytes int) bool {
+	return len(prefix) >= minSpreadBytes &&
+		otlp.IsRelayed(b.Format, b.Metadata.Stream.Source, prefix[:minSpreadBytes], payloadBytes)
 }
 
 // isDeclaredSmall reports whether the first frame of a zstd body declares a size below minSpreadBytes.
@@ -137,14 +145,18 @@ func (b *routedBatch) isDeclaredSmall() bool {
 	return b.Encoding == otlp.EncodingZstd && declaredBytes > len(b.Body) && declaredBytes < minSpreadBytes
 }
 
-// verifyRoute returns errMispredictedRoute if the route is predicted, and payload has another. It follows detectRelay.
-func (b *routedBatch) verifyRoute(payload []byte) error {
+// verifyRoute returns an error if payload has another route than b. It is errMispredictedRoute for a predicted one.
+func (b *routedBatch) verifyRoute(payload []byte, version model.ClusterVersion) error {
 	metadata := &b.Metadata
 	switch {
-	case !b.IsPredicted:
-	case metadata.IsAnonymous && otlp.DeriveSource(b.Format, payload) != metadata.Stream.Source,
-		b.isRelayed && len(payload) >= minSpreadBytes && !metadata.IsShared:
+	case metadata.IsAnonymous:
+		if b.IsPredicted && otlp.DeriveSource(b.Format, payload) != metadata.Stream.Source {
+			return errMispredictedRoute
+		}
+	case b.IsPredicted && metadata.IsShared != (b.canSpread(version) && b.isLargeRelay(payload, len(payload))):
 		return errMispredictedRoute
+	case metadata.IsShared && !b.canSpread(version):
+		return model.Errorf(model.CodeUnavailable, "the receiving node has not reached cluster_version=%d yet", version)
 	}
 	return nil
 }
@@ -152,7 +164,7 @@ func (b *routedBatch) verifyRoute(payload []byte) error {
 // spreadIfRelayed sends a large batch of a named gateway to the shard that its ID or its first bytes select.
 func (b *routedBatch) spreadIfRelayed(prefix []byte, payloadBytes, shardCount int) {
 	stream := &b.Metadata.Stream
-	if len(prefix) < minSpreadBytes || !otlp.IsRelayed(b.Format, stream.Source, prefix[:minSpreadBytes], payloadBytes) {
+	if !b.isLargeRelay(prefix, payloadBytes) {
 		return
 	}
 	b.Metadata.IsShared = true
@@ -184,7 +196,7 @@ func (b *routedBatch) isCompressible() bool {
 	return b.Encoding == otlp.EncodingIdentity && len(b.Body) >= minCompressedBytes
 }
 
-// inspectPayload calls inspect. It decompresses a batch that mixes hosts only until that is evident.
+// inspectPayload converts JSON, and calls inspect. It decompresses a batch that mixes hosts only until that is evident.
 func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON bool, shardCount int) error {
 	stream := &batch.Metadata.Stream
 	ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, stream.Tenant, stream.Signal)
@@ -194,30 +206,30 @@ func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON
 		return stream.Source == "" && !isJSON && batch.Format == otlp.FormatOTLP &&
 			len(prefix) >= minSpreadBytes && scanner.LacksSource(prefix)
 	}
-	return s.decompress(ctx, ticket, batch, isSufficient, func(payload []byte) error {
-		return batch.inspect(payload, isJSON, shardCount)
+	return s.decompress(ctx, ticket, batch, isSufficient, func(payload []byte) (err error) {
+		if isJSON {
+			batch.JSONBytes = int64(len(payload))
+			if payload, err = otlp.ConvertJSONWithin(stream.Signal, payload, ticket.Reserve); err != nil {
+				return err
+			}
+			batch.Encoding, batch.Body = otlp.EncodingIdentity, payload
+		}
+		batch.inspect(payload, shardCount, s.options.Catalog.GetClusterVersion())
+		return nil
 	})
 }
 
-// inspect converts a JSON payload, compresses a plain one, and derives a missing source.
-func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err error) {
+// inspect compresses a plain payload, and derives a missing source.
+func (b *routedBatch) inspect(payload []byte, shardCount int, version model.ClusterVersion) {
 	stream := &b.Metadata.Stream
-	if isJSON {
-		b.JSONBytes = int64(len(payload))
-		payload, err = otlp.ConvertJSON(stream.Signal, payload)
-		if err != nil {
-			return err
-		}
-		b.Encoding, b.Body = otlp.EncodingIdentity, payload
-	}
 	if b.isCompressible() {
 		b.Encoding, b.Body = otlp.EncodingSnappy, s2.EncodeSnappy(nil, payload)
 	}
 	if stream.Source != "" {
-		if b.isUnordered() {
+		if b.canSpread(version) {
 			b.spreadIfRelayed(payload, len(payload), shardCount)
 		}
-		return nil
+		return
 	}
 	switch source := otlp.DeriveSource(b.Format, payload); {
 	case source != "" && len(source) <= maxIdentifierBytes:
@@ -230,5 +242,4 @@ func (b *routedBatch) inspect(payload []byte, isJSON bool, shardCount int) (err 
 		}
 		stream.Source, b.Metadata.IsShared = shard.SelectSharedSource(b.hashID(payload), shardCount), true
 	}
-	return nil
 }

@@ -10,11 +10,13 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"go.opentelemetry.io/collector/pdata/plog"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 func TestAnonymousBatchHasOneSourceInEveryEncoding(t *testing.T) {
@@ -63,50 +65,136 @@ func TestAnonymousBatchHasOneSourceInEveryEncoding(t *testing.T) {
 	}
 }
 
-func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
-	transport, state := rpctest.NewTransport(t, 1), catalog.NewState()
-	self := transport.Self()
-	for index, command := range []catalog.Command{
-		{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 2}}},
-		{RegisterNode: &catalog.Node{
-			Peer: self, Name: "a", Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+// newCatalog returns a catalog that began at firstVersion. If isFinalized, it has reached the newest version at time 1.
+func newCatalog(t *testing.T, firstVersion model.ClusterVersion, isFinalized bool) *catalog.State {
+	const shardCount = 64
+	state, place := catalog.NewState(), catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{}}
+	for id := range model.ShardID(shardCount) {
+		place.DesiredNodes[id] = []model.NodeID{1}
+	}
+	commands := []catalog.Command{
+		{Initialize: &catalog.InitializeCommand{
+			Cluster: catalog.Cluster{ID: 1, ShardCount: shardCount}, ClusterVersion: firstVersion,
 		}},
-		{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {self.ID}, 1: {self.ID}}}},
-	} {
+		{RegisterNode: &catalog.Node{
+			Peer: model.Peer{ID: 1}, Name: "a", Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+		}},
+		{Place: &place},
+		{Seal: &catalog.SealCommand{WallTime: 1}},
+	}
+	if isFinalized {
+		commands = append(commands, catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+	}
+	for index, command := range commands {
 		if result := state.Apply(uint64(index+1), catalog.EncodeCommand(command)); result.Error != nil {
 			t.Fatal(result.Error)
 		}
 	}
-	service := NewService(Options{Transport: transport, Catalog: state})
-	logs := plog.NewLogs()
-	for range 2 {
-		group := logs.ResourceLogs().AppendEmpty()
-		group.Resource().Attributes().PutStr("host.name", "host")
-		group.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty().Body().SetStr(strings.Repeat("x", minSpreadBytes/2))
+	return state
+}
+
+// encodeLargeLogs returns a request with one record of 40 kB for each host. Each resource follows its records, as a
+// Collector writes it.
+func encodeLargeLogs(hosts ...string) (payload []byte) {
+	for _, host := range hosts {
+		body := wire.AppendDelimitedField(nil, 5, wire.AppendDelimitedField(nil, 1, strings.Repeat("x", 40_000)))
+		group := wire.AppendDelimitedField(nil, 2, wire.AppendDelimitedField(nil, 2, body))
+		group = wire.AppendDelimitedField(group, 1, block.AppendKeyValue(nil, 1, "host.name", block.NewString(host)))
+		payload = wire.AppendDelimitedField(payload, 1, group)
 	}
-	payload, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
-	if err != nil {
-		t.Fatal(err)
-	}
-	encoder, _ := zstd.NewWriter(nil) // It fails only for invalid options.
-	for source, isGateway := range map[string]bool{"host": false, "gateway": true} {
-		request := &Request{Tenant: "tenant", Signal: model.Logs, Source: source, Encoding: otlp.EncodingZstd}
-		request.Body = encoder.EncodeAll(payload, nil)
-		predictedBatch, err := service.route(t.Context(), request, true)
-		if err != nil || !predictedBatch.IsPredicted {
-			t.Fatalf("source=%q has no predicted route: error=%v", source, err)
-		}
-		predictedBatch.detectRelay(payload)
-		if err := predictedBatch.verifyRoute(payload); (err != nil) != isGateway {
-			t.Errorf("source=%q: verifyRoute returned error=%v", source, err)
-		}
-		exact, err := service.route(t.Context(), request, false)
+	return payload
+}
+
+// findFinalRoute routes request like Write, with the leader's check of a prediction.
+func findFinalRoute(t *testing.T, service *Service, request Request, payload []byte) *routedBatch {
+	t.Helper()
+	request.Tenant, request.Signal = "tenant", model.Logs
+	for _, canPredict := range []bool{true, false} {
+		batch, err := service.route(t.Context(), &request, canPredict)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if exact.Metadata.IsShared != isGateway || !isGateway && exact.Shard != predictedBatch.Shard {
-			t.Errorf("source=%q: is_shared=%t, shard=%d, predicted_shard=%d",
-				source, exact.Metadata.IsShared, exact.Shard, predictedBatch.Shard)
+		if batch.verifyRoute(payload, service.options.Catalog.GetClusterVersion()) == nil {
+			return batch
+		}
+	}
+	t.Fatal("the leader refuses the exact route")
+	return nil
+}
+
+func TestNamedBatchHasOneRouteInEveryEncoding(t *testing.T) {
+	for _, version := range []model.ClusterVersion{model.Version030, model.Version040} {
+		service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, version, false)})
+		for _, hosts := range [][]string{{"a"}, {"source", "source"}, {"a", "b"}} {
+			payload := encodeLargeLogs(hosts...)
+			var storedGzip bytes.Buffer
+			writer, _ := gzip.NewWriterLevel(&storedGzip, gzip.NoCompression) // The level is valid.
+			_, _ = writer.Write(payload)                                      // A bytes.Buffer returns no error.
+			_ = writer.Close()
+			for _, batchID := range []string{"", "id"} {
+				isSpread := len(hosts) > 1 && (batchID == "" || version == model.Version030)
+				request := Request{Source: "source", BatchID: batchID, Body: payload}
+				expected := findFinalRoute(t, service, request, payload)
+				for encoding, body := range map[otlp.Encoding][]byte{
+					otlp.EncodingGzip: storedGzip.Bytes(), otlp.EncodingZstd: zstd.EncodeTo(nil, payload),
+				} {
+					request.Encoding, request.Body = encoding, body
+					actual := findFinalRoute(t, service, request, payload)
+					if actual.Shard != expected.Shard || actual.Metadata.IsShared != isSpread {
+						t.Errorf("version=%d hosts=%q batch_id=%q encoding=%s: shard=%d is_shared=%t, expected %d and %t",
+							version, hosts, batchID, encoding, actual.Shard, actual.Metadata.IsShared, expected.Shard,
+							isSpread)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestRetryIsLookedUpWhereRelease030StoredIt(t *testing.T) {
+	newService := func(firstVersion model.ClusterVersion, isFinalized bool) *Service {
+		return NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, firstVersion, isFinalized)})
+	}
+	payload, upgradedService := encodeLargeLogs("a", "b"), newService(model.Version030, true)
+	request := Request{Source: "gateway", BatchID: "id", Body: payload}
+	original := findFinalRoute(t, newService(model.Version030, false), request, payload)
+	retry := findFinalRoute(t, upgradedService, request, payload)
+	if route := upgradedService.findFormerRoute(retry, payload, 1); route == nil || route.Shard != original.Shard {
+		t.Errorf("former_route=%v, expected shard=%d", route, original.Shard)
+	}
+	if route := upgradedService.findFormerRoute(original, payload, 1); route == nil || route.Shard != retry.Shard {
+		t.Errorf("a spread batch has former_route=%v, expected shard=%d", route, retry.Shard)
+	}
+	if route := upgradedService.findFormerRoute(retry, payload, int64(2*upgradeMargin)); route != nil {
+		t.Errorf("a batch from after the upgrade has former_route=%v, expected none", route)
+	}
+	if route := newService(model.Version040, false).findFormerRoute(retry, payload, 1); route != nil {
+		t.Errorf("a new cluster has former_route=%v, expected none", route)
+	}
+}
+
+func TestRetryIsLookedUpUnderTheSourceOfRelease020(t *testing.T) {
+	state := catalog.NewState()
+	for index, command := range []catalog.Command{
+		{Version: 1, Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}}},
+		{Version: 1, RegisterNode: &catalog.Node{Peer: model.Peer{ID: 1}, Name: "a"}},
+		{Version: 1, Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {1}}}},
+		{Version: 1, Seal: &catalog.SealCommand{WallTime: 1}},
+		{Version: catalog.FormatVersion, Barrier: &struct{}{}},
+	} {
+		if result := state.Apply(uint64(index+1), wire.Marshal(command)); result.Error != nil {
+			t.Fatal(result.Error)
+		}
+	}
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: state})
+	resource := block.AppendKeyValue(nil, 1, "container.id", block.NewString("a1b2c3"))
+	payload := wire.AppendDelimitedField(nil, 1, wire.AppendDelimitedField(nil, 1, resource))
+	for expected, request := range map[string]Request{
+		"@shared-0": {BatchID: "id", Body: payload}, unnamedSource: {Sequence: 1, Body: payload},
+	} {
+		route := service.findFormerRoute(findFinalRoute(t, service, request, payload), payload, 1)
+		if route == nil || route.Source != expected {
+			t.Errorf("former_route=%v, expected source=%q", route, expected)
 		}
 	}
 }

@@ -176,6 +176,9 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPred
 	if batch.IsPredicted && model.HasCode(err, model.CodeMoved) {
 		return s.routeAndDeliver(ctx, request, false)
 	}
+	if lacksFirstBatch(batch, err) {
+		return s.continueUnnamedStream(ctx, batch, err)
+	}
 	return result, err
 }
 

@@ -84,6 +84,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 		return nil, model.Errorf(model.CodeUnavailable, "decoder version=%d exceeds supported_version=%d",
 			options.Version, Version)
 	}
+	options.Version = cmp.Or(options.Version, Version)
 	options.MaxTime = min(cmp.Or(options.MaxTime, math.MaxInt64), math.MaxInt64-1)
 	options.Limits.MaxAttributeCount = cmp.Or(options.Limits.MaxAttributeCount, DefaultMaxAttributeCount)
 	options.Limits.MaxNestingDepth = cmp.Or(options.Limits.MaxNestingDepth, DefaultMaxNestingDepth)
@@ -252,16 +253,20 @@ const (
 )
 
 func (d *decoder) decodeRequest(payload []byte) {
-	request := wire.NewMessage(payload)
+	request, hasGroup := wire.NewMessage(payload), false
 	for d.err == nil && request.Next() {
 		switch {
 		case request.Tag == tagGroup:
+			hasGroup = true
 			d.decodeResourceGroup(request.Bytes())
 		case request.Tag>>3 == tagGroup>>3:
 			d.failSyntax("export request")
 		}
 	}
 	d.checkFraming(&request, "export request")
+	if !hasGroup && len(payload) > 0 {
+		d.fail(model.CodeInvalidArgument, "the protobuf payload has only fields that an OTLP export request lacks")
+	}
 }
 
 // parseGroupHeader returns the Resource or InstrumentationScope and the schema URL of a group.
@@ -349,32 +354,40 @@ func (d *decoder) parseAttribute(pair []byte) {
 		return
 	}
 	parsedAttribute.key, parsedAttribute.value, parsedAttribute.canonical = nil, scalar{valueType: block.Nested}, nil
+	var unknownFields []byte
 	message := wire.NewMessage(pair)
 	for message.Next() {
 		switch message.Tag {
 		case 1<<3 | wire.Delimited:
 			parsedAttribute.key = message.Bytes()
 		case 2<<3 | wire.Delimited:
-			d.parseValue(message.Bytes(), &parsedAttribute.value)
+			if !d.parseValue(message.Bytes(), &parsedAttribute.value) {
+				unknownFields = d.appendUnknownFields(unknownFields, 2, message.Bytes(), lastAnyValueField)
+			}
+		default:
+			unknownFields = append(unknownFields, message.Raw()...)
 		}
 	}
+	d.keepUnknownAttributeFields(parsedAttribute.key, unknownFields)
 	d.checkSyntax(&message, "KeyValue")
 }
 
-// parseValue validates an AnyValue message and stores it in destination.
-func (d *decoder) parseValue(data []byte, destination *scalar) {
+// parseValue validates an AnyValue message and stores it in destination. If isComplete is false, the message can have
+// unknown fields.
+func (d *decoder) parseValue(data []byte, destination *scalar) (isComplete bool) {
 	message := wire.NewMessage(data)
 	if message.Next() && len(message.Raw()) == len(data) {
 		switch message.Tag {
 		case block.TagStringValue:
 			destination.valueType, destination.bytes = block.String, message.Bytes()
-			return
+			return true
 		case block.TagIntValue:
 			destination.valueType, destination.bits = block.Int, int64(message.Scalar)
-			return
+			return true
 		}
 	}
 	d.validateMessage(anyValueSchema, data, 0)
 	value := block.ParseAnyValue(data)
 	*destination = scalar{valueType: value.Type, bits: value.Int, bytes: value.Bytes}
+	return false
 }

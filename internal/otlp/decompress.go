@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -62,6 +63,8 @@ type Decompressor struct {
 	Reserve func(sizeBytes int64) error
 	// IsSufficient, if set, can be called with growing prefixes of the result. The first that it accepts is returned.
 	IsSufficient func(prefix []byte) bool
+	// IgnoresTrailingBytes accepts bytes after a zlib stream, which the log entries of release 0.3.0 can have.
+	IgnoresTrailingBytes bool
 }
 
 func (d Decompressor) reserve(sizeBytes int) error {
@@ -156,11 +159,16 @@ func (d Decompressor) decompressGzip(buffer, body []byte) ([]byte, error) {
 }
 
 func (d Decompressor) decompressDeflate(buffer, body []byte) ([]byte, error) {
-	reader, err := zlib.NewReader(bytes.NewReader(body))
+	input := bytes.NewReader(body)
+	reader, err := zlib.NewReader(input)
 	if err != nil {
 		return nil, err
 	}
-	return d.readLimited(buffer, reader)
+	buffer, err = d.readLimited(buffer, reader)
+	if err != nil || input.Len() == 0 || d.IgnoresTrailingBytes || d.IsSufficient != nil && d.IsSufficient(buffer) {
+		return buffer, err
+	}
+	return nil, fmt.Errorf("%d bytes follow the zlib stream", input.Len())
 }
 
 // readLimited appends at most d.LimitBytes+1 bytes of reader to buffer.

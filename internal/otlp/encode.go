@@ -74,10 +74,19 @@ func (e *rowEncoder) appendColumn(columnName string, number, wireType int) {
 }
 
 func (e *rowEncoder) appendAttributesAndExtra(number int, attributes []block.Attribute) {
+	extra, unknownFields := splitExtraFields(e.source.FindColumn(block.ColumnExtra, block.Bytes).GetRowBytes(e.row))
 	for _, attribute := range attributes {
-		e.buffer = block.AppendKeyValue(e.buffer, number, attribute.Key, attribute.Value)
+		fields := unknownFields[attribute.Key]
+		if len(fields) == 0 {
+			e.buffer = block.AppendKeyValue(e.buffer, number, attribute.Key, attribute.Value)
+			continue
+		}
+		pair := wire.AppendDelimitedField(nil, 1, attribute.Key)
+		pair = wire.AppendDelimitedField(pair, 2, attribute.Value.AppendAnyValue(nil))
+		e.buffer = wire.AppendDelimitedField(e.buffer, number, append(pair, fields...))
+		delete(unknownFields, attribute.Key)
 	}
-	e.buffer = append(e.buffer, e.source.FindColumn(block.ColumnExtra, block.Bytes).GetRowBytes(e.row)...)
+	e.buffer = append(e.buffer, extra...)
 }
 
 func (e *rowEncoder) appendSpan() {

@@ -2,8 +2,11 @@ package otlp
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -13,27 +16,29 @@ import (
 )
 
 // ConvertJSON returns the protobuf encoding of an OTLP JSON request. It accepts lowerCamelCase and snake_case keys,
-// integers as numbers or strings, and enums as numbers or names, and it ignores unknown fields. Several concatenated
-// requests, as in JSON Lines, become one. A record with an invalid value gets a rejectionField, so that Decode rejects
-// it alone. Invalid JSON syntax is a CodeInvalidArgument error.
+// integers as numbers or strings, and enums as numbers or names, and it ignores unknown fields unless they seem to
+// hold records. Several concatenated requests, as in JSON Lines, become one. A record with an invalid value gets a
+// rejectionField, so that Decode rejects it alone. Invalid JSON syntax is a CodeInvalidArgument error.
 func ConvertJSON(signal model.Signal, json []byte) ([]byte, error) {
+	return ConvertJSONWithin(signal, json, nil)
+}
+
+// ConvertJSONWithin is ConvertJSON. It calls reserve, if that is set, before the result outgrows json.
+func ConvertJSONWithin(signal model.Signal, json []byte, reserve func(sizeBytes int64) error) ([]byte, error) {
 	buffer := jsonOutputs.Get().(*[]byte)
 	defer jsonOutputs.Put(buffer)
 	converter := jsonConverter{
-		jsonScanner: jsonScanner{input: bytes.TrimPrefix(json, []byte("\ufeff"))},
-		output:      (*buffer)[:0],
-		signal:      signal,
+		jsonScanner:   jsonScanner{input: bytes.TrimPrefix(json, []byte("\ufeff"))},
+		output:        (*buffer)[:0],
+		signal:        signal,
+		reserve:       reserve,
+		reservedBytes: len(json),
 	}
 	for converter.peek(); converter.offset < len(converter.input); converter.peek() {
 		converter.convertMessage(requestSchemas[signal])
 	}
 	if converter.err != nil {
 		return nil, converter.err
-	}
-	if len(converter.output) == 0 && converter.unknownRootKey != "" {
-		// Most likely another signal's request, or another format. Acknowledging it would discard its records.
-		return nil, model.Errorf(model.CodeInvalidArgument, "OTLP JSON for signal=%s has key=%.80q, expected %q",
-			signal, converter.unknownRootKey, requestSchemas[signal].fields[0].jsonName)
 	}
 	if cap(converter.output) > maxPooledPayloadBytes {
 		return converter.output, nil
@@ -48,11 +53,12 @@ var jsonOutputs = sync.Pool{New: func() any { return new([]byte) }}
 type jsonConverter struct {
 	jsonScanner
 
-	signal         model.Signal
-	output         []byte
-	unknownRootKey string // A key of the request that is not in its schema and has a nonempty array value.
-	rejection      string // Why the innermost open message that isRejectable is invalid.
-	reasonBytes    int    // Of all rejections in output.
+	signal        model.Signal
+	output        []byte
+	reserve       func(sizeBytes int64) error // Optional.
+	reservedBytes int                         // For output.
+	rejection     string                      // Why the innermost open message that isRejectable is invalid.
+	reasonBytes   int                         // Of all rejections in output.
 }
 
 func (c *jsonConverter) reject(format string, arguments ...any) {
@@ -92,16 +98,18 @@ func (c *jsonConverter) appendRejection(reason string) {
 }
 
 func (c *jsonConverter) convertFields(schema *messageSchema) {
+	unknownKey, hasRecordField := "", false
 	for more := c.beginContainer('}'); more; more = c.continueContainer('}') {
 		field := c.consumeUsualKey(schema)
 		if field == nil {
 			key := c.readKey()
 			field = schema.findField(key)
 			if field == nil {
-				c.skipUnknownField(schema, key)
+				unknownKey = cmp.Or(c.skipUnknownField(schema, key), unknownKey)
 				continue
 			}
 		}
+		hasRecordField = hasRecordField || field.holdsRecords
 		switch {
 		case c.peek() == 'n' && c.consumeNull():
 		case !field.isRepeated:
@@ -116,6 +124,21 @@ func (c *jsonConverter) convertFields(schema *messageSchema) {
 			c.convertPackedNumbers(field)
 		}
 	}
+	if unknownKey != "" && !hasRecordField {
+		c.rejectUnknownRecords(schema, unknownKey)
+	}
+}
+
+// rejectUnknownRecords reports a message that has key where its records are expected.
+func (c *jsonConverter) rejectUnknownRecords(schema *messageSchema, key string) {
+	field := schema.findRecordField()
+	if schema != requestSchemas[c.signal] {
+		reason := fmt.Sprintf("a %s has key=%.80q, expected a key such as %q", schema.name, key, field.jsonName)
+		c.appendRejectedMessage(field, reason)
+	} else if c.err == nil { // Most likely another signal's request, or another format.
+		c.err, c.offset = model.Errorf(model.CodeInvalidArgument, "OTLP JSON for signal=%s has key=%.80q, expected %q",
+			c.signal, key, field.jsonName), len(c.input)
+	}
 }
 
 func (c *jsonConverter) convertPackedNumbers(field *fieldSchema) {
@@ -128,8 +151,25 @@ func (c *jsonConverter) convertPackedNumbers(field *fieldSchema) {
 			c.convertMistypedValue(field, text)
 		}
 		c.appendNumber(bits, field.wireType)
+		if len(c.output) > c.reservedBytes { // A digit and a comma can become 8 bytes.
+			c.extendReservation()
+		}
 	}
 	c.output = wire.EndDelimitedField(c.output, start)
+}
+
+func (c *jsonConverter) extendReservation() {
+	const copyCount = 2 // The output grows by copying.
+	c.reservedBytes += reservationStepBytes
+	var err error
+	if len(c.output) > MaxPayloadBytes {
+		err = model.Errorf(model.CodeTooLarge, "the protobuf form of the body exceeds limit_bytes=%d", MaxPayloadBytes)
+	} else if c.reserve != nil {
+		err = c.reserve(copyCount * reservationStepBytes)
+	}
+	if err != nil && c.err == nil {
+		c.err, c.offset = err, len(c.input)
+	}
 }
 
 // consumeUsualKey skips the keyText of a field of schema and returns that field, or returns nil.
@@ -175,15 +215,32 @@ func (c *jsonConverter) convertStringPair(fieldNumber int) (isConverted bool) {
 	return true
 }
 
-func (c *jsonConverter) skipUnknownField(schema *messageSchema, key []byte) {
+// skipUnknownField returns key if schema is a container of records, and the value can have been meant to hold them.
+func (c *jsonConverter) skipUnknownField(schema *messageSchema, key []byte) (recordKey string) {
+	if schema.findRecordField() == nil {
+		c.skipValue()
+		return ""
+	}
+	recordKey = string(key)
+	first, start := c.peek(), c.offset
 	// OTLP renamed instrumentationLibrarySpans and its equivalents to scopeSpans in version 0.15.
-	if bytes.HasPrefix(key, []byte("instrumentationLibrary")) && c.peek() == '[' {
+	if first == '[' && (strings.HasPrefix(recordKey, "instrumentationLibrary") ||
+		strings.HasPrefix(recordKey, "instrumentation_library")) {
 		c.fail("key=%.80q is from OTLP before version 0.15; expected scopeSpans, scopeLogs or scopeMetrics", key)
 	}
-	if schema == requestSchemas[c.signal] && c.peek() == '[' && !bytes.HasPrefix(c.input[c.offset:], []byte("[]")) {
-		c.unknownRootKey = string(key)
-	}
 	c.skipValue()
+	isRoot := schema == requestSchemas[c.signal]
+	canHoldRecords := isRoot || first == '[' || first == '{' && schema == metricSchema
+	if c.err != nil || !canHoldRecords || first == 'n' ||
+		(first == '[' || first == '{') && len(bytes.TrimSpace(c.input[start+1:c.offset])) == 1 {
+		return ""
+	}
+	if isRoot && slices.ContainsFunc(requestSchemas[:], func(other *messageSchema) bool {
+		return other.findField([]byte(recordKey)) != nil
+	}) {
+		c.rejectUnknownRecords(schema, recordKey)
+	}
+	return recordKey
 }
 
 func (s *messageSchema) findField(key []byte) *fieldSchema {
@@ -220,7 +277,7 @@ func (c *jsonConverter) skipMistypedContainer(field *fieldSchema, expected strin
 		return // Lua and PHP cannot tell an empty array from an empty object.
 	}
 	reason := fmt.Sprintf("%s=%.80q is not %s", field.jsonName, text, expected)
-	if field.message != nil && (field.message.isRejectable || field.message.findRecordField() != nil) {
+	if field.message != nil && (field.message.isRejectable || field.holdsRecords) {
 		c.appendRejectedMessage(field, reason)
 	} else {
 		c.reject("%s", reason)

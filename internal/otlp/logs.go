@@ -38,7 +38,9 @@ func (d *decoder) decodeLogRecord(record []byte) {
 		case logSeverityText<<3 | wire.Delimited:
 			severityText = message.Bytes()
 		case logBody<<3 | wire.Delimited:
-			d.parseValue(message.Bytes(), &body)
+			if !d.parseValue(message.Bytes(), &body) {
+				d.extra = d.appendUnknownFields(d.extra, logBody, message.Bytes(), lastAnyValueField)
+			}
 			hasBody = body.valueType != block.Nested || len(body.bytes) > 0
 		case logFlags<<3 | wire.Fixed32:
 			flags = int64(message.Scalar)

@@ -42,18 +42,21 @@ const (
 type pointLayout struct {
 	schema                                       *messageSchema
 	data, attributes, flags, exemplars, min, max uint64
+	lastDataField                                uint64
 }
 
 var pointLayouts = [...]pointLayout{
-	block.Gauge: {schema: numberPointSchema, data: 5, attributes: 7, flags: 8, exemplars: 5},
-	block.Sum:   {schema: numberPointSchema, data: 7, attributes: 7, flags: 8, exemplars: 5},
+	block.Gauge: {schema: numberPointSchema, data: 5, attributes: 7, flags: 8, exemplars: 5, lastDataField: 1},
+	block.Sum:   {schema: numberPointSchema, data: 7, attributes: 7, flags: 8, exemplars: 5, lastDataField: 3},
 	block.Histogram: {
 		schema: histogramPointSchema, data: 9, attributes: 9, flags: 10, exemplars: 8, min: 11, max: 12,
+		lastDataField: 2,
 	},
 	block.ExponentialHistogram: {
 		schema: exponentialPointSchema, data: 10, attributes: 1, flags: 10, exemplars: 11, min: 12, max: 13,
+		lastDataField: 2,
 	},
-	block.Summary: {schema: summaryPointSchema, data: 11, attributes: 7, flags: 8},
+	block.Summary: {schema: summaryPointSchema, data: 11, attributes: 7, flags: 8, lastDataField: 1},
 }
 
 // GetExemplarTag returns the tag of the exemplars in the block.ColumnExtra of a point. No field has that of a summary.
@@ -74,6 +77,7 @@ func (d *decoder) decodeMetric(metric []byte) {
 	state := &d.metric
 	state.descriptor, state.extra = block.Descriptor{}, state.extra[:0]
 	var data []byte
+	var unknownField uint64 // The number of one that can be the data.
 	message := wire.NewMessage(metric)
 	for message.Next() {
 		switch message.Tag {
@@ -89,7 +93,10 @@ func (d *decoder) decodeMetric(metric []byte) {
 			})
 			switch {
 			case kind < 0:
-				d.validateField(metricSchema, &message, 0)
+				if d.validateField(metricSchema, &message, 0) == nil && message.Tag&7 == wire.Delimited &&
+					message.Scalar > 0 {
+					unknownField = message.Tag >> 3
+				}
 				state.extra = append(state.extra, message.Raw()...)
 			case data != nil && state.descriptor.Kind == block.MetricKind(kind):
 				data = append(data, message.Bytes()...) // Protobuf merges repetitions. Bytes has no spare capacity.
@@ -103,6 +110,12 @@ func (d *decoder) decodeMetric(metric []byte) {
 	if len(state.descriptor.Name) == 0 {
 		d.reject("a Metric has an empty name")
 	}
+	if data == nil && unknownField != 0 {
+		d.reject("metric=%.200q has field=%d in place of a known data type", state.descriptor.Name, unknownField)
+		d.hasUncountedRejection = true
+	}
+	layout := &pointLayouts[state.descriptor.Kind]
+	state.extra = d.appendUnknownFields(state.extra, int(layout.data), data, layout.lastDataField)
 	state.descriptor.Extra, state.hasSubject = state.extra, d.hasSubject(block.GetOriginService(d.origin))
 	state.encoded = state.descriptor.AppendEncoded(state.encoded[:0])
 

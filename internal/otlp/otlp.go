@@ -11,7 +11,15 @@ import (
 )
 
 // Version is the newest decoder version. It changes whenever a payload would decode to different rows.
-const Version = 2
+const Version = 3
+
+// SelectVersion returns the newest decoder version that every node of a cluster has.
+func SelectVersion(clusterVersion model.ClusterVersion) int {
+	if clusterVersion < model.Version040 {
+		return 2
+	}
+	return Version
+}
 
 // MaxPayloadBytes is the limit on the size of a decompressed request.
 const MaxPayloadBytes = 64 << 20

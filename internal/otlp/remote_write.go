@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"math"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -54,6 +55,12 @@ const (
 // maxSymbolCount bounds the memory of a symbol table, which takes 12 times the size of a payload of empty symbols.
 const maxSymbolCount = 4 << 20
 
+// symbolBytes is the memory of one element of the symbol table, with the copies of its growth.
+const symbolBytes = 64
+
+// maxExemplarDelay is the time after an exemplar in which a query looks for the sample that carries it.
+const maxExemplarDelay = 5 * time.Minute
+
 type familyMetadata struct {
 	metricType uint64
 	help, unit []byte
@@ -68,17 +75,18 @@ type remoteWriteState struct {
 	references    []uint64
 
 	// Of the current TimeSeries.
-	metadata     familyMetadata
-	seriesRange  block.Range
-	hasSeries    bool // seriesRange is valid.
-	exemplars    []exemplar
-	exemplarData []byte
+	metadata            familyMetadata
+	seriesRange         block.Range
+	hasSeries           bool // seriesRange is valid.
+	exemplars           []exemplar
+	storedExemplarCount int // Of the leading exemplars that a row has taken.
+	exemplarData        []byte
 }
 
-// exemplar is an OTLP Exemplar message that ends at an offset in exemplarData.
+// exemplar is an OTLP Exemplar message in exemplarData.
 type exemplar struct {
-	end       int
-	timeNanos int64
+	start, end int
+	timeNanos  int64
 }
 
 func (s *remoteWriteState) reset() {
@@ -130,6 +138,8 @@ func (d *decoder) decodeRemoteWrite2(payload []byte) {
 			state.symbols = append(state.symbols, request.Bytes())
 			if len(state.symbols) > maxSymbolCount {
 				d.chargeBytes(maxDecodedBytes + 1)
+			} else if len(state.symbols)%(reservationStepBytes/symbolBytes) == 0 && d.options.Reserve != nil {
+				d.err = d.options.Reserve(reservationStepBytes)
 			}
 		case tagTimeSeries1, tagMetadata1:
 			d.failRemoteWriteVersion("2.0", "1.0")
@@ -184,7 +194,7 @@ func (d *decoder) parseMetadata2(data []byte) (metadata familyMetadata) {
 func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint64) {
 	state := &d.remoteWrite
 	d.isRejected, state.hasSeries, state.metadata = false, false, familyMetadata{}
-	state.exemplars, state.exemplarData = state.exemplars[:0], state.exemplarData[:0]
+	state.exemplars, state.exemplarData, state.storedExemplarCount = state.exemplars[:0], state.exemplarData[:0], 0
 	otherFields, isVersion1 := series, d.options.Format == FormatRemoteWrite1
 	if isVersion1 { // Its labels are most of the message, and the other passes skip them.
 		otherFields = d.parseLabels(series)
@@ -222,20 +232,18 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 		}
 	}
 	// Exemplars that no stored sample took get rows without a value.
-	exemplars, data, start := state.exemplars, state.exemplarData, 0
-	state.exemplars = nil
+	exemplars := state.exemplars[state.storedExemplarCount:]
+	state.storedExemplarCount = len(state.exemplars)
 	for _, exemplar := range exemplars {
 		d.isRejected, d.extra = isRejected, d.extra[:0]
 		if d.err == nil &&
 			d.beginSample(selectSampleKind(name, state.metadata.metricType), exemplar.timeNanos, 0, false) {
 			d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[block.Gauge].exemplars),
-				data[start:exemplar.end])
+				state.exemplarData[exemplar.start:exemplar.end])
 			d.counts.exemplarCount++
 			d.endRow()
 		}
-		start = exemplar.end
 	}
-	state.exemplars = exemplars[:0]
 	d.countMalformedContainer()
 }
 
@@ -314,7 +322,7 @@ func (d *decoder) decodeSample(sample []byte) {
 	}
 }
 
-// beginSample is beginPoint for remote write. The first stored row of a TimeSeries takes its exemplars.
+// beginSample is beginPoint for remote write. The row takes the next exemplars that it can carry.
 func (d *decoder) beginSample(kind block.MetricKind, timeNanos, startNanos int64, isStale bool) bool {
 	state := &d.remoteWrite
 	d.recordSentTime(timeNanos)
@@ -328,15 +336,23 @@ func (d *decoder) beginSample(kind block.MetricKind, timeNanos, startNanos int64
 	if isStale {
 		d.writeInt(block.FieldFlags, block.FlagNoRecordedValue)
 	}
-	start := 0
-	for _, exemplar := range state.exemplars {
+	for _, exemplar := range state.exemplars[state.storedExemplarCount:] {
+		if !d.canCarry(timeNanos, exemplar.timeNanos) {
+			break
+		}
 		d.extra = wire.AppendDelimitedField(d.extra, int(pointLayouts[kind].exemplars),
-			state.exemplarData[start:exemplar.end])
-		start = exemplar.end
+			state.exemplarData[exemplar.start:exemplar.end])
 		d.counts.exemplarCount++
+		state.storedExemplarCount++
 	}
-	state.exemplars = state.exemplars[:0]
 	return true
+}
+
+// canCarry reports whether a query finds an exemplar in the row of a sample, or the exemplar can have no row of its
+// own. Before decoder version 3, the first sample took all.
+func (d *decoder) canCarry(sampleTime, exemplarTime int64) bool {
+	return d.options.Version < 3 || exemplarTime < d.options.MinTime || exemplarTime > d.options.MaxTime ||
+		exemplarTime <= sampleTime && sampleTime-exemplarTime <= int64(maxExemplarDelay)
 }
 
 func (d *decoder) rejectSampleTime(timeNanos int64) {
@@ -432,5 +448,6 @@ func (d *decoder) parseExemplar(exemplarMessage []byte) {
 		data = block.AppendKeyValue(data, exemplarAttributes, label.key, label.value.toValue())
 	}
 	d.chargeBytes(rowOverheadBytes)
-	state.exemplarData, state.exemplars = data, append(state.exemplars, exemplar{end: len(data), timeNanos: timeNanos})
+	state.exemplars = append(state.exemplars, exemplar{len(state.exemplarData), len(data), timeNanos})
+	state.exemplarData = data
 }

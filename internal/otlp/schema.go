@@ -37,6 +37,7 @@ type fieldSchema struct {
 	number           int
 	kind             protoreflect.Kind
 	isRepeated       bool
+	holdsRecords     bool // Directly or not.
 	keepsZero        bool // The field is optional or in a oneof, so a zero value differs from an absent one.
 	wireType         int  // Of one number.
 	parent           *messageSchema
@@ -95,6 +96,7 @@ func buildSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
 		}
 		if source.Message() != nil {
 			field.message = buildSchema(source.Message())
+			field.holdsRecords = field.message.isRecord || field.message.findRecordField() != nil
 		}
 		if source.Enum() != nil {
 			field.enum = source.Enum().Values()
@@ -121,8 +123,7 @@ func getWireType(numberKind protoreflect.Kind) int {
 // findRecordField returns the first field that contains records, directly or not, or nil.
 func (s *messageSchema) findRecordField() *fieldSchema {
 	for _, field := range s.fields {
-		child := field.message
-		if child != nil && child != anyValueSchema && (child.isRecord || child.findRecordField() != nil) {
+		if field.holdsRecords {
 			return field
 		}
 	}

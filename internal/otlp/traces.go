@@ -64,6 +64,7 @@ func (d *decoder) decodeSpan(span []byte) {
 				}
 			}
 			d.checkSyntax(&status, "Status")
+			d.extra = d.appendUnknownFields(d.extra, spanStatus, message.Bytes(), statusCode)
 		default:
 			d.keepExtraField(spanSchema, &message)
 		}

@@ -31,7 +31,10 @@ func (p *timePrecision) add(timeNanos int64) {
 // repeated log line. The batch must not be released.
 func (b *Batch) IsUnique(format Format) bool {
 	signal := b.Records.Signal
-	if signal == model.Traces || format != FormatOTLP || b.sentTimes.isUnique {
+	if format != FormatOTLP {
+		return b.NewestSentTime != 0 // Prometheus repeats its metadata, which has no time.
+	}
+	if signal == model.Traces || b.sentTimes.isUnique {
 		return true
 	}
 	if signal == model.Logs && b.sentTimes.subsecondCount == 0 {

@@ -48,12 +48,15 @@ type decision struct {
 	err               error // The refusal, at the end of the wait if mustWait is set.
 }
 
-// append deduplicates and commits a batch.
+// append deduplicates and commits a batch. For a duplicate, it sets batch.Counts to those of the first attempt.
 func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	if err := r.manager.waitForClock(ctx, batch); err != nil {
 		return Receipt{}, err
 	}
 	batch.setDelivery(r.manager.clock.getTick())
+	if batch.Counts.RejectedCount > 0 && r.manager.options.Catalog.State().GetClusterVersion() >= model.Version040 {
+		batch.entry.counts = batch.Counts.getStored()
+	}
 	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: entryBuffers.Get().(*[]byte)}
 	*a.encoded = batch.entry.appendBody((*a.encoded)[:0])
 	r.mutex.Lock()
@@ -64,6 +67,10 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		}
 		a.unanswered = a.unanswered[:0]
 		outcome := a.decideLocked()
+		var counts storedCounts
+		if outcome.duplicateSequence != 0 {
+			counts = a.findStoredCountsLocked()
+		}
 		var err error
 		switch {
 		case len(a.unanswered) > 0:
@@ -73,6 +80,7 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		case outcome.err != nil:
 			err = outcome.err
 		case outcome.duplicateSequence != 0:
+			batch.Counts.setStored(counts)
 			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
 			isRetry := batch.entry.contentKey != recordKey{} // Otherwise only the forwarding was repeated.
 			return Receipt{
@@ -161,7 +169,7 @@ func (a *attempt) decideLocked() decision {
 func (a *attempt) decideBySequenceLocked() decision {
 	header := a.header
 	if header.Sequence <= header.BaseSequence {
-		if a.findContentLocked() != 0 {
+		if a.batch.precedesRetention() || a.findContentLocked(a.batch.entry.contentKey) != 0 {
 			return decision{duplicateSequence: header.Sequence}
 		}
 		return decision{err: model.Errorf(model.CodeConflict,
@@ -194,17 +202,17 @@ func (a *attempt) decideByKeyLocked() decision {
 		idSequence = a.findLocked(logEntry.idKey, recentlyFlushed)
 	}
 	switch {
-	case !hasContentKey:
+	case !hasContentKey, idSequence != 0 && a.batch.precedesRetention():
 		return decision{duplicateSequence: idSequence}
 	case idSequence != 0:
-		if sequence := a.findContentLocked(); sequence != 0 {
+		if sequence := a.findContentLocked(logEntry.contentKey); sequence != 0 {
 			return decision{duplicateSequence: sequence}
 		}
 		return decision{err: model.Errorf(model.CodeConflict,
 			"batch_id=%q of source=%q signal=%s was used for a different payload",
 			a.batch.batchID, a.header.Stream.Source, a.header.Stream.Signal)}
 	case a.batch.records.NewestSentTime <= untimed:
-		return decision{duplicateSequence: a.findContentLocked()}
+		return decision{duplicateSequence: a.findContentLocked(logEntry.contentKey)}
 	case a.header.IndexTime > max(a.leader.maxIndexTimes[getSourceKey(a.header.Stream)], a.table.spilledIndexTime):
 		return decision{} // The common case: the batch is newer than all others of its source, so it is not a retry.
 	default:
@@ -212,9 +220,8 @@ func (a *attempt) decideByKeyLocked() decision {
 	}
 }
 
-// findContentLocked looks for the payload of a batch whose ID is known to be used.
-func (a *attempt) findContentLocked() uint64 {
-	key := a.batch.entry.contentKey
+// findContentLocked is findLocked for a key that is filed like the content key of the batch.
+func (a *attempt) findContentLocked(key recordKey) uint64 {
 	sequence := a.findLocked(key, getInstant(a.header.IndexTime))
 	if sequence == 0 && len(a.unanswered) == 0 && a.batch.records.NewestSentTime <= untimed {
 		// The index time came from the watermark, which a sender can change or add in a retry.

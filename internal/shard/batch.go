@@ -61,11 +61,13 @@ type Batch struct {
 	// BeforeWait, if set, is called before each wait for another batch or for a file.
 	BeforeWait func()
 	IsUrgent   bool // It does not wait for a group commit.
+	// FormerRoute, if set, is where an earlier release can have stored the batch.
+	FormerRoute *Route
 
 	records   *otlp.Batch // Belongs to the memtable once the batch applies.
 	sizeBytes int64
 	batchID   string
-	digest    xxh3.Uint128 // Of the payload, if nothing else identifies the batch.
+	digest    xxh3.Uint128 // Of the payload.
 	entry     entry
 }
 
@@ -107,14 +109,26 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 		records:   records,
 		sizeBytes: int64(records.Records.SizeBytes()),
 		batchID:   metadata.BatchID,
+		digest:    xxh3.Hash128(decompressedData),
 		entry:     entry{header: header, payload: payload},
 	}
-	batch.deriveKeys(xxh3.Hash128(decompressedData), metadata)
+	batch.deriveKeys(metadata)
 	return batch, nil
 }
 
 // GetBlock returns a copy of the valid records. It must not be called once the batch is appended or discarded.
 func (b *Batch) GetBlock() *block.Block { return b.records.Records.ToBlock() }
+
+// GetOldestTime returns the oldest time of a valid record, or the index time if that is earlier.
+func (b *Batch) GetOldestTime() int64 {
+	return min(b.entry.header.IndexTime, b.entry.header.getOldestRecordTime())
+}
+
+// precedesRetention reports whether the batch has no valid record, and its index record can have expired.
+func (b *Batch) precedesRetention() bool {
+	header := b.entry.header
+	return header.Times.IsEmpty() && header.IndexTime != untimed && header.IndexTime < b.entry.payload.Options.MinTime
+}
 
 // HasRecordAtReceiveTime reports whether a record can have lacked a timestamp.
 func (b *Batch) HasRecordAtReceiveTime() bool {
@@ -160,25 +174,20 @@ const (
 	domainContent
 	domainStream
 	domainDelivery
+	domainCount
 )
 
-func (b *Batch) deriveKeys(digest xxh3.Uint128, metadata *Metadata) {
+func (b *Batch) deriveKeys(metadata *Metadata) {
 	header := b.entry.header
-	digestBytes := digest.Bytes()
 	var scratch [256]byte
 	source := getSourceKey(header.Stream)
 	switch {
 	case header.Sequence != 0:
-		identity := binary.AppendUvarint(
-			appendStreamKey(append(scratch[:0], domainSequence), &header.Stream),
-			header.Sequence,
-		)
-		b.entry.contentKey = hashRecordKey(append(identity, digestBytes[:]...))
+		b.entry.contentKey = b.hashContentKey(header.Stream)
 	case b.batchID != "":
-		identity := wire.AppendBytes(appendStreamKey(append(scratch[:0], domainOpaqueID), &source), b.batchID)
-		b.entry.contentKey = hashRecordKey(append(identity, digestBytes[:]...))
+		b.entry.contentKey = b.hashContentKey(header.Stream)
 		if !metadata.IsAnonymous { // Only the IDs of one sender can conflict.
-			identity = appendStreamKey(append(scratch[:0], domainOpaqueID), &header.Stream)
+			identity := appendStreamKey(append(scratch[:0], domainOpaqueID), &header.Stream)
 			b.entry.idKey = hashRecordKey(wire.AppendBytes(identity, b.batchID))
 		}
 	case header.Times.IsEmpty():
@@ -188,7 +197,7 @@ func (b *Batch) deriveKeys(digest xxh3.Uint128, metadata *Metadata) {
 		b.entry.idKey = hashRecordKey(binary.AppendUvarint(identity, metadata.DeliveryID))
 		return
 	default:
-		b.entry.contentKey, b.digest = hashContentKey(source, digest), digest
+		b.entry.contentKey = b.hashContentKey(header.Stream)
 		return
 	}
 	// An exact retry of a heartbeat repeats its watermark, so heartbeats need not accumulate in the untimed files.
@@ -203,10 +212,20 @@ func getSourceKey(stream model.StreamKey) model.StreamKey {
 	return stream
 }
 
-func hashContentKey(source model.StreamKey, digest xxh3.Uint128) recordKey {
-	digestBytes := digest.Bytes()
+// hashContentKey returns the key that the ID and the payload of the batch have in stream.
+func (b *Batch) hashContentKey(stream model.StreamKey) recordKey {
 	var scratch [256]byte
-	return hashRecordKey(append(appendStreamKey(append(scratch[:0], domainContent), &source), digestBytes[:]...))
+	var identity []byte
+	switch source, sequence := getSourceKey(stream), b.entry.header.Sequence; {
+	case sequence != 0:
+		identity = binary.AppendUvarint(appendStreamKey(append(scratch[:0], domainSequence), &stream), sequence)
+	case b.batchID != "":
+		identity = wire.AppendBytes(appendStreamKey(append(scratch[:0], domainOpaqueID), &source), b.batchID)
+	default:
+		identity = appendStreamKey(append(scratch[:0], domainContent), &source)
+	}
+	digestBytes := b.digest.Bytes()
+	return hashRecordKey(append(identity, digestBytes[:]...))
 }
 
 func hashStreamKey(stream model.StreamKey) recordKey {

@@ -272,6 +272,7 @@ type testBatch struct {
 	body        string
 	recordTimes []int64 // Zero is a record without a timestamp.
 	receiveTime int64
+	minTime     int64 // Earlier records are rejected.
 }
 
 func (c *fakeCluster) decodeBatch(source testBatch) *Batch {
@@ -291,7 +292,7 @@ func (c *fakeCluster) decodeBatch(source testBatch) *Batch {
 		c.reporter.Fatalf("MarshalLogs: %v", err)
 	}
 	batch, err := DecodeBatch(&source.Metadata,
-		Payload{Body: payload, Options: otlp.Options{ReceiveTime: source.receiveTime}}, payload)
+		Payload{Body: payload, Options: otlp.Options{ReceiveTime: source.receiveTime, MinTime: source.minTime}}, payload)
 	if err != nil {
 		c.reporter.Fatalf("DecodeBatch: %v", err)
 	}

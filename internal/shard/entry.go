@@ -10,8 +10,11 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// entryFormatVersion 1 had no origins and no commands but spills.
-const entryFormatVersion = 2
+// The format versions of an entry. Version 1 had no origins and no commands but spills.
+const (
+	entryVersionWithOrigins = 2
+	entryVersionWithCounts  = 3 // Only an entry with counts has it.
+)
 
 // entry is the content of a log entry. docs/formats/log-entry.md describes its encoding.
 type entry struct {
@@ -21,6 +24,7 @@ type entry struct {
 	contentKey         recordKey // Of the batch ID and the payload. Zero if the batch is applied each time.
 	idKey              recordKey // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
 	payload            Payload
+	counts             storedCounts
 }
 
 // isEffective reports whether the leader's check still holds for an entry that commits in term, after table.
@@ -68,7 +72,8 @@ func (p *Payload) Decompress(decompressor otlp.Decompressor, visit func(decompre
 }
 
 func (p *Payload) decode() (batch *otlp.Batch, err error) {
-	err = p.Decompress(otlp.Decompressor{LimitBytes: otlp.MaxPayloadBytes}, func(decompressedData []byte) error {
+	decompressor := otlp.Decompressor{LimitBytes: otlp.MaxPayloadBytes, IgnoresTrailingBytes: true}
+	err = p.Decompress(decompressor, func(decompressedData []byte) error {
 		batch, err = otlp.Decode(decompressedData, p.Options)
 		return err
 	})
@@ -80,7 +85,11 @@ func (p *Payload) decode() (batch *otlp.Batch, err error) {
 func (e *entry) appendBody(data []byte) []byte {
 	const usualTrailerBytes = 256
 	data = slices.Grow(data, len(e.payload.Body)+len(e.header.Origins)+usualTrailerBytes)
-	return wire.AppendBytes(append(data, entryFormatVersion), e.payload.Body)
+	version := byte(entryVersionWithOrigins)
+	if e.counts != (storedCounts{}) {
+		version = entryVersionWithCounts
+	}
+	return wire.AppendBytes(append(data, version), e.payload.Body)
 }
 
 func (e *entry) appendTrailer(data []byte) []byte {
@@ -93,6 +102,9 @@ func (e *entry) appendTrailer(data []byte) []byte {
 	} {
 		data = binary.AppendVarint(data, value)
 	}
+	if e.counts != (storedCounts{}) {
+		data = wire.AppendUvarints(data, e.counts[:]...)
+	}
 	for _, row := range options.RefusedRows {
 		data = binary.AppendUvarint(data, uint64(row))
 	}
@@ -103,13 +115,13 @@ func (e *entry) appendTrailer(data []byte) []byte {
 func decodeEntry(data []byte) (entry, error) {
 	reader := wire.NewReader(data)
 	version := reader.ReadUvarint()
-	if version < 1 || version > entryFormatVersion {
+	if version < 1 || version > entryVersionWithCounts {
 		return entry{}, model.Errorf(model.CodeCorrupt,
-			"log entry has format version=%d, expected 1 to %d", version, entryFormatVersion)
+			"log entry has format version=%d, expected 1 to %d", version, entryVersionWithCounts)
 	}
 	decodedEntry := entry{payload: Payload{Body: reader.ReadBytes()}}
 	decodedEntry.term, decodedEntry.checkedIndex = reader.ReadUvarint(), reader.ReadUvarint()
-	if version == entryFormatVersion {
+	if version >= entryVersionWithOrigins {
 		decodedEntry.header = readHeader(&reader)
 	} else {
 		decodedEntry.header = readHeaderWithoutOrigins(&reader)
@@ -124,6 +136,11 @@ func decodeEntry(data []byte) (entry, error) {
 		Format:      otlp.Format(reader.ReadVarint()), Version: int(reader.ReadVarint()),
 		MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint(),
 		Limits: otlp.Limits{MaxAttributeCount: int(reader.ReadVarint()), MaxNestingDepth: int(reader.ReadVarint())},
+	}
+	if version == entryVersionWithCounts {
+		for index := range decodedEntry.counts {
+			decodedEntry.counts[index] = reader.ReadUvarint()
+		}
 	}
 	for options := &decodedEntry.payload.Options; len(reader.Remaining()) > 0; {
 		options.RefusedRows = append(options.RefusedRows, uint32(reader.ReadUvarint()))

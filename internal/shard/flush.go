@@ -146,7 +146,11 @@ func (m *Manager) FlushAll(ctx context.Context) error {
 	if err != nil {
 		return model.Errorf(model.CodeUnavailable, "flush all shards: %v", err)
 	}
-	return m.options.Catalog.Sync(ctx)
+	if err := m.options.Catalog.Sync(ctx); err != nil {
+		return err
+	}
+	m.waitForHeldEpochs(ctx)
+	return nil
 }
 
 func (m *Manager) handleFlush(ctx context.Context, shard model.ShardID) (struct{}, error) {

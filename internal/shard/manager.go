@@ -196,7 +196,7 @@ func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func()
 	if err != nil {
 		return Receipt{}, err
 	}
-	receipt, err := m.findInSourceShard(ctx, batch)
+	receipt, err := m.findAtFormerRoute(ctx, batch)
 	if err == nil && !receipt.IsDuplicate {
 		receipt, err = r.append(ctx, batch)
 	}

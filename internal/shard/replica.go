@@ -211,6 +211,9 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 		}
 		r.addRecordLocked(record)
 	}
+	if logEntry.getIdentityKey() != (recordKey{}) {
+		r.addCountRecordsLocked(logEntry, record)
+	}
 	return Receipt{Sequence: stream.Sequence, Position: model.LogPosition{Shard: r.shard, Index: header.Index}}
 }
 

@@ -21,7 +21,7 @@ func TestDigestYieldsTheSourceAndKeyOfVersion1(t *testing.T) {
 	if expected := xxh3.Hash(retry.entry.payload.Body); retry.digest.Lo != expected {
 		t.Errorf("routing_hash=%x, expected %x", retry.digest.Lo, expected)
 	}
-	if key := hashContentKey(original.entry.header.Stream, retry.digest); key != original.entry.contentKey {
+	if key := retry.hashContentKey(original.entry.header.Stream); key != original.entry.contentKey {
 		t.Errorf("content_key=%x, expected %x", key, original.entry.contentKey)
 	}
 }

@@ -54,3 +54,15 @@ func (m *Manager) waitForCut(ctx context.Context, position model.LogPosition) er
 	}
 	return nil
 }
+
+// waitForHeldEpochs waits briefly for the end of the delay that follows the first spread batch of a tenant.
+func (m *Manager) waitForHeldEpochs(ctx context.Context) {
+	const timeout = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for m.options.Catalog.State().HasHeldEpochs() {
+		if admission.Sleep(ctx, cutPollInterval) != nil {
+			return
+		}
+	}
+}

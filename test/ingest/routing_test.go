@@ -61,3 +61,38 @@ func TestBodyOfSeveralFramesHasTheShardOfItsPayload(t *testing.T) {
 		}
 	}
 }
+
+func TestReusedBatchIDOfAGatewayConflictsAtAnySize(t *testing.T) {
+	t.Parallel()
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	for number := range 4 {
+		headers := []string{"X-Source-Id", "gateway", "X-Batch-Id", fmt.Sprint(number)}
+		sendLogs(t, cluster.Nodes[0], formatLogs("small", "a", "b"), headers...)
+		status := sendLogs(t, cluster.Nodes[1], formatLogs(strings.Repeat("x", 20_000), "a", "b"), headers...)
+		if status != "409" {
+			t.Errorf("the reuse of batch_id=%d got status=%q, expected 409", number, status)
+		}
+	}
+}
+
+func TestNumberedBatchesWithoutASourceDoNotBlockTheirSender(t *testing.T) {
+	t.Parallel()
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	for _, step := range []struct{ session, sequence, payload, expected string }{
+		{"heartbeat-first", "1", "{}", "200"},
+		{"heartbeat-first", "2", formatLogs("2", "a"), "200"},
+		{"heartbeat-first", "2", formatLogs("2", "a"), "200 duplicate 2"},
+		{"heartbeat-first", "3", formatLogs("3", "a", "b"), "200"},
+		{"host-first", "1", formatLogs("1", "a"), "200"},
+		{"host-first", "2", "{}", "400"},
+		{"host-first", "2", formatLogs("2", "a"), "200"},
+		{"overtaken", "2", formatLogs("2", "a"), "503 1"},
+	} {
+		status := sendLogs(t, cluster.Nodes[0], step.payload,
+			"X-Source-Session", step.session, "X-Batch-Sequence", step.sequence)
+		if !strings.HasPrefix(status, step.expected) {
+			t.Errorf("session=%s sequence=%s got status=%q, expected %q",
+				step.session, step.sequence, status, step.expected)
+		}
+	}
+}

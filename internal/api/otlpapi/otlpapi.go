@@ -98,6 +98,9 @@ func (h *handler) storeBatch(
 	if err != nil {
 		return ingest.Result{}, err
 	}
+	if byteCount, _ := io.ReadFull(request.Body, make([]byte, 1)); byteCount > 0 {
+		return ingest.Result{}, model.Errorf(model.CodeInvalidArgument, "the unary call has more than one message")
+	}
 	result, err := h.write(request.Context(), batch)
 	if err != nil {
 		return ingest.Result{}, err

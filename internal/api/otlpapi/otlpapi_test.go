@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/logs/v1"
+	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
@@ -325,7 +326,7 @@ func TestGRPCRefusals(t *testing.T) {
 		{"bomb", otlp.MaxPayloadBytes, grpcgzip.Name, codes.ResourceExhausted, 0},
 	}
 	for _, testCase := range testCases {
-		var request collectorpb.ExportLogsServiceRequest
+		request := collectorpb.ExportLogsServiceRequest{ResourceLogs: []*logspb.ResourceLogs{{}}}
 		request.ProtoReflect().SetUnknown(wire.AppendDelimitedField(nil, 100, make([]byte, testCase.sizeBytes)))
 		_, err := logs.Export(metadata.AppendToOutgoingContext(t.Context(), "x-scope-orgid", testCase.tenant), &request,
 			grpc.UseCompressor(testCase.compressor))
@@ -389,5 +390,18 @@ func TestRemoteWriteStatuses(t *testing.T) {
 			!bytes.Contains(reply.body, []byte(testCase.expectedText)) {
 			t.Errorf("response = %d %v %q, expected %+v", reply.statusCode, reply.header, reply.body, testCase)
 		}
+	}
+}
+
+func TestSecondMessageOfAUnaryCallIsRefused(t *testing.T) {
+	ingester := &decodingIngester{}
+	router := api.NewRouter(api.Options{})
+	Register(router, ingester)
+	request := httptest.NewRequest(http.MethodPost, grpcPaths[model.Logs], bytes.NewReader(make([]byte, 2*grpcPrefixSize)))
+	request.Header.Set("Content-Type", mediaTypeGRPC)
+	response := httptest.NewRecorder()
+	router.ServeHTTP(response, request)
+	if actual := response.Header().Get("Grpc-Status"); actual != fmt.Sprint(int(codes.InvalidArgument)) {
+		t.Errorf("grpc-status=%q, expected %d", actual, codes.InvalidArgument)
 	}
 }

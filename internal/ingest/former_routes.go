@@ -1,0 +1,46 @@
+package ingest
+
+import (
+	"math"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// upgradeMargin exceeds the time by which a record can be ahead of the cluster's clock.
+const upgradeMargin = maxClockSkew + time.Minute
+
+// findFormerRoute returns where an earlier release of this cluster can have stored the first attempt of a batch, if
+// that differs from its route. oldestTime is the batch's GetOldestTime.
+func (s *Service) findFormerRoute(batch *routedBatch, payload []byte, oldestTime int64) *shard.Route {
+	state, metadata := s.options.Catalog, &batch.Metadata
+	precedes := func(upgradeTime int64) bool {
+		return upgradeTime != 0 && oldestTime <= upgradeTime+int64(upgradeMargin)
+	}
+	shardCount, route := state.GetShardCount(), shard.Route{Source: metadata.Stream.Source}
+	switch {
+	case metadata.IsAnonymous:
+		if !precedes(state.GetUpgradeTime()) {
+			return nil
+		}
+		// Release 0.2.0 derived a source from fewer attributes, and hashed the whole payload of a batch without one.
+		if route.Source = unnamedSource; metadata.Sequence == 0 {
+			route.Source = shard.SelectSharedSource(batch.hashID(payload), shardCount)
+		}
+		route.Shard = shard.LocateSource(metadata.Stream.Tenant, route.Source, shardCount)
+	case state.GetClusterVersion() >= model.Version040 && !precedes(state.GetVersion040Time()):
+		return nil
+	case metadata.IsShared: // Release 0.2.0 spread no named source, and 0.3.0 not in every encoding.
+		route.Shard = shard.LocateSource(metadata.Stream.Tenant, route.Source, shardCount)
+	case batch.isUnordered() && batch.isLargeRelay(payload, math.MaxInt):
+		// Release 0.3.0 spread batches with IDs, and some gzip bodies with one resource.
+		route.Shard, _ = shard.SpreadStream("", batch.hashID(payload[:minSpreadBytes]), shardCount)
+	default:
+		return nil
+	}
+	if route == (shard.Route{Shard: batch.Shard, Source: metadata.Stream.Source}) {
+		return nil
+	}
+	return &route
+}
