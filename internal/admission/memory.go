@@ -177,6 +177,20 @@ func (a *Account) Reserve(sizeBytes int64) error {
 	return nil
 }
 
+// AddAllocated adds sizeBytes that cannot be refused, because they are already allocated or on their way. They make
+// other reservations fail sooner.
+func (a *Account) AddAllocated(sizeBytes int64) {
+	if a.request.controller == nil {
+		return
+	}
+	pool := a.request.controller.memory
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if !a.isClosed {
+		pool.addLocked(a, sizeBytes)
+	}
+}
+
 // Release returns sizeBytes, or all that the account holds if that is less.
 func (a *Account) Release(sizeBytes int64) { _ = a.Reserve(-sizeBytes) }
 

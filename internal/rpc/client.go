@@ -21,6 +21,11 @@ type callResult struct {
 	err      error
 }
 
+type pendingCall struct {
+	results chan callResult
+	memory  *admission.Account // Has a large response while it arrives.
+}
+
 // clientConnection is the dialing end. It queues frames while it dials.
 type clientConnection struct {
 	*connection
@@ -37,13 +42,13 @@ type clientConnection struct {
 
 	callMutex  sync.Mutex
 	lastCallID uint64
-	calls      map[uint64]chan callResult
+	calls      map[uint64]pendingCall
 }
 
 func newClientConnection(transport *Transport, peer model.Peer, isPeerSilent bool) *clientConnection {
 	c := &clientConnection{
 		connection: newConnection(transport.ctx), transport: transport, peer: peer,
-		calls: map[uint64]chan callResult{}, handshakeDone: make(chan struct{}),
+		calls: map[uint64]pendingCall{}, handshakeDone: make(chan struct{}),
 	}
 	if isPeerSilent {
 		c.handshakeDeadline = time.Now().Add(transport.getKeepaliveInterval())
@@ -113,9 +118,9 @@ func (c *clientConnection) run() {
 }
 
 func (c *clientConnection) readResponses(stream net.Conn) error {
-	reader := bufio.NewReaderSize(activityReader{stream, &c.hasReceivedBytes}, readBufferBytes)
+	reader := bufio.NewReaderSize(activityReader{stream, c.connection}, readBufferBytes)
 	for {
-		header, payload, err := readFrame(reader, MaxPayloadBytes)
+		header, payload, err := readFrameInto(reader, MaxPayloadBytes, c.allocateResponse)
 		if err != nil {
 			return err
 		}
@@ -131,13 +136,25 @@ func (c *clientConnection) readResponses(stream net.Conn) error {
 	}
 }
 
+func (c *clientConnection) allocateResponse(header frameHeader, sizeBytes int) []byte {
+	if sizeBytes >= largePayloadBytes {
+		c.callMutex.Lock()
+		call, exists := c.calls[header.callID]
+		c.callMutex.Unlock()
+		if exists {
+			call.memory.AddAllocated(int64(sizeBytes))
+		}
+	}
+	return make([]byte, sizeBytes)
+}
+
 // completeCall delivers the first result of a call and ignores later ones.
 func (c *clientConnection) completeCall(callID uint64, result callResult) {
 	c.callMutex.Lock()
 	defer c.callMutex.Unlock()
-	if results, exists := c.calls[callID]; exists {
+	if call, exists := c.calls[callID]; exists {
 		delete(c.calls, callID)
-		results <- result
+		call.results <- result
 	}
 }
 
@@ -151,11 +168,12 @@ func (c *clientConnection) call(ctx context.Context, lane Lane, method string, r
 	if deadline, exists := ctx.Deadline(); exists {
 		header.timeout = max(time.Until(deadline), 1)
 	}
-	results := make(chan callResult, 1)
+	results, memory := make(chan callResult, 1), admission.NewAccount(ctx)
+	defer memory.Close()
 	c.callMutex.Lock()
 	c.lastCallID++
 	header.callID = c.lastCallID
-	c.calls[header.callID] = results
+	c.calls[header.callID] = pendingCall{results, memory}
 	c.callMutex.Unlock()
 
 	prefix := admission.AppendIdentity(ctx, append(make([]byte, 0, 64), byte(lane)))
@@ -179,6 +197,7 @@ func (c *clientConnection) call(ctx context.Context, lane Lane, method string, r
 }
 
 // countSilentTick counts the consecutive ticks in which the server owed a response or keepalive and sent nothing.
+// While this node does not read, it cannot tell.
 func (c *clientConnection) countSilentTick() {
 	c.callMutex.Lock()
 	hasCalls := len(c.calls) > 0
@@ -186,7 +205,7 @@ func (c *clientConnection) countSilentTick() {
 	if c.hasReceivedBytes.Swap(false) {
 		c.silentTickCount = 0
 		c.isAwaitingBytes.Store(false)
-	} else if hasCalls || c.isAwaitingBytes.Load() {
+	} else if (hasCalls || c.isAwaitingBytes.Load()) && !c.isReaderBusy.Load() {
 		c.silentTickCount++
 	}
 }

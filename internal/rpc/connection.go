@@ -17,6 +17,7 @@ const (
 	maxQueuedBytes = 32 << 20
 	// maxDirectWriteBytes bounds the time that a sender spends in a system call.
 	maxDirectWriteBytes = 256 << 10
+	largePayloadBytes   = 1 << 20
 	readBufferBytes     = 32 << 10
 )
 
@@ -28,10 +29,14 @@ type connection struct {
 	ctx              context.Context
 	fail             context.CancelCauseFunc
 	hasReceivedBytes atomic.Bool // Since the last keepalive tick.
-	framesQueued     chan struct{}
+	// isReaderBusy is set between reads, such as during the allocation or the checksum of a large payload.
+	isReaderBusy atomic.Bool
+	framesQueued chan struct{}
 
 	queueMutex   sync.Mutex
-	queue        *[]byte         // Nil if empty.
+	chunks       []chunk         // They precede queue.
+	queue        *[]byte         // The newest small frames. Nil if empty.
+	queuedBytes  int             // Of chunks and queue.
 	queueDrained chan struct{}   // Non-nil while a writer waits for space.
 	isWriting    bool            // A sender or flushQueue is responsible for the queue.
 	socket       syscall.RawConn // Nil before the handshake and with TLS.
@@ -43,33 +48,62 @@ func newConnection(parent context.Context) *connection {
 	return c
 }
 
-// queueFrame copies a frame to the queue. If the queue is full, it returns a channel that closes when it drains.
-func (c *connection) queueFrame(header frameHeader, segments [][]byte) (<-chan struct{}, error) {
+// outgoingFrame is a frame to queue. A large one is encoded before queueMutex is taken, so that it delays no keepalive.
+type outgoingFrame struct {
+	header    frameHeader
+	segments  [][]byte
+	sizeBytes int
+	encoding  *chunk // Nil for a small frame.
+}
+
+// chunk is queued bytes that no other frame joins.
+type chunk struct {
+	buffer  *[]byte       // From bufferPool.
+	payload []byte        // Follows buffer. The sender's own bytes, or nil.
+	written chan struct{} // If not nil, it closes after the write.
+}
+
+// newOutgoingFrame returns a frame that retains no segment once it is queued.
+func newOutgoingFrame(header frameHeader, segments [][]byte) (outgoingFrame, error) {
 	payloadBytes, err := validateFrame(header, segments)
-	if err != nil {
-		return nil, err
+	frame := outgoingFrame{header: header, segments: segments}
+	frame.sizeBytes = frameHeaderBytes + len(header.method) + payloadBytes
+	if err == nil && payloadBytes >= largePayloadBytes {
+		frame.encoding = &chunk{buffer: bufferPool.Get().(*[]byte)}
+		*frame.encoding.buffer = appendFrame(slices.Grow(*frame.encoding.buffer, frame.sizeBytes), header, segments...)
 	}
+	return frame, err
+}
+
+// queueFrame adds a frame to the queue. If the queue is full, it returns a channel that closes when it drains.
+func (c *connection) queueFrame(frame outgoingFrame) (<-chan struct{}, error) {
 	if c.ctx.Err() != nil {
 		return nil, context.Cause(c.ctx)
 	}
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	if c.queue == nil {
-		c.queue = bufferPool.Get().(*[]byte)
-	}
-	if len(*c.queue) >= maxQueuedBytes {
+	if c.queuedBytes >= maxQueuedBytes {
 		if c.queueDrained == nil {
 			c.queueDrained = make(chan struct{})
 		}
 		return c.queueDrained, nil
 	}
-	*c.queue = appendFrame(slices.Grow(*c.queue, frameHeaderBytes+len(header.method)+payloadBytes), header, segments...)
+	c.queuedBytes += frame.sizeBytes
+	if frame.encoding != nil {
+		c.sealQueueLocked()
+		c.chunks = append(c.chunks, *frame.encoding)
+	} else {
+		if c.queue == nil {
+			c.queue = bufferPool.Get().(*[]byte)
+		}
+		*c.queue = appendFrame(slices.Grow(*c.queue, frame.sizeBytes), frame.header, frame.segments...)
+	}
 	if !c.isWriting {
 		c.isWriting = true
-		if c.socket != nil && len(*c.queue) <= maxDirectWriteBytes {
+		if c.socket != nil && c.queuedBytes <= maxDirectWriteBytes {
 			c.writeDirectlyLocked()
 		}
-		c.isWriting = c.queue != nil
+		c.isWriting = c.queuedBytes > 0
 		if c.isWriting {
 			c.framesQueued <- struct{}{}
 		}
@@ -77,10 +111,17 @@ func (c *connection) queueFrame(header frameHeader, segments [][]byte) (<-chan s
 	return nil, nil
 }
 
+func (c *connection) sealQueueLocked() {
+	if c.queue != nil {
+		c.chunks, c.queue = append(c.chunks, chunk{buffer: c.queue}), nil
+	}
+}
+
 // writeDirectlyLocked removes from the queue the bytes that the socket accepts at once. After an error it removes none,
 // so that flushQueue reports it.
 func (c *connection) writeDirectlyLocked() {
-	buffer, socket, writtenBytes := c.takeQueueLocked(), c.socket, 0
+	buffer, socket, writtenBytes := c.queue, c.socket, 0
+	c.queue, c.queuedBytes = nil, 0
 	c.queueMutex.Unlock()
 	_ = socket.Write(func(descriptor uintptr) bool {
 		writtenBytes, _ = syscall.Write(int(descriptor), *buffer)
@@ -92,25 +133,16 @@ func (c *connection) writeDirectlyLocked() {
 		return
 	}
 	*buffer = slices.Delete(*buffer, 0, max(writtenBytes, 0))
-	if c.queue != nil {
-		*buffer = append(*buffer, *c.queue...)
-		releaseBuffer(c.queue)
-	}
-	c.queue = buffer
-}
-
-func (c *connection) takeQueueLocked() *[]byte {
-	buffer := c.queue
-	if c.queueDrained != nil {
-		close(c.queueDrained)
-	}
-	c.queue, c.queueDrained = nil, nil
-	return buffer
+	c.chunks, c.queuedBytes = slices.Insert(c.chunks, 0, chunk{buffer: buffer}), c.queuedBytes+len(*buffer)
 }
 
 // tryWriteFrame queues a frame, or fails if the queue is full.
 func (c *connection) tryWriteFrame(header frameHeader, segments ...[]byte) error {
-	drainSignal, err := c.queueFrame(header, segments)
+	frame, err := newOutgoingFrame(header, segments)
+	if err != nil {
+		return err
+	}
+	drainSignal, err := c.queueFrame(frame)
 	if drainSignal != nil {
 		return model.Errorf(model.CodeUnavailable, "send queue exceeds max_queued_bytes=%d", maxQueuedBytes)
 	}
@@ -119,8 +151,36 @@ func (c *connection) tryWriteFrame(header frameHeader, segments ...[]byte) error
 
 // writeFrame queues a frame, waiting while the queue is full.
 func (c *connection) writeFrame(ctx context.Context, header frameHeader, segments ...[]byte) error {
+	frame, err := newOutgoingFrame(header, segments)
+	if err != nil {
+		return err
+	}
+	return c.waitAndQueueFrame(ctx, frame)
+}
+
+// writeWithoutCopy returns once a frame has been written or the connection has failed. payload must never change.
+func (c *connection) writeWithoutCopy(header frameHeader, payload []byte) error {
+	segments := [][]byte{payload}
+	if _, err := validateFrame(header, segments); err != nil {
+		return err
+	}
+	encoding := chunk{buffer: bufferPool.Get().(*[]byte), payload: payload, written: make(chan struct{})}
+	*encoding.buffer = appendFramePrefix(*encoding.buffer, header, segments)
+	frame := outgoingFrame{sizeBytes: len(*encoding.buffer) + len(payload), encoding: &encoding}
+	if err := c.waitAndQueueFrame(c.ctx, frame); err != nil {
+		return err
+	}
+	select {
+	case <-encoding.written:
+		return nil
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
+	}
+}
+
+func (c *connection) waitAndQueueFrame(ctx context.Context, frame outgoingFrame) error {
 	for {
-		drainSignal, err := c.queueFrame(header, segments)
+		drainSignal, err := c.queueFrame(frame)
 		if drainSignal == nil {
 			return err
 		}
@@ -133,7 +193,7 @@ func (c *connection) writeFrame(ctx context.Context, header frameHeader, segment
 	}
 }
 
-// flushQueue writes all queued frames with one system call at a time, until the connection fails.
+// flushQueue writes the queued frames, all consecutive small ones with one system call, until the connection fails.
 func (c *connection) flushQueue(stream net.Conn) error {
 	if socket, isPlain := stream.(syscall.Conn); isPlain {
 		c.queueMutex.Lock()
@@ -146,30 +206,51 @@ func (c *connection) flushQueue(stream net.Conn) error {
 			return context.Cause(c.ctx)
 		case <-c.framesQueued:
 		}
-		for buffer := c.takeQueueOrEndWriting(); buffer != nil; buffer = c.takeQueueOrEndWriting() {
-			if _, err := stream.Write(*buffer); err != nil {
-				return err
+		for chunks := c.takeQueueOrEndWriting(); chunks != nil; chunks = c.takeQueueOrEndWriting() {
+			for index := range chunks {
+				if err := chunks[index].writeAndRelease(stream); err != nil {
+					return err
+				}
 			}
-			releaseBuffer(buffer)
 		}
 	}
 }
 
-func (c *connection) takeQueueOrEndWriting() *[]byte {
+func (c *chunk) writeAndRelease(stream net.Conn) error {
+	_, err := stream.Write(*c.buffer)
+	if err == nil && c.payload != nil {
+		_, err = stream.Write(c.payload)
+	}
+	if c.written != nil {
+		close(c.written)
+	}
+	releaseBuffer(c.buffer)
+	*c = chunk{}
+	return err
+}
+
+func (c *connection) takeQueueOrEndWriting() []chunk {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	c.isWriting = c.queue != nil
-	return c.takeQueueLocked()
+	c.sealQueueLocked()
+	if c.queueDrained != nil {
+		close(c.queueDrained)
+	}
+	chunks := c.chunks
+	c.chunks, c.queuedBytes, c.queueDrained, c.isWriting = nil, 0, nil, chunks != nil
+	return chunks
 }
 
 // activityReader records every read, so that a large frame on a slow link does not look like silence.
 type activityReader struct {
-	reader           io.Reader
-	hasReceivedBytes *atomic.Bool
+	reader     io.Reader
+	connection *connection
 }
 
 func (r activityReader) Read(buffer []byte) (int, error) {
+	r.connection.isReaderBusy.Store(false)
 	byteCount, err := r.reader.Read(buffer)
-	r.hasReceivedBytes.Store(true)
+	r.connection.isReaderBusy.Store(true)
+	r.connection.hasReceivedBytes.Store(true)
 	return byteCount, err
 }

@@ -55,18 +55,27 @@ func validateFrame(header frameHeader, segments [][]byte) (payloadBytes int, err
 }
 
 func appendFrame(buffer []byte, header frameHeader, segments ...[]byte) []byte {
+	buffer = appendFramePrefix(buffer, header, segments)
+	for _, segment := range segments {
+		buffer = append(buffer, segment...)
+	}
+	return buffer
+}
+
+// appendFramePrefix appends all of a frame but its payload, which is the concatenation of segments.
+func appendFramePrefix(buffer []byte, header frameHeader, segments [][]byte) []byte {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint64(buffer, 0) // Checksum and payload length.
+	buffer = binary.LittleEndian.AppendUint32(buffer, 0) // The checksum.
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(sumLengths(segments)))
 	buffer = append(buffer, byte(header.kind), byte(len(header.method)))
 	buffer = binary.LittleEndian.AppendUint64(buffer, header.callID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(header.timeout))
 	buffer = append(buffer, header.method...)
-	payloadStart := len(buffer)
+	checksum := crc32.Checksum(buffer[start+4:], castagnoliTable)
 	for _, segment := range segments {
-		buffer = append(buffer, segment...)
+		checksum = crc32.Update(checksum, castagnoliTable, segment)
 	}
-	binary.LittleEndian.PutUint32(buffer[start+4:], uint32(len(buffer)-payloadStart))
-	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+4:], castagnoliTable))
+	binary.LittleEndian.PutUint32(buffer[start:], checksum)
 	return buffer
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -51,7 +52,7 @@ func (t *Transport) serveConnection(socket net.Conn) {
 }
 
 func (s *serverConnection) readRequests(stream net.Conn) error {
-	reader := bufio.NewReaderSize(activityReader{stream, &s.hasReceivedBytes}, readBufferBytes)
+	reader := bufio.NewReaderSize(activityReader{stream, s.connection}, readBufferBytes)
 	var isBorrowed bool // Of the last payload.
 	allocate := func(header frameHeader, sizeBytes int) []byte {
 		_, isBorrowed = s.transport.borrowingMethods.Load(header.method)
@@ -104,8 +105,13 @@ func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorro
 		if err == nil {
 			response, err = t.dispatchCall(ctx, s.peer, header.method, reader.Remaining())
 		}
-		s.writeResult(header.callID, response, err)
-		if _, isPooled := t.poolingMethods.Load(header.method); isPooled && response != nil {
+		_, isPooled := t.poolingMethods.Load(header.method)
+		if err == nil && len(response) >= largePayloadBytes && !isPooled && !isBorrowed {
+			s.writeLargeResponse(ctx, header.callID, response)
+		} else {
+			s.writeResult(header.callID, response, err)
+		}
+		if isPooled && response != nil {
 			releasePayloadBuffer(response)
 		}
 		if isBorrowed {
@@ -128,6 +134,16 @@ func (s *serverConnection) writeResult(callID uint64, response []byte, err error
 	if err != nil {
 		// This write fails only if the connection has failed, which also fails the call.
 		_ = s.writeFrame(s.ctx, frameHeader{kind: frameError, callID: callID}, encodeError(err))
+	}
+}
+
+// writeLargeResponse counts response in the memory of the request of ctx until it has left this node.
+func (s *serverConnection) writeLargeResponse(ctx context.Context, callID uint64, response []byte) {
+	memory := admission.NewAccount(ctx)
+	defer memory.Close()
+	memory.AddAllocated(int64(len(response)))
+	if err := s.writeWithoutCopy(frameHeader{kind: frameResponse, callID: callID}, response); err != nil {
+		s.writeResult(callID, nil, err)
 	}
 }
 
