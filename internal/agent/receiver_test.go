@@ -91,7 +91,7 @@ func TestClosingBatchOfAnEarlierRunDoesNotEndTheStream(t *testing.T) {
 	h.reopen()
 	h.requireNoError(h.spool.append(batchHeader{isClosed: true}, nil, nil))
 	h.deliver()
-	h.requireHeaderValues([]string{"X-Source-Closed"}, "", "true")
+	h.requireHeaderValues([]string{"X-Source-Closed"}, "", "", "true") // The second request checks for a quorum.
 }
 
 func TestApplicationKeepsItsOwnWatermark(t *testing.T) {
@@ -102,7 +102,7 @@ func TestApplicationKeepsItsOwnWatermark(t *testing.T) {
 		ingest.Request{Signal: model.Logs, Source: "tailer", Watermark: 9, HasWatermark: true, Closed: true})
 	h.deliver()
 	h.requireHeaderValues([]string{"X-Source-Id", "X-Watermark", "X-Source-Closed"},
-		"host/tailer 7 ", "host/tailer  ", "host  ", "host/tailer 9 true")
+		"host/tailer 7 ", "host/tailer  ", "host  ", "host/tailer  ", "host/tailer 9 true")
 }
 
 func TestLogWithoutATimeKeepsItsReceiveTime(t *testing.T) {
