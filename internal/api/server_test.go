@@ -192,7 +192,7 @@ func TestRevocationCancelsTheHandler(t *testing.T) {
 		startTime := time.Now()
 		status, _ := server.callHandler(nil, func(_ http.ResponseWriter, request *http.Request) error {
 			time.Sleep(time.Minute + time.Millisecond)
-			requireSuccess(t, errors.Join(request.Context().Err(), os.Truncate(server.keysPath, 0)))
+			requireSuccess(t, errors.Join(request.Context().Err(), os.WriteFile(server.keysPath, []byte("[]"), 0o600)))
 			<-request.Context().Done()
 			return request.Context().Err()
 		})
@@ -210,7 +210,7 @@ func TestRevocationEndsTheResponse(t *testing.T) {
 			result <- err
 			return nil
 		})
-		requireSuccess(t, os.Truncate(server.keysPath, 0))
+		requireSuccess(t, os.WriteFile(server.keysPath, []byte("[]"), 0o600))
 		time.Sleep(2 * time.Second)
 		_, readErr := io.ReadAll(body)
 		if err := <-result; !model.HasCode(err, model.CodeUnauthenticated) || readErr == nil {

@@ -19,9 +19,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -43,6 +43,9 @@ const (
 	maxTenantBytes = 150
 	reloadInterval = time.Second
 )
+
+// errEmptyKeysFile is retryable: a copy in progress must lose no batch, and the deletion of all keys must admit none.
+var errEmptyKeysFile = model.Errorf(model.CodeUnavailable, "the node's keys file is empty")
 
 // ValidateTenant rejects names with control characters, which are reserved for internal tenants.
 func ValidateTenant(tenant string) error {
@@ -86,22 +89,20 @@ func CreateKey(path, name, tenant string, scopes []Scope) (string, error) {
 	if err := key.validate(); err != nil {
 		return "", err
 	}
-	keys, err := readKeys(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return "", err
-	}
-	data, err := yaml.Marshal(append(keys, key))
+	err := fileutil.UpdateFile(path, func(data []byte) ([]byte, error) {
+		keys, err := parseKeys(path, data)
+		if err != nil {
+			return nil, err
+		}
+		return yaml.Marshal(append(keys, key))
+	})
 	if err != nil {
 		return "", err
 	}
-	return secret, renameio.WriteFile(path, data, 0o600)
+	return secret, nil
 }
 
-func readKeys(path string) ([]Key, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read keys_file: %w", err)
-	}
+func parseKeys(path string, data []byte) ([]Key, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	var keys []Key
@@ -133,9 +134,10 @@ func readKeys(path string) ([]Key, error) {
 // Keyring holds the keys of a keys file and follows changes to it. A nil *Keyring accepts every request.
 type Keyring struct {
 	path        string
-	keys        atomic.Pointer[map[string]Key] // By digest.
+	keys        atomic.Pointer[map[string]Key] // By digest. Nil while the file is empty.
 	reloadMutex sync.Mutex
 	loadedAt    time.Time
+	loadError   error
 }
 
 // OpenKeyring reads the keys file at path. It returns nil for an empty path.
@@ -149,7 +151,16 @@ func OpenKeyring(path string) (*Keyring, error) {
 
 func (k *Keyring) loadKeys() error {
 	k.loadedAt = time.Now()
-	keys, err := readKeys(k.path)
+	data, err := os.ReadFile(k.path)
+	if err != nil {
+		return fmt.Errorf("read keys_file: %w", err)
+	}
+	if len(bytes.TrimSpace(data)) == 0 {
+		k.keys.Store(nil)
+		k.loadedAt = time.Time{} // A copy usually ends at once.
+		return nil
+	}
+	keys, err := parseKeys(k.path, data)
 	if err != nil {
 		return err
 	}
@@ -167,10 +178,24 @@ func (k *Keyring) reloadIfDue() {
 	}
 	defer k.reloadMutex.Unlock()
 	if time.Since(k.loadedAt) >= reloadInterval {
-		if err := k.loadKeys(); err != nil {
-			slog.Error("the keys file is invalid, so the previous keys remain in effect", "error", err)
+		if k.loadError = k.loadKeys(); k.loadError != nil {
+			slog.Error("the keys file is invalid, so the previous keys remain in effect", "error", k.loadError)
 		}
 	}
+}
+
+// GetFailure returns why the keys in effect may differ from the file, or nil.
+func (k *Keyring) GetFailure() error {
+	if k == nil {
+		return nil
+	}
+	k.reloadIfDue()
+	k.reloadMutex.Lock()
+	defer k.reloadMutex.Unlock()
+	if k.loadError == nil && k.keys.Load() == nil {
+		return errEmptyKeysFile
+	}
+	return k.loadError
 }
 
 // Authenticate returns the tenant of a request, given its secret and its X-Scope-OrgID header.
@@ -182,7 +207,11 @@ func (k *Keyring) Authenticate(secret, requestedTenant string, scope Scope) (str
 		return requestedTenant, ValidateTenant(requestedTenant)
 	}
 	k.reloadIfDue()
-	key, isFound := (*k.keys.Load())[hashSecret(secret)]
+	keys := k.keys.Load()
+	if keys == nil {
+		return "", errEmptyKeysFile
+	}
+	key, isFound := (*keys)[hashSecret(secret)]
 	switch {
 	case secret == "":
 		return "", model.Errorf(model.CodeUnauthenticated, `the request has no "Authorization: Bearer" API key`)

@@ -116,7 +116,8 @@ func TestKeyringFollowsItsFile(t *testing.T) {
 			{"invalid file", "- tenant: [", "team"},
 			{"removed scope", formatKey("a", "team", "ingest"), "permission_denied"},
 			{"changed tenant", formatKey("a", "other", "read"), "other"},
-			{"last key deleted", "", "unauthenticated"},
+			{"last key deleted", "", "unavailable"},
+			{"empty list", "[]", "unauthenticated"},
 		} {
 			writeKeys(t, keyring.path, step.content)
 			time.Sleep(reloadInterval)

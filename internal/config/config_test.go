@@ -50,6 +50,10 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		"tiers: {}\ntiers: {}":                              `"tiers" already defined`,
 		"tenants: {a: {ingest_bytes_per_second: -1}}":       `"-1" is not a byte count`,
 		`tenants: {a: {ingest_bytes_per_second: "1,5 MB"}}`: `"1,5 MB" is ambiguous`,
+		"security:\n  keys_file:\n":                         "security.keys_file is empty",
+		"security: {keys_file: ~}":                          "security.keys_file is empty",
+		`object_store: {url: ""}`:                           "object_store.url is empty",
+		"object_store: {secret_access_key:hunter2}":         `unknown key "object_store.secret_access_key:…"`,
 		"object_store_sim: {error_rate: 5}":                 "error_rate=5",
 		"security: {node_tls: {ca_file: a}}":                "security.node_tls needs",
 	} {

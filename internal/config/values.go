@@ -44,6 +44,10 @@ func normalizeNode(node *yaml.Node, target reflect.Type, path string) error {
 		normalize = normalizeInteger
 	case target.Kind() == reflect.Float64:
 		normalize = func(text string) (string, error) { return text, nil } // It removes the quotes.
+	case target.Kind() == reflect.String && node.Kind == yaml.ScalarNode &&
+		(strings.TrimSpace(node.Value) == "" || node.ShortTag() == "!!null"):
+		// An unset template variable would otherwise disable keys, TLS or the cold tier.
+		return fmt.Errorf("line %d: %s is empty; give it a value or remove the key", node.Line, path)
 	default:
 		return nil
 	}
@@ -82,7 +86,7 @@ func normalizeSection(node *yaml.Node, target reflect.Type, path string) error {
 		}
 		if field == nil {
 			problems = append(problems, fmt.Errorf("line %d: unknown key %q; expected one of %s",
-				value.Line, keyPath, strings.Join(slices.Sorted(maps.Keys(fields)), ", ")))
+				value.Line, redactValue(keyPath), strings.Join(slices.Sorted(maps.Keys(fields)), ", ")))
 			continue
 		}
 		problems = append(problems, normalizeNode(&value, field, keyPath))
@@ -94,6 +98,14 @@ func normalizeSection(node *yaml.Node, target reflect.Type, path string) error {
 	}
 	node.Content = content
 	return errors.Join(problems...)
+}
+
+// redactValue removes what follows a separator in a mistyped key, which can be a secret.
+func redactValue(key string) string {
+	if index := strings.IndexAny(key, ":= \u00a0"); index >= 0 {
+		return key[:index] + ":…"
+	}
+	return key
 }
 
 // listFields returns the type of each key of a struct, or nothing for another kind.

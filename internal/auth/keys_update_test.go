@@ -1,0 +1,76 @@
+package auth
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func createReadKey(t *testing.T, path string) {
+	if _, err := CreateKey(path, "", "payments", []Scope{ScopeRead}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCreateKeyKeepsTheOwnerAndPermissions(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "keys.yaml")
+	createReadKey(t, path)
+	expectedUserID := os.Geteuid()
+	if expectedUserID == 0 {
+		expectedUserID = 65534
+	}
+	if os.Chown(path, expectedUserID, -1) != nil || os.Chmod(path, 0o640) != nil {
+		t.Fatal("the owner or the permissions cannot be set")
+	}
+	createReadKey(t, path)
+	info, err := os.Stat(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if userID := int(info.Sys().(*syscall.Stat_t).Uid); userID != expectedUserID || info.Mode() != 0o640 {
+		t.Errorf("user_id=%d mode=%s, expected %d and 0640", userID, info.Mode(), expectedUserID)
+	}
+}
+
+func TestConcurrentlyCreatedKeysAreAllStored(t *testing.T) {
+	const keyCount = 24
+	path := filepath.Join(t.TempDir(), "keys.yaml")
+	var creators sync.WaitGroup
+	for range keyCount {
+		creators.Go(func() { createReadKey(t, path) })
+	}
+	creators.Wait()
+	content, err := os.ReadFile(path)
+	if actual := strings.Count(string(content), "sha256"); err != nil || actual != keyCount {
+		t.Errorf("stored_count=%d error=%v, expected %d", actual, err, keyCount)
+	}
+}
+
+func TestUnusableKeysFileIsReportedAndRefusesNoKeyPermanently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		content := formatKey("a", "payments", "ingest")
+		keyring, err := openKeys(t, content)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, step := range []struct {
+			content, expectedOutcome string
+			isFailure                bool
+		}{
+			{"[", "payments", true}, {"", "unavailable", true}, {content, "payments", false},
+			{"[]", "unauthenticated", false},
+		} {
+			writeKeys(t, keyring.path, step.content)
+			time.Sleep(reloadInterval)
+			outcome, failure := getOutcome(keyring, "a", "", ScopeIngest), keyring.GetFailure()
+			if outcome != step.expectedOutcome || (failure != nil) != step.isFailure {
+				t.Errorf("%+v: outcome=%s failure=%v", step, outcome, failure)
+			}
+		}
+	})
+}
