@@ -62,7 +62,7 @@ func newDevCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.Directory, "data-dir", "", "directory of all data and logs (required)")
-	command.Flags().StringVar(&options.ConfigFile, "config", "", "YAML configuration file")
+	command.Flags().StringVar(&options.ConfigFile, "config", "", "YAML configuration file (default: that of the last run)")
 	registerClusterFlags(command, &options)
 	requireFlags(command, "data-dir")
 	return command

@@ -46,7 +46,7 @@ type Options struct {
 	ShardCount int    // Applies to a new cluster. Default: the server's.
 	// BasePort is the first node's HTTP port. Default: that of the existing cluster, or a free range of ports.
 	BasePort      int
-	ConfigFile    string
+	ConfigFile    string   // Default: that of the existing cluster.
 	APIKey        string   // An admin key; required if the configuration has a keys file.
 	Environment   []string // Added to the environment of each process.
 	CommandPrefix []string // Precedes each node's command, such as {"taskset", "-c", "0-15"}.
@@ -71,6 +71,8 @@ type settings struct {
 	NodeCount     int  `json:"node_count"`
 	BasePort      int  `json:"base_port"`
 	IsInitialized bool `json:"is_initialized"`
+	// ConfigFile applies if Options.ConfigFile is empty. Releases before 0.4.0 did not save it.
+	ConfigFile string `json:"config_file,omitempty"`
 }
 
 // Exists reports whether directory holds a cluster that Start would resume.
@@ -99,6 +101,8 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	current.ConfigFile = cmp.Or(c.options.ConfigFile, current.ConfigFile)
+	c.options.ConfigFile = current.ConfigFile
 	if err := c.defineProcesses(current, isResuming); err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ func (c *Cluster) defineProcesses(current settings, isResuming bool) error {
 		joinAddresses = append(joinAddresses, getAddress(index, rpcPortOffset))
 	}
 	addresses := []string{getAddress(0, objectStorePortOffset)}
-	objectStoreURL, err := c.selectObjectStore(addresses[0])
+	objectStoreURL, err := c.selectObjectStore(addresses[0], current.IsInitialized)
 	if err != nil {
 		return err
 	}
@@ -138,14 +138,22 @@ func (c *Cluster) defineProcesses(current settings, isResuming bool) error {
 }
 
 // selectObjectStore returns object_store.url or, without it, the URL of a simulator that it adds at address.
-func (c *Cluster) selectObjectStore(address string) (url string, err error) {
+func (c *Cluster) selectObjectStore(address string, isInitialized bool) (url string, err error) {
 	simulator := c.newProcess("object-store", "http://"+address, nil, "objstore-sim", "--address", address)
 	configuration, err := config.Load(c.options.ConfigFile)
-	if err != nil || configuration.ObjectStore.URL == "" {
-		c.ObjectStore = simulator
-		return simulator.URL, err
+	if err != nil {
+		return "", err
 	}
-	if _, err := os.Stat(simulator.DataDirectory); err == nil {
+	_, err = os.Stat(simulator.DataDirectory)
+	hasSimulator := err == nil
+	switch {
+	case configuration.ObjectStore.URL == "" && isInitialized && !hasSimulator:
+		return "", fmt.Errorf("object_store.url is not set, but this cluster's objects are not in the simulator's "+
+			"directory=%s; pass the --config with which it was created", simulator.DataDirectory)
+	case configuration.ObjectStore.URL == "":
+		c.ObjectStore = simulator
+		return simulator.URL, nil
+	case hasSimulator:
 		return "", fmt.Errorf(
 			"object_store.url is set, but this cluster's objects are in the simulator's directory=%s; "+
 				"remove the setting, or use a new data directory", simulator.DataDirectory)
