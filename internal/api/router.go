@@ -134,6 +134,9 @@ func (r *Router) HandleInClass(
 				return err
 			}
 		}
+		if scope != ScopePublic {
+			defer protectConnection(ctx)()
+		}
 		if isRevocable {
 			var cancel context.CancelFunc
 			authorization := request.Header.Get("Authorization")

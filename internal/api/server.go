@@ -25,6 +25,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger)
 		TLSConfig:         tlsConfig.Clone(),
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readProgressTimeout, // progressReader extends it.
+		ConnContext:       addConnectionToContext,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: writeProgressTimeout},

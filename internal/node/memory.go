@@ -16,6 +16,9 @@ const (
 // spareBufferPercent limits the buffers that part writers keep for the next, within the share that is not counted.
 const spareBufferPercent = 6
 
+// connectionPercent limits the client connections that have no admitted request, within the same share.
+const connectionPercent = 4
+
 // rpcLanePercent limits the requests of each RPC lane. Their handlers reserve the large ones from the pool.
 const (
 	rpcLanePercent  = 4

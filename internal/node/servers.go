@@ -72,9 +72,10 @@ func (n *node) createServers() (servers, error) {
 	n.registerAdministration(router)
 	n.registerInterfaces(router)
 	api.RegisterDescription(router)
-	httpServers := servers{n.listeners.http: api.NewServer(router, serverTLS, n.options.Logger)}
+	limiter := api.NewConnectionLimiter(n.getMemoryShare(connectionPercent))
+	httpServers := servers{limiter.WrapListener(n.listeners.http): api.NewServer(router, serverTLS, n.options.Logger)}
 	if n.listeners.grpc != nil {
-		listener := otlpapi.CoalesceWrites(n.listeners.grpc)
+		listener := limiter.WrapListener(otlpapi.CoalesceWrites(n.listeners.grpc))
 		httpServers[listener] = otlpapi.NewGRPCServer(router, serverTLS, n.options.Logger)
 	}
 	return httpServers, nil

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// connectionBytes is the memory of an idle connection: its goroutine and its buffers.
+	connectionBytes = 20 << 10
+	// headerCopyCount is the memory per byte of an unfinished header, whose buffer grows by copying.
+	headerCopyCount = 3
+	// maxPendingBytes bounds what a connection holds of requests without a handler: a header, or HTTP/2's window.
+	maxPendingBytes = 1 << 20
+	// largePendingBytes exceeds an ordinary header and a TLS handshake.
+	largePendingBytes = 16 << 10
+)
+
+// ConnectionLimiter bounds the memory of the connections that have no admitted request, and so no reservation. Above
+// its limit it closes the oldest, first those with large unfinished requests. It is safe for concurrent use.
+type ConnectionLimiter struct {
+	limitBytes int64
+
+	mutex                              sync.Mutex
+	sizeBytes                          int64
+	smallConnections, largeConnections list.List // Of *limitedConnection, oldest first.
+}
+
+// NewConnectionLimiter returns a limiter for all listeners of one process.
+func NewConnectionLimiter(limitBytes int64) *ConnectionLimiter {
+	return &ConnectionLimiter{limitBytes: limitBytes}
+}
+
+// WrapListener returns a listener for a server of NewServer.
+func (l *ConnectionLimiter) WrapListener(listener net.Listener) net.Listener {
+	return limitedListener{listener, l}
+}
+
+type limitedListener struct {
+	net.Listener
+	limiter *ConnectionLimiter
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	connection := &limitedConnection{Conn: socket, limiter: l.limiter}
+	connection.updateState(func() {})
+	return connection, nil
+}
+
+type limitedConnection struct {
+	net.Conn
+	limiter      *ConnectionLimiter
+	requestCount atomic.Int32 // Of the admitted requests. It changes under the limiter's mutex.
+
+	// The limiter's mutex guards these.
+	pendingBytes int64 // Read since the last admitted request.
+	isClosed     bool
+	countedBytes int64
+	queue        *list.List // Nil while the connection is not counted.
+	element      *list.Element
+}
+
+// updateState calls change, recounts the connection, and closes connections until the limit holds.
+func (c *limitedConnection) updateState(change func()) {
+	l := c.limiter
+	l.mutex.Lock()
+	change()
+	c.recountLocked()
+	var evictedConnections []net.Conn
+	for l.sizeBytes > l.limitBytes {
+		oldest := l.largeConnections.Front()
+		if oldest == nil {
+			oldest = l.smallConnections.Front()
+		}
+		evicted := oldest.Value.(*limitedConnection)
+		evicted.isClosed = true
+		evicted.recountLocked()
+		evictedConnections = append(evictedConnections, evicted.Conn)
+	}
+	l.mutex.Unlock()
+	for _, evicted := range evictedConnections {
+		go evicted.Close() // It can wait for unsent bytes. The connection's own goroutine then fails to read, and ends.
+	}
+}
+
+func (c *limitedConnection) recountLocked() {
+	queue, sizeBytes := &c.limiter.smallConnections, connectionBytes+headerCopyCount*c.pendingBytes
+	if c.isClosed || c.requestCount.Load() > 0 {
+		queue, sizeBytes = nil, 0
+	} else if c.pendingBytes > largePendingBytes {
+		queue = &c.limiter.largeConnections
+	}
+	c.limiter.sizeBytes += sizeBytes - c.countedBytes
+	c.countedBytes = sizeBytes
+	if queue == c.queue {
+		return
+	}
+	if c.queue != nil {
+		c.queue.Remove(c.element)
+	}
+	if c.queue = queue; queue != nil {
+		c.element = queue.PushBack(c)
+	}
+}
+
+func (c *limitedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if byteCount > 0 && c.requestCount.Load() == 0 {
+		c.updateState(func() { c.pendingBytes = min(c.pendingBytes+int64(byteCount), maxPendingBytes) })
+	}
+	return byteCount, err
+}
+
+func (c *limitedConnection) Close() error {
+	c.updateState(func() { c.isClosed = true })
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http end a response before it closes a connection with an unread request.
+func (c *limitedConnection) CloseWrite() error {
+	if socket, canClose := c.Conn.(interface{ CloseWrite() error }); canClose {
+		return socket.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+type connectionKey struct{}
+
+// addConnectionToContext is an http.Server.ConnContext.
+func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		connection = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// protectConnection exempts the connection of an admitted request from its ConnectionLimiter until release is called.
+func protectConnection(ctx context.Context) (release func()) {
+	connection, isLimited := ctx.Value(connectionKey{}).(*limitedConnection)
+	if !isLimited {
+		return func() {}
+	}
+	addRequests := func(count int32) {
+		connection.updateState(func() {
+			connection.requestCount.Add(count)
+			connection.pendingBytes = 0
+		})
+	}
+	addRequests(1)
+	return func() { addRequests(-1) }
+}

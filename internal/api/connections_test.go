@@ -1,0 +1,59 @@
+package api
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/test/bufconn"
+)
+
+func TestConnectionsWithoutARequestAreLimited(t *testing.T) {
+	const limitBytes, connectionCount = 4 << 20, 300
+	for _, headerBytes := range []int{0, 200_000} {
+		synctest.Test(t, func(t *testing.T) {
+			router, listener, unblock := NewRouter(Options{}), bufconn.Listen(1<<20), make(chan struct{})
+			router.Handle("GET /slow", ScopeRead, WriteError, func(http.ResponseWriter, *http.Request) error {
+				<-unblock
+				return nil
+			})
+			server := NewServer(router, nil, slog.Default())
+			go func() { _ = server.Serve(NewConnectionLimiter(limitBytes).WrapListener(listener)) }()
+			defer time.Sleep(time.Hour) // Lets the goroutines of closed connections exit.
+			defer server.Close()
+			send := func(text string) net.Conn {
+				connection, err := listener.Dial()
+				requireSuccess(t, err)
+				_, err = io.WriteString(connection, text)
+				requireSuccess(t, err)
+				synctest.Wait()
+				return connection
+			}
+			admitted := send("GET /slow HTTP/1.0\r\n\r\n")
+			var unfinished []net.Conn
+			for range connectionCount {
+				unfinished = append(unfinished, send("GET /slow HTTP/1.0\r\nBaggage: "+strings.Repeat("b", headerBytes)))
+			}
+			openCount := 0
+			for _, connection := range unfinished {
+				if _, err := io.WriteString(connection, "b"); err == nil {
+					openCount++
+				}
+			}
+			if openCount == 0 || openCount*(connectionBytes+headerBytes) > limitBytes {
+				t.Errorf("header_bytes=%d: open_count=%d with limit_bytes=%d", headerBytes, openCount, limitBytes)
+			}
+			close(unblock)
+			for _, connection := range []net.Conn{admitted, send("GET /slow HTTP/1.0\r\n\r\n")} {
+				if response, _ := io.ReadAll(connection); !strings.Contains(string(response), "200 OK") {
+					t.Errorf("header_bytes=%d: a complete request got response=%q", headerBytes, response)
+				}
+			}
+		})
+	}
+}
