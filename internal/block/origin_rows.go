@@ -8,37 +8,41 @@ import (
 
 // OriginRows is consecutive rows of a Records that have one origin. Its slices alias the Records.
 type OriginRows struct {
-	Origin  []byte // An encoded Origin.
-	Times   []int64
-	IsStale bool // The rows are staleness markers.
+	Origin []byte // An encoded Origin.
+	Times  []int64
+	// StaleSeries is the encoded series of a row that is a staleness marker. It is nil for other rows.
+	StaleSeries []byte
 }
 
 func (r *Records) getBytes(value int64) []byte { return r.Data[value>>32 : uint32(value)] }
 
-// OriginRows iterates over all rows. FieldOrigin must be the first value of each.
+// OriginRows iterates over all rows. FieldOrigin must be the first value of each, and FieldSeries must precede
+// FieldFlags.
 func (r *Records) OriginRows() iter.Seq[OriginRows] {
 	return func(yield func(OriginRows) bool) {
-		var origin int64
+		var origin, series int64
 		var firstRow uint32
-		yieldRows := func(endRow uint32, isStale bool) bool {
+		yieldRows := func(endRow uint32, staleSeries []byte) bool {
 			times := r.Times[firstRow:endRow]
 			firstRow = endRow
-			return len(times) == 0 || yield(OriginRows{r.getBytes(origin), times, isStale})
+			return len(times) == 0 || yield(OriginRows{r.getBytes(origin), times, staleSeries})
 		}
 		for _, current := range r.cells {
 			switch field := Field(current.column >> typeBits); {
 			case field == FieldOrigin && current.value != origin:
-				if !yieldRows(current.row, false) {
+				if !yieldRows(current.row, nil) {
 					return
 				}
 				origin = current.value
+			case field == FieldSeries:
+				series = current.value
 			case field == FieldFlags && r.Signal == model.Metrics && current.value&FlagNoRecordedValue != 0:
-				if !yieldRows(current.row, false) || !yieldRows(current.row+1, true) {
+				if !yieldRows(current.row, nil) || !yieldRows(current.row+1, r.getBytes(series)) {
 					return
 				}
 			}
 		}
-		yieldRows(uint32(len(r.Times)), false)
+		yieldRows(uint32(len(r.Times)), nil)
 	}
 }
 

@@ -120,6 +120,8 @@ type SealCommand struct {
 	Elapsed  time.Duration // Monotonic time since the same leader proposed the previous seal.
 	Shards   []ShardReport
 	Nodes    []NodeStatus
+	// Refusals names the batches of which a node has refused one since about the previous seal.
+	Refusals []RefusalKey `cbor:",omitempty"`
 	// LacksReports means that a shard can have acknowledged a spread batch beyond its cut.
 	LacksReports bool `cbor:",omitempty"`
 	// SpreadTenants have sent a spread batch since the previous seal.

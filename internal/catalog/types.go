@@ -76,6 +76,7 @@ type Epoch struct {
 	UnflushedTenants []TenantFilter `cbor:",omitempty"`
 	LeaseTime        time.Duration  // Reading of the lease clock at the seal.
 	Outage           Outage
+	Refusals         []Refusals `cbor:",omitempty"`
 	// ClusterVersion selects the query rules of every read under the epoch.
 	ClusterVersion model.ClusterVersion `cbor:"SemanticsVersion"`
 }

@@ -61,6 +61,7 @@ type Client struct {
 	pins            pinQueues
 	holds           holdTable
 	fence           reportFence
+	refusals        refusalSet
 	clock           model.ClusterClock
 	clockOffset     time.Duration // The error of the wall clock that a test simulates.
 	lease           atomic.Pointer[readLease]

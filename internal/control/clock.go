@@ -11,6 +11,29 @@ import (
 // Clock returns this node's estimate of the cluster time. It is known once IsRegistered is true.
 func (c *Client) Clock() *model.ClusterClock { return &c.clock }
 
+// minClockStepDuration is the time for which a node's clock must stay behind before that counts as a backward step.
+const minClockStepDuration = time.Second
+
+// advance returns the successor of h for a message that arrived at now. A delayed heartbeat, such as one that waited
+// through a pause of the leader, looks like a backward step of its sender's clock, but the next ones do not confirm it.
+func (h receivedHeartbeat) advance(message *heartbeat, now time.Time) receivedHeartbeat {
+	next := receivedHeartbeat{receivedAt: now, wallTime: message.WallTime, disk: message.Disk}
+	expectedTime := h.wallTime + int64(now.Sub(h.receivedAt))
+	if h.wallTime == 0 || time.Duration(expectedTime-message.WallTime) <= model.MaxClockOffset {
+		return next
+	}
+	next.behindSince = h.behindSince
+	if next.behindSince.IsZero() || now.Sub(h.receivedAt) > livenessTimeout {
+		next.behindSince = now
+	}
+	if now.Sub(next.behindSince) < minClockStepDuration {
+		next.wallTime = expectedTime
+	} else {
+		next.behindSince = time.Time{}
+	}
+	return next
+}
+
 // clockSample is the wall clocks of the nodes that are up, at one instant.
 type clockSample struct {
 	timesNanos   []int64

@@ -142,3 +142,24 @@ func TestWrongClocksOfAMinorityDoNotWinAPartition(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedHeartbeatDoesNotSetAClockBack(t *testing.T) {
+	const pause = 70 * time.Second
+	start, last := time.Now(), receivedHeartbeat{}
+	for _, step := range []struct {
+		name                              string
+		receivedAt, sentAt, expectedClock time.Duration
+	}{
+		{"before the pause", 0, 0, 0},
+		{"buffered during the pause", pause, time.Second, pause},
+		{"buffered later", pause + time.Millisecond, 9 * time.Second, pause + time.Millisecond},
+		{"after the pause", pause + 2*time.Second, pause + 2*time.Second, pause + 2*time.Second},
+		{"a backward step", pause + 3*time.Second, 3 * time.Second, pause + 3*time.Second},
+		{"its confirmation", pause + 4*time.Second, 4 * time.Second, 4 * time.Second},
+	} {
+		last = last.advance(&heartbeat{WallTime: start.Add(step.sentAt).UnixNano()}, start.Add(step.receivedAt))
+		if actual := time.Duration(last.wallTime - start.UnixNano()); actual != step.expectedClock {
+			t.Errorf("%s: clock=%s, expected %s", step.name, actual, step.expectedClock)
+		}
+	}
+}

@@ -40,6 +40,7 @@ type leader struct {
 	heartbeats map[model.NodeID]receivedHeartbeat
 	reports    map[model.ShardID]ShardReport // Received since the last seal.
 	fenced     fencedReports
+	refusals   refusalSet // Received since the last seal.
 	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
 	isSealedAsDown map[model.NodeID]bool
 	// committedSealTime is when the newest committed seal of this leader was built, at committedClusterTime.
@@ -50,7 +51,9 @@ type leader struct {
 type receivedHeartbeat struct {
 	receivedAt time.Time
 	wallTime   int64 // Zero before the first heartbeat.
-	disk       catalog.DiskUsage
+	// behindSince is the arrival of the first of the consecutive heartbeats whose wall time was ignored, or zero.
+	behindSince time.Time
+	disk        catalog.DiskUsage
 }
 
 func newLeader(replica *replica, stop context.CancelFunc) *leader {
@@ -129,9 +132,8 @@ func (l *leader) confirmIndex(ctx context.Context) (uint64, error) {
 func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.heartbeats[message.Node] = receivedHeartbeat{
-		receivedAt: time.Now(), wallTime: message.WallTime, disk: message.Disk,
-	}
+	l.heartbeats[message.Node] = l.heartbeats[message.Node].advance(&message, time.Now())
+	l.refusals.addKeys(message.Refusals...)
 	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
 			l.reports[report.Shard] = report
@@ -154,7 +156,8 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 	if !isDecided {
 		return nil
 	}
-	seal := &catalog.SealCommand{WallTime: clusterTime, Elapsed: now.Sub(l.sealedAt)}
+	seal := &catalog.SealCommand{WallTime: clusterTime, Elapsed: now.Sub(l.sealedAt), Refusals: l.refusals.listKeys()}
+	l.refusals.removeKeysBefore(now)
 	for _, report := range l.reports {
 		// The sender's estimate is ahead if the cluster time has just stepped back.
 		receiveTime := clusterTime - int64(now.Sub(l.heartbeats[report.Leader].receivedAt))

@@ -201,6 +201,7 @@ func (c *Client) saveMembership(addresses []string) error {
 func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime int64) heartbeat {
 	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
+	message.Refusals = c.refusals.listKeys()
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
 	}
@@ -238,6 +239,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 	if err != nil || time.Since(now) > livenessTimeout { // A pause of this process has outdated the response.
 		return
 	}
+	c.refusals.removeKeysBefore(now.Add(-livenessTimeout)) // A leader can fail before it seals them.
 	c.renewLease(grant, now)
 	if grant.ClusterTime != 0 {
 		c.clock.SetTime(grant.ClusterTime)

@@ -51,6 +51,7 @@ type heartbeat struct {
 	WallTime int64 // Unix nanoseconds.
 	Disk     catalog.DiskUsage
 	Shards   []ShardReport
+	Refusals []catalog.RefusalKey `cbor:",omitempty"`
 	// See reportFence.
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`

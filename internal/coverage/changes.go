@@ -52,7 +52,7 @@ func (d *declaration) read(reader *wire.Reader) {
 }
 
 // changeLog has the encoded changes of one shard and tenant, by partition and in log order: the streams of a table,
-// followed by the entries after it. The changes of a log range are therefore a slice.
+// followed by the entries after it. The changes of a log range are therefore a slice, and its updates.
 type changeLog struct {
 	tenant                string
 	tableIndex, lastIndex uint64 // A range can end at any index between them.
@@ -60,7 +60,8 @@ type changeLog struct {
 	sources               map[string]*declaringSource
 	changes               [shard.PartitionCount][]byte
 	offsets               []changeOffset
-	tableBytes            int64 // The size before the first entry.
+	updates               []declarationUpdate // Of the entries after the table. A range encodes only the last of each stream.
+	tableBytes            int64               // The size before the first entry.
 }
 
 // changeOffset is the length of each partition's changes through a log index.
@@ -69,10 +70,19 @@ type changeOffset struct {
 	ends  [shard.PartitionCount]uint32
 }
 
+// declarationUpdate is the state of a stream with declared watermarks after the batch at a log index.
+type declarationUpdate struct {
+	index    uint64
+	source   *declaringSource
+	position int // Of the stream in source.streams.
+	state    declaration
+}
+
 // declaringSource is a source of which some stream declares watermarks.
 type declaringSource struct {
-	streams  source
-	services []shard.ServiceProgress // Of those streams.
+	streams    source
+	services   []shard.ServiceProgress    // Of those streams.
+	partitions [shard.PartitionCount]bool // Of those services.
 }
 
 func newChangeLog(tenant string, table *shard.Table) *changeLog {
@@ -135,7 +145,7 @@ func (l *changeLog) addToSource(stream *shard.Stream) *declaringSource {
 	case owner == nil && !stream.IsDeclared:
 		return nil
 	case owner == nil:
-		owner = &declaringSource{make(source, 0, model.SignalCount), slices.Clone(stream.Services)}
+		owner = &declaringSource{streams: make(source, 0, model.SignalCount), services: slices.Clone(stream.Services)}
 		l.sources[stream.Key.Source] = owner
 	case stream.IsDeclared:
 		for _, service := range stream.Services {
@@ -155,7 +165,12 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 		l.appendOrigins(stream.Key.Signal, run)
 	}
 	if stream.IsDeclared {
-		l.appendDeclarations(owner, stream)
+		state := owner.streams.getDeclaration(stream)
+		for _, service := range owner.services {
+			partition := shard.GetPartition(service.Name)
+			l.changes[partition] = appendDeclaration(l.changes[partition], stream, state, service)
+			owner.partitions[partition] = true
+		}
 	}
 	if stream.ClosedDelivery == 0 {
 		return
@@ -174,14 +189,30 @@ func (l *changeLog) appendOrigins(signal model.Signal, run progress.Run) {
 	}
 }
 
-func (l *changeLog) appendDeclarations(owner *declaringSource, stream *shard.Stream) {
-	state := owner.streams.getDeclaration(stream)
-	for _, service := range owner.services {
-		state.firstTime, state.carriesService = service.FirstTime, stream.FindService(service.Name) != nil
-		changes := &l.changes[shard.GetPartition(service.Name)]
-		*changes = wire.AppendBytes(append(*changes, changeDeclaration), service.Name)
-		*changes = state.appendEncoded(wire.AppendBytes(*changes, stream.Key.Source))
+func appendDeclaration(changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress) []byte {
+	state.firstTime, state.carriesService = service.FirstTime, stream.FindService(service.Name) != nil
+	changes = wire.AppendBytes(append(changes, changeDeclaration), service.Name)
+	return state.appendEncoded(wire.AppendBytes(changes, stream.Key.Source))
+}
+
+// appendUpdates appends to changes the declarations of a partition, for each stream that has a batch in logRange.
+func (l *changeLog) appendUpdates(changes []byte, partition int, logRange model.LogRange) []byte {
+	countThrough := func(index uint64) int {
+		return sort.Search(len(l.updates), func(position int) bool { return l.updates[position].index > index })
 	}
+	isAppended := map[uint64]bool{} // By firstIndex.
+	for _, update := range slices.Backward(l.updates[countThrough(logRange.After):countThrough(logRange.Through)]) {
+		if !update.source.partitions[partition] || isAppended[update.state.firstIndex] {
+			continue
+		}
+		isAppended[update.state.firstIndex] = true
+		for _, service := range update.source.services {
+			if shard.GetPartition(service.Name) == partition {
+				changes = appendDeclaration(changes, update.source.streams[update.position], update.state, service)
+			}
+		}
+	}
+	return changes
 }
 
 func (l *changeLog) appendOffset(index uint64) {
@@ -256,7 +287,8 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return true
 	}
 	owner.streams[index] = stream.Advance(header)
-	l.appendDeclarations(owner, owner.streams[index])
+	state := owner.streams.getDeclaration(owner.streams[index])
+	l.updates = append(l.updates, declarationUpdate{header.Index, owner, index, state})
 	return true
 }
 
@@ -272,12 +304,14 @@ func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
 		}
 		return l.offsets[count-1].ends[partition]
 	}
-	return l.changes[partition][findEnd(logRange.After):findEnd(logRange.Through)]
+	changes := l.changes[partition][findEnd(logRange.After):findEnd(logRange.Through)]
+	return l.appendUpdates(slices.Clip(changes), partition, logRange)
 }
 
 func (l *changeLog) getSizeBytes() int64 {
-	const fixedBytes, bytesPerSource, bytesPerOffset = 4 << 10, 700, 40
-	sizeBytes := fixedBytes + len(l.sources)*bytesPerSource + cap(l.offsets)*bytesPerOffset
+	const fixedBytes, bytesPerSource, bytesPerOffset, bytesPerUpdate = 4 << 10, 700, 40, 64
+	sizeBytes := fixedBytes + len(l.sources)*bytesPerSource + cap(l.offsets)*bytesPerOffset +
+		cap(l.updates)*bytesPerUpdate
 	for _, changes := range l.changes {
 		sizeBytes += cap(changes)
 	}

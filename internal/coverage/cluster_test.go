@@ -31,7 +31,9 @@ func newTestCluster(t testing.TB, nodeCount int, logs []shard.History) *testClus
 	t.Helper()
 	c := &testCluster{t: t, state: catalog.NewState(), logs: logs}
 	c.apply(
-		catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}}},
+		catalog.Command{Initialize: &catalog.InitializeCommand{
+			Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}, ClusterVersion: model.MaxClusterVersion,
+		}},
 	)
 	for index := range nodeCount {
 		listener := porttest.Listen(t)
@@ -68,11 +70,23 @@ func (c *testCluster) apply(command catalog.Command) {
 	}
 }
 
-// sealEpoch returns a snapshot of the batches that were received up to wallTime.
+// sealEpoch returns a snapshot of the batches that were received up to wallTime. It first seals the epochs without which
+// the time since the previous one would be an outage.
 func (c *testCluster) sealEpoch(wallTime int64, silentShards ...model.ShardID) catalog.Snapshot {
-	command := catalog.SealCommand{WallTime: wallTime, Elapsed: time.Duration(wallTime-getTime(0)) + getTick(0).Sub(0)}
-	if previous := c.state.GetNewestEpoch(); previous != nil {
-		command.Elapsed -= previous.LeaseTime
+	const interval = int64(10 * time.Second)
+	for previous := c.state.GetNewestEpoch(); previous != nil && previous.SealedAt+interval < wallTime; {
+		previous = c.commitSeal(catalog.SealCommand{WallTime: previous.SealedAt + interval}, silentShards...).Epoch
+	}
+	return c.commitSeal(catalog.SealCommand{WallTime: wallTime}, silentShards...)
+}
+
+// commitSeal adds the reports to command. If its Elapsed is zero, the lease clock advances as much as the wall time.
+func (c *testCluster) commitSeal(command catalog.SealCommand, silentShards ...model.ShardID) catalog.Snapshot {
+	wallTime := command.WallTime
+	if previous := c.state.GetNewestEpoch(); previous == nil {
+		command.Elapsed = time.Duration(wallTime-getTime(0)) + getTick(0).Sub(0)
+	} else if command.Elapsed == 0 {
+		command.Elapsed = time.Duration(wallTime - previous.SealedAt)
 	}
 	for index, log := range c.logs {
 		if slices.Contains(silentShards, model.ShardID(index)) {

@@ -23,7 +23,7 @@ const (
 	StatusCovered Status = iota
 	// StatusNotYetDue means that every origin is on time, but records of the window can still arrive.
 	StatusNotYetDue
-	// StatusSilent means that an origin has stopped delivering, without evidence that it has ended.
+	// StatusSilent means that the host of an origin has stopped delivering, without evidence that it has ended.
 	StatusSilent
 	// StatusLagging means that an origin is overdue or delivers old records, or that a shard has not reported.
 	StatusLagging

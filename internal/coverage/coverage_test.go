@@ -128,12 +128,14 @@ func listOrigins(t *testing.T, service *Service) OriginPage {
 
 func TestRequestForAllServicesOmitsOnlyTimelySignals(t *testing.T) {
 	const serviceCount = 600
-	senders := []sender{{host: "stalled", service: "service-0", first: 1600, last: 1800, interval: 20}}
+	senders := []sender{{host: "stalled", service: "service-0", signal: model.Logs, first: 1600, last: 1800, interval: 20}}
 	var services []string
 	for index := range serviceCount {
 		services = append(services, fmt.Sprint("service-", index))
 		senders = append(senders,
-			sender{host: "host", service: services[index], first: 1800 + index%20, last: 2010, interval: 20})
+			sender{
+				host: "host", service: services[index], signal: model.Logs, first: 1800 + index%20, last: 2010, interval: 20,
+			})
 	}
 	cluster := newSenderCluster(t, senders)
 	snapshot := cluster.sealEpoch(getTime(2010))

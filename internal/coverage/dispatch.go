@@ -46,7 +46,7 @@ type epochState struct {
 	Tenant string            `cbor:"1,keyasint"`
 	Number model.EpochNumber `cbor:"2,keyasint"`
 	Cuts   []uint64          `cbor:"3,keyasint"`
-	Clock  clock             `cbor:"4,keyasint"`
+	Clock  epochClock        `cbor:"4,keyasint"`
 }
 
 // selection is some services of one partition, or all if it names none.
@@ -78,7 +78,7 @@ func callPartitions[Parameters any](
 			return len(partitionSelection.Services) == 0
 		})
 	}
-	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot.Epoch)}
+	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot)}
 	getShard := func(partitionSelection selection) model.ShardID {
 		return shard.LocatePartition(epoch.Tenant, partitionSelection.Partition, len(epoch.Cuts))
 	}

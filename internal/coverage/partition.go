@@ -30,7 +30,7 @@ type partitionKey struct {
 type partitionView struct {
 	epoch    model.EpochNumber
 	cuts     []uint64
-	clock    clock
+	clock    epochClock
 	services []serviceView
 	indexes  sharedMap[string, int] // Into services, by name.
 	closures sharedMap[progress.Sender, progress.Tick]

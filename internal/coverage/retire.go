@@ -2,8 +2,10 @@ package coverage
 
 import (
 	"context"
+	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -35,6 +37,9 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 	}
 	tick := progress.ToTick(snapshot.Epoch.LeaseTime)
 	command := shard.Command{Tenant: tenant, RetiredSource: name}
+	if state := s.options.Catalog.State(); state.GetClusterVersion() >= model.Version040 {
+		command.RetiredDelivery = max(progress.ToTick(state.GetLeaseTime()), 1)
+	}
 	for _, origin := range page.Origins {
 		if origin.WatermarkKind == getWatermarkKind(true) {
 			continue
@@ -55,11 +60,20 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 	if err != nil {
 		return client.Retirement{}, err
 	}
-	return client.Retirement{
-			StreamCount: len(streams),
-			OriginCount: len(page.Origins),
-		}, s.options.Catalog.WaitForCommits(
-			ctx,
-			[]model.LogPosition{position},
-		)
+	retirement := client.Retirement{StreamCount: len(streams), OriginCount: len(page.Origins)}
+	return retirement, s.waitUntilVisible(ctx, tenant, position)
+}
+
+// waitUntilVisible returns once the new snapshots of tenant, whose epoch can be held, include position.
+func (s *Service) waitUntilVisible(ctx context.Context, tenant string, position model.LogPosition) error {
+	const timeout, pollInterval = 10 * time.Second, 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for s.options.Catalog.State().GetVisibleEpoch(tenant).Cuts[position.Shard] < position.Index {
+		if admission.Sleep(ctx, pollInterval) != nil {
+			return model.Errorf(model.CodeUnavailable, "the retirement is stored, but new snapshots of tenant=%q "+
+				"lack it after timeout=%s, because a shard has not reported", tenant, timeout)
+		}
+	}
+	return s.options.Catalog.WaitForCommits(ctx, []model.LogPosition{position})
 }

@@ -2,10 +2,8 @@ package coverage
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -17,9 +15,8 @@ const (
 	ReorderBound = 50 * time.Second
 	// continuousLatenessBound replaces LatenessBound for metrics, and for other origins that have never paused.
 	continuousLatenessBound = 15 * time.Minute
-	// minRecordingAge is the age of a new service's oldest record from which its backfill counts as the replay of a
-	// recording, which is in order. An OpenTelemetry Collector drops a request after retrying it for that long.
-	minRecordingAge = 5 * time.Minute
+	// maxRetryAge is the time for which an OpenTelemetry Collector retries a request before it drops it.
+	maxRetryAge = 5 * time.Minute
 	// maxPipelineDelay is the age of arriving records above which an origin lags. Tail sampling holds spans for 30 s.
 	maxPipelineDelay = 35 * time.Second
 	// maxWatermarkAge is the age of a watermark above which its stream lags. An agent holds its watermark back by
@@ -27,36 +24,7 @@ const (
 	maxWatermarkAge = LatenessBound + ReorderBound + shard.MaxTimelyDelay
 	// maxTickSkew bounds the difference between the delivery times that two nodes assign at one moment.
 	maxTickSkew = 2 * time.Second
-	// maxReportAge is the age of a shard's last report above which the shard is cut off.
-	maxReportAge = 5 * time.Second
 )
-
-// clock is the moment up to which an epoch has every batch of every shard. Later batches never count as progress,
-// because earlier ones of the same sender can be missing from another shard.
-type clock struct {
-	Time int64         `cbor:"1,keyasint"`
-	Tick progress.Tick `cbor:"2,keyasint"`
-	// OutageTick replaces Tick for the origins without declarations. It stays at the start of a shard's outage until
-	// their senders have retried the batches that the shard refused.
-	OutageTick progress.Tick `cbor:"3,keyasint"`
-	IsStalled  bool          `cbor:"4,keyasint,omitempty"` // A shard is cut off, or has just been.
-}
-
-func newClock(epoch *catalog.Epoch) clock { return newClockAt(epoch, slices.Min(epoch.ReportedAt)) }
-
-func newClockAt(epoch *catalog.Epoch, reportedAt int64) clock {
-	age := time.Duration(max(epoch.SealedAt-reportedAt, 0))
-	tick := progress.ToTick(epoch.LeaseTime - age)
-	now := clock{Time: epoch.SealedAt - int64(age), Tick: tick, OutageTick: tick, IsStalled: age > maxReportAge}
-	if epoch.IsRecovering() {
-		now.OutageTick, now.IsStalled = min(tick, progress.ToTick(epoch.Outage.Start)), true
-	}
-	return now
-}
-
-func (c clock) getAge(timeNanos int64) time.Duration { return time.Duration(c.Time - timeNanos) }
-
-func (c clock) getWallTime(tick progress.Tick) int64 { return c.Time - int64(c.Tick.Sub(tick)) }
 
 // judgement is the effect of one origin on any window. Times are Unix nanoseconds.
 type judgement struct {
@@ -69,6 +37,8 @@ type judgement struct {
 	isDeclared bool
 	isIdle     bool // The absence of records means that it has none, if its host is live.
 	isQuiet    bool // It has had no delivery for longer than is timely.
+	// isHostActive means that the host of a silent origin still delivers, so that the origin has not stopped with it.
+	isHostActive bool
 	// isOrderAssumed means that coveredTime holds only if its backfill was sent in order.
 	isOrderAssumed bool
 }
@@ -83,7 +53,7 @@ const (
 	stateCurrent
 	stateIdle
 	stateRetired
-	stateUnlisted // A new instance has not sent this signal yet, or a declaring source has taken the origin over.
+	stateUnlisted // Its instance has not sent this signal yet, or a declaring source has taken the origin over.
 )
 
 // getDeliveredTime returns the time before which the absence of a record of the origin is evidence.
@@ -93,9 +63,12 @@ func (j *judgement) getDeliveredTime() int64 {
 		return max(j.newestTime, j.coveredTime, j.dueTime)
 	case stateLagging, stateSilent:
 		return max(j.newestTime, j.coveredTime)
-	default:
-		return math.MaxInt64
+	case stateUnlisted:
+		if j.isDeclared {
+			return j.coveredTime
+		}
 	}
+	return math.MaxInt64
 }
 
 func (j *judgement) retire() {
@@ -112,8 +85,8 @@ func (j *judgement) end(quietTime time.Duration) {
 }
 
 // judgeDeclaration trusts the watermark, and waits for the stream until it ends.
-func (c clock) judgeDeclaration(d *declaration) judgement {
-	quietTime, age := c.Tick.Sub(d.delivery), c.getAge(d.watermark)
+func (c *epochClock) judgeDeclaration(d *declaration) judgement {
+	quietTime, age := c.Reported.Tick.Sub(d.delivery), c.Reported.getAge(d.watermark)
 	j := judgement{
 		coveredTime: d.watermark, newestTime: d.watermark,
 		state: stateCurrent, isDeclared: true, isQuiet: quietTime > shard.MaxTimelyDelay,
@@ -122,7 +95,7 @@ func (c clock) judgeDeclaration(d *declaration) judgement {
 	case d.isClosed:
 		j.retire()
 	case d.isSuperseded && j.isQuiet:
-		j.end(quietTime)
+		j.end(c.Silence[d.signal].Tick.Sub(d.delivery))
 	case age <= shard.MaxTimelyDelay:
 	case quietTime >= LatenessBound:
 		j.state = stateSilent
@@ -139,6 +112,9 @@ func isBackfill(origin *progress.Progress) bool {
 
 // getQuietTime returns the time since the origin was last known to run. A backfill does not show that it still does.
 func (c clock) getQuietTime(origin *progress.Progress) time.Duration {
+	if origin.LastDelivery == 0 { // Releases before 0.3.0 stored no delivery times.
+		return c.getAge(origin.NewestTime)
+	}
 	quietTime := c.Tick.Sub(origin.LastDelivery)
 	if isBackfill(origin) {
 		initialAge := time.Duration(origin.GetFirstReceiveTime() - origin.NewestTime)
@@ -152,7 +128,22 @@ func (c clock) getFirstArrivalTime(origin *progress.Progress) int64 {
 	return min(origin.GetFirstReceiveTime(), c.getWallTime(origin.FirstDelivery))
 }
 
-// isRecording reports whether service has only backfills, of which one starts minRecordingAge before its arrival.
+// getSettledTime returns a time before which no request of origin can still be in backoff, or zero. That is the newest
+// record time that it had delivered ReorderBound ago.
+func (c clock) getSettledTime(origin *progress.Progress) int64 {
+	tick := c.Tick - progress.ToTick(ReorderBound)
+	knownTick := max(tick, origin.GetOldestKnownTick())
+	newestTime := origin.GetNewestTimeBefore(knownTick)
+	if newestTime == 0 || origin.FirstDelivery >= tick {
+		return 0
+	}
+	if knownTick > c.Tick { // It can have sent a backlog since c stopped.
+		newestTime -= int64(maxRetryAge)
+	}
+	return newestTime - int64(knownTick.Sub(tick))
+}
+
+// isRecording reports whether service has only backfills, of which one starts maxRetryAge before its arrival.
 // Any other backfill is the backlog of a sender whose first deliveries failed, and whose retries are out of order.
 func (c clock) isRecording(service *serviceView) bool {
 	hasOldRecord := false
@@ -163,7 +154,7 @@ func (c clock) isRecording(service *serviceView) bool {
 				return false
 			}
 			hasOldRecord = hasOldRecord ||
-				(!origin.IsZero() && c.getFirstArrivalTime(origin)-origin.GetFirstTime() >= int64(minRecordingAge))
+				(!origin.IsZero() && c.getFirstArrivalTime(origin)-origin.GetFirstTime() >= int64(maxRetryAge))
 		}
 	}
 	return hasOldRecord
@@ -175,12 +166,15 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 	j := judgement{
 		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime, state: stateCurrent,
 	}
-	settledTime := origin.GetNewestTimeBefore(c.OutageTick - progress.ToTick(ReorderBound))
+	settledTime := c.getSettledTime(origin)
 	j.coveredTime = max(j.coveredTime, settledTime)
 	isAwaitingRetries := !isRecording && settledTime == 0 && origin.GetFirstTime() < backfillTime
-	if isAwaitingRetries {
+	switch {
+	case isAwaitingRetries:
 		j.coveredTime -= int64(LatenessBound) // The requests in backoff are the oldest of the backlog.
-	} else if isRecording && j.coveredTime < backfillTime && (!c.IsStalled || origin.LastDelivery < c.OutageTick) {
+	case !isRecording && settledTime == 0: // Its first delivery can have overtaken a request too.
+		j.coveredTime = min(j.coveredTime, origin.GetFirstTime()-int64(ReorderBound))
+	case isRecording && j.coveredTime < backfillTime && (!c.IsStalled || origin.LastDelivery < c.Tick):
 		j.coveredTime = max(j.coveredTime, min(origin.FindGap(LatenessBound), backfillTime))
 		j.isOrderAssumed = true
 	}
@@ -203,7 +197,7 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 	j.isQuiet = quietTime > shard.MaxTimelyDelay
 	switch {
 	case isAwaitingRetries:
-	case signal == model.Metrics || maxPause <= LatenessBound:
+	case signal == model.Metrics || origin.IsContinuous(origin.NewestTime):
 		j.isIdle = quietTime >= continuousLatenessBound
 	case quietTime >= LatenessBound:
 		j.isIdle = true
@@ -214,7 +208,7 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 		maxPause = min(maxPause, max(origin.GetMaxPauseAtRecentRate(), interval))
 	}
 	// A sparse origin needs no other signal of its host while it keeps its own cadence.
-	isSparse := signal != model.Metrics && j.isIdle && !isDelayed && !c.IsStalled &&
+	isSparse := signal != model.Metrics && j.isIdle && !isDelayed &&
 		quietTime < interval+LatenessBound && interval > shard.MaxTimelyDelay
 	if isSparse {
 		// c.Time or origin.NewestTime can come from a wrong clock.

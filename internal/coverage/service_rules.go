@@ -61,41 +61,51 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 			}
 		}
 	}
-	c, result := v.clock, &buffers.judgements
+	c, result := &v.clock, &buffers.judgements
 	for signal := range result {
 		result[signal] = slices.Grow(result[signal][:0], capacity) // The pointers to its elements stay valid.
 	}
 	buffers.signals, buffers.instances = signals, buffers.instances[:0]
-	isRecording := c.isRecording(service)
+	isRecording := c.Reported.isRecording(service)
 	for _, member := range service.instances {
 		buffers.instances = append(buffers.instances, v.judgeInstance(member, isRecording, buffers))
 	}
 	judgedInstances := buffers.instances
 	c.applyHosts(buffers)
 	applySuccessors(judgedInstances)
-	for _, member := range judgedInstances {
-		if !member.isOpen || c.getAge(member.firstTime) >= LatenessBound {
-			continue
-		}
-		for _, signal := range model.Signals {
-			if (signals &^ member.signals).contains(signal) {
-				result[signal] = append(result[signal], judgement{
-					instance:    member.instance,
-					coveredTime: member.firstTime, newestTime: member.firstTime, state: stateUnlisted,
-				})
-			}
-		}
+	for index := range judgedInstances {
+		c.awaitUnsentSignals(&judgedInstances[index], buffers)
 	}
 	for _, signal := range model.Signals {
-		if (signals | service.forgottenSignals).contains(signal) {
+		if (signals | service.forgottenSignals).contains(signal) || len(result[signal]) > 0 {
 			visit(signal, result[signal])
+		}
+	}
+}
+
+// awaitUnsentSignals treats each signal that member has never sent, but may send, as an origin that pauses. Those are
+// the signals of its service, and logs, because a process can log nothing but errors. A source that declares watermarks
+// names its signals by its streams, so logs are not assumed of it.
+func (c *epochClock) awaitUnsentSignals(member *judgedInstance, buffers *judgementBuffers) {
+	signals := buffers.signals
+	if slices.ContainsFunc(member.judgements[:], func(j *judgement) bool { return j != nil && j.state < stateRetired }) {
+		signals |= 1 << model.Logs
+	} else if !member.isOpen {
+		return
+	}
+	for _, signal := range model.Signals {
+		if (signals &^ member.signals).contains(signal) {
+			coveredTime := c.Silence[signal].Time - int64(LatenessBound)
+			buffers.judgements[signal] = append(buffers.judgements[signal], judgement{
+				instance: member.instance, coveredTime: coveredTime, newestTime: coveredTime, state: stateUnlisted,
+			})
 		}
 	}
 }
 
 // judgeInstance appends a judgement for each origin of member to buffers.
 func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffers *judgementBuffers) judgedInstance {
-	c, result := v.clock, &buffers.judgements
+	c, result := &v.clock, &buffers.judgements
 	instanceJudgement := judgedInstance{instance: member, firstTime: math.MaxInt64, quietTime: math.MaxInt64}
 	add := func(signal model.Signal, j judgement, firstTime int64) *judgement {
 		instanceJudgement.signals |= 1 << signal
@@ -106,19 +116,26 @@ func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffer
 		result[signal] = append(result[signal], j)
 		return &result[signal][len(result[signal])-1]
 	}
+	isDeclaring := slices.ContainsFunc(member.declarations, c.isActive)
 	for index := range member.declarations {
 		streamDeclaration := &member.declarations[index]
-		j := c.judgeDeclaration(streamDeclaration)
+		j, signal := c.judgeDeclaration(streamDeclaration), streamDeclaration.signal
+		j.isHostActive = isDeclaring
+		if !buffers.signals.contains(signal) && j.state == stateCurrent {
+			j.state = stateUnlisted
+		}
 		// A source has not ended with its old session, or with a stream that never had the service.
-		if buffers.signals.contains(streamDeclaration.signal) &&
+		if (buffers.signals.contains(signal) || signal == model.Logs) &&
 			(j.state != stateRetired || (streamDeclaration.carriesService && !streamDeclaration.isSuperseded)) {
-			add(streamDeclaration.signal, j, streamDeclaration.firstTime)
+			add(signal, j, streamDeclaration.firstTime)
 		}
 	}
 	isLive := instanceJudgement.isOpen
 	for signal := range member.origins {
 		if origin := &member.origins[signal]; !origin.IsZero() {
-			isLive = isLive || (!origin.IsClosed && !v.isSenderClosed(origin) && c.getQuietTime(origin) < LatenessBound)
+			quietTime := c.Silence[signal].getQuietTime(origin)
+			instanceJudgement.quietTime = min(instanceJudgement.quietTime, quietTime)
+			isLive = isLive || (!origin.IsClosed && !v.isSenderClosed(origin) && quietTime < LatenessBound)
 		}
 	}
 	for index := range member.origins {
@@ -126,14 +143,18 @@ func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffer
 		if origin.IsZero() {
 			continue
 		}
-		j := c.judgeOrigin(signal, origin, isRecording)
+		j := c.Silence[signal].judgeOrigin(signal, origin, isRecording)
 		if !isLive && v.isSenderClosed(origin) {
 			j.retire()
 		}
 		instanceJudgement.judgements[signal] = add(signal, j, origin.GetFirstTime())
-		instanceJudgement.quietTime = min(instanceJudgement.quietTime, c.getQuietTime(origin))
 	}
 	return instanceJudgement
+}
+
+// isActive reports whether the stream of d is open, and has had a batch within LatenessBound.
+func (c *epochClock) isActive(d declaration) bool {
+	return !d.isClosed && c.Silence[d.signal].Tick.Sub(d.delivery) < LatenessBound
 }
 
 // isSenderClosed reports whether the only sender of origin has closed its stream since the last delivery.
@@ -150,7 +171,8 @@ type hostState struct {
 	coveredTime int64 // The highest of any origin, without retirement.
 	newestTime  int64 // Of any origin that does not end with staleness markers.
 	staleTime   int64 // Of any origin that does.
-	isLive      bool
+	isLive      bool  // One of its origins is not silent and has not ended.
+	isActive    bool  // It has had a delivery within LatenessBound.
 	isDeclaring bool
 }
 
@@ -165,14 +187,17 @@ func (h *hostState) add(j *judgement, isStale bool) {
 }
 
 // dependsOnHost reports whether an origin of the instance is not current, or has paused.
-func (c clock) dependsOnHost(member *judgedInstance) bool {
-	return slices.ContainsFunc(member.judgements[:], func(j *judgement) bool {
-		return j != nil && (j.state != stateCurrent || (j.isIdle && c.getAge(j.coveredTime) >= LatenessBound))
-	})
+func (c *epochClock) dependsOnHost(member *judgedInstance) bool {
+	for signal, j := range member.judgements {
+		if j != nil && (j.state != stateCurrent || j.isIdle && c.Silence[signal].getAge(j.coveredTime) >= LatenessBound) {
+			return true
+		}
+	}
+	return false
 }
 
 // applyHosts lets an idle origin follow its host, and end with it.
-func (c clock) applyHosts(buffers *judgementBuffers) {
+func (c *epochClock) applyHosts(buffers *judgementBuffers) {
 	judgedInstances, hosts := buffers.instances, buffers.hosts
 	for index := range judgedInstances {
 		if member := &judgedInstances[index]; c.dependsOnHost(member) {
@@ -188,6 +213,8 @@ func (c clock) applyHosts(buffers *judgementBuffers) {
 		if member.host == nil {
 			continue
 		}
+		member.host.isActive = member.host.isActive || member.quietTime < LatenessBound ||
+			slices.ContainsFunc(member.declarations, c.isActive)
 		for index := range member.declarations {
 			member.host.isDeclaring = true
 			member.host.add(new(c.judgeDeclaration(&member.declarations[index])), false)
@@ -206,7 +233,7 @@ func (c clock) applyHosts(buffers *judgementBuffers) {
 	}
 }
 
-func (c clock) applyHost(member *judgedInstance, host *hostState) {
+func (c *epochClock) applyHost(member *judgedInstance, host *hostState) {
 	if host.staleTime > host.newestTime {
 		member.end()
 		return
@@ -215,15 +242,16 @@ func (c clock) applyHost(member *judgedInstance, host *hostState) {
 		if j == nil {
 			continue
 		}
-		origin := &member.origins[signal]
+		origin, now := &member.origins[signal], c.Silence[signal]
+		j.isHostActive = host.isActive
 		if origin.IsClosed && host.isDeclaring {
-			j.state = stateUnlisted
+			j.state, j.isDeclared = stateUnlisted, true
 		}
 		if j.state >= stateRetired || !j.isIdle {
 			continue
 		}
-		j.coveredTime = max(j.coveredTime, min(host.coveredTime, c.Time-int64(LatenessBound)))
-		if host.isLive && c.getQuietTime(origin) >= LatenessBound {
+		j.coveredTime = max(j.coveredTime, min(host.coveredTime, now.Time-int64(LatenessBound)))
+		if host.isLive && now.getQuietTime(origin) >= LatenessBound {
 			j.state = stateIdle
 		}
 	}

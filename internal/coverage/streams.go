@@ -90,7 +90,7 @@ func (s *Stream) GetKey() model.StreamKey {
 }
 
 func (f *Filter) selectStreams(table *shard.Table, snapshot catalog.Snapshot, reportedAt int64) (page []Stream) {
-	shardClock, commonClock := newClockAt(snapshot.Epoch, reportedAt), newClock(snapshot.Epoch)
+	shardClock, commonClock := newClockAt(snapshot, reportedAt), newClock(snapshot).Reported
 	var selectedStreams []*shard.Stream
 	for key, stream := range table.Streams {
 		if key.Tenant == snapshot.Tenant && (f.Source == "" || key.Source == f.Source) {
@@ -104,7 +104,7 @@ func (f *Filter) selectStreams(table *shard.Table, snapshot catalog.Snapshot, re
 				continue
 			}
 			description := describeStream(stream)
-			description.State = streams.judgeStream(stream, shardClock, snapshot.Epoch.SealedAt)
+			description.State = streams.judgeStream(stream, &shardClock, snapshot.Epoch.SealedAt)
 			if stream.IsShared &&
 				description.Watermark != nil { // Another shard can lack earlier batches of its senders.
 				*description.Watermark = min(*description.Watermark, model.Time(commonClock.Time))
@@ -137,7 +137,7 @@ func describeStream(stream *shard.Stream) Stream {
 }
 
 // judgeStream measures silence only up to now, the shard's last report, because later batches can exist unreported.
-func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) State {
+func (s source) judgeStream(stream *shard.Stream, now *epochClock, sealedAt int64) State {
 	streamDeclaration := s.getDeclaration(stream)
 	state := now.judgeDeclaration(&streamDeclaration).state
 	if !stream.IsDeclared && state != stateRetired && state != stateEnding {
@@ -149,14 +149,14 @@ func (s source) judgeStream(stream *shard.Stream, now clock, sealedAt int64) Sta
 		}
 		// This FirstDelivery keeps joinedProgress from counting as a backfill.
 		joinedProgress.IsClosed, joinedProgress.IsStale, joinedProgress.FirstDelivery = false, false, math.MinInt32
-		state = now.judgeOrigin(stream.Key.Signal, &joinedProgress, true).state
+		state = now.Reported.judgeOrigin(stream.Key.Signal, &joinedProgress, true).state
 	}
 	switch {
 	case state == stateRetired || state == stateEnding:
 		return StateClosed
 	case state == stateSilent:
 		return StateStale
-	case state == stateLagging || sealedAt-now.Time > int64(shard.MaxTimelyDelay):
+	case state == stateLagging || sealedAt-now.Reported.Time > int64(shard.MaxTimelyDelay):
 		return StateLagging
 	default:
 		return StateCurrent

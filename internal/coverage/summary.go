@@ -36,8 +36,12 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 	result.once.Do(func() {
 		result.signals = make([]signalSummary, 0, model.SignalCount)
 		v.judgeService(service, func(signal model.Signal, judgements []judgement) {
+			maxTime := v.clock.Reported.Time
+			if slices.ContainsFunc(judgements, func(j judgement) bool { return !j.isDeclared }) {
+				maxTime = v.clock.Silence[signal].Time
+			}
 			summary := signalSummary{
-				service: service.name, signal: signal, coveredTime: v.clock.Time, deliveredTime: v.clock.Time,
+				service: service.name, signal: signal, coveredTime: maxTime, deliveredTime: maxTime,
 				assumptions: Assumptions{HasForgottenOrigins: service.forgottenSignals.contains(signal)},
 			}
 			for index := range judgements {

@@ -53,7 +53,7 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 			Assumptions: summary.assumptions,
 			Lagging:     coverage.Lagging[:0], Silent: coverage.Silent[:0], NotYetDue: coverage.NotYetDue[:0],
 		}
-		coverage.checkWindow(request.Epoch.Clock, window, summary)
+		coverage.checkWindow(request.Epoch.Clock.Reported, window, summary)
 		buffer = coverage.appendEncoded(buffer[:0], window.End)
 		response = wire.AppendBytes(wire.AppendBytes(response, summary.service), buffer)
 	}
@@ -95,23 +95,23 @@ func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signa
 			continue
 		}
 		c.CoveredThrough = min(c.CoveredThrough, j.coveredTime)
-		isBehind := j.newestTime < window.End
-		if j.state == stateSilent && isBehind {
+		isBehind, state := j.newestTime < window.End, j.state
+		if state == stateSilent && j.isHostActive {
+			state = stateLagging
+		}
+		if state == stateSilent && isBehind {
 			c.Silent, c.SilentCount = insertOrigin(c.Silent, j), c.SilentCount+1
 			c.LastSilentTime = max(c.LastSilentTime, j.newestTime)
 			c.HasSilentDeclaration = c.HasSilentDeclaration || j.isDeclared
-		} else {
-			c.CoveredWithoutSilent = min(c.CoveredWithoutSilent, j.coveredTime)
-		}
-		if j.state == stateLagging && isBehind {
-			c.Lagging, c.LaggingCount = insertOrigin(c.Lagging, j), c.LaggingCount+1
-		} else if isBehind && j.state != stateSilent {
-			c.NotYetDue = insertOrigin(c.NotYetDue, j)
-		}
-		if j.state == stateSilent {
 			c.DeliveredThrough = min(c.DeliveredThrough, j.getDeliveredTime())
-		} else {
-			c.DeliveredWithoutSilent = min(c.DeliveredWithoutSilent, j.getDeliveredTime())
+			continue
+		}
+		c.CoveredWithoutSilent = min(c.CoveredWithoutSilent, j.coveredTime)
+		c.DeliveredWithoutSilent = min(c.DeliveredWithoutSilent, j.getDeliveredTime())
+		if state == stateLagging && isBehind {
+			c.Lagging, c.LaggingCount = insertOrigin(c.Lagging, j), c.LaggingCount+1
+		} else if isBehind {
+			c.NotYetDue = insertOrigin(c.NotYetDue, j)
 		}
 	}
 	c.DeliveredThrough = min(c.DeliveredThrough, c.DeliveredWithoutSilent)

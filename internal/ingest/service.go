@@ -7,6 +7,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -83,6 +84,8 @@ type Options struct {
 	GetTenant  func(name string) config.Tenant
 	Admission  *admission.Controller // Optional.
 	Registerer prometheus.Registerer
+	// ReportRefusal is control.Client.ReportRefusal. Optional.
+	ReportRefusal func(tenant string, signal model.Signal)
 }
 
 // Service is the ingest path of one node. It is safe for concurrent use.
@@ -188,6 +191,11 @@ func (s *Service) refuse(tenant string, signal model.Signal, err error) error {
 	refusal := model.AsError(err)
 	if refusal.IsRetryable() {
 		refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(s.jitters.addRefusal(tenant))
+		// A gap in a sequence and a closed connection are the sender's own.
+		isCausedBySender := refusal.ExpectedSequence != 0 || errors.Is(err, context.Canceled)
+		if s.options.ReportRefusal != nil && !isCausedBySender && !isInternal(tenant) {
+			s.options.ReportRefusal(tenant, signal)
+		}
 	}
 	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()
 	return refusal

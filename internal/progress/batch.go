@@ -20,8 +20,10 @@ type Delivery struct {
 	MaxTime int64
 	// Instance names the resources that name none.
 	Instance string
-	Sender   Sender
-	IsClosed bool
+	// IsScraped means that Instance names a Prometheus. Two of them scrape different series, also at equal addresses.
+	IsScraped bool
+	Sender    Sender
+	IsClosed  bool
 }
 
 // Collect returns the progress of each origin of one batch.
@@ -30,8 +32,12 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	var current *Progress
 	var currentOrigin []byte
 	for rows := range records.OriginRows() {
+		isStale := rows.StaleSeries != nil
+		if isStale && !isTargetSeries(rows.StaleSeries) {
+			continue
+		}
 		if !bytes.Equal(rows.Origin, currentOrigin) {
-			current, currentOrigin = b.findResource(rows.Origin, delivery.Instance), rows.Origin
+			current, currentOrigin = b.findResource(rows.Origin, &delivery), rows.Origin
 		}
 		for index, recordTime := range rows.Times {
 			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
@@ -40,21 +46,30 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			recordTime = max(min(recordTime, delivery.MaxTime), 0)
 			if current.IsZero() {
 				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)
-				current.IsStale, current.IsClosed, current.Sender = rows.IsStale, delivery.IsClosed, delivery.Sender
+				current.IsStale, current.IsClosed, current.Sender = isStale, delivery.IsClosed, delivery.Sender
 			}
-			current.AddRecord(recordTime, rows.IsStale)
+			current.AddRecord(recordTime, isStale)
 		}
 	}
 	return b.Finish()
 }
 
+// isTargetSeries reports whether series is the one that Prometheus writes for as long as it scrapes a target. The
+// staleness marker of any other series ends only that series.
+func isTargetSeries(series []byte) bool {
+	descriptor, _, _ := block.ParseDescriptor(series)
+	return string(descriptor.Name) == "up"
+}
+
 // findResource is findProgress for an encoded block.Origin.
-func (b *Builder) findResource(origin []byte, defaultInstance string) *Progress {
+func (b *Builder) findResource(origin []byte, delivery *Delivery) *Progress {
 	storedIdentity, identity := block.GetOriginIdentity(origin), block.ParseIdentity(block.GetOriginResource(origin))
 	identity.Service, identity.Host = nil, storedIdentity.Host
 	b.instance = identity.AppendProcess(b.instance[:0])
 	if len(storedIdentity.Host) == 0 {
-		b.instance = append(b.instance, defaultInstance...)
+		b.instance = append(b.instance, delivery.Instance...)
+	} else if delivery.IsScraped && string(storedIdentity.Host) != delivery.Instance {
+		b.instance = append(append(b.instance, '@'), delivery.Instance...)
 	}
 	if len(b.instance) > maxInstanceBytes {
 		b.instance = fmt.Appendf(b.instance[:maxInstanceBytes-17], "~%016x", xxh3.Hash(b.instance))

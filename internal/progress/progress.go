@@ -45,7 +45,7 @@ type Progress struct {
 	// earlierSeconds has at index i the Unix time of the newest record that was delivered more than i periods before
 	// that of LastDelivery, or zero.
 	earlierSeconds [periodCount]uint32
-	IsStale        bool // Every record at NewestTime is a staleness marker.
+	IsStale        bool // Every record at NewestTime is the staleness marker of a target.
 	IsClosed       bool // The sender or an operator has stated that no record follows NewestTime.
 }
 
@@ -96,6 +96,12 @@ func (p *Progress) AddRecord(recordTime int64, isStale bool) {
 	p.firstSecond = min(p.firstSecond, toSecond(recordTime))
 }
 
+// AssumeNoPause adds a record to every slot since the first record, for an origin whose cadence is unknown.
+func (p *Progress) AssumeNoPause() {
+	firstSlot, _ := shiftBitmaps(1, 1, p.GetFirstTime(), p.NewestTime)
+	p.slots |= firstSlot - 1
+}
+
 // Join adds the batches of other to p.
 func (p *Progress) Join(other *Progress) {
 	if p.IsZero() {
@@ -139,8 +145,13 @@ func (p *Progress) getSecondBefore(period int) uint32 {
 	}
 }
 
+// GetOldestKnownTick returns the lowest tick for which GetNewestTimeBefore knows the deliveries.
+func (p *Progress) GetOldestKnownTick() Tick {
+	return (p.LastDelivery/periodTicks - periodCount + 1) * periodTicks
+}
+
 // GetNewestTimeBefore returns a lower bound of the newest record time that was delivered before tick. It omits up to
-// periodTicks of deliveries, and is zero if tick is more than periodCount periods before LastDelivery.
+// periodTicks of deliveries, and is zero if tick precedes GetOldestKnownTick.
 func (p *Progress) GetNewestTimeBefore(tick Tick) int64 {
 	if p.LastDelivery < tick {
 		return p.NewestTime

@@ -71,16 +71,17 @@ func TestIntervals(t *testing.T) {
 }
 
 func TestCollect(t *testing.T) {
-	formatResource := func(host, processID string, second, flags int) string {
+	formatResource := func(host, processID, metric string, second, flags int) string {
 		return fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"s"}},
 			{"key":"host.name","value":{"stringValue":%q}},
 			{"key":"process.pid","value":{"stringValue":%q}}]},"scopeMetrics":
-			[{"metrics":[{"name":"m","gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":1,"flags":%d}]}}]}]}`,
-			host, processID, testStartTime+int64(second)*1e9, flags)
+			[{"metrics":[{"name":%q,"gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":1,"flags":%d}]}}]}]}`,
+			host, processID, metric, testStartTime+int64(second)*1e9, flags)
 	}
 	payload, err := otlp.ConvertJSON(model.Metrics, []byte(`{"resourceMetrics":[`+strings.Join([]string{
-		formatResource("a", "1", 9, 0), formatResource("a", "2", 3, 0), formatResource("a", "1", 9, 1),
-		formatResource("b", "", 4, 0), formatResource("b", "", 5, 1), formatResource("", "", 99, 0),
+		formatResource("a", "1", "m", 9, 0), formatResource("a", "2", "m", 3, 0), formatResource("a", "1", "up", 9, 1),
+		formatResource("b", "", "m", 4, 0), formatResource("b", "", "m", 5, 1), formatResource("b", "", "up", 5, 1),
+		formatResource("c", "", "m", 4, 0), formatResource("c", "", "m", 5, 1), formatResource("", "", "m", 99, 0),
 	}, ",")+`]}`))
 	if err != nil {
 		t.Fatal(err)
@@ -99,7 +100,7 @@ func TestCollect(t *testing.T) {
 	if actual, expected := strings.Join(
 		words,
 		" ",
-	), "gateway@10:false b@5:true a/2@3:false a/1@9:false"; actual != expected {
+	), "gateway@10:false c@4:false b@5:true a/2@3:false a/1@9:false"; actual != expected {
 		t.Errorf("origins=%q, expected %q", actual, expected)
 	}
 }

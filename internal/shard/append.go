@@ -53,6 +53,7 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	if err := r.manager.waitForClock(ctx, batch); err != nil {
 		return Receipt{}, err
 	}
+	r.limitAnonymousClaims(batch)
 	batch.setDelivery(r.manager.clock.getTick())
 	if batch.Counts.RejectedCount > 0 && r.manager.options.Catalog.State().GetClusterVersion() >= model.Version040 {
 		batch.entry.counts = batch.Counts.getStored()

@@ -69,6 +69,8 @@ type Batch struct {
 	batchID   string
 	digest    xxh3.Uint128 // Of the payload.
 	entry     entry
+	// See limitAnonymousClaims.
+	isAnonymous, hasWatermark, closesOrigins bool
 }
 
 // DecodeBatch decodes decompressedData, which is the content of payload.Body, and derives the header and the
@@ -111,6 +113,8 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 		batchID:   metadata.BatchID,
 		digest:    xxh3.Hash128(decompressedData),
 		entry:     entry{header: header, payload: payload},
+
+		isAnonymous: metadata.IsAnonymous, hasWatermark: metadata.IsDeclared,
 	}
 	batch.deriveKeys(metadata)
 	return batch, nil
@@ -155,13 +159,15 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		Tick:        tick,
 		MaxTime:     header.ReceiveTime,
 		Instance:    header.Stream.Source,
+		IsScraped:   !b.isAnonymous && b.entry.payload.Options.Format != otlp.FormatOTLP,
+		IsClosed:    b.closesOrigins,
 	}
 	if IsSharedSource(header.Stream.Source) {
-		delivery.Instance, delivery.IsClosed = header.Stream.Session, header.IsClosed
+		delivery.Instance = header.Stream.Session
 	} else {
 		delivery.Sender = GetSender(header.Stream)
 	}
-	if header.IsDeclared {
+	if b.hasWatermark {
 		delivery.MaxTime = min(delivery.MaxTime, header.Watermark)
 	}
 	header.Origins = progress.Collect(b.records.Records, delivery)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -18,6 +19,9 @@ type Command struct {
 	// RetiredSource closes every stream of that source of Tenant.
 	RetiredSource string `cbor:"4,keyasint,omitempty"`
 	Tenant        string `cbor:"5,keyasint,omitempty"`
+	// RetiredDelivery is the time of the retirement. It leaves the origins that RetiredSource has relayed to the reader,
+	// which knows whether another sender carries them too. It is zero before cluster version 4.
+	RetiredDelivery progress.Tick `cbor:"6,keyasint,omitempty"`
 }
 
 // updateStreams applies the part of a command that concerns streams, and returns those that it spilled.
@@ -28,7 +32,8 @@ func (t *Table) updateStreams(header *Header) (spilledStreams []*Stream) {
 			if key.Source == command.RetiredSource && key.Tenant == command.Tenant {
 				stream = t.copyStream(stream, header)
 				stream.IsClosed, stream.LastIndex = true, header.Index
-				stream.closeOrigins(true)
+				stream.ClosedDelivery = max(stream.ClosedDelivery, command.RetiredDelivery)
+				stream.closeOrigins(command.RetiredDelivery == 0)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/prometheus/prometheus/prompb"
@@ -26,5 +27,34 @@ func TestRemoteWriteMetadataHasNoOrigin(t *testing.T) {
 	batch.setDelivery(1)
 	if origins := batch.entry.header.Origins; batch.Counts.RecordCount != 1 || len(origins) > 0 {
 		t.Errorf("record_count=%d origins=%q, expected 1 and none", batch.Counts.RecordCount, origins)
+	}
+}
+
+func TestEachNamedPrometheusHasItsOwnOrigins(t *testing.T) {
+	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels: []prompb.Label{
+			{Name: "__name__", Value: "up"}, {Name: "instance", Value: "localhost:8080"}, {Name: "job", Value: "ledger"},
+		},
+		Samples: []prompb.Sample{{Timestamp: 1e12, Value: 1}},
+	}}}).Marshal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for source, expected := range map[string]string{"": "localhost:8080", "host-1": "localhost:8080@host-1"} {
+		metadata := Metadata{
+			Stream:      model.StreamKey{Source: cmp.Or(source, "localhost:8080"), Signal: model.Metrics},
+			IsAnonymous: source == "",
+		}
+		options := otlp.Options{Format: otlp.FormatRemoteWrite1, Version: otlp.Version, ReceiveTime: 1e18}
+		batch, err := DecodeBatch(&metadata, Payload{Body: body, Options: options}, body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		batch.setDelivery(1)
+		actual := formatOrigins(newRunList(1, batch.entry.header.Origins))
+		if len(actual) != 1 || actual[0] != "ledger/"+expected+"@1000000000000000000" {
+			t.Errorf("source=%q has origins=%q, expected instance=%q", source, actual, expected)
+		}
+		batch.Discard()
 	}
 }

@@ -68,12 +68,8 @@ func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick pro
 	return transfers
 }
 
-// listSpilledAwaitedStreams returns the streams that spills remove only because of IncludesDeclared.
+// listSpilledAwaitedStreams returns the streams that spills remove although windows wait for them.
 func (t *Table) listSpilledAwaitedStreams(spills []Spill) []*Stream {
-	remaining, undeclaredSpills := &Table{Streams: maps.Clone(t.Streams)}, slices.Clone(spills)
-	for index := range undeclaredSpills {
-		undeclaredSpills[index].IncludesDeclared = false
-	}
-	remaining.spillStreams(undeclaredSpills)
-	return remaining.spillStreams(spills)
+	remaining, isAwaited := &Table{Streams: maps.Clone(t.Streams)}, t.findAwaitedStreams(true)
+	return slices.DeleteFunc(remaining.spillStreams(spills), func(stream *Stream) bool { return !isAwaited[stream] })
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 )
@@ -92,5 +93,12 @@ func TestDecodeEntryVersion1(t *testing.T) {
 	expected.header.Delivery, expected.header.Origins = 0, actual.header.Origins
 	if difference := cmp.Diff(expected, actual, cmp.AllowUnexported(entry{})); difference != "" {
 		t.Errorf("the entry differs:\n%s", difference)
+	}
+}
+
+func TestConvertedOriginHasNoPause(t *testing.T) {
+	origin := newSourceOrigin(testStream, false, "ledger", testStartTime, testStartTime+int64(7*time.Minute))
+	if !origin.IsContinuous(origin.NewestTime) {
+		t.Errorf("origin=%+v has a pause, expected the bound of an origin without any", origin)
 	}
 }

@@ -147,6 +147,7 @@ func newSourceOrigin(
 ) *progress.Origin {
 	origin := &progress.Origin{Service: []byte(service), Progress: progress.New(watermark, watermark, 0)}
 	origin.AddRecord(max(min(firstTime, watermark), 0), false)
+	origin.AssumeNoPause()
 	if !isShared {
 		origin.Instance, origin.HostLength = []byte(stream.Source), len(stream.Source)
 	}

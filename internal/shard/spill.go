@@ -32,32 +32,55 @@ type Spill struct {
 	BeforeTick progress.Tick `cbor:"3,keyasint"`
 	// IncludesDeclared also selects the open streams with declared watermarks that no session has superseded.
 	IncludesDeclared bool `cbor:"4,keyasint,omitempty"`
+	// IsPerSignal applies Stream.Supersedes. Before cluster version 4, the newest stream of a source supersedes all.
+	IsPerSignal bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (s Spill) selects(tenant string, wallTime int64, tick progress.Tick) bool {
 	return wallTime < s.BeforeTime && tick < s.BeforeTick && (s.Tenant == "" || s.Tenant == tenant)
 }
 
-// Supersedes reports whether s belongs to a later session of the source of other.
+// Supersedes reports whether s continues other, a stream of its source, in a later session. Only a stream that declares
+// watermarks can continue one that does.
 func (s *Stream) Supersedes(other *Stream) bool {
+	return s.followsSession(other) && s.Key.Signal == other.Key.Signal && (s.IsDeclared || !other.IsDeclared)
+}
+
+func (s *Stream) followsSession(other *Stream) bool {
 	return !s.IsShared && !other.IsShared && s.FirstIndex > other.FirstIndex && s.Key.Session != other.Key.Session
 }
 
-// spillStreams removes and returns the streams that one of spills selects.
-func (t *Table) spillStreams(spills []Spill) (spilledStreams []*Stream) {
-	newestStreams := map[model.StreamKey]*Stream{} // By tenant and source.
+// findAwaitedStreams returns the open streams with declared watermarks that no session has superseded.
+func (t *Table) findAwaitedStreams(isPerSignal bool) map[*Stream]bool {
+	getGroup := func(key model.StreamKey) model.StreamKey {
+		if !isPerSignal {
+			key.Signal = 0
+		}
+		return getSourceKey(key)
+	}
+	newestStreams := map[model.StreamKey]*Stream{}
 	for key, stream := range t.Streams {
-		source := model.StreamKey{Tenant: key.Tenant, Source: key.Source}
-		if newest := newestStreams[source]; newest == nil || stream.FirstIndex > newest.FirstIndex {
-			newestStreams[source] = stream
+		newest := newestStreams[getGroup(key)]
+		if (stream.IsDeclared || !isPerSignal) && (newest == nil || stream.FirstIndex > newest.FirstIndex) {
+			newestStreams[getGroup(key)] = stream
 		}
 	}
+	isAwaited := map[*Stream]bool{}
 	for key, stream := range t.Streams {
-		isAwaited := stream.IsDeclared && !stream.IsClosed &&
-			!newestStreams[model.StreamKey{Tenant: key.Tenant, Source: key.Source}].Supersedes(stream)
+		if stream.IsDeclared && !stream.IsClosed && !newestStreams[getGroup(key)].followsSession(stream) {
+			isAwaited[stream] = true
+		}
+	}
+	return isAwaited
+}
+
+// spillStreams removes and returns the streams that one of spills selects. All spills have the same IsPerSignal.
+func (t *Table) spillStreams(spills []Spill) (spilledStreams []*Stream) {
+	isAwaited := t.findAwaitedStreams(spills[0].IsPerSignal)
+	for key, stream := range t.Streams {
 		if slices.ContainsFunc(spills, func(spill Spill) bool {
 			return spill.selects(key.Tenant, stream.ReceiveTime, stream.Delivery) &&
-				(spill.IncludesDeclared || !isAwaited)
+				(spill.IncludesDeclared || !isAwaited[stream])
 		}) {
 			spilledStreams = append(spilledStreams, stream)
 			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime)
@@ -112,7 +135,8 @@ func (r *replica) spill(ctx context.Context) error {
 	r.mutex.Lock()
 	base := r.base
 	r.mutex.Unlock()
-	command := planSpill(base, currentTime, tick, options.MaxStreamsPerTenant)
+	isPerSignal := options.Catalog.State().GetClusterVersion() >= model.Version040
+	command := planSpill(base, currentTime, tick, options.MaxStreamsPerTenant, isPerSignal)
 	if command == nil {
 		return nil
 	}
@@ -121,11 +145,12 @@ func (r *replica) spill(ctx context.Context) error {
 }
 
 // planSpill returns nil if base has nothing to remove.
-func planSpill(base *Table, currentTime int64, tick progress.Tick, maxEntryCount int) *Command {
+func planSpill(base *Table, currentTime int64, tick progress.Tick, maxEntryCount int, isPerSignal bool) *Command {
 	command := &Command{}
 	addSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) {
-		spill := Spill{tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared}
-		command.Spills = append(command.Spills, spill)
+		command.Spills = append(command.Spills, Spill{
+			tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared, isPerSignal,
+		})
 	}
 	counts, totalCount := base.countEntries()
 	countRemaining := func() (map[string]int, int) {

@@ -61,7 +61,7 @@ func TestLargeFleetKeepsASilentStream(t *testing.T) {
 			}
 			table.Streams[stream.Key] = stream
 		}
-		command := planSpill(table, int64(age), progress.ToTick(age), 100*largeEntryCount)
+		command := planSpill(table, int64(age), progress.ToTick(age), 100*largeEntryCount, true)
 		if expected := silentCount > largeEntryCount; (command != nil) != expected {
 			t.Errorf("silent_count=%d has command=%+v, expected a spill: %t", silentCount, command, expected)
 		}
@@ -150,7 +150,7 @@ func TestSpillMarksTheServicesOfForgottenOrigins(t *testing.T) {
 		expected []string
 	}{{2 * longIdleTime, markers}, {4 * longIdleTime, markers}, {maxForgottenAge, nil}} {
 		header := &Header{
-			Index: table.Index + 1, Command: planSpill(table, int64(step.age), progress.ToTick(step.age), 4),
+			Index: table.Index + 1, Command: planSpill(table, int64(step.age), progress.ToTick(step.age), 4, true),
 		}
 		table = table.Advance([]*Header{header}, header.Index)
 		var actual []string
@@ -164,5 +164,23 @@ func TestSpillMarksTheServicesOfForgottenOrigins(t *testing.T) {
 			t.Errorf("age=%s has origins=%q stream_count=%d, expected %q and 0",
 				step.age, actual, len(table.Streams), step.expected)
 		}
+	}
+}
+
+func TestSpillAwaitsEachSignalOfASource(t *testing.T) {
+	var headers []*Header
+	for index, signal := range model.Signals {
+		headers = append(headers, &Header{
+			Index: uint64(index + 1), Stream: model.StreamKey{Source: "agent", Session: signal.String(), Signal: signal},
+			IsDeclared: true, Services: []string{"ledger"}, Times: model.TimeRange{End: 1},
+		})
+	}
+	const age = 2 * longIdleTime
+	table := NewTable().Advance(headers, model.SignalCount)
+	if command := planSpill(table, int64(age), progress.ToTick(age), 100, true); command != nil {
+		t.Errorf("command=%+v, expected no spill", command)
+	}
+	if command := planSpill(table, int64(age), progress.ToTick(age), 100, false); len(command.Transfers) != 2 {
+		t.Errorf("command=%+v before cluster version 4, expected markers for the 2 forgotten signals", command)
 	}
 }

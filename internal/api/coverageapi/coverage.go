@@ -2,6 +2,7 @@
 package coverageapi
 
 import (
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"net/url"
@@ -45,6 +46,7 @@ func (h handlers) listStreams(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
+	api.SetSnapshotHeaders(writer.Header(), snapshot)
 	streams, err := h.service.ListStreams(request.Context(), snapshot, coverage.Filter{
 		Service: parameters.Get("service"), Source: parameters.Get("source"),
 		Signals: page.signals, After: page.after, Limit: page.limit + 1, // One more shows whether another page exists.
@@ -78,9 +80,15 @@ func convertStream(stream *coverage.Stream) client.StreamCoverage {
 	return result
 }
 
+// originCursor names the snapshot of the first page, because the order of the origins differs between epochs.
+type originCursor struct {
+	Snapshot string           `cbor:"1,keyasint"`
+	After    *coverage.Origin `cbor:"2,keyasint"`
+}
+
 func (h handlers) listOrigins(writer http.ResponseWriter, request *http.Request) error {
 	parameters := request.URL.Query()
-	page, err := parsePage[coverage.Origin](parameters, defaultOriginLimit)
+	page, err := parsePage[originCursor](parameters, defaultOriginLimit)
 	if err != nil {
 		return err
 	}
@@ -91,20 +99,23 @@ func (h handlers) listOrigins(writer http.ResponseWriter, request *http.Request)
 				"state=%q is not one of %s", state, strings.Join(coverage.OriginStates, ", "))
 		}
 	}
-	snapshot, err := h.router.ResolveSnapshot(request, "")
+	cursor := cmp.Or(page.after, &originCursor{})
+	snapshot, err := h.router.ResolveSnapshot(request, cursor.Snapshot)
 	if err != nil {
 		return err
 	}
+	api.SetSnapshotHeaders(writer.Header(), snapshot)
 	listed, err := h.service.ListOrigins(request.Context(), snapshot, coverage.OriginFilter{
 		Service: parameters.Get("service"), Search: strings.TrimSpace(parameters.Get("search")), States: states,
-		Signals: page.signals, After: page.after, Limit: page.limit + 1,
+		Signals: page.signals, After: cursor.After, Limit: page.limit + 1,
 	})
 	if err != nil {
 		return err
 	}
 	origins, response := listed.Origins, client.OriginPage{Counts: listed.Counts}
 	if len(origins) > page.limit {
-		origins, response.NextCursor = origins[:page.limit], encodeCursor(origins[page.limit-1])
+		origins = origins[:page.limit]
+		response.NextCursor = encodeCursor(originCursor{snapshot.ID, &origins[page.limit-1]})
 	}
 	response.Origins = make([]client.Origin, len(origins))
 	for index := range origins {
@@ -172,7 +183,7 @@ func parsePage[Key any](parameters url.Values, defaultLimit int) (page pageParam
 	if cursor := parameters.Get("cursor"); cursor != "" {
 		page.after = new(Key)
 		encoded, err := base64.RawURLEncoding.DecodeString(cursor)
-		if err != nil || wire.Unmarshal(encoded, page.after) != nil {
+		if err != nil || wire.UnmarshalStrictly(encoded, page.after) != nil {
 			return page, model.Errorf(
 				model.CodeInvalidArgument,
 				"cursor=%q is not the next_cursor of this listing",

@@ -108,6 +108,7 @@ func (h handlers) listServiceNames(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
+	api.SetSnapshotHeaders(writer.Header(), snapshot)
 	times, err := parseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
 	if err != nil {
 		return err
@@ -124,6 +125,7 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
+	api.SetSnapshotHeaders(writer.Header(), snapshot)
 	times, err := parseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
 	if err != nil {
 		return err

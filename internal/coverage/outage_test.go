@@ -1,0 +1,88 @@
+package coverage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The store refuses batches from second 1960, before the end of testWindow, to second 2160.
+func TestSilenceDuringAnOutageIsNoEvidence(t *testing.T) {
+	const outageStart, outageEnd = 1960, 2160
+	sparseLogs := newRelayed("a", model.Logs, 0, 1950).withInterval(30)
+	newLogs := newRelayed("a", model.Logs, outageEnd, endOfTests).withInterval(30)
+	withSession := func(s sender, session string) sender { return s.with(func(s *sender) { s.session = session }) }
+	fleets := map[string][]sender{
+		"new logs overtake the refused ones": {sparseLogs, newLogs},
+		"the host declares its metrics": {
+			sparseLogs, newDeclaring("a", model.Metrics, 0, outageStart),
+			newDeclaring("a", model.Metrics, outageEnd, endOfTests),
+		},
+		"an instance starts": {sparseLogs, newRelayed("b", model.Logs, outageEnd-30, endOfTests)},
+		"a session starts": {
+			withSession(newDeclaring("a", model.Logs, 0, outageStart), "old"),
+			withSession(newDeclaring("a", model.Logs, outageEnd, endOfTests), "new"),
+		},
+	}
+	outages := map[string]func(*testCluster){
+		"a shard has no quorum": func(c *testCluster) { c.sealEpoch(getTime(outageEnd), 3) },
+		"the catalog has no leader": func(c *testCluster) {
+			c.commitSeal(catalog.SealCommand{WallTime: getTime(outageEnd), Elapsed: time.Millisecond})
+		},
+		"the catalog's leader is paused": func(c *testCluster) {
+			c.commitSeal(catalog.SealCommand{WallTime: getTime(outageEnd)})
+		},
+		"the tenant is throttled": func(c *testCluster) {
+			for second := outageStart + 10; second <= outageEnd; second += 10 {
+				c.commitSeal(catalog.SealCommand{
+					WallTime: getTime(second), Refusals: []catalog.RefusalKey{{Tenant: "tenant", Signal: model.Logs}},
+				})
+			}
+		},
+	}
+	for outageName, runOutage := range outages {
+		for fleetName, senders := range fleets {
+			t.Run(outageName+"/"+fleetName, func(t *testing.T) {
+				cluster := newSenderCluster(t, senders)
+				cluster.sealEpoch(getTime(outageStart - 10))
+				cluster.sealEpoch(getTime(outageStart))
+				runOutage(cluster)
+				for _, second := range []int{outageEnd + 5, outageEnd + 50, outageEnd + 500} {
+					coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(second)), "ledger")
+					logs, expected := coverages[len(coverages)-1], second > outageEnd+50
+					if logs.Complete != expected {
+						t.Errorf("second=%d has coverage=%+v, expected complete=%t", second, logs, expected)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRefusalsDelayOnlyTheirTenantAndSignal(t *testing.T) {
+	senders := []sender{
+		newDeclaring("a", model.Metrics, 0, endOfTests), newRelayed("a", model.Traces, 0, endOfTests),
+		newRelayed("a", model.Logs, 0, endOfTests),
+	}
+	refusals := []catalog.RefusalKey{
+		{Tenant: "tenant", Signal: model.Metrics}, {Tenant: "other", Signal: model.Traces},
+		{Tenant: "tenant", Signal: model.Logs},
+	}
+	cluster := newSenderCluster(t, senders)
+	cluster.sealEpoch(getTime(1990))
+	expectedCoverages := map[int]string{
+		2040: "metrics:covered traces:not_yet_due@1975 logs:not_yet_due@1935",
+		2200: "metrics:covered traces:covered logs:not_yet_due@1635",
+		2800: "metrics:covered traces:covered logs:covered", // A Collector has dropped the window's requests.
+	}
+	for second := 2000; second <= 2800; second += 10 {
+		snapshot := cluster.commitSeal(catalog.SealCommand{WallTime: getTime(second), Refusals: refusals})
+		if expected, exists := expectedCoverages[second]; exists {
+			if actual := formatCoverage(getWindowCoverage(t, cluster.services[0], snapshot, "ledger")); actual != expected {
+				t.Errorf("second=%d has coverage %q, expected %q", second, actual, expected)
+			}
+		}
+	}
+}
