@@ -118,7 +118,8 @@ func (h *harness) requireNoError(err error) {
 
 func (h *harness) reopen() {
 	var err error
-	h.spool, err = openSpool(h.directory, h.source, testLimitBytes, time.Second, slog.New(slog.DiscardHandler))
+	tracker := newWatermarkTracker(time.Second, newProcessList())
+	h.spool, err = openSpool(h.directory, h.source, testLimitBytes, tracker, slog.New(slog.DiscardHandler))
 	h.tenant = loadStoreTenant(filepath.Dir(h.directory), h.options)
 	h.requireNoError(err)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,8 +12,8 @@ import (
 
 const (
 	// watermarkHold is how long the watermark stands still after a restart or a refusal, during which applications
-	// resend older records. It is the default maximum backoff of OpenTelemetry exporters.
-	watermarkHold = 30 * time.Second
+	// resend older records.
+	watermarkHold = coverage.ReorderBound
 	// processRetention is the idle time after which a process no longer holds the watermark back.
 	processRetention = time.Hour
 )
@@ -68,6 +69,28 @@ func collectProcessTimes(records *block.Records) map[string]int64 {
 	return newestTimes
 }
 
+// processList has the processes that have sent any signal within processRetention. It is safe for concurrent use.
+type processList struct {
+	mutex      sync.Mutex
+	receivedAt map[string]time.Time
+}
+
+func newProcessList() *processList { return &processList{receivedAt: map[string]time.Time{}} }
+
+func (l *processList) addProcess(key string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.receivedAt[key] = time.Now()
+}
+
+func (l *processList) countProcesses() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(l.receivedAt, func(_ string, at time.Time) bool { return now.Sub(at) > processRetention })
+	return len(l.receivedAt)
+}
+
 type processProgress struct {
 	newestTime int64 // Of its last request.
 	receivedAt time.Time
@@ -76,16 +99,20 @@ type processProgress struct {
 // watermarkTracker derives the watermark of one signal from what the host's processes have sent. The store trusts a
 // watermark for ever, so none is derived from this host's clock alone, and none outlives the agent process.
 type watermarkTracker struct {
-	delay     time.Duration
-	clock     *storeClock
-	startedAt time.Time
-	holdUntil time.Time
-	processes map[string]processProgress
-	watermark int64
+	delay        time.Duration
+	clock        *storeClock
+	startedAt    time.Time
+	holdUntil    time.Time
+	processes    map[string]processProgress // Those that have sent this signal within coverage.LatenessBound.
+	allProcesses *processList               // Shared by the signals, because a process can first send one at any time.
+	watermark    int64
 }
 
-func newWatermarkTracker(delay time.Duration, clock *storeClock) *watermarkTracker {
-	return &watermarkTracker{delay: delay, clock: clock, startedAt: time.Now(), processes: map[string]processProgress{}}
+func newWatermarkTracker(delay time.Duration, allProcesses *processList) *watermarkTracker {
+	return &watermarkTracker{
+		delay: delay, clock: &storeClock{}, startedAt: time.Now(), processes: map[string]processProgress{},
+		allProcesses: allProcesses,
+	}
 }
 
 func (w *watermarkTracker) holdWatermark() { w.holdUntil = time.Now().Add(watermarkHold) }
@@ -94,6 +121,7 @@ func (w *watermarkTracker) holdWatermark() { w.holdUntil = time.Now().Add(waterm
 func (w *watermarkTracker) observeRequest(newestTimes map[string]int64) {
 	for key, newestTime := range newestTimes {
 		w.processes[key] = processProgress{newestTime, time.Now()}
+		w.allProcesses.addProcess(key)
 	}
 }
 
@@ -103,18 +131,17 @@ func (w *watermarkTracker) advanceWatermark() int64 {
 	storeTime, isKnown := w.clock.estimateTime()
 	// storeTime comes from the Date header, which is rounded down by up to 1 s.
 	clockTime := min(now.UnixNano(), storeTime+int64(time.Second))
-	candidate, hasIdleProcess := clockTime-int64(w.delay), false
+	candidate := clockTime - int64(w.delay)
 	for key, process := range w.processes {
-		switch idleTime := now.Sub(process.receivedAt); {
-		case idleTime > processRetention:
+		if idleTime := now.Sub(process.receivedAt); idleTime > coverage.LatenessBound {
 			delete(w.processes, key)
-		case idleTime > coverage.LatenessBound:
-			hasIdleProcess = true
-		default:
-			candidate = min(candidate, process.newestTime-int64(w.delay))
+		} else { // Its next record can be up to LatenessBound later than its last one was.
+			delay := min(w.delay, max(w.delay, coverage.LatenessBound)-idleTime)
+			candidate = min(candidate, process.newestTime-int64(delay))
 		}
 	}
-	if hasIdleProcess || len(w.processes) == 0 || now.Sub(w.startedAt) < coverage.LatenessBound {
+	hasIdleProcess := len(w.processes) < max(w.allProcesses.countProcesses(), 1)
+	if hasIdleProcess || now.Sub(w.startedAt) < coverage.LatenessBound {
 		candidate = min(candidate, clockTime-int64(coverage.LatenessBound))
 	}
 	if isKnown && !now.Before(w.holdUntil) {

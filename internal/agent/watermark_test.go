@@ -12,7 +12,7 @@ import (
 func TestWatermarkFollowsTheSlowestProcess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 10 * time.Second
-		tracker := newWatermarkTracker(delay, &storeClock{})
+		tracker := newWatermarkTracker(delay, newProcessList())
 		tracker.clock.observeTime(time.Now())
 		for _, step := range []struct {
 			name        string
@@ -44,7 +44,7 @@ func TestWatermarkFollowsTheSlowestProcess(t *testing.T) {
 func TestOneFastClockDoesNotAdvanceTheWatermark(t *testing.T) {
 	for _, storeOffset := range []time.Duration{-model.Day, -30 * time.Minute, model.Day} {
 		synctest.Test(t, func(t *testing.T) {
-			tracker := newWatermarkTracker(time.Second, &storeClock{})
+			tracker := newWatermarkTracker(time.Second, newProcessList())
 			if watermark := tracker.advanceWatermark(); watermark != 0 {
 				t.Errorf("watermark=%d before the time of the store is known, expected 0", watermark)
 			}
@@ -80,5 +80,55 @@ func TestMaxRecordTime(t *testing.T) {
 		if offset != testCase.expectedOffset {
 			t.Errorf("%s: offset=%s, expected %s", testCase.name, offset, testCase.expectedOffset)
 		}
+	}
+}
+
+func TestDefaultWatermarkPassesNoLateRecord(t *testing.T) {
+	sendNow := func(tracker *watermarkTracker, key string) {
+		tracker.observeRequest(map[string]int64{key: time.Now().UnixNano()})
+	}
+	for _, testCase := range []struct {
+		name string
+		// runSecond simulates the late process for one second of an agent that runs for 5 minutes.
+		runSecond   func(second int, logs, traces *watermarkTracker)
+		maxLateness time.Duration
+	}{
+		{"a process that has never sent", func(int, *watermarkTracker, *watermarkTracker) {}, coverage.ReorderBound},
+		{
+			"a process that has sent only spans",
+			func(_ int, _, traces *watermarkTracker) { sendNow(traces, "late") }, coverage.LatenessBound,
+		},
+		{
+			"a process that has logged 110 s ago",
+			func(second int, logs, _ *watermarkTracker) {
+				if second == 190 {
+					sendNow(logs, "late")
+				}
+			}, coverage.LatenessBound,
+		},
+		{
+			"a Collector that was refused 49 s ago",
+			func(second int, logs, _ *watermarkTracker) {
+				if second == 251 {
+					logs.holdWatermark()
+				}
+			}, 2 * coverage.ReorderBound,
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			processes := newProcessList()
+			logs := newWatermarkTracker(DefaultWatermarkDelay, processes)
+			traces := newWatermarkTracker(DefaultWatermarkDelay, processes)
+			logs.clock.observeTime(time.Now())
+			for second := 1; second <= 300; second++ {
+				time.Sleep(time.Second)
+				sendNow(logs, "current")
+				testCase.runSecond(second, logs, traces)
+				logs.advanceWatermark()
+			}
+			if age := time.Since(time.Unix(0, logs.advanceWatermark())); age != testCase.maxLateness {
+				t.Errorf("%s: the watermark has age=%s, expected %s", testCase.name, age, testCase.maxLateness)
+			}
+		})
 	}
 }

@@ -49,7 +49,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.Source, "source", "", "source ID, unique in the tenant (default: the host name)")
 	flags.Int64Var(&options.SpoolBytes, "spool-bytes", agent.DefaultSpoolBytes, "disk limit; each signal gets a third")
 	flags.Var(newDurationFlag(&options.WatermarkDelay, agent.DefaultWatermarkDelay), "watermark-delay",
-		"how much older than its process's newest record a record can be")
+		"how late a record can be, and how much older than its process's newest record")
 	flags.Var(newDurationFlag(&options.HeartbeatInterval, agent.DefaultHeartbeatInterval), "heartbeat-interval",
 		"idle time after which the watermark is sent alone")
 	flags.BoolVar(&options.CloseOnExit, "close-on-exit", false,
