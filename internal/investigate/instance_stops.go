@@ -14,7 +14,7 @@ import (
 const (
 	// stopComparisonNanos is the time before and after a stop over which the rates are compared.
 	stopComparisonNanos = 5 * minute
-	// longSilenceNanos is the age of a stop from which a fall of the rate must also be significant.
+	// longSilenceNanos is the age of a stop from which it counts unless the rate has fallen significantly.
 	longSilenceNanos = hour
 )
 
@@ -25,14 +25,17 @@ type instanceStops struct {
 	Times   model.TimeRange `cbor:"1,keyasint"` // Of their last records.
 	Hosts   []string        `cbor:"2,keyasint"` // Of the listed ones.
 	EndTime int64           `cbor:"3,keyasint"` // Of the current window.
-	// IsStrict rejects a fall of the rate within its noise, however old the stop is.
+	// IsStrict rejects a stop whose share is within the noise of the rate, however old it is.
 	IsStrict bool `cbor:"4,keyasint,omitempty"`
+	// HasUnlistedHosts means that every host that stopped around Times is examined, and not only Hosts.
+	HasUnlistedHosts bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (s *instanceStops) addOrigins(signalCoverage *coverage.Coverage) {
 	s.Times = s.Times.Union(model.TimeRange{
 		Start: signalCoverage.Silent[0].Watermark, End: signalCoverage.LastSilentTime + 1,
 	})
+	s.HasUnlistedHosts = s.HasUnlistedHosts || signalCoverage.SilentCount > len(signalCoverage.Silent)
 	for _, origin := range signalCoverage.Silent {
 		s.Hosts = append(s.Hosts, origin.Host)
 	}
@@ -70,13 +73,18 @@ func (r reader) listScaledDownServices(ctx context.Context, task servicesTask) (
 	return services, nil
 }
 
-// hasShiftedTraffic reports whether s.Hosts have stopped, and at no stop has the rate of requests, or without any that
-// of logs, fallen by a third of the stopped instances' share. The cells of instances divide times.
+// hasShiftedTraffic reports whether s.Hosts have stopped, and at each stop the other hosts have taken over the requests,
+// or without any the logs. The cells of instances divide times.
 func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times model.TimeRange, stepNanos int64) bool {
 	const minSilentCellCount = 2
 	cellCount, comparedCount := int((times.End-times.Start)/stepNanos), int(stopComparisonNanos/stepNanos)
+	endCells := map[string]int{} // By host. An instance also ends when its host gets a new version.
+	for _, instance := range instances {
+		endCells[instance.Host] = max(endCells[instance.Host], instance.EndCell)
+	}
 	stoppedInstances := slices.DeleteFunc(slices.Clone(instances), func(instance summary.Instance) bool {
-		return instance.EndCell > cellCount-minSilentCellCount || instance.EndCell < comparedCount
+		return endCells[instance.Host] > cellCount-minSilentCellCount || instance.EndCell < comparedCount ||
+			!s.HasUnlistedHosts && !slices.Contains(s.Hosts, instance.Host)
 	})
 	for _, host := range s.Hosts {
 		if !slices.ContainsFunc(stoppedInstances, func(instance summary.Instance) bool {
@@ -107,17 +115,35 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 		share, _ := estimateMean(sumInstanceCounts(stoppedInstances[:count], cellCount, getCount)[startCell:stopCell])
 		before, beforeVariance := estimateMean(totals[startCell:stopCell])
 		after, afterVariance := estimateMean(totals[stopCell+1 : min(stopCell+1+comparedCount, cellCount)])
-		tolerance := share / 3
-		if !s.IsStrict && s.EndTime-(times.Start+int64(stopCell)*stepNanos) >= longSilenceNanos {
-			tolerance = max(tolerance, 3*math.Sqrt(beforeVariance+afterVariance))
-		}
-		if after == 0 || before-after >= tolerance {
+		change := rateChange{before, after, 3 * math.Sqrt(beforeVariance+afterVariance)}
+		isOld := !s.IsStrict && s.EndTime-(times.Start+int64(stopCell)*stepNanos) >= longSilenceNanos
+		if after == 0 || !change.excludesLoss(share) && (!isOld || change.showsLoss(share)) {
 			return false
 		}
 		stoppedInstances = stoppedInstances[count:]
 	}
 	return true
 }
+
+// rateChange is the rate of a service before and after a stop.
+type rateChange struct {
+	before, after float64
+	noise         float64 // The largest difference between the two that chance explains.
+}
+
+// excludesLoss reports whether the requests of instances with the rate share must have gone to the others.
+func (c rateChange) excludesLoss(share float64) bool {
+	// A rise shows that the demand varies by as much, which can hide the loss of less than minEvidentShare of it.
+	const minEvidentShare = 0.2
+	difference := c.before - c.after
+	if share < minEvidentShare*c.before {
+		difference = math.Abs(difference)
+	}
+	return difference < share/3 && share-difference > c.noise
+}
+
+// showsLoss reports whether the rate has fallen by a third of share, and beyond chance.
+func (c rateChange) showsLoss(share float64) bool { return c.before-c.after > max(share/3, c.noise) }
 
 func sumInstanceCounts(
 	instances []summary.Instance, cellCount int, getCount func(*summary.InstanceCell) int64,

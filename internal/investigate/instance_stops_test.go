@@ -1,8 +1,15 @@
 package investigate
 
 import (
+	"context"
+	"math"
+	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -19,6 +26,10 @@ func TestHasShiftedTraffic(t *testing.T) {
 	loadedInstance := newInstance("peer", 100, 100, 100, 100, 100, 150, 200, 200, 200, 200)
 	steady := newInstance("peer", 100, 100, 100, 100, 100, 100, 100, 100, 100, 100)
 	noisy := newInstance("peer", 5000, 5400, 4600, 5200, 4800, 5000, 5300, 4700, 5200, 4800)
+	lucky := newInstance("peer", 5000, 5400, 4600, 5200, 4800, 5000, 5400, 4800, 5300, 4900)
+	rising := newInstance("peer", 1400, 1400, 1400, 1400, 1400, 1400, 1540, 1540, 1540, 1540)
+	released := newInstance("stopped", 0, 0, 0, 0, 0, 50, 100, 100, 100, 100)
+	released.Version, released.FirstCell = "2", 5
 	testCases := []struct {
 		name, silentHost string
 		peer             summary.Instance
@@ -30,6 +41,10 @@ func TestHasShiftedTraffic(t *testing.T) {
 		{"host cut off for hours", "stopped", steady, 5 * hour, false},
 		{"recent fall within the noise", "stopped", noisy, 10 * minute, false},
 		{"old fall within the noise", "stopped", noisy, 5 * hour, true},
+		{"chance makes up for the share", "stopped", lucky, 10 * minute, false},
+		{"a rise of the demand makes up for the share", "stopped", rising, 10 * minute, false},
+		{"old rise of the demand", "stopped", rising, 5 * hour, true},
+		{"the host has a new version", "stopped", released, 10 * minute, false},
 		{"one signal of a running host is silent", "peer", loadedInstance, 10 * minute, false},
 	}
 	for _, testCase := range testCases {
@@ -46,5 +61,42 @@ func TestHasShiftedTraffic(t *testing.T) {
 				t.Errorf("hasShiftedTraffic() = %t with IsStrict, expected %t", actual, expected)
 			}
 		})
+	}
+}
+
+func TestScaleDownHidesNoLaterHarm(t *testing.T) {
+	const stopLead = 6 * time.Minute
+	fleet := testFleet{window: 3 * time.Minute, baselineGap: 9 * time.Minute, instrumentation: peerNames}
+	fleet.signals = []model.Signal{model.Traces, model.Logs}
+	fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {
+		if request.host == "tax-3" && sinceOnset >= -stopLead {
+			request.host = "tax-0"
+		}
+	}
+	fleet.applyFault = func(request *testRequest, _ *rand.Rand) {
+		if request.service == "tax" {
+			request.logLine = "the rate table is missing"
+		}
+	}
+	fleet.generateRows()
+	stopTime := fleet.getOnset() - int64(stopLead)
+	for _, omittedCount := range []int{0, 1} { // With omissions, the coverage of the examined services is read again.
+		engine := fleet.newEngine(math.MaxInt32)
+		engine.GetCoverage = func(
+			_ context.Context, _ catalog.Snapshot, _ []string, window model.TimeRange,
+		) ([]coverage.Coverage, error) {
+			return []coverage.Coverage{{
+				Service: "tax", Signal: model.Logs, Status: coverage.StatusSilent, OmittedCount: omittedCount,
+				CoveredThrough: stopTime, DeliveredThrough: stopTime, LastSilentTime: stopTime, SilentCount: 1,
+				CoveredWithoutSilent: window.End, DeliveredWithoutSilent: window.End,
+				Silent: []coverage.SourceProgress{{Source: "tax-3", Host: "tax-3", Watermark: stopTime}},
+			}}, nil
+		}
+		request := fleet.newRequest("tax")
+		request.Baseline = report.NewWindow(model.TimeRange{Start: fleet.getOnset() - 3*minute, End: fleet.getOnset()})
+		result, err := engine.Analyze(t.Context(), fleet.getSnapshot(), request)
+		if err != nil || len(result.Causes) == 0 || result.Causes[0].Service != "tax" {
+			t.Errorf("omitted_count=%d has result=%+v and error=%v, expected a cause in tax", omittedCount, result, err)
+		}
 	}
 }
