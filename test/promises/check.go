@@ -148,8 +148,6 @@ func (c *checker) isNormalOperation(start, end int64) bool {
 }
 
 func (c *checker) checkWrites() {
-	// A 429 shows that the stream is available. Over gRPC, the same refusal has the status of an outage.
-	lastRefusalTimes := map[string]int64{}
 	for _, write := range c.events {
 		if write.Kind == kindConflict && write.Status != http.StatusConflict && !isRetryable(write.Status) {
 			c.addViolation(violationConflict, write, "stream=%s index=%d with another payload did not get 409",
@@ -167,15 +165,13 @@ func (c *checker) checkWrites() {
 		}
 		if write.Status != http.StatusTooManyRequests {
 			streamBatch.unrefusedAt = min(cmp.Or(streamBatch.unrefusedAt, write.Start), write.Start)
-		} else {
-			lastRefusalTimes[streamBatch.Stream] = write.Start
 		}
 		if write.Status != http.StatusOK {
 			if !isRetryable(write.Status) {
 				c.addViolation(violationStatus, write, "a valid batch of stream=%s index=%d was refused",
 					streamBatch.Stream, streamBatch.Index)
 			} else if streamBatch.acknowledgedAt == 0 && write.Status != http.StatusTooManyRequests &&
-				write.Start-max(streamBatch.unrefusedAt, lastRefusalTimes[streamBatch.Stream]) > int64(outageLimit) {
+				write.Start-streamBatch.unrefusedAt > int64(outageLimit) {
 				c.addViolation(violationAvailability, write, "stream=%s index=%d has failed since %s",
 					streamBatch.Stream, streamBatch.Index, formatTime(streamBatch.unrefusedAt))
 			}

@@ -187,7 +187,7 @@ func TestCheckHistory(t *testing.T) {
 			h["expired read"].Status, h["expired read"].RetryingSince = 503, 40*second
 		}, violationAvailability},
 		{"write keeps failing", func(h testHistory) { delaySecondBatch(h, 503) }, violationAvailability},
-		{"write is rate limited", func(h testHistory) { delaySecondBatch(h, 429) }, ""},
+		{"write fails around a rate limit", func(h testHistory) { delaySecondBatch(h, 429) }, violationAvailability},
 		{"no final snapshot", func(h testHistory) { delete(h, "final") }, violationAvailability},
 	}
 	for _, testCase := range testCases {

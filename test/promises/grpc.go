@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -80,6 +81,10 @@ func (w *workload) fetchGRPCResponse(sentRequest request) (httpStatus int, heade
 	for _, detail := range result.Details() {
 		if retryInfo, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo && result.Code() == codes.Unavailable {
 			header.Set("Retry-After", retryInfo.GetRetryDelay().AsDuration().String())
+			// gRPC has one code for 429 and 503. The message of a tenant's limit starts with the tenant.
+			if strings.HasPrefix(result.Message(), fmt.Sprintf("tenant=%q ", w.tenant)) {
+				return http.StatusTooManyRequests, header, []byte(err.Error()), nil
+			}
 			return http.StatusServiceUnavailable, header, []byte(err.Error()), nil
 		}
 	}

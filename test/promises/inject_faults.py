@@ -254,6 +254,8 @@ def main():
     parser.add_argument("--config", default=DEFAULT_CONFIG, help="the cluster's configuration, as YAML text")
     parser.add_argument("--records", type=int, default=40, help="maximum number of records in a batch")
     parser.add_argument("--seconds", type=int, default=300)
+    parser.add_argument("--agent-age-seconds", type=int, default=250,
+                        help="time from the agent's start to the load; a younger agent holds its watermark back")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=all_faults, default=all_faults)
     parser.add_argument("--wrong-clocks", action="store_true",
@@ -264,6 +266,7 @@ def main():
     try:
         cluster.start()
         cluster.start_agent()
+        time.sleep(arguments.agent_age_seconds)
         checker = subprocess.Popen([arguments.promises, "-urls", ",".join(node["url"] for node in cluster.nodes),
                                     "-grpc-addresses", ",".join(node["grpc_address"] for node in cluster.nodes),
                                     "-records", str(arguments.records),

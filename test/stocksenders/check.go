@@ -12,6 +12,9 @@ import (
 // ReorderBound is the documented time for which a sender's later batches can be ahead of an earlier one.
 const ReorderBound = 50 * time.Second
 
+// maxRetryAge is the documented time for which the store waits for the retries of batches that it keeps refusing.
+const maxRetryAge = 5 * time.Minute
+
 // ViolationKind names a broken promise.
 type ViolationKind string
 
@@ -84,7 +87,7 @@ func Check(history *History) Report {
 	for _, stream := range history.Streams {
 		report.Counts["batches"] += len(stream.Batches)
 		checker := streamChecker{
-			report, history, stream, make([]bool, len(stream.Batches)), stream.getFirstDeliveryTime(),
+			report, history, stream, make([]bool, len(stream.Batches)), history.listOutages(stream.Signal),
 		}
 		hasFinal := false
 		for _, observation := range observations {
@@ -107,17 +110,60 @@ type streamChecker struct {
 	history    *History
 	stream     *Stream
 	wasVisible []bool // By batch index, in any earlier epoch.
-	// Records that precede firstDeliveryTime by over ReorderBound are a backfill, for which no window waits.
-	firstDeliveryTime time.Time
+	outages    []outage
 }
 
-func (s *Stream) getFirstDeliveryTime() (first time.Time) {
-	for _, batch := range s.Batches {
-		if !batch.AcknowledgedAt.IsZero() && (first.IsZero() || batch.AcknowledgedAt.Before(first)) {
-			first = batch.AcknowledgedAt
+// outage is a period in which the store has certainly known that it refused a batch of some signal.
+type outage struct{ start, end time.Time }
+
+// listOutages returns, by start, each short period in which most nodes refused a batch of signal. The refusals of a
+// single node do not count, because it can be cut off from the catalog.
+func (h *History) listOutages(signal string) (outages []outage) {
+	const maxDuration = 5 * time.Second
+	refusals := slices.DeleteFunc(slices.Clone(h.Refusals), func(refusal Refusal) bool { return refusal.Signal != signal })
+	slices.SortFunc(refusals, func(a, b Refusal) int { return a.SentAt.Compare(b.SentAt) })
+	for index, first := range refusals {
+		urls, end := map[string]bool{}, first.AnsweredAt
+		for _, refusal := range refusals[index:] {
+			if refusal.SentAt.Sub(first.SentAt) > maxDuration {
+				break
+			}
+			if urls[refusal.URL] = true; refusal.AnsweredAt.After(end) {
+				end = refusal.AnsweredAt
+			}
+			if len(urls) > first.NodeCount/2 {
+				outages = append(outages, outage{first.SentAt, end})
+				break
+			}
 		}
 	}
-	return first
+	return outages
+}
+
+// isWithinBound reports whether batch was acknowledged within ReorderBound of its generation, or of the end of the
+// outages that followed it at shorter intervals.
+func (c streamChecker) isWithinBound(batch *Batch) bool {
+	deadline := batch.GeneratedAt.Add(ReorderBound)
+	for _, period := range c.outages {
+		if !c.stream.UsesAgent && period.end.Before(deadline) && period.start.Add(ReorderBound).After(deadline) {
+			deadline = period.start.Add(ReorderBound)
+		}
+	}
+	return !batch.AcknowledgedAt.After(deadline) && batch.AcknowledgedAt.Sub(batch.GeneratedAt) <= maxRetryAge
+}
+
+// isAwaited reports whether the store must know that instance can send the signal of observation: it has a record of
+// that signal, or of another if that signal is logs or its service has sent it.
+func (c streamChecker) isAwaited(observation Observation, instance Instance) bool {
+	if len(observation.RecordCounts[instance.Host]) > 0 {
+		return true
+	}
+	isKnown := slices.ContainsFunc(c.history.Observations, func(other Observation) bool {
+		return other.Snapshot == observation.Snapshot && len(other.RecordCounts[instance.Host]) > 0
+	})
+	return isKnown && (observation.Signal == "logs" || slices.ContainsFunc(c.stream.Instances, func(peer Instance) bool {
+		return peer.Service == instance.Service && len(observation.RecordCounts[peer.Host]) > 0
+	}))
 }
 
 func (o Observation) getRecordCount(instance Instance, batchIndex int) int {
@@ -181,8 +227,7 @@ func (c streamChecker) checkPrefix(observation Observation) {
 
 func (c streamChecker) checkClaims(observation Observation) {
 	for _, instance := range c.stream.Instances {
-		// The store cannot know an origin before its first record.
-		if len(observation.RecordCounts[instance.Host]) == 0 {
+		if len(observation.Claims) == 0 || !c.isAwaited(observation, instance) {
 			continue
 		}
 		for _, claim := range observation.Claims {
@@ -205,8 +250,7 @@ func (c streamChecker) checkClaim(observation Observation, instance Instance, cl
 		if observation.getRecordCount(instance, batchIndex) > 0 {
 			continue
 		}
-		isBackfill := c.firstDeliveryTime.Sub(c.history.getRecordTime(instance, batchIndex, 0)) > ReorderBound
-		if isBackfill || batch.AcknowledgedAt.Sub(batch.GeneratedAt) > ReorderBound {
+		if !c.isWithinBound(batch) {
 			isBeyondBound = true
 			continue
 		}

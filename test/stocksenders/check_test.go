@@ -28,6 +28,14 @@ func buildHistory() *History {
 	}}
 }
 
+func delayByRefusals(history *History, urls ...string) {
+	refusedAt := history.Start.Add(ReorderBound - time.Second)
+	for _, url := range urls {
+		history.Refusals = append(history.Refusals, Refusal{"logs", url, 3, refusedAt, refusedAt})
+	}
+	history.Streams[0].Batches[1].AcknowledgedAt = refusedAt.Add(ReorderBound)
+}
+
 func TestCheck(t *testing.T) {
 	testCases := []struct {
 		name     string
@@ -48,7 +56,20 @@ func TestCheck(t *testing.T) {
 		{"late host starts with a backfill", func(history *History, first, _ *Observation) {
 			first.Claims[0].Host = ""
 			history.Streams[0].Batches[0].AcknowledgedAt = history.Start.Add(12 * time.Second)
+		}, []ViolationKind{FalseCompleteness}},
+		{"batch arrives within the bound of an outage", func(history *History, first, _ *Observation) {
+			first.Claims[0].Host = ""
+			delayByRefusals(history, "node-1", "node-2")
+		}, []ViolationKind{FalseCompleteness}},
+		{"batch is refused by one node", func(history *History, first, _ *Observation) {
+			first.Claims[0].Host = ""
+			delayByRefusals(history, "node-1", "node-1")
 		}, nil},
+		{"known instance has not sent its first logs", func(history *History, first, _ *Observation) {
+			first.Claims[0].Host, first.RecordCounts = "", map[string][]int{}
+			history.Observations = append(history.Observations,
+				Observation{Snapshot: "first", Signal: "traces", RecordCounts: map[string][]int{"a": {5}}})
+		}, []ViolationKind{FalseCompleteness}},
 		{"final snapshot lacks a batch", func(_ *History, first, final *Observation) {
 			final.RecordCounts = first.RecordCounts
 		}, []ViolationKind{LostBatch}},

@@ -18,6 +18,14 @@ type History struct {
 	Observations []Observation
 	Failures     []string // Valid requests that got a permanent error, or never succeeded.
 	Repeats      []Repeat
+	Refusals     []Refusal
+}
+
+// Refusal is a retryable error with which a node answered a write.
+type Refusal struct {
+	Signal, URL        string
+	NodeCount          int // Of the cluster at that time.
+	SentAt, AnsweredAt time.Time
 }
 
 // Repeat is a read that was sent again under its snapshot.

@@ -63,7 +63,7 @@ func (s sender) listSignals() []string {
 
 func (w *workload) buildWrite(source sender, stream *Stream, batchIndex int) (apiRequest request, err error) {
 	apiRequest = request{
-		method: http.MethodPost, path: "/v1/" + stream.Signal,
+		method: http.MethodPost, path: "/v1/" + stream.Signal, signal: stream.Signal,
 		header: map[string]string{"Content-Type": "application/x-protobuf"},
 	}
 	content := payload{history: &w.history, instances: stream.Instances, batchIndex: batchIndex}
@@ -73,7 +73,7 @@ func (w *workload) buildWrite(source sender, stream *Stream, batchIndex int) (ap
 		apiRequest.body, err = content.encodeRemoteWrite()
 		return apiRequest, err
 	case source.usesAgent:
-		apiRequest.url = w.AgentURL
+		apiRequest.url, apiRequest.signal = w.AgentURL, ""
 	case source.burstSize > 0: // It retries at once, so that it goes on during a fault.
 	case source.isNamed:
 		apiRequest.header["X-Source-Id"], content.paddingBytes = source.name, 16<<10

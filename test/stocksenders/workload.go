@@ -39,7 +39,7 @@ type workload struct {
 
 	tasks sync.WaitGroup
 
-	mutex       sync.Mutex // Guards pinnedReads, and the Failures, Observations and Repeats of history.
+	mutex       sync.Mutex // Guards pinnedReads, and the Failures, Observations, Repeats and Refusals of history.
 	history     History
 	pinnedReads map[string][]pinnedRead // By snapshot, until its release.
 }
@@ -90,6 +90,7 @@ func (w *workload) addFailure(err error) {
 type request struct {
 	method, path string
 	url          string // Empty selects a random node for each attempt.
+	signal       string // Set in a write to a node.
 	header       map[string]string
 	body         []byte
 	// backoff is the first pause after a failure, as the Collector's initial_interval. Zero selects retryInterval.
@@ -103,7 +104,7 @@ func (w *workload) send(ctx context.Context, apiRequest request) ([]byte, error)
 		if err == nil && status < http.StatusMultipleChoices {
 			return body, nil
 		}
-		isRetryable := err != nil || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+		isRetryable := err != nil || isRefusal(status)
 		if !isRetryable || admission.Sleep(ctx, retryInterval) != nil {
 			err = cmp.Or(err, fmt.Errorf("status=%d body=%.400q", status, body))
 			return nil, fmt.Errorf("%s %s: %w", apiRequest.method, apiRequest.path, err)
@@ -113,8 +114,9 @@ func (w *workload) send(ctx context.Context, apiRequest request) ([]byte, error)
 }
 
 func (w *workload) sendOnce(ctx context.Context, apiRequest request) (status int, body []byte, err error) {
+	urls, sentAt := w.ListURLs(), time.Now()
 	if apiRequest.url == "" {
-		apiRequest.url = pickRandom(w.ListURLs())
+		apiRequest.url = pickRandom(urls)
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, apiRequest.method, apiRequest.url+apiRequest.path,
 		bytes.NewReader(apiRequest.body))
@@ -130,8 +132,18 @@ func (w *workload) sendOnce(ctx context.Context, apiRequest request) (status int
 		return 0, nil, err
 	}
 	defer response.Body.Close()
+	if apiRequest.signal != "" && isRefusal(response.StatusCode) {
+		w.mutex.Lock()
+		w.history.Refusals = append(w.history.Refusals,
+			Refusal{apiRequest.signal, apiRequest.url, len(urls), sentAt, time.Now()})
+		w.mutex.Unlock()
+	}
 	body, err = io.ReadAll(response.Body)
 	return response.StatusCode, body, err
+}
+
+func isRefusal(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
 func pickRandom[Element any](elements []Element) Element { return elements[rand.IntN(len(elements))] }
