@@ -7,7 +7,7 @@ const anonymousSessionSuffix = "@anonymous"
 // from speaking for it. Its watermark only caps the progress of its own origins, and its closure closes only those.
 func (r *replica) limitAnonymousClaims(batch *Batch) {
 	header := batch.entry.header
-	if !batch.isAnonymous {
+	if !batch.isAnonymous || header.Sequence != 0 { // Only one sender can number the batches of a stream.
 		return
 	}
 	// Another gateway can carry the hosts of a shared batch.
@@ -19,7 +19,7 @@ func (r *replica) limitAnonymousClaims(batch *Batch) {
 	stream := r.table.Streams[header.Stream]
 	isStreamDeclared := stream != nil && stream.IsDeclared
 	r.mutex.Unlock()
-	if isStreamDeclared && (header.IsDeclared || header.Sequence != 0) {
+	if isStreamDeclared && header.IsDeclared {
 		return // It continues a stream that an earlier release let it declare.
 	}
 	if isStreamDeclared {
