@@ -1,11 +1,14 @@
 package consensus
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // A leader that was paused or cut off does not know that it has a successor. Each heartbeat therefore carries the time
@@ -13,6 +16,27 @@ import (
 // successor had been elected at that time.
 
 const heartbeatContextBytes = 8
+
+// ConfirmLeadership returns nil once this replica has applied every entry whose proposal succeeded before the call, on
+// any node. It adds nothing to the log. The error is CodeNotLeader if the replica does not lead.
+func (g *Group) ConfirmLeadership(ctx context.Context) error {
+	const pollInterval = 5 * time.Millisecond
+	for calledAt := time.Now(); ; {
+		g.mutex.Lock()
+		if !g.status.IsLeader {
+			defer g.mutex.Unlock()
+			return g.createNotLeaderErrorLocked()
+		}
+		isConfirmed := g.status.ConfirmedAt.After(calledAt)
+		g.mutex.Unlock()
+		if isConfirmed {
+			return nil
+		}
+		if err := admission.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
 
 // encodeHeartbeatContext returns the monotonic time since the election.
 func (r *replica) encodeHeartbeatContext() []byte {

@@ -3,26 +3,29 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 func TestOnlyAMajorityConfirmsALeadership(t *testing.T) {
 	c := startCluster(t, 3)
 	_, follower, _ := c.waitForRoles()
 	follower.stop()
-	stoppedAt := time.Now()
 	var leaderNode *testNode
 	var leader *Group
 	c.waitUntil("two voters confirm the leader", func() bool {
 		leaderNode, leader = c.findLeader(testGroup)
-		return leader != nil && leader.Status().ConfirmedAt.After(stoppedAt)
+		return leader != nil && leader.ConfirmLeadership(t.Context()) == nil
 	})
 	for _, node := range c.nodes {
 		if node != leaderNode {
 			node.stop()
 		}
 	}
-	stoppedAt = time.Now()
-	c.waitUntil("the leader steps down", func() bool { return !leader.Status().IsLeader })
+	stoppedAt := time.Now()
+	if err := leader.ConfirmLeadership(t.Context()); !model.HasCode(err, model.CodeNotLeader) {
+		t.Errorf("a leader without followers got error=%v, expected code=%s", err, model.CodeNotLeader)
+	}
 	if confirmedAt := leader.Status().ConfirmedAt; confirmedAt.After(stoppedAt) {
 		t.Errorf("the leadership was confirmed %s after the last follower stopped", confirmedAt.Sub(stoppedAt))
 	}

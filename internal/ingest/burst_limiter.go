@@ -33,6 +33,9 @@ const (
 	// A shard is contended while the p90 of an interval exceeds contentionFactor times the p95 of the baseline.
 	contentionFactor = 1.25
 
+	// maxLastingDelay is the most by which a burst can keep the p90 above the baseline, and still become the normal load.
+	maxLastingDelay = 25 * time.Millisecond
+
 	limitGrowthPerSecond = 0.2
 	limitBucketSeconds   = 1
 	// limitTimeout is the time without a refusal after which a limit ends.
@@ -43,7 +46,8 @@ const (
 // tenant is active. The latency is the signal because it crosses the processors, connections and disks of two nodes.
 //
 // The limit drops to the guaranteed rate at once, and grows while the latency is normal. The established rate follows
-// what is stored, so a lasting burst becomes the normal load. journal/admission.md has the measurements.
+// what is stored, so a lasting burst becomes the normal load, unless it costs more than maxLastingDelay.
+// journal/admission.md has the measurements.
 type burstLimiter struct {
 	mutex                    sync.Mutex
 	term                     uint64
@@ -51,7 +55,9 @@ type burstLimiter struct {
 	tenants                  map[string]*tenantRate
 	interval                 latencySamples
 	// baselines has the current and the previous generation of the latencies of intervals without a burst.
-	baselines [2]latencySamples
+	baselines   [2]latencySamples
+	history     *loadHistory // The newest of any leader of the shard, or nil.
+	historyTime time.Time
 }
 
 type latencySamples struct {
@@ -68,6 +74,7 @@ func (s *latencySamples) merge(other *latencySamples) {
 type tenantRate struct {
 	intervalBytes       float64
 	recent, established float64
+	beforeBurst         float64 // The established rate at the start of the limit.
 	limit               float64 // Zero if there is none.
 	// tokens can be negative: a batch of any size is admitted while it is not, and charged when it commits.
 	tokens                float64
@@ -108,6 +115,7 @@ func (l *burstLimiter) observeCommit(tenant string, commit commitSample) {
 		// The time in which another node led the shard would make the normal load look like a burst.
 		l.term, l.termStart, l.intervalStart, l.tenants = commit.term, now, now, map[string]*tenantRate{}
 		l.interval, l.baselines = latencySamples{}, [2]latencySamples{}
+		l.resumeHistoryLocked(now)
 	} else if elapsedTime >= maxSampleInterval ||
 		(elapsedTime >= minSampleInterval && l.interval.count >= minIntervalSamples) {
 		l.endIntervalLocked(now, commit.isShared)
@@ -163,22 +171,30 @@ func (l *burstLimiter) endIntervalLocked(now time.Time, isShared bool) {
 	l.interval, l.intervalStart = latencySamples{}, now
 }
 
-// adjustLimitsLocked halves the limits and adds one for largestBurst, if any, or raises them.
-func (l *burstLimiter) adjustLimitsLocked(now time.Time, largestBurst *tenantRate) {
+// getBaselineLocked returns the normal p95 of the commit latency, in seconds.
+func (l *burstLimiter) getBaselineLocked() float64 {
 	var baseline latencySamples
 	baseline.merge(&l.baselines[0])
 	baseline.merge(&l.baselines[1])
-	isContended := l.interval.count > 0 &&
-		l.interval.seconds.GetQuantile(0.9) > contentionFactor*baseline.seconds.GetQuantile(0.95)
+	return baseline.seconds.GetQuantile(0.95)
+}
+
+// adjustLimitsLocked halves the limits and adds one for largestBurst, if any, or raises them.
+func (l *burstLimiter) adjustLimitsLocked(now time.Time, largestBurst *tenantRate) {
+	baseline, latency := l.getBaselineLocked(), l.interval.seconds.GetQuantile(0.9)
+	isContended := l.interval.count > 0 && latency > contentionFactor*baseline
 	factor := 1 + limitGrowthPerSecond*min(now.Sub(l.intervalStart), maxSampleInterval).Seconds()
 	if isContended {
 		factor = 0.5
 	}
 	for _, rate := range l.tenants {
 		if rate.limit != 0 {
+			if isContended && latency > baseline+maxLastingDelay.Seconds() {
+				rate.established = min(rate.established, max(rate.established*factor, rate.beforeBurst))
+			}
 			rate.limit = max(rate.limit*factor, rate.getGuaranteedRate())
 		} else if rate == largestBurst && isContended {
-			rate.limit = rate.getGuaranteedRate()
+			rate.limit, rate.beforeBurst = rate.getGuaranteedRate(), rate.established
 			rate.tokens, rate.refilledAt, rate.refusedAt = limitBucketSeconds*rate.limit, now, now
 		}
 	}

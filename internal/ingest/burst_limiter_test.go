@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
@@ -20,7 +21,8 @@ type simulatedShard struct {
 	t              *testing.T
 	isShared       bool
 	capacityFactor float64
-	admittedFactor float64 // Smoothed.
+	admittedFactor float64       // Smoothed.
+	extraLatency   time.Duration // Above capacityFactor.
 }
 
 // sendLoad sends the normal rate of a quiet tenant and factor times that of another, and returns the factor admitted.
@@ -29,7 +31,7 @@ func (s *simulatedShard) sendLoad(seconds, factor int) float64 {
 	for range seconds * normalBatchesPerSecond {
 		commit := commitSample{sizeBytes: normalBatchBytes, latency: normalLatency, term: 1, isShared: s.isShared}
 		if s.admittedFactor > s.capacityFactor {
-			commit.latency *= 3
+			commit.latency = 3*commit.latency + s.extraLatency
 		}
 		if err := s.check("quiet"); err != nil {
 			s.t.Fatalf("the quiet tenant got error=%v", err)
@@ -100,6 +102,33 @@ func TestBurstLimitAdmitsABatchOfAnySize(t *testing.T) {
 		time.Sleep(model.AsError(refusal).RetryAfter + time.Millisecond)
 		if err := shard.check("bursting"); err != nil {
 			t.Errorf("check after retry_after returned error=%v", err)
+		}
+	})
+}
+
+func TestNextLeaderLimitsABurstFromItsFirstBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &simulatedShard{t: t, isShared: true, capacityFactor: 8}
+		leader.sendLoad(20, 1)
+		successor := &simulatedShard{t: t, isShared: true, capacityFactor: 8}
+		var history loadHistory
+		if err := wire.Unmarshal(wire.Marshal(leader.takeHistory(0)), &history); err != nil {
+			t.Fatal(err)
+		}
+		successor.addHistory(&history)
+		if actual := successor.sendLoad(20, 20); actual < 2 || actual > 8 {
+			t.Errorf("admitted_factor=%.1f, expected 2 to 8", actual)
+		}
+	})
+}
+
+func TestLastingBurstStaysLimitedWhileItDelaysOtherTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := &simulatedShard{t: t, isShared: true, capacityFactor: 8, extraLatency: 2 * maxLastingDelay}
+		shard.sendLoad(10, 1)
+		shard.sendLoad(10*60, 20)
+		if actual := shard.sendLoad(60, 20); actual < 2 || actual > 8 {
+			t.Errorf("after 10 minutes, admitted_factor=%.1f, expected 2 to 8", actual)
 		}
 	})
 }

@@ -56,6 +56,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 			s.broadcastUsage(usageReport{Tenant: stream.Tenant})
 		}
 		window.observeCommit(stream.Tenant, ticket.GetReservedBytes(), receipt, isShared)
+		s.shareHistoryIfDue(incomingBatch.Shard, window)
 	}
 	records := &batch.Counts
 	if !receipt.IsDuplicate {

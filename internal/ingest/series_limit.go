@@ -157,7 +157,11 @@ func hashSeries(points *block.Block) []uint64 {
 	}
 	hashes := make([]uint64, points.RowCount)
 	for row := range hashes {
-		hashes[row] = xxh3.HashSeed(series.GetBytes(row), originHashes[origins.Codes[row]])
+		if row > 0 && series.Codes[row] == series.Codes[row-1] && origins.Codes[row] == origins.Codes[row-1] {
+			hashes[row] = hashes[row-1] // One long series can have millions of samples.
+		} else {
+			hashes[row] = xxh3.HashSeed(series.GetBytes(row), originHashes[origins.Codes[row]])
+		}
 	}
 	return hashes
 }

@@ -112,6 +112,7 @@ func NewService(options Options) *Service {
 	s.metrics = newMetrics(s)
 	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)
 	options.Transport.HandleMessage(usageMethod, s.handleUsage)
+	options.Transport.HandleMessage(historyMethod, s.handleHistory)
 	return s
 }
 

@@ -37,8 +37,9 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			continue
 		}
 		if !bytes.Equal(rows.Origin, currentOrigin) {
-			current, currentOrigin = b.findResource(rows.Origin, &delivery), rows.Origin
+			current = b.findResource(rows.Origin, &delivery)
 		}
+		currentOrigin = rows.Origin // A comparison with the same memory takes constant time.
 		for index, recordTime := range rows.Times {
 			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
 				continue

@@ -30,15 +30,13 @@ type Receipt struct {
 // attempt is the state of one call of append.
 type attempt struct {
 	*replica
-	batch   *Batch
-	header  *Header
-	encoded *[]byte // From entryBuffers.
-	// answers holds the results from the batch index files, which cover the log through answersIndex.
-	answers      map[indexQuery]uint64
-	answersIndex uint64
-	unanswered   []indexQuery
-	gapTimer     <-chan time.Time
-	isGapFinal   bool // The wait is over, and the replica has confirmed its leadership since.
+	batch      *Batch
+	header     *Header
+	encoded    *[]byte // From entryBuffers.
+	searches   map[indexQuery]indexSearch
+	unanswered []indexQuery
+	gapTimer   <-chan time.Time
+	isGapFinal bool // The wait is over, and the replica has confirmed its leadership since.
 }
 
 // decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
@@ -63,9 +61,6 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for r.leader != nil {
-		if a.answersIndex != r.base.Index {
-			a.answers, a.answersIndex = nil, r.base.Index
-		}
 		a.unanswered = a.unanswered[:0]
 		outcome := a.decideLocked()
 		var counts storedCounts
@@ -75,7 +70,8 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		var err error
 		switch {
 		case len(a.unanswered) > 0:
-			a.runWait(func() { err = a.readAnswers(ctx) })
+			flushedIndex := r.base.Index
+			a.runWait(func() { err = a.readAnswers(ctx, flushedIndex) })
 		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
 			err = a.waitLocked(ctx, outcome.err != nil)
 		case outcome.err != nil:
@@ -113,17 +109,6 @@ func (a *attempt) runWait(wait func()) {
 	})
 }
 
-// confirmLeadership commits an entry without effect. The replica has then applied every batch that was acknowledged
-// before the call, which a deposed leader that has not noticed its successor would lack.
-func (r *replica) confirmLeadership(ctx context.Context) error {
-	barrier := entry{header: &Header{}} // No term is zero.
-	pendingProposal, err := r.log.propose(barrier.appendTrailer(barrier.appendBody(nil)), nil, 0)
-	if err == nil {
-		_, err = pendingProposal.Wait(ctx)
-	}
-	return err
-}
-
 func (r *replica) newNotLeaderError() error {
 	status, message := r.log.Status(), fmt.Sprintf("this node does not lead shard=%d", r.shard)
 	if status.IsDiskStalled {
@@ -159,7 +144,11 @@ func (a *attempt) decideLocked() decision {
 		outcome = a.decideByKeyLocked()
 	}
 	tenant, limit := a.header.Stream.Tenant, a.manager.options.MaxStreamsPerTenant
-	if outcome == (decision{}) && stream == nil && a.leader.streamCounts[tenant] >= limit {
+	if outcome != (decision{}) {
+		return outcome
+	}
+	outcome.err = a.checkTableSizeLocked()
+	if stream == nil && a.leader.streamCounts[tenant] >= limit {
 		outcome.err = model.Errorf(model.CodeRateLimited,
 			"tenant=%q has reached max_streams=%d in shard=%d; reuse the source IDs and sessions of its senders",
 			tenant, limit, a.shard)
@@ -237,22 +226,24 @@ func (a *attempt) findLocked(key recordKey, times model.TimeRange) uint64 {
 		return sequence
 	}
 	query := indexQuery{key, times}
-	sequence, isAnswered := a.answers[query]
-	if !isAnswered {
+	search := a.searches[query]
+	if search.flushedIndex != a.base.Index {
 		a.unanswered = append(a.unanswered, query)
+		return 0
 	}
-	return sequence
+	return search.sequence
 }
 
-func (a *attempt) readAnswers(ctx context.Context) (err error) {
-	if a.answers == nil {
-		a.answers = map[indexQuery]uint64{}
+func (a *attempt) readAnswers(ctx context.Context, flushedIndex uint64) error {
+	if a.searches == nil {
+		a.searches = map[indexQuery]indexSearch{}
 	}
 	for _, query := range a.unanswered {
-		a.answers[query], err = a.manager.batchIndex.findSequence(ctx, a.shard, a.answersIndex, query)
-		if err != nil {
+		search := a.searches[query]
+		if err := a.manager.batchIndex.continueSearch(ctx, a.shard, flushedIndex, query, &search); err != nil {
 			return err
 		}
+		a.searches[query] = search
 	}
 	return nil
 }
@@ -277,7 +268,7 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 		select {
 		case <-changeSignal:
 		case <-timeout:
-			a.isGapFinal, err = true, a.confirmLeadership(ctx)
+			a.isGapFinal, err = true, a.log.ConfirmLeadership(ctx)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

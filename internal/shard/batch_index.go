@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -19,14 +21,16 @@ const (
 	maxMergedIndexBytes = 8 << 20
 	mergePartition      = 24 * time.Hour // Files merge only if their newest times lie in one such partition.
 	// partitionIdleTime is the time without a new file after which the remaining files of a partition merge.
-	partitionIdleTime = time.Hour
+	partitionIdleTime    = time.Hour
+	indexReadConcurrency = 8
 )
 
 // batchIndex reads and writes the batch index files of all shards. The catalog lists the files.
 type batchIndex struct {
-	catalog Catalog
-	store   FileStore
-	files   *cache.Cache[uint64, indexFile] // By checksum, which is known before the catalog assigns an ID.
+	catalog         Catalog
+	store           FileStore
+	files           *cache.Cache[uint64, indexFile] // By checksum, which is known before the catalog assigns an ID.
+	mirrorDirectory string                          // Optional. See updateMirror.
 }
 
 // indexQuery is the search for a key in the files that can have a record with an index time in times.
@@ -70,37 +74,67 @@ func (b *batchIndex) buildFiles(ctx context.Context, records []indexRecord) ([]t
 	return buildIndexFiles(records), nil
 }
 
-// findSequence returns the highest sequence number of the query's key among the entries up to at least
-// flushedIndex, or zero.
-func (b *batchIndex) findSequence(
-	ctx context.Context, shard model.ShardID, flushedIndex uint64, query indexQuery,
-) (uint64, error) {
+// indexSearch is the progress of an indexQuery. After another flush, the search continues with only the new files.
+type indexSearch struct {
+	sequence      uint64 // The highest of the key among the entries up to at least flushedIndex, or zero.
+	flushedIndex  uint64
+	searchedFiles map[model.PartID]bool
+}
+
+// continueSearch advances search to flushedIndex.
+func (b *batchIndex) continueSearch(
+	ctx context.Context, shard model.ShardID, flushedIndex uint64, query indexQuery, search *indexSearch,
+) error {
 	// A replica that was restored from a Raft snapshot can be ahead of this node's copy of the catalog.
 	if getFlushedIndex(b.catalog, shard) < flushedIndex {
 		if err := b.catalog.Sync(ctx); err != nil {
-			return 0, err
+			return err
 		}
 		if catalogFlushedIndex := getFlushedIndex(b.catalog, shard); catalogFlushedIndex < flushedIndex {
-			return 0, model.Errorf(model.CodeUnavailable, "the catalog has flushed_index=%d for shard=%d, expected %d",
+			return model.Errorf(model.CodeUnavailable, "the catalog has flushed_index=%d for shard=%d, expected %d",
 				catalogFlushedIndex, shard, flushedIndex)
 		}
 	}
-	var sequence uint64
+	var uncachedEntries []*catalog.Part
 	for _, entry := range b.listFiles(shard, query.times) {
-		file, err := b.readFile(ctx, entry)
-		if err != nil {
-			return 0, err
+		if file, isCached := b.files.Get(entry.Checksum); isCached {
+			search.sequence = max(search.sequence, file.findSequence(query.key))
+		} else if !search.searchedFiles[entry.ID] {
+			uncachedEntries = append(uncachedEntries, entry)
 		}
-		sequence = max(sequence, file.findSequence(query.key))
 	}
-	return sequence, nil
+	var mutex sync.Mutex
+	searchFile := func(ctx context.Context, index int) error {
+		file, err := b.readFile(ctx, uncachedEntries[index])
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		search.sequence = max(search.sequence, file.findSequence(query.key))
+		search.searchedFiles[uncachedEntries[index].ID] = true
+		return nil
+	}
+	if len(uncachedEntries) > 0 {
+		if search.searchedFiles == nil {
+			search.searchedFiles = map[model.PartID]bool{}
+		}
+		if err := admission.ForEach(ctx, len(uncachedEntries), indexReadConcurrency, searchFile); err != nil {
+			return err
+		}
+	}
+	search.flushedIndex = flushedIndex
+	return nil
 }
 
 func (b *batchIndex) readFile(ctx context.Context, entry *catalog.Part) (indexFile, error) {
 	file, err := b.files.GetOrCompute(ctx, entry.Checksum, func(ctx context.Context) (indexFile, int64, error) {
-		data, err := b.store.ReadFile(ctx, entry)
-		if err != nil {
-			return nil, 0, err
+		data := b.readMirror(entry)
+		if data == nil {
+			var err error
+			if data, err = b.store.ReadFile(ctx, entry); err != nil {
+				return nil, 0, err
+			}
 		}
 		file, err := parseIndexFile(data)
 		return file, getCachedSize(file), err

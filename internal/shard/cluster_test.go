@@ -179,8 +179,11 @@ func (n *fakeNode) followCatalog() {
 
 func (n *fakeNode) releaseFlushed() {
 	now := time.Now()
-	n.replica.releaseIfDue(now, getFlushedIndex(n, 0), false)
-	n.replica.releaseIfDue(now.Add(releaseDelay), getFlushedIndex(n, 0), false)
+	n.replica.scheduleRelease(now, getFlushedIndex(n, 0), false)
+	n.replica.scheduleRelease(now.Add(releaseDelay), getFlushedIndex(n, 0), false)
+	var tasks sync.WaitGroup
+	n.replica.startReleaseIfDue(context.Background(), &tasks)
+	tasks.Wait()
 }
 
 func (n *fakeNode) propose(data []byte, local any, _ time.Duration) (proposal, error) {
@@ -209,6 +212,13 @@ func (n *fakeNode) Compact(index uint64, snapshot []byte) {
 		n.reporter.Fatalf("Compact(index=%d) precedes the flush, flushed_index=%d", index, flushedIndex)
 	}
 	n.snapshotIndex, n.snapshot = index, snapshot
+}
+
+// ConfirmLeadership takes a round trip, in which the earlier proposals commit or the term ends.
+func (n *fakeNode) ConfirmLeadership(ctx context.Context) error {
+	roundTrip, _ := n.propose(nil, nil, 0)
+	_, err := roundTrip.Wait(ctx)
+	return err
 }
 
 func (n *fakeNode) Status() consensus.Status { return consensus.Status{} }
@@ -259,6 +269,8 @@ func (n *fakeNode) PutPart(ctx context.Context, file part.File, tier model.Tier)
 func (n *fakeNode) Abandon(context.Context, []catalog.Location) {}
 
 func (n *fakeNode) ReadFile(_ context.Context, entry *catalog.Part) ([]byte, error) {
+	storeMutex.Lock()
+	defer storeMutex.Unlock()
 	n.fileReadCount++
 	if n.isStoreDown {
 		return nil, model.Errorf(model.CodeNotFound, "injected store failure")

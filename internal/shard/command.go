@@ -86,6 +86,9 @@ func (m *Manager) handleCommand(ctx context.Context, request commandRequest) (ui
 	if err != nil {
 		return 0, err
 	}
+	if err := r.checkTransfers(request.Command.Transfers); err != nil {
+		return 0, err
+	}
 	return r.commitCommand(ctx, &request.Command)
 }
 

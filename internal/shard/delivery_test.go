@@ -1,13 +1,18 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 func TestRemoteWriteMetadataHasNoOrigin(t *testing.T) {
@@ -56,5 +61,30 @@ func TestEachNamedPrometheusHasItsOwnOrigins(t *testing.T) {
 			t.Errorf("source=%q has origins=%q, expected instance=%q", source, actual, expected)
 		}
 		batch.Discard()
+	}
+}
+
+// A comparison of the two equal resources for each marker reads 16 TB, which exceeds the timeout of the tests.
+func TestStalenessMarkersDoNotCompareTheirResource(t *testing.T) {
+	const markerCount = 1 << 20
+	resource := block.AppendKeyValue(nil, 1, "description", block.NewString(strings.Repeat("d", 16<<20)))
+	marker := wire.AppendDelimitedField(nil, 1,
+		wire.AppendVarintField(wire.AppendFixed64Field(nil, 3, 1e18), 8, block.FlagNoRecordedValue))
+	var body []byte
+	for _, count := range []int{1, markerCount} {
+		metric := wire.AppendDelimitedField(wire.AppendDelimitedField(nil, 1, "up"), 5, bytes.Repeat(marker, count))
+		group := wire.AppendDelimitedField(wire.AppendDelimitedField(nil, 1, resource), 2,
+			wire.AppendDelimitedField(nil, 2, metric))
+		body = wire.AppendDelimitedField(body, 1, group)
+	}
+	payload := Payload{Body: body, Options: otlp.Options{ReceiveTime: 1e18}}
+	batch, err := DecodeBatch(&Metadata{Stream: model.StreamKey{Signal: model.Metrics}}, payload, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer batch.Discard()
+	batch.setDelivery(1)
+	if origins := slices.Collect(batch.entry.header.Origins.Origins()); len(origins) != 1 || !origins[0].IsStale {
+		t.Errorf("origin_count=%d, expected one stale origin", len(origins))
 	}
 }

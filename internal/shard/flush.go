@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,30 +18,62 @@ import (
 
 const (
 	flushMethod = "shard.flush"
-	// flushTimeout bounds one flush, so that a stalled peer cannot block the later ones.
+	// flushTimeout bounds the flush of one part, so that a stalled peer cannot block the later ones.
 	flushTimeout = 2 * time.Minute
+	// flushLimitFactor times Options.FlushBytes is the most that one part takes.
+	flushLimitFactor = 4
+	// maxFlushBytes keeps a part well below the size limit of an RPC.
+	maxFlushBytes = 512 << 20
 )
 
-// flush commits the applied entries that are not yet flushed as one part, if any of them had an effect.
-// It is safe on a deposed leader: applied entries are committed, and the catalog accepts one flush per range.
+// flush commits the applied entries that are not yet flushed, if any of them had an effect. A backlog becomes several
+// parts. It is safe on a deposed leader: applied entries are committed, and the catalog accepts one flush per range.
 func (r *replica) flush(ctx context.Context) error {
+	for through := uint64(0); ; {
+		isComplete, err := r.flushPrefix(ctx, &through)
+		if isComplete || err != nil {
+			return err
+		}
+	}
+}
+
+// flushPrefix commits one part of the entries up to through. If that is zero, it sets it to the applied index.
+func (r *replica) flushPrefix(ctx context.Context, through *uint64) (isComplete bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
 	if err := r.flushing.Acquire(ctx, 1); err != nil {
-		return err
+		return false, err
 	}
 	defer r.flushing.Release(1)
 	if err := r.manager.flushSlots.Acquire(ctx, 1); err != nil {
-		return err
+		return false, err
 	}
 	defer r.manager.flushSlots.Release(1)
 
-	startedAt := time.Now()
-	logRange := model.LogRange{
-		Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard), Through: r.memtable.seal(),
+	if *through == 0 {
+		*through = r.memtable.seal()
 	}
+	logRange := model.LogRange{Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard)}
+	if err := r.memtable.build(ctx, logRange.After, *through); err != nil {
+		return false, err
+	}
+	usualLimitBytes := min(flushLimitFactor*r.manager.options.FlushBytes, maxFlushBytes)
+	limitBytes := cmp.Or(r.flushLimitBytes, usualLimitBytes)
+	var sizeBytes int64
+	logRange.Through, sizeBytes = r.memtable.findPrefixEnd(logRange.After, *through, limitBytes)
+	switch err = r.flushRange(ctx, logRange); {
+	case err == nil:
+		r.flushLimitBytes = min(2*limitBytes, usualLimitBytes)
+	case errors.Is(err, context.DeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded):
+		r.flushLimitBytes = max(min(sizeBytes, limitBytes)/2, 1) // The same rows would time out again.
+	}
+	return logRange.Through == *through, err
+}
+
+func (r *replica) flushRange(ctx context.Context, logRange model.LogRange) error {
+	startedAt := time.Now()
 	history, records, err := r.getFlushInput(ctx, logRange)
 	if err != nil || len(history.Headers) == 0 {
 		return err
@@ -109,8 +143,11 @@ func (r *replica) writePart(ctx context.Context, ranges []Rows, history History)
 		blocks[index] = rows.Block.Slice(rows.FirstRow, rows.EndRow)
 		sizeBytes += blocks[index].SizeBytes()
 	}
+	for _, header := range history.Headers {
+		sizeBytes += int(header.getSizeBytes())
+	}
 	var writtenPart catalog.Part
-	// The sorted copy of the rows takes sizeBytes, and the compressed part up to half of that.
+	// The sorted copy of the rows and the encoded headers take sizeBytes, and the compressed part up to half of that.
 	err := admission.UseMemory(ctx, int64(sizeBytes)*3/2, func(ctx context.Context) error {
 		var file part.File
 		err := admission.Run(ctx, func(ctx context.Context) (err error) {
@@ -158,7 +195,7 @@ func (m *Manager) handleFlush(ctx context.Context, shard model.ShardID) (struct{
 	if err != nil {
 		return struct{}{}, err
 	}
-	if err := r.confirmLeadership(ctx); err != nil {
+	if err := r.log.ConfirmLeadership(ctx); err != nil {
 		return struct{}{}, fmt.Errorf("confirm the leadership of shard=%d: %w", shard, err)
 	}
 	return struct{}{}, r.flush(ctx)

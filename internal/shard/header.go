@@ -36,7 +36,10 @@ type Header struct {
 // getSizeBytes returns the approximate memory of the header and its index records.
 func (h *Header) getSizeBytes() int64 {
 	const fixedBytes = 400
-	sizeBytes := fixedBytes + len(h.Origins)
+	sizeBytes := fixedBytes + len(h.Stream.Tenant) + len(h.Stream.Source) + len(h.Stream.Session) + len(h.Origins)
+	for _, service := range h.Services {
+		sizeBytes += len(service) + serviceOverheadBytes
+	}
 	if h.Command != nil {
 		for _, transfer := range h.Command.Transfers {
 			sizeBytes += len(transfer.Origins)

@@ -20,16 +20,20 @@ type Backlog struct {
 	LimitBytes    int64
 	TotalBytes    int64
 	BytesByTenant map[string]int64
+
+	tableBytes   int64 // See tableUsage.
+	replicaCount int
 }
 
 // schedule is the timers of a replica. Only Run uses them, except for the atomic fields.
 type schedule struct {
-	flushAt                time.Time // Zero while nothing is unflushed.
-	table                  tableSchedule
-	releaseAt              time.Time
-	releaseIndex           uint64 // The flushed index to release at releaseAt.
-	buildIndex             uint64 // The last queued entry of a leader, or zero.
-	isFlushing, isBuilding atomic.Bool
+	flushAt                             time.Time // Zero while nothing is unflushed.
+	table                               tableSchedule
+	releaseAt                           time.Time
+	releaseIndex                        uint64 // The flushed index to release at releaseAt.
+	buildIndex                          uint64 // The last queued entry of a leader, or zero.
+	isReleaseDue                        bool
+	isFlushing, isBuilding, isReleasing atomic.Bool
 }
 
 // Run builds and flushes the memtables of the shards that this node leads, and releases flushed entries on all
@@ -38,6 +42,7 @@ func (m *Manager) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { _ = m.synchronizeClock(ctx) }) // After a failure, the next batch repeats it.
+	tasks.Go(func() { m.runMirror(ctx) })
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
@@ -51,6 +56,7 @@ func (m *Manager) Run(ctx context.Context) {
 				tasks.Go(func() { m.runFlush(ctx, r) })
 			}
 			for _, r := range m.listReplicas() {
+				r.startReleaseIfDue(ctx, &tasks)
 				r.maintainTableIfDue(ctx, &tasks, now)
 				if through := r.schedule.buildIndex; through != 0 && r.schedule.isBuilding.CompareAndSwap(false, true) {
 					tasks.Go(func() {
@@ -64,7 +70,7 @@ func (m *Manager) Run(ctx context.Context) {
 	}
 }
 
-// maintainReplicas releases flushed entries, publishes the backlog, and returns the replicas that are due to flush.
+// maintainReplicas schedules releases, publishes the backlog, and returns the replicas that are due to flush.
 func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 	if epoch := m.options.Catalog.State().GetNewestEpoch(); epoch != nil {
 		m.clock.update(now, epoch.LeaseTime)
@@ -75,14 +81,14 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 	var largestBytes, idleBytes int64
 	for _, r := range m.listReplicas() {
 		flushedIndex := getFlushedIndex(m.options.Catalog, r.shard)
-		r.releaseIfDue(now, flushedIndex, isUnderPressure)
-		backlog.TotalBytes += r.measureHistory()
+		r.scheduleRelease(now, flushedIndex, isUnderPressure)
+		headerBytes := r.measureHistory(backlog)
 		usage, isNeeded := r.memtable.measure(flushedIndex, backlog.BytesByTenant), r.isFlushNeeded(now, flushedIndex)
 		r.schedule.buildIndex = 0
 		if isNeeded {
 			r.schedule.buildIndex = usage.lastQueued
 		}
-		switch unflushedBytes := usage.unflushedBytes; {
+		switch unflushedBytes := usage.unflushedBytes + headerBytes; {
 		case r.schedule.isFlushing.Load() || !isNeeded:
 		case unflushedBytes >= m.options.FlushBytes || !now.Before(r.schedule.flushAt):
 			due = append(due, r)
@@ -104,10 +110,22 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 	return due
 }
 
-// measureHistory returns the approximate size of the headers and index records, which even empty batches add.
-func (r *replica) measureHistory() int64 {
+// measureHistory adds the table, the headers and the index records to backlog. It returns the size of the last two,
+// which even empty batches add, unless a release is pending.
+func (r *replica) measureHistory(backlog *Backlog) (unflushedBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	backlog.tableBytes += r.baseUsage.totalBytes
+	backlog.replicaCount++
+	commandBytes := r.headerBytes
+	for tenant, sizeBytes := range r.headerBytesByTenant {
+		backlog.BytesByTenant[tenant] += sizeBytes
+		commandBytes -= sizeBytes
+	}
+	backlog.TotalBytes += commandBytes
+	if r.schedule.releaseIndex > r.base.Index {
+		return 0
+	}
 	return r.headerBytes
 }
 
@@ -144,7 +162,7 @@ func (r *replica) isFlushNeeded(now time.Time, flushedIndex uint64) bool {
 	return r.leader != nil
 }
 
-func (r *replica) releaseIfDue(now time.Time, flushedIndex uint64, isUnderPressure bool) {
+func (r *replica) scheduleRelease(now time.Time, flushedIndex uint64, isUnderPressure bool) {
 	r.mutex.Lock()
 	baseIndex, appliedIndex := r.base.Index, r.table.Index
 	r.mutex.Unlock()
@@ -153,8 +171,22 @@ func (r *replica) releaseIfDue(now time.Time, flushedIndex uint64, isUnderPressu
 		schedule.releaseIndex, schedule.releaseAt = flushedIndex, now.Add(releaseDelay)
 		schedule.flushAt = time.Time{}
 	}
-	if baseIndex < schedule.releaseIndex && schedule.releaseIndex <= appliedIndex &&
-		(isUnderPressure || !now.Before(schedule.releaseAt)) {
-		r.release(schedule.releaseIndex)
+	schedule.isReleaseDue = baseIndex < schedule.releaseIndex && schedule.releaseIndex <= appliedIndex &&
+		(isUnderPressure || !now.Before(schedule.releaseAt))
+}
+
+// startReleaseIfDue releases in the background, so that one large table delays no flush and no refusal.
+func (r *replica) startReleaseIfDue(ctx context.Context, tasks *sync.WaitGroup) {
+	schedule, slots := &r.schedule, r.manager.releaseSlots
+	if !schedule.isReleaseDue || !schedule.isReleasing.CompareAndSwap(false, true) {
+		return
 	}
+	flushedIndex := schedule.releaseIndex
+	tasks.Go(func() {
+		defer schedule.isReleasing.Store(false)
+		if slots.Acquire(ctx, 1) == nil {
+			defer slots.Release(1)
+			r.release(flushedIndex)
+		}
+	})
 }

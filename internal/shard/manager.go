@@ -56,8 +56,9 @@ type Options struct {
 	FlushBytes    int64         // Memtable size at which a shard flushes. Default 64 MiB.
 	// Limit on the column data of all memtables. Default 512 MiB, at most maxMemtableBytes.
 	MemtableBytes       int64
-	IndexCacheBytes     int64 // Limit on cached batch index files. Default 64 MiB.
-	MaxStreamsPerTenant int   // In the table of one shard. Default 200,000.
+	IndexCacheBytes     int64  // Limit on cached batch index files. Default 64 MiB.
+	IndexDirectory      string // For local copies of batch index files. Optional.
+	MaxStreamsPerTenant int    // In the table of one shard. Default 200,000.
 	Logger              *slog.Logger
 	Registerer          prometheus.Registerer
 }
@@ -68,6 +69,7 @@ type Manager struct {
 	gapTimeout    time.Duration
 	batchIndex    batchIndex
 	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
+	releaseSlots  *semaphore.Weighted // Each release builds and encodes a table.
 	groupCommit   groupCommit
 	spareBuilders spareBuilders
 	backlog       atomic.Pointer[Backlog]
@@ -94,9 +96,11 @@ func NewManager(options Options) *Manager {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	m := &Manager{
 		options: options, gapTimeout: gapTimeout,
-		flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		flushSlots:   semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		releaseSlots: semaphore.NewWeighted(2),
 		batchIndex: batchIndex{
 			options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)),
+			options.IndexDirectory,
 		},
 		replicas: map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
 	}

@@ -58,7 +58,14 @@ type segment struct {
 	builtBytes     map[builderKey]int64 // The sizes of builders, whose own locks are held while they grow.
 	queued         []queuedEntry        // The effective entries with rows that builders lacks, in log order.
 	building       *semaphore.Weighted  // Held while queued entries move to builders.
+	builtEntries   []builtEntry         // In log order.
+	lastRowIndex   uint64               // Of the last entry with rows, or zero.
 	userCount      int                  // Of the running calls of useSegments.
+}
+
+type builtEntry struct {
+	index     uint64
+	sizeBytes int64 // That it added to its builder.
 }
 
 type queuedEntry struct {
@@ -94,7 +101,7 @@ func (m *memtable) add(appliedEntry queuedEntry, hasRows bool) {
 	open := m.segments[len(m.segments)-1]
 	open.through = appliedEntry.index
 	if hasRows {
-		open.queued = append(open.queued, appliedEntry)
+		open.queued, open.lastRowIndex = append(open.queued, appliedEntry), appliedEntry.index
 	}
 }
 
@@ -125,7 +132,12 @@ func (m *memtable) release(through uint64) {
 		m.recycleBuildersLocked(m.segments[0])
 		m.segments = slices.Delete(m.segments, 0, 1)
 	}
-	if first := m.segments[0]; first.after < through {
+	switch first := m.segments[0]; {
+	case first.after >= through:
+	case first.lastRowIndex <= through: // An idle shard has no further release.
+		m.segments[0] = newSegment(through)
+		m.segments[0].through = first.through
+	default:
 		first.after, first.queued = through, first.queued[first.countQueued(through):]
 	}
 }
@@ -240,6 +252,25 @@ func (m *memtable) build(ctx context.Context, after, through uint64) error {
 	})
 }
 
+// findPrefixEnd returns the end of the longest prefix of the built entries (after, through] whose rows fit in
+// limitBytes, and their size. The prefix has at least one entry with rows, if the range has any.
+func (m *memtable) findPrefixEnd(after, through uint64, limitBytes int64) (end uint64, sizeBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.segments {
+		for _, built := range s.builtEntries {
+			if built.index <= after || built.index > through {
+				continue
+			}
+			if sizeBytes > 0 && sizeBytes+built.sizeBytes > limitBytes {
+				return built.index - 1, sizeBytes
+			}
+			sizeBytes += built.sizeBytes
+		}
+	}
+	return through, sizeBytes
+}
+
 func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64) error {
 	if _, exists := m.peekQueued(s, through); !exists {
 		return nil
@@ -262,6 +293,7 @@ func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64)
 		next.records.Release()
 		sizeBytes := int64(builder.SizeBytes())
 		m.mutex.Lock()
+		s.builtEntries = append(s.builtEntries, builtEntry{next.index, sizeBytes - s.builtBytes[key]})
 		s.builtBytes[key] = sizeBytes
 		if s.countQueued(next.index) > 0 { // Unless a release has dropped it.
 			s.queued[0], s.queued = queuedEntry{}, s.queued[1:]

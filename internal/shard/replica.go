@@ -25,6 +25,7 @@ type replicatedLog interface {
 	ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error
 	Compact(index uint64, snapshot []byte)
 	Status() consensus.Status
+	ConfirmLeadership(ctx context.Context) error
 }
 
 type proposal interface {
@@ -39,12 +40,13 @@ func (l raftLog) propose(data []byte, local any, maxDelay time.Duration) (propos
 
 // replica is the local state machine of one shard.
 type replica struct {
-	manager  *Manager
-	shard    model.ShardID
-	log      replicatedLog
-	memtable memtable
-	flushing *semaphore.Weighted // Held during a flush.
-	schedule schedule
+	manager         *Manager
+	shard           model.ShardID
+	log             replicatedLog
+	memtable        memtable
+	flushing        *semaphore.Weighted // Held during a flush. It guards flushLimitBytes.
+	flushLimitBytes int64               // Of the rows of the next part. Zero selects the usual limit.
+	schedule        schedule
 
 	mutex    sync.Mutex // Taken before memtable.mutex.
 	isClosed bool
@@ -55,12 +57,15 @@ type replica struct {
 	headers    []*Header     // Of the effective entries after base. Elements are never overwritten.
 	records    []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
 	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
-	oldestRecordTime int64
-	unflushedTenants catalog.TenantFilter // Of the headers with records.
-	spreadIndexes    map[string]uint64    // By tenant, of its last spread batch. See ListSpreadTenants.
-	headerBytes      int64                // The memory of headers and records.
-	applied          chan struct{}        // If not nil, closes at the next apply.
-	leader           *leaderState         // Nil unless this replica leads and has applied all earlier terms.
+	oldestRecordTime    int64
+	unflushedTenants    catalog.TenantFilter        // Of the headers with records.
+	spreadIndexes       map[string]uint64           // By tenant, of its last spread batch. See ListSpreadTenants.
+	lastDeclarations    map[model.StreamKey]*Header // See removeKnownServicesLocked.
+	baseUsage           tableUsage
+	headerBytesByTenant map[string]int64 // Without the commands.
+	headerBytes         int64            // The memory of headers and records.
+	applied             chan struct{}    // If not nil, closes at the next apply.
+	leader              *leaderState     // Nil unless this replica leads and has applied all earlier terms.
 }
 
 func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *replica {
@@ -73,9 +78,11 @@ func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *repli
 }
 
 func (r *replica) reset(base *Table) {
+	usage := measureTable(base)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.memtable.reset(base.Index)
+	r.baseUsage, r.lastDeclarations = usage, map[model.StreamKey]*Header{}
 	r.base, r.checkpoint, r.table = base, nil, base.Advance(nil, base.Index)
 	r.headers, r.records, r.spreadIndexes = nil, nil, map[string]uint64{}
 	r.summarizeHeadersLocked()
@@ -85,13 +92,18 @@ func (r *replica) reset(base *Table) {
 // summarizeHeadersLocked recomputes the fields that addToSummaryLocked maintains.
 func (r *replica) summarizeHeadersLocked() {
 	r.oldestRecordTime, r.unflushedTenants, r.headerBytes = math.MaxInt64, 0, 0
+	r.headerBytesByTenant = map[string]int64{}
 	for _, header := range r.headers {
 		r.addToSummaryLocked(header)
 	}
 }
 
 func (r *replica) addToSummaryLocked(header *Header) {
-	r.headerBytes += header.getSizeBytes()
+	sizeBytes := header.getSizeBytes()
+	r.headerBytes += sizeBytes
+	if header.Command == nil {
+		r.headerBytesByTenant[header.Stream.Tenant] += sizeBytes
+	}
 	if !header.Times.IsEmpty() {
 		r.oldestRecordTime = min(r.oldestRecordTime, header.Times.Start)
 		r.unflushedTenants |= catalog.NewTenantFilter(header.Stream.Tenant)
@@ -178,6 +190,7 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 		return model.Errorf(model.CodeNotLeader, "the state of shard=%d changed while the batch was proposed", r.shard)
 	}
 	header.Index = index
+	r.removeKnownServicesLocked(header)
 	r.headers = append(r.headers, header)
 	r.addToSummaryLocked(header)
 	if header.Command != nil {
@@ -185,6 +198,21 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 		return index
 	}
 	return r.addBatchLocked(&logEntry)
+}
+
+// removeKnownServicesLocked clears the services of header if they cannot change the table: it has no records, or it
+// repeats the last list of its stream. A sender can name thousands in each batch.
+func (r *replica) removeKnownServicesLocked(header *Header) {
+	switch last := r.lastDeclarations[header.Stream]; {
+	case header.Command != nil && len(header.Command.Spills) > 0:
+		clear(r.lastDeclarations)
+	case len(header.Services) == 0:
+	case header.Times.IsEmpty(),
+		last != nil && last.Times.Start <= header.Times.Start && slices.Equal(last.Services, header.Services):
+		header.Services = nil
+	default:
+		r.lastDeclarations[header.Stream] = header
+	}
 }
 
 func (r *replica) addBatchLocked(logEntry *entry) Receipt {
@@ -253,7 +281,7 @@ func (r *replica) release(flushedIndex uint64) {
 		return // A Raft snapshot has replaced the state with a newer one.
 	}
 	base := history.Base.Advance(history.Headers, flushedIndex).Compact()
-	snapshot := History{Base: base}.Encode()
+	snapshot, usage := History{Base: base}.Encode(), measureTable(base)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -262,7 +290,8 @@ func (r *replica) release(flushedIndex uint64) {
 	}
 	r.memtable.release(flushedIndex)
 	r.log.Compact(flushedIndex, snapshot)
-	r.base = base
+	r.base, r.baseUsage = base, usage
+	clear(r.lastDeclarations)
 	if r.checkpoint != nil && r.checkpoint.Index <= flushedIndex {
 		r.checkpoint = nil
 	}

@@ -56,7 +56,9 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (Rece
 	}
 	if baseIndex := r.base.Index; receipt.Sequence == 0 && baseIndex != 0 {
 		query := indexQuery{request.Key, getInstant(request.IndexTime)}
-		r.runUnlocked(func() { receipt.Sequence, err = m.batchIndex.findSequence(ctx, r.shard, baseIndex, query) })
+		var search indexSearch
+		r.runUnlocked(func() { err = m.batchIndex.continueSearch(ctx, r.shard, baseIndex, query, &search) })
+		receipt.Sequence = search.sequence
 	}
 	receipt.IsDuplicate = receipt.Sequence != 0
 	return receipt, err

@@ -18,7 +18,7 @@ const (
 	longIdleTime   = 24 * time.Hour
 	mediumIdleTime = time.Hour        // If more than largeEntryCount have been idle for that long.
 	shortIdleTime  = 20 * time.Minute // Above half of Options.MaxStreamsPerTenant.
-	minIdleTime    = 2 * time.Minute  // Above Options.MaxStreamsPerTenant, which only origins can exceed.
+	minIdleTime    = 2 * time.Minute  // Above Options.MaxStreamsPerTenant, or the limit of tableUsage.
 
 	largeEntryCount = 8000
 	// maxTransferredBytes is the size of Table.Transferred above which a spill follows each transfer.
@@ -136,7 +136,8 @@ func (r *replica) spill(ctx context.Context) error {
 	base := r.base
 	r.mutex.Unlock()
 	isPerSignal := options.Catalog.State().GetClusterVersion() >= model.Version040
-	command := planSpill(base, currentTime, tick, options.MaxStreamsPerTenant, isPerSignal)
+	command := planSpill(base, currentTime, tick, options.MaxStreamsPerTenant, isPerSignal,
+		r.listTenantsOverTableLimit()...)
 	if command == nil {
 		return nil
 	}
@@ -145,7 +146,9 @@ func (r *replica) spill(ctx context.Context) error {
 }
 
 // planSpill returns nil if base has nothing to remove.
-func planSpill(base *Table, currentTime int64, tick progress.Tick, maxEntryCount int, isPerSignal bool) *Command {
+func planSpill(
+	base *Table, currentTime int64, tick progress.Tick, maxEntryCount int, isPerSignal bool, tenantsOverLimit ...string,
+) *Command {
 	command := &Command{}
 	addSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) {
 		command.Spills = append(command.Spills, Spill{
@@ -165,11 +168,11 @@ func planSpill(base *Table, currentTime int64, tick progress.Tick, maxEntryCount
 		if count-activeCounts[tenant] > largeEntryCount {
 			addSpill(tenant, mediumIdleTime, false)
 		}
-		if count > maxEntryCount/2 {
+		if count > maxEntryCount/2 || slices.Contains(tenantsOverLimit, tenant) {
 			addSpill(tenant, shortIdleTime, false)
 			addSpill(tenant, longIdleTime, true)
 		}
-		if count > maxEntryCount {
+		if count > maxEntryCount || slices.Contains(tenantsOverLimit, tenant) {
 			addSpill(tenant, minIdleTime, false)
 		}
 	}

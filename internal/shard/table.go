@@ -180,19 +180,11 @@ func (s *Stream) addServices(header *Header) {
 	if header.Times.IsEmpty() || (s.IsShared && !IsSharedSource(s.Key.Source)) {
 		return
 	}
-	isCopied := false
+	var changedNames []string
 	addService := func(name string) {
-		index, exists := SearchService(s.Services, name)
-		if exists && s.Services[index].FirstTime <= header.Times.Start {
-			return
+		if service := s.FindService(name); service == nil || service.FirstTime > header.Times.Start {
+			changedNames = append(changedNames, strings.Clone(name))
 		}
-		if !isCopied {
-			s.Services, isCopied = slices.Clone(s.Services), true
-		}
-		if !exists {
-			s.Services = slices.Insert(s.Services, index, ServiceProgress{Name: strings.Clone(name)})
-		}
-		s.Services[index].FirstTime = header.Times.Start
 	}
 	for _, name := range header.Services {
 		addService(name)
@@ -200,4 +192,18 @@ func (s *Stream) addServices(header *Header) {
 	for name := range header.Origins.Groups() {
 		addService(string(name))
 	}
+	if len(changedNames) == 0 {
+		return
+	}
+	slices.Sort(changedNames)
+	remaining, merged := s.Services, make([]ServiceProgress, 0, len(s.Services)+len(changedNames))
+	for _, name := range slices.Compact(changedNames) {
+		index, exists := SearchService(remaining, name)
+		merged = append(append(merged, remaining[:index]...), ServiceProgress{name, header.Times.Start})
+		if remaining = remaining[index:]; exists {
+			remaining = remaining[1:]
+		}
+	}
+	merged = append(merged, remaining...)
+	s.Services = merged
 }

@@ -62,7 +62,7 @@ func (r *replica) maintainTable(ctx context.Context, now time.Time) error {
 	isTransferDue, isOversized := !now.Before(schedule.transferAt), r.base.GetTransferredBytes() > maxTransferredBytes
 	r.mutex.Unlock()
 	period := progress.ToTick(epoch.LeaseTime) / progress.ToTick(spillInterval)
-	if period != schedule.spillPeriod || (isTransferDue && isOversized) {
+	if period != schedule.spillPeriod || (isTransferDue && (isOversized || len(r.listTenantsOverTableLimit()) > 0)) {
 		schedule.spillPeriod, err = period, errors.Join(err, r.spill(ctx))
 	}
 	if isTransferDue {
