@@ -6,9 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -271,10 +270,4 @@ func SetSnapshotHeaders(header http.Header, snapshot catalog.Snapshot) {
 }
 
 // IsLoopback reports whether address, with or without a port, names the loopback interface.
-func IsLoopback(address string) bool {
-	if host, _, err := net.SplitHostPort(address); err == nil {
-		address = host
-	}
-	ip, err := netip.ParseAddr(strings.Trim(address, "[]"))
-	return strings.EqualFold(address, "localhost") || (err == nil && ip.IsLoopback())
-}
+func IsLoopback(address string) bool { return fileutil.IsLoopback(address) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -40,10 +41,12 @@ type Store interface {
 
 // Options configures an Archive.
 type Options struct {
-	Catalog    Catalog
-	Store      Store
-	CacheBytes int64 // Limit on decoded manifest files. Default 64 MiB.
-	Logger     *slog.Logger
+	Catalog Catalog
+	Store   Store
+	// WriteBackup, if set, precedes each deletion, so that the newest backup lists no manifest with deleted parts.
+	WriteBackup func(context.Context) error
+	CacheBytes  int64 // Limit on decoded manifest files. Default 64 MiB.
+	Logger      *slog.Logger
 }
 
 // Archive writes, reads and deletes manifest files.
@@ -102,10 +105,15 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 // deleteExpiredParts deletes the objects that expired manifest files list. The confirmation then turns each
 // file into ordinary garbage, so an interrupted deletion can always read the list again.
 func (a *Archive) deleteExpiredParts(ctx context.Context) error {
-	for _, garbage := range a.options.Catalog.State().ListGarbage() {
-		if garbage.Manifest == nil {
-			continue
+	expiredFiles := slices.DeleteFunc(a.options.Catalog.State().ListGarbage(), func(garbage catalog.Garbage) bool {
+		return garbage.Manifest == nil
+	})
+	if len(expiredFiles) > 0 && a.options.WriteBackup != nil {
+		if err := a.options.WriteBackup(ctx); err != nil {
+			return err
 		}
+	}
+	for _, garbage := range expiredFiles {
 		parts, err := a.ListParts(ctx, garbage.Manifest)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -187,5 +188,28 @@ func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {
 	if len(cluster.objects) != 2+minPartCount-1 || len(garbage) != 2 || garbage[0].Manifest != nil {
 		t.Errorf("%d objects and garbage=%+v remain, expected the two manifest files as ordinary garbage",
 			len(cluster.objects), garbage)
+	}
+}
+
+func TestListedPartsAreDeletedOnlyAfterABackup(t *testing.T) {
+	cluster, backupErr := newMemoryCluster(t), errors.New("injected failure")
+	archive := New(Options{Catalog: cluster, Store: cluster, WriteBackup: func(context.Context) error {
+		return backupErr
+	}})
+	cluster.importDay(t, 30, minPartCount)
+	for _, part := range cluster.state.ListParts((*catalog.Part).IsLive) {
+		cluster.objects[part.Locations[0].Copy] = nil
+	}
+	cluster.advance(t, 4*settleDelay)
+	requireSuccess(t, archive.archiveParts(t.Context()))
+	manifest := cluster.state.ListParts((*catalog.Part).IsLive)[0]
+	cluster.mustApply(t, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{manifest.ID}}})
+	cluster.advance(t, time.Hour)
+	if err := archive.deleteExpiredParts(t.Context()); err == nil || len(cluster.objects) != minPartCount+1 {
+		t.Fatalf("error=%v, object_count=%d, expected a failure and no deletion", err, len(cluster.objects))
+	}
+	backupErr = nil
+	if err := archive.deleteExpiredParts(t.Context()); err != nil || len(cluster.objects) != 1 {
+		t.Errorf("error=%v, object_count=%d, expected only the manifest file", err, len(cluster.objects))
 	}
 }

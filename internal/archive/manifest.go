@@ -28,41 +28,58 @@ var decompressor, _ = zstd.NewReader(nil)
 type manifestFile struct {
 	Version uint32
 	Parts   []catalog.Part
+	// ImportedClusters, in a backup, are the clusters whose objects the writer has adopted.
+	ImportedClusters []uint64 `cbor:",omitempty"`
 }
 
 // EncodeManifest returns the manifest file that lists parts. It writes the CBOR of a manifestFile one part at a time,
 // because growing one buffer for a large backup pauses the process.
-func EncodeManifest(parts []*catalog.Part) []byte {
+func EncodeManifest(parts []*catalog.Part, importedClusters ...uint64) []byte {
 	const cborMapOfTwo, cborArrayType = 0xa2, 0x80
+	mapHead, lastEntries := []byte{cborMapOfTwo}, slices.Concat(wire.Marshal("Version"), wire.Marshal(manifestVersion))
+	if len(importedClusters) > 0 {
+		mapHead[0]++
+		lastEntries = slices.Concat(lastEntries, wire.Marshal("ImportedClusters"), wire.Marshal(importedClusters))
+	}
 	var file bytes.Buffer
 	// These options are valid, and a write to a bytes.Buffer does not fail.
 	compressor, _ := zstd.NewWriter(&file, zstd.WithEncoderConcurrency(1))
 	arrayHead := wire.Marshal(len(parts))
 	arrayHead[0] |= cborArrayType
-	_, _ = compressor.Write(slices.Concat([]byte{cborMapOfTwo}, wire.Marshal("Parts"), arrayHead))
+	_, _ = compressor.Write(slices.Concat(mapHead, wire.Marshal("Parts"), arrayHead))
 	for _, part := range parts {
 		_, _ = compressor.Write(wire.Marshal(part))
 	}
-	_, _ = compressor.Write(slices.Concat(wire.Marshal("Version"), wire.Marshal(manifestVersion)))
+	_, _ = compressor.Write(lastEntries)
 	_ = compressor.Close()
 	return file.Bytes()
 }
 
 // DecodeManifest returns the listed parts and an estimate of their size in memory.
 func DecodeManifest(data []byte) ([]catalog.Part, int64, error) {
+	file, contentBytes, err := decodeFile(data)
+	return file.Parts, 2 * contentBytes, err
+}
+
+// DecodeBackup returns the arguments of EncodeManifest.
+func DecodeBackup(data []byte) (parts []catalog.Part, importedClusters []uint64, err error) {
+	file, _, err := decodeFile(data)
+	return file.Parts, file.ImportedClusters, err
+}
+
+func decodeFile(data []byte) (file manifestFile, contentBytes int64, err error) {
 	content, err := decompressor.DecodeAll(data, nil)
 	if err != nil {
-		return nil, 0, model.Errorf(model.CodeCorrupt, "decompress manifest file: %v", err)
+		return manifestFile{}, 0, model.Errorf(model.CodeCorrupt, "decompress manifest file: %v", err)
 	}
-	var file manifestFile
 	if err := wire.Unmarshal(content, &file); err != nil {
-		return nil, 0, err
+		return manifestFile{}, 0, err
 	}
 	if file.Version != manifestVersion {
-		return nil, 0, model.Errorf(model.CodeCorrupt, "manifest file has version=%d, expected %d",
+		return manifestFile{}, 0, model.Errorf(model.CodeCorrupt, "manifest file has version=%d, expected %d",
 			file.Version, manifestVersion)
 	}
-	return file.Parts, 2 * int64(len(content)), nil
+	return file, int64(len(content)), nil
 }
 
 // DescribeManifest returns the catalog entry of a manifest file, with one segment per signal that covers its parts.

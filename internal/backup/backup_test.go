@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
@@ -16,7 +19,8 @@ import (
 // testCluster is a Service on a local catalog.State, which seals an epoch only when it is waited for.
 type testCluster struct {
 	*Service
-	state *catalog.State
+	state       *catalog.State
+	afterImport func() // Optional.
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -39,7 +43,7 @@ func startObjectStore(t *testing.T, visibilityDelay time.Duration) *objstore.Cli
 // newTestCluster creates a cluster later than all those with a lower id.
 func newTestCluster(t *testing.T, objects *objstore.Client, id uint64) *testCluster {
 	c := &testCluster{state: catalog.NewState()}
-	c.Service = New(c, objects)
+	c.Service = New(c, objects, func(context.Context) error { return nil })
 	initialize := catalog.InitializeCommand{
 		Cluster: catalog.Cluster{ID: id, ShardCount: 1}, WallTime: int64(id) * int64(time.Hour),
 	}
@@ -60,18 +64,24 @@ func (c *testCluster) State() *catalog.State             { return c.state }
 func (c *testCluster) Sync(context.Context) error        { return nil }
 func (c *testCluster) Propagate(context.Context, uint64) {}
 
-func (c *testCluster) WaitForIndex(context.Context, uint64) error {
+func (c *testCluster) WaitForIndex(ctx context.Context, _ uint64) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	return c.commit(catalog.Command{Seal: &catalog.SealCommand{}})
 }
 
 func (c *testCluster) ImportParts(_ context.Context, sourceCluster uint64, parts []catalog.Part) error {
+	if c.afterImport != nil {
+		defer c.afterImport()
+	}
 	return c.commit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: sourceCluster, Parts: parts}})
 }
 
 // addPartAndBackUp adds a cold part, and writes a backup twice.
 func (c *testCluster) addPartAndBackUp(t *testing.T, id model.PartID) {
 	times := model.TimeRange{Start: 1, End: 2}
-	requireSuccess(t, c.ImportParts(t.Context(), 1000+uint64(id), []catalog.Part{{
+	requireSuccess(t, c.ImportParts(t.Context(), 1000*c.state.GetCluster().ID+uint64(id), []catalog.Part{{
 		ID: id, Kind: catalog.Rewritten, SizeBytes: 100, Times: times,
 		Segments:  []model.Segment{{Tenant: "tenant", Times: times}},
 		Locations: []catalog.Location{{Copy: model.CopyID(id), Tier: model.Cold}},
@@ -98,7 +108,7 @@ func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 		original.addPartAndBackUp(t, id+1)
 	}
 	otherCluster.addPartAndBackUp(t, 10)
-	if files, err := original.listFiles(t.Context(), keyPrefix); err != nil || len(files) != 2 {
+	if files, _, err := original.listFiles(t.Context(), keyPrefix); err != nil || len(files) != 2 {
 		t.Fatalf("files=%v, error=%v, expected one backup per cluster", files, err)
 	}
 	restoredCluster.expectRestoreError(t, "", model.CodeInvalidArgument)
@@ -119,9 +129,11 @@ func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 	if summary, err := successor.Restore(t.Context(), formatClusterID(3)); err != nil || summary.Files != 3 {
 		t.Errorf("restoring the restored cluster returned summary=%+v, error=%v", summary, err)
 	}
-	original.addPartAndBackUp(t, 4)
+	// A cluster of 0.3.0 ignores the marker of its restore.
+	laterFile := file{clusterID: 1, catalogIndex: 1000, checksum: xxh3.Hash(archive.EncodeManifest(nil))}
+	requireSuccess(t, objects.Put(t.Context(), laterFile.getKey(), archive.EncodeManifest(nil)))
 	restoredCluster.expectRestoreError(t, formatClusterID(1), model.CodeConflict)
-	if files, err := restoredCluster.selectFiles(t.Context(), formatClusterID(1)); err != nil || len(files) != 1 {
+	if files, _, err := original.listFiles(t.Context(), keyPrefix+formatClusterID(1)); err != nil || len(files) != 1 {
 		t.Errorf("files=%v, error=%v, expected the backup that was not imported to remain", files, err)
 	}
 }
@@ -142,4 +154,73 @@ func TestRestoreRefusesCorruptBackup(t *testing.T) {
 	requireSuccess(t,
 		objects.Put(t.Context(), file{clusterID: 1, catalogIndex: 1, checksum: 1}.getKey(), []byte("corrupt")))
 	newTestCluster(t, objects, 2).expectRestoreError(t, "", model.CodeCorrupt)
+}
+
+// interruptRestore ends a restore right after its import.
+func (c *testCluster) interruptRestore(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.afterImport = cancel
+	if _, err := c.Restore(ctx, ""); err == nil || len(c.state.ListParts(isRestorable)) == 0 {
+		t.Fatalf("error=%v, expected an interruption after the import", err)
+	}
+}
+
+func TestRepeatFinishesAnInterruptedRestore(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	newTestCluster(t, objects, 1).addPartAndBackUp(t, 1)
+	restoredCluster := newTestCluster(t, objects, 2)
+	restoredCluster.interruptRestore(t)
+	if summary, err := restoredCluster.Restore(t.Context(), ""); err != nil || summary.Files != 1 {
+		t.Errorf("summary=%+v, error=%v, expected 1 file", summary, err)
+	}
+	newTestCluster(t, objects, 3).expectRestoreError(t, formatClusterID(1), model.CodeNotFound)
+}
+
+func TestBackupThatAnInterruptedRestoreLeftIsNeverRestoredAgain(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	newTestCluster(t, objects, 1).addPartAndBackUp(t, 1)
+	restoredCluster, successor := newTestCluster(t, objects, 2), newTestCluster(t, objects, 3)
+	restoredCluster.interruptRestore(t)
+	restoredCluster.addPartAndBackUp(t, 2)
+	successor.expectRestoreError(t, formatClusterID(1), model.CodeConflict)
+	if summary, err := successor.Restore(t.Context(), ""); err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the second cluster", summary, err)
+	}
+	successor.expectRestoreError(t, formatClusterID(1), model.CodeNotFound)
+}
+
+func TestRestoredClusterCannotBackUpAndSoDeletesNoObject(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	original := newTestCluster(t, objects, 1)
+	original.addPartAndBackUp(t, 1)
+	_, err := newTestCluster(t, objects, 2).Restore(t.Context(), "")
+	requireSuccess(t, err)
+	if err := original.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+		t.Errorf("the backup of the old cluster returned error=%v, expected a conflict", err)
+	}
+}
+
+func TestBackupAfterARollbackReplacesTheAbandonedOne(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	abandonedCluster := newTestCluster(t, objects, 1)
+	for id := range model.PartID(3) {
+		abandonedCluster.addPartAndBackUp(t, id+1)
+	}
+	newTestCluster(t, objects, 1).addPartAndBackUp(t, 10)
+	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 1 {
+		t.Errorf("summary=%+v, error=%v, expected the 1 file after the rollback", summary, err)
+	}
+}
+
+func TestRestoreIntoAClusterWithoutShardsFailsWithoutEffect(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	newTestCluster(t, objects, 1).addPartAndBackUp(t, 1)
+	c := newTestCluster(t, objects, 2)
+	c.state, c.epochTimeout = catalog.NewState(), 10*time.Millisecond
+	requireSuccess(t, c.commit(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 2}}}))
+	c.expectRestoreError(t, "", model.CodeUnavailable)
+	if count := c.state.CountImports(); count != 0 {
+		t.Errorf("import_count=%d, expected 0", count)
+	}
 }

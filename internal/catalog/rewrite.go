@@ -197,3 +197,6 @@ func (s *State) GetExpiredThrough(tenant string) int64 {
 
 // CountImports returns the number of backups that have been imported.
 func (s *State) CountImports() int { return len(s.getScalars().ImportedClusters) }
+
+// ListImportedClusters returns the IDs of the clusters whose backups have been imported. The result is immutable.
+func (s *State) ListImportedClusters() []uint64 { return s.getScalars().ImportedClusters }

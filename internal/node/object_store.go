@@ -24,3 +24,5 @@ func (n *node) monitorObjectStore(ctx context.Context) {
 		})
 	}
 }
+
+func (n *node) checkBucket(ctx context.Context) error { return n.store.CheckBucket(ctx) }

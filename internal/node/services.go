@@ -110,8 +110,8 @@ func (n *node) createStorage() (err error) {
 		if err != nil {
 			return err
 		}
-		n.objectMonitor.Client = objects
-		n.backups = backup.New(n.control, objects)
+		n.objectMonitor.Client, n.objectMonitor.CheckLocation = objects, n.checkBucket
+		n.backups = backup.New(n.control, objects, n.checkBucket)
 		writeBackup = n.backups.Write
 	}
 	n.store, err = tier.OpenStore(tier.Options{
@@ -137,7 +137,7 @@ func (n *node) createStorage() (err error) {
 	})
 	n.archive = archive.New(archive.Options{
 		Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent),
-		Logger: n.options.Logger,
+		WriteBackup: writeBackup, Logger: n.options.Logger,
 	})
 	return nil
 }

@@ -81,6 +81,21 @@ func (s *Server) SetFaults(faults Faults) {
 	}
 }
 
+// restrictHosts refuses the Host headers outside loopback if listenAddress is on loopback, so that a web page cannot
+// reach the objects by DNS rebinding.
+func restrictHosts(handler http.Handler, listenAddress string) http.Handler {
+	if !fileutil.IsLoopback(listenAddress) {
+		return handler
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !fileutil.IsLoopback(request.Host) {
+			http.Error(writer, fmt.Sprintf("Host=%.200q is not a loopback name", request.Host), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
 // Run serves S3 requests until ctx is canceled, and then returns nil.
 func Run(ctx context.Context, options Options) error {
 	server, err := NewServer(options.Directory, options.Faults)
@@ -93,7 +108,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	slog.Info("object store simulator is listening",
 		"address", listener.Addr().String(), "directory", options.Directory)
-	httpServer := &http.Server{Handler: server, ReadHeaderTimeout: time.Minute}
+	httpServer := &http.Server{Handler: restrictHosts(server, listener.Addr().String()), ReadHeaderTimeout: time.Minute}
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- httpServer.Serve(listener) }()
 	ticker := time.NewTicker(time.Second)

@@ -142,3 +142,22 @@ func TestBandwidthLimitDelaysBothDirections(t *testing.T) {
 			len(body), err, elapsedTime, len(contents))
 	}
 }
+
+func TestLoopbackServerRefusesOtherHosts(t *testing.T) {
+	simulator := startServer(t, t.TempDir(), Faults{})
+	for _, testCase := range []struct {
+		listenAddress, host string
+		expectedStatus      int
+	}{
+		{"127.0.0.1:4517", "localhost:4517", http.StatusOK},
+		{"127.0.0.1:4517", "other.invalid", http.StatusForbidden},
+		{"0.0.0.0:4517", "other.invalid", http.StatusOK},
+	} {
+		response := httptest.NewRecorder()
+		restrictHosts(simulator.Server, testCase.listenAddress).ServeHTTP(response,
+			httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+testCase.host+"/ready", nil))
+		if response.Code != testCase.expectedStatus {
+			t.Errorf("%+v: status=%d", testCase, response.Code)
+		}
+	}
+}

@@ -19,6 +19,8 @@ import (
 var awsVirtualHostPattern = regexp.MustCompile(
 	`^(.+)\.(s3(?:-fips)?(?:\.dualstack)?(?:[.-][a-z0-9-]+)?\.amazonaws\.com(?:\.cn)?)$`)
 
+var schemePattern = regexp.MustCompile(`^\s*[a-zA-Z0-9]+://`)
+
 // location is a parsed element of Options.URL.
 type location struct {
 	host          string // Without the bucket.
@@ -36,6 +38,17 @@ type endpoint struct {
 	outage outageDetector
 }
 
+// redactURL hides the credentials and the query of a URL, also of one that cannot be parsed.
+func redactURL(rawURL string) string {
+	if index := strings.LastIndex(rawURL, "@"); index >= 0 {
+		rawURL = schemePattern.FindString(rawURL) + "xxxxx" + rawURL[index:]
+	}
+	if address, _, hasQuery := strings.Cut(rawURL, "?"); hasQuery {
+		return address + "?xxxxx"
+	}
+	return rawURL
+}
+
 func (o *Options) parseLocation(rawURL string) (location, error) {
 	parsedURL, err := url.Parse(strings.TrimSpace(rawURL))
 	if err == nil && parsedURL.Scheme == "s3" && parsedURL.Host != "" {
@@ -43,7 +56,8 @@ func (o *Options) parseLocation(rawURL string) (location, error) {
 	}
 	if err != nil || (parsedURL.Scheme != "http" && parsedURL.Scheme != "https") || parsedURL.Host == "" {
 		return location{}, model.Errorf(model.CodeInvalidArgument,
-			"object store url=%q is neither http[s]://host[:port][/bucket[/prefix]] nor s3://bucket[/prefix]", rawURL)
+			"object store url=%q is neither http[s]://host[:port][/bucket[/prefix]] nor s3://bucket[/prefix]",
+			redactURL(rawURL))
 	}
 	result := location{
 		host: parsedURL.Host, isSecure: parsedURL.Scheme == "https", prefix: strings.Trim(parsedURL.Path, "/"),
@@ -71,7 +85,7 @@ func (o *Options) newEndpoint(rawURL string) (*endpoint, error) {
 	}
 	transport, err := minio.DefaultTransport(parsedURL.isSecure)
 	if err != nil {
-		return nil, fmt.Errorf("create transport for url=%q: %w", rawURL, err)
+		return nil, fmt.Errorf("create transport for url=%q: %w", redactURL(rawURL), err)
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	options := minio.Options{
@@ -84,7 +98,7 @@ func (o *Options) newEndpoint(rawURL string) (*endpoint, error) {
 	}
 	core, err := minio.NewCore(parsedURL.host, &options)
 	if err != nil {
-		return nil, model.Errorf(model.CodeInvalidArgument, "object store url=%q: %v", rawURL, err)
+		return nil, model.Errorf(model.CodeInvalidArgument, "object store url=%q: %v", redactURL(rawURL), err)
 	}
 	return &endpoint{location: parsedURL, core: core}, nil
 }

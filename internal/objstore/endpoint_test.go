@@ -87,3 +87,30 @@ func TestUploadsHaveAChecksumAndProbesLeaveNoObject(t *testing.T) {
 		t.Errorf("error=%v, upload_count=%d, keys=%v; expected one upload and no key", err, uploadCount.Load(), keys)
 	}
 }
+
+func TestDeniedListingFailsTheProbes(t *testing.T) {
+	simulator, _ := startSimulator(t, objsim.Faults{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("list-type") {
+			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else {
+			simulator.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	monitor := Monitor{Client: createClient(t, Options{URL: server.URL})}
+	if err := monitor.probe(t.Context()); !model.HasCode(err, model.CodeMisconfigured) {
+		t.Errorf("probe error=%v, expected code=%s", err, model.CodeMisconfigured)
+	}
+}
+
+func TestErrorOfAMalformedURLHasNoSecret(t *testing.T) {
+	for _, url := range []string{
+		"http://user:SECRET/SECRET@host/bucket", "user:SECRET@host", "ftp://user:SECRET@host", "host?key=SECRET",
+		"http://user:SECRET,SECRET@host", "http://user:SECRET?SECRET@host", "http://a,http://user:SECRET%@host",
+	} {
+		if _, err := New(Options{URL: url}); err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("url=%s: error=%v, expected one without the secret", url, err)
+		}
+	}
+}

@@ -9,7 +9,11 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-const listingPollInterval = 250 * time.Millisecond
+const (
+	listingPollInterval = 250 * time.Millisecond
+	// listingTimeoutFactor multiplies the retry timeout, because listings can lag behind reads.
+	listingTimeoutFactor = 4
+)
 
 // WaitForCurrentListings returns once listings include the objects that were written before the first call with
 // markerPrefix. It writes a marker to each URL and waits until those are listed, and then for half as long again,
@@ -33,7 +37,8 @@ func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string
 		if len(unlistedKeys) == 0 {
 			delay = time.Since(startTime) / 2
 		}
-		if admission.Sleep(ctx, delay) != nil {
+		isOverdue := len(unlistedKeys) > 0 && time.Since(startTime) > listingTimeoutFactor*c.retryTimeout
+		if isOverdue || admission.Sleep(ctx, delay) != nil {
 			return model.Errorf(model.CodeUnavailable, "the object store's listings are not current after elapsed=%s",
 				time.Since(startTime).Round(time.Second))
 		}

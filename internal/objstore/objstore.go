@@ -6,7 +6,10 @@
 //
 //	parts/<2 hex digits>/<copy ID>.part          A part or a manifest file. The digits spread the request rate.
 //	backups/<cluster ID>/<catalog index>-<XXH3>  The live cold entries of the catalog, as a manifest file.
-//	restores/<cluster ID>/<number>               A marker; once it is listed, so is the newest backup.
+//	backups/<cluster ID>/restored-<successor's ID>-<catalog index>-<XXH3>
+//	                                             A marker: another cluster has adopted that backup's objects.
+//	clusters/<cluster ID>/<URL count>-<number>   A marker at each URL: this location holds the cluster's objects.
+//	restores/<cluster ID>/<import count>-<n>     A marker; once it is listed, so is the newest backup.
 //	probes/<random text>                         An object of Monitor.
 package objstore
 
@@ -64,6 +67,10 @@ func New(options Options) (*Client, error) {
 	client := &Client{retryTimeout: cmp.Or(options.RetryTimeout, 30*time.Second)}
 	for rawURL := range strings.SplitSeq(options.URL, ",") {
 		target, err := options.newEndpoint(rawURL)
+		if err != nil && strings.Contains(options.URL, "@") { // A comma in a password splits it from its "@".
+			return nil, model.Errorf(model.CodeInvalidArgument, "object store url=%q is invalid; "+
+				"credentials belong in access_key_id and secret_access_key", redactURL(options.URL))
+		}
 		if err != nil {
 			return nil, err
 		}

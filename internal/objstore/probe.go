@@ -30,18 +30,25 @@ func (c *Client) listKeyPerEndpoint(prefix string) []string {
 	return slices.Collect(maps.Values(keys))
 }
 
-// probeEndpoints writes a new object to each endpoint with write, and deletes it.
+// probeEndpoints writes a new object to each endpoint with write, deletes it, and requests a listing, which backups
+// need.
 func (c *Client) probeEndpoints(ctx context.Context, write func(context.Context, string, []byte) error) error {
-	keys := c.listKeyPerEndpoint(probeKeyPrefix + rand.Text() + "-")
-	return admission.ForEach(ctx, len(keys), len(keys), func(ctx context.Context, index int) error {
+	prefix := probeKeyPrefix + rand.Text() + "-"
+	keys := c.listKeyPerEndpoint(prefix)
+	err := admission.ForEach(ctx, len(keys), len(keys), func(ctx context.Context, index int) error {
 		if err := write(ctx, keys[index], []byte(keys[index])); err != nil {
 			return err
 		}
 		return c.Delete(ctx, keys[index])
 	})
+	if err != nil {
+		return err
+	}
+	return c.List(ctx, prefix, func(Object) {})
 }
 
-// CheckAccess returns an error only if the store refuses a write or a delete for a reason that no retry can change.
+// CheckAccess returns an error only if the store refuses a write, a delete or a listing for a reason that no retry can
+// change.
 func (c *Client) CheckAccess(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
 	defer cancel()
@@ -51,16 +58,18 @@ func (c *Client) CheckAccess(ctx context.Context) error {
 	return nil
 }
 
-// Monitor periodically writes, reads and deletes an object on each endpoint. It is safe for concurrent use.
+// Monitor periodically writes, reads, deletes and lists objects on each endpoint. It is safe for concurrent use.
 type Monitor struct {
-	Client  *Client
-	failure atomic.Pointer[error]
+	Client *Client
+	// CheckLocation is optional. Its error, that Client has another location than the cluster, fails a probe.
+	CheckLocation func(context.Context) error
+	failure       atomic.Pointer[error]
 }
 
 // Run probes until ctx ends, and calls reportFailure when the probes start to fail.
 func (m *Monitor) Run(ctx context.Context, reportFailure func(error)) {
 	for ctx.Err() == nil {
-		err := m.Client.probeEndpoints(ctx, m.Client.Put)
+		err := m.probe(ctx)
 		if err == nil {
 			m.failure.Store(nil)
 		} else if ctx.Err() == nil && m.failure.Swap(&err) == nil {
@@ -68,6 +77,15 @@ func (m *Monitor) Run(ctx context.Context, reportFailure func(error)) {
 		}
 		_ = admission.Sleep(ctx, probeInterval) // The loop's condition handles the end of ctx.
 	}
+}
+
+func (m *Monitor) probe(ctx context.Context) error {
+	if m.CheckLocation != nil {
+		if err := m.CheckLocation(ctx); err != nil {
+			return err
+		}
+	}
+	return m.Client.probeEndpoints(ctx, m.Client.Put)
 }
 
 // GetFailure returns the error of the last probe or of a current outage, or nil.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,6 +48,7 @@ type testCluster struct {
 	state           *catalog.State
 	simulator       *objsim.Server
 	objects         *objstore.Client
+	objectURL       string
 	objectDirectory string
 	elapsed         atomic.Int64 // The simulated time since testStartTime.
 	rowCount        int
@@ -67,6 +69,7 @@ type testNode struct {
 type nodeConfig struct {
 	roles         catalog.Roles
 	zone          string
+	objectURL     string // The default is that of testCluster.objects.
 	capacityBytes int64
 	diskTimeout   time.Duration // The default is waitTimeout.
 }
@@ -93,10 +96,8 @@ func newTestClusterAtVersion(
 	requireSuccess(t, err)
 	server := httptest.NewServer(c.simulator)
 	t.Cleanup(server.Close)
-	c.objects, err = objstore.New(objstore.Options{
-		URL: server.URL, AccessKeyID: "test", SecretAccessKey: "test", RetryTimeout: 2 * time.Second,
-	})
-	requireSuccess(t, err)
+	c.objectURL = server.URL
+	c.objects = c.newObjectClient(c.objectURL)
 	c.mustCommit(catalog.Command{Initialize: &catalog.InitializeCommand{
 		Cluster: catalog.Cluster{ID: 1, ShardCount: testShardCount}, WallTime: testStartTime.UnixNano(),
 		ClusterVersion: version,
@@ -119,6 +120,14 @@ func newTestClusterAtVersion(
 	t.Cleanup(sealer.Wait)
 	c.advanceTime(0)
 	return c
+}
+
+func (c *testCluster) newObjectClient(url string) *objstore.Client {
+	objects, err := objstore.New(objstore.Options{
+		URL: url, AccessKeyID: "test", SecretAccessKey: "test", RetryTimeout: 2 * time.Second,
+	})
+	requireSuccess(c.t, err)
+	return objects
 }
 
 func (c *testCluster) setRetention(tenants map[string]time.Duration) {
@@ -157,8 +166,12 @@ func (c *testCluster) addNode(config nodeConfig) *testNode {
 
 func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	transport := rpctest.NewTransport(c.t, node.status.ID)
+	objects := c.objects
+	if config.objectURL != "" {
+		objects = c.newObjectClient(config.objectURL)
+	}
 	store, err := OpenStore(Options{
-		Directory: node.directory, Catalog: c, Transport: transport, Objects: c.objects,
+		Directory: node.directory, Catalog: c, Transport: transport, Objects: objects,
 		CapacityBytes: config.capacityBytes, DiskTimeout: cmp.Or(config.diskTimeout, waitTimeout),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", uint64(node.status.ID)),
 	})
@@ -389,7 +402,7 @@ func (c *testCluster) waitForAllParts(description string, isSatisfied func(*cata
 	})
 }
 
-// countStoredCopies returns the number of files on all disks and of undeleted objects.
+// countStoredCopies returns the number of files on all disks and of undeleted objects other than markers.
 func (c *testCluster) countStoredCopies() (count int) {
 	directories := []string{filepath.Join(c.objectDirectory, "epochstore", "live")}
 	for _, node := range c.nodes {
@@ -397,7 +410,11 @@ func (c *testCluster) countStoredCopies() (count int) {
 	}
 	for _, directory := range directories {
 		entries, _ := os.ReadDir(directory)
-		count += len(entries)
+		for _, entry := range entries {
+			if !strings.HasPrefix(entry.Name(), "_clusters") {
+				count++
+			}
+		}
 	}
 	return count
 }

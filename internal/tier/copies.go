@@ -107,6 +107,8 @@ func (s *Store) registerHandlers() {
 		return nil, s.disk.writeChunk(copyIdentity{header.Copy, header.SizeBytes, header.Checksum},
 			header.Offset, chunk)
 	})
+	rpc.Register(s.transport, bucketAddressMethod, s.getBucketAddress)
+	rpc.Register(s.transport, markBucketMethod, s.markBucket)
 	rpc.Register(s.transport, linkMethod, func(_ context.Context, request linkRequest) (struct{}, error) {
 		return struct{}{}, s.disk.link(request.Source, request.Target)
 	})
@@ -209,10 +211,10 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 // writeCopy returns once the copy is durable and has been read back with the given checksum.
 func (s *Store) writeCopy(ctx context.Context, location catalog.Location, data []byte, checksum uint64) error {
 	target := copyIdentity{Copy: location.Copy, SizeBytes: int64(len(data)), Checksum: checksum}
-	switch {
-	case location.Tier == model.Cold && s.objects == nil:
-		return errNoObjectStore
-	case location.Tier == model.Cold:
+	if location.Tier == model.Cold {
+		if err := s.confirmBucket(ctx, true); err != nil {
+			return err
+		}
 		return s.objects.Put(ctx, GetObjectKey(location.Copy), data)
 	}
 	buffer := chunkBuffers.Get().(*chunkBuffer)

@@ -85,15 +85,28 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 
 func (m *Mover) writeBackup(ctx context.Context) error {
 	if m.options.WriteBackup == nil || !m.isPlanner() {
+		m.setBackupFailure(nil)
 		return nil
 	}
 	leaseTime := m.store.catalog.State().GetLeaseTime()
-	if err := m.options.WriteBackup(ctx); err != nil {
+	err := m.options.WriteBackup(ctx)
+	m.setBackupFailure(err)
+	if err != nil {
 		return err
 	}
 	m.backupLeaseTime.Store(int64(leaseTime))
 	m.store.metrics.backups.Inc()
 	return nil
+}
+
+func (m *Mover) setBackupFailure(err error) {
+	if err == nil {
+		m.backupFailure.Store(nil)
+		m.store.metrics.isBackupFailing.Set(0)
+	} else {
+		m.backupFailure.Store(&err)
+		m.store.metrics.isBackupFailing.Set(1)
+	}
 }
 
 // deleteOrphanFiles deletes the files that the catalog does not know: those written after their reservation expired,

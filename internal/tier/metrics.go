@@ -21,6 +21,7 @@ type metrics struct {
 	damagedObjects    prometheus.Counter
 	unverifiedBytes   prometheus.Gauge
 	backups           prometheus.Counter
+	isBackupFailing   prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
@@ -64,6 +65,10 @@ func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
 		deletedCopies: newCounters("deleted_copies_total", "Garbage and orphan copies deleted.").WithLabelValues(),
 		backups: newCounters("backups_total",
 			"Times that the catalog backup was brought up to date.").WithLabelValues(),
+		isBackupFailing: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "backup_failing",
+			Help: "Whether this node is the planner and its last catalog backup has failed.",
+		}),
 		scrubbedBytes: newCounters("scrubbed_bytes_total", "Bytes verified by the scrubber.").WithLabelValues(),
 	}
 	readBytes := newCounters("read_bytes_total", "Bytes of parts that this node has fetched from disks and objects.",

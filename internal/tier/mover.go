@@ -53,6 +53,7 @@ type Mover struct {
 	mergeSlots      *semaphore.Weighted
 	movingParts     sync.Map                  // The PartIDs of the moves that this node is executing.
 	coldRetryTime   atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
+	backupFailure   atomic.Pointer[error]     // Of this node's last backup as the planner.
 	backupLeaseTime atomic.Int64              // The lease time at the start of this node's last backup.
 
 	// Reconcile and then the scrubber of files use these.

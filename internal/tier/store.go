@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/epochstore/epochstore/internal/cache"
@@ -36,6 +37,7 @@ type Store struct {
 	catalog   Catalog
 	transport *rpc.Transport
 	objects   *objstore.Client
+	bucket    bucketGuard
 	disk      *disk
 	logger    *slog.Logger
 	metrics   *metrics
@@ -63,6 +65,7 @@ func OpenStore(options Options) (*Store, error) {
 		catalog:    options.Catalog,
 		transport:  options.Transport,
 		objects:    options.Objects,
+		bucket:     bucketGuard{slot: semaphore.NewWeighted(1)},
 		disk:       directory,
 		logger:     cmp.Or(options.Logger, slog.Default()),
 		readers:    cache.New[model.PartID, *part.Reader](cacheBytes / 2),
@@ -196,8 +199,8 @@ func (s *Store) Abandon(ctx context.Context, locations []catalog.Location) {
 
 // DeleteObject deletes a cold copy that the catalog has marked obsolete. Deleting an absent object succeeds.
 func (s *Store) DeleteObject(ctx context.Context, id model.CopyID) error {
-	if s.objects == nil {
-		return errNoObjectStore
+	if err := s.CheckBucket(ctx); err != nil {
+		return err
 	}
 	return s.objects.Delete(ctx, GetObjectKey(id))
 }

@@ -1,0 +1,203 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+)
+
+const (
+	listingMarkerPrefix = "restores/"
+	defaultEpochTimeout = 20 * time.Second
+)
+
+// source is a cluster with backups.
+type source struct {
+	files []file // From the oldest to the newest.
+	// The remaining fields are the contents of the newest file, or why it is damaged.
+	parts            []catalog.Part
+	importedClusters []uint64
+	damage           error
+}
+
+func (s *source) getNewest() file { return s.files[len(s.files)-1] }
+
+// Restore adds the parts in the newest backup of an earlier cluster, which must never run again. An empty clusterID
+// selects the only other cluster that has a backup and no successor. A repeat finishes an interrupted restore.
+func (s *Service) Restore(ctx context.Context, clusterID string) (client.RestoreResult, error) {
+	if err := s.waitForNextEpoch(ctx); err != nil {
+		return client.RestoreResult{}, err
+	}
+	sources, err := s.listSources(ctx)
+	if err != nil {
+		return client.RestoreResult{}, err
+	}
+	selected, err := selectSource(sources, clusterID)
+	if err != nil {
+		return client.RestoreResult{}, err
+	}
+	if err := s.importSource(ctx, selected); err != nil {
+		return client.RestoreResult{}, err
+	}
+	// Imported parts begin in the next epoch.
+	if err := s.waitForNextEpoch(ctx); err != nil {
+		return client.RestoreResult{}, err
+	}
+	s.catalog.Propagate(ctx, s.catalog.State().GetIndex())
+	// This cluster now merges and deletes the objects, so the backups of its predecessors become invalid.
+	if err := s.Write(ctx); err != nil {
+		return client.RestoreResult{}, err
+	}
+	if err := s.deleteSource(ctx, sources, selected.getNewest().clusterID); err != nil {
+		return client.RestoreResult{}, err
+	}
+	summary := client.RestoreResult{ClusterID: formatClusterID(selected.getNewest().clusterID)}
+	for _, entry := range selected.parts {
+		summary.Files += 1 + entry.Listed.Files
+		summary.Bytes += entry.SizeBytes + entry.Listed.Bytes
+	}
+	return summary, nil
+}
+
+func (s *Service) waitForNextEpoch(ctx context.Context) error {
+	waitContext, cancel := context.WithTimeout(ctx, s.epochTimeout)
+	defer cancel()
+	state := s.catalog.State()
+	for previous := state.GetNewestEpoch(); state.GetNewestEpoch() == previous; {
+		if err := s.catalog.WaitForIndex(waitContext, state.GetIndex()+1); err != nil {
+			return model.Errorf(model.CodeUnavailable, "the cluster has sealed no epoch within timeout=%s; "+
+				"check with `epochstore admin status` that all its nodes have joined, and restore again", s.epochTimeout)
+		}
+	}
+	return nil
+}
+
+// listSources returns the other clusters with backups, by ID.
+func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
+	if err := s.checkBucket(ctx); err != nil {
+		return nil, err
+	}
+	ownID := s.catalog.State().GetCluster().ID
+	// After an import, the listings must also show which backups that restore has deleted.
+	markerPrefix := fmt.Sprintf("%s%016x/%d-", listingMarkerPrefix, ownID, s.catalog.State().CountImports())
+	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
+		return nil, err
+	}
+	files, _, err := s.listFiles(ctx, keyPrefix)
+	if err != nil {
+		return nil, err
+	}
+	sources := map[uint64]*source{}
+	for _, backupFile := range files {
+		if sources[backupFile.clusterID] == nil {
+			sources[backupFile.clusterID] = &source{}
+		}
+		sources[backupFile.clusterID].files = append(sources[backupFile.clusterID].files, backupFile)
+	}
+	delete(sources, ownID)
+	for _, cluster := range sources {
+		if err := s.readSource(ctx, cluster); err != nil {
+			return nil, err
+		}
+	}
+	return sources, nil
+}
+
+// readSource succeeds for a damaged backup, so that it does not prevent the restore of another cluster.
+func (s *Service) readSource(ctx context.Context, cluster *source) error {
+	newest := cluster.getNewest()
+	data, err := s.objects.ReadRange(ctx, newest.getKey(), 0, newest.sizeBytes)
+	switch checksum := xxh3.Hash(data); {
+	case errors.Is(err, objstore.ErrMissing):
+		cluster.damage = err
+	case err != nil:
+		return err
+	case checksum != newest.checksum:
+		cluster.damage = model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x", newest.getKey(), checksum)
+	default:
+		cluster.parts, cluster.importedClusters, cluster.damage = archive.DecodeBackup(data)
+	}
+	return nil
+}
+
+// selectSource refuses a cluster that another has restored, because the successor has merged or deleted its objects.
+func selectSource(sources map[uint64]*source, clusterID string) (*source, error) {
+	candidates := map[string]*source{}
+	for id, cluster := range sources {
+		candidates[formatClusterID(id)] = cluster
+	}
+	for successorID, successor := range sources {
+		for _, id := range successor.importedClusters {
+			if sources[id] != nil && formatClusterID(id) == clusterID {
+				return nil, model.Errorf(model.CodeConflict, "cluster_id=%s was restored into cluster_id=%s; "+
+					"restore that one", clusterID, formatClusterID(successorID))
+			}
+			delete(candidates, formatClusterID(id))
+		}
+	}
+	availableIDs := slices.Sorted(maps.Keys(candidates))
+	if clusterID == "" && len(availableIDs) > 1 {
+		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s",
+			strings.Join(availableIDs, ", "))
+	}
+	if clusterID == "" && len(availableIDs) == 1 {
+		clusterID = availableIDs[0]
+	}
+	if candidates[clusterID] == nil {
+		return nil, model.Errorf(model.CodeNotFound, "no backup matches cluster_id=%q; other clusters with backups: [%s]",
+			clusterID, strings.Join(availableIDs, ", "))
+	}
+	return candidates[clusterID], candidates[clusterID].damage
+}
+
+// importSource returns nil once the catalog has the newest backup of cluster.
+func (s *Service) importSource(ctx context.Context, cluster *source) error {
+	state, newest := s.catalog.State(), cluster.getNewest()
+	ownID, importedIDs := state.GetCluster().ID, state.ListImportedClusters()
+	markerKey := newest.getMarkerKey(ownID)
+	if slices.Contains(importedIDs, newest.clusterID) {
+		// Without its marker, newest is later than the imported backup, and the only record of some objects.
+		if isImported, err := s.objects.HasKeyPerURL(ctx, []string{markerKey}); err != nil || isImported {
+			return err
+		}
+		return model.Errorf(model.CodeConflict, "this cluster already has the data of cluster id=%016x",
+			newest.clusterID)
+	}
+	for _, id := range cluster.importedClusters {
+		if id == ownID || slices.Contains(importedIDs, id) {
+			return model.Errorf(model.CodeConflict,
+				"this cluster and cluster id=%016x both have the data of cluster id=%016x", newest.clusterID, id)
+		}
+	}
+	if err := s.objects.Put(ctx, markerKey, []byte(markerKey)); err != nil {
+		return err
+	}
+	return s.catalog.ImportParts(ctx, newest.clusterID, cluster.parts)
+}
+
+// deleteSource deletes the backups of a cluster after those of its predecessors, which it alone marks as restored.
+func (s *Service) deleteSource(ctx context.Context, sources map[uint64]*source, id uint64) error {
+	cluster := sources[id]
+	if cluster == nil {
+		return nil
+	}
+	delete(sources, id)
+	for _, predecessorID := range cluster.importedClusters {
+		if err := s.deleteSource(ctx, sources, predecessorID); err != nil {
+			return err
+		}
+	}
+	return s.deleteFiles(ctx, cluster.files)
+}

@@ -1,0 +1,72 @@
+package objstore
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/epochstore/epochstore/internal/admission"
+)
+
+// Address tells where a Client stores its objects. Clients with different Hosts can still reach the same server.
+type Address struct {
+	Hosts string // Comma-separated, in the order of Options.URL.
+	Paths string // Likewise, the buckets and prefixes.
+}
+
+// GetAddress returns the normalized form of Options.URL.
+func (c *Client) GetAddress() Address {
+	var hosts, paths []string
+	for _, target := range c.endpoints {
+		hosts, paths = append(hosts, target.host), append(paths, target.bucket+"/"+target.prefix)
+	}
+	return Address{Hosts: strings.Join(hosts, ","), Paths: strings.Join(paths, ",")}
+}
+
+// GetRetryTimeout returns Options.RetryTimeout or its default.
+func (c *Client) GetRetryTimeout() time.Duration { return c.retryTimeout }
+
+// ListMarkerKeys returns one key with prefix for each URL. A client with another list of URLs does not find them all.
+func (c *Client) ListMarkerKeys(prefix string) []string {
+	return c.listKeyPerEndpoint(fmt.Sprintf("%s%d-", prefix, len(c.endpoints)))
+}
+
+// PutMarkers writes a small object under each key, without waiting until it is visible.
+func (c *Client) PutMarkers(ctx context.Context, keys []string) error {
+	return admission.ForEach(ctx, len(keys), len(keys), func(ctx context.Context, index int) error {
+		return c.upload(ctx, keys[index], []byte(keys[index]))
+	})
+}
+
+// HasKeyPerURL reports whether each URL to which some of keys belong shows one of those now.
+func (c *Client) HasKeyPerURL(ctx context.Context, keys []string) (bool, error) {
+	hasKey := map[*endpoint]bool{}
+	for _, key := range keys {
+		target := c.getEndpoint(key)
+		if hasKey[target] {
+			continue
+		}
+		err := c.retry(ctx, target, "lookup", key, 0, func(ctx context.Context) error {
+			body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, minio.GetObjectOptions{})
+			hasKey[target] = err == nil
+			if err == nil {
+				_ = body.Close()
+			} else if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+				return err
+			}
+			return nil
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	for _, isFound := range hasKey {
+		if !isFound {
+			return false, nil
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,88 @@
+package tier
+
+import (
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+func (c *testCluster) restartWithObjectURL(url string, nodes ...*testNode) {
+	for _, node := range nodes {
+		node.stop()
+		c.startNode(node, nodeConfig{roles: hotAndWarm, objectURL: url})
+	}
+}
+
+func (c *testCluster) expectObjectRefusal(node *testNode) {
+	c.t.Helper()
+	waittest.WaitForSuccess(c.t, waitTimeout, func() error {
+		_, err := node.store.Put(c.t.Context(), []byte("data"), model.Cold)
+		if err == nil {
+			c.t.Fatalf("node=%s has stored an object outside the cluster's location", node.store.nodeID)
+		}
+		if model.HasCode(err, model.CodeMisconfigured) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (c *testCluster) expectObjectWrite(node *testNode) {
+	c.t.Helper()
+	waittest.WaitForSuccess(c.t, waitTimeout, func() error {
+		_, err := node.store.Put(c.t.Context(), []byte("data"), model.Cold)
+		return err
+	})
+}
+
+func serveSimulator(t *testing.T, simulator *objsim.Server) (url string) {
+	server := httptest.NewServer(simulator)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestNodeWithAnotherPrefixStoresNoObjectAndOthersTakeOver(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.restartWithObjectURL(c.objectURL+"/epochstore/mistyped", c.nodes[2])
+	c.expectObjectRefusal(c.nodes[2])
+	if err := c.nodes[2].store.CheckBucket(t.Context()); !model.HasCode(err, model.CodeMisconfigured) {
+		t.Errorf("CheckBucket returned error=%v, expected code=%s", err, model.CodeMisconfigured)
+	}
+	for index := range 6 {
+		c.flush(0, c.buildBlock("a", time.Duration(20+index)*day, 10))
+		c.advanceTime(time.Minute)
+		c.waitForAllParts("every live part is cold", func(entry *catalog.Part) bool {
+			return !entry.IsLive() || entry.GetTier() == model.Cold
+		})
+	}
+	c.advanceTime(0)
+	c.verifyNewestRows(c.nodes[0])
+}
+
+func TestAllNodesWithAnotherPrefixThanTheObjectsStoreNone(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, c.buildBlock("a", 20*day, 10))
+	c.compact()
+	c.restartWithObjectURL(c.objectURL+"/epochstore/mistyped", c.nodes...)
+	c.expectObjectRefusal(c.nodes[0])
+
+	// An upgraded or restored cluster has no marker.
+	c.restartWithObjectURL(c.objectURL, c.nodes...)
+	requireSuccess(t, c.objects.Delete(t.Context(), c.nodes[0].store.listMarkerKeys()[0]))
+	c.expectObjectWrite(c.nodes[0])
+}
+
+func TestFirstObjectNeedsTheServerOfTheOtherNodes(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	otherSimulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	requireSuccess(t, err)
+	c.restartWithObjectURL(serveSimulator(t, otherSimulator), c.nodes[0])
+	c.expectObjectRefusal(c.nodes[0])
+	c.restartWithObjectURL(serveSimulator(t, c.simulator), c.nodes[0])
+	c.expectObjectWrite(c.nodes[0])
+}
