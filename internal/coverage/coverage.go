@@ -77,6 +77,9 @@ type Coverage struct {
 type Assumptions struct {
 	HasForgottenOrigins bool // An origin no longer counts because of its silence alone.
 	HasRecentRecording  bool // A backfill within ReorderBound counts as sent in order.
+	// ReplacedTimes has the last record times of the origins that a successor has ended within the longest lateness
+	// bound. They can also have stalled as the service grew.
+	ReplacedTimes model.TimeRange
 }
 
 // RetireSilent removes the silent origins from the coverage of window. The caller has evidence that they have ended,

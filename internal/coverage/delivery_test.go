@@ -171,3 +171,21 @@ func TestFirstDeliveryOfALateOriginCanOvertakeARequest(t *testing.T) {
 		2080, "logs:not_yet_due@1980",
 	}})
 }
+
+func TestReplacedOriginIsReportedForTheLongestBound(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{
+		newRelayed("old", model.Logs, 0, 1900), newRelayed("new", model.Logs, 1890, endOfTests),
+	})
+	replacedTimes := model.TimeRange{Start: getTime(1900), End: getTime(1900) + 1}
+	coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2010)))
+	if actual := getSeconds(coverages[0].DeliveredThrough); actual != 1900 {
+		t.Errorf("DeliveredThrough=%d before the retirement, expected 1900", actual)
+	}
+	coverages = getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2790)))
+	if len(coverages) != 1 || !coverages[0].Complete || coverages[0].ReplacedTimes != replacedTimes {
+		t.Errorf("coverages=%+v, expected a complete one with ReplacedTimes=%v", coverages, replacedTimes)
+	}
+	if coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2800))); len(coverages) > 0 {
+		t.Errorf("coverages=%+v after 15 minutes, expected none", coverages)
+	}
+}

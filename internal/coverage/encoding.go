@@ -13,8 +13,9 @@ import (
 // appendEncoded appends all fields but Service. Times are relative to baseTime.
 func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
 	buffer = c.appendProgress(buffer, baseTime)
-	if c.Assumptions != (Assumptions{}) { // The last byte is optional.
+	if c.Assumptions != (Assumptions{}) { // The last fields are optional.
 		buffer = append(buffer, wire.EncodeFlags(c.HasForgottenOrigins, c.HasRecentRecording))
+		buffer = wire.AppendUvarints(buffer, uint64(c.ReplacedTimes.Start), uint64(c.ReplacedTimes.End))
 	}
 	return buffer
 }
@@ -57,6 +58,7 @@ func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	c.readProgress(reader, baseTime)
 	if len(reader.Remaining()) > 0 {
 		reader.ReadFlags(&c.HasForgottenOrigins, &c.HasRecentRecording)
+		c.ReplacedTimes = model.TimeRange{Start: int64(reader.ReadUvarint()), End: int64(reader.ReadUvarint())}
 	}
 }
 

@@ -86,3 +86,13 @@ func TestRefusalsDelayOnlyTheirTenantAndSignal(t *testing.T) {
 		}
 	}
 }
+
+func TestSparseOriginWaitsForRetriesAfterItsOwnOutage(t *testing.T) {
+	senders := []sender{
+		newRelayed("a", model.Logs, 0, 1950).withInterval(30), newRelayed("a", model.Logs, 2160, endOfTests).withInterval(30),
+	}
+	checkCompleteness(t, []completenessCase{
+		{"a new request has overtaken the others", senders, 2165, "logs:not_yet_due@1950"},
+		{"after the reorder bound", senders, 2230, "logs:covered"},
+	})
+}

@@ -39,6 +39,7 @@ type judgement struct {
 	isQuiet    bool // It has had no delivery for longer than is timely.
 	// isHostActive means that the host of a silent origin still delivers, so that the origin has not stopped with it.
 	isHostActive bool
+	isReplaced   bool // It has ended only because its instance has a successor.
 	// isOrderAssumed means that coveredTime holds only if its backfill was sent in order.
 	isOrderAssumed bool
 }
@@ -61,7 +62,7 @@ func (j *judgement) getDeliveredTime() int64 {
 	switch j.state {
 	case stateCurrent:
 		return max(j.newestTime, j.coveredTime, j.dueTime)
-	case stateLagging, stateSilent:
+	case stateLagging, stateSilent, stateEnding:
 		return max(j.newestTime, j.coveredTime)
 	case stateUnlisted:
 		if j.isDeclared {
@@ -207,9 +208,12 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 	if signal != model.Metrics && isRegular {
 		maxPause = min(maxPause, max(origin.GetMaxPauseAtRecentRate(), interval))
 	}
-	// A sparse origin needs no other signal of its host while it keeps its own cadence.
+	// A sparse origin needs no other signal of its host while it keeps its own cadence. Its unsettled records are no
+	// evidence of that, because they can have overtaken the requests of an outage.
 	isSparse := signal != model.Metrics && j.isIdle && !isDelayed &&
-		quietTime < interval+LatenessBound && interval > shard.MaxTimelyDelay
+		quietTime < interval+LatenessBound && interval > shard.MaxTimelyDelay &&
+		(settledTime == 0 || settledTime == origin.NewestTime ||
+			c.getAge(settledTime) < origin.GetLongestIntervalThrough(settledTime)+LatenessBound)
 	if isSparse {
 		// c.Time or origin.NewestTime can come from a wrong clock.
 		now := min(c.Time, origin.NewestTime+int64(quietTime+maxPipelineDelay))

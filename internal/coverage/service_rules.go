@@ -235,7 +235,7 @@ func (c *epochClock) applyHosts(buffers *judgementBuffers) {
 
 func (c *epochClock) applyHost(member *judgedInstance, host *hostState) {
 	if host.staleTime > host.newestTime {
-		member.end()
+		member.end(false)
 		return
 	}
 	for signal, j := range member.judgements {
@@ -257,10 +257,11 @@ func (c *epochClock) applyHost(member *judgedInstance, host *hostState) {
 	}
 }
 
-func (i *judgedInstance) end() {
+func (i *judgedInstance) end(isReplaced bool) {
 	i.isOpen = false
 	for _, j := range i.judgements {
 		if j != nil && j.state != stateUnlisted {
+			j.isReplaced = isReplaced && j.state != stateRetired
 			j.end(i.quietTime)
 		}
 	}
@@ -300,7 +301,7 @@ func applySuccessors(judgedInstances []judgedInstance) {
 			minFirstTime := member.newestTime - min(int64(maxOverlap), (member.newestTime-member.firstTime)/2)
 			for index := len(available) - 1; index >= 0 && available[index].firstTime > minFirstTime; index-- {
 				if available[index].signals&member.signals != 0 {
-					member.end()
+					member.end(member.isOpen)
 					available = slices.Delete(available, index, index+1)
 					break
 				}

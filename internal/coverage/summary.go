@@ -47,6 +47,10 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 			for index := range judgements {
 				j := &judgements[index]
 				summary.assumptions.HasRecentRecording = summary.assumptions.HasRecentRecording || j.isOrderAssumed
+				if j.isReplaced && v.clock.Silence[signal].getAge(j.newestTime) < continuousLatenessBound {
+					summary.assumptions.ReplacedTimes = summary.assumptions.ReplacedTimes.Union(
+						model.TimeRange{Start: j.newestTime, End: j.newestTime + 1})
+				}
 				if j.state == stateCurrent || j.state == stateIdle {
 					summary.timelyCount++
 				}
@@ -65,7 +69,7 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 
 // signalIndex lets a request for all services of a partition skip those whose origins are on time.
 type signalIndex struct {
-	overdue []*signalSummary // Also has the first other one with each kind of assumption.
+	overdue []*signalSummary // Also has those with ReplacedTimes, and the first with each other assumption.
 	timely  []*signalSummary // By ascending coveredTime.
 }
 
@@ -76,7 +80,8 @@ func (v *partitionView) getSignalIndex() *signalIndex {
 		v.visitServices(nil, func(service *serviceView) {
 			summaries := v.summarizeService(service, false)
 			for index := range summaries {
-				if summary := &summaries[index]; len(summary.origins) > 0 {
+				summary := &summaries[index]
+				if len(summary.origins) > 0 || !summary.assumptions.ReplacedTimes.IsEmpty() {
 					result.overdue = append(result.overdue, summary)
 				} else {
 					result.timely = append(result.timely, summary)

@@ -84,6 +84,9 @@ func (a *analysis) addAssumptionNotes() {
 // each kind of origin that stops counting without such evidence.
 func (a *analysis) retireSilentOrigins(ctx context.Context) error {
 	a.addAssumptionNotes()
+	if err := a.verifyReplacements(ctx); err != nil {
+		return err
+	}
 	task, endedServices := servicesTask{Stops: map[string]instanceStops{}}, []string{}
 	for index := range a.coverage {
 		signalCoverage := &a.coverage[index]
@@ -112,6 +115,34 @@ func (a *analysis) retireSilentOrigins(ctx context.Context) error {
 		return err
 	}
 	return a.retireLongSilentOrigins(ctx, task, retiredServices)
+}
+
+// verifyReplacements adds an omission if the instances that count as replaced took their requests with them. A bad
+// release can do that too, so the coverage stays as it is, and a cause can still be found.
+func (a *analysis) verifyReplacements(ctx context.Context) error {
+	task := servicesTask{Stops: map[string]instanceStops{}}
+	for _, signalCoverage := range a.coverage {
+		times := signalCoverage.ReplacedTimes
+		stops, exists := task.Stops[signalCoverage.Service]
+		if times.IsEmpty() || times.Start >= a.windows.current.End || !exists && len(task.Services) >= maxDetailedServices {
+			continue
+		}
+		if !exists {
+			task.Services = append(task.Services, signalCoverage.Service)
+		}
+		task.Stops[signalCoverage.Service] = instanceStops{
+			Times: stops.Times.Union(times), EndTime: a.windows.current.End, HasUnlistedHosts: true, HasSuccessors: true,
+		}
+	}
+	if len(task.Services) == 0 {
+		return nil
+	}
+	services, err := stopStep.runOnOwners(ctx, a.reader, task)
+	if len(services) > 0 {
+		a.omissions = append(a.omissions, fmt.Sprintf("Instances of %s stopped delivering as new ones started, and "+
+			"the rate fell with them. If they still run, their records are missing.", slices.Min(services)))
+	}
+	return err
 }
 
 // retireLongSilentOrigins repeats strictTask without IsStrict for the services with an old stop that it did not retire.

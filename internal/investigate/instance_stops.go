@@ -16,11 +16,13 @@ const (
 	stopComparisonNanos = 5 * minute
 	// longSilenceNanos is the age of a stop from which it counts unless the rate has fallen significantly.
 	longSilenceNanos = hour
+	// minEvidentShare is the share of a service's rate below which a change can come from its demand.
+	minEvidentShare = 0.2
 )
 
-var stopStep = remoteStep[string]{method: "investigate.stops.1", run: reader.listScaledDownServices}
+var stopStep = remoteStep[string]{method: "investigate.stops.1", run: reader.selectServicesByStops}
 
-// instanceStops describes the silent origins of a service.
+// instanceStops describes the silent or the replaced origins of a service.
 type instanceStops struct {
 	Times   model.TimeRange `cbor:"1,keyasint"` // Of their last records.
 	Hosts   []string        `cbor:"2,keyasint"` // Of the listed ones.
@@ -29,6 +31,8 @@ type instanceStops struct {
 	IsStrict bool `cbor:"4,keyasint,omitempty"`
 	// HasUnlistedHosts means that every host that stopped around Times is examined, and not only Hosts.
 	HasUnlistedHosts bool `cbor:"5,keyasint,omitempty"`
+	// HasSuccessors reverses the burden of proof: the stops count as ends unless the rate has fallen evidently.
+	HasSuccessors bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (s *instanceStops) addOrigins(signalCoverage *coverage.Coverage) {
@@ -41,8 +45,9 @@ func (s *instanceStops) addOrigins(signalCoverage *coverage.Coverage) {
 	}
 }
 
-// listScaledDownServices returns the services of task whose other instances have taken over from the silent ones.
-func (r reader) listScaledDownServices(ctx context.Context, task servicesTask) (services []string, _ error) {
+// selectServicesByStops returns the services of task whose other instances have taken over from the silent ones, or
+// with HasSuccessors those whose successors have not.
+func (r reader) selectServicesByStops(ctx context.Context, task servicesTask) (services []string, _ error) {
 	for _, service := range task.Services {
 		stops, stepNanos := task.Stops[service], minute
 		if stops.EndTime-stops.Times.Start <= 30*minute {
@@ -61,7 +66,11 @@ func (r reader) listScaledDownServices(ctx context.Context, task servicesTask) (
 			Tables: summary.Instances,
 		}
 		err := r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
-			if stops.hasShiftedTraffic(rollups.Instances, times, stepNanos) {
+			isSelected := stops.hasShiftedTraffic
+			if stops.HasSuccessors {
+				isSelected = stops.hasLostTraffic
+			}
+			if isSelected(rollups.Instances, times, stepNanos) {
 				services = append(services, service)
 			}
 			return nil
@@ -73,9 +82,28 @@ func (r reader) listScaledDownServices(ctx context.Context, task servicesTask) (
 	return services, nil
 }
 
-// hasShiftedTraffic reports whether s.Hosts have stopped, and at each stop the other hosts have taken over the requests,
-// or without any the logs. The cells of instances divide times.
+// hasShiftedTraffic reports whether s.Hosts have stopped, and at each stop the other hosts have taken over.
 func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times model.TimeRange, stepNanos int64) bool {
+	changes, isComplete := s.listRateChanges(instances, times, stepNanos)
+	return isComplete && !slices.ContainsFunc(changes, func(change rateChange) bool {
+		isOld := !s.IsStrict && s.EndTime-change.stopTime >= longSilenceNanos
+		return change.after == 0 || !change.excludesLoss() && (!isOld || change.showsLoss())
+	})
+}
+
+// hasLostTraffic reports whether the rate has fallen at a stop by more than the demand explains.
+func (s *instanceStops) hasLostTraffic(instances []summary.Instance, times model.TimeRange, stepNanos int64) bool {
+	changes, _ := s.listRateChanges(instances, times, stepNanos)
+	return slices.ContainsFunc(changes, func(change rateChange) bool {
+		return change.showsLoss() && change.after < (1-minEvidentShare)*change.before
+	})
+}
+
+// listRateChanges returns the change at each stop of the rate of requests, or without any that of logs. isComplete is
+// false if one of s.Hosts has not stopped, or a stop has no earlier rate. The cells of instances divide times.
+func (s *instanceStops) listRateChanges(
+	instances []summary.Instance, times model.TimeRange, stepNanos int64,
+) (changes []rateChange, isComplete bool) {
 	const minSilentCellCount = 2
 	cellCount, comparedCount := int((times.End-times.Start)/stepNanos), int(stopComparisonNanos/stepNanos)
 	endCells := map[string]int{} // By host. An instance also ends when its host gets a new version.
@@ -90,7 +118,7 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 		if !slices.ContainsFunc(stoppedInstances, func(instance summary.Instance) bool {
 			return instance.Host == host
 		}) {
-			return false
+			return nil, false
 		}
 	}
 	getCount := func(cell *summary.InstanceCell) int64 { return cell.RequestCount }
@@ -110,40 +138,39 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 		stopCell := stoppedInstances[count-1].EndCell - 1
 		startCell := max(stopCell-comparedCount, firstCell, 0)
 		if startCell >= stopCell {
-			return false
+			return changes, false
 		}
 		share, _ := estimateMean(sumInstanceCounts(stoppedInstances[:count], cellCount, getCount)[startCell:stopCell])
 		before, beforeVariance := estimateMean(totals[startCell:stopCell])
 		after, afterVariance := estimateMean(totals[stopCell+1 : min(stopCell+1+comparedCount, cellCount)])
-		change := rateChange{before, after, 3 * math.Sqrt(beforeVariance+afterVariance)}
-		isOld := !s.IsStrict && s.EndTime-(times.Start+int64(stopCell)*stepNanos) >= longSilenceNanos
-		if after == 0 || !change.excludesLoss(share) && (!isOld || change.showsLoss(share)) {
-			return false
-		}
+		changes = append(changes, rateChange{
+			stopTime: times.Start + int64(stopCell)*stepNanos, before: before, after: after, share: share,
+			noise: 3 * math.Sqrt(beforeVariance+afterVariance),
+		})
 		stoppedInstances = stoppedInstances[count:]
 	}
-	return true
+	return changes, true
 }
 
 // rateChange is the rate of a service before and after a stop.
 type rateChange struct {
+	stopTime      int64
 	before, after float64
-	noise         float64 // The largest difference between the two that chance explains.
+	share         float64 // The part of before that the stopped instances had.
+	noise         float64 // The largest difference between before and after that chance explains.
 }
 
-// excludesLoss reports whether the requests of instances with the rate share must have gone to the others.
-func (c rateChange) excludesLoss(share float64) bool {
-	// A rise shows that the demand varies by as much, which can hide the loss of less than minEvidentShare of it.
-	const minEvidentShare = 0.2
+// excludesLoss reports whether the requests of the stopped instances must have gone to the others.
+func (c rateChange) excludesLoss() bool {
 	difference := c.before - c.after
-	if share < minEvidentShare*c.before {
+	if c.share < minEvidentShare*c.before { // A rise shows that the demand varies, which can hide the loss.
 		difference = math.Abs(difference)
 	}
-	return difference < share/3 && share-difference > c.noise
+	return difference < c.share/3 && c.share-difference > c.noise
 }
 
-// showsLoss reports whether the rate has fallen by a third of share, and beyond chance.
-func (c rateChange) showsLoss(share float64) bool { return c.before-c.after > max(share/3, c.noise) }
+// showsLoss reports whether the rate has fallen by a third of the share, and beyond chance.
+func (c rateChange) showsLoss() bool { return c.before-c.after > max(c.share/3, c.noise) }
 
 func sumInstanceCounts(
 	instances []summary.Instance, cellCount int, getCount func(*summary.InstanceCell) int64,

@@ -2,11 +2,14 @@ package investigate
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -97,6 +100,35 @@ func TestScaleDownHidesNoLaterHarm(t *testing.T) {
 		result, err := engine.Analyze(t.Context(), fleet.getSnapshot(), request)
 		if err != nil || len(result.Causes) == 0 || result.Causes[0].Service != "tax" {
 			t.Errorf("omitted_count=%d has result=%+v and error=%v, expected a cause in tax", omittedCount, result, err)
+		}
+	}
+}
+
+func TestStallDuringAScaleOutIsNoReplacement(t *testing.T) {
+	for expected, isStalled := range map[string]bool{report.VerdictNoAnomaly: false, report.VerdictInconclusive: true} {
+		fleet := testFleet{window: 6 * time.Minute, instrumentation: serverSpans, signals: []model.Signal{model.Traces}}
+		fleet.applyFault = func(request *testRequest, random *rand.Rand) {
+			if request.service == "tax" && isStalled {
+				request.host = fmt.Sprint("tax-", random.IntN(hostsPerService+1))
+			}
+			if request.service == "tax" && !isStalled && request.host < "tax-2" {
+				request.host += "-new"
+			}
+		}
+		fleet.generateRows()
+		fleet.rows[model.Traces] = slices.DeleteFunc(fleet.rows[model.Traces], func(row blocktest.Row) bool {
+			isOldHost := row["host"] == "tax-0" || row["host"] == "tax-1"
+			return row["service"] != "tax" || isOldHost && row["time"].(int64) >= fleet.getOnset()
+		})
+		engine := fleet.newEngine(math.MaxInt32)
+		engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
+			entry := coverage.Coverage{Service: "tax", Signal: model.Traces, Complete: true}
+			entry.ReplacedTimes = model.TimeRange{Start: fleet.getOnset() - second, End: fleet.getOnset()}
+			return []coverage.Coverage{entry}, nil
+		}
+		result, err := engine.Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("tax"))
+		if err != nil || result.Verdict != expected {
+			t.Errorf("is_stalled=%t has result=%+v and error=%v, expected verdict=%s", isStalled, result, err, expected)
 		}
 	}
 }

@@ -96,8 +96,13 @@ const MaxContinuousDuration = slotCount * slotDuration
 // GetLongestInterval returns the longest time between two records within MaxContinuousDuration, in whole slots and at
 // least one.
 func (p *Progress) GetLongestInterval() time.Duration {
-	longest := 1
-	for slots := p.slots >> bits.TrailingZeros64(^p.slots); slots != 0; slots >>= bits.TrailingZeros64(^slots) {
+	return p.GetLongestIntervalThrough(p.NewestTime)
+}
+
+// GetLongestIntervalThrough is GetLongestInterval for the records through lastTime, which is at most NewestTime.
+func (p *Progress) GetLongestIntervalThrough(lastTime int64) time.Duration {
+	longest, slots := 1, p.slots>>(p.NewestTime/int64(slotDuration)-lastTime/int64(slotDuration))
+	for slots >>= bits.TrailingZeros64(^slots); slots != 0; slots >>= bits.TrailingZeros64(^slots) {
 		emptyCount := bits.TrailingZeros64(slots)
 		longest, slots = max(longest, emptyCount+1), slots>>emptyCount
 	}
