@@ -61,7 +61,7 @@ func (a *analysis) loadProgress(ctx context.Context, services []string) (map[str
 func (a *analysis) addHeldEpochOmission() {
 	if text := a.snapshot.DescribeDelay(); a.request.Current.IsZero() && text != "" {
 		a.omissions = append(a.omissions, text)
-	} else if text != "" {
+	} else if text != "" && a.windows.current.End > a.snapshot.Epoch.SealedAt {
 		a.notes = append(a.notes, text)
 	}
 }
