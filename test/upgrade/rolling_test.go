@@ -41,15 +41,26 @@ type rollingCluster struct {
 	commitToken  string
 }
 
-func startRollingCluster(t *testing.T) *rollingCluster {
-	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4}, rollingConfiguration)
-	c := &rollingCluster{Cluster: processes, t: t, pinnedBodies: map[string][]byte{}}
-	for _, node := range processes.Nodes {
+func connectToEachNode(t *testing.T, cluster *devcluster.Cluster) (clients []*client.Client) {
+	for _, node := range cluster.Nodes {
 		connection, err := client.New(client.Options{URLs: []string{node.URL}})
 		requireSuccess(t, err)
 		t.Cleanup(connection.Close)
-		c.clients = append(c.clients, connection)
+		clients = append(clients, connection)
 	}
+	return clients
+}
+
+func requireNoRetiredState(t *testing.T, directory string) {
+	if retiredPaths, _ := filepath.Glob(filepath.Join(directory, "*", "retired")); len(retiredPaths) > 0 {
+		t.Errorf("nodes discarded their data: %v", retiredPaths)
+	}
+}
+
+func startRollingCluster(t *testing.T) *rollingCluster {
+	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4}, rollingConfiguration)
+	c := &rollingCluster{Cluster: processes, t: t, pinnedBodies: map[string][]byte{}}
+	c.clients = connectToEachNode(t, processes)
 	record := fmt.Sprintf(`{"timeUnixNano": "%d", "body": {"stringValue": %q}}`,
 		time.Now().Add(-time.Minute).UnixNano(), probeBody)
 	body := `{"resourceLogs": [{"resource":
@@ -169,8 +180,5 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	if log, err := os.ReadFile(node.LogFile); err != nil || !bytes.Contains(log, []byte(newFormatMessage)) {
 		t.Errorf("%s has read no checkpoint of the new format, error=%v", node.Name, err)
 	}
-	retiredPaths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "..", "*", "retired"))
-	if len(retiredPaths) > 0 {
-		t.Errorf("nodes discarded their data: %v", retiredPaths)
-	}
+	requireNoRetiredState(t, filepath.Dir(node.DataDirectory))
 }

@@ -2,6 +2,7 @@
 package devclustertest
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,7 +36,8 @@ func GetExecutable() string { return executable }
 // is killed when the test ends, and a failed test prints the end of each log.
 func Start(t testing.TB, options devcluster.Options, configuration string) (*devcluster.Cluster, *client.Client) {
 	t.Helper()
-	options.Executable, options.ConfigFile = executable, filepath.Join(t.TempDir(), "config.yaml")
+	options.Executable = cmp.Or(options.Executable, executable)
+	options.ConfigFile = filepath.Join(t.TempDir(), "config.yaml")
 	if err := os.WriteFile(options.ConfigFile, []byte(configuration), 0o644); err != nil {
 		t.Fatal(err)
 	}
