@@ -29,6 +29,7 @@ interface ServiceSeries {
   requests: number[]; errors: number[]; mean_latency_ms: number[]; logs: number[]; error_logs: number[];
 }
 interface Overview {
+  snapshot: string;
   start: string; step_seconds: number; services: ServiceSeries[]; service_count: number; unhealthy_count: number;
 }
 
@@ -89,6 +90,8 @@ interface Measure {
 /** How charts split records. isCounter overrides the type of a metric, which remote write can omit. */
 interface Breakdown { fields: string[]; causeValue?: string; isCounter?: boolean }
 /** step is in seconds, and times has the start of each whole step. */
+interface Step { time: number; middle: number; seconds: number }
+interface RecentOverview { overview: Overview; window: TimeWindow }
 interface StepRows { rows: AggregateRow[]; step: number; times: number[] }
 interface GroupSeries { label: string; values: string[]; points: Point[] }
 interface Panel { title: string; unit: string; groups: GroupSeries[] }

@@ -56,9 +56,9 @@ func TestLogSearch(t *testing.T) {
 	b.expectText("tr:last-child", "payment 150")
 	requireSuccess(t, store.ReleaseSnapshot(t.Context(), snapshot.ID))
 	b.followLink("a", "Next page")
-	b.expectText("body:has(#snapshot-notice:not([hidden])) tr:first-child", "payment 150")
+	b.expectText("body:has(#snapshot-notice:not([hidden])) tr:first-child", "payment 149")
 	b.followLink("a", "Next page")
-	b.expectText("tr:first-child", "payment 050")
+	b.expectText("tr:first-child", "payment 049")
 	b.followLink("a", "First page")
 	b.expectText("tr:first-child", "payment 249")
 

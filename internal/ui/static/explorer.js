@@ -13,6 +13,7 @@ import { createServiceField, resolveService } from "./service_field.js";
 import { createRangeFields, resolveWindow } from "./time_fields.js";
 
 const pageSize = 100;
+const maxQueryLimit = 100_000;
 const traceIDPattern = /^(00-)?[\da-f]{32}(-[\da-f]{16}-\d\d)?$/i;
 
 /**
@@ -37,9 +38,9 @@ function createTraceLookup() {
 
 class Explorer {
   /** @param {Signal} signal @param {ViewParameters} parameters */
-  constructor(signal, { cursor, before, page_end, ...parameters }) {
+  constructor(signal, { cursor, before, tie_count, page_end, ...parameters }) {
     this.signal = signal;
-    this.page = { cursor, before, end: page_end };
+    this.page = { cursor, before, tieCount: Number(tie_count ?? 0), end: page_end };
     this.parameters = parameters;
     /** @type {Filter[]} Those without a form field. */
     this.filters = JSON.parse(parameters.filter ?? "[]");
@@ -80,10 +81,11 @@ class Explorer {
     return createForm(fields, "Search", async ({ condition, ...values }) => {
       const { min_duration, group } = values;
       const added = condition ? [parseCondition(condition)] : [];
+      const durationFilter = listFormFilters(signal, { min_duration });
       const [service] = await Promise.all([
         resolveWindow(values).then((window) => resolveService(values.service, window)),
         condition && validateQuery("condition", { signal, filter: added }),
-        min_duration && validateQuery("min_duration", { signal, filter: listFormFilters(signal, { min_duration }) }),
+        min_duration && validateQuery("min_duration", { signal, filter: durationFilter }),
         group && validateQuery("group", { signal, group_by: splitFields(group), aggregates: [{ op: "count" }] }),
       ]);
       const filter = encodeFilters([...this.filters, ...added]);
@@ -103,18 +105,24 @@ class Explorer {
 
   /** @param {Query} selection @returns {Promise<Child>} */
   async loadRecords(selection) {
-    const { cursor, before } = this.page;
-    let end = this.page.end ?? selection.end;
+    const { cursor, before, tieCount } = this.page;
+    let [end, repeatedCount] = [this.page.end ?? selection.end, 0];
     /** @type {QueryResult<RecordRow>} */
-    const { rows, snapshot, next_cursor } = await readWithFallback(selection.snapshot, (available) => {
-      // A cursor ends with its snapshot. The page then starts at the time of the previous page's last record.
-      if (!available && before) end = addNanosecond(before);
-      const page = { snapshot: available, cursor: available && cursor, end, order: "desc", limit: pageSize };
+    const result = await readWithFallback(selection.snapshot, (available) => {
+      // A cursor ends with its snapshot. The page then starts at the time of the previous page's last record, after
+      // the tieCount records of that time that earlier pages have shown.
+      if (!available && before) [end, repeatedCount] = [addNanosecond(before), tieCount];
+      const limit = Math.min(pageSize + repeatedCount, maxQueryLimit);
+      const page = { snapshot: available, cursor: available && cursor, end, order: "desc", limit };
       return fetchJSON("query", { ...selection, ...page });
     });
+    const { snapshot, next_cursor } = result;
+    const rows = result.rows.filter(({ time }, index) => index >= repeatedCount || time !== before);
+    const lastTime = formatValue(rows.at(-1)?.time);
+    const lastTieCount = rows.filter(({ time }) => time === lastTime).length + (lastTime === before ? tieCount : 0);
     const next = {
       start: selection.start, end: selection.end, page_end: end === selection.end ? "" : end,
-      snapshot, cursor: next_cursor, before: formatValue(rows.at(-1)?.time),
+      snapshot, cursor: next_cursor, before: lastTime, tie_count: `${lastTieCount}`,
     };
     return [
       createCard("", createRecordTable(selection, rows, (filter) =>
@@ -126,7 +134,8 @@ class Explorer {
   /** @param {Query} selection @returns {Promise<Child>} */
   async loadMetricNames(selection) {
     if (!selection.filter?.length) return createBox("state empty", "Enter a service to list its metrics.");
-    const query = { ...selection, group_by: ["name", "type", "unit"], aggregates: [{ op: "count" }], limit: 100_000 };
+    const aggregates = [{ op: "count" }];
+    const query = { ...selection, group_by: ["name", "type", "unit"], aggregates, limit: maxQueryLimit };
     /** @type {QueryResult<AggregateRow>} */
     const { rows } = await runQuery(query);
     return createCard("", createTable(["Metric", "Type", "Unit", "Points"], rows.map(({ group, values }) => {

@@ -29,6 +29,7 @@ export function buildFilter(field, op, literal) {
 
 /** @param {Signal} signal @param {ViewParameters} parameters @returns {Filter[]} Those of the form's fields. */
 export function listFormFilters(signal, { service, severity, status, min_duration, name, search = "" }) {
+  if (Number(min_duration)) throw new InputError({ min_duration: `expected a unit, as in ${min_duration}ms` });
   const terms = [...search.matchAll(/"([^"]+)"|\S+/g)].map(([word, phrase]) => phrase ?? word);
   return [
     { field: "service", op: "=", value: service }, { field: "severity", op: ">=", value: severity },

@@ -1,5 +1,7 @@
 // The time series that an Overview provides.
 
+const minPartialStepSeconds = 120;
+
 /** @param {number} dividend @param {number} divisor @returns {number | null} */
 export function computeRatio(dividend, divisor) {
   return divisor ? dividend / divisor : null;
@@ -38,20 +40,36 @@ export function listStepTimes(window, stepSeconds) {
 }
 
 /**
+ * Returns the whole steps of window, and the partial ones at its ends that are long enough to give a rate.
+ * @param {TimeWindow} window @param {number} stepSeconds @returns {Step[]}
+ */
+export function listSteps(window, stepSeconds) {
+  const [start, end, step] = [Date.parse(window.start), Date.parse(window.end), 1000 * stepSeconds];
+  const first = Math.floor(start / step);
+  return Array.from({ length: Math.ceil(end / step) - first }, (_, index) => {
+    const time = (first + index) * step;
+    const [from, to] = [Math.max(time, start), Math.min(time + step, end)];
+    return { time, middle: (from + to) / 2, seconds: (to - from) / 1000 };
+  }).filter(({ seconds }) => seconds >= Math.min(stepSeconds, minPartialStepSeconds));
+}
+
+/**
  * @param {Overview} overview @param {ServiceSeries | undefined} series @param {Measure} measure
  * @param {TimeWindow} window
- * @returns {{points: Point[], recentValue: number | null}} recentValue is of the last minute.
+ * @param {boolean} [endsNow] An overview counts whole steps, so a partial one has a rate only if nothing follows it.
+ * @returns {{points: Point[], meanValue: number | null}}
  */
-export function evaluateMeasure(overview, series, measure, window) {
+export function evaluateMeasure(overview, series, measure, window, endsNow = false) {
   const step = overview.step_seconds;
-  const samples = listStepTimes(window, step).flatMap((time) => {
+  const samples = listSteps(window, step).flatMap(({ time, middle, seconds }) => {
     const index = (time - Date.parse(overview.start)) / 1000 / step;
-    return series && index in series.requests ? [{ time, terms: measure.getTerms(series, index, step) }] : [];
+    const hasRate = seconds === step || (endsNow && time >= Date.parse(window.start));
+    return hasRate && series && index in series.requests
+      ? [{ middle, terms: measure.getTerms(series, index, seconds) }] : [];
   });
-  const recent = samples.slice(-Math.ceil(60 / step));
-  const [dividend, divisor] = [0, 1].map((index) => recent.reduce((sum, { terms }) => sum + terms[index], 0));
+  const [dividend, divisor] = [0, 1].map((index) => samples.reduce((sum, { terms }) => sum + terms[index], 0));
   return {
-    points: samples.map(({ time, terms }) => [time + 500 * step, computeRatio(...terms)]),
-    recentValue: computeRatio(dividend, divisor),
+    points: samples.map(({ middle, terms }) => [middle, computeRatio(...terms)]),
+    meanValue: computeRatio(dividend, divisor),
   };
 }

@@ -1,10 +1,11 @@
 // Turns a selection of records into time series.
 
 import { chooseStepSeconds, runQuery } from "./api.js";
-import { formatValue } from "./format.js";
-import { computeRatio, listStepTimes } from "./measures.js";
+import { formatTimestamp, formatValue } from "./format.js";
+import { computeRatio, listSteps, listStepTimes } from "./measures.js";
 
 const maxRowCount = 50_000;
+const [usualStepCount, minStepCount] = [90, 10];
 
 /**
  * Uses a longer step if the groups are too many for the first.
@@ -13,7 +14,7 @@ const maxRowCount = 50_000;
  */
 async function fetchSteps(selection, fields, aggregates) {
   const query = { ...selection, group_by: [...new Set(fields)], aggregates, limit: maxRowCount };
-  for (const maxStepCount of [90, 10]) {
+  for (const maxStepCount of [usualStepCount, minStepCount]) {
     const step = chooseStepSeconds(selection, maxStepCount);
     /** @type {QueryResult<AggregateRow>} */
     const { rows, next_cursor } = await runQuery({ ...query, step: `${step}s` });
@@ -48,19 +49,22 @@ async function fetchRecordPanels(selection, fields) {
   const isError = isSpans ? { field: "status", op: "=" } : { field: "severity", op: ">=" };
   // Rollups provide the counts of a whole tenant, but its durations would need a scan of every span.
   const hasDuration = isSpans && Boolean(selection.filter?.length);
-  const { rows, step, times } = await fetchSteps(selection, fields, [
+  const { rows, step } = await fetchSteps(selection, fields, [
     { op: "count" }, { op: "count", filter: [{ ...isError, value: "error" }] },
     ...(hasDuration ? [{ op: "avg", field: "duration_ns" }] : []),
   ]);
-  /** @param {string} title @param {string} unit @param {(values: number[]) => number | null} getValue */
+  /**
+   * @param {string} title @param {string} unit @param {(values: number[], seconds: number) => number | null} getValue
+   */
   const buildPanel = (title, unit, getValue) => ({
     title, unit, groups: buildGroups(rows, fields, (members) => {
       const valuesByTime = new Map(members.map((row) => [getRowTime(row), row.values.map(Number)]));
-      return times.map((time) => [time + 500 * step, getValue(valuesByTime.get(time) ?? [0, 0])]);
+      return listSteps(selection, step).map(({ time, middle, seconds }) =>
+        [middle, getValue(valuesByTime.get(time) ?? [0, 0], seconds)]);
     }),
   });
-  const rate = buildPanel(isSpans ? "Spans" : "Logs", "1/s", ([count]) => count / step);
-  if (!isSpans) return [rate, buildPanel("Error logs", "1/s", ([, errorCount]) => errorCount / step)];
+  const rate = buildPanel(isSpans ? "Spans" : "Logs", "1/s", ([count], seconds) => count / seconds);
+  if (!isSpans) return [rate, buildPanel("Error logs", "1/s", ([, errorCount], seconds) => errorCount / seconds)];
   return [
     rate, buildPanel("Error status", "ratio", ([count, errorCount]) => computeRatio(errorCount, count)),
     ...(hasDuration ? [buildPanel("Mean duration", "ns", ([, , duration]) => duration ?? null)] : []),
@@ -157,6 +161,20 @@ function buildCounterPanels({ rows, step, times }, fields, name, unit) {
   ];
 }
 
+/**
+ * A rate needs several steps with points, so the range narrows to the points if they fill only a few.
+ * @param {Query} selection @param {string[]} fields @returns {Promise<StepRows>}
+ */
+async function fetchCounterSteps(selection, fields) {
+  const result = await fetchSteps(selection, [...fields, ...streamFields], counterAggregates);
+  if (result.rows.length === 0) return result;
+  const start = Math.max(getRowTime(result.rows[0]), Date.parse(selection.start));
+  const end = Math.min(getRowTime(result.rows[result.rows.length - 1]) + 1000 * result.step, Date.parse(selection.end));
+  const narrowed = { ...selection, start: formatTimestamp(start), end: formatTimestamp(end) };
+  const isFiner = chooseStepSeconds(narrowed, usualStepCount) < chooseStepSeconds(selection, usualStepCount);
+  return isFiner && end - start < 1000 * minStepCount * result.step ? fetchCounterSteps(narrowed, fields) : result;
+}
+
 /** @param {Query} selection @param {Breakdown} breakdown @returns {Promise<Panel[]>} */
 export async function fetchPanels(selection, { fields, isCounter }) {
   if (selection.signal !== "metrics") return fetchRecordPanels(selection, fields);
@@ -166,7 +184,7 @@ export async function fetchPanels(selection, { fields, isCounter }) {
   const [name, unit] = [formatValue(point.name), formatValue(point.unit)];
   const hasRate = isCounter || point.temporality === "delta" || "count" in point || name.endsWith("_total");
   if (hasRate || (point.type === "sum" && isCounter === undefined)) {
-    const result = await fetchSteps(selection, [...fields, ...streamFields], counterAggregates);
+    const result = await fetchCounterSteps(selection, fields);
     if (hasRate || isMonotonic(result.rows)) return buildCounterPanels(result, fields, name, unit);
   }
   const isNumber = { field: "value", op: ">", value: -Number.MAX_VALUE };

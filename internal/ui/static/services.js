@@ -1,4 +1,4 @@
-import { InputError, fetchOverview, maxOverviewMillis } from "./api.js";
+import { InputError, fetchJSON, fetchOverview, maxOverviewMillis } from "./api.js";
 import { createChart, getAxisRange } from "./chart.js";
 import { createBadge, createBox, createElement, createLink, createNote, createPager, createToolbar } from "./dom.js";
 import { formatQuantity, formatTime, formatTimestamp, formatWindow } from "./format.js";
@@ -16,14 +16,17 @@ const senderDelayMillis = 10_000;
 
 /**
  * @param {Overview} overview @param {ServiceSeries} series @param {TimeWindow} window
- * @param {ViewParameters} range The range that the user chose, if any. @returns {HTMLElement}
+ * @param {ViewParameters} range The range that the user chose, if any. @param {RecentOverview} recent
+ * @returns {HTMLElement}
  */
-function createServiceCard(overview, series, window, range) {
+function createServiceCard(overview, series, window, range, recent) {
   const { service, symptoms } = series;
+  const recentSeries = recent.overview.services.find((other) => other.service === service);
   const hasRequests = series.requests.some(Boolean) || symptoms.some(({ kind }) => kind === "throughput");
   const chartedMeasures = hasRequests ? measures.filter(({ title }) => title !== "Logs") : measures.slice(3);
   const charts = chartedMeasures.map((measure) => {
-    const { points, recentValue } = evaluateMeasure(overview, series, measure, window);
+    const { points } = evaluateMeasure(overview, series, measure, window, !range.end);
+    const recentValue = evaluateMeasure(recent.overview, recentSeries, measure, recent.window).meanValue;
     const isHarmed = symptoms.some(({ kind }) => kind === measure.symptomKind);
     return createChart({
       ...measure, ...getAxisRange(window), onset: symptoms[0] && Date.parse(symptoms[0].onset),
@@ -51,6 +54,18 @@ async function resolveOverviewWindow(values) {
   return window;
 }
 
+/**
+ * Returns the last minute of window, in steps of 10 s, for the services of overview.
+ * @param {Overview} overview @param {TimeWindow} window @returns {Promise<RecentOverview>}
+ */
+async function fetchRecentOverview(overview, window) {
+  const end = Math.floor(Date.parse(window.end) / 10_000) * 10_000;
+  const lastMinute = { start: formatTimestamp(end - 60_000), end: formatTimestamp(end) };
+  const parameters = new URLSearchParams({ ...lastMinute, step: "10s", snapshot: overview.snapshot });
+  for (const { service } of overview.services) parameters.append("service", service);
+  return { window: lastMinute, overview: await fetchJSON(`services?${parameters}`) };
+}
+
 /** @param {ViewParameters} parameters @returns {Promise<Child>} */
 async function loadServices(parameters) {
   const { search, snapshot, start, end } = parameters;
@@ -60,12 +75,13 @@ async function loadServices(parameters) {
   if (serviceCount === 0) return createBox("state empty", `No matching service has data in ${formatWindow(window)}.`);
   const offset = Number(parameters.offset ?? 0);
   const chartWindow = end ? window : { ...window, end: formatTimestamp(Date.parse(window.end) - senderDelayMillis) };
+  const recent = await fetchRecentOverview(overview, chartWindow);
   /** @param {number} pageOffset */
   const buildPageLink = (pageOffset) => buildLink("services", { ...parameters, offset: `${Math.max(0, pageOffset)}` });
   return [
     createNote(createElement("strong", {}, `${unhealthyCount} unhealthy of ${serviceCount}.`),
       " Figures are of the last minute of the range. Drag over a chart to investigate that time."),
-    services.map((series) => createServiceCard(overview, series, chartWindow, { start, end })),
+    services.map((series) => createServiceCard(overview, series, chartWindow, { start, end }, recent)),
     createPager({
       "Previous page": offset > 0 && buildPageLink(offset - pageSize),
       "Next page": offset + pageSize < serviceCount && buildPageLink(offset + pageSize),
