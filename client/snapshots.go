@@ -117,7 +117,11 @@ func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
 
 // ReleaseTenantSnapshot is ReleaseSnapshot for a snapshot of any tenant. It needs the admin scope.
 func (c *Client) ReleaseTenantSnapshot(ctx context.Context, tenant, id string) error {
-	return c.deleteSnapshot(ctx, "/api/v1/admin/snapshots/"+url.PathEscape(tenant)+"/"+url.PathEscape(id))
+	segment, query := url.PathEscape(tenant), ""
+	if tenant == "." || tenant == ".." || tenant == "/" { // Servers and proxies normalize these in a path.
+		segment, query = "-", "?tenant="+url.QueryEscape(tenant)
+	}
+	return c.deleteSnapshot(ctx, "/api/v1/admin/snapshots/"+segment+"/"+url.PathEscape(id)+query)
 }
 
 func (c *Client) deleteSnapshot(ctx context.Context, path string) error {

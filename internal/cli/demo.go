@@ -118,11 +118,15 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 }
 
 func (d *demo) newRunner(start time.Time, endNanos int64, incidents ...*loadgen.Incident) (*loadgen.Runner, error) {
+	options := client.Options{URLs: d.cluster.ListURLs(), RetryTimeout: time.Minute}
+	if endNanos == math.MaxInt64 && !d.shouldExit { // The live traffic outlasts any outage that the user causes.
+		options.RetryTimeout = 0
+	}
 	return loadgen.NewRunner(d.fleet, loadgen.RunOptions{
 		GenerateOptions: loadgen.GenerateOptions{
 			Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Incidents: incidents, CloseStreams: true,
 		},
-		Client: client.Options{URLs: d.cluster.ListURLs(), RetryTimeout: time.Minute},
+		Client: options,
 	})
 }
 

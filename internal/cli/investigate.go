@@ -48,7 +48,7 @@ func newInvestigateCommand() *cobra.Command {
 			if storedID != "" {
 				result, err = connection.GetInvestigation(command.Context(), storedID)
 			} else {
-				err = completeWindows(&request)
+				err = completeWindows(command, connection, &request)
 				if err == nil {
 					result, err = connection.Investigate(command.Context(), request)
 				}
@@ -60,12 +60,12 @@ func newInvestigateCommand() *cobra.Command {
 	}
 	flags.registerInteractive(command)
 	command.Flags().StringVar(&request.Service, "service", "", "the same as the SERVICE argument")
-	command.Flags().Var(timeFlag{&request.Current.Start}, "start",
+	command.Flags().Var(&timeFlag{target: &request.Current.Start}, "start",
 		"start of the current window, such as -15m or 2027-01-07T10:00:00Z")
-	command.Flags().Var(timeFlag{&request.Current.End}, "end", "end of the current window (default: now)")
-	command.Flags().Var(timeFlag{&request.Baseline.Start}, "baseline-start",
+	command.Flags().Var(&timeFlag{target: &request.Current.End}, "end", "end of the current window (default: now)")
+	command.Flags().Var(&timeFlag{target: &request.Baseline.Start}, "baseline-start",
 		"start of the baseline (default: directly before the current window)")
-	command.Flags().Var(timeFlag{&request.Baseline.End}, "baseline-end",
+	command.Flags().Var(&timeFlag{target: &request.Baseline.End}, "baseline-end",
 		"end of the baseline (default: the length of the current window later)")
 	command.Flags().Var(durationFlag{&baselineOffset}, "baseline-offset",
 		"use the current window moved back by this, such as 7d")
@@ -83,14 +83,18 @@ func newInvestigateCommand() *cobra.Command {
 }
 
 // completeWindows supplies the end of each window that has only a start.
-func completeWindows(request *client.InvestigationRequest) error {
+func completeWindows(command *cobra.Command, connection *client.Client, request *client.InvestigationRequest) error {
+	now, err := resolveTimeFlags(command, connection, request.Snapshot)
+	if err != nil {
+		return err
+	}
 	current, baseline := &request.Current, &request.Baseline
 	if (current.Start.IsZero() && !current.End.IsZero()) || (baseline.Start.IsZero() && !baseline.End.IsZero()) {
 		return errors.New("--end needs --start, and --baseline-end needs --baseline-start")
 	}
 	length := defaultWindow
 	if !current.Start.IsZero() {
-		current.End = cmp.Or(current.End, commandStartTime)
+		current.End = cmp.Or(current.End, now)
 		length = current.End.Sub(current.Start)
 	}
 	if !baseline.Start.IsZero() {

@@ -65,8 +65,8 @@ func newLoadgenCommand() *cobra.Command {
 	flags.Float64Var(&f.fleet.SpansPerSecond, "spans-per-second", 0, "span rate (default: 100 per service)")
 	flags.Float64Var(&f.fleet.LogsPerSecond, "logs-per-second", 0, "log rate (default: 375 per service)")
 	flags.IntVar(&f.fleet.SeriesPerHost, "series-per-host", 0, "metric series, each sent every 10 s (default 500)")
-	flags.Var(timeFlag{&f.start}, "start", "time of the first record, such as -15m (default: now)")
-	flags.Var(timeFlag{&f.end}, "end", "end of the time range")
+	flags.Var(&timeFlag{target: &f.start}, "start", "time of the first record, such as -15m (default: now)")
+	flags.Var(&timeFlag{target: &f.end}, "end", "end of the time range")
 	flags.Var(durationFlag{&f.duration}, "duration", "length of the time range")
 	flags.StringVar(&f.partition, "partition", "0/1", "index/count: send only this slice of the hosts")
 	flags.BoolVar(&f.run.ConstantRate, "constant-rate", false, "disable the daily variation of 25%")
@@ -77,7 +77,7 @@ func newLoadgenCommand() *cobra.Command {
 	flags.StringVar((*string)(&f.incident.Scenario),
 		"incident", "", fmt.Sprint("one of ", loadgen.FaultScenarios, " or ", loadgen.ControlScenarios))
 	flags.Uint64Var(&f.incident.Seed, "incident-seed", 1, "selects the faulty service and the magnitude")
-	flags.Var(timeFlag{&f.onset},
+	flags.Var(&timeFlag{target: &f.onset},
 		"onset", "start of the incident (default: the middle of the range, or 2 minutes into an open range)")
 	flags.Var(durationFlag{&f.incident.Duration}, "incident-duration", "length of the incident (default: to the end)")
 	flags.StringSliceVar(&f.lagSignals, "lag-signals", nil, "signals to send late")

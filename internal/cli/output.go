@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -39,11 +40,20 @@ func escapeControlCharacters(text string) string {
 	return builder.String()
 }
 
+// terminalControlPattern matches the control characters that JSON permits in a string.
+var terminalControlPattern = regexp.MustCompile(`[\x7f-\x{9f}]`)
+
 func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	_, err := io.WriteString(output, terminalControlPattern.ReplaceAllStringFunc(text.String(),
+		func(character string) string { return fmt.Sprintf(`\u%04x`, []rune(character)[0]) }))
+	return err
 }
 
 func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }

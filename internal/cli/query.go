@@ -31,7 +31,7 @@ var (
 
 func newQueryCommand() *cobra.Command {
 	flags := &connectionFlags{}
-	request := client.QueryRequest{End: commandStartTime}
+	var request client.QueryRequest
 	var filters, aggregates []string
 	var step time.Duration
 	command := &cobra.Command{
@@ -46,6 +46,11 @@ func newQueryCommand() *cobra.Command {
 				return err
 			}
 			request.Signal, request.Step = client.Signal(arguments[0]), formatOptionalDuration(step)
+			now, err := resolveTimeFlags(command, connection, request.Snapshot)
+			if err != nil {
+				return err
+			}
+			request.End = cmp.Or(request.End, now)
 			request.Start = cmp.Or(request.Start, request.End.Add(-defaultWindow))
 			if len(aggregates) == 0 && (len(request.GroupBy) > 0 || step != 0) {
 				aggregates = []string{"count"}
@@ -70,9 +75,10 @@ func newQueryCommand() *cobra.Command {
 		}),
 	}
 	flags.registerInteractive(command)
-	command.Flags().Var(timeFlag{&request.Start},
+	command.Flags().Var(&timeFlag{target: &request.Start},
 		"start", "such as -15m, -7d or 2027-01-07T10:00:00Z (default: 15 minutes before --end)")
-	command.Flags().Var(timeFlag{&request.End}, "end", "exclusive (default: now)")
+	command.Flags().Var(&timeFlag{target: &request.End}, "end",
+		"exclusive (default: now, which under --snapshot is its seal)")
 	command.Flags().StringArrayVarP(&filters, "filter", "f", nil,
 		"FIELD OP VALUE, where OP is =, !=, <, <=, >, >=, =~, [not] in, contains or [not] exists; repeatable")
 	command.Flags().StringSliceVarP(&request.GroupBy, "group-by", "g", nil, "fields to group by")

@@ -63,6 +63,6 @@ func (h handlers) writeSnapshotPage(writer http.ResponseWriter, request *http.Re
 }
 
 func (h handlers) releaseTenantSnapshot(writer http.ResponseWriter, request *http.Request) error {
-	err := h.Control.Release(request.Context(), request.PathValue("tenant"), request.PathValue("id"))
-	return writeEmptyResult(writer, err)
+	tenant := cmp.Or(request.URL.Query().Get("tenant"), request.PathValue("tenant"))
+	return writeEmptyResult(writer, h.Control.Release(request.Context(), tenant, request.PathValue("id")))
 }
