@@ -66,7 +66,9 @@ type Log struct {
 	closing        chan struct{}
 	writer         sync.WaitGroup
 	spareNames     []string // Released segments that await reuse. Owned by the writer.
-	allocatedBytes int64    // A lower bound on the size of the newest segment. Owned by the writer.
+	// hasRenamedSpare is true while a file has the name of the next segment and is not open. Owned by the writer.
+	hasRenamedSpare bool
+	allocatedBytes  int64 // A lower bound on the size of the newest segment. Owned by the writer.
 
 	// segmentMutex is held for reading during a read, so that its segment is not reused.
 	segmentMutex sync.RWMutex

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -229,4 +230,35 @@ func FuzzOpen(f *testing.F) {
 			expectRecords(t, reopenedLog.records, l.records[:len(reopenedLog.records)])
 		}
 	})
+}
+
+// openFailingDisk fails OpenFile once. It then ends the write errors of FileSystem.
+type openFailingDisk struct {
+	*waltest.FileSystem
+	failsNextOpen atomic.Bool
+}
+
+func (d *openFailingDisk) OpenFile(name string) (wal.File, error) {
+	if d.failsNextOpen.Swap(false) {
+		d.SetErrors(nil, nil)
+		return nil, syscall.EMFILE
+	}
+	return d.FileSystem.OpenFile(name)
+}
+
+func TestFailedOpenOfARenamedSpareLosesNoRecord(t *testing.T) {
+	disk := &openFailingDisk{FileSystem: waltest.NewFileSystem()}
+	l := openLog(t, disk)
+	l.writeBatches(5) // The last starts the second segment.
+	l.records = l.records[4:]
+	l.Release(l.ListSegments()[1])
+	l.writeBatches(1)
+	disk.failsNextOpen.Store(true)
+	disk.SetErrors(syscall.ENOSPC, nil)
+	l.writeBatches(1)
+	if disk.failsNextOpen.Load() {
+		t.Fatal("the writer did not start a segment")
+	}
+	_ = disk.SyncDirectory() // A snapshot file does this at any time.
+	expectRecords(t, openLog(t, disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(1, 1)))).records, l.records)
 }

@@ -101,7 +101,8 @@ func (l *Log) writeBatch(sealedBatch batch, isRetry bool) error {
 	current := l.segments[len(l.segments)-1]
 	offset := int64(sealedBatch.position - current.start)
 	// A segment in spareNames needs no allocation, so it accepts writes on a full disk.
-	if offset >= l.options.SegmentBytes || (isRetry && offset > 0 && len(l.spareNames) > 0) {
+	// Once it has been renamed, recovery takes it for the newest, so no batch may go to the current one.
+	if offset >= l.options.SegmentBytes || l.hasRenamedSpare || (isRetry && offset > 0 && len(l.spareNames) > 0) {
 		if err := l.startSegment(sealedBatch.position); err != nil {
 			return err
 		}
@@ -139,12 +140,13 @@ func wrapSyncError(err error) error {
 // startSegment reuses a spare file if there is one, because fdatasync of an overwrite writes no metadata.
 func (l *Log) startSegment(start Position) error {
 	fileSystem, name := l.options.FileSystem, formatSegmentName(start)
-	if len(l.spareNames) > 0 {
+	if len(l.spareNames) > 0 && !l.hasRenamedSpare {
 		spareName := l.spareNames[0]
 		l.spareNames = l.spareNames[1:]
 		if err := fileSystem.Rename(spareName, name); err != nil {
 			return err
 		}
+		l.hasRenamedSpare = true
 	}
 	file, err := fileSystem.OpenFile(name)
 	if err != nil {
@@ -153,7 +155,7 @@ func (l *Log) startSegment(start Position) error {
 	l.segmentMutex.Lock()
 	l.segments = append(l.segments, segment{start: start, file: file})
 	l.segmentMutex.Unlock()
-	l.allocatedBytes = 0
+	l.allocatedBytes, l.hasRenamedSpare = 0, false
 	return wrapSyncError(fileSystem.SyncDirectory())
 }
 
