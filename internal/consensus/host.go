@@ -223,3 +223,7 @@ func (h *Host) resolvePeer(peer model.Peer) model.Peer {
 	}
 	return peer
 }
+
+func (h *Host) isNodeLost(id model.NodeID) bool {
+	return h.options.IsNodeLost != nil && h.options.IsNodeLost(id)
+}

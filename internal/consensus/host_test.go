@@ -348,3 +348,21 @@ func TestDelayedProposalsKeepCallOrderAndDoNotAliasTheirData(t *testing.T) {
 	})
 	c.waitForEntry(testGroup, "reused", c.nodes...)
 }
+
+// If the new voter joined beside the lost one, the loss of its disk would leave two of four voters.
+func TestLostVoterLeavesBeforeItsReplacementIsPromoted(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	leader, _, wiped := c.waitForRoles()
+	wiped.replaceDisk()
+	c.reconfigure(testGroup, c.nodes...)
+	c.commit(testGroup, "after")
+	leader.checkReplica(func(r *replica) bool {
+		for _, actual := range r.store.memberships {
+			if voters := actual.listPeers(false); len(voters) > len(c.nodes) {
+				t.Errorf("index=%d has voters=%v, expected at most %d", actual.Index, voters, len(c.nodes))
+			}
+		}
+		return true
+	})
+}

@@ -162,7 +162,8 @@ func (r *replica) tickLeader() {
 }
 
 func (r *replica) advanceMembership(caughtUp []model.NodeID) {
-	changeType, target, exists := planMembershipChange(r.membership, r.desiredVoters, caughtUp, r.store.state.ReplicaID)
+	changeType, target, exists := planMembershipChange(
+		r.membership, r.desiredVoters, caughtUp, r.store.state.ReplicaID, r.host.isNodeLost)
 	switch {
 	case !exists:
 	case target.ReplicaID == r.store.state.ReplicaID:
@@ -175,10 +176,12 @@ func (r *replica) advanceMembership(caughtUp []model.NodeID) {
 	}
 }
 
-// planMembershipChange returns the next step from current toward desiredVoters. The number of voters never
-// falls below that of desiredVoters, and a caught-up voter leaves only when all other voters are caught up.
+// planMembershipChange returns the next step from current toward desiredVoters. A voter whose disk is lost leaves
+// first, because it would raise the quorum of the enlarged group. Otherwise the number of voters never falls below that
+// of desiredVoters, and a caught-up voter leaves only when all other voters are caught up.
 func planMembershipChange(
 	current membership, desiredVoters []model.Peer, caughtUp []model.NodeID, leaderID uint64,
+	isNodeLost func(model.NodeID) bool,
 ) (_ pb.ConfChangeType, target member, exists bool) {
 	voters := current.listPeers(false)
 	hasSurplusVoter := len(voters) > max(len(desiredVoters), minVoterCount)
@@ -187,6 +190,10 @@ func planMembershipChange(
 	})
 	for _, member := range current.Members {
 		isDesired, isCaughtUp := containsNode(desiredVoters, member.Peer.ID), slices.Contains(caughtUp, member.Peer.ID)
+		if !isDesired && member.ReplicaID != leaderID && len(voters) > minVoterCount && !isCaughtUp &&
+			isNodeLost(member.Peer.ID) {
+			return pb.ConfChangeRemoveNode, member, true
+		}
 		if isDesired || (!member.IsLearner && (!hasSurplusVoter || (isCaughtUp && !areVotersCaughtUp))) {
 			continue
 		}

@@ -233,7 +233,7 @@ func (h *Host) fetchReport(peer model.Peer, group GroupID) (report, error) {
 	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
 		h.inbox.post(func() { delete(h.peerTimings, peer.ID) }) // The process is gone, not slow.
 	}
-	if h.options.IsNodeLost != nil && h.options.IsNodeLost(peer.ID) {
+	if h.isNodeLost(peer.ID) {
 		return report{}, nil
 	}
 	return report{}, err
