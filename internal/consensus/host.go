@@ -83,6 +83,9 @@ type Host struct {
 	isDiskStalled atomic.Bool
 	snapshotSlots chan struct{} // Limits the snapshots that are in memory for sending.
 
+	pollTimes sync.Map                  // By model.NodeID, the time.Time of the last poll that the peer answered.
+	polledAt  atomic.Pointer[time.Time] // When a poll of a peer last arrived. Nil before the first.
+
 	hasDelayedProposals atomic.Bool // A timer will call stepDelayedProposals.
 
 	groupMutex sync.RWMutex
@@ -91,7 +94,7 @@ type Host struct {
 	loopState
 }
 
-// Open reads the log in options.Directory. It returns ErrStaleDisk if the log is corrupt.
+// Open reads the log in options.Directory. It returns ErrStaleDisk if the log is corrupt or unreadable.
 func Open(options Options) (_ *Host, err error) {
 	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, defaultElectionTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -108,6 +111,10 @@ func Open(options Options) (_ *Host, err error) {
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.metrics = newMetrics(h)
 	if err := h.recoverFromDisk(); err != nil {
+		// An error that persists at a start is a bad sector. While the host runs, it only makes the node start again.
+		if errors.Is(err, wal.ErrUnreadable) {
+			err = fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
+		}
 		return nil, classifyDiskError(err)
 	}
 	h.metrics.register(options.Registerer)
@@ -136,6 +143,7 @@ func (h *Host) Start() {
 	rpc.Register(transport, methodQuery, h.handleQuery)
 	rpc.Register(transport, methodVerify, h.handleVerify)
 	rpc.Register(transport, methodPoll, h.handlePoll)
+	rpc.Register(transport, methodCompare, h.handleCompare)
 	h.goroutines.Go(h.runLoop)
 	h.goroutines.Go(h.runPollers)
 	for _, group := range groups {

@@ -65,6 +65,7 @@ func (h *Host) runPollers() {
 			if _, exists := peers[id]; !exists {
 				stop()
 				delete(pollers, id)
+				h.pollTimes.Delete(id)
 			}
 		}
 	}
@@ -78,6 +79,7 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 	if err != nil || response.Stamp.Position == 0 || h.verifyPeer(ctx, peer, response.Stamp) != nil {
 		return pollRetryInterval
 	}
+	h.pollTimes.Store(peer.ID, time.Now())
 	if response.FirstWitnessedBoot != 0 {
 		h.inbox.postLazily(func() { h.firstWitnessedBoot = min(h.firstWitnessedBoot, response.FirstWitnessedBoot) })
 	}
@@ -85,8 +87,24 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 }
 
 func (h *Host) handlePoll(ctx context.Context, request pollRequest) (pollResponse, error) {
+	h.polledAt.Store(new(time.Now()))
 	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
 		return pollResponse{}, err
 	}
 	return pollResponse{Stamp: h.witness.getStamp(), FirstWitnessedBoot: h.witness.getFirstBoot(request.From.ID)}, nil
+}
+
+// GetIncomingPollTime returns when a peer last reached this node at its advertised address, or the zero time.
+func (h *Host) GetIncomingPollTime() time.Time {
+	if polledAt := h.polledAt.Load(); polledAt != nil {
+		return *polledAt
+	}
+	return time.Time{}
+}
+
+// GetOutgoingPollTime returns when this node last reached a peer, or the zero time.
+func (h *Host) GetOutgoingPollTime(id model.NodeID) time.Time {
+	value, _ := h.pollTimes.Load(id)
+	answeredAt, _ := value.(time.Time)
+	return answeredAt
 }

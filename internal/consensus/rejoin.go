@@ -37,6 +37,8 @@ type report struct {
 	LastEntry        entryID
 	Membership       membership // Committed.
 	LatestMembership membership
+	// IsCallerLost means that the group may have continued without entries that only the caller has.
+	IsCallerLost bool `cbor:",omitempty"`
 }
 
 // rejoin protects a group from a replica whose disk was rolled back unnoticed. Such a replica may have forgotten a vote
@@ -252,7 +254,9 @@ func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, e
 		if replica != nil && replica.rejoin.mayBeAhead(request.From.ID, maxEntryID) {
 			replica.advanceRejoin()
 		}
-		return h.createReport(request.Group)
+		localReport := h.createReport(request.Group)
+		localReport.IsCallerLost = h.isNodeLost(request.From.ID)
+		return localReport
 	})
 }
 
@@ -281,7 +285,9 @@ func (r *replica) receiveReport(from model.NodeID, peerReport report, err error)
 		return
 	}
 	if peerReport.Membership.hasRemoved(r.store.state.ReplicaID) {
-		r.remove(peerReport.Membership)
+		if !peerReport.IsCallerLost { // A lost node keeps its entries for CheckDivergence.
+			r.remove(peerReport.Membership)
+		}
 		return
 	}
 	if peerReport.Membership.Index > state.newestMembership.Index {

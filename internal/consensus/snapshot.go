@@ -36,6 +36,8 @@ type snapshotMetadata struct {
 	Membership membership
 	FileID     uint64 // Random. Zero if there is no snapshot.
 	Checksum   uint64
+	// TermStarts is listTermStarts(Index). Releases before 0.4.0 drop it.
+	TermStarts []entryID `cbor:",omitempty"`
 }
 
 func (m snapshotMetadata) createRaftSnapshot() *pb.Snapshot {
@@ -176,6 +178,7 @@ func (r *replica) compactLog(metadata snapshotMetadata) {
 	}
 	metadata.Term, _ = r.store.Term(metadata.Index) // The index is in range.
 	metadata.Membership = r.store.getMembership(metadata.Index)
+	metadata.TermStarts = r.store.listTermStarts(metadata.Index)
 	r.store.replaceSnapshot(metadata, true)
 	r.group.updateStatus(func(status *Status) { status.SnapshotIndex = metadata.Index })
 }

@@ -26,6 +26,8 @@ type File interface {
 	GetSize() (int64, error)
 	// Sync makes earlier writes durable.
 	Sync() error
+	// DropCache makes later reads of durable bytes come from the device, where the operating system permits.
+	DropCache()
 }
 
 // OpenDirectory returns the FileSystem of an operating system directory, which it creates if necessary.

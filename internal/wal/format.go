@@ -21,6 +21,9 @@ const (
 // ErrCorrupt means that data which was durable is damaged or missing.
 var ErrCorrupt = errors.New("the write-ahead log is corrupt")
 
+// ErrUnreadable means that the device failed a read, as it does for a bad sector.
+var ErrUnreadable = errors.New("the write-ahead log is unreadable")
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Position is a byte offset in the concatenation of all segments that the log has ever had.

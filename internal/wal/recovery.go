@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 )
 
 // ReplayFunc receives a record during Open. It must not retain record.
@@ -195,6 +196,8 @@ func readFull(file File, buffer []byte, offset int64) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: a file ends before offset=%d", ErrCorrupt, offset+int64(len(buffer)))
+	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG):
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return err
 }

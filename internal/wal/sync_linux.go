@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Sync uses fdatasync, which needs no metadata write when it overwrites a recycled segment.
@@ -14,3 +16,5 @@ func (f osFile) Sync() error {
 		}
 	}
 }
+
+func (f osFile) DropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) } // It is only advice.

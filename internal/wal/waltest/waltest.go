@@ -165,3 +165,5 @@ func (f *file) GetSize() (int64, error) {
 }
 
 func (f *file) Close() error { return nil }
+
+func (f *file) DropCache() {}
