@@ -9,12 +9,26 @@ groups:
         annotations:
           summary: "{{ $value }} nodes send no heartbeats."
           description: "Restart or replace the nodes."
+      - alert: EpochstoreNodeFailing
+        expr: epochstore_node_failing == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its log, has a damaged one, or is reached by no other node."
+          description: "epochstore admin status has the reason."
+      - alert: EpochstoreCatalogUnavailable
+        expr: epochstore_catalog_up == 0 or absent(epochstore_catalog_up)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ or $labels.instance \"Every node\" }} is without the catalog, and serves no reads."
+          description: "Start the nodes that are down. /ready says what a running node waits for."
       - alert: EpochstoreUnderReplicated
         expr: max(epochstore_under_replicated) > 0
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards and parts lack a copy."
+          summary: "{{ $value }} groups and parts lack a replica or copy."
           description: "Check that a spare node with the role has disk space. Restart nothing until this ends."
       - alert: EpochstoreEpochStalled
         expr: epochstore_epoch_age_seconds > 10
@@ -52,11 +66,11 @@ groups:
           summary: "The mover's backlog has exceeded 10 minutes of ingest for half an hour."
           description: "Check the object store, and then CPU."
       - alert: EpochstoreDiskFull
-        expr: epochstore_tier_disk_used_bytes > 0.85 * epochstore_tier_disk_capacity_bytes
+        expr: epochstore_tier_disk_used_bytes > 0.85 * epochstore_tier_disk_capacity_bytes or epochstore_disk_full == 1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Part files fill over 85% of the capacity of {{ $labels.instance }}."
+          summary: "The disk of {{ $labels.instance }} is full, or its part files fill over 85% of their capacity."
           description: "Check the object store. If pinned_only_bytes is large, see epochstore admin snapshots."
       - alert: EpochstoreDamagedCopies
         expr: increase(epochstore_tier_damaged_copies_total[1h]) > 0

@@ -178,7 +178,7 @@ paths:
     get:
       operationId: getStatus
       summary: Describe the cluster
-      description: Tier bytes count one copy of each live part. under_replicated counts the shards with fewer than three voters up, and the parts with neither an object nor two copies up.
+      description: Tier bytes count one copy of each live part. under_replicated counts the shards and the catalog with fewer than three voters, and the parts with neither an object nor two copies, on nodes that are up and not failing. A node's replicas include that of the catalog.
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -265,9 +265,10 @@ paths:
     post:
       operationId: declareLost
       summary: Give up the disk of an unreachable node, and remove the node
-      description: 409 if the node runs, or if a shard would lose its majority.
+      description: 409 if the node runs, if a shard or the catalog would lose its majority, or if the node has the last copy of a part.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: abandon_data, in: query, description: Give up the last copies., schema: {type: boolean}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
         default: {$ref: '#/components/responses/Error'}

@@ -37,7 +37,14 @@ func (c *contents) registerNode(node Node) error {
 			node.Name, node.MaxVersion, c.ClusterVersion)
 	}
 	if predecessor, err := c.findNodeByName(node.Name); err == nil && predecessor.ID != node.ID {
-		if predecessor.Up && predecessor.Address != node.Address {
+		if c.ClusterVersion >= model.Version040 {
+			if predecessor.Up {
+				return NewRunningNodeError(predecessor)
+			}
+			if err := c.checkRedundancy(predecessor, Replaced, Observations{}); err != nil {
+				return err
+			}
+		} else if predecessor.Up && predecessor.Address != node.Address {
 			return model.Errorf(model.CodeUnavailable, "name=%q belongs to a running node at address=%s",
 				node.Name, predecessor.Address)
 		}
@@ -84,42 +91,23 @@ func (c *contents) removeNode(command *RemoveNodeCommand) error {
 	if err != nil {
 		return err
 	}
-	shardCount, partCount := 0, 0
-	for _, shard := range c.shards {
-		if slices.Contains(shard.Voters, node.ID) || slices.Contains(shard.DesiredNodes, node.ID) {
-			shardCount++
-		}
-	}
-	for _, part := range c.parts.local.Scan {
-		if slices.ContainsFunc(part.Locations, func(location Location) bool { return location.Node == node.ID }) &&
-			!isReplicated(part, func(id model.NodeID) bool { return id != node.ID }) {
-			partCount++
-		}
-	}
-	if shardCount > 0 || partCount > 0 {
-		return model.Errorf(model.CodeConflict,
-			"node name=%q still holds %d shard replicas and %d required part copies; "+
-				"drain it, and see `epochstore admin status` for the progress or the obstacle",
-			node.Name, shardCount, partCount)
+	if err := c.checkEmpty(node, nil); err != nil {
+		return err
 	}
 	c.retireNode(node.ID, Removed)
 	return nil
 }
 
-// declareLost refuses to leave a shard without a majority of its voters, because that shard could never recover.
 func (c *contents) declareLost(id model.NodeID) error {
 	node := c.nodes[id]
 	if node == nil {
 		return nil
 	}
-	for _, shard := range c.shards {
-		remaining := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter model.NodeID) bool {
-			return voter == id || c.nodes[voter] == nil
-		})
-		if slices.Contains(shard.Voters, id) && 2*len(remaining) <= len(shard.Voters) {
-			return model.Errorf(model.CodeConflict, "without node name=%q, shard=%d would have %d of its %d voters",
-				node.Name, shard.ID, len(remaining), len(shard.Voters))
-		}
+	if node.Up && c.ClusterVersion >= model.Version040 {
+		return NewRunningNodeError(node)
+	}
+	if err := c.checkRedundancy(node, DeclaredLost, Observations{}); err != nil {
+		return err
 	}
 	c.retireNode(id, DeclaredLost)
 	return nil
@@ -160,6 +148,14 @@ func (s *State) GetNode(id model.NodeID) *Node {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.nodes[id]
+}
+
+// GetNodeByName returns the member with the given name, or nil.
+func (s *State) GetNodeByName(name string) *Node {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	node, _ := s.findNodeByName(name)
+	return node
 }
 
 // GetRetirementReason returns why id is no longer a member, or NotRetired.

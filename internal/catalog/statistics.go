@@ -23,11 +23,14 @@ type Statistics struct {
 	PinnedOnlyBytes int64 // Stream histories and expired parts that a pinned epoch needs.
 	SupersededBytes int64 // All superseded parts that are not yet garbage.
 	PinCount        int
-	UnderReplicated int // Shards and parts with too few copies on nodes that are up.
+	UnderReplicated int // Groups and parts with too few replicas or copies on sound nodes.
 }
 
-// ComputeStatistics scans a copy of the manifest.
-func (s *State) ComputeStatistics() Statistics {
+// ComputeStatistics is ComputeObservedStatistics without observations.
+func (s *State) ComputeStatistics() Statistics { return s.ComputeObservedStatistics(Observations{}) }
+
+// ComputeObservedStatistics scans a copy of the manifest.
+func (s *State) ComputeObservedStatistics(observations Observations) Statistics {
 	s.mutex.Lock()
 	var statistics Statistics
 	pins, pinnedEpochs := clonePins(s.pins), s.listPinnedEpochs()
@@ -36,9 +39,9 @@ func (s *State) ComputeStatistics() Statistics {
 	for _, pinsOfTenant := range pins {
 		statistics.PinCount += pinsOfTenant.Count
 	}
-	isUp := func(id model.NodeID) bool { return nodes[id] != nil && nodes[id].Up }
+	isSound := func(id model.NodeID) bool { return observations.IsSound(nodes[id]) }
 	for _, part := range parts.Scan {
-		if !isReplicated(part, isUp) {
+		if !isReplicated(part, isSound) {
 			statistics.UnderReplicated++
 		}
 		switch {
@@ -54,10 +57,12 @@ func (s *State) ComputeStatistics() Statistics {
 		}
 	}
 	for _, shard := range shards {
-		if len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return !isUp(id) })) <
-			ReplicaCount {
+		if countNodes(shard.Voters, isSound) < ReplicaCount {
 			statistics.UnderReplicated++
 		}
+	}
+	if voters := observations.CatalogVoters; len(voters) > 0 && countNodes(voters, isSound) < ReplicaCount {
+		statistics.UnderReplicated++
 	}
 	return statistics
 }

@@ -19,20 +19,23 @@ import (
 // Node is a member of the cluster.
 type Node struct {
 	model.Peer
-	Name     string // A node that registers with the same name replaces this one.
+	Name     string // A node that registers with the same name replaces this one, once it is down.
 	URL      string
 	Zone     string
 	Roles    Roles
 	Draining bool // Its replicas and copies are being moved to other nodes.
 	Up       bool // It sent a heartbeat recently.
-	Lost     bool // It has been down for the replacement delay, so its replicas and copies are being replaced.
-	Disk     DiskUsage
+	// Lost is true once it has been down or failing for the replacement delay. Its replicas and copies are then replaced.
+	Lost bool
+	Disk DiskUsage
 	// MaxVersion is the highest cluster version that the node's build supports.
 	MaxVersion model.ClusterVersion `cbor:"MaxSemanticsVersion"`
 }
 
 // IsEligible reports whether the node may receive new replicas or copies for role.
-func (n *Node) IsEligible(role Roles) bool { return n.Up && !n.Draining && n.Roles&role != 0 }
+func (n *Node) IsEligible(role Roles) bool {
+	return n.Up && !n.Lost && !n.Draining && n.Roles&role != 0
+}
 
 // DiskUsage is the capacity and occupancy of a node's data directory.
 type DiskUsage struct {
@@ -48,7 +51,9 @@ func (d DiskUsage) GetReserveBytes() int64 { return min(d.CapacityBytes/20, 512<
 
 // IsFull reports whether less than the reserve is free. The node then accepts no batches as a leader.
 func (d DiskUsage) IsFull() bool {
-	return d.CapacityBytes > 0 && d.CapacityBytes-d.UsedBytes < d.GetReserveBytes()
+	const capacityWithoutSpace = 1 // Of a disk that has neither parts nor room for any. Zero is unknown.
+	return d.CapacityBytes == capacityWithoutSpace ||
+		(d.CapacityBytes > 0 && d.CapacityBytes-d.UsedBytes < d.GetReserveBytes())
 }
 
 // Shard is the placement and flush progress of one shard.
@@ -60,6 +65,22 @@ type Shard struct {
 	Voters       []model.NodeID // As last reported by the leader.
 	Leader       model.NodeID   // As last reported; a hint.
 	FlushedIndex uint64         // The entries up to this index are in committed parts.
+}
+
+// LacksDiskSpace reports whether full disks leave a shard without a majority of voters that have room for its log.
+// A leader must then refuse batches: if their logs filled those disks, nothing could free the space.
+func (s *Shard) LacksDiskSpace(getNode func(model.NodeID) *Node) bool {
+	fullCount, usableCount := 0, 0
+	for _, id := range s.Voters {
+		switch node := getNode(id); {
+		case node == nil || !node.Up:
+		case node.Disk.IsFull():
+			fullCount++
+		default:
+			usableCount++
+		}
+	}
+	return fullCount > 0 && 2*usableCount <= len(s.Voters)
 }
 
 // Epoch is a sealed cut of all shard logs. Slices are indexed by shard.

@@ -45,14 +45,7 @@ func newAdminCommand() *cobra.Command {
 			return flags.printConfirmation(command, connection.RemoveNode(command.Context(), arguments[0]),
 				"Removed "+arguments[0]+".")
 		}),
-	}, &cobra.Command{
-		Use: "declare-lost NODE", Args: cobra.ExactArgs(1),
-		Short: "Declare the disk of an unreachable node lost, so that the groups that wait for it continue",
-		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
-			err := connection.DeclareLost(command.Context(), arguments[0])
-			return flags.printConfirmation(command, err, "Declared "+arguments[0]+" lost, and removed it.")
-		}),
-	}, &cobra.Command{
+	}, newDeclareLostCommand(flags), &cobra.Command{
 		Use: "finalize-upgrade", Args: cobra.NoArgs,
 		Short: "Start to use the commands, formats and query rules of the release on all nodes; ends rollback",
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
@@ -102,6 +95,25 @@ func newDrainCommand(flags *connectionFlags) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&isCanceled, "cancel", false, "stop draining")
+	return command
+}
+
+func newDeclareLostCommand(flags *connectionFlags) *cobra.Command {
+	var abandonsData bool
+	command := &cobra.Command{
+		Use: "declare-lost NODE", Args: cobra.ExactArgs(1),
+		Short: "Declare the disk of a node that is down lost, so that the groups that wait for it continue",
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
+			declareLost := connection.DeclareLost
+			if abandonsData {
+				declareLost = connection.DeclareLostAndAbandonData
+			}
+			err := declareLost(command.Context(), arguments[0])
+			return flags.printConfirmation(command, err, "Declared "+arguments[0]+" lost, and removed it.")
+		}),
+	}
+	command.Flags().BoolVar(&abandonsData, "abandon-data", false,
+		"give up the parts of which the node has the last copy; without it, the command describes them and fails")
 	return command
 }
 

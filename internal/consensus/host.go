@@ -81,6 +81,7 @@ type Host struct {
 	goroutines    sync.WaitGroup
 	proposedBytes atomic.Int64 // Proposed and not yet applied, in all groups.
 	isDiskStalled atomic.Bool
+	isDiskHung    atomic.Bool
 	snapshotSlots chan struct{} // Limits the snapshots that are in memory for sending.
 
 	pollTimes sync.Map                  // By model.NodeID, the time.Time of the last poll that the peer answered.
@@ -194,6 +195,9 @@ func (h *Host) Fatal() <-chan error { return h.fatal }
 
 // IsDiskStalled reports whether a write to the log has failed or has taken over 5 election timeouts.
 func (h *Host) IsDiskStalled() bool { return h.isDiskStalled.Load() }
+
+// IsDiskHung reports whether the disk is stalled without having returned an error.
+func (h *Host) IsDiskHung() bool { return h.isDiskHung.Load() }
 
 func (h *Host) fail(err error) {
 	if h.ctx.Err() == nil {

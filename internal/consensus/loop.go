@@ -132,6 +132,7 @@ func (h *Host) tick() {
 		h.stalledTickCount++
 	}
 	h.isDiskStalled.Store(h.logStatus.WriteError != nil || h.stalledTickCount > diskStallTicks)
+	h.isDiskHung.Store(h.logStatus.WriteError == nil && h.stalledTickCount > diskStallTicks)
 	for _, replica := range h.replicas {
 		replica.group.applier.wakeIfQueued()
 		replica.tick()

@@ -20,6 +20,9 @@ const (
 	rejoinQueryTicks = 4
 	// syntheticReplicaID is the sender of the messages that this file steps. No replica has it.
 	syntheticReplicaID = math.MaxUint64 / 2
+	// lostVoterTermGap is the number of terms that a replica skips if a lost voter can have been in terms that it has
+	// forgotten. If that disk returns, no entry of it then has the term and index of a different entry of the group.
+	lostVoterTermGap = 1 << 10
 )
 
 // maxEntryID is behind no entry.
@@ -39,6 +42,8 @@ type report struct {
 	LatestMembership membership
 	// IsCallerLost means that the group may have continued without entries that only the caller has.
 	IsCallerLost bool `cbor:",omitempty"`
+
+	isOfLostDisk bool // The report is empty for that reason.
 }
 
 // rejoin protects a group from a replica whose disk was rolled back unnoticed. Such a replica may have forgotten a vote
@@ -236,7 +241,7 @@ func (h *Host) fetchReport(peer model.Peer, group GroupID) (report, error) {
 		h.inbox.post(func() { delete(h.peerTimings, peer.ID) }) // The process is gone, not slow.
 	}
 	if h.isNodeLost(peer.ID) {
-		return report{}, nil
+		return report{isOfLostDisk: true}, nil
 	}
 	return report{}, err
 }
@@ -279,6 +284,9 @@ func (r *replica) receiveReport(from model.NodeID, peerReport report, err error)
 	delete(state.isQueryInFlight, from)
 	if err != nil && r.isProvenIntact() && r.hasVoterReport() {
 		peerReport, err = report{}, nil
+	}
+	if peerReport.isOfLostDisk && !r.isProvenIntact() {
+		peerReport.Term = r.store.state.Term + lostVoterTermGap
 	}
 	state.isUnreachable[from] = err != nil
 	if r.isStopped || err != nil {

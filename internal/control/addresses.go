@@ -3,9 +3,11 @@ package control
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -26,8 +28,10 @@ type addressBook struct {
 
 type announcement struct {
 	Peer model.Peer
-	Name string
-	Age  time.Duration // When it was sent.
+	Name string // Empty for a duplicate.
+	// AwaitedName is a voter that the node's replica of the catalog waits for after a restart.
+	AwaitedName string        `cbor:",omitempty"`
+	Age         time.Duration // When it was sent.
 
 	announcedAt time.Time
 }
@@ -80,7 +84,11 @@ func (c *Client) ResolveAddress(id model.NodeID) string {
 }
 
 func (c *Client) createAnnouncement() announcement {
-	return announcement{Peer: c.Self(), Name: c.options.Node.Name}
+	ownAnnouncement := announcement{Peer: c.Self(), AwaitedName: c.findAwaitedName()}
+	if !c.isDuplicate.Load() {
+		ownAnnouncement.Name = c.options.Node.Name
+	}
+	return ownAnnouncement
 }
 
 func (c *Client) receiveAnnouncement(_ context.Context, peerAnnouncement announcement) ([]announcement, error) {
@@ -89,9 +97,11 @@ func (c *Client) receiveAnnouncement(_ context.Context, peerAnnouncement announc
 }
 
 // announceAddress exchanges announcements with the seeds while the catalog is unreachable or lacks this node.
+// The leader also does so while a member is down, which may know only a seed without a replica of the catalog.
 func (c *Client) announceAddress(ctx context.Context) {
 	runPeriodically(ctx, announcementInterval, func() {
-		if c.IsRegistered() && c.isFollowing() {
+		isDown := func(node *catalog.Node) bool { return !node.Up }
+		if c.IsRegistered() && c.isFollowing() && (!c.IsLeader() || !slices.ContainsFunc(c.state.ListNodes(), isDown)) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, announcementTimeout)

@@ -37,6 +37,12 @@ type Options struct {
 	ListSpreadTenants func() []string
 	// ReportDisk returns the usage of the data directory. Optional.
 	ReportDisk func() catalog.DiskUsage
+	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.
+	CheckFailure func() error
+	// IsDuplicate is the last value of SaveDuplicate. A duplicate takes its name from no member.
+	IsDuplicate bool
+	// SaveDuplicate durably records whether another node has kept running under this node's name. Optional.
+	SaveDuplicate func(isDuplicate bool) error
 	// Retention becomes the cluster's policy when this node leads the catalog.
 	Retention catalog.RetentionPolicy
 	// GetMaxPins returns the pin quota of a tenant. Nil means no limit.
@@ -58,6 +64,7 @@ type Client struct {
 	addresses       addressBook
 	host            atomic.Pointer[consensus.Host] // Nil before Run.
 	lossDeclaration atomic.Pointer[lossDeclaration]
+	creation        creationReservation
 	pins            pinQueues
 	holds           holdTable
 	fence           reportFence
@@ -68,6 +75,13 @@ type Client struct {
 	// Of the last answered request of followFeed. Its answer can have waited through a pause.
 	feedTime     atomic.Pointer[time.Time]
 	registration atomic.Uint64 // Catalog index at which this process registered, or zero.
+	// registrationRefusal is why the last registration failed, or nil.
+	registrationRefusal atomic.Pointer[error]
+	isDuplicate         atomic.Bool
+	isNewMember         atomic.Bool
+	// duplicateTimeout is how long another node may keep running under this node's name before this is a duplicate.
+	duplicateTimeout time.Duration
+	observations     atomic.Pointer[catalog.Observations] // From the last answered heartbeat.
 }
 
 // NewClient registers the RPC handlers. The client is idle until Run.
@@ -76,9 +90,11 @@ func NewClient(options Options) *Client {
 	options.Lease = cmp.Or(options.Lease, 2*time.Hour)
 	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	client := &Client{options: options, state: catalog.NewState()}
+	client := &Client{options: options, state: catalog.NewState(), duplicateTimeout: defaultDuplicateTimeout}
 	client.addresses.entries = map[model.NodeID]announcement{}
 	client.feedTime.Store(&time.Time{})
+	client.observations.Store(&catalog.Observations{})
+	client.isDuplicate.Store(options.IsDuplicate)
 	client.leaderHint.Store(&model.Peer{})
 	client.pins.byTenant, client.holds.byLayout = map[string][]*pinRequest{}, map[catalog.Layout]*layoutHold{}
 	client.fence.requested = make(chan struct{}, 1)
@@ -100,6 +116,20 @@ func (c *Client) IsRegistered() bool { return c.registration.Load() != 0 }
 
 // isFollowing reports whether State has what the leader had at most livenessTimeout ago.
 func (c *Client) isFollowing() bool { return time.Since(*c.feedTime.Load()) < livenessTimeout }
+
+// GetObservations returns those of the leader at the last heartbeat. An older release sends none.
+func (c *Client) GetObservations() catalog.Observations {
+	observations := *c.observations.Load()
+	if local := c.replica.Load(); local != nil && (len(observations.CatalogVoters) == 0 || !c.HasReadLease()) {
+		observations.CatalogVoters = listPeerIDs(local.group.Status().Voters)
+	}
+	return observations
+}
+
+// ComputeStatistics returns the statistics of State under GetObservations.
+func (c *Client) ComputeStatistics() catalog.Statistics {
+	return c.state.ComputeObservedStatistics(c.GetObservations())
+}
 
 // IsLeader reports whether this node believes that it leads the catalog. It suits the choice of one node for a
 // task that is safe to run twice.
@@ -166,6 +196,9 @@ func (c *Client) chooseTarget(failedPeer model.Peer) model.Peer {
 			candidates = append(candidates, node.Peer)
 		}
 	}
+	for _, peerAnnouncement := range c.addresses.listAnnouncements() {
+		candidates = append(candidates, peerAnnouncement.Peer)
+	}
 	for _, address := range c.options.SeedAddresses {
 		if !slices.ContainsFunc(candidates, func(peer model.Peer) bool { return peer.Address == address }) ||
 			rand.IntN(4) == 0 {
@@ -190,7 +223,7 @@ func invokeLeader[Request, Response any](
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			// err is not wrapped: a leader hint of the catalog must not reach a caller that routes to shards.
-			return response, errors.New("the catalog is unavailable: " + err.Error())
+			return response, errors.New("the catalog is unavailable: " + cmp.Or(c.describeAwaitedNode(), err.Error()))
 		}
 		failedPeer = target
 		hint := model.AsError(err).Leader

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/waittest"
+	"github.com/epochstore/epochstore/internal/wal"
 )
 
 type testNode struct {
@@ -25,6 +26,7 @@ type testNode struct {
 	stop       func()
 	isDiskFull *atomic.Bool
 	network    *rpctest.Network
+	disk       *hangingDisk
 }
 
 // emptyMachine is the state machine of a shard without data.
@@ -95,8 +97,11 @@ func startNodes(t *testing.T, configure func(index int, client *Client)) (nodes 
 			return emptyMachine{}
 		}
 		seeds = append(seeds, client.Self().Address)
+		directory, err := wal.OpenDirectory(t.TempDir())
+		requireSuccess(t, err)
+		disk := &hangingDisk{FileSystem: directory}
 		host, err := consensus.Open(consensus.Options{
-			Directory: t.TempDir(), Transport: transport, NewStateMachine: newStateMachine, Logger: logger,
+			FileSystem: disk, Transport: transport, NewStateMachine: newStateMachine, Logger: logger,
 		})
 		requireSuccess(t, err)
 		host.Start()
@@ -110,7 +115,7 @@ func startNodes(t *testing.T, configure func(index int, client *Client)) (nodes 
 			_ = transport.Close()
 		})
 		t.Cleanup(stop)
-		nodes = append(nodes, &testNode{client, host, stop, isDiskFull, network})
+		nodes = append(nodes, &testNode{client, host, stop, isDiskFull, network, disk})
 	}
 	return nodes
 }

@@ -15,7 +15,7 @@ func (c *Client) registerHandlers() {
 		if err != nil {
 			return catalog.Result{}, err
 		}
-		return local.replica.propose(ctx, entry)
+		return local.proposeChecked(ctx, entry)
 	})
 	rpc.Register(transport, methodHeartbeat, func(_ context.Context, message heartbeat) (leaseGrant, error) {
 		local, err := c.getLocalLeader()
@@ -34,6 +34,15 @@ func (c *Client) registerHandlers() {
 	rpc.Register(transport, methodAnnounce, c.receiveAnnouncement)
 	rpc.Register(transport, methodListAwaited, c.listLocallyAwaitedNodes)
 	rpc.Register(transport, methodDeclareLost, c.receiveLossDeclaration)
+	rpc.Register(transport, methodCheckLoss, c.checkLoss)
+	rpc.Register(transport, methodReserveCreation, c.creation.reserve)
+	rpc.Register(transport, methodWaitForNode, func(ctx context.Context, request nodeIndex) (struct{}, error) {
+		local, err := c.getLocalLeader()
+		if err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, local.waitForNode(ctx, request)
+	})
 	rpc.Register(transport, methodFollow, c.serveFeed)
 	rpc.Register(transport, methodWaitForIndex, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, c.WaitForIndex(ctx, index)

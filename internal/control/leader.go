@@ -36,6 +36,9 @@ type leader struct {
 	barrierCount     atomic.Uint64
 	confirmedBarrier uint64
 
+	// retirementSlot is held from the check of a command that retires a node until its commit.
+	retirementSlot *semaphore.Weighted
+
 	mutex      sync.Mutex
 	heartbeats map[model.NodeID]receivedHeartbeat
 	reports    map[model.ShardID]ShardReport // Received since the last seal.
@@ -52,8 +55,11 @@ type receivedHeartbeat struct {
 	receivedAt time.Time
 	wallTime   int64 // Zero before the first heartbeat.
 	// behindSince is the arrival of the first of the consecutive heartbeats whose wall time was ignored, or zero.
-	behindSince time.Time
-	disk        catalog.DiskUsage
+	behindSince  time.Time
+	disk         catalog.DiskUsage
+	catalogIndex uint64
+	failure      string
+	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
 }
 
 func newLeader(replica *replica, stop context.CancelFunc) *leader {
@@ -61,7 +67,7 @@ func newLeader(replica *replica, stop context.CancelFunc) *leader {
 	return &leader{
 		replica: replica, stop: stop, electedAt: now, sealedAt: now, barrierSlot: semaphore.NewWeighted(1),
 		heartbeats: map[model.NodeID]receivedHeartbeat{}, reports: map[model.ShardID]ShardReport{},
-		isSealedAsDown: map[model.NodeID]bool{},
+		isSealedAsDown: map[model.NodeID]bool{}, retirementSlot: semaphore.NewWeighted(1),
 	}
 }
 
@@ -132,7 +138,14 @@ func (l *leader) confirmIndex(ctx context.Context) (uint64, error) {
 func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.heartbeats[message.Node] = l.heartbeats[message.Node].advance(&message, time.Now())
+	previous := l.heartbeats[message.Node]
+	received := previous.advance(&message, time.Now())
+	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
+	received.soundAt = received.receivedAt
+	if message.Failure != "" && previous.failure != "" {
+		received.soundAt = previous.soundAt
+	}
+	l.heartbeats[message.Node] = received
 	l.refusals.addKeys(message.Refusals...)
 	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
@@ -140,11 +153,32 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 		}
 	}
 	grant := l.grantLeaseLocked(message.Node)
+	grant.Observations = l.observeLocked()
 	if l.committedClusterTime != 0 {
 		grant.ClusterTime = l.committedClusterTime + int64(time.Since(l.committedSealTime))
 	}
 	l.fenced.addHeartbeat(&message, time.Now(), grant.ClusterTime)
 	return grant
+}
+
+func (l *leader) observeLocked() catalog.Observations {
+	status := l.replica.group.Status()
+	observations := catalog.Observations{
+		CatalogVoters: listPeerIDs(status.Voters), CatalogLearners: listPeerIDs(status.Learners),
+		Failures: map[model.NodeID]string{},
+	}
+	for id, last := range l.heartbeats {
+		if last.failure != "" && time.Since(last.receivedAt) < 2*livenessTimeout { // Later the node is down.
+			observations.Failures[id] = last.failure
+		}
+	}
+	return observations
+}
+
+func (l *leader) getHeartbeat(id model.NodeID) receivedHeartbeat {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.heartbeats[id]
 }
 
 // buildSeal returns nil while the cluster time is not decided.
@@ -187,14 +221,13 @@ func (l *leader) computeStatus(node *catalog.Node, now time.Time) catalog.NodeSt
 	replacementDelay := l.replica.client.options.ReplacementDelay
 	if last, exists := l.heartbeats[node.ID]; exists {
 		silence := now.Sub(last.receivedAt)
-		return catalog.NodeStatus{
-			ID: node.ID, Up: silence < livenessTimeout, Lost: silence > max(replacementDelay, livenessTimeout),
-			Disk: last.disk,
-		}
+		isLost := now.Sub(last.soundAt) > max(replacementDelay, livenessTimeout) ||
+			(node.Lost && (last.failure != "" || last.wallTime == 0))
+		return catalog.NodeStatus{ID: node.ID, Up: silence < livenessTimeout, Lost: isLost, Disk: last.disk}
 	}
 	if node.Up {
 		// With receivedAt=now, the node has the full timeout to find this leader, or to send its first heartbeat.
-		l.heartbeats[node.ID] = receivedHeartbeat{receivedAt: now, disk: node.Disk}
+		l.heartbeats[node.ID] = receivedHeartbeat{receivedAt: now, soundAt: now, disk: node.Disk}
 	}
 	return catalog.NodeStatus{
 		ID: node.ID, Up: node.Up, Lost: node.Lost || (!node.Up && now.Sub(l.electedAt) > replacementDelay),

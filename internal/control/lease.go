@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -26,7 +28,8 @@ type leaseGrant struct {
 	Index    uint64        `cbor:"1,keyasint"` // The leader's applied index.
 	Duration time.Duration `cbor:"2,keyasint"` // From the sending of the heartbeat. Zero grants nothing.
 	// ClusterTime is in Unix nanoseconds, or zero before the leader's first committed seal.
-	ClusterTime int64 `cbor:"3,keyasint"`
+	ClusterTime  int64                `cbor:"3,keyasint"`
+	Observations catalog.Observations `cbor:"4,keyasint"`
 }
 
 type readLease struct {
@@ -77,6 +80,9 @@ func (c *Client) waitForLeaseHolders(ctx context.Context, index uint64) error {
 				changeSignal := c.Changed()
 				_, err := rpc.Invoke[uint64, struct{}](
 					ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
+				if err != nil { // Only the link between the two nodes may be cut.
+					err = c.waitThroughLeader(ctx, nodeIndex{Node: node.ID, Index: index})
+				}
 				if err == nil {
 					return
 				}
@@ -90,6 +96,30 @@ func (c *Client) waitForLeaseHolders(ctx context.Context, index uint64) error {
 	calls.Wait()
 	if ctx.Err() != nil {
 		return model.Errorf(model.CodeUnavailable, "a node that is up has not confirmed catalog index=%d", index)
+	}
+	return nil
+}
+
+type nodeIndex struct {
+	Node  model.NodeID
+	Index uint64
+}
+
+// waitThroughLeader asks the leader once whether a node has applied an index. An older release cannot answer.
+func (c *Client) waitThroughLeader(ctx context.Context, request nodeIndex) error {
+	_, err := rpc.Invoke[nodeIndex, struct{}](
+		ctx, c.options.Transport, c.chooseTarget(model.Peer{}), rpc.Control, methodWaitForNode, request)
+	return err
+}
+
+// waitForNode waits briefly for a heartbeat in which a node has applied an index.
+func (l *leader) waitForNode(ctx context.Context, request nodeIndex) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
+	defer cancel()
+	for l.getHeartbeat(request.Node).catalogIndex < request.Index {
+		if err := admission.Sleep(ctx, retryInterval); err != nil {
+			return err
+		}
 	}
 	return nil
 }

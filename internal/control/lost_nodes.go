@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -48,7 +49,7 @@ func (c *Client) ListPeers() (peers []model.Peer) {
 }
 
 // IsNodeLost reports whether id is retired, was just declared lost, or has a successor: another data directory that
-// runs under its name.
+// runs under its name, and is neither retired nor a known duplicate.
 func (c *Client) IsNodeLost(id model.NodeID) bool {
 	state := c.getNewestState()
 	if declaration := c.lossDeclaration.Load(); declaration != nil && declaration.node == id &&
@@ -95,6 +96,38 @@ func (c *Client) listLocallyAwaitedNodes(context.Context, struct{}) (nodes []Awa
 		}
 	}
 	return nodes, nil
+}
+
+// findAwaitedName returns a voter that the local replica of the catalog waits for, or "".
+func (c *Client) findAwaitedName() string {
+	if local := c.replica.Load(); local != nil {
+		for _, voter := range local.group.Status().AwaitedVoters {
+			if node := c.getNewestState().GetNode(voter.ID); node != nil {
+				return node.Name
+			}
+		}
+	}
+	return ""
+}
+
+// describeAwaitedNode says which voter a replica of the catalog waits for. It makes no call, and returns "" for none.
+func (c *Client) describeAwaitedNode() string {
+	name := c.findAwaitedName()
+	for _, peerAnnouncement := range c.addresses.listAnnouncements() {
+		if peerAnnouncement.Age <= announcementLifetime {
+			name = cmp.Or(name, peerAnnouncement.AwaitedName)
+		}
+	}
+	if name == "" {
+		return ""
+	}
+	return DescribeWait(name)
+}
+
+// DescribeWait says that the catalog waits for the named node, and what ends the wait.
+func DescribeWait(name string) string {
+	return fmt.Sprintf("the catalog waits for node name=%q after a restart; start that node or, if its disk is "+
+		"permanently lost, run `epochstore admin declare-lost %s`", name, name)
 }
 
 // invokeAll returns the responses of the reachable nodes. A node with several known addresses is called at each.
@@ -147,8 +180,9 @@ func (c *Client) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 	return nodes
 }
 
-// DeclareLost retires an unreachable node, so that the replicas that wait for it continue.
-func (c *Client) DeclareLost(ctx context.Context, name string) error {
+// DeclareLost retires a node that is down, so that the replicas that wait for it continue. Unless abandonsData is true,
+// it refuses a node with the last copy of a part.
+func (c *Client) DeclareLost(ctx context.Context, name string, abandonsData bool) error {
 	var lostPeer model.Peer
 	for _, node := range c.getNewestState().ListNodes() {
 		if node.Name == name {
@@ -166,16 +200,68 @@ func (c *Client) DeclareLost(ctx context.Context, name string) error {
 		return model.Errorf(model.CodeUnavailable, "the catalog is unavailable, and no replica waits for name=%q", name)
 	case lostPeer.ID == 0:
 		return model.Errorf(model.CodeNotFound, "no node has name=%q", name)
-	case c.isReachable(ctx, lostPeer):
-		return model.Errorf(model.CodeConflict, "node name=%q is running; drain and remove it instead", name)
-	case blocksCatalog:
+	}
+	// The replicas stop waiting before the catalog can commit, so every reachable node checks first.
+	verdicts := invokeAll[lossRequest, lossVerdict](ctx, c, methodCheckLoss,
+		lossRequest{Peer: lostPeer, AbandonsData: abandonsData})
+	if slices.ContainsFunc(verdicts, func(verdict lossVerdict) bool { return verdict.IsReachable }) {
+		return catalog.NewRunningNodeError(&catalog.Node{Peer: lostPeer, Name: name})
+	}
+	newestVerdict := slices.MaxFunc(verdicts, func(a, b lossVerdict) int { return cmp.Compare(a.Index, b.Index) })
+	if newestVerdict.Refusal != nil {
+		return newestVerdict.Refusal
+	}
+	if blocksCatalog {
 		invokeAll[model.NodeID, struct{}](ctx, c, methodDeclareLost, lostPeer.ID)
+	}
+	// The verdicts lack the latest commands, or all of them if no node with the catalog has answered in time.
+	if err := c.Sync(ctx); err != nil {
+		return err
+	}
+	if err := c.checkRedundancyAfterLoss(c.state, lossRequest{Peer: lostPeer, AbandonsData: abandonsData}); err != nil {
+		return err
 	}
 	return c.commit(ctx, catalog.Command{DeclareLost: &catalog.DeclareLostCommand{Node: lostPeer.ID}})
 }
 
+type lossRequest struct {
+	Peer         model.Peer
+	AbandonsData bool
+}
+
+// lossVerdict is one node's answer to a lossRequest.
+type lossVerdict struct {
+	IsReachable bool
+	Index       uint64       // Of the catalog on which Refusal rests.
+	Refusal     *model.Error `cbor:",omitempty"`
+}
+
+func (c *Client) checkLoss(ctx context.Context, request lossRequest) (lossVerdict, error) {
+	state := c.getNewestState()
+	verdict := lossVerdict{IsReachable: c.isReachable(ctx, request.Peer), Index: state.GetIndex()}
+	if err := c.checkRedundancyAfterLoss(state, request); err != nil {
+		verdict.Refusal = model.AsError(err)
+	}
+	return verdict, nil
+}
+
+func (c *Client) checkRedundancyAfterLoss(state *catalog.State, request lossRequest) error {
+	node := state.GetNode(request.Peer.ID)
+	if node == nil {
+		return nil
+	}
+	if err := state.CheckRedundancy(node, catalog.DeclaredLost, c.GetObservations()); err != nil {
+		return err
+	}
+	if description := state.DescribeLastCopies(node); description != "" && !request.AbandonsData {
+		return model.Errorf(model.CodeConflict, "%s; reads that need one would fail permanently. Start the node or, "+
+			"to give them up, repeat the command with --abandon-data (abandon_data=true)", description)
+	}
+	return nil
+}
+
 func (c *Client) isReachable(ctx context.Context, peer model.Peer) bool {
-	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
+	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout/2)
 	defer cancel()
 	peer.Address = cmp.Or(c.ResolveAddress(peer.ID), peer.Address)
 	_, err := rpc.Invoke[struct{}, uint64](ctx, c.options.Transport, peer, rpc.Control, methodGetClusterID, struct{}{})

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -20,11 +21,16 @@ const (
 	maxShardCount = 4096
 	// firstIDBits is the size of the random first part and copy ID.
 	firstIDBits = 52
+	// defaultDuplicateTimeout outlasts the graceful shutdown of a node whose replacement starts at once.
+	defaultDuplicateTimeout = 10 * time.Second
 )
 
 var (
-	// ErrReplaced means that another data directory has taken this node's name, or that this one was declared lost.
-	ErrReplaced = errors.New("this data directory was declared lost, or replaced by another with the same node name")
+	// ErrRetired means that this data directory was declared lost or replaced, and that no member has its name.
+	ErrRetired = errors.New("this data directory was declared lost or replaced")
+	// ErrReplaced means that this data directory is retired, and that another has its name.
+	ErrReplaced = errors.New("another data directory has replaced this one, which is left unchanged; to use this " +
+		"one again, first stop the other node and run `epochstore admin declare-lost` for its name")
 	// ErrRemoved means that an operator removed this node.
 	ErrRemoved = errors.New(
 		"this node was removed from the cluster; start it with an empty data directory to add it again")
@@ -34,7 +40,7 @@ var (
 func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 	c.host.Store(host)
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return c.followFeed(ctx) })
+	tasks.Go(func() error { return c.followFeed(ctx, host) })
 	tasks.Go(func() error {
 		c.announceAddress(ctx)
 		return nil
@@ -73,13 +79,8 @@ func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCoun
 		return model.Errorf(model.CodeInvalidArgument,
 			"node name=%q lacks the catalog role, so it cannot create the cluster", c.options.Node.Name)
 	}
-	for _, address := range append([]string{c.Self().Address}, c.options.SeedAddresses...) {
-		id, err := rpc.Invoke[struct{}, uint64](ctx, c.options.Transport, model.Peer{Address: address}, rpc.Control,
-			methodGetClusterID, struct{}{})
-		if err == nil && id != 0 {
-			return model.Errorf(model.CodeConflict, "the node at address=%s already belongs to cluster id=%016x",
-				address, id)
-		}
+	if err := c.reserveCreation(ctx); err != nil {
+		return err
 	}
 	if err := host.CreateGroup(CatalogGroup, []model.Peer{c.Self()}); err != nil {
 		return err
@@ -94,7 +95,7 @@ func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCoun
 	}})
 }
 
-func (c *Client) followFeed(ctx context.Context) error {
+func (c *Client) followFeed(ctx context.Context, host *consensus.Host) error {
 	for ctx.Err() == nil {
 		after, lane, requestedAt := c.state.GetIndex(), rpc.Control, time.Now()
 		if after == 0 {
@@ -125,12 +126,26 @@ func (c *Client) followFeed(ctx context.Context) error {
 		c.changed.notify()
 		switch c.state.GetRetirementReason(c.Self().ID) {
 		case catalog.Replaced, catalog.DeclaredLost:
-			return ErrReplaced
+			return c.explainRetirement(ctx, host)
 		case catalog.Removed:
 			return ErrRemoved
 		}
 	}
 	return nil
+}
+
+// explainRetirement returns consensus.ErrDiverged, ErrReplaced or ErrRetired.
+func (c *Client) explainRetirement(ctx context.Context, host *consensus.Host) error {
+	checkContext, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if err := host.CheckDivergence(checkContext); errors.Is(err, consensus.ErrDiverged) {
+		return err
+	}
+	if successor := c.state.GetNodeByName(c.options.Node.Name); successor != nil {
+		return fmt.Errorf("name=%q belongs to node id=%s at address=%s: %w",
+			successor.Name, successor.ID, successor.Address, ErrReplaced)
+	}
+	return ErrRetired
 }
 
 // adoptClusterVersion returns an error if this build cannot run at the cluster's version.
@@ -160,21 +175,77 @@ func (c *Client) register(ctx context.Context) (uint64, error) {
 			return 0, err
 		}
 	}
+	c.isNewMember.Store(c.state.GetNode(c.Self().ID) == nil)
+	var firstConflictTime time.Time
 	for ctx.Err() == nil {
-		result, err := c.submit(ctx, catalog.Command{RegisterNode: &c.options.Node})
-		if err == nil {
-			return result.Index, nil
-		}
+		attemptTime := time.Now()
+		index, err := c.submitRegistration(ctx)
 		if model.HasCode(err, model.CodeInvalidArgument) {
 			return 0, err
 		}
-		c.options.Logger.Warn("the node could not register", "error", err)
+		if err == nil {
+			c.registrationRefusal.Store(nil)
+			return index, c.setDuplicate(false)
+		}
+		if model.HasCode(err, model.CodeConflict) {
+			firstConflictTime = cmp.Or(firstConflictTime, attemptTime)
+			if attemptTime.Sub(firstConflictTime) >= c.duplicateTimeout {
+				err = errors.Join(err, c.setDuplicate(true))
+			}
+		}
+		if previous := c.registrationRefusal.Swap(&err); previous == nil || (*previous).Error() != err.Error() {
+			c.options.Logger.Warn("the node could not register", "error", err)
+		}
 		select {
 		case <-time.After(sealInterval):
 		case <-ctx.Done():
 		}
 	}
 	return 0, nil
+}
+
+func (c *Client) setDuplicate(isDuplicate bool) error {
+	if c.isDuplicate.Swap(isDuplicate) == isDuplicate || c.options.SaveDuplicate == nil {
+		return nil
+	}
+	return c.options.SaveDuplicate(isDuplicate)
+}
+
+// submitRegistration lets a duplicate register only under a free name, because it would otherwise displace the member at
+// that node's next pause or restart.
+func (c *Client) submitRegistration(ctx context.Context) (uint64, error) {
+	if holder := c.state.GetNodeByName(c.options.Node.Name); c.isDuplicate.Load() && holder != nil &&
+		holder.ID != c.Self().ID {
+		return 0, model.Errorf(model.CodeConflict, "node id=%s at address=%s has run under name=%q beside this one; "+
+			"to replace it, stop it and run `epochstore admin declare-lost %s`",
+			holder.ID, holder.Address, holder.Name, holder.Name)
+	}
+	result, err := c.submit(ctx, catalog.Command{RegisterNode: &c.options.Node})
+	if err != nil {
+		return 0, err
+	}
+	return result.Index, nil
+}
+
+// IsNewMember reports whether the data directory first registered in this process.
+func (c *Client) IsNewMember() bool { return c.isNewMember.Load() }
+
+// CheckRegistration returns nil if IsRegistered, and otherwise CodeUnavailable with what the node waits for.
+func (c *Client) CheckRegistration() error {
+	awaited, refusal := c.describeAwaitedNode(), c.registrationRefusal.Load()
+	switch {
+	case c.IsRegistered():
+		return nil
+	case awaited != "":
+		return model.Errorf(model.CodeUnavailable, "%s", awaited)
+	case refusal != nil:
+		return model.Errorf(model.CodeUnavailable, "this node cannot register: %v", *refusal)
+	case c.getClusterID() != 0:
+		return model.Errorf(model.CodeUnavailable, "this node has not reached a leader of the catalog since its "+
+			"start; that needs two of the catalog's three replicas, and a current address in --join")
+	}
+	return model.Errorf(model.CodeUnavailable,
+		"the node has not joined a cluster; check --join, or create one with `epochstore admin init`")
 }
 
 // completeRegistration makes IsRegistered true once the cluster time is known, and the newest epoch does not predate an
@@ -205,6 +276,11 @@ func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime 
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
 	}
+	if c.options.CheckFailure != nil {
+		if err := c.options.CheckFailure(); err != nil {
+			message.Failure = err.Error()
+		}
+	}
 	c.fence.prepareHeartbeat(&message, func() (reports []ShardReport) {
 		if c.options.ReportShards == nil || reportTime == 0 {
 			return nil
@@ -229,6 +305,9 @@ func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime 
 }
 
 func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
+	if host.IsDiskHung() {
+		return // The node becomes down, so that no read or copy waits for its disk.
+	}
 	now, reportTime := time.Now(), c.clock.GetLowerBound()
 	message := c.buildHeartbeat(host, now, reportTime)
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -240,6 +319,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 		return
 	}
 	c.refusals.removeKeysBefore(now.Add(-livenessTimeout)) // A leader can fail before it seals them.
+	c.observations.Store(&grant.Observations)
 	c.renewLease(grant, now)
 	if grant.ClusterTime != 0 {
 		c.clock.SetTime(grant.ClusterTime)

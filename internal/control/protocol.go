@@ -20,15 +20,18 @@ const CatalogGroup consensus.GroupID = 0
 func GetShardGroup(shard model.ShardID) consensus.GroupID { return consensus.GroupID(shard) + 1 }
 
 const (
-	methodPropose      = "catalog.propose"
-	methodFollow       = "catalog.follow"
-	methodHeartbeat    = "catalog.heartbeat"
-	methodGetIndex     = "catalog.get_index"
-	methodWaitForIndex = "catalog.wait_for_index"
-	methodAnnounce     = "catalog.announce"
-	methodGetClusterID = "catalog.get_cluster_id"
-	methodListAwaited  = "catalog.list_awaited"
-	methodDeclareLost  = "catalog.declare_lost"
+	methodPropose         = "catalog.propose"
+	methodFollow          = "catalog.follow"
+	methodHeartbeat       = "catalog.heartbeat"
+	methodGetIndex        = "catalog.get_index"
+	methodWaitForIndex    = "catalog.wait_for_index"
+	methodAnnounce        = "catalog.announce"
+	methodGetClusterID    = "catalog.get_cluster_id"
+	methodListAwaited     = "catalog.list_awaited"
+	methodDeclareLost     = "catalog.declare_lost"
+	methodCheckLoss       = "catalog.check_loss"
+	methodReserveCreation = "catalog.reserve_creation"
+	methodWaitForNode     = "catalog.wait_for_node"
 )
 
 const (
@@ -56,6 +59,7 @@ type heartbeat struct {
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`
 	CatalogIndex  uint64   `cbor:",omitempty"` // Of the sender's copy.
+	Failure       string   `cbor:",omitempty"` // See Options.CheckFailure.
 }
 
 // feedResponse continues the feed after the requested index with either entries or a checkpoint.

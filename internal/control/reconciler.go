@@ -73,7 +73,7 @@ func chooseSuccessor(
 ) (model.NodeID, time.Duration) {
 	canLead := func(id model.NodeID) bool {
 		node := state.GetNode(id)
-		return id != leader && node != nil && node.Up && !node.Disk.IsFull()
+		return id != leader && node != nil && node.Up && !node.Lost && !node.Disk.IsFull()
 	}
 	if node := state.GetNode(leader); node != nil && node.Disk.IsFull() {
 		for _, id := range shard.DesiredNodes {

@@ -36,7 +36,10 @@ func (c *Client) waitForEpoch(
 }
 
 func (c *Client) waitForRegistration(ctx context.Context) error {
-	return c.waitUntil(ctx, "this node has not joined the cluster", c.IsRegistered)
+	if c.waitUntil(ctx, "this node has not registered", c.IsRegistered) != nil {
+		return c.CheckRegistration()
+	}
+	return nil
 }
 
 // Release ends a pin. Once it has returned nil or CodeGone, no node answers a new read under id.

@@ -26,31 +26,36 @@ type Inputs struct {
 	Epoch    *catalog.Epoch  // Nil before the first seal.
 	EpochAge time.Duration   // See EpochMonitor.
 
-	Failures    map[string]NodeFailures // By node name.
-	HasColdData bool
+	Observations catalog.Observations
+	Failures     map[string]NodeFailures // By node name.
+	HasColdData  bool
 	// InitialNodeCount is the number of nodes that the cluster needs before it creates its shards.
 	InitialNodeCount int
 }
 
 // NodeFailures has the error messages that only a node itself knows. Each is empty if there is no failure.
 type NodeFailures struct {
-	ObjectStore string `cbor:"1,keyasint,omitempty"` // Of the probe.
-	Backlog     string `cbor:"2,keyasint,omitempty"` // Of a batch that is refused because of the unflushed ones.
+	ObjectStore      string `cbor:"1,keyasint,omitempty"`  // Of the probe.
+	Backlog          string `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
+	LacksObjectStore bool   `cbor:"10,keyasint,omitempty"` // None is configured.
+	Unreachable      string `cbor:"-"`                     // Of the call for this value.
 }
 
 type assessment struct {
 	client.Health
 
-	nodes map[model.NodeID]*catalog.Node // Those that are up.
+	nodes   map[model.NodeID]*catalog.Node // Those that are up and reachable.
+	isSound map[model.NodeID]bool          // The nodes whose replicas and copies count.
 }
 
 // Assess returns the health of a cluster, with its critical problems first.
 func Assess(inputs Inputs) client.Health {
 	a := assessment{
 		Health: client.Health{Safe: true, Readable: true, Writable: true, Problems: []client.Problem{}},
-		nodes:  map[model.NodeID]*catalog.Node{},
+		nodes:  map[model.NodeID]*catalog.Node{}, isSound: map[model.NodeID]bool{},
 	}
-	a.assessNodes(inputs.Nodes)
+	a.assessNodes(inputs)
+	a.assessCatalog(inputs.Observations.CatalogVoters)
 	a.assessInitialization(inputs)
 	a.assessEpochs(inputs)
 	a.assessShards(inputs.Shards, inputs.Epoch)
@@ -81,14 +86,21 @@ func (a *assessment) addProblem(
 	}
 }
 
-func (a *assessment) assessNodes(nodes []*catalog.Node) {
-	var downNames, fullNames, pressureNames []string
-	for _, node := range nodes {
+func (a *assessment) assessNodes(inputs Inputs) {
+	var downNames, unreachableNames, failures, fullNames, pressureNames []string
+	for _, node := range inputs.Nodes {
 		if !node.Up {
 			downNames = append(downNames, node.Name)
 			continue
 		}
-		a.nodes[node.ID] = node
+		if failure := inputs.Observations.Failures[node.ID]; failure != "" {
+			failures = append(failures, fmt.Sprintf("%s (%s)", node.Name, failure))
+		}
+		if failure := inputs.Failures[node.Name].Unreachable; failure != "" {
+			unreachableNames = append(unreachableNames, fmt.Sprintf("%s (%s)", node.Name, failure))
+			continue
+		}
+		a.nodes[node.ID], a.isSound[node.ID] = node, inputs.Observations.IsSound(node)
 		if node.Disk.IsFull() {
 			fullNames = append(fullNames, node.Name)
 		} else if node.Disk.Pressure {
@@ -98,10 +110,30 @@ func (a *assessment) assessNodes(nodes []*catalog.Node) {
 	const diskAction = "Add disk space or nodes, or shorten tiers.hot and tiers.warm. Check that the object " +
 		"store works."
 	a.addProblem(client.SeverityWarning, "node_down", downNames, "Nodes that are down: %s.",
-		`Start them. Once the data is safe, remove any that is permanently lost with "epochstore admin remove".`)
+		"Start them; one that runs has a hung disk or no contact. Once the data is safe, remove any that is "+
+			`permanently lost with "epochstore admin remove".`)
+	a.addProblem(client.SeverityCritical, "node_unreachable", unreachableNames,
+		"Nodes that are up, but that this node cannot reach: %s.",
+		"Check their --advertise-host and certificates, and the network.")
+	a.addProblem(client.SeverityCritical, "node_failing", failures, "Nodes whose replicas and copies do not count: %s.",
+		"Remove the cause, or replace the node. Other nodes take over after cluster.replacement_delay if they can.")
 	a.addProblem(client.SeverityCritical, "disk_full", fullNames, "Nodes whose disk is full: %s.", diskAction)
 	a.addProblem(client.SeverityWarning, "disk_pressure", pressureNames,
 		"Nodes whose disk is over 85%% full: %s.", diskAction)
+}
+
+func (a *assessment) countSoundNodes(ids []model.NodeID) int {
+	return len(slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !a.isSound[id] }))
+}
+
+func (a *assessment) assessCatalog(voters []model.NodeID) {
+	if count := a.countSoundNodes(voters); len(voters) > 0 && count < catalog.ReplicaCount {
+		a.addProblem(client.SeverityWarning, "catalog_under_replicated",
+			[]string{fmt.Sprint(count, " of ", catalog.ReplicaCount)},
+			"The catalog, and so every read, stops if one more node fails. Sound replicas: %s.",
+			"It gets a new replica after cluster.replacement_delay if a catalog node is free; otherwise add one.",
+			&a.Safe)
+	}
 }
 
 func (a *assessment) assessInitialization(inputs Inputs) {
@@ -124,7 +156,7 @@ func (a *assessment) assessEpochs(inputs Inputs) {
 }
 
 func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch) {
-	var withoutQuorum, underReplicated, withFullLeader, withoutReport []string
+	var withoutQuorum, underReplicated, withFullDisk, withoutReport []string
 	for _, shard := range shards {
 		name := fmt.Sprint(shard.ID)
 		upCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool {
@@ -134,11 +166,12 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 			withoutQuorum = append(withoutQuorum, name)
 			continue
 		}
-		if upCount < catalog.ReplicaCount {
+		if a.countSoundNodes(shard.Voters) < catalog.ReplicaCount {
 			underReplicated = append(underReplicated, name)
 		}
-		if leader := a.nodes[shard.Leader]; leader != nil && leader.Disk.IsFull() {
-			withFullLeader = append(withFullLeader, name)
+		if leader := a.nodes[shard.Leader]; (leader != nil && leader.Disk.IsFull()) ||
+			shard.LacksDiskSpace(func(id model.NodeID) *catalog.Node { return a.nodes[id] }) {
+			withFullDisk = append(withFullDisk, name)
 		}
 		if epoch != nil && time.Duration(epoch.SealedAt-epoch.ReportedAt[shard.ID]) > maxReportAge {
 			withoutReport = append(withoutReport, name)
@@ -147,14 +180,14 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 	a.addProblem(client.SeverityCritical, "no_quorum", withoutQuorum,
 		"Shards without a quorum refuse batches, and their newest data can be on one machine only: %s.",
 		"Start the nodes that are down with their disks. Do not remove them.", &a.Safe, &a.Writable)
-	a.addProblem(client.SeverityCritical, "ingest_refused", withFullLeader,
-		"Shards whose leader's disk is full refuse batches: %s.", "Free disk space. Senders retry.", &a.Writable)
+	a.addProblem(client.SeverityCritical, "ingest_refused", withFullDisk,
+		"Shards that refuse batches because of full disks: %s.", "Free disk space. Senders retry.", &a.Writable)
 	a.addProblem(client.SeverityCritical, "shard_stalled", withoutReport,
 		"Shards without a working leader for over 10 s: %s.",
 		"Check the network between their nodes, and those nodes' logs.", &a.Writable)
 	a.addProblem(client.SeverityWarning, "shard_under_replicated", underReplicated,
 		"Shards that stop if one more node fails: %s.",
-		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one.")
+		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one.", &a.Safe)
 }
 
 func (a *assessment) assessBacklogs(inputs Inputs) {
@@ -182,8 +215,12 @@ func (a *assessment) assessParts(parts []*catalog.Part) {
 				holders = append(holders, location.Node)
 			}
 		}
-		if count := len(holders); part.IsLive() && !hasObject && count < len(partCounts) {
-			partCounts[count]++
+		switch {
+		case hasObject || part.IsMerged: // Pinned and recent epochs read every other part that has ended.
+		case len(holders) == 0:
+			partCounts[0]++
+		case a.countSoundNodes(holders) < len(partCounts):
+			partCounts[1]++
 		}
 	}
 	describeCount := func(count int) []string {
@@ -207,6 +244,8 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 	for _, node := range inputs.Nodes {
 		if message := inputs.Failures[node.Name].ObjectStore; message != "" {
 			names, failure = append(names, node.Name), message
+		} else if inputs.Failures[node.Name].LacksObjectStore && inputs.HasColdData {
+			names, failure = append(names, node.Name), "the cold tier has data, but object_store.url is not set"
 		}
 	}
 	var violatedProperties []*bool

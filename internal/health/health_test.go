@@ -55,6 +55,44 @@ func TestAssess(t *testing.T) {
 			[3]bool{true, true, false}, []string{"disk_full", "ingest_refused"},
 		},
 		{
+			"full disk without parts", func(inputs *Inputs) { inputs.Nodes[0].Disk.CapacityBytes = 1 },
+			[3]bool{true, true, true}, []string{"disk_full"},
+		},
+		{
+			"full disks of both followers", func(inputs *Inputs) {
+				inputs.Nodes[0].Disk.CapacityBytes, inputs.Nodes[1].Disk.CapacityBytes = 1, 1
+			},
+			[3]bool{true, true, false}, []string{"disk_full", "ingest_refused"},
+		},
+		{
+			"one node without parts down", func(inputs *Inputs) { inputs.Nodes[2].Up = false },
+			[3]bool{false, true, true}, []string{"node_down", "shard_under_replicated"},
+		},
+		{
+			"two catalog voters", func(inputs *Inputs) { inputs.Observations.CatalogVoters = []model.NodeID{1, 2} },
+			[3]bool{false, true, true}, []string{"catalog_under_replicated"},
+		},
+		{
+			"failing node", func(inputs *Inputs) { inputs.Observations.Failures = map[model.NodeID]string{1: "EROFS"} },
+			[3]bool{false, true, true}, []string{"node_failing", "shard_under_replicated", "part_under_replicated"},
+		},
+		{
+			"unreachable holders", func(inputs *Inputs) {
+				inputs.Failures = map[string]NodeFailures{"a": {Unreachable: "refused"}, "b": {Unreachable: "refused"}}
+			},
+			[3]bool{}, []string{"node_unreachable", "no_quorum", "part_unreachable"},
+		},
+		{
+			"expired part without a copy",
+			func(inputs *Inputs) { inputs.Parts[0] = &catalog.Part{EndEpoch: 1} },
+			[3]bool{false, false, true}, []string{"part_unreachable"},
+		},
+		{
+			"cold data without an object store",
+			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {LacksObjectStore: true}} },
+			[3]bool{true, false, true}, []string{"object_store"},
+		},
+		{
 			"stalled shard", func(inputs *Inputs) { inputs.Epoch.SealedAt = int64(time.Minute) },
 			[3]bool{true, true, false}, []string{"shard_stalled"},
 		},

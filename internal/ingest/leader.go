@@ -78,6 +78,9 @@ func (s *Service) admitOnLeader(
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), s.getDiskUsage()); err != nil {
 		return err
 	}
+	if err := checkReplicaDisks(s.options.Catalog, incomingBatch.Shard); err != nil {
+		return err
+	}
 	// incomingBatch.Body is held twice: as received and as a log entry.
 	if err := ticket.Reserve(2*int64(len(incomingBatch.Body)) + requestOverheadBytes); err != nil {
 		return err
@@ -183,6 +186,14 @@ func (s *Service) getDiskUsage() catalog.DiskUsage {
 		return node.Disk
 	}
 	return catalog.DiskUsage{}
+}
+
+// checkReplicaDisks keeps the log from filling the followers' disks, which the catalog needs to free their space.
+func checkReplicaDisks(state *catalog.State, id model.ShardID) error {
+	if placement := state.GetShard(id); placement != nil && placement.LacksDiskSpace(state.GetNode) {
+		return model.Errorf(model.CodeUnavailable, "shard=%d has no majority of replicas with free disk space", id)
+	}
+	return nil
 }
 
 // CheckBacklog returns why this node, as a leader, refuses the batches of a tenant that has unflushed ones, or nil.

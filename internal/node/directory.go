@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -26,7 +28,10 @@ const (
 	raftDirectoryName    = "raft"
 	partsDirectoryName   = "parts"
 	retiredDirectoryName = "retired"
+	duplicateFileName    = "duplicate"
 	identityVersion      = 2
+	// lostSuffix ends the name of a retired state whose log can have the only copy of acknowledged batches.
+	lostSuffix = "-lost"
 )
 
 // identity is created with the data directory and is valid only together with its Raft state.
@@ -68,37 +73,90 @@ func openDataDirectory(path, name string, logger *slog.Logger) (*dataDirectory, 
 
 func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
 
-func (d *dataDirectory) loadIdentity(name string, logger *slog.Logger) error {
+// readIdentity returns the content of the identity file, which is empty if the file is missing or has a bad sector.
+func (d *dataDirectory) readIdentity() (content []byte, stored identity, isParsed bool, _ error) {
 	content, err := os.ReadFile(d.getPath(identityFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return nil, stored, false, nil
+	}
+	isParsed = json.Unmarshal(content, &stored) == nil
+	return content, stored, isParsed, err
+}
+
+// repairVersion corrects Version if the checksum proves that only that field is corrupt.
+func (i *identity) repairVersion() (isRepaired bool) {
+	candidate := *i
+	for candidate.Version = 1; candidate.Version <= identityVersion; candidate.Version++ {
+		if candidate.Version != i.Version && candidate.computeChecksum() == i.Checksum {
+			*i = candidate
+			return true
+		}
+	}
+	return false
+}
+
+func (d *dataDirectory) loadIdentity(name string, logger *slog.Logger) error {
+	content, stored, isParsed, err := d.readIdentity()
+	if err != nil {
 		return err
 	}
-	isParsed := json.Unmarshal(content, &d.identity) == nil
-	_, raftErr := os.Stat(d.getPath(raftDirectoryName))
+	d.identity = stored
+	isRepaired := d.identity.repairVersion()
+	raftFiles, raftErr := os.ReadDir(d.getPath(raftDirectoryName))
+	lacksRaftState := errors.Is(raftErr, fs.ErrNotExist) ||
+		(raftErr == nil && len(raftFiles) == 0 && d.identity.ClusterID != 0)
 	switch {
 	case isParsed && d.identity.Version > identityVersion:
 		return fmt.Errorf("data directory %s has format version=%d, but this release reads version=%d",
 			d.path, d.identity.Version, identityVersion)
-	case !isParsed || d.identity.Checksum != d.identity.computeChecksum() || errors.Is(raftErr, fs.ErrNotExist):
+	case !isParsed || d.identity.Checksum != d.identity.computeChecksum() || lacksRaftState:
 		if len(content) > 0 {
 			logger.Error("the identity file is corrupt or the Raft state is missing, so the node joins as a new one",
 				"data_directory", d.path)
 		}
 		d.identity = identity{Name: name}
-		return d.replaceIdentity()
+		return d.replaceIdentity("")
 	case d.identity.Name != name:
 		return fmt.Errorf("data directory %s belongs to node name=%q, not name=%q", d.path, d.identity.Name, name)
-	case d.identity.Version < identityVersion: // Earlier releases then refuse the directory.
+	case d.identity.Version < identityVersion || isRepaired: // Earlier releases refuse identityVersion.
 		d.identity.Version = identityVersion
-		return d.saveIdentity()
+		if err := d.saveIdentity(); err != nil {
+			return err
+		}
 	}
 	return d.identity.ClusterVersion.CheckSupported()
 }
 
+// restoreIdentityFile writes the identity file again if it is missing or corrupt.
+func (d *dataDirectory) restoreIdentityFile() (isRestored bool, _ error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, stored, _, err := d.readIdentity()
+	if err != nil || (stored.NodeID == d.identity.NodeID && stored.Checksum == stored.computeChecksum()) {
+		return false, err
+	}
+	return true, d.saveIdentity()
+}
+
+// isDuplicate returns the last value of saveDuplicate.
+func (d *dataDirectory) isDuplicate() bool {
+	_, err := os.Stat(d.getPath(duplicateFileName))
+	return err == nil
+}
+
+func (d *dataDirectory) saveDuplicate(isDuplicate bool) error {
+	path := d.getPath(duplicateFileName)
+	if isDuplicate {
+		return errors.Join(os.WriteFile(path, nil, 0o600), fileutil.SyncDirectory(d.path))
+	}
+	return errors.Join(os.RemoveAll(path), fileutil.SyncDirectory(d.path))
+}
+
 // replaceIdentity sets aside the state of the present identity, if any, and creates a new one.
 // The identity file goes first, so that a crash cannot pair it with incomplete state.
-func (d *dataDirectory) replaceIdentity() error {
-	retiredPath := filepath.Join(d.getPath(retiredDirectoryName), time.Now().UTC().Format("20060102T150405.000000000"))
+func (d *dataDirectory) replaceIdentity(suffix string) error {
+	retiredPath := filepath.Join(d.getPath(retiredDirectoryName),
+		time.Now().UTC().Format("20060102T150405.000000000")+suffix)
 	for _, name := range []string{identityFileName, raftDirectoryName, partsDirectoryName} {
 		if _, err := os.Lstat(d.getPath(name)); errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -111,7 +169,7 @@ func (d *dataDirectory) replaceIdentity() error {
 			return err
 		}
 	}
-	if err := os.Mkdir(d.getPath(raftDirectoryName), 0o700); err != nil {
+	if err := os.MkdirAll(d.getPath(raftDirectoryName), 0o700); err != nil {
 		return err
 	}
 	d.identity.Version, d.identity.NodeID = identityVersion, model.NodeID(rand.Uint64()|1)
@@ -153,12 +211,36 @@ func (d *dataDirectory) saveIdentity() error {
 	return fileutil.SyncDirectory(d.path)
 }
 
-// hasRetiredState reports whether the state of an earlier identity is still on disk.
-func (d *dataDirectory) hasRetiredState() bool {
-	_, err := os.Stat(d.getPath(retiredDirectoryName))
-	return err == nil
+// listRetiredPaths returns what earlier identities have left on disk, except the logs that are kept for an operator.
+func (d *dataDirectory) listRetiredPaths() (paths []string) {
+	entries, _ := os.ReadDir(d.getPath(retiredDirectoryName)) // An error leaves the state for the next start.
+	for _, entry := range entries {
+		path := filepath.Join(d.getPath(retiredDirectoryName), entry.Name())
+		if strings.HasSuffix(path, lostSuffix) {
+			path = filepath.Join(path, partsDirectoryName)
+		}
+		if _, err := os.Lstat(path); err == nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
-func (d *dataDirectory) deleteRetiredState() error {
-	return os.RemoveAll(d.getPath(retiredDirectoryName))
+func (d *dataDirectory) listRetiredPartFiles() []string {
+	// The pattern is valid.
+	paths, _ := fs.Glob(os.DirFS(d.path), filepath.Join(retiredDirectoryName, "*", partsDirectoryName, "*"))
+	for index, path := range paths {
+		paths[index] = d.getPath(path)
+	}
+	return paths
+}
+
+func (d *dataDirectory) hasRetiredState() bool { return len(d.listRetiredPaths()) > 0 }
+
+func (d *dataDirectory) deleteRetiredState() (err error) {
+	for _, path := range d.listRetiredPaths() {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	_ = os.Remove(d.getPath(retiredDirectoryName)) // It fails if a log is kept.
+	return err
 }

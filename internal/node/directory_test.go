@@ -24,6 +24,7 @@ func createMemberDirectory(t *testing.T) *dataDirectory {
 	requireNoError(t, directory.saveMembership(testClusterID, nil))
 	requireNoError(t, os.Mkdir(directory.getPath(partsDirectoryName), 0o700))
 	requireNoError(t, os.WriteFile(directory.getPath(partsDirectoryName+"/part"), nil, 0o600))
+	requireNoError(t, os.WriteFile(directory.getPath(raftDirectoryName+"/segment"), nil, 0o600))
 	requireNoError(t, directory.lock.Close())
 	return directory
 }
@@ -36,7 +37,15 @@ func TestIdentityIsReplacedUnlessItsStateIsIntact(t *testing.T) {
 	}{
 		{"intact", func(*dataDirectory) error { return nil }, false},
 		{"no identity", func(d *dataDirectory) error { return os.Remove(d.getPath(identityFileName)) }, true},
-		{"no Raft state", func(d *dataDirectory) error { return os.Remove(d.getPath(raftDirectoryName)) }, true},
+		{"no Raft state", func(d *dataDirectory) error { return os.RemoveAll(d.getPath(raftDirectoryName)) }, true},
+		{"no Raft files", func(d *dataDirectory) error {
+			return os.Remove(d.getPath(raftDirectoryName + "/segment"))
+		}, true},
+		{"flipped bit in the version", func(d *dataDirectory) error {
+			content, _ := os.ReadFile(d.getPath(identityFileName))
+			return os.WriteFile(d.getPath(identityFileName),
+				[]byte(strings.Replace(string(content), `"version": 2`, `"version": 3`, 1)), 0o600)
+		}, false},
 		{"truncated", func(d *dataDirectory) error { return os.Truncate(d.getPath(identityFileName), 20) }, true},
 		{"wrong checksum", func(d *dataDirectory) error {
 			const content = `{"version": 2, "name": "a", "node_id": "1", "cluster_id": "77", "checksum": "1"}`

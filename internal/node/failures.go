@@ -12,10 +12,11 @@ import (
 
 const (
 	failuresMethod  = "node.failures.v1"
-	failuresTimeout = 500 * time.Millisecond
+	failuresTimeout = 2 * time.Second // Longer than the transport takes to give up on a silent peer.
 )
 
 func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailures, _ error) {
+	failures.LacksObjectStore = n.objectMonitor.Client == nil
 	if n.objectMonitor.Client != nil {
 		if err := n.objectMonitor.GetFailure(); err != nil {
 			failures.ObjectStore = err.Error()
@@ -27,7 +28,7 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	return failures, nil
 }
 
-// listFailures returns getFailures of each node that answers, by node name.
+// listFailures returns getFailures of each node that is up, by node name.
 func (n *node) listFailures(ctx context.Context) map[string]health.NodeFailures {
 	ctx, cancel := context.WithTimeout(ctx, failuresTimeout)
 	defer cancel()
@@ -35,9 +36,11 @@ func (n *node) listFailures(ctx context.Context) map[string]health.NodeFailures 
 	members, failures := n.control.State().ListNodes(), map[string]health.NodeFailures{}
 	_ = admission.ForEach(ctx, len(members), len(members), func(ctx context.Context, index int) error {
 		if member := members[index]; member.Up {
-			// The catalog reports a node that does not answer as down.
-			failure, _ := rpc.Invoke[struct{}, health.NodeFailures](
+			failure, err := rpc.Invoke[struct{}, health.NodeFailures](
 				ctx, n.transport, member.Peer, rpc.Control, failuresMethod, struct{}{})
+			if err != nil {
+				failure.Unreachable = err.Error()
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			failures[member.Name] = failure

@@ -23,8 +23,28 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochstore_"+name, help, nil, labels),
 			prometheus.GaugeValue, value)
 	}
+	emitFlag := func(name, help string, isSet bool) {
+		var value float64
+		if isSet {
+			value = 1
+		}
+		emit(name, help, value, nil)
+	}
+	if n.objectMonitor.Client != nil {
+		emitFlag("object_store_up", "Whether this node can write, read and delete objects.",
+			n.objectMonitor.GetFailure() == nil)
+	}
+	emitFlag("catalog_up", "Whether this node is a member and reaches a catalog leader that commits.",
+		n.control.IsRegistered() && n.control.HasReadLease())
+	emitFlag("node_failing", "Whether this node's log is stalled or damaged, or no other node reaches it.",
+		n.checkFailure() != nil)
+	emitFlag("disk_full", "Whether this node's disk has less than its reserve free.", n.store.GetDiskUsage().IsFull())
 	state := n.control.State()
-	statistics := state.ComputeStatistics()
+	epoch := state.GetNewestEpoch()
+	if epoch == nil {
+		return // Zeros would read as health.
+	}
+	statistics := n.control.ComputeStatistics()
 	for tier, usage := range statistics.Tiers {
 		labels := prometheus.Labels{"tier": model.Tier(tier).String()}
 		emit("tier_bytes", "Size of one copy of each live part.", float64(usage.Bytes), labels)
@@ -33,15 +53,8 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	emit("pinned_only_bytes", "Size of the superseded parts that pins retain.",
 		float64(statistics.PinnedOnlyBytes), nil)
 	emit("snapshots", "Number of pins.", float64(statistics.PinCount), nil)
-	emit("under_replicated", "Shards and parts with too few copies on nodes that are up.",
+	emit("under_replicated", "Groups and parts with too few replicas or copies on sound nodes.",
 		float64(statistics.UnderReplicated), nil)
-	if n.objectMonitor.Client != nil {
-		var isUp float64
-		if n.objectMonitor.GetFailure() == nil {
-			isUp = 1
-		}
-		emit("object_store_up", "Whether this node can write, read and delete objects.", isUp, nil)
-	}
 	downCount := 0
 	for _, member := range state.ListNodes() {
 		if !member.Up {
@@ -49,14 +62,9 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 		}
 	}
 	emit("nodes_down", "Members without a recent heartbeat.", float64(downCount), nil)
-	var epochNumber model.EpochNumber
-	var epochAge, reportAge time.Duration
-	if epoch := state.GetNewestEpoch(); epoch != nil {
-		now := n.control.Clock().GetTime()
-		epochNumber, epochAge = epoch.Number, now.Sub(time.Unix(0, epoch.SealedAt))
-		reportAge = now.Sub(time.Unix(0, slices.Min(epoch.ReportedAt)))
-	}
-	emit("epoch", "Number of the newest epoch that this node knows.", float64(epochNumber), nil)
+	now := n.control.Clock().GetTime()
+	epochAge, reportAge := now.Sub(time.Unix(0, epoch.SealedAt)), now.Sub(time.Unix(0, slices.Min(epoch.ReportedAt)))
+	emit("epoch", "Number of the newest epoch that this node knows.", float64(epoch.Number), nil)
 	emit("epoch_age_seconds", "Time since the newest epoch was sealed.", epochAge.Seconds(), nil)
 	emit("oldest_shard_report_age_seconds", "Upper bound of the age of acknowledged data that the newest epoch lacks.",
 		reportAge.Seconds(), nil)

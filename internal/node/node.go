@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -38,6 +37,8 @@ type node struct {
 	host      *consensus.Host
 	services
 
+	contact      contactMonitor
+	damage       atomic.Pointer[error] // Of the Raft state on disk, or nil.
 	isReconciled atomic.Bool
 	isCaughtUp   atomic.Bool
 	isStopping   atomic.Bool
@@ -91,6 +92,11 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 		return nil
 	})
 	tasks.Go(func() error { return n.deleteRetiredState(backgroundContext) })
+	tasks.Go(func() error { return n.scrubRaftState(backgroundContext) })
+	tasks.Go(func() error {
+		n.monitorContact(backgroundContext)
+		return nil
+	})
 	servers.start(tasks)
 	tasks.Go(func() error {
 		defer stopTasks()
@@ -159,11 +165,12 @@ func (n *node) createControl() error {
 		Transport: n.transport, ClusterID: n.directory.identity.ClusterID, SaveMembership: n.directory.saveMembership,
 		Node: catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http),
 			Zone: n.options.Zone, Roles: roles},
-		SaveClusterVersion: n.directory.saveClusterVersion,
-		SeedAddresses:      slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
-		ReportShards:       func() []control.ShardReport { return n.shards.ReportShards() },
-		ListSpreadTenants:  func() []string { return n.shards.ListSpreadTenants() },
-		ReportDisk:         func() catalog.DiskUsage { return n.store.GetDiskUsage() },
+		SaveClusterVersion: n.directory.saveClusterVersion, CheckFailure: n.checkFailure,
+		IsDuplicate: n.directory.isDuplicate(), SaveDuplicate: n.directory.saveDuplicate,
+		SeedAddresses:     slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
+		ReportShards:      func() []control.ShardReport { return n.shards.ReportShards() },
+		ListSpreadTenants: func() []string { return n.shards.ListSpreadTenants() },
+		ReportDisk:        func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.archive.ExpandManifests(ctx, plan, selector)
 		},
@@ -189,54 +196,4 @@ func (n *node) openHost() (err error) {
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
 	})
 	return err
-}
-
-// deleteRetiredState deletes the state of earlier identities once the cluster has all its copies without it.
-func (n *node) deleteRetiredState(ctx context.Context) error {
-	for n.directory.hasRetiredState() && ctx.Err() == nil {
-		if n.checkReady() == nil && n.control.State().ComputeStatistics().UnderReplicated == 0 {
-			if err := n.directory.deleteRetiredState(); err != nil {
-				n.options.Logger.Warn("the retired state could not be deleted", "error", err)
-			}
-		}
-		_ = admission.Sleep(ctx, 10*time.Second) // The loop checks ctx.
-	}
-	return nil
-}
-
-// checkReady returns why the node should not receive requests yet, or nil.
-func (n *node) checkReady() error {
-	switch {
-	case n.isStopping.Load():
-		return errors.New("the node is shutting down")
-	case n.host.IsDiskStalled():
-		return errors.New("the node cannot write its log; its disk is full or failing")
-	case n.isCaughtUp.Load():
-		return nil
-	case !n.control.IsRegistered():
-		return errors.New("the node has not joined a cluster; check --join, or create one with `epochstore admin init`")
-	}
-	state := n.control.State()
-	epoch := state.GetNewestEpoch()
-	if epoch == nil {
-		return fmt.Errorf(
-			"the cluster needs %d nodes, of which %d with the catalog role and %d with the hot role, and has %d nodes",
-			state.GetCluster().InitialNodeCount, catalog.ReplicaCount, catalog.ReplicaCount, len(state.ListNodes()))
-	}
-	for _, shard := range state.ListShards() {
-		if shard.Leader == 0 {
-			return fmt.Errorf("shard=%d has not elected a leader", shard.ID)
-		}
-		if slices.Contains(shard.DesiredNodes, n.control.Self().ID) {
-			group := n.host.GetGroup(control.GetShardGroup(shard.ID))
-			if group == nil || group.Status().AppliedIndex < epoch.Cuts[shard.ID] {
-				return fmt.Errorf("the replica of shard=%d has not reached index=%d", shard.ID, epoch.Cuts[shard.ID])
-			}
-		}
-	}
-	if !n.isReconciled.Load() {
-		return errors.New("the part files on disk have not been compared with the catalog")
-	}
-	n.isCaughtUp.Store(true)
-	return nil
 }

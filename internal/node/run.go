@@ -4,6 +4,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// runtimeMemoryPercent leaves part of the budget for the binary's pages and for overshoot of the soft limit.
 	runtimeMemoryPercent = 90
 	reopenDelay          = time.Second
+	// shutdownTimeout keeps a shutdown within 8 s, also if a task waits for a disk or the object store.
+	shutdownTimeout = 7 * time.Second
 )
 
 // errLogFailed wraps an I/O error of the write-ahead log, after which the node reopens its data directory.
@@ -44,12 +47,47 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer directory.lock.Close()
+	return runWithShutdownTimeout(ctx, options.Logger, func() error {
+		defer directory.lock.Close()
+		return serveIdentities(ctx, options, directory, serve)
+	})
+}
+
+// runWithShutdownTimeout returns the result of run, or nil shutdownTimeout after the end of ctx. The process then exits
+// as in a crash, which loses nothing.
+func runWithShutdownTimeout(ctx context.Context, logger *slog.Logger, run func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- run() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(shutdownTimeout):
+		logger.Warn("the node stops without waiting for its remaining tasks", "shutdown_timeout", shutdownTimeout)
+		return nil
+	}
+}
+
+// serveIdentities calls serveIdentity again after each error from which the node recovers by itself.
+func serveIdentities(
+	ctx context.Context, options Options, directory *dataDirectory,
+	serveIdentity func(context.Context, Options, *dataDirectory) error,
+) error {
 	for ctx.Err() == nil {
-		switch err := serve(ctx, options, directory); {
-		case errors.Is(err, consensus.ErrStaleDisk), errors.Is(err, control.ErrReplaced):
+		switch err := serveIdentity(ctx, options, directory); {
+		case errors.Is(err, consensus.ErrDiverged):
+			return err
+		case errors.Is(err, consensus.ErrStaleDisk), errors.Is(err, control.ErrRetired):
 			options.Logger.Error("the node sets its data aside and joins as a new node", "reason", err)
-			if err := directory.replaceIdentity(); err != nil {
+			var suffix string
+			if errors.Is(err, control.ErrRetired) {
+				suffix = lostSuffix
+			}
+			if err := directory.replaceIdentity(suffix); err != nil {
 				return err
 			}
 		case errors.Is(err, errLogFailed):

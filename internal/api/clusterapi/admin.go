@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
@@ -18,13 +19,12 @@ import (
 const defaultShardsPerNode = 2
 
 func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) error {
+	failures := make(chan map[string]health.NodeFailures, 1) // Both calls can wait for the same silent node.
+	go func() { failures <- h.ListFailures(request.Context()) }()
 	awaitedNodes := h.Control.ListAwaitedNodes(request.Context())
 	for _, node := range awaitedNodes {
 		if node.BlocksCatalog && !h.Control.HasReadLease() {
-			return model.Errorf(model.CodeUnavailable, "the catalog waits for node name=%q after a restart; "+
-				"start that "+
-				"node or, if its disk is permanently lost, run `epochstore admin declare-lost %s`",
-				node.Name, node.Name)
+			return model.Errorf(model.CodeUnavailable, "%s", control.DescribeWait(node.Name))
 		}
 	}
 	// A node that cannot reach the catalog must not report its last known state as the cluster's.
@@ -33,9 +33,10 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 			"visible; start the catalog nodes that are down, or ask another node: %w", err)
 	}
 	state := h.Control.State()
-	statistics := state.ComputeStatistics()
+	observations := h.Control.GetObservations()
+	statistics := state.ComputeObservedStatistics(observations)
 	response := client.Status{
-		Nodes: listNodeStatuses(state), Shards: []client.ShardStatus{}, Tiers: map[string]client.TierUsage{},
+		Nodes: listNodeStatuses(state, observations), Shards: []client.ShardStatus{}, Tiers: map[string]client.TierUsage{},
 		BatchIndexes:    client.TierUsage(statistics.BatchIndexes),
 		PinnedOnlyBytes: statistics.PinnedOnlyBytes, SupersededBytes: statistics.SupersededBytes,
 		Snapshots: statistics.PinCount, UnderReplicated: statistics.UnderReplicated,
@@ -43,8 +44,8 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	}
 	response.Health = health.Assess(health.Inputs{
 		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(),
-		Epoch:    state.GetNewestEpoch(),
-		Failures: h.ListFailures(request.Context()), HasColdData: statistics.Tiers[model.Cold].Files > 0,
+		Epoch: state.GetNewestEpoch(), Observations: observations,
+		Failures: <-failures, HasColdData: statistics.Tiers[model.Cold].Files > 0,
 		EpochAge: h.Epochs.GetAge(), InitialNodeCount: state.GetCluster().InitialNodeCount,
 	})
 	for tier, usage := range statistics.Tiers {
@@ -71,7 +72,7 @@ func describeAwaitedNodes(nodes []control.AwaitedNode) []client.AwaitedNode {
 	return descriptions
 }
 
-func listNodeStatuses(state *catalog.State) []client.NodeStatus {
+func listNodeStatuses(state *catalog.State, observations catalog.Observations) []client.NodeStatus {
 	copyCounts := map[model.NodeID]int{}
 	for _, part := range state.ListLocalParts() {
 		for _, location := range part.Locations {
@@ -86,6 +87,9 @@ func listNodeStatuses(state *catalog.State) []client.NodeStatus {
 			MaxVersion: int(node.MaxVersion), DrainBlockers: listDrainBlockers(state, node),
 			PartCopies: copyCounts[node.ID], DiskUsedBytes: node.Disk.UsedBytes,
 			DiskCapacityBytes: node.Disk.CapacityBytes, DiskPressure: node.Disk.Pressure,
+		}
+		if observations.HasCatalogReplica(node.ID) {
+			status.Replicas++
 		}
 		for _, shard := range shards {
 			if slices.Contains(shard.Voters, node.ID) {
@@ -164,7 +168,12 @@ func (h handlers) removeNode(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (h handlers) declareLost(writer http.ResponseWriter, request *http.Request) error {
-	return writeEmptyResult(writer, h.Control.DeclareLost(request.Context(), request.PathValue("name")))
+	text := cmp.Or(request.URL.Query().Get("abandon_data"), "false")
+	abandonsData, err := strconv.ParseBool(text)
+	if err != nil {
+		return model.Errorf(model.CodeInvalidArgument, "abandon_data=%q is neither true nor false", text)
+	}
+	return writeEmptyResult(writer, h.Control.DeclareLost(request.Context(), request.PathValue("name"), abandonsData))
 }
 
 func (h handlers) finalizeUpgrade(writer http.ResponseWriter, request *http.Request) error {

@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// newRetirementFixture has shards with the voters 1 to 3, and a part on the nodes 1 and 2.
+func newRetirementFixture(t *testing.T, downNodes ...model.NodeID) *fixture {
+	f := newFixture(t)
+	f.mustApply(Command{RaiseVersion: &RaiseVersionCommand{}})
+	f.flushPart()
+	seal := SealCommand{WallTime: testStartTime}
+	for shard := range model.ShardID(testShardCount) {
+		seal.Shards = append(seal.Shards,
+			ShardReport{Shard: shard, AppliedIndex: 1, Leader: 3, Voters: []model.NodeID{1, 2, 3}})
+	}
+	for _, id := range downNodes {
+		seal.Nodes = append(seal.Nodes, NodeStatus{ID: id})
+	}
+	f.mustApply(Command{Seal: &seal})
+	return f
+}
+
+func TestStateMachineRetiresNoRunningOrNeededNode(t *testing.T) {
+	replace := Command{RegisterNode: newTestNode(4, "node-1")}
+	declareLost := func(id model.NodeID) Command { return Command{DeclareLost: &DeclareLostCommand{Node: id}} }
+	f := newRetirementFixture(t)
+	f.expectError(replace, model.CodeConflict)
+	f.expectError(declareLost(1), model.CodeConflict)
+
+	f = newRetirementFixture(t, 1, 3)
+	f.expectError(replace, model.CodeUnavailable)
+	f.mustApply(declareLost(3))
+	f.expectError(declareLost(1), model.CodeConflict)
+
+	newRetirementFixture(t, 1).mustApply(replace)
+}
+
+func TestLossMustLeaveTheCatalogAMajority(t *testing.T) {
+	f := newRetirementFixture(t, 1)
+	observations := Observations{CatalogVoters: []model.NodeID{1, 2, 99}} // The last is no member.
+	if err := f.state.CheckRedundancy(f.state.GetNode(1), DeclaredLost, observations); err == nil {
+		t.Error("the catalog would keep one of three voters")
+	}
+}
+
+func TestNewMemberAwaitsOnlyTheRepairsOfItsRoles(t *testing.T) {
+	f := newRetirementFixture(t, 1)
+	observations := Observations{CatalogVoters: []model.NodeID{2, 3, 4}}
+	f.mustApply(Command{RegisterNode: newTestNode(4, "node-1")})
+	for roles, expected := range map[Roles]bool{RoleCatalog: false, RoleHot: true, RoleWarm: true} {
+		if actual := f.state.DescribePendingRepair(roles, observations); (actual != "") != expected {
+			t.Errorf("roles=%v: pending repair=%q, expected one: %t", roles.ListNames(), actual, expected)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/wal"
+)
+
+// compactOn returns once node has compacted its log through a new entry.
+func (c *testCluster) compactOn(node *testNode, data string) {
+	index := c.commit(testGroup, data)
+	c.waitForEntry(testGroup, data, node)
+	node.getMachine(testGroup).compact()
+	c.waitUntil("the log is compacted", func() bool { return node.getGroup(testGroup).Status().SnapshotIndex >= index })
+}
+
+func TestRunningHostFindsDamagedFiles(t *testing.T) {
+	for _, suffix := range []string{".wal", snapshotSuffix} {
+		t.Run(suffix, func(t *testing.T) {
+			c := startCluster(t, 3)
+			node := c.nodes[0]
+			c.compactOn(node, "compacted")
+			host := node.host.Load()
+			if err := errors.Join(host.CheckFiles(t.Context()), host.VerifyFiles(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+			names, _ := node.disk.ListFiles()
+			name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })]
+			file, _ := node.disk.OpenFile(name)
+			_, _ = file.WriteAt([]byte("damage"), 2)
+			corruptionErr := host.VerifyFiles(t.Context())
+			_ = node.disk.Remove(name)
+			for _, err := range []error{corruptionErr, host.CheckFiles(t.Context())} {
+				if !errors.Is(err, ErrStaleDisk) {
+					t.Errorf("error=%v, expected %v", err, ErrStaleDisk)
+				}
+			}
+		})
+	}
+}
+
+func TestVerificationIgnoresReleasedAndReplacedFiles(t *testing.T) {
+	c := startCluster(t, 3)
+	node, done := c.nodes[0], make(chan struct{})
+	host, failures := node.host.Load(), make(chan error, 1)
+	go func() {
+		defer close(failures)
+		for {
+			select {
+			case <-done:
+				return
+			default:
+			}
+			if err := errors.Join(host.CheckFiles(t.Context()), host.VerifyFiles(t.Context())); err != nil {
+				failures <- err
+				return
+			}
+		}
+	}()
+	for index := 0; host.log.GetStatus().Oldest < 256<<10; index++ {
+		c.compactOn(node, strings.Repeat("x", 4000+index))
+	}
+	close(done)
+	if err := <-failures; err != nil {
+		t.Error(err)
+	}
+}
+
+type unreadableDisk struct{ wal.FileSystem }
+
+type unreadableFile struct{ wal.File }
+
+func (d unreadableDisk) OpenFile(name string) (wal.File, error) {
+	file, err := d.FileSystem.OpenFile(name)
+	return unreadableFile{file}, err
+}
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func TestUnreadableLogIsStaleDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	node := c.nodes[0]
+	node.waitForDurableBoot()
+	node.stop()
+	if _, err := Open(Options{FileSystem: unreadableDisk{node.disk}}); !errors.Is(err, ErrStaleDisk) {
+		t.Errorf("error=%v, expected %v", err, ErrStaleDisk)
+	}
+}
+
+func TestLostNodeFindsDivergenceOnlyIfItsGroupLacksAnEntry(t *testing.T) {
+	for name, hasDiverged := range map[string]bool{"rolled back": true, "intact": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.mayDiverge.Store(true)
+			lost := c.nodes[0]
+			if hasDiverged {
+				lost, _ = rollBackWithoutWitness(c)
+			} else {
+				c.commit(testGroup, "acknowledged")
+				c.waitForEntry(testGroup, "acknowledged", lost)
+				lost.stop()
+			}
+			lost.declareLost()
+			survivors := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == lost })
+			c.reconfigure(testGroup, survivors...)
+			for _, survivor := range survivors {
+				c.compactOn(survivor, "after "+survivor.peer.ID.String())
+			}
+			host, err := lost.open()
+			if err != nil {
+				t.Fatal(err)
+			}
+			clear(host.witness.stamps)
+			store := host.stores[testGroup]
+			for index := store.firstIndex; index <= store.getLastIndex(); index++ { // A later entry would record this.
+				if entry, _ := store.readEntry(index); string(entry.GetData()) == "acknowledged" {
+					store.state.Commit = max(store.state.Commit, index)
+				}
+			}
+			host.Start()
+			lost.host.Store(host)
+			c.waitUntil("the expected result", func() bool {
+				return errors.Is(host.CheckDivergence(t.Context()), ErrDiverged) == hasDiverged
+			})
+		})
+	}
+}

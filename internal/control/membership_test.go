@@ -1,0 +1,148 @@
+package control
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
+	"github.com/epochstore/epochstore/internal/wal"
+)
+
+// hangingDisk blocks every fsync of a file while a test holds mutex.
+type hangingDisk struct {
+	wal.FileSystem
+	mutex sync.RWMutex
+}
+
+type hangingFile struct {
+	wal.File
+	disk *hangingDisk
+}
+
+func (d *hangingDisk) OpenFile(name string) (wal.File, error) {
+	file, err := d.FileSystem.OpenFile(name)
+	return hangingFile{file, d}, err
+}
+
+func (f hangingFile) Sync() error {
+	f.disk.mutex.RLock()
+	defer f.disk.mutex.RUnlock()
+	return f.File.Sync()
+}
+
+func cutLink(first, second *testNode) {
+	first.network.Cut(first.Self().Address, second.Self().Address)
+	first.network.Cut(second.Self().Address, first.Self().Address)
+}
+
+func TestConcurrentInitializeCreatesOneCatalog(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, func(int, *Client) {})
+	// Each has passed the check for an existing cluster before any has committed.
+	var creators []*testNode
+	for _, node := range slices.Backward(nodes) {
+		if err := node.reserveCreation(t.Context()); err == nil {
+			creators = append(creators, node)
+		} else if !model.HasCode(err, model.CodeConflict) {
+			t.Fatal(err)
+		}
+	}
+	if len(creators) != 1 {
+		t.Fatalf("creator_count=%d, expected 1", len(creators))
+	}
+	if err := nodes[0].Initialize(t.Context(), nodes[0].host, 1, 3); !model.HasCode(err, model.CodeConflict) {
+		t.Errorf("error=%v, expected a conflict", err)
+	}
+	requireSuccess(t, creators[0].Initialize(t.Context(), creators[0].host, 1, 3))
+}
+
+func TestReleaseNeedsNoLinkBetweenFollowers(t *testing.T) {
+	t.Parallel()
+	_, followers := waitForRoles(t, startCatalog(t))
+	snapshot, err := followers[0].Pin(t.Context(), "tenant", nil)
+	requireSuccess(t, err)
+	cutLink(followers[0], followers[1])
+	waitUntil(t, "the release", func() bool {
+		err := followers[0].Release(t.Context(), "tenant", snapshot.ID)
+		return err == nil || model.HasCode(err, model.CodeGone)
+	})
+	if _, err := followers[1].ResolveSnapshot(t.Context(), "tenant", snapshot.ID); err == nil {
+		t.Error("the other follower resolved a released snapshot")
+	}
+}
+
+func TestRunningNodeIsNeitherDeclaredLostNorReplaced(t *testing.T) {
+	t.Parallel()
+	_, followers := waitForRoles(t, startCatalog(t))
+	receiver, running := followers[0], followers[1]
+	cutLink(receiver, running)
+	duplicate := running.options.Node
+	duplicate.ID = 99
+	for _, retire := range []func() error{
+		func() error { return receiver.DeclareLost(t.Context(), running.options.Node.Name, true) },
+		func() error { // As a node of an earlier release proposes it.
+			command := catalog.DeclareLostCommand{Node: running.Self().ID}
+			return receiver.commit(t.Context(), catalog.Command{DeclareLost: &command})
+		},
+		func() error { return receiver.commit(t.Context(), catalog.Command{RegisterNode: &duplicate}) },
+	} {
+		waittest.WaitForSuccess(t, 6*operationTimeout, func() error {
+			err := retire()
+			if err == nil {
+				t.Fatal("a running node was retired")
+			}
+			if model.HasCode(err, model.CodeConflict) && strings.Contains(err.Error(), "is running") {
+				return nil
+			}
+			return err
+		})
+	}
+	if receiver.IsNodeLost(running.Self().ID) {
+		t.Error("a refused declaration has taken effect")
+	}
+}
+
+func TestFailingNodeStopsCountingAndIsReplaced(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	nodes := startConfiguredCatalog(t, func(index int, client *Client) {
+		client.options.ReplacementDelay = livenessTimeout
+		client.options.CheckFailure = func() error {
+			if index == 2 && isFailing.Load() {
+				return errors.New("read-only file system")
+			}
+			return nil
+		}
+	})
+	waitForRoles(t, nodes)
+	observer, id := nodes[0], nodes[2].Self().ID
+	isSound := func() bool { return observer.GetObservations().IsSound(observer.State().GetNode(id)) }
+	waitUntil(t, "a sound node", isSound)
+	isFailing.Store(true)
+	waitUntil(t, "a node that is up, lost and ineligible", func() bool {
+		node := observer.State().GetNode(id)
+		return node.Up && node.Lost && !node.IsEligible(catalog.RoleHot) &&
+			observer.GetObservations().Failures[id] == "read-only file system"
+	})
+	isFailing.Store(false)
+	waitUntil(t, "a sound node", isSound)
+}
+
+func TestNodeWithAHungDiskIsDown(t *testing.T) {
+	t.Parallel()
+	leader, followers := waitForRoles(t, startCatalog(t))
+	hung := followers[0]
+	hung.disk.mutex.Lock()
+	resume := sync.OnceFunc(hung.disk.mutex.Unlock)
+	defer resume()
+	isUp := func() bool { return leader.State().GetNode(hung.Self().ID).Up }
+	waitUntil(t, "the node is down", func() bool { return !isUp() })
+	resume()
+	waitUntil(t, "the node is up", isUp)
+}
