@@ -9,6 +9,11 @@ stored.
 **Fix.** From cluster version 4, a leader sends both to the other voters every 2 s, and a successor continues from them.
 The normal rate of a limited tenant falls back while commits take 25 ms longer than normal.
 
-**Remaining.** If all voters of a shard restart together, the history is lost.
+Each node also saves that history every 10 s, and the active series of `max_series` every minute, which a restart of all
+nodes had reset.
 
-**Test.** `TestNextLeaderLimitsABurstFromItsFirstBatches`, `TestLastingBurstStaysLimitedWhileItDelaysOtherTenants`.
+**Remaining.** Each side of a partition admits a tenant's whole configured rate. A side cannot tell a partition from
+failed nodes, whose share it must take over.
+
+**Test.** `TestLimitsSurviveARestartOfAllNodes`,
+`TestNextLeaderLimitsABurstFromItsFirstBatches`, `TestLastingBurstStaysLimitedWhileItDelaysOtherTenants`.

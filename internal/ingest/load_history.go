@@ -51,9 +51,18 @@ func (l *burstLimiter) takeHistory(shard model.ShardID) *loadHistory {
 func (l *burstLimiter) addHistory(history *loadHistory) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.history == nil || history.Term >= l.history.Term {
+	if l.history == nil || history.Term >= l.history.Term || time.Since(l.historyTime) > historyLifetime {
 		l.history, l.historyTime = history, time.Now()
 	}
+}
+
+func (l *burstLimiter) getRecentHistory() *loadHistory {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.historyTime) > historyLifetime {
+		return nil
+	}
+	return l.history
 }
 
 // resumeHistoryLocked continues a recent history in a new term.

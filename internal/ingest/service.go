@@ -84,6 +84,7 @@ type Options struct {
 	GetTenant  func(name string) config.Tenant
 	Admission  *admission.Controller // Optional.
 	Registerer prometheus.Registerer
+	Directory  string // For the state of the limits. Only Run needs it.
 	// ReportRefusal is control.Client.ReportRefusal. Optional.
 	ReportRefusal func(tenant string, signal model.Signal)
 }
@@ -109,6 +110,9 @@ func NewService(options Options) *Service {
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) },
 		s.broadcastUsage)
 	s.startSeriesLimiter()
+	if options.Directory != "" {
+		s.loadLimits()
+	}
 	s.metrics = newMetrics(s)
 	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)
 	options.Transport.HandleMessage(usageMethod, s.handleUsage)
