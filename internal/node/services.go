@@ -37,8 +37,10 @@ const (
 	flushesPerMemtableBudget = 10
 	minFlushBytes            = 64 << 20
 
-	rollupsDirectoryName = "rollups"
-	rollupDiskDivisor    = 6 // Rollups may take this fraction of the capacity for parts.
+	rollupsDirectoryName    = "rollups"
+	batchIndexDirectoryName = "batch-index"
+	limitsDirectoryName     = "limits"
+	rollupDiskDivisor       = 6 // Rollups may take this fraction of the capacity for parts.
 )
 
 // services are the data plane of a node.
@@ -66,12 +68,14 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control, Store: n.store, Logger: logger, Registerer: n.registry,
 		FlushInterval: configuration.Cluster.FlushInterval, MemtableBytes: n.getMemoryShare(memtablePercent),
 		IndexCacheBytes: n.getMemoryShare(batchIndexCachePercent),
+		IndexDirectory:  n.directory.getPath(batchIndexDirectoryName),
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
 		FlushBytes: max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
+		Directory:     n.directory.getPath(limitsDirectoryName),
 		ReportRefusal: n.control.ReportRefusal,
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
@@ -173,6 +177,7 @@ func (n *node) runServices(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { n.shards.Run(ctx) })
+	tasks.Go(func() { n.ingest.Run(ctx, n.options.Logger) })
 	tasks.Go(func() { n.archive.Run(ctx) })
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
