@@ -230,6 +230,7 @@ paths:
       summary: Release a snapshot of any tenant
       parameters:
         - {name: tenant, in: path, required: true, schema: {type: string}}
+        - {name: tenant, in: query, description: "Replaces the path's tenant, for the names `.`, `..` and `/`.", schema: {type: string}}
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}

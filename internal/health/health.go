@@ -38,6 +38,7 @@ type NodeFailures struct {
 	ObjectStore      string `cbor:"1,keyasint,omitempty"`  // Of the probe.
 	Backlog          string `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
 	LacksObjectStore bool   `cbor:"10,keyasint,omitempty"` // None is configured.
+	Keys             string `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
 	Unreachable      string `cbor:"-"`                     // Of the call for this value.
 }
 
@@ -62,6 +63,7 @@ func Assess(inputs Inputs) client.Health {
 	a.assessBacklogs(inputs)
 	a.assessParts(inputs.Parts)
 	a.assessObjectStore(inputs)
+	a.assessKeys(inputs)
 	slices.SortStableFunc(a.Problems, func(left, right client.Problem) int {
 		return strings.Compare(left.Severity, right.Severity)
 	})
@@ -256,4 +258,15 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 		"Nodes that cannot use the object store: %s. The error is: "+strings.ReplaceAll(failure, "%", "%%"),
 		"Check the bucket, object_store.url, the region and the credentials. Until then, cold data cannot be read "+
 			"and the disks fill.", violatedProperties...)
+}
+
+func (a *assessment) assessKeys(inputs Inputs) {
+	var failures []string
+	for _, node := range inputs.Nodes {
+		if failure := inputs.Failures[node.Name].Keys; failure != "" {
+			failures = append(failures, fmt.Sprintf("%s (%s)", node.Name, failure))
+		}
+	}
+	a.addProblem(client.SeverityCritical, "keys_file", failures, "Nodes that cannot load their keys file: %s.",
+		"Correct its content, owner and mode. Until then, new keys fail and deleted ones can still work.")
 }

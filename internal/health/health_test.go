@@ -93,6 +93,10 @@ func TestAssess(t *testing.T) {
 			[3]bool{true, false, true}, []string{"object_store"},
 		},
 		{
+			"keys file", func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {Keys: "denied"}} },
+			[3]bool{true, true, true}, []string{"keys_file"},
+		},
+		{
 			"stalled shard", func(inputs *Inputs) { inputs.Epoch.SealedAt = int64(time.Minute) },
 			[3]bool{true, true, false}, []string{"shard_stalled"},
 		},

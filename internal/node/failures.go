@@ -25,6 +25,9 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()
 	}
+	if err := n.keyring.Load().GetFailure(); err != nil {
+		failures.Keys = err.Error()
+	}
 	return failures, nil
 }
 

@@ -37,6 +37,7 @@ type node struct {
 	host      *consensus.Host
 	services
 
+	keyring      atomic.Pointer[auth.Keyring] // Nil without keys.
 	contact      contactMonitor
 	damage       atomic.Pointer[error] // Of the Raft state on disk, or nil.
 	isReconciled atomic.Bool

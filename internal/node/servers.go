@@ -60,6 +60,7 @@ func (n *node) createServers() (servers, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.keyring.Store(keyring)
 	serverTLS, err := auth.LoadServerTLS(security.TLS.CertificateFile, security.TLS.KeyFile)
 	if err != nil {
 		return nil, err

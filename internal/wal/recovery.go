@@ -42,12 +42,11 @@ func (l *Log) recoverSegments(replay ReplayFunc) error {
 		starts = []Position{0}
 	}
 	for _, start := range starts {
-		file, err := l.options.FileSystem.OpenFile(formatSegmentName(start))
-		if err != nil {
+		if err := l.openSegment(start); err != nil {
 			return err
 		}
-		l.segments = append(l.segments, segment{start: start, file: file})
 	}
+	starts = l.ListSegments()
 	if err := l.recoverTail(); err != nil {
 		return err
 	}
@@ -65,6 +64,26 @@ func (l *Log) recoverSegments(replay ReplayFunc) error {
 	}
 	l.retireSegments(l.oldest)
 	return wrapSyncError(l.options.FileSystem.SyncDirectory())
+}
+
+// openSegment appends a file to the segments, or removes it if the log has continued in the previous segment. Release
+// 0.3.0 did that after it had failed to open a renamed spare.
+func (l *Log) openSegment(start Position) error {
+	name := formatSegmentName(start)
+	file, err := l.options.FileSystem.OpenFile(name)
+	if err != nil {
+		return err
+	}
+	header := make([]byte, batchHeaderBytes)
+	if err := readFull(file, header, 0); err == nil || errors.Is(err, ErrCorrupt) {
+		if _, hasBatch := decodeBatchHeader(header, start); !hasBatch {
+			if _, err := l.readVerifiedBatch(start, nil); err == nil {
+				return errors.Join(file.Close(), l.options.FileSystem.Remove(name))
+			}
+		}
+	}
+	l.segments = append(l.segments, segment{start: start, file: file})
+	return nil
 }
 
 // recoverTail sets the log ID and the positions from the last valid batch.

@@ -262,3 +262,17 @@ func TestFailedOpenOfARenamedSpareLosesNoRecord(t *testing.T) {
 	_ = disk.SyncDirectory() // A snapshot file does this at any time.
 	expectRecords(t, openLog(t, disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(1, 1)))).records, l.records)
 }
+
+// Release 0.3.0 continued in the previous segment after it had failed to open a renamed spare.
+func TestUnusedSegmentFileIsIgnored(t *testing.T) {
+	for _, batchCount := range []int{3, 10} { // The file has the last name, or precedes later segments.
+		disk := waltest.NewFileSystem()
+		l := openLog(t, disk)
+		l.writeBatches(1)
+		unusedFile, _ := disk.OpenFile(fmt.Sprintf("%016x.wal", l.GetStatus().Durable))
+		_, _ = unusedFile.WriteAt(bytes.Repeat([]byte{'x'}, segmentBytes), 0)
+		_ = errors.Join(unusedFile.Sync(), disk.SyncDirectory())
+		l.writeBatches(batchCount - 1)
+		expectRecords(t, openLog(t, disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(1, 1)))).records, l.records)
+	}
+}
