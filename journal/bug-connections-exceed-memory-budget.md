@@ -1,0 +1,13 @@
+# Unfinished headers took a node past its budget, without a key
+
+**Found by** an independent model tester.
+
+**Symptom.** 8,000 connections with 250 KB of headers each took a node of 1 GiB to 2,051 MiB.
+
+**Cause.** Memory was reserved only after parsing and authentication.
+
+**Fix.** `api.ConnectionLimiter` counts each connection without an admitted request, and what it has read. Above 4% of the budget it closes
+the oldest, first those with large headers. Refusing new connections was rejected, since stalled ones could then exclude everyone. The peak
+is now 461 MiB. Cost: a node of 1 GiB keeps about 2,000 idle connections.
+
+**Test.** `TestConnectionsWithoutARequestAreLimited`.
