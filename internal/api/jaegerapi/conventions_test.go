@@ -24,6 +24,13 @@ func TestSpanConventions(t *testing.T) {
 		newSpan(1, 1, 1, 0, "web"), newSpan(2, 1, 2, 1, "web", "kind", 3), newSpan(3, 1, 2, 1, "x-api"),
 		newSpan(4, 1, 3, 2, "db"),
 	}
+	delayedJob := []blocktest.Row{newSpan(-2*3600, 1, 1, 0, "api"), newSpan(0, 1, 2, 1, "worker")}
+	var links []byte
+	for _, spanID := range []string{"abcdef", "\x01\x02", "longer than an ID"} {
+		links = wire.AppendDelimitedField(links, 13,
+			wire.AppendDelimitedField(wire.AppendDelimitedField(nil, 1, "ab"), 2, spanID))
+	}
+	invalidLinks := []blocktest.Row{newSpan(1, 1, 1, 0, "web", "extra", links)}
 	for _, testCase := range []struct {
 		name                   string
 		rows                   []blocktest.Row
@@ -41,6 +48,14 @@ func TestSpanConventions(t *testing.T) {
 			newSpan(0, 1, 1, 0, "batch", "duration_ns", 6*time.Hour), newSpan(-5*3600, 1, 2, 1, "batch"),
 			newSpan(-3*3600, 1, 3, 1, "batch", "name", "load"),
 		}, "traces?service=batch&operation=load", "data.0.spans.#.spanID", `["1","2","3"]`},
+		{"a search finds a delayed consumer", delayedJob, "traces?service=api", "data.0.spans.#.spanID", `["1","2"]`},
+		{"a search finds an early root", delayedJob, "traces?service=worker", "data.0.spans.#.spanID", `["1","2"]`},
+		{"a lookup finds an early root", delayedJob, "traces/1?start=1800000000000&end=1800000001000",
+			"data.0.spans.#.spanID", `["1","2"]`},
+		{"short link IDs are padded", invalidLinks, "traces?service=web",
+			"data.0.spans.0.references.#.spanID", `["0000000000abcdef","0000000000000102",""]`},
+		{"version 3 accepts invalid links", invalidLinks, "v3/traces/1",
+			"result.resourceSpans.0.scopeSpans.0.spans.0.links.#", "3"},
 		{"only the client span keeps a shared ID", sharedID,
 			"traces/1", `data.0.spans.#(spanID=="0000000000000002")#.processID`, `["p1"]`},
 		{"only the server span is a child of a shared ID", sharedID,

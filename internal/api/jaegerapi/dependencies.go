@@ -61,7 +61,9 @@ type callGraph struct {
 	parents      map[spanKey]parentSpan
 	children     map[childSpan]struct{} // A set, because a span can have been sent twice.
 	linkedTraces map[uint64]string      // The hexadecimal IDs of the targets of links between traces, by hash.
-	weights      map[uint64]float64     // By trace hash: how many linked traces one that was read stands for.
+	// isSampledLink has the hashes of the linked traces that were read. Each stands for linkWeight of them.
+	isSampledLink map[uint64]bool
+	linkWeight    float64
 }
 
 var parentColumns = []string{block.ColumnTraceID, block.ColumnSpanID, block.ColumnKind}
@@ -121,23 +123,30 @@ func (g *callGraph) sampleLinkedTraces() (ids []string) {
 	hashes := slices.Sorted(maps.Keys(g.linkedTraces))
 	sample := hashes[:min(len(hashes), maxLinkedTraces)]
 	for _, hash := range sample {
-		ids, g.weights[hash] = append(ids, g.linkedTraces[hash]), float64(len(hashes))/float64(len(sample))
+		ids, g.isSampledLink[hash] = append(ids, g.linkedTraces[hash]), true
+		g.linkWeight = float64(len(hashes)) / float64(len(sample))
 	}
 	return ids
 }
 
 func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
-	counts := map[edge]float64{}
+	// The counts are integers, because a sum of weights would depend on the order of the map.
+	counts, linkCounts := map[edge]int{}, map[edge]int{}
 	for child := range g.children {
 		if parent, isFound := g.parents[child.parent]; isFound && parent.service != child.service {
-			counts[edge{parent.service.Value(), child.service.Value()}] += max(g.weights[child.parent.traceHash], 1)
+			call := edge{parent.service.Value(), child.service.Value()}
+			if counts[call]++; g.isSampledLink[child.parent.traceHash] {
+				linkCounts[call]++
+			}
 		}
 	}
 	dependencies := []dependency{}
 	for _, call := range slices.SortedFunc(maps.Keys(counts), func(a, b edge) int {
 		return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Child, b.Child))
 	}) {
-		dependencies = append(dependencies, dependency{call, int64(math.Round(counts[call] / sampledFraction))})
+		// The conversion prevents a fused multiplication, which only some processors have.
+		count := float64(counts[call]-linkCounts[call]) + float64(float64(linkCounts[call])*g.linkWeight)
+		dependencies = append(dependencies, dependency{call, int64(math.Round(count / sampledFraction))})
 	}
 	return dependencies
 }
@@ -164,7 +173,7 @@ func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 	fraction := min(1, maxJoinedSpans/counts.Rows[0].Values[0])
 	graph := callGraph{
 		parents: map[spanKey]parentSpan{}, children: map[childSpan]struct{}{},
-		linkedTraces: map[uint64]string{}, weights: map[uint64]float64{},
+		linkedTraces: map[uint64]string{}, isSampledLink: map[uint64]bool{},
 	}
 	err = h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
 		Signal: model.Traces, Times: times,

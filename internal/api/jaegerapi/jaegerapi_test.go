@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/gjson"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -56,6 +57,12 @@ var testRows = []blocktest.Row{
 
 // newTestRouter serves rows, divided at random into blocks, under a snapshot that was sealed an hour after testStart.
 func newTestRouter(seed uint64, rows []blocktest.Row, blocks ...*block.Block) *api.Router {
+	return newLimitedRouter(nil, seed, rows, blocks...)
+}
+
+func newLimitedRouter(
+	controller *admission.Controller, seed uint64, rows []blocktest.Row, blocks ...*block.Block,
+) *api.Router {
 	random, rows := rand.New(rand.NewPCG(seed, 0)), slices.Clone(rows)
 	random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 	blocks = append(blocks, blocktest.Build("other", model.Traces, newSpan(1, 0xa1, 9, 1, "secret")))
@@ -63,7 +70,9 @@ func newTestRouter(seed uint64, rows []blocktest.Row, blocks ...*block.Block) *a
 		blocks = append(blocks, blocktest.Build("default", model.Traces, chunk...))
 	}
 	router := api.NewRouter(
-		api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
+		api.Options{Admission: controller, ResolveSnapshot: func(
+			_ context.Context, tenant, id string,
+		) (catalog.Snapshot, error) {
 			return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{
 				SealedAt: testStart.Add(time.Hour).UnixNano(), OldestUnflushed: []int64{0},
 			}}, nil

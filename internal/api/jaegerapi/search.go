@@ -244,5 +244,6 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 	for index := range matches {
 		ids[index] = matches[index].TraceID
 	}
-	return h.readTraces(read, ids, model.TimeRange{Start: matches[len(matches)-1].TimeNanos, End: matches[0].TimeNanos})
+	times := model.TimeRange{Start: matches[len(matches)-1].TimeNanos, End: matches[0].TimeNanos}
+	return h.readTraces(read, ids, times, rootMargin)
 }

@@ -2,15 +2,18 @@ package jaegerapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -27,8 +30,14 @@ const (
 	maxResponseBytes = 128 << 20
 	// traceMargin is how far from a requested time range the other spans of a trace are found.
 	traceMargin = time.Hour
-	// rootMargin is how much later a root span can end. All spans since its start are then found too.
+	// rootMargin is that distance for a search, and for a trace that lacks its root. All spans since the start of the
+	// root are found too.
 	rootMargin = 48 * time.Hour
+	// spanOverheadBytes is the memory of a storedSpan and of its entry in trace.identities.
+	spanOverheadBytes = 160
+	// decodingFactor and encodingFactor are the memory per byte of OTLP of a trace's decoded forms, and of its JSON
+	// alone and in the response.
+	decodingFactor, encodingFactor = 12, 5
 )
 
 // storedSpan is an OTLP request with one span.
@@ -47,12 +56,19 @@ func compareSpans(a, b storedSpan) int {
 
 // trace keeps one copy of the spans that start first, within a byte limit, whatever the order of addition.
 type trace struct {
-	id           string // Lowercase hex.
-	spans        []storedSpan
-	identities   map[otlp.SpanIdentity]struct{} // Including those of the omitted spans.
-	sizeBytes    int
-	limitBytes   int
-	firstOmitted *storedSpan
+	id            string // Lowercase hex.
+	spans         []storedSpan
+	identities    map[otlp.SpanIdentity]struct{} // Including those of the omitted spans.
+	sizeBytes     int
+	limitBytes    int
+	firstOmitted  *storedSpan
+	reservedBytes int // The memory of the fields above.
+}
+
+func (t *trace) reserveMemory(ctx context.Context) error {
+	addedBytes := t.sizeBytes + spanOverheadBytes*len(t.identities) - t.reservedBytes
+	t.reservedBytes += addedBytes
+	return admission.Reserve(ctx, int64(addedBytes))
 }
 
 func (t *trace) addSpan(span storedSpan) {
@@ -89,12 +105,56 @@ func (t *trace) listWarnings() []string {
 		len(t.spans), len(t.identities))}
 }
 
+// encodeEach returns the result of encode for each of traces. It converts several at once, because that takes longer
+// than finding them, and reserves the memory first.
+func encodeEach(ctx context.Context, traces []*trace, encode func(*trace) ([]byte, error)) ([][]byte, error) {
+	var sizeBytes int64
+	for _, current := range traces {
+		sizeBytes += int64(current.sizeBytes)
+	}
+	memory := admission.NewAccount(ctx)
+	defer memory.Close()
+	if err := memory.Reserve(encodingFactor * sizeBytes); err != nil {
+		return nil, err
+	}
+	results := make([][]byte, len(traces))
+	err := admission.ForEach(ctx, len(traces), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
+		return admission.UseMemory(ctx, decodingFactor*int64(traces[index].sizeBytes), func(ctx context.Context) error {
+			return admission.Run(ctx, func(context.Context) (err error) {
+				results[index], err = encode(traces[index])
+				return err
+			})
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	sizeBytes = 0
+	for _, result := range results {
+		sizeBytes += int64(len(result))
+	}
+	memory.ReleaseAll()
+	return results, admission.Reserve(ctx, sizeBytes) // The caller of the handler reserves their concatenation.
+}
+
+// joinResults returns results, separated by commas, between prefix and suffix.
+func joinResults(prefix []byte, results [][]byte, suffix []byte) []byte {
+	pieces := [][]byte{prefix}
+	for _, result := range results {
+		if len(pieces) > 1 {
+			pieces = append(pieces, []byte{','})
+		}
+		pieces = append(pieces, result)
+	}
+	return slices.Concat(append(pieces, suffix)...)
+}
+
 // decodeSpans returns the spans with one resource and scope for each origin, in the order of their first spans.
 func (t *trace) decodeSpans() (ptrace.Traces, error) {
 	result := ptrace.NewTraces()
 	spansByOrigin := map[uint64]ptrace.SpanSlice{}
 	for _, span := range t.spans {
-		spanData, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(span.Encoded)
+		spanData, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(repairLinks(span.Encoded, linkPath))
 		if err != nil {
 			return result, fmt.Errorf("decode a span of trace_id=%s: %w", t.id, err)
 		}
@@ -124,33 +184,46 @@ func encodeSpans(_ context.Context, source *block.Block) ([]byte, error) {
 	return partial, nil
 }
 
-// readTraces returns those of the traces with the given distinct IDs that have a span in or near times, in that order.
-func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
+// readTraces returns those of the traces with the given distinct IDs that have a span within margin of times, in that
+// order.
+func (h *handler) readTraces(
+	read *queryapi.Read, ids []string, times model.TimeRange, margin time.Duration,
+) ([]*trace, error) {
 	traces := make([]*trace, len(ids))
 	for index, id := range ids {
 		traces[index] = &trace{
 			id: id, limitBytes: maxResponseBytes / len(ids), identities: map[otlp.SpanIdentity]struct{}{},
 		}
 	}
-	const margin = int64(traceMargin)
-	times = model.TimeRange{Start: min(times.Start, times.Start-margin), End: max(times.End, times.End+margin)}
-	if err := h.addSpans(read, traces, times); err != nil {
+	widenRange := func(distance time.Duration) model.TimeRange {
+		return model.TimeRange{
+			Start: min(times.Start, times.Start-int64(distance)), End: max(times.End, times.End+int64(distance)),
+		}
+	}
+	nearTimes, farTimes := widenRange(margin), widenRange(rootMargin)
+	if err := h.addSpans(read, traces, nearTimes); err != nil {
 		return nil, err
 	}
 	traces = slices.DeleteFunc(traces, func(current *trace) bool { return len(current.spans) == 0 })
 
 	// Spans are stored by their end, so the root of a long trace is after times, and its first children are before it.
-	withoutRoot := slices.DeleteFunc(slices.Clone(traces), func(current *trace) bool {
-		return slices.ContainsFunc(current.spans, func(span storedSpan) bool { return span.parentID == 0 })
-	})
-	laterTimes := model.TimeRange{Start: times.End, End: max(times.End, times.End+int64(rootMargin))}
-	if err := h.addSpans(read, withoutRoot, laterTimes); err != nil {
-		return nil, err
-	}
-	var longTraces []*trace
-	earlierTimes := model.TimeRange{Start: times.Start, End: times.Start}
+	// The root of a delayed consumer is before times.
+	var withoutRoot, longTraces []*trace
 	for _, current := range traces {
-		if startNanos := current.spans[0].identity.StartNanos; startNanos < times.Start {
+		if !slices.ContainsFunc(current.spans, func(span storedSpan) bool { return span.parentID == 0 }) {
+			withoutRoot = append(withoutRoot, current)
+		}
+	}
+	for _, outerTimes := range []model.TimeRange{
+		{Start: nearTimes.End, End: farTimes.End}, {Start: farTimes.Start, End: nearTimes.Start},
+	} {
+		if err := h.addSpans(read, withoutRoot, outerTimes); err != nil {
+			return nil, err
+		}
+	}
+	earlierTimes := model.TimeRange{Start: nearTimes.Start, End: nearTimes.Start}
+	for _, current := range traces {
+		if startNanos := current.spans[0].identity.StartNanos; startNanos < nearTimes.Start {
 			longTraces, earlierTimes.Start = append(longTraces, current), min(earlierTimes.Start, startNanos)
 		}
 	}
@@ -180,14 +253,20 @@ func (h *handler) addSpans(read *queryapi.Read, traces []*trace, times model.Tim
 			}
 			// The clone keeps a truncated trace from retaining the whole response.
 			span.OriginHash, span.Encoded = reader.ReadUint64(), bytes.Clone(reader.ReadBytes())
-			if reader.Err() == nil {
-				tracesByID[hex.EncodeToString(traceID)].addSpan(span)
+			if reader.Err() != nil {
+				break
+			}
+			current := tracesByID[hex.EncodeToString(traceID)]
+			current.addSpan(span)
+			if err := current.reserveMemory(read.Context()); err != nil {
+				return err
 			}
 		}
 		return reader.Err()
 	})
 	for _, current := range traces {
 		current.truncate()
+		err = cmp.Or(err, current.reserveMemory(read.Context()))
 	}
 	return err
 }
@@ -215,7 +294,7 @@ func (h *handler) findTraces(read *queryapi.Read, ids ...string) ([]*trace, erro
 			normalizedIDs = append(normalizedIDs, paddedID)
 		}
 	}
-	traces, err := h.readTraces(read, normalizedIDs, times)
+	traces, err := h.readTraces(read, normalizedIDs, times, traceMargin)
 	if err == nil && len(traces) == 0 {
 		err = model.Errorf(model.CodeNotFound, "trace not found")
 	}

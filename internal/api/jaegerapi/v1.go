@@ -15,7 +15,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -111,27 +110,24 @@ func (h *handler) serveSearchV1(read *queryapi.Read) ([]byte, error) {
 	return encodeTracesV1(read.Context(), traces, err)
 }
 
-// encodeTracesV1 returns the responseV1 of traces. It converts several at once, because that takes longer than finding
-// them.
+// encodeTracesV1 returns the responseV1 of traces.
 func encodeTracesV1(ctx context.Context, traces []*trace, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encodedTraces := make([][]byte, len(traces))
-	err = admission.RunEach(ctx, len(traces), func(ctx context.Context, index int) error {
-		jaegerTrace, err := convertTrace(traces[index])
-		if err == nil {
-			encodedTraces[index], err = json.Marshal(jaegerTrace)
+	encodedTraces, err := encodeEach(ctx, traces, func(source *trace) ([]byte, error) {
+		jaegerTrace, err := convertTrace(source)
+		if err != nil {
+			return nil, err
 		}
-		const copyCount = 3 // Alone, joined, and in the envelope.
-		return cmp.Or(err, admission.Reserve(ctx, copyCount*int64(len(encodedTraces[index]))))
+		return json.Marshal(jaegerTrace)
 	})
 	if err != nil {
 		return nil, err
 	}
 	envelope, err := json.Marshal(responseV1{Data: []traceV1{}})
 	prefix, suffix, _ := bytes.Cut(envelope, []byte("[]"))
-	return slices.Concat(prefix, []byte("["), bytes.Join(encodedTraces, []byte(",")), []byte("]"), suffix), err
+	return joinResults(slices.Concat(prefix, []byte("[")), encodedTraces, slices.Concat([]byte("]"), suffix)), err
 }
 
 func convertTrace(source *trace) (traceV1, error) {

@@ -2,9 +2,9 @@ package jaegerapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -50,7 +50,8 @@ func (h *handler) serveOperationsV3(read *queryapi.Read) ([]byte, error) {
 }
 
 func (h *handler) serveTraceV3(read *queryapi.Read) ([]byte, error) {
-	return encodeTraces(h.findTraces(read, read.PathValue("id")))
+	traces, err := h.findTraces(read, read.PathValue("id"))
+	return encodeTraces(read.Context(), traces, err)
 }
 
 func (h *handler) serveSearchV3(read *queryapi.Read) ([]byte, error) {
@@ -58,16 +59,16 @@ func (h *handler) serveSearchV3(read *queryapi.Read) ([]byte, error) {
 	if err == nil && len(traces) == 0 {
 		err = model.Errorf(model.CodeNotFound, "No traces found") // Clients recognize this text.
 	}
-	return encodeTraces(traces, err)
+	return encodeTraces(read.Context(), traces, err)
 }
 
 // encodeTraces returns the traces as OTLP JSON.
-func encodeTraces(traces []*trace, err error) ([]byte, error) {
+func encodeTraces(ctx context.Context, traces []*trace, err error) ([]byte, error) {
+	const prefix, suffix = `{"resourceSpans":[`, `]}`
 	if err != nil {
 		return nil, err
 	}
-	result := ptrace.NewTraces()
-	for _, current := range traces {
+	resources, err := encodeEach(ctx, traces, func(current *trace) ([]byte, error) {
 		spanData, err := current.decodeSpans()
 		if err != nil {
 			return nil, err
@@ -76,8 +77,12 @@ func encodeTraces(traces []*trace, err error) ([]byte, error) {
 			firstSpan := spanData.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0)
 			firstSpan.Attributes().PutEmptySlice(warningsAttribute).AppendEmpty().SetStr(warning)
 		}
-		spanData.ResourceSpans().MoveAndAppendTo(result.ResourceSpans())
+		data, err := new(ptrace.JSONMarshaler).MarshalTraces(spanData)
+		data = bytes.TrimSuffix(bytes.TrimPrefix(data, []byte(prefix)), []byte(suffix))
+		return bytes.ToValidUTF8(data, []byte("\uFFFD")), err
+	})
+	if err != nil {
+		return nil, err
 	}
-	data, err := new(ptrace.JSONMarshaler).MarshalTraces(result)
-	return slices.Concat([]byte(`{"result":`), bytes.ToValidUTF8(data, []byte("\uFFFD")), []byte{'}'}), err
+	return joinResults([]byte(`{"result":`+prefix), resources, []byte(suffix+"}")), nil
 }
