@@ -19,9 +19,9 @@ func GetRevocation(ctx context.Context) error {
 	return revocation.error
 }
 
-// cancelOnRevocation returns a context that ends when authenticate, which it calls periodically, fails.
+// CancelOnRevocation returns a context that ends when authenticate, which it calls periodically, fails.
 // A request that ends before the first call costs no goroutine.
-func cancelOnRevocation(parent context.Context, authenticate func() error) (context.Context, context.CancelFunc) {
+func CancelOnRevocation(parent context.Context, authenticate func() error) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := time.AfterFunc(reauthenticationInterval, func() {
 		for ctx.Err() == nil {

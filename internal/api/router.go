@@ -139,7 +139,7 @@ func (r *Router) HandleInClass(
 		if isRevocable {
 			var cancel context.CancelFunc
 			authorization := request.Header.Get("Authorization")
-			ctx, cancel = cancelOnRevocation(ctx, func() error {
+			ctx, cancel = CancelOnRevocation(ctx, func() error {
 				_, err := r.Authenticate(authorization, tenant, scope)
 				return err
 			})

@@ -51,7 +51,10 @@ func isVisible(part *Part, epoch *Epoch, layoutEpoch model.EpochNumber) bool {
 func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if s.getTenantEpoch(selector.Tenant, epoch.Number) == nil {
+	isHeld := slices.ContainsFunc(s.Holds, func(entry hold) bool {
+		return entry.Layout == Layout{selector.Tenant, epoch.Number}
+	})
+	if s.getTenantEpoch(selector.Tenant, epoch.Number) == nil && !isHeld {
 		if epoch.CatalogIndex > s.Index {
 			return Plan{}, model.Errorf(model.CodeUnavailable, "this node has not received epoch=%d yet", epoch.Number)
 		}

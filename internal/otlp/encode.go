@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -129,9 +131,22 @@ func (e *rowEncoder) appendMetric() {
 	e.buffer = wire.AppendDelimitedField(e.buffer, metricDescription, series.Description)
 	e.buffer = append(wire.AppendDelimitedField(e.buffer, metricUnit, series.Unit), series.Extra...)
 	var dataStart, pointStart int
-	e.buffer, dataStart = wire.BeginDelimitedField(e.buffer, int(pointLayouts[series.Kind].data))
+	var native *histogram.FloatHistogram
+	var exemplars [][]byte
+	kind := series.Kind
+	if kind == block.ExponentialHistogram {
+		native, exemplars = findNativeHistogram(e.source.FindColumn(block.ColumnExtra, block.Bytes).GetRowBytes(e.row))
+	}
+	if native != nil && native.UsesCustomBuckets() {
+		kind = block.Histogram
+	}
+	e.buffer, dataStart = wire.BeginDelimitedField(e.buffer, int(pointLayouts[kind].data))
 	e.buffer, pointStart = wire.BeginDelimitedField(e.buffer, dataPoints)
-	e.appendPoint(series)
+	if native != nil {
+		e.appendNativePoint(series, kind, native, exemplars)
+	} else {
+		e.appendPoint(series)
+	}
 	e.buffer = wire.EndDelimitedField(e.buffer, pointStart)
 	if series.Temporality != block.UnspecifiedTemporality {
 		e.buffer = wire.AppendVarintField(e.buffer, dataTemporality, uint64(series.Temporality))

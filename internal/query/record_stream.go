@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -47,6 +48,20 @@ type recordStream struct {
 	freeBuffers     chan []byte
 	bufferMemory    *admission.Account // Of the slices that wait for visit, and of freeBuffers.
 	hasStarted      bool               // visit has received rows.
+}
+
+// maxEpochHold is the default lease, so that a slow client retains files no longer than a pin would.
+const maxEpochHold = 2 * time.Hour
+
+// HoldEpoch keeps an unpinned snapshot readable by this Engine until release is called, for at most maxEpochHold.
+func (e *Engine) HoldEpoch(snapshot catalog.Snapshot) (release func()) {
+	releaseLayout := e.dispatcher.HoldLayout(catalog.Layout{Tenant: snapshot.Tenant, Epoch: snapshot.Epoch.Number})
+	timer := time.AfterFunc(maxEpochHold, releaseLayout)
+	return func() {
+		if timer.Stop() {
+			releaseLayout()
+		}
+	}
 }
 
 // StreamRows calls visit with consecutive pages of the result of request, which are valid only during the call.

@@ -105,6 +105,9 @@ func TestExportText(t *testing.T) {
 		},
 		{"wildcard", "csv", `"group_by":["resource.*"],"aggregates":[{"op":"count"}]`,
 			"field,field_value,count\nresource.service.name,a,2\n"},
+		{"a field that ends like a wildcard", "csv",
+			`"group_by":["attr.http.*","service"],"step":"1m","aggregates":[{"op":"count"}]`,
+			"time,attr.http.*,service,count\n1970-01-01T00:00:00Z,,a,2\n"},
 		{"no rows", "csv", `"end":"0","fields":["host","time"]`, "time,host\n"},
 	}
 	router := newTestRouter()

@@ -27,10 +27,18 @@ func (d *Dispatcher) PlanHeldUnits(
 	ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector,
 ) (units []Unit, release func(), err error) {
 	units, layout, err := d.PlanLayout(ctx, epoch, selector)
-	if holder, canHold := d.options.Catalog.(LayoutHolder); canHold && len(units) > 0 {
-		return units, holder.HoldLayout(layout), nil
+	if len(units) > 0 {
+		return units, d.HoldLayout(layout), nil
 	}
 	return units, func() {}, err
+}
+
+// HoldLayout keeps the files of layout, and its epoch open to new plans, until release is called.
+func (d *Dispatcher) HoldLayout(layout catalog.Layout) (release func()) {
+	if holder, canHold := d.options.Catalog.(LayoutHolder); canHold {
+		return holder.HoldLayout(layout)
+	}
+	return func() {}
 }
 
 func (d *Dispatcher) PlanLayout(

@@ -57,7 +57,7 @@ func listColumns(request *query.Request) []column {
 				names = append(names, name)
 			}
 		}
-	case len(names) > 0 && strings.HasSuffix(names[0], ".*"):
+	case len(names) > 0 && kernel.IsWildcardField(names[0]):
 		names = []string{"field", "field_value"}
 	case request.Step != "":
 		addColumn(kernel.FieldTime, typeTime)

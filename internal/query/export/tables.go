@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
+	"strconv"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/query"
@@ -100,7 +102,7 @@ func (b *csvBatch) convert(rows []query.Row) error {
 	for rowIndex := range rows {
 		b.splitter.text = b.splitter.text[:0]
 		for index, cell := range b.splitter.split(&rows[rowIndex]) {
-			fields[index] = string(cell)
+			fields[index] = escapeFormula(string(cell))
 		}
 		if err := writer.Write(fields); err != nil {
 			return err
@@ -108,6 +110,17 @@ func (b *csvBatch) convert(rows []query.Row) error {
 	}
 	writer.Flush()
 	return writer.Error()
+}
+
+// escapeFormula prefixes an apostrophe to text that a spreadsheet would evaluate.
+func escapeFormula(text string) string {
+	if len(text) < 2 || strings.IndexByte("=+-@\t\r", text[0]) < 0 {
+		return text
+	}
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		return text
+	}
+	return "'" + text
 }
 
 func (b *csvBatch) flush() error {

@@ -65,7 +65,7 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 		if slices.Contains(grouping.GroupBy[:index], name) {
 			return nil, model.Errorf(model.CodeInvalidArgument, "group_by has field=%q twice", name)
 		}
-		if name == block.AttributePrefix+"*" || name == resourcePrefix+"*" {
+		if IsWildcardField(name) {
 			a.wildcardPrefixes = append(a.wildcardPrefixes, strings.TrimSuffix(name, "*"))
 			continue
 		}
@@ -138,6 +138,11 @@ func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicat
 		}
 	}
 	return predicates, nil
+}
+
+// IsWildcardField reports whether an element of GroupBy is a wildcard.
+func IsWildcardField(name string) bool {
+	return name == block.AttributePrefix+"*" || name == resourcePrefix+"*"
 }
 
 // IsWildcard reports whether GroupBy lists wildcards.
