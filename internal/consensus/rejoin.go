@@ -54,7 +54,8 @@ type report struct {
 type rejoin struct {
 	isWaiting        bool // The replica neither sends nor steps messages.
 	highestTerm      uint64
-	newestMembership membership // Committed.
+	newestMembership membership   // Committed.
+	votersOnDisk     []model.Peer // The other voters that the replica knew at its start.
 	isQueryInFlight  map[model.NodeID]bool
 	isUnreachable    map[model.NodeID]bool
 	reports          map[model.NodeID]report // Nil once the replica has everything that it may have forgotten.
@@ -68,6 +69,7 @@ func (r *replica) startRejoin() {
 	}
 	// A new replica waits too, because an old disk may have forgotten that it existed.
 	r.rejoin.isWaiting, r.rejoin.reports = true, map[model.NodeID]report{}
+	r.rejoin.votersOnDisk = r.listKnownVoters()
 	r.advanceRejoin()
 	r.publishRejoinStatus()
 }
@@ -79,13 +81,23 @@ func (r *replica) isProvenIntact() bool {
 	return r.store.state.RejoinedBoot >= max(r.host.volatileStamp.record.FirstIntactBoot, r.host.firstWitnessedBoot)
 }
 
-// hasVoterReport reports whether another voter has accepted this boot. A copy of the directory needs the reports of
-// both other voters, which persistPeerBoot precedes, so neither accepts the original afterwards.
+// hasVoterReport reports whether another voter of the membership on disk has accepted this boot. A copy of the
+// directory needs the reports of both, which persistPeerBoot precedes, so neither accepts the original afterwards.
+// A voter that has joined since may never have had contact with the copy.
 func (r *replica) hasVoterReport() bool {
-	return r.rejoin.reports == nil || slices.ContainsFunc(r.listOtherVoters(), func(voter model.Peer) bool {
-		_, exists := r.rejoin.reports[voter.ID]
-		return exists
+	return r.rejoin.reports == nil || slices.ContainsFunc(r.rejoin.votersOnDisk, func(voter model.Peer) bool {
+		peerReport, exists := r.rejoin.reports[voter.ID]
+		return exists && !peerReport.isOfLostDisk
 	})
+}
+
+// knowsCurrentVoters reports whether the known memberships can be the group's. They are outdated if they predate this
+// replica, or if the disks of all their other voters are lost.
+func (r *replica) knowsCurrentVoters() bool {
+	voters := r.listKnownVoters()
+	return r.knowsOwnAddition() && (len(voters) == 0 || slices.ContainsFunc(voters, func(voter model.Peer) bool {
+		return !r.rejoin.reports[voter.ID].isOfLostDisk
+	}))
 }
 
 func (r *replica) completeRejoinIfPossible() {
@@ -127,20 +139,23 @@ func (r *replica) knowsOwnAddition() bool {
 	})
 }
 
-// listOtherVoters returns the voters of every membership that may be in effect.
-func (r *replica) listOtherVoters() (voters []model.Peer) {
-	add := func(peers ...model.Peer) {
-		for _, peer := range peers {
-			if peer.ID != 0 && peer.ID != r.host.options.Transport.Self().ID && !containsNode(voters, peer.ID) {
+// listKnownVoters returns the other voters of every membership that may be in effect.
+func (r *replica) listKnownVoters() (voters []model.Peer) {
+	for _, possible := range r.listPossibleMemberships() {
+		for _, peer := range possible.listPeers(false) {
+			if peer.ID != r.host.options.Transport.Self().ID && !containsNode(voters, peer.ID) {
 				voters = append(voters, peer)
 			}
 		}
 	}
-	for _, possible := range r.listPossibleMemberships() {
-		add(possible.listPeers(false)...)
-	}
-	if !r.knowsOwnAddition() {
-		add(r.store.state.Contact)
+	return voters
+}
+
+// listOtherVoters returns listKnownVoters and, if those are outdated, the last leader or candidate that made contact.
+func (r *replica) listOtherVoters() []model.Peer {
+	voters, contact := r.listKnownVoters(), r.store.state.Contact
+	if contact.ID != 0 && !containsNode(voters, contact.ID) && !r.knowsCurrentVoters() {
+		voters = append(voters, contact)
 	}
 	return voters
 }
@@ -201,7 +216,7 @@ func (r *replica) advanceRejoin() {
 }
 
 func (r *replica) endWaitIfPossible() {
-	if !r.rejoin.isWaiting || !r.knowsOwnAddition() || r.mayHaveCommittedAfter(maxEntryID) {
+	if !r.rejoin.isWaiting || !r.knowsCurrentVoters() || r.mayHaveCommittedAfter(maxEntryID) {
 		return
 	}
 	r.rejoin.isWaiting = false
@@ -333,10 +348,11 @@ func (r *replica) commitReportedMembership() {
 
 // admitDuringRejoin reports whether Raft may step a message.
 func (r *replica) admitDuringRejoin(from model.Peer, message *pb.Message) bool {
-	if r.rejoin.isWaiting && isFromLeader(message) {
+	isFromCandidate := message.GetType() == pb.MsgVote || message.GetType() == pb.MsgPreVote
+	if r.rejoin.isWaiting && (isFromLeader(message) || isFromCandidate) {
 		r.store.state.Contact = from // The leader that created the replica may be gone.
 	}
-	if message.GetType() == pb.MsgVote || message.GetType() == pb.MsgPreVote {
+	if isFromCandidate {
 		return r.canSupportCandidate(entryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
 	}
 	return !r.rejoin.isWaiting

@@ -306,3 +306,42 @@ func TestOriginalDirectoryIsRejectedAfterItsCopyHasRun(t *testing.T) {
 	intact.start()
 	c.waitForEntry(testGroup, "acknowledged", intact, lagging)
 }
+
+// The voters that saved the stamp of the copy have been replaced, and the reachable new one never had contact with it.
+func TestOriginalDirectoryWaitsForVotersThatJoinedBesideItsCopy(t *testing.T) {
+	c := startCluster(t, 5)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes[:3]...)
+	copied, intact, lagging := c.nodes[0], c.nodes[3], c.nodes[4]
+	copied.stop()
+	originalDisk, originalStampDirectory := copied.disk.CloneAfterPowerLoss(c.random), c.stampDirectory
+	c.stampDirectory = t.TempDir()
+	copied.start()
+	c.reconfigure(testGroup, copied, intact, lagging)
+	c.commit(testGroup, "moved")
+	c.waitForEntry(testGroup, "moved", copied, intact, lagging)
+	for _, replaced := range c.nodes[1:3] {
+		replaced.stop()
+		replaced.declareLost()
+	}
+	c.partitionNode(lagging, copied, intact)
+	c.commit(testGroup, "acknowledged")
+	intact.stop()
+	copied.stop()
+
+	// A new address keeps the stalled messages of the copy from arriving.
+	copied.peer.Address = c.network.AddProxy(t, func() string { return copied.listenAddress.Load().(string) })
+	copied.disk, c.stampDirectory = originalDisk, originalStampDirectory
+	clearStamps(lagging)
+	lagging.checkReplica(func(r *replica) bool {
+		r.getRemote(1).peer = copied.peer
+		r.host.witness.mutex.Lock()
+		defer r.host.witness.mutex.Unlock()
+		r.host.witness.firstBoots[copied.peer.ID] = 1
+		return true
+	})
+	copied.start()
+	copied.waitForNextPoll(lagging)
+	c.expectNoCommit()
+	copied.waitForAwaitedVoter(intact)
+}
