@@ -3,6 +3,7 @@ package auth
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -180,6 +181,18 @@ func (k *Keyring) reloadIfDue() {
 	if time.Since(k.loadedAt) >= reloadInterval {
 		if k.loadError = k.loadKeys(); k.loadError != nil {
 			slog.Error("the keys file is invalid, so the previous keys remain in effect", "error", k.loadError)
+		}
+	}
+}
+
+// Run reloads the file until ctx ends, so that a node without requests misses no version of it.
+func (k *Keyring) Run(ctx context.Context) {
+	for k != nil {
+		select {
+		case <-time.After(reloadInterval / 2):
+			k.reloadIfDue()
+		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -74,3 +74,20 @@ func TestUnusableKeysFileIsReportedAndRefusesNoKeyPermanently(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleKeyringMissesNoDeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keyring, err := openKeys(t, formatKey("a", "payments", "read"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		go keyring.Run(t.Context())
+		for _, content := range []string{"[]", "["} {
+			writeKeys(t, keyring.path, content)
+			time.Sleep(2 * reloadInterval)
+		}
+		if outcome := getOutcome(keyring, "a", "", ScopeRead); outcome != "unauthenticated" {
+			t.Errorf("outcome=%s, expected unauthenticated", outcome)
+		}
+	})
+}

@@ -2,12 +2,29 @@ package cli
 
 import (
 	"fmt"
+	"net"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/agent"
+	"github.com/epochstore/epochstore/internal/api"
 )
+
+// isOwnURL reports whether text leads to listenAddress, under any name of the loopback interface.
+func isOwnURL(text, listenAddress string) bool {
+	target, err := url.Parse(text)
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if err != nil || target.Port() != port {
+		return false
+	}
+	listensOnAll := host == "" || net.ParseIP(host).IsUnspecified()
+	isLocalhost := func(name string) bool { return strings.EqualFold(name, "localhost") || name == "127.0.0.1" }
+	return target.Hostname() == host || (listensOnAll && api.IsLoopback(target.Host)) ||
+		(isLocalhost(host) && isLocalhost(target.Hostname()))
+}
 
 func newAgentCommand() *cobra.Command {
 	var options agent.Options
@@ -29,7 +46,8 @@ func newAgentCommand() *cobra.Command {
 				return err
 			}
 			// Both have the same default, and an agent that sends to itself would fill its spool.
-			if slices.Contains(options.Client.URLs, "http://"+options.HTTPAddress) {
+			isOwn := func(text string) bool { return isOwnURL(text, options.HTTPAddress) }
+			if slices.ContainsFunc(options.Client.URLs, isOwn) {
 				return fmt.Errorf("--url must name the cluster's nodes, not the agent's own --http-address=%s",
 					options.HTTPAddress)
 			}

@@ -121,7 +121,7 @@ func parseFilterValue(field, text string) ([]any, error) {
 	case syntaxPattern.MatchString(text):
 		return nil, fmt.Errorf("value=%q is ambiguous; quote it if it is literal, use 'in' for a list "+
 			"and =~ for a pattern, or repeat --filter for another condition", text)
-	case strings.Contains(field, ".") && text[0] != '{' && json.Valid([]byte(text)):
+	case strings.Contains(field, ".") && text[0] != '{' && json.Unmarshal([]byte(text), new(any)) == nil:
 		return []any{json.RawMessage(text), text}, nil
 	case text == "null":
 		return []any{nil}, nil

@@ -15,9 +15,12 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
 const defaultWindow = 15 * time.Minute
+
+const wildcardNameColumn, wildcardValueColumn = "field", "field_value"
 
 var (
 	aggregatePattern = regexp.MustCompile(`^(?:(count|sum|min|max|avg)|p(\d{1,2}(?:\.\d+)?))(?:\((.*)\))?$`)
@@ -118,6 +121,8 @@ func parseAggregate(text string) (client.Aggregate, error) {
 func printRows(output io.Writer, request client.QueryRequest, aggregateNames []string, encodedRows []json.RawMessage) {
 	columns := defaultColumns[request.Signal]
 	switch {
+	case len(request.GroupBy) > 0 && kernel.IsWildcardField(request.GroupBy[0]):
+		columns = slices.Concat([]string{wildcardNameColumn, wildcardValueColumn}, aggregateNames)
 	case request.Step != "":
 		columns = slices.Concat([]string{"time"}, request.GroupBy, aggregateNames)
 	case len(aggregateNames) > 0:
@@ -149,6 +154,9 @@ func flattenRow(rowJSON json.RawMessage, aggregateNames []string) map[string]jso
 	}
 	if json.Unmarshal(rowJSON, &fields) == nil && json.Unmarshal(rowJSON, &aggregateRow) == nil &&
 		len(aggregateRow.Values) == len(aggregateNames) {
+		for name, value := range aggregateRow.Group { // A wildcard's group has one field.
+			fields[wildcardNameColumn], fields[wildcardValueColumn] = kernel.AppendJSONString(nil, name), value
+		}
 		maps.Copy(fields, aggregateRow.Group)
 		for index, name := range aggregateNames {
 			fields[name] = aggregateRow.Values[index]

@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/epochstore/epochstore/client"
 )
 
 func TestTimesUnderASnapshotCountFromItsSeal(t *testing.T) {
@@ -42,6 +44,15 @@ func TestJSONOutputHasNoControlCharacter(t *testing.T) {
 		t.Fatal(err)
 	}
 	if expected := `"a\u001b\u007f\u009b31m é"` + "\n"; output.String() != expected {
+		t.Errorf("output=%q, expected %q", output.String(), expected)
+	}
+}
+
+func TestWildcardGroupsArePrintedWithTheirFields(t *testing.T) {
+	var output strings.Builder
+	printRows(&output, client.QueryRequest{GroupBy: []string{"attr.*"}}, []string{"count"},
+		[]json.RawMessage{json.RawMessage(`{"group": {"attr.code": 500}, "values": [3]}`)})
+	if expected := "field      field_value  count\nattr.code  500          3\n"; output.String() != expected {
 		t.Errorf("output=%q, expected %q", output.String(), expected)
 	}
 }

@@ -74,11 +74,7 @@ func (r *Runner) withSnapshot(ctx context.Context, commitTokens []string, use fu
 	const releaseTimeout = 30 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	// A release can time out while nodes restart. That must not end the load, and the lease expires by itself.
-	if releaseErr := r.client.ReleaseSnapshot(ctx, snapshot.ID); ctx.Err() == nil {
-		return errors.Join(err, releaseErr)
-	}
-	return err
+	return errors.Join(err, r.client.ReleaseSnapshot(ctx, snapshot.ID))
 }
 
 // ListCommitTokens returns tokens that together cover every batch acknowledged so far.

@@ -95,6 +95,10 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 	tasks.Go(func() error { return n.deleteRetiredState(backgroundContext) })
 	tasks.Go(func() error { return n.scrubRaftState(backgroundContext) })
 	tasks.Go(func() error {
+		n.keyring.Load().Run(backgroundContext)
+		return nil
+	})
+	tasks.Go(func() error {
 		n.monitorContact(backgroundContext)
 		return nil
 	})
