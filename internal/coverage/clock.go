@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // maxReportAge is the age of a shard's last report above which the shard is cut off.
@@ -62,3 +63,9 @@ func (c *clock) stopAt(epoch *catalog.Epoch, outage catalog.Outage) {
 func (c clock) getAge(timeNanos int64) time.Duration { return time.Duration(c.Time - timeNanos) }
 
 func (c clock) getWallTime(tick progress.Tick) int64 { return c.Time - int64(c.Tick.Sub(tick)) }
+
+// isAfterDelivery reports whether timeNanos lies well after the delivery of the last batch, and so comes from a clock
+// that was ahead. Progress never decreases, so such a time hides that of the later batches.
+func (c clock) isAfterDelivery(timeNanos int64, delivery progress.Tick) bool {
+	return delivery != 0 && timeNanos > c.getWallTime(delivery)+int64(shard.MaxTimelyDelay)
+}

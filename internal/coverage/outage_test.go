@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 // The store refuses batches from second 1960, before the end of testWindow, to second 2160.
@@ -95,4 +96,28 @@ func TestSparseOriginWaitsForRetriesAfterItsOwnOutage(t *testing.T) {
 		{"a new request has overtaken the others", senders, 2165, "logs:not_yet_due@1950"},
 		{"after the reorder bound", senders, 2230, "logs:covered"},
 	})
+}
+
+func TestClockThatWasAheadHidesNoLaterStall(t *testing.T) {
+	for _, s := range []sender{newRelayed("a", model.Logs, 0, 1960), newDeclaring("a", model.Logs, 0, 1960)} {
+		s.sharedShardCount = 0
+		for last, expected := range map[int]Status{1960: StatusSilent, 2120: StatusCovered} {
+			s.last = last
+			cluster := newSenderCluster(t, []sender{s})
+			header := cluster.logs[0].Headers[100]
+			header.Watermark = getTime(3500)
+			if !s.isDeclared {
+				builder := progress.NewBuilder()
+				builder.Add(&progress.Origin{
+					Service: []byte("ledger"), Instance: []byte("a"), HostLength: 1,
+					Progress: progress.New(getTime(3500), getTime(3500), header.Delivery),
+				})
+				header.Origins = builder.Finish()
+			}
+			coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2120)), "ledger")[0]
+			if coverage.Status != expected {
+				t.Errorf("sender=%+v has coverage=%+v, expected status=%s", s, coverage, expected)
+			}
+		}
+	}
 }

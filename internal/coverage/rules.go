@@ -87,9 +87,13 @@ func (j *judgement) end(quietTime time.Duration) {
 
 // judgeDeclaration trusts the watermark, and waits for the stream until it ends.
 func (c *epochClock) judgeDeclaration(d *declaration) judgement {
-	quietTime, age := c.Reported.Tick.Sub(d.delivery), c.Reported.getAge(d.watermark)
+	watermark := d.watermark
+	if c.Reported.isAfterDelivery(watermark, d.delivery) {
+		watermark = c.Reported.getWallTime(d.delivery) - int64(LatenessBound)
+	}
+	quietTime, age := c.Reported.Tick.Sub(d.delivery), c.Reported.getAge(watermark)
 	j := judgement{
-		coveredTime: d.watermark, newestTime: d.watermark,
+		coveredTime: watermark, newestTime: watermark,
 		state: stateCurrent, isDeclared: true, isQuiet: quietTime > shard.MaxTimelyDelay,
 	}
 	switch {
@@ -102,6 +106,22 @@ func (c *epochClock) judgeDeclaration(d *declaration) judgement {
 		j.state = stateSilent
 	case j.isQuiet || d.isDelayed || age > maxWatermarkAge:
 		j.state = stateLagging
+	}
+	return j
+}
+
+// judgeFutureOrigin judges an origin whose newest record hides its progress. Only its deliveries are known, so the
+// longest bounds apply.
+func (c clock) judgeFutureOrigin(origin *progress.Progress) judgement {
+	quietTime, deliveryTime := c.Tick.Sub(origin.LastDelivery), min(c.getWallTime(origin.LastDelivery), c.Time)
+	j := judgement{
+		coveredTime: deliveryTime - int64(LatenessBound), newestTime: deliveryTime - int64(LatenessBound),
+		state: stateCurrent, isIdle: quietTime >= continuousLatenessBound, isQuiet: quietTime > shard.MaxTimelyDelay,
+	}
+	if origin.IsClosed || origin.IsStale { // Later deliveries have not cleared these.
+		j.end(quietTime)
+	} else if quietTime >= LatenessBound {
+		j.state = stateSilent
 	}
 	return j
 }
@@ -138,7 +158,8 @@ func (c clock) getSettledTime(origin *progress.Progress) int64 {
 	if newestTime == 0 || origin.FirstDelivery >= tick {
 		return 0
 	}
-	if knownTick > c.Tick { // It can have sent a backlog since c stopped.
+	newestTime = min(newestTime, c.getWallTime(knownTick+1)) // It can come from a clock that was ahead.
+	if knownTick > c.Tick {                                  // It can have sent a backlog since c stopped.
 		newestTime -= int64(maxRetryAge)
 	}
 	return newestTime - int64(knownTick.Sub(tick))
@@ -163,6 +184,9 @@ func (c clock) isRecording(service *serviceView) bool {
 
 // judgeOrigin judges an origin without declarations by its own records. isRecording describes its service.
 func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRecording bool) judgement {
+	if c.isAfterDelivery(origin.NewestTime, origin.LastDelivery) {
+		return c.judgeFutureOrigin(origin)
+	}
 	backfillTime := c.getFirstArrivalTime(origin) - int64(ReorderBound)
 	j := judgement{
 		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime, state: stateCurrent,
