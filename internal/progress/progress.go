@@ -7,6 +7,7 @@
 package progress
 
 import (
+	"math"
 	"time"
 )
 
@@ -96,11 +97,9 @@ func (p *Progress) AddRecord(recordTime int64, isStale bool) {
 	p.firstSecond = min(p.firstSecond, toSecond(recordTime))
 }
 
-// AssumeNoPause adds a record to every slot since the first record, for an origin whose cadence is unknown.
-func (p *Progress) AssumeNoPause() {
-	firstSlot, _ := shiftBitmaps(1, 1, p.GetFirstTime(), p.NewestTime)
-	p.slots |= firstSlot - 1
-}
+// AssumeNoPause adds a record to every slot and second, for an origin whose cadence is unknown. The join of such values
+// does not depend on how their records are divided.
+func (p *Progress) AssumeNoPause() { p.slots, p.seconds = math.MaxUint64, math.MaxUint64 }
 
 // Join adds the batches of other to p.
 func (p *Progress) Join(other *Progress) {

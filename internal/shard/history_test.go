@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 func decodeHex(t *testing.T, text string) []byte {
@@ -100,5 +103,29 @@ func TestConvertedOriginHasNoPause(t *testing.T) {
 	origin := newSourceOrigin(testStream, false, "ledger", testStartTime, testStartTime+int64(7*time.Minute))
 	if !origin.IsContinuous(origin.NewestTime) {
 		t.Errorf("origin=%+v has a pause, expected the bound of an origin without any", origin)
+	}
+}
+
+// A replica that stopped early replays the old batches that the others have in their old table.
+func TestConversionIsIndependentOfTheFlushedIndex(t *testing.T) {
+	var headers []*Header
+	for index, service := range []string{"a", "b", "a", "a"} {
+		start := testStartTime + int64(index)*int64(time.Minute)
+		builder, times := progress.NewBuilder(), model.TimeRange{Start: start, End: start + int64(time.Second)}
+		builder.Add(newSourceOrigin(testStream, false, service, times.Start, times.End-1))
+		headers = append(headers, &Header{
+			Index: uint64(index + 1), Stream: testStream, Times: times, ReceiveTime: times.End,
+			Services: []string{service}, Origins: builder.Finish(),
+		})
+	}
+	stream := NewTable().Advance(headers, uint64(len(headers))).Streams[testStream]
+	for run := range stream.Origins.merge().RunsAfter(0) {
+		for origin := range run.Origins() {
+			service := stream.FindService(string(origin.Service))
+			expected := newSourceOrigin(testStream, false, service.Name, service.FirstTime, stream.Watermark)
+			if origin.Progress != expected.Progress {
+				t.Errorf("service=%s has progress=%+v, expected %+v", service.Name, origin.Progress, expected.Progress)
+			}
+		}
 	}
 }

@@ -73,7 +73,11 @@ func (l *RunList) trimThrough(index uint64) *RunList {
 
 // addOrigins adds the origins of a batch that addBatch has applied.
 func (s *Stream) addOrigins(header *Header) {
-	s.Origins = s.Origins.prepend(header.Index, header.Origins)
+	run := header.Origins
+	if len(run) > 0 && len(header.Services) > 0 && !s.IsShared { // Only a header from before 0.3.0 has both.
+		run = s.buildSourceOrigins()
+	}
+	s.Origins = s.Origins.prepend(header.Index, run)
 	if s.IsDeclared || s.IsClosed {
 		s.closeOrigins(s.IsDeclared)
 	}
@@ -138,6 +142,16 @@ func (t *Table) Compact() *Table {
 	return t
 }
 
+// buildSourceOrigins returns the origins of a stream of one source in a format that had no instances. Its tables had
+// one watermark for all services, so its batches must advance them all for the replicas to agree.
+func (s *Stream) buildSourceOrigins() progress.Run {
+	builder := progress.NewBuilder()
+	for _, service := range s.Services {
+		builder.Add(newSourceOrigin(s.Key, false, service.Name, service.FirstTime, s.Watermark))
+	}
+	return builder.Finish()
+}
+
 // newSourceOrigin returns the origin of a service in a format that had no instances.
 func newSourceOrigin(
 	stream model.StreamKey,
@@ -145,7 +159,7 @@ func newSourceOrigin(
 	service string,
 	firstTime, watermark int64,
 ) *progress.Origin {
-	origin := &progress.Origin{Service: []byte(service), Progress: progress.New(watermark, watermark, 0)}
+	origin := &progress.Origin{Service: []byte(service), Progress: progress.New(watermark, min(firstTime, watermark), 0)}
 	origin.AddRecord(max(min(firstTime, watermark), 0), false)
 	origin.AssumeNoPause()
 	if !isShared {
