@@ -42,15 +42,24 @@ type clockSample struct {
 }
 
 // selectMedian returns, of the sampled times that can be the median of all members' clocks, the nearest to
-// referenceNanos. isDecided is false while the pending clocks could change it.
-func (s clockSample) selectMedian(referenceNanos int64) (timeNanos int64, isDecided bool) {
+// referenceNanos. It prefers the time of more clocks if those are half of all, or if isReferenceOld. isDecided is false
+// while the pending clocks could change it.
+func (s clockSample) selectMedian(referenceNanos int64, isReferenceOld bool) (timeNanos int64, isDecided bool) {
 	times := slices.Sorted(slices.Values(s.timesNanos))
 	unknownCount := s.pendingCount + s.downCount
 	totalCount := len(times) + unknownCount
 	lowerIndex, upperIndex := (totalCount-1)/2-unknownCount, totalCount/2
 	getDistance := func(timeNanos int64) time.Duration { return time.Duration(timeNanos - referenceNanos).Abs() }
+	getSupport := func(timeNanos int64) int {
+		start, _ := slices.BinarySearch(times, timeNanos)
+		end, _ := slices.BinarySearch(times, timeNanos+1)
+		if isReferenceOld || 2*(end-start) >= totalCount {
+			return end - start
+		}
+		return 0
+	}
 	timeNanos = slices.MinFunc(times[max(lowerIndex, 0):min(upperIndex+1, len(times))], func(left, right int64) int {
-		return cmp.Compare(getDistance(left), getDistance(right))
+		return cmp.Or(getSupport(right)-getSupport(left), cmp.Compare(getDistance(left), getDistance(right)))
 	})
 	hasMajority := lowerIndex >= 0 && times[lowerIndex] == times[upperIndex]
 	return timeNanos, hasMajority || s.pendingCount == 0
@@ -93,10 +102,11 @@ func (l *leader) computeClusterTimeLocked(now time.Time) (timeNanos int64, isDec
 		return 0, false
 	}
 	referenceNanos := l.replica.client.clock.GetLowerBound()
-	if epoch := l.replica.state.GetNewestEpoch(); referenceNanos == 0 && epoch != nil {
+	isReferenceOld := referenceNanos == 0 // After downtime, a clock that has stopped is nearest to the last seal.
+	if epoch := l.replica.state.GetNewestEpoch(); isReferenceOld && epoch != nil {
 		referenceNanos = epoch.SealedAt
 	}
-	return sample.selectMedian(referenceNanos)
+	return sample.selectMedian(referenceNanos, isReferenceOld)
 }
 
 // readWallClock returns the time of the local wall clock at now, in Unix nanoseconds.

@@ -25,7 +25,7 @@ func TestMedianIsIndependentOfPendingClocks(t *testing.T) {
 		{"majority that disagrees", clockSample{[]int64{fast, fast, right}, 2, 0}, undecided},
 		{"majority that agrees", clockSample{[]int64{fast, right, right, right}, 1, 0}, right},
 	} {
-		actual, isDecided := testCase.sample.selectMedian(reference)
+		actual, isDecided := testCase.sample.selectMedian(reference, false)
 		if isDecided != (testCase.expectedTime != undecided) || (isDecided && actual != testCase.expectedTime) {
 			t.Errorf("%s: time=%d is_decided=%t, expected %d", testCase.name, actual, isDecided, testCase.expectedTime)
 		}
@@ -136,7 +136,7 @@ func TestWrongClocksOfAMinorityDoNotWinAPartition(t *testing.T) {
 		{clockSample{timesNanos: []int64{fast, fast}, pendingCount: 1, downCount: 2}, fast, false},
 		{clockSample{timesNanos: []int64{fast, fast, fast, right}, downCount: 1}, fast, true},
 	} {
-		actual, isDecided := testCase.sample.selectMedian(right)
+		actual, isDecided := testCase.sample.selectMedian(right, false)
 		if actual != testCase.expected || isDecided != testCase.isDecided {
 			t.Errorf("time=%d and is_decided=%t, expected %+v", actual, isDecided, testCase)
 		}
@@ -160,6 +160,19 @@ func TestDelayedHeartbeatDoesNotSetAClockBack(t *testing.T) {
 		last = last.advance(&heartbeat{WallTime: start.Add(step.sentAt).UnixNano()}, start.Add(step.receivedAt))
 		if actual := time.Duration(last.wallTime - start.UnixNano()); actual != step.expectedClock {
 			t.Errorf("%s: clock=%s, expected %s", step.name, actual, step.expectedClock)
+		}
+	}
+}
+
+func TestStoppedClockDoesNotSetTheTimeAfterDowntime(t *testing.T) {
+	const lastSeal, right = 100, 500
+	for _, testCase := range []struct {
+		downCount      int
+		isReferenceOld bool
+	}{{1, true}, {1, false}, {2, true}} {
+		sample := clockSample{timesNanos: []int64{lastSeal, right, right}, downCount: testCase.downCount}
+		if actual, isDecided := sample.selectMedian(lastSeal, testCase.isReferenceOld); actual != right || !isDecided {
+			t.Errorf("case=%+v has time=%d and is_decided=%t, expected %d", testCase, actual, isDecided, right)
 		}
 	}
 }
