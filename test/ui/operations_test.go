@@ -165,3 +165,24 @@ func TestClusterViewWarnsOfFullDisks(t *testing.T) {
 	b.expectText(".problem.critical", "disk space")
 	b.expectText(".health .critical", "WritableNo")
 }
+
+func TestCoveragePagesRestartOnceTheirSnapshotHasEnded(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	logs := plog.NewLogs()
+	for index := range 101 {
+		appendLog(logs, "checkout", fmt.Sprintf("host-%04d", index), time.Now(), "heartbeat")
+	}
+	acknowledgement, err := store.SendBatch(t.Context(), buildLogBatch(logs))
+	requireSuccess(t, err)
+	snapshot, err := store.CreateSnapshot(t.Context(), acknowledgement.CommitToken)
+	requireSuccess(t, err)
+	b := startBrowser(t, cluster.Nodes[0].URL)
+	b.open("coverage?snapshot=" + snapshot.ID)
+	b.followLink("a", "Next page")
+	b.expectCount("tbody tr", 1)
+	requireSuccess(t, store.ReleaseSnapshot(t.Context(), snapshot.ID))
+	b.clickElement("button", "Refresh")
+	b.expectCount("tbody tr", 100)
+	b.followLink("a", "Next page")
+	b.expectCount("tbody tr", 1)
+}

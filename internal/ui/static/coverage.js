@@ -12,9 +12,11 @@ const states = ["lagging", "silent", "ending", "current", "idle", "retired"];
 /** @param {ViewParameters} parameters @returns {Promise<Child>} */
 async function loadOrigins({ search, signal, state, snapshot, cursor }) {
   const filters = { search, signal, state, snapshot };
+  // A cursor names its own snapshot. Once that has ended, the listing starts again in the newest epoch.
+  const parameterName = cursor ? "cursor" : "snapshot";
   /** @type {OriginPage} */
-  const page = await readWithFallback(snapshot, (available) =>
-    fetchJSON(`origins${formatParameters({ ...filters, snapshot: available, cursor, limit: "100" })}`));
+  const page = await readWithFallback(cursor || snapshot, (available) =>
+    fetchJSON(`origins${formatParameters({ search, signal, state, [parameterName]: available, limit: "100" })}`));
   const headings = ["Instance", "Service", "Signal", "State", "Delay", "Covered through", "Watermark"];
   return [
     createBox("toolbar counts", states.map((name) => createLink(buildLink("coverage", { ...filters, state: name }),
