@@ -70,18 +70,16 @@ func TestHasShiftedTraffic(t *testing.T) {
 func TestScaleDownHidesNoLaterHarm(t *testing.T) {
 	const stopLead = 6 * time.Minute
 	fleet := testFleet{window: 3 * time.Minute, baselineGap: 9 * time.Minute, instrumentation: peerNames}
-	fleet.signals = []model.Signal{model.Traces, model.Logs}
+	fleet.signals = []model.Signal{model.Traces}
 	fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {
 		if request.host == "tax-3" && sinceOnset >= -stopLead {
 			request.host = "tax-0"
 		}
 	}
-	fleet.applyFault = func(request *testRequest, _ *rand.Rand) {
-		if request.service == "tax" {
-			request.logLine = "the rate table is missing"
-		}
-	}
 	fleet.generateRows()
+	fleet.rows[model.Traces] = slices.DeleteFunc(fleet.rows[model.Traces], func(row blocktest.Row) bool {
+		return row["service"] != "tax" || row["time"].(int64) >= fleet.getOnset() && fleet.random.IntN(10) > 0
+	})
 	stopTime := fleet.getOnset() - int64(stopLead)
 	for _, omittedCount := range []int{0, 1} { // With omissions, the coverage of the examined services is read again.
 		engine := fleet.newEngine(math.MaxInt32)
@@ -89,7 +87,7 @@ func TestScaleDownHidesNoLaterHarm(t *testing.T) {
 			_ context.Context, _ catalog.Snapshot, _ []string, window model.TimeRange,
 		) ([]coverage.Coverage, error) {
 			return []coverage.Coverage{{
-				Service: "tax", Signal: model.Logs, Status: coverage.StatusSilent, OmittedCount: omittedCount,
+				Service: "tax", Signal: model.Traces, Status: coverage.StatusSilent, OmittedCount: omittedCount,
 				CoveredThrough: stopTime, DeliveredThrough: stopTime, LastSilentTime: stopTime, SilentCount: 1,
 				CoveredWithoutSilent: window.End, DeliveredWithoutSilent: window.End,
 				Silent: []coverage.SourceProgress{{Source: "tax-3", Host: "tax-3", Watermark: stopTime}},
