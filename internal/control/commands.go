@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -90,9 +92,36 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 
 // RaiseVersion finalizes an upgrade: it raises the cluster version to the one that every member supports.
 func (c *Client) RaiseVersion(ctx context.Context) error {
+	if err := c.confirmUpgradedNodes(ctx); err != nil {
+		return err
+	}
 	result, err := c.submit(ctx, catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
 	if err == nil {
 		c.Propagate(ctx, result.Index)
 	}
 	return err
+}
+
+// confirmUpgradedNodes returns CodeConflict unless each upgraded member answers with its registered version. The
+// catalog learns only seconds later that one has stopped for a rollback.
+func (c *Client) confirmUpgradedNodes(ctx context.Context) error {
+	if err := c.Sync(ctx); err != nil {
+		return err
+	}
+	var calls errgroup.Group
+	for _, node := range c.state.ListNodes() {
+		if node.MaxVersion <= c.state.GetClusterVersion() {
+			continue
+		}
+		calls.Go(func() error {
+			version, err := rpc.Invoke[struct{}, model.ClusterVersion](
+				ctx, c.options.Transport, node.Peer, rpc.Control, methodGetMaxVersion, struct{}{})
+			if err != nil || version < node.MaxVersion {
+				return model.Errorf(model.CodeConflict, "node name=%q is down or unreachable, and may have been "+
+					"rolled back; start or remove it", node.Name)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }

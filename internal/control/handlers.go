@@ -47,6 +47,9 @@ func (c *Client) registerHandlers() {
 	rpc.Register(transport, methodWaitForIndex, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, c.WaitForIndex(ctx, index)
 	})
+	rpc.Register(transport, methodGetMaxVersion, func(context.Context, struct{}) (model.ClusterVersion, error) {
+		return model.MaxClusterVersion, nil
+	})
 	rpc.Register(transport, methodGetClusterID, func(context.Context, struct{}) (uint64, error) {
 		return c.getClusterID(), nil
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -145,4 +146,20 @@ func TestNodeWithAHungDiskIsDown(t *testing.T) {
 	waitUntil(t, "the node is down", func() bool { return !isUp() })
 	resume()
 	waitUntil(t, "the node is up", isUp)
+}
+
+func TestUpgradeIsNotFinalizedDirectlyAfterAMemberStops(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, func(int, *Client) {})
+	requireSuccess(t, nodes[0].host.CreateGroup(CatalogGroup, []model.Peer{nodes[0].Self()}))
+	requireSuccess(t, nodes[0].commit(t.Context(), catalog.Command{Initialize: &catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: 1, ShardCount: 1, InitialNodeCount: len(nodes)}, WallTime: time.Now().UnixNano(),
+		ClusterVersion: model.MinClusterVersion,
+	}}))
+	leader, followers := waitForRoles(t, nodes)
+	followers[0].stop()
+	err := leader.RaiseVersion(t.Context())
+	if version := leader.State().GetClusterVersion(); err == nil || version != model.MinClusterVersion {
+		t.Errorf("error=%v cluster_version=%d, expected a refusal", err, version)
+	}
 }

@@ -29,6 +29,7 @@ const (
 	methodGetClusterID    = "catalog.get_cluster_id"
 	methodListAwaited     = "catalog.list_awaited"
 	methodDeclareLost     = "catalog.declare_lost"
+	methodGetMaxVersion   = "catalog.get_max_version"
 	methodCheckLoss       = "catalog.check_loss"
 	methodReserveCreation = "catalog.reserve_creation"
 	methodWaitForNode     = "catalog.wait_for_node"
