@@ -55,8 +55,11 @@ func ClassifyReadError(err error, receivedBytes int) error {
 			"request body stalled at received_bytes=%d: fewer than %d bytes arrived within timeout=%s",
 			receivedBytes, readProgressBytes, readProgressTimeout)
 	}
-	return model.Errorf(model.CodeInvalidArgument,
-		"request body is truncated after received_bytes=%d: %v", receivedBytes, err)
+	code := model.CodeInvalidArgument
+	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) {
+		code = model.CodeUnavailable // A proxy can have closed the connection, so a retry can succeed.
+	}
+	return model.Errorf(code, "request body is truncated after received_bytes=%d: %v", receivedBytes, err)
 }
 
 // progressWriter is a response that fails unless the client accepts writeProgressBytes in each writeProgressTimeout.

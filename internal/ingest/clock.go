@@ -36,3 +36,11 @@ func (s *Service) canDateRecords(tenant string, receiveTime int64, isClockKnown 
 	retention := s.getTenant(tenant).Retention
 	return retention <= 0 || retentionTime-receiveTime < int64(retention)
 }
+
+// hasExpired reports whether retention would delete all records of batch at once. They are valid only by clocks that
+// have stepped far back.
+func (s *Service) hasExpired(tenant string, batch *shard.Batch, retentionTime int64) bool {
+	times := batch.GetTimes()
+	return !times.IsEmpty() && times.End < retentionTime &&
+		time.Duration(retentionTime-times.End) > s.options.Catalog.GetRetention().GetPeriod(tenant)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 func TestLogWithoutATimestampGetsTheClusterTime(t *testing.T) {
@@ -64,5 +65,57 @@ func TestLogWithoutATimestampGetsTheClusterTime(t *testing.T) {
 				t.Errorf("the record has time offset=%s, expected %s", offset, expected)
 			}
 		})
+	}
+}
+
+// decodeLogAt decodes one log record of tenant on a leader whose catalog has its clocks at catalogTime.
+func decodeLogAt(t *testing.T, tenant string, recordTime, catalogTime time.Time, clock *model.ClusterClock) error {
+	state := catalog.NewState()
+	for index, command := range []catalog.Command{
+		{Initialize: &catalog.InitializeCommand{
+			Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: catalogTime.UnixNano(),
+		}},
+		{SetRetention: &catalog.RetentionPolicy{Default: 400 * model.Day}},
+	} {
+		if result := state.Apply(uint64(index+1), catalog.EncodeCommand(command)); result.Error != nil {
+			t.Fatal(result.Error)
+		}
+	}
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: state, Clock: clock})
+	body := wire.AppendFixed64Field(nil, 1, uint64(recordTime.UnixNano()))
+	for _, fieldNumber := range []int{2, 2, 1} {
+		body = wire.AppendDelimitedField(nil, fieldNumber, body)
+	}
+	ctx, ticket := admission.Start(t.Context(), admission.Ingest, tenant)
+	defer ticket.Finish()
+	stream := model.StreamKey{Tenant: tenant, Source: "host", Signal: model.Logs}
+	batch, err := service.decode(ctx, ticket, &routedBatch{Metadata: shard.Metadata{Stream: stream}, Body: body})
+	if err == nil && batch.Counts.RejectedCount > 0 {
+		return model.Errorf(model.CodeInvalidArgument, "%s", batch.Counts.RejectedMessage)
+	}
+	return err
+}
+
+func TestSlowLeaderRejectsNoCurrentRecordAfterDowntime(t *testing.T) {
+	shutdownTime, clock := time.Now(), &model.ClusterClock{}
+	currentTime := shutdownTime.Add(3 * time.Hour)
+	if err := decodeLogAt(t, "tenant", currentTime, shutdownTime, clock); getCode(err) != model.CodeUnavailable {
+		t.Errorf("without the cluster time, error=%v, expected code=%s", err, model.CodeUnavailable)
+	}
+	clock.SetTime(currentTime.UnixNano())
+	if err := decodeLogAt(t, "tenant", currentTime, shutdownTime, clock); err != nil {
+		t.Errorf("with the cluster time, error=%v", err)
+	}
+}
+
+func TestBatchThatRetentionWouldDeleteIsNotAcknowledged(t *testing.T) {
+	now, clock := time.Now(), &model.ClusterClock{}
+	clock.SetTime(now.UnixNano())
+	for _, tenant := range []string{InternalTenantPrefix + "results", "tenant"} {
+		for lag, expected := range map[time.Duration]model.Code{300 * model.Day: "", 500 * model.Day: model.CodeUnavailable} {
+			if err := decodeLogAt(t, tenant, now, now.Add(lag), clock); getCode(err) != expected {
+				t.Errorf("tenant=%q lag=%s: error=%v, expected code=%q", tenant, lag, err, expected)
+			}
+		}
 	}
 }

@@ -97,8 +97,9 @@ func (s *Service) decode(
 		Body: incomingBatch.Body, Encoding: incomingBatch.Encoding,
 		Options: s.getDecodeOptions(stream.Tenant, incomingBatch.Format, replicatedTime),
 	}
+	canReject := isClockKnown && replicatedTime != 0 // After downtime, the catalog's times are old.
 	if incomingBatch.Metadata.IsDeclared && incomingBatch.Metadata.Watermark > payload.Options.MaxTime {
-		if replicatedTime == 0 {
+		if !canReject {
 			return nil, errNoReplicatedClock
 		}
 		return nil, model.Errorf(model.CodeInvalidArgument,
@@ -125,7 +126,7 @@ func (s *Service) decode(
 		}
 		return err
 	})
-	if err == nil && replicatedTime == 0 && batch.Counts.RejectedCount > 0 {
+	if err == nil && (!canReject && batch.Counts.RejectedCount > 0 || s.hasExpired(stream.Tenant, batch, replicatedTime)) {
 		batch.Discard()
 		return nil, errNoReplicatedClock
 	}
@@ -147,6 +148,7 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replic
 		MaxTime:     max(now, replicatedTime) + int64(maxClockSkew),
 		Limits:      otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
 	}
+	options.MaxTime = max(options.MaxTime, options.ReceiveTime+int64(maxClockSkew))
 	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
 		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))
 	}

@@ -31,6 +31,7 @@ func TestJSONRecordsUnderAnUnknownKeyAreReported(t *testing.T) {
 		{model.Logs, `{"resourceSpans":[{}],` + logs + `}`, invalid},
 		{model.Logs, `{` + logs + `} {"ResourceLogs":[{}]}`, invalid},
 		{model.Logs, `{"message":"paid"}`, invalid},
+		{model.Logs, `{"result":{` + logs + `}}`, invalid},
 		{model.Logs, `{"resource_logs":[{"instrumentation_library_logs":[{}]}]}`, invalid},
 		{model.Logs, `{"resourceLogs":[{"ScopeLogs":[{}]}]}`, rejected},
 		{model.Logs, `{"resourceLogs":[{"scopeLogs":[{"logs":[{}]}]}]}`, rejected},

@@ -26,6 +26,9 @@ type builtOrigin struct {
 
 const keyPrefixBytes = 8
 
+// maxPooledOriginCount keeps the merge of one large table from occupying the pool.
+const maxPooledOriginCount = 32 << 10
+
 var builders = sync.Pool{New: func() any { return new(Builder) }}
 
 // NewBuilder returns an empty Builder.
@@ -70,7 +73,9 @@ func (b *Builder) AddRun(run Run) {
 
 // Finish returns a run with each origin once, or nil without any. b cannot be used afterwards.
 func (b *Builder) Finish() Run {
-	defer builders.Put(b)
+	if len(b.origins) <= maxPooledOriginCount {
+		defer builders.Put(b)
+	}
 	b.encoded = b.encoded[:0]
 	for serviceCode, code := range b.lastOrigins {
 		base := &b.origins[code].progress

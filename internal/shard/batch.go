@@ -123,6 +123,9 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 // GetBlock returns a copy of the valid records. It must not be called once the batch is appended or discarded.
 func (b *Batch) GetBlock() *block.Block { return b.records.Records.ToBlock() }
 
+// GetTimes returns the range of the valid records.
+func (b *Batch) GetTimes() model.TimeRange { return b.entry.header.Times }
+
 // GetOldestTime returns the oldest time of a valid record, or the index time if that is earlier.
 func (b *Batch) GetOldestTime() int64 {
 	return min(b.entry.header.IndexTime, b.entry.header.getOldestRecordTime())

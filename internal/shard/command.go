@@ -76,6 +76,9 @@ func (m *Manager) Commit(ctx context.Context, shard model.ShardID, command Comma
 	err := m.CallLeader(ctx, shard, func(leader model.Peer) (err error) {
 		position.Index, err = rpc.Invoke[commandRequest, uint64](
 			ctx, m.options.Transport, leader, rpc.Bulk, commandMethod, request)
+		if model.HasCode(err, model.CodeRateLimited) { // See checkTransfers.
+			return err
+		}
 		return AllowRetry(err)
 	})
 	return position, err

@@ -177,7 +177,7 @@ func (r *replica) scheduleRelease(now time.Time, flushedIndex uint64, isUnderPre
 
 // startReleaseIfDue releases in the background, so that one large table delays no flush and no refusal.
 func (r *replica) startReleaseIfDue(ctx context.Context, tasks *sync.WaitGroup) {
-	schedule, slots := &r.schedule, r.manager.releaseSlots
+	schedule, slots := &r.schedule, r.manager.tableSlots
 	if !schedule.isReleaseDue || !schedule.isReleasing.CompareAndSwap(false, true) {
 		return
 	}

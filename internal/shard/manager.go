@@ -69,7 +69,7 @@ type Manager struct {
 	gapTimeout    time.Duration
 	batchIndex    batchIndex
 	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
-	releaseSlots  *semaphore.Weighted // Each release builds and encodes a table.
+	tableSlots    *semaphore.Weighted // Each release and each plan of a spill builds a table.
 	groupCommit   groupCommit
 	spareBuilders spareBuilders
 	backlog       atomic.Pointer[Backlog]
@@ -96,8 +96,8 @@ func NewManager(options Options) *Manager {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	m := &Manager{
 		options: options, gapTimeout: gapTimeout,
-		flushSlots:   semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
-		releaseSlots: semaphore.NewWeighted(2),
+		flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		tableSlots: semaphore.NewWeighted(2),
 		batchIndex: batchIndex{
 			options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)),
 			options.IndexDirectory,

@@ -136,8 +136,12 @@ func (r *replica) spill(ctx context.Context) error {
 	base := r.base
 	r.mutex.Unlock()
 	isPerSignal := options.Catalog.State().GetClusterVersion() >= model.Version040
+	if err := r.manager.tableSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	command := planSpill(base, currentTime, tick, options.MaxStreamsPerTenant, isPerSignal,
 		r.listTenantsOverTableLimit()...)
+	r.manager.tableSlots.Release(1)
 	if command == nil {
 		return nil
 	}

@@ -7,11 +7,11 @@ import (
 )
 
 // Every replica keeps the origins and the service names of a table in memory, and encodes them at each flush. They can
-// take half as much as the memtables of a node. Above that, the leader refuses the batches that can add to the largest
-// shares, and spills what those have had idle for minIdleTime.
+// take a quarter as much as the memtables of a node, since a merge needs several times their size. Above that, the
+// leader refuses the batches that can add to the largest shares, and spills what those have had idle for minIdleTime.
 
 const (
-	tableLimitDivisor = 2
+	tableLimitDivisor = 4
 	// serviceOverheadBytes is the memory of a service in a list, apart from its name.
 	serviceOverheadBytes = 32
 	// minRefusedTransferBytes lets the small transfers of an operator's commands pass.
@@ -48,7 +48,7 @@ func measureTable(table *Table) tableUsage {
 func (r *replica) isOverTableLimitLocked(tenant string) bool {
 	backlog, usage := r.manager.GetBacklog(), r.baseUsage
 	limitBytes := backlog.LimitBytes / tableLimitDivisor
-	return backlog.tableBytes >= limitBytes && 2*usage.totalBytes*int64(backlog.replicaCount) >= limitBytes &&
+	return backlog.tableBytes > limitBytes && 2*usage.totalBytes*int64(backlog.replicaCount) > limitBytes &&
 		usage.bytesByTenant[tenant]*int64(len(usage.bytesByTenant)) >= usage.totalBytes
 }
 

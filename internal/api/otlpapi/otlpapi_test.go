@@ -283,8 +283,8 @@ func TestBodyShorterThanContentLengthIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	reply := string(mustSucceed(io.ReadAll(connection)))
-	if !strings.HasPrefix(reply, "HTTP/1.1 400") || !strings.Contains(reply, "received_bytes=2") {
-		t.Errorf("response = %q, expected 400 with received_bytes=2", reply)
+	if !strings.HasPrefix(reply, "HTTP/1.1 503") || !strings.Contains(reply, "received_bytes=2") {
+		t.Errorf("response = %q, expected 503 with received_bytes=2", reply)
 	}
 }
 
