@@ -111,6 +111,7 @@ func (s *Service) Investigate(
 			_ = s.snapshots.Release(releaseContext, tenant, snapshot.ID)
 		}
 	}()
+	defer admission.RecoverPanic(&err)
 	startTime := time.Now()
 	result, err := s.analyzeInTurn(ctx, snapshot, request)
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
@@ -64,6 +66,11 @@ func (h handlers) receiveAlerts(writer http.ResponseWriter, request *http.Reques
 		labels = []string{label}
 	}
 	services := webhook.listFiringServices(labels)
+	if err := h.removeNamespaces(request, services); err != nil {
+		return err
+	}
+	slices.Sort(services)
+	services = slices.Compact(services)
 	results := make([]json.RawMessage, len(services))
 	investigateService := func(ctx context.Context, index int) (err error) {
 		results[index], err = h.service.Investigate(ctx, api.GetTenant(request),
@@ -74,4 +81,27 @@ func (h handlers) receiveAlerts(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	return api.WriteJSON(writer, http.StatusOK, map[string]any{"investigations": results})
+}
+
+// removeNamespaces replaces each of names that is the PromQL job of a service, "namespace/service", by that service.
+// A job of remote write is itself the name of its service, with any slashes.
+func (h handlers) removeNamespaces(request *http.Request, names []string) error {
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "/") }) {
+		return nil
+	}
+	snapshot, err := h.router.ResolveSnapshot(request, "")
+	if err != nil {
+		return err
+	}
+	times := model.TimeRange{Start: snapshot.Epoch.SealedAt - int64(24*time.Hour), End: snapshot.Epoch.SealedAt}
+	services, err := h.service.ListServiceNames(request.Context(), snapshot, times)
+	for index, name := range names {
+		for hasName := name != ""; hasName; _, name, hasName = strings.Cut(name, "/") {
+			if slices.Contains(services, name) {
+				names[index] = name
+				break
+			}
+		}
+	}
+	return err
 }

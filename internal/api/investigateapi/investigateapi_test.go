@@ -186,6 +186,7 @@ func TestInvestigationsOnACluster(t *testing.T) {
 	t.Run("a firing alert starts an investigation", func(t *testing.T) {
 		payload := json.RawMessage(
 			`{"version": "4", "alerts": [{"status": "firing", "labels": {"service": "` + incident.SymptomService + `"}},
+			{"status": "firing", "labels": {"job": "shop/` + incident.SymptomService + `"}},
 			{"status": "resolved", "labels": {"service": "other"}}]}`)
 		var response struct{ Investigations []client.Investigation }
 		_, err := store.Call(t.Context(), http.MethodPost, "/api/v1/alertmanager", payload, &response)

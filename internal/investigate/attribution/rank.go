@@ -91,8 +91,8 @@ func mergeDiagnoses(scope *localize.Scope, stronger, weaker *Diagnosis) *Diagnos
 	if stronger.Service != weaker.Service && scope.Graph.FindPath(stronger.Service, weaker.Service) != nil {
 		mergedDiagnosis = *weaker
 	}
-	if mergedDiagnosis.Zone != nil && stronger.Service != weaker.Service &&
-		stronger.Separator.Values[0] != weaker.Separator.Values[0] {
+	if mergedDiagnosis.Zone != nil && stronger.Service != weaker.Service && stronger.Separator != nil &&
+		weaker.Separator != nil && stronger.Separator.Values[0] != weaker.Separator.Values[0] {
 		mergedDiagnosis.Kind, mergedDiagnosis.Separator, mergedDiagnosis.Zone = KindAttribute, mergedDiagnosis.Zone, nil
 	}
 	mergedDiagnosis.Candidate = &localize.Candidate{

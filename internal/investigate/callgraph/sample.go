@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -133,6 +134,14 @@ func compareSpans(left, right *Span) int {
 		cmp.Compare(left.Peer.Name, right.Peer.Name), cmp.Compare(left.Outcome, right.Outcome))
 }
 
+// compareCopies puts first, among the copies of one span, the one that queries return.
+func compareCopies(left, right *Span) int {
+	if order := compareSpans(left, right); order != 0 {
+		return order
+	}
+	return otlp.NewSpanCopy(nil, left.Block, left.Row).Compare(otlp.NewSpanCopy(nil, right.Block, right.Row))
+}
+
 // JoinSpans links the spans of blocks, which end in times, and returns them without the internal and the duplicate
 // ones.
 func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
@@ -142,7 +151,7 @@ func JoinSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 		for end < len(spans) && spans[end].traceHash == spans[first].traceHash {
 			end++
 		}
-		slices.SortFunc(spans[first:end], compareSpans)
+		slices.SortFunc(spans[first:end], compareCopies)
 		trace := slices.CompactFunc(spans[first:end], func(left, right *Span) bool {
 			return compareSpans(left, right) == 0
 		})

@@ -4,15 +4,41 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // markdownEscaper neutralizes the telemetry text that a report quotes.
 var markdownEscaper = strings.NewReplacer(
 	`\`, `\\`, "`", "\\`", "*", `\*`, "_", `\_`, "[", `\[`, "]", `\]`,
-	"<", "&lt;", ">", "&gt;", "&", "&amp;", "|", `\|`, "\n", " ", "\r", " ",
+	"<", "&lt;", ">", "&gt;", "&", "&amp;", "|", `\|`,
 )
+
+// blockMarkerPattern matches the start of a text up to a character that makes it a heading, a list, a rule or a fence.
+var blockMarkerPattern = regexp.MustCompile(`^(\d*)([#+=~.)-])(\D|$)`)
+
+// escapeText returns text as Markdown that is literal at any position in a line.
+func escapeText(text string) string {
+	text = markdownEscaper.Replace(escapeControlCharacters(lineBreakReplacer.Replace(text)))
+	return blockMarkerPattern.ReplaceAllString(strings.TrimLeft(text, " "), `$1\$2$3`)
+}
+
+var lineBreakReplacer = strings.NewReplacer("\n", " ", "\r", " ", "\t", " ")
+
+// escapeControlCharacters replaces the characters that a terminal interprets by their JSON escape sequences.
+func escapeControlCharacters(text string) string {
+	var escapedText strings.Builder
+	for _, character := range text {
+		if unicode.IsControl(character) {
+			fmt.Fprintf(&escapedText, `\u%04x`, character)
+		} else {
+			escapedText.WriteRune(character)
+		}
+	}
+	return escapedText.String()
+}
 
 // FormatMarkdown returns the report for a postmortem.
 func FormatMarkdown(result *Result) []byte {
@@ -22,7 +48,7 @@ func FormatMarkdown(result *Result) []byte {
 		for index, argument := range arguments {
 			switch value := argument.(type) {
 			case string:
-				arguments[index] = markdownEscaper.Replace(value)
+				arguments[index] = escapeText(value)
 			case time.Time:
 				arguments[index] = value.Format(time.RFC3339Nano)
 			}
@@ -64,8 +90,7 @@ func FormatMarkdown(result *Result) []byte {
 			writeLine("\n**%s.** %s\n\n```json", evidence.Signal, evidence.Summary)
 			// Compact JSON has no line break, so it cannot close the code block.
 			for _, line := range append([]json.RawMessage{evidence.Query}, evidence.Rows...) {
-				report.Write(line)
-				report.WriteByte('\n')
+				report.WriteString(escapeControlCharacters(string(line)) + "\n")
 			}
 			writeLine("```")
 		}

@@ -31,11 +31,14 @@ const (
 	recordVersion     = 1
 	keyAttribute      = "key"
 	entryAttribute    = "entry"
+	entryField        = block.AttributePrefix + entryAttribute
 	// sourceCount spreads the records of a tenant over the shards without creating a stream for each.
 	sourceCount = 8
 	keyBytes    = 16
 	// commitTimeout bounds the wait for an epoch that includes a record.
 	commitTimeout = 10 * time.Second
+	// attemptTimeout bounds the first wait for a shard to commit a record, and each later wait adds as much.
+	attemptTimeout = 2 * time.Second
 	// DefaultListLimit is the number of entries that List returns for a limit of zero.
 	DefaultListLimit = 100
 	maxListLimit     = 1000
@@ -103,25 +106,32 @@ func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (
 	}
 	writeResult, err := s.writeRecord(ctx, ingest.Request{
 		Tenant: storeTenantPrefix + tenant, Signal: model.Logs, Body: body, BatchID: key,
-		Source: fmt.Sprint("results-", keyBuffer[keyBytes-1]%sourceCount),
-	})
+	}, int(keyBuffer[keyBytes-1]))
 	if err != nil {
 		return nil, fmt.Errorf("store the result: %w", err)
 	}
 	return insertID(data, key+"-"+model.FormatCommitToken(writeResult.Position)), nil
 }
 
-// writeRecord retries a transient failure, such as a leader election, since the batch ID makes that safe.
-func (s *Store) writeRecord(ctx context.Context, request ingest.Request) (ingest.Result, error) {
+// writeRecord retries a transient failure with the source after sourceIndex, whose shard can have a leader. A failed
+// attempt can still commit, so readers ignore a repeated key.
+func (s *Store) writeRecord(ctx context.Context, request ingest.Request, sourceIndex int) (ingest.Result, error) {
 	const retryInterval = 100 * time.Millisecond
 	deadline := time.Now().Add(commitTimeout)
-	for {
-		writeResult, err := s.Write(ctx, request)
+	for attemptCount := 1; ; attemptCount++ {
+		request.Source = fmt.Sprint("results-", (sourceIndex+attemptCount)%sourceCount)
+		timeout := time.Duration(attemptCount) * attemptTimeout
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		writeResult, err := s.Write(attemptContext, request)
+		if err != nil && attemptContext.Err() != nil && ctx.Err() == nil {
+			err = model.Errorf(model.CodeUnavailable, "no commit within timeout=%s: %v", timeout, err)
+		}
+		cancel()
 		if err == nil && writeResult.RejectedCount > 0 {
 			return writeResult, model.Errorf(model.CodeUnavailable, "the record was rejected: %s",
 				writeResult.RejectedMessage)
 		}
-		if err == nil || !model.AsError(err).IsRetryable() || time.Now().After(deadline) {
+		if err == nil || !model.AsError(err).IsRetryable() || attemptCount >= sourceCount && time.Now().After(deadline) {
 			return writeResult, err
 		}
 		select {
@@ -223,7 +233,6 @@ func (s *Store) List(
 	if err != nil {
 		return nil, err
 	}
-	const entryField = block.AttributePrefix + entryAttribute
 	const valuePrefixPattern = `(?i)":"(?:[^"\\]|\\.)*`
 	var filters []query.Filter
 	for word := range strings.FieldsSeq(search) {
@@ -231,20 +240,34 @@ func (s *Store) List(
 		pattern := valuePrefixPattern + regexp.QuoteMeta(string(quotedText[1:len(quotedText)-1]))
 		filters = append(filters, query.Filter{Field: entryField, Op: query.OpRegex, Value: pattern})
 	}
-	result, err := s.Queries.Execute(ctx, snapshot, query.Request{
+	request := query.Request{
 		Signal: model.Logs, End: before, Filter: filters, Fields: []string{entryField},
 		Order: query.OrderDescending, Limit: limit,
-	})
-	if err != nil {
-		return nil, err
 	}
-	entries := make([]report.ListEntry, len(result.Rows))
-	for index, row := range result.Rows {
+	for ; ; request.Limit *= 2 {
+		result, err := s.Queries.Execute(ctx, snapshot, request)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := decodeEntries(result.Rows)
+		if err != nil || len(entries) >= limit || len(result.Rows) < request.Limit {
+			return entries[:min(len(entries), limit)], err
+		}
+	}
+}
+
+// decodeEntries returns the entry of each distinct key in rows.
+func decodeEntries(rows []query.Row) ([]report.ListEntry, error) {
+	entries, isListed := make([]report.ListEntry, 0, len(rows)), map[string]bool{}
+	for _, row := range rows {
 		var fields map[string]string
-		if json.Unmarshal(row.JSON, &fields) != nil ||
-			json.Unmarshal([]byte(fields[entryField]), &entries[index]) != nil {
+		var entry report.ListEntry
+		if json.Unmarshal(row.JSON, &fields) != nil || json.Unmarshal([]byte(fields[entryField]), &entry) != nil {
 			return nil, model.Errorf(model.CodeCorrupt,
 				"the investigation created at time=%s has a malformed list entry", row.Time)
+		}
+		if !isListed[entry.ID] {
+			entries, isListed[entry.ID] = append(entries, entry), true
 		}
 	}
 	return entries, nil

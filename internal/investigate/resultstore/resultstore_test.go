@@ -1,0 +1,52 @@
+package resultstore
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/querytest"
+)
+
+func TestPutUsesAnotherSourceIfAShardHasNoLeader(t *testing.T) {
+	var unavailableSource string
+	store := Store{Write: func(_ context.Context, request ingest.Request) (ingest.Result, error) {
+		if unavailableSource == "" || request.Source == unavailableSource {
+			unavailableSource = request.Source
+			return ingest.Result{}, model.Errorf(model.CodeUnavailable, "the shard has no reachable leader")
+		}
+		return ingest.Result{}, nil
+	}}
+	if _, err := store.Put(t.Context(), "tenant", &report.Result{}); err != nil {
+		t.Error(err)
+	}
+}
+
+type fixedSnapshots struct{ Snapshots }
+
+func (fixedSnapshots) ResolveSnapshot(_ context.Context, tenant, _ string) (catalog.Snapshot, error) {
+	return catalog.Snapshot{Tenant: tenant, Epoch: &catalog.Epoch{Number: 1, OldestUnflushed: []int64{0}}}, nil
+}
+
+func TestListIgnoresARecordThatTwoShardsCommitted(t *testing.T) {
+	var rows []blocktest.Row
+	for index, number := range []int{1, 2, 3, 3, 3} {
+		rows = append(rows, blocktest.Row{
+			"time": number, "source": fmt.Sprint("results-", index), "attr.entry": fmt.Sprintf(`{"id":"%d"}`, number),
+		})
+	}
+	store := Store{Snapshots: fixedSnapshots{}, Queries: querytest.NewEngine([]*block.Block{
+		blocktest.Build(storeTenantPrefix+"tenant", model.Logs, rows...),
+	})}
+	entries, err := store.List(t.Context(), "tenant", "", math.MaxInt64, 2)
+	if err != nil || len(entries) != 2 || entries[0].ID != "3" || entries[1].ID != "2" {
+		t.Errorf("err=%v entries=%v, expected the IDs 3 and 2", err, entries)
+	}
+}
