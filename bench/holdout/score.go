@@ -114,8 +114,9 @@ func checkDelayedResult(client tenantClient, c *incident, streams []*stream, res
 		// Without headers the store derives the source ID, so any source matches.
 		isListed := slices.ContainsFunc(result.Coverage, func(entry coverageEntry) bool {
 			// Without watermarks it names a collector's instances instead.
-			isNamed := slices.Contains(entry.LaggingSources, s.source) ||
-				(c.headerMode == "closed" && s.source == fleetSourceID && len(entry.LaggingSources) > 0)
+			isNamed := slices.ContainsFunc(entry.LaggingSources, func(name string) bool {
+				return name == s.source || c.headerMode == "closed" && s.lateHosts[name]
+			})
 			return entry.Signal == s.signal && !entry.Complete && (c.headerMode == "none" || isNamed)
 		})
 		if s.isLate && !isListed {

@@ -69,8 +69,9 @@ func (c tenantClient) postJSON(path string, request, result any) ([]byte, error)
 type stream struct {
 	source, signal string
 	isLate         bool
-	records        []record    // unsent, in time order
-	cutTimes       []time.Time // the ends of the unsent batches
+	lateHosts      map[string]bool // by host name
+	records        []record        // unsent, in time order
+	cutTimes       []time.Time     // the ends of the unsent batches
 	sequence       int
 	// commitTokens has one token for each batch, because batches without a source can go to different shards.
 	commitTokens []string
@@ -106,11 +107,12 @@ func buildStreams(c *incident, records map[string][]record) []*stream {
 		for _, r := range records[signal] {
 			source := c.getSourceID(r.host)
 			if bySource[source] == nil {
-				bySource[source] = &stream{source: source, signal: signal, cutTimes: cutTimes}
+				bySource[source] = &stream{source: source, signal: signal, cutTimes: cutTimes,
+					lateHosts: map[string]bool{}}
 				streams = append(streams, bySource[source])
 			}
 			if signal == c.lateSignal && (!c.isOnlyTargetLate || r.host.service == c.target) {
-				bySource[source].isLate = true
+				bySource[source].isLate, bySource[source].lateHosts[r.identity.name] = true, true
 			}
 			bySource[source].records = append(bySource[source].records, r)
 		}

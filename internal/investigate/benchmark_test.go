@@ -103,7 +103,7 @@ func BenchmarkExamine(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				findSymptoms(timeline, task, rollups)
+				reader{snapshot: getTelemetrySnapshot()}.findSymptoms(timeline, task, rollups)
 			}
 		})
 	}

@@ -8,15 +8,13 @@ import (
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
-	"github.com/epochstore/epochstore/internal/investigate/localize"
-	"github.com/epochstore/epochstore/internal/model"
 )
 
 // loadCoverage reads the coverage of the current window for the services in scope.
 func (a *analysis) loadCoverage(ctx context.Context) (err error) {
 	var names []string
 	if a.scope.Root != "" {
-		names = append(a.scope.ListServices(), a.scope.Root)
+		names = append(slices.Concat(a.scope.ListServices(), a.absentCallees), a.scope.Root)
 		slices.Sort(names)
 	}
 	a.coverage, err = a.GetCoverage(ctx, a.snapshot, slices.Compact(names), a.windows.current)
@@ -40,21 +38,6 @@ func (a *analysis) getServiceCoverage(ctx context.Context, services []string) ([
 		}
 	}
 	return coverages, err
-}
-
-// loadProgress returns the progress of those of services that have an incomplete signal.
-func (a *analysis) loadProgress(ctx context.Context, services []string) (map[string]detect.Progress, error) {
-	result := map[string]detect.Progress{}
-	coverages, err := a.getServiceCoverage(ctx, services)
-	for _, signalCoverage := range coverages {
-		if !signalCoverage.Complete && slices.Contains(services, signalCoverage.Service) {
-			progress := result[signalCoverage.Service]
-			progress.IsIncomplete[signalCoverage.Signal] = true
-			progress.DeliveredThrough[signalCoverage.Signal] = signalCoverage.DeliveredThrough
-			result[signalCoverage.Service] = progress
-		}
-	}
-	return result, err
 }
 
 // addHeldEpochOmission keeps a chosen window that ends long before the request from getting the verdict no_anomaly.
@@ -188,23 +171,4 @@ func (a *analysis) hasServiceEnded(signalCoverage *coverage.Coverage) bool {
 		signalCoverage.LastSilentTime+longSilenceNanos <= a.windows.current.Start &&
 		(service == nil || service.CurrentRecords == detect.RecordCounts{}) &&
 		len(a.scope.Graph.ListCallers(signalCoverage.Service)) == 0
-}
-
-// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are missing.
-// A missing span can be that of the failed call. Other signals show the callee's health unless most origins lack them.
-func (a *analysis) hasUnseenCallee(candidate *localize.Candidate) bool {
-	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
-	if service == nil || len(candidate.Trails) > 0 && !candidate.Trails[0].HasUnrecordedCalls() ||
-		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable ||
-		symptom.Service != candidate.Service {
-		return false
-	}
-	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
-	return slices.ContainsFunc(a.coverage, func(signalCoverage coverage.Coverage) bool {
-		isMostlyOverdue := signalCoverage.TimelyCount < max(signalCoverage.LaggingCount+signalCoverage.SilentCount, 1)
-		return !signalCoverage.Complete &&
-			signalCoverage.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
-			(signalCoverage.Signal == model.Traces || (signalCoverage.Signal == symptom.Signal && isMostlyOverdue)) &&
-			slices.Contains(callees, signalCoverage.Service)
-	})
 }

@@ -37,7 +37,7 @@ func TestHasUnseenCallee(t *testing.T) {
 				Service: "inventory", Signal: testCase.signal, Status: coverage.StatusLagging,
 				LaggingCount: testCase.laggingCount, TimelyCount: testCase.timelyCount,
 			}}
-			if actual := a.hasUnseenCallee(candidate); actual != testCase.expected {
+			if actual := a.hasUnseenCallee(candidate, a.coverage); actual != testCase.expected {
 				t.Errorf("hasUnseenCallee() = %t, expected %t", actual, testCase.expected)
 			}
 		})

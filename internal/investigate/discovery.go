@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -127,6 +129,9 @@ func (a *analysis) discoverCalls(ctx context.Context) error {
 	if err := a.joinTraces(ctx, names, isSmall); err != nil || a.isFleetWide {
 		return err
 	}
+	if err := a.joinStalledTraces(ctx, isSmall); err != nil {
+		return err
+	}
 	return a.screenDownstream(ctx, slices.DeleteFunc(a.scope.Graph.ListDownstream(a.scope.Root),
 		func(name string) bool {
 			return a.scope.Services[name] != nil
@@ -136,10 +141,7 @@ func (a *analysis) discoverCalls(ctx context.Context) error {
 // joinTraces adds the calls in a few traces of services to the graph. A failing service can stop calling its callees,
 // so traces from before the symptoms count too.
 func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bool) error {
-	spanCount, traceCount, maxNanos := 300.0, 16, 2*second
-	if isSmall {
-		spanCount, traceCount, maxNanos = 3000, 64, hour
-	}
+	spanCount, task := newCallsTask(isSmall)
 	timeline := a.scope.Timeline
 	reference := &detect.Symptom{Shift: changepoint.Shift{
 		Cells: timeline.GetCurrent(), BaselineCells: changepoint.Interval{End: timeline.CurrentStart},
@@ -148,10 +150,49 @@ func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bo
 		reference = symptoms[0]
 	}
 	windows := a.scope.SelectWindows(reference, a.scope.SumRates(model.Traces, services...), spanCount)
-	task := callsTask{a.selectTraces(services, windows, spanCount), traceCount, maxNanos}
-	calls, err := callsRead.runOnOwner(ctx, a.reader, slices.Min(services), task)
+	task.Sample = a.selectTraces(services, windows, spanCount)
+	return a.addCalls(ctx, task)
+}
+
+// joinStalledTraces adds the calls to a few services outside the scope whose traces have stalled, from their last
+// traces. Newer ones cannot show that the scope calls them.
+func (a *analysis) joinStalledTraces(ctx context.Context, isSmall bool) error {
+	const maxServiceCount, sampledNanos = 8, 10 * second
+	coverages, err := a.GetCoverage(ctx, a.snapshot, nil, a.windows.current)
+	coverages = slices.DeleteFunc(coverages, func(entry coverage.Coverage) bool {
+		hasEnded := entry.Status == coverage.StatusSilent && !entry.HasSilentDeclaration &&
+			entry.DeliveredThrough < a.windows.current.Start-longSilenceNanos
+		return entry.Signal != model.Traces || entry.Status < coverage.StatusSilent || hasEnded ||
+			entry.DeliveredThrough <= 0 || entry.DeliveredThrough > a.windows.current.Start ||
+			slices.Contains(a.scope.Graph.ListDownstream(a.scope.Root), entry.Service)
+	})
+	slices.SortStableFunc(coverages, func(left, right coverage.Coverage) int {
+		return cmp.Compare(right.DeliveredThrough, left.DeliveredThrough)
+	})
+	for index := 0; index < min(len(coverages), maxServiceCount) && err == nil; index++ {
+		_, task := newCallsTask(isSmall)
+		end := coverages[index].DeliveredThrough + 1
+		task.Sample[1] = spanSelection{
+			Services: []string{coverages[index].Service}, Times: model.TimeRange{Start: end - sampledNanos, End: end},
+			Share: 1,
+		}
+		err = a.addCalls(ctx, task)
+	}
+	return err
+}
+
+func (a *analysis) addCalls(ctx context.Context, task callsTask) error {
+	calls, err := callsRead.runOnOwner(ctx, a.reader, task.Sample[1].Services[0], task)
 	a.scope.Graph.AddCalls(slices.Concat(calls[:]...))
 	return err
+}
+
+// newCallsTask returns a task without its Sample, and the number of spans that this needs.
+func newCallsTask(isSmallTenant bool) (spanCount float64, _ callsTask) {
+	if isSmallTenant {
+		return 3000, callsTask{TraceCount: 64, MaxNanos: hour}
+	}
+	return 300, callsTask{TraceCount: 16, MaxNanos: 2 * second}
 }
 
 // callsTask selects up to TraceCount traces in each window of Sample, which end within MaxNanos.

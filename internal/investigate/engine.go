@@ -70,6 +70,7 @@ func NewEngine(options EngineOptions) *Engine {
 	}
 	if e.Transport != nil {
 		healthStep.register(e)
+		screenStep.register(e)
 		detailStep.register(e)
 		stopStep.register(e)
 		overviewStep.register(e)
@@ -100,6 +101,8 @@ type analysis struct {
 	isFleetWide bool
 	// namedServices can have the symptom that the request names.
 	namedServices []string
+	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.
+	absentCallees []string
 	coverage      []coverage.Coverage
 	// See report.Analysis.
 	notes, omissions []string
@@ -159,10 +162,14 @@ func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.
 			return nil, err
 		}
 	}
+	a.removeUndatedSymptoms()
 	a.addComparisonOmissions()
 	a.addHeldEpochOmission()
 	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
+	if err := a.removeSamplingArtifacts(ctx); err != nil {
+		return nil, err
+	}
 	if a.request.Current.IsZero() {
 		endedSymptoms = a.removeEndedSymptoms()
 	}
@@ -177,13 +184,10 @@ func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.
 func (a *analysis) diagnoseCandidates(
 	ctx context.Context, candidates []*localize.Candidate,
 ) ([]*attribution.Diagnosis, error) {
-	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
-		isUncertain := a.hasUnseenCallee(candidate)
-		if isUncertain && !candidate.IsProvisional() {
-			a.unexplained = append(a.unexplained, candidate.GetSymptom())
-		}
-		return isUncertain
-	})
+	candidates, err := a.removeUndeliveredCandidates(ctx, candidates)
+	if err != nil {
+		return nil, err
+	}
 	// Most provisional candidates are noise, and each costs a sample, hence maxProvisionalCount.
 	provisionalCount, maxProvisionalCount := 0, 5+len(a.scope.Services)/smallScopeSize
 	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
@@ -198,7 +202,10 @@ func (a *analysis) diagnoseCandidates(
 				maxProvisionalCount, provisionalCount))
 	}
 	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
-	err := admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
+	if err := a.refineOnsets(ctx, candidates[:len(diagnoses)]); err != nil {
+		return nil, err
+	}
+	err = admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
 		contrast, err := a.contrastCandidate(ctx, candidates[index])
 		if err != nil {
 			return err
@@ -212,12 +219,27 @@ func (a *analysis) diagnoseCandidates(
 	if len(diagnoses) > maxCauses || len(candidates) > maxCandidates && !candidates[maxCandidates].IsProvisional() {
 		a.omissions = append(a.omissions, "There are further, weaker causes, which are not listed.")
 	}
+	a.addUnexplainedSymptoms(diagnoses)
+	return diagnoses[:min(len(diagnoses), maxCauses)], err
+}
+
+// addUnexplainedSymptoms records the harm that none of diagnoses explains, which forbids the verdict no_anomaly.
+// Whatever step has dropped it on the way, only its end or a measurement of the same records refutes it.
+func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
+	isExplained := map[*detect.Symptom]bool{}
+	for _, diagnosis := range diagnoses {
+		for _, link := range diagnosis.Links {
+			isExplained[link.Symptom] = true
+		}
+	}
 	for _, symptom := range a.scope.ListSymptoms() {
-		if symptom.IsSilence() || symptom.IsTooRecent && a.scope.IsClear(symptom) {
+		isGoingOn := symptom.IsTooRecent || symptom.Kind == detect.Failures && symptom.Signal == model.Traces &&
+			symptom.IsOngoing && symptom.IsSignificant() && symptom.ShiftedCellCount > 1
+		isHarm := !symptom.IsWarning && (!symptom.IsProvisional || isGoingOn && a.scope.IsClear(symptom))
+		if symptom.IsSilence() || isHarm && !isExplained[symptom] {
 			a.unexplained = append(a.unexplained, symptom)
 		}
 	}
-	return diagnoses[:min(len(diagnoses), maxCauses)], err
 }
 
 // collectEvidence runs the evidence queries of diagnoses.
@@ -249,7 +271,7 @@ func (a *analysis) getReportedWindows(diagnoses []*attribution.Diagnosis) window
 		symptom := diagnoses[0].GetSymptom()
 		windows.baseline = a.scope.GetBaselineTimes(symptom)
 		if a.request.Current.IsZero() {
-			windows.current.Start = a.scope.Timeline.GetTimes(symptom.Cells).Start
+			windows.current.Start = a.scope.GetOnset(symptom).Start
 		}
 	}
 	if windows.baseline.IsEmpty() {

@@ -1,7 +1,9 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -9,23 +11,28 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
+
+func (t *servicesTask) buildRequest(tables summary.Tables) rollup.Request {
+	request := rollup.Request{
+		Services: t.Services, Partitions: t.Partitions, Grids: t.Layout.Grids, Tables: tables, IsCached: true,
+	}
+	if t.Metric != "" {
+		request.Tables, request.MetricName = tables|summary.Metrics, t.Metric
+	}
+	return request
+}
 
 // mapRollups returns the result of convert for the rollups of each service of task, in no particular order.
 func mapRollups[Element any](
 	ctx context.Context, r reader, task servicesTask, tables summary.Tables, convert func(*summary.Summary) Element,
 ) (elements []Element, err error) {
 	var mutex sync.Mutex
-	request := rollup.Request{
-		Services: task.Services, Partitions: task.Partitions, Grids: task.Layout.Grids, Tables: tables, IsCached: true,
-	}
-	if task.Metric != "" {
-		request.Tables, request.MetricName = tables|summary.Metrics, task.Metric
-	}
-	err = r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
+	err = r.Rollups.Visit(ctx, r.snapshot, task.buildRequest(tables), func(rollups *summary.Summary) error {
 		element := convert(rollups)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -35,14 +42,20 @@ func mapRollups[Element any](
 	return elements, err
 }
 
-func findSymptoms(timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary) *detect.Findings {
+func (r reader) findSymptoms(
+	timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary,
+) *detect.Findings {
 	findMetricSymptoms := metrics.FindSymptoms
 	if detect.HasRequests(timeline, rollups) {
 		findMetricSymptoms = metrics.FindSymptomsBesideSpans
 	}
 	input := detect.Input{
 		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service],
-		MetricSymptoms: findMetricSymptoms(timeline, rollups.Service, rollups.HealthMetrics),
+		ObservedTimes: model.TimeRange{
+			Start: cmp.Or(task.ObservedFromNanos, math.MaxInt64), End: r.snapshot.Epoch.SealedAt,
+		},
+		MetricSymptoms: append(findMetricSymptoms(timeline, rollups.Service, rollups.HealthMetrics),
+			metrics.FindNamedSymptoms(timeline, rollups.Service, rollups.Metrics)...),
 		GetMetricTraffic: func() changepoint.Series {
 			return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
 		},
@@ -59,7 +72,7 @@ func findSymptoms(timeline *changepoint.Timeline, task servicesTask, rollups *su
 func (r reader) examineHealth(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
 	timeline := task.Layout.buildTimeline()
 	return mapRollups(ctx, r, task, summary.Health, func(rollups *summary.Summary) *detect.Findings {
-		return findSymptoms(timeline, task, rollups)
+		return r.findSymptoms(timeline, task, rollups)
 	})
 }
 
@@ -72,21 +85,31 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 	}
 	var services []*detect.Findings
 	timeline := task.Layout.buildTimeline()
-	for tables := range servicesByTables {
-		task.Services = servicesByTables[tables]
-		examinedFindings, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
-			findings := findSymptoms(timeline, task, rollups)
-			findings.HasDetails = true
-			localize.RemoveUntracedSymptoms(findings, task.MinDeviance)
-			if harm := findings.FindWorstHarm(); harm != nil {
-				findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
-			}
-			return findings
-		})
+	examineService := func(rollups *summary.Summary) *detect.Findings {
+		findings := r.findSymptoms(timeline, task, rollups)
+		findings.HasDetails = true
+		localize.RemoveUntracedSymptoms(findings, task.MinDeviance)
+		if harm := findings.FindWorstHarm(); harm != nil {
+			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
+		}
+		return findings
+	}
+	for tables, names := range servicesByTables {
+		task.Services = names
+		examinedFindings, err := mapRollups(ctx, r, task, tables, examineService)
 		if err != nil {
 			return nil, err
 		}
-		services = append(services, examinedFindings...)
+		for _, findings := range examinedFindings {
+			if len(findings.FoldedShifts) > 0 {
+				rollups, err := r.readUnfolded(ctx, task.buildRequest(tables), timeline, findings)
+				if err != nil {
+					return nil, err
+				}
+				findings = examineService(rollups)
+			}
+			findings.FoldedShifts, services = nil, append(services, findings)
+		}
 	}
 	return services, nil
 }

@@ -18,12 +18,17 @@ func (a *analysis) addComparisonOmissions() {
 	var hasBaselineSpans, hasCurrentSpans bool
 	for name, service := range a.scope.Services {
 		if a.scope.Root == "" || name == a.scope.Root {
-			hasBaselineSpans = hasBaselineSpans || service.BaselineRecords[model.Traces] > 0
+			hasBaselineSpans = hasBaselineSpans || service.HasBaseline(model.Traces)
 			hasCurrentSpans = hasCurrentSpans || service.CurrentRecords[model.Traces] > 0
 		}
 	}
 	if hasCurrentSpans && !hasBaselineSpans {
 		a.omissions = append(a.omissions, "The requests cannot be compared, because the baseline has no traces.")
+	}
+	isFolded := func(name string) bool { return a.scope.Services[name].IsFolded }
+	if index := slices.IndexFunc(a.scope.ListServices(), isFolded); index >= 0 {
+		a.notes = append(a.notes, fmt.Sprintf("The operations, error templates or hosts of %s exceed the series "+
+			"limit, and were examined one by one only if their sum had moved.", a.scope.ListServices()[index]))
 	}
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 		return len(a.scope.Services[name].OverflowMetrics) == 0
@@ -56,5 +61,6 @@ func (a *analysis) removeSymptomsOfEmptyWindow() {
 	}
 	for _, service := range a.scope.Services {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, isUnsupported)
+		service.Escalations = slices.DeleteFunc(service.Escalations, isUnsupported)
 	}
 }

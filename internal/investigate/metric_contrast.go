@@ -36,6 +36,7 @@ func (a *analysis) contrastCandidate(
 // instanceLevels is the level of a metric symptom on one instance, in the baseline and then in the current window.
 type instanceLevels struct {
 	attributes      []any // Indexed like semconv.PlacementKeys.
+	version         string
 	levels, weights [2]float64
 	// change is that of the level, as a share of the greatest change on any instance.
 	change float64
@@ -47,6 +48,7 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 	for _, key := range semconv.PlacementKeys {
 		fields = append(fields, "resource."+key)
 	}
+	fields = append(fields, "version")
 	queries := report.PlanMetricQueries(a.scope, symptom)
 	var requests [len(queries)]query.Request
 	for window := range queries {
@@ -70,7 +72,9 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 		instance := &instanceLevels{levels: [2]float64{symptom.Baseline, symptom.Baseline}}
 		for window, rows := range rowsByInstance[key] {
 			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) {
-				instance.attributes = rows[0].Group[len(rows[0].Group)-len(fields):]
+				group := rows[0].Group
+				instance.attributes = group[len(group)-len(fields) : len(group)-1]
+				instance.version, _ = group[len(group)-1].(string)
 				instance.levels[window], instance.weights[window] = level, weight
 			}
 		}
@@ -101,7 +105,7 @@ func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Sympto
 	// An instance counts as instanceWeight records, unless the metric counts failed requests.
 	const instanceWeight = 10
 	instances, err := a.readInstanceLevels(ctx, symptom)
-	table, contrast := attribution.Table{}, attribution.Contrast{VersionCounts: map[string]attribution.Counts{}}
+	var table, versions attribution.Table
 	for _, instance := range instances {
 		var samples [2]changepoint.Sample
 		for window, weight := range instance.weights {
@@ -115,6 +119,7 @@ func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Sympto
 		}
 		counts := attribution.Counts{Baseline: samples[0], Current: samples[1]}
 		table.AddTotal(counts)
+		versions.AddCounts(attribution.Key{}, instance.version, counts)
 		for index, value := range instance.attributes {
 			if _, isText := value.(string); isText {
 				key := attribution.Key{Service: symptom.Service, Name: semconv.PlacementKeys[index], IsResource: true}
@@ -122,8 +127,8 @@ func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Sympto
 			}
 		}
 	}
-	versionKey := attribution.Key{Service: symptom.Service, Name: semconv.ServiceVersion, IsResource: true}
-	for version, counts := range table.Values[versionKey] {
+	contrast := attribution.Contrast{Service: symptom.Service, VersionCounts: map[string]attribution.Counts{}}
+	for version, counts := range versions.Values[attribution.Key{}] {
 		contrast.VersionCounts[fmt.Sprint(version)] = counts
 	}
 	contrast.Separators = table.ListSeparators()

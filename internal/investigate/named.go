@@ -72,12 +72,12 @@ func (a *analysis) findNamedServices(ctx context.Context) error {
 	}
 	if len(a.namedServices) > smallScopeSize {
 		a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s was examined in only %d of %d services.",
-			namedSymptom, smallScopeSize, len(a.namedServices)))
+			formatNamedSymptom(namedSymptom), smallScopeSize, len(a.namedServices)))
 		a.namedServices = a.namedServices[:smallScopeSize]
 	}
 	if len(a.namedServices) == 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.",
-			request.Signal, namedSymptom))
+			request.Signal, formatNamedSymptom(namedSymptom)))
 	}
 	return err
 }
@@ -90,12 +90,18 @@ func (a *analysis) examineNamedFilter(ctx context.Context) error {
 	}
 	request := query.Request{
 		Signal: getNamedSignal(a.request.Symptom), GroupBy: []string{"service"}, Limit: query.MaxLimit,
-		Filter:     append(report.ListPopulationFilters("", filter), filterIn("service", a.namedServices)),
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: filter}, {Op: query.OpCount}},
+		Filter: []query.Filter{filterIn("service", a.namedServices)},
+		Aggregates: []query.Aggregate{
+			{Op: query.OpCount, Filter: filter}, {Op: query.OpCount, Filter: report.ListPopulationFilters("", filter)},
+			{Op: query.OpCount},
+		},
 	}
-	seriesByService, firstCell := map[any]changepoint.Series{}, 0
+	// Each service has the share among the records with the fields, and then among all.
+	seriesByService, firstCell := map[any][2]changepoint.Series{}, 0
 	for _, name := range a.namedServices {
-		seriesByService[name] = make(changepoint.Series, len(timeline.Cells))
+		seriesByService[name] = [2]changepoint.Series{
+			make(changepoint.Series, len(timeline.Cells)), make(changepoint.Series, len(timeline.Cells)),
+		}
 	}
 	for _, grid := range a.layout.Grids {
 		times := grid.GetTimes()
@@ -110,18 +116,39 @@ func (a *analysis) examineNamedFilter(ctx context.Context) error {
 		}
 		for _, row := range rows {
 			cell := firstCell + int((int64(row.Time)-grid.StartNanos)/grid.StepNanos)
-			seriesByService[row.Group[0]][cell] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[1]}
+			for index, series := range seriesByService[row.Group[0]] {
+				series[cell] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[1+index]}
+			}
 		}
 		firstCell += grid.CellCount
 	}
 	for _, name := range a.namedServices {
-		if shift := timeline.FindShift(seriesByService[name], detect.NamedShareTest); shift.IsSignificant() {
-			a.scope.Services[name].Symptoms = append(a.scope.Services[name].Symptoms, detect.Symptom{
-				Shift: shift, Service: name, Kind: detect.Named, Signal: request.Signal,
-				Name: formatNamedSymptom(a.request.Symptom),
-				Unit: detect.UnitRatio, Severity: detect.ComputeSeverity(&shift, detect.NamedSeverity),
-			})
-		}
+		a.examineNamedShare(name, seriesByService[name][0], seriesByService[name][1])
 	}
 	return nil
+}
+
+// examineNamedShare tests shares, which are among the records of service with the filter's fields. If hardly any
+// record without the symptom has those, it tests allShares, which are among all its records.
+func (a *analysis) examineNamedShare(service string, shares, allShares changepoint.Series) {
+	const minSelectiveShare = 0.9
+	timeline := a.scope.Timeline
+	symptom := detect.Symptom{
+		Shift: timeline.FindShift(shares, detect.NamedShareTest), Service: service, Kind: detect.Named,
+		Signal: getNamedSignal(a.request.Symptom), Name: formatNamedSymptom(a.request.Symptom), Unit: detect.UnitRatio,
+	}
+	if !symptom.IsSignificant() {
+		symptom.Shift, symptom.IsOfAllRecords = timeline.FindShift(allShares, detect.NamedShareTest), true
+		if usual := shares.Sum(symptom.BaselineCells); usual.Sum < minSelectiveShare*usual.Weight {
+			return
+		}
+	}
+	if symptom.IsSignificant() {
+		symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
+		a.scope.Services[service].Symptoms = append(a.scope.Services[service].Symptoms, symptom)
+	} else if allShares.Sum(changepoint.Interval{End: timeline.CurrentStart}).Weight == 0 &&
+		allShares.Sum(timeline.GetCurrent()).Sum > 0 {
+		a.omissions = append(a.omissions,
+			fmt.Sprintf("The symptom %s has no baseline in %s.", symptom.Name, service))
+	}
 }

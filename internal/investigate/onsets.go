@@ -9,6 +9,21 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
+// optionalTables are those that the detailStep can omit.
+const optionalTables = summary.HealthMetrics | summary.Operations | summary.Templates | summary.Instances
+
+// selectTables returns the optionalTables that show change.
+func selectTables(change *detect.Symptom) summary.Tables {
+	tables := [...]summary.Tables{
+		model.Metrics: summary.HealthMetrics, model.Traces: summary.Operations,
+		model.Logs: summary.Templates | summary.Operations,
+	}[change.Signal]
+	if change.Host+change.Version != "" {
+		tables |= summary.Instances
+	}
+	return tables
+}
+
 // dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to
 // be present from its start.
 func (a *analysis) dateOnsets(ctx context.Context) error {
@@ -17,22 +32,47 @@ func (a *analysis) dateOnsets(ctx context.Context) error {
 		return nil
 	}
 	a.scope.RemoveChanceSymptoms()
-	task := servicesTask{Layout: detailPrecision.layOutCells(windowPair{current: a.windows.current})}
+	if err := a.adoptOnsets(ctx, detailPrecision, a.selectUndatedTables); err != nil {
+		return err
+	}
+	// A release that is older than that timeline can be blamed only if its onset is that of the harm.
+	distance := a.windows.current.End - a.windows.baseline.End
+	return a.adoptOnsets(ctx, detailPrecision.extendTo(distance), func(service *detect.Findings) summary.Tables {
+		if !slices.ContainsFunc(service.Rollouts, func(rollout detect.Rollout) bool { return !rollout.HasOnset }) {
+			return 0
+		}
+		return a.selectUndatedTables(service)
+	})
+}
+
+// adoptOnsets dates the changes of each service for which getTables returns any, on an open timeline of cells.
+func (a *analysis) adoptOnsets(
+	ctx context.Context, cells precision, getTables func(*detect.Findings) summary.Tables,
+) error {
+	task := servicesTask{Layout: cells.layOutCells(windowPair{current: a.windows.current})}
 	task.Omitted = map[string]summary.Tables{}
 	for name, service := range a.scope.Services {
-		if tables := a.selectUndatedTables(service); tables != 0 {
-			const optional = summary.HealthMetrics | summary.Operations | summary.Templates | summary.Instances
-			task.Services, task.Omitted[name] = append(task.Services, name), optional&^tables
+		if tables := getTables(service); tables != 0 {
+			task.Services, task.Omitted[name] = append(task.Services, name), optionalTables&^tables
 		}
 	}
 	if len(task.Services) == 0 {
 		return nil
 	}
-	services, err := detailStep.runOnOwners(ctx, a.reader, task)
+	services, err := a.readDetails(ctx, task)
 	for _, adjacent := range services {
-		a.scope.Services[adjacent.Service].AdoptOnsets(timeline, adjacent, task.Layout.buildTimeline())
+		a.scope.Services[adjacent.Service].AdoptOnsets(a.scope.Timeline, adjacent, task.Layout.buildTimeline())
 	}
 	return err
+}
+
+// removeUndatedSymptoms removes the losses of throughput that can be the time of day.
+func (a *analysis) removeUndatedSymptoms() {
+	for _, service := range a.scope.Services {
+		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
+			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty()
+		})
+	}
 }
 
 // selectUndatedTables returns the tables that show those changes of service whose onset is unknown and can matter. Harm
@@ -45,19 +85,12 @@ func (a *analysis) selectUndatedTables(service *detect.Findings) (tables summary
 	hasTracedHarm := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 		return symptom.IsTraceable() && !symptom.IsProvisional
 	})
-	tablesBySignal := [...]summary.Tables{
-		model.Metrics: summary.HealthMetrics, model.Traces: summary.Operations,
-		model.Logs: summary.Templates | summary.Operations,
-	}
 	for _, change := range slices.Concat(service.Symptoms, service.Observations) {
 		if change.HasOnset && !a.scope.NeedsEarlierCells(&change) ||
 			hasTracedHarm && change.Signal != model.Traces && change.Kind != detect.Traffic {
 			continue
 		}
-		tables |= tablesBySignal[change.Signal]
-		if change.Host != "" {
-			tables |= summary.Instances
-		}
+		tables |= selectTables(&change)
 	}
 	if len(service.Rollouts) > 0 {
 		tables |= summary.Instances

@@ -18,6 +18,8 @@ import (
 const (
 	defaultOverviewSteps = 120
 	maxOverviewSteps     = 1500
+	// maxNewServiceNanos is the age up to which the healthy start of a service can be shorter than two cells.
+	maxNewServiceNanos = 3 * hour
 )
 
 // OverviewRequest selects a page of an Overview.
@@ -139,13 +141,12 @@ func (r OverviewRequest) selectGrid() (summary.Grid, error) {
 // rankServices returns the sorted names, or all services with symptoms or with records in times, without series.
 func (r reader) rankServices(ctx context.Context, names []string, times model.TimeRange) ([]ServiceOverview, error) {
 	end := model.FloorTime(min(times.End, r.snapshot.Epoch.SealedAt-exportDelayNanos), summary.BucketNanos)
-	layout := healthPrecision.layOutCells(windowPair{current: model.TimeRange{
-		Start: end - defaultCurrentNanos, End: end,
-	}})
+	windows := windowPair{current: model.TimeRange{Start: end - defaultCurrentNanos, End: end}}
+	var layout cellLayout
 	var health []*detect.Findings
 	listedServices := names
 	err := admission.CallAll(ctx, func(ctx context.Context) (err error) {
-		health, err = healthStep.runOnOwners(ctx, r, servicesTask{Services: names, Layout: layout})
+		health, layout, err = r.readOngoingHealth(ctx, names, windows)
 		return err
 	}, func(ctx context.Context) (err error) {
 		if len(names) == 0 {
@@ -171,7 +172,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 				return other.Kind == symptom.Kind
 			})
 			// A silent service is unhealthy, whether it or only its telemetry has stopped.
-			isHarm := !symptom.IsProvisional || symptom.IsSilence()
+			isHarm := (!symptom.IsProvisional || symptom.IsSilence()) && !symptom.NeedsOnset
 			if symptom.IsOngoing && isHarm && !isListed {
 				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
 				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
@@ -186,6 +187,34 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		return cmp.Compare(right.Severity, left.Severity)
 	})
 	return services, err
+}
+
+// readOngoingHealth returns the findings of those of names, or of all services, that can have a symptom, and their
+// cells. It reads them twice, because the long cells of the first read can hide or misdate an onset.
+func (r reader) readOngoingHealth(
+	ctx context.Context, names []string, windows windowPair,
+) ([]*detect.Findings, cellLayout, error) {
+	layout := healthPrecision.layOutCells(windows)
+	services, err := healthStep.runOnOwners(ctx, r, servicesTask{Services: names, Layout: layout})
+	task, timeline, lookbackNanos := servicesTask{}, layout.buildTimeline(), int64(0)
+	for _, service := range services {
+		ageNanos := windows.current.End - service.Extent.Start
+		if ageNanos <= maxNewServiceNanos || len(service.Symptoms) > 0 {
+			task.Services = append(task.Services, service.Service)
+		}
+		if ageNanos <= maxNewServiceNanos {
+			lookbackNanos = max(lookbackNanos, ageNanos)
+		}
+		for _, symptom := range service.Symptoms {
+			lookbackNanos = max(lookbackNanos, 2*(windows.current.End-timeline.GetTimes(symptom.BaselineCells).End))
+		}
+	}
+	if err != nil || len(task.Services) == 0 {
+		return nil, layout, err
+	}
+	task.Layout = detailPrecision.extendTo(lookbackNanos).layOutCells(windows)
+	services, err = healthStep.runOnOwners(ctx, r, task)
+	return services, task.Layout, err
 }
 
 // rankOutagesFirst raises the severity of a service that has stopped above that of the harm that began with it. Its

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
-	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -29,7 +28,7 @@ type ownedRead[Task, Result any] struct {
 var (
 	traceRead    = ownedRead[traceTask, traceResult]{"investigate.trace.1", reader.traceSample}
 	contrastRead = ownedRead[contrastTask, attribution.Contrast]{"investigate.contrast.1", reader.contrastSample}
-	queueRead    = ownedRead[queueTask, [2][]localize.Delivery]{"investigate.queue.1", reader.joinDeliveries}
+	queueRead    = ownedRead[queueTask, queueResult]{"investigate.queue.1", reader.joinDeliveries}
 	callsRead    = ownedRead[callsTask, [2][]callgraph.Call]{"investigate.calls.1", reader.findCalls}
 	queryRead    = ownedRead[[]json.RawMessage, [][]query.Row]{"investigate.queries.1", reader.executeQueries}
 )

@@ -21,10 +21,13 @@ import (
 )
 
 const (
-	// maxConsumerCount limits the queues of one investigation, and maxMessageCount the messages of each window.
-	maxConsumerCount   = 4
-	maxMessageCount    = 200
-	maxQueueDelayNanos = 30 * minute
+	// Each queue costs a search of the spans of the scope. Their number is maxSearchedSpanRate divided by the rate of
+	// those spans, but from minConsumerCount to maxDetailedServices.
+	minConsumerCount, maxSearchedSpanRate = 4, 100_000
+	// maxMessageCount limits the messages of each window, and maxQueueWindowNanos its length.
+	maxMessageCount, maxQueueWindowNanos = 200, hour
+	// Producers are searched within usualQueueDelayNanos and, if most are not found, within maxQueueDelayNanos.
+	usualQueueDelayNanos, maxQueueDelayNanos = 30 * minute, 26 * hour
 )
 
 // measureQueueDelays joins sampled consumer spans with their producers, because no rollup has the time between them.
@@ -38,6 +41,8 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 	if index := slices.Index(names, a.scope.Root); index > 0 {
 		names[0], names[index] = names[index], names[0]
 	}
+	spanRate := max(a.scope.SumRates(model.Traces, a.scope.ListServices()...), 1)
+	maxConsumerCount := min(max(int(maxSearchedSpanRate/spanRate), minConsumerCount), maxDetailedServices)
 	if len(names) > maxConsumerCount {
 		a.notes = append(a.notes,
 			fmt.Sprintf("Queue delay was measured for %d of %d consumers.", maxConsumerCount, len(names)))
@@ -50,29 +55,33 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	windows, deliveries := a.selectQueueWindows(isSmall), make([][2][]localize.Delivery, len(names))
+	windows, deliveries := a.selectQueueWindows(isSmall), make([]queueResult, len(names))
 	err = admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) (err error) {
 		task := queueTask{a.selectTraces(names[index:index+1], windows, 10*maxMessageCount), isSmall}
 		deliveries[index], err = queueRead.runOnOwner(ctx, a.reader, names[index], task)
 		return err
 	})
 	for index, name := range names {
-		a.scope.AddQueueDelay(name, slices.Concat(deliveries[index][:]...))
+		a.scope.AddQueueDelay(name, slices.Concat(deliveries[index].Deliveries[:]...))
+		if deliveries[index].HasLostProducers {
+			a.omissions = append(a.omissions,
+				fmt.Sprintf("The queue delay of %s is unknown: most of its messages have no producer span.", name))
+		}
 	}
 	return err
 }
 
-// selectQueueWindows returns the last minutes of both windows. In a large tenant they are rounded, so that requests
+// selectQueueWindows returns the end of both windows. In a large tenant they are rounded, so that requests
 // share their searches.
 func (a *analysis) selectQueueWindows(isSmallTenant bool) callgraph.Windows {
 	const maxLengthNanos = 5 * minute
 	timeline := a.scope.Timeline
-	selectEnd := func(cells changepoint.Interval, stepNanos int64) model.TimeRange {
+	selectEnd := func(cells changepoint.Interval, stepNanos, lengthNanos int64) model.TimeRange {
 		times := timeline.GetTimes(cells)
 		if !isSmallTenant && times.End-times.Start >= 4*stepNanos {
 			times.Start, times.End = -model.FloorTime(-times.Start, stepNanos), model.FloorTime(times.End, stepNanos)
 		}
-		return model.TimeRange{Start: max(times.Start, times.End-maxLengthNanos), End: times.End}
+		return model.TimeRange{Start: max(times.Start, times.End-lengthNanos), End: times.End}
 	}
 	baseline := changepoint.Interval{End: timeline.CurrentStart}
 	if timeline.IsOpen {
@@ -82,8 +91,8 @@ func (a *analysis) selectQueueWindows(isSmallTenant bool) callgraph.Windows {
 		baseline.End = timeline.FindCell(baseline, end)
 	}
 	return callgraph.Windows{
-		Baseline: selectEnd(baseline, minute),
-		Current:  selectEnd(timeline.GetCurrent(), 30*second),
+		Baseline: selectEnd(baseline, minute, maxLengthNanos),
+		Current:  selectEnd(timeline.GetCurrent(), 30*second, maxQueueWindowNanos),
 	}
 }
 
@@ -91,6 +100,12 @@ type queueTask struct {
 	Sample sampleSelection `cbor:"1,keyasint"`
 	// IsExhaustive searches all services for each producer, instead of only those that sent a few of the messages.
 	IsExhaustive bool `cbor:"2,keyasint"`
+}
+
+type queueResult struct {
+	Deliveries [2][]localize.Delivery `cbor:"1,keyasint"` // Of the baseline and of the current window.
+	// HasLostProducers means that most messages of the baseline have a producer, but few of the current window.
+	HasLostProducers bool `cbor:"2,keyasint,omitempty"`
 }
 
 // joinDeliveries returns the deliveries of each window of task.
@@ -108,15 +123,25 @@ func (r reader) joinDeliveries(ctx context.Context, task queueTask) (cbor.RawMes
 		}
 		services = slices.Compact(slices.Sorted(slices.Values(append(services, producerServices...))))
 	}
-	var encodedMessages [len(consumers)]cbor.RawMessage
-	if len(services) > 0 || task.IsExhaustive {
-		err = admission.ForEach(ctx, len(encodedMessages), len(encodedMessages),
-			func(ctx context.Context, index int) (err error) {
-				encodedMessages[index], err = r.joinProducers(ctx, &task.Sample[index], consumers[index], services)
-				return err
-			})
+	var result queueResult
+	if len(services) == 0 && !task.IsExhaustive {
+		return wire.Marshal(result), nil
 	}
-	return wire.Marshal(encodedMessages), err
+	err = admission.ForEach(ctx, len(consumers), len(consumers), func(ctx context.Context, index int) (err error) {
+		result.Deliveries[index], err = r.joinProducers(ctx, &task.Sample[index], consumers[index], services,
+			usualQueueDelayNanos)
+		return err
+	})
+	hasLostProducers := func() bool {
+		const minMessageCount = 10
+		return min(len(consumers[0]), len(consumers[1])) >= minMessageCount &&
+			2*len(result.Deliveries[0]) > len(consumers[0]) && 4*len(result.Deliveries[1]) < len(consumers[1])
+	}
+	if err == nil && hasLostProducers() {
+		result.Deliveries[1], err = r.joinProducers(ctx, &task.Sample[1], consumers[1], services, maxQueueDelayNanos)
+	}
+	result.HasLostProducers = hasLostProducers()
+	return wire.Marshal(result), err
 }
 
 // selectConsumers returns a random subset of the consumer spans of a sample, by ascending end time.
@@ -164,12 +189,12 @@ func (r reader) findProducerServices(ctx context.Context, consumers []*callgraph
 	return services, nil
 }
 
-// joinProducers returns the encoded deliveries to consumers, which selection determines, from services, or from any
-// service if that is empty.
+// joinProducers returns the deliveries to consumers, which selection determines, within delayNanos from services, or
+// from any service if that is empty.
 func (r reader) joinProducers(
-	ctx context.Context, selection *spanSelection, consumers []*callgraph.Span, services []string,
-) (cbor.RawMessage, error) {
-	filters, times := selectProducers(consumers, maxQueueDelayNanos)
+	ctx context.Context, selection *spanSelection, consumers []*callgraph.Span, services []string, delayNanos int64,
+) (deliveries []localize.Delivery, _ error) {
+	filters, times := selectProducers(consumers, delayNanos)
 	if len(services) > 0 {
 		filters = append(filters, filterIn("service", services))
 	}
@@ -179,9 +204,13 @@ func (r reader) joinProducers(
 	if err := cmp.Or(consumerErr, producerErr); err != nil {
 		return nil, err
 	}
-	key := readKey{xxh3.Hash128(wire.Marshal([]any{selection, services})), [2]rowsID{consumerRows, producerRows}}
-	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+	key := readKey{xxh3.Hash128(wire.Marshal([]any{selection, services, times})), [2]rowsID{consumerRows, producerRows}}
+	encodedDeliveries, err := r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 		blocks, err := r.scanSpans(ctx, times, filters)
 		return localize.JoinDeliveries(consumers, callgraph.JoinSpans(blocks, times)), err
 	})
+	if err == nil {
+		err = wire.Unmarshal(encodedDeliveries, &deliveries)
+	}
+	return deliveries, err
 }

@@ -36,6 +36,8 @@ type servicesTask struct {
 	Omitted map[string]summary.Tables `cbor:"20,keyasint,omitempty"`
 	// MinDeviance is that of the symptoms that the detailStep returns.
 	MinDeviance float64 `cbor:"22,keyasint,omitempty"`
+	// ObservedFromNanos is the time from which the scope has records, or zero if that is unknown.
+	ObservedFromNanos int64 `cbor:"23,keyasint,omitempty"`
 	// Argument is the task of an ownedRead.
 	Argument cbor.RawMessage `cbor:"21,keyasint,omitempty"`
 }

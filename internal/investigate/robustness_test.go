@@ -26,7 +26,8 @@ func TestAnalyzeMergesADependencyWithItsExporterInOneZone(t *testing.T) {
 	for index := range 2 {
 		zone := blocktest.Row{"resource.cloud.availability_zone": fmt.Sprint("zone-", index)}
 		for seconds := -1200.0; seconds < 0; seconds += 15 {
-			data.addRow(model.Metrics, testInstance{service: "postgres-exporter", index: index, resource: zone}, seconds,
+			data.addRow(model.Metrics, testInstance{service: "postgres-exporter", index: index, resource: zone},
+				seconds,
 				blocktest.Row{"name": "pg_up", "value": selectValue(index == 0 && seconds > -300, 0.0, 1)})
 		}
 	}

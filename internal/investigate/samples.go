@@ -38,6 +38,10 @@ func (a *analysis) contrastRecords(
 	}
 	trail := candidate.Trails[0]
 	contrast, err := a.contrastSpans(ctx, candidate, trail.ListServices(), 1)
+	if service := a.scope.Services[trail.Service]; err == nil && trail.Type == localize.OriginRepeats &&
+		service != nil && len(service.Rollouts) > 0 {
+		contrast.VersionCounts, err = a.countRepeatingVersions(ctx, candidate.GetSymptom(), trail)
+	}
 	if err != nil || len(contrast.Separators) > 0 || candidate.IsProvisional() {
 		return contrast, err
 	}
@@ -52,6 +56,9 @@ func (a *analysis) contrastRecords(
 		wider, err = a.contrastSpans(ctx, candidate, append(trail.ListServices(), callers...), 4)
 	}
 	contrast.Separators = wider.Separators
+	if separator := attribution.FindConfinedGroup(candidate); separator != nil && len(wider.Separators) == 0 {
+		contrast.Separators = []*attribution.Separator{separator}
+	}
 	return contrast, err
 }
 
@@ -61,7 +68,8 @@ func (a *analysis) contrastReceivers(ctx context.Context, candidate *localize.Ca
 		return attribution.Contrast{}, nil // No control group remains.
 	}
 	request := query.Request{
-		Signal: model.Traces, Filter: report.FilterRequests(candidate.Service), GroupBy: []string{"resource.*"},
+		Signal: model.Traces, Filter: report.FilterRequests(a.scope, candidate.Service),
+		GroupBy:    []string{"resource.*"},
 		Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: query.MaxLimit,
 	}
 	rate := a.scope.SumRates(model.Traces, candidate.Service)
@@ -82,7 +90,12 @@ func (a *analysis) contrastSpans(
 	rate := a.scope.SumRates(model.Traces, services...)
 	const neededBadCount, minSpanCount = 80, 1000
 	spanCount := sizeFactor * min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
-	windows, seconds := a.scope.SelectSampleWindows(symptom, rate, spanCount, services...), spanCount/rate
+	seconds := spanCount / rate
+	if len(services) == 1 && candidate.FindHost() != "" {
+		const hostWindowFactor = 4 // A longer window has more of the host's spans, and no more of the others.
+		spanCount *= hostWindowFactor
+	}
+	windows := a.scope.SelectSampleWindows(symptom, rate, spanCount, services...)
 	task := contrastTask{
 		selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.Trails),
 	}
@@ -118,15 +131,36 @@ func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) 
 		Limit: query.MaxLimit,
 	}
 	if symptom.Kind == detect.Named {
-		request.Filter = report.ListPopulationFilters(symptom.Service, a.getNamedFilter())
+		request.Filter = report.FilterPopulation(symptom, a.getNamedFilter())
 		request.GroupBy = append(request.GroupBy, "attr.*")
 	}
 	rate := a.scope.SumRates(symptom.Signal, symptom.Service)
 	windows := a.scope.SelectSampleWindows(symptom, rate, contrastSampleSize, symptom.Service)
+	versionRequest := request
+	versionRequest.GroupBy = []string{"version"}
 	rows, err := a.queryOwner(ctx, symptom.Service,
-		setTimes(request, windows.Baseline), setTimes(request, windows.Current))
+		setTimes(request, windows.Baseline), setTimes(request, windows.Current),
+		setTimes(versionRequest, windows.Baseline), setTimes(versionRequest, windows.Current))
 	if err != nil {
 		return attribution.Contrast{}, err
 	}
-	return attribution.ContrastGroups(symptom.Service, rows[0], rows[1], request.Aggregates[0].Filter), nil
+	contrast := attribution.ContrastGroups(symptom.Service, rows[0], rows[1], request.Aggregates[0].Filter)
+	contrast.Service, contrast.VersionCounts = symptom.Service, attribution.CountVersions(rows[2], rows[3])
+	return contrast, nil
+}
+
+// countRepeatingVersions compares the calls per request of each version of the service of trail.
+func (a *analysis) countRepeatingVersions(
+	ctx context.Context, symptom *detect.Symptom, trail *localize.Trail,
+) (map[string]attribution.Counts, error) {
+	request := report.BuildCallRatioRequest(a.scope, trail.Service, trail.Example)
+	request.GroupBy = []string{"version"}
+	rate := a.scope.SumRates(model.Traces, trail.Service)
+	windows := a.scope.SelectSampleWindows(symptom, rate, contrastSampleSize, trail.Service)
+	rows, err := a.queryOwner(ctx, trail.Service, setTimes(request, windows.Baseline),
+		setTimes(request, windows.Current))
+	if err != nil {
+		return nil, err
+	}
+	return attribution.CountRepeatingVersions(rows[0], rows[1]), nil
 }

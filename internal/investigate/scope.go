@@ -7,7 +7,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
@@ -27,19 +29,27 @@ const (
 func (a *analysis) screenScope(ctx context.Context) error {
 	end := model.FloorTime(a.snapshot.Epoch.SealedAt-exportDelayNanos, summary.BucketNanos)
 	err := a.screenWindow(ctx, model.TimeRange{Start: end - defaultCurrentNanos, End: end})
-	if err != nil || !a.request.Current.IsZero() {
+	if err != nil {
 		return err
+	} else if !a.request.Current.IsZero() {
+		return a.shortenLongWindow(ctx)
 	}
 	if a.getExtent().End < end {
 		// The newest record of the whole tenant counts, because a service that has crashed sends none.
-		newest, err := a.findNewestTime(ctx, end)
+		newest, err := a.findRecordTime(ctx, model.TimeRange{End: end}, query.OrderDescending)
 		if err != nil {
 			return err
 		}
 		if newest > 0 && newest < end-summary.BucketNanos {
+			silence := time.Duration(end - newest)
 			end = model.FloorTime(newest+second, summary.BucketNanos)
 			if err := a.screenWindow(ctx, model.TimeRange{Start: end - defaultCurrentNanos, End: end}); err != nil {
 				return err
+			}
+			if silence > coverage.LatenessBound {
+				a.omissions = append(a.omissions, fmt.Sprintf(
+					"The tenant has no record of the last %s, so the time before its newest one was examined.",
+					silence.Round(time.Second)))
 			}
 		}
 	}
@@ -57,29 +67,55 @@ func (a *analysis) getExtent() (extent model.TimeRange) {
 	return extent
 }
 
-// findNewestTime returns the time of the tenant's last record before endNanos, or 0.
-func (r reader) findNewestTime(ctx context.Context, endNanos int64) (newest int64, _ error) {
-	request := query.Request{
-		End: model.Time(endNanos), Fields: []string{"service"}, Order: query.OrderDescending, Limit: 1,
+// shortenLongWindow moves the start of a current window that has all records of the scope, and no baseline, to after
+// the first of those. Its cells are then short enough to show an onset.
+func (a *analysis) shortenLongWindow(ctx context.Context) error {
+	windows, extent := a.windows, a.getExtent()
+	if !windows.baseline.IsEmpty() || extent.IsEmpty() ||
+		extent.Start < model.FloorTime(windows.current.Start, minute) {
+		return nil
 	}
+	first, err := a.findRecordTime(ctx, extent, query.OrderAscending)
+	length := min(extent.End, windows.current.End) - first
+	if err != nil || first == 0 || length < 2*minute {
+		return err
+	}
+	windows.current.Start = model.FloorTime(first+min(max(length/8, minute), defaultBaselineNanos), summary.BucketNanos)
+	a.windows, a.omissions = windows, append(a.omissions,
+		"No record precedes the current window, so its first records were the baseline, and were not examined.")
+	return a.screenHealth(ctx)
+}
+
+// findRecordTime returns the time of the tenant's first record of times in the given order, or 0.
+func (r reader) findRecordTime(ctx context.Context, times model.TimeRange, order string) (timeNanos int64, _ error) {
+	request := setTimes(query.Request{Fields: []string{"service"}, Order: order, Limit: 1}, times)
 	for _, request.Signal = range model.Signals {
-		request.Start = model.Time(newest)
 		result, err := r.Queries.Execute(ctx, r.snapshot, request)
 		if err != nil {
 			return 0, err
 		}
 		for _, row := range result.Rows {
-			newest = int64(row.Time)
+			if timeNanos = int64(row.Time); order == query.OrderDescending {
+				request.Start = row.Time
+			} else {
+				request.End = row.Time + 1
+			}
 		}
 	}
-	return newest, nil
+	return timeNanos, nil
 }
 
 func (a *analysis) screenWindow(ctx context.Context, defaultCurrent model.TimeRange) (err error) {
+	a.omissions = nil
 	a.windows, a.notes, err = resolveWindows(a.request, defaultCurrent)
 	if err != nil {
 		return err
 	}
+	return a.screenHealth(ctx)
+}
+
+// screenHealth finds the scope, and reads its health in a.windows.
+func (a *analysis) screenHealth(ctx context.Context) error {
 	cells := healthPrecision
 	if a.request.Service != "" {
 		cells.lookback = append(slices.Clip(cells.lookback), weekResolution)
@@ -88,7 +124,7 @@ func (a *analysis) screenWindow(ctx context.Context, defaultCurrent model.TimeRa
 	if a.request.Service == "" {
 		screenedWindows = screenedWindows.extendToMinute()
 	}
-	a.layout, a.isFleetWide = cells.layOutCells(screenedWindows), false
+	a.layout, a.isFleetWide, a.absentCallees = cells.layOutCells(screenedWindows), false, nil
 	a.scope = &localize.Scope{
 		Timeline: a.layout.buildTimeline(), Root: a.request.Service, Services: map[string]*detect.Findings{},
 		Deliveries: map[string][2]localize.Delivery{},
@@ -147,6 +183,8 @@ func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
 				callees := listCalleeNames(service)
 				a.storeHint(name, callees)
 				a.scope.Services[name], nextNames = service, append(nextNames, callees...)
+			} else if a.scope.Services[name] == nil {
+				a.absentCallees = append(a.absentCallees, name)
 			}
 		}
 		names = nextNames
@@ -155,7 +193,7 @@ func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
 	return nil
 }
 
-// selectDetailedServices returns the services whose details are read.
+// selectDetailedServices returns the services whose details are read on the finer timeline.
 func (a *analysis) selectDetailedServices() []string {
 	names := a.scope.ListServices()
 	if len(names) <= smallScopeSize {
@@ -169,45 +207,59 @@ func (a *analysis) selectDetailedServices() []string {
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < minDetailScore })
 	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
-	if len(names) > maxDetailedServices {
+	if len(names) > maxDetailedServices && getScore(names[maxDetailedServices]) >= 1 {
 		a.omissions = append(a.omissions,
 			fmt.Sprintf("The health of %d services has moved, and only the worst %d were examined.",
 				len(names), maxDetailedServices))
-		return names[:maxDetailedServices]
 	}
-	a.notes = append(a.notes, fmt.Sprintf(
-		"Operations, log templates and hosts were examined in the %d services whose totals have moved.", len(names)))
-	return names
+	return names[:min(len(names), maxDetailedServices)]
 }
 
 // examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
 func (a *analysis) examineScope(ctx context.Context) error {
-	task := servicesTask{Services: a.selectDetailedServices()}
-	var lookbackNanos int64
-	for _, symptom := range a.scope.ListSymptoms() {
-		lookbackNanos = max(lookbackNanos, a.windows.current.End-a.scope.Timeline.GetTimes(symptom.BaselineCells).End)
+	observedFromNanos := a.findObservedStart()
+	baselineEnd, err := a.screenDetails(ctx, observedFromNanos)
+	if err != nil {
+		return err
 	}
-	a.layout = detailPrecision.extendTo(2 * lookbackNanos).layOutCells(a.windows)
-	a.scope.Timeline, task.Layout = a.layout.buildTimeline(), a.layout
+	for _, symptom := range a.scope.ListSymptoms() {
+		baselineEnd = min(baselineEnd, a.scope.Timeline.GetTimes(symptom.BaselineCells).End)
+	}
+	a.layout = detailPrecision.extendTo(2 * (a.windows.current.End - baselineEnd)).layOutCells(a.windows)
+	a.scope.Timeline = a.layout.buildTimeline()
+	task := servicesTask{Services: a.selectDetailedServices(), Layout: a.layout, ObservedFromNanos: observedFromNanos}
 	for _, service := range a.scope.Services {
 		service.Symptoms, service.Observations, service.MissingSpans = nil, nil, model.TimeRange{}
 	}
 	if len(task.Services) == 0 {
 		return nil
 	}
-	if !a.request.Symptom.IsZero() {
-		task.Metric = a.request.Symptom.Metric
-	}
-	progress, err := a.loadProgress(ctx, task.Services)
-	if err != nil {
-		return err
-	}
-	task.Progress, task.MinDeviance = progress, a.scope.ComputeMinTracedDeviance()
-	services, err := detailStep.runOnOwners(ctx, a.reader, task)
+	task.MinDeviance = a.scope.ComputeMinTracedDeviance()
+	services, err := a.readDetails(ctx, task)
 	for _, service := range services {
 		a.scope.Services[service.Service] = service
 	}
 	return err
+}
+
+// readDetails runs the detailStep with the request's metric and the progress of the services of task.
+func (a *analysis) readDetails(ctx context.Context, task servicesTask) (_ []*detect.Findings, err error) {
+	task.Metric = a.request.Symptom.Metric
+	if task.Progress, err = a.loadProgress(ctx, task.Services); err != nil {
+		return nil, err
+	}
+	return detailStep.runOnOwners(ctx, a.reader, task)
+}
+
+// findObservedStart returns the time from which the scope has records, to the precision of a long cell.
+func (a *analysis) findObservedStart() int64 {
+	start := a.getExtent().Start
+	for _, times := range a.scope.Timeline.Cells {
+		if times.Contains(start) {
+			return times.End
+		}
+	}
+	return 0
 }
 
 // removeEndedSymptoms leaves only the harm that is going on, and returns the rest.
@@ -218,9 +270,9 @@ func (a *analysis) removeEndedSymptoms() (endedSymptoms []*detect.Symptom) {
 		}
 	}
 	for _, service := range a.scope.Services {
-		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
-			return !symptom.IsOngoing
-		})
+		hasEnded := func(symptom detect.Symptom) bool { return !symptom.IsOngoing }
+		service.Symptoms = slices.DeleteFunc(service.Symptoms, hasEnded)
+		service.Escalations = slices.DeleteFunc(service.Escalations, hasEnded)
 	}
 	return endedSymptoms
 }

@@ -144,11 +144,14 @@ func (r reader) scanSpans(
 	request := query.ScanRequest{
 		Signal: model.Traces, Times: times, Filter: filters, Columns: append(callgraph.ListColumns(), extraColumns...),
 	}
+	memory := admission.NewAccount(ctx)
+	defer memory.Close()
 	err = r.Queries.Scan(ctx, r.snapshot, request, func(scannedBlock *block.Block) error {
-		if scannedBlock.RowCount > 0 {
-			blocks = append(blocks, scannedBlock)
+		if scannedBlock.RowCount == 0 {
+			return nil
 		}
-		return nil
+		blocks = append(blocks, scannedBlock)
+		return memory.Reserve(int64(scannedBlock.SizeBytes()))
 	})
 	return blocks, err
 }

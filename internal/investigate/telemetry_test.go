@@ -199,7 +199,8 @@ func (d *testTelemetry) newEngine() *Engine {
 		return entries, nil
 	}
 	queries := querytest.NewEngine(blocks)
-	return NewEngine(EngineOptions{Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: getCoverage})
+	return NewEngine(EngineOptions{Queries: queries, Rollups: rollup.NewMemoryReader(queries),
+		GetCoverage: getCoverage})
 }
 
 func getTelemetrySnapshot() catalog.Snapshot {

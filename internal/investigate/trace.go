@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -16,6 +17,10 @@ import (
 // services at which the harm enters and, only if that is inconclusive, whole traces.
 func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error) {
 	groups := a.scope.GroupSymptoms(traceSampleSize)
+	if len(groups) > maxSampleCount {
+		a.notes = append(a.notes,
+			fmt.Sprintf("Only the worst %d of %d groups of symptoms were traced.", maxSampleCount, len(groups)))
+	}
 	var parts []localize.Group
 	var splits []*localize.Split
 	isSplit := map[*detect.Symptom]bool{}
@@ -45,7 +50,7 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 			inconclusive = append(inconclusive, split.GetGroup())
 		}
 	}
-	whole, err := a.traceGroups(ctx, inconclusive)
+	whole, err := a.traceGroups(ctx, append(inconclusive, a.scope.GroupEscalations(traceSampleSize/2)...))
 	return a.scope.RemoveUnreachedNamespaces(append(trails, whole...)), err
 }
 

@@ -105,7 +105,7 @@ type precision struct {
 var (
 	healthPrecision = precision{12, []resolution{
 		{10 * second, 30 * second}, {minute, 8 * minute}, {5 * minute, 25 * minute}, {hour, 3 * hour},
-		{6 * hour, 26 * hour},
+		{6 * hour, 38 * hour}, // Two cells precede that of an onset 26 hours ago.
 	}, true}
 	detailPrecision = precision{100, []resolution{
 		{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, hour},

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
@@ -35,6 +34,8 @@ type Diagnosis struct {
 	Kind      Kind
 	Separator *Separator
 	Rollout   *detect.Rollout
+	// ClearedVersions are the releases of Service that are measured not to have the fault alone, or from their start.
+	ClearedVersions []string
 	// Mechanism is the saturated resource or the additional traffic.
 	Mechanism *detect.Symptom
 	// Zone is set for a host that is the only one of its service in that zone.
@@ -59,7 +60,7 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 	case len(contrast.Separators) > 0 &&
 		(origin.Type != localize.OriginPool || contrast.Separators[0].Class != semconv.KeyInstance):
 		d.applySeparators(scope, contrast.Separators, isDependency)
-	case d.applyTraffic(scope, origin):
+	case d.applyTraffic(scope, origin, contrast):
 	case isDependency:
 		d.Kind = KindDependency
 	case d.applyRollout(scope, contrast):
@@ -68,7 +69,7 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 	case symptom.Kind == detect.Throughput && len(scope.Graph.ListCallers(d.Service)) == 0:
 		d.Kind = KindTraffic
 	default:
-		d.applyBadRequests(scope)
+		d.applyBadRequests(scope, contrast)
 	}
 	// Warnings alone are an observation, unless a release or a host has them and the others do not.
 	if d.Kind == KindService && !slices.ContainsFunc(d.Links, func(link localize.Link) bool {
@@ -83,6 +84,10 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 		(d.Mechanism == nil || d.Mechanism.Limit == 0) {
 		return nil
 	}
+	if candidate.IsSecondFault && d.Kind != KindRelease {
+		return nil
+	}
+	d.ClearedVersions = d.listClearedVersions(scope, contrast)
 	return d
 }
 
@@ -135,64 +140,8 @@ func findSaturation(scope *localize.Scope, service string, symptom *detect.Sympt
 	return scope.FindSymptom(service, symptom, detect.Saturation)
 }
 
-// applyRollout names a version that appeared with the fault, unless an older version has the fault too.
-func (d *Diagnosis) applyRollout(scope *localize.Scope, contrast Contrast) bool {
-	// A fault shows within maxDelay of the first instance that has it, and its onset is known within maxLead.
-	const maxDelay, maxLead = int64(30 * time.Second), int64(20 * time.Second)
-	onset := scope.Timeline.Cells[d.GetSymptom().Cells.First]
-	if healthy := d.GetSymptom().BeforeOnset; !d.GetSymptom().HasOnset && !healthy.IsEmpty() {
-		onset = model.TimeRange{Start: healthy.End, End: healthy.End + maxDelay} // It precedes the current window.
-	}
-	for _, rollout := range listRollouts(scope, d.Service) {
-		// The harm of a gradual rollout grows with it, unless its first instances have shown that the version is
-		// healthy.
-		const maxSpread, minHealthyCount = int64(10 * time.Minute), 30
-		times, counts := rollout.Times, contrast.VersionCounts[rollout.Version]
-		if counts.Baseline.Weight < minHealthyCount || counts.Baseline.GetLevel() > counts.Current.GetLevel()/2 {
-			times.End += min(rollout.SpreadNanos, maxSpread)
-		}
-		if !times.Overlaps(model.TimeRange{Start: onset.Start - maxDelay, End: onset.End + maxLead}) ||
-			isOlderVersionAffected(contrast, rollout.Version) ||
-			!rollout.HasOnset && (d.GetSymptom().HasOnset || areUndatedRolloutsCommon(scope)) {
-			continue
-		}
-		d.Kind, d.Rollout = KindRelease, &rollout
-		return true
-	}
-	return false
-}
-
-func isOlderVersionAffected(contrast Contrast, newVersion string) bool {
-	var older Counts
-	for version, counts := range contrast.VersionCounts {
-		if version != newVersion {
-			older = older.add(counts, 1)
-		}
-	}
-	test := changepoint.Test{
-		Distribution: changepoint.Binomial, MinZ: 3,
-		MinDifference: contrast.VersionCounts[newVersion].Current.GetLevel() / 4,
-	}
-	shift := changepoint.CompareSamples(older.Baseline, older.Current, test)
-	return shift.IsSignificant()
-}
-
-// areUndatedRolloutsCommon reports whether most services have another version than in a distant baseline.
-func areUndatedRolloutsCommon(scope *localize.Scope) bool {
-	var examinedCount, changedCount int
-	for _, service := range scope.Services {
-		if service.HasDetails {
-			examinedCount++
-		}
-		if slices.ContainsFunc(service.Rollouts, func(rollout detect.Rollout) bool { return !rollout.HasOnset }) {
-			changedCount++
-		}
-	}
-	return changedCount > 1 && 2*changedCount > examinedCount
-}
-
 // applyTraffic follows additional requests upstream, to the service at which they enter or that multiplies them.
-func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin) bool {
+func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin, contrast Contrast) bool {
 	symptom, service := d.GetSymptom(), d.Service
 	var surge *detect.Symptom
 	if origin.Type == localize.OriginRepeats || origin.Type == localize.OriginTimeout {
@@ -208,7 +157,7 @@ func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin) 
 	}
 	d.Kind = KindTraffic
 	if surge == nil || surge.IsOutbound {
-		d.applyRollout(scope, Contrast{})
+		d.applyRollout(scope, contrast)
 	}
 	return true
 }
@@ -289,7 +238,7 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 }
 
 // applyBadRequests attributes rejections to the caller if it was just released, or if it asks for what does not exist.
-func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
+func (d *Diagnosis) applyBadRequests(scope *localize.Scope, contrast Contrast) {
 	const grpcNotFound = 5
 	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections {
 		return
@@ -303,7 +252,7 @@ func (d *Diagnosis) applyBadRequests(scope *localize.Scope) {
 	} else if callers := scope.Graph.ListCallers(server); len(callers) == 1 {
 		d.Service = callers[0]
 	}
-	if !d.applyRollout(scope, Contrast{}) && !isAbsent {
+	if !d.applyRollout(scope, contrast) && !isAbsent {
 		d.Service = server
 	}
 }

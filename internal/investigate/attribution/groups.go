@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -12,16 +13,13 @@ import (
 // ContrastGroups is ContrastSpans for the rows of a query that groups the records of service by wildcard, and counts
 // those that match filter and then all.
 func ContrastGroups(service string, baseline, current []query.Row, filter []query.Filter) Contrast {
-	contrast := Contrast{VersionCounts: map[string]Counts{}}
+	var contrast Contrast
 	table := buildTable(service, baseline, current)
 	// The rows have no total, so the key that most records have provides it.
-	for key, values := range table.Values {
+	for _, values := range table.Values {
 		var total Counts
-		for value, counts := range values {
+		for _, counts := range values {
 			total = total.add(counts, 1)
-			if version, isText := value.(string); isText && key.Name == "service.version" {
-				contrast.VersionCounts[version] = contrast.VersionCounts[version].add(counts, 1)
-			}
 		}
 		table.Total = Counts{
 			getMaximum(table.Total.Baseline, total.Baseline), getMaximum(table.Total.Current, total.Current),
@@ -33,6 +31,39 @@ func ContrastGroups(service string, baseline, current []query.Row, filter []quer
 		})
 	})
 	return contrast
+}
+
+// CountVersions returns the Contrast.VersionCounts of rows that are grouped by version, and count the bad records and
+// then all.
+func CountVersions(baseline, current []query.Row) map[string]Counts {
+	counts := map[string]Counts{}
+	for window, rows := range [...][]query.Row{baseline, current} {
+		for _, row := range rows {
+			var samples [2]changepoint.Sample
+			samples[window] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[1]}
+			version, _ := row.Group[0].(string)
+			counts[version] = counts[version].add(Counts{samples[0], samples[1]}, 1)
+		}
+	}
+	return counts
+}
+
+// CountRepeatingVersions is CountVersions for rows that count calls and then requests. All requests of a version are
+// bad if its calls per request have risen by a quarter as much as those of any version.
+func CountRepeatingVersions(baseline, current []query.Row) map[string]Counts {
+	const maxWeight = 50
+	counts, total, maxRatio := CountVersions(baseline, current), Counts{}, 0.0
+	for _, ratios := range counts {
+		total, maxRatio = total.add(ratios, 1), max(maxRatio, ratios.Current.GetLevel())
+	}
+	for version, ratios := range counts {
+		requests := changepoint.Sample{Weight: min(ratios.Current.Weight, maxWeight)}
+		if usualRatio := total.Baseline.GetLevel(); ratios.Current.GetLevel()-usualRatio >= (maxRatio-usualRatio)/4 {
+			requests.Sum = requests.Weight
+		}
+		counts[version] = Counts{changepoint.Sample{Weight: min(ratios.Baseline.Weight, maxWeight)}, requests}
+	}
+	return counts
 }
 
 func getMaximum(first, second changepoint.Sample) changepoint.Sample {
@@ -98,4 +129,28 @@ func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
 	}
 	slices.SortFunc(separator.Values, compareValues)
 	return separator
+}
+
+// FindConfinedGroup returns the host or version to which the rollups confine the own harm of candidate, or nil. A
+// sample can have too few of its requests to separate them from the usual bad ones.
+func FindConfinedGroup(candidate *localize.Candidate) *Separator {
+	trail := candidate.Trails[0]
+	index := slices.IndexFunc(candidate.Links, func(link localize.Link) bool {
+		return link.IsConfined && !link.IsProvisional && link.Service == trail.Service && link.Kind == trail.Kind
+	})
+	if index < 0 {
+		return nil
+	}
+	symptom, origin := candidate.Links[index], trail.Example.GetOrigin()
+	class, value, exampleValue := semconv.KeyInstance, symptom.Host, origin.Host
+	if symptom.Version != "" {
+		class, value, exampleValue = semconv.KeyVersion, symptom.Version, origin.Version
+	}
+	for _, name := range semconv.PlacementKeys {
+		if semconv.ClassifyKey(name) == class && findResourceValue(origin, name) == exampleValue {
+			key := Key{Service: symptom.Service, Name: name, IsResource: true}
+			return &Separator{Key: key, Class: class, Values: []any{value}}
+		}
+	}
+	return nil
 }

@@ -24,8 +24,9 @@ type Contrast struct {
 	IsHarmful bool
 	// Deviance is that between the shares of bad spans in both windows, if there is no separator.
 	Deviance float64
-	// VersionCounts has the records of each version.
+	// VersionCounts has the records of each version of Service.
 	VersionCounts map[string]Counts
+	Service       string
 }
 
 // minMedianCount is the number of spans whose median is trusted.
@@ -38,6 +39,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	countsByOrigin := countSpans(windows, (*callgraph.Span).GetOrigin)
 	for origin, counts := range countsByOrigin {
 		table.AddTotal(counts)
+		contrast.Service = origin.Service
 		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
 	}
 	for _, key := range selectKeys(current) {

@@ -18,9 +18,15 @@ const (
 	minLookback      = 20 * time.Minute
 	minBaselineCells = 3
 	// minOpenBaseline is the least time before an onset that the search for one accepts as a baseline.
-	minOpenBaseline = time.Minute
+	minOpenBaseline, minSingleCellBaseline = time.Minute, 5 * time.Minute
 	// minEffect is the effect below which a change is not examined.
 	minEffect = 0.4
+	// minIncidentEffect is that of an earlier incident, and maxIncidents the number that a baseline excludes.
+	minIncidentEffect, maxIncidents = 2, 3
+	// maxCyclicFailureShare is the rise of a share of failures from which no daily cycle accounts for it.
+	maxCyclicFailureShare = 0.05
+	// minHealthyDuration is the time without an incident that can serve as a baseline.
+	minHealthyDuration = time.Minute
 )
 
 // Shift is an interval in which a series is worse than its baseline. The zero value means that there is none.
@@ -44,10 +50,19 @@ type Shift struct {
 	HasOnset bool `cbor:"10,keyasint,omitzero"`
 	// FirstAdjacentCell starts the data that precedes Cells without a gap.
 	FirstAdjacentCell int `cbor:"11,keyasint,omitzero"`
+	// MaxIdleDuration is set if the data ends with an ongoing shift. After a longer time without data, the series has
+	// stopped, unless its records are late.
+	MaxIdleDuration time.Duration `cbor:"-"`
 }
 
 // IsSignificant reports whether the shift passes both the threshold and the z-score of its Test.
 func (s *Shift) IsSignificant() bool { return s.Strength >= 1 }
+
+// IsLasting reports whether shift is going on, or ended only after longer than a process takes to start.
+func (t *Timeline) IsLasting(shift *Shift) bool {
+	const minDuration = 3 * time.Minute
+	return shift.IsOngoing || t.GetDuration(shift.Cells) >= minDuration
+}
 
 // FindShift returns the worst interval of the current window. On an open Timeline, a significant shift that is still
 // going on takes precedence, wherever it began.
@@ -58,25 +73,75 @@ func (t *Timeline) FindShift(series Series, test Test) Shift {
 	if test.isSteady(series) {
 		return Shift{}
 	}
-	var ongoing Shift
-	if onset := findLastStep(series, &test); onset > 0 {
-		onset = t.skipRecoveries(series, &test, onset)
-		baseline := t.selectBaseline(series, onset)
-		ongoing = t.compareWindows(series, &test, baseline, Interval{onset, len(series)})
-		// Normal levels drift, so the threshold rises by a quarter for each doubling of the age beyond minLookback.
-		ongoing.Effect /= 1 + math.Log2(max(t.GetDuration(ongoing.Cells).Seconds()/minLookback.Seconds(), 1))/4
-		ongoing.Strength = min(ongoing.Strength, ongoing.Effect)
-		if !ongoing.IsOngoing || t.GetDuration(baseline) < minOpenBaseline || series.CountCells(baseline) < 2 ||
-			t.isDailyPattern(series, &test, &ongoing) {
-			ongoing = Shift{}
-		} else if ongoing.IsSignificant() {
-			return ongoing
-		}
+	ongoing := t.findOngoingShift(series, &test, maxIncidents)
+	if ongoing.IsSignificant() {
+		return ongoing
 	}
 	shift := t.compareWindows(series, &test, t.selectBaseline(series, t.CurrentStart), t.GetCurrent())
+	if !shift.IsSignificant() {
+		// A shift that has ended in the current window can fill the time before it.
+		if ended := t.findEndedShift(series, &test, t.CurrentStart, maxIncidents); ended.IsSignificant() {
+			return ended
+		}
+	}
 	if ongoing.Strength > shift.Strength {
 		return ongoing
 	}
+	return shift
+}
+
+// findOngoingShift returns the shift at the end of series, which can have fewer cells than the open t. Its baseline
+// excludes up to incidentCount earlier shifts.
+func (t *Timeline) findOngoingShift(series Series, test *Test, incidentCount int) Shift {
+	onset := findLastStep(series, test)
+	if onset == 0 {
+		return Shift{}
+	}
+	onset = t.skipRecoveries(series, test, onset)
+	shift := t.compareWithEarlierCells(series, test, onset)
+	if shift.IsSignificant() || incidentCount == 0 {
+		return shift
+	}
+	earlier := t.findEndedShift(series[:onset], test, t.selectBaseline(series, onset).First, incidentCount-1)
+	if earlier.IsSignificant() && earlier.Effect >= minIncidentEffect &&
+		t.GetDuration(earlier.Cells) >= minIncidentDuration {
+		series = slices.Clone(series)
+		clear(series[earlier.Cells.First:earlier.Cells.End])
+		if relapse := t.compareWithEarlierCells(series, test, onset); relapse.Strength > shift.Strength {
+			return relapse
+		}
+	}
+	return shift
+}
+
+// compareWithEarlierCells returns the shift of series that starts at or after the cell onset and is going on.
+func (t *Timeline) compareWithEarlierCells(series Series, test *Test, onset int) Shift {
+	baseline := t.selectBaseline(series, onset)
+	shift := t.compareWindows(series, test, baseline, Interval{onset, len(series)})
+	// Normal levels drift, so the threshold rises by a quarter for each doubling of the age beyond minLookback.
+	shift.Effect /= 1 + math.Log2(max(t.GetDuration(shift.Cells).Seconds()/minLookback.Seconds(), 1))/4
+	shift.Strength = min(shift.Strength, shift.Effect)
+	// One cell shows no variance, so it is a baseline only if it is long, and its records have a known one.
+	isMeasurable := series.CountCells(baseline) >= 2 ||
+		t.GetDuration(baseline) >= minSingleCellBaseline && (test.Distribution == Binomial || test.UnitVariance > 0)
+	if !shift.IsOngoing || t.GetDuration(baseline) < minOpenBaseline || !isMeasurable ||
+		t.isDailyPattern(series, test, &shift) {
+		return Shift{}
+	}
+	return shift
+}
+
+// findEndedShift returns the shift from which series has recovered after the cell minEnd, wherever it began.
+func (t *Timeline) findEndedShift(series Series, test *Test, minEnd, incidentCount int) Shift {
+	recovery := findLastStep(series, test.invert())
+	if recovery <= minEnd {
+		return Shift{}
+	}
+	shift := t.findOngoingShift(series[:recovery], test, incidentCount)
+	if !shift.IsSignificant() || shift.Cells.End <= minEnd || !t.hasRecovered(series, test, shift.Cells, len(series)) {
+		return Shift{}
+	}
+	shift.IsOngoing = false
 	return shift
 }
 
@@ -152,11 +217,10 @@ func findLastStep(series Series, test *Test) (onset int) {
 // skipRecoveries returns onset, or the first cell of the last relapse if series returned to its baseline after onset.
 func (t *Timeline) skipRecoveries(series Series, test *Test, onset int) int {
 	const minPauseDuration = 90 * time.Second
-	inverse, level := *test, series.Sum(t.selectBaseline(series, onset)).GetLevel()
-	inverse.IsDecrease = !test.IsDecrease
+	inverse, level := test.invert(), series.Sum(t.selectBaseline(series, onset)).GetLevel()
 	threshold := level + test.getSign()*test.getMargin(level)
 	for {
-		pause := findMaxExcess(series, &inverse, Interval{onset, len(series)}, threshold)
+		pause := findMaxExcess(series, inverse, Interval{onset, len(series)}, threshold)
 		healthy, relapse := series.Sum(pause), series.Sum(Interval{pause.End, len(series)})
 		if t.GetDuration(pause) < minPauseDuration || test.computeEffect(healthy.GetLevel(), relapse.GetLevel()) < 1 ||
 			test.computeDeviance(healthy, relapse) < DefaultMinZ*DefaultMinZ {
@@ -168,6 +232,9 @@ func (t *Timeline) skipRecoveries(series Series, test *Test, onset int) int {
 
 // isDailyPattern reports whether a shift is too old to tell from a daily cycle, and had the same level a day earlier.
 func (t *Timeline) isDailyPattern(series Series, test *Test, shift *Shift) bool {
+	if test.IsFailureShare && shift.Current-shift.Baseline >= maxCyclicFailureShare {
+		return false
+	}
 	dayBefore := t.GetTimes(shift.Cells).End - int64(24*time.Hour)
 	cell := t.FindCell(Interval{0, shift.Cells.First}, dayBefore)
 	return t.GetDuration(shift.Cells) > minLookback && cell < shift.Cells.First && t.Cells[cell].Contains(dayBefore) &&
@@ -183,8 +250,11 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 	healthySeries, healthyCells, threshold := series, baseline, level+sign*minEffect*test.getMargin(level)
 	if series.hasWorseCell(baseline, sign, threshold) {
 		healthySeries, healthyCells, level = t.removeIncidents(series, test, baseline)
-	} else if !series.hasWorseCell(current, sign, threshold) {
+	} else if !test.IsFailureShare && !series.hasWorseCell(current, sign, threshold) {
 		return Shift{}
+	}
+	if cells, isFound := t.findHealthyCells(healthySeries, test, baseline, series.Sum(current)); isFound {
+		baseline, healthyCells, level = cells, cells, healthySeries.Sum(cells).GetLevel()
 	}
 	cells := findWorstInterval(series, test, current, level)
 	if cells.First == cells.End {
@@ -213,10 +283,57 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 	shift.Cells, shift.BaselineCells = cells, healthyCells
 	shift.ShiftedCellCount = countShiftedCells(series, test, cells, level)
 	shift.IsOngoing, shift.HasOnset = isOngoing, t.HasDataBefore(series, cells.First)
+	if isOngoing && cells.End < len(series) {
+		shift.MaxIdleDuration = t.estimateMaxIdleDuration(series, test, cells)
+	}
 	if shift.HasOnset && shift.Effect >= 1 {
 		t.verifyOnset(series, test, &shift)
 	}
 	return shift
+}
+
+// findHealthyCells finds the best sustained part of a baseline of failure shares, if the rest of it is an outage
+// that is comparable to current.
+func (t *Timeline) findHealthyCells(
+	series Series, test *Test, baseline Interval, current Sample,
+) (_ Interval, isFound bool) {
+	const minOutageShare = 0.25 // removeIncidents finds a shorter one.
+	total := series.Sum(baseline)
+	if !test.IsFailureShare || total.Sum == 0 {
+		return Interval{}, false
+	}
+	cells := series.trim(findMaxExcess(series, test.invert(), baseline, total.GetLevel()/2))
+	healthy := series.Sum(cells)
+	outage := total.subtract(healthy)
+	if t.GetDuration(cells) < minHealthyDuration || outage.Weight < minOutageShare*total.Weight ||
+		outage.GetLevel() < current.GetLevel()/4 || !test.hasZ(healthy, outage, DefaultMinZ) ||
+		test.computeEffect(healthy.GetLevel(), outage.GetLevel()) < 1 {
+		return Interval{}, false
+	}
+	// An outage shifts nearly all other cells, unlike recurring bursts.
+	boundary, shiftedCount := test.getBoundary(healthy.GetLevel(), outage.GetLevel()), 0
+	for _, sample := range series[baseline.First:baseline.End] {
+		if sample.Sum > boundary*sample.Weight {
+			shiftedCount++
+		}
+	}
+	return cells, 4*shiftedCount > 3*(series.CountCells(baseline)-series.CountCells(cells))
+}
+
+// estimateMaxIdleDuration returns the time without data that series does not reach by chance, at the density of cells.
+func (t *Timeline) estimateMaxIdleDuration(series Series, test *Test, cells Interval) time.Duration {
+	const gapFactor, minMissingCount = 3, 10
+	duration := minRecoveryDuration
+	if test.Distribution != Poisson {
+		duration = max(duration,
+			time.Duration(min(minMissingCount/series.Sum(cells).Weight, gapFactor)*float64(t.GetDuration(cells))))
+	}
+	for first, cell := cells.First, cells.First; cell < cells.End; cell++ {
+		if series[cell].Weight > 0 {
+			duration, first = max(duration, gapFactor*t.GetDuration(Interval{first, cell})), cell+1
+		}
+	}
+	return duration
 }
 
 // verifyOnset clears HasOnset if a gap precedes shift, and the few cells between the two can already have its level.
@@ -320,14 +437,13 @@ func (t *Timeline) hasRecovered(series Series, test *Test, cells Interval, end i
 // removeIncidents returns series without the earlier incidents in baseline, the latest long run of the other cells,
 // and the level of all those. It does not modify series.
 func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval) (Series, Interval, float64) {
-	const maxIncidents, minHealthyDuration = 3, time.Minute
 	healthyCells, total := baseline, series.Sum(baseline)
 	for range maxIncidents {
 		cells := findWorstInterval(series, test, baseline, total.GetLevel())
 		incident := series.Sum(cells)
 		remainder := total.subtract(incident)
 		if t.GetDuration(cells) < minIncidentDuration || t.GetDuration(baseline)-t.GetDuration(cells) < 2*time.Minute ||
-			test.computeEffect(remainder.GetLevel(), incident.GetLevel()) < 2 ||
+			test.computeEffect(remainder.GetLevel(), incident.GetLevel()) < minIncidentEffect ||
 			!test.hasZ(remainder, incident, DefaultMinZ) ||
 			// A periodic job shifts only a part of the cells.
 			4*countShiftedCells(series, test, cells, remainder.GetLevel()) <= 3*series.CountCells(cells) {

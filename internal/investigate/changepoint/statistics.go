@@ -3,6 +3,7 @@ package changepoint
 import (
 	"cmp"
 	"math"
+	"time"
 )
 
 // Distribution is the sampling noise of a series.
@@ -30,6 +31,15 @@ type Test struct {
 	// MaxDifference, if positive, limits the distance from the baseline to the threshold.
 	MaxDifference float64
 	MinZ          float64 // Zero selects DefaultMinZ.
+	// IsFailureShare means that any sustained lower level is the healthy one, however long a higher one has lasted.
+	IsFailureShare bool
+}
+
+// invert returns the test of a change for the better.
+func (t *Test) invert() *Test {
+	inverse := *t
+	inverse.IsDecrease = !t.IsDecrease
+	return &inverse
 }
 
 // getSign returns the sign of a change for the worse.
@@ -160,4 +170,21 @@ func CompareSamples(baseline, current Sample, test Test) Shift {
 	shift.Z = math.Sqrt(test.computeDeviance(baseline, current))
 	shift.Strength = min(shift.Effect, shift.Z/cmp.Or(test.MinZ, DefaultMinZ))
 	return shift
+}
+
+// EstimateDispersion returns the variance of the counts of series between blocks of cells, as a multiple of that of a
+// Poisson process. A block lasts an eighth of cells, but at most maxDuration, so that it can contain a whole burst.
+func (t *Timeline) EstimateDispersion(series Series, cells Interval, maxDuration time.Duration) float64 {
+	const minBlockCount = 8
+	cells = series.trim(cells)
+	duration, level := min(maxDuration, t.GetDuration(cells)/minBlockCount), series.Sum(cells).GetLevel()
+	var pearsonSum, blockCount float64
+	for block := (Interval{cells.First, cells.First + 1}); block.End <= cells.End; block.End++ {
+		total := series.Sum(block)
+		if expected := level * total.Weight; t.GetDuration(block) >= duration && expected > 0 {
+			pearsonSum += (total.Sum - expected) * (total.Sum - expected) / expected
+			block.First, blockCount = block.End, blockCount+1
+		}
+	}
+	return pearsonSum / max(blockCount-1, 1)
 }

@@ -51,6 +51,24 @@ func (t *Timeline) LimitDuration(duration time.Duration) time.Duration {
 	return min(duration, t.GetDuration(t.GetCurrent())/3)
 }
 
+// IsSameTimeOfDay reports whether the baseline precedes the current window by whole days, and is about as long.
+func (t *Timeline) IsSameTimeOfDay() bool {
+	const day, tolerance = 24 * time.Hour, 15 * time.Minute
+	baseline, current := t.GetTimes(Interval{End: t.CurrentStart}), t.GetTimes(t.GetCurrent())
+	startOffset, endOffset := time.Duration(current.Start-baseline.Start), time.Duration(current.End-baseline.End)
+	offset := startOffset.Round(day)
+	return !t.IsOpen && offset > 0 && max((startOffset-offset).Abs(), (endOffset-offset).Abs()) <= tolerance
+}
+
+// GetOnsetTimes returns the time in which a shift from cell can have begun. That includes the end of a longer cell
+// before it, whose level dilutes the shift.
+func (t *Timeline) GetOnsetTimes(cell int) model.TimeRange {
+	if cell > 0 && t.Cells[cell-1].End == t.Cells[cell].Start && t.GetSeconds(cell-1) > t.GetSeconds(cell) {
+		return t.GetTimes(Interval{cell - 1, cell + 1})
+	}
+	return t.Cells[cell]
+}
+
 // GetSeconds returns the length of one cell.
 func (t *Timeline) GetSeconds(cell int) float64 {
 	return float64(t.Cells[cell].End-t.Cells[cell].Start) / float64(time.Second)

@@ -45,6 +45,14 @@ type Findings struct {
 	// Mechanisms are the changes of resources during the worst symptom, the strongest first.
 	Mechanisms []Symptom `cbor:"16,keyasint,omitempty"`
 	HasDetails bool      `cbor:"17,keyasint,omitempty"`
+	// Escalations has the clearest Symptom with IsEscalation of each Kind.
+	Escalations []Symptom `cbor:"31,keyasint,omitempty"`
+	// FoldedShifts has a change of each table's overflow series. It stays on the node that read the rollups.
+	FoldedShifts map[summary.Tables]changepoint.Shift `cbor:"-"`
+	// IsFolded means that a current operation, error template or host is only part of an overflow series.
+	IsFolded bool `cbor:"33,keyasint,omitempty"`
+	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.
+	HasInternalRequests bool `cbor:"32,keyasint,omitempty"`
 }
 
 // Input is the rollups of one service on the cells of a Timeline.
@@ -52,6 +60,8 @@ type Input struct {
 	Timeline *changepoint.Timeline
 	Summary  *summary.Summary
 	Progress Progress
+	// ObservedTimes is the time from which the scope has records until the seal. Silence means nothing outside it.
+	ObservedTimes model.TimeRange
 	// MetricSymptoms and GetMetricTraffic have the results of the package metrics.
 	MetricSymptoms   []Symptom
 	GetMetricTraffic func() changepoint.Series
@@ -74,6 +84,13 @@ func (f *Findings) FindWorstHarm() (worst *Symptom) {
 	return worst
 }
 
+// HasBaseline reports whether signal has records before the current window, or a symptom with a baseline inside it.
+func (f *Findings) HasBaseline(signal model.Signal) bool {
+	return f.BaselineRecords[signal] > 0 || slices.ContainsFunc(f.Symptoms, func(symptom Symptom) bool {
+		return symptom.Signal == signal && symptom.BaselineCells.First < symptom.BaselineCells.End
+	})
+}
+
 // AdoptOnsets dates the changes of f that adjacent, the findings of a timeline without a gap, sees start at the same
 // time.
 func (f *Findings) AdoptOnsets(
@@ -90,9 +107,12 @@ func (f *Findings) AdoptOnsets(
 					changes[index].HasOnset = change.HasOnset || other.HasOnset && offset.Abs() <= minAbsence
 					maxZ = other.Z
 				}
-				if other.HasOnset && other.hasSameSeries(&change) && offset >= -minAbsence {
+				if other.HasOnset && other.HasSameSeries(&change) && offset >= -minAbsence {
 					other.BaselineCells.First = max(other.BaselineCells.First, other.FirstAdjacentCell)
 					changes[index].BeforeOnset = adjacentTimeline.GetTimes(other.BaselineCells)
+					if !change.HasOnset {
+						changes[index].Onset = adjacentTimeline.GetOnsetTimes(other.Cells.First)
+					}
 				}
 			}
 		}
@@ -139,7 +159,7 @@ func FindSymptoms(input Input) *Findings {
 		d.examineLogs()
 	}
 	d.examineInstances()
-	d.examineNamedMetric()
+	d.examineFoldedGroups()
 	hasRequests := HasRequests(d.Timeline, d.Summary)
 	for _, symptom := range input.MetricSymptoms {
 		if hasRequests && (symptom.Kind == Latency || symptom.Kind == Throughput) {
@@ -148,10 +168,41 @@ func FindSymptoms(input Input) *Findings {
 		if symptom.Kind == Latency && symptom.IsOutbound && symptom.Peer == "" {
 			continue // Slow calls are no harm by themselves, and these name no candidate cause.
 		}
-		d.findings.Score = max(d.findings.Score, symptom.Strength)
+		if !d.verifyOngoing(model.Metrics, &symptom.Shift) || !d.isAbsenceDelivered(&symptom) {
+			continue
+		}
+		if !symptom.NeedsOnset {
+			d.findings.Score = max(d.findings.Score, symptom.Strength)
+		}
 		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	}
 	return new(d.findings)
+}
+
+// isAbsenceDelivered is false if the metric symptom is a fall of a total rate, and late points can account for it.
+func (d *detector) isAbsenceDelivered(symptom *Symptom) bool {
+	if symptom.Current >= symptom.Baseline || symptom.Kind != Throughput && symptom.Measure != MeasureRate ||
+		d.isDelivered(model.Metrics, symptom.Cells.End-1) {
+		return true
+	}
+	deliveredEnd := d.Timeline.FindCell(symptom.Cells, d.Progress.DeliveredThrough[model.Metrics])
+	return d.Timeline.GetDuration(changepoint.Interval{First: symptom.Cells.First, End: deliveredEnd}) >= minAbsence
+}
+
+// verifyOngoing clears shift.IsOngoing if its series has stopped while other delivered records of signal go on, as
+// after a failover or a rollback. It returns false if shift has then ended before the current window.
+func (d *detector) verifyOngoing(signal model.Signal, shift *changepoint.Shift) bool {
+	if !shift.IsOngoing || shift.MaxIdleDuration == 0 {
+		return true
+	}
+	idleCells := changepoint.Interval{First: shift.Cells.End, End: shift.Cells.End}
+	for cell := idleCells.First; cell < len(d.series) && d.isDelivered(signal, cell); cell++ {
+		if d.getRecordCounts(cell)[signal] > 0 {
+			idleCells.End = cell + 1
+		}
+	}
+	shift.IsOngoing = d.Timeline.GetDuration(idleCells) < shift.MaxIdleDuration
+	return shift.IsOngoing || shift.Cells.End > d.Timeline.CurrentStart
 }
 
 // HasRequests reports whether both windows have request spans, which then replace the metrics of latency and
@@ -236,7 +287,12 @@ func (d *detector) isCandidate(shift *changepoint.Shift) bool {
 
 // addSymptom records symptom with shift, and reports whether that is significant.
 func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSeverity float64) bool {
-	d.findings.Score = max(d.findings.Score, shift.Strength)
+	if !d.verifyOngoing(symptom.Signal, &shift) {
+		return false
+	}
+	if !symptom.NeedsOnset {
+		d.findings.Score = max(d.findings.Score, shift.Strength)
+	}
 	if !shift.IsSignificant() {
 		if !symptom.IsTraceable() || symptom.IsOutbound || !d.isCandidate(&shift) {
 			return false
@@ -248,6 +304,7 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	duration := min(fullDuration, d.Timeline.GetDuration(d.Timeline.GetCurrent()))
 	maxSeverity *= math.Cbrt(min(1, d.Timeline.GetDuration(shift.Cells).Seconds()/duration.Seconds()))
 	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, maxSeverity)
+	symptom.HasSamplingChange = symptom.IsTraceable() && d.hasSamplingChange(&shift)
 	d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	return shift.IsSignificant()
 }

@@ -17,12 +17,19 @@ type Rollout struct {
 	Times model.TimeRange `cbor:"2,keyasint"`
 	// HasOnset is false if the version can have started in a gap of the Timeline before Times.
 	HasOnset bool `cbor:"3,keyasint,omitempty"`
-	// SpreadNanos is the time from Times to the first cell of the version's last new instance.
-	SpreadNanos int64 `cbor:"4,keyasint,omitempty"`
+	// OthersEnd is the end of the last cell with a record of a version that preceded it, and End that of its own.
+	OthersEnd int64 `cbor:"4,keyasint,omitempty"`
+	End       int64 `cbor:"5,keyasint,omitempty"`
 }
 
-// hostLatencyRatio is latencyRatio for the requests of one host.
-const hostLatencyRatio = 1.8
+const (
+	// hostLatencyRatio is latencyRatio for the requests of one host.
+	hostLatencyRatio = 1.8
+	// clearZ is beyond chance in the largest scope.
+	clearZ = 8
+	// minShiftedCellCount excludes the burst of failures of a process that starts or stops.
+	minShiftedCellCount = 3
+)
 
 // examineInstances finds rollouts, and harm to a few instances that is too diluted to show in the service's totals.
 func (d *detector) examineInstances() {
@@ -48,8 +55,9 @@ func (d *detector) examineInstances() {
 
 // examineGroups adds the strongest failures and latency among groups, which are hosts or versions.
 func (d *detector) examineGroups(groups []summary.Instance) {
-	failures := Symptom{Kind: Failures, Unit: UnitRatio}
-	latency := Symptom{Kind: Latency, Unit: UnitMillis, IsProvisional: true}
+	isInternal := d.findings.HasInternalRequests
+	failures := groupSymptom{Symptom: Symptom{Kind: Failures, Unit: UnitRatio, IsInternal: isInternal}}
+	latency := groupSymptom{Symptom: Symptom{Kind: Latency, Unit: UnitMillis, IsInternal: isInternal}}
 	variance := estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])
 	minLevel := math.Inf(1)
 	for cell := range d.Summary.Requests {
@@ -58,7 +66,7 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		}
 	}
 	for _, group := range groups {
-		if sumInstanceCells(&group, d.Timeline.GetCurrent()).RequestCount == 0 {
+		if group.Host+group.Version == "" || sumInstanceCells(&group, d.Timeline.GetCurrent()).RequestCount == 0 {
 			continue
 		}
 		firstCell := group.FirstCell
@@ -78,7 +86,9 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		}
 		if sumInstanceCells(&group, changepoint.Interval{End: group.EndCell}).FailureCount > 0 {
 			shares := fillGroupSeries(func(failureCount, _ int64) int64 { return failureCount })
-			failures.keepStronger(&group, d.Timeline.FindShift(shares, failureTest))
+			shift := d.Timeline.FindShift(shares, failureTest)
+			d.examineEscalation(failures.describeGroup(&group), shares, &shift, newShareSearch(failureTest))
+			d.addGroupShift(&failures, &group, shift)
 		}
 		if !canHaveLatencyShift(&group, minLevel) {
 			continue
@@ -88,19 +98,20 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		// A new instance can have replaced the slowest one, on the same machine.
 		if shift.Effect < 1 || 2*firstCell < shift.BaselineCells.First+shift.BaselineCells.End ||
 			shift.Current >= latencyRatio*d.findSlowestMillis(shift.BaselineCells.First, firstCell) {
-			latency.keepStronger(&group, shift)
+			d.examineEscalation(latency.describeGroup(&group), levels, &shift, newDurationSearch(variance))
+			d.addGroupShift(&latency, &group, shift)
 		}
 	}
 	if !failures.IsSignificant() && d.Timeline.IsOpen {
 		d.findStandingFailures(groups, &failures)
 	}
-	// A process that starts or stops can fail a burst of requests, which minCellCount excludes.
-	const minCellCount = 3
-	failures.IsProvisional = failures.Version == "" || failures.ShiftedCellCount < minCellCount
-	latency.IsTooRecent = latency.Version != "" && latency.IsOngoing && d.isPause(&latency.Shift) &&
-		latency.Current > tailRatio*latency.Baseline+harmMarginMillis
-	d.addGroupSymptom(failures, failureSeverity)
-	d.addGroupSymptom(latency, latencySeverity)
+	failures.IsProvisional = !failures.combineGroups() &&
+		(failures.Version == "" || failures.ShiftedCellCount < minShiftedCellCount)
+	latency.IsProvisional = !latency.combineGroups()
+	latency.IsTooRecent = latency.IsProvisional && latency.Version != "" && latency.IsOngoing &&
+		d.isPause(&latency.Shift) && latency.Current > tailRatio*latency.Baseline+harmMarginMillis
+	d.addGroupSymptom(failures.Symptom, failureSeverity)
+	d.addGroupSymptom(latency.Symptom, latencySeverity)
 }
 
 // canHaveLatencyShift reports whether the slowest cell of group exceeds the threshold over its fastest, or over the
@@ -153,10 +164,83 @@ func groupInstances(
 	return groups
 }
 
-func (s *Symptom) keepStronger(group *summary.Instance, shift changepoint.Shift) {
-	if shift.Strength > s.Strength {
-		s.Host, s.Version, s.Shift = group.Host, group.Version, shift
+// groupSymptom is the strongest shift of one kind among the hosts, or the versions, of a service.
+type groupSymptom struct {
+	Symptom
+	isSustained bool // Of Symptom.
+	// sustainedCount is the number of groups with a sustained shift.
+	sustainedCount int
+	// excessDeviance is the sum of the deviances of all sustained shifts, each less what one has by chance.
+	excessDeviance float64
+}
+
+// chanceDeviance is what the worst of some thousand hosts has by chance.
+const chanceDeviance = 20
+
+func (s *groupSymptom) describeGroup(group *summary.Instance) Symptom {
+	return Symptom{
+		Kind: s.Kind, Signal: model.Traces, Unit: s.Unit, IsInternal: s.IsInternal, Host: group.Host,
+		Version: group.Version,
 	}
+}
+
+func (d *detector) addGroupShift(strongest *groupSymptom, group *summary.Instance, shift changepoint.Shift) {
+	if !d.verifyOngoing(model.Traces, &shift) {
+		return
+	}
+	isSustained := shift.IsSignificant() && shift.ShiftedCellCount >= minShiftedCellCount &&
+		d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(time.Minute) &&
+		(strongest.Kind != Latency || isHarmfulDelay(&shift))
+	if isSustained {
+		strongest.sustainedCount++
+		strongest.excessDeviance += max(0, shift.Z*shift.Z-chanceDeviance)
+	}
+	if isStronger(&shift, &strongest.Shift) {
+		strongest.Host, strongest.Version, strongest.Shift = group.Host, group.Version, shift
+		strongest.isSustained = isSustained
+		strongest.IsConfined = isSustained && d.areOthersUnaffected(strongest.Kind, group, &shift)
+	}
+}
+
+// areOthersUnaffected reports whether the requests outside group have gained less harm during shift than half of that
+// of group, or than chance gives.
+func (d *detector) areOthersUnaffected(kind Kind, group *summary.Instance, shift *changepoint.Shift) bool {
+	const minRequestCount, chanceZ = 30, 2.5
+	var own, others [2]changepoint.Sample
+	for window, cells := range [...]changepoint.Interval{shift.BaselineCells, shift.Cells} {
+		var all summary.SpanCell
+		for cell := cells.First; cell < cells.End; cell++ {
+			all.Add(&d.Summary.Requests[cell])
+		}
+		total := sumInstanceCells(group, cells)
+		if kind == Latency {
+			all.FailureCount, total.FailureCount = all.LevelSum, total.LevelSum
+		}
+		own[window] = changepoint.Sample{Sum: float64(total.FailureCount), Weight: float64(total.RequestCount)}
+		others[window] = changepoint.Sample{
+			Sum: float64(all.FailureCount) - own[window].Sum, Weight: float64(all.Count) - own[window].Weight,
+		}
+	}
+	test := failureTest
+	if kind == Latency {
+		test = changepoint.Test{UnitVariance: estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])}
+	}
+	usual := others[0].GetLevel()
+	ownExcess, otherExcess := own[1].Sum-usual*own[1].Weight, others[1].Sum-usual*others[1].Weight
+	return min(others[0].Weight, others[1].Weight) >= minRequestCount && 4*(others[1].GetLevel()-usual) <
+		own[1].GetLevel()-usual &&
+		(otherExcess < ownExcess/2 || changepoint.CompareSamples(others[0], others[1], test).Z < chanceZ)
+}
+
+// combineGroups reports whether the sustained shifts together are clear harm, which needs no sample to confirm it.
+// It then gives s their z-score.
+func (s *groupSymptom) combineGroups() bool {
+	combinedZ := math.Sqrt(chanceDeviance + s.excessDeviance)
+	if !s.isSustained || combinedZ < clearZ {
+		return false
+	}
+	s.Z, s.IsConfined = max(s.Z, combinedZ), s.IsConfined && s.sustainedCount == 1
+	return true
 }
 
 func sumInstanceCells(instance *summary.Instance, cells changepoint.Interval) (total summary.InstanceCell) {
@@ -168,7 +252,6 @@ func sumInstanceCells(instance *summary.Instance, cells changepoint.Interval) (t
 
 // addGroupSymptom adds symptom unless the requests of the service already have a clear one of its kind.
 func (d *detector) addGroupSymptom(symptom Symptom, maxSeverity float64) {
-	const clearZ = 8 // Beyond chance in the largest scope.
 	symptom.Signal = model.Traces
 	if !slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
 		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional &&
@@ -180,7 +263,7 @@ func (d *detector) addGroupSymptom(symptom Symptom, maxSeverity float64) {
 
 // findStandingFailures compares each of groups with the others in the current window. It finds a version or host that
 // has failed for as long as there is data. The result has no BaselineCells.
-func (d *detector) findStandingFailures(groups []summary.Instance, strongest *Symptom) {
+func (d *detector) findStandingFailures(groups []summary.Instance, strongest *groupSymptom) {
 	test := changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.05}
 	current := d.Timeline.GetCurrent()
 	var all changepoint.Sample
@@ -197,19 +280,19 @@ func (d *detector) findStandingFailures(groups []summary.Instance, strongest *Sy
 		others := changepoint.Sample{Sum: all.Sum - own.Sum, Weight: all.Weight - own.Weight}
 		shift := changepoint.CompareSamples(others, own, test)
 		shift.Cells, shift.IsOngoing = current, true
-		strongest.keepStronger(&group, shift)
+		d.addGroupShift(strongest, &group, shift)
 	}
 }
 
 func (d *detector) findRollouts() {
 	var versions []string
-	firstCells, lastCells, earliestCell := map[string]int{}, map[string]int{}, len(d.series)
+	firstCells, endCells, earliestCell := map[string]int{}, map[string]int{}, len(d.series)
 	for _, instance := range d.Summary.Instances {
 		cell := instance.FirstCell
 		if instance.Version == "" {
 			continue
 		}
-		lastCells[instance.Version] = max(lastCells[instance.Version], cell)
+		endCells[instance.Version] = max(endCells[instance.Version], instance.EndCell)
 		if knownFirstCell, isKnown := firstCells[instance.Version]; isKnown {
 			cell = min(cell, knownFirstCell)
 		} else {
@@ -221,23 +304,34 @@ func (d *detector) findRollouts() {
 		counts := d.getRecordCounts(cell)
 		return 0, float64(slices.Max(counts[:]))
 	})
+	addRollout := func(version string, cell int, hasOnset bool) {
+		cells := d.Timeline.Cells
+		rollout := Rollout{Version: version, Times: cells[cell], HasOnset: hasOnset,
+			End: cells[endCells[version]-1].End}
+		for _, other := range versions {
+			if other != version && firstCells[other] < cell {
+				rollout.OthersEnd = max(rollout.OthersEnd, cells[endCells[other]-1].End)
+			}
+		}
+		d.findings.Rollouts = append(d.findings.Rollouts, rollout)
+	}
 	for _, version := range versions {
-		if cell, cells := firstCells[version], d.Timeline.Cells; cell > earliestCell {
-			hasOnset := d.Timeline.HasDataBefore(activity, cell)
-			d.findings.Rollouts = append(d.findings.Rollouts,
-				Rollout{version, cells[cell], hasOnset, cells[lastCells[version]].End - cells[cell].End})
+		if cell := firstCells[version]; cell > earliestCell {
+			addRollout(version, cell, d.Timeline.HasDataBefore(activity, cell))
 		}
 	}
 	for _, version := range versions {
 		if len(versions) > 1 && firstCells[version] == earliestCell {
-			d.findPromotion(version)
+			if shift := d.findPromotion(version); shift.IsSignificant() {
+				addRollout(version, shift.Cells.First, shift.HasOnset)
+			}
 		}
 	}
 }
 
-// findPromotion adds a rollout if version, which has run from the start, takes over many more of the requests.
-func (d *detector) findPromotion(version string) {
-	shift := d.Timeline.FindShift(d.fillSeries(func(cell int) (requestCount, total float64) {
+// findPromotion returns the shift in which version, which has run from the start, takes over many more of the requests.
+func (d *detector) findPromotion(version string) changepoint.Shift {
+	return d.Timeline.FindShift(d.fillSeries(func(cell int) (requestCount, total float64) {
 		for _, instance := range d.Summary.Instances {
 			if instance.Version == version {
 				requestCount += float64(instance.Cells[cell].RequestCount)
@@ -245,8 +339,4 @@ func (d *detector) findPromotion(version string) {
 		}
 		return requestCount, float64(d.Summary.Requests[cell].Count)
 	}), changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.5, MinDifference: 0.2})
-	if shift.IsSignificant() {
-		d.findings.Rollouts = append(d.findings.Rollouts,
-			Rollout{Version: version, Times: d.Timeline.Cells[shift.Cells.First], HasOnset: shift.HasOnset})
-	}
 }

@@ -59,10 +59,10 @@ type logExposure struct {
 func (d *detector) measureLogExposures() {
 	const minSteadyRate = 1
 	isSteady := slices.Max(d.findings.BaselineRecords[:]) >= 100 && slices.Max(d.findings.Rates[:]) >= minSteadyRate
-	hasRequests := hasSpans(d.Summary.Requests)
+	hasRequests, isQuiet := hasSpans(d.Summary.Requests), d.logsOnlyProblems()
 	for cell := range d.series {
 		exposure := logExposure{isDelivered: d.isDelivered(model.Logs, cell)}
-		if d.isObserved(cell, isSteady) {
+		if d.isObserved(cell, isSteady) || isQuiet && d.ObservedTimes.Contains(d.Timeline.Cells[cell].Start) {
 			exposure.seconds = d.Timeline.GetSeconds(cell)
 		}
 		if exposure.isDelivered && hasRequests {
@@ -72,6 +72,16 @@ func (d *detector) measureLogExposures() {
 		}
 		d.logExposures = append(d.logExposures, exposure)
 	}
+}
+
+// logsOnlyProblems reports whether the service sends little but warnings and errors, so that silence is its healthy
+// state.
+func (d *detector) logsOnlyProblems() bool {
+	var total summary.ActivityCell
+	for cell := range d.Summary.Activity {
+		total.Add(&d.Summary.Activity[cell])
+	}
+	return total.SpanCount+total.PointCount == 0 && 10*(total.WarningLogCount+total.ErrorLogCount) >= 9*total.LogCount
 }
 
 // examineSeverity adds the templates of one severity that have risen or, if only their total has, that.
@@ -99,9 +109,13 @@ func (d *detector) examineSeverity(
 func (d *detector) examineLogRate(
 	symptom Symptom, test changepoint.Test, maxSeverity float64, getCount func(cell int) int64,
 ) bool {
+	endCell := len(d.series)
+	for endCell > 0 && getCount(endCell-1) == 0 && !d.logExposures[endCell-1].isDelivered {
+		endCell-- // Late records can hide that the rate goes on.
+	}
 	series := d.fillSeries(func(cell int) (float64, float64) {
 		count, exposure := getCount(cell), &d.logExposures[cell]
-		if count == 0 && !exposure.isDelivered {
+		if cell >= endCell || !exposure.isDelivered && d.Summary.Activity[cell].LogCount == 0 {
 			return 0, 0
 		}
 		return float64(count), exposure.seconds
@@ -169,7 +183,7 @@ func (d *detector) findMissingTemplate() {
 		shift := d.Timeline.FindShift(d.fillPerRequest(template.Cells), missingLogTest)
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
-		} else if shift.IsOngoing && shift.Baseline >= minRequestShare &&
+		} else if d.Timeline.IsLasting(&shift) && shift.Baseline >= minRequestShare &&
 			d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
 			isRegular(template.Cells[shift.BaselineCells.First:shift.BaselineCells.End]) && !d.hasNewTemplate(&shift) &&
 			d.getRate(template.Cells, shift.Cells) < d.getRate(template.Cells, shift.BaselineCells)/2 {
@@ -201,6 +215,8 @@ func (d *detector) findMissingTemplate() {
 				func(cell int) int64 { return min(counts[cell], reference[cell]) },
 				func(cell int) int64 { return reference[cell] },
 			), test, &candidate.Shift)
+		} else {
+			candidate.Z = min(candidate.Z, d.computeBurstyZ(counts, &candidate.Shift))
 		}
 		// searchDeviance corrects for selecting the most significant of Summary.Templates.
 		searchDeviance := 2 * math.Log(float64(len(d.Summary.Templates)))
@@ -211,6 +227,25 @@ func (d *detector) findMissingTemplate() {
 	}
 	clearest.Kind, clearest.Signal, clearest.Unit = MissingLogs, model.Logs, UnitPerRequest
 	d.addSymptom(clearest, clearest.Shift, missingLogSeverity)
+}
+
+// computeBurstyZ returns the z-score of shift for a template that can be that of a background task. Its bursts span
+// several cells, and its earlier pauses are no incidents, so all of them count toward its variance.
+func (d *detector) computeBurstyZ(counts []int64, shift *changepoint.Shift) float64 {
+	// An estimate from a few blocks can be chanceDispersion without bursts, or a third of the true value with them.
+	const chanceDispersion, safetyFactor = 1.5, 3
+	series, duration := d.fillPerRequest(counts), d.Timeline.GetDuration(shift.Cells)
+	baseline := changepoint.Interval{End: d.Timeline.CurrentStart}
+	if d.Timeline.IsOpen {
+		baseline.End = shift.Cells.First
+		start := d.Timeline.GetTimes(shift.Cells).Start - int64(max(time.Hour, 2*duration))
+		baseline.First = d.Timeline.FindCell(baseline, start)
+	}
+	dispersion := max(d.Timeline.EstimateDispersion(series, baseline, duration),
+		d.Timeline.EstimateDispersion(series, changepoint.Interval{First: shift.Cells.First + 1, End: shift.Cells.End},
+			duration))
+	z := changepoint.CompareSamples(series.Sum(baseline), series.Sum(shift.Cells), missingLogTest).Z
+	return z / math.Sqrt(max(1, safetyFactor*(dispersion-chanceDispersion)))
 }
 
 // getRate returns counts per second in the active ones of cells. More requests of another kind do not lower it.

@@ -42,6 +42,7 @@ const (
 var (
 	failureTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, MinZ: 4.5,
+		IsFailureShare: true,
 	}
 	rejectionTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.03, MaxDifference: 0.2,
@@ -54,6 +55,8 @@ var (
 // examineSpans tests all requests together, each operation, and the calls to each peer.
 func (d *detector) examineSpans() {
 	requests, calls := Symptom{Signal: model.Traces}, Symptom{Signal: model.Traces, IsOutbound: true}
+	d.findings.HasInternalRequests = d.hasInternalRequests()
+	requests.IsInternal = d.findings.HasInternalRequests
 	d.examineOutcomes(requests, d.Summary.Requests)
 	d.examineLatency(requests, d.Summary.Requests, d.computeMixOffsets())
 	d.findings.HasCalls = hasSpans(d.Summary.Calls)
@@ -63,12 +66,13 @@ func (d *detector) examineSpans() {
 	}
 	var peers []string
 	for _, operation := range d.Summary.Operations {
+		d.findings.IsConsumer = d.findings.IsConsumer ||
+			operation.Role == semconv.RoleEntry && operation.Kind == semconv.KindConsumer
 		switch {
 		case operation.Role == semconv.RoleEntry && !operation.IsOverflow:
-			requests.Name = operation.Name
+			requests.Name, requests.IsInternal = operation.Name, operation.Kind == semconv.KindInternal
 			d.examineOutcomes(requests, operation.Cells)
 			d.examineLatency(requests, operation.Cells, nil)
-			d.findings.IsConsumer = d.findings.IsConsumer || operation.Kind == semconv.KindConsumer
 		case operation.Role == semconv.RoleOutbound && !slices.Contains(peers, operation.Peer.Name):
 			peers = append(peers, operation.Peer.Name)
 		}
@@ -79,6 +83,34 @@ func (d *detector) examineSpans() {
 		d.examineCalls(calls, cells)
 		d.examineCallRatio(calls, cells)
 	}
+}
+
+func (d *detector) hasInternalRequests() bool {
+	var balance int64
+	for _, operation := range d.Summary.Operations {
+		for cell := 0; cell < len(operation.Cells) && operation.Role == semconv.RoleEntry; cell++ {
+			if operation.Kind == semconv.KindInternal {
+				balance += operation.Cells[cell].Count
+			} else {
+				balance -= operation.Cells[cell].Count
+			}
+		}
+	}
+	return balance > 0
+}
+
+// hasSamplingChange reports whether the requests during shift have another sampling probability than in its baseline.
+func (d *detector) hasSamplingChange(shift *changepoint.Shift) bool {
+	const minRatio = 1.2
+	var weights [2]float64
+	for window, cells := range [...]changepoint.Interval{shift.BaselineCells, shift.Cells} {
+		var total summary.SpanCell
+		for cell := cells.First; cell < cells.End; cell++ {
+			total.Add(&d.Summary.Requests[cell])
+		}
+		weights[window] = total.GetAdjustedCount() / float64(total.Count)
+	}
+	return max(weights[0]/weights[1], weights[1]/weights[0]) >= minRatio
 }
 
 // sumCalls returns the cells of all calls to peer, which can be in buffer.
@@ -141,19 +173,25 @@ func (d *detector) examineOutcomes(symptom Symptom, cells []summary.SpanCell) {
 		}
 	}
 	symptom.Kind, symptom.Unit = Failures, UnitRatio
-	d.addSpanSymptom(symptom, cells, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
-		return float64(cells[cell].FailureCount), float64(cells[cell].Count)
-	}), test), factor*failureSeverity)
+	d.examineShare(symptom, cells, test, factor*failureSeverity, func(cell *summary.SpanCell) int64 {
+		return cell.FailureCount
+	})
 	symptom.Kind = Rejections
-	d.addSpanSymptom(symptom, cells, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
-		return float64(cells[cell].RejectionCount), float64(cells[cell].Count)
-	}), rejectionTest), factor*rejectionSeverity)
+	d.examineShare(symptom, cells, rejectionTest, factor*rejectionSeverity, func(cell *summary.SpanCell) int64 {
+		return cell.RejectionCount
+	})
 }
 
-// addSpanSymptom is addSymptom for a shift in a share of the spans of cells.
-func (d *detector) addSpanSymptom(
-	symptom Symptom, cells []summary.SpanCell, shift changepoint.Shift, maxSeverity float64,
+// examineShare tests the share of the spans of cells that getCount counts.
+func (d *detector) examineShare(
+	symptom Symptom, cells []summary.SpanCell, test changepoint.Test, maxSeverity float64,
+	getCount func(*summary.SpanCell) int64,
 ) {
+	shares := d.fillSeries(func(cell int) (float64, float64) {
+		return float64(getCount(&cells[cell])), float64(cells[cell].Count)
+	})
+	shift := d.Timeline.FindShift(shares, test)
+	d.examineEscalation(symptom, shares, &shift, newShareSearch(test))
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(cells, &shift)
 	if symptom.Kind == Failures && !symptom.IsOutbound && d.Summary.Operations == nil && shift.Z > 0 {
 		d.scoreOwnFailures(&shift)
@@ -215,11 +253,12 @@ func (d *detector) fillLevels(cells []summary.SpanCell, offsets []float64) chang
 func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, offsets []float64) {
 	symptom.Kind, symptom.Unit = Latency, UnitMillis
 	variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
-	shift := FindDurationShift(d.Timeline, d.fillLevels(cells, offsets), variance, latencyRatio, latencyMargin)
+	levels := d.fillLevels(cells, offsets)
+	shift := FindDurationShift(d.Timeline, levels, variance, latencyRatio, latencyMargin)
+	d.examineEscalation(symptom, levels, &shift, newDurationSearch(variance))
 	symptom.BadRate = d.getSpanRate(cells, &shift) / 3
 	isCertain := shift.Z >= harmZ && d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(time.Minute)
-	symptom.IsProvisional = d.isPause(&shift) || !isCertain &&
-		shift.Current < min(latencyRatio*shift.Baseline+harmMarginMillis, harmRatio*shift.Baseline+harmMarginMillis/5)
+	symptom.IsProvisional = d.isPause(&shift) || !isCertain && !isHarmfulDelay(&shift)
 	symptom.IsTooRecent = symptom.IsProvisional && shift.Cells.End == len(cells) && isSlowAtEnd(cells, &shift)
 	if d.addSymptom(symptom, shift, latencySeverity) && !symptom.IsProvisional {
 		return
@@ -240,6 +279,12 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	shift.Baseline, shift.Current, shift.Effect = mean.Baseline, mean.Current, max(mean.Effect, 1)
 	symptom.IsProvisional = mean.Effect < 1 && !isCertain || d.isPause(&shift)
 	d.addSymptom(symptom, shift, latencySeverity)
+}
+
+// isHarmfulDelay reports whether the typical duration of shift is harm, whatever accounts for it.
+func isHarmfulDelay(shift *changepoint.Shift) bool {
+	return shift.Current >=
+		min(latencyRatio*shift.Baseline+harmMarginMillis, harmRatio*shift.Baseline+harmMarginMillis/5)
 }
 
 // isSlowAtEnd reports whether the typical duration in the last of cells is harm, compared with the baseline of shift.

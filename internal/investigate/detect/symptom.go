@@ -78,6 +78,20 @@ type Symptom struct {
 	IsTooRecent bool `cbor:"40,keyasint,omitzero"`
 	// Harm is set for the most severe failures and latency in the spans of the requests of Service.
 	Harm *Harm `cbor:"41,keyasint,omitzero"`
+	// NeedsOnset marks lost throughput that the time of day can account for, unless it has a visible onset.
+	NeedsOnset bool `cbor:"42,keyasint,omitzero"`
+	// HasSamplingChange means that the share of the spans that sampling keeps differs from that in the baseline.
+	HasSamplingChange bool `cbor:"43,keyasint,omitzero"`
+	// IsEscalation marks a further step of a series that already had a symptom, which is then its baseline.
+	IsEscalation bool `cbor:"44,keyasint,omitzero"`
+	// IsInternal means that the requests are root spans of the kind INTERNAL.
+	IsInternal bool `cbor:"45,keyasint,omitzero"`
+	// IsOfAllRecords means that a Named share is among all records of Service, not those with the filter's fields.
+	IsOfAllRecords bool `cbor:"46,keyasint,omitzero"`
+	// IsConfined means that the other hosts or versions have handled requests during the shift, and as well as before.
+	IsConfined bool `cbor:"47,keyasint,omitzero"`
+	// Onset, if not empty, is the part of a long first cell in which the shift starts.
+	Onset model.TimeRange `cbor:"-"`
 	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.
 	BeforeOnset model.TimeRange `cbor:"-"`
 }
@@ -90,7 +104,8 @@ func (s *Symptom) IsTraceable() bool {
 // IsSilence reports whether s means that the service, or only its telemetry, has stopped.
 func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisional }
 
-func (s *Symptom) hasSameSeries(other *Symptom) bool {
+// HasSameSeries reports whether s and other, which belong to one service, measure the same records.
+func (s *Symptom) HasSameSeries(other *Symptom) bool {
 	return s.Kind == other.Kind && s.Signal == other.Signal && s.Name == other.Name && s.Peer == other.Peer &&
 		s.IsOutbound == other.IsOutbound && s.Host == other.Host && s.Version == other.Version &&
 		slices.Equal(s.Labels, other.Labels)

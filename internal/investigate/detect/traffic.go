@@ -23,6 +23,7 @@ var (
 // examineTraffic tests the request rate. A sharp fall is harm, and a rise is an observation.
 func (d *detector) examineTraffic() {
 	symptom := Symptom{Service: d.findings.Service, Kind: Traffic, Signal: model.Traces, Unit: UnitPerSecond}
+	symptom.IsInternal = d.findings.HasInternalRequests
 	rates := d.fillRequestRates()
 	drop := d.Timeline.FindShift(rates, dropTest)
 	// A time without records, and the partial cell after it, is no baseline for a rise.
@@ -46,9 +47,8 @@ func (d *detector) examineTraffic() {
 	}
 	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
 	// Against a distant baseline, a tenth of the rate can still be the time of day.
-	if drop.HasOnset || drop.Current < drop.Baseline/10 {
-		d.addSymptom(symptom, drop, throughputSeverity)
-	}
+	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 && !d.Timeline.IsSameTimeOfDay()
+	d.addSymptom(symptom, drop, throughputSeverity)
 }
 
 // fillRequestRates returns the requests per second before sampling, from the first record of the service.
@@ -57,7 +57,8 @@ func (d *detector) fillRequestRates() changepoint.Series {
 	return d.fillSeries(func(cell int) (float64, float64) {
 		requests := &d.Summary.Requests[cell]
 		// The silence of a whole service counts whatever its coverage, but only as a provisional symptom.
-		isSilent := d.Timeline.Cells[cell].Start >= d.findings.Extent.End
+		isSilent := d.Timeline.Cells[cell].Start >= d.findings.Extent.End &&
+			d.Timeline.Cells[cell].End <= d.ObservedTimes.End
 		if !d.isDelivered(model.Traces, cell) && !isSilent || d.Timeline.Cells[cell].End <= d.findings.Extent.Start {
 			return 0, 0
 		}
@@ -112,10 +113,11 @@ func (d *detector) addObservation(observation Symptom, shift changepoint.Shift) 
 // examineSilence adds a provisional symptom if a service without spans has recently stopped its regular metric points.
 func (d *detector) examineSilence() {
 	const minMissedCount, minCellCount, maxAge = 3, 4, 30 * time.Minute
-	all := changepoint.Interval{End: len(d.series)}
+	all := changepoint.Interval{End: d.Timeline.FindCell(d.Timeline.GetCurrent(), d.ObservedTimes.End)}
 	silence := changepoint.Interval{First: d.Timeline.FindCell(all, d.findings.Extent.End), End: all.End}
 	duration := d.Timeline.GetDuration(silence)
-	if duration < minAbsence || duration > maxAge && silence.First < d.Timeline.CurrentStart {
+	if all.End == d.Timeline.CurrentStart || duration < minAbsence ||
+		duration > maxAge && silence.First < d.Timeline.CurrentStart {
 		return
 	}
 	rates := d.fillSeries(func(cell int) (float64, float64) {

@@ -25,6 +25,8 @@ type Candidate struct {
 	// Trails share the Origin that accounts for the most harm. They are empty if no trace leads to Service.
 	Trails []*Trail
 	Score  float64 // In (0, 1).
+	// IsSecondFault means that Service has another Candidate for its earlier harm, which can merely have grown.
+	IsSecondFault bool
 }
 
 // IsProvisional reports whether all symptoms of c are.
@@ -68,16 +70,21 @@ type localizer struct {
 // FindCandidates returns the origins of all symptoms, by descending score. trails is the results of TraceSymptoms.
 func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 	l := &localizer{Scope: s, assignments: map[*detect.Symptom]*Candidate{}}
+	escalations := slices.DeleteFunc(slices.Clone(trails), func(trail *Trail) bool {
+		return !trail.Symptom.IsEscalation
+	})
+	trails = slices.DeleteFunc(slices.Clone(trails), func(trail *Trail) bool { return trail.Symptom.IsEscalation })
 	for _, trail := range trails {
 		candidate := l.assignSymptom(trail.Symptom, l.findResponsibleService(trail, trails), trail.Share)
 		candidate.Trails = append(candidate.Trails, trail)
 	}
 	l.assignUnsampled(trails)
-	s.confirmSilence()
+	l.confirmSilence()
 	l.assignUntraced(slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return l.assignments[symptom] != nil
 	}))
 	l.mergeLogOnlyCallers()
+	l.assignEscalations(escalations)
 	for _, candidate := range l.candidates {
 		slices.SortStableFunc(candidate.Links, func(left, right Link) int {
 			return cmp.Compare(right.getWeight(), left.getWeight())
@@ -87,6 +94,9 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 		candidate.Score = candidate.computeScore()
 		if l.canInheritUnseen(candidate) {
 			candidate.Score /= 2
+		}
+		if candidate.IsSecondFault {
+			candidate.Score = min(candidate.Score, l.findCandidate(candidate.Service).Score)
 		}
 	}
 	slices.SortStableFunc(l.candidates, func(left, right *Candidate) int {

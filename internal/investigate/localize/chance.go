@@ -27,10 +27,10 @@ const (
 
 var burstyKinds = []detect.Kind{detect.Failures, detect.Rejections, detect.ErrorLogs}
 
-// computeMinDeviance returns the squared z-score that a cause needs. As in a Bonferroni correction, it grows with the
+// ComputeMinDeviance returns the squared z-score that a cause needs. As in a Bonferroni correction, it grows with the
 // logarithm of the number of services and of possible onsets, so that each investigation has about the same probability
 // of a false cause. The slope exceeds the normal distribution's 2, because real failures come in bursts.
-func (s *Scope) computeMinDeviance() float64 {
+func (s *Scope) ComputeMinDeviance() float64 {
 	const intercept, slope, minServiceCount = 6, 3.5, 5
 	onsetCount := len(s.Timeline.Cells) - s.Timeline.CurrentStart
 	return intercept + slope*math.Log(float64(max(len(s.Services), minServiceCount)*onsetCount))
@@ -55,7 +55,7 @@ func getDeviance(symptom *detect.Symptom) float64 {
 // RemoveChanceSymptoms removes the symptoms that chance explains in a scope of this size. The strongest of those in
 // traces become provisional instead, so that IsBeyondChance decides.
 func (s *Scope) RemoveChanceSymptoms() {
-	minDeviance, symptoms, isKept := s.computeMinDeviance(), s.ListSymptoms(), map[string]bool{}
+	minDeviance, symptoms, isKept := s.ComputeMinDeviance(), s.ListSymptoms(), map[string]bool{}
 	slices.SortStableFunc(symptoms, func(left, right *detect.Symptom) int { return cmp.Compare(right.Z, left.Z) })
 	isWeak := func(symptom *detect.Symptom) bool {
 		deviance := getDeviance(symptom)
@@ -78,7 +78,7 @@ func (s *Scope) RemoveChanceSymptoms() {
 
 // ComputeMinTracedDeviance returns the argument of RemoveUntracedSymptoms for the services of s.
 func (s *Scope) ComputeMinTracedDeviance() float64 {
-	return s.computeMinDeviance() - maxMissingDeviance
+	return s.ComputeMinDeviance() - maxMissingDeviance
 }
 
 // RemoveUntracedSymptoms removes early the symptoms of one service that RemoveChanceSymptoms would never keep.
@@ -88,9 +88,20 @@ func RemoveUntracedSymptoms(service *detect.Findings, minDeviance float64) {
 	})
 }
 
+// ScoreSymptom returns the evidence for symptom in units of minDeviance. It is below 1 for a provisional delay, which
+// can be harmless however clear it is.
+func ScoreSymptom(symptom *detect.Symptom, minDeviance float64) float64 {
+	const maxScore, maxProvisionalScore = 100, 0.99
+	score := math.Sqrt(max(getDeviance(symptom), 0) / minDeviance)
+	if symptom.IsProvisional && symptom.Kind == detect.Latency || symptom.IsWarning {
+		return min(score, maxProvisionalScore)
+	}
+	return min(score, maxScore)
+}
+
 // IsClear reports whether symptom is beyond chance by itself.
 func (s *Scope) IsClear(symptom *detect.Symptom) bool {
-	return getDeviance(symptom) >= s.computeMinDeviance()
+	return getDeviance(symptom) >= s.ComputeMinDeviance()
 }
 
 // removeWeakLinks keeps chance shifts from describing a candidate that has clear symptoms. Weak failures during those
@@ -115,6 +126,6 @@ func (s *Scope) IsBeyondChance(candidate *Candidate, separatorDeviance, originDe
 		if link.Host == "" && link.Version == "" {
 			deviance += separatorDeviance
 		}
-		return max(deviance, separatorDeviance, originDeviance) >= s.computeMinDeviance()
+		return max(deviance, separatorDeviance, originDeviance) >= s.ComputeMinDeviance()
 	})
 }

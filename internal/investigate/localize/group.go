@@ -45,10 +45,13 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 			}
 			return isMember
 		})
-		// The onsets of one fault differ between the operations of a service.
+		// The onsets of one fault differ between the operations of a service, but a clear later one can be
+		// that of another fault.
 		remaining = slices.DeleteFunc(remaining, func(symptom *detect.Symptom) bool {
 			return symptom.Host == "" && slices.ContainsFunc(group.Symptoms, func(member *detect.Symptom) bool {
-				return isSameHarm(member, symptom) && getWeight(member) >= getWeight(symptom)
+				isLater := symptom.Z >= minOnsetZ && symptom.HasOnset && symptom.Cells.First > member.Cells.First &&
+					!s.HaveSameOnset(symptom, member)
+				return isSameHarm(member, symptom) && getWeight(member) >= getWeight(symptom) && !isLater
 			})
 		})
 		groups = append(groups, group)

@@ -1,29 +1,34 @@
 package localize
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 )
 
 // RemoveUnreachedNamespaces removes the symptoms of a callee that only shares its name with the one that Root calls,
-// and returns the remaining trails.
+// and returns the remaining trails. Logs and metrics belong to that namespace only if they start with its harm.
 func (s *Scope) RemoveUnreachedNamespaces(trails []*Trail) []*Trail {
-	isReached := map[string]bool{}
+	isReached, tracedSymptoms := map[string]bool{}, map[string][]*detect.Symptom{}
 	for _, trail := range trails {
 		if name := trail.Symptom.Service; s.Root != "" && name != s.Root && s.Services[name].IsShared {
 			isReached[name] = isReached[name] || trail.IsNamespaceCalled
+			tracedSymptoms[name] = append(tracedSymptoms[name], trail.Symptom)
 		}
 	}
-	for name := range isReached {
-		if !isReached[name] {
-			s.Services[name].Symptoms = nil
-		}
+	maps.DeleteFunc(tracedSymptoms, func(name string, _ []*detect.Symptom) bool { return isReached[name] })
+	for name, unreached := range tracedSymptoms {
+		s.Services[name].Symptoms = slices.DeleteFunc(slices.Clone(s.Services[name].Symptoms),
+			func(symptom detect.Symptom) bool {
+				return symptom.IsTraceable() || slices.ContainsFunc(unreached, func(other *detect.Symptom) bool {
+					return s.HaveSameOnset(&symptom, other)
+				})
+			})
 	}
-	return slices.DeleteFunc(trails, func(trail *Trail) bool {
-		return s.Services[trail.Symptom.Service].Symptoms == nil
-	})
+	return slices.DeleteFunc(trails, func(trail *Trail) bool { return tracedSymptoms[trail.Symptom.Service] != nil })
 }
 
 // isNamespaceCalled reports whether a sampled service calls the namespace of request, or none calls its service.

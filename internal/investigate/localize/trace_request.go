@@ -25,6 +25,7 @@ type tracedSymptom struct {
 	Host       string          `cbor:"6,keyasint,omitempty"`
 	Times      model.TimeRange `cbor:"7,keyasint"`
 	IsShared   bool            `cbor:"8,keyasint,omitempty"` // As in detect.Findings.
+	Version    string          `cbor:"10,keyasint,omitempty"`
 	// StoppedServices have nearly no requests during the symptom.
 	StoppedServices []string `cbor:"9,keyasint,omitempty"`
 }
@@ -46,7 +47,7 @@ func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom
 		requestSymptom := tracedSymptom{
 			Service: symptom.Service, Kind: symptom.Kind, Name: symptom.Name, Peer: symptom.Peer, Host: symptom.Host,
 			IsOutbound: symptom.IsOutbound, IsShared: s.Services[symptom.Service].IsShared,
-			Times: s.Timeline.GetTimes(symptom.Cells).Intersect(group.Windows.Current),
+			Times: s.Timeline.GetTimes(symptom.Cells).Intersect(group.Windows.Current), Version: symptom.Version,
 		}
 		for _, service := range group.Services {
 			drop := s.FindSymptom(service, symptom, detect.Throughput)

@@ -26,9 +26,11 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail)
 		symptom := &r.Symptoms[symptomIndex]
 		before, baselineCount := r.collectTrails(usual, baseline[symptom.Service], symptom, sample.Windows.Baseline)
 		spans := current[symptom.Service]
-		if symptom.Host != "" {
+		if symptom.Host+symptom.Version != "" {
 			spans = slices.DeleteFunc(slices.Clone(spans), func(span *callgraph.Span) bool {
-				return span.GetOrigin().Host != symptom.Host
+				origin := span.GetOrigin()
+				return origin.Host != cmp.Or(symptom.Host, origin.Host) ||
+					origin.Version != cmp.Or(symptom.Version, origin.Version)
 			})
 		}
 		after, currentCount := r.collectTrails(usual, spans, symptom, symptom.Times)
@@ -55,6 +57,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail)
 				trail.summarizeSpans()
 				trail.UnrecordedCallees = unrecordedCallees[trail.Service]
 				trail.setStoppedCallee(baseline[trail.Service], symptom.StoppedServices)
+				trail.setIsHandlerMissing(baseline[trail.Service], current[trail.Service])
 				trail.IsNamespaceCalled = symptom.IsShared && isNamespaceCalled(current[symptom.Service], trail.Request)
 				trails = append(trails, trail)
 			}

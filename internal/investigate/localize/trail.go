@@ -2,9 +2,11 @@ package localize
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -35,6 +37,8 @@ type Trail struct {
 	IsDeadline bool `cbor:"12,keyasint,omitempty"`
 	// IsNamespaceCalled is set only for a service whose name several namespaces use. See isNamespaceCalled.
 	IsNamespaceCalled bool `cbor:"13,keyasint,omitempty"`
+	// IsHandlerMissing means that the spans are calls without a handler's span, although their callee responds.
+	IsHandlerMissing bool `cbor:"14,keyasint,omitempty"`
 	// IsTruncated means that the harm is in calls to a service outside the sample. The sender of the request sets it.
 	IsTruncated bool `cbor:"-"`
 
@@ -64,6 +68,39 @@ func (t *Trail) summarizeSpans() {
 	}
 	t.SpanCount, t.MedianOwnNanos = len(t.spans), t.spans[len(t.spans)/2].OwnNanos
 	t.Example, t.IsDeadline = largest[len(largest)/2], 5*t.delayedCount >= 4*len(t.spans)
+}
+
+// setIsHandlerMissing sets that field from the spans of the origin's service. A callee that is down neither has
+// successful calls nor returns a status of its own, so the absence of its spans is evidence even if they are not due.
+func (t *Trail) setIsHandlerMissing(baseline, current []*callgraph.Span) {
+	const minAddedShare, grpcDeadlineExceeded, grpcUnavailable = 0.2, 4, 14
+	if t.Type != OriginCall && t.Type != OriginDependency || t.Example.GetHandler() != nil {
+		return
+	}
+	measureUnhandledShare := func(spans []*callgraph.Span, startNanos int64) (successes changepoint.Sample) {
+		for _, span := range spans {
+			if span.Operation == t.Example.Operation && span.Outcome == semconv.OutcomeOK && span.IsComplete &&
+				span.GetStart() >= startNanos {
+				successes.Weight++
+				if span.GetHandler() == nil {
+					successes.Sum++
+				}
+			}
+		}
+		return successes
+	}
+	httpStatus, grpcCode := t.Example.GetStatusCodes()
+	isProxyStatus := httpStatus >= http.StatusBadGateway && httpStatus <= http.StatusGatewayTimeout
+	hasResponse := t.Example.Outcome == semconv.OutcomeOK || httpStatus != 0 && !isProxyStatus ||
+		grpcCode > 1 && grpcCode != grpcDeadlineExceeded && grpcCode != grpcUnavailable
+	// A crash also loses the spans of the last successful calls, so only those among the bad ones count.
+	var ends []int64
+	for _, span := range t.spans {
+		ends = append(ends, span.EndNanos)
+	}
+	slices.Sort(ends)
+	t.IsHandlerMissing = hasResponse || measureUnhandledShare(current, getQuantile(ends, 0.5)).GetLevel() >=
+		measureUnhandledShare(baseline, 0).GetLevel()+minAddedShare
 }
 
 // ListServices returns the services whose spans determine the own time and the own failures of the origin's spans.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -34,7 +35,8 @@ func (l *localizer) assignUntraced(symptoms []*detect.Symptom) {
 // confirmSilence takes the end of the metrics of a service for an outage if failures began at that time in a caller or,
 // without known callers, in any service. Several services that end together have more likely lost their collector.
 // A backlog confirms the silence of a consumer.
-func (s *Scope) confirmSilence() {
+func (l *localizer) confirmSilence() {
+	s := l.Scope
 	const maxOffset, outageSeverity = 90 * time.Second, 0.7
 	symptoms := s.ListSymptoms()
 	for _, silence := range symptoms {
@@ -52,7 +54,7 @@ func (s *Scope) confirmSilence() {
 		callers, onset := s.Graph.ListCallers(silence.Service), s.Timeline.Cells[silence.Cells.First].Start
 		if slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
 			isFailure := (harm.Kind == detect.Failures || harm.Kind == detect.ErrorLogs) && !harm.IsWarning
-			return isFailure && !harm.IsProvisional &&
+			return isFailure && !harm.IsProvisional && !l.hasWorkingCalls(harm, silence.Service) &&
 				time.Duration(s.Timeline.Cells[harm.Cells.First].Start-onset).Abs() <= maxOffset &&
 				(slices.Contains(callers, harm.Service) ||
 					len(callers) == 0 && len(silences) == 1 && s.SumRates(model.Traces, harm.Service) == 0)
@@ -60,6 +62,17 @@ func (s *Scope) confirmSilence() {
 			silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
 		}
 	}
+}
+
+// hasWorkingCalls reports whether the service of harm has spans of calls to callee, and those do not fail.
+func (l *localizer) hasWorkingCalls(harm *detect.Symptom, callee string) bool {
+	caller := l.Services[harm.Service]
+	isCalled := slices.ContainsFunc(caller.Peers, func(peer summary.Peer) bool { return l.ResolvePeer(peer) == callee })
+	return caller.HasCalls && isCalled && l.findCandidate(callee) == nil &&
+		!slices.ContainsFunc(caller.Symptoms, func(calls detect.Symptom) bool {
+			return calls.Kind == detect.Failures && calls.Peer != "" &&
+				l.ResolvePeerName(harm.Service, calls.Peer) == callee
+		})
 }
 
 func isAbsence(symptom *detect.Symptom) bool {

@@ -29,6 +29,10 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 		current.First++
 	}
 	baselineTimes, currentTimes := s.GetBaselineTimes(symptom), s.Timeline.GetTimes(current)
+	if onset := symptom.Onset; !onset.IsEmpty() && symptom.HasOnset && onset.Start < currentTimes.End &&
+		(s.Timeline.IsOpen || onset.Start >= s.Timeline.Cells[s.Timeline.CurrentStart].Start) {
+		currentTimes.Start = onset.Start
+	}
 	isUnanchored := !s.Timeline.IsOpen && !symptom.HasOnset && symptom.Cells.First == s.Timeline.CurrentStart
 	isEstablished := s.isEstablished(symptom)
 	if isEstablished && symptom.Signal != model.Metrics && currentTimes.End-currentTimes.Start >= 2*unmergedNanos {
@@ -129,7 +133,7 @@ func (s *Scope) findTimeBeforeOnset(symptom *detect.Symptom) model.TimeRange {
 		}
 	}
 	switch {
-	case clearest.Z < minOnsetZ || s.Timeline.IsOpen:
+	case clearest.Z < minOnsetZ || s.Timeline.IsOpen || symptom.IsEscalation:
 		return model.TimeRange{}
 	case !clearest.BeforeOnset.IsEmpty() || !clearest.HasOnset:
 		return clearest.BeforeOnset
@@ -153,7 +157,16 @@ func (s *Scope) GetBaselineTimes(symptom *detect.Symptom) model.TimeRange {
 	if baseline.End-baseline.First > 3 && baseline.End == symptom.Cells.First {
 		baseline.End--
 	}
-	return s.Timeline.GetTimes(baseline)
+	times := s.Timeline.GetTimes(baseline)
+	if symptom.Onset.Start > times.Start && symptom.Onset.Start < times.End {
+		times.End = symptom.Onset.Start
+	}
+	return times
+}
+
+// GetOnset returns the shortest time that is known to contain the onset of symptom.
+func (s *Scope) GetOnset(symptom *detect.Symptom) model.TimeRange {
+	return cmp.Or(symptom.Onset, s.Timeline.Cells[symptom.Cells.First])
 }
 
 // roundInward rounds both ends of times to a power of two of minutes that is at most a quarter of its length, if any

@@ -85,12 +85,12 @@ func (p *CausePlan) getObserver() string {
 // planOrigin measures the spans at which the harm enters the traces.
 func (p *CausePlan) planOrigin(trail *localize.Trail) {
 	p.example = trail.Example
-	spans := spanSelection{trail.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example}
+	spans := spanSelection{trail.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example, false}
 	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), trail.Service), p.diagnosis.Separator
 	p.fault = p.planSpans(spans, trail.Kind, windows, separator)
 	// No query joins spans, so the attribute of another service is shown by the requests of that service.
 	if separator != nil && separator.Service != trail.Service {
-		direct, kind, requests := *separator, detect.Throughput, spanSelection{service: separator.Service}
+		direct, kind, requests := *separator, detect.Throughput, selectRequests(p.scope, separator.Service)
 		direct.IsIndirect = false
 		for _, link := range slices.Backward(p.diagnosis.Links) {
 			if link.Service == separator.Service && link.IsTraceable() && !link.IsOutbound && !separator.IsMissing {
@@ -133,7 +133,7 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	cause = Cause{
 		Service: d.Service, Kind: string(d.Kind), Attributes: listAttributes(d), Score: RoundFigure(d.Score),
 		Path:  p.findPath(),
-		Onset: model.Time(p.scope.Timeline.Cells[symptom.Cells.First].Start).UTC(), AlreadyPresent: !symptom.HasOnset,
+		Onset: model.Time(getOnsetTime(p.scope, symptom)).UTC(), AlreadyPresent: !symptom.HasOnset,
 		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{},
 	}
 	if p.example != nil {
@@ -153,8 +153,11 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	if measuredQuery := p.fault[0].current; 2*measuredQuery.getSeconds() <
 		p.scope.Timeline.GetDuration(symptom.Cells).Seconds() &&
 		len(measuredQuery.Request.Aggregates) > 0 {
-		sentences = append(sentences, fmt.Sprintf("That is measured from %s to %s.",
-			formatClock(int64(measuredQuery.Request.Start)), formatClock(int64(measuredQuery.Request.End))))
+		sentences = append(sentences, "That is measured "+measuredQuery.formatTimes()+".")
+	}
+	if measuredQuery := p.fault[0].baseline; measuredQuery != nil && len(measuredQuery.Request.Aggregates) > 0 &&
+		2*measuredQuery.getSeconds() < p.scope.Timeline.GetDuration(symptom.BaselineCells).Seconds() {
+		sentences = append(sentences, "The baseline is measured "+measuredQuery.formatTimes()+".")
 	}
 	if d.Zone != nil {
 		sentences = append(sentences, "It is the only host of the service with "+formatSeparator(d.Zone)+".")
@@ -170,6 +173,14 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	}
 	cause.Evidence, err = p.listEvidence(snapshotID)
 	return cause, impact, err
+}
+
+// getOnsetTime returns the onset of symptom or, if it was already present, the start of its cells.
+func getOnsetTime(scope *localize.Scope, symptom *detect.Symptom) int64 {
+	if !symptom.HasOnset {
+		return scope.Timeline.Cells[symptom.Cells.First].Start
+	}
+	return scope.GetOnset(symptom).Start
 }
 
 // describeOnset returns the first sentence of cause.Summary.
@@ -358,7 +369,15 @@ func newEvent(scope *localize.Scope, symptom *detect.Symptom) Event {
 	if !symptom.IsOngoing {
 		text += ", until " + formatClock(times.End)
 	}
-	return Event{Time: model.Time(times.Start).UTC(), Service: symptom.Service, Summary: text + "."}
+	return Event{Time: model.Time(getOnsetTime(scope, symptom)).UTC(), Service: symptom.Service, Summary: text + "."}
+}
+
+func newRolloutEvent(service string, rollout detect.Rollout) Event {
+	text := fmt.Sprintf("Version %s of %s appears.", rollout.Version, service)
+	if !rollout.HasOnset {
+		text = fmt.Sprintf("Version %s of %s has appeared since the baseline.", rollout.Version, service)
+	}
+	return Event{Time: model.Time(rollout.Times.Start).UTC(), Service: service, Summary: text}
 }
 
 // listEvents returns the rollouts of the cause, its mechanism, and the worst symptom of each of a few services.
@@ -368,10 +387,7 @@ func (p *CausePlan) listEvents() (events []Event) {
 	if service := p.scope.Services[p.diagnosis.Service]; service != nil {
 		for _, rollout := range service.Rollouts {
 			if rollout.HasOnset {
-				text := fmt.Sprintf("Version %s of %s appears.", rollout.Version, service.Service)
-				events = append(events, Event{
-					Time: model.Time(rollout.Times.Start).UTC(), Service: service.Service, Summary: text,
-				})
+				events = append(events, newRolloutEvent(service.Service, rollout))
 			}
 		}
 	}

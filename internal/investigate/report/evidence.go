@@ -30,6 +30,10 @@ type Query struct {
 // getSeconds returns the length of the range of q.
 func (q *Query) getSeconds() float64 { return time.Duration(q.Request.End - q.Request.Start).Seconds() }
 
+func (q *Query) formatTimes() string {
+	return "from " + formatClock(int64(q.Request.Start)) + " to " + formatClock(int64(q.Request.End))
+}
+
 // measurement is a Figure before its queries have run.
 type measurement struct {
 	figure            Figure
@@ -101,7 +105,9 @@ func (p *CausePlan) planSymptom(symptom *detect.Symptom) measurement {
 	case symptom.Kind == detect.Lag:
 		return p.planQueueDelay(symptom.Service)
 	}
-	spans := spanSelection{service: symptom.Service, name: symptom.Name, isOutbound: symptom.IsOutbound}
+	spans := spanSelection{
+		service: symptom.Service, name: symptom.Name, isOutbound: symptom.IsOutbound, isInternal: symptom.IsInternal,
+	}
 	for _, peer := range p.scope.Services[symptom.Service].Peers {
 		if peer.Name == symptom.Peer {
 			spans.peer = peer
@@ -163,7 +169,7 @@ func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 
 func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
 	request := query.Request{
-		Signal: symptom.Signal, Filter: ListPopulationFilters(symptom.Service, p.named),
+		Signal: symptom.Signal, Filter: FilterPopulation(symptom, p.named),
 		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: p.named}, countRows},
 	}
 	if separator := p.diagnosis.Separator; separator != nil && separator.Service == symptom.Service {
@@ -180,6 +186,14 @@ func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
 		detect.UnitRatio
 	comparisonMeasurement.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
 	return comparisonMeasurement
+}
+
+// FilterPopulation selects the records among which the named symptom is a share.
+func FilterPopulation(symptom *detect.Symptom, namedFilters []query.Filter) []query.Filter {
+	if symptom.IsOfAllRecords {
+		namedFilters = nil
+	}
+	return ListPopulationFilters(symptom.Service, namedFilters)
 }
 
 // ListPopulationFilters selects the records of service, or of any if it is empty, that have the fields of namedFilters.

@@ -23,7 +23,8 @@ type spanSelection struct {
 	service, name string
 	isOutbound    bool
 	peer          summary.Peer
-	example       *callgraph.Span // Optional. It tells the span kind and the attribute keys.
+	example       *callgraph.Span // Optional. It tells the span kind and the attribute key of the peer.
+	isInternal    bool            // As in detect.Symptom.
 }
 
 func (s spanSelection) String() string {
@@ -41,19 +42,29 @@ func (s spanSelection) String() string {
 }
 
 // FilterRequests selects the spans of the requests that service handles.
-func FilterRequests(service string) []query.Filter {
-	return spanSelection{service: service}.listFilters()
+func FilterRequests(scope *localize.Scope, service string) []query.Filter {
+	return selectRequests(scope, service).listFilters()
+}
+
+func selectRequests(scope *localize.Scope, service string) spanSelection {
+	findings := scope.Services[service]
+	return spanSelection{service: service, isInternal: findings != nil && findings.HasInternalRequests}
 }
 
 func (s spanSelection) listFilters() []query.Filter {
 	kinds := []string{"server", "consumer", "unspecified"}
 	if s.isOutbound {
 		kinds = []string{"client", "producer", "unspecified"}
+	} else if s.isInternal {
+		kinds = []string{"internal"}
 	}
 	if s.example != nil && uint64(s.example.Kind) < uint64(len(semconv.SpanKindNames)) {
 		kinds = []string{semconv.SpanKindNames[s.example.Kind]}
 	}
 	filters := []query.Filter{FilterEqual("service", s.service), {Field: "kind", Op: query.OpIn, Value: kinds}}
+	if s.isInternal && !s.isOutbound && s.example == nil {
+		filters = append(filters, query.Filter{Field: "parent_span_id", Op: query.OpExists, Value: false})
+	}
 	if mask := regexp.QuoteMeta(summary.NameMask); strings.Contains(s.name, summary.NameMask) {
 		pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(strings.ToValidUTF8(s.name, "")), mask, ".+") + "$"
 		filters = append(filters, query.Filter{Field: "name", Op: query.OpRegex, Value: pattern})
@@ -69,15 +80,10 @@ func (s spanSelection) listFilters() []query.Filter {
 }
 
 // listStatusFields returns the fields that decide the outcome: the status, the HTTP status and the gRPC code.
-func (s spanSelection) listStatusFields() []string {
+func listStatusFields() []string {
 	fields := []string{"status"}
 	for _, field := range [...]semconv.SpanField{semconv.FieldHTTPStatus, semconv.FieldRPCStatus} {
-		keys := semconv.SpanKeys[field]
-		if s.example != nil {
-			key, _ := s.example.FindField(field)
-			keys = strings.Fields(key)
-		}
-		for _, key := range keys {
+		for _, key := range semconv.SpanKeys[field] {
 			fields = append(fields, "attr."+key)
 		}
 	}
@@ -154,7 +160,7 @@ func (p *CausePlan) planSpans(
 		name, unit = "mean duration of ", detect.UnitMillis
 	}
 	if outcome != semconv.OutcomeOK {
-		request.GroupBy = spans.listStatusFields()
+		request.GroupBy = listStatusFields()
 	}
 	comparedMeasurement := p.addComparison("Count and mean duration of "+spans.String()+describeGroups(groups),
 		windows, request)
@@ -180,16 +186,24 @@ func (p *CausePlan) planSpans(
 	return measurements
 }
 
+// BuildCallRatioRequest counts the calls of service that are like example, or all if that is nil, and its requests.
+func BuildCallRatioRequest(scope *localize.Scope, service string, example *callgraph.Span) query.Request {
+	requests, calls := FilterRequests(scope, service), spanSelection{service: service, isOutbound: true}
+	if example != nil {
+		calls.name, calls.peer, calls.example = example.Name, example.Peer, example
+	}
+	return query.Request{
+		Signal: model.Traces, Filter: requests[:1],
+		Aggregates: []query.Aggregate{
+			{Op: query.OpCount, Filter: calls.listFilters()[1:]}, {Op: query.OpCount, Filter: requests[1:]},
+		},
+	}
+}
+
 // planCallRatio counts all calls of the service, because the attribute key of the peer is unknown.
 func (p *CausePlan) planCallRatio(calls spanSelection, windows callgraph.Windows) measurement {
-	requests := FilterRequests(calls.service)
 	comparedMeasurement := p.addComparison("Count of the calls and of the requests of "+calls.service,
-		windows, query.Request{
-			Signal: model.Traces, Filter: requests[:1],
-			Aggregates: []query.Aggregate{
-				{Op: query.OpCount, Filter: calls.listFilters()[1:]}, {Op: query.OpCount, Filter: requests[1:]},
-			},
-		})
+		windows, BuildCallRatioRequest(p.scope, calls.service, nil))
 	comparedMeasurement.figure.Name, comparedMeasurement.figure.Unit = "number of "+calls.service+
 		" calls", detect.UnitPerRequest
 	comparedMeasurement.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }

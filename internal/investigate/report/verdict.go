@@ -36,10 +36,11 @@ type Analysis struct {
 func (a *Analysis) BuildResult() (*Result, error) {
 	result := &Result{
 		Snapshot: a.SnapshotID, Service: a.Scope.Root, Current: NewWindow(a.Current), Baseline: NewWindow(a.Baseline),
-		Symptoms: []Symptom{}, Causes: []Cause{}, Coverage: a.listIncompleteCoverage(), RuledOut: a.listRuledOut(),
-		Observations: a.listObservations(), ScopeServiceCount: len(a.Scope.Services),
+		Symptoms: []Symptom{}, Causes: []Cause{}, Coverage: a.listIncompleteCoverage(),
+		ScopeServiceCount: len(a.Scope.Services),
 	}
 	var causeSentence string
+	var diagnoses []*attribution.Diagnosis
 	for _, plan := range a.Plans {
 		cause, impact, err := plan.BuildCause(a.SnapshotID)
 		if err != nil {
@@ -52,10 +53,12 @@ func (a *Analysis) BuildResult() (*Result, error) {
 			a.Unexplained = append(a.Unexplained, plan.impactSymptom)
 			continue
 		}
-		causeSentence = cmp.Or(causeSentence, plan.describeOnset(&cause))
+		causeSentence, diagnoses = cmp.Or(causeSentence, plan.describeOnset(&cause)), append(diagnoses, plan.diagnosis)
 		cause.Rank, impact.CauseRank = len(result.Causes)+1, len(result.Causes)+1
 		result.Causes, result.Symptoms = append(result.Causes, cause), append(result.Symptoms, impact)
 	}
+	ruledOut, undecidedReleases := a.listRuledOut(diagnoses)
+	result.RuledOut, result.Observations = ruledOut, a.listObservations(undecidedReleases)
 	result.Gaps = a.listGaps(result.Coverage)
 	result.Verdict, result.Summary = a.conclude(result, causeSentence)
 	if omittedCount := a.countIncomplete() - min(len(result.Coverage), maxCoverageLength); omittedCount > 0 {
@@ -135,7 +138,7 @@ func (a *Analysis) listGaps(incomplete []Coverage) []string {
 			hasBaseline, hasCurrent := service.BaselineRecords[signal] > 0, service.CurrentRecords[signal] > 0
 			if hasBaseline && !hasCurrent && signal != model.Logs {
 				gaps = append(gaps, fmt.Sprintf("%s has no %s in the current window.", name, signal))
-			} else if hasCurrent && !hasBaseline && signal != model.Logs {
+			} else if hasCurrent && !service.HasBaseline(signal) && signal != model.Logs {
 				gaps = append(gaps, fmt.Sprintf("%s has no %s in the baseline.", name, signal))
 			}
 		}
@@ -150,44 +153,8 @@ func (a *Analysis) listGaps(incomplete []Coverage) []string {
 	return gaps
 }
 
-// listRuledOut returns the recent rollouts that are not causes, and the services that only inherit harm.
-func (a *Analysis) listRuledOut() []RuledOut {
-	causes, origins := map[string]*attribution.Diagnosis{}, map[string]string{}
-	for _, plan := range slices.Backward(a.Plans) {
-		causes[plan.diagnosis.Service] = plan.diagnosis
-		for _, link := range plan.diagnosis.Links {
-			origins[link.Service] = plan.diagnosis.Service
-		}
-	}
-	releases, inheritingServices := []RuledOut{}, []RuledOut{}
-	for _, name := range a.Scope.ListServices() {
-		reason := "the data that has arrived shows no harm from it"
-		if causes[name] != nil {
-			reason = "the fault is not confined to this version, or did not start with it"
-		} else if origins[name] != "" {
-			reason = "the service inherits its symptoms from " + origins[name]
-			inheritingServices = append(inheritingServices, RuledOut{
-				Service: name, Kind: string(attribution.KindService), Reason: toSentence(reason),
-			})
-		}
-		for _, rollout := range a.Scope.Services[name].Rollouts {
-			isCause := causes[name] != nil && causes[name].Kind == attribution.KindRelease
-			if !isCause && rollout.Times.End > a.Baseline.Start {
-				releases = append(releases, RuledOut{
-					Service: name, Kind: string(attribution.KindRelease),
-					Attributes: map[string]any{versionKey: rollout.Version},
-					Reason: fmt.Sprintf("Version %s appeared by %s, but %s.",
-						rollout.Version, formatClock(rollout.Times.End),
-						reason),
-				})
-			}
-		}
-	}
-	return append(releases, inheritingServices...)[:min(len(releases)+len(inheritingServices), maxListLength)]
-}
-
-func (a *Analysis) listObservations() []Event {
-	events := []Event{}
+func (a *Analysis) listObservations(undecidedReleases []Event) []Event {
+	events := append([]Event{}, undecidedReleases...)
 	for _, symptom := range a.Ended {
 		events = append(events, newEvent(a.Scope, symptom))
 	}

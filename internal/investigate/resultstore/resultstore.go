@@ -131,7 +131,8 @@ func (s *Store) writeRecord(ctx context.Context, request ingest.Request, sourceI
 			return writeResult, model.Errorf(model.CodeUnavailable, "the record was rejected: %s",
 				writeResult.RejectedMessage)
 		}
-		if err == nil || !model.AsError(err).IsRetryable() || attemptCount >= sourceCount && time.Now().After(deadline) {
+		if err == nil || !model.AsError(err).IsRetryable() || attemptCount >= sourceCount &&
+			time.Now().After(deadline) {
 			return writeResult, err
 		}
 		select {

@@ -13,8 +13,12 @@ import (
 const assumedRequestCount = 100
 
 var (
-	failureShareTest   = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.01}
-	rejectionShareTest = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.05}
+	failureShareTest = changepoint.Test{
+		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, IsFailureShare: true,
+	}
+	rejectionShareTest = changepoint.Test{
+		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.03, MaxDifference: 0.2,
+	}
 )
 
 // selectTraffic returns the family that counts the most requests that the service handles, and its rates.
@@ -112,7 +116,7 @@ func (d *detector) detectOutcomes(f *family) {
 
 // detectFailures tests a metric that has only failures. They must be a noticeable share of the service's requests.
 func (d *detector) detectFailures(f *family) {
-	const minRate, minFailureCount = 0.05, 30
+	const minRate, minShare, minFailureCount = 0.05, 0.01, 30
 	if f.Instrument == semconv.Gauge {
 		d.detectFailureGauge(f)
 		return
@@ -123,7 +127,7 @@ func (d *detector) detectFailures(f *family) {
 	rates, requestRate := d.buildSparseRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()
 	test := changepoint.Test{
 		Distribution: changepoint.Poisson, MinRatio: 3,
-		MinDifference: max(minRate, failureShareTest.MinDifference*requestRate),
+		MinDifference: max(minRate, minShare*requestRate),
 	}
 	shift := d.timeline.FindShift(rates, test)
 	// A burst, such as that of clients that reconnect, is not an incident.
@@ -169,21 +173,24 @@ func (d *detector) detectLostThroughput() {
 		return
 	}
 	shift := d.timeline.FindShift(rates, changepoint.Test{
-		Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 5,
+		Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 3,
 	})
-	// Against a distant baseline, a lower rate that is not zero can be the time of day.
-	if !shift.IsOngoing || !shift.HasOnset && shift.Current > 0 || !shift.IsSignificant() ||
+	if !d.timeline.IsLasting(&shift) || !shift.IsSignificant() ||
 		countShiftedCells(rates, &shift) < minCellCount ||
 		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
 		2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:shift.BaselineCells.End]) {
 		return
 	}
+	var symptom *detect.Symptom
 	if f.Instrument == semconv.Gauge {
 		means, measure := d.buildMeans(f)
-		d.addSymptom(f, detect.Throughput, shift, measure, means)
+		symptom = d.addSymptom(f, detect.Throughput, shift, measure, means)
 	} else {
-		d.addSymptom(f, detect.Throughput, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
+		symptom = d.addSymptom(f, detect.Throughput, shift, detect.MeasureRate, rates)
+		symptom.Unit = detect.UnitPerSecond
 	}
+	// Against a distant baseline, a lower rate that is not zero can be the time of day.
+	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && !d.timeline.IsSameTimeOfDay()
 }
 
 func (d *detector) detectLag(f *family) {

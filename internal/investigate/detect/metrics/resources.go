@@ -157,6 +157,9 @@ func (d *detector) detectSaturation(f *family) {
 		return
 	}
 	shift := d.timeline.FindShift(series, test)
+	if !shift.IsSignificant() && f.Measure != semconv.MeasureSaturation && findMaxLevel(series) >= exhaustedShare {
+		shift = d.findLostHeadroom(series, test.MinDifference)
+	}
 	if !d.isSustained(f, series, &shift) ||
 		current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
 		return
@@ -164,9 +167,18 @@ func (d *detector) detectSaturation(f *family) {
 	d.addLoad(f, detect.Saturation, shift, &current)
 }
 
-// isSustained reports whether shift is persistent, is going on and outlasts the start of a process.
+// findLostHeadroom returns the shift of shares that were too near their limit to rise by minDifference. It needs half
+// of the unused share, and a quarter of minDifference more.
+func (d *detector) findLostHeadroom(shares changepoint.Series, minDifference float64) changepoint.Shift {
+	shift := d.timeline.FindShift(d.mapLevels(shares, func(share float64) float64 { return 1 - share }),
+		changepoint.Test{IsDecrease: true, MinRatio: 2, MinDifference: minDifference / 4})
+	shift.Baseline, shift.Current = 1-shift.Baseline, 1-shift.Current
+	return shift
+}
+
+// isSustained reports whether shift is persistent and outlasts the start of a process.
 func (d *detector) isSustained(f *family, series changepoint.Series, shift *changepoint.Shift) bool {
-	if !d.isPersistent(series, shift) || !shift.IsOngoing {
+	if !d.isPersistent(series, shift) || !d.timeline.IsLasting(shift) {
 		return false
 	}
 	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)

@@ -1,0 +1,77 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// loadProgress returns the progress of those of services that have an incomplete signal.
+func (a *analysis) loadProgress(ctx context.Context, services []string) (map[string]detect.Progress, error) {
+	result := map[string]detect.Progress{}
+	coverages, err := a.getServiceCoverage(ctx, services)
+	for _, signalCoverage := range coverages {
+		if !signalCoverage.Complete && slices.Contains(services, signalCoverage.Service) {
+			progress := result[signalCoverage.Service]
+			progress.IsIncomplete[signalCoverage.Signal] = true
+			progress.DeliveredThrough[signalCoverage.Signal] = signalCoverage.DeliveredThrough
+			result[signalCoverage.Service] = progress
+		}
+	}
+	return result, err
+}
+
+// removeUndeliveredCandidates returns those of candidates that no late record can refute. The harm of the others is
+// unexplained.
+func (a *analysis) removeUndeliveredCandidates(
+	ctx context.Context, candidates []*localize.Candidate,
+) ([]*localize.Candidate, error) {
+	var services []string
+	for _, candidate := range candidates {
+		services = append(append(services, candidate.Service), a.scope.Graph.ListCallees(candidate.Service)...)
+	}
+	slices.Sort(services)
+	coverages, err := a.getServiceCoverage(ctx, slices.Compact(services))
+	coverages = slices.DeleteFunc(slices.Clone(coverages), func(entry coverage.Coverage) bool { return entry.Complete })
+	return slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
+		isUncertain := hasLateHandler(candidate, coverages) || a.hasUnseenCallee(candidate, coverages)
+		if isUncertain && !candidate.IsProvisional() {
+			a.unexplained = append(a.unexplained, candidate.GetSymptom())
+		}
+		return isUncertain
+	}), err
+}
+
+// hasLateHandler reports whether candidate is blamed for calls that it has handled, because their spans are late.
+func hasLateHandler(candidate *localize.Candidate, incomplete []coverage.Coverage) bool {
+	if len(candidate.Trails) == 0 || !candidate.Trails[0].IsHandlerMissing {
+		return false
+	}
+	trail := candidate.Trails[0]
+	return slices.ContainsFunc(incomplete, func(entry coverage.Coverage) bool {
+		return entry.Service == trail.Peer && entry.Signal == model.Traces &&
+			entry.DeliveredThrough <= trail.Example.EndNanos
+	})
+}
+
+// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are missing.
+// A missing span can be that of the failed call. Other signals show the callee's health unless most origins lack them.
+func (a *analysis) hasUnseenCallee(candidate *localize.Candidate, incomplete []coverage.Coverage) bool {
+	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
+	if service == nil || len(candidate.Trails) > 0 && !candidate.Trails[0].HasUnrecordedCalls() ||
+		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable ||
+		symptom.Service != candidate.Service {
+		return false
+	}
+	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
+	return slices.ContainsFunc(incomplete, func(entry coverage.Coverage) bool {
+		isMostlyOverdue := entry.TimelyCount < max(entry.LaggingCount+entry.SilentCount, 1)
+		return entry.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
+			(entry.Signal == model.Traces || entry.Signal == symptom.Signal && isMostlyOverdue) &&
+			slices.Contains(callees, entry.Service)
+	})
+}

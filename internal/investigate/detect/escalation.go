@@ -1,0 +1,66 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+)
+
+// shiftSearch finds the shift of a series of requests.
+type shiftSearch func(*changepoint.Timeline, changepoint.Series) changepoint.Shift
+
+func newShareSearch(test changepoint.Test) shiftSearch {
+	return func(timeline *changepoint.Timeline, shares changepoint.Series) changepoint.Shift {
+		return timeline.FindShift(shares, test)
+	}
+}
+
+func newDurationSearch(variance float64) shiftSearch {
+	return func(timeline *changepoint.Timeline, levels changepoint.Series) changepoint.Shift {
+		return FindDurationShift(timeline, levels, variance, latencyRatio, harmMarginMillis*time.Millisecond)
+	}
+}
+
+// examineEscalation searches the cells of firstShift, which is the shift of symptom in series, for a further step.
+// That can be a second incident, of which the samples at the first onset show nothing.
+func (d *detector) examineEscalation(
+	symptom Symptom, series changepoint.Series, firstShift *changepoint.Shift, search shiftSearch,
+) {
+	const minFirstDuration, minDuration = 2 * time.Minute, 30 * time.Second
+	cells := firstShift.Cells
+	if symptom.IsOutbound || d.Summary.Operations == nil || !firstShift.IsSignificant() ||
+		d.Timeline.GetDuration(cells) < minFirstDuration {
+		return
+	}
+	timeline, incident := *d.Timeline, make(changepoint.Series, len(series))
+	timeline.IsOpen = true
+	copy(incident[cells.First+1:], series[cells.First+1:cells.End])
+	shift := search(&timeline, incident)
+	shift.IsOngoing = shift.IsOngoing && firstShift.IsOngoing
+	if !shift.IsSignificant() || shift.Z < clearZ || timeline.GetDuration(shift.Cells) < minDuration ||
+		!d.verifyOngoing(symptom.Signal, &shift) {
+		return
+	}
+	badShare := shift.Current - shift.Baseline
+	if symptom.Kind == Latency {
+		badShare = 1.0 / 3
+	}
+	symptom.BadRate = badShare * incident.Sum(shift.Cells).Weight / timeline.GetDuration(shift.Cells).Seconds()
+	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, 1)
+	symptom.IsEscalation, symptom.IsProvisional, symptom.HasSamplingChange = true, false, d.hasSamplingChange(&shift)
+	index := slices.IndexFunc(d.findings.Escalations, func(other Symptom) bool { return other.Kind == symptom.Kind })
+	if index < 0 {
+		d.findings.Escalations = append(d.findings.Escalations, symptom)
+	} else if isStronger(&shift, &d.findings.Escalations[index].Shift) {
+		d.findings.Escalations[index] = symptom
+	}
+}
+
+// isStronger prefers a significant shift that is going on to any other, and otherwise the greater Strength.
+func isStronger(shift, other *changepoint.Shift) bool {
+	if isUrgent := shift.IsSignificant() && shift.IsOngoing; isUrgent != (other.IsSignificant() && other.IsOngoing) {
+		return isUrgent
+	}
+	return shift.Strength > other.Strength
+}

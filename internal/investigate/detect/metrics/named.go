@@ -1,0 +1,86 @@
+package metrics
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// FindNamedSymptoms returns the strongest significant rise and fall among series, which are those of the metric that a
+// request names. A counter is tested as the total rate of all instances, for each set of labels and for all together.
+func FindNamedSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
+	if len(series) == 0 {
+		return nil
+	}
+	total := series[0]
+	total.Labels, total.Cells = nil, make([]summary.MetricCell, len(timeline.Cells))
+	for index := range series {
+		for cell := range total.Cells {
+			total.Cells[cell].Add(&series[index].Cells[cell])
+		}
+	}
+	if len(series) > 1 && total.Instrument == semconv.Counter {
+		series = append(slices.Clip(series), total)
+	}
+	d := acquireDetector(timeline, service, nil)
+	defer d.release()
+	exposure := d.measureExposure(func(cell int) bool { return total.Cells[cell].IntervalCount > 0 })
+	strongest := make([]detect.Symptom, 2)
+	for index := range series {
+		symptom, levels, test := d.describeNamedSeries(&series[index], exposure)
+		for direction := range strongest {
+			test.IsDecrease = direction == 1
+			symptom.Shift = timeline.FindShift(levels, test)
+			if symptom.Strength > strongest[direction].Strength {
+				symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
+				strongest[direction] = symptom
+			}
+		}
+	}
+	return slices.DeleteFunc(strongest, func(symptom detect.Symptom) bool { return !symptom.IsSignificant() })
+}
+
+// describeNamedSeries returns the symptom of metric without a shift, its levels and their test.
+func (d *detector) describeNamedSeries(
+	metric *summary.Metric, exposure changepoint.Series,
+) (detect.Symptom, changepoint.Series, changepoint.Test) {
+	symptom := detect.Symptom{
+		Service: d.service, Kind: detect.Named, Signal: model.Metrics, Name: metric.Name, Unit: metric.Unit,
+	}
+	for _, label := range metric.Labels {
+		symptom.Labels = append(symptom.Labels, detect.Label(label))
+	}
+	var total summary.MetricCell
+	hasWholeSums := true
+	levels := d.buildSeries(func(cell int) (sum, weight float64) {
+		points := &metric.Cells[cell]
+		total.Add(points)
+		sum = points.GetSum()
+		hasWholeSums = hasWholeSums && sum >= 0 && sum == math.Trunc(sum)
+		switch metric.Instrument {
+		case semconv.Counter:
+			return sum, exposure[cell].Weight
+		case semconv.Distribution:
+			return sum, float64(points.Observations)
+		default:
+			return sum, float64(points.Count)
+		}
+	})
+	symptom.IntervalNanos = total.ElapsedMillis / max(total.IntervalCount, 1) * 1e6
+	test := changepoint.Test{MinRatio: 1.2, MinDifference: 1e-9}
+	switch metric.Instrument {
+	case semconv.Counter:
+		symptom.Measure, symptom.Unit = detect.MeasureRate, detect.UnitPerSecond
+		if hasWholeSums {
+			test.Distribution = changepoint.Poisson
+		}
+	case semconv.Distribution:
+		symptom.Measure = detect.MeasureObservationMean
+	}
+	return symptom, levels, test
+}

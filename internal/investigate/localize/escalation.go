@@ -1,0 +1,63 @@
+package localize
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+)
+
+// maxOnsetDifference is the time by which the onsets of one fault can differ between series.
+const maxOnsetDifference = 90 * time.Second
+
+// HaveSameOnset reports whether one fault can have started both first and second.
+func (s *Scope) HaveSameOnset(first, second *detect.Symptom) bool {
+	firstCell, secondCell := s.Timeline.Cells[first.Cells.First], s.Timeline.Cells[second.Cells.First]
+	return time.Duration(max(firstCell.Start-secondCell.End, secondCell.Start-firstCell.End)) <= maxOnsetDifference
+}
+
+// GroupEscalations returns a group for each of the clearest escalations that no callee's harm starts with.
+func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
+	const maxGroupCount = 8
+	for _, name := range s.ListServices() {
+		for index := range s.Services[name].Escalations {
+			escalation := &s.Services[name].Escalations[index]
+			isInherited := slices.ContainsFunc(s.Graph.ListCallees(name), func(callee string) bool {
+				findings := cmp.Or(s.Services[callee], &detect.Findings{})
+				return slices.ContainsFunc(slices.Concat(findings.Symptoms, findings.Escalations),
+					func(other detect.Symptom) bool {
+						return other.Kind == escalation.Kind && other.IsTraceable() && !other.IsProvisional &&
+							s.HaveSameOnset(&other, escalation)
+					})
+			})
+			if !isInherited {
+				groups = append(groups, Group{Symptoms: []*detect.Symptom{escalation}})
+			}
+		}
+	}
+	slices.SortStableFunc(groups, func(left, right Group) int {
+		return cmp.Compare(right.Symptoms[0].Z, left.Symptoms[0].Z)
+	})
+	groups = groups[:min(len(groups), maxGroupCount)]
+	for index := range groups {
+		groups[index].Services = s.listSampledServices([]string{groups[index].Symptoms[0].Service})
+		s.sizeSample(&groups[index], maxSpanCount)
+	}
+	return groups
+}
+
+// assignEscalations adds the origins of the second incidents. It follows the assignment of all other symptoms.
+func (l *localizer) assignEscalations(trails []*Trail) {
+	for _, trail := range trails {
+		service := l.findResponsibleService(trail, trails)
+		candidate := l.findCandidate(service)
+		if candidate != nil && len(candidate.Trails) > 0 && !candidate.IsProvisional() {
+			candidate = &Candidate{Service: service, Links: []Link{{trail.Symptom, trail.Share}}, IsSecondFault: true}
+			l.candidates = append(l.candidates, candidate)
+		} else {
+			candidate = l.assignSymptom(trail.Symptom, service, trail.Share)
+		}
+		candidate.Trails = append(candidate.Trails, trail)
+	}
+}

@@ -1,0 +1,68 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+)
+
+// listRuledOut returns the recent releases that are measured to be harmless, and the services that only inherit the
+// harm of diagnoses. Any other recent release that is not a cause is in undecidedReleases.
+func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []RuledOut, undecidedReleases []Event) {
+	causes, origins := map[string][]*attribution.Diagnosis{}, map[string]string{}
+	for _, diagnosis := range slices.Backward(diagnoses) {
+		causes[diagnosis.Service] = append(causes[diagnosis.Service], diagnosis)
+		for _, link := range diagnosis.Links {
+			origins[link.Service] = diagnosis.Service
+		}
+	}
+	hasOtherHarm := map[string]bool{}
+	for _, symptom := range slices.Concat(a.Unexplained, a.Ended) {
+		hasOtherHarm[symptom.Service] = true
+	}
+	ruledOut = []RuledOut{}
+	var inheritingServices []RuledOut
+	for _, name := range a.Scope.ListServices() {
+		service := a.Scope.Services[name]
+		isUndecided := hasOtherHarm[name] || len(service.Escalations) > 0 || !service.MissingSpans.IsEmpty()
+		reason := "the data that has arrived shows no harm from it"
+		if causes[name] != nil {
+			reason = "the fault is not confined to this version, or did not start with it"
+		} else if origins[name] != "" && !isUndecided {
+			reason = "the service inherits its symptoms from " + origins[name]
+			inheritingServices = append(inheritingServices, RuledOut{
+				Service: name, Kind: string(attribution.KindService), Reason: toSentence(reason),
+			})
+		}
+		for _, rollout := range service.Rollouts {
+			switch {
+			case rollout.Times.End <= a.Baseline.Start || isBlamed(causes[name], rollout):
+			case isUndecided || rollout.End <= a.Current.Start || !isCleared(causes[name], rollout):
+				undecidedReleases = append(undecidedReleases, newRolloutEvent(name, rollout))
+			default:
+				ruledOut = append(ruledOut, RuledOut{
+					Service: name, Kind: string(attribution.KindRelease),
+					Attributes: map[string]any{versionKey: rollout.Version},
+					Reason: fmt.Sprintf("Version %s appeared by %s, but %s.",
+						rollout.Version, formatClock(rollout.Times.End), reason),
+				})
+			}
+		}
+	}
+	ruledOut = append(ruledOut, inheritingServices...)
+	return ruledOut[:min(len(ruledOut), maxListLength)], undecidedReleases
+}
+
+func isBlamed(diagnoses []*attribution.Diagnosis, rollout detect.Rollout) bool {
+	return slices.ContainsFunc(diagnoses, func(diagnosis *attribution.Diagnosis) bool {
+		return diagnosis.Rollout != nil && diagnosis.Rollout.Version == rollout.Version
+	})
+}
+
+func isCleared(diagnoses []*attribution.Diagnosis, rollout detect.Rollout) bool {
+	return !slices.ContainsFunc(diagnoses, func(diagnosis *attribution.Diagnosis) bool {
+		return !slices.Contains(diagnosis.ClearedVersions, rollout.Version)
+	})
+}

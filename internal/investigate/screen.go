@@ -1,0 +1,76 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+var screenStep = remoteStep[detailScreening]{"investigate.screen.1", reader.screenServices}
+
+// detailScreening is what the details of a service show on the coarse timeline.
+type detailScreening struct {
+	Service string `cbor:"1,keyasint"`
+	// Score is like detect.Findings.Score, but at least 1 only for a symptom that is beyond chance in the scope.
+	Score float64 `cbor:"2,keyasint,omitempty"`
+	// BaselineEnd is the earliest end of the baseline of such a symptom, or zero.
+	BaselineEnd int64 `cbor:"3,keyasint,omitempty"`
+	IsConsumer  bool  `cbor:"4,keyasint,omitempty"`
+}
+
+// screenDetails tests the operations, templates and instances of all services in scope on the coarse timeline. Harm to
+// one of those can be too diluted for the totals, or older than the finer timeline. It raises the Score of each
+// service, and returns the earliest end of the baseline of a symptom.
+func (a *analysis) screenDetails(ctx context.Context, observedFromNanos int64) (baselineEnd int64, _ error) {
+	baselineEnd = a.windows.current.End
+	if len(a.scope.Services) == 0 || len(a.scope.Services) <= smallScopeSize && !a.layout.IsOpen {
+		return baselineEnd, nil
+	}
+	task := servicesTask{
+		Layout: a.layout, MinDeviance: a.scope.ComputeMinDeviance(), ObservedFromNanos: observedFromNanos,
+	}
+	if a.scope.Root != "" {
+		task.Services = a.scope.ListServices()
+	}
+	screenings, err := screenStep.runOnOwners(ctx, a.reader, task)
+	for _, screening := range screenings {
+		if service := a.scope.Services[screening.Service]; service != nil {
+			service.Score, service.IsConsumer = max(service.Score, screening.Score), screening.IsConsumer
+		}
+		if screening.BaselineEnd != 0 {
+			baselineEnd = min(baselineEnd, screening.BaselineEnd)
+		}
+	}
+	return baselineEnd, err
+}
+
+func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detailScreening, error) {
+	const tables = summary.Activity | summary.Spans | summary.Operations | summary.Templates | summary.Instances
+	timeline := task.Layout.buildTimeline()
+	screenings, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) detailScreening {
+		findings := r.findSymptoms(timeline, task, rollups)
+		screening := detailScreening{Service: rollups.Service, IsConsumer: findings.IsConsumer}
+		if !findings.MissingSpans.IsEmpty() || len(findings.FoldedShifts) > 0 {
+			screening.Score = 1
+		}
+		for _, symptom := range findings.Symptoms {
+			if symptom.NeedsOnset {
+				continue
+			}
+			score := localize.ScoreSymptom(&symptom, task.MinDeviance)
+			screening.Score = max(screening.Score, score)
+			end := timeline.GetTimes(symptom.BaselineCells).End
+			isHarm := !symptom.IsProvisional || symptom.Kind == detect.Failures
+			if score >= 1 && isHarm && end != 0 && (screening.BaselineEnd == 0 || end < screening.BaselineEnd) {
+				screening.BaselineEnd = end
+			}
+		}
+		return screening
+	})
+	return slices.DeleteFunc(screenings, func(screening detailScreening) bool {
+		return screening.Score < minDetailScore && !screening.IsConsumer
+	}), err
+}
