@@ -10,8 +10,12 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// MaxPinBatchSize is the highest PinCommand.Count.
-const MaxPinBatchSize = 64
+const (
+	// MaxPinBatchSize is the highest PinCommand.Count.
+	MaxPinBatchSize = 64
+	// MaxLease is the highest PinCommand.Lease. The end of a much longer one would overflow.
+	MaxLease = 100 * 365 * model.Day
+)
 
 // pinBatch is the pins of one PinCommand.
 type pinBatch struct {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -34,9 +35,34 @@ func (p RetentionPolicy) Equal(other RetentionPolicy) bool {
 	return p.Default == other.Default && p.Grace == other.Grace && maps.Equal(p.Tenants, other.Tenants)
 }
 
+// Union returns the policy that retains what p or other does, with the longer Grace.
+func (p RetentionPolicy) Union(other RetentionPolicy) RetentionPolicy {
+	union := RetentionPolicy{Tenants: map[string]time.Duration{}, Grace: max(p.Grace, other.Grace)}
+	if p.Default != 0 && other.Default != 0 {
+		union.Default = max(p.Default, other.Default)
+	}
+	for _, tenants := range []map[string]time.Duration{p.Tenants, other.Tenants} {
+		for tenant := range tenants {
+			if period := max(p.GetPeriod(tenant), other.GetPeriod(tenant)); period != union.GetPeriod("") {
+				union.Tenants[tenant] = period
+			}
+		}
+	}
+	return union
+}
+
+// GetOwningTenant returns the tenant whose settings apply to tenant. The store keeps a tenant's reports under the
+// internal tenant "\x00<kind>/<tenant>".
+func GetOwningTenant(tenant string) string {
+	if _, owner, hasOwner := strings.Cut(tenant, "/"); hasOwner && tenant[0] == 0 {
+		return owner
+	}
+	return tenant
+}
+
 // GetPeriod returns the age at which p expires the records of tenant.
 func (p RetentionPolicy) GetPeriod(tenant string) time.Duration {
-	if period, exists := p.Tenants[tenant]; exists {
+	if period, exists := p.Tenants[GetOwningTenant(tenant)]; exists {
 		return period
 	}
 	if p.Default == 0 {
@@ -85,8 +111,13 @@ type Expiry struct {
 
 // Includes reports whether all rows of part are past retention.
 func (e Expiry) Includes(part *Part) bool {
-	if part.Kind == Flushed || part.Times.IsEmpty() {
+	if part.Times.IsEmpty() {
 		return false
+	}
+	if part.Kind == Flushed {
+		return !slices.ContainsFunc(part.Segments, func(segment model.Segment) bool {
+			return segment.Times.End > max(e.timeNanos, 0)-int64(e.retention.GetPeriod(segment.Tenant))
+		})
 	}
 	period := e.retention.Current.getPartPeriod(part)
 	for _, oldPolicy := range e.retention.Replaced {

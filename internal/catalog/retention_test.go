@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -99,5 +101,55 @@ func TestWrongClocksExpireNoRetainedData(t *testing.T) {
 		if f.isExpired(29*day, 0) || !f.isExpired(32*day, 0) {
 			t.Errorf("%s: with correct clocks, expected expiry at an age between 29 and 32 days", testCase.name)
 		}
+	}
+}
+
+func TestReportsFollowTheRetentionOfTheirTenant(t *testing.T) {
+	policy := RetentionPolicy{Default: 30 * day, Tenants: map[string]time.Duration{"a": 90 * day, "b/c": day}}
+	for tenant, expected := range map[string]time.Duration{
+		"\x00investigations/a": 90 * day, "\x00investigations/b/c": day, "\x00investigations/d": 30 * day,
+		"investigations/a": 30 * day,
+	} {
+		if actual := policy.GetPeriod(tenant); actual != expected {
+			t.Errorf("GetPeriod(%q) = %s, expected %s", tenant, actual, expected)
+		}
+	}
+}
+
+func TestUnionRetainsWhatEitherPolicyDoes(t *testing.T) {
+	left := RetentionPolicy{Default: 30 * day, Tenants: map[string]time.Duration{"a": day, "b": 90 * day, "c": day}}
+	right := RetentionPolicy{Default: 10 * day, Tenants: map[string]time.Duration{"a": 2 * day, "d": day}, Grace: day}
+	expected := RetentionPolicy{
+		Default: 30 * day, Tenants: map[string]time.Duration{"a": 2 * day, "b": 90 * day, "c": 10 * day}, Grace: day,
+	}
+	if actual := left.Union(right); !actual.Equal(expected) || !right.Union(left).Equal(expected) {
+		t.Errorf("union=%+v, expected %+v", actual, expected)
+	}
+}
+
+func TestExpiryCopiesTheTenantsOncePerCommand(t *testing.T) {
+	const tenantCount = 2000
+	f := newFixture(t)
+	var parts []Part
+	var ids []model.PartID
+	for id := model.PartID(1); id <= tenantCount; id++ {
+		times := model.TimeRange{Start: 1, End: 2}
+		ids, parts = append(ids, id), append(parts, Part{
+			ID: id, Kind: Rewritten, Times: times, Segments: []model.Segment{{Tenant: fmt.Sprint(id), Times: times}},
+			Locations: []Location{{Copy: model.CopyID(id), Tier: model.Cold}},
+		})
+	}
+	f.mustApply(Command{Import: &ImportCommand{SourceCluster: 2, Parts: parts}})
+	checkpoint := f.state.CreateCheckpoint()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: ids}})
+	runtime.ReadMemStats(&after)
+	// A copy for each part allocates about 100 KB per part.
+	if bytesPerPart := (after.TotalAlloc - before.TotalAlloc) / tenantCount; bytesPerPart > 8<<10 {
+		t.Errorf("the expiry allocated bytes_per_part=%d", bytesPerPart)
+	}
+	if through := f.state.GetExpiredThrough("1"); through != 2 || len(checkpoint.Scalars.ExpiredThrough) > 0 {
+		t.Errorf("expired_through=%d, expected 2, and no change of an earlier checkpoint", through)
 	}
 }

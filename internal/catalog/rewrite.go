@@ -138,14 +138,14 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 	if command.Horizon != 0 {
 		visibility = mergeVisibility(inputs, command.Horizon)
 	}
+	if len(command.Outputs) == 0 {
+		c.recordExpiry(inputs)
+	}
 	for _, input := range inputs {
 		if input.Kind == BatchIndex {
 			outputKind = BatchIndex
 			c.deletePart(&input)
 			continue
-		}
-		if len(command.Outputs) == 0 {
-			c.recordExpiry(&input)
 		}
 		input.EndEpoch, input.IsMerged = nextEpoch, command.Horizon != 0
 		c.parts.replace(&input)
@@ -170,14 +170,23 @@ func mergeVisibility(inputs []Part, horizon model.EpochNumber) Visibility {
 	return mergedVisibility
 }
 
-func (c *contents) recordExpiry(part *Part) {
-	for _, segment := range part.Segments {
-		// A checkpoint of version 2 lacks the record, so a replay from it must not start one.
-		if segment.Times.End > c.getExpiredThrough(segment.Tenant) && c.ClusterVersion >= model.Version030 {
-			updatedTimes := map[string]int64{}
-			maps.Copy(updatedTimes, c.ExpiredThrough)
-			updatedTimes[segment.Tenant] = segment.Times.End
-			c.ExpiredThrough = updatedTimes
+// recordExpiry copies ExpiredThrough at most once, because that takes time in proportion to the tenants.
+func (c *contents) recordExpiry(parts []Part) {
+	if c.ClusterVersion < model.Version030 { // A checkpoint of version 2 lacks the record, so a replay starts none.
+		return
+	}
+	isCopied := false
+	for index := range parts {
+		for _, segment := range parts[index].Segments {
+			if parts[index].Kind == BatchIndex || segment.Times.End <= c.getExpiredThrough(segment.Tenant) {
+				continue
+			}
+			if !isCopied {
+				updatedTimes := make(map[string]int64, len(c.ExpiredThrough))
+				maps.Copy(updatedTimes, c.ExpiredThrough)
+				c.ExpiredThrough, isCopied = updatedTimes, true
+			}
+			c.ExpiredThrough[segment.Tenant] = segment.Times.End
 		}
 	}
 }

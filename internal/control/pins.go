@@ -84,7 +84,7 @@ func (c *Client) drainPinQueue(tenant string) {
 // submitPins queues the requests beyond the tenant's quota again, so that the next command refuses them.
 func (c *Client) submitPins(tenant string, batch []*pinRequest) {
 	command := catalog.PinCommand{
-		Tenant: tenant, WallTime: c.clock.GetTime().UnixNano(), Lease: c.options.Lease,
+		Tenant: tenant, WallTime: c.clock.GetTime().UnixNano(), Lease: min(c.options.Lease, catalog.MaxLease),
 		MaxPins: math.MaxInt, Count: len(batch),
 	}
 	if c.options.GetMaxPins != nil {

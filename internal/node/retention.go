@@ -21,9 +21,12 @@ func buildRetentionPolicy(configuration *config.Config) catalog.RetentionPolicy 
 	return policy
 }
 
-// getTenant returns the limits of a tenant. During the grace period of a shortened retention, the longer one applies.
+// getTenant returns the limits of a tenant. Its retention is the catalog's, by which records are deleted, so that no
+// node accepts a record that is already due for deletion.
 func (n *node) getTenant(name string) config.Tenant {
 	tenant := n.options.Config.GetTenant(name)
-	tenant.Retention = max(tenant.Retention, n.control.State().GetRetention().GetPeriod(name))
+	if retention := n.control.State().GetRetention(); retention.Current.Default != 0 {
+		tenant.Retention = retention.GetPeriod(name)
+	}
 	return tenant
 }

@@ -41,6 +41,7 @@ const (
 	batchIndexDirectoryName = "batch-index"
 	limitsDirectoryName     = "limits"
 	rollupDiskDivisor       = 6 // Rollups may take this fraction of the capacity for parts.
+	objectScrubFileName     = "object_scrub.json"
 )
 
 // services are the data plane of a node.
@@ -136,7 +137,8 @@ func (n *node) createStorage() (err error) {
 		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
 			return n.archive.ListParts(ctx, manifest)
 		},
-		MergeDelay: tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
+		ObjectScrubPath: n.directory.getPath(objectScrubFileName),
+		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond),
 	})
 	n.archive = archive.New(archive.Options{

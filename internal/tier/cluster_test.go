@@ -176,7 +176,9 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", uint64(node.status.ID)),
 	})
 	requireSuccess(c.t, err)
-	mover := NewMover(store, c.moverOptions)
+	options := c.moverOptions
+	options.ObjectScrubPath = node.directory + ".json"
+	mover := NewMover(store, options)
 	c.mutex.Lock()
 	node.Mover, node.status.Up, node.status.Lost = mover, true, false
 	c.mutex.Unlock()

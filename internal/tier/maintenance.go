@@ -44,7 +44,7 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	}
 	expectedCopies := m.listLocalCopies()
 	m.unverifiedCopies = nil
-	m.store.metrics.unverifiedBytes.Set(0)
+	m.addUnverifiedBytes(-m.unverifiedBytes.Load())
 	var verificationTime time.Duration
 	for _, index := range rand.Perm(len(expectedCopies)) {
 		expected := expectedCopies[index]
@@ -52,7 +52,7 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 		if verificationTime >= m.options.StartVerificationTimeout &&
 			m.store.disk.getSize(expected.location.Copy) == expected.entry.SizeBytes {
 			m.unverifiedCopies = append(m.unverifiedCopies, expected)
-			m.store.metrics.unverifiedBytes.Add(float64(expected.entry.SizeBytes))
+			m.addUnverifiedBytes(expected.entry.SizeBytes)
 			continue
 		}
 		start := time.Now()

@@ -139,8 +139,12 @@ func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge f
 		return nil, err
 	}
 	var inputLevel uint8
+	limits := outputLimits{coldDeadline: time.Now().Add(m.options.ColdWriteDuration)}
 	for _, entry := range task.Inputs {
 		inputLevel = max(inputLevel, entry.Level)
+		if entry.Kind == catalog.Rewritten {
+			limits.minTier = max(limits.minTier, entry.GetTier())
+		}
 	}
 	var mutex sync.Mutex
 	var outputs []catalog.Part
@@ -154,7 +158,7 @@ func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge f
 			}
 			writes.Go(func() error {
 				defer unstoredBytes.Release("", weight)
-				output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times))
+				output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times), limits)
 				output.Level = min(inputLevel, math.MaxUint8-1) + 1
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -172,9 +176,25 @@ func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge f
 	return outputs, nil
 }
 
-// storeOutput writes a part to the tier for its age. During an object store outage, it writes to the warm tier instead.
-func (m *Mover) storeOutput(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
-	if retryTime := m.coldRetryTime.Load(); tier == model.Cold && (retryTime == nil || time.Now().After(*retryTime)) {
+// outputLimits restricts the tiers of the outputs of a task.
+type outputLimits struct {
+	minTier model.Tier // The tier that rows of the inputs have reached. They never return.
+	// coldDeadline ends the writes to the object store, because all outputs must commit within their reservations. Each
+	// later one moves there by itself.
+	coldDeadline time.Time
+}
+
+// storeOutput writes a part to the tier for its age. During an object store outage, and after limits.coldDeadline, it
+// writes to the warm tier instead.
+func (m *Mover) storeOutput(
+	ctx context.Context, file part.File, tier model.Tier, limits outputLimits,
+) (catalog.Part, error) {
+	if limits.minTier == model.Cold {
+		return m.store.PutPart(ctx, file, model.Cold)
+	}
+	tier = max(tier, limits.minTier)
+	now, retryTime := time.Now(), m.coldRetryTime.Load()
+	if tier == model.Cold && now.Before(limits.coldDeadline) && (retryTime == nil || now.After(*retryTime)) {
 		output, err := m.store.PutPart(ctx, file, tier)
 		if err == nil || ctx.Err() != nil {
 			return output, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,6 +89,16 @@ func TestReconcileReportsMissingAndCorruptCopies(t *testing.T) {
 		"corrupt": (*testCluster).corruptCopy,
 		"missing": func(c *testCluster, location catalog.Location) {
 			requireSuccess(c.t, os.Remove(c.getCopyPath(location)))
+		},
+		"truncated": func(c *testCluster, location catalog.Location) {
+			requireSuccess(c.t, os.Truncate(c.getCopyPath(location), 100))
+		},
+		"unreadable": func(c *testCluster, location catalog.Location) {
+			if runtime.GOOS != "linux" {
+				c.t.Skip("the test needs /proc/self/mem, whose first page gives EIO")
+			}
+			requireSuccess(c.t, os.Remove(c.getCopyPath(location)))
+			requireSuccess(c.t, os.Symlink("/proc/self/mem", c.getCopyPath(location)))
 		},
 	}
 	for name, damage := range damages {
@@ -272,6 +283,12 @@ func TestObjectsAreDeletedOnlyAfterBackup(t *testing.T) {
 	if garbage := c.state.ListGarbage(); c.countStoredCopies() != 1 {
 		t.Fatalf("the object was deleted without a backup; garbage=%+v", garbage)
 	}
+	if failure := c.nodes[0].GetFailures().Backup; failure == "" {
+		t.Error("the planner does not report the failing backup")
+	}
 	canBackUp.Store(true)
 	c.waitUntilOnlyLiveCopiesRemain()
+	if failure := c.nodes[0].GetFailures().Backup; failure != "" {
+		t.Errorf("the planner still reports failure=%q", failure)
+	}
 }

@@ -32,6 +32,10 @@ type MoverOptions struct {
 	ObjectScrubInterval      time.Duration // Period in which each object is verified once. Default 30 days.
 	StartVerificationTimeout time.Duration // Limit on the time that Reconcile spends on checksums. Default 2 s.
 	PollInterval             time.Duration // Period of planning and of garbage deletion. Default 500 ms.
+	// ColdWriteDuration is how long a merge task writes its outputs directly to the object store. Default 1 min.
+	ColdWriteDuration time.Duration
+	// ObjectScrubPath, if set, is the file that keeps this node's progress in the scrub of objects across restarts.
+	ObjectScrubPath string
 	// WriteBackup, if set, is called on the planner every BackupInterval (default 30 s). An object is then deleted only
 	// after a successful call that began after its Garbage.ObsoleteAt, so the newest backup never lists a deleted
 	// object.
@@ -46,13 +50,16 @@ type MoverOptions struct {
 // Mover runs on every node. One node, the planner, derives jobs from the catalog and assigns them; all nodes execute
 // jobs and maintain their own disks. The catalog validates each result, so two planners at once only waste work.
 type Mover struct {
-	store   *Store
-	options MoverOptions
-	planner *planner
+	store          *Store
+	options        MoverOptions
+	planner        *planner
+	objectScrubber *objectScrubber
 
 	mergeSlots      *semaphore.Weighted
 	movingParts     sync.Map                  // The PartIDs of the moves that this node is executing.
 	coldRetryTime   atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
+	refusedTenants  atomic.Pointer[[]string]  // The planner's last throttledTenants.
+	unverifiedBytes atomic.Int64              // Of the files that this node has not verified since its start.
 	backupFailure   atomic.Pointer[error]     // Of this node's last backup as the planner.
 	backupLeaseTime atomic.Int64              // The lease time at the start of this node's last backup.
 
@@ -84,6 +91,7 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	options.StartVerificationTimeout = cmp.Or(options.StartVerificationTimeout, 2*time.Second)
 	options.PollInterval = cmp.Or(options.PollInterval, 500*time.Millisecond)
 	options.BackupInterval = cmp.Or(options.BackupInterval, 30*time.Second)
+	options.ColdWriteDuration = cmp.Or(options.ColdWriteDuration, time.Minute)
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
@@ -92,7 +100,8 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 		options:    options,
 		mergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 	}
-	mover.planner = newPlanner(mover)
+	mover.planner, mover.objectScrubber = newPlanner(mover), &objectScrubber{Mover: mover}
+	rpc.Register(store.transport, backlogMethod, mover.planner.getThrottledTenants)
 	rpc.Register(store.transport, mergeMethod, mover.runMergeTask)
 	rpc.Register(store.transport, historyMethod, mover.extractHistory)
 	rpc.Register(store.transport, moveMethod, mover.runMove)
@@ -116,7 +125,8 @@ func (m *Mover) Run(ctx context.Context) {
 		m.verifyRemainingCopies(ctx)
 		m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies)
 	})
-	group.Go(func() { m.scrubObjects(ctx) })
+	group.Go(func() { m.objectScrubber.run(ctx) })
+	group.Go(func() { m.repeat(ctx, 2*m.options.PollInterval, "fetch the merge backlog", m.fetchThrottledTenants) })
 	group.Go(func() { m.repeat(ctx, m.options.BackupInterval, "back up the catalog", m.writeBackup) })
 	group.Wait()
 }

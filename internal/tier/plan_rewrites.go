@@ -34,6 +34,7 @@ type mergeGroup struct {
 	tenant string
 	signal model.Signal
 	window model.TimeRange
+	tier   model.Tier // Rows of a lower tier would return to a higher one, or take the others with them.
 }
 
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
@@ -46,6 +47,7 @@ func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 		group := mergeGroup{
 			segment.Tenant, segment.Signal,
 			p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start),
+			p.getRequiredTier(entry, p.policy),
 		}
 		groups[group] = append(groups[group], entry)
 	}
@@ -64,6 +66,7 @@ func (p *pass) selectLiveParts(isSelected func(*catalog.Part) bool) (selectedPar
 func (p *pass) planMerges() {
 	flushedParts := p.selectLiveParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })
 	p.backlogBytes[reasonFlushed] = sumSizes(flushedParts)
+	p.throttledTenants.Store(new(p.listThrottledTenants(flushedParts)))
 	p.planFlushedMerges(p.selectRewritable(flushedParts))
 	for group, parts := range p.groupSmallParts() {
 		if len(parts) > 1 {
@@ -75,9 +78,12 @@ func (p *pass) planMerges() {
 // selectRewritable filters parts in place.
 func (p *pass) selectRewritable(parts []*catalog.Part) []*catalog.Part {
 	return slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
-		return !p.isAvailable(partKey{id: entry.ID}) ||
-			(entry.GetTier() != model.Cold && p.findReadableNode(entry) == nil)
+		return !p.isAvailable(partKey{id: entry.ID}) || !p.isReadable(entry)
 	})
+}
+
+func (p *pass) isReadable(entry *catalog.Part) bool {
+	return entry.GetTier() == model.Cold || p.findReadableNode(entry) != nil
 }
 
 func (p *pass) planRetention() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -91,6 +92,7 @@ type planner struct {
 	rebalanceLimiter *rate.Limiter
 	wakeups          chan struct{}
 	jobGroup         sync.WaitGroup
+	throttledTenants atomic.Pointer[[]string] // The last result of listThrottledTenants.
 
 	mutex        sync.Mutex
 	running      map[partKey]*job
@@ -136,6 +138,7 @@ func (p *planner) run(ctx context.Context) {
 		start := time.Now()
 		if !p.isPlanner() {
 			p.store.metrics.backlogBytes.Reset()
+			p.throttledTenants.Store(nil)
 		} else if start.Before(nextCompleteTime) && !p.hasCompaction() {
 			p.runMergePass(ctx)
 		} else if isUrgent := p.runCompletePass(ctx); !isUrgent {

@@ -42,7 +42,7 @@ func (p agePolicy) getTier(times model.TimeRange) model.Tier {
 }
 
 func (p agePolicy) getShortestAge(tenant string) time.Duration {
-	return cmp.Or(p.TenantShortestAges[tenant], p.ShortestAge)
+	return cmp.Or(p.TenantShortestAges[catalog.GetOwningTenant(tenant)], p.ShortestAge)
 }
 
 // spansWindows reports whether the rows of one tenant in parts lie in more than one time window.

@@ -3,6 +3,7 @@ package tier
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/part"
 )
 
@@ -163,6 +165,9 @@ func (p *partSource) fetchRange(
 		previous := locations
 		locations = p.getCurrentEntry().Locations
 		if slices.Equal(previous, locations) {
+			if errors.Is(err, objstore.ErrMissing) {
+				p.store.queueObjectVerification(p.getCurrentEntry())
+			}
 			code := model.CodeUnavailable
 			if model.HasCode(err, model.CodeMisconfigured) && len(locations) == 1 {
 				code = model.CodeMisconfigured // No retry on this node can read the object.
@@ -232,6 +237,7 @@ func (p *partSource) ReportCorruption(ctx context.Context, offset, length int64)
 	if p.ranges != nil {
 		p.ranges.Remove(p.getCachedRange(offset, length))
 	}
+	p.store.queueObjectVerification(p.getCurrentEntry())
 	var group sync.WaitGroup
 	for _, location := range p.getCurrentEntry().Locations {
 		if location.Tier != model.Cold {

@@ -3,17 +3,11 @@ package tier
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/objstore"
 )
 
 const (
@@ -41,7 +35,7 @@ func (m *Mover) verifyRemainingCopies(ctx context.Context) {
 				m.store.logger.Warn("a damaged copy stays in the catalog until it is restored", "error", err)
 			}
 		}
-		m.store.metrics.unverifiedBytes.Sub(float64(local.entry.SizeBytes))
+		m.addUnverifiedBytes(-local.entry.SizeBytes)
 		if ctx.Err() != nil ||
 			(!m.hasFoundDamage &&
 				waitForTransfer(ctx, local.entry.SizeBytes, startScrubFactor*m.options.ScrubBytesPerSecond) != nil) {
@@ -79,70 +73,6 @@ func (m *Mover) scrubCopies(ctx context.Context) error {
 	return nil
 }
 
-// scrubObjects makes the planner verify each object once per ObjectScrubInterval. A hash gives each its time on the
-// lease clock, so the schedule has no state that a restart could reset, and no object is read again for a restart.
-func (m *Mover) scrubObjects(ctx context.Context) {
-	if m.store.objects == nil {
-		return
-	}
-	state, interval := m.store.catalog.State(), m.options.ObjectScrubInterval
-	start := state.GetLeaseTime()
-	m.repeat(ctx, min(m.options.ScrubInterval, max(interval, m.options.PollInterval)),
-		"scrub objects", func(ctx context.Context) error {
-			end := state.GetLeaseTime()
-			var due []*catalog.Part
-			if m.isPlanner() {
-				due = state.ListParts(func(entry *catalog.Part) bool {
-					if entry.GetTier() != model.Cold {
-						return false
-					}
-					offset := time.Duration(xxh3.HashString(GetObjectKey(entry.Locations[0].Copy)) % uint64(interval))
-					return (start+offset)/interval != (end+offset)/interval
-				})
-			}
-			start = end
-			var lastErr error
-			for _, index := range rand.Perm(len(due)) {
-				if ctx.Err() == nil && m.isPlanner() {
-					lastErr = cmp.Or(m.scrubColdPart(ctx, due[index]), lastErr)
-				}
-			}
-			return lastErr
-		})
-}
-
-// scrubColdPart verifies the object of a catalog entry and, for a manifest file, those of the parts that it lists.
-func (m *Mover) scrubColdPart(ctx context.Context, entry *catalog.Part) error {
-	if err := m.scrubObject(ctx, entry, entry); err != nil || entry.Kind != catalog.Manifest {
-		return err
-	}
-	listedParts, err := m.options.ListManifestParts(ctx, entry)
-	for _, index := range rand.Perm(len(listedParts)) {
-		if ctx.Err() == nil {
-			err = cmp.Or(m.scrubObject(ctx, &listedParts[index], entry), err)
-		}
-	}
-	return err
-}
-
-// scrubObject reports a missing or corrupt object, unless owner, the entry that keeps it alive, has left the catalog.
-func (m *Mover) scrubObject(ctx context.Context, entry, owner *catalog.Part) error {
-	isReferenced := func() bool { return m.store.catalog.State().GetPart(owner.ID) != nil }
-	if !isReferenced() {
-		return nil
-	}
-	key := GetObjectKey(entry.Locations[0].Copy)
-	err := m.store.objects.Verify(ctx, key, entry.SizeBytes, entry.Checksum)
-	switch {
-	case err == nil:
-		m.store.metrics.scrubbedBytes.Add(float64(entry.SizeBytes))
-	case !model.HasCode(err, model.CodeCorrupt) && !errors.Is(err, objstore.ErrMissing):
-		return err
-	case isReferenced():
-		m.store.metrics.damagedObjects.Inc()
-		m.store.logger.Error("an object is missing or corrupt, and has no other copy; restore it in the bucket",
-			"key", key, "part", entry.ID,
-			"start", model.Time(entry.Times.Start), "end", model.Time(entry.Times.End), "damage", err)
-	}
-	return waitForTransfer(ctx, entry.SizeBytes, m.options.ScrubBytesPerSecond)
+func (m *Mover) addUnverifiedBytes(sizeBytes int64) {
+	m.store.metrics.unverifiedBytes.Set(float64(m.unverifiedBytes.Add(sizeBytes)))
 }

@@ -10,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/part"
 )
 
@@ -88,25 +90,25 @@ func TestScrubberReportsDamagedObjects(t *testing.T) {
 				c.flush(0, c.buildBlock("a", 100*day, 10))
 				c.compact()
 				c.waitUntilOnlyLiveCopiesRemain()
-				entry, planner := c.listLiveParts()[0], c.nodes[0].store
+				entry := c.listLiveParts()[0]
 				if isArchived {
 					mutex.Lock()
 					listedParts = []catalog.Part{*entry}
 					mutex.Unlock()
 					c.archiveParts(listedParts)
 				}
-				startBytes := testutil.ToFloat64(planner.metrics.scrubbedBytes)
+				getScrubbedBytes := func(m *metrics) prometheus.Counter { return m.scrubbedBytes }
+				getDamagedCount := func(m *metrics) prometheus.Counter { return m.damagedObjects }
+				startBytes := c.sumCounters(getScrubbedBytes)
 				c.waitUntil("the object is verified", func() bool {
-					return testutil.ToFloat64(planner.metrics.scrubbedBytes) >= startBytes+2*float64(entry.SizeBytes)
+					return c.sumCounters(getScrubbedBytes) >= startBytes+2*float64(entry.SizeBytes)
 				})
-				if count := testutil.ToFloat64(planner.metrics.damagedObjects); count != 0 {
+				if count := c.sumCounters(getDamagedCount); count != 0 {
 					t.Fatalf("damaged_objects=%v before the damage, expected 0", count)
 				}
-				key := GetObjectKey(entry.Locations[0].Copy)
-				requireSuccess(t,
-					damage(filepath.Join(c.objectDirectory, "epochstore", "live", "_"+url.PathEscape(key))))
+				requireSuccess(t, damage(c.getObjectPath(entry)))
 				c.waitUntil("the damage is reported", func() bool {
-					return testutil.ToFloat64(planner.metrics.damagedObjects) > 0
+					return c.sumCounters(getDamagedCount) > 0
 				})
 			})
 		}
@@ -120,4 +122,116 @@ func (c *testCluster) archiveParts(parts []catalog.Part) {
 		part.File{Data: data, Checksum: xxh3.Hash(data), Times: parts[0].Times}, model.Cold)
 	requireSuccess(c.t, err)
 	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: parts, Manifest: manifest}})
+}
+
+func (c *testCluster) sumCounters(getCounter func(*metrics) prometheus.Counter) (sum float64) {
+	for _, node := range c.nodes {
+		sum += testutil.ToFloat64(getCounter(node.store.metrics))
+	}
+	return sum
+}
+
+func (c *testCluster) getObjectPath(entry *catalog.Part) string {
+	key := GetObjectKey(entry.Locations[0].Copy)
+	return filepath.Join(c.objectDirectory, "epochstore", "live", "_"+url.PathEscape(key))
+}
+
+func (c *testCluster) waitForDamagedObjects(expectedCount int) {
+	c.t.Helper()
+	c.waitUntil("the damaged objects are reported", func() bool {
+		var keys []string
+		for _, node := range c.nodes {
+			keys = append(keys, node.GetFailures().DamagedObjects...)
+		}
+		return len(slices.Compact(slices.Sorted(slices.Values(keys)))) == expectedCount
+	})
+}
+
+// createCorruptObjects returns a function that restores them.
+func (c *testCluster) createCorruptObjects(count int) (restore func()) {
+	for index := range count {
+		c.flush(0, c.buildBlock("a", time.Duration(20+index)*day, 10))
+	}
+	c.compact()
+	c.waitUntilOnlyLiveCopiesRemain()
+	contents := map[string][]byte{}
+	for _, entry := range c.listLiveParts() {
+		data, err := os.ReadFile(c.getObjectPath(entry))
+		requireSuccess(c.t, err)
+		contents[c.getObjectPath(entry)] = data
+		requireSuccess(c.t, os.WriteFile(c.getObjectPath(entry), make([]byte, len(data)), 0o600))
+	}
+	return func() {
+		for path, data := range contents {
+			requireSuccess(c.t, os.WriteFile(path, data, 0o600))
+		}
+	}
+}
+
+func TestObjectScrubSkipsNoObjectThatIsDueDuringAFault(t *testing.T) {
+	const objectCount, interval = 12, 30 * day
+	for name, passInterval := range map[string]func(*testCluster){
+		"restart": func(c *testCluster) {
+			for _, node := range c.nodes {
+				node.stop()
+			}
+			c.advanceTime(interval)
+			for _, node := range c.nodes {
+				c.startNode(node, nodeConfig{roles: hotAndWarm})
+			}
+		},
+		"outage": func(c *testCluster) {
+			c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
+			c.advanceTime(interval)
+			time.Sleep(c.objects.GetRetryTimeout() * 5 / 2)
+			c.simulator.SetFaults(testFaults)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, MoverOptions{ObjectScrubInterval: interval, ScrubInterval: testPollInterval},
+				repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+			restoreObjects := c.createCorruptObjects(objectCount)
+			for _, node := range c.nodes {
+				c.waitUntil("the scrub has started", func() bool {
+					_, err := os.Stat(node.options.ObjectScrubPath)
+					return err == nil
+				})
+			}
+			passInterval(c)
+			c.waitForDamagedObjects(objectCount)
+			restoreObjects()
+			c.waitForDamagedObjects(0)
+		})
+	}
+}
+
+func TestObjectThatFailsAReadIsReported(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval},
+		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createCorruptObjects(1)
+	if _, err := c.nodes[0].store.ReadFile(t.Context(), c.listLiveParts()[0]); err == nil {
+		t.Fatal("the read of a corrupt object succeeded")
+	}
+	c.waitForDamagedObjects(1)
+}
+
+func TestCopiesThatCannotBeRestoredAreReported(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval},
+		repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(1)
+	entry := c.listLiveParts()[0]
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	for _, location := range entry.Locations {
+		c.corruptCopy(location)
+	}
+	for _, location := range entry.Locations {
+		node := c.getNode(location.Node)
+		requireSuccess(t, node.scrubCopies(t.Context()))
+		err := node.restoreDamagedCopies(t.Context())
+		if copies := node.GetFailures().DamagedCopies; err == nil || !slices.Contains(copies, location.Copy) {
+			t.Errorf("error=%v, damaged_copies=%v, expected a failure and copy=%d", err, copies, location.Copy)
+		}
+	}
 }

@@ -45,10 +45,11 @@ type Store struct {
 	readers    *cache.Cache[model.PartID, *part.Reader]
 	coldRanges *rangeCache
 
-	verifications  singleflight.Group
-	copiesToVerify sync.Map // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
-	damagedCopies  sync.Map // The CopyIDs of local copies that failed verification.
-	writeFailures  sync.Map // By NodeID, the time.Time at which the write of a new part has last failed.
+	verifications   singleflight.Group
+	copiesToVerify  sync.Map           // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
+	damagedCopies   sync.Map           // The CopyIDs of local copies that failed verification.
+	objectsToVerify chan *catalog.Part // Cold parts whose read has found them missing or corrupt.
+	writeFailures   sync.Map           // By NodeID, the time.Time at which the write of a new part has last failed.
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.
@@ -61,15 +62,16 @@ func OpenStore(options Options) (*Store, error) {
 	directory.writes.baseTimeout = directory.reads.baseTimeout
 	cacheBytes := cmp.Or(options.CacheBytes, 512<<20)
 	store := &Store{
-		nodeID:     options.Transport.Self().ID,
-		catalog:    options.Catalog,
-		transport:  options.Transport,
-		objects:    options.Objects,
-		bucket:     bucketGuard{slot: semaphore.NewWeighted(1)},
-		disk:       directory,
-		logger:     cmp.Or(options.Logger, slog.Default()),
-		readers:    cache.New[model.PartID, *part.Reader](cacheBytes / 2),
-		coldRanges: cache.New[byteRange, []byte](cacheBytes / 2),
+		nodeID:          options.Transport.Self().ID,
+		catalog:         options.Catalog,
+		transport:       options.Transport,
+		objects:         options.Objects,
+		bucket:          bucketGuard{slot: semaphore.NewWeighted(1)},
+		disk:            directory,
+		logger:          cmp.Or(options.Logger, slog.Default()),
+		readers:         cache.New[model.PartID, *part.Reader](cacheBytes / 2),
+		objectsToVerify: make(chan *catalog.Part, maxQueuedObjects),
+		coldRanges:      cache.New[byteRange, []byte](cacheBytes / 2),
 	}
 	store.metrics = newMetrics(options.Registerer, store)
 	store.registerHandlers()

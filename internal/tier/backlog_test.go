@@ -1,0 +1,103 @@
+package tier
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestMergeBacklogRefusesItsLargeTenantsUntilItEnds(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{TargetPartBytes: 16 << 10, RewriteConcurrency: 1},
+		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		requireSuccess(t, node.mergeSlots.Acquire(t.Context(), 1))
+	}
+	for range 8 {
+		c.flush(0, c.buildBlock("a", 0, 1000), c.buildBlock("b", 0, 10))
+	}
+	c.advanceTime(backlogMergeDelays*time.Minute + time.Second)
+	for _, node := range c.nodes {
+		c.waitUntil("the large tenant is refused", func() bool {
+			return model.HasCode(node.CheckMergeBacklog("a"), model.CodeRateLimited)
+		})
+		requireSuccess(t, node.CheckMergeBacklog("b"))
+	}
+	for _, node := range c.nodes {
+		node.mergeSlots.Release(1)
+	}
+	c.waitUntil("the large tenant is accepted", func() bool { return c.nodes[1].CheckMergeBacklog("a") == nil })
+}
+
+func TestUnreachablePartsRefuseNoTenant(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{TargetPartBytes: 1 << 10, MergeDelay: time.Hour},
+		repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+	entry := &catalog.Part{
+		SizeBytes: 1 << 20, Segments: []model.Segment{{Tenant: "a"}}, Locations: []catalog.Location{{Node: 3}},
+	}
+	c.advanceTime(day)
+	planner := c.nodes[0].planner
+	planner.mutex.Lock()
+	defer planner.mutex.Unlock()
+	current := planner.newPassLocked(t.Context(), (*catalog.Part).IsLive)
+	unreachableTenants := current.listThrottledTenants([]*catalog.Part{entry})
+	entry.Locations[0].Node = 2
+	if tenants := current.listThrottledTenants([]*catalog.Part{entry}); len(unreachableTenants) > 0 || len(tenants) != 1 {
+		t.Errorf("tenants=%v without a copy and %v with one, expected none and one", unreachableTenants, tenants)
+	}
+}
+
+func TestMergeWithManyColdOutputsCommitsWithoutWaitingForThem(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{ColdWriteDuration: time.Nanosecond},
+		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes { // Each write of an object waits for this slot.
+		requireSuccess(t, node.store.bucket.slot.Acquire(t.Context(), 1))
+	}
+	for index := range 20 {
+		c.flush(0, c.buildBlock("a", time.Duration(20+index)*day, 1))
+	}
+	c.advanceTime(time.Minute)
+	c.waitForAllParts("no flushed part is live", func(entry *catalog.Part) bool {
+		return !entry.IsLive() || entry.Kind != catalog.Flushed
+	})
+	c.verifyNewestRows(c.nodes[0])
+}
+
+func TestFlushedPartsExpireWithoutAMerge(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{MergeDelay: 1000 * day}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.setRetention(map[string]time.Duration{"b": time.Hour})
+	expiredPart := c.flush(0, c.buildBlock("b", 0, 10))
+	c.flush(1, c.buildBlock("a", 0, 10), c.buildBlock("b", 0, 10))
+	pinnedEpoch := c.pin(day)
+	c.advanceTime(2 * time.Hour)
+	c.waitUntil("the part has expired", func() bool { return !c.state.GetPart(expiredPart.ID).IsLive() })
+	c.advanceTime(time.Hour)
+	c.verifyRows(c.nodes[0], c.state.GetNewestEpoch(), c.expectedRows[10:])
+	c.verifyRows(c.nodes[0], pinnedEpoch, c.expectedRows)
+	c.advanceTime(2 * day)
+	c.waitUntilOnlyLiveCopiesRemain()
+}
+
+func TestRowsNeverReturnToAHigherTier(t *testing.T) {
+	for tier, age := range map[model.Tier]time.Duration{model.Warm: 10 * day, model.Cold: 20 * day} {
+		t.Run(tier.String(), func(t *testing.T) {
+			c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+			for range 2 {
+				c.flush(0, c.buildBlock("a", age, 10))
+				c.compact()
+			}
+			c.moverOptions.HotAge, c.moverOptions.WarmAge = longHotAge.HotAge, longHotAge.WarmAge
+			c.restartWithObjectURL("", c.nodes...)
+			c.flush(0, c.buildBlock("a", age, 10))
+			c.compact()
+			var rowCounts [model.TierCount]int64
+			for _, entry := range c.listLiveParts() {
+				rowCounts[entry.GetTier()] += entry.Segments[0].RowCount
+			}
+			if rowCounts[tier] != 20 || rowCounts[model.Hot] != 10 {
+				t.Errorf("row_counts=%v by tier, expected 20 in tier=%s and 10 hot ones", rowCounts, tier)
+			}
+		})
+	}
+}
