@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a missing or corrupt object. Its log names the key."
           description: "Find the key in the log, and restore it from a version or replica of the bucket."
+      - alert: EpochstoreBackupFailing
+        expr: epochstore_tier_backup_failing == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot back up the catalog, and deletes no object."
+          description: "epochstore admin status has the reason."
       - alert: EpochstoreObjectStoreDown
         expr: epochstore_object_store_up == 0
         for: 2m

@@ -53,3 +53,12 @@ func TestPartWithoutACopyAcceptsOne(t *testing.T) {
 	locations := f.mustApply(Command{Reserve: &ReserveCommand{Locations: []Location{{Node: 3}}}}).Locations
 	f.mustApply(Command{Relocate: &RelocateCommand{Part: part.ID, Add: locations}})
 }
+
+func TestPartWithADamagedCopyIsUnderReplicated(t *testing.T) {
+	f := newFixture(t)
+	observations := Observations{DamagedCopies: map[model.CopyID]bool{f.flushPart().Locations[0].Copy: true}}
+	expectedCount := f.state.ComputeStatistics().UnderReplicated + 1
+	if count := f.state.ComputeObservedStatistics(observations).UnderReplicated; count != expectedCount {
+		t.Errorf("under_replicated=%d, expected %d", count, expectedCount)
+	}
+}

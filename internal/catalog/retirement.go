@@ -14,6 +14,8 @@ type Observations struct {
 	CatalogLearners []model.NodeID `cbor:"2,keyasint,omitempty"`
 	// Failures has the reason of each node that sends heartbeats, but whose replicas and copies must not count.
 	Failures map[model.NodeID]string `cbor:"3,keyasint,omitempty"`
+	// DamagedCopies have failed their verification, as far as this node has been told by their holders.
+	DamagedCopies map[model.CopyID]bool `cbor:"-"`
 }
 
 // HasCatalogReplica reports whether a node is a voter or a learner of the catalog.

@@ -41,7 +41,7 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 	}
 	isSound := func(id model.NodeID) bool { return observations.IsSound(nodes[id]) }
 	for _, part := range parts.Scan {
-		if !isReplicated(part, isSound) {
+		if !isReplicated(omitCopies(part, observations.DamagedCopies), isSound) {
 			statistics.UnderReplicated++
 		}
 		switch {
@@ -70,4 +70,12 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 func (u *TierUsage) add(part *Part) {
 	u.Bytes += part.SizeBytes + part.Listed.Bytes
 	u.Files += 1 + part.Listed.Files
+}
+
+func omitCopies(part *Part, copies map[model.CopyID]bool) *Part {
+	isOmitted := func(location Location) bool { return copies[location.Copy] }
+	if !slices.ContainsFunc(part.Locations, isOmitted) {
+		return part
+	}
+	return &Part{Locations: slices.DeleteFunc(slices.Clone(part.Locations), isOmitted)}
 }

@@ -59,6 +59,7 @@ type receivedHeartbeat struct {
 	disk         catalog.DiskUsage
 	catalogIndex uint64
 	failure      string
+	retention    *catalog.RetentionPolicy
 	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
 }
 
@@ -101,14 +102,6 @@ func (l *leader) sealEpoch(ctx context.Context) {
 	}
 }
 
-func (l *leader) updateRetention(ctx context.Context) {
-	options, previous := &l.replica.client.options, l.replica.state.GetRetention().Current
-	if policy := options.Retention; !policy.Equal(previous) && l.propose(ctx, catalog.Command{SetRetention: &policy}) {
-		options.Logger.Info("the retention policy changed; a shorter period applies after the grace period",
-			"previous", previous, "current", policy)
-	}
-}
-
 func (l *leader) propose(ctx context.Context, command catalog.Command) (isCommitted bool) {
 	_, err := l.replica.propose(ctx, catalog.EncodeCommand(command))
 	if err != nil && ctx.Err() == nil {
@@ -141,7 +134,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	previous := l.heartbeats[message.Node]
 	received := previous.advance(&message, time.Now())
 	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
-	received.soundAt = received.receivedAt
+	received.soundAt, received.retention = received.receivedAt, message.Retention
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
 	}

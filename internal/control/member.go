@@ -273,6 +273,9 @@ func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime 
 	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
 	message.Refusals = c.refusals.listKeys()
+	if c.HasOtherRetention() {
+		message.Retention = &c.options.Retention
+	}
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
 	}

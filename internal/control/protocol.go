@@ -61,6 +61,8 @@ type heartbeat struct {
 	SpreadTenants []string `cbor:",omitempty"`
 	CatalogIndex  uint64   `cbor:",omitempty"` // Of the sender's copy.
 	Failure       string   `cbor:",omitempty"` // See Options.CheckFailure.
+	// Retention is the sender's configuration, unless that equals the catalog's policy.
+	Retention *catalog.RetentionPolicy `cbor:",omitempty"`
 }
 
 // feedResponse continues the feed after the requested index with either entries or a checkpoint.

@@ -35,11 +35,12 @@ type Inputs struct {
 
 // NodeFailures has the error messages that only a node itself knows. Each is empty if there is no failure.
 type NodeFailures struct {
-	ObjectStore      string `cbor:"1,keyasint,omitempty"`  // Of the probe.
-	Backlog          string `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
-	LacksObjectStore bool   `cbor:"10,keyasint,omitempty"` // None is configured.
-	Keys             string `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
-	Unreachable      string `cbor:"-"`                     // Of the call for this value.
+	ObjectStore      string          `cbor:"1,keyasint,omitempty"`  // Of the probe.
+	Backlog          string          `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
+	LacksObjectStore bool            `cbor:"10,keyasint,omitempty"` // None is configured.
+	Keys             string          `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
+	Storage          StorageFailures `cbor:"20,keyasint,omitempty"`
+	Unreachable      string          `cbor:"-"` // Of the call for this value.
 }
 
 type assessment struct {
@@ -61,7 +62,8 @@ func Assess(inputs Inputs) client.Health {
 	a.assessEpochs(inputs)
 	a.assessShards(inputs.Shards, inputs.Epoch)
 	a.assessBacklogs(inputs)
-	a.assessParts(inputs.Parts)
+	a.assessParts(inputs.Parts, ListDamagedCopies(inputs.Failures))
+	a.assessStorage(inputs)
 	a.assessObjectStore(inputs)
 	a.assessKeys(inputs)
 	slices.SortStableFunc(a.Problems, func(left, right client.Problem) int {
@@ -206,14 +208,15 @@ func (a *assessment) assessBacklogs(inputs Inputs) {
 		"Add disk space or hot nodes. Senders retry.", &a.Writable)
 }
 
-func (a *assessment) assessParts(parts []*catalog.Part) {
+func (a *assessment) assessParts(parts []*catalog.Part, damagedCopies map[model.CopyID]bool) {
 	var partCounts [2]int // By the number of reachable copies.
 	for _, part := range parts {
 		var holders []model.NodeID
 		hasObject := false
 		for _, location := range part.Locations {
 			hasObject = hasObject || location.Tier == model.Cold
-			if a.nodes[location.Node] != nil && !slices.Contains(holders, location.Node) {
+			if a.nodes[location.Node] != nil && !damagedCopies[location.Copy] &&
+				!slices.Contains(holders, location.Node) {
 				holders = append(holders, location.Node)
 			}
 		}

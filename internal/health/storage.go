@@ -1,8 +1,12 @@
 package health
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -15,4 +19,55 @@ type StorageFailures struct {
 	Backup           string         `cbor:"5,keyasint,omitempty"` // The error of the planner's last backup.
 	// HasOtherRetention means that the node's configuration differs from the cluster's retention policy.
 	HasOtherRetention bool `cbor:"6,keyasint,omitempty"`
+}
+
+// ListDamagedCopies returns the set of the DamagedCopies of all nodes.
+func ListDamagedCopies(failures map[string]NodeFailures) map[model.CopyID]bool {
+	copies := map[model.CopyID]bool{}
+	for _, failure := range failures {
+		for _, id := range failure.Storage.DamagedCopies {
+			copies[id] = true
+		}
+	}
+	return copies
+}
+
+func (a *assessment) assessStorage(inputs Inputs) {
+	var damagedNodes, unverifiedNodes, damagedObjects, delayedNodes, backupFailures, retentionNodes []string
+	for _, node := range inputs.Nodes {
+		failures := inputs.Failures[node.Name].Storage
+		if count := len(failures.DamagedCopies); count > 0 {
+			damagedNodes = append(damagedNodes, fmt.Sprintf("%s (%d)", node.Name, count))
+		}
+		if failures.UnverifiedBytes > 0 {
+			unverifiedNodes = append(unverifiedNodes, fmt.Sprintf("%s (%d bytes)", node.Name, failures.UnverifiedBytes))
+		}
+		damagedObjects = append(damagedObjects, failures.DamagedObjects...)
+		if delay := failures.ObjectScrubDelay; delay > 0 {
+			delayedNodes = append(delayedNodes, fmt.Sprintf("%s (by %s)", node.Name, delay.Round(time.Minute)))
+		}
+		if failures.Backup != "" {
+			backupFailures = append(backupFailures, node.Name+": "+strings.TrimSuffix(failures.Backup, "."))
+		}
+		if failures.HasOtherRetention {
+			retentionNodes = append(retentionNodes, node.Name)
+		}
+	}
+	slices.Sort(damagedObjects)
+	a.addProblem(client.SeverityCritical, "object_damaged", slices.Compact(damagedObjects),
+		"Objects that are missing or corrupt: %s. Reads that need one fail.",
+		"Restore them from a version or a replica of the bucket.", &a.Safe, &a.Readable)
+	a.addProblem(client.SeverityCritical, "backup_failing", backupFailures, "The catalog backup fails on %s.",
+		"Remove the cause. Until then, a restore lacks the newer cold data, and no object is deleted.")
+	a.addProblem(client.SeverityWarning, "copy_damaged", damagedNodes, "Nodes with damaged part files: %s.",
+		"Each is restored once its other copy is readable. Replace the disk if this recurs.")
+	a.addProblem(client.SeverityWarning, "copy_unverified", unverifiedNodes,
+		"Nodes that have not verified all their files since their start: %s.",
+		"Wait. Until then, damage that occurred while they were down is not known.")
+	a.addProblem(client.SeverityWarning, "object_scrub_late", delayedNodes,
+		"Nodes that verify objects later than tiers.object_scrub_interval: %s.",
+		"Check their bandwidth to the object store, or add nodes.")
+	a.addProblem(client.SeverityWarning, "retention_differs", retentionNodes,
+		"Nodes with a shorter retention or grace period than other nodes: %s. The longest applies.",
+		"Give all nodes the same configuration, or finish the rolling restart.")
 }

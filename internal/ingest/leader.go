@@ -78,6 +78,11 @@ func (s *Service) admitOnLeader(
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), s.getDiskUsage()); err != nil {
 		return err
 	}
+	if s.options.CheckMergeBacklog != nil {
+		if err := s.options.CheckMergeBacklog(stream.Tenant); err != nil {
+			return err
+		}
+	}
 	if err := checkReplicaDisks(s.options.Catalog, incomingBatch.Shard); err != nil {
 		return err
 	}

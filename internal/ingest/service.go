@@ -81,10 +81,11 @@ type Options struct {
 	Shards    *shard.Manager
 	Clock     *model.ClusterClock // Optional.
 	// GetTenant returns the limits of a tenant. Nil selects the default configuration.
-	GetTenant  func(name string) config.Tenant
-	Admission  *admission.Controller // Optional.
-	Registerer prometheus.Registerer
-	Directory  string // For the state of the limits. Only Run needs it.
+	GetTenant         func(name string) config.Tenant
+	Admission         *admission.Controller // Optional.
+	Registerer        prometheus.Registerer
+	Directory         string                    // For the state of the limits. Only Run needs it.
+	CheckMergeBacklog func(tenant string) error // Optional. Its error refuses a batch.
 	// ReportRefusal is control.Client.ReportRefusal. Optional.
 	ReportRefusal func(tenant string, signal model.Signal)
 }

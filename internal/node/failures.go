@@ -22,6 +22,8 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 			failures.ObjectStore = err.Error()
 		}
 	}
+	failures.Storage = n.mover.GetFailures()
+	failures.Storage.HasOtherRetention = n.control.State().GetShardCount() > 0 && n.control.HasOtherRetention()
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()
 	}

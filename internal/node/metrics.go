@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -44,7 +45,11 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	if epoch == nil {
 		return // Zeros would read as health.
 	}
-	statistics := n.control.ComputeStatistics()
+	observations := n.control.GetObservations()
+	observations.DamagedCopies = health.ListDamagedCopies(map[string]health.NodeFailures{
+		n.options.Name: {Storage: n.mover.GetFailures()},
+	})
+	statistics := state.ComputeObservedStatistics(observations)
 	for tier, usage := range statistics.Tiers {
 		labels := prometheus.Labels{"tier": model.Tier(tier).String()}
 		emit("tier_bytes", "Size of one copy of each live part.", float64(usage.Bytes), labels)

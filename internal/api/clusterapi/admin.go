@@ -34,6 +34,8 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	}
 	state := h.Control.State()
 	observations := h.Control.GetObservations()
+	nodeFailures := <-failures
+	observations.DamagedCopies = health.ListDamagedCopies(nodeFailures)
 	statistics := state.ComputeObservedStatistics(observations)
 	response := client.Status{
 		Nodes: listNodeStatuses(state, observations), Shards: []client.ShardStatus{}, Tiers: map[string]client.TierUsage{},
@@ -45,7 +47,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	response.Health = health.Assess(health.Inputs{
 		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(),
 		Epoch: state.GetNewestEpoch(), Observations: observations,
-		Failures: <-failures, HasColdData: statistics.Tiers[model.Cold].Files > 0,
+		Failures: nodeFailures, HasColdData: statistics.Tiers[model.Cold].Files > 0,
 		EpochAge: h.Epochs.GetAge(), InitialNodeCount: state.GetCluster().InitialNodeCount,
 	})
 	for tier, usage := range statistics.Tiers {

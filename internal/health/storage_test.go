@@ -1,0 +1,48 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// assessStorageFailures returns the health of a cluster whose one part has the copies 1 and 2.
+func assessStorageFailures(failures StorageFailures) (isSafe, isReadable bool, kinds []string) {
+	inputs := newHealthyInputs()
+	inputs.Parts[0].Locations[0].Copy, inputs.Parts[0].Locations[1].Copy = 1, 2
+	inputs.Failures = map[string]NodeFailures{"a": {Storage: failures}}
+	result := Assess(inputs)
+	for _, problem := range result.Problems {
+		kinds = append(kinds, problem.Kind)
+	}
+	return result.Safe, result.Readable, kinds
+}
+
+func TestFailingBackupIsAProblem(t *testing.T) {
+	_, isReadable, kinds := assessStorageFailures(StorageFailures{Backup: "100% denied"})
+	if !isReadable || !slices.Equal(kinds, []string{"backup_failing"}) {
+		t.Errorf("is_readable=%t, kinds=%v, expected only backup_failing", isReadable, kinds)
+	}
+}
+
+func TestDamagedCopiesAndObjectsDoNotCount(t *testing.T) {
+	for _, testCase := range []struct {
+		failures           StorageFailures
+		isSafe, isReadable bool
+		expectedKinds      []string
+	}{
+		{StorageFailures{DamagedCopies: []model.CopyID{1}}, false, true, []string{"part_under_replicated", "copy_damaged"}},
+		{StorageFailures{DamagedCopies: []model.CopyID{1, 2}}, false, false, []string{"part_unreachable", "copy_damaged"}},
+		{StorageFailures{DamagedObjects: []string{"key"}}, false, false, []string{"object_damaged"}},
+		{StorageFailures{UnverifiedBytes: 1}, true, true, []string{"copy_unverified"}},
+		{StorageFailures{ObjectScrubDelay: time.Hour}, true, true, []string{"object_scrub_late"}},
+		{StorageFailures{HasOtherRetention: true}, true, true, []string{"retention_differs"}},
+	} {
+		isSafe, isReadable, kinds := assessStorageFailures(testCase.failures)
+		if isSafe != testCase.isSafe || isReadable != testCase.isReadable || !slices.Equal(kinds, testCase.expectedKinds) {
+			t.Errorf("%+v: is_safe=%t, is_readable=%t, kinds=%v", testCase, isSafe, isReadable, kinds)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# Reports expired by the retention of `tenants.default`
+
+Found by an independent model tester. With `default: {retention: 20s}` and `payments: {retention: 90d}`, a report of
+`payments` got 404 after 30 s. With the values swapped, it outlived its records.
+
+**Cause.** Reports are stored under an internal tenant, which had no entry in the policy.
+
+**Fix.** Periods and merge windows are looked up by the owning tenant. Only the planner evaluates them, so the fix needs
+no cluster version.
+
+**Test.** `TestReportsFollowTheRetentionOfTheirTenant`.
