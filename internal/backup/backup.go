@@ -141,7 +141,11 @@ func (s *Service) Write(ctx context.Context) error {
 	if len(ownFiles) > 0 && ownFiles[len(ownFiles)-1].catalogIndex > newest.catalogIndex {
 		newest = ownFiles[len(ownFiles)-1]
 	}
-	if len(abandonedFiles) > 0 || (newest.checksum != current.checksum && (len(parts) > 0 || newest != file{})) {
+	isCurrent := len(parts) == 0 && newest == file{}
+	if newest.checksum == current.checksum {
+		isCurrent = s.isIntact(ctx, newest, int64(len(data)))
+	}
+	if len(abandonedFiles) > 0 || !isCurrent {
 		if err := s.objects.Put(ctx, current.getKey(), data); err != nil {
 			return err
 		}
@@ -149,6 +153,12 @@ func (s *Service) Write(ctx context.Context) error {
 	}
 	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
 	return s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))
+}
+
+// isIntact reports whether the object of a backup exists and has its checksum.
+func (s *Service) isIntact(ctx context.Context, backupFile file, sizeBytes int64) bool {
+	exists, err := s.objects.HasKeyPerURL(ctx, []string{backupFile.getKey()}) // Verify would wait for a missing key.
+	return err == nil && exists && s.objects.Verify(ctx, backupFile.getKey(), sizeBytes, backupFile.checksum) == nil
 }
 
 func formatClusterID(id uint64) string { return fmt.Sprintf("%016x", id) }

@@ -224,3 +224,20 @@ func TestRestoreIntoAClusterWithoutShardsFailsWithoutEffect(t *testing.T) {
 		t.Errorf("import_count=%d, expected 0", count)
 	}
 }
+
+func TestDamagedBackupIsWrittenAgain(t *testing.T) {
+	for _, isDeleted := range []bool{true, false} {
+		objects := startObjectStore(t, 0)
+		original := newTestCluster(t, objects, 1)
+		original.addPartAndBackUp(t, 1)
+		if key := original.lastWritten.getKey(); isDeleted {
+			requireSuccess(t, objects.Delete(t.Context(), key))
+		} else {
+			requireSuccess(t, objects.Put(t.Context(), key, []byte("corrupt")))
+		}
+		requireSuccess(t, original.Write(t.Context()))
+		if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 1 {
+			t.Errorf("is_deleted=%t: summary=%+v, error=%v, expected 1 file", isDeleted, summary, err)
+		}
+	}
+}

@@ -106,7 +106,10 @@ func (r Retention) GetPeriod(tenant string) time.Duration {
 // Expiry decides which parts retention deletes at one moment.
 type Expiry struct {
 	retention Retention
-	timeNanos int64
+	wallTime  int64
+	// A wall time past retention needs the confirmation of one of these clocks.
+	retentionTime int64
+	leaseTime     time.Duration
 }
 
 // Includes reports whether all rows of part are past retention.
@@ -116,14 +119,21 @@ func (e Expiry) Includes(part *Part) bool {
 	}
 	if part.Kind == Flushed {
 		return !slices.ContainsFunc(part.Segments, func(segment model.Segment) bool {
-			return segment.Times.End > max(e.timeNanos, 0)-int64(e.retention.GetPeriod(segment.Tenant))
+			return !e.isPast(part, segment.Times.End, e.retention.GetPeriod(segment.Tenant))
 		})
 	}
 	period := e.retention.Current.getPartPeriod(part)
 	for _, oldPolicy := range e.retention.Replaced {
 		period = max(period, oldPolicy.Policy.getPartPeriod(part))
 	}
-	return part.Times.End <= max(e.timeNanos, 0)-int64(period)
+	return e.isPast(part, part.Times.End, period)
+}
+
+// isPast reports whether the rows of part before endTime are older than period. A part that has been stored for that
+// long needs no retention clock, which can be far behind.
+func (e Expiry) isPast(part *Part, endTime int64, period time.Duration) bool {
+	return endTime <= max(e.wallTime, 0)-int64(period) &&
+		(endTime <= max(e.retentionTime, 0)-int64(period) || e.leaseTime-part.CreatedAt >= period)
 }
 
 func (c *contents) setRetention(policy RetentionPolicy) {
@@ -145,7 +155,11 @@ func (c *contents) deleteReplacedPolicies(isDeleted func(replacedPolicy) bool) {
 
 // advanceRetention moves the retention clock toward wallTime, and ends the grace periods that have elapsed.
 func (c *contents) advanceRetention(wallTime int64, elapsedTime time.Duration) {
-	c.RetentionTime += min(max(wallTime-c.RetentionTime, 0), int64(elapsedTime+elapsedTime/retentionGainDivisor))
+	gain := elapsedTime / retentionGainDivisor
+	if c.ClockAheadDuration > 0 && c.ClockAheadDuration < maxClockAgreement {
+		gain = 0 // Downtime looks the same as clocks that are ahead.
+	}
+	c.RetentionTime += min(max(wallTime-c.RetentionTime, 0), int64(elapsedTime+gain))
 	if c.ClusterVersion < model.Version030 {
 		return
 	}
@@ -158,9 +172,54 @@ func (c *contents) advanceRetention(wallTime int64, elapsedTime time.Duration) {
 	if len(c.epochs) == 0 || c.ClockAgreement < -minClockDisagreement {
 		c.RetentionTime, c.ClockAgreement = wallTime, 0
 	}
+	if c.ClusterVersion >= model.Version040 {
+		c.trackClockAhead(wallTime, elapsedTime)
+	}
 	c.deleteReplacedPolicies(func(oldPolicy replacedPolicy) bool {
 		return c.LeaseTime-oldPolicy.ReplacedAt >= c.Retention.Current.Grace
 	})
+}
+
+// trackClockAhead steps the retention clock forward if wall time has been ahead for most of the cluster's life, as after
+// a wrong clock at its creation, provided that the step expires no part.
+func (c *contents) trackClockAhead(wallTime int64, elapsedTime time.Duration) {
+	if wallTime <= c.RetentionTime+int64(clockTolerance) {
+		c.ClockAheadDuration = 0
+		return
+	}
+	isNewPeriod := c.ClockAheadDuration/minClockDisagreement != (c.ClockAheadDuration+elapsedTime)/minClockDisagreement
+	c.ClockAheadDuration += elapsedTime
+	if !isNewPeriod || c.ClockAheadDuration <= c.LeaseTime/2 {
+		return
+	}
+	if epoch := c.getNewestEpoch(); epoch != nil &&
+		slices.Min(epoch.OldestUnflushed) < wallTime-int64(minClockDisagreement) {
+		return // The log has records that can expire.
+	}
+	current := Expiry{
+		retention: Retention{Current: c.Retention.Current}, // A grace period would only postpone the loss.
+		wallTime:  wallTime, retentionTime: c.RetentionTime, leaseTime: c.LeaseTime,
+	}
+	stepped := current
+	stepped.retentionTime = wallTime
+	for _, part := range c.parts.byID.Scan {
+		if part.IsLive() && stepped.Includes(part) && !current.Includes(part) {
+			return
+		}
+	}
+	c.RetentionTime, c.ClockAgreement, c.ClockAheadDuration = wallTime, 0, 0
+}
+
+// GetUnconfirmedClockJump returns how far wallTime is ahead of the retention clock, if that is over an hour and has
+// lasted for less than an hour, and else 0.
+func (s *State) GetUnconfirmedClockJump(wallTime int64) time.Duration {
+	current := s.getScalars()
+	jump := time.Duration(wallTime - current.RetentionTime)
+	if current.ClusterVersion < model.Version040 || jump <= minClockDisagreement ||
+		current.ClockAheadDuration >= minClockDisagreement {
+		return 0
+	}
+	return jump
 }
 
 // GetRetentionTime returns the retention clock in Unix nanoseconds. It follows wall time forward at a bounded rate, and
@@ -170,7 +229,7 @@ func (s *State) GetRetentionTime() int64 { return s.getScalars().RetentionTime }
 // GetRetention returns the retention policies in effect.
 func (s *State) GetRetention() Retention { return s.getScalars().Retention }
 
-// GetExpiry returns the Expiry at the earliest of the retention clock, the newest seal and localTimeNanos.
+// GetExpiry returns the Expiry at the earlier of the newest seal and localTimeNanos.
 func (s *State) GetExpiry(localTimeNanos int64) Expiry {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -178,5 +237,9 @@ func (s *State) GetExpiry(localTimeNanos int64) Expiry {
 	if epoch == nil {
 		return Expiry{}
 	}
-	return Expiry{retention: s.Retention, timeNanos: min(s.RetentionTime, epoch.SealedAt, localTimeNanos)}
+	expiry := Expiry{retention: s.Retention, wallTime: min(epoch.SealedAt, localTimeNanos), leaseTime: s.LeaseTime}
+	if s.ClockAgreement >= 0 { // Otherwise the retention clock is likelier to be wrong than right.
+		expiry.retentionTime = s.RetentionTime
+	}
+	return expiry
 }

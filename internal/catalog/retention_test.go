@@ -23,7 +23,7 @@ func (f *fixture) sealWithClockOffset(elapsedTime, offset time.Duration) {
 func (f *fixture) isExpired(age, offset time.Duration) bool {
 	end := f.getTrueTime() - int64(age)
 	return f.state.GetExpiry(f.getTrueTime() + int64(offset)).Includes(&Part{
-		Kind: Rewritten, Times: model.TimeRange{Start: end - 1, End: end},
+		Kind: Rewritten, Times: model.TimeRange{Start: end - 1, End: end}, CreatedAt: f.state.GetLeaseTime(),
 		Segments: []model.Segment{{Tenant: testTenant}},
 	})
 }
@@ -151,5 +151,68 @@ func TestExpiryCopiesTheTenantsOncePerCommand(t *testing.T) {
 	}
 	if through := f.state.GetExpiredThrough("1"); through != 2 || len(checkpoint.Scalars.ExpiredThrough) > 0 {
 		t.Errorf("expired_through=%d, expected 2, and no change of an earlier checkpoint", through)
+	}
+}
+
+// newFixtureWithClockOffset returns a cluster with a retention of 30 days, whose first 5 s had wrong clocks.
+func newFixtureWithClockOffset(t *testing.T, offset time.Duration) *fixture {
+	f := &fixture{reporter: t, state: NewState()}
+	f.mustApply(Command{Initialize: &InitializeCommand{
+		Cluster: Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime + int64(offset), ClusterVersion: model.Version040,
+	}})
+	f.mustApply(Command{SetRetention: &RetentionPolicy{Default: 30 * day}})
+	f.mustApply(Command{Place: &PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}})
+	f.sealWithClockOffset(0, offset)
+	f.sealWithClockOffset(5*time.Second, offset)
+	return f
+}
+
+func (f *fixture) importCurrentPart() *Part {
+	times := model.TimeRange{Start: f.getTrueTime() - 1, End: f.getTrueTime()}
+	f.mustApply(Command{Import: &ImportCommand{SourceCluster: 2, Parts: []Part{{
+		ID: 1, Kind: Rewritten, Times: times, Segments: []model.Segment{{Tenant: testTenant, Times: times}},
+		Locations: []Location{{Copy: 1, Tier: model.Cold}},
+	}}}})
+	return f.state.GetPart(1)
+}
+
+func TestClocksThatWereAheadAtTheCreationExpireNothingWhenTheyRecur(t *testing.T) {
+	const offset = 500 * day
+	f := newFixtureWithClockOffset(t, offset)
+	f.seal(20 * time.Second)
+	f.sealWithClockOffset(8*time.Second, offset)
+	if f.isExpired(0, offset) {
+		t.Error("a current part expires")
+	}
+}
+
+func TestClocksThatWereBehindAtTheCreationDoNotStopRetention(t *testing.T) {
+	f := newFixtureWithClockOffset(t, -400*day)
+	f.seal(time.Second)
+	part := f.importCurrentPart()
+	f.seal(2 * time.Hour)
+	if actual := f.state.GetRetentionTime(); actual != f.getTrueTime() {
+		t.Errorf("the retention clock is behind by %s", time.Duration(f.getTrueTime()-actual))
+	}
+	f.state.RetentionTime -= int64(400 * day)
+	f.state.ClusterVersion = model.Version030 // It has no forward step.
+	for _, isExpected := range []bool{false, true} {
+		f.seal(16 * day)
+		if actual := f.state.GetExpiry(f.getTrueTime()).Includes(part); actual != isExpected {
+			t.Errorf("is_expired=%t at age=%s", actual, f.state.GetLeaseTime())
+		}
+	}
+}
+
+func TestClocksThatAreAheadForDaysExpireNothingEarly(t *testing.T) {
+	const offset = 500 * day
+	f := newFixtureWithClockOffset(t, 0)
+	part := f.importCurrentPart()
+	for range 6 * 24 {
+		f.sealWithClockOffset(time.Hour, offset)
+	}
+	if f.isExpired(30*day-time.Hour, offset) || f.state.GetExpiry(f.getTrueTime()+int64(offset)).Includes(part) {
+		t.Errorf("a retained part expires; the retention clock is ahead by %s",
+			time.Duration(f.state.GetRetentionTime()-f.getTrueTime()))
 	}
 }

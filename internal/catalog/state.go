@@ -49,10 +49,12 @@ type scalars struct {
 	Retention        Retention
 	// ClockAgreement is the time for which wall time has agreed with RetentionTime, minus that for which it was behind.
 	ClockAgreement time.Duration
-	Holds          []hold           `cbor:",omitempty"` // Sorted by epoch, then tenant. An update replaces the slice.
-	ExpiredThrough map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
-	UpgradeTime    int64            `cbor:",omitempty"` // See GetUpgradeTime.
-	Version040Time int64            `cbor:",omitempty"` // See GetVersion040Time.
+	// ClockAheadDuration is the time for which wall time has been ahead of RetentionTime without interruption.
+	ClockAheadDuration time.Duration    `cbor:",omitempty"`
+	Holds              []hold           `cbor:",omitempty"` // Sorted by epoch, then tenant. An update replaces the slice.
+	ExpiredThrough     map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
+	UpgradeTime        int64            `cbor:",omitempty"` // See GetUpgradeTime.
+	Version040Time     int64            `cbor:",omitempty"` // See GetVersion040Time.
 
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 }

@@ -101,3 +101,23 @@ func TestRowsNeverReturnToAHigherTier(t *testing.T) {
 		})
 	}
 }
+
+func TestClocksThatJumpAheadMoveNoPartAtOnce(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(1)
+	c.elapsed.Add(int64(20 * day))
+	c.compact()
+	if tier := c.listLiveParts()[0].GetTier(); tier != model.Hot {
+		t.Errorf("the part is in tier=%s right after the jump", tier)
+	}
+	c.advanceTime(time.Hour)
+	c.waitForAllParts("the part is cold", func(entry *catalog.Part) bool { return entry.GetTier() == model.Cold })
+}
+
+func TestCompactionWaitsForTheMoveOfALaterOutput(t *testing.T) {
+	current := compaction{phase: phaseMoves, lastPart: 10, lastEpoch: 5}
+	if !current.coversPart(&catalog.Part{ID: 11, Visibility: catalog.Visibility{FirstRowEpoch: 5}}) ||
+		current.coversPart(&catalog.Part{ID: 11, Visibility: catalog.Visibility{FirstRowEpoch: 6}}) {
+		t.Error("the last phase must cover exactly the parts with rows from before its start")
+	}
+}

@@ -40,10 +40,10 @@ type compaction struct {
 	progressTime time.Time // When pendingCount last changed or a merge of pending parts was running.
 }
 
-// coversPart reports whether the current phase includes entry. A small part counts by its rows, because a merge that
+// coversPart reports whether the current phase includes entry. A merged part counts by its rows, because a merge that
 // was running at the start of the phase moves them to a part after lastPart.
 func (c *compaction) coversPart(entry *catalog.Part) bool {
-	return entry.ID <= c.lastPart || (c.phase == phaseSmall && entry.FirstRowEpoch <= c.lastEpoch)
+	return entry.ID <= c.lastPart || (c.phase >= phaseSmall && entry.FirstRowEpoch <= c.lastEpoch)
 }
 
 // Compact returns once the parts that were committed before the call are merged and in the tier for their age, and

@@ -92,6 +92,10 @@ func (m *Mover) getAgePolicy() agePolicy {
 		LastTier:    model.Cold,
 		ShortestAge: min(shortestTierAge, retention.GetPeriod("")), TenantShortestAges: map[string]time.Duration{},
 	}
+	// Rows never return to a higher tier, so clocks that are ahead for a while must not move them.
+	jump := m.store.catalog.State().GetUnconfirmedClockJump(policy.NowNanos)
+	policy.HotAge += min(jump, math.MaxInt64-policy.HotAge)
+	policy.WarmAge += min(jump, math.MaxInt64-policy.WarmAge)
 	for tenant, period := range retention.Tenants {
 		if age := min(shortestTierAge, period); age != policy.ShortestAge {
 			policy.TenantShortestAges[tenant] = age
