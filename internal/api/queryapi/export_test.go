@@ -165,7 +165,12 @@ func TestCSVHasNoFormula(t *testing.T) {
 }
 
 func TestOTLPExportReservesItsRecords(t *testing.T) {
-	s := newExportServer(admission.NewController(admission.Options{MemoryBytes: 40 << 20}), buildLogs(20_000, 1000))
+	rows := make([]blocktest.Row, 1000)
+	for index := range rows { // The resource is stored once, and exported with each record.
+		rows[index] = blocktest.Row{"time": 1 + 100*index, "resource.note": strings.Repeat("x", 40<<10), "body": "x"}
+	}
+	s := newExportServer(admission.NewController(admission.Options{MemoryBytes: 40 << 20}),
+		blocktest.Build("default", model.Logs, rows...))
 	postRequest(t, s.Router, "/api/v1/export?format=otlp", `{"signal":"logs"}`, http.StatusBadRequest)
 	postRequest(t, s.Router, "/api/v1/export?format=otlp",
 		`{"signal":"logs","end":"1970-01-01T00:00:00.000001Z"}`, http.StatusOK)
