@@ -191,6 +191,12 @@ func (s *Sum) GetQuotient(divisor uint64) float64 {
 			return roundedValue
 		}
 	}
+	result, _ := new(big.Float).SetPrec(53).Quo(s.buildFiniteSum(), new(big.Float).SetUint64(divisor)).Float64()
+	return result
+}
+
+// buildFiniteSum returns the exact sum of the finite values.
+func (s *Sum) buildFiniteSum() *big.Float {
 	var total, limb big.Int
 	for _, value := range slices.Backward(s.limbs) {
 		total.Lsh(&total, limbBits).Add(&total, limb.SetInt64(value))
@@ -204,10 +210,8 @@ func (s *Sum) GetQuotient(divisor uint64) float64 {
 		integerSum := s.buildIntegerSum()
 		total.Add(&total, integerSum.Lsh(integerSum, uint(-exponent)))
 	}
-	var dividend, quotient big.Float
-	dividend.SetInt(&total).SetMantExp(&dividend, exponent)
-	result, _ := quotient.SetPrec(53).Quo(&dividend, new(big.Float).SetUint64(divisor)).Float64()
-	return result
+	sum := new(big.Float).SetInt(&total)
+	return sum.SetMantExp(sum, exponent)
 }
 
 // roundFloats is GetQuotient(1) without an allocation, for a positive sum of floats whose result is not subnormal.

@@ -19,6 +19,7 @@ type sample struct {
 // reduction is what an accumulator keeps besides the count.
 type reduction struct {
 	hasSum, hasSquares, hasHistogram bool
+	roundsSquares                    bool // The rule of model.Version030.
 	// compare, if set, orders samples so that the least one is the result.
 	compare func(a, b sample) int
 }
@@ -81,8 +82,10 @@ func (a *accumulator) add(r *reduction, newSample sample) {
 	if r.hasSum {
 		a.sum.AddFloat(newSample.value)
 	}
-	if r.hasSquares {
+	if r.hasSquares && r.roundsSquares {
 		a.squares.AddFloat(newSample.value * newSample.value)
+	} else if r.hasSquares {
+		a.squares.AddSquare(newSample.value)
 	}
 	if r.hasHistogram {
 		a.histogram.Add(newSample.value)
@@ -142,9 +145,7 @@ func (a *accumulator) getResult(r *reduction, aggregation *syntax.RangeAggregati
 	case r.hasHistogram:
 		return a.histogram.GetQuantile(aggregation.Quantile)
 	case r.hasSquares:
-		mean := a.sum.GetQuotient(a.count)
-		// The float64 conversion forbids a fused multiply-add, whose rounding differs between processors.
-		variance := max(0, a.squares.GetQuotient(a.count)-float64(mean*mean))
+		variance := exact.ComputeVariance(&a.sum, &a.squares, a.count)
 		if function == "stddev_over_time" {
 			return math.Sqrt(variance)
 		}

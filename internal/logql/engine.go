@@ -42,6 +42,13 @@ type task struct {
 	Text    string // A log query, or a range aggregation if Samples is set.
 	Entries *entryTask
 	Samples *sampleTask
+	// IsVersion040 is false for an epoch of model.Version030, whose tasks nodes of release 0.3.0 can execute too. All
+	// nodes then use that release's rules, so that a result does not depend on the replica.
+	IsVersion040 bool `cbor:",omitempty"`
+}
+
+func isVersion040(snapshot catalog.Snapshot) bool {
+	return snapshot.Epoch.ClusterVersion != model.Version030
 }
 
 // program is a parsed task.
@@ -53,15 +60,16 @@ type program struct {
 
 func parseTask(work task) (p *program, err error) {
 	p = &program{task: work}
+	grammar := syntax.Grammar{IsVersion030: !work.IsVersion040}
 	if work.Samples != nil {
-		p.aggregation, err = syntax.ParseRangeAggregation(work.Text)
+		p.aggregation, err = grammar.ParseRangeAggregation(work.Text)
 		if err != nil {
 			return nil, err
 		}
 		p.log = &p.aggregation.Log
 		return p, nil
 	}
-	parsedQuery, err := syntax.Parse(work.Text)
+	parsedQuery, err := grammar.Parse(work.Text)
 	if err != nil {
 		return nil, err
 	}
@@ -78,14 +86,16 @@ func parseTask(work task) (p *program, err error) {
 
 // newPipeline returns a pipeline for one goroutine.
 func (p *program) newPipeline(ctx context.Context) (*pipeline, error) {
-	logPipeline, err := compilePipeline(ctx, p.log)
+	logPipeline, err := compilePipeline(ctx, p.log, !p.IsVersion040)
 	switch {
 	case err != nil:
 		return nil, err
 	case p.Entries != nil:
-		logPipeline.demand = demand{needsText: true, needsStream: true, needsMetadata: true, needsParsed: true}
+		logPipeline.demand = demand{
+			needsText: true, needsStream: true, needsMetadata: true, needsParsed: true, isVersion030: !p.IsVersion040,
+		}
 	case p.Samples != nil:
-		p.addSampleDemand(&logPipeline.demand)
+		p.addSampleDemand(logPipeline)
 	default:
 		logPipeline.demand = demand{}
 	}
@@ -107,14 +117,16 @@ func compileTask(argument []byte) (query.Selector, error) {
 	if err != nil {
 		return query.Selector{}, err
 	}
-	logPipeline, err := compilePipeline(context.Background(), p.log)
+	logPipeline, err := compilePipeline(context.Background(), p.log, !p.IsVersion040)
 	if err != nil {
 		return query.Selector{}, err
 	}
-	filterRows, filterColumns := newRowFilter(logPipeline.rowFilters)
+	filterRows, filterColumns := newRowFilter(logPipeline.rowFilters, !p.IsVersion040)
 	return query.Selector{
 		FilterRows: filterRows, FilterColumns: filterColumns,
-		MatchOrigin: func(origin []byte) bool { return matchStream(p.log.Matchers, streamLabels.Get(origin)) },
+		MatchOrigin: func(origin []byte) bool {
+			return matchStream(p.log.Matchers, getStreamLabels(origin, !p.IsVersion040))
+		},
 		Reduce: func(ctx context.Context, source *block.Block) ([]byte, error) {
 			logPipeline, err := p.newPipeline(ctx)
 			switch {
@@ -125,7 +137,7 @@ func compileTask(argument []byte) (query.Selector, error) {
 			case p.Samples != nil:
 				return p.aggregateSamples(ctx, logPipeline, source)
 			default:
-				return encodeStreams(source), nil
+				return p.encodeStreams(source), nil
 			}
 		},
 	}, nil
@@ -160,11 +172,11 @@ func parseLabelSet(encodedSet string) []Label {
 	return set
 }
 
-func encodeStreams(source *block.Block) []byte {
+func (p *program) encodeStreams(source *block.Block) []byte {
 	var partial, set []byte
 	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	for row := range source.RowCount {
-		set = appendLabelSet(set[:0], streamLabels.Get(origins.GetBytes(row)))
+		set = appendLabelSet(set[:0], getStreamLabels(origins.GetBytes(row), !p.IsVersion040))
 		partial = wire.AppendBytes(partial, set)
 	}
 	return partial
@@ -179,7 +191,7 @@ func (e *Engine) ListStreams(
 	defer memory.Close()
 	encodedSets, sizeBytes := map[string]bool{}, 0
 	for _, selector := range selectors {
-		p, err := parseTask(task{Text: selector})
+		p, err := parseTask(task{Text: selector, IsVersion040: isVersion040(snapshot)})
 		if err != nil {
 			return nil, err
 		}

@@ -60,26 +60,20 @@ func (t *entryTask) keepFirst(entries []Entry) []Entry {
 	return slices.Delete(entries, min(len(entries), t.Limit), len(entries))
 }
 
-// newLineTest returns whether the pipeline keeps a row of source. It builds only the labels that the query names.
-func (p *program) newLineTest(ctx context.Context, source *block.Block) (func(row int) bool, error) {
-	logPipeline, err := compilePipeline(ctx, p.log)
-	if err != nil {
-		return nil, err
-	}
-	reader := newLineReader(source, &logPipeline.demand)
-	return func(row int) bool { return !logPipeline.dropsLines || logPipeline.process(reader.readLine(row)) }, nil
-}
-
 func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, source *block.Block) ([]byte, error) {
 	t := p.Entries
-	isKept, err := p.newLineTest(ctx, source)
+	// The first pass over a line builds only the labels that the query names.
+	filterPipeline, err := compilePipeline(ctx, p.log, !p.IsVersion040)
 	if err != nil {
 		return nil, err
 	}
+	filterReader := newLineReader(ctx, source, &filterPipeline.demand)
+	defer filterReader.close()
 	times, ordinals := source.GetTimes(), source.FindColumn(block.ColumnOrdinal, block.Int)
 	rows := slices.Clone(block.GetRowSequence(source.RowCount))
 	slices.SortFunc(rows, func(a, b uint32) int { return t.applyDirection(cmp.Compare(times[a], times[b])) })
-	reader := newLineReader(source, &logPipeline.demand)
+	reader := newLineReader(ctx, source, &logPipeline.demand)
+	defer reader.close()
 	var entries []Entry
 	var sizeBytes int64
 	memory := newGrowingReservation(ctx)
@@ -91,7 +85,7 @@ func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, sour
 		if len(entries) >= t.Limit && times[row] != entries[len(entries)-1].TimeNanos {
 			break
 		}
-		if !isKept(int(row)) {
+		if filterPipeline.dropsLines && !filterPipeline.process(filterReader.readLine(int(row))) {
 			continue
 		}
 		if current := reader.readLine(int(row)); logPipeline.process(current) {
@@ -132,7 +126,7 @@ type EntryRequest struct {
 // ListEntries returns the oldest entries of a log query in ascending order, or the newest in descending order.
 func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, request EntryRequest) ([]Entry, error) {
 	selection := &entryTask{Limit: request.Limit, IsBackward: request.IsBackward}
-	p, err := parseTask(task{Text: request.Query, Entries: selection})
+	p, err := parseTask(task{Text: request.Query, Entries: selection, IsVersion040: isVersion040(snapshot)})
 	if err != nil {
 		return nil, err
 	}

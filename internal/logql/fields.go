@@ -50,12 +50,16 @@ func combineTypes(a, b string) string {
 func DetectFields(entries []Entry) []*Field {
 	byName := map[string]*Field{}
 	for _, entry := range entries {
+		isStored := func(name string) bool {
+			index := findLabel(entry.Labels, name)
+			return index >= 0 && entry.Labels[index].Category != CategoryParsed
+		}
 		addField := func(name, value string, parsers ...string) {
-			if value == "" {
-				return
+			if len(parsers) > 0 {
+				name = findUnusedName(name, isStored)
 			}
-			if index := findLabel(entry.Labels, name); index >= 0 && entry.Labels[index].Category == CategoryStream {
-				name += collisionSuffix
+			if name == "" || value == "" {
+				return
 			}
 			if byName[name] == nil {
 				byName[name] = &Field{Name: name}

@@ -21,7 +21,30 @@ const (
 
 	// collisionSuffix follows the name of a label that would otherwise hide a stream label or a record field.
 	collisionSuffix = "_extracted"
+	// maxCollisionCount is the most suffixes of a name. A label that would need more is absent.
+	maxCollisionCount = 16
+	// maxNameBytes bounds a flattened name, which repeats the keys of all enclosing maps. A longer one is absent.
+	maxNameBytes = 1024
 )
+
+// findUnusedName returns name with as many collision suffixes as make isUsed false, or "".
+func findUnusedName(name string, isUsed func(string) bool) string {
+	for range maxCollisionCount + 1 {
+		if !isUsed(name) {
+			return name
+		}
+		name += collisionSuffix
+	}
+	return ""
+}
+
+// hasSortedLabel searches labels that are sorted by name.
+func hasSortedLabel(labels []Label, name string) bool {
+	_, exists := slices.BinarySearchFunc(labels, name, func(label Label, name string) int {
+		return strings.Compare(label.Name, name)
+	})
+	return exists
+}
 
 // Category is where a label comes from.
 type Category uint8
@@ -88,7 +111,9 @@ func visitAttribute(name string, value block.Value, visit func(name, value strin
 		return
 	}
 	for key, field := range value.Fields() {
-		visitAttribute(normalizeName(name+"_"+string(key)), field, visit)
+		if len(name)+len(key) < maxNameBytes {
+			visitAttribute(normalizeName(name+"_"+string(key)), field, visit)
+		}
 	}
 }
 
@@ -152,18 +177,47 @@ func bindLevel(source *block.Block) func(row int) string {
 	}
 }
 
-// streamLabels maps an encoded origin to its labels, sorted by name. Of equal names, the first attribute wins.
-var streamLabels = block.NewParseCache(32<<20, func(data []byte) []Label {
+const streamCacheBytes = 32 << 20
+
+var (
+	streamLabels = block.NewParseCache(streamCacheBytes, func(data []byte) []Label {
+		return buildStreamLabels(data, false)
+	})
+	streamLabelsVersion030 = block.NewParseCache(streamCacheBytes, func(data []byte) []Label {
+		return buildStreamLabels(data, true)
+	})
+)
+
+// getStreamLabels returns the labels of an encoded origin, sorted by name.
+func getStreamLabels(origin []byte, isVersion030 bool) []Label {
+	if isVersion030 {
+		return streamLabelsVersion030.Get(origin)
+	}
+	return streamLabels.Get(origin)
+}
+
+// buildStreamLabels omits an attribute whose label an earlier one has, if the value is the same or isVersion030.
+func buildStreamLabels(data []byte, isVersion030 bool) []Label {
 	origin := block.ParseOrigin(data)
-	labels := []Label{{Name: labelService, Value: origin.Service}}
+	values := map[string]string{labelService: origin.Service}
 	for _, attribute := range origin.Attributes {
+		if attribute.Key == "service.name" { // origin.Service stands for it.
+			continue
+		}
 		visitAttribute(normalizeName(attribute.Key), attribute.Value, func(name, value string) {
-			if isRecordField(name) {
-				name += collisionSuffix
+			name = findUnusedName(name, func(name string) bool {
+				otherValue, exists := values[name]
+				return isRecordField(name) || exists && otherValue != value && !isVersion030
+			})
+			if _, exists := values[name]; !exists && name != "" {
+				values[name] = value
 			}
-			labels = append(labels, Label{Name: name, Value: value})
 		})
 	}
-	slices.SortStableFunc(labels, func(a, b Label) int { return strings.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(labels, func(a, b Label) bool { return a.Name == b.Name })
-})
+	labels := make([]Label, 0, len(values))
+	for name, value := range values {
+		labels = append(labels, Label{Name: name, Value: value})
+	}
+	slices.SortFunc(labels, compareLabels)
+	return labels
+}

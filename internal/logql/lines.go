@@ -1,9 +1,11 @@
 package logql
 
 import (
+	"context"
 	"slices"
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 )
 
@@ -14,6 +16,7 @@ type demand struct {
 	names map[string]bool
 	// The other labels that it needs, by category.
 	needsStream, needsMetadata, needsParsed bool
+	isVersion030                            bool // See task.IsVersion040.
 }
 
 func (d *demand) isNamed(name string) bool { return d.names[name] }
@@ -80,12 +83,33 @@ func (l *line) deleteLabel(name string) {
 	}
 }
 
-// extractLabel sets a label that a parser found.
+// findParsedName returns the label for a name that a parser found, or "" if the query does not need it.
+func (l *line) findParsedName(name string) string {
+	switch {
+	case !l.demand.needsParsed && !l.demand.isNamed(name):
+		return ""
+	case !l.demand.isVersion030:
+		return findUnusedName(name, func(name string) bool {
+			index := findLabel(l.labels, name)
+			return index >= 0 && l.labels[index].Category != CategoryParsed || hasSortedLabel(l.stream, name)
+		})
+	case hasSortedLabel(l.stream, name):
+		return name + collisionSuffix
+	default:
+		return name
+	}
+}
+
+// extractLabel sets a label that a parser found. Of several values the first stays, as in Loki.
 func (l *line) extractLabel(name, value string) {
-	if l.demand.needsParsed || l.demand.isNamed(name) {
-		if findLabel(l.stream, name) >= 0 {
-			name += collisionSuffix
-		}
+	if name = l.findParsedName(name); name != "" && (l.demand.isVersion030 || l.getLabel(name) == "") {
+		l.setLabel(name, value)
+	}
+}
+
+// extractNamedLabel sets a label for which the query gives a JSON path or a logfmt key.
+func (l *line) extractNamedLabel(name, value string) {
+	if name = l.findParsedName(name); name != "" {
 		l.setLabel(name, value)
 	}
 }
@@ -111,6 +135,7 @@ type attributeColumn struct {
 // lineReader converts the rows of one block to lines.
 type lineReader struct {
 	line
+	ctx        context.Context
 	source     *block.Block
 	times      []int64
 	origins    *block.Column
@@ -119,11 +144,19 @@ type lineReader struct {
 
 	originCode   int
 	neededStream []Label
+
+	// For a line with many attributes: the names of its first indexedCount labels, and their memory.
+	indexedNames map[string]bool
+	indexedCount int
+	indexedBytes int64
+	memory       *growingReservation
 }
 
-func newLineReader(source *block.Block, fieldDemand *demand) *lineReader {
+// newLineReader returns a reader that the caller must close.
+func newLineReader(ctx context.Context, source *block.Block, fieldDemand *demand) *lineReader {
 	r := &lineReader{
-		line: line{demand: fieldDemand}, source: source, times: source.GetTimes(),
+		line: line{demand: fieldDemand}, ctx: ctx, source: source, times: source.GetTimes(),
+		memory:  newGrowingReservation(ctx),
 		origins: source.FindColumn(block.ColumnOrigin, block.Bytes), originCode: -1,
 	}
 	for _, field := range recordFields {
@@ -141,15 +174,18 @@ func newLineReader(source *block.Block, fieldDemand *demand) *lineReader {
 	return r
 }
 
+func (r *lineReader) close() { r.memory.Close() }
+
 // readLine returns a line that is valid until the next call.
 func (r *lineReader) readLine(row int) *line {
 	if code := r.origins.Codes[row]; int(code) != r.originCode {
-		r.originCode, r.stream = int(code), streamLabels.Get(r.origins.Dictionary.Get(code))
+		r.originCode, r.stream = int(code), getStreamLabels(r.origins.Dictionary.Get(code), r.demand.isVersion030)
 		r.neededStream = slices.DeleteFunc(append(r.neededStream[:0], r.stream...), func(label Label) bool {
 			return !r.demand.needsStream && !r.demand.isNamed(label.Name)
 		})
 	}
 	r.labels = append(r.labels[:0], r.neededStream...)
+	r.indexedNames, r.indexedCount, r.indexedBytes = nil, 0, 0
 	if r.times != nil {
 		r.timeNanos = r.times[row]
 	}
@@ -177,10 +213,39 @@ func (r *lineReader) addAttribute(name, value string) {
 	if !r.demand.needsMetadata && !r.demand.isNamed(name) {
 		return
 	}
-	if isRecordField(name) || name == labelError || findLabel(r.stream, name) >= 0 {
-		name += collisionSuffix
+	isReserved := func(name string) bool { return name == labelError || hasSortedLabel(r.stream, name) }
+	if !r.demand.isVersion030 {
+		name = findUnusedName(name, func(name string) bool { return isReserved(name) || r.hasLabel(name) })
+	} else {
+		if isRecordField(name) || isReserved(name) {
+			name += collisionSuffix
+		}
+		if r.hasLabel(name) {
+			return
+		}
 	}
-	if findLabel(r.labels, name) < 0 {
+	if name != "" {
 		r.labels = append(r.labels, Label{Name: name, Value: value, Category: CategoryMetadata})
 	}
+}
+
+// hasLabel takes constant time. For a line with many labels it also reserves their memory, and yields.
+func (r *lineReader) hasLabel(name string) bool {
+	const maxSearchedLabels, labelOverheadBytes = 64, 160
+	if len(r.labels) <= maxSearchedLabels {
+		return findLabel(r.labels, name) >= 0
+	}
+	if r.indexedNames == nil {
+		r.indexedNames = map[string]bool{}
+	}
+	for _, label := range r.labels[r.indexedCount:] {
+		r.indexedNames[label.Name] = true
+		r.indexedBytes += int64(labelOverheadBytes + len(label.Name) + len(label.Value))
+	}
+	r.indexedCount = len(r.labels)
+	admission.YieldOrAbort(r.ctx)
+	if err := r.memory.growTo(r.indexedBytes); err != nil {
+		admission.Abort(err)
+	}
+	return r.indexedNames[name]
 }

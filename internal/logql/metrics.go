@@ -3,7 +3,9 @@ package logql
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -41,6 +43,36 @@ func findGrouping(aggregation *syntax.RangeAggregation, ancestors []parser.Node)
 	return aggregation.Grouping
 }
 
+// listOuterNames returns the labels that the enclosing expressions of a range aggregation read.
+func listOuterNames(ancestors []parser.Node) (names []string) {
+	const sourceArgumentIndex = 3 // Of label_replace.
+	for _, ancestor := range ancestors {
+		switch node := ancestor.(type) {
+		case *parser.AggregateExpr:
+			if !node.Without {
+				names = append(names, node.Grouping...)
+			}
+		case *parser.BinaryExpr:
+			if matching := node.VectorMatching; matching != nil {
+				names = append(names, matching.Include...)
+				if matching.On {
+					names = append(names, matching.MatchingLabels...)
+				}
+			}
+		case *parser.Call:
+			if node.Func.Name == "label_replace" {
+				parser.Inspect(node.Args[sourceArgumentIndex], func(argument parser.Node, _ []parser.Node) error {
+					if literal, isLiteral := argument.(*parser.StringLiteral); isLiteral {
+						names = append(names, literal.Val)
+					}
+					return nil
+				})
+			}
+		}
+	}
+	return names
+}
+
 // invertPresence returns the result of absent_over_time, given the series of the steps that have lines.
 func invertPresence(present promql.Matrix, matchers []*labels.Matcher, stepCount int) promql.Matrix {
 	builder := labels.NewBuilder(labels.EmptyLabels())
@@ -62,6 +94,25 @@ func invertPresence(present promql.Matrix, matchers []*labels.Matcher, stepCount
 		}
 	}
 	return promql.Matrix{absent}
+}
+
+// CountEntries returns the number of entries of a log query in times, which is not empty.
+func (e *Engine) CountEntries(
+	ctx context.Context, snapshot catalog.Snapshot, logQuery string, times model.TimeRange,
+) (entryCount int, err error) {
+	length := time.Duration(min(uint64(times.End-times.Start), uint64(syntax.MaxRange)))
+	aggregation, err := syntax.Grammar{}.ParseRangeAggregation(
+		fmt.Sprintf("count_over_time((%s\n) | drop %s [%s])", logQuery, labelError, length))
+	if err != nil {
+		return 0, err
+	}
+	matrix, err := e.evaluateRange(ctx, snapshot, aggregation, sampleTask{
+		Steps: Steps{StartNanos: times.End - 1, IntervalNanos: 1, Count: 1}, Grouping: &syntax.Grouping{},
+	})
+	for _, series := range matrix {
+		entryCount += int(series.Floats[0].F)
+	}
+	return entryCount, err
 }
 
 // Evaluate calls use with the value of a metric query, which is valid only during that call: a promql.Matrix, or if
@@ -90,7 +141,7 @@ func (e *Engine) Evaluate(
 			return err
 		}
 		operands[selector.Name], err = e.evaluateRange(ctx, snapshot, aggregation,
-			sampleTask{steps, findGrouping(aggregation, ancestors)})
+			sampleTask{steps, findGrouping(aggregation, ancestors), listOuterNames(ancestors)})
 		if aggregation.Function == "absent_over_time" {
 			operands[selector.Name] = invertPresence(operands[selector.Name], aggregation.Log.Matchers, steps.Count)
 		}

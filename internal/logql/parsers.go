@@ -45,6 +45,9 @@ func visitJSON(object gjson.Result, visit func(name, value string)) {
 			if fieldCount > maxParsedFields {
 				return
 			}
+			if len(prefix)+len(key.Str) > maxNameBytes {
+				continue
+			}
 			if name := normalizeName(prefix + key.Str); value.IsObject() && depth < maxJSONDepth {
 				visitObject(value, name+"_", depth+1)
 			} else if value.Type != gjson.JSON && value.Type != gjson.Null {
@@ -85,7 +88,7 @@ func compileJSONParser(parser *syntax.JSONParser) (stage, error) {
 			visitJSON(object, l.extractLabel)
 		}
 		for index, path := range paths {
-			l.extractLabel(parser.Paths[index].Name, formatJSONValue(object.Get(path)))
+			l.extractNamedLabel(parser.Paths[index].Name, formatJSONValue(object.Get(path)))
 		}
 	}), nil
 }
@@ -169,7 +172,7 @@ func compileLogfmtParser(parser *syntax.LogfmtParser) stage {
 			}
 			for _, extraction := range parser.Keys {
 				if extraction.Value == key || extraction.Value == normalizeName(key) {
-					l.extractLabel(extraction.Name, value)
+					l.extractNamedLabel(extraction.Name, value)
 				}
 			}
 		})

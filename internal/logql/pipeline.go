@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -29,10 +30,11 @@ type pipeline struct {
 	demand     demand
 	// dropsLines reports whether any of stages is a filter.
 	dropsLines bool
+	hasParser  bool
 }
 
-func compilePipeline(ctx context.Context, source *syntax.LogQuery) (*pipeline, error) {
-	p := &pipeline{ctx: ctx, demand: demand{names: map[string]bool{}}}
+func compilePipeline(ctx context.Context, source *syntax.LogQuery, isVersion030 bool) (*pipeline, error) {
+	p := &pipeline{ctx: ctx, demand: demand{names: map[string]bool{}, isVersion030: isVersion030}}
 	for _, matcher := range source.Matchers {
 		if values := listAcceptedValues(matcher); matcher.Name == labelService && len(values) > 0 {
 			p.filters = append(p.filters, query.Filter{Field: kernel.FieldService, Op: query.OpIn, Value: values})
@@ -64,6 +66,9 @@ func compilePipeline(ctx context.Context, source *syntax.LogQuery) (*pipeline, e
 
 func (p *pipeline) process(l *line) bool {
 	for _, current := range p.stages {
+		if len(l.labels) > maxParsedFields && p.ctx != nil { // A stage takes time in proportion to the labels.
+			admission.YieldOrAbort(p.ctx)
+		}
 		if !current(l) {
 			return false
 		}
@@ -129,11 +134,9 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 	// Grafana's default line filter is the empty string, which matches every line.
 	case !filter.IsNegated && filter.Kind != syntax.LinePattern && slices.Contains(filter.Values, ""):
 	case canPushDown && filter.Kind == syntax.LineContains && len(filter.Values) == 1:
-		p.filters = append(p.filters, query.Filter{
-			Field: kernel.FieldBody, Op: query.OpContains, Value: filter.Values[0],
-		})
+		p.addBodyFilter(query.OpContains, filter.Values[0])
 	case canPushDown && utf8.ValidString(source):
-		p.filters = append(p.filters, query.Filter{Field: kernel.FieldBody, Op: query.OpRegex, Value: source})
+		p.addBodyFilter(query.OpRegex, source)
 	default:
 		p.stages = append(p.stages, func(l *line) bool { return isMatch(l.text) != filter.IsNegated })
 		p.dropsLines, p.demand.needsText = true, true
@@ -141,12 +144,15 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 	return nil
 }
 
-func (p *pipeline) addLabelFilter(filter *syntax.LabelFilter, hasStoredLabels bool) {
-	if matcher := filter.Matcher; hasStoredLabels && matcher != nil && matcher.Name == labelTraceID {
-		if values := listAcceptedValues(matcher); len(values) > 0 { // This one ignores case.
-			p.filters = append(p.filters, query.Filter{Field: kernel.FieldTraceID, Op: query.OpIn, Value: values})
-		}
+func (p *pipeline) addBodyFilter(operator, pattern string) {
+	filter := query.Filter{Field: kernel.FieldBody, Op: operator, Value: query.TextFormPattern(pattern)}
+	if p.demand.isVersion030 {
+		filter.Value = pattern
 	}
+	p.filters = append(p.filters, filter)
+}
+
+func (p *pipeline) addLabelFilter(filter *syntax.LabelFilter, hasStoredLabels bool) {
 	if hasStoredLabels {
 		p.rowFilters = append(p.rowFilters, filter)
 		p.compileLabelFilter(filter) // A label that the query names belongs to its series.
@@ -208,8 +214,9 @@ func (p *pipeline) compileTransformation(parsedStage syntax.Stage) (stage, error
 	switch typedStage := parsedStage.(type) {
 	case *syntax.LineFormat:
 		compiledTemplate, err := compileTemplate(typedStage.Template, &p.demand)
+		values := map[string]string{}
 		return func(l *line) bool {
-			if text, isValid := compiledTemplate.render(l); isValid {
+			if text, isValid := compiledTemplate.render(l, collectValues(values, l)); isValid {
 				l.text = text
 			}
 			return true
@@ -225,7 +232,8 @@ func (p *pipeline) compileTransformation(parsedStage syntax.Stage) (stage, error
 			return isPresent
 		}, nil
 	default:
-		p.demand.needsText = true
+		_, isDecolorize := parsedStage.(*syntax.Decolorize)
+		p.demand.needsText, p.hasParser = true, p.hasParser || !isDecolorize
 		return compileParser(parsedStage)
 	}
 }
@@ -264,10 +272,15 @@ func (p *pipeline) compileLabelFormat(format *syntax.LabelFormat) (stage, error)
 			return nil, err
 		}
 	}
+	values := map[string]string{}
 	return func(l *line) bool {
+		hasValues := false // As in Loki, a template does not see the results of the stage's other templates.
 		for index, assignment := range format.Assignments {
 			if !assignment.IsName {
-				if value, isValid := templates[index].render(l); isValid {
+				if !hasValues || p.demand.isVersion030 {
+					values, hasValues = collectValues(values, l), true
+				}
+				if value, isValid := templates[index].render(l, values); isValid {
 					l.setLabel(assignment.Name, value)
 				}
 			} else if value := l.getLabel(assignment.Value); value != "" {

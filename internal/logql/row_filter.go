@@ -32,11 +32,14 @@ func (m *rowMemo[Value]) getValue(row int) *Value { return &m.values[m.numbers[r
 func (m *rowMemo[Value]) release() { m.evaluator.Release() }
 
 // newRowFilter returns query.Selector's FilterRows and FilterColumns for filters.
-func newRowFilter(filters []*syntax.LabelFilter) (func(context.Context, *block.Block, []uint32) []uint32, []string) {
+func newRowFilter(
+	filters []*syntax.LabelFilter, isVersion030 bool,
+) (func(context.Context, *block.Block, []uint32) []uint32, []string) {
 	if len(filters) == 0 {
 		return nil, nil
 	}
-	logPipeline := &pipeline{demand: demand{names: map[string]bool{}}} // Label filters are safe for concurrent use.
+	// Label filters are safe for concurrent use.
+	logPipeline := &pipeline{demand: demand{names: map[string]bool{}, isVersion030: isVersion030}}
 	for _, filter := range filters {
 		logPipeline.stages = append(logPipeline.stages, logPipeline.compileLabelFilter(filter))
 	}
@@ -44,8 +47,10 @@ func newRowFilter(filters []*syntax.LabelFilter) (func(context.Context, *block.B
 		if len(rows) < source.RowCount {
 			source = source.Take(rows)
 		}
-		memo, reader := newRowMemo[struct{ isKnown, isKept bool }](source), newLineReader(source, &logPipeline.demand)
+		memo := newRowMemo[struct{ isKnown, isKept bool }](source)
 		defer memo.release()
+		reader := newLineReader(ctx, source, &logPipeline.demand)
+		defer reader.close()
 		keptRows := rows[:0]
 		for position, row := range rows {
 			result := memo.getValue(position)

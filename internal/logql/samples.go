@@ -39,6 +39,8 @@ func (s Steps) GetTime(step int64) int64 { return s.StartNanos + step*s.Interval
 type sampleTask struct {
 	Steps    Steps            // Shifted by the offset.
 	Grouping *syntax.Grouping // Nil keeps all labels.
+	// OuterNames are the labels that the enclosing expressions read. It needs model.Version040.
+	OuterNames []string `cbor:",omitempty"`
 }
 
 // stepRange is the steps [first, last] whose windows contain a line. A window is (time - range, time].
@@ -55,14 +57,25 @@ func (p *program) findSteps(timeNanos int64) stepRange {
 	}
 }
 
-func (p *program) addSampleDemand(fieldDemand *demand) {
+func (p *program) addSampleDemand(logPipeline *pipeline) {
+	fieldDemand := &logPipeline.demand
 	fieldDemand.needsText = fieldDemand.needsText || strings.HasPrefix(p.aggregation.Function, "bytes_")
 	if grouping := p.Samples.Grouping; grouping != nil && !grouping.IsWithout {
 		fieldDemand.addNames(grouping.Names...)
 	} else {
 		fieldDemand.needsStream, fieldDemand.needsParsed = true, true
 		fieldDemand.addNames(labelLevel)
+		fieldDemand.addNames(p.Samples.OuterNames...)
+		// A parsed name can collide with any structured metadata.
+		fieldDemand.needsMetadata = logPipeline.hasParser && p.IsVersion040
 	}
+}
+
+// toleratesError reports whether a metric query counts a line with an error of errorKind. As in Loki, it does if a
+// parser failed, and the query either examines the error or reads no label.
+func (p *program) toleratesError(fieldDemand *demand, errorKind string) bool {
+	return p.IsVersion040 && strings.HasSuffix(errorKind, "ParserErr") && !p.aggregation.HasUnwrap() &&
+		(fieldDemand.isNamed(labelError) || len(fieldDemand.names) == 0)
 }
 
 // table holds accumulators by encoded label set and stepRange.
@@ -115,6 +128,7 @@ func (p *program) selectSeriesLabels(l *line, unwrapLabel string) []Label {
 	grouping := p.Samples.Grouping
 	set := slices.DeleteFunc(l.labels, func(label Label) bool {
 		return label.Value == "" || label.Name == unwrapLabel ||
+			p.IsVersion040 && label.Category == CategoryMetadata && !l.demand.isNamed(label.Name) ||
 			grouping != nil && slices.Contains(grouping.Names, label.Name) == grouping.IsWithout
 	})
 	slices.SortFunc(set, compareLabels)
@@ -137,7 +151,9 @@ func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, s
 			unwrapLabel = unwrap.Name
 		}
 	}
-	t, reader := newTable(p.aggregation), newLineReader(source, &logPipeline.demand)
+	t, reader := newTable(p.aggregation), newLineReader(ctx, source, &logPipeline.demand)
+	defer reader.close()
+	t.reduction.roundsSquares = !p.IsVersion040
 	var labelSet []byte
 	memory := newGrowingReservation(ctx)
 	defer memory.Close()
@@ -151,7 +167,7 @@ func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, s
 		if !logPipeline.process(current) {
 			return lineSample{isKnown: true}, nil
 		}
-		if kind := current.getLabel(labelError); kind != "" {
+		if kind := current.getLabel(labelError); kind != "" && !p.toleratesError(&logPipeline.demand, kind) {
 			return lineSample{}, model.Errorf(model.CodeInvalidArgument,
 				`pipeline error=%s for a line of service=%s: %s. Add | __error__="" to skip such lines`,
 				kind, getLabel(current.stream, labelService), current.getLabel(labelErrorDetails))
@@ -217,7 +233,13 @@ func (e *Engine) evaluateRange(
 	ctx context.Context, snapshot catalog.Snapshot, aggregation *syntax.RangeAggregation, work sampleTask,
 ) (promql.Matrix, error) {
 	work.Steps.StartNanos -= int64(aggregation.Offset)
-	p := &program{task: task{Text: aggregation.Text, Samples: &work}, log: &aggregation.Log, aggregation: aggregation}
+	if !isVersion040(snapshot) {
+		work.OuterNames = nil
+	}
+	p := &program{
+		task: task{Text: aggregation.Text, Samples: &work, IsVersion040: isVersion040(snapshot)},
+		log:  &aggregation.Log, aggregation: aggregation,
+	}
 	request, _, err := p.buildScan(ctx, model.TimeRange{
 		Start: work.Steps.StartNanos - int64(aggregation.Range) + 1,
 		End:   work.Steps.GetTime(int64(work.Steps.Count-1)) + 1,

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/tidwall/gjson"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -29,7 +30,8 @@ import (
 var scriptSteps = Steps{StartNanos: 10e9, IntervalNanos: 10e9, Count: 3}
 
 // TestScripts runs testdata/*.txt on a memtable, on a part and on one part per line. The first paragraph of a script
-// has its log lines, as "SECONDS FIELD=VALUE... | BODY". Each other one is a query and the lines of its result.
+// has its log lines, as "SECONDS FIELD=VALUE... | BODY". Each other one is a query and the lines of its result. A BODY
+// of "json:VALUE" is not a string. version030.txt runs under an epoch of model.Version030.
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
@@ -43,12 +45,16 @@ func TestScripts(t *testing.T) {
 			}
 			text := regexp.MustCompile(`(?m)^#.*\n`).ReplaceAllString(string(content), "")
 			paragraphs := strings.Split(strings.TrimSpace(text), "\n\n")
+			epoch := *scantest.Epoch
+			if filepath.Base(path) == "version030.txt" {
+				epoch.ClusterVersion = model.Version030
+			}
 			for layout, store := range storeLines(t, paragraphs[0]) {
 				queries := querytest.NewStoreEngine(store)
 				engine := NewEngine(queries, promquery.NewEngine(queries, promquery.Options{}))
 				for _, paragraph := range paragraphs[1:] {
 					query, expected, _ := strings.Cut(paragraph, "\n")
-					lines, err := runQuery(t.Context(), engine, query)
+					lines, err := runQuery(t.Context(), engine, &epoch, query)
 					if cause, isError := strings.CutPrefix(expected, "error: "); isError {
 						if err == nil || !strings.Contains(err.Error(), cause) {
 							t.Errorf("%s on layout=%s: err=%v, expected %q", query, layout, err, cause)
@@ -76,6 +82,12 @@ func storeLines(t *testing.T, paragraph string) map[string]*scantest.Store {
 		for _, field := range fields[1:] {
 			name, value, _ := strings.Cut(field, "=")
 			row[name] = value
+			if name == "trace_id" {
+				row[name] = []byte(value)
+			}
+		}
+		if encodedBody, isJSON := strings.CutPrefix(body, "json:"); isJSON {
+			row["body"] = gjson.Parse(encodedBody).Value()
 		}
 		rows = append(rows, row)
 		errs = append(errs, err, separate.AddPart(false, blocktest.Build("tenant", model.Logs, row)))
@@ -90,8 +102,8 @@ func storeLines(t *testing.T, paragraph string) map[string]*scantest.Store {
 
 // runQuery returns the oldest 3 entries as "SECONDS NAME=VALUE... | LINE" with their parsed labels, or each series as
 // "LABELS VALUE..." with "_" for a step without one.
-func runQuery(ctx context.Context, engine *Engine, text string) (lines []string, err error) {
-	snapshot := catalog.Snapshot{Tenant: "tenant", Epoch: scantest.Epoch}
+func runQuery(ctx context.Context, engine *Engine, epoch *catalog.Epoch, text string) (lines []string, err error) {
+	snapshot := catalog.Snapshot{Tenant: "tenant", Epoch: epoch}
 	parsedQuery, err := syntax.Parse(text)
 	if err != nil {
 		return nil, err

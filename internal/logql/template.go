@@ -163,13 +163,12 @@ type limitedRegexp struct {
 type lineTemplate struct {
 	template    *template.Template
 	current     *line
-	values      map[string]string
 	output      []byte
 	expressions map[string]limitedRegexp
 }
 
 func compileTemplate(text string, fieldDemand *demand) (*lineTemplate, error) {
-	t := &lineTemplate{values: map[string]string{}, expressions: map[string]limitedRegexp{}}
+	t := &lineTemplate{expressions: map[string]limitedRegexp{}}
 	functions := template.FuncMap{
 		"__line__":      func() string { return t.current.text },
 		"__timestamp__": func() time.Time { return time.Unix(0, t.current.timeNanos).UTC() },
@@ -264,14 +263,19 @@ func (t *lineTemplate) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// render sets the error of l if it fails.
-func (t *lineTemplate) render(l *line) (result string, isValid bool) {
-	clear(t.values)
+// collectValues replaces the contents of values with the labels of l, and returns it.
+func collectValues(values map[string]string, l *line) map[string]string {
+	clear(values)
 	for _, label := range l.labels {
-		t.values[label.Name] = label.Value
+		values[label.Name] = label.Value
 	}
+	return values
+}
+
+// render reads labels from values. It sets the error of l if it fails.
+func (t *lineTemplate) render(l *line, values map[string]string) (result string, isValid bool) {
 	t.current, t.output = l, t.output[:0]
-	if err := t.template.Execute(t, t.values); err != nil {
+	if err := t.template.Execute(t, values); err != nil {
 		l.setError("TemplateFormatErr", err.Error())
 		return "", false
 	}

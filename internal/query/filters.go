@@ -13,6 +13,9 @@ import (
 
 var operatorAliases = map[string]string{"==": OpEqual, "<>": OpNotEqual, "=~": OpRegex, "not_in": OpNotIn}
 
+// TextFormPattern is a Filter's Value that sets kernel.Condition's MatchesTextForm.
+type TextFormPattern string
+
 func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 	if len(filters) > maxListLength {
 		return nil, model.Errorf(model.CodeInvalidArgument,
@@ -41,6 +44,9 @@ func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 			values[0] = true
 		}
 		condition := kernel.Condition{Field: filter.Field, Op: filter.Op}
+		if pattern, isPattern := filter.Value.(TextFormPattern); isPattern {
+			values[0], condition.MatchesTextForm = string(pattern), true
+		}
 		for _, value := range values {
 			literal, ok := convertLiteral(value)
 			if !ok {

@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
-
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
@@ -91,17 +88,7 @@ func (h *handler) serveStatistics(read *queryapi.Read) ([]byte, error) {
 	if len(streams) == 0 {
 		return json.Marshal(statistics)
 	}
-	parsedQuery, err := syntax.Parse("sum(count_over_time(" + selector + "\n[" +
-		min(time.Duration(times.End-times.Start), maxDuration).String() + "]))")
-	if err != nil {
-		return nil, err
-	}
-	err = h.engine.Evaluate(read.Context(), read.Snapshot, parsedQuery,
-		logql.Steps{StartNanos: times.End - 1, IntervalNanos: 1, Count: 1}, true, func(value parser.Value) {
-			for _, sample := range value.(promql.Vector) {
-				statistics["entries"] = int(sample.F)
-			}
-		})
+	statistics["entries"], err = h.engine.CountEntries(read.Context(), read.Snapshot, selector, times)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -32,16 +33,23 @@ const (
 	tailWriteTimeout = 10 * time.Second
 )
 
+// entryReader is the part of logql.Engine that a tail uses.
+type entryReader interface {
+	ListEntries(context.Context, catalog.Snapshot, logql.EntryRequest) ([]logql.Entry, error)
+	CountEntries(ctx context.Context, snapshot catalog.Snapshot, logQuery string, times model.TimeRange) (int, error)
+}
+
 type tail struct {
-	engine  *logql.Engine
+	engine  entryReader
 	request logql.EntryRequest
-	// The previous listing: the number of lines with each hash, and the time of the newest.
+	// The previous listing: its snapshot, the number of lines with each hash, and the time of the newest.
+	snapshot    catalog.Snapshot
 	counts      map[xxh3.Uint128]int
 	newestNanos int64
 }
 
-// listNewEntries returns the ascending entries that are new in the snapshot of read. If the window was too small to
-// reach those listed before, droppedNanos is the time before which entries can be missing.
+// listNewEntries returns the ascending entries that are new in the snapshot of read. If others are new but not among
+// the newest tailWindowLines, droppedNanos is the time up to which entries are missing.
 func (t *tail) listNewEntries(
 	ctx context.Context, read *queryapi.Read,
 ) (newEntries []logql.Entry, droppedNanos int64, err error) {
@@ -57,15 +65,39 @@ func (t *tail) listNewEntries(
 			newEntries = append(newEntries, entry)
 		}
 	}
-	if len(entries) == tailWindowLines && entries[len(entries)-1].TimeNanos > t.newestNanos {
-		droppedNanos = entries[len(entries)-1].TimeNanos
+	if len(entries) == tailWindowLines && t.counts != nil {
+		oldestNanos := entries[len(entries)-1].TimeNanos
+		if t.hasOmissions(ctx, read.Snapshot, oldestNanos, newEntries) {
+			droppedNanos = oldestNanos
+		}
 	}
-	t.counts = counts
+	t.snapshot, t.counts = read.Snapshot, counts
 	if len(entries) > 0 {
 		t.newestNanos = entries[0].TimeNanos
 	}
-	t.request.Times.Start = max(t.request.Times.Start, read.NowNanos-int64(tailWindow))
+	// The lines that arrive while no epoch is sealed are not late.
+	t.request.Times.Start = max(t.request.Times.Start,
+		min(read.NowNanos, read.Snapshot.Epoch.SealedAt)-int64(tailWindow))
 	return newEntries, droppedNanos, nil
+}
+
+// hasOmissions reports whether snapshot can have new entries up to oldestNanos besides the ascending newEntries.
+func (t *tail) hasOmissions(
+	ctx context.Context, snapshot catalog.Snapshot, oldestNanos int64, newEntries []logql.Entry,
+) bool {
+	if oldestNanos > t.newestNanos {
+		return true
+	}
+	if snapshot.Epoch.Number == t.snapshot.Epoch.Number {
+		return false
+	}
+	times := model.TimeRange{Start: t.request.Times.Start, End: oldestNanos + 1}
+	previousCount, previousErr := t.engine.CountEntries(ctx, t.snapshot, t.request.Query, times)
+	count, err := t.engine.CountEntries(ctx, snapshot, t.request.Query, times)
+	for ; len(newEntries) > 0 && newEntries[0].TimeNanos == oldestNanos; newEntries = newEntries[1:] {
+		count--
+	}
+	return previousErr != nil || err != nil || count > previousCount
 }
 
 func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) error {
@@ -122,7 +154,7 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 	request, ticker := read.Request, time.NewTicker(tailInterval)
 	defer ticker.Stop()
 	for droppedNanos := int64(0); ; {
-		if len(entries) > 0 {
+		if len(entries) > 0 || droppedNanos != 0 {
 			message := appendStreams([]byte{'{'}, "streams", entries, isCategorized(request))
 			if droppedNanos != 0 {
 				message = append(message,
@@ -139,7 +171,7 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 		case <-ticker.C:
 		}
 		read, err := queryapi.NewRead(h.router, request)
-		entries = nil
+		entries, droppedNanos = nil, 0
 		if err == nil {
 			entries, droppedNanos, err = t.listNewEntries(ctx, read)
 		}

@@ -180,14 +180,26 @@ func combineFilters(operator string, operands []*LabelFilter) *LabelFilter {
 	return &LabelFilter{Operator: operator, Operands: operands}
 }
 
+// acceptImplicitConjunction reads a comma, or reports whether another filter follows after a space.
+func (s *scanner) acceptImplicitConjunction() bool {
+	return s.accept(",") != "" || strings.HasPrefix(s.peek(), "(") ||
+		s.peekIdentifier() != "" && !strings.EqualFold(s.peekIdentifier(), "or")
+}
+
 func (s *scanner) readDisjunction(depth int) *LabelFilter {
 	var alternatives []*LabelFilter
 	for hasAlternative := true; hasAlternative; hasAlternative = s.acceptKeyword("or") {
 		conditions := []*LabelFilter{s.readComparison(depth)}
-		// "and", a comma and a space are equivalent.
-		for s.acceptKeyword("and") || s.accept(",") != "" || strings.HasPrefix(s.peek(), "(") ||
-			s.peekIdentifier() != "" && !strings.EqualFold(s.peekIdentifier(), "or") {
-			conditions = append(conditions, s.readComparison(depth))
+		for {
+			isKeyword := s.acceptKeyword("and")
+			if !isKeyword && !s.acceptImplicitConjunction() {
+				break
+			}
+			if isKeyword || s.IsVersion030 {
+				conditions = append(conditions, s.readComparison(depth))
+			} else { // As in Loki, "a, b or c" is "a and (b or c)".
+				conditions = append(conditions, s.readDisjunction(depth))
+			}
 		}
 		alternatives = append(alternatives, combineFilters("and", conditions))
 	}

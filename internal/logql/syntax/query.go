@@ -12,8 +12,8 @@ import (
 const (
 	maxQueryBytes   = 16 << 10
 	maxNestingDepth = 64
-	// maxRange keeps every sum of a time, a range and an offset within int64.
-	maxRange = 10 * 365 * 24 * time.Hour
+	// MaxRange keeps every sum of a time, a range and an offset within int64.
+	MaxRange = 10 * 365 * 24 * time.Hour
 )
 
 // signature is what a range function accepts.
@@ -35,9 +35,15 @@ var (
 		by without on ignoring group_left group_right bool and or unless`)
 )
 
+// Grammar selects the rules of a release. The zero value has the current ones.
+type Grammar struct {
+	// IsVersion030 gives a comma or a space between label filters the precedence of "and".
+	IsVersion030 bool
+}
+
 // parseAll calls read, which must consume all of text.
-func parseAll[Result any](text string, read func(*scanner) Result) (Result, error) {
-	s := &scanner{text: text}
+func parseAll[Result any](grammar Grammar, text string, read func(*scanner) Result) (Result, error) {
+	s := &scanner{Grammar: grammar, text: text}
 	if len(text) > maxQueryBytes {
 		s.fail("the query has %d bytes; the limit is %d", len(text), maxQueryBytes)
 	}
@@ -50,17 +56,20 @@ func parseAll[Result any](text string, read func(*scanner) Result) (Result, erro
 
 // ParseSelector parses a stream selector without a pipeline.
 func ParseSelector(text string) ([]*labels.Matcher, error) {
-	return parseAll(text, (*scanner).readSelector)
+	return parseAll(Grammar{}, text, (*scanner).readSelector)
 }
 
 // ParseRangeAggregation parses RangeAggregation.Text.
-func ParseRangeAggregation(text string) (*RangeAggregation, error) {
-	return parseAll(text, (*scanner).readRangeAggregation)
+func (g Grammar) ParseRangeAggregation(text string) (*RangeAggregation, error) {
+	return parseAll(g, text, (*scanner).readRangeAggregation)
 }
 
 // Parse parses a log query or a metric query. Errors are CodeInvalidArgument.
-func Parse(text string) (*Query, error) {
-	return parseAll(text, func(s *scanner) *Query {
+func Parse(text string) (*Query, error) { return Grammar{}.Parse(text) }
+
+// Parse is the function Parse with the rules of g.
+func (g Grammar) Parse(text string) (*Query, error) {
+	return parseAll(g, text, func(s *scanner) *Query {
 		if !s.isLogQueryNext() {
 			return s.readMetricQuery()
 		}
@@ -181,7 +190,7 @@ func (s *scanner) readRangeAggregation() *RangeAggregation {
 func (s *scanner) validateRangeAggregation(r *RangeAggregation) {
 	functionSignature, unwrapIndex := rangeFunctions[r.Function], findUnwrap(r.Log.Stages)
 	switch {
-	case r.Range <= 0 || r.Range > maxRange || r.Offset.Abs() > maxRange:
+	case r.Range <= 0 || r.Range > MaxRange || r.Offset.Abs() > MaxRange:
 		s.fail("range=%s must be positive, and it and offset=%s at most 10 years", r.Range, r.Offset)
 	case unwrapIndex < 0 && !functionSignature.acceptsLines:
 		s.fail("function=%s needs an unwrap stage", r.Function)

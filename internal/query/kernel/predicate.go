@@ -36,6 +36,9 @@ type Condition struct {
 	Field    string
 	Op       string
 	Literals []block.Value
+	// MatchesTextForm applies OpContains or OpRegex to a boolean, an array or a map as a whole, in the form of
+	// block.Value.AppendText. It needs model.Version040.
+	MatchesTextForm bool `cbor:",omitempty"`
 }
 
 // Predicate is a compiled Condition. It is safe for concurrent use.
@@ -301,6 +304,8 @@ func (p *Predicate) matchValue(value *block.Value) bool {
 		return !p.matchesNull
 	case value.Type == block.String:
 		return p.MatchBytes(value.Bytes)
+	case p.MatchesTextForm && p.matchText != nil:
+		return p.matchText(value.AppendText(nil))
 	case isNumber(value.Type):
 		return p.matchNumber(getNumber(value))
 	case value.Type == block.Bool && p.matchText == nil:
