@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,16 +56,25 @@ func (p *memoryPool) getRequestLimit(class Class) int64 {
 	return p.getShare(policies[class].memoryPercent) / 2
 }
 
-// checkLocked returns why request cannot hold sizeBytes more, or nil.
-func (p *memoryPool) checkLocked(request *Request, sizeBytes int64, isWorking bool) error {
+// requestLimitMarker identifies the error of a request's limit, also in the response of another node.
+const requestLimitMarker = "the query needs more than query_memory_bytes="
+
+// IsOverRequestLimit reports whether err is due to GetRequestLimit on any node, so that smaller steps can succeed.
+func IsOverRequestLimit(err error) bool {
+	return model.HasCode(err, model.CodeInvalidArgument) && strings.Contains(err.Error(), requestLimitMarker)
+}
+
+// checkLocked returns why account cannot hold sizeBytes more, or nil.
+func (p *memoryPool) checkLocked(account *Account, sizeBytes int64) error {
+	request := account.request
 	policy, class := &policies[request.class], &p.classes[request.class]
-	requestBytes := request.heldBytes
-	if !isWorking {
-		requestBytes += sizeBytes
+	requestBytes, limitedBytes := request.heldBytes+sizeBytes, request.heldBytes+sizeBytes
+	if account.isWorking {
+		requestBytes, limitedBytes = request.heldBytes, account.heldBytes+sizeBytes
 	}
-	if limitBytes := p.getRequestLimit(request.class); policy.isQuery && requestBytes > limitBytes {
-		return model.Errorf(model.CodeInvalidArgument, "the query needs more than query_memory_bytes=%d on one node: "+
-			"narrow its time range, filter, grouping or limit", limitBytes)
+	if limitBytes := p.getRequestLimit(request.class); policy.isQuery && limitedBytes > limitBytes {
+		return model.Errorf(model.CodeInvalidArgument,
+			"%s%d on one node: narrow its time range, filter, grouping or limit", requestLimitMarker, limitBytes)
 	}
 	freeBytes := min(p.getShare(policy.memoryPercent)-class.usedBytes, p.getShare(policy.poolPercent)-p.usedBytes)
 	if request.class <= Upload {
@@ -135,7 +145,7 @@ func (p *memoryPool) addLocked(account *Account, sizeBytes int64) {
 // Account is a part of a request's memory that is released together. It is safe for concurrent use.
 type Account struct {
 	request   *Request
-	isWorking bool // It belongs to UseMemory, and does not count toward the limit of one request.
+	isWorking bool // It does not count toward the limit of one request, which applies to it alone.
 
 	// The pool's mutex guards these.
 	heldBytes int64
@@ -144,6 +154,12 @@ type Account struct {
 
 // NewAccount returns an empty Account of the request of ctx. The caller must call Close.
 func NewAccount(ctx context.Context) *Account { return &Account{request: getScope(ctx).request} }
+
+// NewWorkingAccount is NewAccount for one step of a request. GetRequestLimit applies to the account alone, so whether
+// it is exceeded does not depend on the steps that run at the same time.
+func NewWorkingAccount(ctx context.Context) *Account {
+	return &Account{request: getScope(ctx).request, isWorking: true}
+}
 
 // Reserve reserves sizeBytes until the request of ctx finishes. See Account.Reserve.
 func Reserve(ctx context.Context, sizeBytes int64) error {
@@ -169,7 +185,7 @@ func (a *Account) Reserve(sizeBytes int64) error {
 		return nil
 	}
 	if sizeBytes > 0 {
-		if err := pool.checkLocked(a.request, sizeBytes, a.isWorking); err != nil {
+		if err := pool.checkLocked(a, sizeBytes); err != nil {
 			return err
 		}
 	}

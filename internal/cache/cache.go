@@ -206,7 +206,8 @@ func (c *Cache[Key, Value]) runComputation(
 		}
 	}()
 	results, err = compute(ctx, claimedIndexes)
-	isAbandoned = err != nil && (ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited))
+	isAbandoned = err != nil && (ctx.Err() != nil || model.HasCode(err, model.CodeRateLimited) ||
+		admission.IsOverRequestLimit(err))
 	return err
 }
 

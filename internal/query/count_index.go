@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -18,7 +19,7 @@ import (
 // filters and grouping evaluate.
 type CountIndex interface {
 	// VisitCounts calls visit, concurrently, with counts that are valid during the call. It returns the ascending
-	// ranges of request.Times that they omit. After ErrNotIndexed, the counts are incomplete.
+	// ranges of request.Times that they omit. After any error the counts are incomplete, and the rows answer.
 	VisitCounts(
 		ctx context.Context, snapshot catalog.Snapshot, request CountRequest,
 		visit func(service string, counts []Count) error,
@@ -124,6 +125,12 @@ func (c *coordinator) aggregateCounts(
 			if !p.MatchService(service) {
 				return nil
 			}
+			const bytesPerCount = 128 // Of the Count, its row, and the buffers of the evaluator.
+			memory := admission.NewWorkingAccount(ctx)
+			defer memory.Close()
+			if err := memory.Reserve(bytesPerCount * int64(len(counts))); err != nil {
+				return err
+			}
 			source, weights := convertCounts(&request, service, counts)
 			evaluator := kernel.AcquireEvaluator()
 			rows := p.FilterColumns(evaluator, source, slices.Clone(block.GetRowSequence(source.RowCount)))
@@ -135,7 +142,7 @@ func (c *coordinator) aggregateCounts(
 			return table.MergePartial(partial)
 		})
 	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
-	if errors.Is(err, ErrNotIndexed) || err == nil && len(omittedRanges) > maxOmittedRanges {
+	if err != nil && ctx.Err() == nil || len(omittedRanges) > maxOmittedRanges {
 		table.Release()
 		return scan.NewTable(p, retainedPage, c.memory), []model.TimeRange{times}, nil
 	}

@@ -48,6 +48,9 @@ type epochRange struct {
 // advanceGroup moves group, which is sorted and at previous, through positions, with one call to each node that leads a
 // shard. It changes no replica if it cannot fetch all partials.
 func (s *Store) advanceGroup(ctx context.Context, group []*replica, previous *position, positions []*position) error {
+	if s.directory.IsStalled() { // No checkpoint could free the memory of the new cells.
+		return segment.ErrStalled
+	}
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
 	record := &advance{PreviousEpoch: previous.Epoch, Positions: positions}
@@ -77,9 +80,7 @@ func (s *Store) advanceGroup(ctx context.Context, group []*replica, previous *po
 	if err := s.applyAdvance(ctx, record, group); err != nil {
 		return err
 	}
-	if err := s.journal.appendRecord(record); err != nil {
-		s.options.Logger.Warn("the rollup journal is suspended until the next checkpoint", "error", err)
-	}
+	s.appendToJournal(record)
 	return nil
 }
 
@@ -239,7 +240,9 @@ func (s *Store) applyPartials(tools *workspace, r *replica, positions []*positio
 				gaps = append(gaps, gap)
 			}
 			pieces = combinedPieces
-			tools.builder.AddDelta(key.tenant, key.service, pieces)
+			if err := addDividedPieces(tools, key, pieces); err != nil {
+				return err
+			}
 		}
 		if hasRows {
 			delta = tools.builder.BuildDelta()
@@ -247,4 +250,17 @@ func (s *Store) applyPartials(tools *workspace, r *replica, positions []*positio
 		r.addEpoch(next, delta, gaps)
 	}
 	return nil
+}
+
+// addDividedPieces adds pieces to the delta of tools. It divides a piece of more than an hour, because a read under an
+// earlier epoch derives all times of the delta from rows, and one late record would extend those to days.
+func addDividedPieces(tools *workspace, key serviceKey, pieces []summary.Piece) (err error) {
+	for index := 0; index < len(pieces) && err == nil; index++ {
+		divided := pieces[index : index+1]
+		if times := divided[0].Times; uint64(times.End-times.Start) > uint64(summary.HourNanos) {
+			divided, err = tools.merger.AppendMerged(nil, divided, divided[0].StepNanos, summary.HourNanos)
+		}
+		tools.builder.AddDelta(key.tenant, key.service, divided)
+	}
+	return err
 }

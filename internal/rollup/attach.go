@@ -11,8 +11,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rollup/segment"
-	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -127,10 +125,13 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	if previous.ImportCount != importCount && slices.ContainsFunc(parts, isPending) {
 		return nil // A rebuild before the epoch of an import would omit its rows.
 	}
-	gaps, horizons := listGaps(append(parts, &catalog.Part{Segments: unflushedSegments}), replicas)
+	gaps, horizons, err := s.listGaps(ctx, append(parts, &catalog.Part{Segments: unflushedSegments}), replicas)
+	if err != nil {
+		return err
+	}
 	next := newPosition(epoch, importCount)
 	for _, r := range replicas {
-		r.counters.raiseHorizons(horizons)
+		r.counters.raiseHorizons(horizons[r.partition])
 		r.attachedEpoch.Store(uint64(next.Epoch))
 		r.addEpoch(next, nil, gaps[r.partition])
 		r.setCurrent(true)
@@ -163,34 +164,4 @@ func (s *Store) fetchUnflushedExtents(
 		return err
 	})
 	return extents, err
-}
-
-// listGaps returns the cells of each replica in which parts can have rows, and by tenant the end of their points.
-func listGaps(parts []*catalog.Part, replicas []*replica) (map[Partition][]*segment.Region, map[string]int64) {
-	ranges, horizons := map[serviceKey][]model.TimeRange{}, map[string]int64{}
-	for _, part := range parts {
-		for _, rows := range part.Segments {
-			key := serviceKey{rows.Tenant, segment.AllServices}
-			if rows.FirstService == rows.LastService {
-				key.service = rows.FirstService
-			}
-			if rows.Signal == model.Metrics {
-				if horizon, exists := horizons[rows.Tenant]; !exists || rows.Times.End > horizon {
-					horizons[rows.Tenant] = rows.Times.End
-				}
-				rows.Times.End += summary.LookbackNanos // A point changes the increase of its successor.
-			}
-			ranges[key] = append(ranges[key], rows.Times)
-		}
-	}
-	gaps := map[Partition][]*segment.Region{}
-	for key, times := range ranges {
-		gap := newGap(key.tenant, segment.AllServices, summary.AllTables, segment.NewTimeSet(times...).Simplify())
-		for _, r := range replicas {
-			if key.service == segment.AllServices || GetPartition(key.tenant, key.service) == r.partition {
-				gaps[r.partition] = append(gaps[r.partition], gap)
-			}
-		}
-	}
-	return gaps, horizons
 }

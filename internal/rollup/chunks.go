@@ -234,7 +234,7 @@ func (r *summaryRead) decodeChunkSet(ctx context.Context, tools *workspace, key 
 	request := Request{Grids: summary.Grids{key.grid}, Tables: key.tables}
 	read.ranges = request.listRanges()
 	read.visit = func(tools *workspace, foundPieces servicePieces) error {
-		tools.decoder.Grids, tools.decoder.Reserve = request.Grids, read.memory.Reserve
+		tools.decoder.Grids, tools.decoder.Reserve = request.Grids, tools.reserveBuffers
 		chunk, err := tools.decoder.DecodeChunk(foundPieces.Service, foundPieces.Pieces[0])
 		set.chunks, sizeBytes = append(set.chunks, chunk), sizeBytes+chunk.GetSizeBytes()
 		return err

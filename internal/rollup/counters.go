@@ -69,10 +69,13 @@ func (c *counterState) appendPieces(
 	for _, partial := range partials {
 		service.endNanos = max(service.endNanos, partial.Times.End)
 	}
-	if times := service.Disorder; !times.IsEmpty() {
+	var ranges []model.TimeRange
+	for _, times := range service.Disorder {
 		times.End = min(times.End+summary.LookbackNanos, max(service.endNanos, service.HorizonNanos))
-		gap = newGap(key.tenant, key.service, summary.HealthMetrics, segment.TimeSet{times})
-		service.Disorder = model.TimeRange{}
+		ranges = append(ranges, times)
+	}
+	if service.Disorder = nil; len(ranges) > 0 {
+		gap = newGap(key.tenant, key.service, summary.HealthMetrics, segment.NewTimeSet(ranges...).Simplify())
 	}
 	return pieces, gap, err
 }

@@ -38,11 +38,11 @@ func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan)
 	}
 	planner.demand = &demand{tenant, segment.NewTimeSet(missing...).Align(summary.MinuteNanos)}
 	for len(planner.planJobs(segment.FinestLayers)) > 0 {
-		if err := s.fillNewestCells(ctx, &planner); err != nil {
-			return false, err
+		if s.fillNewestCells(ctx, &planner) != nil {
+			break // The read derives the remaining cells itself, and reports an error that persists.
 		}
 	}
-	return true, nil
+	return true, ctx.Err()
 }
 
 // fillNewestCells rebuilds the newest cells of planner.demand that are still gaps, and removes them from it. It plans

@@ -71,7 +71,7 @@ func TestOwnersShareTheSummariesOfBlocks(t *testing.T) {
 	times := model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}
 	for index, store := range c.stores {
 		scan := rowScan{
-			Tables: storedTables, Times: times, MetricStepNanos: summary.BucketNanos,
+			Tables: storedTables, Times: times, StepNanos: summary.BucketNanos,
 			Partitions: []Partition{GetPartition(snapshot.Tenant, testServices[index])},
 		}
 		expected, err := store.scanRows(t.Context(), snapshot, scan)

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -51,13 +52,23 @@ var evictionOrder = []struct {
 	{segment.StoredLayers, 0},
 }
 
+// eviction is the time and the disk limit of a call of raiseFloors that found the limit exceeded.
+type eviction struct{ timeNanos, limitBytes int64 }
+
+// measureDiskBytes returns the usage that the disk limit applies to: the files, and the manifest and the journal of the
+// last checkpoint. The caller holds s.maintenanceMutex.
+func (s *Store) measureDiskBytes() int64 {
+	return s.measureSegments().diskBytes + s.manifestBytes + s.rotatedJournalBytes
+}
+
 // raiseFloors evicts the oldest cells of the first element of evictionOrder that has any, if the files exceed their
 // limit. It chooses them so that an eighth of the files with such cells is rewritten.
 func (s *Store) raiseFloors() {
 	epoch := s.options.Catalog.State().GetNewestEpoch()
-	if epoch == nil || s.measureSegments().diskBytes <= s.options.GetDiskBytes() {
+	if epoch == nil || s.measureDiskBytes() <= s.options.GetDiskBytes() {
 		return
 	}
+	s.lastEviction = eviction{epoch.SealedAt, s.options.GetDiskBytes()}
 	for _, class := range evictionOrder {
 		var starts []int64
 		for _, r := range s.listReplicas() {
@@ -86,16 +97,25 @@ func (s *Store) raiseFloors() {
 }
 
 // lowerFloors turns the evicted cells into gaps once the files are far below their limit, so that a disk that was full
-// for a while gets its rollups back.
-func (s *Store) lowerFloors() {
-	state, floors := s.options.Catalog.State(), s.floors.Load()
-	epoch, highest := state.GetNewestEpoch(), slices.Max(floors[:])
-	if highest == math.MinInt64 || s.measureSegments().diskBytes >= s.options.GetDiskBytes()/4 ||
-		slices.Min(epoch.OldestUnflushed) < highest { // Only the times of parts are known.
+// for a while gets its rollups back. Under the same limit, the rebuilt cells would be evicted again, so it then waits a
+// day.
+func (s *Store) lowerFloors(ctx context.Context) {
+	state, floors, limitBytes := s.options.Catalog.State(), s.floors.Load(), s.options.GetDiskBytes()
+	epoch, evictedTimes := state.GetNewestEpoch(), getTimesBefore(slices.Max(floors[:])).Align(summary.HourNanos)
+	if epoch == nil || *floors == *newLayerFloors() || s.measureDiskBytes() >= limitBytes/4 ||
+		limitBytes/2 <= s.lastEviction.limitBytes && epoch.SealedAt < s.lastEviction.timeNanos+dayNanos {
+		return
+	}
+	// A merge drops the whole cell that contains a floor, and only the times of parts are known.
+	if slices.Min(epoch.OldestUnflushed) < evictedTimes.GetBounds().End {
 		return
 	}
 	replicas := s.listReplicas()
-	gaps, _ := listGaps(state.ListParts(func(*catalog.Part) bool { return true }), replicas)
+	gaps, _, err := s.listGaps(ctx, state.ListParts(func(*catalog.Part) bool { return true }), replicas)
+	if err != nil {
+		s.options.Logger.Warn("the evicted rollups are not rebuilt yet", "error", err)
+		return
+	}
 	for _, r := range replicas {
 		r.mutex.Lock()
 		r.views = slices.Delete(r.views, 0, len(r.views)-1)

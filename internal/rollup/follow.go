@@ -160,7 +160,7 @@ func (s *Store) waitForAttachment(ctx context.Context, scopes []scope) error {
 
 func (s *Store) waitWhileBehind(ctx context.Context, scopes []scope, isBehind func(scope) bool) error {
 	progress := s.progress.Load()
-	if !slices.ContainsFunc(scopes, isBehind) {
+	if s.directory.IsStalled() || !slices.ContainsFunc(scopes, isBehind) {
 		return nil
 	}
 	start := time.Now()
@@ -169,7 +169,7 @@ func (s *Store) waitWhileBehind(ctx context.Context, scopes []scope, isBehind fu
 	}
 	waitContext, cancel := context.WithDeadline(ctx, start.Add(maxEpochWait))
 	defer cancel()
-	for ; slices.ContainsFunc(scopes, isBehind); progress = s.progress.Load() {
+	for ; !s.directory.IsStalled() && slices.ContainsFunc(scopes, isBehind); progress = s.progress.Load() {
 		s.requestAdvance()
 		if admission.WaitForClose(waitContext, *progress) != nil {
 			break

@@ -10,21 +10,30 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const journalPrefix = "journal-"
+const (
+	journalPrefix        = "journal-"
+	maxRecordHeaderBytes = 9
+	// The journal may take 1/journalLimitDivisor of the disk limit. At half of that, it requests a checkpoint.
+	journalLimitDivisor = 4
+	journalSyncTimeout  = 30 * time.Second
+)
 
 // journal stores each advance since the last checkpoint, so that a restart repeats it without reading rows. A lost
 // record only causes a catch-up or a gap. It is safe for concurrent use.
 type journal struct {
 	directory string
+	sizeBytes atomic.Int64 // Of the newest file.
 
 	mutex sync.Mutex
 	file  *os.File // Nil before the first rotateFile, and from a failed write until the next.
@@ -46,6 +55,7 @@ func (j *journal) rotateFile() (olderPaths []string, err error) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.closeLocked()
+	j.sizeBytes.Store(0)
 	var number uint64
 	olderPaths = j.listFiles()
 	for _, path := range olderPaths {
@@ -60,8 +70,8 @@ func (j *journal) rotateFile() (olderPaths []string, err error) {
 }
 
 // appendRecord must follow the application of record, so that a checkpoint includes all records of the files that it
-// deletes.
-func (j *journal) appendRecord(record *advance) (err error) {
+// deletes. A record that would take the file beyond limitBytes ends it.
+func (j *journal) appendRecord(record *advance, limitBytes int64) (err error) {
 	pooledBuffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(pooledBuffer)
 	buffer := bytes.NewBuffer((*pooledBuffer)[:0])
@@ -71,7 +81,12 @@ func (j *journal) appendRecord(record *advance) (err error) {
 	*pooledBuffer = appendChecksum(buffer.Bytes())
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if j.file != nil {
+	switch sizeBytes := j.sizeBytes.Load() + int64(len(*pooledBuffer)) + maxRecordHeaderBytes; {
+	case j.file == nil:
+	case sizeBytes > limitBytes:
+		err = fmt.Errorf("size_bytes=%d would exceed limit_bytes=%d", sizeBytes, limitBytes)
+	default:
+		j.sizeBytes.Store(sizeBytes)
 		err = cbor.NewEncoder(j.file).Encode(*pooledBuffer)
 	}
 	if err != nil {
@@ -80,7 +95,21 @@ func (j *journal) appendRecord(record *advance) (err error) {
 	return err
 }
 
-func (j *journal) syncFiles(ctx context.Context) error { return syncPaths(ctx, j.listFiles()) }
+// appendToJournal never fails an advance. It waits for a stalled disk only until segment.IOTimeout.
+func (s *Store) appendToJournal(record *advance) {
+	limitBytes := s.options.GetDiskBytes() / journalLimitDivisor
+	err := s.directory.RunIO(segment.IOTimeout, func() error { return s.journal.appendRecord(record, limitBytes) })
+	if err != nil {
+		s.options.Logger.Warn("the rollup journal is incomplete until the next checkpoint", "error", err)
+	}
+	if err != nil || s.journal.sizeBytes.Load() > limitBytes/2 {
+		s.isCheckpointRequested.Store(true)
+	}
+}
+
+func (s *Store) syncJournal(ctx context.Context) error {
+	return s.directory.RunIO(journalSyncTimeout, func() error { return syncPaths(ctx, s.journal.listFiles()) })
+}
 
 func (j *journal) close() {
 	j.mutex.Lock()

@@ -29,12 +29,14 @@ type maintenanceState struct {
 	isLoaded              atomic.Bool
 	isCheckpointRequested atomic.Bool
 
-	maintenanceMutex sync.Mutex // Held while segments are merged. It guards the following fields.
-	nextCheckpoint   time.Time
-	nextFileSweep    time.Time
-	nextStreamSweep  time.Time
-	isFileSynced     map[uint64]bool      // True for the files of the last manifest that this process wrote.
-	obsoleteFiles    map[uint64]time.Time // The files that the manifest no longer lists, and since when.
+	maintenanceMutex                   sync.Mutex // Held while segments are merged. It guards the following fields.
+	nextCheckpoint                     time.Time
+	nextFileSweep                      time.Time
+	nextStreamSweep                    time.Time
+	lastEviction                       eviction
+	manifestBytes, rotatedJournalBytes int64
+	isFileSynced                       map[uint64]bool      // True for the files of the last manifest that this process wrote.
+	obsoleteFiles                      map[uint64]time.Time // The files that the manifest no longer lists, and since when.
 }
 
 type segmentUsage struct{ memoryBytes, diskBytes int64 }
@@ -169,11 +171,12 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 	defer request.Finish()
 	s.nextCheckpoint = time.Now().Add(checkpointInterval/2 + rand.N(checkpointInterval/2))
 	s.isCheckpointRequested.Store(false)
+	s.rotatedJournalBytes = s.journal.sizeBytes.Load()
 	journalPaths, err := s.journal.rotateFile()
 	if err != nil {
 		return err
 	}
-	s.lowerFloors()
+	s.lowerFloors(ctx)
 	s.raiseFloors()
 	var states []replicaState
 	err = computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {

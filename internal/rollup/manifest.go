@@ -102,7 +102,7 @@ func (s *Store) writeManifest(ctx context.Context, states []replicaState) error 
 	if err := fileutil.SyncDirectory(s.options.Directory); err != nil {
 		return err
 	}
-	s.isFileSynced = isListed
+	s.isFileSynced, s.manifestBytes = isListed, int64(len(data))
 	return s.markObsoleteFiles(states)
 }
 

@@ -186,8 +186,16 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	if err != nil {
 		return err
 	}
-	scannedResults, err := p.scanMissingCells(ctx, slices.Concat(plans...))
-	if err != nil {
+	resultMemory := admission.NewAccount(ctx)
+	defer resultMemory.Close()
+	scannedResults, err := p.scanMissingCells(ctx, slices.Concat(plans...), resultMemory)
+	if half := len(scopes) / 2; half > 0 && admission.IsOverRequestLimit(err) {
+		resultMemory.Close()
+		if err := p.readWithRows(ctx, scopes[:half]); err != nil {
+			return err
+		}
+		return p.readWithRows(ctx, scopes[half:])
+	} else if err != nil {
 		return err
 	}
 	var mutex sync.Mutex
@@ -204,6 +212,7 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	if err != nil {
 		return err
 	}
+	resultMemory.Close()
 	return p.readWithRows(ctx, damagedScopes)
 }
 
@@ -233,8 +242,9 @@ func (p *pieceRead) planAfterFill(ctx context.Context, scopes []scope) ([][]cell
 }
 
 // scanMissingCells derives the missing cells of plans from rows, with one scan for adjacent ones.
-func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map[scanIdentity]scanResult, error) {
-	const scanConcurrency = 8
+func (p *pieceRead) scanMissingCells(
+	ctx context.Context, plans []cellPlan, resultMemory *admission.Account,
+) (map[scanIdentity]scanResult, error) {
 	scans := map[scanIdentity]rowScan{}
 	for _, plan := range plans {
 		for _, cells := range plan.listScannedCells() {
@@ -250,11 +260,11 @@ func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map
 	}
 	var mutex sync.Mutex
 	identities, results := slices.Collect(maps.Keys(scans)), map[scanIdentity]scanResult{}
-	return results, admission.ForEach(ctx, len(scans), scanConcurrency, func(ctx context.Context, index int) error {
+	runScan := func(ctx context.Context, index int) error {
 		identity, scan := identities[index], scans[identities[index]]
 		slices.Sort(scan.Partitions)
 		slices.Sort(scan.Services)
-		scan.Tables, scan.Times, scan.MetricStepNanos = identity.tables, identity.times, identity.metricStepNanos
+		scan.Tables, scan.Times, scan.StepNanos = identity.tables, identity.times, identity.stepNanos
 		// A gap in half of the owned partitions follows an event that affects all owners, such as an upgrade.
 		scan.IsShared = p.isRebuild && 2*replicaCount*len(scan.Partitions) >= len(p.store.listReplicas())
 		if scan.Tables == summary.Metrics {
@@ -264,14 +274,27 @@ func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map
 			p.store.addDemand(p.snapshot.Tenant, segment.TimeSet{scan.Times})
 		}
 		result, err := p.scanRows(ctx, p.snapshot, scan)
+		if err == nil {
+			err = resultMemory.Reserve(measureResult(result))
+		}
+		if err != nil {
+			return err
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		results[identity] = result
-		return err
-	})
+		return nil
+	}
+	const scanConcurrency = 8
+	err := admission.ForEach(ctx, len(scans), scanConcurrency, runScan)
+	if len(scans) > 1 && admission.IsOverRequestLimit(err) {
+		identities = slices.DeleteFunc(identities, func(identity scanIdentity) bool { return results[identity] != nil })
+		err = admission.ForEach(ctx, len(identities), 1, runScan)
+	}
+	return results, err
 }
 
-// errDamaged states that a file has become a gap, so that the plans are outdated.
+// errDamaged states that a file has become a gap or its disk has stalled, so that the plans are outdated.
 var errDamaged = errors.New("a rollup file is damaged")
 
 // readPlans visits the services of the plans of one scope, or none of them if it returns errDamaged.
@@ -283,7 +306,7 @@ func (p *pieceRead) readPlans(
 	if service := plans[0].Service; service != segment.AllServices {
 		services.getPieces(service, len(p.ranges))
 	}
-	tools.buffer.Reserve = p.memory.Reserve
+	tools.buffer.Reserve = tools.reserveBuffers
 	for planIndex, plan := range plans {
 		addPiece := func(rangeIndex int, service string, piece summary.Piece) {
 			isOwnPlan := func(other cellPlan) bool { return other.Service == service }
@@ -296,6 +319,8 @@ func (p *pieceRead) readPlans(
 		err := plan.visitPieces(ctx, &tools.buffer, scannedResults, addPiece)
 		if damage, isDamaged := errors.AsType[*segment.DamageError](err); isDamaged {
 			p.store.dropDamagedFile(plan.source.replica, damage)
+			return errDamaged
+		} else if errors.Is(err, segment.ErrStalled) {
 			return errDamaged
 		} else if err != nil {
 			return err

@@ -28,9 +28,9 @@ type storedCells struct {
 
 // missingCells is cells that must be derived from rows.
 type missingCells struct {
-	tables          summary.Tables
-	times           model.TimeRange
-	metricStepNanos int64
+	tables    summary.Tables
+	times     model.TimeRange
+	stepNanos int64
 }
 
 func (c cellPlan) hasMissingCells() bool { return c.missing != nil }
@@ -58,9 +58,9 @@ func (p *pieceRead) planScope(selectedScope scope) []cellPlan {
 }
 
 // listViews is replica.listViews, with the floors that apply to its result. A floor rises before a view loses cells,
-// and falls after a view has gained gaps.
+// and falls after a view has gained gaps. While the disk is stalled, there are no views.
 func (s *Store) listViews(snapshot catalog.Snapshot, partition Partition) (views []view, floors layerFloors) {
-	for r := s.replicas[partition].Load(); r != nil; {
+	for r := s.replicas[partition].Load(); r != nil && !s.directory.IsStalled(); {
 		previous := s.floors.Load()
 		views, floors = r.listViews(snapshot.Tenant, snapshot.Epoch.Number), s.getFloors(snapshot.Tenant)
 		if s.floors.Load() == previous {
@@ -83,7 +83,7 @@ func (p *pieceRead) planCells(views []view, floors *layerFloors, selectedScope s
 			continue // Most partitions of a small tenant are empty.
 		}
 		for layer := range cells.Layers.All() {
-			remaining := segment.NewTimeSet(cells.Times)
+			remaining, stepNanos := segment.NewTimeSet(cells.Times), layer.GetStepNanos()
 			for index := 0; index < len(views) && len(remaining) > 0 && segment.StoredLayers.Has(layer); index++ {
 				remaining = plan.addStoredCells(&views[index], rangeIndex, layer, remaining, floors)
 				layer = segment.GetFinestLayer(layer.GetTable()) // remaining is whole cells only of that layer.
@@ -92,7 +92,7 @@ func (p *pieceRead) planCells(views []view, floors *layerFloors, selectedScope s
 				for len(plan.missing) <= rangeIndex {
 					plan.missing = append(plan.missing, nil)
 				}
-				plan.missing[rangeIndex] = addMissingCells(plan.missing[rangeIndex], layer, times)
+				plan.missing[rangeIndex] = addMissingCells(plan.missing[rangeIndex], layer.GetTable(), times, stepNanos)
 			}
 		}
 	}
@@ -131,17 +131,32 @@ func (s *Store) canPeerHave(plan cellPlan) bool {
 	return slices.ContainsFunc(slices.Concat(plan.missing...), isLacking)
 }
 
-func addMissingCells(missing []missingCells, layer segment.Layer, times model.TimeRange) []missingCells {
-	if layer.GetTable() == summary.Metrics { // Its scan selects one metric, so no other table can share it.
-		return append(missing, missingCells{summary.Metrics, times, layer.GetStepNanos()})
+// addMissingCells adds times, in which a read needs table at stepNanos. Short ranges are derived as buckets, so that one
+// scan serves all steps. The buckets of a long one could exceed the memory of the read.
+func addMissingCells(
+	missing []missingCells, table summary.Tables, times model.TimeRange, stepNanos int64,
+) []missingCells {
+	if table == summary.Metrics { // Its scan selects one metric, so no other table can share it.
+		return append(missing, missingCells{summary.Metrics, times, stepNanos})
 	}
-	for index := range missing {
-		if missing[index].times == times && missing[index].tables != summary.Metrics {
-			missing[index].tables |= layer.GetTable()
+	inner := getInnerTimes(times, stepNanos)
+	if uint64(inner.End-inner.Start) <= uint64(summary.HourNanos) {
+		return addMissingTable(missing, missingCells{table, times, summary.BucketNanos})
+	}
+	for _, edge := range (segment.TimeSet{times}).Subtract(segment.TimeSet{inner}) {
+		missing = addMissingTable(missing, missingCells{table, edge, summary.BucketNanos})
+	}
+	return addMissingTable(missing, missingCells{table, inner, stepNanos})
+}
+
+func addMissingTable(missing []missingCells, added missingCells) []missingCells {
+	for index, cells := range missing {
+		if cells.times == added.times && cells.stepNanos == added.stepNanos && cells.tables != summary.Metrics {
+			missing[index].tables |= added.tables
 			return missing
 		}
 	}
-	return append(missing, missingCells{layer.GetTable(), times, summary.BucketNanos})
+	return append(missing, added)
 }
 
 // listScannedCells returns the missing cells, with the adjacent and overlapping ones of different ranges joined.
@@ -151,19 +166,19 @@ func (c cellPlan) listScannedCells() (joinedCells []missingCells) {
 	}
 	ranges := map[missingCells][]model.TimeRange{}
 	for _, cells := range slices.Concat(c.missing...) {
-		key := missingCells{tables: cells.tables, metricStepNanos: cells.metricStepNanos}
+		key := missingCells{tables: cells.tables, stepNanos: cells.stepNanos}
 		ranges[key] = append(ranges[key], cells.times)
 	}
 	for key := range ranges {
 		for _, times := range segment.NewTimeSet(ranges[key]...) {
-			joinedCells = append(joinedCells, missingCells{key.tables, times, key.metricStepNanos})
+			joinedCells = append(joinedCells, missingCells{key.tables, times, key.stepNanos})
 		}
 	}
 	return joinedCells
 }
 
 func (m missingCells) overlaps(other missingCells) bool {
-	return m.tables == other.tables && m.metricStepNanos == other.metricStepNanos && m.times.Overlaps(other.times)
+	return m.tables == other.tables && m.stepNanos == other.stepNanos && m.times.Overlaps(other.times)
 }
 
 func (c cellPlan) visitPieces(

@@ -120,17 +120,14 @@ func (r *Reader) decodeEach(
 	}
 	memory := admission.NewAccount(ctx)
 	defer memory.Close()
-	reserve := memory.Reserve
-	if isRetained {
-		reserve = func(sizeBytes int64) error { return admission.Reserve(ctx, sizeBytes) }
-	}
 	isCached := request.IsCached && r.store != nil && request.Tables&^storedTables == 0
 	var chunkGrids summary.Grids
 	if isCached {
 		request.Grids, chunkGrids = divideGrids(request.Grids, len(request.Partitions) > 0)
 	}
-	read := &summaryRead{
-		request: request, chunkGrids: chunkGrids, isRetained: isRetained, reserve: reserve, visit: visit,
+	read := &summaryRead{request: request, chunkGrids: chunkGrids, visit: visit}
+	if isRetained {
+		read.reserveRetained = func(sizeBytes int64) error { return admission.Reserve(ctx, sizeBytes) }
 	}
 	read.pieces = pieceRead{
 		Reader: r, snapshot: snapshot, ranges: request.listRanges(), metricName: request.MetricName, memory: memory,
@@ -153,15 +150,17 @@ type summaryRead struct {
 	chunkGrids summary.Grids // If cached: for each of request.Grids, the chunk that contains it.
 	// retainedFromNanos bounds the cells that retention, which no replica records as a change, can have altered.
 	retainedFromNanos int64
-	isRetained        bool
-	reserve           func(sizeBytes int64) error
+	reserveRetained   func(sizeBytes int64) error // Nil if a summary is valid only during visit.
 	visit             func(*summary.Summary) error
 }
 
 func (r *summaryRead) visitService(tools *workspace, foundPieces servicePieces, chunks []*summary.Chunk) error {
 	decoder := &tools.decoder
-	decoder.Grids, decoder.Tables, decoder.IsRetained = r.request.Grids, r.request.Tables, r.isRetained
-	decoder.Reserve = r.reserve
+	decoder.Grids, decoder.Tables, decoder.IsRetained = r.request.Grids, r.request.Tables, r.reserveRetained != nil
+	decoder.Reserve = tools.reserveBuffers
+	if decoder.IsRetained {
+		decoder.Reserve = r.reserveRetained
+	}
 	decodedSummary, err := decoder.Decode(foundPieces.Service, foundPieces.Pieces, chunks)
 	if err != nil || len(r.request.Partitions) > 0 && !decoder.HasRecords() {
 		return err
@@ -187,29 +186,4 @@ func (r *Request) listScopes(tenant string) (scopes []scope) {
 		}
 	}
 	return scopes
-}
-
-// workspace is the buffers of one goroutine.
-type workspace struct {
-	combiner summary.Combiner
-	merger   summary.Merger
-	decoder  summary.Decoder
-	buffer   segment.Buffer
-	services serviceList
-	builder  segment.Builder
-}
-
-var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
-
-// computeEach calls compute with each index in [0, count), from goroutines that hold CPU slots.
-func computeEach(ctx context.Context, count int, compute func(context.Context, *workspace, int) error) error {
-	return admission.RunEach(ctx, count, func(ctx context.Context, index int) error {
-		tools := workspacePool.Get().(*workspace)
-		err := compute(ctx, tools, index)
-		tools.buffer.Reset()
-		if err == nil { // An error or a panic can leave it inconsistent.
-			workspacePool.Put(tools)
-		}
-		return err
-	})
 }

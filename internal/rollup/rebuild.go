@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -95,6 +96,25 @@ func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas ma
 	return epoch, replicas
 }
 
+// rebuildNewestCells is rebuildCells for the newest half of times, repeatedly, while the step exceeds the memory of a
+// request. A single cell is divided by scope instead. It returns the times of the last attempt.
+func (s *Store) rebuildNewestCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (model.TimeRange, error) {
+	err := s.rebuildCells(ctx, j, times)
+	if !admission.IsOverRequestLimit(err) {
+		return times, err
+	}
+	if cellCount := (times.End - times.Start) / j.getStepNanos(); cellCount > 1 {
+		times.Start = times.End - cellCount/2*j.getStepNanos()
+		return s.rebuildNewestCells(ctx, j, times)
+	}
+	if half := len(j.scopes) / 2; half > 0 {
+		_, firstErr := s.rebuildNewestCells(ctx, &rebuildJob{j.rebuildSource, j.scopes[:half], j.times}, times)
+		_, err = s.rebuildNewestCells(ctx, &rebuildJob{j.rebuildSource, j.scopes[half:], j.times}, times)
+		err = cmp.Or(firstErr, err)
+	}
+	return times, err
+}
+
 // rebuildCells runs one step of j. It skips the scopes that j.node cannot provide.
 func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (err error) {
 	epoch, replicas := s.beginRebuilds(j.scopes)
@@ -128,7 +148,7 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 		mutex.Lock()
 		defer mutex.Unlock()
 		builders[GetPartition(j.tenant, foundPieces.Service)].AddBuilder(&builder)
-		return nil
+		return read.memory.Reserve(builder.GetSizeBytes())
 	}
 	var unread []scope
 	if j.node.ID == 0 {

@@ -216,7 +216,7 @@ func (s *Store) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool
 	}
 	stepContext, request := admission.Start(stepContext, class, tenant)
 	defer request.Finish()
-	err = s.rebuildCells(stepContext, job, times)
+	times, err = s.rebuildNewestCells(stepContext, job, times)
 	if err != nil && stepContext.Err() != nil {
 		return ctx.Err()
 	}

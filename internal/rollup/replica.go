@@ -176,7 +176,9 @@ func (r *replica) addGapsLocked(gaps ...*segment.Region) {
 }
 
 func (r *replica) addChangeLocked(tenant string, addedChange change) {
-	const maxChangeCount = 2048
+	// The tenants of a partition share totalChangeCount, so that their number does not multiply the memory.
+	const totalChangeCount, minChangeCount = 2048, 16
+	maxChangeCount := max(totalChangeCount/max(len(r.changes), 1), minChangeCount)
 	changes := r.changes[tenant]
 	for len(changes) > 0 && len(changes[len(changes)-1].Times.Subtract(addedChange.Times)) == 0 {
 		changes = changes[:len(changes)-1]
@@ -186,7 +188,7 @@ func (r *replica) addChangeLocked(tenant string, addedChange change) {
 			older, newer := changes[2*index], changes[2*index+1]
 			changes[index] = change{newer.Epoch, older.Times.Union(newer.Times).Simplify()}
 		}
-		changes = changes[:len(changes)/2]
+		changes = slices.Concat(changes[:len(changes)/2], changes[len(changes)/2*2:])
 	}
 	r.changes[tenant] = append(changes, addedChange)
 }

@@ -205,6 +205,9 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 				case choice < 39: // Late, or from a clock that is ahead.
 					c.appendBatch(0, generateBatch(random,
 						c.nowNanos+int64(time.Minute)-random.Int64N(int64(15*time.Minute))))
+					if seed%4 == 1 { // One epoch then has records that are hours apart.
+						c.appendBatch(0, generateBatch(random, c.nowNanos-random.Int64N(int64(20*time.Hour))))
+					}
 				case choice < 42 && seed >= 12: // Sealing stalls, so that replicas lag and are attached again.
 					c.requireSuccess(<-background)
 					background <- nil

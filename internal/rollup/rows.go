@@ -3,7 +3,9 @@ package rollup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"unsafe"
@@ -25,13 +27,13 @@ const selectorName = "rollup.partials.v1"
 
 // rowScan selects the rows from which pieces are derived.
 type rowScan struct {
-	Tables          summary.Tables
-	Times           model.TimeRange // Whole cells of each table.
-	MetricStepNanos int64
-	MetricName      string // Optional.
-	Services        []string
-	Partitions      []Partition // Ascending. If not empty, it replaces Services.
-	IsShared        bool        // See selectorArgument.
+	Tables     summary.Tables
+	Times      model.TimeRange // Whole cells.
+	StepNanos  int64           // Of the cells of the result.
+	MetricName string          // Optional.
+	Services   []string
+	Partitions []Partition // Ascending. If not empty, it replaces Services.
+	IsShared   bool        // See selectorArgument.
 }
 
 // scanResult is pieces by service.
@@ -94,9 +96,9 @@ func (r *Reader) scanRows(ctx context.Context, snapshot catalog.Snapshot, scan r
 	if snapshot.Epoch != nil {
 		key.epoch = snapshot.Epoch.Number
 	}
-	return r.scans.GetOrCompute(ctx, key, func(ctx context.Context) (_ scanResult, sizeBytes int64, err error) {
+	return r.scans.GetOrCompute(ctx, key, func(ctx context.Context) (scanResult, int64, error) {
 		var bySignal [model.SignalCount]scanResult
-		err = admission.ForEach(ctx, len(bySignal), len(bySignal), func(ctx context.Context, index int) (err error) {
+		err := admission.ForEach(ctx, len(bySignal), len(bySignal), func(ctx context.Context, index int) (err error) {
 			bySignal[index], err = r.scanSignal(ctx, snapshot, scan, model.Signals[index])
 			return err
 		})
@@ -104,18 +106,53 @@ func (r *Reader) scanRows(ctx context.Context, snapshot catalog.Snapshot, scan r
 		for _, scannedResult := range bySignal {
 			for service, pieces := range scannedResult {
 				result[service] = append(result[service], pieces...)
-				for _, piece := range pieces {
-					sizeBytes += int64(unsafe.Sizeof(piece)) + int64(cap(piece.Data))
-				}
 			}
 		}
-		return result, sizeBytes, err
+		return result, measureResult(result), err
 	})
 }
 
-// scanSignal is scanRows for one signal. Most predecessors of points are far closer than summary.LookbackNanos, so for
-// a short range it looks further back only for the services that lack one.
+func measureResult(result scanResult) (sizeBytes int64) {
+	for _, pieces := range result {
+		for _, piece := range pieces {
+			sizeBytes += int64(unsafe.Sizeof(piece)) + int64(cap(piece.Data))
+		}
+	}
+	return sizeBytes
+}
+
+// scanSignal is scanRows for one signal, in slices of time. It halves a slice whose partials are too large.
 func (r *Reader) scanSignal(
+	ctx context.Context, snapshot catalog.Snapshot, scan rowScan, signal model.Signal,
+) (scanResult, error) {
+	result, memory := scanResult{}, admission.NewAccount(ctx)
+	defer memory.Close()
+	sliceNanos := uint64(math.MaxUint64)
+	for remaining := scan.Times; !remaining.IsEmpty(); {
+		sliceNanos = min(sliceNanos, uint64(remaining.End-remaining.Start))
+		scan.Times = model.TimeRange{Start: remaining.Start, End: remaining.Start + int64(sliceNanos)}
+		sliceResult, err := r.scanSlice(ctx, snapshot, scan, signal)
+		if bucketCount := sliceNanos / uint64(summary.BucketNanos); bucketCount > 1 &&
+			(errors.Is(err, errLargeSlice) || admission.IsOverRequestLimit(err)) {
+			sliceNanos = (bucketCount + 1) / 2 * uint64(summary.BucketNanos)
+			continue
+		}
+		if err := cmp.Or(err, memory.Reserve(measureResult(sliceResult))); err != nil {
+			return nil, err
+		}
+		for service, pieces := range sliceResult {
+			result[service] = append(result[service], pieces...)
+		}
+		if remaining.Start = scan.Times.End; len(sliceResult) == 0 && sliceNanos < math.MaxInt64 {
+			sliceNanos *= 2 // The range can extend far beyond the rows.
+		}
+	}
+	return result, nil
+}
+
+// scanSlice is scanSignal for one slice. Most predecessors of points are far closer than summary.LookbackNanos, so for
+// a short range it looks further back only for the services that lack one.
+func (r *Reader) scanSlice(
 	ctx context.Context, snapshot catalog.Snapshot, scan rowScan, signal model.Signal,
 ) (scanResult, error) {
 	const minLookbackNanos, lookbackFactor = 2 * summary.BucketNanos, 5
@@ -135,6 +172,15 @@ func (r *Reader) scanSignal(
 	return result, nil
 }
 
+// The partials of a slice of more than minDividedNanos may take 1/slicesPerRequestLimit of the memory of a request,
+// which leaves room for its other scans. The lookback would dominate the cost of a shorter slice.
+const (
+	slicesPerRequestLimit = 8
+	minDividedNanos       = 2 * summary.LookbackNanos
+)
+
+var errLargeSlice = errors.New("the partials of a slice exceed their share of the request's memory")
+
 // scanWithLookback adds pieces to result, and returns the services for which lookbackNanos is not enough.
 func (r *Reader) scanWithLookback(
 	ctx context.Context, snapshot catalog.Snapshot, scan rowScan, signal model.Signal, lookbackNanos int64,
@@ -153,7 +199,12 @@ func (r *Reader) scanWithLookback(
 	}
 	memory, partials := admission.NewAccount(ctx), map[string][]summary.Partial{}
 	defer memory.Close()
+	freeBytes := admission.GetRequestLimit(ctx) / slicesPerRequestLimit
 	err = r.queries.ScanReduced(ctx, snapshot, request, func(data []byte) error {
+		freeBytes -= int64(len(data))
+		if freeBytes < 0 && uint64(scan.Times.End-scan.Times.Start) > uint64(minDividedNanos) {
+			return errLargeSlice
+		}
 		reader := wire.NewReader(data)
 		for len(reader.Remaining()) > 0 {
 			partial := summary.ReadPartial(&reader)
@@ -164,19 +215,24 @@ func (r *Reader) scanWithLookback(
 	if err != nil {
 		return nil, err
 	}
+	metricStepNanos := scan.StepNanos
+	if summary.AlignTimes(scan.Times, scan.StepNanos) != scan.Times {
+		metricStepNanos = summary.BucketNanos // A longer cell would include points outside the slice.
+	}
 	var mutex sync.Mutex
 	services := slices.Collect(maps.Keys(partials))
 	err = computeEach(ctx, len(services), func(_ context.Context, tools *workspace, index int) error {
 		service, streams := services[index], &summary.Streams{HorizonNanos: request.Times.Start}
-		pieces, err := tools.combiner.AppendPieces(nil, partials[service], streams, scan.MetricStepNanos)
+		pieces, err := tools.combiner.AppendPieces(nil, partials[service], streams, metricStepNanos)
 		if err == nil {
-			pieces, err = mergeTables(&tools.merger, appendSelectedPieces(pieces[:0], pieces, scan.Tables, scan.Times))
+			pieces = appendSelectedPieces(pieces[:0], pieces, scan.Tables, scan.Times)
+			pieces, err = mergeTables(&tools.merger, pieces, scan.StepNanos)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if streams.Disorder.Overlaps(scan.Times) {
+		if streams.HasDisorder(scan.Times) {
 			incomplete = append(incomplete, service)
-		} else {
+		} else if len(pieces) > 0 {
 			result[service] = pieces
 		}
 		return err
@@ -184,12 +240,14 @@ func (r *Reader) scanWithLookback(
 	return incomplete, err
 }
 
-// mergeTables returns one piece for each table of pieces, whose order it changes.
-func mergeTables(merger *summary.Merger, pieces []summary.Piece) (mergedPieces []summary.Piece, err error) {
+// mergeTables returns one piece of stepNanos for each table of pieces, whose order it changes.
+func mergeTables(
+	merger *summary.Merger, pieces []summary.Piece, stepNanos int64,
+) (mergedPieces []summary.Piece, err error) {
 	slices.SortFunc(pieces, func(left, right summary.Piece) int { return cmp.Compare(left.Table, right.Table) })
 	for first, end := 0, 1; end <= len(pieces) && err == nil; end++ {
 		if end == len(pieces) || pieces[end].Table != pieces[first].Table {
-			mergedPieces, err = merger.AppendMerged(mergedPieces, pieces[first:end], pieces[first].StepNanos, 0)
+			mergedPieces, err = merger.AppendMerged(mergedPieces, pieces[first:end], stepNanos, 0)
 			first = end
 		}
 	}

@@ -43,7 +43,7 @@ type Options struct {
 	Parts     query.PartOpener
 
 	MemoryBytes  int64        // For all state and caches. Default 1 GiB.
-	GetDiskBytes func() int64 // The limit of the files.
+	GetDiskBytes func() int64 // The limit of the files, the manifest and the journal.
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer // Optional.
 }
@@ -143,7 +143,7 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { s.anticipateReads(ctx) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
-	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.journal.syncFiles) })
+	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.syncJournal) })
 	tasks.Wait()
 	const checkpointTimeout = 3 * time.Second
 	checkpointContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)

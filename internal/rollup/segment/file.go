@@ -37,6 +37,7 @@ func (e *DamageError) Error() string {
 
 // Directory holds the files of segments. It is safe for concurrent use.
 type Directory struct {
+	stallDetector
 	path string
 	// The garbage collector closes the file of an evicted entry, after the last read that uses it.
 	files *cache.Cache[uint64, *openedFile]
@@ -54,7 +55,7 @@ func NewDirectory(path string, cacheBytes int64) *Directory {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // A failure leaves the usual default.
 	descriptorBytes := max(8<<10, int64(4*uint64(cacheBytes)/limit.Cur))
-	return &Directory{path, cache.New[uint64, *openedFile](cacheBytes), descriptorBytes}
+	return &Directory{path: path, files: cache.New[uint64, *openedFile](cacheBytes), descriptorBytes: descriptorBytes}
 }
 
 // ClearCache forgets the indexes of all files.
@@ -151,18 +152,26 @@ func updateMinimum[Key comparable](minima map[Key]int64, key Key, value int64) {
 
 func (s *Segment) openFile(ctx context.Context) (*openedFile, error) {
 	return s.directory.files.GetOrCompute(ctx, s.FileID, func(context.Context) (*openedFile, int64, error) {
-		file, err := os.Open(s.directory.GetPath(s.FileID))
-		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
-			return nil, 0, model.Errorf(model.CodeUnavailable, "open a rollup file: %v", err)
-		} else if err != nil {
-			return nil, 0, &DamageError{s, err}
+		opened := new(openedFile)
+		if err := s.directory.RunIO(IOTimeout, func() error { return s.openInto(opened) }); err != nil {
+			return nil, 0, err
 		}
-		index, err := s.readIndex(file)
-		if err != nil {
-			return nil, 0, &DamageError{s, errors.Join(err, file.Close())}
-		}
-		return &openedFile{index, file}, s.directory.descriptorBytes + s.IndexBytes + index.getSizeBytes(), nil
+		return opened, s.directory.descriptorBytes + s.IndexBytes + opened.getSizeBytes(), nil
 	})
+}
+
+func (s *Segment) openInto(opened *openedFile) (err error) {
+	opened.file, err = os.Open(s.directory.GetPath(s.FileID))
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return model.Errorf(model.CodeUnavailable, "open a rollup file: %v", err)
+	} else if err != nil {
+		return &DamageError{s, err}
+	}
+	opened.fileIndex, err = s.readIndex(opened.file)
+	if err != nil {
+		return &DamageError{s, errors.Join(err, opened.file.Close())}
+	}
+	return nil
 }
 
 func (s *Segment) readIndex(file *os.File) (fileIndex, error) {
@@ -202,8 +211,9 @@ func (s *Segment) loadEntries(file *os.File, entries []entry, buffer *Buffer) er
 		if err != nil {
 			return err
 		}
-		if _, err := file.ReadAt(data, entries[0].offset); err != nil {
-			return &DamageError{s, err}
+		if err := s.readData(file, data, entries[0].offset); err != nil {
+			buffer.data = nil // A stalled read can still write to it.
+			return err
 		}
 		for index := range count {
 			loadedEntry := &entries[index]
@@ -217,9 +227,18 @@ func (s *Segment) loadEntries(file *os.File, entries []entry, buffer *Buffer) er
 	return nil
 }
 
+func (s *Segment) readData(file *os.File, data []byte, offset int64) error {
+	return s.directory.RunIO(IOTimeout, func() error {
+		if _, err := file.ReadAt(data, offset); err != nil {
+			return &DamageError{s, err}
+		}
+		return nil
+	})
+}
+
 // Buffer holds the data that is read from files. The zero value is empty.
 type Buffer struct {
-	// Reserve, if set, is called before the Buffer allocates sizeBytes.
+	// Reserve, if set, is called before the data in use grows by sizeBytes, whether or not there is capacity.
 	Reserve func(sizeBytes int64) error
 
 	data    []byte
@@ -233,14 +252,14 @@ func (b *Buffer) Reset() {
 }
 
 func (b *Buffer) allocate(sizeBytes int) ([]byte, error) {
-	if len(b.data)+sizeBytes > cap(b.data) {
-		capacity := max(2*cap(b.data), sizeBytes)
-		if b.Reserve != nil {
-			if err := b.Reserve(int64(capacity)); err != nil {
-				return nil, err
-			}
+	if b.Reserve != nil {
+		if err := b.Reserve(int64(sizeBytes)); err != nil {
+			return nil, err
 		}
-		b.data = make([]byte, 0, capacity)
+	}
+	if len(b.data)+sizeBytes > cap(b.data) {
+		const maxSpareBytes = 1 << 20
+		b.data = make([]byte, 0, max(min(2*cap(b.data), maxSpareBytes), sizeBytes))
 	}
 	b.data = b.data[:len(b.data)+sizeBytes]
 	return b.data[len(b.data)-sizeBytes:], nil

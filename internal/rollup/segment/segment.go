@@ -5,6 +5,7 @@
 //   - A cell of a List is the sum of that cell in its segments, from the newest one that erases the cell on.
 //   - Merge of consecutive segments changes no cell, except below its floors.
 //   - A file that is missing, truncated or corrupt yields a DamageError, never other cells.
+//   - A read of a file ends within IOTimeout, if necessary with ErrStalled.
 package segment
 
 import (
@@ -115,16 +116,24 @@ func (b *Builder) AddLayer(merger *summary.Merger, tenant, service string, layer
 // AddBuilder adds the pieces of other.
 func (b *Builder) AddBuilder(other *Builder) { b.entries = append(b.entries, other.entries...) }
 
+// GetSizeBytes returns the memory of the pieces.
+func (b *Builder) GetSizeBytes() (sizeBytes int64) {
+	for index := range b.entries {
+		sizeBytes += entryOverheadBytes + int64(len(b.entries[index].data))
+	}
+	return sizeBytes
+}
+
 // Build returns a segment that erases the given cells and then adds the pieces. It empties b.
 func (b *Builder) Build(erasures Regions) *Segment {
 	sortEntries(b.entries)
 	builtSegment := &Segment{
 		Description: Description{Extents: map[string]TimeSet{}, Erasures: erasures, Layers: StoredLayers},
 	}
+	builtSegment.SizeBytes = b.GetSizeBytes()
 	var ranges []model.TimeRange
 	for index := range b.entries {
 		addedEntry := &b.entries[index]
-		builtSegment.SizeBytes += entryOverheadBytes + int64(len(addedEntry.data))
 		if last := len(ranges) - 1; last >= 0 && ranges[last].Overlaps(addedEntry.times) {
 			ranges[last] = ranges[last].Union(addedEntry.times)
 		} else {

@@ -89,11 +89,8 @@ func (d *Decoder) DecodeChunk(service string, pieces []Piece) (Chunk, error) {
 		layout := table.getSchema()
 		for index, key := range d.pieceKeys {
 			cells, extent := d.getEmptyCells(d.Grids[0].CellCount*layout.fieldCount), cellExtent{first: MaxCellCount}
-			if length := len(words) + 2*len(cells); length > cap(words) {
-				if err := d.reserveFields(length); err != nil {
-					return Chunk{}, err
-				}
-				words = slices.Grow(words, length)
+			if err := d.reserveFields(len(cells)); err != nil {
+				return Chunk{}, err
 			}
 			d.addRows(layout, cells, &extent, d.rows[index])
 			addedSeries := chunkSeries{key: key, cellMask: extent.mask, offset: uint32(len(words))}

@@ -13,13 +13,14 @@ type Decoder struct {
 	Tables Tables
 	// IsRetained gives each result memory of its own. Otherwise it is valid until the next call of Decode.
 	IsRetained bool
-	// Reserve, if set, is called before the memory for cells grows by sizeBytes.
+	// Reserve, if set, is called before the cells in use grow by sizeBytes, whether or not a buffer has the capacity.
 	Reserve func(sizeBytes int64) error
 
 	summary       Summary
 	decodedTables Tables
 	hasRecords    bool
 	fields        [TableCount][]int64
+	usedLengths   [TableCount]int // The greatest length of each of fields since ResetUsage.
 	set           rowSet
 	placements    []placement  // By input of set.
 	pieceKeys     []*parsedKey // Ascending. Those with a selected cell in set.
@@ -245,6 +246,9 @@ func (d *Decoder) listSeries(table Tables) int {
 	return len(d.series)
 }
 
+// ResetUsage states that the reservations of d have ended, so that it reserves its buffers again before their next use.
+func (d *Decoder) ResetUsage() { d.usedLengths = [TableCount]int{} }
+
 func (d *Decoder) reserveFields(fieldCount int) error {
 	if d.Reserve == nil {
 		return nil
@@ -253,7 +257,14 @@ func (d *Decoder) reserveFields(fieldCount int) error {
 }
 
 func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
-	fields := &d.fields[table.GetIndex()]
+	fields, usedLength := &d.fields[table.GetIndex()], &d.usedLengths[table.GetIndex()]
+	addedLength := length
+	if !d.IsRetained {
+		addedLength, *usedLength = max(length-*usedLength, 0), max(length, *usedLength)
+	}
+	if err := d.reserveFields(addedLength); err != nil {
+		return nil, err
+	}
 	if table == Instances {
 		for _, cells := range d.usedCells {
 			clear(cells)
@@ -265,9 +276,6 @@ func (d *Decoder) allocateFields(table Tables, length int) ([]int64, error) {
 	if length <= cap(*fields) {
 		*fields = (*fields)[:length]
 		return *fields, nil
-	}
-	if err := d.reserveFields(length - cap(*fields)); err != nil {
-		return nil, err
 	}
 	*fields = make([]int64, length)
 	return *fields, nil

@@ -19,9 +19,9 @@ const LookbackNanos = int64(6 * time.Minute)
 type Streams struct {
 	// HorizonNanos exceeds the time of every point of the service that Streams has not seen or has forgotten.
 	HorizonNanos int64
-	// Disorder grows to contain each point whose predecessor or successor may not be the one that a Combiner has used.
-	// The cells of MetricTables from its start to LookbackNanos after its end can then be wrong.
-	Disorder model.TimeRange
+	// Disorder has, by hour, a range with each point whose predecessor or successor may not be the one that a Combiner
+	// has used. The cells of MetricTables from its start to LookbackNanos after its end can then be wrong.
+	Disorder map[int64]model.TimeRange
 
 	states     []streamState
 	indexes    map[uint64]uint32 // Into states, by stream ID.
@@ -115,12 +115,30 @@ func (s *Streams) addPoint(index uint32, addedPoint streamPoint) (predecessor st
 	predecessor = state.streamPoint
 	isLate := compareStreamPoints(addedPoint, predecessor) < 0
 	if isLate || max(addedPoint.timeNanos-LookbackNanos, predecessor.timeNanos) < s.HorizonNanos {
-		s.Disorder = s.Disorder.Union(model.TimeRange{Start: addedPoint.timeNanos, End: addedPoint.timeNanos + 1})
+		s.addDisorder(addedPoint.timeNanos)
 	}
 	if !isLate {
 		state.streamPoint, state.generation = addedPoint, s.generation
 	}
 	return predecessor, !isLate && predecessor.timeNanos >= addedPoint.timeNanos-LookbackNanos
+}
+
+func (s *Streams) addDisorder(timeNanos int64) {
+	if s.Disorder == nil {
+		s.Disorder = map[int64]model.TimeRange{}
+	}
+	hour := getCellNumber(timeNanos, HourNanos)
+	s.Disorder[hour] = s.Disorder[hour].Union(model.TimeRange{Start: timeNanos, End: timeNanos + 1})
+}
+
+// HasDisorder reports whether a range of s.Disorder overlaps times.
+func (s *Streams) HasDisorder(times model.TimeRange) bool {
+	for _, disorderedTimes := range s.Disorder {
+		if disorderedTimes.Overlaps(times) {
+			return true
+		}
+	}
+	return false
 }
 
 // ForgetIdleStreams forgets the streams that have had no point since the previous call and none from endNanos on.

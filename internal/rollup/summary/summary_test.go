@@ -134,9 +134,9 @@ func TestCounterIncreases(t *testing.T) {
 func TestStreamsReportPointsWhosePredecessorIsUncertain(t *testing.T) {
 	streams := summary.NewStreams()
 	addPoint := func(seconds int, host string) (isDisordered bool) {
-		streams.Disorder = model.TimeRange{}
+		streams.Disorder = nil
 		combinePartials(t, streams, buildPartials(model.Metrics, newCounterPoint(seconds, host, float64(seconds))))
-		return streams.Disorder.Contains(getTime(seconds))
+		return streams.HasDisorder(model.TimeRange{Start: getTime(seconds), End: getTime(seconds) + 1})
 	}
 	expectEqual(t, "ascending points", addPoint(10, "a") || addPoint(30, "a") || addPoint(0, "b"), false)
 	expectEqual(t, "late point", addPoint(20, "a"), true)
