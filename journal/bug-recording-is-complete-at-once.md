@@ -1,0 +1,14 @@
+# Open: a recording is complete at once
+
+Known from the design of origins. A new service whose first delivery has over 5 minutes of history is covered at once, so
+a concurrent backfill can be called complete while requests are in flight. For 50 s, investigations have a gap that says
+so.
+
+**Cause.** The store cannot know of a request that has not arrived. An upload in order and one that lacks a request look
+the same, unless the hole is 15 to 120 s in dense records.
+
+**Failed attempt.** With a wait of 50 s for every backfill, 8 of 8 replays of healthy fleets were `inconclusive`, in one
+run on a busy machine, and 2 of 25 checks of conventions failed. Every import and demonstration would wait. A backlog
+that arrives after the store's own outage does wait.
+
+**Test.** `TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests`, an expected failure.
