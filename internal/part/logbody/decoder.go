@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -17,6 +18,28 @@ type storedTemplate struct {
 	literals  [][]byte
 	slots     []slot
 	bodyCount uint32
+	meanBytes uint32 // The approximate length of its bodies, or zero until GetBodyBytes has computed it.
+}
+
+// slotBytes is the memory of a parsed slot and its literal.
+const slotBytes = int(unsafe.Sizeof(slot{}) + unsafe.Sizeof([]byte{}))
+
+// getMaxSlotCount bounds the number of slots by the least sizes of a literal and of a slot's control.
+func getMaxSlotCount(streams *[streamCount]pack.Compressed) int {
+	return min(streams[streamLiterals].SizeBytes/2, streams[streamControl].SizeBytes/5)
+}
+
+// EstimateMemory returns about the most memory that Parse and the use of its result take, apart from rebuilt text.
+// It decompresses nothing.
+func EstimateMemory(reader *wire.Reader, bodyCount int) int64 {
+	const bodyBytes = 8 // Its template index and ordinal.
+	var streams [streamCount]pack.Compressed
+	sizeBytes := bodyCount * bodyBytes
+	for index := range streams {
+		streams[index] = pack.ParseCompressed(reader)
+		sizeBytes += streams[index].SizeBytes
+	}
+	return int64(sizeBytes + getMaxSlotCount(&streams)*slotBytes)
 }
 
 // isWholeWord reports whether a slot is adjacent to neither a word byte nor another slot.
@@ -75,7 +98,8 @@ func (b *Bodies) Reset(reader *wire.Reader, bodyCount int) error {
 		current.bodyCount++
 	}
 	parser := slotParser{control: control, streams: &b.streams}
-	b.slots, b.literals = b.slots[:0], b.literals[:0]
+	slotCount := getMaxSlotCount(&b.streams)
+	b.slots, b.literals = block.Resize(b.slots, slotCount)[:0], block.Resize(b.literals, slotCount+len(b.templates))[:0]
 	for index := range b.templates {
 		current := &b.templates[index]
 		current.slots = extendBuffer(&b.slots, literals.ReadCount())
@@ -97,6 +121,13 @@ func (b *Bodies) Reset(reader *wire.Reader, bodyCount int) error {
 	return cmp.Or(reader.Err(), literals.Err(), control.Err())
 }
 
+// IsReusable reports whether the buffers of b are small enough to keep for a Reset.
+func (b *Bodies) IsReusable() bool {
+	const maxStreamBytes = 16 << 20
+	isLarge := func(stream pack.Compressed) bool { return stream.SizeBytes > maxStreamBytes }
+	return cap(b.slots) <= 2*maxSlotCount && !slices.ContainsFunc(b.streams[:], isLarge)
+}
+
 // extendBuffer returns count zero elements after those of buffer. If they do not fit, it starts a larger buffer, and
 // earlier results stay in the old one.
 func extendBuffer[Element any](buffer *[]Element, count int) []Element {
@@ -111,6 +142,22 @@ func extendBuffer[Element any](buffer *[]Element, count int) []Element {
 
 // GetMeanBytes returns the mean length of the bodies, rounded up.
 func (b *Bodies) GetMeanBytes() int { return b.textBytes/max(1, len(b.ordinals)) + 1 }
+
+// GetBodyBytes returns the approximate mean length of the bodies that share the template of the given one.
+func (b *Bodies) GetBodyBytes(index uint32) int {
+	t := &b.templates[b.templateIndexes[index]]
+	if t.meanBytes == 0 {
+		sizeBytes := 1
+		for _, literal := range t.literals {
+			sizeBytes += len(literal)
+		}
+		for position := range t.slots {
+			sizeBytes += t.slots[position].getMeanBytes()
+		}
+		t.meanBytes = uint32(min(sizeBytes, b.textBytes+1))
+	}
+	return int(t.meanBytes)
+}
 
 // Rebuild returns the text of the bodies with the given ascending indexes: that of indexes[i] is entries.Get(codes[i]).
 // It formats only the variables of those bodies.

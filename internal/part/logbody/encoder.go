@@ -1,7 +1,6 @@
 package logbody
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -35,6 +34,10 @@ const (
 	maxDecimalDigits = 18
 	// sampleSize is the number of values from which the encoder estimates whether a slot has repeated values.
 	sampleSize = 32
+	// A parsed slot takes slotBytes, however short its words are. Templates of fewer than minSharedBodyCount bodies
+	// therefore have at most maxSlotCount slots in one encoding. The bodies of further ones are stored as literals.
+	maxSlotCount       = 1 << 16
+	minSharedBodyCount = 128
 )
 
 // Encoder encodes log bodies. The zero value is ready, and reuses its buffers.
@@ -47,7 +50,9 @@ type Encoder struct {
 	order         hintOrder
 	values        block.Dictionary // Of the current slot.
 	templateCount int
+	slotCount     int      // Toward maxSlotCount.
 	templateOf    []uint32 // By body.
+	storedIndexes []int    // By template of the miner: its stored template, or -1 if its bodies are literals.
 	streams       [streamCount][]byte
 	prefix        []byte
 	integers      []int64
@@ -63,17 +68,50 @@ func (e *Encoder) Append(buffer []byte, column *block.Column, hints []uint32, hi
 		m := &e.miner
 		m.loadBodies(column, bodyIndexes)
 		for position, body := range m.bodies {
-			e.templateOf[bodyIndexes[position]] = uint32(e.templateCount) + uint32(m.addBody(body))
+			e.templateOf[bodyIndexes[position]] = uint32(m.addBody(body))
 		}
+		e.storedIndexes = block.Resize(e.storedIndexes, len(m.templates))
 		for index := range m.templates {
 			minedTemplate := &m.templates[index]
+			if !e.reserveSlots(len(minedTemplate.slots), minedTemplate.bodyCount) {
+				e.storedIndexes[index] = -1
+				continue
+			}
+			e.storedIndexes[index] = e.templateCount
 			e.appendLiterals(minedTemplate, minedTemplate.bodyCount)
 			for slotIndex := range minedTemplate.slots {
 				e.appendSlot(m.text, minedTemplate.words[slotIndex:], len(minedTemplate.slots), minedTemplate.bodyCount)
 			}
 		}
+		for position, bodyIndex := range bodyIndexes {
+			if storedIndex := e.storedIndexes[e.templateOf[bodyIndex]]; storedIndex >= 0 {
+				e.templateOf[bodyIndex] = uint32(storedIndex)
+			} else {
+				e.appendLiteralBody(bodyIndex, m.getText(m.bodies[position]))
+			}
+		}
 	}
 	return e.appendStreams(buffer)
+}
+
+// reserveSlots reports whether a template with the given counts may be stored.
+func (e *Encoder) reserveSlots(slotCount, bodyCount int) bool {
+	if bodyCount >= minSharedBodyCount {
+		return true
+	}
+	if e.slotCount+slotCount > maxSlotCount {
+		return false
+	}
+	e.slotCount += slotCount
+	return true
+}
+
+// appendLiteralBody stores a body as a template without slots.
+func (e *Encoder) appendLiteralBody(bodyIndex uint32, text []byte) {
+	e.templateOf[bodyIndex] = uint32(e.templateCount)
+	e.templateCount++
+	e.appendNumber(streamLiterals, 0)
+	e.appendLiteral(text, 1)
 }
 
 // appendSlot stores count words of text, which are every stride-th of words.
@@ -94,7 +132,7 @@ func (e *Encoder) appendSlot(text []byte, words []span, stride, count int) {
 
 func (e *Encoder) reset(bodyCount int) {
 	e.Tokens, e.textBytes = Tokens{Keys: e.Tokens.Keys[:0]}, 0
-	e.templateCount, e.templateOf = 0, block.Resize(e.templateOf, bodyCount)
+	e.templateCount, e.slotCount, e.templateOf = 0, 0, block.Resize(e.templateOf, bodyCount)
 	for index := range e.streams {
 		e.streams[index] = e.streams[index][:0]
 	}
@@ -121,19 +159,19 @@ func (e *Encoder) appendNumber(stream, number int) {
 // appendLiterals starts the template t. The caller then stores each of its slots.
 func (e *Encoder) appendLiterals(t *template, bodyCount int) {
 	e.templateCount++
-	appendLiteral := func(literal span) {
-		text := e.miner.getText(literal)
-		e.Tokens.addText(text)
-		e.streams[streamLiterals], e.textBytes = wire.AppendBytes(e.streams[streamLiterals],
-			text), e.textBytes+bodyCount*len(text)
-	}
 	e.appendNumber(streamLiterals, len(t.slots))
 	literalStart := t.first.start
 	for _, slot := range t.slots {
-		appendLiteral(span{literalStart, slot.start})
+		e.appendLiteral(e.miner.text[literalStart:slot.start], bodyCount)
 		literalStart = slot.end
 	}
-	appendLiteral(span{literalStart, t.first.end})
+	e.appendLiteral(e.miner.text[literalStart:t.first.end], bodyCount)
+}
+
+func (e *Encoder) appendLiteral(text []byte, bodyCount int) {
+	e.Tokens.addText(text)
+	e.streams[streamLiterals] = wire.AppendBytes(e.streams[streamLiterals], text)
+	e.textBytes += bodyCount * len(text)
 }
 
 // hasRepeats reports whether a dictionary is likely to be the smallest form of values.
@@ -196,11 +234,14 @@ func (e *Encoder) setStream(stream int, extendedData []byte) {
 func (e *Encoder) removePrefix(values *block.Dictionary) []byte {
 	prefix := values.Get(0)
 	for index := uint32(0); int(index) < values.Len() && len(prefix) > 0; index++ {
-		text := values.Get(index)
-		for len(prefix) > 0 &&
-			(byteClasses[prefix[len(prefix)-1]]&(classLowerHex|classUpperHex) != 0 || !bytes.HasPrefix(text, prefix)) {
-			prefix = prefix[:len(prefix)-1]
+		text, length := values.Get(index), 0
+		for length < min(len(prefix), len(text)) && text[length] == prefix[length] {
+			length++
 		}
+		for length > 0 && byteClasses[prefix[length-1]]&(classLowerHex|classUpperHex) != 0 {
+			length--
+		}
+		prefix = prefix[:length]
 	}
 	e.prefix = append(e.prefix[:0], prefix...)
 	if len(prefix) > 0 {

@@ -14,6 +14,7 @@ type Reference struct {
 
 // group is the merged bodies that have one template of one source.
 type group struct {
+	source      *Bodies
 	stored      *storedTemplate
 	memberCount int
 	// By member: the index of the body among those of stored, and that among the references, which sortMembers
@@ -68,8 +69,8 @@ func (m *merger) groupReferences(references []Reference, hints []uint32) {
 		}
 		templateIndex := source.templateIndexes[reference.Index]
 		if sourceGroups[templateIndex] == 0 {
-			m.groups, m.hints = append(m.groups, group{stored: &source.templates[templateIndex]}), append(m.hints,
-				hints[index])
+			m.groups = append(m.groups, group{source: source, stored: &source.templates[templateIndex]})
+			m.hints = append(m.hints, hints[index])
 			sourceGroups[templateIndex] = uint32(len(m.groups))
 		}
 		m.groupOf[index] = sourceGroups[templateIndex] - 1
@@ -108,8 +109,8 @@ func (m *merger) mineExamples(target *miner, groupIndexes []uint32) {
 		templateIndex := int(target.addBody(target.bodies[2*position]))
 		minedTemplate := &target.templates[templateIndex]
 		m.groups[index].example = minedTemplate.bodyCount - 1
-		// The examples have one skeleton, so widenTemplate succeeds.
-		target.widenTemplate(minedTemplate, target.bodies[2*position+1])
+		target.findSlots(minedTemplate, target.bodies[2*position+1]) // The examples have one skeleton, so it succeeds.
+		target.widenTemplate(minedTemplate)
 		if templateIndex == len(m.byTemplate) {
 			m.byTemplate = slices.Grow(m.byTemplate, 1)[:templateIndex+1]
 			m.byTemplate[templateIndex] = m.byTemplate[templateIndex][:0]
@@ -192,6 +193,23 @@ func (e *Encoder) appendMergedSlot(sources []slotSource) error {
 	return nil
 }
 
+// appendLiteralGroups rebuilds the members of groups, and stores each as a template without slots.
+func (e *Encoder) appendLiteralGroups(groupIndexes []uint32) error {
+	buffers := scratchPool.Get().(*scratch)
+	defer scratchPool.Put(buffers)
+	for _, index := range groupIndexes {
+		current := &e.merger.groups[index]
+		var bodies block.Dictionary
+		if err := current.source.appendBodies(&bodies, current.stored, current.ordinals, buffers); err != nil {
+			return err
+		}
+		for member, bodyIndex := range current.positions {
+			e.appendLiteralBody(bodyIndex, bodies.Get(uint32(member)))
+		}
+	}
+	return nil
+}
+
 // AppendMerged is Append for bodies of earlier encodings. The references to one source must ascend.
 func (e *Encoder) AppendMerged(buffer []byte, references []Reference, hints []uint32, hintCount int) ([]byte, error) {
 	m := &e.merger
@@ -201,7 +219,16 @@ func (e *Encoder) AppendMerged(buffer []byte, references []Reference, hints []ui
 	for groupIndexes := range e.order.listGroups(m.hints, hintCount) {
 		m.mineExamples(&e.miner, groupIndexes)
 		for index, templateGroups := range m.byTemplate {
-			minedTemplate := &e.miner.templates[index]
+			minedTemplate, bodyCount := &e.miner.templates[index], 0
+			for _, groupIndex := range templateGroups {
+				bodyCount += m.groups[groupIndex].memberCount
+			}
+			if !e.reserveSlots(len(minedTemplate.slots), bodyCount) {
+				if err := e.appendLiteralGroups(templateGroups); err != nil {
+					return nil, err
+				}
+				continue
+			}
 			m.sortMembers(templateGroups)
 			m.findSources(&e.miner, minedTemplate, templateGroups)
 			for _, bodyIndex := range m.sorted {

@@ -21,6 +21,18 @@ type template struct {
 	slots     []span // The words of first, ascending.
 	words     []span // For each body, its word in each slot.
 	bodyCount int
+
+	wideningCount int
+}
+
+// The limits of a template, beyond which bodies with its skeleton start another. Each widening moves all its words.
+const (
+	maxWideningCount = 64
+	maxTemplateWords = 2 << 20
+)
+
+func (t *template) isFull() bool {
+	return t.wideningCount >= maxWideningCount || len(t.words) >= maxTemplateWords
 }
 
 func (t *template) getWord(bodyIndex, slotIndex int) span {
@@ -107,7 +119,7 @@ func (m *miner) getText(s span) []byte { return m.text[s.start:s.end] }
 // addBody returns the index of the template that body joins.
 func (m *miner) addBody(body span) int32 {
 	for _, candidate := range m.candidates {
-		if candidate != 0 && m.matchBody(&m.templates[candidate-1], body) {
+		if candidate != 0 && !m.templates[candidate-1].isFull() && m.matchBody(&m.templates[candidate-1], body) {
 			return candidate - 1
 		}
 	}
@@ -130,7 +142,7 @@ func (m *miner) addBody(body span) int32 {
 func (m *miner) widenAnyTemplate(body span) int32 {
 	if len(m.templates) <= candidateCount {
 		for index := range m.templates {
-			if m.widenTemplate(&m.templates[index], body) {
+			if m.widenWithinLimits(&m.templates[index], body) {
 				return int32(index)
 			}
 		}
@@ -143,7 +155,7 @@ func (m *miner) widenAnyTemplate(body span) int32 {
 		}
 	}
 	key := m.hashSkeleton(body)
-	if index, isKnown := m.bySkeleton[key]; isKnown && m.widenTemplate(&m.templates[index], body) {
+	if index, isKnown := m.bySkeleton[key]; isKnown && m.widenWithinLimits(&m.templates[index], body) {
 		return index
 	}
 	m.bySkeleton[key] = int32(len(m.templates))
@@ -222,9 +234,19 @@ func countEqualBytes(text []byte, first, second, limit int) int {
 	return limit
 }
 
-// widenTemplate adds body to t, with a new slot for each further word that differs. It returns false, and leaves t
-// unchanged, if their skeletons differ.
-func (m *miner) widenTemplate(t *template, body span) bool {
+// widenWithinLimits adds body to t, with a new slot for each further word that differs. It returns false, and leaves t
+// unchanged, if their skeletons differ or t would exceed its limits.
+func (m *miner) widenWithinLimits(t *template, body span) bool {
+	if t.isFull() || !m.findSlots(t, body) || t.bodyCount*len(m.slots) > maxTemplateWords {
+		return false
+	}
+	m.widenTemplate(t)
+	return true
+}
+
+// findSlots sets m.slots to the slots that t needs for body, and m.words to its words in them. It returns false if
+// their skeletons differ.
+func (m *miner) findSlots(t *template, body span) bool {
 	text, oldSlots := m.text, t.slots
 	m.slots, m.words = m.slots[:0], m.words[:0]
 	for firstPosition, position := int(t.first.start), int(body.start); ; {
@@ -235,7 +257,7 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 		count := countEqualBytes(text, firstPosition, position, min(literalEnd-firstPosition, int(body.end)-position))
 		isWholeLiteral := firstPosition+count == literalEnd
 		if isWholeLiteral && len(oldSlots) == 0 && position+count == int(body.end) {
-			break
+			return true
 		}
 		if isWholeLiteral && len(oldSlots) > 0 {
 			oldSlots = oldSlots[1:]
@@ -252,11 +274,15 @@ func (m *miner) widenTemplate(t *template, body span) bool {
 		m.slots, m.words = append(m.slots, newSpan(firstStart, firstPosition)), append(m.words,
 			newSpan(start, position))
 	}
+}
+
+// widenTemplate adds the body of the last findSlots to t.
+func (m *miner) widenTemplate(t *template) {
 	if len(m.slots) > len(t.slots) {
 		t.insertSlots(m.slots)
+		t.wideningCount++
 	}
 	t.words, t.bodyCount = append(t.words, m.words...), t.bodyCount+1
-	return true
 }
 
 // insertSlots replaces the slots with a superset. In a new slot, every earlier body has the word of the first.

@@ -44,6 +44,14 @@ type slot struct {
 	data                 piece
 }
 
+// getMeanBytes returns about the mean length of the entries.
+func (s *slot) getMeanBytes() int {
+	if s.kind == kindText {
+		return len(s.prefix) + int(s.data.end-s.data.start)/max(s.entryCount, 1) - 1
+	}
+	return len(s.prefix) + (s.minLength+s.maxLength)/2
+}
+
 // slotParser reads consecutive slots.
 type slotParser struct {
 	control *wire.Reader
