@@ -100,8 +100,14 @@ func TestSnapshotIsUnchangedByConcurrentAppends(t *testing.T) {
 	if originCount := snapshot.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary.Len(); originCount != 1 {
 		t.Errorf("origin dictionary has %d entries, expected 1", originCount)
 	}
-	if builder.SizeBytes() < snapshot.SizeBytes()/2 || builder.SizeBytes() > snapshot.SizeBytes() {
-		t.Errorf("Builder.SizeBytes() = %d, expected about %d", builder.SizeBytes(), snapshot.SizeBytes())
+	checkBuilderSize(t, builder)
+}
+
+func checkBuilderSize(t interface{ Errorf(string, ...any) }, builder *block.Builder) {
+	snapshot := builder.Snapshot()
+	dataBytes := builder.SizeBytes() - len(snapshot.Columns)*block.ColumnOverheadBytes
+	if dataBytes < snapshot.SizeBytes()/2 || dataBytes > snapshot.SizeBytes() {
+		t.Errorf("the builder counts data_bytes=%d, expected about %d", dataBytes, snapshot.SizeBytes())
 	}
 }
 

@@ -30,6 +30,10 @@ type Builder struct {
 	prepared []*columnBuilder
 }
 
+// ColumnOverheadBytes is the memory of a column apart from its data: its builder, its least buffers and hash table,
+// its map entry, and its Column in a snapshot.
+const ColumnOverheadBytes = 1 << 10
+
 type columnKey struct {
 	name       string
 	columnType Type
@@ -66,11 +70,20 @@ func (b *Builder) RowCount() int {
 	return b.rowCount
 }
 
-// SizeBytes returns the size of the column data. Growth allocates at most about twice that.
+// SizeBytes returns the size of the columns, with ColumnOverheadBytes each. Growth allocates at most about twice that.
 func (b *Builder) SizeBytes() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.sizeBytes
+	return b.sizeBytes + len(b.columns)*ColumnOverheadBytes
+}
+
+// IsReusable reports whether the columns are few enough to be those of the next rows too, so that Reset and
+// NewBuilderLike are worthwhile. More come from attribute keys that contain data.
+func (b *Builder) IsReusable() bool {
+	const maxColumnCount = 4096
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.columns) <= maxColumnCount
 }
 
 // GetCapacityBytes returns the size of the buffers of the columns, which Reset keeps.

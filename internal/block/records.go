@@ -124,6 +124,9 @@ func (r *Records) SizeBytes() int {
 	return 8*len(r.Times) + len(r.Data) + cellBytes*len(r.cells) + len(r.keys.Data)
 }
 
+// CountAttributeKeys returns the number of distinct attribute keys, each of which needs a column in a Builder.
+func (r *Records) CountAttributeKeys() int { return r.keys.Len() }
+
 // BeginRow adds a row, to which the following values belong. A row must have at most one value per Field.
 func (r *Records) BeginRow(timeNanos int64) { r.Times = append(r.Times, timeNanos) }
 

@@ -74,9 +74,7 @@ func TestAppendRecordsEqualsAppendBlock(t *testing.T) {
 		if !slices.Equal(actualRows, expectedRows) {
 			t.Errorf("rows = %q, expected %q", actualRows, expectedRows)
 		}
-		if sizeBytes := actual.SizeBytes(); sizeBytes < snapshot.SizeBytes()/2 || sizeBytes > snapshot.SizeBytes() {
-			t.Errorf("Builder.SizeBytes() = %d, expected about %d", sizeBytes, snapshot.SizeBytes())
-		}
+		checkBuilderSize(t, actual)
 	})
 }
 

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -183,19 +184,45 @@ func (s *rowSelector) selectValues(column *Column) (valueIndexes, resultRows []u
 		}
 		return s.valueIndexes, s.resultRows
 	}
+	s.invertRows()
+	if len(column.Rows)*sparseRatio*sparseRatio < len(s.rows) {
+		return s.sortRows(column.Rows)
+	}
 	return s.permuteRows(column.Rows)
+}
+
+// invertRows sets resultRowOf, and allocates the buffers of permuteRows.
+func (s *rowSelector) invertRows() {
+	if s.resultRowOf != nil {
+		return
+	}
+	s.resultRowOf = s.memory.Indexes(s.sourceRowCount)
+	clear(s.resultRowOf)
+	for resultRow, row := range s.rows {
+		s.resultRowOf[row] = uint32(resultRow) + 1
+	}
+	s.hasValue, s.valueCounts = make([]uint64, len(s.rows)/64+1), make([]uint32, len(s.rows)/64+1)
+}
+
+// sortRows is permuteRows for a column with few values, in time that does not depend on the number of rows.
+func (s *rowSelector) sortRows(columnRows []uint32) (valueIndexes, resultRows []uint32) {
+	valueIndexes, resultRows = s.valueIndexes, s.resultRows
+	for valueIndex, row := range columnRows {
+		if s.resultRowOf[row] != 0 {
+			valueIndexes = append(valueIndexes, uint32(valueIndex))
+		}
+	}
+	slices.SortFunc(valueIndexes, func(a, b uint32) int {
+		return cmp.Compare(s.resultRowOf[columnRows[a]], s.resultRowOf[columnRows[b]])
+	})
+	for _, valueIndex := range valueIndexes {
+		resultRows = append(resultRows, s.resultRowOf[columnRows[valueIndex]]-1)
+	}
+	return valueIndexes, resultRows
 }
 
 // permuteRows is selectValues for rows in any order. A value's position is the number of set bits before its own.
 func (s *rowSelector) permuteRows(columnRows []uint32) (valueIndexes, resultRows []uint32) {
-	if s.resultRowOf == nil {
-		s.resultRowOf = s.memory.Indexes(s.sourceRowCount)
-		clear(s.resultRowOf)
-		for resultRow, row := range s.rows {
-			s.resultRowOf[row] = uint32(resultRow) + 1
-		}
-		s.hasValue, s.valueCounts = make([]uint64, len(s.rows)/64+1), make([]uint32, len(s.rows)/64+1)
-	}
 	resultRowOf, hasValue, valueCounts := s.resultRowOf, s.hasValue, s.valueCounts
 	clear(hasValue)
 	for _, row := range columnRows {

@@ -73,8 +73,12 @@ func (r *Reader) ReadBlockInto(
 	defer rowDecoders.Put(d)
 	info := &r.blocks[blockIndex]
 	columnIndexes := selectColumns(info, columnNames)
-	result, bodies, err := r.withChunkMemory(&d.input, info, columnIndexes).decodeRows(ctx, blockIndex, columnIndexes,
-		block.GetRowSequence(info.RowCount), &memory.arena)
+	chunks, err := r.withChunkMemory(&d.input, info, columnIndexes).readChunks(ctx, info, columnIndexes)
+	if err != nil {
+		return nil, err
+	}
+	result, bodies, err := r.decodeRows(blockIndex, columnIndexes, chunks, block.GetRowSequence(info.RowCount),
+		&memory.arena)
 	if err != nil {
 		return nil, err
 	}
@@ -133,19 +137,15 @@ func (r *Reader) visitChunks(
 	return nil
 }
 
-// decodeRows is ReadRows into memory, except that it decodes whole columns, and that the codes of the column of String
-// bodies are indexes into bodies.
+// decodeRows is ReadRows from chunks into memory, except that it decodes whole columns, and that the codes of the
+// column of String bodies are indexes into bodies.
 func (r *Reader) decodeRows(
-	ctx context.Context, blockIndex int, columnIndexes, rows []uint32, memory *arena,
+	blockIndex int, columnIndexes []uint32, chunks [][]byte, rows []uint32, memory *arena,
 ) (result *block.Block, bodies *logbody.Bodies, err error) {
 	info := &r.blocks[blockIndex]
 	result = &block.Block{Tenant: info.Tenant, Signal: info.Signal}
 	if len(rows) == 0 {
 		return result, nil, nil
-	}
-	chunks, err := r.readChunks(ctx, info, columnIndexes)
-	if err != nil {
-		return nil, nil, err
 	}
 	decoder := columnDecoders.Get().(*columnDecoder)
 	defer columnDecoders.Put(decoder)

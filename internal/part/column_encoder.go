@@ -131,24 +131,59 @@ func (e *columnEncoder) internNumbers(values []int64) bool {
 // internValues sets e.interner to the distinct values of column, and e.codes to the code of each value in it.
 func (e *columnEncoder) internValues(column *block.Column) {
 	e.interner.Reset()
-	if len(e.codeMap) < column.Dictionary.Len() {
-		e.codeMap = make([]uint32, column.Dictionary.Len())
-	}
-	codes, codeMap := block.Resize(e.codes, len(column.Codes)), e.codeMap
+	codes, codeMap := block.Resize(e.codes, len(column.Codes)), e.getCodeMap(column)
 	for index, code := range column.Codes {
 		if codeMap[code] == 0 {
 			codeMap[code] = e.interner.Intern(column.Dictionary.Get(code)) + 1
 		}
 		codes[index] = codeMap[code] - 1
 	}
-	if column.Dictionary.Len() < 8*len(codes) {
-		clear(codeMap[:column.Dictionary.Len()])
-	} else {
-		for _, code := range column.Codes {
-			codeMap[code] = 0
+	e.clearCodeMap(column)
+	e.codes = codes
+}
+
+// sumDistinctBytes returns the size of the dictionary entries that the values of column refer to.
+func (e *columnEncoder) sumDistinctBytes(column *block.Column) (sizeBytes int64) {
+	codeMap := e.getCodeMap(column)
+	for _, code := range column.Codes {
+		if codeMap[code] == 0 {
+			codeMap[code] = 1
+			sizeBytes += int64(len(column.Dictionary.Get(code)))
 		}
 	}
-	e.codes = codes
+	e.clearCodeMap(column)
+	return sizeBytes
+}
+
+// getCodeMap returns a zero for each dictionary entry of column. The caller must call clearCodeMap.
+func (e *columnEncoder) getCodeMap(column *block.Column) []uint32 {
+	if len(e.codeMap) < column.Dictionary.Len() {
+		e.codeMap = make([]uint32, column.Dictionary.Len())
+	}
+	return e.codeMap
+}
+
+func (e *columnEncoder) clearCodeMap(column *block.Column) {
+	if column.Dictionary.Len() < 8*len(column.Codes) {
+		clear(e.codeMap[:column.Dictionary.Len()])
+		return
+	}
+	for _, code := range column.Codes {
+		e.codeMap[code] = 0
+	}
+}
+
+// isRepetitive reports whether the values of the last internValues need a dictionary: most are repeats, or the repeats
+// would multiply the size of the page.
+func (e *columnEncoder) isRepetitive() bool {
+	entries, sizeBytes := &e.interner.Dictionary, 0
+	if 2*entries.Len() <= len(e.codes) {
+		return true
+	}
+	for _, code := range e.codes {
+		sizeBytes += len(entries.Get(code))
+	}
+	return sizeBytes > 2*len(entries.Data)+8*len(e.codes)
 }
 
 // hasInvalidText reports whether any value of the last internValues is not UTF-8.
@@ -163,7 +198,7 @@ func (e *columnEncoder) hasInvalidText() bool {
 func (e *columnEncoder) encodeByteStrings(info *ColumnInfo, column *block.Column) {
 	e.internValues(column)
 	entries := &e.interner.Dictionary
-	if info.Name != block.ColumnTraceID && 2*entries.Len() <= len(e.codes) {
+	if info.Name != block.ColumnTraceID && e.isRepetitive() {
 		for code := range uint32(entries.Len()) {
 			e.pages[0] = appendPlainBytes(e.pages[0], entries.Get(code))
 		}

@@ -2,6 +2,7 @@ package part
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -12,13 +13,16 @@ var minCopiedRows = [model.SignalCount]int{model.Traces: 24 << 10, model.Logs: 8
 
 const minCopiedBytes = 1 << 20 // Stored.
 
-// isWorthCopying reports whether a merge keeps a block as it is. Metrics always gain from longer series.
-func isWorthCopying(info *BlockInfo) bool {
+// isWorthCopying reports whether a merge keeps a block as it is. Metrics always gain from longer series, and an
+// oversized block from being divided. blockBytes is zero if it is unknown.
+func isWorthCopying(info *BlockInfo, blockBytes int64) bool {
 	return info.Signal != model.Metrics && len(info.Services) == 1 &&
+		(blockBytes <= oversizedBlockBytes || info.RowCount == 1) &&
 		(info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
 }
 
 // copyBlock appends the stored columns and filters of the current block of run. It decodes only positions.
+// If the block turns out to be oversized, it moves run back to it instead.
 func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	if run.filters == nil {
 		run.filters, err = run.reader.readFilters(ctx)
@@ -37,6 +41,14 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 	if err != nil {
 		return err
 	}
+	if run.blockBytes[blockIndex], err = estimateBlockBytes(&info, order, chunks); err != nil {
+		return err
+	}
+	if !isWorthCopying(&run.reader.blocks[blockIndex], run.blockBytes[blockIndex]) {
+		run.nextBlock--
+		return nil
+	}
+	run.oldestTimes[blockIndex] = math.MaxInt64
 	w.reserveBytes(info.SizeBytes)
 	w.appendLabels(&info)
 	var rawBytes int64
@@ -75,14 +87,17 @@ func (w *writer) copyCommitEpochs(ctx context.Context, input *MergeInput, blockI
 // estimateRawBytes approximates what measureRows counts for a column.
 func estimateRawBytes(column *ColumnInfo, chunk []byte, rowCount int) (int64, error) {
 	sizeBytes := 8 * column.ValueCount
-	if column.layout == layoutTemplates {
+	switch {
+	case column.layout == layoutTemplates:
 		_, bodies, err := (&columnDecoder{memory: new(arena)}).openBodies(column, chunk, rowCount)
 		if err != nil {
 			return 0, err
 		}
 		sizeBytes += column.ValueCount * bodies.GetMeanBytes()
-	} else if column.layout == layoutDelta && column.Type.HasDictionary() {
+	case column.layout == layoutDelta && column.Type.HasDictionary():
 		sizeBytes += column.pages[1].rawBytes
+	case column.Type.HasDictionary():
+		sizeBytes += column.pages[0].rawBytes
 	}
 	return int64(sizeBytes), nil
 }

@@ -18,12 +18,17 @@ type cursor struct {
 	options *MergeOptions
 	// oldestTimes has, by block, the time of the oldest selected row that has not been read, or math.MaxInt64.
 	oldestTimes []int64
+	blockBytes  []int64         // By block, the result of estimateBlockBytes, or zero until it has been read.
 	times       model.TimeRange // The current partition.
 	nextBlock   int
-	memory      *arena          // Of block.
+	memory      *arena          // Of block. Nil without a reservation.
 	bodies      *logbody.Bodies // Of block.
 	// bodiesID identifies bodies in the merge. It starts as the index of the input, and grows by inputCount.
 	bodiesID, inputCount uint32
+
+	inputs        *inputMemory
+	reservedBytes int64
+	isDeferred    bool // It has finished this pass early, because its next block did not fit.
 
 	filters [][filterCount][]byte // Of reader. Nil until a block is copied.
 
@@ -36,9 +41,11 @@ type cursor struct {
 	timeNanos          int64
 }
 
-func newCursor(reader MergeInput, options *MergeOptions) *cursor {
-	c := &cursor{reader: reader, options: options, oldestTimes: make([]int64, len(reader.blocks))}
-	c.memory = cursorArenas.Get().(*arena)
+func newCursor(reader MergeInput, options *MergeOptions, inputs *inputMemory) *cursor {
+	c := &cursor{
+		reader: reader, options: options, inputs: inputs,
+		oldestTimes: make([]int64, len(reader.blocks)), blockBytes: make([]int64, len(reader.blocks)),
+	}
 	for index := range reader.blocks {
 		c.oldestTimes[index] = math.MaxInt64
 		for _, rows := range c.selectServices(&reader.blocks[index]) {
@@ -61,9 +68,9 @@ func (c *cursor) getOldestTime() int64 {
 	return slices.Min(c.oldestTimes)
 }
 
-// start moves to the first run of a partition. Partitions must ascend.
+// start moves to the first run of a partition that has not been read. Partitions must not descend.
 func (c *cursor) start(ctx context.Context, times model.TimeRange) error {
-	c.times, c.nextBlock, c.block, c.isFinished = times, 0, nil, false
+	c.times, c.nextBlock, c.block, c.isDeferred = times, 0, nil, false
 	return c.advance(ctx)
 }
 
@@ -73,7 +80,11 @@ func (c *cursor) isAtBlockEnd() bool { return c.block == nil || c.endRow == c.bl
 func (c *cursor) advance(ctx context.Context) error {
 	for c.isCopy = false; c.isAtBlockEnd(); {
 		c.block, c.bodies, c.endRow = nil, nil, 0
-		c.isFinished = c.nextBlock == len(c.oldestTimes)
+		c.origin, c.series = nil, nil
+		c.isFinished = c.isDeferred || c.nextBlock == len(c.oldestTimes)
+		if c.isFinished || c.reservedBytes > oversizedBlockBytes {
+			c.releaseMemory()
+		}
 		if c.isFinished {
 			return nil
 		}
@@ -82,10 +93,9 @@ func (c *cursor) advance(ctx context.Context) error {
 		if c.oldestTimes[blockIndex] >= c.times.End {
 			continue
 		}
-		c.isCopy = isWorthCopying(info) && info.Times.Intersect(c.times) == info.Times
+		c.isCopy = isWorthCopying(info, c.blockBytes[blockIndex]) && info.Times.Intersect(c.times) == info.Times
 		if c.isCopy {
-			c.key, c.origin, c.series = rowKey{info.Tenant, info.Signal, info.Services[0].Service}, nil, nil
-			c.timeNanos, c.oldestTimes[blockIndex] = info.Times.Start, math.MaxInt64
+			c.key, c.timeNanos = rowKey{info.Tenant, info.Signal, info.Services[0].Service}, info.Times.Start
 			return nil
 		}
 		if err := c.readBlock(ctx, blockIndex); err != nil {
@@ -94,7 +104,8 @@ func (c *cursor) advance(ctx context.Context) error {
 	}
 	origins := c.block.FindColumn(block.ColumnOrigin, block.Bytes)
 	c.firstRow, c.origin = c.endRow, origins.GetBytes(c.endRow)
-	for c.endRow < c.block.RowCount && origins.Codes[c.endRow] == origins.Codes[c.firstRow] {
+	endRow := min(c.firstRow+c.getMaxRunRows(), c.block.RowCount)
+	for c.endRow < endRow && origins.Codes[c.endRow] == origins.Codes[c.firstRow] {
 		c.endRow++
 	}
 	c.key = rowKey{c.block.Tenant, c.block.Signal, string(block.GetOriginService(c.origin))}
@@ -103,8 +114,37 @@ func (c *cursor) advance(ctx context.Context) error {
 	return nil
 }
 
+// getMaxRunRows divides the runs of an oversized block, so that they do not become pending at once.
+func (c *cursor) getMaxRunRows() int {
+	blockIndex := c.nextBlock - 1
+	if c.blockBytes[blockIndex] <= oversizedBlockBytes {
+		return maxBlockRows
+	}
+	return max(1, int(int64(c.reader.blocks[blockIndex].RowCount)*maxBlockBytes/c.blockBytes[blockIndex]))
+}
+
+// readBlock decodes the selected rows of a block, unless it defers c.
 func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	info := &c.reader.blocks[blockIndex]
+	if isReserved, err := c.reserveBlock(c.blockBytes[blockIndex]); !isReserved { // As known from an earlier pass.
+		return err
+	}
+	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
+		return isPositionColumn(info.Columns[index]) && !c.reader.KeepsCommitEpochs
+	})
+	chunks, err := c.reader.readChunks(ctx, info, columnIndexes)
+	if err == nil {
+		c.blockBytes[blockIndex], err = estimateBlockBytes(info, columnIndexes, chunks)
+	}
+	if err != nil {
+		return err
+	}
+	if isReserved, err := c.reserveBlock(c.blockBytes[blockIndex]); !isReserved {
+		return err
+	}
+	if c.memory == nil {
+		c.memory = cursorArenas.Get().(*arena)
+	}
 	c.memory.reset()
 	if c.memory.spareBodies == nil && info.Signal == model.Logs {
 		c.memory.spareBodies, _ = mergedBodies.Get().(*logbody.Bodies)
@@ -113,10 +153,7 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	if err != nil || len(rows) == 0 {
 		return err
 	}
-	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
-		return isPositionColumn(info.Columns[index]) && !c.reader.KeepsCommitEpochs
-	})
-	c.block, c.bodies, err = c.reader.decodeRows(ctx, blockIndex, columnIndexes, rows, c.memory)
+	c.block, c.bodies, err = c.reader.decodeRows(blockIndex, columnIndexes, chunks, rows, c.memory)
 	if err != nil {
 		return err
 	}

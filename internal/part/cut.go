@@ -37,7 +37,16 @@ func findServiceRows(source *block.Block) []ServiceRows {
 	return services
 }
 
-// measureRows returns the approximate decoded size of the rows before each row, and then that of all rows.
+// hasSharedValues reports whether the byte strings of column count once per block instead of once per row. Bodies are
+// always rebuilt one by one.
+func hasSharedValues(column *block.Column) bool {
+	const maxSharedBytes = maxBlockBytes / 32
+	return column.Name == block.ColumnOrigin || column.Name == block.ColumnSeries ||
+		column.Name != block.ColumnBody && len(column.Dictionary.Data) <= maxSharedBytes
+}
+
+// measureRows returns the approximate decoded size of the rows before each row, and then that of all rows. It omits
+// what they share.
 func measureRows(source *block.Block, bodies bodySources, memory *arena) []int64 {
 	offsets := memory.integers.take(source.RowCount + 1)
 	clear(offsets)
@@ -45,20 +54,16 @@ func measureRows(source *block.Block, bodies bodySources, memory *arena) []int64
 	var denseBytes int64
 	for index := range source.Columns {
 		column := &source.Columns[index]
-		// The few entries of a repetitive column cost little, but bodies are always rebuilt one by one.
-		const maxSharedBytes = maxBlockBytes / 32
-		isShared := column.Name == block.ColumnOrigin || column.Name == block.ColumnSeries ||
-			column.Name != block.ColumnBody && len(column.Dictionary.Data) <= maxSharedBytes
 		switch {
 		case column.Name == columnBodyReference:
 			bodies.visitReferences(column, func(valueIndex int, reference logbody.Reference) {
-				sizes[column.GetRow(valueIndex)] += 8 + int64(reference.Source.GetMeanBytes())
+				sizes[column.GetRow(valueIndex)] += 8 + int64(reference.Source.GetBodyBytes(reference.Index))
 			})
 		case column.Type == block.IntList:
 			for valueIndex := range column.ListEnds {
 				sizes[column.GetRow(valueIndex)] += 8 + 8*int64(len(column.GetList(valueIndex)))
 			}
-		case !isShared:
+		case !hasSharedValues(column):
 			for valueIndex := range column.Codes {
 				sizes[column.GetRow(valueIndex)] += 8 + int64(len(column.GetBytes(valueIndex)))
 			}
@@ -78,7 +83,6 @@ func measureRows(source *block.Block, bodies bodySources, memory *arena) []int64
 
 type blockCut struct {
 	firstRow, endRow int
-	rawBytes         int64
 }
 
 // cutBlocks divides a sorted block with the offsets of measureRows. Small services share a block, and a large one gets
@@ -88,7 +92,7 @@ func cutBlocks(source *block.Block, offsets []int64) []blockCut {
 	firstRow := 0
 	cutAt := func(endRow int) {
 		if endRow > firstRow {
-			cuts, firstRow = append(cuts, blockCut{firstRow, endRow, offsets[endRow] - offsets[firstRow]}), endRow
+			cuts, firstRow = append(cuts, blockCut{firstRow, endRow}), endRow
 		}
 	}
 	minRows := minBlockRows[source.Signal]
@@ -111,4 +115,39 @@ func cutBlocks(source *block.Block, offsets []int64) []blockCut {
 	}
 	cutAt(source.RowCount)
 	return cuts
+}
+
+// sharedRows is rows with the size of what they share.
+type sharedRows struct {
+	*block.Block
+	valueBytes int64 // Of the distinct values of the columns with hasSharedValues.
+}
+
+func (r sharedRows) getSizeBytes() int64 {
+	return r.valueBytes + int64(len(r.Columns))*block.ColumnOverheadBytes
+}
+
+func (w *writer) measureSharedRows(source *block.Block) sharedRows {
+	rows := sharedRows{Block: source}
+	for index := range source.Columns {
+		if column := &source.Columns[index]; column.Type.HasDictionary() && hasSharedValues(column) {
+			rows.valueBytes += w.encoder.sumDistinctBytes(column)
+		}
+	}
+	return rows
+}
+
+// appendSharedRows appends rows, whose offsets are from measureRows, as one block. While they share more than
+// maxBlockBytes, it halves them instead, unless most of that would be stored in both halves.
+func (w *writer) appendSharedRows(rows sharedRows, offsets []int64, bodies bodySources) error {
+	if middle := rows.RowCount / 2; middle > 0 && rows.getSizeBytes() > maxBlockBytes {
+		left, right := w.measureSharedRows(rows.Slice(0, middle)), w.measureSharedRows(rows.Slice(middle, rows.RowCount))
+		if left.getSizeBytes()+right.getSizeBytes() <= rows.getSizeBytes()*3/2 {
+			if err := w.appendSharedRows(left, offsets, bodies); err != nil {
+				return err
+			}
+			return w.appendSharedRows(right, offsets[middle:], bodies)
+		}
+	}
+	return w.appendBlock(rows.Block, bodies, offsets[rows.RowCount]-offsets[0]+rows.valueBytes)
 }

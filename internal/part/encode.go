@@ -21,6 +21,9 @@ type File struct {
 type Options struct {
 	Sections map[string][]byte // Opaque values for Reader.ReadSection.
 	Yield    func() error      // Optional. It is called between columns, and its error ends the encoding.
+	// MaxBytes is the size above which the encoding ends with CodeTooLarge. Zero selects no limit. A part can be much
+	// larger than its rows in memory, because each block repeats the origins and series that it shares with others.
+	MaxBytes int64
 }
 
 // Encode writes the rows of blocks, which can be in any order and of any tenants and signals, as one part.
@@ -36,6 +39,7 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 		}
 	}
 	w := newWriter(options.Yield)
+	w.maxBytes = options.MaxBytes
 	for len(blocks) > 0 {
 		count := 1
 		for count < len(blocks) && compare(blocks[0], blocks[count]) == 0 {
@@ -50,7 +54,7 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 		}
 		blocks = blocks[count:]
 	}
-	return w.finish(options.Sections), nil
+	return w.finish(options.Sections)
 }
 
 // checkKeyColumns returns an error with the given code unless the columns by which source is sorted are dense.

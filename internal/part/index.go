@@ -105,4 +105,5 @@ type index struct {
 	blocks      []BlockInfo
 	sections    []sectionInfo
 	filterPages [filterCount][]extent
+	stringBytes int // Of the distinct names.
 }

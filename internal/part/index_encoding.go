@@ -170,7 +170,8 @@ func (d *indexDecoder) readColumn(column *ColumnInfo, rowCount int) {
 	column.entryCount = d.readNumber(column.ValueCount)
 	pageBytes := 0
 	for index := range column.pages {
-		sizes := page{d.readNumber(math.MaxInt32), d.readNumber(math.MaxInt32), d.readNumber(math.MaxInt32)}
+		// Release 0.3.0 wrote pages above Parquet's limit of 2 GiB. pack.Decompress bounds the last size.
+		sizes := page{d.readNumber(math.MaxInt32), d.readNumber(math.MaxUint32), d.readNumber(math.MaxInt)}
 		column.pages[index] = sizes
 		pageBytes += sizes.headerBytes + sizes.storedBytes
 	}
@@ -204,23 +205,25 @@ func decodeIndex(data []byte, fileBytes int64, version uint32) (*index, error) {
 	for index := range x.sections {
 		x.sections[index] = sectionInfo{d.readString(), d.readExtent()}
 	}
+	for _, value := range d.strings {
+		x.stringBytes += len(value)
+	}
 	return x, d.Err()
 }
 
-// getMemoryBytes counts each string at every use, although equal ones share memory.
 func (x *index) getMemoryBytes() int64 {
-	sizeBytes := len(x.sections) * int(unsafe.Sizeof(sectionInfo{}))
+	sizeBytes := x.stringBytes + len(x.sections)*int(unsafe.Sizeof(sectionInfo{}))
 	for _, pages := range x.filterPages {
 		sizeBytes += len(pages) * int(unsafe.Sizeof(extent{}))
 	}
 	for index := range x.blocks {
-		sizeBytes += int(unsafe.Sizeof(BlockInfo{}))
-		for _, rows := range x.blocks[index].Services {
-			sizeBytes += int(unsafe.Sizeof(rows)) + len(rows.Service)
-		}
-		for _, column := range x.blocks[index].Columns {
-			sizeBytes += int(unsafe.Sizeof(column)) + len(column.Name)
-		}
+		sizeBytes += x.blocks[index].getIndexBytes()
 	}
 	return int64(sizeBytes)
+}
+
+// getIndexBytes returns the memory of b without its strings, which the blocks of a part share.
+func (b *BlockInfo) getIndexBytes() int {
+	return int(unsafe.Sizeof(*b)) + len(b.Services)*int(unsafe.Sizeof(ServiceRows{})) +
+		len(b.Columns)*int(unsafe.Sizeof(ColumnInfo{}))
 }

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
@@ -18,6 +19,8 @@ const (
 	// so that its series stay whole, and the second anywhere.
 	targetPendingBytes = 16 << 20
 	maxPendingBytes    = 64 << 20
+	// maxMetadataBytes is the memory of the indexes of an output at which it ends, however well its rows compress.
+	maxMetadataBytes = 48 << 20
 )
 
 // columnBodyReference replaces the String bodies during a merge, so that they keep their templates and are never
@@ -58,22 +61,26 @@ type MergeOptions struct {
 	GetPartition func(timeNanos int64) model.TimeRange
 	// TargetBytes is the size from which an output ends. Zero selects 64 MiB.
 	TargetBytes int64
+	// Reserve, if set, is called before the decoded blocks of the inputs grow to totalBytes. After an error, the input
+	// that needs the memory is left for a later pass, which has outputs of its own. If isRequired, no other input holds
+	// memory, and the error ends the merge.
+	Reserve func(totalBytes int64, isRequired bool) error
 }
 
 // Merge rewrites the rows of inputs, without sections, as parts of one tenant, signal and time
-// partition each, and passes each to emit, which can retain it. It holds one decoded block per input, 64 MiB of
-// pending rows and one output in memory. It copies large blocks of logs and spans without decoding them, and reads any
-// other block once for each partition in which the block has rows.
+// partition each, and passes each to emit, which can retain it. It holds at most one decoded block per input,
+// 64 MiB of pending rows and one output in memory. It copies large blocks of logs and spans without decoding them, and
+// reads any other block once for each partition in which the block has rows.
 func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit func(File) error) error {
 	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
-	cursors := make([]*cursor, len(inputs))
+	cursors, memory := make([]*cursor, len(inputs)), &inputMemory{reserve: options.Reserve}
 	for index, input := range inputs {
-		cursors[index] = newCursor(input, &options)
+		cursors[index] = newCursor(input, &options, memory)
 		cursors[index].bodiesID, cursors[index].inputCount = uint32(index), uint32(len(inputs))
 	}
 	defer func() {
 		for _, current := range cursors {
-			cursorArenas.Put(current.memory)
+			current.releaseMemory()
 		}
 	}()
 	m := merger{
@@ -99,8 +106,11 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 			}
 		}
 		// Every row before start has been written, even if the partitions overlap.
-		if err := m.mergePartition(ctx, model.TimeRange{Start: start, End: partition.End}); err != nil {
-			return err
+		for hasRows := true; hasRows; {
+			if err := m.mergePass(ctx, model.TimeRange{Start: start, End: partition.End}); err != nil {
+				return err
+			}
+			hasRows = slices.ContainsFunc(cursors, func(current *cursor) bool { return current.isDeferred })
 		}
 	}
 }
@@ -114,13 +124,16 @@ type merger struct {
 	bodies      bodySources // Of pending.
 	cursors     []*cursor
 	bodyBytes   int
-	firstKey    rowKey // Of pending.
-	key         rowKey // Of the last run.
-	origin      []byte // Of the last run.
-	output      *writer
+	// retainedBytes bounds the memory of the bodies that pending refers to after their cursors have left them.
+	retainedBytes int64
+	firstKey      rowKey // Of pending.
+	key           rowKey // Of the last run.
+	origin        []byte // Of the last run.
+	output        *writer
 }
 
-func (m *merger) mergePartition(ctx context.Context, times model.TimeRange) error {
+// mergePass merges the remaining rows of a partition, except for those of the inputs that it defers.
+func (m *merger) mergePass(ctx context.Context, times model.TimeRange) error {
 	var queue cursorQueue
 	for _, current := range m.cursors {
 		if err := current.start(ctx, times); err != nil {
@@ -190,6 +203,12 @@ func (m *merger) addRun(ctx context.Context, run *cursor) error {
 			(run.endRow-run.firstRow)*run.bodies.GetMeanBytes()
 	}
 	m.pending.AppendRange(run.block, run.firstRow, run.endRow)
+	if run.bodies != nil && run.isAtBlockEnd() {
+		m.retainedBytes += run.blockBytes[run.nextBlock-1]
+	}
+	if m.retainedBytes >= maxPendingBytes {
+		return m.writePending()
+	}
 	return nil
 }
 
@@ -207,22 +226,29 @@ func (m *merger) writePending() error {
 	rows := *m.pending.Snapshot()
 	rows.Tenant, rows.Signal = m.key.tenant, m.key.signal
 	err := m.getOutput().appendRows(&rows, m.bodies)
-	m.pending.Reset()
+	if m.pending.IsReusable() {
+		m.pending.Reset()
+	} else {
+		m.pending = block.NewBuilder("", model.Metrics)
+	}
 	for id, bodies := range m.bodies {
-		if m.cursors[int(id)%len(m.cursors)].bodies != bodies {
+		if m.cursors[int(id)%len(m.cursors)].bodies != bodies && bodies.IsReusable() {
 			mergedBodies.Put(bodies)
 		}
 	}
-	m.bodies, m.bodyBytes = bodySources{}, 0
+	m.bodies, m.bodyBytes, m.retainedBytes = bodySources{}, 0, 0
 	return err
 }
 
-// emitOutput ends the output if it has at least minBytes.
+// emitOutput ends the output if it has at least minBytes, or maxMetadataBytes of indexes.
 func (m *merger) emitOutput(minBytes int64) error {
-	if m.output == nil || int64(len(m.output.data)) < minBytes {
+	if m.output == nil || int64(len(m.output.data)) < minBytes && m.output.getMetadataBytes() < maxMetadataBytes {
 		return nil
 	}
-	file := m.output.finish(nil)
+	file, err := m.output.finish(nil)
 	m.output = nil
+	if err != nil || len(file.Segments) == 0 { // An output without rows was started for a block that was not copied.
+		return err
+	}
 	return m.emit(file)
 }

@@ -14,13 +14,16 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
 	parquetMagic = "PAR1"
-	// maxSchemaColumns bounds the Parquet footer, which lists every column in every row group. The columns with the
+	// These bound the Parquet footer, which lists and names every column in every row group. The columns with the
 	// fewest values are stored all the same, but only the index lists them.
 	maxSchemaColumns = 256
+	maxFooterBytes   = 32 << 20
+	footerChunkBytes = 80 // The metadata of a chunk without its name, and a page of nulls.
 )
 
 func appendThrift(buffer []byte, value any) []byte {
@@ -99,12 +102,15 @@ func (c *schemaColumn) getParquetType() format.Type {
 type parquetSchema struct {
 	columns map[schemaKey]*schemaColumn
 	labels  [][]ColumnInfo // By block: the tenant, signal and service columns, which only other tools read.
+
+	nameBytes int // Of columns.
 }
 
 func (s *parquetSchema) addColumn(column *ColumnInfo) {
 	key := getSchemaKey(column)
 	if s.columns[key] == nil {
 		s.columns[key] = &schemaColumn{schemaKey: key}
+		s.nameBytes += len(key.name)
 	}
 	s.columns[key].valueCount += column.ValueCount
 	s.columns[key].hasInvalidText = s.columns[key].hasInvalidText || column.hasInvalidText
@@ -119,16 +125,20 @@ func (s *parquetSchema) selectColumns() []*schemaColumn {
 			cmp.Compare(a.columnType, b.columnType),
 			cmp.Compare(strconv.FormatBool(a.isPacked), strconv.FormatBool(b.isPacked)))
 	})
-	byName := map[string]*schemaColumn{}
+	byName, footerBytes := map[string]*schemaColumn{}, 0
 	for _, column := range candidates {
+		columnBytes := len(s.labels) * (footerChunkBytes + len(column.name))
+		if len(byName) == maxSchemaColumns || footerBytes+columnBytes > maxFooterBytes {
+			continue
+		}
 		column.parquetName = column.name
 		if column.isPacked {
 			column.parquetName += ":" + typeNames[column.columnType] + ":packed"
 		} else if byName[column.name] != nil {
 			column.parquetName += ":" + typeNames[column.columnType]
 		}
-		if len(byName) < maxSchemaColumns && byName[column.parquetName] == nil && utf8.ValidString(column.name) {
-			byName[column.parquetName] = column
+		if byName[column.parquetName] == nil && utf8.ValidString(column.name) {
+			byName[column.parquetName], footerBytes = column, footerBytes+columnBytes
 		}
 	}
 	if len(byName) == 0 { // Parquet readers refuse a schema without columns.
@@ -139,14 +149,41 @@ func (s *parquetSchema) selectColumns() []*schemaColumn {
 	})
 }
 
+// footerHeader is the fields of format.FileMetaData that precede the row groups.
+type footerHeader struct {
+	Version int32                  `thrift:"1,required"`
+	Schema  []format.SchemaElement `thrift:"2,required"`
+	NumRows int64                  `thrift:"3,required"`
+}
+
+// startRowGroups returns the start of a FileMetaData, to which groupCount row groups are appended. They are encoded one
+// by one, because their structs take ten times the memory.
+func startRowGroups(header *footerHeader, groupCount int) []byte {
+	const nextListField, structElements, longList = 1<<4 | 9, 12, 15
+	footer := appendThrift(nil, header)
+	footer[len(footer)-1] = nextListField // It replaces the stop.
+	footer = append(footer, byte(min(groupCount, longList))<<4|structElements)
+	if groupCount >= longList {
+		footer = binary.AppendUvarint(footer, uint64(groupCount))
+	}
+	return footer
+}
+
+// endFooter appends created_by, the field after the row groups.
+func endFooter(footer []byte) []byte {
+	const createdByField, stop = (6-4)<<4 | 8, 0
+	footer = wire.AppendBytes(append(footer, createdByField), "epochstore version "+strconv.Itoa(formatVersion))
+	return append(footer, stop)
+}
+
 // appendFooter appends a page of nulls for each column that a block lacks, and returns the Parquet FileMetaData.
 func (w *writer) appendFooter() []byte {
 	columns := w.schema.selectColumns()
-	metadata := format.FileMetaData{
-		Version:   1,
-		CreatedBy: "epochstore version " + strconv.Itoa(formatVersion),
-		Schema:    []format.SchemaElement{{Name: "record", NumChildren: thrift.New(int32(len(columns)))}},
-		RowGroups: make([]format.RowGroup, len(w.blocks)),
+	metadata := footerHeader{
+		Version: 1, Schema: []format.SchemaElement{{Name: "record", NumChildren: thrift.New(int32(len(columns)))}},
+	}
+	for _, segment := range w.segments {
+		metadata.NumRows += segment.RowCount
 	}
 	for _, column := range columns {
 		element := format.SchemaElement{Name: column.parquetName, Type: thrift.New(column.getParquetType()),
@@ -156,18 +193,17 @@ func (w *writer) appendFooter() []byte {
 		}
 		metadata.Schema = append(metadata.Schema, element)
 	}
-	storedInfos := map[schemaKey]*ColumnInfo{}
+	footer := startRowGroups(&metadata, len(w.blocks))
+	storedInfos, chunks := map[schemaKey]*ColumnInfo{}, make([]format.ColumnChunk, len(columns))
 	for blockIndex := range w.blocks {
-		info, group := &w.blocks[blockIndex], &metadata.RowGroups[blockIndex]
+		info := &w.blocks[blockIndex]
 		clear(storedInfos)
 		for _, infos := range [][]ColumnInfo{w.schema.labels[blockIndex], info.Columns} {
 			for index := range infos {
 				storedInfos[getSchemaKey(&infos[index])] = &infos[index]
 			}
 		}
-		group.NumRows, group.Ordinal, group.Columns = int64(info.RowCount), int16(blockIndex),
-			make([]format.ColumnChunk, len(columns))
-		metadata.NumRows += group.NumRows
+		group := format.RowGroup{NumRows: int64(info.RowCount), Ordinal: int16(blockIndex), Columns: chunks}
 		for index, column := range columns {
 			chunk := storedInfos[column.schemaKey]
 			if chunk == nil {
@@ -176,8 +212,9 @@ func (w *writer) appendFooter() []byte {
 			group.Columns[index].MetaData = describeChunk(column, chunk, info.RowCount)
 			group.TotalByteSize += group.Columns[index].MetaData.TotalUncompressedSize
 		}
+		footer = appendThrift(footer, &group)
 	}
-	return appendThrift(nil, &metadata)
+	return endFooter(footer)
 }
 
 func (w *writer) appendNullChunk(rowCount int, isPacked bool) *ColumnInfo {

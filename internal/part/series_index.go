@@ -46,7 +46,8 @@ func GetProtocol(series *block.Series) Protocols {
 	return ProtocolOTLP
 }
 
-// HasSeriesIndex reports whether ReadSeriesIndex is available. A part of format version 1 has none.
+// HasSeriesIndex reports whether ReadSeriesIndex is available. A part of format version 1 has none, nor has a
+// tenant above maxSeriesIndexBytes.
 func (r *Reader) HasSeriesIndex(tenant string) bool {
 	name := seriesIndexPrefix + tenant
 	return slices.ContainsFunc(r.sections, func(info sectionInfo) bool { return info.name == name })

@@ -3,11 +3,16 @@ package part
 import (
 	"encoding/binary"
 	"maps"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/pack"
 )
+
+// maxSeriesIndexBytes bounds the memory of writing or reading a series index. A tenant with more has none, and queries
+// read its blocks. A merge ends its outputs before that.
+const maxSeriesIndexBytes = 128 << 20
 
 // seriesIndexWriters builds the series index of each tenant that has metrics in a part.
 type seriesIndexWriters map[string]*seriesIndexWriter
@@ -28,7 +33,9 @@ func (s seriesIndexWriters) addSections(sections map[string][]byte) map[string][
 	extendedSections := make(map[string][]byte, len(sections)+len(s))
 	maps.Copy(extendedSections, sections)
 	for tenant, index := range s {
-		extendedSections[seriesIndexPrefix+tenant] = index.encode()
+		if !index.isOmitted {
+			extendedSections[seriesIndexPrefix+tenant] = index.encode()
+		}
 	}
 	return extendedSections
 }
@@ -44,6 +51,14 @@ type seriesIndexWriter struct {
 
 	originCount int
 	lastOrigin  originRows
+	runCount    int
+	isOmitted   bool // It has exceeded maxSeriesIndexBytes.
+}
+
+func (w *seriesIndexWriter) getSizeBytes() int {
+	const entryBytes, schemaBytes, runBytes = 48, 192, 3
+	return len(w.resources.Dictionary.Data) + len(w.series.Dictionary.Data) + len(w.schemaKeys.Dictionary.Data) +
+		entryBytes*(len(w.protocols)+len(w.members)) + schemaBytes*len(w.schemas) + len(w.origins) + runBytes*w.runCount
 }
 
 // schemaMember is the position of a series among those of its schema.
@@ -66,6 +81,11 @@ func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, series
 	var open *schemaWriter // The schema of the span that lacks its row count.
 	var spanRow, firstRow uint32
 	for _, endRow := range seriesEnds {
+		if w.isOmitted || w.getSizeBytes() > maxSeriesIndexBytes {
+			*w = seriesIndexWriter{isOmitted: true}
+			return
+		}
+		w.runCount++
 		member := w.internSeries(series.GetBytes(int(firstRow)))
 		schema, startsOrigin := member.schema, firstRow == 0 || origins.Codes[firstRow] != origins.Codes[firstRow-1]
 		if startsOrigin {
@@ -116,9 +136,12 @@ func (w *seriesIndexWriter) internSeries(data []byte) schemaMember {
 // appendEntries appends the entries of dictionary with the given codes: their count, their lengths and their bytes.
 func appendEntries(buffer []byte, dictionary *block.Dictionary, codes []uint32) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(codes)))
+	sizeBytes := 0
 	for _, code := range codes {
 		buffer = binary.AppendUvarint(buffer, uint64(len(dictionary.Get(code))))
+		sizeBytes += len(dictionary.Get(code))
 	}
+	buffer = slices.Grow(buffer, sizeBytes+4*len(codes)) // With room for the runs that follow.
 	for _, code := range codes {
 		buffer = append(buffer, dictionary.Get(code)...)
 	}

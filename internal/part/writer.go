@@ -1,6 +1,8 @@
 package part
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -23,11 +25,12 @@ type writer struct {
 	segments   []model.Segment
 	filters    [filterCount][][]byte // By block.
 	seriesEnds []uint32              // Of the current block.
+	maxBytes   int64                 // Of data. Zero selects no limit.
+	indexBytes int                   // The memory of blocks and schema.
 
 	seriesIndexes seriesIndexWriters
 
 	hasOversizedBlock bool // The buffers of the encoder have grown too large to keep.
-
 }
 
 func newWriter(yield func() error) *writer {
@@ -55,9 +58,10 @@ func (w *writer) appendRows(source *block.Block, bodies bodySources) error {
 		}
 		return w.sorted.indexes.take(length)
 	}})
-	for _, cut := range cutBlocks(source, measureRows(source, bodies, &w.sorted)) {
-		w.reserveBytes(cut.rawBytes / 4)
-		if err := w.appendBlock(source.Slice(cut.firstRow, cut.endRow), bodies, cut.rawBytes); err != nil {
+	offsets := measureRows(source, bodies, &w.sorted)
+	for _, cut := range cutBlocks(source, offsets) {
+		rows := w.measureSharedRows(source.Slice(cut.firstRow, cut.endRow))
+		if err := w.appendSharedRows(rows, offsets[cut.firstRow:], bodies); err != nil {
 			return err
 		}
 	}
@@ -80,6 +84,11 @@ func getColumnRank(name string) int {
 }
 
 func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes int64) (err error) {
+	if w.maxBytes > 0 && int64(len(w.data)) > w.maxBytes {
+		return model.Errorf(model.CodeTooLarge, "the part has size_bytes=%d, above max_bytes=%d",
+			len(w.data), w.maxBytes)
+	}
+	w.reserveBytes(min(rawBytes, maxBlockBytes) / 4)
 	info := BlockInfo{
 		Tenant: source.Tenant, Signal: source.Signal, RowCount: source.RowCount,
 		Services: findServiceRows(source), Columns: make([]ColumnInfo, len(source.Columns)),
@@ -127,7 +136,20 @@ func (w *writer) addBlock(info BlockInfo, filters [filterCount][]byte, rawBytes 
 		w.filters[filter], info.filterLineCounts[filter] = append(w.filters[filter], lines), len(lines)/filterLineBytes
 	}
 	w.blocks, w.hasOversizedBlock = append(w.blocks, info), w.hasOversizedBlock || rawBytes > 2*maxBlockBytes
+	w.indexBytes += 2 * info.getIndexBytes() // The schema and the encoded index take about as much again.
+	for _, rows := range info.Services {
+		w.indexBytes += len(rows.Service)
+	}
 	w.extendSegments(&info, rawBytes)
+}
+
+// getMetadataBytes returns the memory of the indexes, which the writer keeps uncompressed until finish.
+func (w *writer) getMetadataBytes() int {
+	sizeBytes := w.indexBytes + w.schema.nameBytes
+	for _, index := range w.seriesIndexes {
+		sizeBytes += index.getSizeBytes()
+	}
+	return sizeBytes
 }
 
 // reserveBytes grows the file buffer in few steps, yet so that one for a usual part can be retained.
@@ -215,17 +237,43 @@ func (w *writer) extendSegments(info *BlockInfo, rawBytes int64) {
 	count := len(w.segments)
 	if count == 0 || w.segments[count-1].Tenant != info.Tenant || w.segments[count-1].Signal != info.Signal {
 		w.segments = append(w.segments, model.Segment{
-			Tenant: info.Tenant, Signal: info.Signal, FirstService: info.Services[0].Service,
+			Tenant: info.Tenant, Signal: info.Signal, FirstService: getLowerBound(info.Services[0].Service),
 		})
 	}
 	segment := &w.segments[len(w.segments)-1]
-	segment.Times, segment.LastService = segment.Times.Union(info.Times), info.Services[len(info.Services)-1].Service
+	segment.Times = segment.Times.Union(info.Times)
+	segment.LastService = max(segment.LastService, getUpperBound(info.Services[len(info.Services)-1].Service))
 	segment.RowCount += int64(info.RowCount)
 	segment.RawBytes += rawBytes
 }
 
-// finish appends the filters, sections and footer. The writer is unusable afterwards.
-func (w *writer) finish(sections map[string][]byte) File {
+// maxBoundBytes limits the service names of a segment, which every node keeps in its catalog.
+const maxBoundBytes = 256
+
+// getLowerBound returns a short string that is at most service.
+func getLowerBound(service string) string {
+	if len(service) <= maxBoundBytes {
+		return service
+	}
+	return strings.Clone(service[:maxBoundBytes])
+}
+
+// getUpperBound returns a string that is at least service. It is short if service is UTF-8, which has no byte 0xff.
+func getUpperBound(service string) string {
+	if len(service) <= maxBoundBytes {
+		return service
+	}
+	for length := maxBoundBytes; length < len(service); length++ {
+		if service[length] != 0xff {
+			return service[:length] + "\xff"
+		}
+	}
+	return service
+}
+
+// finish appends the filters, sections and footer. It fails unless Open accepts the result, because the file replaces
+// the only other copy of its rows. The writer is unusable afterwards.
+func (w *writer) finish(sections map[string][]byte) (File, error) {
 	for filter := range w.filterPages {
 		w.filterPages[filter] = w.appendFilterPages(w.filters[filter])
 	}
@@ -249,9 +297,12 @@ func (w *writer) finish(sections map[string][]byte) File {
 		file.Data = slices.Clone(w.data)
 		releaseFileBuffer(w.data)
 	}
-	w.writerBuffers, w.data = nil, nil
-	for _, segment := range w.segments {
+	*w = writer{}
+	for _, segment := range file.Segments {
 		file.Times = file.Times.Union(segment.Times)
 	}
-	return file
+	if _, err := Open(context.Background(), MemorySource(file.Data), int64(len(file.Data)), file.TailBytes); err != nil {
+		return File{}, fmt.Errorf("verify the written part: %w", err)
+	}
+	return file, nil
 }

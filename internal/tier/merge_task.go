@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"time"
 
@@ -51,7 +50,7 @@ func (t *mergeTask) containsKey(tenant string, signal model.Signal, service stri
 
 // mergeRows runs one merge for each set of tenants that have the same time windows.
 func (t *mergeTask) mergeRows(
-	ctx context.Context, readers []*part.Reader, targetBytes int64, emit func(part.File) error,
+	ctx context.Context, readers []*part.Reader, targetBytes int64, memory *inputAccount, emit func(part.File) error,
 ) error {
 	shortestAges := map[time.Duration]bool{}
 	inputs := make([]part.MergeInput, len(readers))
@@ -72,6 +71,7 @@ func (t *mergeTask) mergeRows(
 			},
 			GetPartition: func(timeNanos int64) model.TimeRange { return t.Policy.getWindow(shortestAge, timeNanos) },
 			TargetBytes:  targetBytes,
+			Reserve:      memory.reserve,
 		}
 		if err := part.Merge(ctx, inputs, options, emit); err != nil {
 			return err
@@ -99,25 +99,6 @@ func isCachedInMerge(entry *catalog.Part, policy agePolicy) bool {
 	return policy.spansWindows(entry) || (entry.GetTier() == model.Cold && entry.SizeBytes <= wholePartBytes)
 }
 
-// estimateMergeBytes returns the memory of task: a decoded block per input, the pending rows and their sorted copy,
-// the cached inputs, and the outputs that are being written and stored.
-func (m *Mover) estimateMergeBytes(task *mergeTask) int64 {
-	const meanBlockBytes, pendingBytes = 4 << 20, 32 << 20
-	var blockBytes, rawBytes, cachedBytes int64
-	for _, entry := range task.Inputs {
-		var inputBytes int64
-		for _, segment := range entry.Segments {
-			inputBytes += segment.RawBytes
-		}
-		blockBytes, rawBytes = blockBytes+min(inputBytes, meanBlockBytes), rawBytes+inputBytes
-		if isCachedInMerge(entry, task.Policy) {
-			cachedBytes += entry.SizeBytes
-		}
-	}
-	outputBytes := 2 * min(sumSizes(task.Inputs), m.options.TargetPartBytes)
-	return blockBytes + 2*min(rawBytes, pendingBytes) + min(cachedBytes, m.getTaskBytes()) + outputBytes
-}
-
 // runMergeTask frees its merge slot before it waits for its last outputs to be stored.
 func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
 	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
@@ -125,15 +106,17 @@ func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []cat
 	}
 	releaseSlot := sync.OnceFunc(func() { m.mergeSlots.Release(1) })
 	defer releaseSlot()
-	err = admission.UseMemory(ctx, m.estimateMergeBytes(&task), func(ctx context.Context) (err error) {
-		outputs, err = m.mergeAndStore(ctx, &task, releaseSlot)
+	err = m.useMergeMemory(ctx, &task, func(ctx context.Context, memory *inputAccount) (err error) {
+		outputs, err = m.mergeAndStore(ctx, &task, memory, releaseSlot)
 		return err
 	})
 	return outputs, err
 }
 
 // mergeAndStore stores outputs while it merges the next ones, and calls afterMerge once it has merged the last.
-func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge func()) ([]catalog.Part, error) {
+func (m *Mover) mergeAndStore(
+	ctx context.Context, task *mergeTask, memory *inputAccount, afterMerge func(),
+) ([]catalog.Part, error) {
 	readers, err := m.openInputs(ctx, task.Inputs, task.Policy)
 	if err != nil {
 		return nil, err
@@ -151,7 +134,7 @@ func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge f
 	unstoredBytes := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: m.options.TargetPartBytes})
 	writes, writeContext := admission.NewGroup(ctx)
 	err = admission.Run(writeContext, func(ctx context.Context) error {
-		return task.mergeRows(ctx, readers, m.options.TargetPartBytes, func(file part.File) error {
+		return task.mergeRows(ctx, readers, m.options.TargetPartBytes, memory, func(file part.File) error {
 			weight := max(int64(len(file.Data)), m.options.TargetPartBytes/(2*maxJobsPerNode))
 			if err := unstoredBytes.Acquire(ctx, "", weight); err != nil {
 				return err
@@ -159,7 +142,7 @@ func (m *Mover) mergeAndStore(ctx context.Context, task *mergeTask, afterMerge f
 			writes.Go(func() error {
 				defer unstoredBytes.Release("", weight)
 				output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times), limits)
-				output.Level = min(inputLevel, math.MaxUint8-1) + 1
+				output.Level = min(inputLevel, finalLevel-2) + 1
 				mutex.Lock()
 				defer mutex.Unlock()
 				outputs = append(outputs, output)

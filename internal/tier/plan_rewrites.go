@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxRewriteInputs bounds the memory of a merge, which holds one decoded block per input.
+	// maxRewriteInputs bounds the usual memory of a merge, which holds one decoded block per input.
 	maxRewriteInputs = 128
 	maxTasksPerJob   = 16
 	// mergeFanIn is the number of small parts of one level that are merged while their window is still growing.
@@ -26,7 +26,8 @@ func (m *Mover) getTaskBytes() int64 { return 2 * m.options.TargetPartBytes }
 
 // isSmall reports whether a rewritten part is worth merging again. Any other part is never rewritten.
 func (m *Mover) isSmall(entry *catalog.Part) bool {
-	return entry.Kind == catalog.Rewritten && len(entry.Segments) == 1 && entry.SizeBytes < m.options.TargetPartBytes/4
+	return entry.Kind == catalog.Rewritten && len(entry.Segments) == 1 &&
+		entry.SizeBytes < m.options.TargetPartBytes/4 && entry.Level != finalLevel
 }
 
 // mergeGroup identifies the small parts that can become one part.
@@ -104,9 +105,12 @@ func (p *pass) planRetention() {
 // halves the count, so an unreadable part ends up alone and does not block the others.
 func (p *pass) takeInputs(parts []*catalog.Part, maxBytes int64) []*catalog.Part {
 	maxCount := max(maxRewriteInputs>>p.failures[partKey{id: parts[0].ID}].count, 1)
-	count, sizeBytes := 1, parts[0].SizeBytes
-	for ; count < min(maxCount, len(parts)) && sizeBytes+parts[count].SizeBytes <= maxBytes; count++ {
-		sizeBytes += parts[count].SizeBytes
+	count, sizeBytes, tailBytes := 1, parts[0].SizeBytes, parts[0].TailBytes
+	for ; count < min(maxCount, len(parts)); count++ {
+		sizeBytes, tailBytes = sizeBytes+parts[count].SizeBytes, tailBytes+parts[count].TailBytes
+		if sizeBytes > maxBytes || tailBytes > p.getMaxTailBytes() {
+			break
+		}
 	}
 	return parts[:count:count]
 }

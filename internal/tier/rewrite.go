@@ -45,6 +45,7 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 		err = model.Errorf(model.CodeCorrupt, "the merge of parts=%v has no output", listPartIDs(inputs))
 	}
 	if err == nil {
+		markIfUnreduced(inputs, outputs, policy)
 		err = p.store.catalog.CommitMerge(ctx, catalog.RewriteCommand{
 			Inputs: listPartIDs(inputs), Outputs: outputs, Horizon: plan.Horizon, Histories: histories,
 		})
