@@ -20,11 +20,18 @@ const (
 	flushMethod = "shard.flush"
 	// flushTimeout bounds the flush of one part, so that a stalled peer cannot block the later ones.
 	flushTimeout = 2 * time.Minute
-	// flushLimitFactor times Options.FlushBytes is the most that one part takes.
+	// A part ends once it has flushLimitFactor times Options.FlushBytes.
 	flushLimitFactor = 4
 	// maxFlushBytes keeps a part well below the size limit of an RPC.
 	maxFlushBytes = 512 << 20
+	// minFileLimitBytes is the least size above which a part of several entries is divided.
+	minFileLimitBytes = 16 << 20
 )
+
+// getPartLimit returns the size of the rows at which a flushed part ends.
+func (m *Manager) getPartLimit() int64 {
+	return max(min(flushLimitFactor*m.options.FlushBytes, m.options.MemtableBytes/2, maxFlushBytes), 1)
+}
 
 // flush commits the applied entries that are not yet flushed, if any of them had an effect. A backlog becomes several
 // parts. It is safe on a deposed leader: applied entries are committed, and the catalog accepts one flush per range.
@@ -56,23 +63,29 @@ func (r *replica) flushPrefix(ctx context.Context, through *uint64) (isComplete 
 		*through = r.memtable.seal()
 	}
 	logRange := model.LogRange{Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard)}
-	if err := r.memtable.build(ctx, logRange.After, *through); err != nil {
+	if err := r.memtable.buildForFlush(ctx, logRange.After, *through); err != nil {
 		return false, err
 	}
-	usualLimitBytes := min(flushLimitFactor*r.manager.options.FlushBytes, maxFlushBytes)
+	usualLimitBytes := r.manager.getPartLimit()
 	limitBytes := cmp.Or(r.flushLimitBytes, usualLimitBytes)
-	var sizeBytes int64
-	logRange.Through, sizeBytes = r.memtable.findPrefixEnd(logRange.After, *through, limitBytes)
-	switch err = r.flushRange(ctx, logRange); {
+	var leadingBytes, maxFileBytes int64
+	logRange.Through, leadingBytes = r.memtable.findPrefixEnd(logRange.After, *through, limitBytes)
+	if leadingBytes > 0 { // One entry cannot be divided.
+		maxFileBytes = max(usualLimitBytes*3/2, minFileLimitBytes)
+	}
+	switch err = r.flushRange(ctx, logRange, maxFileBytes); {
 	case err == nil:
 		r.flushLimitBytes = min(2*limitBytes, usualLimitBytes)
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded):
-		r.flushLimitBytes = max(min(sizeBytes, limitBytes)/2, 1) // The same rows would time out again.
+		r.flushLimitBytes = max(leadingBytes/2, 1) // The same rows would time out again.
+	case model.HasCode(err, model.CodeTooLarge) && leadingBytes > 0:
+		r.flushLimitBytes = max(leadingBytes/2, 1)
+		return false, nil
 	}
 	return logRange.Through == *through, err
 }
 
-func (r *replica) flushRange(ctx context.Context, logRange model.LogRange) error {
+func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFileBytes int64) error {
 	startedAt := time.Now()
 	history, records, err := r.getFlushInput(ctx, logRange)
 	if err != nil || len(history.Headers) == 0 {
@@ -93,7 +106,7 @@ func (r *replica) flushRange(ctx context.Context, logRange model.LogRange) error
 	}
 	group.Go(func() error {
 		return r.memtable.visitAll(groupContext, logRange.After, logRange.Through, func(ranges []Rows) (err error) {
-			*command.Part, err = r.writePart(groupContext, ranges, history)
+			*command.Part, err = r.writePart(groupContext, ranges, history, maxFileBytes)
 			return err
 		})
 	})
@@ -136,12 +149,14 @@ func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (H
 		records[countRecordsThrough(records, logRange.After):countRecordsThrough(records, logRange.Through)], nil
 }
 
-func (r *replica) writePart(ctx context.Context, ranges []Rows, history History) (catalog.Part, error) {
+func (r *replica) writePart(
+	ctx context.Context, ranges []Rows, history History, maxFileBytes int64,
+) (catalog.Part, error) {
 	blocks := make([]*block.Block, len(ranges))
 	sizeBytes := 0
 	for index, rows := range ranges {
 		blocks[index] = rows.Block.Slice(rows.FirstRow, rows.EndRow)
-		sizeBytes += blocks[index].SizeBytes()
+		sizeBytes += blocks[index].SizeBytes() + len(blocks[index].Columns)*block.ColumnOverheadBytes
 	}
 	for _, header := range history.Headers {
 		sizeBytes += int(header.getSizeBytes())
@@ -154,6 +169,7 @@ func (r *replica) writePart(ctx context.Context, ranges []Rows, history History)
 			file, err = part.Encode(blocks, part.Options{
 				Sections: map[string][]byte{CoverageSection: history.Encode()},
 				Yield:    func() error { return admission.Yield(ctx) },
+				MaxBytes: maxFileBytes,
 			})
 			return err
 		})

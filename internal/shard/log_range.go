@@ -9,7 +9,7 @@ func (m *memtable) visitRange(ctx context.Context, after, through uint64, visit 
 	if !isSeparate {
 		return m.visitAll(ctx, after, through, visit)
 	}
-	separate := memtable{log: m.log}
+	separate := memtable{log: m.log, spares: m.spares, manager: m.manager}
 	separate.reset(after)
 	for _, index := range indexes {
 		separate.add(queuedEntry{index: index}, true)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -31,6 +30,7 @@ type indexedBuilder struct {
 	schemas  block.SchemaIndex
 	// isRetained is set once a reader can keep its rows, which prevents reuse. memtable.mutex guards it.
 	isRetained bool
+	addedBytes int64 // By its last entry. memtable.mutex guards it.
 }
 
 type builderKey struct {
@@ -44,8 +44,9 @@ type builderKey struct {
 // first builds the entries that it needs into columns. So does a leader, periodically. A follower has no decoded
 // records, and reads the entries from the log.
 type memtable struct {
-	log    replicatedLog
-	spares *spareBuilders
+	log     replicatedLog
+	spares  *spareBuilders
+	manager *Manager // For its limits.
 
 	mutex    sync.Mutex
 	segments []*segment // Never empty. The last one is open.
@@ -56,6 +57,7 @@ type segment struct {
 	after, through uint64
 	builders       map[builderKey]*indexedBuilder
 	builtBytes     map[builderKey]int64 // The sizes of builders, whose own locks are held while they grow.
+	sizeBytes      int64                // The sum of builtBytes.
 	queued         []queuedEntry        // The effective entries with rows that builders lacks, in log order.
 	building       *semaphore.Weighted  // Held while queued entries move to builders.
 	builtEntries   []builtEntry         // In log order.
@@ -72,7 +74,7 @@ type queuedEntry struct {
 	index     uint64
 	records   *otlp.Batch // Nil if this replica has not decoded the entry.
 	tenant    string
-	sizeBytes int64 // Of records.
+	sizeBytes int64 // Of records, and of the columns that they can add.
 }
 
 func newSegment(after uint64) *segment {
@@ -98,11 +100,26 @@ func (m *memtable) reset(after uint64) {
 func (m *memtable) add(appliedEntry queuedEntry, hasRows bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if hasRows && appliedEntry.records != nil {
+		appliedEntry.sizeBytes += m.estimateNewColumnsLocked(appliedEntry.records.Records)
+	}
 	open := m.segments[len(m.segments)-1]
 	open.through = appliedEntry.index
 	if hasRows {
 		open.queued, open.lastRowIndex = append(open.queued, appliedEntry), appliedEntry.index
 	}
+}
+
+// estimateNewColumnsLocked returns the memory of the columns that records will add. Unless the tenant's last built entry
+// has shown that its keys repeat, it assumes that all are new.
+func (m *memtable) estimateNewColumnsLocked(records *block.Records) int64 {
+	sizeBytes := int64(records.CountAttributeKeys()) * block.ColumnOverheadBytes
+	for _, s := range slices.Backward(m.segments) {
+		if builder := s.builders[builderKey{records.Tenant, records.Signal}]; builder != nil && builder.addedBytes > 0 {
+			return min(sizeBytes, builder.addedBytes)
+		}
+	}
+	return sizeBytes
 }
 
 // seal starts a new segment, so that the existing rows can be released together, and returns the last index.
@@ -145,7 +162,7 @@ func (m *memtable) release(through uint64) {
 // recycleBuildersLocked offers the builders of a released segment for reuse, unless they have readers.
 func (m *memtable) recycleBuildersLocked(releasedSegment *segment) {
 	for key, builder := range releasedSegment.builders {
-		if releasedSegment.userCount == 0 && !builder.isRetained {
+		if releasedSegment.userCount == 0 && !builder.isRetained && builder.IsReusable() {
 			m.spares.addBuilder(key, builder.Builder)
 		}
 	}
@@ -174,17 +191,26 @@ func (m *memtable) useSegments(after, through uint64, use func([]*segment) error
 
 // read returns the rows of the applied entries (after, through] for key. They stay valid.
 func (m *memtable) read(ctx context.Context, after, through uint64, key builderKey) (rows []Rows, err error) {
-	err = m.useSegments(after, through, func(segments []*segment) error {
-		rows, err = m.listRows(ctx, segments, after, through, &key)
-		return err
+	err = m.visitRows(ctx, after, through, &key, func(listedRows []Rows) error {
+		rows = listedRows
+		return nil
 	})
 	return rows, err
 }
 
 // visitAll calls visit with all rows of the applied entries (after, through]. They are valid only during the call.
 func (m *memtable) visitAll(ctx context.Context, after, through uint64, visit func([]Rows) error) error {
+	return m.visitRows(ctx, after, through, nil, visit)
+}
+
+func (m *memtable) visitRows(
+	ctx context.Context, after, through uint64, key *builderKey, visit func([]Rows) error,
+) error {
+	if err := m.buildForRead(ctx, after, through); err != nil {
+		return err
+	}
 	return m.useSegments(after, through, func(segments []*segment) error {
-		rows, err := m.listRows(ctx, segments, after, through, nil)
+		rows, err := m.listRows(segments, after, through, key)
 		if err != nil {
 			return err
 		}
@@ -192,15 +218,10 @@ func (m *memtable) visitAll(ctx context.Context, after, through uint64, visit fu
 	})
 }
 
-// listRows returns the rows for one key, or for all if key is nil.
-func (m *memtable) listRows(
-	ctx context.Context, segments []*segment, after, through uint64, key *builderKey,
-) ([]Rows, error) {
+// listRows returns the built rows for one key, or for all if key is nil.
+func (m *memtable) listRows(segments []*segment, after, through uint64, key *builderKey) ([]Rows, error) {
 	var result []Rows
 	for _, segment := range segments {
-		if err := m.buildSegment(ctx, segment, through); err != nil {
-			return nil, err
-		}
 		for _, builder := range m.listBuilders(segment, key) {
 			snapshot := builder.Snapshot()
 			if snapshot.RowCount == 0 {
@@ -238,120 +259,6 @@ func (m *memtable) listBuilders(s *segment, key *builderKey) []*indexedBuilder {
 		return []*indexedBuilder{builder}
 	}
 	return nil
-}
-
-// build moves the queued entries (after, through] into columns.
-func (m *memtable) build(ctx context.Context, after, through uint64) error {
-	return m.useSegments(after, through, func(segments []*segment) error {
-		for _, segment := range segments {
-			if err := m.buildSegment(ctx, segment, through); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// findPrefixEnd returns the end of the longest prefix of the built entries (after, through] whose rows fit in
-// limitBytes, and their size. The prefix has at least one entry with rows, if the range has any.
-func (m *memtable) findPrefixEnd(after, through uint64, limitBytes int64) (end uint64, sizeBytes int64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, s := range m.segments {
-		for _, built := range s.builtEntries {
-			if built.index <= after || built.index > through {
-				continue
-			}
-			if sizeBytes > 0 && sizeBytes+built.sizeBytes > limitBytes {
-				return built.index - 1, sizeBytes
-			}
-			sizeBytes += built.sizeBytes
-		}
-	}
-	return through, sizeBytes
-}
-
-func (m *memtable) buildSegment(ctx context.Context, s *segment, through uint64) error {
-	if _, exists := m.peekQueued(s, through); !exists {
-		return nil
-	}
-	if err := s.building.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.building.Release(1)
-	for next, exists := m.peekQueued(s, through); exists; next, exists = m.peekQueued(s, through) {
-		if next.records == nil {
-			var err error
-			next.records, err = m.decodeLogEntry(ctx, next.index)
-			if err != nil {
-				return err
-			}
-		}
-		key := builderKey{next.records.Records.Tenant, next.records.Records.Signal}
-		builder := m.getBuilder(s, key)
-		builder.AppendRecords(next.records.Records, next.index)
-		next.records.Release()
-		sizeBytes := int64(builder.SizeBytes())
-		m.mutex.Lock()
-		s.builtEntries = append(s.builtEntries, builtEntry{next.index, sizeBytes - s.builtBytes[key]})
-		s.builtBytes[key] = sizeBytes
-		if s.countQueued(next.index) > 0 { // Unless a release has dropped it.
-			s.queued[0], s.queued = queuedEntry{}, s.queued[1:]
-		}
-		m.mutex.Unlock()
-	}
-	return nil
-}
-
-func (m *memtable) peekQueued(s *segment, through uint64) (next queuedEntry, exists bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if len(s.queued) == 0 || s.queued[0].index > through {
-		return queuedEntry{}, false
-	}
-	return s.queued[0], true
-}
-
-func (m *memtable) decodeLogEntry(ctx context.Context, index uint64) (records *otlp.Batch, err error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	err = m.log.ReadEntries(index-1, index, func(_ uint64, data []byte) error {
-		logEntry, err := decodeEntry(data)
-		if err != nil {
-			return fmt.Errorf("read log entry index=%d: %w", index, err)
-		}
-		records, err = logEntry.payload.decode()
-		if err != nil {
-			return model.Errorf(model.CodeCorrupt, "decode log entry index=%d: %v", index, err)
-		}
-		return nil
-	})
-	return records, err
-}
-
-// getBuilder returns the builder of s for key. A new one gets the capacity that the preceding segment needed,
-// because growing the columns by doubling would touch twice the memory. The caller holds s.building.
-func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
-	var previous *indexedBuilder
-	m.mutex.Lock()
-	builder := s.builders[key]
-	if position := slices.Index(m.segments, s); builder == nil && position > 0 {
-		previous = m.segments[position-1].builders[key]
-	}
-	m.mutex.Unlock()
-	switch {
-	case builder != nil:
-		return builder
-	case previous != nil:
-		builder = &indexedBuilder{Builder: m.spares.createBuilderLike(key, previous.Builder)}
-	default:
-		builder = &indexedBuilder{Builder: block.NewBuilder(key.tenant, key.signal)}
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	s.builders[key] = builder
-	return builder
 }
 
 // memtableUsage describes the entries of a memtable after the flushed index.

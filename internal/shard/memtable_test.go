@@ -16,7 +16,9 @@ func TestMemtableReusesOnlyBuffersWithoutReaders(t *testing.T) {
 	getBody := func(rows []Rows) []byte { return rows[0].Block.FindColumn(block.ColumnBody, block.String).GetBytes(0) }
 	for _, reader := range []string{"none", "retaining", "visiting"} {
 		t.Run(reader, func(t *testing.T) {
-			m := memtable{spares: new(spareBuilders)}
+			m := memtable{spares: new(spareBuilders), manager: &Manager{options: Options{
+				FlushBytes: 1 << 20, MemtableBytes: 1 << 20,
+			}}}
 			m.reset(0)
 			// writeSegment seals a segment of one row, releases its predecessor, and returns the row's body.
 			writeSegment := func(index uint64) (body []byte) {

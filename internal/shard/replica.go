@@ -71,7 +71,7 @@ type replica struct {
 func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *replica {
 	r := &replica{
 		manager: manager, shard: shard, log: log, flushing: semaphore.NewWeighted(1),
-		memtable: memtable{log: log, spares: &manager.spareBuilders},
+		memtable: memtable{log: log, spares: &manager.spareBuilders, manager: manager},
 	}
 	r.reset(NewTable())
 	return r

@@ -1,0 +1,222 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+// The columns of a backlog can need any multiple of the memory that its log had when it was acknowledged. Each kind of
+// build therefore stops at a limit, and a segment ends at the size of one part, so that its flush frees it.
+
+// build moves the queued entries (flushedIndex, through] into columns, while the memtables have room.
+func (m *memtable) build(ctx context.Context, flushedIndex, through uint64) error {
+	m.skipFlushed(flushedIndex)
+	_, err := m.buildWhile(ctx, flushedIndex, through, func(next queuedEntry) bool {
+		backlog := m.manager.GetBacklog() // It already counts the decoded entries.
+		return m.measureBuilt(0) < backlog.LimitBytes && (next.records != nil || backlog.TotalBytes < backlog.LimitBytes)
+	})
+	return err
+}
+
+// buildForFlush builds the entries of the next part.
+func (m *memtable) buildForFlush(ctx context.Context, flushedIndex, through uint64) error {
+	m.skipFlushed(flushedIndex)
+	_, err := m.buildWhile(ctx, flushedIndex, through, func(queuedEntry) bool {
+		return m.measureBuilt(flushedIndex) < m.manager.getPartLimit()
+	})
+	return err
+}
+
+// buildForRead builds all entries up to through, or fails until flushes have made room for them.
+func (m *memtable) buildForRead(ctx context.Context, after, through uint64) error {
+	const minLimitBytes = 64 << 20
+	// The batches that are in flight when the memtables fill are acknowledged too.
+	limitBytes := max(2*m.manager.options.MemtableBytes, minLimitBytes)
+	isComplete, err := m.buildWhile(ctx, after, through, func(queuedEntry) bool {
+		return m.measureBuilt(0) < limitBytes
+	})
+	if err == nil && !isComplete {
+		return model.Errorf(model.CodeUnavailable, "the unflushed rows through index=%d exceed limit_bytes=%d; "+
+			"they can be read after their flush", through, limitBytes)
+	}
+	return err
+}
+
+// measureBuilt returns the size of the segments that have built entries above the index after.
+func (m *memtable) measureBuilt(after uint64) (sizeBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.segments {
+		if count := len(s.builtEntries); count > 0 && s.builtEntries[count-1].index > after {
+			sizeBytes += s.sizeBytes
+		}
+	}
+	return sizeBytes
+}
+
+// buildWhile builds the entries up to through of the segments that overlap (after, through], in log order, until
+// canBuild refuses one.
+func (m *memtable) buildWhile(
+	ctx context.Context, after, through uint64, canBuild func(next queuedEntry) bool,
+) (isComplete bool, err error) {
+	for isAllowed, hasQueued := true, true; hasQueued; {
+		err = m.useSegments(after, through, func(segments []*segment) (err error) {
+			position := slices.IndexFunc(segments, func(s *segment) bool { return m.hasQueued(s, through) })
+			if hasQueued = position >= 0; hasQueued {
+				isAllowed, err = m.buildSegment(ctx, segments[position], through, canBuild)
+			}
+			return err
+		})
+		if err != nil || !isAllowed {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// buildSegment returns false if canBuild has refused an entry.
+func (m *memtable) buildSegment(
+	ctx context.Context, s *segment, through uint64, canBuild func(next queuedEntry) bool,
+) (isAllowed bool, err error) {
+	if err := s.building.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer s.building.Release(1)
+	for next, exists := m.peekQueued(s, through); exists; next, exists = m.peekQueued(s, through) {
+		if !canBuild(next) {
+			return false, nil
+		}
+		if next.records == nil {
+			next.records, err = m.decodeLogEntry(ctx, next.index)
+			if err != nil {
+				return false, err
+			}
+		}
+		key := builderKey{next.records.Records.Tenant, next.records.Records.Signal}
+		builder := m.getBuilder(s, key)
+		builder.AppendRecords(next.records.Records, next.index)
+		next.records.Release()
+		sizeBytes := int64(builder.SizeBytes())
+		m.mutex.Lock()
+		builder.addedBytes = sizeBytes - s.builtBytes[key]
+		s.builtEntries = append(s.builtEntries, builtEntry{next.index, builder.addedBytes})
+		s.builtBytes[key], s.sizeBytes = sizeBytes, s.sizeBytes+builder.addedBytes
+		if s.countQueued(next.index) > 0 { // Unless a release has dropped it.
+			s.queued[0], s.queued = queuedEntry{}, s.queued[1:]
+		}
+		m.mutex.Unlock()
+	}
+	return true, nil
+}
+
+func (m *memtable) hasQueued(s *segment, through uint64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return s.countQueued(through) > 0
+}
+
+// peekQueued returns the next entry to build into s. If s is full, it moves the queued entries to a new segment
+// instead. The caller holds s.building.
+func (m *memtable) peekQueued(s *segment, through uint64) (next queuedEntry, exists bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(s.queued) == 0 || s.queued[0].index > through {
+		return queuedEntry{}, false
+	}
+	if s.sizeBytes < m.manager.getPartLimit() {
+		return s.queued[0], true
+	}
+	if position := slices.Index(m.segments, s); position >= 0 { // Otherwise all its entries have been released.
+		m.splitLocked(position, s.queued[0].index-1)
+	}
+	return queuedEntry{}, false
+}
+
+// splitLocked ends a segment at through. Its later entries with rows must all be queued.
+func (m *memtable) splitLocked(position int, through uint64) {
+	s, rest := m.segments[position], newSegment(through)
+	count := s.countQueued(through)
+	rest.through, rest.queued, rest.lastRowIndex = s.through, s.queued[count:], s.lastRowIndex
+	s.through, s.queued, s.lastRowIndex = through, slices.Clone(s.queued[:count]), min(s.lastRowIndex, through)
+	m.segments = slices.Insert(m.segments, position+1, rest)
+}
+
+// skipFlushed separates the queued entries up to flushedIndex from the later ones, so that those are built alone.
+func (m *memtable) skipFlushed(flushedIndex uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	position := slices.IndexFunc(m.segments, func(s *segment) bool { return s.through > flushedIndex })
+	if position >= 0 && m.segments[position].countQueued(flushedIndex) > 0 {
+		m.splitLocked(position, flushedIndex)
+	}
+}
+
+// findPrefixEnd returns the end of the shortest prefix of the built entries (after, through] whose rows reach
+// limitBytes, and the size of the rows before its last entry with rows.
+func (m *memtable) findPrefixEnd(after, through uint64, limitBytes int64) (end uint64, leadingBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var sizeBytes int64
+	for _, s := range m.segments {
+		for _, built := range s.builtEntries {
+			if built.index <= after || built.index > through {
+				continue
+			}
+			if sizeBytes >= limitBytes {
+				return built.index - 1, leadingBytes
+			}
+			leadingBytes, sizeBytes = sizeBytes, sizeBytes+built.sizeBytes
+		}
+		if first := s.countQueued(after); first < s.countQueued(through) {
+			return s.queued[first].index - 1, leadingBytes
+		}
+	}
+	return through, leadingBytes
+}
+
+func (m *memtable) decodeLogEntry(ctx context.Context, index uint64) (records *otlp.Batch, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	err = m.log.ReadEntries(index-1, index, func(_ uint64, data []byte) error {
+		logEntry, err := decodeEntry(data)
+		if err != nil {
+			return fmt.Errorf("read log entry index=%d: %w", index, err)
+		}
+		records, err = logEntry.payload.decode()
+		if err != nil {
+			return model.Errorf(model.CodeCorrupt, "decode log entry index=%d: %v", index, err)
+		}
+		return nil
+	})
+	return records, err
+}
+
+// getBuilder returns the builder of s for key. A new one gets the capacity that the preceding segment needed,
+// because growing the columns by doubling would touch twice the memory. The caller holds s.building.
+func (m *memtable) getBuilder(s *segment, key builderKey) *indexedBuilder {
+	var previous *indexedBuilder
+	m.mutex.Lock()
+	builder := s.builders[key]
+	if position := slices.Index(m.segments, s); builder == nil && position > 0 {
+		previous = m.segments[position-1].builders[key]
+	}
+	m.mutex.Unlock()
+	switch {
+	case builder != nil:
+		return builder
+	case previous != nil && previous.IsReusable() && int64(previous.SizeBytes()) <= 2*m.manager.getPartLimit():
+		builder = &indexedBuilder{Builder: m.spares.createBuilderLike(key, previous.Builder)}
+	default:
+		builder = &indexedBuilder{Builder: block.NewBuilder(key.tenant, key.signal)}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s.builders[key] = builder
+	return builder
+}
