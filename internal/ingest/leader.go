@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -115,7 +116,7 @@ func (s *Service) decode(
 	if agentTime := incomingBatch.ReceiveTime; agentTime > payload.Options.MinTime {
 		payload.Options.ReceiveTime = min(payload.Options.ReceiveTime, agentTime)
 	}
-	payload.Options.Reserve = ticket.Reserve
+	payload.Options.Reserve, payload.Options.MaxDecodedBytes = ticket.Reserve, s.getMaxDecodedBytes()
 	err = s.decompress(ctx, ticket, incomingBatch, nil, func(decompressedData []byte) error {
 		if err := incomingBatch.verifyRoute(decompressedData, s.options.Catalog.GetClusterVersion()); err != nil {
 			return err
@@ -186,6 +187,12 @@ func (s *Service) decompress(
 			return visit(decompressedData)
 		})
 	})
+}
+
+// getMaxDecodedBytes keeps a batch within the memory of all batches. Its memtable, flush and merge each copy it whole.
+func (s *Service) getMaxDecodedBytes() int {
+	const minLimitBytes = 2 * otlp.MaxPayloadBytes
+	return int(max(2*min(s.options.Admission.GetRequestLimit(admission.Ingest), math.MaxInt32/2), minLimitBytes))
 }
 
 func (s *Service) getDiskUsage() catalog.DiskUsage {

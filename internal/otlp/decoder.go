@@ -21,6 +21,7 @@ const (
 	minDecodedLimitBytes = 4 << 20
 	rowOverheadBytes     = 64
 	maxAttributeKeyCount = 16384
+	rowsPerStoredOrigin  = 1 << 16 // A block of a part has at most this many rows, and its own copy of their origins.
 )
 
 // reservationStepBytes is the decoded size between two calls of Options.Reserve.
@@ -93,7 +94,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 	d.options, d.isRejected = options, false
 	d.malformedCount, d.malformedName, d.hasForeignRecord = 0, "", false
 	d.start(block.NewRecords(options.Tenant, options.Signal, len(payload)))
-	d.remainingBytes = min(maxDecodedBytes, minDecodedLimitBytes+maxExpansionRatio*len(payload))
+	d.remainingBytes = min(d.getMaxDecodedBytes(), minDecodedLimitBytes+maxExpansionRatio*len(payload))
 	d.reserveAtBytes = max(d.remainingBytes-max(len(payload), reservationStepBytes), 0)
 	switch {
 	case options.Format == FormatOTLP && options.Signal < model.SignalCount:
@@ -189,6 +190,10 @@ func (d *decoder) reject(format string, arguments ...any) {
 	d.isRejected = true
 }
 
+func (d *decoder) getMaxDecodedBytes() int {
+	return min(cmp.Or(d.options.MaxDecodedBytes, maxDecodedBytes), maxDecodedBytes)
+}
+
 // chargeBytes counts sizeBytes against the limit on the decoded size.
 func (d *decoder) chargeBytes(sizeBytes int) {
 	d.remainingBytes -= sizeBytes
@@ -201,7 +206,7 @@ func (d *decoder) extendReservation() {
 	if d.remainingBytes < 0 {
 		d.fail(model.CodeTooLarge,
 			"the decoded batch exceeds %d times its payload size or %d bytes; send smaller batches",
-			maxExpansionRatio, maxDecodedBytes)
+			maxExpansionRatio, d.getMaxDecodedBytes())
 	}
 	next := max(d.remainingBytes-reservationStepBytes, 0)
 	if d.err == nil && d.options.Reserve != nil {

@@ -59,7 +59,8 @@ type Limits struct {
 	MaxNestingDepth   int // Of arrays and maps in one value.
 }
 
-// Options are the inputs of Decode other than the payload. A log entry must record all but Reserve.
+// Options are the inputs of Decode other than the payload. A log entry must record all but Reserve and
+// MaxDecodedBytes, which refuse only new batches.
 type Options struct {
 	Format      Format
 	Signal      model.Signal
@@ -74,6 +75,9 @@ type Options struct {
 	RefusedRows []uint32
 	// Reserve, if set, is called before the rows grow beyond the size of the payload. Its error ends Decode.
 	Reserve func(sizeBytes int64) error
+	// MaxDecodedBytes, if set, lowers the limit on the decoded size. That then includes the copies of each origin that
+	// the blocks of a part would have.
+	MaxDecodedBytes int
 }
 
 // Batch is a decoded request. It does not alias the payload.

@@ -56,6 +56,9 @@ func (d *decoder) beginRow(timeNanos int64) bool {
 		d.addService(d.origin)
 	}
 	d.chargeBytes(rowOverheadBytes)
+	if len(d.origin) >= rowsPerStoredOrigin && d.options.MaxDecodedBytes > 0 {
+		d.chargeBytes(len(d.origin) / rowsPerStoredOrigin)
+	}
 	d.validCount++
 	d.countsBefore = d.counts
 	records.BeginRow(timeNanos)
