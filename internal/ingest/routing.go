@@ -71,6 +71,11 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 	}
 	shardCount := s.options.Catalog.GetShardCount()
 	if shardCount == 0 {
+		if s.options.CheckRegistration != nil {
+			if err := s.options.CheckRegistration(); err != nil {
+				return nil, err
+			}
+		}
 		return nil, model.Errorf(model.CodeUnavailable, "the cluster has no shards yet")
 	}
 	batch := &routedBatch{

@@ -86,6 +86,8 @@ type Options struct {
 	Registerer        prometheus.Registerer
 	Directory         string                    // For the state of the limits. Only Run needs it.
 	CheckMergeBacklog func(tenant string) error // Optional. Its error refuses a batch.
+	// CheckRegistration is control.Client.CheckRegistration. Optional.
+	CheckRegistration func() error
 	// ReportRefusal is control.Client.ReportRefusal. Optional.
 	ReportRefusal func(tenant string, signal model.Signal)
 }

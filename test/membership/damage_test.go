@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/porttest"
@@ -99,6 +100,10 @@ func TestEveryInterfaceNamesTheAwaitedVoter(t *testing.T) {
 	c.waitForRefusal(wait, connection.CheckReady)
 	c.waitForRefusal(wait, func(ctx context.Context) error {
 		_, err := connection.Query(ctx, client.QueryRequest{Signal: client.Logs})
+		return err
+	})
+	c.waitForRefusal(wait, func(ctx context.Context) error {
+		_, err := connection.Call(ctx, http.MethodPost, "/v1/logs", formatLog("host", time.Now()), nil)
 		return err
 	})
 	response, err := connection.Call(t.Context(), http.MethodGet, "/metrics", nil, nil)
