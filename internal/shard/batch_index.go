@@ -23,6 +23,8 @@ const (
 	// partitionIdleTime is the time without a new file after which the remaining files of a partition merge.
 	partitionIdleTime    = time.Hour
 	indexReadConcurrency = 8
+	// minStreamLifetime is the time for which a spilled stream can continue its sequence, whatever the retention.
+	minStreamLifetime = 365 * model.Day
 )
 
 // batchIndex reads and writes the batch index files of all shards. The catalog lists the files.
@@ -66,9 +68,12 @@ func (b *batchIndex) buildFiles(ctx context.Context, records []indexRecord) ([]t
 	}
 	records = slices.Clone(records)
 	retentionTime := b.catalog.State().GetRetentionTime()
+	streamExtension := max(minStreamLifetime-b.catalog.State().GetRetention().Current.GetPeriod(""), 0)
 	for index := range records {
 		if record := &records[index]; record.isID {
 			record.time = max(record.time, retentionTime)
+		} else if record.isStream {
+			record.time += int64(streamExtension)
 		}
 	}
 	return buildIndexFiles(records), nil

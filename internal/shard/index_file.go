@@ -40,6 +40,7 @@ type indexRecord struct {
 	// newestRowTime, if it is after time, extends the range of the file, which must not expire before the rows.
 	newestRowTime int64
 	isUntimed     bool
+	isStream      bool // The key is that of a spilled stream. Such a record is untimed.
 	isID          bool // The key has no payload digest, and is found only within opaqueIDWindow.
 }
 
@@ -96,20 +97,25 @@ func mergeIndexFiles(files []indexFile) indexFile {
 	return encodeIndexFile(records)
 }
 
-// buildIndexFiles divides the records of a flush into one untimed file and at most maxFilesPerFlush timed ones.
+// buildIndexFiles divides the records of a flush into two untimed files and maxFilesPerFlush timed ones, or fewer.
 func buildIndexFiles(records []indexRecord) []timedIndexFile {
-	var timedRecords, untimedRecords []indexRecord
+	var timedRecords, untimedRecords, streamRecords []indexRecord
 	for _, record := range records {
-		if record.isUntimed {
+		switch {
+		case record.isStream:
+			streamRecords = append(streamRecords, record)
+		case record.isUntimed:
 			untimedRecords = append(untimedRecords, record)
-		} else {
+		default:
 			timedRecords = append(timedRecords, record)
 		}
 	}
 	var files []timedIndexFile
-	if len(untimedRecords) > 0 {
-		files = append(files, buildIndexFile(untimedRecords))
-		files[0].times.Start = untimed
+	for _, group := range [][]indexRecord{untimedRecords, streamRecords} {
+		if len(group) > 0 {
+			files = append(files, buildIndexFile(group))
+			files[len(files)-1].times.Start = untimed
+		}
 	}
 	if len(timedRecords) == 0 {
 		return files

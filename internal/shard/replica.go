@@ -255,7 +255,7 @@ func (r *replica) applyCommandLocked(header *Header) {
 	for _, stream := range spilledStreams {
 		r.addRecordLocked(indexRecord{
 			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: spillTime,
-			newestRowTime: stream.NewestRecordTime, isUntimed: true,
+			newestRowTime: stream.NewestRecordTime, isUntimed: true, isStream: true,
 		})
 	}
 	if r.leader != nil && len(spilledStreams) > 0 {
