@@ -56,7 +56,7 @@ func newTestCluster(t *testing.T, random *rand.Rand, options Options) *testClust
 	t.Helper()
 	c := &testCluster{t: t, random: random, state: catalog.NewState(), files: map[model.CopyID][]byte{}}
 	c.apply(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1,
-		ShardCount: testShardCount}}})
+		ShardCount: testShardCount}, ClusterVersion: model.MaxClusterVersion}})
 	for id := model.NodeID(1); id <= testNodeCount; id++ {
 		node := &testNode{testCluster: c, id: id}
 		options.Transport, options.Catalog, options.Logs, options.Parts = rpctest.NewTransport(t, id), c, node, node

@@ -72,7 +72,8 @@ func chooseCountField(source *scan.Shape) CountField {
 	}
 	for _, condition := range conditions {
 		isErrorTest := condition.Field == block.ColumnStatus &&
-			(condition.Op == OpEqual || condition.Op == OpNotEqual) && string(condition.Literals[0].Bytes) == "error"
+			(condition.Op == OpEqual || condition.Op == OpNotEqual) && len(condition.Literals) == 1 &&
+			string(condition.Literals[0].Bytes) == "error"
 		if !isErrorTest {
 			fields = append(fields, condition.Field)
 		}
@@ -83,6 +84,8 @@ func chooseCountField(source *scan.Shape) CountField {
 		})
 	}
 	switch {
+	case source.SelectsRecordedPoints: // The counts of metrics include the rows that only carry an exemplar.
+		return 0
 	case usesOnly(kernel.FieldService):
 		return CountByStatus
 	case source.Signal != model.Traces && usesOnly("host"):
@@ -134,12 +137,9 @@ func (c *coordinator) aggregateCounts(
 			source, weights := convertCounts(&request, service, counts)
 			evaluator := kernel.AcquireEvaluator()
 			rows := p.FilterColumns(evaluator, source, slices.Clone(block.GetRowSequence(source.RowCount)))
-			var partial []byte
-			if len(rows) > 0 {
-				partial = evaluator.Aggregate(p.Aggregation, source, rows, weights)
-			}
+			err := evaluator.AggregateInBatches(p.Aggregation, source, rows, weights, table.MergePartial)
 			evaluator.Release()
-			return table.MergePartial(partial)
+			return err
 		})
 	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
 	if err != nil && ctx.Err() == nil || len(omittedRanges) > maxOmittedRanges {

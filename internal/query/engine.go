@@ -96,7 +96,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	if err != nil {
 		return nil, err
 	}
-	program, err := e.executor.Compile(requestShape)
+	program, err := e.compileShape(snapshot, requestShape)
 	if err != nil {
 		return nil, err
 	}
@@ -127,11 +127,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 		}
 	}
 	result := &Result{Snapshot: snapshot.ID}
-	if program.Aggregation != nil {
-		result.Rows, next.afterKey, err = c.listGroups(ctx, times, page)
-	} else {
-		result.Rows, next.afterKey, next.skipCount, err = c.listRecords(ctx, times, page)
-	}
+	result.Rows, next.afterKey, next.skipCount, err = c.assemblePage(ctx, times, page)
 	if err != nil {
 		return nil, err
 	}

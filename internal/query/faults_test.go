@@ -100,7 +100,7 @@ func TestMemoryBudgets(t *testing.T) {
 	ctx, _ := controller.Start(t.Context(), admission.Read, "tenant")
 	c, snapshot := newLoadedCluster(t, Options{}, 200, newNumberedRow)
 	engine, request := c.nodes[0].engine, countRequest
-	request.GroupBy = []string{"attr.id"}
+	request.GroupBy, request.Limit = []string{"attr.id", "attr.parity", "host"}, MaxLimit
 	if _, err := engine.Execute(ctx, snapshot, request); err == nil ||
 		!strings.Contains(err.Error(), fmt.Sprint("query_memory_bytes=", poolBytes/4)) {
 		t.Errorf("large query: err=%v, expected the limit of one query", err)

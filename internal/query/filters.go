@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 var operatorAliases = map[string]string{"==": OpEqual, "<>": OpNotEqual, "=~": OpRegex, "not_in": OpNotIn}
@@ -22,6 +23,7 @@ func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 			"filter has %d entries; the limit is %d", len(filters), maxListLength)
 	}
 	var conditions []kernel.Condition
+	entryCount := 0
 	for _, filter := range filters {
 		filter.Op = strings.ToLower(filter.Op)
 		filter.Op = cmp.Or(operatorAliases[filter.Op], filter.Op)
@@ -54,27 +56,44 @@ func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 					"filter on field=%q has value=%v, which is not a string, number, boolean or null", filter.Field,
 					value)
 			}
-			condition.Literals = append(condition.Literals, literal)
+			condition.Literals = append(condition.Literals, resolveEnumNumber(filter.Field, literal))
 		}
-		conditions = appendCondition(conditions, condition)
-		if len(conditions) > maxListLength {
+		if entryCount++; filter.Op == OpNotIn {
+			condition.Op, entryCount = OpNotEqual, entryCount-1+len(values)
+		}
+		if entryCount > maxListLength {
 			return nil, model.Errorf(model.CodeInvalidArgument,
 				"filter has more than %d entries, counting each value of \"not in\"", maxListLength)
+		}
+		if filter.Op != OpNotIn || len(values) > 0 {
+			conditions = append(conditions, condition)
 		}
 	}
 	return conditions, nil
 }
 
-// appendCondition expands OpNotIn to one OpNotEqual for each literal.
-func appendCondition(conditions []kernel.Condition, condition kernel.Condition) []kernel.Condition {
-	if condition.Op != OpNotIn {
-		return append(conditions, condition)
+// resolveEnumNumber replaces OTLP's number or constant of a severity or temporality by the name that the field shows.
+// It runs on the coordinator, so that nodes of every version accept the result.
+func resolveEnumNumber(field string, literal block.Value) block.Value {
+	const levelField, temporalityField = "severity", "temporality"
+	if field != levelField && field != temporalityField || literal.Type == block.Nested {
+		return literal
 	}
-	for _, literal := range condition.Literals {
-		conditions = append(conditions,
-			kernel.Condition{Field: condition.Field, Op: OpNotEqual, Literals: []block.Value{literal}})
+	text := strings.ToLower(strings.TrimSpace(literal.String()))
+	number, err := strconv.ParseInt(text, 10, 64)
+	constant, isConstant := strings.CutPrefix(text, "severity_number_")
+	switch {
+	case err == nil && number == 0, strings.HasSuffix(text, "_unspecified"):
+		return block.Value{Type: block.Nested}
+	case field == temporalityField && (number == 1 || number == 2):
+		return block.NewString([]string{"delta", "cumulative"}[number-1])
+	case field == levelField && isConstant:
+		return block.NewString(strings.TrimRight(constant, "234"))
+	case field == levelField && semconv.GetLevel(number, nil) != semconv.LevelUnknown:
+		return block.NewString(semconv.GetLevel(number, nil).String())
+	default:
+		return literal
 	}
-	return conditions
 }
 
 func convertLiteral(value any) (literal block.Value, ok bool) {

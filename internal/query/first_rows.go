@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -34,6 +35,16 @@ func (c *coordinator) narrowToFirstRows(
 	var result firstRows
 	if err == nil {
 		err = wire.Unmarshal(data, &result)
+	}
+	// The cached units are those of an earlier plan, in which a part that is now archived could still be on a disk.
+	entries := map[model.PartID]*catalog.Part{}
+	for index := range units {
+		if units[index].Archived != nil {
+			entries[units[index].Part] = units[index].Archived
+		}
+	}
+	for index := range result.Units {
+		result.Units[index].Archived = entries[result.Units[index].Part]
 	}
 	return result.Times, result.Units, err
 }

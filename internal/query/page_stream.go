@@ -60,13 +60,7 @@ func readWithinMemory(ctx context.Context, rowLimit *int, canWait bool, readPage
 	}
 }
 
-func computeMeanBytes(rows []Row) int {
-	sizeBytes := 0
-	for index := range rows {
-		sizeBytes += len(rows[index].JSON)
-	}
-	return sizeBytes / len(rows)
-}
+func computeMeanBytes(rows []Row) int { return int(measureRows(rows)) / len(rows) }
 
 func getSliceRows(ctx context.Context, meanRowBytes int) int {
 	if meanRowBytes == 0 {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -38,7 +39,8 @@ func generateRows(random *rand.Rand, signal model.Signal, startNanos int64) []bl
 			"time": startNanos + int64(random.IntN(90))*second, "service": pickOne(random, "a", "b", "c"),
 			"host": pickOne(random, "h1", "h2"), "source": pickOne(random, "s1", "s2"),
 		}
-		value := pickOne[any](random, nil, random.IntN(5), float64(random.IntN(10))/2, "3", random.NormFloat64()*1e6)
+		value := pickOne[any](random, nil, random.IntN(5), float64(random.IntN(10))/2, "3", random.NormFloat64()*1e6,
+			[]any{3, random.IntN(5)})
 		if value != nil {
 			row["attr.n"] = value
 		}
@@ -52,6 +54,12 @@ func generateRows(random *rand.Rand, signal model.Signal, startNanos int64) []bl
 				"GET", "PUT"), random.IntN(1000), generateTraceID(random)
 		default:
 			row["name"], row["value"] = pickOne(random, "cpu", "memory"), random.Float64()
+			switch random.IntN(12) {
+			case 0:
+				row["flags"], row["value"] = block.FlagNoRecordedValue, pickOne(random, 0, math.Inf(1))
+			case 1: // It only carries an exemplar.
+				delete(row, "value")
+			}
 		}
 		rows = append(rows, row)
 	}
@@ -71,6 +79,7 @@ func generateRequest(random *rand.Rand) Request {
 		{Field: "service", Op: OpIn, Value: []any{"a", "c"}},
 		{Field: "host", Op: OpNotEqual, Value: "h1"},
 		{Field: "attr.n", Op: pickOne(random, OpEqual, OpNotEqual, OpLess, OpGreaterOrEqual), Value: 3},
+		{Field: "attr.n", Op: OpNotIn, Value: []any{3, 4, "3", "4"}},
 	}
 	if request.Signal != model.Metrics {
 		filters = append(filters, Filter{
@@ -90,6 +99,8 @@ func generateRequest(random *rand.Rand) Request {
 	case model.Traces:
 		filters = append(filters, Filter{Field: "duration_ns", Op: OpGreaterOrEqual, Value: pickOne(random, 500, 995)})
 	default:
+		filters = append(filters, Filter{Field: "value", Op: pickOne(random, OpLess, OpNotEqual), Value: 0.5},
+			Filter{Field: "value", Op: OpGreaterOrEqual, Value: 0})
 	}
 	for range random.IntN(3) {
 		request.Filter = append(request.Filter, pickOne(random, filters...))
@@ -116,30 +127,40 @@ func getReferenceNumber(value any) (float64, bool) {
 
 func matchReference(row blocktest.Row, filters []Filter) bool {
 	return !slices.ContainsFunc(filters, func(filter Filter) bool {
-		value := row[filter.Field]
-		if identifier, isIdentifier := value.([]byte); isIdentifier {
-			value = fmt.Sprintf("%x", identifier)
+		if filter.Field == "value" && row["flags"] != nil {
+			return !matchReferenceValue(nil, filter)
 		}
-		number, isNumber := getReferenceNumber(value)
-		literal, isNumberLiteral := getReferenceNumber(filter.Value)
-		isEqual := func(other any) bool { return value == other || (isNumber && isNumberLiteral && number == literal) }
-		switch filter.Op {
-		case OpEqual:
-			return !isEqual(filter.Value)
-		case OpNotEqual:
-			return isEqual(filter.Value)
-		case OpIn:
-			return !slices.ContainsFunc(filter.Value.([]any), isEqual)
-		case OpLess:
-			return !isNumber || number >= literal
-		case OpGreaterOrEqual:
-			return !isNumber || number < literal
-		case OpContains:
-			return !strings.Contains(value.(string), filter.Value.(string))
-		default:
-			return !regexp.MustCompile(filter.Value.(string)).MatchString(value.(string))
-		}
+		return !matchReferenceValue(row[filter.Field], filter)
 	})
+}
+
+func matchReferenceValue(value any, filter Filter) bool {
+	switch typedValue := value.(type) {
+	case []any:
+		return slices.ContainsFunc(typedValue, func(element any) bool { return matchReferenceValue(element, filter) })
+	case []byte:
+		value = fmt.Sprintf("%x", typedValue)
+	}
+	number, isNumber := getReferenceNumber(value)
+	literal, _ := getReferenceNumber(filter.Value)
+	isEqual := func(other any) bool {
+		otherNumber, isOtherNumber := getReferenceNumber(other)
+		return value == other || isNumber && isOtherNumber && number == otherNumber
+	}
+	switch filter.Op {
+	case OpEqual, OpNotEqual:
+		return isEqual(filter.Value) == (filter.Op == OpEqual)
+	case OpIn, OpNotIn:
+		return slices.ContainsFunc(filter.Value.([]any), isEqual) == (filter.Op == OpIn)
+	case OpLess:
+		return isNumber && number < literal
+	case OpGreaterOrEqual:
+		return isNumber && number >= literal
+	case OpContains:
+		return strings.Contains(value.(string), filter.Value.(string))
+	default:
+		return regexp.MustCompile(filter.Value.(string)).MatchString(value.(string))
+	}
 }
 
 func selectReference(rows []blocktest.Row, request Request) []blocktest.Row {
@@ -187,6 +208,9 @@ func describeReferenceGroups(rows []blocktest.Row, request Request) []string {
 		groups[fmt.Sprintf("%020d []", 0)] = nil
 	}
 	for _, row := range rows {
+		if request.Signal == model.Metrics && row["value"] == nil {
+			continue
+		}
 		var values []any
 		for _, field := range request.GroupBy {
 			values = append(values, row[field])

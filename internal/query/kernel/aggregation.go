@@ -121,17 +121,32 @@ func compileMeasure(signal model.Signal, measure Measure) (result compiledMeasur
 	return result, err
 }
 
-// CompilePredicates calls CompilePredicate for each condition.
-func CompilePredicates(signal model.Signal, conditions []Condition) ([]*Predicate, error) {
-	predicates := make([]*Predicate, len(conditions))
+// CheckConditions enforces the limits on all conditions of one request, whose compilation cannot be interrupted.
+func CheckConditions(conditions []Condition) error {
+	const maxConditionCount, maxRegexCount = 4096, 512
 	var patterns dfa.Budget
-	for index, condition := range conditions {
-		if condition.Op == OpRegex && len(condition.Literals) > 0 {
-			if err := patterns.Add(string(condition.Literals[0].Bytes)); err != nil {
-				return nil, model.Errorf(model.CodeInvalidArgument, "filter on field=%.200q: %v", condition.Field, err)
-			}
+	regexCount := 0
+	for _, condition := range conditions {
+		if condition.Op != OpRegex || len(condition.Literals) == 0 {
+			continue
 		}
-		var err error
+		if err := patterns.Add(string(condition.Literals[0].Bytes)); err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "filter on field=%.200q: %v", condition.Field, err)
+		}
+		regexCount++
+	}
+	if len(conditions) > maxConditionCount || regexCount > maxRegexCount {
+		return model.Errorf(model.CodeInvalidArgument,
+			"the filters have condition_count=%d and regex_count=%d in all; the limits are %d and %d",
+			len(conditions), regexCount, maxConditionCount, maxRegexCount)
+	}
+	return nil
+}
+
+// CompilePredicates calls CompilePredicate for each of conditions, which CheckConditions has accepted.
+func CompilePredicates(signal model.Signal, conditions []Condition) (predicates []*Predicate, err error) {
+	predicates = make([]*Predicate, len(conditions))
+	for index, condition := range conditions {
 		predicates[index], err = CompilePredicate(signal, condition)
 		if err != nil {
 			return nil, err

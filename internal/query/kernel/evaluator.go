@@ -3,6 +3,7 @@ package kernel
 import (
 	"context"
 	"encoding/base64"
+	"math"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -13,6 +14,10 @@ type Evaluator struct {
 	RowBuffer []uint32 // For the caller's list of selected rows.
 	// Context, if set, is passed to admission.YieldOrAbort during filters whose cost per value has no bound.
 	Context context.Context
+	// MasksStaleValues makes the measurements of a staleness marker null, whatever its sender has put there.
+	MasksStaleValues bool
+
+	batchLimit
 
 	vector        vector
 	arena         []byte   // The derived strings of vector.
@@ -28,6 +33,25 @@ type Evaluator struct {
 	grouping      grouping
 }
 
+// A block stores a resource or a string once, but records and group keys repeat it for each row. An Evaluator
+// therefore builds at most maxBatchBytes of them at once, or those of one row.
+const (
+	maxBatchBytes = 2 << 20
+	// BatchMemoryBytes is the memory of such a batch, with its copies.
+	BatchMemoryBytes = 4 * maxBatchBytes
+)
+
+// batchLimit counts the bytes of a batch.
+type batchLimit struct{ freeBatchBytes int }
+
+func (l *batchLimit) startBatch(rowCount int) {
+	if l.freeBatchBytes = maxBatchBytes; rowCount == 1 {
+		l.freeBatchBytes = math.MaxInt
+	}
+}
+
+func (l *batchLimit) isBatchFull() bool { return l.freeBatchBytes < 0 }
+
 // vector is the values of a field at a list of rows: the row at position i has values[ids[i]].
 // values[0] is the field's fallback. values can contain duplicates.
 type vector struct {
@@ -42,7 +66,7 @@ func AcquireEvaluator() *Evaluator { return evaluatorPool.Get().(*Evaluator) }
 
 // Release returns e to the pool.
 func (e *Evaluator) Release() {
-	e.Context = nil
+	e.Context, e.MasksStaleValues = nil, false
 	evaluatorPool.Put(e)
 }
 
@@ -91,7 +115,23 @@ func (e *Evaluator) resolve(f *field, source *block.Block, rows []uint32) vector
 			}
 		}
 	}
+	if flags := e.findStaleFlags(f, source); flags != nil {
+		positions, valueIndexes := e.locate(flags, rows)
+		for match, position := range positions {
+			if flags.Ints[valueIndexes[match]]&block.FlagNoRecordedValue != 0 {
+				e.vector.ids[position] = 0
+			}
+		}
+	}
 	return e.vector
+}
+
+// findStaleFlags returns the column that marks the rows in which f is null despite a stored value, or nil.
+func (e *Evaluator) findStaleFlags(f *field, source *block.Block) *block.Column {
+	if !f.isMeasurement || !e.MasksStaleValues {
+		return nil
+	}
+	return source.FindColumn(block.ColumnFlags, block.Int)
 }
 
 // nullID is the result of addValue for null, which leaves the value of an earlier layer in place.
@@ -162,8 +202,8 @@ func (e *Evaluator) resolveIntegers(column *block.Column, derive deriveFunc, row
 }
 
 // findNumberColumns returns the columns of f if they hold its values as they are, and all of them are numbers.
-func findNumberColumns(f *field, source *block.Block) (columns []block.Column, ok bool) {
-	if f.isSpanStart {
+func (e *Evaluator) findNumberColumns(f *field, source *block.Block) (columns []block.Column, ok bool) {
+	if f.isSpanStart || e.findStaleFlags(f, source) != nil {
 		return nil, false
 	}
 	for _, fieldLayer := range f.layers {
@@ -189,7 +229,7 @@ func getInputKind(valueType block.Type) uint32 {
 
 // resolveNumbers sets kinds and values at the positions of the rows in which f is a number.
 func (e *Evaluator) resolveNumbers(f *field, source *block.Block, rows, kinds []uint32, values []int64) {
-	columns, isDirect := findNumberColumns(f, source)
+	columns, isDirect := e.findNumberColumns(f, source)
 	if !isDirect {
 		fieldValues := e.resolve(f, source, rows)
 		for position, id := range fieldValues.ids {

@@ -44,6 +44,8 @@ type field struct {
 	normalize normalizeFunc // Optional.
 	// isSpanStart selects time minus duration instead of the layers, which then only name the columns.
 	isSpanStart bool
+	// isMeasurement states that a staleness marker has no such value. See Evaluator.MasksStaleValues.
+	isMeasurement bool
 }
 
 // layer is a column and a pure function of its values. A nil derive is the identity.
@@ -63,6 +65,12 @@ func newColumnField(name string, valueFormat format) *field {
 	return newField(name, valueFormat, layer{column: name})
 }
 
+func newMeasurementField(name string) *field {
+	result := newColumnField(name, formatNumber)
+	result.isMeasurement = true
+	return result
+}
+
 func (f *field) withFallback(fallback block.Value) *field {
 	f.fallback = fallback
 	return f
@@ -71,6 +79,9 @@ func (f *field) withFallback(fallback block.Value) *field {
 func (f *field) appendColumns(columns []string) []string {
 	for _, source := range f.layers {
 		columns = append(columns, source.column)
+	}
+	if f.isMeasurement {
+		columns = append(columns, block.ColumnFlags)
 	}
 	return columns
 }
@@ -180,9 +191,9 @@ var intrinsicFields = func() [model.SignalCount][]*field {
 				return []byte(block.ParseSeries(series).Unit)
 			}),
 			newColumnField(block.ColumnStartTime, formatTime),
-			newColumnField(block.ColumnValue, formatNumber), newColumnField(block.ColumnCount, formatNumber),
-			newColumnField(block.ColumnSum, formatNumber), newColumnField(block.ColumnMin, formatNumber),
-			newColumnField(block.ColumnMax, formatNumber),
+			newMeasurementField(block.ColumnValue), newMeasurementField(block.ColumnCount),
+			newMeasurementField(block.ColumnSum), newMeasurementField(block.ColumnMin),
+			newMeasurementField(block.ColumnMax),
 		}),
 	}
 }()

@@ -9,7 +9,7 @@ import (
 
 // Filter removes from rows those that p does not match, and returns the shortened slice.
 func (e *Evaluator) Filter(p *Predicate, source *block.Block, rows []uint32) []uint32 {
-	if values, subtrahends := findDenseIntegers(p.field, source); values != nil && len(p.numbers) == 1 &&
+	if values, subtrahends := e.findDenseIntegers(p.field, source); values != nil && len(p.numbers) == 1 &&
 		!p.numbers[0].isFloat {
 		return filterIntegers(p, values, subtrahends, rows)
 	}
@@ -18,14 +18,14 @@ func (e *Evaluator) Filter(p *Predicate, source *block.Block, rows []uint32) []u
 
 // findDenseIntegers returns nil unless the value of f in every row is that of values, minus that of subtrahends if
 // there are any.
-func findDenseIntegers(f *field, source *block.Block) (values, subtrahends []int64) {
+func (e *Evaluator) findDenseIntegers(f *field, source *block.Block) (values, subtrahends []int64) {
 	if f.isSpanStart {
 		if durations := source.FindColumn(block.ColumnDuration, block.Int); durations != nil && durations.Rows == nil {
 			return source.GetTimes(), durations.Ints
 		}
 		return nil, nil
 	}
-	if columns, ok := findNumberColumns(f, source); ok && len(columns) == 1 && columns[0].Type == block.Int &&
+	if columns, ok := e.findNumberColumns(f, source); ok && len(columns) == 1 && columns[0].Type == block.Int &&
 		columns[0].Rows == nil {
 		return columns[0].Ints, nil
 	}
@@ -65,7 +65,7 @@ func (e *Evaluator) match(p *Predicate, source *block.Block, rows []uint32) []bo
 	if e.Context != nil {
 		p = p.WithContext(e.Context)
 	}
-	if columns, isNumeric := findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
+	if columns, isNumeric := e.findNumberColumns(p.field, source); isNumeric && !p.matchesNull {
 		e.matches = resizeAndClear(e.matches, len(rows))
 		for index := range columns {
 			positions, valueIndexes := e.locate(&columns[index], rows)
@@ -141,6 +141,26 @@ func (e *Evaluator) matchVector(fieldValues vector, matchValue func(*block.Value
 		rowMatches[position] = valueMatches[id]
 	}
 	return rowMatches
+}
+
+// PointColumns lists the columns that FilterPoints reads.
+var PointColumns = []string{block.ColumnValue, block.ColumnCount, block.ColumnFlags}
+
+// FilterPoints removes the rows of metrics that only carry an exemplar or metadata of remote write. Every point has a
+// value or a count, or is a staleness marker.
+func (e *Evaluator) FilterPoints(source *block.Block, rows []uint32) []uint32 {
+	e.matches = resizeAndClear(e.matches, len(rows))
+	for _, name := range PointColumns {
+		columns := source.FindColumns(name)
+		for index := range columns {
+			positions, valueIndexes := e.locate(&columns[index], rows)
+			for match, position := range positions {
+				e.matches[position] = e.matches[position] || name != block.ColumnFlags ||
+					columns[index].Ints[valueIndexes[match]]&block.FlagNoRecordedValue != 0
+			}
+		}
+	}
+	return compact(rows, e.matches)
 }
 
 // FilterEncoded removes from rows those whose value in a Bytes column, such as the origin, match rejects.

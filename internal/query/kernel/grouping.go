@@ -34,6 +34,8 @@ type grouping struct {
 	ids    []uint32         // The group of each position.
 	keys   block.Dictionary // By group: the key so far and, at the end, the kind of each input.
 	inputs []measureInput
+	// batchLimit applies to keys. Once it is full, they are incomplete.
+	batchLimit
 
 	nextKeys     block.Dictionary
 	suffixes     keySet
@@ -48,6 +50,7 @@ type grouping struct {
 
 // reset puts all of rowCount rows into one group with the key prefix.
 func (g *grouping) reset(rowCount int, prefix []byte) {
+	g.startBatch(rowCount)
 	g.ids = resizeAndClear(g.ids, rowCount)
 	g.keys.Data, g.keys.Ends = g.keys.Data[:0], g.keys.Ends[:0]
 	g.keys.Append(prefix)
@@ -56,6 +59,10 @@ func (g *grouping) reset(rowCount int, prefix []byte) {
 // splitGroups divides each group by the suffixIDs of its rows, and appends those entries of suffixes to the keys.
 func (g *grouping) splitGroups(suffixIDs []uint32, suffixes *block.Dictionary) {
 	const maxPairsPerRow, minPairLimit = 8, 1024
+	if g.isBatchFull() {
+		return
+	}
+	g.startBatch(len(suffixIDs))
 	g.nextKeys.Data, g.nextKeys.Ends = g.nextKeys.Data[:0], g.nextKeys.Ends[:0]
 	ids, suffixCount := g.ids[:len(suffixIDs)], suffixes.Len()
 	if pairCount := g.keys.Len() * suffixCount; pairCount <= maxPairsPerRow*len(ids)+minPairLimit {
@@ -84,7 +91,11 @@ func (g *grouping) splitGroups(suffixIDs []uint32, suffixes *block.Dictionary) {
 }
 
 func (g *grouping) addGroup(parent uint32, suffix []byte) uint32 {
-	g.nextKeys.Data = append(g.nextKeys.Data, g.keys.Get(parent)...)
+	prefix := g.keys.Get(parent)
+	if g.freeBatchBytes -= len(prefix) + len(suffix); g.isBatchFull() {
+		return 0
+	}
+	g.nextKeys.Data = append(g.nextKeys.Data, prefix...)
 	return g.nextKeys.Append(suffix)
 }
 
@@ -167,7 +178,8 @@ func (e *Evaluator) encodeField(f *field, source *block.Block, rows []uint32) ([
 
 // groupRows calls visit after it has grouped rows: once, or once for each field of a wildcard. With isFinal, every row
 // counts, so that the groups include the step, and a wildcard field with too many values has one omitted group.
-func (e *Evaluator) groupRows(a *Aggregation, source *block.Block, rows []uint32, isFinal bool, visit func()) {
+// It stops, and returns false, if the keys would exceed maxBatchBytes.
+func (e *Evaluator) groupRows(a *Aggregation, source *block.Block, rows []uint32, isFinal bool, visit func()) bool {
 	g := &e.grouping
 	for _, prefix := range a.wildcardPrefixes {
 		for _, dimension := range e.listAttributeFields(source, rows, prefix) {
@@ -179,12 +191,14 @@ func (e *Evaluator) groupRows(a *Aggregation, source *block.Block, rows []uint32
 				g.reset(len(rows), name)
 				g.splitGroups(ids, values)
 			}
-			g.splitByInputKinds()
+			if g.splitByInputKinds(); g.isBatchFull() {
+				return false
+			}
 			visit()
 		}
 	}
 	if a.IsWildcard() {
-		return
+		return true
 	}
 	g.reset(len(rows), nil)
 	if isFinal && a.StepNanos > 0 {
@@ -199,8 +213,11 @@ func (e *Evaluator) groupRows(a *Aggregation, source *block.Block, rows []uint32
 			g.splitGroups(e.encodeField(dimension, source, rows))
 		}
 	}
-	g.splitByInputKinds()
+	if g.splitByInputKinds(); g.isBatchFull() {
+		return false
+	}
 	visit()
+	return true
 }
 
 func (e *Evaluator) resolveInputs(a *Aggregation, source *block.Block, rows, weights []uint32) {
@@ -279,13 +296,32 @@ func gather[Element any](destination, source []Element, positions []uint32) []El
 	return destination
 }
 
+// AggregateInBatches is Aggregate for any rows. It calls visit with the partial result of each batch, until that fails.
+func (e *Evaluator) AggregateInBatches(
+	a *Aggregation, source *block.Block, rows, weights []uint32, visit func(partial []byte) error,
+) (err error) {
+	for batchRowCount := len(rows); len(rows) > 0 && err == nil; {
+		batch := rows[:min(batchRowCount, len(rows))]
+		if partial, ok := e.Aggregate(a, source, batch, weights); ok {
+			rows, err = rows[len(batch):], visit(partial)
+		} else {
+			batchRowCount = (len(batch) + 1) / 2
+		}
+	}
+	return err
+}
+
 // Aggregate returns the partial result of rows, which is not empty. weights, which needs every measure to be a count,
-// is the number of records that each row of source stands for.
-func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights []uint32) (partial []byte) {
+// is the number of records that each row of source stands for. It fails if several rows need too much memory.
+func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights []uint32) (partial []byte, ok bool) {
+	const maxInputCount = 1 << 20
+	if len(rows)*len(a.measures) > maxInputCount {
+		return nil, false
+	}
 	g := &e.grouping
 	e.resolveInputs(a, source, rows, weights)
 	g.accumulators = resetAccumulators(g.accumulators, a)
-	e.groupRows(a, source, rows, true, func() {
+	ok = e.groupRows(a, source, rows, true, func() {
 		g.countRows(g.ids, g.keys.Len())
 		if slices.ContainsFunc(g.inputs, func(input measureInput) bool { return len(input.values) > 0 }) {
 			g.sortByGroup(g.ids)
@@ -313,7 +349,7 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 		}
 		partial, g.partial = append(partial, data...), data
 	})
-	return partial
+	return partial, ok
 }
 
 // splitInputKinds divides an entry of grouping.keys.

@@ -51,7 +51,7 @@ func extend[Element any](buffer []Element, addedCount int) (extendedBuffer, adde
 	return extendedBuffer, extendedBuffer[len(buffer):]
 }
 
-// AddRows adds rows of source. It fails if the builder would exceed rowLimit rows.
+// AddRows adds rows of source. It fails if the builder would exceed rowLimit rows, or its keys are too large.
 func (b *IndexBuilder) AddRows(source *block.Block, rows []uint32, rowLimit int) (ok bool) {
 	fieldCount := 0
 	for _, prefix := range b.aggregation.wildcardPrefixes {
@@ -62,7 +62,7 @@ func (b *IndexBuilder) AddRows(source *block.Block, rows []uint32, rowLimit int)
 	}
 	g := &b.evaluator.grouping
 	b.evaluator.resolveInputs(b.aggregation, source, rows, nil)
-	b.evaluator.groupRows(b.aggregation, source, rows, false, func() {
+	ok = b.evaluator.groupRows(b.aggregation, source, rows, false, func() {
 		g.order = block.Resize(g.order, g.keys.Len())
 		for group := range g.order {
 			g.order[group] = b.groups.findOrInsert(g.keys.Get(uint32(group)))
@@ -78,7 +78,7 @@ func (b *IndexBuilder) AddRows(source *block.Block, rows []uint32, rowLimit int)
 			copy(numbers, g.inputs[index].values)
 		}
 	})
-	return true
+	return ok && len(b.groups.keys.Data) <= 2*maxBatchBytes
 }
 
 // Finish returns the index of the added rows.

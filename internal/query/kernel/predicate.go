@@ -32,6 +32,7 @@ const (
 )
 
 // Condition is a filter with typed literals: any number of them for OpIn, and one for the other operators.
+// From model.Version040, OpNotEqual can have several, and matches a value that equals none.
 type Condition struct {
 	Field    string
 	Op       string
@@ -67,7 +68,7 @@ func CompilePredicate(signal model.Signal, condition Condition) (*Predicate, err
 		return nil, err
 	}
 	p := &Predicate{Condition: condition, field: conditionField}
-	if condition.Op != OpIn && len(condition.Literals) != 1 {
+	if count := len(condition.Literals); condition.Op != OpIn && count != 1 && (condition.Op != OpNotEqual || count == 0) {
 		return nil, p.newError("needs one value")
 	}
 	switch condition.Op {
@@ -288,7 +289,7 @@ func (p *Predicate) MatchBytes(text []byte) bool {
 		return !p.matchesNull
 	case p.textFilter != nil:
 		if bit := getFilterBit(text); p.textFilter[bit/64]>>(bit%64)&1 == 0 {
-			return false
+			return p.Op == OpNotEqual
 		}
 	case p.Op == OpEqual || p.Op == OpIn:
 		return len(p.texts) == 1 && bytes.Equal(text, p.texts[0])
@@ -348,6 +349,6 @@ func matchOrdered[Value any](p *Predicate, literals []Value, value Value, compar
 		return p.acceptedOrders[compare(value, literals[0])+1]
 	default:
 		_, exists := slices.BinarySearchFunc(literals, value, compare)
-		return exists
+		return exists != (p.Op == OpNotEqual)
 	}
 }

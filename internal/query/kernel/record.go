@@ -78,24 +78,40 @@ func (p *Projection) ListColumns() []string {
 	return columns
 }
 
-// VisitRecords calls visit with the key and the JSON object of each row, which are valid only during the call.
-// Null fields are omitted.
-func (e *Evaluator) VisitRecords(p *Projection, source *block.Block, rows []uint32, visit func(key, data []byte)) {
-	const batchRowCount = 256 // The records of a batch grow column by column, in reused buffers.
+// VisitRecords calls visit with the key and the JSON object of each row, which are valid only during the call, until
+// it fails. Null fields are omitted.
+func (e *Evaluator) VisitRecords(
+	p *Projection, source *block.Block, rows []uint32, visit func(key, data []byte) error,
+) error {
+	batchRowCount := 256 // The records of a batch grow column by column, in reused buffers.
 	var key []byte
-	for batch := range slices.Chunk(rows, batchRowCount) {
+	for len(rows) > 0 {
+		batch := rows[:min(batchRowCount, len(rows))]
 		e.records = block.Resize(e.records, len(batch))
-		e.encodeBatch(p, source, batch, e.records)
+		if !e.encodeBatch(p, source, batch, e.records) {
+			batchRowCount = (len(batch) + 1) / 2
+			clear(e.records)
+			continue
+		}
 		prefixes := e.BuildKeyPrefixes(source, batch)
 		for position, data := range e.records {
 			hash := xxh3.Hash128(data).Bytes()
 			key = append(append(key[:0], prefixes.Get(uint32(position))...), hash[:]...)
-			visit(key, data)
+			if cap(data) > maxBatchBytes/64 {
+				e.records[position] = nil // Over time, each position would keep the largest record.
+			}
+			if err := visit(key, data); err != nil {
+				return err
+			}
 		}
+		rows = rows[len(batch):]
 	}
+	return nil
 }
 
-func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint32, records [][]byte) {
+// encodeBatch returns false if records, unless there is only one, would exceed maxBatchBytes.
+func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint32, records [][]byte) bool {
+	e.startBatch(len(rows))
 	for position := range records {
 		records[position] = append(records[position][:0], '{')
 	}
@@ -104,13 +120,19 @@ func (e *Evaluator) encodeBatch(p *Projection, source *block.Block, rows []uint3
 	}
 	if p.isComplete {
 		e.appendAttributes(records, source, rows)
-		for position, row := range rows {
-			records[position] = appendDetails(records[position], source, int(row))
+		for position := 0; position < len(rows) && !e.isBatchFull(); position++ {
+			e.setRecord(records, position, appendDetails(records[position], source, int(rows[position])))
 		}
 	}
 	for position := range records {
 		records[position] = block.CloseJSONContainer(records[position], '}')
 	}
+	return !e.isBatchFull()
+}
+
+func (e *Evaluator) setRecord(records [][]byte, position int, extendedRecord []byte) {
+	e.freeBatchBytes -= len(extendedRecord) - len(records[position])
+	records[position] = extendedRecord
 }
 
 // appendMembers appends to each record the members of its value, which it encodes once per distinct value.
@@ -118,13 +140,17 @@ func (e *Evaluator) appendMembers(records [][]byte, fieldValues vector, appendMe
 	members := &e.members
 	members.Data, members.Ends = members.Data[:0], members.Ends[:0]
 	for id := range fieldValues.values {
+		if len(members.Data) > e.freeBatchBytes {
+			e.freeBatchBytes = -1
+			return
+		}
 		if !isNull(&fieldValues.values[id]) {
 			members.Data = appendMember(members.Data, fieldValues.values[id])
 		}
 		members.Append(nil)
 	}
-	for position, id := range fieldValues.ids {
-		records[position] = append(records[position], members.Get(id)...)
+	for position := 0; position < len(records) && !e.isBatchFull(); position++ {
+		e.setRecord(records, position, append(records[position], members.Get(fieldValues.ids[position])...))
 	}
 }
 
@@ -142,8 +168,11 @@ func (e *Evaluator) appendAttributes(records [][]byte, source *block.Block, rows
 		name := append(AppendJSONString(nil, columns[index].Name), ':')
 		positions, valueIndexes := e.locate(&columns[index], rows)
 		for match, position := range positions {
-			records[position] = append(appendJSON(append(records[position], name...),
-				columns[index].GetValue(int(valueIndexes[match]))), ',')
+			if e.isBatchFull() {
+				return
+			}
+			e.setRecord(records, int(position), append(appendJSON(append(records[position], name...),
+				columns[index].GetValue(int(valueIndexes[match]))), ','))
 		}
 	}
 }

@@ -42,6 +42,7 @@ func (s *Selection[Element]) GetBound() (bound Element, exists bool) {
 func (s *Selection[Element]) List() []Element {
 	if len(s.elements) > s.limit || (len(s.elements) == s.limit && !s.isFull) {
 		s.partition()
+		clear(s.elements[s.limit:])
 		s.elements, s.isFull = s.elements[:s.limit], true
 	}
 	return s.elements

@@ -141,7 +141,8 @@ func (t *Table) selectGroups(page *Page, limit int) *Selection[uint32] {
 // discardLaterGroups keeps the size of the table proportional to that of its page.
 func (t *Table) discardLaterGroups() {
 	const minDiscardedCount = 1024
-	if t.page.Limit == 0 || t.groups.keys.Len() < 3*t.page.Limit+minDiscardedCount {
+	excessCount := t.groups.keys.Len() - 3*(t.page.Limit+1)
+	if t.page.Limit == 0 || excessCount < 0 || excessCount < minDiscardedCount && len(t.groups.keys.Data) < maxBatchBytes {
 		return
 	}
 	first := t.selectGroups(&t.page, t.page.Limit+1)

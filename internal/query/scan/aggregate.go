@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
@@ -72,8 +73,7 @@ func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator
 		key := w.getAggregateKey(c)
 		cachedValue, err := getOrCompute(ctx, w, key, func(ctx context.Context) (any, int64, error) {
 			if key.kind == entryPartial {
-				partial, err := w.computePartial(ctx, evaluator, c)
-				return partial, int64(cap(partial)), err
+				return w.computePartial(ctx, evaluator, c)
 			}
 			return w.computeIndex(ctx, evaluator, c.batch, c.indexRowLimit)
 		})
@@ -89,21 +89,52 @@ func (w *worker) aggregateChunk(ctx context.Context, evaluator *kernel.Evaluator
 		members = []chunk{*c}
 	}
 	for index := range members {
-		partial, err := w.computePartial(ctx, evaluator, &members[index])
-		if err := cmp.Or(err, table.MergePartial(partial), admission.Yield(ctx)); err != nil {
+		if err := cmp.Or(w.addChunkRows(ctx, evaluator, &members[index], table), admission.Yield(ctx)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *worker) computePartial(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]byte, error) {
+// computePartial returns the value of an entryPartial, which is nil if the groups of c are too large for one batch.
+func (w *worker) computePartial(
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk,
+) (value any, sizeBytes int64, err error) {
+	value = []byte(nil)
+	err = w.visitAggregatedRows(ctx, evaluator, c, func(source *block.Block, rows []uint32) error {
+		if partial, ok := evaluator.Aggregate(w.program.Aggregation, source, rows, nil); ok {
+			value, sizeBytes = partial, int64(cap(partial))
+		} else {
+			value = nil
+		}
+		return nil
+	})
+	return value, sizeBytes, err
+}
+
+func (w *worker) addChunkRows(ctx context.Context, evaluator *kernel.Evaluator, c *chunk, table *Table) error {
+	return w.visitAggregatedRows(ctx, evaluator, c, func(source *block.Block, rows []uint32) error {
+		if partial, ok := evaluator.Aggregate(w.program.Aggregation, source, rows, nil); ok {
+			return table.MergePartial(partial)
+		}
+		return admission.UseMemory(ctx, kernel.BatchMemoryBytes, func(ctx context.Context) error {
+			return evaluator.AggregateInBatches(w.program.Aggregation, source, rows, nil, func(partial []byte) error {
+				return cmp.Or(table.MergePartial(partial), admission.Yield(ctx))
+			})
+		})
+	})
+}
+
+// visitAggregatedRows calls visit if c has selected rows, which are valid during the call.
+func (w *worker) visitAggregatedRows(
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, visit func(*block.Block, []uint32) error,
+) error {
 	c, release := c.withTransientColumns()
 	defer release()
-	aggregation := w.program.Aggregation
-	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, aggregation.ListColumns())
+	columns := w.program.Aggregation.ListColumns()
+	source, rows, err := w.selectRowsWithColumns(ctx, evaluator, c, w.program, w.Ranges, columns)
 	if err != nil || len(rows) == 0 {
-		return nil, err
+		return err
 	}
-	return evaluator.Aggregate(aggregation, source, rows, nil), nil
+	return visit(source, rows)
 }

@@ -19,7 +19,7 @@ const (
 	entryScanResult                    // []byte: the encoded or reduced rows that a program selects.
 	entryRunSelection                  // *runSelection.
 	entryRunPoints                     // *runPoints.
-	entryPartial                       // []byte: the aggregate of a chunk that is wholly in a request's range.
+	entryPartial                       // []byte: the aggregate of a chunk in a request's range, or nil if too large.
 	entryGroupIndex                    // *kernel.GroupIndex: of a batch of chunks, or nil if it would be too large.
 	entryRequest                       // bool: see recordRequest.
 	entryPayload                       // []byte: the response to a task.

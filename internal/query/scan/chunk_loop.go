@@ -41,7 +41,7 @@ func (w *worker) forEachChunk(
 		return admission.Run(ctx, func(ctx context.Context) error {
 			return admission.UseMemory(ctx, chunks[index].estimateWorkingBytes(), func(ctx context.Context) error {
 				evaluator := kernel.AcquireEvaluator()
-				evaluator.Context = ctx
+				evaluator.Context, evaluator.MasksStaleValues = ctx, w.program.SelectsRecordedPoints
 				err := visit(ctx, evaluator, &chunks[index])
 				evaluator.Release() // Not deferred: a panic can leave its buffers inconsistent.
 				return err

@@ -23,6 +23,9 @@ type Shape struct {
 	Fields           []string           `cbor:",omitempty"`
 	Columns          []string           `cbor:",omitempty"`
 	Distinct         bool               `cbor:",omitempty"`
+	// SelectsRecordedPoints gives staleness markers no values, and omits from an aggregate the rows that are no points.
+	// It needs model.Version040.
+	SelectsRecordedPoints bool `cbor:",omitempty"`
 }
 
 // Program is a compiled shape. It is immutable.
@@ -52,6 +55,9 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 	if source.Signal >= model.SignalCount {
 		return nil, model.Errorf(model.CodeInvalidArgument, "signal=%d is not one of metrics, traces, logs",
 			source.Signal)
+	}
+	if err := kernel.CheckConditions(source.listConditions()); err != nil {
+		return nil, err
 	}
 	predicates, err := kernel.CompilePredicates(source.Signal, source.Conditions)
 	if err != nil {
@@ -87,6 +93,15 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 	return p, nil
 }
 
+// listConditions returns the conditions of the filter and of all measures.
+func (s *Shape) listConditions() []kernel.Condition {
+	conditions := slices.Clip(s.Conditions)
+	for index := 0; s.Grouping != nil && index < len(s.Grouping.Measures); index++ {
+		conditions = append(conditions, s.Grouping.Measures[index].Conditions...)
+	}
+	return conditions
+}
+
 func (p *Program) addPredicate(predicate *kernel.Predicate) {
 	columns := predicate.AppendColumns(nil)
 	acceptedTexts, isList := predicate.GetAcceptedStrings()
@@ -115,6 +130,9 @@ func (p *Program) BuildSelector(tenant string, times model.TimeRange) catalog.Se
 
 // ListServices returns the sorted services to which conditions restrict a request, or nil if it can select any.
 func ListServices(signal model.Signal, conditions []kernel.Condition) ([]string, error) {
+	if err := kernel.CheckConditions(conditions); err != nil {
+		return nil, err
+	}
 	var p Program
 	predicates, err := kernel.CompilePredicates(signal, conditions)
 	for _, predicate := range predicates {

@@ -1,12 +1,15 @@
 package scan
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -18,6 +21,8 @@ const (
 	MaxSliceBytes = 128 << 20 // Uncompressed. A larger slice is read in pages instead.
 	groupBytes    = 256 << 10
 )
+
+var errSliceTooLarge = errors.New("the records of a slice exceed MaxSliceBytes")
 
 // groupBuffers holds the memory of one goroutine that builds groups.
 type groupBuffers struct{ records, compressed []byte }
@@ -67,14 +72,22 @@ func (w *worker) readSlice(ctx context.Context) ([]byte, error) {
 		buffers := groupBufferPool.Get().(*groupBuffers)
 		defer groupBufferPool.Put(buffers)
 		buffers.records = buffers.records[:0]
-		var retainedBytes int64
-		evaluator.VisitRecords(w.program.projection, source, rows, func(key, data []byte) {
+		err = evaluator.VisitRecords(w.program.projection, source, rows, func(key, data []byte) (err error) {
 			if len(buffers.records) >= groupBytes {
-				retainedBytes += response.addGroup(buffers)
+				err = cmp.Or(w.memory.Reserve(2*response.addGroup(buffers)), admission.Yield(ctx))
+				if err == nil && response.isTooLarge() {
+					return errSliceTooLarge
+				}
 			}
 			buffers.records = appendRecord(buffers.records, key, data)
+			return err
 		})
-		return w.memory.Reserve(2 * (retainedBytes + response.addGroup(buffers)))
+		if errors.Is(err, errSliceTooLarge) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return w.memory.Reserve(2 * response.addGroup(buffers))
 	})
 	payload := slices.Concat(append(response.groups, make([]byte, dispatch.TrailerBytes))...)
 	return payload[:len(payload)-dispatch.TrailerBytes], err

@@ -2,12 +2,15 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -66,54 +69,101 @@ func (w *worker) computeRecords(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var mutex sync.Mutex
-	selection := w.Page.NewRecordSelection()
+	collector := recordCollector{selection: w.Page.NewRecordSelection(), memory: w.memory}
 	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
-		records, err := w.buildRecords(ctx, evaluator, c)
-		if err != nil {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		var retainedBytes int64
-		for _, r := range records {
-			if w.isAtOrAfterCursor(r.Key, w.Page.AfterKey) && selection.Add(r) {
-				retainedBytes += int64(cap(r.Key) + cap(r.Encoded))
-			}
-		}
-		return w.memory.Reserve(retainedBytes)
+		return w.collectRecords(ctx, evaluator, c, &collector)
 	})
-	return EncodeRecords(selection.List()), err
+	if err != nil {
+		return nil, err
+	}
+	collector.releaseEvicted()
+	if err := w.memory.Reserve(collector.reservedBytes); err != nil { // The payload is a copy.
+		return nil, err
+	}
+	return EncodeRecords(collector.selection.List()), nil
+}
+
+// collectedBatchBytes is the size of the records that a goroutine builds before it adds them to a recordCollector.
+const collectedBatchBytes = 256 << 10
+
+// recordCollector is a selection whose records are reserved. addRecords is safe for concurrent use.
+type recordCollector struct {
+	mutex         sync.Mutex
+	selection     *kernel.Selection[kernel.Record]
+	memory        *admission.Account
+	reservedBytes int64
+	selectedBytes int64 // At the last releaseEvicted.
+}
+
+func measureRecord(r kernel.Record) int64 {
+	return int64(unsafe.Sizeof(r)) + int64(len(r.Key)+len(r.Encoded))
+}
+
+func (c *recordCollector) addRecords(records []kernel.Record) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.reservedBytes > c.selectedBytes+c.selectedBytes/2+collectedBatchBytes {
+		c.releaseEvicted()
+	}
+	var addedBytes int64
+	for _, r := range records {
+		if c.selection.Add(r) {
+			addedBytes += measureRecord(r)
+		}
+	}
+	c.reservedBytes += addedBytes
+	return c.memory.Reserve(addedBytes)
+}
+
+func (c *recordCollector) releaseEvicted() {
+	c.selectedBytes = 0
+	for _, r := range c.selection.List() {
+		c.selectedBytes += measureRecord(r)
+	}
+	c.memory.Release(c.reservedBytes - c.selectedBytes)
+	c.reservedBytes = c.selectedBytes
 }
 
 func (w *worker) isAtOrAfterCursor(key, cursorKey []byte) bool {
 	return len(cursorKey) == 0 || w.Page.CompareKeys(key, cursorKey) >= 0
 }
 
-// buildRecords returns the records of a chunk that can be on the page.
-func (w *worker) buildRecords(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) ([]kernel.Record, error) {
+// collectRecords offers collector the records of a chunk that can be on the page.
+func (w *worker) collectRecords(
+	ctx context.Context, evaluator *kernel.Evaluator, c *chunk, collector *recordCollector,
+) error {
 	_, rows, err := w.selectRows(ctx, evaluator, c, w.program, w.Ranges)
-	if err != nil || len(rows) == 0 {
-		return nil, err
-	}
-	if len(rows) > w.Page.Limit {
+	if err == nil && len(rows) > w.Page.Limit {
 		rows, err = w.keepFirstKeys(ctx, evaluator, c, rows)
-		if err != nil || len(rows) == 0 {
-			return nil, err
-		}
+	}
+	if err != nil || len(rows) == 0 {
+		return err
 	}
 	source, rows, err := w.loadRows(ctx, c, w.program.projection.ListColumns(), rows)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	records := make([]kernel.Record, 0, len(rows))
-	evaluator.VisitRecords(w.program.projection, source, rows, func(key, data []byte) {
+	var batch []kernel.Record
+	var batchBytes int
+	err = evaluator.VisitRecords(w.program.projection, source, rows, func(key, data []byte) error {
+		if !w.isAtOrAfterCursor(key, w.Page.AfterKey) {
+			return nil
+		}
 		buffer := append(append(make([]byte, 0, len(key)+len(data)), key...), data...)
-		records = append(records, kernel.Record{
+		batch = append(batch, kernel.Record{
 			TimeNanos: kernel.GetKeyTime(key), Key: buffer[:len(key):len(key)], Encoded: buffer[len(key):],
 		})
+		if batchBytes += len(buffer); batchBytes < collectedBatchBytes {
+			return nil
+		}
+		err := collector.addRecords(batch)
+		batch, batchBytes = batch[:0], 0
+		return cmp.Or(err, admission.Yield(ctx))
 	})
-	return records, nil
+	if err != nil {
+		return err
+	}
+	return collector.addRecords(batch)
 }
 
 // keepFirstKeys removes the rows whose key prefix places them before the cursor or after the page.

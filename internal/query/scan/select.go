@@ -28,6 +28,9 @@ func (w *worker) selectRows(
 		rows = filterRanges(source.GetTimes(), rows, ranges[first:end])
 	}
 	rows = c.mask.filterRows(source, rows)
+	if p.mustFilterPoints(c) {
+		rows = evaluator.FilterPoints(source, rows)
+	}
 	rows = applyPredicates(evaluator, p.columnPredicates, source, rows)
 	if p.selector.MatchOrigin != nil && (c.memtable != nil || p.selector.Narrow == nil) {
 		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
@@ -83,7 +86,23 @@ func (w *worker) listFilterColumns(c *chunk, p *Program, ranges []model.TimeRang
 	if !c.mask.selectsAll() {
 		columns = append(columns, c.mask.getColumnName())
 	}
+	if p.mustFilterPoints(c) {
+		columns = append(columns, kernel.PointColumns...)
+	}
 	return columns
+}
+
+// mustFilterPoints reports whether p aggregates only points, and c can have other rows. No row has both a value and a
+// count.
+func (p *Program) mustFilterPoints(c *chunk) bool {
+	if !p.SelectsRecordedPoints || p.Aggregation == nil || c.memtable != nil {
+		return p.SelectsRecordedPoints && p.Aggregation != nil
+	}
+	info, pointCount := c.getInfo(), 0
+	for _, column := range slices.Concat(info.FindColumns(block.ColumnValue), info.FindColumns(block.ColumnCount)) {
+		pointCount += column.ValueCount
+	}
+	return pointCount != info.RowCount
 }
 
 // filterRanges keeps the rows whose value is in one of the sorted and disjoint ranges.

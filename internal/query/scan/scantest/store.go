@@ -16,7 +16,9 @@ import (
 const nodeID = 1
 
 // Epoch includes the rows of a Store at all times.
-var Epoch = &catalog.Epoch{Cuts: []uint64{1}, OldestUnflushed: []int64{math.MinInt64}}
+var Epoch = &catalog.Epoch{
+	Cuts: []uint64{1}, OldestUnflushed: []int64{math.MinInt64}, ClusterVersion: model.MaxClusterVersion,
+}
 
 // Store is the transport, the catalog, the logs and the parts of one node. Every plan has all of its parts, and its
 // memtables as one log range of shard 0.

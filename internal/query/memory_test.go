@@ -1,0 +1,135 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"reflect"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
+)
+
+// startLimitedRead returns the context of a read that may reserve limitBytes.
+func startLimitedRead(t *testing.T, limitBytes int64) context.Context {
+	t.Helper()
+	controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes, ProcessorCount: 1})
+	ctx, request := controller.Start(t.Context(), admission.Read, "tenant")
+	t.Cleanup(request.Finish)
+	return ctx
+}
+
+// TestOnlyTheSizeOfAPageDecidesOnItsRefusal reads rows that tie in time, so that every node offers a whole page.
+func TestOnlyTheSizeOfAPageDecidesOnItsRefusal(t *testing.T) {
+	c, _ := newLoadedCluster(t, Options{}, 100, func(number int) blocktest.Row {
+		return blocktest.Row{"time": 1, "ordinal": number % 7, "attr.id": fmt.Sprint(number/2, strings.Repeat("x", 2000))}
+	})
+	listing := Request{Signal: model.Logs, End: math.MaxInt64, Limit: 700}
+	grouping := countRequest
+	grouping.GroupBy, grouping.Limit = []string{"attr.id"}, 1000
+	for _, changeLayout := range []func(){func() {}, c.flushAll, c.rewrite} {
+		changeLayout()
+		snapshot := c.seal()
+		for _, request := range []Request{listing, grouping} {
+			request.Order = pickOne(c.random, OrderAscending, OrderDescending)
+			expected, err := c.nodes[0].engine.Execute(t.Context(), snapshot, request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			pageBytes := measureRows(expected.Rows)
+			c.nodes[0].engine.ClearCaches()
+			actual, err := c.nodes[0].engine.Execute(startLimitedRead(t, 2*pageBytes), snapshot, request)
+			if err != nil || !reflect.DeepEqual(actual, expected) {
+				t.Errorf("group_by=%v: err=%v, or the page differs from that without a limit", request.GroupBy, err)
+			}
+			_, _ = c.nodes[0].engine.Execute(t.Context(), snapshot, request) // The caches must not avoid a refusal.
+			_, err = c.nodes[0].engine.Execute(startLimitedRead(t, pageBytes-1), snapshot, request)
+			if !admission.IsOverRequestLimit(err) {
+				t.Errorf("group_by=%v: err=%v, expected the limit of the request", request.GroupBy, err)
+			}
+		}
+	}
+}
+
+// TestRepeatedResourceIsNotExpandedBeyondTheLimit bounds the largest allocations: 4,000 rows expand to 400 MB.
+func TestRepeatedResourceIsNotExpandedBeyondTheLimit(t *testing.T) {
+	const rowCount, limitBytes = 4000, 32 << 20
+	builder, commandLine := block.NewBuilder("tenant", model.Logs), strings.Repeat("x", 100_000)
+	for number := range rowCount {
+		builder.AppendBlock(blocktest.Build("tenant", model.Logs,
+			blocktest.Row{"time": number, "attr.id": number, "resource.command_line": commandLine}))
+	}
+	engine := newMemoryEngine([]*block.Block{builder.Snapshot()})
+	grouping := countRequest
+	grouping.GroupBy, grouping.Limit = []string{"resource.command_line", "attr.id"}, 10
+	for _, request := range []Request{{Signal: model.Logs, End: math.MaxInt64, Limit: MaxLimit}, grouping} {
+		var result *Result
+		var err error
+		peakBytes := measurePeakHeap(func() {
+			result, err = engine.Execute(startLimitedRead(t, limitBytes), memorySnapshot, request)
+		})
+		isExpected := admission.IsOverRequestLimit(err)
+		if len(request.GroupBy) > 0 {
+			isExpected = err == nil && len(result.Rows) == request.Limit
+		}
+		if !isExpected || peakBytes > 8*limitBytes {
+			t.Errorf("group_by=%v: err=%v peak_bytes=%d with limit_bytes=%d", request.GroupBy, err, peakBytes, limitBytes)
+		}
+	}
+}
+
+// measurePeakHeap returns the greatest growth of the live heap that collections find while work runs.
+func measurePeakHeap(work func()) (peakBytes int64) {
+	measureHeap := func() int64 {
+		runtime.GC()
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(samples)
+		return int64(samples[0].Value.Uint64())
+	}
+	initialBytes, done := measureHeap(), make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for {
+		select {
+		case <-done:
+			return peakBytes
+		default:
+			peakBytes = max(peakBytes, measureHeap()-initialBytes)
+		}
+	}
+}
+
+func TestCachedFirstRowsUseTheEntriesOfTheCurrentPlan(t *testing.T) {
+	c, _ := newLoadedCluster(t, Options{}, 1, newNumberedRow)
+	c.flushAll()
+	engine, snapshot := c.nodes[0].engine, c.seal()
+	program, err := engine.compileShape(snapshot, scan.Shape{Signal: model.Logs})
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader := engine.newCoordinator(t.Context(), snapshot, program)
+	for _, isArchived := range []bool{false, true} {
+		units, release, _ := reader.planUnits(t.Context(), model.AllTime)
+		release()
+		for index := 0; isArchived && index < len(units); index++ {
+			units[index].Archived = c.state.GetPart(units[index].Part)
+		}
+		_, units, err = reader.narrowToFirstRows(t.Context(), model.AllTime, units, kernel.Page{Limit: 100})
+		lacksEntry := func(unit dispatch.Unit) bool { return unit.Archived == nil }
+		if err != nil || len(units) == 0 || isArchived && slices.ContainsFunc(units, lacksEntry) {
+			t.Errorf("is_archived=%t: units=%v err=%v, expected the entries of the plan", isArchived, units, err)
+		}
+	}
+}
