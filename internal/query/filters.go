@@ -56,7 +56,7 @@ func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 					"filter on field=%q has value=%v, which is not a string, number, boolean or null", filter.Field,
 					value)
 			}
-			condition.Literals = append(condition.Literals, resolveEnumNumber(filter.Field, literal))
+			condition.Literals = append(condition.Literals, resolveEnumNumber(filter, literal))
 		}
 		if entryCount++; filter.Op == OpNotIn {
 			condition.Op, entryCount = OpNotEqual, entryCount-1+len(values)
@@ -74,7 +74,8 @@ func convertFilters(filters []Filter) ([]kernel.Condition, error) {
 
 // resolveEnumNumber replaces OTLP's number or constant of a severity or temporality by the name that the field shows.
 // It runs on the coordinator, so that nodes of every version accept the result.
-func resolveEnumNumber(field string, literal block.Value) block.Value {
+func resolveEnumNumber(filter Filter, literal block.Value) block.Value {
+	field := filter.Field
 	const levelField, temporalityField = "severity", "temporality"
 	if field != levelField && field != temporalityField || literal.Type == block.Nested {
 		return literal
@@ -82,15 +83,19 @@ func resolveEnumNumber(field string, literal block.Value) block.Value {
 	text := strings.ToLower(strings.TrimSpace(literal.String()))
 	number, err := strconv.ParseInt(text, 10, 64)
 	constant, isConstant := strings.CutPrefix(text, "severity_number_")
+	level := semconv.GetLevel(number, nil)
 	switch {
+	case filter.Op == OpGreater && err == nil, filter.Op == OpLessOrEqual && err == nil,
+		(filter.Op == OpGreaterOrEqual || filter.Op == OpLess) && number != level.GetNumber():
+		return literal // The bound can divide a level, so the error names severity_number.
 	case err == nil && number == 0, strings.HasSuffix(text, "_unspecified"):
 		return block.Value{Type: block.Nested}
 	case field == temporalityField && (number == 1 || number == 2):
 		return block.NewString([]string{"delta", "cumulative"}[number-1])
 	case field == levelField && isConstant:
 		return block.NewString(strings.TrimRight(constant, "234"))
-	case field == levelField && semconv.GetLevel(number, nil) != semconv.LevelUnknown:
-		return block.NewString(semconv.GetLevel(number, nil).String())
+	case field == levelField && level != semconv.LevelUnknown:
+		return block.NewString(level.String())
 	default:
 		return literal
 	}

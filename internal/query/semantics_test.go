@@ -86,6 +86,7 @@ func TestFilters(t *testing.T) {
 		{"not in, with another element", "attr.tags", "not in", `["x", "y", null]`, "1"},
 		{"empty not in", "attr.n", "not in", `[]`, "1 2 11 12 13"},
 		{"severity as an enum number", "severity", "=", `17`, "1"},
+		{"severity from the first number of a level", "severity", ">=", `13`, "1 2"},
 		{"severity as an enum constant", "severity", ">=", `"SEVERITY_NUMBER_WARN2"`, "1 2"},
 		{"unspecified severity", "severity", "=", `0`, "11 12 13"},
 		{"nested or dotted key", "attr.http.status", ">=", `200`, "12 13"},

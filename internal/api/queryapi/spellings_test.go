@@ -105,7 +105,7 @@ func TestImpossibleFilterNamesTheCause(t *testing.T) {
 	router := newSpellingRouter()
 	for _, testCase := range []struct{ signal, field, operator, value, expected string }{
 		{"logs", "severity", "=", `"audit"`, "severity_text"},
-		{"logs", "severity", ">=", `13`, "severity_number"},
+		{"logs", "severity", ">=", `14`, "severity_number"},
 		{"logs", "version", "=", `2.4`, "needs a string"},
 		{"logs", "time", ">", `20270115`, "as a Unix time"},
 		{"logs", "trace_id", "=", `"req-17"`, "hexadecimal digits"},
