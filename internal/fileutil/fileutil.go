@@ -2,8 +2,11 @@
 package fileutil
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,9 +21,25 @@ func SyncDirectory(path string) error {
 	return directory.Sync()
 }
 
-// LockDirectory creates a directory if necessary, and keeps other processes out of it until the result is closed.
-func LockDirectory(path string) (*os.File, error) {
+// createDirectory is os.MkdirAll that calls syncDirectory with the parent of each directory that it creates.
+func createDirectory(path string, syncDirectory func(string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(parent, syncDirectory); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+// LockDirectory durably creates a directory if necessary, and keeps other processes out of it until the result is
+// closed.
+func LockDirectory(path string) (*os.File, error) {
+	if err := createDirectory(filepath.Clean(path), SyncDirectory); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	directory, err := os.Open(path)
