@@ -9,6 +9,10 @@ acknowledged batches on the other. Snapshots then had a gateway's batch 30 witho
 newest time that a majority has returned. The same confirmation replaces the log entry that each refusal of a gap had
 added, and that an idle shard never truncated.
 
+A deposed leader of the catalog could likewise confirm a report that its successor lacked (found by reading). Its answer
+now releases acknowledgements only within 800 ms of its own last confirmation.
+
 **Cost.** Reports are up to 100 ms and a round trip older.
 
-**Test.** `TestLeaderWithoutFollowersDoesNotAdvanceItsReportTime`, `TestOnlyAMajorityConfirmsALeadership`.
+**Test.** `TestCatalogLeaderWithoutFollowersConfirmsNoReport`,
+`TestLeaderWithoutFollowersDoesNotAdvanceItsReportTime`, `TestOnlyAMajorityConfirmsALeadership`.

@@ -147,6 +147,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	}
 	grant := l.grantLeaseLocked(message.Node)
 	grant.Observations = l.observeLocked()
+	grant.CanBeDeposed = time.Since(l.replica.group.Status().ConfirmedAt) > maxConfirmationAge
 	if l.committedClusterTime != 0 {
 		grant.ClusterTime = l.committedClusterTime + int64(time.Since(l.committedSealTime))
 	}

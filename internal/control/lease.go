@@ -30,6 +30,8 @@ type leaseGrant struct {
 	// ClusterTime is in Unix nanoseconds, or zero before the leader's first committed seal.
 	ClusterTime  int64                `cbor:"3,keyasint"`
 	Observations catalog.Observations `cbor:"4,keyasint"`
+	// CanBeDeposed means that the leader can have a successor, which lacks the reports of the heartbeat.
+	CanBeDeposed bool `cbor:"5,keyasint,omitempty"`
 }
 
 type readLease struct {

@@ -317,7 +317,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 	defer cancel()
 	// The next heartbeat supersedes a lost one.
 	grant, err := invokeLeader[heartbeat, leaseGrant](ctx, c, rpc.Control, methodHeartbeat, message)
-	c.fence.finishHeartbeat(&message, err == nil)
+	c.fence.finishHeartbeat(&message, grant, err)
 	if err != nil || time.Since(now) > livenessTimeout { // A pause of this process has outdated the response.
 		return
 	}

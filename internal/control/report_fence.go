@@ -29,6 +29,8 @@ const (
 	fenceDuration = 2 * time.Second
 	// maxFencedReportAge leaves the rest of fenceDuration for the commit of the seal.
 	maxFencedReportAge = 1500 * time.Millisecond
+	// maxConfirmationAge is below the silence after which a follower votes for another leader.
+	maxConfirmationAge = 800 * time.Millisecond
 	// minHeartbeatSpacing, times the number of nodes, is the least interval between two heartbeats of one node.
 	minHeartbeatSpacing = 400 * time.Microsecond
 )
@@ -109,12 +111,12 @@ func (f *reportFence) prepareHeartbeat(message *heartbeat, listReports func() []
 }
 
 // finishHeartbeat must be called before the next prepareHeartbeat.
-func (f *reportFence) finishHeartbeat(message *heartbeat, hasResponse bool) {
+func (f *reportFence) finishHeartbeat(message *heartbeat, grant leaseGrant, err error) {
 	defer f.confirmed.notify()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.isReachable = hasResponse
-	if !hasResponse {
+	f.isReachable = err == nil
+	if err != nil || grant.CanBeDeposed {
 		return
 	}
 	for _, report := range message.Shards {

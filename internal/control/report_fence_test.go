@@ -126,3 +126,19 @@ func TestLeaderWithoutFollowersDoesNotAdvanceItsReportTime(t *testing.T) {
 		}
 	}
 }
+
+func TestCatalogLeaderWithoutFollowersConfirmsNoReport(t *testing.T) {
+	t.Parallel()
+	nodes := startCatalog(t)
+	nodes[1].stop()
+	nodes[2].stop()
+	time.Sleep(maxConfirmationAge)
+	source := &replica{client: nodes[0].Client, group: nodes[0].host.GetGroup(CatalogGroup), state: nodes[0].State()}
+	message := heartbeat{Node: nodes[0].Self().ID}
+	var fence reportFence
+	fence.prepareHeartbeat(&message, func() []ShardReport { return []ShardReport{{AppliedIndex: 5}} })
+	fence.finishHeartbeat(&message, newLeader(source, nil).receiveHeartbeat(message), nil)
+	if index := fence.getShard(0).confirmedIndex; index != 0 {
+		t.Errorf("confirmed_index=%d, expected 0", index)
+	}
+}
