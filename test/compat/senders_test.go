@@ -131,8 +131,9 @@ func startPrometheus(t *testing.T, nodeURL string) string {
 
 // throttleTenants puts every tenant over its rate for duration, with one large request that has no records.
 func throttleTenants(t *testing.T, nodeURL string, duration time.Duration) {
-	const unknownField, burst = 100, 5 * time.Second
-	padding := wire.AppendDelimitedField(nil, unknownField, make([]byte, int((burst+duration).Seconds())*tenantRate))
+	const resourceField, unknownField, burst = 1, 100, 5 * time.Second
+	padding := wire.AppendDelimitedField(wire.AppendDelimitedField(nil, resourceField, []byte{}), unknownField,
+		make([]byte, int((burst+duration).Seconds())*tenantRate))
 	for _, tenant := range senderTenants {
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
 			_, err := callHTTP(t, http.MethodPost, nodeURL+"/v1/logs", padding, tenantHeader, tenant,
