@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/epochstore/epochstore/internal/exact"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -58,7 +59,11 @@ func (e *evaluation) streamAggregation(
 	a.names = slices.Compact(a.names)
 	partitions, err := []map[string]*group(nil), errUnsupported
 	if e.canUseDigests(expression) {
+		chargedBytes := e.reader.chargedBytes
 		partitions, err = e.aggregateDigests(ctx, a, expression)
+		if errors.Is(err, errUnsupported) || model.HasCode(err, model.CodeTooLarge) { // Samples can be smaller.
+			_, err = e.reader.reserveBytes(int(chargedBytes-e.reader.chargedBytes)), errUnsupported
+		}
 	}
 	if errors.Is(err, errUnsupported) {
 		partitions, err = streamSeries(ctx, e, expression, a.aggregatePartition)

@@ -29,7 +29,7 @@ func (e *evaluation) aggregateDigests(
 	defer admission.RecoverPanic(&err)
 	startMillis, endMillis := e.findLoadedRange(expression.call, expression.steps)
 	chunks, order, err := e.reader.scanChunks(ctx,
-		newScanRequests([][]*labels.Matcher{expression.selector.LabelMatchers},
+		e.reader.newScanRequests([][]*labels.Matcher{expression.selector.LabelMatchers},
 			startMillis, endMillis, selectorArgument{Reduction: reduceToDigests}))
 	if err != nil {
 		return nil, storageError{err}
@@ -116,6 +116,7 @@ func (p *digestPartition) addRates(groups []*group) error {
 	if sampleCount < 2 {
 		return nil
 	}
+	segments = slices.DeleteFunc(segments, func(current segment) bool { return current.sampleCount == 0 })
 	divisor, lastMillis := p.evaluator.rateDivisor, segments[len(segments)-1].lastMillis
 	times := p.evaluator.windows.extrapolate(0, segments[0].firstMillis, lastMillis, sampleCount, divisor)
 	for position, destination := range groups {

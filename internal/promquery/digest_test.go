@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -84,6 +85,11 @@ func TestDigestsGiveTheResultsOfSamples(t *testing.T) {
 		{"repeated times", true, func(random *rand.Rand, row blocktest.Row) {
 			row["time"] = row["time"].(int) - random.IntN(20)/19*10e9
 		}},
+		{"staleness marker in the millisecond of a sample", true, func(_ *rand.Rand, row blocktest.Row) {
+			if timeNanos := row["time"].(int); timeNanos/1e9%70 == 0 {
+				row["time"], row["flags"] = timeNanos-10e9+1, block.FlagNoRecordedValue
+			}
+		}},
 		{"repeated bound", true, func(_ *rand.Rand, row blocktest.Row) {
 			if row["bounds"] != nil {
 				row["bounds"] = []float64{2, 2}
@@ -128,5 +134,24 @@ func TestDigestsGiveTheResultsOfSamples(t *testing.T) {
 				t.Errorf("needed_samples=%t, expected %t", neededSamples, testCase.needsSamples)
 			}
 		})
+	}
+}
+
+func TestSamplesReplaceDigestsThatExceedTheMemoryLimit(t *testing.T) {
+	var rows []blocktest.Row
+	for index := range 60 * 1000 { // Irregular times make each sample a segment.
+		rows = append(rows, blocktest.Row{"time": (index/1000*3 + index/1000%2) * 1e9,
+			"attr.code": index % 1000,
+			"name":      "sent", "kind": block.Sum, "monotonic": true, "value": 1})
+	}
+	reader := newTestReader(newRowEngine(rows))
+	controller := admission.NewController(admission.Options{MemoryBytes: 4 << 20})
+	ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
+	defer request.Finish()
+	reader.memory = admission.NewAccount(ctx)
+	actual, _, err := reader.Evaluate(t.Context(), "count(rate(sent_total[5m]))",
+		Steps{Start: 200_000, End: 200_000}, 0)
+	if expected := "{} => 1000 @[200000]"; err != nil || actual.String() != expected {
+		t.Errorf("result=%v, error=%v; expected %s", actual, err, expected)
 	}
 }

@@ -26,6 +26,9 @@ func (s Steps) count() int64 { return (s.End-s.Start)/max(s.Interval, 1) + 1 }
 
 func (s Steps) getTime(step int) int64 { return s.Start + int64(step)*s.Interval }
 
+// getLastTime returns the time of the last step, which can be before End.
+func (s Steps) getLastTime() int64 { return s.getTime(int(s.count()) - 1) }
+
 // ExecutionError is a failure of a valid expression on the stored data, such as an ambiguous vector match.
 type ExecutionError struct{ error }
 
@@ -90,7 +93,7 @@ func (e *evaluation) computeValue(
 	if matrix, isEvaluated := e.results[statement.Expr]; isEvaluated && steps.Interval > 0 {
 		return promql.Matrix(sortInParallel(ctx, e.reader.engine, matrix, compareSeries)), nil
 	}
-	result := preparedQuery.Exec(ctx)
+	result := runQuery(ctx, &e.queryable, preparedQuery)
 	if result.Err != nil {
 		return nil, classifyError(ctx, result.Err)
 	}
@@ -145,7 +148,7 @@ func (e *evaluation) execute(
 		return &promql.Result{Err: err}
 	}
 	statement.Expr = expression
-	return preparedQuery.Exec(ctx)
+	return runQuery(ctx, source, preparedQuery)
 }
 
 // rewrite replaces subexpressions of *expression, which the engine will evaluate at steps, from the leaves upward.
@@ -174,13 +177,17 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 			e.replaceWithMatrix(expression, steps, matrix)
 			return err
 		}
+		if selector := findPartitionableSelector(node); selector != nil {
+			return e.evaluateInPartitions(ctx, expression, selector, steps)
+		}
 		for index := range node.Args {
 			children = append(children, &node.Args[index])
 		}
-		if isSortFunction(node) {
-			orderedInput = &node.Args[0]
-		} else if selector := findPartitionableSelector(node); selector != nil {
-			return e.evaluateInPartitions(ctx, expression, selector, steps)
+		if node.Func.Name == "info" {
+			children = nil
+			if err := e.rewriteInfoArgument(ctx, &node.Args[0], steps); err != nil {
+				return err
+			}
 		}
 	case *parser.BinaryExpr:
 		children = append(children, &node.LHS, &node.RHS)
@@ -202,10 +209,14 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 		}
 	}
 	e.finishCall(ctx, expression, steps)
-	if orderedInput == nil || hasStableOrder(*orderedInput, steps) {
+	switch {
+	case steps.Start == steps.End && hasMapOrderInOneStep(*expression):
+		return e.materialize(ctx, expression, steps)
+	case steps.Start != steps.End && orderedInput != nil && !hasStableOrder(*orderedInput):
+		return e.materialize(ctx, orderedInput, steps)
+	default:
 		return nil
 	}
-	return e.replaceWithResults(orderedInput, steps, e.execute(ctx, &e.queryable, *orderedInput, steps))
 }
 
 // finishCall rewrites *expression, if it is a call, after its arguments.
@@ -227,7 +238,7 @@ func (e *evaluation) finishCall(ctx context.Context, expression *parser.Expr, st
 
 // getSubquerySteps returns the steps of the expression inside subquery.
 func getSubquerySteps(subquery *parser.SubqueryExpr, outer Steps) Steps {
-	start, end := outer.Start, outer.Start+(outer.count()-1)*outer.Interval
+	start, end := outer.Start, outer.getLastTime()
 	if subquery.Timestamp != nil {
 		start, end = *subquery.Timestamp, *subquery.Timestamp
 	}

@@ -23,7 +23,7 @@ const exemplarDelayMillis = 5 * 60 * 1000
 // ListExemplars returns the exemplars of the selected series in the selection's range, sorted by labels and time.
 func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exemplar.QueryResult, error) {
 	endMillis := min(selection.End, math.MaxInt64-exemplarDelayMillis) + exemplarDelayMillis
-	series, err := r.scanSeries(ctx, newScanRequests(selection.Selectors, selection.Start, endMillis,
+	series, err := r.scanSeries(ctx, r.newScanRequests(selection.Selectors, selection.Start, endMillis,
 		selectorArgument{Reduction: reduceToExemplars}), true)
 	if err != nil {
 		return nil, err
@@ -38,8 +38,7 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 		for _, source := range element.(*storedSeries).chunks {
 			payload := wire.NewReader(source.payload)
 			for range payload.ReadCount() {
-				if foundExemplar := convertExemplar(payload.ReadBytes(),
-					source.output.family.series.RemoteWrite); foundExemplar.Ts >= selection.Start &&
+				if foundExemplar := convertExemplar(payload.ReadBytes()); foundExemplar.Ts >= selection.Start &&
 					foundExemplar.Ts <= selection.End {
 					exemplars = append(exemplars, foundExemplar)
 				}
@@ -66,7 +65,7 @@ func (s *selector) encodeExemplars(table *block.RunTable, points *block.Block) [
 		for row := run.FirstRow; row < run.FirstRow+run.RowCount; row++ {
 			for point := wire.NewMessage(extra.GetRowBytes(int(row))); point.Next(); {
 				if point.Tag == otlp.GetExemplarTag(metricFamily.series.Kind) {
-					o := metricFamily.findExemplarOutput(convertExemplar(point.Bytes(), true).Value)
+					o := metricFamily.findExemplarOutput(convertExemplar(point.Bytes()).Value)
 					byOutput[o] = append(byOutput[o], point.Bytes())
 				}
 			}
@@ -94,9 +93,11 @@ func (f *family) findExemplarOutput(value float64) *output {
 	return nil
 }
 
-func convertExemplar(data []byte, keepsKeys bool) exemplar.Exemplar {
+func convertExemplar(data []byte) exemplar.Exemplar {
 	result := exemplar.Exemplar{HasTs: true}
-	builder := labels.NewBuilder(labels.New(translateAttributes(block.ParseAttributes(data, 7), keepsKeys)...))
+	// Unlike the keys of a point, Prometheus does not translate those of an exemplar.
+	attributes := currentTranslation.translateAttributes(block.ParseAttributes(data, 7), true)
+	builder := labels.NewBuilder(labels.New(attributes...))
 	for message := wire.NewMessage(data); message.Next(); {
 		switch message.Tag {
 		case 2<<3 | wire.Fixed64:

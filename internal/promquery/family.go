@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/otlptranslator"
@@ -44,25 +45,30 @@ type family struct {
 	name    string
 	labels  []labels.Label // The point attributes, sorted by name.
 	outputs []output
+	// exportedLabels has the attributes instance and job of an OTLP series, with exportedPrefix.
+	exportedLabels []labels.Label
 
 	canHaveMetadataLabels bool // Other than the name of an output.
 	hasUnsortedBounds     bool // Several outputs can then be one series.
 }
 
-var (
-	familyCache      = block.NewParseCache(translationCacheBytes, translateSeries)
-	targetInfoFamily = func() *family {
-		result := &family{series: &block.Series{}, name: targetInfo, canHaveMetadataLabels: true}
-		result.outputs = []output{{family: result, component: componentTargetInfo, name: targetInfo}}
-		return result
-	}()
-)
+var targetInfoFamily = func() *family {
+	result := &family{series: &block.Series{}, name: targetInfo, canHaveMetadataLabels: true}
+	result.outputs = []output{{family: result, component: componentTargetInfo, name: targetInfo}}
+	return result
+}()
 
-func translateSeries(data []byte) *family {
-	result := newFamily(block.ParseSeries(data))
+func (t *translation) translateSeries(data []byte) *family {
+	result := t.newFamily(block.ParseSeries(data))
 	result.canHaveMetadataLabels = slices.ContainsFunc(result.labels, func(label labels.Label) bool {
 		return slices.Contains(metadataLabels, label.Name)
 	})
+	for _, label := range result.labels {
+		if (label.Name == instanceLabel || label.Name == jobLabel) && !result.series.RemoteWrite && !t.isVersion030 {
+			result.exportedLabels = append(result.exportedLabels,
+				labels.Label{Name: exportedPrefix + label.Name, Value: label.Value})
+		}
+	}
 	if slices.ContainsFunc(result.labels, func(label labels.Label) bool {
 		return label.Name == nameLabel || result.canTargetHave(label.Name)
 	}) {
@@ -86,13 +92,28 @@ func (f *family) canTargetHave(name string) bool {
 	case f.series.RemoteWrite:
 		return name == jobLabel || name == instanceLabel
 	default:
-		return slices.Contains(targetLabels, name)
+		return slices.Contains(targetLabels, name) || findLabel(f.exportedLabels, name) != ""
 	}
 }
 
-func newFamily(series *block.Series) *family {
+// hasAttributeFor reports whether a point attribute can be the value of a label.
+func (f *family) hasAttributeFor(name string) bool {
+	return findLabel(f.labels, name) != "" || findLabel(f.exportedLabels, name) != ""
+}
+
+// listExportedLabels returns the exportedLabels of the attributes that a derived label of origin overrides.
+func (f *family) listExportedLabels(origin *target) (result []labels.Label) {
+	for _, label := range f.exportedLabels {
+		if slices.Contains(origin.derivedNames, strings.TrimPrefix(label.Name, exportedPrefix)) {
+			result = append(result, label)
+		}
+	}
+	return result
+}
+
+func (t *translation) newFamily(series *block.Series) *family {
 	result := &family{series: series, name: translateMetricName(series),
-		labels: translateAttributes(series.Attributes, series.RemoteWrite)}
+		labels: t.translateAttributes(series.Attributes, series.RemoteWrite)}
 	addOutput := func(newOutput output, suffix string) {
 		newOutput.family, newOutput.name, newOutput.index = result, result.name+suffix, len(result.outputs)
 		result.outputs = append(result.outputs, newOutput)
@@ -161,14 +182,14 @@ func translateMetricName(series *block.Series) string {
 }
 
 // listLabelSources returns the labels that the series of f and origin share, in order of precedence.
-func (f *family) listLabelSources(origin *target) [3][]labels.Label {
+func (f *family) listLabelSources(origin *target) [4][]labels.Label {
 	switch {
 	case f == targetInfoFamily:
-		return [3][]labels.Label{origin.identity, origin.listResourceLabels()}
+		return [4][]labels.Label{origin.identity, origin.defaultInstance, origin.listResourceLabels()}
 	case f.series.RemoteWrite:
-		return [3][]labels.Label{origin.identity, f.labels}
+		return [4][]labels.Label{origin.identity, f.labels}
 	default:
-		return [3][]labels.Label{origin.identity, f.labels, origin.promoted}
+		return [4][]labels.Label{origin.identity, f.labels, origin.promoted, f.listExportedLabels(origin)}
 	}
 }
 
@@ -232,7 +253,7 @@ func (o *output) visitLabels(origin *target, visit func(name, value string)) {
 		own = own[:1]
 	}
 	others := o.family.listLabelSources(origin)
-	sources := [...][]labels.Label{own, others[0], others[1], others[2]}
+	sources := [...][]labels.Label{own, others[0], others[1], others[2], others[3]}
 	for {
 		var next *labels.Label
 		for index := range sources {

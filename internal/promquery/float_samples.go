@@ -25,8 +25,8 @@ type floatSamples struct {
 	iterator  sampleIterator
 }
 
-// decodeSeries sets millis and values. It returns false at a native histogram, a malformed chunk, or a start time if
-// rejectsStartTimes is true.
+// decodeSeries sets millis and values. It returns false at a native histogram, a malformed chunk, or, if
+// rejectsStartTimes is true, a start time or a delta.
 func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool) bool {
 	if f.concatenateValues(series.chunks) && f.concatenateTimes(series.chunks) {
 		return true
@@ -34,7 +34,7 @@ func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool
 	series.Iterator(&f.iterator)
 	f.millis, f.values, f.timeLists = f.millis[:0], f.values[:0], f.timeLists[:0]
 	for _, current := range f.iterator.samples {
-		if current.histogram != nil || (rejectsStartTimes && current.startTime != 0) {
+		if current.histogram != nil || (rejectsStartTimes && (current.startTime != 0 || current.isDelta)) {
 			return false
 		}
 		if f.keepsStaleMarkers || !value.IsStaleNaN(current.value) {

@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 )
 
@@ -17,14 +19,15 @@ type sample struct {
 	time, startTime int64
 	value           float64
 	histogram       *histogram.FloatHistogram // Nil for a float sample.
+	isDelta         bool
 }
 
 // Iterator implements storage.Series.
 func (s *storedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
 	iterator := resetIterator(buffer)
-	samples, isDelta, hasHistograms := iterator.samples, true, false
+	samples, hasHistograms := iterator.samples, false
 	for _, source := range s.chunks {
-		isDelta = isDelta && source.output.family.series.Temporality == block.Delta
+		iterator.hasDeltas = iterator.hasDeltas || source.output.family.series.Temporality == block.Delta
 		hasHistograms = hasHistograms || source.output.component == componentNativeHistogram
 		samples, iterator.err = iterator.decoder.appendSamples(samples, source)
 		if iterator.err != nil {
@@ -38,14 +41,12 @@ func (s *storedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
 		}
 	}
 	var conflictCount int64
-	iterator.samples, conflictCount = mergeMilliseconds(samples, isDelta)
+	iterator.samples, conflictCount = mergeMilliseconds(samples)
 	if conflictCount > 0 && !s.hasCountedConflicts {
 		s.hasCountedConflicts = true // An expression that turns out not to be streamed reads a series again.
 		s.reader.conflictCount.Add(conflictCount)
 	}
-	if isDelta {
-		chainStartTimes(iterator.samples)
-	} else if hasHistograms {
+	if hasHistograms {
 		setCounterResetHints(iterator.samples)
 	}
 	return iterator
@@ -70,21 +71,28 @@ func compareSamples(a, b sample) int {
 		cmp.Compare(a.startTime, b.startTime))
 }
 
-// getPrecedence ranks a staleness marker below a float, and a float below a histogram.
-func (s *sample) getPrecedence() int {
+const floatDeltaPrecedence, histogramDeltaPrecedence = 1, 3
+
+// getPrecedence ranks a staleness marker below a float, a float below a histogram, and a delta below other samples of
+// its type.
+func (s *sample) getPrecedence() (precedence int) {
 	switch {
 	case s.histogram != nil:
-		return 2
+		precedence = histogramDeltaPrecedence
 	case value.IsStaleNaN(s.value):
 		return 0
 	default:
-		return 1
+		precedence = floatDeltaPrecedence
 	}
+	if !s.isDelta {
+		precedence++
+	}
+	return precedence
 }
 
 // mergeMilliseconds converts sorted samples to milliseconds and keeps one per millisecond: the sum of deltas, or else
 // the last. It also returns the number of samples that it replaced with a different value.
-func mergeMilliseconds(samples []sample, isDelta bool) (result []sample, conflictCount int64) {
+func mergeMilliseconds(samples []sample) (result []sample, conflictCount int64) {
 	count := 0
 	for _, current := range samples {
 		current.time, current.startTime = floorMillis(current.time), floorMillis(current.startTime)
@@ -97,36 +105,19 @@ func mergeMilliseconds(samples []sample, isDelta bool) (result []sample, conflic
 		switch precedence := current.getPrecedence(); {
 		case precedence != previous.getPrecedence():
 			conflictCount++
-		case isDelta && precedence == 1:
+		case precedence == floatDeltaPrecedence:
 			current.value += previous.value
-		case isDelta && precedence == 2:
+		case precedence == histogramDeltaPrecedence:
 			if sum, _, _, err := current.histogram.Add(previous.histogram); err == nil {
 				current.histogram = sum
 			}
 		case math.Float64bits(current.value) != math.Float64bits(previous.value) ||
-			(precedence == 2 && !current.histogram.Equals(previous.histogram)):
+			(current.histogram != nil && !current.histogram.Equals(previous.histogram)):
 			conflictCount++
 		}
 		*previous = current
 	}
 	return samples[:count], conflictCount
-}
-
-// chainStartTimes makes each delta start no earlier than the previous one ends. PromQL then adds the deltas in rate and
-// increase, whatever start times were sent, and never takes a smaller delta for a counter reset.
-func chainStartTimes(samples []sample) {
-	for index := range samples {
-		current := &samples[index]
-		isValid := current.startTime != 0 && current.startTime < current.time
-		switch {
-		case index > 0 && (!isValid || current.startTime < samples[index-1].time):
-			current.startTime = samples[index-1].time
-		case !isValid && len(samples) > 1:
-			current.startTime = current.time - (samples[1].time - current.time)
-		case !isValid:
-			current.startTime = current.time - 1
-		}
-	}
 }
 
 // setCounterResetHints derives the hints of counter histograms from the stored samples, as Prometheus's own storage
@@ -155,6 +146,21 @@ type sampleIterator struct {
 	index   int
 	decoder sampleDecoder
 	err     error
+
+	hasDeltas bool
+	// yieldContext is set for a smoothed selector, whose steps each read all earlier samples and call no hook.
+	yieldContext context.Context
+	callCount    int
+}
+
+// yieldPeriodically is called by a method for each value type, and so in every step.
+func (i *sampleIterator) yieldPeriodically() {
+	const callsPerYield = 32
+	if i.callCount++; i.yieldContext != nil && i.callCount%callsPerYield == 0 {
+		if err := admission.Yield(i.yieldContext); err != nil {
+			panic(storageError{err}) // The engine returns it.
+		}
+	}
 }
 
 // resetIterator returns an iterator without samples, with the buffer of reused if possible.
@@ -164,6 +170,7 @@ func resetIterator(buffer chunkenc.Iterator) *sampleIterator {
 		iterator = &sampleIterator{}
 	}
 	iterator.samples, iterator.index, iterator.err = iterator.samples[:0], -1, nil
+	iterator.hasDeltas, iterator.yieldContext = false, nil
 	return iterator
 }
 
@@ -191,6 +198,7 @@ func (i *sampleIterator) Seek(timeMillis unixMillis) chunkenc.ValueType {
 }
 
 func (i *sampleIterator) At() (int64, float64) {
+	i.yieldPeriodically()
 	return i.samples[i.index].time, i.samples[i.index].value
 }
 
@@ -207,6 +215,14 @@ func (i *sampleIterator) AtFloatHistogram(buffer *histogram.FloatHistogram) (int
 	return current.time, buffer
 }
 
-func (i *sampleIterator) AtT() int64  { return i.samples[i.index].time }
+func (i *sampleIterator) AtT() int64 {
+	i.yieldPeriodically()
+	return i.samples[i.index].time
+}
+
 func (i *sampleIterator) AtST() int64 { return i.samples[i.index].startTime }
-func (i *sampleIterator) Err() error  { return i.err }
+
+func (i *sampleIterator) Err() error {
+	i.yieldPeriodically()
+	return i.err
+}

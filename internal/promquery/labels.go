@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/epochstore/epochstore/internal/block"
 )
@@ -19,8 +20,6 @@ const (
 	instanceLabel = "instance"
 	quantileLabel = "quantile"
 	targetInfo    = otlptranslator.TargetInfoMetricName
-
-	translationCacheBytes = 64 << 20
 )
 
 // metadataLabels are the labels that most functions drop.
@@ -66,18 +65,52 @@ func isEmptyLabel(label labels.Label) bool { return label.Value == "" }
 func compareLabelNames(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) }
 
 // formatValue returns the label value of an attribute value, whose bytes it can alias.
-func formatValue(value block.Value) string {
+func (t *translation) formatValue(value block.Value) string {
 	if value.Type == block.String {
 		return toValidUTF8(aliasString(value.Bytes))
 	}
-	return toValidUTF8(value.String())
+	if t.isVersion030 {
+		return toValidUTF8(value.String())
+	}
+	converted := pcommon.NewValueEmpty()
+	_ = converted.FromRaw(convertToRaw(value)) // It accepts each of these types.
+	return toValidUTF8(converted.AsString())
+}
+
+// convertToRaw returns value as the argument of pcommon.Value.FromRaw.
+func convertToRaw(value block.Value) any {
+	switch {
+	case value.Type == block.Int:
+		return value.Int
+	case value.Type == block.Float:
+		return value.Float()
+	case value.Type == block.Bool:
+		return value.Int != 0
+	case value.IsArray():
+		elements := []any{}
+		for element := range value.Elements() {
+			elements = append(elements, convertToRaw(element))
+		}
+		return elements
+	case value.IsMap():
+		fields := map[string]any{}
+		for key, field := range value.Fields() {
+			fields[string(key)] = convertToRaw(field)
+		}
+		return fields
+	case value.Type == block.Nested:
+		return nil
+	default:
+		return value.String()
+	}
 }
 
 // aliasString returns bytes, which must never change, without a copy.
 func aliasString(bytes []byte) string { return unsafe.String(unsafe.SliceData(bytes), len(bytes)) }
 
-func translateKey(key string) string {
-	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true}
+func (t *translation) translateKey(key string) string {
+	//nolint:staticcheck // The deprecated option is Prometheus's default.
+	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true, UnderscoreLabelSanitization: !t.isVersion030}
 	name, err := namer.Build(key)
 	if err != nil { // The key has no letter or digit.
 		return "key" + strings.Repeat("_", len(key))
@@ -86,14 +119,16 @@ func translateKey(key string) string {
 }
 
 // translateAttributes returns normalized labels, which can alias the values of attributes.
-func translateAttributes(attributes []block.Attribute, keepsKeys bool) []labels.Label {
+func (t *translation) translateAttributes(attributes []block.Attribute, keepsKeys bool) []labels.Label {
 	labelList := make([]labels.Label, 0, len(attributes))
 	for _, attribute := range attributes {
-		label := labels.Label{Name: attribute.Key, Value: formatValue(attribute.Value)}
-		if !keepsKeys {
-			label.Name = translateKey(label.Name)
+		labelList = append(labelList, labels.Label{Name: attribute.Key, Value: t.formatValue(attribute.Value)})
+	}
+	if !keepsKeys {
+		slices.SortStableFunc(labelList, compareLabelNames) // The order in which normalizeLabels joins values.
+		for index := range labelList {
+			labelList[index].Name = t.translateKey(labelList[index].Name)
 		}
-		labelList = append(labelList, label)
 	}
 	return normalizeLabels(labelList)
 }

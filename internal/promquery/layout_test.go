@@ -21,14 +21,19 @@ import (
 func drawSeriesRows(random *rand.Rand) (rows []blocktest.Row) {
 	template := blocktest.Row{"service": fmt.Sprint("s", random.IntN(3)), "host": fmt.Sprint("h", random.IntN(6)),
 		"resource.pid": random.IntN(2)}
-	for _, key := range []string{"code", "service.name", "job", "le"} {
+	if random.IntN(4) == 0 { // Its job and instance are derived.
+		template = blocktest.Row{"resource.k8s.deployment.name": template["service"],
+			"resource.host.id": template["host"]}
+	}
+	for _, key := range []string{"code", "service.name", "job", "instance", "le"} {
 		if random.IntN(4) == 0 {
 			template["attr."+key] = []string{"", "1", "s1"}[random.IntN(3)]
 		}
 	}
 	kind, quantile := random.IntN(5), float64(random.IntN(3))/2
-	if kind == 4 { // Its resource has no OTLP series, so its host is only an instance.
-		template["host"], template["series"] = "scraped", (&block.Series{Name: "up", RemoteWrite: true}).Encode()
+	if kind == 4 { // Its resource has no OTLP series, and no target_info.
+		template = blocktest.Row{"service": fmt.Sprint("s", random.IntN(3)), "resource.service.instance.id": "scraped",
+			"series": (&block.Series{Name: "up", RemoteWrite: true}).Encode()}
 	}
 	for seconds, endSeconds := random.IntN(600), random.IntN(900); seconds < min(endSeconds, 600); seconds += 10 {
 		row := maps.Clone(template)
@@ -44,8 +49,8 @@ func drawSeriesRows(random *rand.Rand) (rows []blocktest.Row) {
 			row["bounds"], row["buckets"] = []float64{1, 2 + quantile},
 				[]int64{int64(seconds), int64(seconds), int64(seconds)}
 		default:
-			row["name"], row["kind"], row["count"] = "pause", block.Summary, seconds
-			if seconds > 300 {
+			row["name"], row["kind"], row["count"], row["flags"] = "pause", block.Summary, seconds, random.IntN(10)/9
+			if seconds > 300 && random.IntN(3) > 0 {
 				row["extra"] = wire.AppendDelimitedField(nil, 6,
 					wire.AppendFixed64Field(nil, 1, math.Float64bits(quantile)))
 			}
@@ -63,7 +68,8 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 			continue
 		}
 		var outputs []*output
-		storedFamily := familyCache.Get(source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
+		storedFamily := currentTranslation.families.Get(
+			source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
 		for _, o := range storedFamily.outputs {
 			if o.component != componentQuantile {
 				outputs = append(outputs, &o)
@@ -73,11 +79,11 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 				outputs = append(outputs, o.withQuantile(quantile))
 			}
 		}
-		if findRequiredValue(matchers, nameLabel) == targetInfo && !storedFamily.series.RemoteWrite {
-			outputs = []*output{&targetInfoFamily.outputs[0]}
+		if !storedFamily.series.RemoteWrite {
+			outputs = append(outputs, &targetInfoFamily.outputs[0])
 		}
 		for _, o := range outputs {
-			set := o.buildLabels(targetCache.Get(source.GetOrigin(row).Resource))
+			set := o.buildLabels(currentTranslation.targets.Get(source.GetOrigin(row).Resource))
 			if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
 				return !matcher.Matches(set.Get(matcher.Name))
 			}) {
@@ -97,10 +103,11 @@ func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSe
 			expectedValues[label.Name] = append(expectedValues[label.Name], label.Value)
 		})
 	}
-	if len(selection.Selectors) == 0 && len(expectedSeries) > 0 {
-		expectedValues[nameLabel] = append(expectedValues[nameLabel], targetInfo)
+	seriesSelection := selection
+	if len(selection.Selectors) == 0 { // The API requires one.
+		seriesSelection.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, nameLabel, "")}}
 	}
-	series, err := reader.ListSeries(t.Context(), selection)
+	series, err := reader.ListSeries(t.Context(), seriesSelection)
 	if err != nil || !slices.EqualFunc(series, expectedSeries, labels.Equal) {
 		t.Errorf("selection=%v: series_count=%d, error=%v; expected %d", selection, len(series), err,
 			len(expectedSeries))
@@ -110,7 +117,7 @@ func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSe
 		t.Errorf("selection=%v: names=%q, error=%v; expected %q", selection, names, err, expected)
 	}
 	for _, name := range []string{nameLabel, "code", "service_name", "host_name", "job", "instance", "le", "quantile",
-		"pid"} {
+		"pid", "release", "exported_job", "exported_instance"} {
 		values, err := reader.ListLabelValues(t.Context(), selection, name)
 		if expected := slices.Compact(slices.Sorted(slices.Values(expectedValues[name]))); err != nil ||
 			!slices.Equal(values, expected) {
@@ -152,8 +159,8 @@ func compareEngines(t *testing.T, source *block.Block, engines ...*Engine) {
 		"", "sent_total", `{service_name="s1"}`, `load{job="s1",code!="1"}`,
 		`latency_bucket{le=~"2.*",host_name!="h0"}`, `{le="1"}`,
 		`pause{instance="h1"}`, `{quantile="0.5"}`, `target_info{pid="1"}`, `{__name__=~".*_count",code=""}`,
+		`{exported_job="1"}`, `{job="s1",exported_instance=""}`,
 	} {
-		// The first three ranges are on the grid of listings.
 		for _, selection := range []Selection{{End: 959_999}, {Start: 60_000, End: 239_999},
 			{Start: 300_000, End: 359_999}, {Start: 123_000, End: 456_000}} {
 			if text != "" {
@@ -162,9 +169,7 @@ func compareEngines(t *testing.T, source *block.Block, engines ...*Engine) {
 			var expectedSamples string
 			expectedSeries := listExpectedSeries(source, selection)
 			for index, engine := range engines {
-				if selection.Start%60_000 == 0 {
-					checkListings(t, newTestReader(engine), selection, expectedSeries)
-				}
+				checkListings(t, newTestReader(engine), selection, expectedSeries)
 				if text == "" {
 					continue
 				}

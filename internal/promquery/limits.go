@@ -73,17 +73,23 @@ func checkExpressionSize(text string) error {
 	return fmt.Errorf("the expression has more than %d operators, ranges and parentheses", maxOperationCount)
 }
 
-// reserveBytes reserves memory until Close.
+// reserveBytes reserves memory until Close, or releases a negative size. On an error it reserves nothing.
 func (r *Reader) reserveBytes(sizeBytes int) error {
+	r.memoryMutex.Lock()
+	defer r.memoryMutex.Unlock()
 	roundUp := func(total int64) int64 { return (total + reservationStepBytes - 1) &^ (reservationStepBytes - 1) }
-	chargedBytes := r.chargedBytes.Add(int64(sizeBytes))
-	return ClassifyRefusal(r.memory.Reserve(roundUp(chargedBytes) - roundUp(chargedBytes-int64(sizeBytes))))
+	chargedBytes := r.chargedBytes + int64(sizeBytes)
+	if err := r.memory.Reserve(roundUp(chargedBytes) - roundUp(r.chargedBytes)); err != nil {
+		return ClassifyRefusal(err)
+	}
+	r.chargedBytes = chargedBytes
+	return nil
 }
 
 // ClassifyRefusal turns a reservation above the limit of one request into CodeTooLarge, which Prometheus's API reports
 // as a failed execution and not as an invalid expression.
 func ClassifyRefusal(err error) error {
-	if model.HasCode(err, model.CodeInvalidArgument) {
+	if admission.IsOverRequestLimit(err) {
 		return model.Errorf(model.CodeTooLarge, "%v", err)
 	}
 	return err
@@ -109,9 +115,11 @@ func estimateBuiltLabelBytes(node parser.Node) (sizeBytes int) {
 
 // engineSelector is one selector that Prometheus's engine reads.
 type engineSelector struct {
-	ctx    context.Context
-	reader *Reader
-	hints  storage.SelectHints
+	ctx      context.Context
+	reader   *Reader
+	hints    storage.SelectHints
+	node     *parser.VectorSelector // Nil for an info metric.
+	iterator *sampleIterator        // Of the series that the engine has opened last.
 }
 
 // admittedSeries is where Prometheus's engine, which has no hook for either, yields and reserves memory.
@@ -122,6 +130,10 @@ type admittedSeries struct {
 
 func (s *admittedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
 	iterator := s.Series.Iterator(buffer).(*sampleIterator)
+	s.iterator = iterator
+	if s.node != nil && s.node.Smoothed {
+		iterator.yieldContext = s.ctx
+	}
 	err := admission.Yield(s.ctx)
 	if err == nil && len(iterator.samples) > 0 {
 		err = s.reader.reserveBytes(s.estimateResultBytes(iterator.samples))
@@ -137,6 +149,11 @@ func (s *engineSelector) estimateResultBytes(samples []sample) int {
 	last, pointCount, pointBytes := samples[len(samples)-1], 1, enginePointBytes
 	if s.hints.Step > 0 {
 		windowMillis := cmp.Or(s.hints.Range, s.reader.lookbackMillis)
+		if s.node != nil && s.node.Smoothed {
+			windowMillis = s.hints.Range + 2*s.reader.lookbackMillis
+		} else if s.node != nil && s.node.Anchored {
+			windowMillis = s.hints.Range + s.reader.lookbackMillis
+		}
 		spanMillis := min(last.time-samples[0].time+windowMillis, s.hints.End-s.hints.Start-windowMillis+1)
 		pointCount += int(max(spanMillis, 0) / s.hints.Step)
 	} else if s.hints.Range > 0 && s.hints.Func == "" {

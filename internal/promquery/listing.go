@@ -5,12 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -22,22 +20,17 @@ type Selection struct {
 	Selectors  [][]*labels.Matcher // Empty selects all series.
 }
 
-// newListingRequests returns a request for each selector. It widens the range to a grid of at
-// least a minute and a quarter of its length, so that the cached results of parts serve a moving range.
-func (s Selection) newListingRequests(argument selectorArgument) []query.ScanRequest {
-	step := time.Minute.Milliseconds()
-	for 4*step < s.End-s.Start {
-		step *= 2
-	}
+// newListingRequests returns the requests of the selectors.
+func (r *Reader) newListingRequests(s Selection, argument selectorArgument) []query.ScanRequest {
 	if len(s.Selectors) == 0 {
 		s.Selectors = [][]*labels.Matcher{nil}
 	}
-	return newScanRequests(s.Selectors, model.FloorTime(s.Start, step), model.FloorTime(s.End, step)+step-1, argument)
+	return r.newScanRequests(s.Selectors, s.Start, s.End, argument)
 }
 
-// ListSeries returns the sorted label sets of the selected series.
+// ListSeries returns the sorted label sets of the selected series. It needs a selector.
 func (r *Reader) ListSeries(ctx context.Context, selection Selection) ([]labels.Labels, error) {
-	series, err := r.scanSeries(ctx, selection.newListingRequests(selectorArgument{Reduction: reduceToSeries}), true)
+	series, err := r.scanSeries(ctx, r.newListingRequests(selection, selectorArgument{Reduction: reduceToSeries}), true)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +55,7 @@ func (r *Reader) ListLabelValues(ctx context.Context, selection Selection, name 
 func (r *Reader) scanStrings(ctx context.Context, selection Selection, argument selectorArgument) ([]string, error) {
 	const entryOverheadBytes = 64
 	union := map[string]struct{}{}
-	for _, request := range selection.newListingRequests(argument) {
+	for _, request := range r.newListingRequests(selection, argument) {
 		err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
 			reader, addedBytes := wire.NewReader(partial), 0
 			for len(reader.Remaining()) > 0 {
@@ -74,7 +67,7 @@ func (r *Reader) scanStrings(ctx context.Context, selection Selection, argument 
 			return cmp.Or(reader.Err(), r.reserveBytes(addedBytes))
 		})
 		if err != nil {
-			return nil, err
+			return nil, ClassifyRefusal(err)
 		}
 	}
 	return slices.Sorted(maps.Keys(union)), nil
@@ -125,12 +118,13 @@ func (s *selector) encodeSeries(table *block.RunTable, points *block.Block) []by
 }
 
 // reduceKeys implements query.RunSelector for a listing without matchers. That is the union of what each series and
-// each resource adds, unless a point attribute can hide the listed label of a resource.
+// each resource adds, unless a point attribute and a label of a resource can replace each other.
 func (s *selector) reduceKeys(keys query.SeriesKeys) ([]byte, func([]byte) part.Detail, error) {
 	canHide := false
 	series, err := keys.ListSeries(func(first []byte) part.Detail {
 		metricFamily := s.selectFamily(first)
-		canHide = canHide || (metricFamily.listsTargetLabel && findLabel(metricFamily.labels, s.labelName) != "")
+		canHide = canHide || (metricFamily.listsTargetLabel && metricFamily.hasAttributeFor(s.labelName)) ||
+			(s.reduction == reduceToLabelNames && len(metricFamily.exportedLabels) > 0)
 		if s.needsQuantiles(metricFamily) {
 			return part.DetailNone
 		}
@@ -141,7 +135,7 @@ func (s *selector) reduceKeys(keys query.SeriesKeys) ([]byte, func([]byte) part.
 	}
 	table := block.RunTable{Series: series}
 	var protocols []part.Protocols
-	if s.reduction == reduceToLabelNames || slices.Contains(targetLabels, s.labelName) {
+	if s.reduction != reduceToMetadata && s.labelName != nameLabel {
 		table.Resources, protocols, err = keys.ListResources()
 		if err != nil {
 			return nil, nil, err
@@ -192,6 +186,11 @@ func (s *selector) visitListedRuns(
 	})
 }
 
+// listsTargetInfo reports whether a listing adds the target_info of each resource that has a series of source.
+func (s *selector) listsTargetInfo(source *family) bool {
+	return len(s.matchers) == 0 && !source.series.RemoteWrite
+}
+
 // encodeLabelNames returns the distinct label names of the matching series of the runs.
 func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) []byte {
 	type listedTarget struct {
@@ -200,7 +199,7 @@ func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) 
 	}
 	var names stringSet
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget {
-		return &listedTarget{target: translateResource(resource, targetLabels)}
+		return &listedTarget{target: s.translateResource(resource, targetLabels)}
 	})
 	s.visitListedRuns(table, points, func(o *output) {
 		names.add(nameLabel)
@@ -212,10 +211,16 @@ func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) 
 		if source.series.RemoteWrite {
 			isListed = &origin.hasRemoteWriteSeries
 		}
+		names.addNames(source.listExportedLabels(origin.target))
 		if !*isListed {
 			*isListed = !s.isTargetInfo || source.family == targetInfoFamily // That has every label of the target.
 			for _, list := range source.listLabelSources(origin.target) {
 				names.addNames(list)
+			}
+			if s.listsTargetInfo(source.family) && !s.isVersion030 {
+				for _, list := range targetInfoFamily.listLabelSources(origin.target) {
+					names.addNames(list)
+				}
 			}
 		}
 	})
@@ -226,24 +231,33 @@ func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) 
 func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block) []byte {
 	type listedTarget struct {
 		*target
-		lastValue string
+		lastValue           string
+		hasListedTargetInfo bool
 	}
 	var values stringSet
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget {
-		return &listedTarget{target: translateResource(resource, []string{s.labelName})}
+		return &listedTarget{target: s.translateResource(resource, []string{s.labelName})}
 	})
 	s.visitListedRuns(table, points, func(o *output) {
 		if !o.family.canTargetHave(s.labelName) {
 			values.add(o.getLabel(emptyTarget, s.labelName))
 		}
-		if s.labelName == nameLabel && len(s.matchers) == 0 && !o.family.series.RemoteWrite {
+		if s.labelName == nameLabel && s.listsTargetInfo(o.family) {
 			values.add(targetInfo)
 		}
 	}, func(run block.SeriesRun, source *selectedFamily) {
-		if !source.listsTargetLabel {
+		listsTargetInfo := s.labelName != nameLabel && s.listsTargetInfo(source.family) && !s.isVersion030
+		if !source.listsTargetLabel && !listsTargetInfo {
 			return
 		}
 		origin := targets.get(run.Resource)
+		if listsTargetInfo && !origin.hasListedTargetInfo {
+			origin.hasListedTargetInfo = true
+			values.add(targetInfoFamily.getSharedLabel(origin.target, s.labelName))
+		}
+		if !source.listsTargetLabel {
+			return
+		}
 		if value := source.getSharedLabel(origin.target, s.labelName); value != origin.lastValue {
 			origin.lastValue = value
 			values.add(value)

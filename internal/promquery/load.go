@@ -40,7 +40,7 @@ func (c *chunk) buildLabels() labels.Labels { return c.output.buildLabels(c.targ
 func (r *Reader) loadSeries(
 	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, isSorted bool,
 ) ([]storage.Series, error) {
-	series, err := r.scanSeries(ctx, newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis,
+	series, err := r.scanSeries(ctx, r.newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis,
 		selectorArgument{Reduction: reduceToSamples}), isSorted)
 	if err != nil {
 		return nil, storageError{err}
@@ -83,10 +83,10 @@ func (r *Reader) scanChunks(ctx context.Context, requests []query.ScanRequest) (
 			return r.reserveBytes(len(partial) + countChunks(partial)*bytesPerChunk)
 		})
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, ClassifyRefusal(err)
 		}
 	}
-	return r.engine.parsePartials(ctx, partials, offsets)
+	return r.parsePartials(ctx, partials, offsets)
 }
 
 // hashedChunk is the hashLabels and the index of a chunk.
@@ -103,11 +103,11 @@ func (e *Engine) countChunkPartitions(chunkCount int) int {
 }
 
 // parsePartials returns the chunks of partials, which start at offsets.
-func (e *Engine) parsePartials(ctx context.Context, partials [][]byte, offsets []int) ([]chunk, []hashedChunk, error) {
+func (r *Reader) parsePartials(ctx context.Context, partials [][]byte, offsets []int) ([]chunk, []hashedChunk, error) {
 	chunks, hashes := make([]chunk, offsets[len(partials)]), make([]hashedChunk, offsets[len(partials)])
-	errs := make([]error, e.countChunkPartitions(len(chunks)))
+	errs := make([]error, r.engine.countChunkPartitions(len(chunks)))
 	runPartitions(ctx, len(partials), len(errs), func(ctx context.Context, partition, first, end int) {
-		var parser chunkParser
+		parser := chunkParser{translation: getTranslation(r.isVersion040())}
 		for partialIndex := first; partialIndex < end; partialIndex++ {
 			admission.YieldOrAbort(ctx)
 			firstIndex, endIndex := offsets[partialIndex], offsets[partialIndex+1]

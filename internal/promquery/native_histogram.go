@@ -37,6 +37,9 @@ func convertHistogram(count uint64, sum float64, extra []byte, series *block.Ser
 		case otlp.NativeHistogramField<<3 | wire.Delimited:
 			if series.RemoteWrite {
 				result, _ = otlp.ParseNativeHistogram(message.Bytes()) // The decoder has validated it.
+				if result != nil && math.IsNaN(result.ZeroThreshold) { // An addition would never end.
+					result.ZeroThreshold = 0
+				}
 				return result
 			}
 		case tagScale:
@@ -52,6 +55,9 @@ func convertHistogram(count uint64, sum float64, extra []byte, series *block.Ser
 		case tagNegative:
 			negative = message.Bytes()
 		}
+	}
+	if series.Temporality == block.Delta {
+		result.CounterResetHint = histogram.GaugeType
 	}
 	result.Schema = min(max(scale, histogram.ExponentialSchemaMin), histogram.ExponentialSchemaMax)
 	result.PositiveSpans, result.PositiveBuckets = convertBuckets(positive, scale, result.Schema)

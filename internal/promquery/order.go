@@ -1,6 +1,7 @@
 package promquery
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -13,20 +14,32 @@ func isSelectingAggregation(node *parser.AggregateExpr) bool {
 		node.Op == parser.LIMIT_RATIO
 }
 
-// hasStableOrder reports whether the engine returns the series of a rewritten expression in a reproducible order.
-func hasStableOrder(expression parser.Expr, steps Steps) bool {
+// hasMapOrderInOneStep reports whether the engine returns the series of expression in map order even if it evaluates
+// only one step. The order of every other operation then follows from that of its input.
+func hasMapOrderInOneStep(expression parser.Expr) bool {
 	switch node := expression.(type) {
-	case *parser.VectorSelector:
+	case *parser.AggregateExpr:
+		return node.Op == parser.COUNT_VALUES
+	case *parser.Call:
+		return slices.Contains([]string{"histogram_quantile", "histogram_quantiles", "histogram_fraction", "info"},
+			node.Func.Name)
+	default:
+		return false
+	}
+}
+
+// hasStableOrder reports whether the engine returns the series of a rewritten expression in a reproducible order, if it
+// evaluates several steps.
+func hasStableOrder(expression parser.Expr) bool {
+	switch node := expression.(type) {
+	case *parser.VectorSelector, *parser.StepInvariantExpr:
 		return true
 	case *parser.ParenExpr:
-		return hasStableOrder(node.Expr, steps)
-	case *parser.StepInvariantExpr:
-		return hasStableOrder(node.Expr, Steps{})
+		return hasStableOrder(node.Expr)
 	case *parser.Call:
-		return findPartitionableSelector(node) != nil || (steps.Interval == 0 && isSortFunction(node))
+		return findPartitionableSelector(node) != nil
 	case *parser.AggregateExpr:
-		return node.Op != parser.COUNT_VALUES && (steps.Interval == 0 || !isSelectingAggregation(node)) &&
-			hasStableOrder(node.Expr, steps)
+		return node.Op != parser.COUNT_VALUES && !isSelectingAggregation(node) && hasStableOrder(node.Expr)
 	default:
 		return false
 	}
@@ -43,17 +56,16 @@ func hasSpecifiedOrder(expression parser.Expr) bool {
 		return hasSpecifiedOrder(node.Expr)
 	case *parser.AggregateExpr:
 		return node.Op == parser.TOPK || node.Op == parser.BOTTOMK ||
-			(node.Op == parser.LIMITK && hasSpecifiedOrder(node.Expr))
+			(isSelectingAggregation(node) && hasSpecifiedOrder(node.Expr))
 	case *parser.BinaryExpr:
 		if node.LHS.Type() == parser.ValueTypeScalar ||
 			(node.VectorMatching != nil && node.VectorMatching.Card == parser.CardOneToMany) {
 			return hasSpecifiedOrder(node.RHS)
 		}
-		return hasSpecifiedOrder(node.LHS) && (node.Op != parser.LOR || hasSpecifiedOrder(node.RHS))
+		return hasSpecifiedOrder(node.LHS) || (node.Op == parser.LOR && hasSpecifiedOrder(node.RHS))
 	case *parser.Call:
 		return isSortFunction(node) ||
-			(len(node.Args) > 0 && !strings.HasPrefix(node.Func.Name, "histogram_") && node.Func.Name != "info" &&
-				hasSpecifiedOrder(node.Args[0]))
+			(len(node.Args) > 0 && !hasMapOrderInOneStep(node) && hasSpecifiedOrder(node.Args[0]))
 	default:
 		return false
 	}

@@ -108,7 +108,7 @@ func (e *evaluation) loadRange(
 // findLoadedRange returns the inclusive range of the samples that expression reads at steps.
 func (e *evaluation) findLoadedRange(expression parser.Expr, steps Steps) (startMillis, endMillis int64) {
 	return promql.FindMinMaxTime(&parser.EvalStmt{
-		Expr: expression, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.End),
+		Expr: expression, Start: time.UnixMilli(steps.Start), End: time.UnixMilli(steps.getLastTime()),
 		LookbackDelta: e.lookbackDelta,
 	})
 }

@@ -138,6 +138,11 @@ func (e *sampleExtractor) extractSamples(o *output, run block.SeriesRun) {
 		switch {
 		case o.component == componentTargetInfo:
 			value = 1
+		case o.component == componentQuantile: // As in Prometheus, a marker ends only the quantiles that it lists.
+			value, hasValue = findQuantile(e.points.extra.GetRowBytes(int(row)), o.quantile)
+			if flags.getInt(row)&block.FlagNoRecordedValue != 0 {
+				value = staleMarker
+			}
 		case flags.getInt(row)&block.FlagNoRecordedValue != 0:
 			value = staleMarker
 		case index >= 0 && values.column.Type == block.Float:
@@ -148,8 +153,6 @@ func (e *sampleExtractor) extractSamples(o *output, run block.SeriesRun) {
 			value = float64(e.bucketSums[row-run.FirstRow])
 		case o.component == componentValue:
 			value, hasValue = float64(others.getInt(row)), others.find(row) >= 0
-		case o.component == componentQuantile:
-			value, hasValue = findQuantile(e.points.extra.GetRowBytes(int(row)), o.quantile)
 		default:
 			hasValue = o.component == componentNativeHistogram
 		}

@@ -36,6 +36,9 @@ const (
 // maxQueueDelay is the wait of a tenant's requests above which its new ones are refused.
 const maxQueueDelay = 5 * time.Second
 
+// minTenantCount is the number of tenants that it takes to hold all slots.
+const minTenantCount = 4
+
 // Options configures an Engine. A zero field selects its default.
 type Options struct {
 	MaxRequestBytes int64 // The memory limit of one read, which also bounds the samples in Prometheus's engine.
@@ -47,7 +50,7 @@ type Engine struct {
 	storage   *query.Engine
 	promql    *promql.Engine
 	parser    parser.Parser
-	slots     *admission.Semaphore // Bounds the steps of Prometheus's engine that do not yield.
+	slots     *admission.Semaphore // Bounds the requests that hold intermediate results.
 	conflicts prometheus.Counter
 
 	minPartitionSize int // In series.
@@ -58,6 +61,7 @@ type Engine struct {
 func NewEngine(source *query.Engine, options Options) *Engine {
 	source.RegisterSelector(selectorName, compileSelector)
 	sampleLimit := min(cmp.Or(int(options.MaxRequestBytes/enginePointBytes), maxSampleCount), maxSampleCount)
+	tenantSlotCount := int64(max(8, runtime.GOMAXPROCS(0)))
 	expressionParser := limitedParser{
 		parser.NewParser(parser.Options{EnableExperimentalFunctions: true, EnableBinopFillModifiers: true}),
 	}
@@ -70,8 +74,9 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 			EnableAtModifier:         true, EnableNegativeOffset: true, UseStartTimestamps: true,
 		}),
 		slots: admission.NewSemaphore(admission.SemaphoreOptions{
-			QueueLimits: admission.QueueLimits{Resource: "PromQL", MaxStandingDelay: maxQueueDelay},
-			Capacity:    int64(max(8, runtime.GOMAXPROCS(0))),
+			QueueLimits:    admission.QueueLimits{Resource: "PromQL", MaxStandingDelay: maxQueueDelay},
+			Capacity:       minTenantCount * tenantSlotCount,
+			GetTenantLimit: func(string) int64 { return tenantSlotCount },
 		}),
 		conflicts: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "epochstore_promql_conflicting_samples_total",
@@ -87,12 +92,14 @@ func (e *Engine) GetParser() parser.Parser { return e.parser }
 type Reader struct {
 	engine        *Engine
 	snapshot      catalog.Snapshot
-	memory        *admission.Account
-	chargedBytes  atomic.Int64
 	conflictCount atomic.Int64
 	// Of the expression under evaluation.
 	lookbackMillis  int64
 	builtLabelBytes int
+
+	memoryMutex  sync.Mutex
+	memory       *admission.Account
+	chargedBytes int64
 
 	mutex   sync.Mutex
 	queries []promql.Query
@@ -126,7 +133,14 @@ type queryable struct {
 	reader *Reader
 	// loaded has the series of the selectors that need no scan, by their first matcher.
 	loaded map[*labels.Matcher][]storage.Series
+
+	// Of the running query.
+	ctx       context.Context
+	selectors selectorsByMatcher
 }
+
+// selectorsByMatcher has selectors by their first matcher.
+type selectorsByMatcher map[*labels.Matcher]*parser.VectorSelector
 
 func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil }
 
@@ -135,12 +149,16 @@ func (q *queryable) Close() error { return nil }
 func (q *queryable) Select(
 	ctx context.Context, isSorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher,
 ) storage.SeriesSet {
+	ctx = cmp.Or(q.ctx, ctx) // Other goroutines must not call a yieldingContext.
 	set := &seriesSet{index: -1, selector: engineSelector{ctx: ctx, reader: q.reader, hints: *hints}}
 	var isLoaded bool
 	if len(matchers) > 0 {
 		set.series, isLoaded = q.loaded[matchers[0]]
+		set.selector.node = q.selectors[matchers[0]]
 	}
-	if !isLoaded {
+	if isLoaded && matchers[0].Name == evaluatedLabel {
+		set.load = func() { set.selector.node.Offset = 0 } // The engine reads it next. A result is already shifted.
+	} else if !isLoaded {
 		set.load = func() { set.series, set.err = q.reader.loadSeries(ctx, matchers, hints.Start, hints.End, isSorted) }
 	}
 	return set

@@ -14,7 +14,8 @@ import (
 // each decrease. A digest divides a run into segments without a decrease, and has the ends of each. It covers all
 // Prometheus series of the run, such as the buckets of a histogram. docs/formats/query-tasks.md describes the encoding.
 
-// segment is consecutive samples of a run, in ascending milliseconds, among which no output decreases.
+// segment is consecutive samples of a run, in ascending milliseconds, among which no output decreases. A staleness
+// marker is a segment without samples, because it can replace a sample of another segment.
 type segment struct {
 	sampleCount             int
 	firstMillis, lastMillis int64
@@ -58,15 +59,18 @@ func markBucketDecreases(points *block.Block) *block.Block {
 type digestEncoder struct {
 	extractor sampleExtractor
 	decreases *block.Column
-	times     []int64
-	samples   floatBits // By output, then by time.
-	segments  []byte
+	// rejectsMarkers is set if the coordinator can be of release 0.3.0, which knows no segment without samples.
+	rejectsMarkers bool
+	times          []int64
+	samples        floatBits // By output, then by time.
+	segments       []byte
 }
 
 // encodeDigests returns a chunk for each run that has a sample. That of a run without a digest has no segments.
 func (s *selector) encodeDigests(table *block.RunTable, points *block.Block) []byte {
 	writer, e := newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
 	e.decreases = markBucketDecreases(points).FindColumn(columnBucketDecrease, block.Int)
+	e.rejectsMarkers = s.isVersion030
 	var payload, outputIndexes []byte
 	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		e.segments, outputIndexes = slices.Grow(e.segments[:0], 32*len(metricFamily.matching)), outputIndexes[:0]
@@ -95,7 +99,7 @@ func (e *digestEncoder) appendSegments(run block.SeriesRun, metricFamily *select
 	if e.appendWholeHistogram(run, outputs) {
 		return true
 	}
-	if !e.extractOutputs(run, outputs) {
+	if !e.extractOutputs(run, outputs) || (e.rejectsMarkers && slices.Contains(e.samples, int64(otlp.StaleNaN))) {
 		return false
 	}
 	count, isSplit := len(e.times), mayBeInterleaved(e.times)
@@ -103,7 +107,11 @@ func (e *digestEncoder) appendSegments(run block.SeriesRun, metricFamily *select
 		for !isSplit && end < count && e.continuesSegment(end) {
 			end++
 		}
-		e.appendTimes(e.times[first:end])
+		if isAbsent(e.samples.get(first)) {
+			e.appendTimes(e.times[first:end], 0)
+			continue
+		}
+		e.appendTimes(e.times[first:end], end-first)
 		for _, index := range slices.Compact([]int{first, end - 1}) {
 			for position := index; position < len(e.samples); position += count {
 				e.segments = binary.LittleEndian.AppendUint64(e.segments, uint64(e.samples[position]))
@@ -139,9 +147,9 @@ func (e *digestEncoder) continuesSegment(index int) bool {
 }
 
 // appendTimes starts a segment.
-func (e *digestEncoder) appendTimes(times []int64) {
+func (e *digestEncoder) appendTimes(times []int64, sampleCount int) {
 	firstMillis, lastMillis := floorMillis(times[0]), floorMillis(times[len(times)-1])
-	e.segments = binary.LittleEndian.AppendUint64(binary.AppendUvarint(e.segments, uint64(len(times))),
+	e.segments = binary.LittleEndian.AppendUint64(binary.AppendUvarint(e.segments, uint64(sampleCount)),
 		uint64(firstMillis))
 	e.segments = binary.AppendUvarint(e.segments, uint64(lastMillis-firstMillis))
 }
@@ -158,27 +166,17 @@ func appendDecodedSegments(segments []segment, data []byte, outputCount int) ([]
 	return segments, reader.Err()
 }
 
-// extractOutputs sets e.times and e.samples, without staleness markers. It fails at a start time, and if the outputs
-// differ in their times.
+// extractOutputs sets e.times and e.samples. It fails at a start time, and if the outputs differ in their times.
 func (e *digestEncoder) extractOutputs(run block.SeriesRun, outputs []*output) bool {
-	e.times, e.samples = e.times[:0], e.samples[:0]
+	e.samples = e.samples[:0]
 	for position, o := range outputs {
-		e.extractor.extractSamples(o, run)
-		count := 0
-		for index, value := range e.extractor.values {
-			switch timeNanos := e.extractor.times[index]; {
-			case uint64(value) == otlp.StaleNaN:
-				continue
-			case position == 0:
-				e.times = append(e.times, timeNanos)
-			case count == len(e.times) || e.times[count] != timeNanos:
-				return false
-			}
-			e.samples, count = append(e.samples, value), count+1
+		if e.extractor.extractSamples(o, run); position == 0 {
+			e.times = append(e.times[:0], e.extractor.times...)
 		}
-		if count < len(e.times) || len(e.extractor.startTimes) > 0 {
+		if !slices.Equal(e.extractor.times, e.times) || len(e.extractor.startTimes) > 0 {
 			return false
 		}
+		e.samples = append(e.samples, e.extractor.values...)
 	}
 	return true
 }
@@ -203,7 +201,7 @@ func (e *digestEncoder) appendWholeHistogram(run block.SeriesRun, outputs []*out
 			return false
 		}
 	}
-	e.appendTimes(times)
+	e.appendTimes(times, len(times))
 	for _, offset := range slices.Compact([]int{0, len(times) - 1}) {
 		e.appendBuckets(outputs, buckets.column.GetList(buckets.index+offset), counts.column.Ints[counts.index+offset])
 	}

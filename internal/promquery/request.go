@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -34,9 +35,10 @@ func (r reduction) readsSamples() bool { return r == reduceToSamples || r == red
 
 // selectorArgument is the argument of compileSelector.
 type selectorArgument struct {
-	Matchers  []encodedMatcher
-	Reduction reduction
-	LabelName string // With reduceToLabelValues.
+	Matchers     []encodedMatcher
+	Reduction    reduction
+	LabelName    string // With reduceToLabelValues.
+	IsVersion040 bool   `cbor:",omitempty"` // See translation.isVersion030.
 }
 
 type encodedMatcher struct {
@@ -45,9 +47,10 @@ type encodedMatcher struct {
 }
 
 // newScanRequests returns, for each selector, a request for the inclusive range of milliseconds.
-func newScanRequests(
+func (r *Reader) newScanRequests(
 	selectors [][]*labels.Matcher, startMillis, endMillis int64, argument selectorArgument,
 ) []query.ScanRequest {
+	selectors, argument.IsVersion040 = splitTargetInfo(selectors), r.isVersion040()
 	requests := make([]query.ScanRequest, len(selectors))
 	for index, matchers := range selectors {
 		argument.Matchers = nil
@@ -61,6 +64,24 @@ func newScanRequests(
 		}
 	}
 	return requests
+}
+
+// splitTargetInfo adds the name target_info to a copy of each selector that accepts it among others, because a scan
+// returns that metric only by its exact name. Empty selectors are those of listings, which add it themselves.
+func splitTargetInfo(selectors [][]*labels.Matcher) (result [][]*labels.Matcher) {
+	for _, matchers := range selectors {
+		if len(matchers) == 0 || slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
+			return matcher.Name == nameLabel && (matcher.Type == labels.MatchEqual || !matcher.Matches(targetInfo))
+		}) {
+			result = append(result, matchers)
+			continue
+		}
+		for _, matchType := range []labels.MatchType{labels.MatchNotEqual, labels.MatchEqual} {
+			result = append(result,
+				append(slices.Clip(matchers), labels.MustNewMatcher(matchType, nameLabel, targetInfo)))
+		}
+	}
+	return result
 }
 
 // newServiceFilter returns a filter for the services whose series can have job, or nil if any can.

@@ -1,12 +1,25 @@
 package promquery
 
 import (
+	"context"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 )
+
+// evaluatedLabel is the only label that the selector of a result matches.
+const evaluatedLabel = "__evaluated__"
+
+// materialize replaces a rewritten *expression with a selector of its result, unless it is one.
+func (e *evaluation) materialize(ctx context.Context, expression *parser.Expr, steps Steps) error {
+	if _, isEvaluated := e.results[*expression]; isEvaluated {
+		return nil
+	}
+	return e.replaceWithResults(expression, steps, e.execute(ctx, &e.queryable, *expression, steps))
+}
 
 // replaceWithResults replaces *expression with a selector of the concatenated results.
 func (e *evaluation) replaceWithResults(expression *parser.Expr, steps Steps, results ...*promql.Result) error {
@@ -28,7 +41,7 @@ func (e *evaluation) replaceWithResults(expression *parser.Expr, steps Steps, re
 
 // replaceWithMatrix replaces *expression with a selector of matrix.
 func (e *evaluation) replaceWithMatrix(expression *parser.Expr, steps Steps, matrix promql.Matrix) {
-	key := &labels.Matcher{Type: labels.MatchNotEqual, Name: "__evaluated__"}
+	key := &labels.Matcher{Type: labels.MatchNotEqual, Name: evaluatedLabel}
 	*expression = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{key}, PosRange: (*expression).PositionRange()}
 	e.loaded[key], e.results[*expression] = wrapMatrix(matrix, steps), matrix
 }

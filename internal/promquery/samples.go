@@ -95,10 +95,11 @@ func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample
 	}
 	start := len(samples)
 	samples = slices.Grow(samples, len(d.times))[:start+len(d.times)]
-	newSamples := samples[start:]
+	newSamples, isDelta := samples[start:], source.output.family.series.Temporality == block.Delta
 	for index, timeNanos := range d.times {
 		current := &newSamples[index]
 		current.time, current.startTime, current.value = timeNanos, 0, math.Float64frombits(uint64(d.values[index]))
+		current.isDelta = isDelta
 		if current.histogram != nil { // An unconditional store would need a write barrier.
 			current.histogram = nil
 		}

@@ -19,6 +19,8 @@ import (
 
 // selector is what the nodes with the data execute for a series selector. It is safe for concurrent use.
 type selector struct {
+	*translation
+
 	reduction    reduction
 	labelName    string // With reduceToLabelValues.
 	matchers     []*labels.Matcher
@@ -28,8 +30,8 @@ type selector struct {
 	// isTargetInfo selects target_info, which has a sample wherever a resource has an OTLP point.
 	isTargetInfo bool
 
-	families    sync.Map // Of *family to *selectedFamily.
-	familyCount atomic.Int64
+	selectedFamilies sync.Map // Of *family to *selectedFamily.
+	familyCount      atomic.Int64
 }
 
 // compileSelector reverses newScanRequests.
@@ -38,8 +40,8 @@ func compileSelector(data []byte) (query.Selector, error) {
 	if err := wire.Unmarshal(data, &argument); err != nil {
 		return query.Selector{}, err
 	}
-	s := &selector{reduction: argument.Reduction, labelName: argument.LabelName,
-		matchers: make([]*labels.Matcher, len(argument.Matchers))}
+	s := &selector{translation: getTranslation(argument.IsVersion040), reduction: argument.Reduction,
+		labelName: argument.LabelName, matchers: make([]*labels.Matcher, len(argument.Matchers))}
 	for index, matcher := range argument.Matchers {
 		var err error
 		s.matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value)
@@ -81,7 +83,7 @@ func findRequiredValue(matchers []*labels.Matcher, name string) string {
 
 // getFamily returns the family that s reads for an encoded series.
 func (s *selector) getFamily(encodedSeries []byte) *family {
-	result := familyCache.Get(encodedSeries)
+	result := s.families.Get(encodedSeries)
 	if s.isTargetInfo && !result.series.RemoteWrite && result.name != targetInfo {
 		return targetInfoFamily
 	}
@@ -128,12 +130,12 @@ func (s *selector) getSelectedFamily(encodedSeries []byte) *selectedFamily {
 	}
 	const maxMemoizedCount = 4096
 	key := s.getFamily(encodedSeries)
-	if metricFamily, exists := s.families.Load(key); exists {
+	if metricFamily, exists := s.selectedFamilies.Load(key); exists {
 		return metricFamily.(*selectedFamily)
 	}
 	metricFamily := s.selectFamily(encodedSeries)
 	if s.familyCount.Add(1) <= maxMemoizedCount {
-		s.families.Store(key, metricFamily)
+		s.selectedFamilies.Store(key, metricFamily)
 	}
 	return metricFamily
 }
@@ -173,8 +175,7 @@ func (s *selector) getDetail(encodedSeries []byte) part.Detail {
 	}
 	example := s.selectFamily(encodedSeries)
 	variesInSchema := func(name string) bool {
-		return findLabel(example.labels, name) != "" ||
-			(name == labels.BucketLabel && example.series.Kind == block.Histogram)
+		return example.hasAttributeFor(name) || (name == labels.BucketLabel && example.series.Kind == block.Histogram)
 	}
 	switch {
 	case slices.ContainsFunc(s.matchedNames, variesInSchema):
@@ -198,10 +199,10 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 		return
 	}
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *target {
-		return translateResource(resource, s.matchedNames)
+		return s.translateResource(resource, s.matchedNames)
 	})
 	hasRequiredValue := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) bool {
-		return findFirstValue(resource, s.required.Name) == s.required.Value
+		return s.findFirstValue(resource, s.required.Name) == s.required.Value
 	})
 	const runsPerYield = 128
 	keptRuns, runCount := table.Runs[:0], 0

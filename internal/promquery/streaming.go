@@ -140,7 +140,7 @@ func newSeriesEvaluator(ctx context.Context, expression *seriesExpression) *seri
 	s.yield = func() error { return admission.Yield(ctx) }
 	s.windows = windowList{
 		windows: make([]window, len(s.results)), firstEndMillis: s.steps.Start - s.selector.Offset.Milliseconds(),
-		intervalMillis: s.steps.Interval, rangeMillis: s.rangeMillis,
+		intervalMillis: s.steps.Interval, rangeMillis: s.rangeMillis, ctx: ctx,
 	}
 	if s.call == nil {
 		s.samples.keepsStaleMarkers, s.computeResults = true, s.selectLastValues
@@ -210,6 +210,7 @@ func (s *seriesEvaluator) newFunctionCaller() func() {
 			if current.first == current.end {
 				continue
 			}
+			s.windows.yieldBefore(current)
 			helper.Ts, input[0].Floats = s.steps.getTime(step), points[current.first:current.end]
 			result, notes := function(nil, input, s.call.Args, helper)
 			if len(notes) > 0 {

@@ -19,7 +19,7 @@ var promotedKeys = semconv.IdentifyingKeys
 // promotedLabels has the label name of each of promotedKeys.
 var promotedLabels = func() (names []string) {
 	for _, key := range promotedKeys {
-		names = append(names, translateKey(key))
+		names = append(names, strings.ReplaceAll(key, ".", "_"))
 	}
 	return names
 }()
@@ -30,8 +30,15 @@ var targetLabels = append([]string{jobLabel, instanceLabel}, promotedLabels...)
 // target is the Prometheus form of an OTLP Resource. Each list of labels is sorted by name. The source and the scope
 // of a point have no labels, so a series stays one series when they change.
 type target struct {
+	*translation
+
 	identity []labels.Label // job and instance, which override point attributes.
 	promoted []labels.Label // Point attributes override these.
+	// defaultInstance is the instance if that is among promoted, because it only repeats another of them.
+	defaultInstance []labels.Label
+	// derivedNames are the labels of identity that Prometheus would not have. An attribute that one of them overrides
+	// gets exportedPrefix.
+	derivedNames []string
 
 	identityHash, promotedHash uint64
 
@@ -40,20 +47,16 @@ type target struct {
 	resourceLabels []labels.Label
 }
 
-var (
-	targetCache = block.NewParseCache(translationCacheBytes, func(resource []byte) *target {
-		result := translateResource(resource, targetLabels)
-		result.identityHash, result.promotedHash = hashLabels(result.identity...), hashLabels(result.promoted...)
-		return result
-	})
-	emptyTarget = &target{}
-)
+var emptyTarget = &target{}
 
-const resourceAttributesField = 1
+const (
+	resourceAttributesField = 1
+	exportedPrefix          = "exported_"
+)
 
 // translateResource returns a target without hashes, which has those of targetLabels that are in names. It aliases
 // resource. It allocates little, because a selector can call it for every host of a part.
-func translateResource(resource []byte, names []string) *target {
+func (t *translation) translateResource(resource []byte, names []string) *target {
 	const expectedCount = 16
 	attributes, foundLabels := make([]block.Attribute, 0, expectedCount), make([]labels.Label, 0, expectedCount)
 	for message := wire.NewMessage(resource); message.Next(); {
@@ -62,32 +65,36 @@ func translateResource(resource []byte, names []string) *target {
 			attributes = append(attributes, block.Attribute{Key: aliasString(key), Value: value})
 		}
 	}
-	if slices.Contains(names, instanceLabel) || slices.Contains(names, jobLabel) {
-		foundLabels = normalizeLabels(appendIdentity(foundLabels, resource, attributes))
+	result := &target{translation: t, resource: resource}
+	if slices.ContainsFunc(names, func(name string) bool {
+		name = strings.TrimPrefix(name, exportedPrefix)
+		return name == instanceLabel || name == jobLabel
+	}) {
+		result.setIdentity(attributes)
 	}
-	identityCount := len(foundLabels)
+	foundLabels = append(foundLabels, result.defaultInstance...)
 	for _, name := range names {
 		index := slices.Index(promotedLabels, name)
 		for position := 0; index >= 0 && position < len(attributes); position++ {
 			if attributes[position].Key == promotedKeys[index] {
 				foundLabels = append(foundLabels,
-					labels.Label{Name: name, Value: formatValue(attributes[position].Value)})
+					labels.Label{Name: name, Value: t.formatValue(attributes[position].Value)})
 			}
 		}
 	}
-	all := slices.Concat(foundLabels[:identityCount], normalizeLabels(foundLabels[identityCount:]))
-	return &target{identity: all[:identityCount], promoted: all[identityCount:], resource: resource}
+	result.promoted = slices.Clone(normalizeLabels(foundLabels))
+	return result
 }
 
 // findFirstValue returns the first of the values that are joined in one of promotedLabels, or "".
-func findFirstValue(resource []byte, name string) string {
+func (t *translation) findFirstValue(resource []byte, name string) string {
 	promotedKey := promotedKeys[slices.Index(promotedLabels, name)]
 	for message := wire.NewMessage(resource); message.Next(); {
 		if message.Tag != resourceAttributesField<<3|wire.Delimited {
 			continue
 		}
 		if key, value := block.ParseKeyValue(message.Bytes()); string(key) == promotedKey {
-			if text := formatValue(value); text != "" {
+			if text := t.formatValue(value); text != "" {
 				return text
 			}
 		}
@@ -95,11 +102,11 @@ func findFirstValue(resource []byte, name string) string {
 	return ""
 }
 
-// appendIdentity appends the instance and the job of a resource, which can be empty.
-func appendIdentity(list []labels.Label, resource []byte, attributes []block.Attribute) []labels.Label {
+// setIdentity sets identity, defaultInstance and derivedNames.
+func (t *target) setIdentity(attributes []block.Attribute) {
 	getText := func(key string) string {
 		if value, exists := block.FindAttribute(attributes, key); exists {
-			return formatValue(value)
+			return t.formatValue(value)
 		}
 		return ""
 	}
@@ -108,23 +115,29 @@ func appendIdentity(list []labels.Label, resource []byte, attributes []block.Att
 		job = namespace + "/" + job
 	}
 	if instance == "" || job == "" {
-		identity := block.ParseIdentity(resource)
-		if instance == "" { // Otherwise the series of different hosts would have equal labels.
-			instance = toValidUTF8(aliasString(identity.Host))
+		identity := block.ParseIdentity(t.resource)
+		host := toValidUTF8(aliasString(identity.Host))
+		switch { // Without an instance, the series of different hosts could have equal labels.
+		case instance != "" || host == "":
+		case t.isVersion030:
+			instance = host
+		case slices.ContainsFunc(promotedKeys, func(key string) bool { return getText(key) == host }):
+			t.defaultInstance = []labels.Label{{Name: instanceLabel, Value: host}}
+		default:
+			instance, t.derivedNames = host, append(t.derivedNames, instanceLabel)
 		}
-		if job == "" && string(identity.Service) != semconv.UnknownService { // A Kubernetes workload.
-			job = toValidUTF8(aliasString(identity.Service))
+		// A Kubernetes workload. No attribute may override it, because newServiceFilter relies on the job.
+		if job == "" && string(identity.Service) != semconv.UnknownService {
+			job, t.derivedNames = toValidUTF8(aliasString(identity.Service)), append(t.derivedNames, jobLabel)
 		}
 	}
-	return append(list, labels.Label{Name: instanceLabel, Value: instance}, labels.Label{Name: jobLabel, Value: job})
+	t.identity = normalizeLabels([]labels.Label{{Name: instanceLabel, Value: instance}, {Name: jobLabel, Value: job}})
 }
 
 // listResourceLabels returns the labels of all resource attributes.
 func (t *target) listResourceLabels() []labels.Label {
 	t.translateOnce.Do(func() {
-		attributes := block.ParseAttributes(t.resource, resourceAttributesField)
-		slices.SortStableFunc(attributes, func(a, b block.Attribute) int { return strings.Compare(a.Key, b.Key) })
-		t.resourceLabels = translateAttributes(attributes, false)
+		t.resourceLabels = t.translateAttributes(block.ParseAttributes(t.resource, resourceAttributesField), false)
 	})
 	return t.resourceLabels
 }

@@ -28,3 +28,43 @@ func TestWorkersOfOneHostHaveSeparateSeries(t *testing.T) {
 		t.Errorf("%s = %v, %v; expected %s", expression, actual, err, expected)
 	}
 }
+
+func TestDerivedLabelsHideNoPointAttribute(t *testing.T) {
+	for _, testCase := range []struct{ resourceKey, attributeKey, expected string }{
+		{"host.name", "instance", `{host_name="a", instance="first"}`},
+		{"host.id", "instance", `{exported_instance="first", instance="a"}`},
+		{"k8s.deployment.name", "job", `{exported_job="first", job="a", k8s_deployment_name="a"}`},
+		{"team", "job", `{job="first"}`},
+	} {
+		var rows []blocktest.Row
+		for index, attribute := range []string{"first", "second"} {
+			rows = append(rows, blocktest.Row{"time": int(1e9), "name": "m", "value": index,
+				"resource." + testCase.resourceKey: "a", "attr." + testCase.attributeKey: attribute})
+		}
+		for _, text := range []string{"m * 1 == 0", "m" + testCase.expected + " * 1", "min without () (m) == 0"} {
+			actual, _, err := newTestReader(newRowEngine(rows)).Evaluate(t.Context(), text,
+				Steps{Start: 1000, End: 1000}, 0)
+			if expected := testCase.expected + " => 0 @[1000]"; err != nil || actual.String() != expected {
+				t.Errorf("%s = %v, %v; expected %s", text, actual, err, expected)
+			}
+		}
+	}
+}
+
+// A node of release 0.3.0 can execute the scans of such an epoch, and must select the same series.
+func TestEpochOfVersion030HasTheLabelsOfThatRelease(t *testing.T) {
+	reader := newTestReader(newRowEngine([]blocktest.Row{{
+		"time": int(1e9), "name": "m", "value": 1, "host": "a", "resource.k8s.deployment.name": "web",
+		"resource.team": "b", "attr._a": 1e-7, "attr.instance": "C:", "attr.job": "mail",
+	}}))
+	epoch := *reader.snapshot.Epoch
+	epoch.ClusterVersion, reader.snapshot.Epoch = model.Version030, &epoch
+	const expected = `{__name__="m", _a="1e-07", host_name="a", instance="a", job="web", k8s_deployment_name="web"}`
+	actual, _, err := reader.Evaluate(t.Context(), expected, Steps{Start: 1000, End: 1000}, 0)
+	if err != nil || actual.String() != expected+" => 1 @[1000]" {
+		t.Errorf("result=%v, error=%v; expected %s", actual, err, expected)
+	}
+	if values, err := reader.ListLabelValues(t.Context(), Selection{End: 1000}, "team"); err != nil || len(values) > 0 {
+		t.Errorf("values of team=%q, error=%v; expected none", values, err)
+	}
+}

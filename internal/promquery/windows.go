@@ -1,7 +1,10 @@
 package promquery
 
 import (
+	"context"
 	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // window is the samples [first, end) in the range of one step.
@@ -17,6 +20,7 @@ type extrapolation struct {
 // windowList is the window of each step of a series. It is kept for the next series with the same sample times.
 type windowList struct {
 	firstEndMillis, intervalMillis, rangeMillis int64
+	ctx                                         context.Context
 
 	millis         []int64 // Strictly ascending.
 	windows        []window
@@ -41,6 +45,13 @@ func (w *windowList) update(millis []int64) {
 	}
 }
 
+// yieldBefore yields before work on each sample of a large window. It aborts once the context has ended.
+func (w *windowList) yieldBefore(current window) {
+	if current.end-current.first >= minYieldingWindowSize {
+		admission.YieldOrAbort(w.ctx)
+	}
+}
+
 func (w *windowList) getEndMillis(step int) int64 {
 	return w.firstEndMillis + int64(step)*w.intervalMillis
 }
@@ -60,6 +71,9 @@ func (w *windowList) computeRates(results []float64, values floatBits, divisor f
 		if current.end-current.first < 2 {
 			results[step] = absentValue
 			continue
+		}
+		if hasReset {
+			w.yieldBefore(current)
 		}
 		results[step] = extrapolations[step].computeRate(values[current.first:current.end], hasReset, divisor)
 	}

@@ -1,0 +1,188 @@
+package promquery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// Prometheus's rate takes deltas for a counter that is reset at each start time. It drops the first of a window and
+// extrapolates the rest, which is wrong unless they are regular and of one sender. Here they are added instead.
+
+// sumOverTime is the engine's own function, without the hooks.
+var sumOverTime = promql.FunctionCalls["sum_over_time"]
+
+// withDeltas returns function, or for rate, increase and irate one that adds up a window that has only deltas.
+func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
+	if name != "rate" && name != "increase" && name != "irate" {
+		return function
+	}
+	return func(
+		vectors []promql.Vector, window promql.Matrix, arguments parser.Expressions, helper *promql.EvalNodeHelper,
+	) (promql.Vector, annotations.Annotations) {
+		matrix := arguments[0].(*parser.MatrixSelector)
+		selector := matrix.VectorSelector.(*parser.VectorSelector)
+		deltas := findDeltas(selector, &window[0], helper.StartTimestamps)
+		if deltas == nil {
+			return function(vectors, window, arguments, helper)
+		}
+		endMillis := helper.Ts - selector.Offset.Milliseconds()
+		if selector.Timestamp != nil {
+			endMillis = *selector.Timestamp - selector.OriginalOffset.Milliseconds()
+		}
+		startMillis, factor, divisor := endMillis-matrix.Range.Milliseconds(), 1.0, 1.0
+		getWeight := func(index int) float64 {
+			return deltas.getShare(index, startMillis, endMillis, selector.Smoothed)
+		}
+		switch {
+		case name == "irate":
+			getWeight = deltas.getInstantWeight
+		case !selector.Anchored && !selector.Smoothed:
+			factor = deltas.computeCoverageFactor(startMillis, endMillis)
+		}
+		if name == "rate" {
+			divisor = matrix.Range.Seconds()
+		}
+		terms := deltas.applyWeights(getWeight)
+		if len(terms.Floats)+len(terms.Histograms) == 0 {
+			return helper.Out, nil
+		}
+		result, notes := sumOverTime(nil, promql.Matrix{terms}, arguments, helper)
+		for index := range result {
+			if result[index].F = result[index].F * factor / divisor; result[index].H != nil {
+				result[index].H = result[index].H.Mul(factor).Div(divisor).Compact(0)
+				result[index].H.CounterResetHint = histogram.GaugeType
+			}
+		}
+		return result, notes
+	}
+}
+
+// deltaWindow is the deltas that a function receives at one step: either floats or histograms, and at least one.
+type deltaWindow struct {
+	*promql.Series
+	startTimes []int64 // As they were sent.
+}
+
+// findDeltas returns nil unless window, which is of the series that selector has opened last, has only deltas.
+func findDeltas(
+	selector *parser.VectorSelector, window *promql.Series, startTimes *promql.StartTimestamps,
+) *deltaWindow {
+	set, isStored := selector.UnexpandedSeriesSet.(*seriesSet)
+	if !isStored || !set.selector.iterator.hasDeltas || (len(window.Floats) > 0) == (len(window.Histograms) > 0) {
+		return nil
+	}
+	deltas, samples := &deltaWindow{window, startTimes.Floats}, set.selector.iterator.samples
+	if len(window.Floats) == 0 {
+		deltas.startTimes = startTimes.Histograms
+	}
+	index, _ := slices.BinarySearchFunc(samples, deltas.getTime(0), func(current sample, timeMillis int64) int {
+		return cmp.Compare(current.time, timeMillis)
+	})
+	lastMillis := deltas.getTime(deltas.getLast())
+	for ; index < len(samples) && samples[index].time <= lastMillis; index++ {
+		if !samples[index].isDelta && !value.IsStaleNaN(samples[index].value) {
+			return nil
+		}
+	}
+	return deltas
+}
+
+func (d *deltaWindow) getLast() int { return len(d.startTimes) - 1 }
+
+func (d *deltaWindow) getTime(index int) int64 {
+	if len(d.Floats) > 0 {
+		return d.Floats[index].T
+	}
+	return d.Histograms[index].T
+}
+
+// getStart returns the start of a delta's interval, or its end if that is unknown. A delta that repeats the start time
+// of the previous one, or misses its end by 1% or less, starts at that end.
+func (d *deltaWindow) getStart(index int) int64 {
+	startMillis, timeMillis := d.startTimes[index], d.getTime(index)
+	if startMillis == 0 || startMillis >= timeMillis {
+		return timeMillis
+	}
+	if index > 0 {
+		previousMillis := d.getTime(index - 1)
+		if difference := startMillis - previousMillis; startMillis == d.startTimes[index-1] ||
+			100*max(difference, -difference) <= timeMillis-previousMillis {
+			return previousMillis
+		}
+	}
+	return startMillis
+}
+
+// getShare returns the part of a delta that is in (startMillis, endMillis]. Unless isSmoothed, it is all at its end.
+func (d *deltaWindow) getShare(index int, startMillis, endMillis int64, isSmoothed bool) float64 {
+	first, last := d.getStart(index), d.getTime(index)
+	switch {
+	case isSmoothed && first < last:
+		return float64(max(0, min(last, endMillis)-max(first, startMillis))) / float64(last-first)
+	case last > startMillis && last <= endMillis:
+		return 1
+	default:
+		return 0
+	}
+}
+
+// computeCoverageFactor returns 1, unless the deltas cover (startMillis, endMillis] without a gap or an overlap. It
+// then scales their duration to that of the window, so that a steady rate does not vary with the number of deltas.
+func (d *deltaWindow) computeCoverageFactor(startMillis, endMillis int64) float64 {
+	last := d.getLast()
+	for index := 1; index <= last; index++ {
+		if d.getStart(index) != d.getTime(index-1) {
+			return 1
+		}
+	}
+	firstMillis, lastMillis := d.getStart(0), d.getTime(last)
+	maxGap := 1.1 * float64(lastMillis-d.getTime(0)) / float64(max(last, 1)) // As in Prometheus's extrapolation.
+	if firstMillis > startMillis || float64(max(startMillis-firstMillis, endMillis-lastMillis)) >= maxGap {
+		return 1
+	}
+	return float64(endMillis-startMillis) / float64(lastMillis-firstMillis)
+}
+
+// getInstantWeight returns the weight of a delta in irate, per second. That is the last delta over the time since the
+// previous one or, if these overlap, the sum of the rates of the deltas that end during the last.
+func (d *deltaWindow) getInstantWeight(index int) float64 {
+	last := d.getLast()
+	if last == 0 {
+		return 0
+	}
+	lastStart, durationMillis := d.getStart(last), int64(0)
+	if lastStart >= d.getTime(last-1) {
+		if index == last {
+			durationMillis = d.getTime(last) - d.getTime(last-1)
+		}
+	} else if 100*(d.getTime(index)-lastStart) > d.getTime(last)-lastStart {
+		durationMillis = cmp.Or(d.getTime(index)-d.getStart(index), d.getTime(last)-lastStart)
+	}
+	if durationMillis == 0 {
+		return 0
+	}
+	return 1000 / float64(durationMillis)
+}
+
+// applyWeights returns the deltas whose weight is not zero, multiplied by it.
+func (d *deltaWindow) applyWeights(getWeight func(index int) float64) promql.Series {
+	result := promql.Series{Metric: d.Metric}
+	for index := range d.startTimes {
+		switch weight := getWeight(index); {
+		case weight == 0:
+		case len(d.Floats) > 0:
+			result.Floats = append(result.Floats, promql.FPoint{F: weight * d.Floats[index].F})
+		case weight == 1:
+			result.Histograms = append(result.Histograms, d.Histograms[index])
+		default:
+			result.Histograms = append(result.Histograms, promql.HPoint{H: d.Histograms[index].H.Copy().Mul(weight)})
+		}
+	}
+	return result
+}

@@ -1,0 +1,159 @@
+package promquery
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+)
+
+// countingContext counts the calls of Err, which admission.Yield makes.
+type countingContext struct {
+	context.Context
+	callCount atomic.Int64
+}
+
+func (c *countingContext) Err() error {
+	c.callCount.Add(1)
+	return c.Context.Err()
+}
+
+// newLongSeriesEngine has one gauge with a random sample in each of its first seconds.
+func newLongSeriesEngine(sampleCount int) *Engine {
+	random, rows := rand.New(rand.NewPCG(1, 9)), make([]blocktest.Row, sampleCount)
+	for index := range rows {
+		rows[index] = blocktest.Row{"time": (index + 1) * 1e9, "name": "m", "value": random.Float64()}
+	}
+	return newRowEngine(rows)
+}
+
+func TestWorkOnOneSeriesYieldsBetweenSteps(t *testing.T) {
+	engine, steps := newLongSeriesEngine(2000), Steps{Start: 2_000_000, End: 2_199_000, Interval: 1000}
+	for text, minYieldCount := range map[string]int64{
+		"stddev_over_time(m[1h])": 200, "sum(rate(m[1h]))": 200, "quantile_over_time(0.9, m[1h])": 200,
+		"quantile_over_time(time(), m[1h] @ 2000)": 400,
+		"max_over_time(m[1h:1s])":                  200, "m + m": 200, "m or m": 200,
+		"stddev(m)": 200, "abs(m)": 200, "m smoothed": 4,
+	} {
+		ctx, e := &countingContext{Context: t.Context()}, newTestReader(engine).newEvaluation(0)
+		preparedQuery, statement, err := e.prepareQuery(ctx, &e.queryable, text, steps)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, matchers := range parser.ExtractSelectors(statement.Expr) { // A scan yields too.
+			e.loaded[matchers[0]], _ = e.reader.loadSeries(t.Context(), matchers, 0, steps.End, false)
+		}
+		_, err = e.computeValue(ctx, preparedQuery, statement, steps)
+		if err != nil || ctx.callCount.Load() < minYieldCount {
+			t.Errorf("%s: yield_count=%d, error=%v; expected at least %d",
+				text, ctx.callCount.Load(), err, minYieldCount)
+		}
+	}
+}
+
+// expectReturn fails unless evaluate, which would otherwise run for many minutes, returns.
+func expectReturn(t *testing.T, text string, evaluate func()) {
+	t.Helper()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		evaluate()
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Minute):
+		t.Fatalf("%s has not returned", text)
+	}
+}
+
+func TestLongWindowEndsWithItsContext(t *testing.T) {
+	engine := newLongSeriesEngine(50_000)
+	for _, text := range []string{"quantile_over_time(0.99, m[28d])", "mad_over_time(m[14h:1s])"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		expectReturn(t, text, func() {
+			steps := Steps{Start: 50_000_000, End: 50_000_000 + 60_000*10, Interval: 10}
+			if _, _, err := newTestReader(engine).Evaluate(ctx, text, steps, 0); err == nil {
+				t.Errorf("%s succeeded, expected a timeout", text)
+			}
+		})
+		cancel()
+	}
+}
+
+func TestOneTenantLeavesSlotsToOthers(t *testing.T) {
+	engine := newTestEngine(newTestStore())
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for err := error(nil); err == nil; {
+			_, err = engine.NewReader(ctx, catalog.Snapshot{Tenant: "busy"})
+		}
+		ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := engine.NewReader(ctx, catalog.Snapshot{Tenant: "quiet"}); err != nil {
+			t.Errorf("another tenant got error=%v", err)
+		}
+	})
+}
+
+func TestStoredHistogramsWithAnyZeroThresholdAreAdded(t *testing.T) {
+	source := &remoteWriteStorage{store: newTestStore()}
+	thresholds := []float64{math.NaN(), math.NaN(), -1, 0.7, math.Inf(1)}
+	appender := source.AppenderV2(t.Context())
+	for index, threshold := range thresholds {
+		for _, timeMillis := range []int64{1000, 2000} {
+			_, _ = appender.Append(0, labels.FromStrings(nameLabel, "m", "index", fmt.Sprint(index)),
+				0, timeMillis, 0, nil,
+				&histogram.FloatHistogram{ZeroThreshold: threshold, ZeroCount: 1, Count: 2,
+					PositiveBuckets: []float64{1}, PositiveSpans: []histogram.Span{{Length: 1}}},
+				storage.AppendV2Options{})
+		}
+	}
+	if err := appender.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	for text, expected := range map[string]float64{
+		"sum(m)": 10, "avg(m)": 2, "sum(m + m)": 20, "sum(sum_over_time(m[1m]))": 20, "sum(rate(m[1m]))": 0,
+	} {
+		expectReturn(t, text, func() {
+			actual, _, err := source.newReader().Evaluate(t.Context(), "histogram_count("+text+")",
+				Steps{Start: 2000, End: 2000}, 0)
+			if err != nil || !areSimilar(actual.String(), fmt.Sprint("{} => ", expected, " @[2000]")) {
+				t.Errorf("%s = %v, error=%v; expected a count of %v", text, actual, err, expected)
+			}
+			_, _, _ = source.newReader().Evaluate(t.Context(), text, Steps{Start: 2000, End: 2000}, 0)
+		})
+	}
+}
+
+func TestMemoryOfFewStepsDoesNotDependOnTheirInterval(t *testing.T) {
+	var rows []blocktest.Row
+	for index := range 20 * 60 {
+		rows = append(rows, blocktest.Row{
+			"time": index / 20 * 15e9, "host": fmt.Sprint(index % 20), "name": "m", "kind": block.Sum, "value": index,
+		})
+	}
+	engine := newRowEngine(rows)
+	for _, text := range []string{"sum(rate(m[5m] smoothed) * 60)", "sum(rate(m[5m] anchored) * 60)",
+		"sum(-m smoothed)"} {
+		for _, steps := range []Steps{{Start: 600_000, End: 600_000}, {Start: 600_000, End: 600_010, Interval: 1}} {
+			reader := newTestReader(engine)
+			if _, _, err := reader.Evaluate(t.Context(), text, steps, 0); err != nil || reader.chargedBytes > 1<<20 {
+				t.Errorf("%s at %+v: charged_bytes=%d, error=%v", text, steps, reader.chargedBytes, err)
+			}
+		}
+	}
+}
