@@ -14,6 +14,9 @@ const (
 	// workingQueueTimeout bounds a query's wait for its turn in UseMemory, and poolTimeout its wait for a full pool.
 	workingQueueTimeout = time.Minute
 	poolTimeout         = 2 * time.Second
+	// holderTimeout is how long background work that has its turn in UseMemory waits for the other reservations of its
+	// class. It then proceeds, because their holders can be waiting for a turn themselves, also on another node.
+	holderTimeout = 15 * time.Second
 )
 
 // memoryPool counts the reservations of a node.
@@ -264,6 +267,10 @@ func UseMemory(ctx context.Context, sizeBytes int64, work func(ctx context.Conte
 	for err := account.Reserve(sizeBytes); err != nil; err = account.Reserve(sizeBytes) {
 		if !model.HasCode(err, model.CodeRateLimited) || (hasTimeout && time.Since(startedAt) > poolTimeout) {
 			return err
+		}
+		if time.Since(startedAt) > holderTimeout {
+			account.AddAllocated(sizeBytes)
+			break
 		}
 		if err := backoff.Wait(ctx); err != nil {
 			return err
