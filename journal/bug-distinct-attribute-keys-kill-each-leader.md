@@ -12,6 +12,9 @@ its next part, the periodic build stops at the limit of the memtables, and a rea
 piece. That also keeps the inherited log of a new leader within 32-bit offsets. Builders with over 4,096 columns are not reused. Sorting a very
 sparse column no longer takes time in proportion to all rows.
 
+A block that 0.3.0 had flushed with 900,000 columns took minutes to decode, because each column searched all selected rows. It now searches the
+shorter list, and a merge takes such a block in pieces.
+
 A first version counted every key of a queued batch as new. A sender that repeats 16,000 keys then got 429 for a fifth of its batches, so the
 estimate now follows the last built batch of the tenant.
 

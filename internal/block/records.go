@@ -195,6 +195,9 @@ func (b *Builder) appendRecordsLocked(records *Records) {
 	clear(targets)
 	b.targets, b.prepared = targets, b.prepared[:0]
 	firstRow, data := uint32(b.rowCount), records.Data
+	if len(data) >= minPresizedBytes {
+		b.presizeDictionaries(records)
+	}
 	for _, current := range records.cells {
 		column := targets[current.column]
 		if column == nil {
@@ -229,6 +232,28 @@ func (b *Builder) appendRecordsLocked(records *Records) {
 		b.sizeBytes += column.SizeBytes()
 	}
 	b.rowCount, b.snapshot = b.rowCount+rowCount, nil
+}
+
+// minPresizedBytes is the size of Records.Data from which a dictionary that grows by doubling wastes too much memory.
+const minPresizedBytes = 64 << 20
+
+// presizeDictionaries prepares the origin and series columns, whose values alone can far exceed the payload, with the
+// capacity for those of records.
+func (b *Builder) presizeDictionaries(records *Records) {
+	for _, field := range []Field{FieldOrigin, FieldSeries} {
+		cellColumn := uint32(field)<<typeBits | uint32(Bytes)
+		var sizeBytes int
+		var lastRange Range
+		for _, current := range records.cells {
+			if value := Range(current.value); current.column == cellColumn && value > lastRange {
+				sizeBytes, lastRange = sizeBytes+len(records.GetBytes(value)), value
+			}
+		}
+		if sizeBytes >= minPresizedBytes {
+			column := b.prepareColumn(records, cellColumn)
+			b.targets[cellColumn], column.Dictionary.Data = column, grow(column.Dictionary.Data, sizeBytes)
+		}
+	}
 }
 
 // prepareColumn returns the column of a cell of records, and leaves its size out of b.sizeBytes.

@@ -113,3 +113,19 @@ func TestInternTableNumbersDistinctValues(t *testing.T) {
 		}
 	})
 }
+
+func TestLongSeriesOfOneBatchAreCopiedOnce(t *testing.T) {
+	const seriesCount, seriesBytes = 70, 1 << 20
+	records, series := block.NewRecords("tenant", model.Metrics, 0), make([]byte, seriesBytes)
+	for index := range seriesCount {
+		series[0] = byte(index)
+		records.BeginRow(1)
+		records.AppendBytes(block.FieldSeries, block.Bytes, series)
+	}
+	builder := block.NewBuilder("tenant", model.Metrics)
+	builder.AppendRecords(records, 1)
+	if actual := builder.GetCapacityBytes(); actual < seriesCount*seriesBytes || actual > (seriesCount+1)*seriesBytes {
+		t.Errorf("capacity_bytes=%d, expected about %d", actual, seriesCount*seriesBytes)
+	}
+	checkBuilderSize(t, builder)
+}

@@ -69,10 +69,7 @@ func (d *columnDecoder) decodeColumn(
 	if err != nil {
 		return column, err
 	}
-	if rows != nil && !slices.ContainsFunc(selectedRows, func(row uint32) bool {
-		_, exists := slices.BinarySearch(rows, row)
-		return exists
-	}) {
+	if rows != nil && !hasCommonRow(rows, selectedRows) {
 		column.Rows = []uint32{}
 		return column, nil
 	}
@@ -91,6 +88,17 @@ func (d *columnDecoder) decodeColumn(
 		err = newLayoutError(info)
 	}
 	return column, cmp.Or(err, entries.Err(), values.Err())
+}
+
+// hasCommonRow reports whether two ascending lists intersect, in time that follows the shorter one.
+func hasCommonRow(first, second []uint32) bool {
+	if len(first) > len(second) {
+		first, second = second, first
+	}
+	return slices.ContainsFunc(first, func(row uint32) bool {
+		_, exists := slices.BinarySearch(second, row)
+		return exists
+	})
 }
 
 // decodeAndTake decodes a whole column, and returns one whose row i is its row rows[i].

@@ -32,6 +32,10 @@ type cursor struct {
 
 	filters [][filterCount][]byte // Of reader. Nil until a block is copied.
 
+	// block is the rows of decoded before decodedEnd: all of them, or the last piece if it is oversized.
+	decoded    *block.Block
+	decodedEnd int
+
 	// The current run: rows of block, or the whole block before nextBlock if isCopy.
 	isCopy, isFinished bool
 	block              *block.Block
@@ -74,12 +78,14 @@ func (c *cursor) start(ctx context.Context, times model.TimeRange) error {
 	return c.advance(ctx)
 }
 
-func (c *cursor) isAtBlockEnd() bool { return c.block == nil || c.endRow == c.block.RowCount }
+func (c *cursor) isAtBlockEnd() bool {
+	return c.block == nil || c.endRow == c.block.RowCount && c.decodedEnd == c.decoded.RowCount
+}
 
 // advance moves to the next run.
 func (c *cursor) advance(ctx context.Context) error {
 	for c.isCopy = false; c.isAtBlockEnd(); {
-		c.block, c.bodies, c.endRow = nil, nil, 0
+		c.block, c.decoded, c.bodies = nil, nil, nil
 		c.origin, c.series = nil, nil
 		c.isFinished = c.isDeferred || c.nextBlock == len(c.oldestTimes)
 		if c.isFinished || c.reservedBytes > oversizedBlockBytes {
@@ -101,11 +107,16 @@ func (c *cursor) advance(ctx context.Context) error {
 		if err := c.readBlock(ctx, blockIndex); err != nil {
 			return err
 		}
+		if c.decoded, c.decodedEnd = c.block, 0; c.decoded != nil {
+			c.takePiece()
+		}
+	}
+	if c.endRow == c.block.RowCount {
+		c.takePiece()
 	}
 	origins := c.block.FindColumn(block.ColumnOrigin, block.Bytes)
 	c.firstRow, c.origin = c.endRow, origins.GetBytes(c.endRow)
-	endRow := min(c.firstRow+c.getMaxRunRows(), c.block.RowCount)
-	for c.endRow < endRow && origins.Codes[c.endRow] == origins.Codes[c.firstRow] {
+	for c.endRow < c.block.RowCount && origins.Codes[c.endRow] == origins.Codes[c.firstRow] {
 		c.endRow++
 	}
 	c.key = rowKey{c.block.Tenant, c.block.Signal, string(block.GetOriginService(c.origin))}
@@ -114,13 +125,16 @@ func (c *cursor) advance(ctx context.Context) error {
 	return nil
 }
 
-// getMaxRunRows divides the runs of an oversized block, so that they do not become pending at once.
-func (c *cursor) getMaxRunRows() int {
-	blockIndex := c.nextBlock - 1
-	if c.blockBytes[blockIndex] <= oversizedBlockBytes {
-		return maxBlockRows
+// takePiece moves block to the next rows of decoded. It divides an oversized block, so that its rows do not become
+// pending at once, and each run visits only the columns of its piece.
+func (c *cursor) takePiece() {
+	rowCount, blockIndex := c.decoded.RowCount, c.nextBlock-1
+	if sizeBytes := c.blockBytes[blockIndex]; sizeBytes > oversizedBlockBytes {
+		rowCount = max(1, int(int64(c.reader.blocks[blockIndex].RowCount)*maxBlockBytes/sizeBytes))
 	}
-	return max(1, int(int64(c.reader.blocks[blockIndex].RowCount)*maxBlockBytes/c.blockBytes[blockIndex]))
+	firstRow := c.decodedEnd
+	c.decodedEnd = min(firstRow+rowCount, c.decoded.RowCount)
+	c.block, c.endRow = c.decoded.Slice(firstRow, c.decodedEnd), 0
 }
 
 // readBlock decodes the selected rows of a block, unless it defers c.
