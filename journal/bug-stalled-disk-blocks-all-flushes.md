@@ -8,7 +8,7 @@ which also prevented the fallback, and the next flush could choose the node agai
 
 **Fix.** Each read and write of a copy by the mover or for another node has a deadline of 10 s plus 0.5 s per MiB, as
 has each transfer. While one is overdue, the disk refuses the next ones at once. New parts avoid a node for 30 s after a
-failed write, and a call ends when its node becomes lost.
+write that timed out, and a call ends when its node becomes lost.
 
 **Cost.** One more copy in memory of each written chunk, and a goroutine per operation. A disk below 2 MiB/s per file
 takes no copies. A query's first read of its own node's file has no deadline; the coordinator hedges that task.

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -120,4 +121,21 @@ func TestCompactionWaitsForTheMoveOfALaterOutput(t *testing.T) {
 		current.coversPart(&catalog.Part{ID: 11, Visibility: catalog.Visibility{FirstRowEpoch: 6}}) {
 		t.Error("the last phase must cover exactly the parts with rows from before its start")
 	}
+}
+
+func TestFullDisksWithoutABucketStillMergeAndExpire(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Hour},
+		repeatNode(2, nodeConfig{roles: hotAndWarm, capacityBytes: 512 << 10, lacksObjectStore: true})...)
+	c.setRetention(map[string]time.Duration{"b": time.Hour})
+	for rowCount := 800; rowCount >= 100; {
+		if _, err := c.tryFlush(c.nodes[0].store, 0, c.buildBlock("a", 0, 1), c.buildBlock("b", 0, rowCount)); err != nil {
+			rowCount /= 2
+		}
+	}
+	c.waitUntil("the rows of the shorter retention are deleted", func() bool {
+		c.advanceTime(time.Minute)
+		return !slices.ContainsFunc(c.listLiveParts(), func(entry *catalog.Part) bool {
+			return entry.Kind == catalog.Flushed || entry.Segments[0].Tenant == "b"
+		})
+	})
 }

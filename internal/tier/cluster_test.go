@@ -67,11 +67,12 @@ type testNode struct {
 }
 
 type nodeConfig struct {
-	roles         catalog.Roles
-	zone          string
-	objectURL     string // The default is that of testCluster.objects.
-	capacityBytes int64
-	diskTimeout   time.Duration // The default is waitTimeout.
+	roles            catalog.Roles
+	zone             string
+	objectURL        string // The default is that of testCluster.objects.
+	lacksObjectStore bool
+	capacityBytes    int64
+	diskTimeout      time.Duration // The default is waitTimeout.
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -169,6 +170,8 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	objects := c.objects
 	if config.objectURL != "" {
 		objects = c.newObjectClient(config.objectURL)
+	} else if config.lacksObjectStore {
+		objects = nil
 	}
 	store, err := OpenStore(Options{
 		Directory: node.directory, Catalog: c, Transport: transport, Objects: objects,

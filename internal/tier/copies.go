@@ -22,6 +22,8 @@ const (
 	writeMethod  = "tier.write"
 	linkMethod   = "tier.link"
 	verifyMethod = "tier.verify"
+	// reserveMethod allocates a copy up to reserveFraction, so that its write is accepted.
+	reserveMethod = "tier.allocate_reserve"
 )
 
 // chunkBytes limits one transfer, so that a large file does not delay the queries that share its connection.
@@ -109,6 +111,9 @@ func (s *Store) registerHandlers() {
 	})
 	rpc.Register(s.transport, bucketAddressMethod, s.getBucketAddress)
 	rpc.Register(s.transport, markBucketMethod, s.markBucket)
+	rpc.Register(s.transport, reserveMethod, func(_ context.Context, target copyIdentity) (struct{}, error) {
+		return struct{}{}, s.disk.allocateUpTo(target.Copy, target.SizeBytes, reserveFraction)
+	})
 	rpc.Register(s.transport, linkMethod, func(_ context.Context, request linkRequest) (struct{}, error) {
 		return struct{}{}, s.disk.link(request.Source, request.Target)
 	})

@@ -87,11 +87,16 @@ func (d *disk) getUsage() (usedBytes, capacityBytes int64) {
 
 // allocate accounts for a copy that is about to be written, or fails if the disk would be full.
 func (d *disk) allocate(id model.CopyID, sizeBytes int64) error {
+	return d.allocateUpTo(id, sizeBytes, fullFraction)
+}
+
+// allocateUpTo is allocate with another limit on the used fraction of the capacity.
+func (d *disk) allocateUpTo(id model.CopyID, sizeBytes int64, maxLoad float64) error {
 	_, capacityBytes := d.getUsage()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	addedBytes := sizeBytes - d.sizes[id]
-	if addedBytes > 0 && float64(d.usedBytes+addedBytes) > fullFraction*float64(capacityBytes) {
+	if addedBytes > 0 && float64(d.usedBytes+addedBytes) > maxLoad*float64(capacityBytes) {
 		return model.Errorf(model.CodeUnavailable, "disk is full: size_bytes=%d, used_bytes=%d, capacity_bytes=%d",
 			sizeBytes, d.usedBytes, capacityBytes)
 	}

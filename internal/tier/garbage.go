@@ -14,9 +14,10 @@ import (
 const (
 	// garbageDelayPolls is the number of poll intervals for which an obsolete copy stays, so that reads in flight
 	// finish. A read that is later still fails over to the part's current copies.
-	garbageDelayPolls = 4
-	maxDeleteBatch    = 1024
-	deleteConcurrency = 16
+	garbageDelayPolls  = 4
+	maxDeleteBatch     = 1024
+	deleteConcurrency  = 16
+	backupRetryDivisor = 10
 )
 
 // deleteGarbage calls remove for the selected garbage, and confirms the copies for which it succeeds.
@@ -81,6 +82,17 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 	}, func(garbage catalog.Garbage) error {
 		return m.store.DeleteObject(ctx, garbage.Copy)
 	})
+}
+
+// runBackups retries a failed backup early, so that the status does not report a fault long after its end.
+func (m *Mover) runBackups(ctx context.Context) {
+	for delay := m.options.BackupInterval; admission.Sleep(ctx, delay) == nil; {
+		delay = m.options.BackupInterval
+		if err := m.writeBackup(ctx); err != nil && ctx.Err() == nil {
+			delay /= backupRetryDivisor
+			m.store.logger.Warn("cannot back up the catalog", "error", err)
+		}
+	}
 }
 
 func (m *Mover) writeBackup(ctx context.Context) error {

@@ -185,7 +185,7 @@ func (m *Mover) storeOutput(
 		m.store.logger.Warn("storing rewritten parts in the warm tier instead", "error", err)
 		m.coldRetryTime.Store(new(time.Now().Add(coldRetryDelay)))
 	}
-	output, err := m.store.PutPart(ctx, file, min(tier, model.Warm))
+	output, err := m.store.putMergeOutput(ctx, file, min(tier, model.Warm))
 	// The HTTP client of model.Cold can still read a request body after the response.
 	if err == nil && max(tier, output.GetTier()) != model.Cold {
 		file.Release()

@@ -127,7 +127,7 @@ func (m *Mover) Run(ctx context.Context) {
 	})
 	group.Go(func() { m.objectScrubber.run(ctx) })
 	group.Go(func() { m.repeat(ctx, 2*m.options.PollInterval, "fetch the merge backlog", m.fetchThrottledTenants) })
-	group.Go(func() { m.repeat(ctx, m.options.BackupInterval, "back up the catalog", m.writeBackup) })
+	group.Go(func() { m.runBackups(ctx) })
 	group.Wait()
 }
 

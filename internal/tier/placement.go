@@ -18,6 +18,8 @@ const (
 	evictionFraction = 0.65 // Above it, copies move elsewhere until the load is evictionEndFraction.
 	pressureFraction = 0.85 // Above it, the node reports disk pressure.
 	fullFraction     = 0.95 // A disk refuses writes beyond it.
+	// reserveFraction is the limit for a merge that has no other place, because its inputs are deleted only after it.
+	reserveFraction = 1.00
 )
 
 // placement chooses the nodes for new copies.
@@ -71,6 +73,18 @@ func (p *placement) getLoad(node *catalog.Node, addedBytes int64) float64 {
 // garbage.
 func (p *placement) getTargetLoad(node *catalog.Node, sizeBytes int64) float64 {
 	return p.getLoad(node, sizeBytes+max(0, node.Disk.UsedBytes-p.usedBytes[node.ID]))
+}
+
+// computeFreeBytes returns the size of the parts for whose two copies the disks have room, up to reserveFraction.
+func (p *placement) computeFreeBytes() int64 {
+	var totalBytes, maxBytes int64
+	for _, node := range p.nodes {
+		if node.IsEligible(catalog.RoleHot | catalog.RoleWarm) {
+			freeBytes := max(node.Disk.CapacityBytes-node.Disk.UsedBytes, 0)
+			totalBytes, maxBytes = totalBytes+freeBytes, max(maxBytes, freeBytes)
+		}
+	}
+	return min(totalBytes/copyCount, totalBytes-maxBytes)
 }
 
 // scoreNode ranks a node for a copy beside others: first by having the tier's role, then by being in another zone.

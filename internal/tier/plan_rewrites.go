@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -129,7 +130,14 @@ func (p *pass) planFlushedMerges(flushedParts []*catalog.Part) {
 // has at most one task per node, because nothing commits before its last task ends.
 func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) {
 	for len(flushedParts) > 0 && p.hasCapacity(class) {
-		inputs := p.takeInputs(flushedParts, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
+		roomBytes := p.getMergeRoom()
+		if flushedParts[0].SizeBytes > roomBytes {
+			flushedParts = flushedParts[1:]
+			continue
+		}
+		// The outputs of small inputs can be larger than those.
+		inputs := p.takeInputs(flushedParts,
+			min(int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes(), roomBytes/2))
 		isDue := len(inputs) < len(flushedParts) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
 		if !isDue && !p.isForced(inputs, phaseFlushed) {
 			return
@@ -137,6 +145,17 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 		p.startRewrite(class, inputs)
 		flushedParts = flushedParts[len(inputs):]
 	}
+}
+
+// getMergeRoom returns the size of the flushed parts whose merge can start. Without an object store, merges that
+// together exceed the free space would all fail.
+func (p *pass) getMergeRoom() int64 {
+	if p.policy.LastTier == model.Cold {
+		return math.MaxInt64
+	}
+	runningBytes := p.runningBytes[jobClass{reason: reasonFlushed}] +
+		p.runningBytes[jobClass{reason: reasonFlushed, isOverdue: true}]
+	return p.placement.computeFreeBytes() - 2*runningBytes
 }
 
 // planSmallMerges merges small parts of one window when that yields a large part, when the window has stopped growing,

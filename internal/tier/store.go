@@ -24,7 +24,7 @@ import (
 
 const (
 	abandonTimeout = 2 * time.Second
-	// failedNodeExpiry is how long new parts avoid a node after a write to it has failed.
+	// failedNodeExpiry is how long new parts avoid a node after a write to it has timed out.
 	failedNodeExpiry = 30 * time.Second
 )
 
@@ -49,7 +49,7 @@ type Store struct {
 	copiesToVerify  sync.Map           // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
 	damagedCopies   sync.Map           // The CopyIDs of local copies that failed verification.
 	objectsToVerify chan *catalog.Part // Cold parts whose read has found them missing or corrupt.
-	writeFailures   sync.Map           // By NodeID, the time.Time at which the write of a new part has last failed.
+	writeFailures   sync.Map           // By NodeID, the time.Time at which the write of a new part has last timed out.
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.
@@ -94,10 +94,23 @@ func (s *Store) ClearCaches() {
 // PutPart stores an encoded part like Put, and returns its manifest entry.
 func (s *Store) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
 	locations, err := s.put(ctx, file.Data, file.Checksum, tier)
+	return describeFile(file, locations), err
+}
+
+// putMergeOutput is PutPart for a disk tier. Without an object store, it can use the reserve of the disks.
+func (s *Store) putMergeOutput(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
+	locations, err := s.put(ctx, file.Data, file.Checksum, tier)
+	if err != nil && s.objects == nil && ctx.Err() == nil {
+		locations, err = s.putOnDisks(ctx, file.Data, file.Checksum, tier, reserveFraction)
+	}
+	return describeFile(file, locations), err
+}
+
+func describeFile(file part.File, locations []catalog.Location) catalog.Part {
 	return catalog.Part{
 		Times: file.Times, Segments: file.Segments, SizeBytes: int64(len(file.Data)), TailBytes: file.TailBytes,
 		Checksum: file.Checksum, Locations: locations,
-	}, err
+	}
 }
 
 // Put reserves and writes durable, verified copies of data: one object for the cold tier, and otherwise two files on
@@ -109,7 +122,7 @@ func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalo
 
 func (s *Store) put(ctx context.Context, data []byte, checksum uint64, tier model.Tier) ([]catalog.Location, error) {
 	if tier != model.Cold {
-		locations, err := s.putOnDisks(ctx, data, checksum, tier)
+		locations, err := s.putOnDisks(ctx, data, checksum, tier, fullFraction)
 		if err == nil || s.objects == nil || ctx.Err() != nil {
 			return locations, err
 		}
@@ -124,11 +137,11 @@ func (s *Store) put(ctx context.Context, data []byte, checksum uint64, tier mode
 
 // putOnDisks replaces each node that fails by another one.
 func (s *Store) putOnDisks(
-	ctx context.Context, data []byte, checksum uint64, tier model.Tier,
+	ctx context.Context, data []byte, checksum uint64, tier model.Tier, maxLoad float64,
 ) ([]catalog.Location, error) {
 	placement := newPlacement(s.catalog.State().ListNodes())
 	request := placementRequest{
-		tier: tier, sizeBytes: int64(len(data)), preferred: []model.NodeID{s.nodeID}, maxLoad: fullFraction,
+		tier: tier, sizeBytes: int64(len(data)), preferred: []model.NodeID{s.nodeID}, maxLoad: maxLoad,
 		failureCounts: map[model.NodeID]int{},
 	}
 	for id, failureTime := range s.writeFailures.Range {
@@ -147,8 +160,14 @@ func (s *Store) putOnDisks(
 				copyCount, len(data)), failures)
 		}
 		writtenCopies, failedCopies, err := s.createCopies(ctx, targets, func(location catalog.Location) error {
+			start := time.Now()
+			if maxLoad > fullFraction {
+				// After a failure, as on a node of 0.3.0, the write has the usual limit.
+				_, _ = invokeNode[copyIdentity, struct{}](ctx, s, location.Node, reserveMethod,
+					copyIdentity{Copy: location.Copy, SizeBytes: int64(len(data))})
+			}
 			err := s.writeCopy(ctx, location, data, checksum)
-			if err != nil && ctx.Err() == nil {
+			if err != nil && ctx.Err() == nil && time.Since(start) >= defaultDiskTimeout {
 				s.writeFailures.Store(location.Node, time.Now())
 			}
 			return err
