@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 )
@@ -38,6 +39,13 @@ func (c *Client) ListMarkerKeys(prefix string) []string {
 func (c *Client) PutMarkers(ctx context.Context, keys []string) error {
 	return admission.ForEach(ctx, len(keys), len(keys), func(ctx context.Context, index int) error {
 		return c.upload(ctx, keys[index], []byte(keys[index]))
+	})
+}
+
+// VerifyMarkers reads the objects of PutMarkers.
+func (c *Client) VerifyMarkers(ctx context.Context, keys []string) error {
+	return admission.ForEach(ctx, len(keys), len(keys), func(ctx context.Context, index int) error {
+		return c.Verify(ctx, keys[index], int64(len(keys[index])), xxh3.HashString(keys[index]))
 	})
 }
 

@@ -257,7 +257,7 @@ func (s *objectScrubber) findDamage(ctx context.Context, object scrubbedObject) 
 		if damage == nil || model.HasCode(damage, model.CodeCorrupt) || errors.Is(damage, objstore.ErrMissing) {
 			break
 		}
-		if _, err := s.store.objects.HasKeyPerURL(ctx, s.store.listMarkerKeys()); err != nil {
+		if err := s.store.objects.VerifyMarkers(ctx, s.store.listMarkerKeys()); err != nil {
 			return nil, err
 		}
 	}

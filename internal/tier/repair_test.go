@@ -116,3 +116,16 @@ func TestBatchIndexGetsASecondZoneOnAHalfFullDisk(t *testing.T) {
 		return len(remoteNode.listLocalCopies()) == 1
 	})
 }
+
+func TestRunningNodeThatIsLostGetsNoCopyAndPlansNothing(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(5)
+	c.setLiveness(c.nodes[0], true, true)
+	if entry := c.flush(0, c.buildBlock("a", 0, 1)); !isAbsentFrom(c.nodes[0])(entry) || c.nodes[0].isPlanner() {
+		t.Errorf("locations=%+v, planner=%s, expected neither on the lost node", entry.Locations, c.nodes[0].getPlannerID())
+	}
+	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(c.nodes[0]))
+	if c.setLiveness(c.nodes[0], true, false); !c.nodes[0].isPlanner() {
+		t.Error("the node does not plan after its recovery")
+	}
+}

@@ -98,7 +98,6 @@ func TestScrubberReportsDamagedObjects(t *testing.T) {
 					c.archiveParts(listedParts)
 				}
 				getScrubbedBytes := func(m *metrics) prometheus.Counter { return m.scrubbedBytes }
-				getDamagedCount := func(m *metrics) prometheus.Counter { return m.damagedObjects }
 				startBytes := c.sumCounters(getScrubbedBytes)
 				c.waitUntil("the object is verified", func() bool {
 					return c.sumCounters(getScrubbedBytes) >= startBytes+2*float64(entry.SizeBytes)
@@ -123,6 +122,8 @@ func (c *testCluster) archiveParts(parts []catalog.Part) {
 	requireSuccess(c.t, err)
 	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: parts, Manifest: manifest}})
 }
+
+func getDamagedCount(m *metrics) prometheus.Counter { return m.damagedObjects }
 
 func (c *testCluster) sumCounters(getCounter func(*metrics) prometheus.Counter) (sum float64) {
 	for _, node := range c.nodes {
@@ -181,9 +182,16 @@ func TestObjectScrubSkipsNoObjectThatIsDueDuringAFault(t *testing.T) {
 			}
 		},
 		"outage": func(c *testCluster) {
+			for _, node := range c.nodes {
+				c.waitUntil("the bucket is confirmed", func() bool { return node.store.CheckBucket(c.t.Context()) == nil })
+			}
 			c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
+			startCount := c.sumCounters(getDamagedCount)
 			c.advanceTime(interval)
 			time.Sleep(c.objects.GetRetryTimeout() * 5 / 2)
+			if count := c.sumCounters(getDamagedCount) - startCount; count > 0 {
+				c.t.Errorf("damaged_objects=%v during the outage, in which none was read", count)
+			}
 			c.simulator.SetFaults(testFaults)
 		},
 	} {
