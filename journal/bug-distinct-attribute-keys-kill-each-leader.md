@@ -12,6 +12,9 @@ its next part, the periodic build stops at the limit of the memtables, and a rea
 piece. That also keeps the inherited log of a new leader within 32-bit offsets. Builders with over 4,096 columns are not reused. Sorting a very
 sparse column no longer takes time in proportion to all rows.
 
+Splitting segments at first let a read miss the entries that a concurrent build had just moved to a new one. The search for queued entries now holds
+one lock (`TestConcurrentReadsSeeAllRowsWhileSegmentsAreSplit`).
+
 A block that 0.3.0 had flushed with 900,000 columns took minutes to decode, because each column searched all selected rows. It now searches the
 shorter list, and a merge takes such a block in pieces.
 

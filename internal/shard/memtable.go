@@ -62,7 +62,7 @@ type segment struct {
 	building       *semaphore.Weighted  // Held while queued entries move to builders.
 	builtEntries   []builtEntry         // In log order.
 	lastRowIndex   uint64               // Of the last entry with rows, or zero.
-	userCount      int                  // Of the running calls of useSegments.
+	userCount      int                  // Of the running builds and calls of useSegments.
 }
 
 type builtEntry struct {

@@ -64,19 +64,33 @@ func (m *memtable) measureBuilt(after uint64) (sizeBytes int64) {
 func (m *memtable) buildWhile(
 	ctx context.Context, after, through uint64, canBuild func(next queuedEntry) bool,
 ) (isComplete bool, err error) {
-	for isAllowed, hasQueued := true, true; hasQueued; {
-		err = m.useSegments(after, through, func(segments []*segment) (err error) {
-			position := slices.IndexFunc(segments, func(s *segment) bool { return m.hasQueued(s, through) })
-			if hasQueued = position >= 0; hasQueued {
-				isAllowed, err = m.buildSegment(ctx, segments[position], through, canBuild)
-			}
-			return err
-		})
+	for {
+		s := m.acquireQueuedSegment(after, through)
+		if s == nil {
+			return true, nil
+		}
+		isAllowed, err := m.buildSegment(ctx, s, through, canBuild)
+		m.mutex.Lock()
+		s.userCount--
+		m.mutex.Unlock()
 		if err != nil || !isAllowed {
 			return false, err
 		}
 	}
-	return true, nil
+}
+
+// acquireQueuedSegment adds a user to the first segment that overlaps (after, through] and has a queued entry up to
+// through, and returns it, or nil. It searches under one lock, because a split moves queued entries to a new segment.
+func (m *memtable) acquireQueuedSegment(after, through uint64) *segment {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.segments {
+		if s.through > after && s.countQueued(through) > 0 {
+			s.userCount++
+			return s
+		}
+	}
+	return nil
 }
 
 // buildSegment returns false if canBuild has refused an entry.
@@ -112,12 +126,6 @@ func (m *memtable) buildSegment(
 		m.mutex.Unlock()
 	}
 	return true, nil
-}
-
-func (m *memtable) hasQueued(s *segment, through uint64) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return s.countQueued(through) > 0
 }
 
 // peekQueued returns the next entry to build into s. If s is full, it moves the queued entries to a new segment

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"runtime/debug"
+	"sync"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -55,5 +56,31 @@ func TestMemtableReusesOnlyBuffersWithoutReaders(t *testing.T) {
 				t.Errorf("the first buffer has body=%q, with error=%v", firstBody, err)
 			}
 		})
+	}
+}
+
+func TestConcurrentReadsSeeAllRowsWhileSegmentsAreSplit(t *testing.T) {
+	const roundCount, entryCount, readerCount = 300, 40, 4
+	key := builderKey{"tenant", model.Logs}
+	manager := &Manager{options: Options{FlushBytes: 1, MemtableBytes: 1 << 30}} // Each entry fills a segment.
+	for range roundCount {
+		m := memtable{spares: new(spareBuilders), manager: manager}
+		m.reset(0)
+		for index := range uint64(entryCount) {
+			records := block.NewRecords(key.tenant, key.signal, 0)
+			records.BeginRow(1)
+			m.add(queuedEntry{index: index + 1, records: &otlp.Batch{Records: records}}, true)
+		}
+		var readers sync.WaitGroup
+		for range readerCount {
+			readers.Go(func() {
+				if rows, err := m.read(t.Context(), 0, entryCount, key); err != nil || len(rows) != entryCount {
+					t.Errorf("row_count=%d error=%v, expected %d", len(rows), err, entryCount)
+				}
+			})
+		}
+		if readers.Wait(); t.Failed() {
+			return
+		}
 	}
 }
