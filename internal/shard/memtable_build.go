@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -18,7 +19,8 @@ func (m *memtable) build(ctx context.Context, flushedIndex, through uint64) erro
 	m.skipFlushed(flushedIndex)
 	_, err := m.buildWhile(ctx, flushedIndex, through, func(next queuedEntry) bool {
 		backlog := m.manager.GetBacklog() // It already counts the decoded entries.
-		return m.measureBuilt(0) < backlog.LimitBytes && (next.records != nil || backlog.TotalBytes < backlog.LimitBytes)
+		return m.measureBuilt(0, math.MaxUint64) < backlog.LimitBytes &&
+			(next.records != nil || backlog.TotalBytes < backlog.LimitBytes)
 	})
 	return err
 }
@@ -26,8 +28,8 @@ func (m *memtable) build(ctx context.Context, flushedIndex, through uint64) erro
 // buildForFlush builds the entries of the next part.
 func (m *memtable) buildForFlush(ctx context.Context, flushedIndex, through uint64) error {
 	m.skipFlushed(flushedIndex)
-	_, err := m.buildWhile(ctx, flushedIndex, through, func(queuedEntry) bool {
-		return m.measureBuilt(flushedIndex) < m.manager.getPartLimit()
+	_, err := m.buildWhile(ctx, flushedIndex, through, func(next queuedEntry) bool {
+		return m.measureBuilt(flushedIndex, next.index) < m.manager.getPartLimit()
 	})
 	return err
 }
@@ -38,7 +40,7 @@ func (m *memtable) buildForRead(ctx context.Context, after, through uint64) erro
 	// The batches that are in flight when the memtables fill are acknowledged too.
 	limitBytes := max(2*m.manager.options.MemtableBytes, minLimitBytes)
 	isComplete, err := m.buildWhile(ctx, after, through, func(queuedEntry) bool {
-		return m.measureBuilt(0) < limitBytes
+		return m.measureBuilt(0, math.MaxUint64) < limitBytes
 	})
 	if err == nil && !isComplete {
 		return model.Errorf(model.CodeUnavailable, "the unflushed rows through index=%d exceed limit_bytes=%d; "+
@@ -47,12 +49,15 @@ func (m *memtable) buildForRead(ctx context.Context, after, through uint64) erro
 	return err
 }
 
-// measureBuilt returns the size of the segments that have built entries above the index after.
-func (m *memtable) measureBuilt(after uint64) (sizeBytes int64) {
+// measureBuilt returns the size of the segments whose last built entry is in (after, through].
+func (m *memtable) measureBuilt(after, through uint64) (sizeBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, s := range m.segments {
-		if count := len(s.builtEntries); count > 0 && s.builtEntries[count-1].index > after {
+		if len(s.builtEntries) == 0 {
+			continue
+		}
+		if index := s.builtEntries[len(s.builtEntries)-1].index; after < index && index <= through {
 			sizeBytes += s.sizeBytes
 		}
 	}

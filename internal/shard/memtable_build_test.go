@@ -150,6 +150,26 @@ func TestNewLeaderFlushesALogThatExceedsItsMemtables(t *testing.T) {
 	}
 }
 
+func TestFlushStartsBeforeTheSegmentsThatAReadHasBuilt(t *testing.T) {
+	cluster := newTestCluster(t)
+	follower := cluster.nodes[1]
+	firstIndex := cluster.sendDistinctKeys(t, 1, 1)
+	follower.catchUp(firstIndex)
+	follower.replica.memtable.seal()
+	logRange := model.LogRange{After: firstIndex, Through: cluster.sendDistinctKeys(t, 1, 1)}
+	cluster.elect(follower, 0)
+	follower.replica.manager.options.FlushBytes = 1
+	if _, err := follower.replica.manager.ReadLog(t.Context(), logRange, testTenant, model.Logs); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := follower.replica.flushPrefix(t.Context(), new(uint64)); err != nil {
+		t.Fatal(err)
+	}
+	if flushedIndex := getFlushedIndex(follower, 0); flushedIndex < firstIndex {
+		t.Errorf("flushed_index=%d, expected at least %d", flushedIndex, firstIndex)
+	}
+}
+
 func TestFlushIsDividedWhenItsBlocksRepeatALargeOrigin(t *testing.T) {
 	// The memtable has the origin once, and each block of 65,536 rows has it again.
 	const batchCount, rowCount, originBytes, maxFileBytes = 6, 1 << 16, 8 << 20, 42 << 20

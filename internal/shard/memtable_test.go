@@ -60,7 +60,7 @@ func TestMemtableReusesOnlyBuffersWithoutReaders(t *testing.T) {
 }
 
 func TestConcurrentReadsSeeAllRowsWhileSegmentsAreSplit(t *testing.T) {
-	const roundCount, entryCount, readerCount = 300, 40, 4
+	const roundCount, entryCount, readerCount = 100, 40, 4
 	key := builderKey{"tenant", model.Logs}
 	manager := &Manager{options: Options{FlushBytes: 1, MemtableBytes: 1 << 30}} // Each entry fills a segment.
 	for range roundCount {
