@@ -3,6 +3,7 @@ package progress
 import (
 	"bytes"
 	"fmt"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,10 +37,13 @@ func Collect(records *block.Records, delivery Delivery) Run {
 		if isStale && !isTargetSeries(rows.StaleSeries) {
 			continue
 		}
-		if !bytes.Equal(rows.Origin, currentOrigin) {
+		// The race detector makes bytes.Equal read all of two slices of the same memory.
+		isSameMemory := len(rows.Origin) == len(currentOrigin) &&
+			unsafe.SliceData(rows.Origin) == unsafe.SliceData(currentOrigin)
+		if !isSameMemory && !bytes.Equal(rows.Origin, currentOrigin) {
 			current = b.findResource(rows.Origin, &delivery)
 		}
-		currentOrigin = rows.Origin // A comparison with the same memory takes constant time.
+		currentOrigin = rows.Origin
 		for index, recordTime := range rows.Times {
 			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
 				continue
