@@ -171,6 +171,12 @@ func (r *Request) Finish() { r.account.Close() }
 // GetTenant returns the tenant of the request of ctx.
 func GetTenant(ctx context.Context) string { return getScope(ctx).request.tenant }
 
+// IsQuery reports whether ctx belongs to a read or an investigation, for which a client waits.
+func IsQuery(ctx context.Context) bool {
+	request := getScope(ctx).request
+	return request.controller != nil && policies[request.class].isQuery
+}
+
 // AppendIdentity appends the class and tenant of the request of ctx, for a call to another node.
 func AppendIdentity(ctx context.Context, buffer []byte) []byte {
 	current := getScope(ctx)

@@ -15,6 +15,7 @@ const (
 	// slowBacklogRequestCount is the smaller backlog of requests that get little CPU time or memory.
 	slowBacklogRequestCount = 4
 	maxMemoryDelay          = 5 * time.Second
+	maxStarvedTime          = 40 * time.Second
 )
 
 // CheckBacklog refuses a new request, with CodeRateLimited, if its class and tenant have a lasting backlog on this
@@ -45,6 +46,36 @@ func (r *Request) CheckBacklog() error {
 	}
 	return model.Errorf(model.CodeRateLimited, "tenant=%q has request_count=%d of class=%s waiting on a node",
 		r.tenant, max(waitingCount, executingCount), r.class)
+}
+
+// starvationTimer measures for how long higher classes have had the slots during one ForEach of class Read.
+type starvationTimer struct {
+	request *Request
+
+	mutex       sync.Mutex
+	checkedAt   time.Time
+	starvedTime time.Duration
+}
+
+// checkProgress refuses, with CodeRateLimited, a loop that has been starved for maxStarvedTime and has started less
+// than half of its count indexes. It would hold memory and its client for minutes, and end in a timeout.
+func (t *starvationTimer) checkProgress(index, count int) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if elapsedTime := time.Since(t.checkedAt); elapsedTime >= time.Second {
+		s := t.request.controller.scheduler
+		s.mutex.Lock()
+		if t.checkedAt = time.Now(); s.isPreemptedLocked(Read) {
+			t.starvedTime += elapsedTime
+		}
+		s.mutex.Unlock()
+	}
+	if t.starvedTime < maxStarvedTime || 2*index >= count {
+		return nil
+	}
+	return model.Errorf(model.CodeRateLimited,
+		"a read of tenant=%q has reached step %d of %d, while higher classes had a node's processors for %s",
+		t.request.tenant, index, count, t.starvedTime.Round(time.Second))
 }
 
 // executingReads has the requests of class Read that are inside ForEach. Unlike the queues, it includes those that wait

@@ -271,3 +271,34 @@ func BenchmarkYield(b *testing.B) {
 		return nil
 	})
 }
+
+func TestStarvedReadIsRefusedBeforeItsTimeout(t *testing.T) {
+	for _, testCase := range []struct {
+		investigationCount, stepCount int
+		expected                      model.Code
+	}{{4, 4000, model.CodeRateLimited}, {4, 500, ""}, {0, 30_000, ""}} {
+		synctest.Test(t, func(t *testing.T) {
+			controller := NewController(Options{ProcessorCount: 1})
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer cancel()
+			runSteps := func(class Class, stepCount int) error {
+				ctx, _ := controller.Start(ctx, class, "tenant")
+				return ForEach(ctx, stepCount, 1, func(ctx context.Context, _ int) error {
+					return Run(ctx, func(context.Context) error {
+						time.Sleep(3 * time.Millisecond)
+						return nil
+					})
+				})
+			}
+			for range testCase.investigationCount {
+				group.Go(func() { _ = runSteps(Investigation, 1_000_000) })
+			}
+			err := runSteps(Read, testCase.stepCount)
+			if getCode(err) != testCase.expected || ctx.Err() != nil {
+				t.Errorf("case=%+v: err=%v", testCase, err)
+			}
+		})
+	}
+}

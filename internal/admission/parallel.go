@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,11 +13,18 @@ import (
 )
 
 // ForEach calls work with each index in [0, count), in ascending order from up to concurrency goroutines, which hold no
-// CPU slot. The first error or panic cancels the others and is returned.
+// CPU slot. The first error or panic cancels the others and is returned. A starved Read gets CodeRateLimited.
 func ForEach(ctx context.Context, count, concurrency int, work func(ctx context.Context, index int) error) error {
 	if request := getScope(ctx).request; request.class == Read && request.controller != nil {
 		request.controller.executingReads.addLoops(request, 1)
 		defer request.controller.executingReads.addLoops(request, -1)
+		timer, uncheckedWork := &starvationTimer{request: request, checkedAt: time.Now()}, work
+		work = func(ctx context.Context, index int) error {
+			if err := timer.checkProgress(index, count); err != nil {
+				return err
+			}
+			return uncheckedWork(ctx, index)
+		}
 	}
 	suspension := Suspend(ctx)
 	defer suspension.Resume()

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -107,7 +108,7 @@ func (s remoteStep[Element]) dispatchTask(
 			return s.runOnStandbys(ctx, r, parts[index])
 		}
 		elements[index], err = admission.Hedge(ctx, options, runAttempt)
-		if err != nil && ctx.Err() == nil && !model.HasCode(err, model.CodeRateLimited) {
+		if err != nil && ctx.Err() == nil && !model.HasCode(err, model.CodeRateLimited) && !query.IsUnreadable(err) {
 			elements[index], err = s.run(r, ctx, parts[index].servicesTask) // Any node can derive rollups from rows.
 		}
 		return err

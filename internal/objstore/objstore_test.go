@@ -198,3 +198,15 @@ func TestOutageDetector(t *testing.T) {
 	detector.observe(start, start.Add(outageDelay+1), false) // One stalled request does not outweigh a later success.
 	expectActive(outageDelay+1, false)
 }
+
+func TestQueryGivesUpOnAMissingObjectBeforeTheRetryTimeout(t *testing.T) {
+	_, url := startSimulator(t, objsim.Faults{})
+	client := createClient(t, Options{URL: url, RetryTimeout: time.Hour})
+	ctx, request := admission.NewController(admission.Options{}).Start(t.Context(), admission.Investigation, "tenant")
+	defer request.Finish()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if _, err := client.ReadRange(ctx, "key", 0, 8); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("error=%v, expected code=unavailable before the deadline", err)
+	}
+}

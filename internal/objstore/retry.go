@@ -29,6 +29,9 @@ const (
 	// an outage a read gets one attempt, of outageAttemptTimeout plus the transfer time.
 	outageDelay          = 3 * time.Second
 	outageAttemptTimeout = time.Second
+	// queryReadTimeout replaces baseAttemptTimeout and the retry timeout for a query, which then tries a second node.
+	// Both together end before the usual timeout of a client.
+	queryReadTimeout = 4 * time.Second
 	// An outage is forgotten after outageExpiry, so that reads also resume from a store that has become slow.
 	outageExpiry  = 30 * time.Second
 	readOperation = "read"
@@ -44,8 +47,12 @@ func (c *Client) retry(
 ) error {
 	defer admission.Suspend(ctx).Resume()
 	mustFailFast := func() bool { return operation == readOperation && target.outage.isActive(time.Now()) }
-	err := admission.Retry(ctx, c.retryTimeout, func() (canRetry bool, err error) {
-		attemptStart, timeout := time.Now(), baseAttemptTimeout
+	retryTimeout, attemptTimeout := c.retryTimeout, baseAttemptTimeout
+	if operation == readOperation && admission.IsQuery(ctx) {
+		retryTimeout, attemptTimeout = min(retryTimeout, queryReadTimeout), queryReadTimeout
+	}
+	err := admission.Retry(ctx, retryTimeout, func() (canRetry bool, err error) {
+		attemptStart, timeout := time.Now(), attemptTimeout
 		if mustFailFast() {
 			timeout = outageAttemptTimeout
 		}

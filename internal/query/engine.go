@@ -35,6 +35,9 @@ type (
 	SeriesKeys  = scan.SeriesKeys
 )
 
+// IsUnreadable is dispatch.IsUnreadable.
+func IsUnreadable(err error) bool { return dispatch.IsUnreadable(err) }
+
 // Options configures an Engine.
 type Options struct {
 	Transport dispatch.Transport
@@ -44,7 +47,7 @@ type Options struct {
 
 	CacheBytes   int64                 // For all caches together. Default 1 GiB.
 	HedgeDelay   time.Duration         // The wait before a slow node's task is also sent to another copy. Default 1 s.
-	RetryTimeout time.Duration         // How long a task that fails on every copy is retried. Default 10 s.
+	RetryTimeout time.Duration         // How long a task that fails on every copy is retried. Default 5 s.
 	Registerer   prometheus.Registerer // Optional.
 }
 
@@ -65,7 +68,7 @@ type Engine struct {
 func NewEngine(options Options) *Engine {
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<30)
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, time.Second)
-	options.RetryTimeout = cmp.Or(options.RetryTimeout, 10*time.Second)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, 5*time.Second)
 	percent := options.CacheBytes / 100
 	retries := newCounter("retries_total", "Tasks sent to another copy.")
 	scannedRows := newCounter("scanned_rows_total", "Rows that tasks examined.")

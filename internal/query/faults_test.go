@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -19,6 +20,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/scan"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 const loadedBatchCount = 24
@@ -80,6 +83,24 @@ func TestUnreachableRowsFailTheQuery(t *testing.T) {
 	if !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("result=%+v err=%v, expected code=unavailable", result, err)
 	}
+}
+
+func TestUnreachableRowsFailBeforeTheTimeoutOfAClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := scantest.NewStore(nil)
+		engine := NewEngine(Options{Transport: store, Catalog: store, Logs: unreachableLog{}, Parts: store})
+		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second) // The last attempt can take 3 s more.
+		defer cancel()
+		if _, err := engine.Execute(ctx, memorySnapshot, countRequest); !IsUnreadable(err) {
+			t.Errorf("err=%v, expected that the rows are unreadable", err)
+		}
+	})
+}
+
+type unreachableLog struct{}
+
+func (unreachableLog) ReadLog(context.Context, model.LogRange, string, model.Signal) ([]shard.Rows, error) {
+	return nil, model.Errorf(model.CodeUnavailable, "injected failure")
 }
 
 func TestCancellationEndsTheQuery(t *testing.T) {

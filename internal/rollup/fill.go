@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -38,7 +39,9 @@ func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan)
 	}
 	planner.demand = &demand{tenant, segment.NewTimeSet(missing...).Align(summary.MinuteNanos)}
 	for len(planner.planJobs(segment.FinestLayers)) > 0 {
-		if s.fillNewestCells(ctx, &planner) != nil {
+		if err := s.fillNewestCells(ctx, &planner); query.IsUnreadable(err) {
+			return false, err
+		} else if err != nil {
 			break // The read derives the remaining cells itself, and reports an error that persists.
 		}
 	}

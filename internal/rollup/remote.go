@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -67,7 +68,7 @@ func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []
 	request := newPiecesRequest(p.snapshot, scopes, p.ranges)
 	request.UsesRows, request.MetricName = usesRows, p.metricName
 	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
-	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil {
+	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil && !query.IsUnreadable(err) {
 		if !usesRows { // Otherwise the object store can be the cause.
 			p.ReportFailure(node.ID)
 		}

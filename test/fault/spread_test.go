@@ -98,18 +98,22 @@ func (g *gatewaySender) checkPrefix(connection *client.Client, snapshot string) 
 	return lastNumber
 }
 
-// sendDuringPartition checks the prefix after each batch. The two isolated nodes can hold the only copies of some rows,
-// so from the first failed read it pins a snapshot after each batch instead, and returns those.
+// sendDuringPartition checks the prefix after each batch. The two isolated nodes can hold the only copies of some rows.
+// A read must then get 503 within its timeout, and the snapshot that is pinned instead is returned. Each such read takes
+// seconds, so the next one follows after unreadBatchCount batches, which are also pinned.
 func (g *gatewaySender) sendDuringPartition(majority, minority *client.Client) (snapshots []string) {
-	for range batchesPerPhase {
+	const unreadBatchCount = 20
+	for index, nextReadIndex := 0, 0; index < batchesPerPhase; index++ {
 		g.sendBatch(majority, minority)
-		mustPin := len(snapshots) > 0
 		g.waitUntil("the spread batches are read or pinned", 1, func(ctx context.Context) error {
-			if !mustPin {
+			if index >= nextReadIndex {
 				_, err := g.readPrefix(ctx, majority, "")
-				if err != nil && (ctx.Err() != nil || strings.Contains(err.Error(), "HTTP 503")) {
+				switch {
+				case err != nil && ctx.Err() != nil:
+					g.t.Fatalf("the read after batch=%d got no response, expected 200 or 503: %v", g.batchCount, err)
+				case err != nil && strings.Contains(err.Error(), "HTTP 503"):
 					g.t.Logf("pinning snapshots, because the read after batch=%d failed: %v", g.batchCount, err)
-					mustPin = true
+					nextReadIndex = index + 1 + unreadBatchCount
 				}
 				return err
 			}

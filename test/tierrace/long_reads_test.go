@@ -32,10 +32,28 @@ const (
 	pacedStepCount  = 60
 )
 
-// objectProxy can hide objects from the nodes, which retry them like writes that are not yet visible.
+// objectProxy can throttle the reads of objects, which then progress without ending.
 type objectProxy struct {
-	writtenPaths sync.Map
-	hiddenPaths  atomic.Pointer[map[string]bool]
+	writtenPaths   sync.Map
+	throttledPaths atomic.Pointer[map[string]bool]
+}
+
+// throttledWriter sends four bytes a second while isThrottled.
+type throttledWriter struct {
+	http.ResponseWriter
+	isThrottled func() bool
+}
+
+func (w throttledWriter) Write(data []byte) (writtenCount int, err error) {
+	for ; writtenCount < len(data) && w.isThrottled(); writtenCount++ {
+		_, err = w.ResponseWriter.Write(data[writtenCount:][:1])
+		if err := errors.Join(err, http.NewResponseController(w.ResponseWriter).Flush()); err != nil {
+			return writtenCount, err
+		}
+		time.Sleep(time.Second / 4)
+	}
+	remainingCount, err := w.ResponseWriter.Write(data[writtenCount:])
+	return writtenCount + remainingCount, err
 }
 
 // install puts the proxy between the nodes of cluster and its object store.
@@ -50,10 +68,11 @@ func (p *objectProxy) install(cluster *devcluster.Cluster) (*httptest.Server, er
 		if request.Method == http.MethodPut {
 			p.writtenPaths.Store(request.URL.Path, true)
 		}
-		hidden := p.hiddenPaths.Load()
-		if hidden != nil && (*hidden)[request.URL.Path] && request.Method == http.MethodGet {
-			writer.WriteHeader(http.StatusNotFound)
-			return
+		if request.Method == http.MethodGet {
+			writer = throttledWriter{writer, func() bool {
+				paths := p.throttledPaths.Load()
+				return paths != nil && (*paths)[request.URL.Path]
+			}}
 		}
 		forwarder.ServeHTTP(writer, request)
 	}))
@@ -133,7 +152,7 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 	}
 
 	startTime, files := time.Now(), r.listPartFiles()
-	r.proxy.hiddenPaths.Store(&r.baselinePaths)
+	r.proxy.throttledPaths.Store(&r.baselinePaths)
 	if err := r.clearCaches(); err != nil {
 		return err
 	}
@@ -154,7 +173,7 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 		_, err := os.Stat(path)
 		return !errors.Is(err, fs.ErrNotExist)
 	}))
-	r.proxy.hiddenPaths.Store(nil)
+	r.proxy.throttledPaths.Store(nil)
 	group.Wait()
 	r.t.Logf("long reads: row_count=%d export_bytes=%d; %d of the %d files at their start were deleted during them; "+
 		"investigation=%.300s",

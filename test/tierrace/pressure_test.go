@@ -43,8 +43,6 @@ func TestPinOnEveryEpoch(t *testing.T) {
 	capacityBytes := int64(24_000 * holdFlag.Seconds())
 	configuration := fmt.Sprintf("tiers: {hot: 1h, warm: 2h, merge_delay: 2s}\ncluster: {flush_interval: 2s}\n"+
 		"node: {disk_capacity_bytes: %d}\n", capacityBytes)
-	// It lets a hidden object delay a read instead of failing it.
-	configuration += "object_store: {retry_timeout: 24h}\n"
 	h := startHarness(t, configuration, loadgen.Config{
 		Seed: 2, ServiceCount: 4, HostCount: 12, SpansPerSecond: 200, LogsPerSecond: 750, SeriesPerHost: 100,
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +24,7 @@ type coldCluster struct {
 	state     *catalog.State
 	failures  []model.Code // By node ID minus 1. Empty for a node that succeeds.
 	callCount atomic.Int64
+	callDelay time.Duration
 }
 
 func (c *coldCluster) State() *catalog.State { return c.state }
@@ -30,6 +32,7 @@ func (c *coldCluster) Self() model.Peer      { return model.Peer{} }
 
 func (c *coldCluster) Call(_ context.Context, to model.Peer, _ rpc.Lane, _ string, _ []byte) ([]byte, error) {
 	c.callCount.Add(1)
+	time.Sleep(c.callDelay)
 	if code := c.failures[to.ID-1]; code != "" {
 		return nil, model.Errorf(code, "injected failure")
 	}
@@ -100,4 +103,16 @@ func TestBucketOutageMarksNoNodeAsFailed(t *testing.T) {
 			t.Errorf("node=%s is avoided", node.ID)
 		}
 	}
+}
+
+func TestColdReadEndsAfterTwoNodesHaveWaitedInVain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dispatcher, work := newColdCluster(t, 5*time.Second, slices.Repeat([]model.Code{model.CodeUnavailable}, 5)...)
+		work.Units, c.callDelay, dispatcher.options.HedgeDelay = work.Units[:1], 4500*time.Millisecond, time.Second
+		startTime := time.Now()
+		_, err := dispatcher.Dispatch(t.Context(), work, nil)
+		if elapsedTime := time.Since(startTime); !IsUnreadable(err) || elapsedTime > 9*time.Second {
+			t.Errorf("error=%v after %s and call_count=%d, expected 2 calls", err, elapsedTime, c.callCount.Load())
+		}
+	})
 }

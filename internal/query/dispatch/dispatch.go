@@ -4,8 +4,10 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,7 +64,19 @@ func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) 
 		responses, err = fanOut{d, runLocal}.callNodes(ctx, work, nil)
 		return err != nil && shouldTryAgain(ctx, err), err
 	})
+	if err != nil && shouldTryAgain(ctx, err) {
+		return nil, fmt.Errorf("%s: %w", unreadableMarker, err)
+	}
 	return responses, err
+}
+
+// unreadableMarker identifies the errors of IsUnreadable, also in the response of another node.
+const unreadableMarker = "some rows cannot be read from any copy"
+
+// IsUnreadable reports whether err is that of a Dispatch, on any node, that has used up its copies and its retries.
+// Each layer that repeated the work elsewhere would add that time to the wait of the client.
+func IsUnreadable(err error) bool {
+	return err != nil && model.AsError(err).IsRetryable() && strings.Contains(err.Error(), unreadableMarker)
 }
 
 // shouldTryAnotherNode is false for a refusal under overload, which another attempt would make worse.
@@ -119,10 +133,14 @@ func (f fanOut) callWithFailover(
 	ctx context.Context, node model.Peer, work Task, excludedNodes []model.NodeID,
 ) ([]Response, error) {
 	var errs [2]error // Of node and of the others.
+	// The second node that waits in vain for an object is the last. Each further one would wait as long.
+	isSecondColdRead, startTime := len(excludedNodes) > 0 && slices.ContainsFunc(work.Units, f.isCold), time.Now()
 	options := admission.HedgeOptions{
 		AttemptCount: len(errs), Delay: f.getHedgeDelay(&work), IsCPUBound: true,
+		ShouldHedge: func() bool { return !isSecondColdRead },
 		IsFinal: func(err error) bool {
 			return !shouldTryAnotherNode(ctx, err) ||
+				(isSecondColdRead && time.Since(startTime) > 2*f.options.HedgeDelay) ||
 				(model.HasCode(err, model.CodeMisconfigured) && !f.hasOtherNode(node.ID, excludedNodes))
 		},
 	}
@@ -142,9 +160,16 @@ func (f fanOut) callWithFailover(
 	}
 	responses, err := admission.Hedge(ctx, options, call)
 	if err != nil && shouldTryAgain(ctx, err) {
-		return nil, model.Errorf(model.CodeUnavailable, "node=%s: %v; %v", node.Address, errs[0], errs[1])
+		return nil, model.Errorf(model.CodeUnavailable, "node=%s: %v", node.Address, joinErrors(errs))
 	}
 	return responses, err
+}
+
+func joinErrors(errs [2]error) error {
+	if errs[1] == nil {
+		return errs[0]
+	}
+	return fmt.Errorf("%w; %w", errs[0], errs[1])
 }
 
 // hasOtherNode reports whether an object that node has failed to read can be read by another in this attempt.
