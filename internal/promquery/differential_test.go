@@ -30,6 +30,7 @@ var grammar = map[string][]string{
 		"RATE(COUNTER[RANGE] EXTENSION MODIFIER)", "ORDERED", "histogram_quantile(0.371, BUCKETS)",
 		"histogram_fraction(0, 1.5, BUCKETS)", "histogram_count(sum GROUPING (RATE(size[RANGE] MODIFIER)))",
 		"timestamp(SELECTOR MODIFIER)", `count_values("value", sent_total MODIFIER % 3)`, "vector(time())",
+		"histogram_sum(OVER_TIME(size[RANGE] MODIFIER))",
 
 		"AGGREGATION GROUPING (VECTOR)", "OVER_TIME((VECTOR)[RANGE:STEP] MODIFIER)", "info(VECTOR)", "(VECTOR) * 3",
 		"(VECTOR) > 0.371", "(VECTOR) SET_OPERATOR (VECTOR)", "-(VECTOR)", "absent(VECTOR)", "timestamp(VECTOR)",
@@ -69,7 +70,7 @@ var grammar = map[string][]string{
 var grammarSymbol = regexp.MustCompile(`[A-Z_]{4,}`)
 
 func drawExpression(random *rand.Rand, text string, depth int) string {
-	const leafCount = 11
+	const leafCount = 12
 	return grammarSymbol.ReplaceAllStringFunc(text, func(symbol string) string {
 		expansions := grammar[symbol]
 		if symbol == "VECTOR" && depth <= 0 {
@@ -112,9 +113,7 @@ func formatResult(result *promql.Result) string {
 	if result.Err != nil {
 		return "error"
 	}
-	notes := slices.DeleteFunc(slices.Sorted(maps.Keys(result.Warnings)), func(note string) bool {
-		return strings.Contains(note, "conflicting counter resets") // See knownDifferences.
-	})
+	notes := slices.Sorted(maps.Keys(result.Warnings))
 	return strings.ReplaceAll(strings.ReplaceAll(result.Value.String(), "=>\n", "=> "), "]\n", "]\t") + "\t" +
 		strings.Join(notes, "\t")
 }

@@ -32,13 +32,11 @@ func init() {
 // runQuery executes a prepared query of source, which yields and ends with ctx.
 func runQuery(ctx context.Context, source *queryable, preparedQuery promql.Query) *promql.Result {
 	var calls []*parser.Expr
-	source.ctx, source.selectors = ctx, selectorsByMatcher{}
+	source.ctx, source.selectors = ctx, indexSelectors(preparedQuery)
 	parser.Inspect(preparedQuery.Statement().(*parser.EvalStmt).Expr, func(node parser.Node, _ []parser.Node) error {
 		if call, isCall := node.(*parser.Call); isCall && len(call.Args) > 0 {
 			calls = append(calls, &call.Args[0])
 			callContexts.Store(&call.Args[0], ctx)
-		} else if selector, isSelector := node.(*parser.VectorSelector); isSelector && len(selector.LabelMatchers) > 0 {
-			source.selectors[selector.LabelMatchers[0]] = selector
 		}
 		return nil
 	})

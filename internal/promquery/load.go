@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -35,6 +36,15 @@ func (s *storedSeries) Labels() labels.Labels {
 }
 
 func (c *chunk) buildLabels() labels.Labels { return c.output.buildLabels(c.target) }
+
+// getHistoryMillis returns for how long before its range a selector, which can be nil, needs samples. The engine warns
+// of conflicting counter resets only where it skips buckets, and the first histogram's reset depends on the one before.
+func getHistoryMillis(selector *parser.VectorSelector) int64 {
+	if selector != nil && selector.SkipHistogramBuckets {
+		return defaultLookbackDelta.Milliseconds()
+	}
+	return 0
+}
 
 // loadSeries returns the series that match, with their samples in the inclusive range of milliseconds.
 func (r *Reader) loadSeries(

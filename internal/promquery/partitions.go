@@ -100,7 +100,8 @@ func (e *evaluation) loadRange(
 		return series, nil
 	}
 	startMillis, endMillis := e.findLoadedRange(expression, steps)
-	series, err := e.reader.loadSeries(ctx, selector.LabelMatchers, startMillis, endMillis, false)
+	series, err := e.reader.loadSeries(ctx, selector.LabelMatchers, startMillis-getHistoryMillis(selector),
+		endMillis, false)
 	e.loaded[selector.LabelMatchers[0]] = series
 	return series, err
 }

@@ -104,24 +104,36 @@ func (c *comparingEngine) NewInstantQuery(
 	ctx context.Context, source storage.Queryable, options promql.QueryOpts, text string, at time.Time,
 ) (promql.Query, error) {
 	c.compare(source, text, Steps{Start: at.UnixMilli(), End: at.UnixMilli()})
-	return c.reference.NewInstantQuery(ctx, adaptSource(source, text), options, text, at)
+	return prepareReference(source, text, func(adapted storage.Queryable) (promql.Query, error) {
+		return c.reference.NewInstantQuery(ctx, adapted, options, text, at)
+	})
 }
 
-// knownDifferences are the 7 cases that our storage fails. Each expects the counter reset hint of the first histogram
-// in the selected range to reflect a sample before the range, which a TSDB chunk has at hand and a scan does not read.
+// knownDifferences are the 5 cases that our storage fails. Each expects the counter reset hint of a result, which no
+// response has, to reflect a sample before the range. A TSDB chunk has that at hand, and a scan does not read it.
 var knownDifferences = []string{
 	"sum(metric)", "avg(metric)", "sum_over_time(mixed[3m])", "avg_over_time(mixed[3m])", "some_metric[2m]",
-	"histogram_count(sum_over_time(mixed[2m]))", "histogram_count(avg_over_time(mixed[2m]))",
 }
 
 // atModifier matches what promqltest adds when it repeats a case.
 var atModifier = regexp.MustCompile(` @ [0-9.]+`)
 
-// adaptSource reads the earlier samples too for knownDifferences, which shows that they have no other cause.
-func adaptSource(source storage.Queryable, text string) storage.Queryable {
-	if !slices.Contains(knownDifferences, atModifier.ReplaceAllString(text, "")) {
-		return source
+// prepareReference reads the earlier samples too for knownDifferences, which shows that they have no other cause.
+func prepareReference(
+	source storage.Queryable, text string, prepare func(storage.Queryable) (promql.Query, error),
+) (promql.Query, error) {
+	if slices.Contains(knownDifferences, atModifier.ReplaceAllString(text, "")) {
+		return prepare(withEarlierSamples(source))
 	}
+	adapted := &queryable{reader: source.(*remoteWriteStorage).newReader()}
+	preparedQuery, err := prepare(adapted)
+	if err == nil {
+		adapted.selectors = indexSelectors(preparedQuery)
+	}
+	return preparedQuery, err
+}
+
+func withEarlierSamples(source storage.Queryable) storage.Queryable {
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(isSorted bool, hints *storage.SelectHints,
 			matchers ...*labels.Matcher) storage.SeriesSet {
@@ -136,7 +148,9 @@ func (c *comparingEngine) NewRangeQuery(ctx context.Context, source storage.Quer
 	start, end time.Time, interval time.Duration,
 ) (promql.Query, error) {
 	c.compare(source, text, Steps{Start: start.UnixMilli(), End: end.UnixMilli(), Interval: interval.Milliseconds()})
-	return c.reference.NewRangeQuery(ctx, adaptSource(source, text), options, text, start, end, interval)
+	return prepareReference(source, text, func(adapted storage.Queryable) (promql.Query, error) {
+		return c.reference.NewRangeQuery(ctx, adapted, options, text, start, end, interval)
+	})
 }
 
 func (c *comparingEngine) compare(source storage.Queryable, text string, steps Steps) {
@@ -153,7 +167,7 @@ func (c *comparingEngine) compare(source storage.Queryable, text string, steps S
 	preparedQuery, _, err := plain.prepareQuery(ctx, &plain.queryable, text, steps)
 	expected := &promql.Result{Err: err}
 	if err == nil {
-		expected = preparedQuery.Exec(ctx)
+		expected = runQuery(ctx, &plain.queryable, preparedQuery)
 	}
 	actualText, expectedText := summarizeResult(actual), summarizeResult(expected)
 	if averageOperator.MatchString(text) {

@@ -142,6 +142,17 @@ type queryable struct {
 // selectorsByMatcher has selectors by their first matcher.
 type selectorsByMatcher map[*labels.Matcher]*parser.VectorSelector
 
+func indexSelectors(preparedQuery promql.Query) selectorsByMatcher {
+	selectors := selectorsByMatcher{}
+	parser.Inspect(preparedQuery.Statement().(*parser.EvalStmt).Expr, func(node parser.Node, _ []parser.Node) error {
+		if selector, isSelector := node.(*parser.VectorSelector); isSelector && len(selector.LabelMatchers) > 0 {
+			selectors[selector.LabelMatchers[0]] = selector
+		}
+		return nil
+	})
+	return selectors
+}
+
 func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil }
 
 func (q *queryable) Close() error { return nil }
@@ -159,7 +170,8 @@ func (q *queryable) Select(
 	if isLoaded && matchers[0].Name == evaluatedLabel {
 		set.load = func() { set.selector.node.Offset = 0 } // The engine reads it next. A result is already shifted.
 	} else if !isLoaded {
-		set.load = func() { set.series, set.err = q.reader.loadSeries(ctx, matchers, hints.Start, hints.End, isSorted) }
+		startMillis := hints.Start - getHistoryMillis(set.selector.node)
+		set.load = func() { set.series, set.err = q.reader.loadSeries(ctx, matchers, startMillis, hints.End, isSorted) }
 	}
 	return set
 }
