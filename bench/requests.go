@@ -13,13 +13,12 @@ import (
 
 const (
 	// A time is covered once hosts have sent their next metrics, or behind gateways after the lateness bound.
-	hostCoverageDelay      = 13 * time.Second
-	gatewayCoverageDelay   = 125 * time.Second
-	maxWindowShift         = 40 * time.Second
-	fleetWideInterval      = 5   // Every fifth request with windows has no service.
-	minAffectedRequestRate = 0.5 // Per second. A less busy caller can show no symptom of a faulty dependency.
-	zipfExponent           = 1.1
-	zipfOffset             = 10
+	hostCoverageDelay    = 13 * time.Second
+	gatewayCoverageDelay = 125 * time.Second
+	maxWindowShift       = 40 * time.Second
+	fleetWideInterval    = 5 // Every fifth request with windows has no service.
+	zipfExponent         = 1.1
+	zipfOffset           = 10
 )
 
 // requestKind selects how a request's windows are chosen.
@@ -41,8 +40,6 @@ type requestGenerator struct {
 	services         []string // In descending popularity.
 	affectedServices []string // Those with an injected cause in their scope.
 	expectedCauses   map[string][]loadgen.Cause
-	// optionalCauses are the faulty dependencies that only nearly idle services of a scope call.
-	optionalCauses map[string][]loadgen.Cause
 
 	mutex      sync.Mutex
 	random     *rand.Rand
@@ -51,7 +48,7 @@ type requestGenerator struct {
 
 func newRequestGenerator(load *workload) *requestGenerator {
 	g := &requestGenerator{
-		workload: load, expectedCauses: map[string][]loadgen.Cause{}, optionalCauses: map[string][]loadgen.Cause{},
+		workload: load, expectedCauses: map[string][]loadgen.Cause{},
 		// Successive runs against one cluster must not repeat their requests.
 		random: rand.New(rand.NewPCG(load.config.Seed, uint64(time.Now().UnixNano()))),
 	}
@@ -63,19 +60,12 @@ func newRequestGenerator(load *workload) *requestGenerator {
 	g.popularity = rand.NewZipf(g.random, zipfExponent, zipfOffset, uint64(len(g.services)-1))
 	for _, service := range append([]string{""}, g.services...) {
 		scope := load.fleet.ListScope(service)
-		var rarelyCalled []string
 		for _, name := range scope {
-			if caller := servicesByName[name]; caller.RequestRate >= minAffectedRequestRate {
-				scope = append(scope, caller.Dependencies...)
-			} else {
-				rarelyCalled = append(rarelyCalled, caller.Dependencies...)
-			}
+			scope = append(scope, servicesByName[name].Dependencies...)
 		}
 		for _, incident := range load.incidents {
 			if cause := incident.Causes[0]; service == "" || slices.Contains(scope, cause.Service) {
 				g.expectedCauses[service] = append(g.expectedCauses[service], cause)
-			} else if slices.Contains(rarelyCalled, cause.Service) {
-				g.optionalCauses[service] = append(g.optionalCauses[service], cause)
 			}
 		}
 		if service != "" && len(g.expectedCauses[service]) > 0 {
@@ -158,10 +148,7 @@ func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, resu
 	var unexpectedCauses []string
 	for _, reportedCause := range result.Causes {
 		hasService := func(cause loadgen.Cause) bool { return cause.Service == reportedCause.Service }
-		isOptional := slices.ContainsFunc(g.optionalCauses[request.Service], func(cause loadgen.Cause) bool {
-			return cause.MatchesReported(reportedCause)
-		})
-		if !isOptional && !slices.ContainsFunc(expected, hasService) || slices.ContainsFunc(missing, hasService) {
+		if !slices.ContainsFunc(expected, hasService) || slices.ContainsFunc(missing, hasService) {
 			unexpectedCauses = append(unexpectedCauses,
 				fmt.Sprintf("%s in %s: %s", reportedCause.Kind, reportedCause.Service, reportedCause.Summary))
 		}

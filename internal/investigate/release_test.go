@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -182,4 +183,19 @@ func TestAnalyzeDoesNotClearAReleaseThatWasRolledBack(t *testing.T) {
 			t.Errorf("end=%g: causes=%q ruled_out=%v, expected neither", end, formatCauses(result), result.RuledOut)
 		}
 	}
+}
+
+func TestAnalyzeDescribesErrorLogsByNoChanceFailuresOfAnotherTime(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-3000, 0, 2) {
+		hop := data.drawHop("payments", 6, 0)
+		hop.version = selectValue(seconds > -1200, "v2", "v1")
+		hop.status = selectValue(seconds > -200 && len(data.rows[model.Traces])%60 == 0 ||
+			len(data.rows[model.Traces])%500 == 0, 500, 200)
+		data.addRequest(seconds, hop)
+		isLost := hop.version == "v2" && data.Float64() < 0.4
+		data.addLog(hop.testInstance, seconds, selectValue(isLost, "payment lost", "payment done"), isLost)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "payments release map[service.version:v2]")
 }

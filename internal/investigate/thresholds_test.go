@@ -133,10 +133,10 @@ func TestAnalyzeTestsTheTotalRateOfANamedCounter(t *testing.T) {
 func TestAnalyzeTakesNoRareSeriesOfANamedCounterForAChange(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()
-	for index := range 40 {
-		labels := blocktest.Row{"name": "captured_total", "attr.currency": formatWord(index)}
-		data.addCounter(testInstance{service: "payments"}, -1800, labels, func(float64) float64 {
-			return selectValue(data.Float64() < 0.01, 1.0, 0)
+	for currency, seconds := range map[string]float64{"ISK": -41, "KES": -121} {
+		labels := blocktest.Row{"name": "captured_total", "attr.currency": currency}
+		data.addCounter(testInstance{service: "payments"}, -1800, labels, func(pointSeconds float64) float64 {
+			return selectValue(pointSeconds == seconds || pointSeconds == -1, 1.0, 0)
 		})
 	}
 	checkCauses(t, data.analyze(t, Request{Symptom: client.NamedSymptom{Metric: "captured_total"}}), "")
@@ -207,4 +207,77 @@ func TestFiguresCountInternalRootSpansAsRequests(t *testing.T) {
 		data.addLog(instance, seconds, "batch settled", false)
 	}
 	checkFigure(t, data.analyze(t, Request{}), 4, 0.5)
+}
+
+func TestAnalyzeTakesNoErrorLogsThatFollowTheRequestsForHarm(t *testing.T) {
+	t.Parallel()
+	for finalShare, isHarm := range map[float64]bool{0.3: false, 0.9: true} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-1500, 0, 6) {
+			if hop := data.drawHop("payments", 2, 0); seconds > -300 || data.IntN(6) == 0 {
+				data.addRequest(seconds, hop)
+				isDeclined := data.Float64() < selectValue(seconds > -300, finalShare, 0.3)
+				data.addLog(hop.testInstance, seconds, selectValue(isDeclined, "card declined", "paid"), isDeclined)
+			}
+		}
+		result := data.analyze(t, Request{})
+		if hasCause := len(result.Causes) > 0; hasCause != isHarm {
+			t.Errorf("final_share=%g: summary=%q", finalShare, result.Summary)
+		}
+	}
+}
+
+func TestAnalyzeAssignsRejectionsToTheCalleeWhoseMetricsCountThem(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1200, 0, 4) {
+		payments := data.drawHop("payments", 1, 0)
+		payments.ownMillis = 80
+		data.addRequest(seconds, data.drawHop("gateway", 1, 0), payments)
+		if data.Float64() < selectValue(seconds > -240, 0.4, 0.04) {
+			data.rows[model.Traces][len(data.rows[model.Traces])-3]["attr.http.response.status_code"] = 402
+		}
+	}
+	for outcome, counts := range map[string][2]float64{"approved": {38, 24}, "declined": {2, 16}} {
+		labels := blocktest.Row{"name": "payments.authorizations", "attr.outcome": outcome}
+		data.addCounter(testInstance{service: "payments"}, -1200, labels, func(seconds float64) float64 {
+			return selectValue(seconds > -240, counts[1], counts[0])
+		})
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+}
+
+func TestAnalyzeBlamesACallerThatIsSlowToReachAllItsCallees(t *testing.T) {
+	t.Parallel()
+	for isCallerSlow, expected := range map[bool]string{true: "web service map[]", false: "catalog service map[]"} {
+		data, web := newTelemetry(), testInstance{service: "web"}
+		for seconds := range data.generateTimes(-600, 0, 2) {
+			callees := []string{"catalog", "catalog", "catalog", "catalog", "cart", "ads"}
+			request := data.addSpan(web, nil, newHTTPSpan("GET /", semconv.KindServer, 200), seconds, seconds)
+			start := seconds
+			for _, callee := range callees {
+				isSlow := seconds > -200 && (isCallerSlow || callee == "catalog")
+				end := start + (0.005+selectValue(isSlow, 0.08, 0))*math.Exp(0.1*data.NormFloat64())
+				call := data.addSpan(web, request, newHTTPSpan("GET "+callee, semconv.KindClient, 200), start, end)
+				data.addSpan(testInstance{service: callee}, call, newHTTPSpan("GET", semconv.KindServer, 200), start,
+					start+0.003)
+				start = end
+			}
+			request["time"], request["duration_ns"] = convertSeconds(start), int64((start-seconds)*1e9)
+		}
+		checkCauses(t, data.analyze(t, Request{}), expected)
+	}
+}
+
+func TestAnalyzeFindsAMemoryLeakAtAnyAge(t *testing.T) {
+	t.Parallel()
+	for _, onset := range []float64{-180, -300, -480} {
+		data := newTelemetry()
+		for seconds := onset - 360; seconds < 0; seconds += 30 {
+			level := 3e7 * (1 + 0.05*data.NormFloat64() + max(0, seconds-onset)/50)
+			data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
+				blocktest.Row{"name": "v8js.memory.heap.used", "unit": "By", "value": level})
+		}
+		checkCauses(t, data.analyze(t, Request{}), "payments resource map[]")
+	}
 }

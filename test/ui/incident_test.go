@@ -143,6 +143,10 @@ func TestCauseAttributeValueIsComparedWithAllOthers(t *testing.T) {
 	b.open("investigate?" + encodeWindow(window))
 	b.clickElement(".evidence > summary .badge", "traces")
 	b.expectText(".evidence .legend", "(cause)all others")
+	// The link of baseline evidence ends before that of the anomaly.
+	b.waitUntil(`((getEnd) => getEnd("in the baseline") < getEnd("during the anomaly"))((text) => Date.parse(
+		new URLSearchParams([...document.querySelectorAll(".evidence > summary")]
+			.find((summary) => summary.textContent.includes(text)).querySelector("a").hash.split("?")[1]).get("end")))`)
 }
 
 func TestReportsArePagedAndSearched(t *testing.T) {

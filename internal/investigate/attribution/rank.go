@@ -56,7 +56,7 @@ func (d *Diagnosis) isDeadlineOf(other *Diagnosis) bool {
 // isSameCause reports whether both name one service and kind, or one attribute value in services with a common caller.
 func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
 	if d.Service == other.Service && d.Kind == other.Kind || d.isExporterOf(scope, other) ||
-		other.isExporterOf(scope, d) {
+		other.isExporterOf(scope, d) || d.relaysRejections(scope, other) || other.relaysRejections(scope, d) {
 		return true
 	}
 	isEqual := func(first, second *Separator) bool {
@@ -64,6 +64,18 @@ func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
 	}
 	return d.Kind != KindRelease && d.isRelated(scope, other) && (isEqual(d.Separator, other.Separator) ||
 		isEqual(cmp.Or(d.Zone, d.Separator), cmp.Or(other.Zone, other.Separator)))
+}
+
+// relaysRejections reports whether d rejects requests only after its calls, while the metrics of other, which it
+// calls, count rejections. A callee can state those in a response whose status is a success.
+func (d *Diagnosis) relaysRejections(scope *localize.Scope, other *Diagnosis) bool {
+	if len(d.Trails) == 0 || len(other.Trails) > 0 || d.Kind == KindRelease || d.Kind == KindHost {
+		return false
+	}
+	trail, symptom := d.Trails[0], other.GetSymptom()
+	return trail.Type == localize.OriginOwn && trail.Kind == detect.Rejections && symptom.Kind == detect.Rejections &&
+		2*trail.Example.OwnNanos < trail.Example.Duration && scope.HaveSameOnset(trail.Symptom, symptom) &&
+		len(scope.Graph.FindPath(d.Service, other.Service)) > 1
 }
 
 // isExporterOf reports whether d is the fault of the dependency other, as the metrics of its exporter show it.

@@ -126,6 +126,9 @@ func (d *detector) examineLogRate(
 			activeSeconds += d.Timeline.GetSeconds(cell)
 		}
 	}
+	if shift.Strength > 0 && d.followsRequests(&shift) {
+		return false
+	}
 	// A flood that is still going on needs less time.
 	const floodEffect = 20
 	minActiveSeconds := 40.0
@@ -140,6 +143,20 @@ func (d *detector) examineLogRate(
 		symptom.IsProvisional, symptom.IsTooRecent = true, true
 	}
 	return d.addSymptom(symptom, shift, maxSeverity) && !symptom.IsProvisional
+}
+
+// followsRequests reports whether the rate of requests has risen nearly as much as the rate of log records in shift.
+func (d *detector) followsRequests(shift *changepoint.Shift) bool {
+	const minRatioPerRequest = 1.5
+	var rates [2]changepoint.Sample
+	for window, cells := range [...]changepoint.Interval{shift.BaselineCells, shift.Cells} {
+		for cell := cells.First; cell < cells.End; cell++ {
+			rates[window].Sum += d.Summary.Requests[cell].GetAdjustedCount()
+			rates[window].Weight += d.logExposures[cell].seconds
+		}
+	}
+	return rates[0].Sum > 0 &&
+		shift.Current*rates[0].GetLevel() < minRatioPerRequest*shift.Baseline*rates[1].GetLevel()
 }
 
 // isObserved reports whether the service was sending throughout cell, so that its count gives a rate. Only a service

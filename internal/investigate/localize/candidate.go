@@ -184,7 +184,7 @@ func (l *localizer) findResponsibleService(trail *Trail, trails []*Trail) string
 	switch {
 	case trail.StoppedCallee != "":
 		return trail.StoppedCallee
-	case trail.Type == OriginCall &&
+	case trail.IsCallerSlow && countPartners(trails, trail.Kind, trail.Peer) <= 1, trail.Type == OriginCall &&
 		countPartners(trails, trail.Kind, trail.Service) > countPartners(trails, trail.Kind, trail.Peer):
 		return trail.Service // The network of the end that several affected calls have in common.
 	case trail.Type == OriginCall, trail.Type == OriginDependency && trail.Peer != "":

@@ -104,13 +104,14 @@ func (s *Scope) IsClear(symptom *detect.Symptom) bool {
 	return getDeviance(symptom) >= s.ComputeMinDeviance()
 }
 
-// removeWeakLinks keeps chance shifts from describing a candidate that has clear symptoms. Weak failures during those
-// are likely to be a part of them.
+// removeWeakLinks keeps chance shifts from describing a candidate that has clear symptoms. Weak failures that start
+// with those are likely to be a part of them.
 func (s *Scope) removeWeakLinks(candidate *Candidate) {
 	worst := candidate.Links[0].Symptom
 	isChance := func(symptom *detect.Symptom) bool {
 		return symptom != worst && !symptom.IsSignificant() && s.IsClear(worst) &&
-			(symptom.Kind != detect.Failures || isLocal(worst) || !Coincide(symptom, worst))
+			(symptom.Kind != detect.Failures || isLocal(worst) || !Coincide(symptom, worst) ||
+				!s.HaveSameOnset(symptom, worst))
 	}
 	candidate.Links = slices.DeleteFunc(candidate.Links, func(link Link) bool { return isChance(link.Symptom) })
 	candidate.Trails = slices.DeleteFunc(candidate.Trails, func(trail *Trail) bool { return isChance(trail.Symptom) })

@@ -58,6 +58,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail)
 				trail.UnrecordedCallees = unrecordedCallees[trail.Service]
 				trail.setStoppedCallee(baseline[trail.Service], symptom.StoppedServices)
 				trail.setIsHandlerMissing(baseline[trail.Service], current[trail.Service])
+				trail.setIsCallerSlow(baseline[trail.Service], current[trail.Service])
 				trail.IsNamespaceCalled = symptom.IsShared && isNamespaceCalled(current[symptom.Service], trail.Request)
 				trails = append(trails, trail)
 			}

@@ -39,6 +39,8 @@ type Trail struct {
 	IsNamespaceCalled bool `cbor:"13,keyasint,omitempty"`
 	// IsHandlerMissing means that the spans are calls without a handler's span, although their callee responds.
 	IsHandlerMissing bool `cbor:"14,keyasint,omitempty"`
+	// IsCallerSlow means that the origin's service is slow to reach nearly all of its callees, not only Peer.
+	IsCallerSlow bool `cbor:"15,keyasint,omitempty"`
 	// IsTruncated means that the harm is in calls to a service outside the sample. The sender of the request sets it.
 	IsTruncated bool `cbor:"-"`
 
@@ -101,6 +103,46 @@ func (t *Trail) setIsHandlerMissing(baseline, current []*callgraph.Span) {
 	slices.Sort(ends)
 	t.IsHandlerMissing = hasResponse || measureUnhandledShare(current, getQuantile(ends, 0.5)).GetLevel() >=
 		measureUnhandledShare(baseline, 0).GetLevel()+minAddedShare
+}
+
+// setIsCallerSlow sets that field from the spans of the origin's service. A bad request leads only to the callee with
+// the most calls, although a starved caller delays all of them alike.
+func (t *Trail) setIsCallerSlow(baseline, current []*callgraph.Span) {
+	const minCallCount, minSlowCount = 5, 2
+	if t.Type != OriginCall || t.Kind != detect.Latency {
+		return
+	}
+	type callee struct {
+		name      string
+		isSampled bool
+	}
+	ownTimes := [2]map[callee][]int64{{}, {}}
+	for window, spans := range [...][]*callgraph.Span{baseline, current} {
+		for _, span := range spans {
+			key := callee{name: cmp.Or(span.Peer.Name, span.Name)}
+			if handler := span.GetHandler(); handler != nil {
+				key = callee{handler.Service, true}
+			}
+			if !span.IsEntry && span.IsComplete {
+				ownTimes[window][key] = append(ownTimes[window][key], span.OwnNanos)
+			}
+		}
+	}
+	computeDelay := func(key callee) int64 {
+		return getQuantile(slices.Sorted(slices.Values(ownTimes[1][key])), 0.5) -
+			getQuantile(slices.Sorted(slices.Values(ownTimes[0][key])), 0.5)
+	}
+	peerDelay, slowCount, normalCount := computeDelay(callee{t.Peer, true}), 0, 0
+	for key := range ownTimes[1] {
+		switch {
+		case min(len(ownTimes[0][key]), len(ownTimes[1][key])) < minCallCount:
+		case computeDelay(key) < peerDelay/3:
+			normalCount++
+		case key.isSampled:
+			slowCount++
+		}
+	}
+	t.IsCallerSlow = peerDelay >= t.MedianOwnNanos/4 && slowCount >= max(minSlowCount, 3*normalCount)
 }
 
 // ListServices returns the services whose spans determine the own time and the own failures of the origin's spans.

@@ -2,6 +2,7 @@
 package resultstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -222,8 +223,11 @@ func (s *Store) readRecord(
 	return insertID(data, id), nil
 }
 
+// searchTermPattern matches a quoted phrase, the ID of a result with the key that its entry has, or a word.
+var searchTermPattern = regexp.MustCompile(`"([^"]+)"|([[:xdigit:]]{32})-\S+|\S+`)
+
 // List returns the newest stored investigations that were created before the given time, the newest first.
-// Each word of search must occur, in any case, in a value of the entry.
+// Each word or "phrase" of search must occur, in any case, in a value of the entry.
 func (s *Store) List(
 	ctx context.Context, tenant, search string, before model.Time, limit int,
 ) ([]report.ListEntry, error) {
@@ -236,8 +240,8 @@ func (s *Store) List(
 	}
 	const valuePrefixPattern = `(?i)":"(?:[^"\\]|\\.)*`
 	var filters []query.Filter
-	for word := range strings.FieldsSeq(search) {
-		quotedText, _ := json.Marshal(word) // Every string has an encoding.
+	for _, match := range searchTermPattern.FindAllStringSubmatch(search, -1) {
+		quotedText, _ := json.Marshal(cmp.Or(match[1], match[2], match[0])) // Every string has an encoding.
 		pattern := valuePrefixPattern + regexp.QuoteMeta(string(quotedText[1:len(quotedText)-1]))
 		filters = append(filters, query.Filter{Field: entryField, Op: query.OpRegex, Value: pattern})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -48,5 +49,20 @@ func TestListIgnoresARecordThatTwoShardsCommitted(t *testing.T) {
 	entries, err := store.List(t.Context(), "tenant", "", math.MaxInt64, 2)
 	if err != nil || len(entries) != 2 || entries[0].ID != "3" || entries[1].ID != "2" {
 		t.Errorf("err=%v entries=%v, expected the IDs 3 and 2", err, entries)
+	}
+}
+
+func TestListFindsAnIDAndAPhrase(t *testing.T) {
+	key := strings.Repeat("1f", keyBytes)
+	store := Store{Snapshots: fixedSnapshots{}, Queries: querytest.NewEngine([]*block.Block{
+		blocktest.Build(storeTenantPrefix+"tenant", model.Logs,
+			blocktest.Row{"time": 1, "attr.entry": `{"id":"` + key + `","summary":"ledger fails requests"}`},
+			blocktest.Row{"time": 2, "attr.entry": `{"id":"2","summary":"ledger is slow and fails"}`}),
+	})}
+	for _, search := range []string{key, key + "-1-3-17", `"Ledger fails"`, `requests "ledger fails"`} {
+		entries, err := store.List(t.Context(), "tenant", search, math.MaxInt64, 10)
+		if err != nil || len(entries) != 1 || entries[0].ID != key {
+			t.Errorf("search=%q: err=%v entries=%v, expected only id=%s", search, err, entries, key)
+		}
 	}
 }

@@ -91,7 +91,7 @@ class Chart {
       this.svg.append(this.createBand("uncovered", uncoveredFrom, end),
         createShape("text", { x: this.getX(end) - 3, y: margin.top + 11, "text-anchor": "end" }, "not covered"));
     }
-    if (onset !== undefined && onset >= start) this.svg.append(this.createBand("onset", onset, onset));
+    if (onset !== undefined && onset >= start && onset < end) this.svg.append(this.createBand("onset", onset, onset));
     for (const { points, style } of series.toReversed()) {
       const commands = points.map(([time, value], index) => {
         const command = (points[index - 1]?.[1] ?? null) === null ? "M" : "L";

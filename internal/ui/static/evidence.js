@@ -21,6 +21,16 @@ function getChartWindow({ current, baseline, causes }) {
   return { start: formatTimestamp(isAdjacent ? baselineStart : earliest), end: current.end };
 }
 
+/**
+ * A cause other than the first can have a baseline of its own.
+ * @param {Investigation} report @param {Query} query @returns {TimeWindow} The baseline that contains query.
+ */
+function getBaselineWindow({ baseline }, query) {
+  const [reported, measured] = [baseline, query].map(getAxisRange);
+  const isInside = measured.end > reported.start && measured.end <= reported.end;
+  return isInside ? baseline : { start: formatTimestamp(measured.start), end: formatTimestamp(measured.end) };
+}
+
 /** @param {TimeWindow} window @returns {TimeWindow} The last maxOverviewMillis of window. */
 function limitWindow({ start, end }) {
   // The millisecond makes up for the fraction of end that Date.parse drops.
@@ -87,8 +97,7 @@ function chooseBreakdown(cause, query) {
 /** @param {Investigation} report @param {Cause} cause @param {Evidence} evidence @returns {HTMLDetailsElement} */
 export function createEvidence(report, cause, { signal, summary, query, rows }) {
   const breakdown = chooseBreakdown(cause, query);
-  const [charted, measured] = [getChartWindow(report), query].map(getAxisRange);
-  const window = measured.end > charted.start ? getChartWindow(report) : report.baseline;
+  const window = summary.endsWith(" the baseline.") ? getBaselineWindow(report, query) : getChartWindow(report);
   const selection = { signal, snapshot: report.snapshot, filter: query.filter, ...window };
   const details = createElement("details", { className: "evidence" }, createElement("summary", {},
     createBadge(signal), ` ${summary} `, createLink(buildExplorerLink(selection, breakdown), "Explore")));

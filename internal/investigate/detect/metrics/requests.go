@@ -152,7 +152,9 @@ func (d *detector) detectFailureGauge(f *family) {
 		}
 		return share * weight, weight
 	})
-	if shift := d.timeline.FindShift(shares, failureShareTest); hasEnoughFailures(shares, &shift) {
+	test := failureShareTest
+	test.IsFailureShare = false // The request counts of a gauge are estimates, too rough to select a healthy time.
+	if shift := d.timeline.FindShift(shares, test); hasEnoughFailures(shares, &shift) {
 		rateFailures(d.addSymptom(f, detect.Failures, shift, measure, values), &shift, shares)
 	}
 }
