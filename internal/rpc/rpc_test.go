@@ -166,6 +166,10 @@ func TestFullLaneDoesNotExcludeOtherLanes(t *testing.T) {
 		return nil, ctx.Err()
 	})
 	for _, fullLane := range []Lane{Bulk, Log} {
+		// A response can arrive before the server has released the charge of its call.
+		for server.inFlightBytes[fullLane].Load() != 0 {
+			time.Sleep(time.Millisecond)
+		}
 		for range callCount {
 			go func() { _, _ = client.Call(t.Context(), server.Self(), fullLane, "block", nil) }()
 			<-startSignal
