@@ -8,12 +8,13 @@ then. It never stepped forward.
 
 **Fix.** The retention clock confirms an expiry only while wall time has agreed with it for longer than it was behind. A
 part that has been stored for its whole retention on the lease clock needs no such confirmation. From cluster version 4,
-the clock steps forward once wall time has been ahead for an hour and for most of the cluster's life, if that expires no
-part. Following wall time while the cluster is empty was rejected: clocks that are ahead for seconds would then make it
-reject current records.
+a cluster without records steps back as soon as the earlier clock has lasted longer. The clock steps forward once wall
+time has been ahead for an hour and for most of the cluster's life, if that expires no part. Stepping forward at once
+while the cluster is empty was rejected: clocks that are ahead for seconds would then make it reject current records.
+The reproduction expects the rejection of an old record at once, and so still reports that.
 
-**Cost.** A new catalog field. Until the step, records past retention are accepted, and kept for one retention period,
-which also postpones the step.
+**Cost.** A new catalog field. Until the forward step, records past retention are accepted, and kept for one retention
+period, which also postpones the step.
 
 **Test.** `TestClocksThatWereAheadAtTheCreationExpireNothingWhenTheyRecur`,
-`TestClocksThatWereBehindAtTheCreationDoNotStopRetention`.
+`TestClusterWithoutRecordsAdoptsTheCorrectedClocks`, `TestClocksThatWereBehindAtTheCreationDoNotStopRetention`.

@@ -169,7 +169,9 @@ func (c *contents) advanceRetention(wallTime int64, elapsedTime time.Duration) {
 		c.ClockAgreement -= elapsedTime
 	}
 	// While c.epochs is empty there is no data, and the clock may be that of the one node that created the cluster.
-	if len(c.epochs) == 0 || c.ClockAgreement < -minClockDisagreement {
+	// Until there are records, it also yields to a clock that has outlasted it, because ingest refuses older ones.
+	if len(c.epochs) == 0 || c.ClockAgreement < -minClockDisagreement ||
+		(c.ClusterVersion >= model.Version040 && c.ClockAgreement < 0 && !c.hasRecords()) {
 		c.RetentionTime, c.ClockAgreement = wallTime, 0
 	}
 	if c.ClusterVersion >= model.Version040 {
@@ -178,6 +180,10 @@ func (c *contents) advanceRetention(wallTime int64, elapsedTime time.Duration) {
 	c.deleteReplacedPolicies(func(oldPolicy replacedPolicy) bool {
 		return c.LeaseTime-oldPolicy.ReplacedAt >= c.Retention.Current.Grace
 	})
+}
+
+func (c *contents) hasRecords() bool {
+	return c.parts.byID.Len() > 0 || slices.Min(c.getNewestEpoch().OldestUnflushed) != math.MaxInt64
 }
 
 // trackClockAhead steps the retention clock forward if wall time has been ahead for most of the cluster's life, as after

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -179,6 +180,7 @@ func (f *fixture) importCurrentPart() *Part {
 func TestClocksThatWereAheadAtTheCreationExpireNothingWhenTheyRecur(t *testing.T) {
 	const offset = 500 * day
 	f := newFixtureWithClockOffset(t, offset)
+	f.importCurrentPart()
 	f.seal(20 * time.Second)
 	f.sealWithClockOffset(8*time.Second, offset)
 	if f.isExpired(0, offset) {
@@ -215,4 +217,24 @@ func TestClocksThatAreAheadForDaysExpireNothingEarly(t *testing.T) {
 		t.Errorf("a retained part expires; the retention clock is ahead by %s",
 			time.Duration(f.state.GetRetentionTime()-f.getTrueTime()))
 	}
+}
+
+func TestClusterWithoutRecordsAdoptsTheCorrectedClocks(t *testing.T) {
+	f := newFixtureWithClockOffset(t, 500*day)
+	for _, isExpected := range []bool{false, true} {
+		f.seal(3 * time.Second)
+		if isAdopted := f.state.GetRetentionTime() == f.getTrueTime(); isAdopted != isExpected {
+			t.Errorf("is_adopted=%t at age=%s, after 5 s with other clocks", isAdopted, f.state.GetLeaseTime())
+		}
+	}
+}
+
+func TestRetentionClockFollowsAnEarlyCorrectionAtOnce(t *testing.T) {
+	f := newFixtureWithClockOffset(t, -400*day)
+	f.seal(time.Minute)
+	var violation error
+	if delay := time.Duration(f.getTrueTime() - f.state.GetRetentionTime()); delay > clockTolerance {
+		violation = fmt.Errorf("ingest accepts records that are past retention by up to %s", delay)
+	}
+	knownbugtest.ExpectFailure(t, "slow_clocks_at_creation_admit_old_records", violation)
 }
