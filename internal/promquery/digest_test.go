@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -144,11 +143,7 @@ func TestSamplesReplaceDigestsThatExceedTheMemoryLimit(t *testing.T) {
 			"attr.code": index % 1000,
 			"name":      "sent", "kind": block.Sum, "monotonic": true, "value": 1})
 	}
-	reader := newTestReader(newRowEngine(rows))
-	controller := admission.NewController(admission.Options{MemoryBytes: 4 << 20})
-	ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
-	defer request.Finish()
-	reader.memory = admission.NewAccount(ctx)
+	reader := newLimitedReader(t, newRowEngine(rows))
 	actual, _, err := reader.Evaluate(t.Context(), "count(rate(sent_total[5m]))",
 		Steps{Start: 200_000, End: 200_000}, 0)
 	if expected := "{} => 1000 @[200000]"; err != nil || actual.String() != expected {

@@ -103,11 +103,7 @@ func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSe
 			expectedValues[label.Name] = append(expectedValues[label.Name], label.Value)
 		})
 	}
-	seriesSelection := selection
-	if len(selection.Selectors) == 0 { // The API requires one.
-		seriesSelection.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, nameLabel, "")}}
-	}
-	series, err := reader.ListSeries(t.Context(), seriesSelection)
+	series, err := reader.ListSeries(t.Context(), selection)
 	if err != nil || !slices.EqualFunc(series, expectedSeries, labels.Equal) {
 		t.Errorf("selection=%v: series_count=%d, error=%v; expected %d", selection, len(series), err,
 			len(expectedSeries))

@@ -15,9 +15,12 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // countingContext counts the calls of Err, which admission.Yield makes.
@@ -156,4 +159,36 @@ func TestMemoryOfFewStepsDoesNotDependOnTheirInterval(t *testing.T) {
 			}
 		}
 	}
+}
+
+// newLimitedReader returns a reader that may reserve 1 MiB.
+func newLimitedReader(t *testing.T, engine *Engine) *Reader {
+	controller, reader := admission.NewController(admission.Options{MemoryBytes: 4 << 20}), newTestReader(engine)
+	ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
+	t.Cleanup(request.Finish)
+	reader.memory = admission.NewAccount(ctx)
+	return reader
+}
+
+func TestMemoryRefusalDoesNotDependOnTheLayout(t *testing.T) {
+	var rows []blocktest.Row
+	splitStore := newTestStore()
+	for seconds := range 20 {
+		for code := range 500 {
+			rows = append(rows, blocktest.Row{"time": seconds * 1e9, "name": "m", "attr.code": code, "value": 1})
+		}
+		newRows := blocktest.Build(testTenant, model.Metrics, rows[500*seconds:]...)
+		if err := splitStore.AddPart(false, newRows); err != nil {
+			t.Fatal(err)
+		}
+	}
+	steps := Steps{Start: 20_000, End: 20_000}
+	if _, _, err := newLimitedReader(t, newRowEngine(rows)).Evaluate(t.Context(), "sum(m)", steps, 0); err != nil {
+		t.Fatal(err)
+	}
+	_, _, err := newLimitedReader(t, newTestEngine(splitStore)).Evaluate(t.Context(), "sum(m)", steps, 0)
+	if err != nil && !model.HasCode(err, model.CodeTooLarge) {
+		t.Fatal(err)
+	}
+	knownbugtest.ExpectFailure(t, "promql_memory_refusal_depends_on_layout", err)
 }

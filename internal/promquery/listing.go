@@ -28,7 +28,7 @@ func (r *Reader) newListingRequests(s Selection, argument selectorArgument) []qu
 	return r.newScanRequests(s.Selectors, s.Start, s.End, argument)
 }
 
-// ListSeries returns the sorted label sets of the selected series. It needs a selector.
+// ListSeries returns the sorted label sets of the selected series.
 func (r *Reader) ListSeries(ctx context.Context, selection Selection) ([]labels.Labels, error) {
 	series, err := r.scanSeries(ctx, r.newListingRequests(selection, selectorArgument{Reduction: reduceToSeries}), true)
 	if err != nil {

@@ -33,6 +33,10 @@ const (
 
 func (r reduction) readsSamples() bool { return r == reduceToSamples || r == reduceToDigests }
 
+func (r reduction) returnsStrings() bool {
+	return r == reduceToMetadata || r == reduceToLabelNames || r == reduceToLabelValues
+}
+
 // selectorArgument is the argument of compileSelector.
 type selectorArgument struct {
 	Matchers     []encodedMatcher
@@ -50,7 +54,7 @@ type encodedMatcher struct {
 func (r *Reader) newScanRequests(
 	selectors [][]*labels.Matcher, startMillis, endMillis int64, argument selectorArgument,
 ) []query.ScanRequest {
-	selectors, argument.IsVersion040 = splitTargetInfo(selectors), r.isVersion040()
+	selectors, argument.IsVersion040 = splitTargetInfo(selectors, argument.Reduction), r.isVersion040()
 	requests := make([]query.ScanRequest, len(selectors))
 	for index, matchers := range selectors {
 		argument.Matchers = nil
@@ -67,12 +71,13 @@ func (r *Reader) newScanRequests(
 }
 
 // splitTargetInfo adds the name target_info to a copy of each selector that accepts it among others, because a scan
-// returns that metric only by its exact name. Empty selectors are those of listings, which add it themselves.
-func splitTargetInfo(selectors [][]*labels.Matcher) (result [][]*labels.Matcher) {
+// returns that metric only by its exact name. A listing of strings without matchers adds it itself.
+func splitTargetInfo(selectors [][]*labels.Matcher, kind reduction) (result [][]*labels.Matcher) {
 	for _, matchers := range selectors {
-		if len(matchers) == 0 || slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
+		isOneScan := slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
 			return matcher.Name == nameLabel && (matcher.Type == labels.MatchEqual || !matcher.Matches(targetInfo))
-		}) {
+		})
+		if isOneScan || (len(matchers) == 0 && kind.returnsStrings()) {
 			result = append(result, matchers)
 			continue
 		}

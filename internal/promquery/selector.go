@@ -64,8 +64,7 @@ func compileSelector(data []byte) (query.Selector, error) {
 		result.Runs.AddColumns = markBucketDecreases
 	}
 	result.Runs.SelectsSeries = s.reduction.readsSamples()
-	if len(s.matchers) == 0 && (s.reduction == reduceToLabelNames || s.reduction == reduceToLabelValues ||
-		s.reduction == reduceToMetadata) {
+	if len(s.matchers) == 0 && s.reduction.returnsStrings() {
 		result.Runs.ReduceKeys = s.reduceKeys
 	}
 	return result, nil

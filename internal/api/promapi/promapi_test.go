@@ -108,7 +108,9 @@ func newExampleRouter() *api.Router {
 				"value":{"stringValue":"own"}}]}]}},
 		{"name":"latency","unit":"ms","histogram":{"aggregationTemporality":2,"dataPoints":[{T130,"count":10,"sum":70,
 			"explicitBounds":[5,10],
-			"bucketCounts":[4,4,2],"exemplars":[{T129,"asDouble":7,"traceId":"0102030405060708090a0b0c0d0e0f10"}]}]}},
+			"bucketCounts":[4,4,2],
+			"exemplars":[{T129,"asDouble":7,"filteredAttributes":[{"key":"user.id","value":{"intValue":1}}],
+			"traceId":"0102030405060708090a0b0c0d0e0f10"}]}]}},
 		{"name":"wait","histogram":{"aggregationTemporality":1,"dataPoints":[{T130,"count":9,"explicitBounds":[5],
 			"bucketCounts":[8,1]},
 			{T140,"count":3,"explicitBounds":[5],"bucketCounts":[1,2]}]}},
@@ -227,8 +229,8 @@ func TestEndpoints(t *testing.T) {
 			[]string{"query", "rate(latency_milliseconds_bucket[1m])", "start", "100", "end", "129.5"},
 			`[{"seriesLabels":{"__name__":"latency_milliseconds_bucket","host_name":"a","instance":"a",` +
 				`"job":"shop/checkout","le":"10","process_pid":"7","service_name":"checkout",` +
-				`"service_namespace":"shop"},"exemplars":[{"labels":{"trace_id":"0102030405060708090a0b0c0d0e0f10"},` +
-				`"value":"7","timestamp":129}]}]`,
+				`"service_namespace":"shop"},"exemplars":[{"labels":{"trace_id":"0102030405060708090a0b0c0d0e0f10",` +
+				`"user.id":"1"},"value":"7","timestamp":129}]}]`,
 		},
 	}
 	for _, testCase := range testCases {
