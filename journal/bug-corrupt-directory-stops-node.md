@@ -8,4 +8,4 @@ Found by an independent model tester. It was in the version of `identity.json`, 
 read at the start is corruption. While the node runs it only causes a restart, so that a short outage of shared storage
 discards nothing.
 
-**Test.** `TestIdentityIsReplacedUnlessItsStateIsIntact`, `TestUnreadableLogIsStaleDisk`.
+**Test.** `TestIdentityIsReplacedUnlessItsStateIsIntact`, `TestOnlyAPersistentReadErrorOfAWorkingDeviceIsAStaleDisk`.

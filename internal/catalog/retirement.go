@@ -172,17 +172,31 @@ func countNodes(ids []model.NodeID, isCounted func(model.NodeID) bool) (count in
 	return count
 }
 
+func (c *contents) countCatalogCandidates() (count int) {
+	for _, node := range c.nodes {
+		if node.Roles&RoleCatalog != 0 && !node.Lost {
+			count++
+		}
+	}
+	return count
+}
+
 // DescribePendingRepair names a group or part that lacks a replica or copy on a member, and could get one from a node
 // with roles. It returns "" if there is none.
 func (s *State) DescribePendingRepair(roles Roles, observations Observations) string {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if voters := observations.CatalogVoters; roles&RoleCatalog != 0 && len(voters) > 0 &&
-		countNodes(voters, s.isMember) < ReplicaCount {
+	// A leader of release 0.3.0 adds the new voter before it removes the retired one, which still counts for a quorum.
+	needsRepair := func(voters []model.NodeID) bool {
+		return countNodes(voters, s.isMember) < max(len(voters), ReplicaCount)
+	}
+	// The voters are unknown to a node without a replica whose leader runs release 0.3.0.
+	if voters := observations.CatalogVoters; roles&RoleCatalog != 0 && needsRepair(voters) &&
+		(len(voters) > 0 || s.countCatalogCandidates() <= ReplicaCount) {
 		return "the catalog lacks a voter"
 	}
 	for _, shard := range s.shards {
-		if roles&RoleHot != 0 && countNodes(shard.Voters, s.isMember) < ReplicaCount {
+		if roles&RoleHot != 0 && needsRepair(shard.Voters) {
 			return fmt.Sprintf("shard=%d lacks a voter", shard.ID)
 		}
 	}

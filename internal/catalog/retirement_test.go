@@ -50,6 +50,11 @@ func TestNewMemberAwaitsOnlyTheRepairsOfItsRoles(t *testing.T) {
 	f := newRetirementFixture(t, 1)
 	observations := Observations{CatalogVoters: []model.NodeID{2, 3, 4}}
 	f.mustApply(Command{RegisterNode: newTestNode(4, "node-1")})
+	for _, voters := range [][]model.NodeID{nil, {1, 2, 3, 4}} {
+		if f.state.DescribePendingRepair(RoleCatalog, Observations{CatalogVoters: voters}) == "" {
+			t.Errorf("no repair is pending with catalog voters=%v", voters)
+		}
+	}
 	for roles, expected := range map[Roles]bool{RoleCatalog: false, RoleHot: true, RoleWarm: true} {
 		if actual := f.state.DescribePendingRepair(roles, observations); (actual != "") != expected {
 			t.Errorf("roles=%v: pending repair=%q, expected one: %t", roles.ListNames(), actual, expected)

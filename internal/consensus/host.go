@@ -95,7 +95,7 @@ type Host struct {
 	loopState
 }
 
-// Open reads the log in options.Directory. It returns ErrStaleDisk if the log is corrupt or unreadable.
+// Open reads the log in options.Directory. It returns ErrStaleDisk if the log is corrupt, but not for an I/O error.
 func Open(options Options) (_ *Host, err error) {
 	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, defaultElectionTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -112,10 +112,6 @@ func Open(options Options) (_ *Host, err error) {
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.metrics = newMetrics(h)
 	if err := h.recoverFromDisk(); err != nil {
-		// An error that persists at a start is a bad sector. While the host runs, it only makes the node start again.
-		if errors.Is(err, wal.ErrUnreadable) {
-			err = fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
-		}
 		return nil, classifyDiskError(err)
 	}
 	h.metrics.register(options.Registerer)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -52,9 +51,6 @@ func (h *Host) VerifyFiles(ctx context.Context) error {
 			sizeBytes, err := h.verifySnapshotFile(snapshot)
 			return errors.Join(err, throttle(int(sizeBytes)))
 		})
-	}
-	if errors.Is(err, wal.ErrUnreadable) || errors.Is(err, syscall.EIO) {
-		err = fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
 	return classifyDiskError(err)
 }

@@ -81,13 +81,14 @@ func (d unreadableDisk) OpenFile(name string) (wal.File, error) {
 
 func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
 
-func TestUnreadableLogIsStaleDisk(t *testing.T) {
+func TestReadErrorIsNoStaleDisk(t *testing.T) {
 	c := startCluster(t, 3)
 	node := c.nodes[0]
 	node.waitForDurableBoot()
 	node.stop()
-	if _, err := Open(Options{FileSystem: unreadableDisk{node.disk}}); !errors.Is(err, ErrStaleDisk) {
-		t.Errorf("error=%v, expected %v", err, ErrStaleDisk)
+	_, err := Open(Options{FileSystem: unreadableDisk{node.disk}})
+	if !errors.Is(err, wal.ErrUnreadable) || errors.Is(err, ErrStaleDisk) {
+		t.Errorf("error=%v, expected only %v", err, wal.ErrUnreadable)
 	}
 }
 

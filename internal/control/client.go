@@ -78,7 +78,6 @@ type Client struct {
 	// registrationRefusal is why the last registration failed, or nil.
 	registrationRefusal atomic.Pointer[error]
 	isDuplicate         atomic.Bool
-	isNewMember         atomic.Bool
 	// duplicateTimeout is how long another node may keep running under this node's name before this is a duplicate.
 	duplicateTimeout time.Duration
 	observations     atomic.Pointer[catalog.Observations] // From the last answered heartbeat.

@@ -175,7 +175,6 @@ func (c *Client) register(ctx context.Context) (uint64, error) {
 			return 0, err
 		}
 	}
-	c.isNewMember.Store(c.state.GetNode(c.Self().ID) == nil)
 	var firstConflictTime time.Time
 	for ctx.Err() == nil {
 		attemptTime := time.Now()
@@ -226,9 +225,6 @@ func (c *Client) submitRegistration(ctx context.Context) (uint64, error) {
 	}
 	return result.Index, nil
 }
-
-// IsNewMember reports whether the data directory first registered in this process.
-func (c *Client) IsNewMember() bool { return c.isNewMember.Load() }
 
 // CheckRegistration returns nil if IsRegistered, and otherwise CodeUnavailable with what the node waits for.
 func (c *Client) CheckRegistration() error {

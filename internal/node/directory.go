@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -29,6 +31,8 @@ const (
 	partsDirectoryName   = "parts"
 	retiredDirectoryName = "retired"
 	duplicateFileName    = "duplicate"
+	newMemberFileName    = "new-member"
+	probeFileName        = "probe"
 	identityVersion      = 2
 	// lostSuffix ends the name of a retired state whose log can have the only copy of acknowledged batches.
 	lostSuffix = "-lost"
@@ -73,10 +77,10 @@ func openDataDirectory(path, name string, logger *slog.Logger) (*dataDirectory, 
 
 func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
 
-// readIdentity returns the content of the identity file, which is empty if the file is missing or has a bad sector.
+// readIdentity returns the content of the identity file, which is empty if the file is missing.
 func (d *dataDirectory) readIdentity() (content []byte, stored identity, isParsed bool, _ error) {
 	content, err := os.ReadFile(d.getPath(identityFileName))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, stored, false, nil
 	}
 	isParsed = json.Unmarshal(content, &stored) == nil
@@ -96,8 +100,14 @@ func (i *identity) repairVersion() (isRepaired bool) {
 }
 
 func (d *dataDirectory) loadIdentity(name string, logger *slog.Logger) error {
-	content, stored, isParsed, err := d.readIdentity()
-	if err != nil {
+	var content []byte
+	var stored identity
+	var isParsed bool
+	err := retryRead(context.Background(), func() (err error) {
+		content, stored, isParsed, err = d.readIdentity()
+		return err
+	}, d.probeDevice)
+	if err != nil && !errors.Is(err, consensus.ErrStaleDisk) {
 		return err
 	}
 	d.identity = stored
@@ -132,21 +142,22 @@ func (d *dataDirectory) restoreIdentityFile() (isRestored bool, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	_, stored, _, err := d.readIdentity()
-	if err != nil || (stored.NodeID == d.identity.NodeID && stored.Checksum == stored.computeChecksum()) {
+	if err != nil && !errors.Is(err, syscall.EIO) ||
+		(stored.NodeID == d.identity.NodeID && stored.Checksum == stored.computeChecksum()) {
 		return false, err
 	}
 	return true, d.saveIdentity()
 }
 
-// isDuplicate returns the last value of saveDuplicate.
-func (d *dataDirectory) isDuplicate() bool {
-	_, err := os.Stat(d.getPath(duplicateFileName))
+// hasMarker returns the last value of saveMarker for the file name.
+func (d *dataDirectory) hasMarker(name string) bool {
+	_, err := os.Stat(d.getPath(name))
 	return err == nil
 }
 
-func (d *dataDirectory) saveDuplicate(isDuplicate bool) error {
-	path := d.getPath(duplicateFileName)
-	if isDuplicate {
+func (d *dataDirectory) saveMarker(name string, isSet bool) error {
+	path := d.getPath(name)
+	if isSet {
 		return errors.Join(os.WriteFile(path, nil, 0o600), fileutil.SyncDirectory(d.path))
 	}
 	return errors.Join(os.RemoveAll(path), fileutil.SyncDirectory(d.path))
@@ -170,6 +181,9 @@ func (d *dataDirectory) replaceIdentity(suffix string) error {
 		}
 	}
 	if err := os.MkdirAll(d.getPath(raftDirectoryName), 0o700); err != nil {
+		return err
+	}
+	if err := d.saveMarker(newMemberFileName, true); err != nil {
 		return err
 	}
 	d.identity.Version, d.identity.NodeID = identityVersion, model.NodeID(rand.Uint64()|1)

@@ -171,7 +171,8 @@ func (n *node) createControl() error {
 		Node: catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http),
 			Zone: n.options.Zone, Roles: roles},
 		SaveClusterVersion: n.directory.saveClusterVersion, CheckFailure: n.checkFailure,
-		IsDuplicate: n.directory.isDuplicate(), SaveDuplicate: n.directory.saveDuplicate,
+		IsDuplicate:       n.directory.hasMarker(duplicateFileName),
+		SaveDuplicate:     func(isSet bool) error { return n.directory.saveMarker(duplicateFileName, isSet) },
 		SeedAddresses:     slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
 		ReportShards:      func() []control.ShardReport { return n.shards.ReportShards() },
 		ListSpreadTenants: func() []string { return n.shards.ListSpreadTenants() },
@@ -187,8 +188,8 @@ func (n *node) createControl() error {
 	return nil
 }
 
-func (n *node) openHost() (err error) {
-	n.host, err = consensus.Open(consensus.Options{
+func (n *node) openHost() error {
+	options := consensus.Options{
 		Directory: n.directory.getPath(raftDirectoryName), Transport: n.transport, Logger: n.options.Logger,
 		Registerer: n.registry,
 		StampPath:  "/dev/shm/epochstore-" + n.transport.Self().ID.String(),
@@ -199,6 +200,9 @@ func (n *node) openHost() (err error) {
 			return n.shards.NewStateMachine(group)
 		},
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
-	})
-	return err
+	}
+	return retryRead(context.Background(), func() (err error) {
+		n.host, err = consensus.Open(options)
+		return err
+	}, n.directory.probeDevice)
 }

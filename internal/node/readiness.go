@@ -50,6 +50,9 @@ func (n *node) monitorContact(ctx context.Context) {
 		countIf(&n.contact.unreachableCount,
 			hasLease && len(shards) > 0 && time.Since(n.host.GetIncomingPollTime()) > recentContactAge)
 		countIf(&n.contact.isolatedCount, !hasLease && !n.reachesMostShards(shards))
+		if !n.isCaughtUp.Load() {
+			_ = n.checkReady() // It ends the state of a new member, also if nothing polls /ready.
+		}
 	}
 }
 
@@ -139,10 +142,11 @@ func (n *node) checkCaughtUp() error {
 	if !n.isReconciled.Load() {
 		return errors.New("the part files on disk have not been compared with the catalog")
 	}
-	if n.control.IsNewMember() {
-		if repair := state.DescribePendingRepair(member.Roles, observations); repair != "" {
-			return fmt.Errorf("the node is new, and the cluster is being repaired: %s", repair)
-		}
+	if !n.directory.hasMarker(newMemberFileName) {
+		return nil
 	}
-	return nil
+	if repair := state.DescribePendingRepair(member.Roles, observations); repair != "" {
+		return fmt.Errorf("the node is new, and the cluster is being repaired: %s", repair)
+	}
+	return n.directory.saveMarker(newMemberFileName, false)
 }

@@ -33,7 +33,9 @@ func (n *node) scrubRaftState(ctx context.Context) error {
 		})
 	}
 	repeat(fileCheckInterval, n.checkFiles)
-	repeat(cmp.Or(n.options.Config.Tiers.ScrubInterval, defaultScrubInterval), n.host.VerifyFiles)
+	repeat(cmp.Or(n.options.Config.Tiers.ScrubInterval, defaultScrubInterval), func(ctx context.Context) error {
+		return retryRead(ctx, func() error { return n.host.VerifyFiles(ctx) }, n.directory.probeDevice)
+	})
 	damage := checks.Wait()
 	if damage == nil {
 		return nil

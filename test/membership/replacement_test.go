@@ -102,14 +102,27 @@ func TestLastCopiesAreGivenUpOnlyOnRequestAndFoundAgain(t *testing.T) {
 	}
 }
 
-func TestReplacementIsReadyOnlyWithItsReplicasAndCopies(t *testing.T) {
+func TestReplacementIsReadyOnlyWithItsReplicasAndCopies(t *testing.T) { checkReplacements(t, false) }
+
+func TestRestartedReplacementStillWaitsForTheRepair(t *testing.T) { checkReplacements(t, true) }
+
+func checkReplacements(t *testing.T, restartsReplacement bool) {
 	c := startCluster(t, "", allRoles, allRoles, allRoles)
 	c.writeLogs(c.nodes[0], recordCount, 0)
 	c.compact(c.nodes[0])
-	for _, member := range c.nodes {
+	for index, member := range c.nodes {
+		observer := c.nodes[(index+1)%len(c.nodes)]
+		previousID := findNode(c.waitForStatus(observer, func(client.Status) bool { return true }), member.Name).ID
 		member.Kill()
 		requireSuccess(t, os.RemoveAll(member.DataDirectory))
 		member.start()
+		if restartsReplacement {
+			c.waitForStatus(observer, func(status client.Status) bool {
+				return findNode(status, member.Name).ID != previousID
+			})
+			member.Kill()
+			member.start()
+		}
 		c.waitUntilReady(member)
 		status := c.waitForStatus(member, func(client.Status) bool { return true })
 		if actual := findNode(status, member.Name).Replicas; actual != shardCount+1 {
