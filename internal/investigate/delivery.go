@@ -12,8 +12,13 @@ import (
 
 // loadProgress returns the progress of those of services that have an incomplete signal.
 func (a *analysis) loadProgress(ctx context.Context, services []string) (map[string]detect.Progress, error) {
-	result := map[string]detect.Progress{}
 	coverages, err := a.getServiceCoverage(ctx, services)
+	return convertCoverage(coverages, services), err
+}
+
+// convertCoverage returns the progress of those of services that have an incomplete signal in coverages.
+func convertCoverage(coverages []coverage.Coverage, services []string) map[string]detect.Progress {
+	result := map[string]detect.Progress{}
 	for _, signalCoverage := range coverages {
 		if !signalCoverage.Complete && slices.Contains(services, signalCoverage.Service) {
 			progress := result[signalCoverage.Service]
@@ -22,7 +27,7 @@ func (a *analysis) loadProgress(ctx context.Context, services []string) (map[str
 			result[signalCoverage.Service] = progress
 		}
 	}
-	return result, err
+	return result
 }
 
 // removeUndeliveredCandidates returns those of candidates that no late record can refute. The harm of the others is

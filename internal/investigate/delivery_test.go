@@ -103,3 +103,18 @@ func TestAnalyzeStatesACalleeThatStalledBeforeTheWindows(t *testing.T) {
 		}
 	}
 }
+
+func TestOverviewTakesNoLateCountersForLostThroughput(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 10 {
+		data.addCounter(testInstance{service: "payments", index: index}, -1800, requestCounter,
+			func(float64) float64 { return 200 + 14*data.NormFloat64() })
+	}
+	data.getDelay = func(_ model.Signal, _, host string) float64 { return selectValue(host == "payments-0", 0.0, 200) }
+	overview, err := data.newEngine().GetOverview(t.Context(), getTelemetrySnapshot(),
+		OverviewRequest{Times: model.TimeRange{Start: convertSeconds(-900), End: telemetryEnd}})
+	if err != nil || overview.UnhealthyCount != 0 {
+		t.Errorf("err=%v overview=%+v, expected no unhealthy service", err, overview)
+	}
+}

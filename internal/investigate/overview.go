@@ -212,6 +212,11 @@ func (r reader) readOngoingHealth(
 	if err != nil || len(task.Services) == 0 {
 		return nil, layout, err
 	}
+	coverages, err := r.GetCoverage(ctx, r.snapshot, task.Services, windows.current)
+	if err != nil {
+		return nil, layout, err
+	}
+	task.Progress = convertCoverage(coverages, task.Services)
 	task.Layout = detailPrecision.extendTo(lookbackNanos).layOutCells(windows)
 	services, err = healthStep.runOnOwners(ctx, r, task)
 	return services, task.Layout, err

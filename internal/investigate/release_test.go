@@ -199,3 +199,23 @@ func TestAnalyzeDescribesErrorLogsByNoChanceFailuresOfAnotherTime(t *testing.T) 
 	}
 	checkCauses(t, data.analyze(t, Request{}), "payments release map[service.version:v2]")
 }
+
+func TestAnalyzeTracesRequestsThatHangForLongerThanASample(t *testing.T) {
+	t.Parallel()
+	for isRelease, expected := range map[bool]string{
+		true: "payments release map[service.version:v2]", false: "payments attribute map[country:BR]",
+	} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-600, 0, 40) {
+			hop, country := data.drawHop("payments", 4, 0), selectValue(data.IntN(3) == 0, "BR", "IN")
+			hop.version = selectValue(isRelease && seconds > -400, "v2", "v1")
+			isHung := seconds > -400 && selectValue(isRelease, data.IntN(3) == 0, country == "BR")
+			span := newHTTPSpan("POST /pay", semconv.KindServer, selectValue(isHung, 500, 200))
+			if end := seconds + selectValue(isHung, 120, 0.02); end < 0 {
+				span["attr.country"] = country
+				data.addSpan(hop.testInstance, nil, span, seconds, end)
+			}
+		}
+		checkCauses(t, data.analyze(t, Request{}), expected)
+	}
+}

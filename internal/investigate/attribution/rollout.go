@@ -99,6 +99,8 @@ func (d *Diagnosis) estimateDetectionDelay() int64 {
 	}
 	if len(d.Trails) > 0 {
 		delay += d.Trails[0].Example.Duration
+	} else if symptom := d.GetSymptom(); symptom.IsTraceable() && symptom.Kind == detect.Latency {
+		delay += int64(symptom.Current * float64(time.Millisecond))
 	}
 	return delay
 }

@@ -327,15 +327,15 @@ func (s *Separator) isOutcome(affectedSpans, others []localize.LabeledSpan) bool
 func hasConcurrentControl(affectedSpans, others []localize.LabeledSpan) bool {
 	const stratumNanos, minExpectedCount = int64(10 * time.Second), 4
 	strata := map[int64]Counts{}
-	var starts model.TimeRange
+	var times model.TimeRange
 	for _, span := range affectedSpans {
-		starts = starts.Union(model.TimeRange{Start: span.GetStart(), End: span.GetStart() + 1})
+		times = times.Union(model.TimeRange{Start: span.GetStart(), End: span.EndNanos + 1})
 		strata[span.EndNanos/stratumNanos] = strata[span.EndNanos/stratumNanos].add(Counts{Current: toSample(span)}, 1)
 	}
 	var expectedCount, badCount float64
 	for _, span := range others {
 		if stratum := strata[span.EndNanos/stratumNanos].Current; stratum.Weight > 0 &&
-			starts.Contains(span.GetStart()) {
+			times.Contains(span.GetStart()) {
 			expectedCount, badCount = expectedCount+stratum.GetLevel(), badCount+toSample(span).Sum
 		}
 	}

@@ -110,10 +110,11 @@ func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 				operation = canonicalOperations.internOperation(service, class)
 				operationsByClass[class.Index] = operation
 			}
+			duration, outcome := reader.GetDuration(row), reader.GetOutcome(row)
+			isTimeout := outcome == semconv.OutcomeFailed && 2*duration >= times.End-times.Start
 			*spansByRow[row] = Span{
-				Operation: operation, EndNanos: endNanos, Duration: reader.GetDuration(row),
-				Outcome:    reader.GetOutcome(row),
-				IsComplete: endNanos-reader.GetDuration(row) >= times.Start, Block: source, Row: row,
+				Operation: operation, EndNanos: endNanos, Duration: duration, Outcome: outcome,
+				IsComplete: endNanos-duration >= times.Start || isTimeout, Block: source, Row: row,
 				traceHash: spansByRow[row].traceHash, id: spanIDs[row], parentID: reader.GetParentID(row),
 				origin: &parsedOrigins[origins.Codes[row]],
 			}

@@ -17,7 +17,8 @@ type Span struct {
 	OwnNanos int64
 	Outcome  semconv.Outcome
 	IsEntry  bool
-	// IsComplete is false if the span started before its sample, which can then lack some of its children.
+	// IsComplete is false if the span started before its sample, which can then lack some of its children. A
+	// failed span that is too long for the sample counts as complete, because the call that it waited for ends with it.
 	IsComplete bool
 	Parent     *Span
 	// Children are sorted by start time. They exclude consumers, for which a producer does not wait.
