@@ -18,7 +18,8 @@ type StorageFailures struct {
 	ObjectScrubDelay time.Duration  `cbor:"4,keyasint,omitempty"` // Zero unless the scrub misses its interval.
 	Backup           string         `cbor:"5,keyasint,omitempty"` // The error of the planner's last backup.
 	// HasOtherRetention means that the node's configuration differs from the cluster's retention policy.
-	HasOtherRetention bool `cbor:"6,keyasint,omitempty"`
+	HasOtherRetention bool             `cbor:"6,keyasint,omitempty"`
+	TierAges          [2]time.Duration `cbor:"7,keyasint"` // The node's tiers.hot and tiers.warm. Zero on a node of 0.3.0.
 }
 
 // ListDamagedCopies returns the set of the DamagedCopies of all nodes.
@@ -53,6 +54,7 @@ func (a *assessment) assessStorage(inputs Inputs) {
 			retentionNodes = append(retentionNodes, node.Name)
 		}
 	}
+	a.assessTierAges(inputs)
 	slices.Sort(damagedObjects)
 	a.addProblem(client.SeverityCritical, "object_damaged", slices.Compact(damagedObjects),
 		"Objects that are missing or corrupt: %s. Reads that need one fail.",
@@ -69,5 +71,24 @@ func (a *assessment) assessStorage(inputs Inputs) {
 		"Check their bandwidth to the object store, or add nodes.")
 	a.addProblem(client.SeverityWarning, "retention_differs", retentionNodes,
 		"Nodes with a shorter retention or grace period than other nodes: %s. The longest applies.",
+		"Give all nodes the same configuration, or finish the rolling restart.")
+}
+
+// assessTierAges names the nodes with a shorter age than another, because their moves could not be undone.
+func (a *assessment) assessTierAges(inputs Inputs) {
+	var maxAges [2]time.Duration
+	for _, failures := range inputs.Failures {
+		for index, age := range failures.Storage.TierAges {
+			maxAges[index] = max(maxAges[index], age)
+		}
+	}
+	var names []string
+	for _, node := range inputs.Nodes {
+		if ages := inputs.Failures[node.Name].Storage.TierAges; ages != maxAges && ages != [2]time.Duration{} {
+			names = append(names, node.Name)
+		}
+	}
+	a.addProblem(client.SeverityWarning, "tier_ages_differ", names,
+		"Nodes with a shorter tiers.hot or tiers.warm than other nodes: %s. Data moves by the ages of one node.",
 		"Give all nodes the same configuration, or finish the rolling restart.")
 }

@@ -46,3 +46,16 @@ func TestDamagedCopiesAndObjectsDoNotCount(t *testing.T) {
 		}
 	}
 }
+
+func TestDifferingTierAgesAreAProblem(t *testing.T) {
+	for warmAge, expectedCount := range map[time.Duration]int{time.Hour: 1, model.Week: 0} {
+		inputs := newHealthyInputs()
+		inputs.Failures = map[string]NodeFailures{
+			"a": {Storage: StorageFailures{TierAges: [2]time.Duration{time.Minute, model.Week}}},
+			"b": {Storage: StorageFailures{TierAges: [2]time.Duration{time.Minute, warmAge}}},
+		}
+		if problems := Assess(inputs).Problems; len(problems) != expectedCount {
+			t.Errorf("warm_age=%s: problems=%+v, expected %d", warmAge, problems, expectedCount)
+		}
+	}
+}

@@ -1,13 +1,17 @@
 package tier
 
 import (
+	"time"
+
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 // GetFailures returns what only this node knows about copies, objects and backups.
 func (m *Mover) GetFailures() health.StorageFailures {
-	failures := health.StorageFailures{UnverifiedBytes: m.unverifiedBytes.Load()}
+	failures := health.StorageFailures{
+		UnverifiedBytes: m.unverifiedBytes.Load(), TierAges: [2]time.Duration{m.options.HotAge, m.options.WarmAge},
+	}
 	if err := m.backupFailure.Load(); err != nil {
 		failures.Backup = (*err).Error()
 	}
