@@ -2,6 +2,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,6 +40,7 @@ type NodeFailures struct {
 	Backlog          string          `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
 	LacksObjectStore bool            `cbor:"10,keyasint,omitempty"` // None is configured.
 	Keys             string          `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
+	Replicas         string          `cbor:"12,keyasint,omitempty"` // Why they do not count, which a leader of 0.3.0 does not relay.
 	Storage          StorageFailures `cbor:"20,keyasint,omitempty"`
 	Unreachable      string          `cbor:"-"` // Of the call for this value.
 }
@@ -97,14 +99,15 @@ func (a *assessment) assessNodes(inputs Inputs) {
 			downNames = append(downNames, node.Name)
 			continue
 		}
-		if failure := inputs.Observations.Failures[node.ID]; failure != "" {
-			failures = append(failures, fmt.Sprintf("%s (%s)", node.Name, failure))
+		replicaFailure := cmp.Or(inputs.Observations.Failures[node.ID], inputs.Failures[node.Name].Replicas)
+		if replicaFailure != "" {
+			failures = append(failures, fmt.Sprintf("%s (%s)", node.Name, replicaFailure))
 		}
 		if failure := inputs.Failures[node.Name].Unreachable; failure != "" {
 			unreachableNames = append(unreachableNames, fmt.Sprintf("%s (%s)", node.Name, failure))
 			continue
 		}
-		a.nodes[node.ID], a.isSound[node.ID] = node, inputs.Observations.IsSound(node)
+		a.nodes[node.ID], a.isSound[node.ID] = node, inputs.Observations.IsSound(node) && replicaFailure == ""
 		if node.Disk.IsFull() {
 			fullNames = append(fullNames, node.Name)
 		} else if node.Disk.Pressure {

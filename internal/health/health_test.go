@@ -77,6 +77,11 @@ func TestAssess(t *testing.T) {
 			[3]bool{false, true, true}, []string{"node_failing", "shard_under_replicated", "part_under_replicated"},
 		},
 		{
+			"failing node under a leader of 0.3.0",
+			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"a": {Replicas: "missing log"}} },
+			[3]bool{false, true, true}, []string{"node_failing", "shard_under_replicated", "part_under_replicated"},
+		},
+		{
 			"unreachable holders", func(inputs *Inputs) {
 				inputs.Failures = map[string]NodeFailures{"a": {Unreachable: "refused"}, "b": {Unreachable: "refused"}}
 			},

@@ -24,6 +24,9 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	}
 	failures.Storage = n.mover.GetFailures()
 	failures.Storage.HasOtherRetention = n.control.State().GetShardCount() > 0 && n.control.HasOtherRetention()
+	if err := n.checkFailure(); err != nil {
+		failures.Replicas = err.Error()
+	}
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()
 	}

@@ -2,6 +2,7 @@ package lokiapi
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/promquery"
@@ -39,18 +41,22 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 		sealLag      time.Duration
 		sentCount    int
 		expectReport bool
+		bugName      string
 	}{
-		"newer lines":           {batches: [2]batch{{10, 2500}, {20, 50}}, sentCount: 50},
-		"late lines that fit":   {batches: [2]batch{{10, 1950}, {5, 50}}, sentCount: 50},
-		"late lines":            {batches: [2]batch{{10, 2000}, {5, 50}}, expectReport: true},
-		"burst after a future":  {batches: [2]batch{{40, 1}, {10, 3000}}, sentCount: 1999, expectReport: true},
+		"newer lines":          {batches: [2]batch{{10, 2500}, {20, 50}}, sentCount: 50},
+		"late lines that fit":  {batches: [2]batch{{10, 1950}, {5, 50}}, sentCount: 50},
+		"late lines":           {batches: [2]batch{{10, 2000}, {5, 50}}, expectReport: true},
+		"burst after a future": {batches: [2]batch{{40, 1}, {10, 3000}}, sentCount: 1999, expectReport: true},
+		"very late lines": {
+			batches: [2]batch{{10, 1}, {-200, 50}}, sentCount: 50, bugName: "loki_tail_omits_very_late_lines",
+		},
 		"after a stalled epoch": {batches: [2]batch{{10, 1}, {20, 50}}, sealLag: time.Hour, sentCount: 50},
 	} {
 		var blocks []*block.Block
 		lines := make(epochLines, len(test.batches))
 		subject := &tail{engine: lines, request: logql.EntryRequest{
 			Query: `{} | json # A comment.`, Limit: tailWindowLines, IsBackward: true,
-			Times: model.TimeRange{Start: testStart.UnixNano(), End: math.MaxInt64},
+			Times: model.TimeRange{Start: testStart.Add(-time.Hour).UnixNano(), End: math.MaxInt64},
 		}}
 		for number, current := range test.batches {
 			rows := slices.Repeat([]blocktest.Row{newRow(current.second, "api", "line")}, current.lineCount)
@@ -64,9 +70,19 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 					Number: model.EpochNumber(number), SealedAt: sealedAt.UnixNano(), OldestUnflushed: []int64{0},
 				}},
 			})
-			if err != nil || number == 1 && (len(entries) != test.sentCount || (droppedNanos != 0) != test.expectReport) {
-				t.Errorf("%s: sent_count=%d dropped_nanos=%d err=%v, expected %d and report=%t",
-					name, len(entries), droppedNanos, err, test.sentCount, test.expectReport)
+			var violation error
+			if len(entries) != test.sentCount || (droppedNanos != 0) != test.expectReport {
+				violation = fmt.Errorf("%s: sent_count=%d dropped_nanos=%d, expected %d and report=%t",
+					name, len(entries), droppedNanos, test.sentCount, test.expectReport)
+			}
+			switch {
+			case err != nil:
+				t.Fatal(err)
+			case number == 0:
+			case test.bugName != "":
+				knownbugtest.ExpectFailure(t, test.bugName, violation)
+			case violation != nil:
+				t.Error(violation)
 			}
 		}
 	}
