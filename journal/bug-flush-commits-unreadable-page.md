@@ -23,3 +23,6 @@ index. A flush took the whole backlog, and nothing opened a part before its comm
 
 **Tests.** `TestPartWithAPageAbove2GiBOpens`, `TestBlockSizeCountsWhatRowsShare`, `TestEncodeFailsIfThePartWouldNotOpen`,
 `TestMergeDividesTheOversizedBlocksOfEarlierReleases`, `TestFlushIsDividedWhenItsBlocksRepeatALargeOrigin`.
+
+A part of 2.2 GB decoded, written by the code of 0.3.0, was also read and merged once. With all the limits of this and the related fixes, 90 s of the
+synthetic fleet keep their size in every signal, flushed and merged, within 0.01 bytes a record. CPU time was not measured reliably.

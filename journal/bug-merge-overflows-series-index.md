@@ -12,3 +12,6 @@ get level 255 and are not merged again.
 **Cost.** Such series stay in several small parts.
 
 **Tests.** `TestSeriesIndexIsBounded`, `TestSmallPartsThatCannotBeCombinedAreNotMergedAgain`.
+
+The tester's script also expects one merged part. That part would need a series index of 4.5 GB, so the merge deliberately leaves 65. It ran without a
+panic, and three nodes took 4.1 GB instead of 21.
