@@ -58,7 +58,7 @@ func TestMergeWithABlockAboveTheFreeMemoryRunsAlone(t *testing.T) {
 
 func TestSmallPartsThatCannotBeCombinedAreNotMergedAgain(t *testing.T) {
 	const partCount, seriesCount = 2, 50 // The series of each part fill the series index of an output.
-	c := newTestCluster(t, MoverOptions{}, repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Hour}, repeatNode(2, nodeConfig{roles: hotAndWarm})...)
 	unit := strings.Repeat("u", 1<<20)
 	for number := range partCount {
 		rows := make([]blocktest.Row, seriesCount)
@@ -69,7 +69,10 @@ func TestSmallPartsThatCannotBeCombinedAreNotMergedAgain(t *testing.T) {
 		}
 		c.flush(0, blocktest.Build("a", model.Metrics, rows...))
 	}
-	c.compact()
+	for _, cause := range []reason{reasonFlushed, reasonSmall} {
+		planner := c.nodes[0].planner
+		requireSuccess(t, planner.rewriteParts(t.Context(), cause, c.listLiveParts(), planner.getAgePolicy()))
+	}
 	parts := c.listLiveParts()
 	for _, entry := range parts {
 		if len(parts) < partCount || c.nodes[0].isSmall(entry) {
