@@ -10,7 +10,8 @@
 computes the memory of a block from the sizes of its streams and reserves it before parsing, so it rewrites the blocks of 0.3.0 a few at a time. It
 also sizes a body by its template instead of the mean of its block, which had let long lines among short ones form blocks of any size.
 
-**Cost.** Bodies beyond the limit are compressed by zstd alone. The format is unchanged. A query of such a block of 0.3.0 still takes 300 MB until a
-merge has rewritten it.
+**Cost.** Bodies beyond the limit are compressed by zstd alone. The format is unchanged. A query of such a block of 0.3.0 still takes 300 MB, so a node decodes
+the bodies of only one block above 32 MiB at a time.
 
-**Tests.** `TestNumberListsParseInBoundedMemory`, `TestMergeReservesLargeRecordsBeforeDecoding`, `TestMergeSizesBodiesByTheirTemplate`.
+**Tests.** `TestOversizedBodiesAreDecodedOneAtATime`,
+`TestNumberListsParseInBoundedMemory`, `TestMergeReservesLargeRecordsBeforeDecoding`, `TestMergeSizesBodiesByTheirTemplate`.

@@ -68,27 +68,25 @@ func (m *BlockMemory) Reset() { m.arena.reset() }
 // ReadBlockInto is ReadBlock with the result in memory.
 func (r *Reader) ReadBlockInto(
 	ctx context.Context, memory *BlockMemory, blockIndex int, columnNames []string,
-) (*block.Block, error) {
-	d := rowDecoders.Get().(*rowDecoder)
-	defer rowDecoders.Put(d)
+) (result *block.Block, err error) {
 	info := &r.blocks[blockIndex]
 	columnIndexes := selectColumns(info, columnNames)
-	chunks, err := r.withChunkMemory(&d.input, info, columnIndexes).readChunks(ctx, info, columnIndexes)
-	if err != nil {
-		return nil, err
-	}
-	result, bodies, err := r.decodeRows(blockIndex, columnIndexes, chunks, block.GetRowSequence(info.RowCount),
-		&memory.arena)
-	if err != nil {
-		return nil, err
-	}
-	if column := result.FindColumn(block.ColumnBody, block.String); column != nil {
-		column.Dictionary, column.Codes, err = bodies.Rebuild(column.Codes)
+	err = r.useChunks(ctx, info, columnIndexes, func(_ *rowDecoder, chunks [][]byte) error {
+		decodedBlock, bodies, err := r.decodeRows(blockIndex, columnIndexes, chunks,
+			block.GetRowSequence(info.RowCount), &memory.arena)
 		if err != nil {
-			return nil, fmt.Errorf("rebuild the bodies of block=%d: %w", blockIndex, err)
+			return err
 		}
-	}
-	return result, nil
+		if column := decodedBlock.FindColumn(block.ColumnBody, block.String); column != nil {
+			column.Dictionary, column.Codes, err = bodies.Rebuild(column.Codes)
+			if err != nil {
+				return fmt.Errorf("rebuild the bodies of block=%d: %w", blockIndex, err)
+			}
+		}
+		result = decodedBlock
+		return nil
+	})
+	return result, err
 }
 
 // ReadRows is ReadBlock for the given distinct, ascending rows: row i of the result is rows[i] of the block.
@@ -122,19 +120,15 @@ func (r *Reader) ReadRows(
 func (r *Reader) visitChunks(
 	ctx context.Context, blockIndex int, columnIndexes []uint32, visit func(*rowDecoder, *ColumnInfo, []byte) error,
 ) error {
-	d := rowDecoders.Get().(*rowDecoder)
-	defer rowDecoders.Put(d)
 	info := &r.blocks[blockIndex]
-	chunks, err := r.withChunkMemory(&d.input, info, columnIndexes).readChunks(ctx, info, columnIndexes)
-	if err != nil {
-		return err
-	}
-	for position, index := range columnIndexes {
-		if err := visit(d, &info.Columns[index], chunks[position]); err != nil {
-			return fmt.Errorf("decode column=%q of block=%d: %w", info.Columns[index].Name, blockIndex, err)
+	return r.useChunks(ctx, info, columnIndexes, func(d *rowDecoder, chunks [][]byte) error {
+		for position, index := range columnIndexes {
+			if err := visit(d, &info.Columns[index], chunks[position]); err != nil {
+				return fmt.Errorf("decode column=%q of block=%d: %w", info.Columns[index].Name, blockIndex, err)
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // decodeRows is ReadRows from chunks into memory, except that it decodes whole columns, and that the codes of the

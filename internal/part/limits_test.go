@@ -2,17 +2,22 @@ package part
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 )
 
 func buildRows(signal model.Signal, rowCount int, getRow func(number int) blocktest.Row) *block.Block {
@@ -196,4 +201,27 @@ func TestSeriesIndexIsBounded(t *testing.T) {
 		t.Errorf("the merge has output_count=%d, expected several, each with a series index", len(outputs))
 	}
 	checkTimes(t, sources, outputs...)
+}
+
+func TestOversizedBodiesAreDecodedOneAtATime(t *testing.T) {
+	openBodies := func(sizeBytes int) *Reader {
+		row := blocktest.Row{"body": strings.Repeat("x ", sizeBytes/2)}
+		return openFile(t, encodeBlocks(t, blocktest.Build("tenant", model.Logs, row)))
+	}
+	usual, oversized := openBodies(100), openBodies(40<<20)
+	synctest.Test(t, func(t *testing.T) {
+		read := func(reader *Reader) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := reader.ReadBlock(ctx, 0, nil)
+			return err
+		}
+		_, err := oversized.FilterBodies(t.Context(), 0, []uint32{0}, func(*logbody.Bodies, []uint32) ([]uint32, error) {
+			if err := read(oversized); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("a second oversized read has error=%v, expected it to wait", err)
+			}
+			return nil, read(usual)
+		})
+		checkNoError(t, errors.Join(err, read(oversized)))
+	})
 }
