@@ -9,3 +9,7 @@
   which the limit applies alone. A workspace above 16 MiB is not pooled. A waiter repeats a computation that exceeded
   another request's limit.
 - **Test:** `TestMemoryRefusalDoesNotDependOnPooledBuffers`.
+
+`TestResultsDoNotDependOnRollups` now repeats reads under a limit that just fits their summaries. It found that scans and
+the responses of other nodes counted against the same limit, so a refusal also depended on which cells were stored, and
+where. Each now has the limit to itself.

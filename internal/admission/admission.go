@@ -165,6 +165,13 @@ func Start(ctx context.Context, class Class, tenant string) (context.Context, *R
 	return getScope(ctx).request.controller.Start(ctx, class, tenant)
 }
 
+// StartChild is Start with the class and tenant of ctx, for work that only some executions of a request need.
+// GetRequestLimit applies to each of the two alone.
+func StartChild(ctx context.Context) (context.Context, *Request) {
+	parent := getScope(ctx).request
+	return parent.controller.Start(ctx, parent.class, parent.tenant)
+}
+
 // Finish releases the memory of Reserve. Further calls have no effect.
 func (r *Request) Finish() { r.account.Close() }
 

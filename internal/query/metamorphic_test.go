@@ -99,7 +99,11 @@ func readAllPages(
 ) (rows []Row) {
 	t.Helper()
 	for {
-		result, err := pickOne(random, engines...).Execute(t.Context(), snapshot, request)
+		engine, ctx := pickOne(random, engines...), t.Context()
+		if request.Limit <= 50 && !slices.ContainsFunc(request.Filter, func(f Filter) bool { return f.Field == "trace_id" }) {
+			ctx = startLimitedRead(t, 128<<10) // The page fits, but not everything that is offered for it.
+		}
+		result, err := engine.Execute(ctx, snapshot, request)
 		if err != nil {
 			t.Fatalf("request=%+v: %v", request, err)
 		}

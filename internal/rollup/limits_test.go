@@ -22,11 +22,11 @@ import (
 )
 
 // startLimitedRead returns the context of a read that may reserve limitBytes.
-func startLimitedRead(t *testing.T, limitBytes int64) context.Context {
-	t.Helper()
+func startLimitedRead(tb testing.TB, limitBytes int64) context.Context {
+	tb.Helper()
 	controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes, ProcessorCount: 1})
-	ctx, request := controller.Start(t.Context(), admission.Read, testTenants[0])
-	t.Cleanup(request.Finish)
+	ctx, request := controller.Start(tb.Context(), admission.Read, testTenants[0])
+	tb.Cleanup(request.Finish)
 	return ctx
 }
 

@@ -186,11 +186,12 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	if err != nil {
 		return err
 	}
-	resultMemory := admission.NewAccount(ctx)
-	defer resultMemory.Close()
-	scannedResults, err := p.scanMissingCells(ctx, slices.Concat(plans...), resultMemory)
+	// Whether the caller exceeds its limit must not depend on which cells are stored.
+	scanContext, scanRequest := admission.StartChild(ctx)
+	defer scanRequest.Finish()
+	scannedResults, err := p.scanMissingCells(scanContext, slices.Concat(plans...))
 	if half := len(scopes) / 2; half > 0 && admission.IsOverRequestLimit(err) {
-		resultMemory.Close()
+		scanRequest.Finish()
 		if err := p.readWithRows(ctx, scopes[:half]); err != nil {
 			return err
 		}
@@ -212,7 +213,7 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	if err != nil {
 		return err
 	}
-	resultMemory.Close()
+	scanRequest.Finish()
 	return p.readWithRows(ctx, damagedScopes)
 }
 
@@ -242,9 +243,8 @@ func (p *pieceRead) planAfterFill(ctx context.Context, scopes []scope) ([][]cell
 }
 
 // scanMissingCells derives the missing cells of plans from rows, with one scan for adjacent ones.
-func (p *pieceRead) scanMissingCells(
-	ctx context.Context, plans []cellPlan, resultMemory *admission.Account,
-) (map[scanIdentity]scanResult, error) {
+// The results stay reserved for the request of ctx.
+func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map[scanIdentity]scanResult, error) {
 	scans := map[scanIdentity]rowScan{}
 	for _, plan := range plans {
 		for _, cells := range plan.listScannedCells() {
@@ -275,7 +275,7 @@ func (p *pieceRead) scanMissingCells(
 		}
 		result, err := p.scanRows(ctx, p.snapshot, scan)
 		if err == nil {
-			err = resultMemory.Reserve(measureResult(result))
+			err = admission.Reserve(ctx, measureResult(result))
 		}
 		if err != nil {
 			return err

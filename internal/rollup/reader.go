@@ -118,7 +118,7 @@ func (r *Reader) decodeEach(
 	if err := request.Grids.Validate(); err != nil {
 		return err
 	}
-	memory := admission.NewAccount(ctx)
+	memory := admission.NewWorkingAccount(ctx)
 	defer memory.Close()
 	isCached := request.IsCached && r.store != nil && request.Tables&^storedTables == 0
 	var chunkGrids summary.Grids

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -96,6 +97,21 @@ func (c *testCluster) verifyRead(store *Store, snapshot catalog.Snapshot, reques
 				"node=%s epoch=%d services=%v grids=%+v tables=%b is_cached=%t: the summaries differ from the rows",
 				store.self.ID, snapshot.Epoch.Number, request.Services, request.Grids, request.Tables, request.IsCached)
 		}
+	}
+}
+
+// verifyLimitedRead repeats a read under a memory limit that its summaries fit in, so that scans are divided.
+func (c *testCluster) verifyLimitedRead(t *testing.T, store *Store, snapshot catalog.Snapshot, request Request) {
+	t.Helper()
+	ctx, measuredRequest := admission.NewController(admission.Options{}).Start(t.Context(), admission.Read, "")
+	expected, err := NewMemoryReader(store.queries).Read(ctx, snapshot, request)
+	c.requireSuccess(err)
+	store.scans.Clear()
+	limitBytes := measuredRequest.GetReservedBytes() + 64<<10
+	actual, err := store.Read(startLimitedRead(t, limitBytes), snapshot, request)
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("epoch=%d request=%+v limit_bytes=%d: err=%v, or the summaries differ from the rows",
+			snapshot.Epoch.Number, request.Grids, limitBytes, err)
 	}
 }
 
@@ -255,6 +271,9 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 					epoch := epochs[max(len(epochs)-1-random.IntN(1<<random.IntN(6)), 0)]
 					snapshot := catalog.Snapshot{Tenant: testTenants[random.IntN(4)/3], Epoch: epoch}
 					c.verifyRead(store, snapshot, generateRequest(random, c.nowNanos))
+					if choice%4 == 0 {
+						c.verifyLimitedRead(t, store, snapshot, generateRequest(random, c.nowNanos))
+					}
 					c.verifyCount(random, store, snapshot)
 					c.verifyRowCount(store, snapshot)
 				}
@@ -368,7 +387,8 @@ func (c *testCluster) verifyCount(random *rand.Rand, store *Store, snapshot cata
 	expected, err := store.queries.Execute(c.t.Context(), snapshot, request)
 	c.requireSuccess(err)
 	store.queries.SetCountIndex(store, 0)
-	actual, err := store.queries.Execute(c.t.Context(), snapshot, request)
+	limitBytes := []int64{256 << 10, 1 << 30}[random.IntN(2)]
+	actual, err := store.queries.Execute(startLimitedRead(c.t, limitBytes), snapshot, request)
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		c.t.Fatalf("request=%+v: result=%+v err=%v, expected %+v", request, actual, err, expected)
 	}

@@ -32,7 +32,7 @@ func (r *Reader) CountStoredRows(
 		return nil
 	}
 	pieces := pieceRead{
-		Reader: r, snapshot: snapshot, ranges: read.request.listRanges(), memory: admission.NewAccount(ctx),
+		Reader: r, snapshot: snapshot, ranges: read.request.listRanges(), memory: admission.NewWorkingAccount(ctx),
 		visit: func(tools *workspace, foundPieces servicePieces) error {
 			return read.visitService(tools, foundPieces, nil)
 		},
