@@ -12,4 +12,4 @@
 
 `TestResultsDoNotDependOnRollups` now repeats reads under a limit that just fits their summaries. It found that scans and
 the responses of other nodes counted against the same limit, so a refusal also depended on which cells were stored, and
-where. Each now has the limit to itself.
+where. Each now has the limit to itself, and a larger response is divided (`TestLargeResponseOfAReplicaIsDivided`).

@@ -144,6 +144,21 @@ func TestMemoryRefusalDoesNotDependOnPooledBuffers(t *testing.T) {
 	}
 }
 
+func TestLargeResponseOfAReplicaIsDivided(t *testing.T) {
+	const serviceCount = 300
+	c := newTestCluster(t, 3)
+	var rows []blocktest.Row
+	for index := range serviceCount {
+		rows = append(rows, blocktest.Row{"service": fmt.Sprintf("%0200d", index), "time": c.nowNanos})
+	}
+	c.appendBatch(0, blocktest.Build(testTenants[0], model.Logs, rows...))
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	services, err := c.stores[0].ListServices(startLimitedRead(t, 8<<10), snapshot, model.AllTime)
+	if err != nil || len(services) != serviceCount {
+		t.Errorf("service_count=%d err=%v, expected %d", len(services), err, serviceCount)
+	}
+}
+
 func TestEndOfAnEvictionKeepsUnflushedRows(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.ingestInOrder(3)

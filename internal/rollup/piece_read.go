@@ -69,7 +69,6 @@ type pieceRead struct {
 	*Reader
 	snapshot   catalog.Snapshot
 	ranges     []layerRange
-	memory     *admission.Account
 	metricName string // See Request.
 	isRebuild  bool
 	// visit is called once for each service, concurrently. The pieces are valid only during the call.

@@ -118,8 +118,6 @@ func (r *Reader) decodeEach(
 	if err := request.Grids.Validate(); err != nil {
 		return err
 	}
-	memory := admission.NewWorkingAccount(ctx)
-	defer memory.Close()
 	isCached := request.IsCached && r.store != nil && request.Tables&^storedTables == 0
 	var chunkGrids summary.Grids
 	if isCached {
@@ -130,7 +128,7 @@ func (r *Reader) decodeEach(
 		read.reserveRetained = func(sizeBytes int64) error { return admission.Reserve(ctx, sizeBytes) }
 	}
 	read.pieces = pieceRead{
-		Reader: r, snapshot: snapshot, ranges: request.listRanges(), metricName: request.MetricName, memory: memory,
+		Reader: r, snapshot: snapshot, ranges: request.listRanges(), metricName: request.MetricName,
 		visit: func(tools *workspace, foundPieces servicePieces) error {
 			return read.visitService(tools, foundPieces, nil)
 		},

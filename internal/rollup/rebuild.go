@@ -134,9 +134,10 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 	var builders [PartitionCount]segment.Builder
 	read := pieceRead{
 		Reader: s.Reader, snapshot: catalog.Snapshot{Tenant: j.tenant, Epoch: epoch}, isRebuild: true,
-		ranges: []layerRange{{j.layers, times}}, memory: admission.NewAccount(ctx),
+		ranges: []layerRange{{j.layers, times}},
 	}
-	defer read.memory.Close()
+	memory := admission.NewAccount(ctx)
+	defer memory.Close()
 	read.visit = func(tools *workspace, foundPieces servicePieces) (err error) {
 		var builder segment.Builder
 		for layer := range j.layers.All() {
@@ -148,7 +149,7 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 		mutex.Lock()
 		defer mutex.Unlock()
 		builders[GetPartition(j.tenant, foundPieces.Service)].AddBuilder(&builder)
-		return read.memory.Reserve(builder.GetSizeBytes())
+		return memory.Reserve(builder.GetSizeBytes())
 	}
 	var unread []scope
 	if j.node.ID == 0 {

@@ -63,7 +63,8 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 	return remaining, err
 }
 
-// readFromNode returns the scopes that node has not read, which are all if it is unavailable.
+// readFromNode returns the scopes that node has not read, which are all if it is unavailable. It halves scopes
+// whose response exceeds the memory of a request.
 func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []scope, usesRows bool) ([]scope, error) {
 	request := newPiecesRequest(p.snapshot, scopes, p.ranges)
 	request.UsesRows, request.MetricName = usesRows, p.metricName
@@ -74,10 +75,19 @@ func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []
 		}
 		return scopes, nil
 	}
+	memory := admission.NewWorkingAccount(ctx)
+	defer memory.Close()
 	if err == nil {
-		err = p.memory.Reserve(int64(len(response)))
+		err = memory.Reserve(int64(len(response)))
 	}
-	if err != nil {
+	if half := len(scopes) / 2; half > 0 && admission.IsOverRequestLimit(err) {
+		firstUnread, err := p.readFromNode(ctx, node, scopes[:half], usesRows)
+		if err != nil {
+			return nil, err
+		}
+		secondUnread, err := p.readFromNode(ctx, node, scopes[half:], usesRows)
+		return slices.Concat(firstUnread, secondUnread), err
+	} else if err != nil {
 		return nil, err
 	}
 	var services [][]byte
@@ -120,14 +130,14 @@ func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest [
 		return nil, err
 	}
 	var mutex sync.Mutex
-	read.memory = admission.NewAccount(ctx)
-	defer read.memory.Close()
+	memory := admission.NewAccount(ctx)
+	defer memory.Close()
 	read.visit = func(_ *workspace, foundPieces servicePieces) error {
 		data := wire.Marshal(foundPieces)
 		mutex.Lock()
 		defer mutex.Unlock()
 		response = wire.AppendBytes(response, data)
-		return read.memory.Reserve(int64(len(data)))
+		return memory.Reserve(int64(len(data)))
 	}
 	var unread []scope
 	if request.UsesRows {

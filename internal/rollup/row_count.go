@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -32,12 +31,11 @@ func (r *Reader) CountStoredRows(
 		return nil
 	}
 	pieces := pieceRead{
-		Reader: r, snapshot: snapshot, ranges: read.request.listRanges(), memory: admission.NewWorkingAccount(ctx),
+		Reader: r, snapshot: snapshot, ranges: read.request.listRanges(),
 		visit: func(tools *workspace, foundPieces servicePieces) error {
 			return read.visitService(tools, foundPieces, nil)
 		},
 	}
-	defer pieces.memory.Close()
 	remaining, err := pieces.readStored(ctx, read.request.listScopes(snapshot.Tenant))
 	if err == nil {
 		remaining, err = pieces.readFromRank(ctx, remaining, 0, false)
