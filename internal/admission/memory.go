@@ -88,7 +88,7 @@ func (p *memoryPool) checkLocked(account *Account, sizeBytes int64) error {
 	// However many are busy, memory remains for one that is not, and no share needs to be configured.
 	usage, headroomBytes := class.tenants[request.tenant], requestBytes/2
 	if policy.isQuery {
-		headroomBytes += (usage.sum() - request.heldBytes) / 4
+		headroomBytes += (usage.sum() - request.heldBytes - request.workingBytes) / 4
 	} else if request.class <= Upload {
 		headroomBytes += usage.sum() - request.heldBytes + (usage[request.signal]-request.heldBytes)/2
 	}
