@@ -111,12 +111,24 @@ func (d *deltaWindow) getStart(index int) int64 {
 	}
 	if index > 0 {
 		previousMillis := d.getTime(index - 1)
-		if difference := startMillis - previousMillis; startMillis == d.startTimes[index-1] ||
+		if difference := startMillis - previousMillis; d.repeatsStart(index) ||
 			100*max(difference, -difference) <= timeMillis-previousMillis {
 			return previousMillis
 		}
 	}
 	return startMillis
+}
+
+// repeatsStart reports whether a delta has the start time of the previous one and follows it. The deltas of two senders
+// with equal schedules share a start too, but end much closer to each other than to that start.
+func (d *deltaWindow) repeatsStart(index int) bool {
+	const minIntervalMillis = 1000
+	startMillis, previousMillis := d.startTimes[index], d.getTime(index-1)
+	if startMillis != d.startTimes[index-1] {
+		return false
+	}
+	gapMillis, isSecond := d.getTime(index)-previousMillis, index >= 2 && d.startTimes[index-2] != startMillis
+	return 2*gapMillis >= previousMillis-startMillis || gapMillis >= minIntervalMillis && !isSecond
 }
 
 // getShare returns the part of a delta that is in (startMillis, endMillis]. Unless isSmoothed, it is all at its end.

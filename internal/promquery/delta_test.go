@@ -116,3 +116,17 @@ func TestEachStepOverDeltasEqualsItsInstantQuery(t *testing.T) {
 		}
 	}
 }
+
+func TestInstantRateOfSendersWithEqualSchedules(t *testing.T) {
+	for _, delayMillis := range []int{2, 3000} {
+		rows := append(buildDeltas(630, 990, 60, 60, 60), buildDeltas(630, 990, 60, 60, 60)...)
+		for _, row := range rows[len(rows)-2:] {
+			row["time"] = row["time"].(int) + delayMillis*1e6
+		}
+		const text, expected = "round(sum(irate(errors_total[5m])))", "{} => 2 @[1000000]"
+		actual, _, err := newTestReader(newRowEngine(rows)).Evaluate(t.Context(), text, Steps{Start: 1e6, End: 1e6}, 0)
+		if err != nil || actual.String() != expected {
+			t.Errorf("delay_ms=%d: result=%v, error=%v; expected %s", delayMillis, actual, err, expected)
+		}
+	}
+}

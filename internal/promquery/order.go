@@ -21,8 +21,10 @@ func hasMapOrderInOneStep(expression parser.Expr) bool {
 	case *parser.AggregateExpr:
 		return node.Op == parser.COUNT_VALUES
 	case *parser.Call:
-		return slices.Contains([]string{"histogram_quantile", "histogram_quantiles", "histogram_fraction", "info"},
-			node.Func.Name)
+		// A range can come from a subquery, which has several steps.
+		hasRange := slices.Contains(node.Func.ArgTypes, parser.ValueTypeMatrix)
+		return hasRange || slices.Contains(
+			[]string{"histogram_quantile", "histogram_quantiles", "histogram_fraction", "info"}, node.Func.Name)
 	default:
 		return false
 	}

@@ -70,7 +70,7 @@ type digestEncoder struct {
 func (s *selector) encodeDigests(table *block.RunTable, points *block.Block) []byte {
 	writer, e := newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
 	e.decreases = markBucketDecreases(points).FindColumn(columnBucketDecrease, block.Int)
-	e.rejectsMarkers = s.isVersion030
+	e.rejectsMarkers, e.extractor.isVersion030 = s.isVersion030, s.isVersion030
 	var payload, outputIndexes []byte
 	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		e.segments, outputIndexes = slices.Grow(e.segments[:0], 32*len(metricFamily.matching)), outputIndexes[:0]

@@ -19,7 +19,8 @@ const (
 // encodeSamples returns a chunk for each matching Prometheus series of each run. Its frames have the values, then any
 // start times, and then the result of appendHistograms for a native histogram.
 func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []byte {
-	writer, extractor := newChunkWriter(table), sampleExtractor{points: newPointColumns(points)}
+	writer := newChunkWriter(table)
+	extractor := sampleExtractor{points: newPointColumns(points), isVersion030: s.isVersion030}
 	var frames pack.FrameWriter
 	var payload []byte
 	var previous block.SeriesRun

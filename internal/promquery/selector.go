@@ -205,6 +205,7 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 	})
 	const runsPerYield = 128
 	keptRuns, runCount := table.Runs[:0], 0
+	hasInformation := newCodeCache(&table.Resources, len(table.Runs), hasTargetInfo)
 	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		runCount++
 		if runCount%runsPerYield == 0 {
@@ -212,6 +213,7 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 		}
 		switch {
 		case len(metricFamily.matching) == 0:
+		case metricFamily.family == targetInfoFamily && !s.isVersion030 && !hasInformation.get(run.Resource):
 		case metricFamily.needsRequiredValue && !hasRequiredValue.get(run.Resource):
 		case len(metricFamily.targetMatchers) == 0 || metricFamily.matchTarget(targets.get(run.Resource)):
 			keptRuns = append(keptRuns, run)

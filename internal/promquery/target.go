@@ -86,6 +86,21 @@ func (t *translation) translateResource(resource []byte, names []string) *target
 	return result
 }
 
+// hasTargetInfo reports whether a resource has an attribute besides those of job and instance, as Prometheus requires.
+func hasTargetInfo(resource []byte) bool {
+	for message := wire.NewMessage(resource); message.Next(); {
+		if message.Tag != resourceAttributesField<<3|wire.Delimited {
+			continue
+		}
+		switch key, _ := block.ParseKeyValue(message.Bytes()); string(key) {
+		case semconv.ServiceName, semconv.ServiceNamespace, semconv.ServiceInstanceID:
+		default:
+			return true
+		}
+	}
+	return false
+}
+
 // findFirstValue returns the first of the values that are joined in one of promotedLabels, or "".
 func (t *translation) findFirstValue(resource []byte, name string) string {
 	promotedKey := promotedKeys[slices.Index(promotedLabels, name)]

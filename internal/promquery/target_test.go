@@ -68,3 +68,15 @@ func TestEpochOfVersion030HasTheLabelsOfThatRelease(t *testing.T) {
 		t.Errorf("values of team=%q, error=%v; expected none", values, err)
 	}
 }
+
+func TestResourceWithOnlyAnIdentityHasNoTargetInfo(t *testing.T) {
+	engine := newRowEngine([]blocktest.Row{
+		{"time": int(1e9), "name": "m", "value": 5, "service": "bare", "resource.service.instance.id": "1"},
+		{"time": int(1e9), "name": "m", "value": 5, "service": "described", "resource.team": "a"},
+	})
+	const text, expected = `sum by (job) ({job!=""})`, "{job=\"bare\"} => 5 @[1000]\n{job=\"described\"} => 6 @[1000]"
+	actual, _, err := newTestReader(engine).Evaluate(t.Context(), text, Steps{Start: 1000, End: 1000}, 0)
+	if err != nil || actual.String() != expected {
+		t.Errorf("result=%v, error=%v; expected %s", actual, err, expected)
+	}
+}

@@ -46,6 +46,27 @@ type tail struct {
 	snapshot    catalog.Snapshot
 	counts      map[xxh3.Uint128]int
 	newestNanos int64
+	// unlabeledCounts is counts without the labels, which change when the cluster leaves model.Version030.
+	unlabeledCounts map[xxh3.Uint128]int
+}
+
+// countEntries returns the number of the descending entries with each hash, and those beyond previousCounts, ascending.
+func countEntries(
+	entries []logql.Entry, previousCounts map[xxh3.Uint128]int, omitsLabels bool,
+) (counts map[xxh3.Uint128]int, newEntries []logql.Entry) {
+	counts = make(map[xxh3.Uint128]int, len(entries))
+	for _, entry := range slices.Backward(entries) {
+		hashedEntry := entry
+		if omitsLabels {
+			hashedEntry.Labels = nil
+		}
+		hash := xxh3.Hash128(wire.Marshal(hashedEntry))
+		counts[hash]++
+		if counts[hash] > previousCounts[hash] {
+			newEntries = append(newEntries, entry)
+		}
+	}
+	return counts, newEntries
 }
 
 // listNewEntries returns the ascending entries that are new in the snapshot of read. If others are new but not among
@@ -57,13 +78,12 @@ func (t *tail) listNewEntries(
 	if err != nil {
 		return nil, 0, err
 	}
-	counts := make(map[xxh3.Uint128]int, len(entries))
-	for _, entry := range slices.Backward(entries) {
-		hash := xxh3.Hash128(wire.Marshal(entry))
-		counts[hash]++
-		if counts[hash] > t.counts[hash] {
-			newEntries = append(newEntries, entry)
-		}
+	counts, newEntries := countEntries(entries, t.counts, false)
+	if read.Snapshot.Epoch.ClusterVersion == model.Version030 {
+		t.unlabeledCounts, _ = countEntries(entries, nil, true)
+	} else if t.unlabeledCounts != nil {
+		_, newEntries = countEntries(entries, t.unlabeledCounts, true)
+		t.unlabeledCounts = nil
 	}
 	if len(entries) == tailWindowLines && t.counts != nil {
 		oldestNanos := entries[len(entries)-1].TimeNanos

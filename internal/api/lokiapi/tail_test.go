@@ -39,11 +39,13 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 	for name, test := range map[string]struct {
 		batches      [2]batch
 		sealLag      time.Duration
+		firstVersion model.ClusterVersion
 		sentCount    int
 		expectReport bool
 		bugName      string
 	}{
 		"newer lines":          {batches: [2]batch{{10, 2500}, {20, 50}}, sentCount: 50},
+		"finalized upgrade":    {batches: [2]batch{{10, 50}, {20, 50}}, firstVersion: model.Version030, sentCount: 50},
 		"late lines that fit":  {batches: [2]batch{{10, 1950}, {5, 50}}, sentCount: 50},
 		"late lines":           {batches: [2]batch{{10, 2000}, {5, 50}}, expectReport: true},
 		"burst after a future": {batches: [2]batch{{40, 1}, {10, 3000}}, sentCount: 1999, expectReport: true},
@@ -59,7 +61,8 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 			Times: model.TimeRange{Start: testStart.Add(-time.Hour).UnixNano(), End: math.MaxInt64},
 		}}
 		for number, current := range test.batches {
-			rows := slices.Repeat([]blocktest.Row{newRow(current.second, "api", "line")}, current.lineCount)
+			rows := slices.Repeat([]blocktest.Row{newRow(current.second, "api", "line", "attr.trace_id", "a")},
+				current.lineCount)
 			blocks = append(blocks, blocktest.Build("default", model.Logs, rows...))
 			queries := querytest.NewEngine(slices.Clone(blocks))
 			lines[number] = logql.NewEngine(queries, promquery.NewEngine(queries, promquery.Options{}))
@@ -68,6 +71,7 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 				NowNanos: sealedAt.Add(test.sealLag).UnixNano(),
 				Snapshot: catalog.Snapshot{Tenant: "default", Epoch: &catalog.Epoch{
 					Number: model.EpochNumber(number), SealedAt: sealedAt.UnixNano(), OldestUnflushed: []int64{0},
+					ClusterVersion: [...]model.ClusterVersion{test.firstVersion, model.Version040}[number],
 				}},
 			})
 			var violation error

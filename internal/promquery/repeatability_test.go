@@ -1,0 +1,57 @@
+package promquery
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+func TestTiesOverASubqueryAreRepeatable(t *testing.T) {
+	var rows []blocktest.Row
+	for host := range 20 {
+		for seconds := 0; seconds <= 600; seconds += 60 {
+			rows = append(rows, blocktest.Row{"time": seconds * 1e9, "name": "m", "value": 1, "host": fmt.Sprint(host)})
+		}
+	}
+	engine := newRowEngine(rows)
+	for text, steps := range map[string]Steps{
+		"topk(3, avg_over_time((m > bool 0)[10m:1m]))":         {Start: 600_000, End: 600_000},
+		"sort_desc(quantile_over_time(0.5, (m * 2)[10m:1m]))":  {Start: 600_000, End: 600_000},
+		"limitk(3, avg_over_time((m > bool 0)[10m:1m] @ 600))": {Start: 540_000, End: 600_000, Interval: 60_000},
+	} {
+		results := map[string]bool{}
+		for range 20 {
+			value, _, err := newTestReader(engine).Evaluate(t.Context(), text, steps, 0)
+			if err != nil || value.String() == "" {
+				t.Fatalf("%s = %v, error=%v", text, value, err)
+			}
+			results[value.String()] = true
+		}
+		if len(results) != 1 {
+			t.Errorf("%s has result_count=%d, expected 1", text, len(results))
+		}
+	}
+}
+
+func TestSummaryMarkerFollowsTheRuleOfItsEpoch(t *testing.T) {
+	quantiles := wire.AppendDelimitedField(nil, 6, wire.AppendFixed64Field(nil, 1, 0))
+	engine := newRowEngine([]blocktest.Row{
+		{"time": int(1e9), "name": "m", "kind": block.Summary, "count": 1, block.ColumnExtra: quantiles},
+		{"time": int(2e9), "name": "m", "kind": block.Summary, block.ColumnFlags: block.FlagNoRecordedValue},
+	})
+	for version, expected := range map[model.ClusterVersion]string{
+		model.Version030: "", model.Version040: "{} => 1 @[2000]",
+	} {
+		reader := newTestReader(engine)
+		epoch := *reader.snapshot.Epoch
+		epoch.ClusterVersion, reader.snapshot.Epoch = version, &epoch
+		actual, _, err := reader.Evaluate(t.Context(), "count(m)", Steps{Start: 2000, End: 2000}, 0)
+		if err != nil || actual.String() != expected {
+			t.Errorf("cluster_version=%d: result=%v, error=%v; expected %q", version, actual, err, expected)
+		}
+	}
+}
