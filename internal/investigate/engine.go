@@ -156,7 +156,8 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
 func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
-		a.retireSilentOrigins, a.examineScope, a.dateOnsets, a.examineNamedFilter, a.measureQueueDelays,
+		a.retireSilentOrigins, a.examineScope, a.dateOnsets, a.examineDependencies, a.examineNamedFilter,
+		a.measureQueueDelays,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

@@ -42,20 +42,15 @@ func TestKnownBugDeletedDataIsBlamedOnTheCaller(t *testing.T) {
 		compareFirstCause(data.analyze(t, Request{}), "catalog service"))
 }
 
-func TestKnownBugFewBadRequestsOfEachCallerAreMissed(t *testing.T) {
+func TestKnownBugFewBadRequestsAreMissed(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()
-	for index := range 8 {
-		instance := testInstance{service: fmt.Sprint("caller-", index)}
-		for seconds := -600; seconds < 0; seconds += 8 {
-			call := newHTTPSpan("GET", semconv.KindClient, selectValue(seconds > -300 && seconds%64 == 0, 500, 200))
-			call["attr.server.address"] = "cache.internal"
-			start := float64(seconds)
-			data.addSpan(instance, data.addRequest(start, testHop{testInstance: instance}), call, start, start+0.002)
-		}
+	for seconds := -600; seconds < 0; seconds += 8 {
+		hop := data.drawHop("payments", 1, selectValue(seconds > -300 && seconds%64 == 0, 1.0, 0))
+		data.addRequest(float64(seconds), hop)
 	}
 	knownbugtest.ExpectFailure(t, "investigation_few_bad_requests",
-		compareFirstCause(data.analyze(t, Request{}), "cache.internal dependency"))
+		compareFirstCause(data.analyze(t, Request{}), "payments service"))
 }
 
 func TestKnownBugUnrecordedCallIsTheCallersOwnTime(t *testing.T) {

@@ -150,3 +150,29 @@ func TestAnalyzeFindsHarmInsideAnOverflowSeries(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeSumsTheCallsOfAllCallersOfADependency(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		otherCount             int
+		usualShare, finalShare float64
+		expected               string
+	}{
+		{0, 0, 0.15, "cache.internal dependency map[]"}, {smallScopeSize, 0, 0.15, "cache.internal dependency map[]"},
+		{0, 0.08, 0.08, ""},
+	} {
+		data := newTelemetry()
+		data.addHealthyServices(testCase.otherCount, -600)
+		for index := range 12 {
+			instance := testInstance{service: fmt.Sprint("caller-", index)}
+			for seconds := range data.generateTimes(-600, 0, 0.1) {
+				hasFailed := data.Float64() < selectValue(seconds > -300, testCase.finalShare, testCase.usualShare)
+				call := newHTTPSpan("GET", semconv.KindClient, selectValue(hasFailed, 500, 200))
+				call["attr.server.address"] = "cache.internal"
+				data.addSpan(instance, data.addRequest(seconds, testHop{testInstance: instance}), call, seconds,
+					seconds+0.002)
+			}
+		}
+		checkCauses(t, data.analyze(t, Request{}), testCase.expected)
+	}
+}

@@ -17,8 +17,9 @@ type detailScreening struct {
 	// Score is like detect.Findings.Score, but at least 1 only for a symptom that is beyond chance in the scope.
 	Score float64 `cbor:"2,keyasint,omitempty"`
 	// BaselineEnd is the earliest end of the baseline of such a symptom, or zero.
-	BaselineEnd int64 `cbor:"3,keyasint,omitempty"`
-	IsConsumer  bool  `cbor:"4,keyasint,omitempty"`
+	BaselineEnd  int64    `cbor:"3,keyasint,omitempty"`
+	IsConsumer   bool     `cbor:"4,keyasint,omitempty"`
+	SuspectPeers []string `cbor:"5,keyasint,omitempty"`
 }
 
 // screenDetails tests the operations, templates and instances of all services in scope on the coarse timeline. Harm to
@@ -39,6 +40,7 @@ func (a *analysis) screenDetails(ctx context.Context, observedFromNanos int64) (
 	for _, screening := range screenings {
 		if service := a.scope.Services[screening.Service]; service != nil {
 			service.Score, service.IsConsumer = max(service.Score, screening.Score), screening.IsConsumer
+			service.SuspectPeers = screening.SuspectPeers
 		}
 		if screening.BaselineEnd != 0 {
 			baselineEnd = min(baselineEnd, screening.BaselineEnd)
@@ -52,7 +54,8 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 	timeline := task.Layout.buildTimeline()
 	screenings, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) detailScreening {
 		findings := r.findSymptoms(timeline, task, rollups)
-		screening := detailScreening{Service: rollups.Service, IsConsumer: findings.IsConsumer}
+		screening := detailScreening{Service: rollups.Service, IsConsumer: findings.IsConsumer,
+			SuspectPeers: findings.SuspectPeers}
 		if !findings.MissingSpans.IsEmpty() || len(findings.FoldedShifts) > 0 {
 			screening.Score = 1
 		}
@@ -71,6 +74,6 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 		return screening
 	})
 	return slices.DeleteFunc(screenings, func(screening detailScreening) bool {
-		return screening.Score < minDetailScore && !screening.IsConsumer
+		return screening.Score < minDetailScore && !screening.IsConsumer && len(screening.SuspectPeers) == 0
 	}), err
 }

@@ -51,6 +51,8 @@ type Findings struct {
 	FoldedShifts map[summary.Tables]changepoint.Shift `cbor:"-"`
 	// IsFolded means that a current operation, error template or host is only part of an overflow series.
 	IsFolded bool `cbor:"33,keyasint,omitempty"`
+	// SuspectPeers have more failed calls, which can be too few for a symptom.
+	SuspectPeers []string `cbor:"34,keyasint,omitempty"`
 	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.
 	HasInternalRequests bool `cbor:"32,keyasint,omitempty"`
 }

@@ -182,6 +182,20 @@ func (d *detector) examineOutcomes(symptom Symptom, cells []summary.SpanCell) {
 	})
 }
 
+// minSuspectEffect is that of the failed calls to one of Findings.SuspectPeers.
+const minSuspectEffect = 0.7
+
+// FindCallFailures returns the shift of shares, which are the failed calls of services with requests.
+func FindCallFailures(timeline *changepoint.Timeline, shares changepoint.Series) Symptom {
+	test := failureTest
+	test.MinDifference = test.MaxDifference
+	shift := timeline.FindShift(shares, test)
+	return Symptom{
+		Shift: shift, Kind: Failures, Signal: model.Traces, IsOutbound: true, Unit: UnitRatio,
+		Severity: ComputeSeverity(&shift, callSeverityFactor*failureSeverity),
+	}
+}
+
 // examineShare tests the share of the spans of cells that getCount counts.
 func (d *detector) examineShare(
 	symptom Symptom, cells []summary.SpanCell, test changepoint.Test, maxSeverity float64,
@@ -192,6 +206,9 @@ func (d *detector) examineShare(
 	})
 	shift := d.Timeline.FindShift(shares, test)
 	d.examineEscalation(symptom, shares, &shift, newShareSearch(test))
+	if symptom.Kind == Failures && symptom.Peer != "" && shift.Effect >= minSuspectEffect {
+		d.findings.SuspectPeers = append(d.findings.SuspectPeers, symptom.Peer)
+	}
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(cells, &shift)
 	if symptom.Kind == Failures && !symptom.IsOutbound && d.Summary.Operations == nil && shift.Z > 0 {
 		d.scoreOwnFailures(&shift)
