@@ -6,4 +6,7 @@
 - **Fix.** Unless a template follows an operation or another template, its z-score uses the dispersion between blocks of
   cells, with all earlier pauses. None of 60 simulated fleets of 30 such services has a cause. Two attempts with the
   autocorrelation of cells, whose lengths differ, left one in over a quarter of them.
+- **Large scopes.** The correction for the number of templates now adds to that for the number of services. Before that
+  change, 1 of 400 answers with 4,000 thin services named a skipped step, from 0.225 to 0 lines a second. Its cause was
+  not found, and no run has shown that it is gone.
 - **Test.** `TestAnalyzeTakesNoPauseOfABurstyTemplateForASkippedStep`.

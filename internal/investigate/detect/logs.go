@@ -235,10 +235,11 @@ func (d *detector) findMissingTemplate() {
 		} else {
 			candidate.Z = min(candidate.Z, d.computeBurstyZ(counts, &candidate.Shift))
 		}
-		// searchDeviance corrects for selecting the most significant of Summary.Templates.
+		// searchDeviance corrects for selecting the most significant of Summary.Templates, as the scope does for
+		// its services.
 		searchDeviance := 2 * math.Log(float64(len(d.Summary.Templates)))
-		if candidate.Effect >= 1 && candidate.Z > clearest.Z &&
-			candidate.Z*candidate.Z >= changepoint.DefaultMinZ*changepoint.DefaultMinZ+searchDeviance {
+		candidate.Z = math.Sqrt(max(0, candidate.Z*candidate.Z-searchDeviance))
+		if candidate.Effect >= 1 && candidate.Z > clearest.Z && candidate.Z >= changepoint.DefaultMinZ {
 			clearest = candidate
 		}
 	}
