@@ -61,8 +61,8 @@ type Acknowledgement struct {
 	RejectedMessage string
 	ServerTime      time.Time // The clock of the node that answered, in whole seconds.
 	// The tenant that has the batch, and its limits. They are zero in a response of release 0.3.0 or earlier.
-	Tenant                         string
-	MaxAttributes, MaxNestingDepth int
+	Tenant                                           string
+	MaxAttributes, MaxNestingDepth, RetentionSeconds int
 }
 
 // NewSession returns a random session name.
@@ -102,6 +102,7 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 	}
 	result.MaxAttributes, _ = strconv.Atoi(response.Header.Get("X-Max-Attributes"))
 	result.MaxNestingDepth, _ = strconv.Atoi(response.Header.Get("X-Max-Nesting-Depth"))
+	result.RetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds"))
 	result.ServerTime, _ = http.ParseTime(response.Header.Get("Date"))
 	result.Sequence, _ = strconv.ParseUint(response.Header.Get("X-Batch-Sequence"), 10, 64)
 	// The responses of the three signals have the same wire format.

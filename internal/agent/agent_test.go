@@ -37,6 +37,8 @@ type mockStore struct {
 	bodies   []string      // By sequence.
 	headers  []http.Header // Of all requests.
 	tenant   string
+
+	retentionSeconds int
 }
 
 func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -50,6 +52,7 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("Content-Type", "application/x-protobuf")
 	writer.Header().Set("X-Batch-Status", "stored")
 	writer.Header().Set("X-Scope-OrgID", m.tenant)
+	writer.Header().Set("X-Retention-Seconds", strconv.Itoa(m.retentionSeconds))
 	writer.Header().Set("X-Max-Attributes", strconv.Itoa(testMaxAttributes))
 	switch {
 	case request.Header.Get("Authorization") == "Bearer key-of-another-tenant":
@@ -298,7 +301,7 @@ func newLogRequest(timeNanos int64, batchID string) ingest.Request {
 }
 
 func (h *harness) receiveRequests(requests ...ingest.Request) *receiver {
-	ingester, err := newReceiver([model.SignalCount]*spool{model.Logs: h.spool}, h.tenant)
+	ingester, err := newReceiver([model.SignalCount]*spool{h.spool, h.spool, h.spool}, h.tenant)
 	h.requireNoError(err)
 	for _, request := range requests {
 		_, err := ingester.Write(h.Context(), request)

@@ -102,7 +102,71 @@ func TestApplicationKeepsItsOwnWatermark(t *testing.T) {
 		ingest.Request{Signal: model.Logs, Source: "tailer", Watermark: 9, HasWatermark: true, Closed: true})
 	h.deliver()
 	h.requireHeaderValues([]string{"X-Source-Id", "X-Watermark", "X-Source-Closed"},
-		"host/tailer 7 ", "host/tailer  ", "host  ", "host/tailer  ", "host/tailer 9 true")
+		"host/tailer 7 ", "host  ", "host  ", "host/tailer  ", "host/tailer 9 true")
+}
+
+func TestRetryOfAnApplicationReachesTheSameStream(t *testing.T) {
+	h := newHarness(t)
+	plain, declared := newLogRequest(1e18+1, "1"), newLogRequest(1e18+2, "2")
+	plain.Source, declared.Source, declared.Watermark, declared.HasWatermark = "tailer", "tailer", 7, true
+	h.receiveRequests(plain, declared, plain)
+	h.reopen()
+	h.receiveRequests(plain, declared, ingest.Request{Signal: model.Logs, Source: "tailer", Closed: true})
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Source-Id", "X-Source-Closed"},
+		"host ", "host/tailer ", "host ", "host ", "host/tailer ", "host/tailer ", "host/tailer true")
+}
+
+func TestWatermarkOfAnApplicationPassesNoMissingBatch(t *testing.T) {
+	h := newHarness(t)
+	var requests []ingest.Request
+	for _, sequence := range []int64{1, 3, 2, 4} {
+		request := newLogRequest(1e18+sequence, "")
+		request.Source, request.Sequence = "tailer", uint64(sequence)
+		request.Watermark, request.HasWatermark = sequence, true
+		requests = append(requests, request)
+	}
+	h.receiveRequests(requests...)
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Watermark"}, "1", "", "2", "4")
+}
+
+func TestExitClosesTheStreamsOfApplications(t *testing.T) {
+	h, request := newHarness(t), newLogRequest(1e18, "")
+	request.Source, request.Watermark, request.HasWatermark = "tailer", 7, true
+	h.requireNoError(h.receiveRequests(request).closeStreams())
+	h.deliver()
+	if rows := h.listHeaderValues("X-Source-Id", "X-Source-Closed"); !slices.Contains(rows, "host/tailer true") {
+		t.Errorf("the store received %q, expected the closure of host/tailer", rows)
+	}
+}
+
+func TestRecordBeforeTheRetentionIsReportedToItsSender(t *testing.T) {
+	h := newHarness(t)
+	h.store.tenant, h.store.retentionSeconds = "cards", 86400
+	h.contactStore()
+	now := time.Now()
+	for recordTime, expected := range map[int64]int64{now.Unix(): 1, now.Add(-23 * time.Hour).UnixNano(): 0} {
+		result, err := h.receiveRequests().Write(t.Context(), newLogRequest(recordTime, ""))
+		if err != nil || result.RejectedCount != expected {
+			t.Errorf("time=%d: result=%+v error=%v, expected %d rejected", recordTime, result, err, expected)
+		}
+	}
+}
+
+func TestCheckedKeyNeedsNoStoreAfterARestart(t *testing.T) {
+	h := newHarness(t)
+	h.store.tenant = "cards"
+	h.contactStore()
+	ctx := context.WithValue(t.Context(), requestHeaderKey{}, http.Header{"Authorization": {"Bearer second-key"}})
+	for range 2 {
+		_, err := h.receiveRequests().Write(ctx, newLogRequest(1e18, ""))
+		h.requireNoError(err)
+		h.reopen()
+	}
+	if len(h.store.headers) != 1 {
+		t.Errorf("check_count=%d, expected 1", len(h.store.headers))
+	}
 }
 
 func TestLogWithoutATimeKeepsItsReceiveTime(t *testing.T) {

@@ -28,10 +28,18 @@ const (
 
 // tenantDescription is what the store has said about the agent's credentials.
 type tenantDescription struct {
-	Credentials     string `json:"credentials_sha256"`
-	Name            string `json:"tenant"` // Empty if the store does not name it.
-	MaxAttributes   int    `json:"max_attributes"`
-	MaxNestingDepth int    `json:"max_nesting_depth"`
+	Credentials      string `json:"credentials_sha256"`
+	Name             string `json:"tenant"` // Empty if the store does not name it.
+	MaxAttributes    int    `json:"max_attributes"`
+	MaxNestingDepth  int    `json:"max_nesting_depth"`
+	RetentionSeconds int    `json:"retention_seconds"`
+}
+
+// savedTenant is the content of tenantFileName.
+type savedTenant struct {
+	tenantDescription
+	// AcceptedKeys has the SHA-256 digests of the keys of applications that name no other tenant.
+	AcceptedKeys []string `json:"accepted_keys_sha256,omitempty"`
 }
 
 // storeTenant follows the tenant to which the agent delivers, so that it takes no record of another one.
@@ -42,19 +50,22 @@ type storeTenant struct {
 	mutex       sync.Mutex
 	description tenantDescription
 	isKnown     bool
-	keyErrors   map[[sha256.Size]byte]error // The result of checkKey for the keys of applications.
+	keyErrors   map[string]error // The result of checkKey, by the digest of an application's key.
 }
 
 func loadStoreTenant(directory string, options client.Options) *storeTenant {
 	credentials := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", options.APIKey, options.Tenant)))
 	t := &storeTenant{
-		path: filepath.Join(directory, tenantFileName), options: options, keyErrors: map[[sha256.Size]byte]error{},
+		path: filepath.Join(directory, tenantFileName), options: options, keyErrors: map[string]error{},
 		description: tenantDescription{Credentials: credentials, Name: options.Tenant}, isKnown: options.Tenant != "",
 	}
-	var saved tenantDescription
+	var saved savedTenant
 	if data, err := os.ReadFile(t.path); err == nil && json.Unmarshal(data, &saved) == nil &&
 		saved.Credentials == credentials {
-		t.description, t.isKnown = saved, true
+		t.description, t.isKnown = saved.tenantDescription, true
+		for _, keyDigest := range saved.AcceptedKeys {
+			t.keyErrors[keyDigest] = nil
+		}
 	}
 	return t
 }
@@ -66,12 +77,26 @@ func (t *storeTenant) observeAcknowledgement(acknowledgement client.Acknowledgem
 	t.isKnown = true
 	description := tenantDescription{
 		t.description.Credentials, acknowledgement.Tenant, acknowledgement.MaxAttributes, acknowledgement.MaxNestingDepth,
+		acknowledgement.RetentionSeconds,
 	}
 	if description.Name == "" || description == t.description {
 		return nil
 	}
+	if description.Name != t.description.Name {
+		clear(t.keyErrors)
+	}
 	t.description = description
-	data, err := json.Marshal(description)
+	return t.saveLocked()
+}
+
+func (t *storeTenant) saveLocked() error {
+	saved := savedTenant{tenantDescription: t.description}
+	for keyDigest, keyError := range t.keyErrors {
+		if keyError == nil {
+			saved.AcceptedKeys = append(saved.AcceptedKeys, keyDigest)
+		}
+	}
+	data, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}
@@ -89,6 +114,17 @@ func (t *storeTenant) getLimits() otlp.Limits {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return otlp.Limits{MaxAttributeCount: t.description.MaxAttributes, MaxNestingDepth: t.description.MaxNestingDepth}
+}
+
+// getMinRecordTime returns a time before which the store rejects records at storeTime, or 0.
+func (t *storeTenant) getMinRecordTime(storeTime int64) int64 {
+	const margin = time.Hour // The store counts from a replicated time, which can be behind its clock.
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.description.RetentionSeconds <= 0 {
+		return 0
+	}
+	return max(0, storeTime-int64(margin)-int64(t.description.RetentionSeconds)*int64(time.Second))
 }
 
 // resolveRequest returns the tenant that owns a request with the given headers, or "" if that is not known yet. It
@@ -113,7 +149,7 @@ func (t *storeTenant) resolveRequest(ctx context.Context, header http.Header) (s
 
 // checkKey returns an error if key may not write to tenant. A key that the store does not know names no tenant.
 func (t *storeTenant) checkKey(ctx context.Context, tenant, key string) error {
-	keyDigest := sha256.Sum256([]byte(key))
+	keyDigest := fmt.Sprintf("%x", sha256.Sum256([]byte(key)))
 	t.mutex.Lock()
 	keyError, isChecked := t.keyErrors[keyDigest]
 	t.mutex.Unlock()
@@ -141,7 +177,9 @@ func (t *storeTenant) checkKey(ctx context.Context, tenant, key string) error {
 	if len(t.keyErrors) >= maxCheckedKeyCount {
 		clear(t.keyErrors)
 	}
-	t.keyErrors[keyDigest] = keyError
+	if t.keyErrors[keyDigest] = keyError; keyError == nil {
+		_ = t.saveLocked() // After a failure, the next start checks the key again.
+	}
 	return keyError
 }
 

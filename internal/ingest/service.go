@@ -65,8 +65,9 @@ type Result struct {
 	RejectedMessage string
 	// The numbers of stored remote write float samples, native histograms and exemplars.
 	SampleCount, HistogramCount, ExemplarCount int64
-	// Limits are the tenant's. An agent applies them before it acknowledges a request.
-	Limits otlp.Limits
+	// Limits and Retention are the tenant's. An agent applies them before it acknowledges a request.
+	Limits    otlp.Limits
+	Retention time.Duration
 	// IsSpooled means that an agent, not the cluster, has the batch. It has no Sequence, Position or Limits.
 	IsSpooled bool
 
@@ -175,6 +176,7 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
 	tenant := s.getTenant(request.Tenant)
 	result.Limits = otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth}
+	result.Retention = tenant.Retention
 	return result, nil
 }
 
