@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A result is a function of the snapshot and the request, on every node.
-//   - Only the health rollups are read for every service. Details are read for the services whose health has moved,
-//     and raw records only in bounded samples.
+//   - Every service is read on a coarse timeline, and those that have moved on a finer one. Raw records are read in
+//     bounded samples, and for an overflow series that has moved.
 //   - No cause is reported without a symptom, and no_anomaly never spans time that is not covered.
 package investigate
