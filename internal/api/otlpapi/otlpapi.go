@@ -122,8 +122,8 @@ func (h *handler) storeBatch(
 	if result.Limits != (otlp.Limits{}) {
 		header["X-Max-Attributes"] = []string{strconv.Itoa(result.Limits.MaxAttributeCount)}
 		header["X-Max-Nesting-Depth"] = []string{strconv.Itoa(result.Limits.MaxNestingDepth)}
-		header["X-Retention-Seconds"] = []string{strconv.Itoa(int(result.Retention.Seconds()))}
 	}
+	header["X-Retention-Seconds"] = []string{strconv.Itoa(int(result.Retention.Seconds()))}
 	header["X-Batch-Sequence"] = []string{strconv.FormatUint(result.Sequence, 10)}
 	header["X-Commit-Token"] = []string{model.FormatCommitToken(result.Position)}
 	if result.PreferredURL != "" {
