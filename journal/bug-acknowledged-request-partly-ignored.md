@@ -12,8 +12,7 @@ content, the root gets 400 and an inner one counts as a rejected record. The sam
 unknown fields, and a metric of an unknown type. Bytes after a zlib stream, and a second message of a gRPC call, get
 400. A replay still ignores such bytes, because 0.3.0 logged them.
 
-**Cost.** A JSON request with such an inner key converts to other bytes than in 0.3.0, so its retry across the upgrade
-is stored again.
+**Cost.** At first, such an inner key [changed the identity of its batch](bug-senders-json-retry-across-upgrade.md).
 
 **Test.** `TestJSONRecordsUnderAnUnknownKeyAreReported`, `TestProtobufRecordsInAnUnknownFieldAreReported`,
 `TestNoCompressedStreamIsIgnored`, `TestSecondMessageOfAUnaryCallIsRefused`.

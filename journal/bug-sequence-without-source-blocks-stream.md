@@ -5,13 +5,16 @@ Found by an independent model tester. Batch 1 was a heartbeat, and batch 2 had o
 
 **Cause.** Each batch derives its own source, so the two went to different streams.
 
-**Fix.** If the stream of the derived source has not begun after the wait for a gap, the batch continues `@unnamed` of
-its session. An empty batch that continues no stream gets 400, and every such refusal names `X-Source-Id` as the remedy.
+**Fix.** An empty batch that would begin a stream, or that continues none, gets 400, and every such refusal names
+`X-Source-Id` as the remedy. The sender's first batch with records then has sequence 1.
 
-**Remaining.** If batch 1 names host a and batch 2 host b, batch 2 gets 503, now with the cause. It is indistinguishable
+**Failed attempt.** Letting batch 2 continue `@unnamed`
+[put it in another sender's stream](bug-senders-unnamed-stream-takes-other-sender.md).
+
+**Remaining.** If batch 1 names host a or no single host, and batch 2 host b, batch 2 gets 503, now with the cause. It is indistinguishable
 from the overtaking second batch of host b. Routing by session alone would merge the streams of hosts that use the same
 session name.
 
-**Cost.** Each batch that continues `@unnamed` in this way waits 1 s.
+**Cost.** A sender without `X-Source-Id` cannot begin with a heartbeat, even if its batches never name one host.
 
 **Test.** `TestNumberedBatchesWithoutASourceDoNotBlockTheirSender`.

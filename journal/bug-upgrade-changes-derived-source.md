@@ -7,6 +7,6 @@ Found by an independent model tester. A sender whose resource has only `containe
 or `@unnamed`.
 
 **Fix.** In an upgraded cluster, an old batch without `X-Source-Id` is also looked up under the source that it has
-without a host. A numbered one [continues `@unnamed`](bug-sequence-without-source-blocks-stream.md).
+without a host. A numbered one [continues `@unnamed`](bug-senders-unnamed-stream-takes-other-sender.md).
 
-**Test.** `TestRetryIsLookedUpUnderTheSourceOfRelease020`, `TestNumberedBatchesWithoutASourceDoNotBlockTheirSender`.
+**Test.** `TestRetryIsLookedUpUnderTheSourceOfRelease020`.

@@ -11,6 +11,14 @@ import (
 // upgradeMargin exceeds the time by which a record can be ahead of the cluster's clock.
 const upgradeMargin = maxClockSkew + time.Minute
 
+var errNoCatalog = model.Errorf(model.CodeUnavailable, "the shard leader has not loaded the catalog yet")
+
+// canHaveBeenSpread reports whether an earlier attempt of a named source can have been spread before cluster version 4.
+// That includes batches with IDs, and some gzip bodies with one resource. A retry can add a watermark or a closure.
+func (b *routedBatch) canHaveBeenSpread(payload []byte) bool {
+	return b.Metadata.Sequence == 0 && b.isLargeRelay(payload, math.MaxInt)
+}
+
 // findFormerRoute returns where an earlier release of this cluster can have stored the first attempt of a batch, if
 // that differs from its route. oldestTime is the batch's GetOldestTime.
 func (s *Service) findFormerRoute(batch *routedBatch, payload []byte, oldestTime int64) *shard.Route {
@@ -33,8 +41,7 @@ func (s *Service) findFormerRoute(batch *routedBatch, payload []byte, oldestTime
 		return nil
 	case metadata.IsShared: // Release 0.2.0 spread no named source, and 0.3.0 not in every encoding.
 		route.Shard = shard.LocateSource(metadata.Stream.Tenant, route.Source, shardCount)
-	case batch.isUnordered() && batch.isLargeRelay(payload, math.MaxInt):
-		// Release 0.3.0 spread batches with IDs, and some gzip bodies with one resource.
+	case batch.canHaveBeenSpread(payload):
 		route.Shard, _ = shard.SpreadStream("", batch.hashID(payload[:minSpreadBytes]), shardCount)
 	default:
 		return nil

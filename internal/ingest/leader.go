@@ -121,6 +121,10 @@ func (s *Service) decode(
 		if err := incomingBatch.verifyRoute(decompressedData, s.options.Catalog.GetClusterVersion()); err != nil {
 			return err
 		}
+		if incomingBatch.Metadata.IsDeclared && s.options.Catalog.GetShardCount() == 0 &&
+			incomingBatch.canHaveBeenSpread(decompressedData) {
+			return errNoCatalog // waitForClock did not wait, and findFormerRoute needs the shard count.
+		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal,
 			cmp.Or(incomingBatch.JSONBytes, int64(len(decompressedData)))); err != nil {
 			return err

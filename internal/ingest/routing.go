@@ -41,6 +41,8 @@ type routedBatch struct {
 	ReceiveTime int64
 	// IsPredicted reports that the route was chosen without the whole payload, so that the leader must verify it.
 	IsPredicted bool
+
+	unreadRecords otlp.UnreadRecords // Known only to the receiving node.
 }
 
 func validateRequest(request *Request) error {
@@ -214,13 +216,14 @@ func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON
 	return s.decompress(ctx, ticket, batch, isSufficient, func(payload []byte) (err error) {
 		if isJSON {
 			batch.JSONBytes = int64(len(payload))
-			if payload, err = otlp.ConvertJSONWithin(stream.Signal, payload, ticket.Reserve); err != nil {
+			payload, err = otlp.ConvertJSONWithin(stream.Signal, payload, ticket.Reserve, &batch.unreadRecords)
+			if err != nil {
 				return err
 			}
 			batch.Encoding, batch.Body = otlp.EncodingIdentity, payload
 		}
 		batch.inspect(payload, shardCount, s.options.Catalog.GetClusterVersion())
-		return nil
+		return batch.checkFirstBatch(payload)
 	})
 }
 

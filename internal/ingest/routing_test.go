@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"go.opentelemetry.io/collector/pdata/plog"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -173,6 +175,40 @@ func TestRetryIsLookedUpWhereRelease030StoredIt(t *testing.T) {
 	}
 }
 
+func TestRetryWithAWatermarkIsLookedUpWhereItWasSpread(t *testing.T) {
+	newService := func(state *catalog.State) *Service {
+		return NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: state})
+	}
+	payload := encodeLargeLogs("a", "b")
+	request := Request{Source: "agent", BatchID: "id", Body: payload}
+	original := findFinalRoute(t, newService(newCatalog(t, model.Version030, false)), request, payload)
+	request.HasWatermark, request.Watermark = true, 1
+	var retry *routedBatch
+	for _, isFinalized := range []bool{false, true} {
+		service := newService(newCatalog(t, model.Version030, isFinalized))
+		retry = findFinalRoute(t, service, request, payload)
+		if route := service.findFormerRoute(retry, payload, 1); route == nil || route.Shard != original.Shard {
+			t.Errorf("is_finalized=%t: former_route=%v, expected shard=%d", isFinalized, route, original.Shard)
+		}
+	}
+	service := newService(catalog.NewState())
+	ctx, ticket := service.options.Admission.StartBatch(t.Context(), admission.Ingest, "tenant", model.Logs)
+	defer ticket.Finish()
+	if _, err := service.decode(ctx, ticket, retry); !errors.Is(err, errNoCatalog) {
+		t.Errorf("a leader without the catalog has error=%v, expected %v", err, errNoCatalog)
+	}
+}
+
+func TestUnreadJSONRecordsAreAddedToTheResult(t *testing.T) {
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false)})
+	body := []byte(`{"resourceLogs":[{"scopeLogs":[{"logs":[{}]},{"logs":[{}]}]}]}`)
+	batch, result := findFinalRoute(t, service, Request{IsJSON: true, Body: body}, nil), Result{RejectedCount: 1}
+	service.addUnreadRecords(&result, batch)
+	if result.RejectedCount != 3 || !strings.Contains(result.RejectedMessage, `key="logs"`) {
+		t.Errorf("result=%+v, expected rejected_count=3 and a message with the key", result)
+	}
+}
+
 func TestRetryIsLookedUpUnderTheSourceOfRelease020(t *testing.T) {
 	state := catalog.NewState()
 	for index, command := range []catalog.Command{
@@ -195,6 +231,19 @@ func TestRetryIsLookedUpUnderTheSourceOfRelease020(t *testing.T) {
 		route := service.findFormerRoute(findFinalRoute(t, service, request, payload), payload, 1)
 		if route == nil || route.Source != expected {
 			t.Errorf("former_route=%v, expected source=%q", route, expected)
+		}
+	}
+	newClusterService := NewService(Options{
+		Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false),
+	})
+	for index, testCase := range []struct {
+		service  *Service
+		payload  []byte
+		expected bool
+	}{{service, payload, true}, {service, encodeLargeLogs("a"), false}, {newClusterService, payload, false}} {
+		batch := findFinalRoute(t, testCase.service, Request{Sequence: 2, Body: testCase.payload}, testCase.payload)
+		if actual, err := testCase.service.hasFormerUnnamedStream(t.Context(), batch); actual != testCase.expected {
+			t.Errorf("case_index=%d: has_former_stream=%t error=%v, expected %t", index, actual, err, testCase.expected)
 		}
 	}
 }

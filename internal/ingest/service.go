@@ -6,6 +6,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -190,9 +191,22 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPred
 		return s.routeAndDeliver(ctx, request, false)
 	}
 	if lacksFirstBatch(batch, err) {
-		return s.continueUnnamedStream(ctx, batch, err)
+		result, err = s.continueUnnamedStream(ctx, batch, err)
+	}
+	if err == nil {
+		s.addUnreadRecords(&result, batch)
 	}
 	return result, err
+}
+
+// addUnreadRecords counts as rejected the records of a JSON request that its protobuf form lacks.
+func (s *Service) addUnreadRecords(result *Result, batch *routedBatch) {
+	unread := &batch.unreadRecords
+	result.RejectedCount += unread.Count
+	result.RejectedMessage = cmp.Or(result.RejectedMessage, unread.Message)
+	if unread.Count > 0 && !result.Duplicate {
+		s.metrics.countRecords(batch.Metadata.Stream.Signal, &shard.Counts{RejectedCount: unread.Count})
+	}
 }
 
 // refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused

@@ -3,22 +3,38 @@ package ingest
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/shard"
 )
+
+const missingSourceAdvice = "without X-Source-Id, each batch belongs to the stream of the one host that it names; " +
+	"set X-Source-Id to number other batches with them"
+
+// checkFirstBatch refuses a heartbeat that would begin a stream without a source. It would begin that of unnamedSource,
+// which the sender's next batches cannot continue if they name a host. The refusal loses no record.
+func (b *routedBatch) checkFirstBatch(payload []byte) error {
+	if metadata := &b.Metadata; metadata.IsAnonymous && metadata.Sequence == 1 && !metadata.IsClosed && len(payload) == 0 {
+		return model.Errorf(model.CodeInvalidArgument,
+			"the empty batch with sequence=1 cannot begin a stream: %s", missingSourceAdvice)
+	}
+	return nil
+}
 
 // lacksFirstBatch reports whether err refuses a numbered batch because the stream of its derived source has not begun.
 func lacksFirstBatch(batch *routedBatch, err error) bool {
 	return err != nil && batch.Metadata.IsAnonymous && model.AsError(err).ExpectedSequence == 1
 }
 
-// continueUnnamedStream follows lacksFirstBatch. The sender's earlier batches are in the stream of unnamedSource if the
-// first of them named no single host, or if release 0.2.0 took them.
+// continueUnnamedStream follows lacksFirstBatch. It moves a batch to the stream of unnamedSource only if release 0.2.0
+// put the sender's batches there. Otherwise that stream can be another sender's, and the first batch merely late.
 func (s *Service) continueUnnamedStream(ctx context.Context, batch *routedBatch, gapError error) (Result, error) {
-	const advice = "without X-Source-Id, each batch belongs to the stream of the one host that it names; " +
-		"set X-Source-Id to number other batches with them"
+	hasFormerStream, err := s.hasFormerUnnamedStream(ctx, batch)
 	switch stream := &batch.Metadata.Stream; {
-	case stream.Source != unnamedSource:
+	case err != nil:
+		return Result{}, err
+	case hasFormerStream:
 		stream.Source, batch.IsPredicted = unnamedSource, false
 		batch.Shard = shard.LocateSource(stream.Tenant, unnamedSource, s.options.Catalog.GetShardCount())
 		result, err := s.deliver(ctx, batch)
@@ -27,9 +43,25 @@ func (s *Service) continueUnnamedStream(ctx context.Context, batch *routedBatch,
 		}
 	case len(batch.Body) == 0: // No retry can succeed, and the refusal of a heartbeat loses no record.
 		return Result{}, model.Errorf(model.CodeInvalidArgument,
-			"the empty batch with sequence=%d continues no stream: %s", batch.Metadata.Sequence, advice)
+			"the empty batch with sequence=%d continues no stream: %s", batch.Metadata.Sequence, missingSourceAdvice)
 	}
 	refusal := model.AsError(gapError)
-	refusal.Message += "; " + advice
+	refusal.Message += "; " + missingSourceAdvice
 	return Result{}, refusal
+}
+
+// hasFormerUnnamedStream reports whether the cluster ran release 0.2.0, and that derived no source from batch although
+// this release does.
+func (s *Service) hasFormerUnnamedStream(ctx context.Context, batch *routedBatch) (hasStream bool, err error) {
+	stream := &batch.Metadata.Stream
+	if s.options.Catalog.GetUpgradeTime() == 0 || stream.Source == unnamedSource {
+		return false, nil
+	}
+	ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, stream.Tenant, stream.Signal)
+	defer ticket.Finish()
+	err = s.decompress(ctx, ticket, batch, nil, func(payload []byte) error {
+		hasStream = otlp.LacksPrimaryHost(payload)
+		return nil
+	})
+	return hasStream, err
 }

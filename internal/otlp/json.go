@@ -20,11 +20,21 @@ import (
 // hold records. Several concatenated requests, as in JSON Lines, become one. A record with an invalid value gets a
 // rejectionField, so that Decode rejects it alone. Invalid JSON syntax is a CodeInvalidArgument error.
 func ConvertJSON(signal model.Signal, json []byte) ([]byte, error) {
-	return ConvertJSONWithin(signal, json, nil)
+	return ConvertJSONWithin(signal, json, nil, nil)
 }
 
-// ConvertJSONWithin is ConvertJSON. It calls reserve, if that is set, before the result outgrows json.
-func ConvertJSONWithin(signal model.Signal, json []byte, reserve func(sizeBytes int64) error) ([]byte, error) {
+// UnreadRecords describes the containers of a JSON request whose records are under an unknown key.
+type UnreadRecords struct {
+	Count   int64  // One per container.
+	Message string // About the first.
+}
+
+// ConvertJSONWithin is ConvertJSON. It calls reserve, if that is set, before the result outgrows json. If unread is
+// set, it receives the records under unknown keys, and the result has no rejection for them. The result then equals
+// that of release 0.3.0, which matters because its digest identifies the batch.
+func ConvertJSONWithin(
+	signal model.Signal, json []byte, reserve func(sizeBytes int64) error, unread *UnreadRecords,
+) ([]byte, error) {
 	buffer := jsonOutputs.Get().(*[]byte)
 	defer jsonOutputs.Put(buffer)
 	converter := jsonConverter{
@@ -32,6 +42,7 @@ func ConvertJSONWithin(signal model.Signal, json []byte, reserve func(sizeBytes 
 		output:        (*buffer)[:0],
 		signal:        signal,
 		reserve:       reserve,
+		unread:        unread,
 		reservedBytes: len(json),
 	}
 	for converter.peek(); converter.offset < len(converter.input); converter.peek() {
@@ -56,6 +67,7 @@ type jsonConverter struct {
 	signal        model.Signal
 	output        []byte
 	reserve       func(sizeBytes int64) error // Optional.
+	unread        *UnreadRecords              // Optional.
 	reservedBytes int                         // For output.
 	rejection     string                      // Why the innermost open message that isRejectable is invalid.
 	reasonBytes   int                         // Of all rejections in output.
@@ -134,7 +146,11 @@ func (c *jsonConverter) rejectUnknownRecords(schema *messageSchema, key string) 
 	field := schema.findRecordField()
 	if schema != requestSchemas[c.signal] {
 		reason := fmt.Sprintf("a %s has key=%.80q, expected a key such as %q", schema.name, key, field.jsonName)
-		c.appendRejectedMessage(field, reason)
+		if c.unread == nil {
+			c.appendRejectedMessage(field, reason)
+		} else {
+			c.unread.Count, c.unread.Message = c.unread.Count+1, cmp.Or(c.unread.Message, reason)
+		}
 	} else if c.err == nil { // Most likely another signal's request, or another format.
 		c.err, c.offset = model.Errorf(model.CodeInvalidArgument, "OTLP JSON for signal=%s has key=%.80q, expected %q",
 			c.signal, key, field.jsonName), len(c.input)

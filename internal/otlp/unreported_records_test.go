@@ -3,6 +3,7 @@ package otlp_test
 import (
 	"bytes"
 	"compress/zlib"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -52,6 +54,16 @@ func TestJSONRecordsUnderAnUnknownKeyAreReported(t *testing.T) {
 			t.Errorf("%s is %s, expected %s", testCase.json, actual, testCase.expected)
 		}
 	}
+}
+
+// The agent derives a batch ID from the result of ConvertJSON.
+func TestAgentConversionOfUnknownKeysEqualsRelease030(t *testing.T) {
+	actual := mustSucceed(otlp.ConvertJSON(model.Logs, []byte(`{"resourceLogs":[{"scopeLogs":[{"logs":[{}]}]}]}`)))
+	var violation error
+	if expected := wrapFields(nil, 2, 1); !bytes.Equal(actual, expected) {
+		violation = fmt.Errorf("payload=%q, expected %q", actual, expected)
+	}
+	knownbugtest.ExpectFailure(t, "agent_json_retry_across_upgrade", violation)
 }
 
 func wrapFields(contents []byte, numbers ...int) []byte {
@@ -165,7 +177,7 @@ func TestExpandingInputReservesItsMemory(t *testing.T) {
 	}
 	json := `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"histogram":{"dataPoints":[{"bucketCounts":[` +
 		strings.Repeat("0,", elementCount) + `0]}]}}]}]}]}`
-	payload := mustSucceed(otlp.ConvertJSONWithin(model.Metrics, []byte(json), reserve))
+	payload := mustSucceed(otlp.ConvertJSONWithin(model.Metrics, []byte(json), reserve, nil))
 	if expected := int64(len(payload) - len(json)); reservedBytes < expected {
 		t.Errorf("packed numbers have reserved_bytes=%d, expected at least %d", reservedBytes, expected)
 	}

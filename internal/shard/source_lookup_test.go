@@ -25,3 +25,30 @@ func TestDigestYieldsTheSourceAndKeyOfVersion1(t *testing.T) {
 		t.Errorf("content_key=%x, expected %x", key, original.entry.contentKey)
 	}
 }
+
+func TestLookupFindsAnUntimedBatchWhoseRetryHasAWatermark(t *testing.T) {
+	cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body")
+	batch.recordTimes = []int64{0}
+	cluster.mustSend(t, batch)
+	cluster.flushAndRelease(t)
+	cluster.replaceLeader()
+	batch.IsDeclared, batch.Watermark = true, testStartTime
+	retry := cluster.decodeBatch(batch)
+	retry.FormerRoute = &Route{Source: batch.Stream.Source}
+	receipt, err := cluster.leader.replica.manager.handleLookup(t.Context(), newLookupRequest(retry))
+	if err != nil || !receipt.IsDuplicate {
+		t.Errorf("receipt=%+v error=%v, expected a duplicate", receipt, err)
+	}
+}
+
+func TestDeposedLeaderAnswersNoLookup(t *testing.T) {
+	cluster := newTestCluster(t)
+	manager := cluster.leader.replica.manager
+	cluster.beforeCommit = func() {
+		cluster.beforeCommit = nil
+		cluster.elect(cluster.nodes[1], 0)
+	}
+	if _, err := manager.handleLookup(t.Context(), lookupRequest{}); !model.HasCode(err, model.CodeNotLeader) {
+		t.Errorf("error=%v, expected code=%s", err, model.CodeNotLeader)
+	}
+}

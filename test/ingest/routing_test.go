@@ -79,10 +79,12 @@ func TestNumberedBatchesWithoutASourceDoNotBlockTheirSender(t *testing.T) {
 	t.Parallel()
 	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
 	for _, step := range []struct{ session, sequence, payload, expected string }{
-		{"heartbeat-first", "1", "{}", "200"},
+		{"heartbeat-first", "1", "{}", "400"},
+		{"heartbeat-first", "1", formatLogs("1", "a"), "200"},
 		{"heartbeat-first", "2", formatLogs("2", "a"), "200"},
 		{"heartbeat-first", "2", formatLogs("2", "a"), "200 duplicate 2"},
-		{"heartbeat-first", "3", formatLogs("3", "a", "b"), "200"},
+		{"mixed-hosts", "1", formatLogs("1", "a", "b"), "200"},
+		{"mixed-hosts", "2", "{}", "200"},
 		{"host-first", "1", formatLogs("1", "a"), "200"},
 		{"host-first", "2", "{}", "400"},
 		{"host-first", "2", formatLogs("2", "a"), "200"},
@@ -93,6 +95,38 @@ func TestNumberedBatchesWithoutASourceDoNotBlockTheirSender(t *testing.T) {
 		if !strings.HasPrefix(status, step.expected) {
 			t.Errorf("session=%s sequence=%s got status=%q, expected %q",
 				step.session, step.sequence, status, step.expected)
+		}
+	}
+}
+
+func TestOvertakingBatchIsNotStoredInTheStreamOfAnotherSender(t *testing.T) {
+	t.Parallel()
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	for _, session := range []string{"", "shared"} {
+		for _, step := range []struct{ host, sequence, expected string }{
+			{"", "1", "200"}, {"b", "2", "503 1"}, {"b", "1", "200"}, {"b", "2", "200"}, {"b", "3", "200"}, {"", "2", "200"},
+		} {
+			status := sendLogs(t, cluster.Nodes[0], formatLogs(step.sequence, step.host),
+				"X-Source-Session", session, "X-Batch-Sequence", step.sequence)
+			if !strings.HasPrefix(status, step.expected) {
+				t.Errorf("session=%q host=%q sequence=%s got status=%q, expected %q",
+					session, step.host, step.sequence, status, step.expected)
+			}
+		}
+	}
+}
+
+// Release 0.3.0 converts both requests to the same payload, so its batch index has the key of the first.
+func TestJSONRecordsUnderAnUnknownKeyDoNotChangeTheBatchIdentity(t *testing.T) {
+	t.Parallel()
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	original := strings.Replace(formatLogs("paid", "a"), `"scopeLogs":[`, `"scopeLogs":[{},`, 1)
+	retry := strings.Replace(original, `[{},`, `[{"logs":[{}]},`, 1)
+	for _, source := range []string{"", "named"} {
+		sendLogs(t, cluster.Nodes[0], original, "X-Source-Id", source, "X-Batch-Id", "1")
+		status := sendLogs(t, cluster.Nodes[0], retry, "X-Source-Id", source, "X-Batch-Id", "1")
+		if !strings.HasPrefix(status, "200 duplicate") {
+			t.Errorf("source=%q: the retry got status=%q, expected a duplicate", source, status)
 		}
 	}
 }

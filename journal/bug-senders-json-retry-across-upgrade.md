@@ -1,0 +1,14 @@
+# A JSON retry across the upgrade was stored twice or got 409
+
+Found by an independent model tester. The request had a valid gauge and a metric of an unknown type.
+
+**Cause.** The [report of records under unknown keys](bug-acknowledged-request-partly-ignored.md) was a rejected record
+in the converted protobuf, whose digest identifies the batch. Release 0.3.0 had converted the request without it.
+
+**Fix.** The conversion returns these records beside the protobuf, which again equals that of 0.3.0. The receiving node
+adds them to the response, also of a duplicate.
+
+**Remaining.** The agent still converts with the rejected record, so such a retry across the upgrade of an agent is
+stored again. `TestAgentConversionOfUnknownKeysEqualsRelease030` is expected to fail.
+
+**Test.** `TestJSONRecordsUnderAnUnknownKeyDoNotChangeTheBatchIdentity`, `TestUnreadJSONRecordsAreAddedToTheResult`.
