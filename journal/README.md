@@ -109,3 +109,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Measuring accuracy on a live fleet](live-fleet.md)
 - [Unshared requests at full load](unshared-requests.md) ([superseded](sustained-full-load.md))
 - [Sustaining the full load](sustained-full-load.md)
+
+## Bugs
+
+Each file `bug-*.md` in this directory has one bug of 0.3.0 or of its fixes: its finder, symptom, cause, fix and test.

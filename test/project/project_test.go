@@ -72,6 +72,30 @@ func TestImportsFollowTheLayers(t *testing.T) {
 	}
 }
 
+func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
+	_, section, _ := strings.Cut(readFile(t, rootDirectory+"/README.md"), "## Known issues")
+	var tests strings.Builder
+	err := filepath.WalkDir(rootDirectory, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, "_test.go") && strings.Contains(readFile(t, path), "knownbugtest.") {
+			tests.WriteString(readFile(t, path))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\|").FindAllStringSubmatch(section, -1) {
+		if !strings.Contains(tests.String(), `"`+match[1]+`"`) {
+			t.Errorf("bug=%s of the README has no test", match[1])
+		}
+	}
+	for _, match := range regexp.MustCompile(`ExpectFailure\(t,\s+"(\w+)"`).FindAllStringSubmatch(tests.String(), -1) {
+		if !strings.Contains(section, "| `"+match[1]+"` |") {
+			t.Errorf("bug=%s is missing from the README's known issues", match[1])
+		}
+	}
+}
+
 func TestRelativeLinksResolve(t *testing.T) {
 	linkPattern, codePattern := regexp.MustCompile(`\]\(([^):#\s]+)[#)]`), regexp.MustCompile("`[^`\n]*`")
 	err := filepath.WalkDir(rootDirectory, func(path string, _ fs.DirEntry, err error) error {
