@@ -34,8 +34,9 @@ type location struct {
 type endpoint struct {
 	location
 
-	core   *minio.Core
-	outage outageDetector
+	core         *minio.Core
+	outage       outageDetector
+	queryTimeout queryTimeout
 }
 
 // redactURL hides the credentials and the query of a URL, also of one that cannot be parsed.

@@ -29,9 +29,6 @@ const (
 	// an outage a read gets one attempt, of outageAttemptTimeout plus the transfer time.
 	outageDelay          = 3 * time.Second
 	outageAttemptTimeout = time.Second
-	// queryReadTimeout replaces baseAttemptTimeout and the retry timeout for a query, which then tries a second node.
-	// Both together end before the usual timeout of a client.
-	queryReadTimeout = 4 * time.Second
 	// An outage is forgotten after outageExpiry, so that reads also resume from a store that has become slow.
 	outageExpiry  = 30 * time.Second
 	readOperation = "read"
@@ -49,7 +46,8 @@ func (c *Client) retry(
 	mustFailFast := func() bool { return operation == readOperation && target.outage.isActive(time.Now()) }
 	retryTimeout, attemptTimeout := c.retryTimeout, baseAttemptTimeout
 	if operation == readOperation && admission.IsQuery(ctx) {
-		retryTimeout, attemptTimeout = min(retryTimeout, queryReadTimeout), queryReadTimeout
+		attemptTimeout = target.queryTimeout.getTimeout()
+		retryTimeout = min(retryTimeout, attemptTimeout)
 	}
 	err := admission.Retry(ctx, retryTimeout, func() (canRetry bool, err error) {
 		attemptStart, timeout := time.Now(), attemptTimeout
@@ -59,6 +57,9 @@ func (c *Client) retry(
 		err = runWithStallTimeout(ctx, timeout+time.Duration(sizeBytes)*(time.Second/minBytesPerSecond), attempt)
 		if ctx.Err() != nil {
 			return false, err
+		}
+		if err == nil && sizeBytes <= maxSampledBytes {
+			target.queryTimeout.observeSuccess(attemptStart, time.Now())
 		}
 		status := minio.ToErrorResponse(err).StatusCode
 		// 404 is the answer of a working store about an object that is not yet visible.

@@ -1,0 +1,31 @@
+package objstore
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+)
+
+func TestQueryWaitsLongerOnlyForAStoreThatIsSlowButWorking(t *testing.T) {
+	for probeLatency, expectsSuccess := range map[time.Duration]bool{time.Millisecond: false, 3 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			client, target := &Client{retryTimeout: time.Minute}, &endpoint{}
+			request := func(ctx context.Context, operation string, latency time.Duration) error {
+				return client.retry(ctx, target, operation, "key", 8, func(ctx context.Context) error {
+					return admission.Sleep(ctx, latency)
+				})
+			}
+			if err := request(t.Context(), "put", probeLatency); err != nil {
+				t.Fatal(err)
+			}
+			ctx, query := admission.NewController(admission.Options{}).Start(t.Context(), admission.Read, "tenant")
+			defer query.Finish()
+			if err := request(ctx, readOperation, 6*time.Second); (err == nil) != expectsSuccess {
+				t.Errorf("probe_latency=%s: error=%v, expected success=%t", probeLatency, err, expectsSuccess)
+			}
+		})
+	}
+}
