@@ -8,7 +8,5 @@ in the converted protobuf, whose digest identifies the batch. Release 0.3.0 had 
 **Fix.** The conversion returns these records beside the protobuf, which again equals that of 0.3.0. The receiving node
 adds them to the response, also of a duplicate.
 
-**Remaining.** The agent still converts with the rejected record, so such a retry across the upgrade of an agent is
-stored again. `TestAgentConversionOfUnknownKeysEqualsRelease030` is expected to fail.
-
+The agent converts in the same way: `TestJSONRecordsUnderAnUnknownKeyAreReportedButDoNotChangeTheDigest`.
 **Test.** `TestJSONRecordsUnderAnUnknownKeyDoNotChangeTheBatchIdentity`, `TestUnreadJSONRecordsAreAddedToTheResult`.

@@ -213,3 +213,20 @@ func TestAgentReturnsNoCommitToken(t *testing.T) {
 		t.Errorf("status=%d header=%v, expected X-Batch-Status without a token or sequence", response.Code, header)
 	}
 }
+
+// The batch ID is a digest of the converted payload, and must equal that of release 0.3.0.
+func TestJSONRecordsUnderAnUnknownKeyAreReportedButDoNotChangeTheDigest(t *testing.T) {
+	encode := func(scope string) encodedRequest {
+		output, err := newHarness(t).receiveRequests().encodeRequest(ingest.Request{
+			Signal: model.Logs, IsJSON: true, BatchID: "1", Body: []byte(`{"resourceLogs":[{"scopeLogs":[` + scope + `]}]}`),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return output
+	}
+	actual := encode(`{"logs":[{}]}`)
+	if actual.result.RejectedCount != 1 || actual.header.digest != encode(`{}`).header.digest {
+		t.Errorf("output=%+v, expected one rejection and the digest of an empty scope", actual)
+	}
+}

@@ -3,7 +3,6 @@ package otlp_test
 import (
 	"bytes"
 	"compress/zlib"
-	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -54,16 +52,6 @@ func TestJSONRecordsUnderAnUnknownKeyAreReported(t *testing.T) {
 			t.Errorf("%s is %s, expected %s", testCase.json, actual, testCase.expected)
 		}
 	}
-}
-
-// The agent derives a batch ID from the result of ConvertJSON.
-func TestAgentConversionOfUnknownKeysEqualsRelease030(t *testing.T) {
-	actual := mustSucceed(otlp.ConvertJSON(model.Logs, []byte(`{"resourceLogs":[{"scopeLogs":[{"logs":[{}]}]}]}`)))
-	var violation error
-	if expected := wrapFields(nil, 2, 1); !bytes.Equal(actual, expected) {
-		violation = fmt.Errorf("payload=%q, expected %q", actual, expected)
-	}
-	knownbugtest.ExpectFailure(t, "agent_json_retry_across_upgrade", violation)
 }
 
 func wrapFields(contents []byte, numbers ...int) []byte {
