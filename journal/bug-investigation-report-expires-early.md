@@ -5,7 +5,7 @@ Found by an independent model tester. With `default: {retention: 20s}` and `paym
 
 **Cause.** Reports are stored under an internal tenant, which had no entry in the policy.
 
-**Fix.** Periods and merge windows are looked up by the owning tenant. Only the planner evaluates them, so the fix needs
-no cluster version.
+**Fix.** Periods and merge windows are looked up by the owning tenant. A period that this shortens
+[applies only after the upgrade's grace period](bug-upgrade-deletes-reports.md).
 
 **Test.** `TestReportsFollowTheRetentionOfTheirTenant`.

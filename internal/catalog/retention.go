@@ -71,11 +71,7 @@ func (p RetentionPolicy) GetPeriod(tenant string) time.Duration {
 	return p.Default
 }
 
-// getPartPeriod gives a batch index the longest period, because it covers the batches of every tenant.
-func (p RetentionPolicy) getPartPeriod(part *Part) time.Duration {
-	if part.Kind != BatchIndex && len(part.Segments) > 0 {
-		return p.GetPeriod(part.Segments[0].Tenant)
-	}
+func (p RetentionPolicy) getLongestPeriod() time.Duration {
 	longest := p.GetPeriod("")
 	for _, period := range p.Tenants {
 		longest = max(longest, period)
@@ -92,6 +88,17 @@ type replacedPolicy struct {
 type Retention struct {
 	Current  RetentionPolicy
 	Replaced []replacedPolicy `cbor:",omitempty"`
+
+	// extendsReports retains reports for at least the default period, as 0.3.0 does. Only getRetention sets it.
+	extendsReports bool
+}
+
+// getRetention treats the upgrade to model.Version040 as a shortening of the retention of reports.
+func (s scalars) getRetention() Retention {
+	retention := s.Retention
+	retention.extendsReports = s.ClusterVersion < model.Version040 ||
+		(s.Version040Time != 0 && s.LeaseTime-s.Version040LeaseTime < retention.Current.Grace)
+	return retention
 }
 
 // GetPeriod returns the age at which the records of tenant are deleted now.
@@ -99,6 +106,21 @@ func (r Retention) GetPeriod(tenant string) time.Duration {
 	period := r.Current.GetPeriod(tenant)
 	for _, oldPolicy := range r.Replaced {
 		period = max(period, oldPolicy.Policy.GetPeriod(tenant))
+	}
+	if r.extendsReports && GetOwningTenant(tenant) != tenant {
+		period = max(period, r.GetPeriod(""))
+	}
+	return period
+}
+
+// getPartPeriod gives a batch index the longest period, because it covers the batches of every tenant.
+func (r Retention) getPartPeriod(part *Part) time.Duration {
+	if part.Kind != BatchIndex && len(part.Segments) > 0 {
+		return r.GetPeriod(part.Segments[0].Tenant)
+	}
+	period := r.Current.getLongestPeriod()
+	for _, oldPolicy := range r.Replaced {
+		period = max(period, oldPolicy.Policy.getLongestPeriod())
 	}
 	return period
 }
@@ -122,11 +144,7 @@ func (e Expiry) Includes(part *Part) bool {
 			return !e.isPast(part, segment.Times.End, e.retention.GetPeriod(segment.Tenant))
 		})
 	}
-	period := e.retention.Current.getPartPeriod(part)
-	for _, oldPolicy := range e.retention.Replaced {
-		period = max(period, oldPolicy.Policy.getPartPeriod(part))
-	}
-	return e.isPast(part, part.Times.End, period)
+	return e.isPast(part, part.Times.End, e.retention.getPartPeriod(part))
 }
 
 // isPast reports whether the rows of part before endTime are older than period. A part that has been stored for that
@@ -233,7 +251,7 @@ func (s *State) GetUnconfirmedClockJump(wallTime int64) time.Duration {
 func (s *State) GetRetentionTime() int64 { return s.getScalars().RetentionTime }
 
 // GetRetention returns the retention policies in effect.
-func (s *State) GetRetention() Retention { return s.getScalars().Retention }
+func (s *State) GetRetention() Retention { return s.getScalars().getRetention() }
 
 // GetExpiry returns the Expiry at the earlier of the newest seal and localTimeNanos.
 func (s *State) GetExpiry(localTimeNanos int64) Expiry {
@@ -243,7 +261,7 @@ func (s *State) GetExpiry(localTimeNanos int64) Expiry {
 	if epoch == nil {
 		return Expiry{}
 	}
-	expiry := Expiry{retention: s.Retention, wallTime: min(epoch.SealedAt, localTimeNanos), leaseTime: s.LeaseTime}
+	expiry := Expiry{retention: s.getRetention(), wallTime: min(epoch.SealedAt, localTimeNanos), leaseTime: s.LeaseTime}
 	if s.ClockAgreement >= 0 { // Otherwise the retention clock is likelier to be wrong than right.
 		expiry.retentionTime = s.RetentionTime
 	}

@@ -117,6 +117,58 @@ func TestReportsFollowTheRetentionOfTheirTenant(t *testing.T) {
 	}
 }
 
+func TestUpgradeExpiresReportsOnlyAfterAGracePeriod(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(Command{SetRetention: &RetentionPolicy{
+		Default: 90 * day, Grace: 7 * day, Tenants: map[string]time.Duration{testTenant: day, "long": 200 * day},
+	}})
+	isReportExpired := func(kind PartKind, tenant string, age time.Duration) bool {
+		times := model.TimeRange{Start: f.getTrueTime() - int64(age) - 1, End: f.getTrueTime() - int64(age)}
+		return f.state.GetExpiry(f.getTrueTime()).Includes(&Part{
+			Kind: kind, Times: times, Segments: []model.Segment{{Tenant: "\x00investigations/" + tenant, Times: times}},
+		})
+	}
+	for _, step := range []struct {
+		name                   string
+		isFinalized, isExpired bool
+		elapsed                time.Duration
+	}{
+		{"before finalize-upgrade", false, false, 30 * day},
+		{"within the grace period", true, false, 6 * day},
+		{"after the grace period", true, true, day},
+	} {
+		if step.isFinalized { // A repetition must not restart the grace period.
+			f.mustApply(Command{RaiseVersion: &RaiseVersionCommand{}})
+		}
+		f.seal(step.elapsed)
+		if err := f.state.Restore(f.state.CreateCheckpoint().Encode()); err != nil {
+			t.Fatal(err)
+		}
+		for _, kind := range []PartKind{Flushed, Rewritten} {
+			if actual := isReportExpired(kind, testTenant, 30*day); actual != step.isExpired {
+				t.Errorf("%s: is_expired=%t for kind=%v at 30 days, expected %t",
+					step.name, actual, kind, step.isExpired)
+			}
+			if !isReportExpired(kind, testTenant, 91*day) || isReportExpired(kind, "long", 199*day) {
+				t.Errorf("%s: kind=%v must expire past both periods, and only then", step.name, kind)
+			}
+		}
+		if !f.isExpired(2*day, 0) {
+			t.Errorf("%s: the upgrade extends the retention of records", step.name)
+		}
+	}
+}
+
+func TestNewClusterExpiresReportsWithTheirTenant(t *testing.T) {
+	f := newFixtureWithClockOffset(t, 0)
+	f.state.Retention = Retention{Current: RetentionPolicy{
+		Default: 90 * day, Grace: 7 * day, Tenants: map[string]time.Duration{testTenant: day},
+	}}
+	if period := f.state.GetRetention().GetPeriod("\x00investigations/" + testTenant); period != day {
+		t.Errorf("period=%s, expected %s", period, day)
+	}
+}
+
 func TestUnionRetainsWhatEitherPolicyDoes(t *testing.T) {
 	left := RetentionPolicy{Default: 30 * day, Tenants: map[string]time.Duration{"a": day, "b": 90 * day, "c": day}}
 	right := RetentionPolicy{Default: 10 * day, Tenants: map[string]time.Duration{"a": 2 * day, "d": day}, Grace: day}

@@ -55,6 +55,8 @@ type scalars struct {
 	ExpiredThrough     map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
 	UpgradeTime        int64            `cbor:",omitempty"` // See GetUpgradeTime.
 	Version040Time     int64            `cbor:",omitempty"` // See GetVersion040Time.
+	// Version040LeaseTime is the reading of the lease clock at Version040Time.
+	Version040LeaseTime time.Duration `cbor:",omitempty"`
 
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 }

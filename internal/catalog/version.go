@@ -58,7 +58,7 @@ func (c *contents) raiseVersion() error {
 		}
 	}
 	if epoch := c.getNewestEpoch(); epoch != nil && c.ClusterVersion < model.Version040 && target >= model.Version040 {
-		c.Version040Time = max(c.RetentionTime, epoch.SealedAt)
+		c.Version040Time, c.Version040LeaseTime = max(c.RetentionTime, epoch.SealedAt), c.LeaseTime
 	}
 	c.ClusterVersion = target
 	return nil
