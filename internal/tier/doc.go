@@ -26,7 +26,8 @@
 // the warm tier during an outage of the object store and after ColdWriteDuration. Windows grow with age: by default 1 h
 // for the first day, 6 h until day 4, and then 24 h. Shorter tier ages shorten them, down to 5 s.
 //
-// A part of 32 MiB is final. Smaller parts of one window and tier are merged when they total 64 MiB, when 16 have been
+// A part of 32 MiB is final, as is one whose index exceeds half of what a merge may open.
+// Smaller parts of one window and tier are merged when they total 64 MiB, when 16 have been
 // rewritten equally often, or when the window has ended and stayed unchanged for a quarter of its length. Small parts
 // that were restored after a pin are not merged until it ends. A merge reserves memory for one decoded block per input,
 // its pending rows, one output, and the remote inputs that span several windows.

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"crypto/sha3"
 	"errors"
 	"fmt"
 	"strings"
@@ -90,5 +91,24 @@ func TestRewriteLimitsTheIndexesOfItsInputs(t *testing.T) {
 	p := &pass{planner: newPlanner(&Mover{options: MoverOptions{MemoryBytes: 1 << 30}})}
 	if inputs := p.takeInputs(parts, 1<<30); len(inputs) != 4 {
 		t.Errorf("input_count=%d, expected 4", len(inputs))
+	}
+}
+
+func TestCompactionEndsWhenIndexesPreventAMerge(t *testing.T) {
+	const keyCount, keyBytes = 2_500, 512 // The index of each part is above half of the limit.
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Hour, TargetPartBytes: 128 << 20},
+		repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+	for number := range 2 {
+		rows := make([]blocktest.Row, keyCount)
+		for index := range rows {
+			key := sha3.SumSHAKE128(fmt.Append(nil, number, "-", index), keyBytes)
+			rows[index] = blocktest.Row{"time": c.getTime(), fmt.Sprintf("attr.%x", key): "x"}
+		}
+		c.flush(0, blocktest.Build("a", model.Logs, rows...))
+		c.compact()
+	}
+	parts := c.listLiveParts()
+	if len(parts) != 2 || parts[0].TailBytes+parts[1].TailBytes <= c.nodes[0].getMaxTailBytes() {
+		t.Errorf("parts=%+v, expected two whose indexes exceed the limit together", parts)
 	}
 }

@@ -26,9 +26,11 @@ const (
 func (m *Mover) getTaskBytes() int64 { return 2 * m.options.TargetPartBytes }
 
 // isSmall reports whether a rewritten part is worth merging again. Any other part is never rewritten.
+// Any two small parts must fit the limits of takeInputs, because a compaction waits for their merge.
 func (m *Mover) isSmall(entry *catalog.Part) bool {
 	return entry.Kind == catalog.Rewritten && len(entry.Segments) == 1 &&
-		entry.SizeBytes < m.options.TargetPartBytes/4 && entry.Level != finalLevel
+		entry.SizeBytes < m.options.TargetPartBytes/4 && entry.TailBytes <= m.getMaxTailBytes()/2 &&
+		entry.Level != finalLevel
 }
 
 // mergeGroup identifies the small parts that can become one part.
