@@ -290,3 +290,31 @@ func TestRetentionClockFollowsAnEarlyCorrectionAtOnce(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "slow_clocks_at_creation_admit_old_records", violation)
 }
+
+func TestFlushedPartsThatExpireBeforeASealKeepEarlierEpochsReadable(t *testing.T) {
+	f := newFixture(t)
+	f.seal(time.Second, ShardReport{AppliedIndex: 5})
+	snapshot := f.pin(time.Hour)
+	var ids []model.PartID
+	for _, log := range []model.LogRange{{Through: 10}, {After: 10, Through: 20}} {
+		f.mustApply(Command{Flush: &FlushCommand{Log: log, Part: new(f.reservePart(10, model.Hot))}})
+		ids = append(ids, f.state.FindCoveragePart(0, log.After).ID)
+	}
+	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: ids}})
+	selector := Selector{Tenant: testTenant, Times: model.AllTime}
+	for range 2 * collectionPeriod {
+		plan, err := f.state.BuildPlan(snapshot.Epoch, selector)
+		if err != nil || len(plan.Parts) != 1 || plan.Parts[0].ID != ids[0] || !plan.Parts[0].IsPartial ||
+			f.state.FindHistoryPart(0, 5) == nil {
+			t.Fatalf("plan=%+v, error=%v, expected the rows and history of part=%d up to the cut", plan, err, ids[0])
+		}
+		f.seal(time.Minute, ShardReport{AppliedIndex: 15}) // The report predates the second flush.
+		plan, err = f.state.BuildPlan(f.state.GetNewestEpoch(), selector)
+		if err != nil || len(plan.Parts)+len(plan.LogRanges) > 0 {
+			t.Fatalf("the newest epoch has plan=%+v, error=%v, expected no rows", plan, err)
+		}
+	}
+	if f.state.GetPart(ids[1]) != nil {
+		t.Errorf("part=%d is retained, but no epoch reads it", ids[1])
+	}
+}
