@@ -11,3 +11,7 @@ the oldest, first those with large headers. Refusing new connections was rejecte
 is now 461 MiB. Cost: a node of 1 GiB keeps about 2,000 idle connections.
 
 **Test.** `TestConnectionsWithoutARequestAreLimited`.
+
+**Second attempt.** On a busy machine the script still failed in two of three runs, because evicted connections stopped counting while their goroutines
+went on reading. Their reads now fail at once, and large unfinished requests wait while the evicted ones hold more than the limit. Four runs then peaked at
+598 to 833 MiB of 1,024. `TestEvictedConnectionsHoldBackLargeRequestsUntilTheyEnd`.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -28,6 +29,7 @@ type ConnectionLimiter struct {
 
 	mutex                              sync.Mutex
 	sizeBytes                          int64
+	evictedBytes                       int64     // Of the connections that are closed, but whose goroutines still hold their memory.
 	smallConnections, largeConnections list.List // Of *limitedConnection, oldest first.
 }
 
@@ -65,6 +67,7 @@ type limitedConnection struct {
 	pendingBytes int64 // Read since the last admitted request.
 	isClosed     bool
 	countedBytes int64
+	evictedBytes int64
 	queue        *list.List // Nil while the connection is not counted.
 	element      *list.Element
 }
@@ -82,7 +85,8 @@ func (c *limitedConnection) updateState(change func()) {
 			oldest = l.smallConnections.Front()
 		}
 		evicted := oldest.Value.(*limitedConnection)
-		evicted.isClosed = true
+		evicted.isClosed, evicted.evictedBytes = true, evicted.countedBytes
+		l.evictedBytes += evicted.evictedBytes
 		evicted.recountLocked()
 		evictedConnections = append(evictedConnections, evicted.Conn)
 	}
@@ -112,7 +116,28 @@ func (c *limitedConnection) recountLocked() {
 	}
 }
 
+// waitUntilReadable returns net.ErrClosed for an evicted connection. It delays a large unfinished request while the
+// evicted ones hold more than the limit.
+func (c *limitedConnection) waitUntilReadable() error {
+	const pollInterval = 5 * time.Millisecond
+	for l := c.limiter; ; time.Sleep(pollInterval) {
+		l.mutex.Lock()
+		isClosed, mustWait := c.isClosed, c.pendingBytes > largePendingBytes && l.evictedBytes > l.limitBytes
+		l.mutex.Unlock()
+		if isClosed {
+			return net.ErrClosed
+		} else if !mustWait {
+			return nil
+		}
+	}
+}
+
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
+	if c.requestCount.Load() == 0 {
+		if err := c.waitUntilReadable(); err != nil {
+			return 0, err
+		}
+	}
 	byteCount, err := c.Conn.Read(buffer)
 	if byteCount > 0 && c.requestCount.Load() == 0 {
 		c.updateState(func() { c.pendingBytes = min(c.pendingBytes+int64(byteCount), maxPendingBytes) })
@@ -121,7 +146,10 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *limitedConnection) Close() error {
-	c.updateState(func() { c.isClosed = true })
+	c.updateState(func() {
+		c.limiter.evictedBytes -= c.evictedBytes
+		c.isClosed, c.evictedBytes = true, 0
+	})
 	return c.Conn.Close()
 }
 

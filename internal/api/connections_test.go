@@ -57,3 +57,29 @@ func TestConnectionsWithoutARequestAreLimited(t *testing.T) {
 		})
 	}
 }
+
+// floodingConnection always has bytes to read, also after Close, like a socket whose Close has not run yet.
+type floodingConnection struct{ net.Conn }
+
+func (floodingConnection) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+func (floodingConnection) Close() error { return nil }
+
+func TestEvictedConnectionsHoldBackLargeRequestsUntilTheyEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, buffer := NewConnectionLimiter(1<<20), make([]byte, 200<<10)
+		var connections []*limitedConnection
+		for range 3 { // Only one fits.
+			connections = append(connections, &limitedConnection{Conn: floodingConnection{}, limiter: limiter})
+			_, _ = connections[len(connections)-1].Read(buffer)
+		}
+		if _, err := connections[0].Read(buffer); err == nil {
+			t.Error("an evicted connection still reads")
+		}
+		time.AfterFunc(time.Second, func() { connections[0].Close() })
+		startTime := time.Now()
+		if _, err := connections[2].Read(buffer[:1]); err != nil || time.Since(startTime) < time.Second {
+			t.Errorf("the read returned err=%v after %s, expected it to wait for 1s", err, time.Since(startTime))
+		}
+	})
+}
