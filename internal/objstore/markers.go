@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // Address tells where a Client stores its objects. Clients with different Hosts can still reach the same server.
@@ -67,6 +68,9 @@ func (c *Client) HasKeyPerURL(ctx context.Context, keys []string) (bool, error) 
 			}
 			return nil
 		})
+		if model.HasCode(err, model.CodeMisconfigured) {
+			err = c.confirmMissingKey(ctx, key, err)
+		}
 		if err != nil {
 			return false, err
 		}
@@ -77,4 +81,20 @@ func (c *Client) HasKeyPerURL(ctx context.Context, keys []string) (bool, error) 
 		}
 	}
 	return true, nil
+}
+
+// confirmMissingKey returns nil if a listing lacks key, whose lookup has failed with refusal. S3 answers 403 for a
+// missing key unless the policy grants s3:ListBucket for that request.
+func (c *Client) confirmMissingKey(ctx context.Context, key string, refusal error) error {
+	isListed := false
+	err := c.List(ctx, key, func(object Object) { isListed = isListed || object.Key == key })
+	switch {
+	case isListed:
+		return refusal
+	case model.HasCode(err, model.CodeMisconfigured):
+		return model.Errorf(model.CodeMisconfigured, "cannot tell whether an object exists; check the credentials, "+
+			"and that the bucket's policy grants s3:GetObject and s3:ListBucket: %v", err)
+	default:
+		return err
+	}
 }

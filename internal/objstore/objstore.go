@@ -8,6 +8,9 @@
 //	backups/<cluster ID>/<catalog index>-<XXH3>  The live cold entries of the catalog, as a manifest file.
 //	backups/<cluster ID>/restored-<successor's ID>-<catalog index>-<XXH3>
 //	                                             A marker: another cluster has adopted that backup's objects.
+//	backups/<cluster ID>/running-<predecessor's ID>
+//	                                             A marker: the restored cluster has run after the restore.
+//	clusters/<cluster ID>/accept-missing-objects The operator's confirmation of a location without the objects.
 //	clusters/<cluster ID>/<URL count>-<number>   A marker at each URL: this location holds the cluster's objects.
 //	restores/<cluster ID>/<import count>-<n>     A marker; once it is listed, so is the newest backup.
 //	probes/<random text>                         An object of Monitor.
