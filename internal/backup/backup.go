@@ -25,6 +25,7 @@ import (
 const (
 	keyPrefix        = "backups/"
 	restoredKeyInfix = "/restored-"
+	runningKeyInfix  = "/running-"
 	// keyFormat holds the cluster ID, the catalog index and the checksum of the file.
 	keyFormat = keyPrefix + "%016x/%016x-%016x"
 )
@@ -70,7 +71,7 @@ func New(catalog Catalog, objects *objstore.Client, checkBucket func(context.Con
 }
 
 // listFiles returns the backups with the given key prefix, from the oldest to the newest of each cluster, and the
-// markers of their restores.
+// markers among them.
 func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, markerKeys []string, err error) {
 	err = s.objects.List(ctx, prefix, func(object objstore.Object) {
 		backupFile := file{sizeBytes: object.SizeBytes}
@@ -78,7 +79,7 @@ func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, m
 			&backupFile.checksum)
 		if err == nil {
 			files = append(files, backupFile)
-		} else if strings.Contains(object.Key, restoredKeyInfix) {
+		} else if strings.Contains(object.Key, restoredKeyInfix) || strings.Contains(object.Key, runningKeyInfix) {
 			markerKeys = append(markerKeys, object.Key)
 		}
 	})
@@ -98,7 +99,8 @@ func (s *Service) deleteFiles(ctx context.Context, files []file) error {
 }
 
 // Write returns once the newest backup lists the cold parts that were live at some time during the call. It fails once
-// another cluster has restored this one, so that only the successor deletes objects.
+// another cluster has restored this one, and after the backup if a cluster that this one has restored was running
+// since. So of two clusters that share objects, neither deletes any.
 func (s *Service) Write(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -113,9 +115,8 @@ func (s *Service) Write(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(markerKeys) > 0 {
-		return model.Errorf(model.CodeConflict, "another cluster has restored this one and now owns its objects; "+
-			"stop one of them, and if this one is to stay, delete key=%s", markerKeys[0])
+	if err := s.checkSuccessors(ctx, markerKeys); err != nil {
+		return err
 	}
 	if err := s.catalog.Sync(ctx); err != nil {
 		return err
@@ -146,13 +147,47 @@ func (s *Service) Write(ctx context.Context) error {
 		isCurrent = s.isIntact(ctx, newest, int64(len(data)))
 	}
 	if len(abandonedFiles) > 0 || !isCurrent {
+		// The first check may predate the cluster's first object, and a backup confirms its location to all nodes.
+		if err := s.checkBucket(ctx); err != nil {
+			return err
+		}
 		if err := s.objects.Put(ctx, current.getKey(), data); err != nil {
 			return err
 		}
 		s.lastWritten = current
 	}
 	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
-	return s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))
+	err = s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))
+	if err == nil && len(markerKeys) > 0 {
+		return model.Errorf(model.CodeConflict, "the backup is written, but this cluster deletes no object, because "+
+			"the cluster that it was restored from has run since and uses the same objects; "+
+			"stop one of them, and if this one is to stay, delete key=%s", markerKeys[0])
+	}
+	return err
+}
+
+// checkSuccessors fails if markerKeys record a restore of this cluster. It first writes a marker for each successor,
+// which stops the deletions there.
+func (s *Service) checkSuccessors(ctx context.Context, markerKeys []string) (conflict error) {
+	ownID := formatClusterID(s.catalog.State().GetCluster().ID)
+	for _, markerKey := range markerKeys {
+		_, suffix, isRestoreMarker := strings.Cut(markerKey, restoredKeyInfix)
+		if !isRestoreMarker {
+			continue
+		}
+		successorID, _, _ := strings.Cut(suffix, "-")
+		runningKeys := []string{keyPrefix + successorID + runningKeyInfix + ownID}
+		exists, err := s.objects.HasKeyPerURL(ctx, runningKeys)
+		if err == nil && !exists {
+			err = s.objects.PutMarkers(ctx, runningKeys)
+		}
+		if err != nil {
+			return err
+		}
+		conflict = model.Errorf(model.CodeConflict, "another cluster has restored this one and now owns its objects; "+
+			"stop one of them, and if this one is to stay, delete key=%s", markerKey)
+	}
+	return conflict
 }
 
 // isIntact reports whether the object of a backup exists and has its checksum.

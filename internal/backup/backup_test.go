@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,14 +79,18 @@ func (c *testCluster) ImportParts(_ context.Context, sourceCluster uint64, parts
 	return c.commit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: sourceCluster, Parts: parts}})
 }
 
-// addPartAndBackUp adds a cold part, and writes a backup twice.
-func (c *testCluster) addPartAndBackUp(t *testing.T, id model.PartID) {
+func (c *testCluster) addPart(ctx context.Context, id model.PartID) error {
 	times := model.TimeRange{Start: 1, End: 2}
-	requireSuccess(t, c.ImportParts(t.Context(), 1000*c.state.GetCluster().ID+uint64(id), []catalog.Part{{
+	return c.ImportParts(ctx, 1000*c.state.GetCluster().ID+uint64(id), []catalog.Part{{
 		ID: id, Kind: catalog.Rewritten, SizeBytes: 100, Times: times,
 		Segments:  []model.Segment{{Tenant: "tenant", Times: times}},
 		Locations: []catalog.Location{{Copy: model.CopyID(id), Tier: model.Cold}},
-	}}))
+	}})
+}
+
+// addPartAndBackUp adds a cold part, and writes a backup twice.
+func (c *testCluster) addPartAndBackUp(t *testing.T, id model.PartID) {
+	requireSuccess(t, c.addPart(t.Context(), id))
 	requireSuccess(t, c.Write(t.Context()))
 	requireSuccess(t, c.Write(t.Context()))
 }
@@ -239,5 +244,71 @@ func TestDamagedBackupIsWrittenAgain(t *testing.T) {
 		if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 1 {
 			t.Errorf("is_deleted=%t: summary=%+v, error=%v, expected 1 file", isDeleted, summary, err)
 		}
+	}
+}
+
+// resumeAfterRestore restores cluster 1 into cluster 2, deletes the marker, and adds a second part to cluster 1.
+func resumeAfterRestore(t *testing.T) *objstore.Client {
+	objects := startObjectStore(t, 0)
+	original := newTestCluster(t, objects, 1)
+	original.addPartAndBackUp(t, 1)
+	_, err := newTestCluster(t, objects, 2).Restore(t.Context(), "")
+	requireSuccess(t, err)
+	requireSuccess(t, objects.Delete(t.Context(), original.lastWritten.getMarkerKey(2)))
+	original.addPartAndBackUp(t, 2)
+	return objects
+}
+
+func TestClusterThatResumedAfterARestoreIsRestorable(t *testing.T) {
+	successor := newTestCluster(t, resumeAfterRestore(t), 3)
+	successor.expectRestoreError(t, "", model.CodeInvalidArgument)
+	if summary, err := successor.Restore(t.Context(), formatClusterID(1)); err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the resumed cluster", summary, err)
+	}
+	successor.expectRestoreError(t, formatClusterID(2), model.CodeConflict)
+}
+
+func TestRestoreKeepsTheBackupsOfAResumedPredecessor(t *testing.T) {
+	objects := resumeAfterRestore(t)
+	successor := newTestCluster(t, objects, 3)
+	_, err := successor.Restore(t.Context(), formatClusterID(2))
+	requireSuccess(t, err)
+	successor.expectRestoreError(t, formatClusterID(1), model.CodeConflict)
+	summary, err := newTestCluster(t, objects, 4).Restore(t.Context(), formatClusterID(1))
+	if err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the resumed cluster", summary, err)
+	}
+}
+
+func TestSuccessorOfARunningClusterBacksUpButDeletesNoObject(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	production, trial := newTestCluster(t, objects, 1), newTestCluster(t, objects, 2)
+	production.addPartAndBackUp(t, 1)
+	_, err := trial.Restore(t.Context(), "")
+	requireSuccess(t, err)
+	if err := production.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+		t.Fatalf("the backup of the running cluster returned error=%v, expected a conflict", err)
+	}
+	previousFile := trial.lastWritten
+	requireSuccess(t, trial.ImportParts(t.Context(), 1000, nil))
+	err = trial.Write(t.Context())
+	if !model.HasCode(err, model.CodeConflict) || trial.lastWritten == previousFile {
+		t.Fatalf("error=%v, last_written=%+v, expected a conflict and a new backup", err, trial.lastWritten)
+	}
+	_, key, _ := strings.Cut(err.Error(), "delete key=")
+	requireSuccess(t, objects.Delete(t.Context(), key))
+	requireSuccess(t, trial.Write(t.Context()))
+}
+
+func TestFirstObjectDuringABackupRepeatsTheBucketCheck(t *testing.T) {
+	c := newTestCluster(t, startObjectStore(t, 0), 1)
+	c.checkBucket = func(ctx context.Context) error {
+		if len(c.state.ListParts(isRestorable)) > 0 {
+			return model.Errorf(model.CodeMisconfigured, "the location lacks the cluster's objects")
+		}
+		return c.addPart(ctx, 1)
+	}
+	if err := c.Write(t.Context()); !model.HasCode(err, model.CodeMisconfigured) || c.lastWritten != (file{}) {
+		t.Errorf("error=%v, last_written=%+v, expected a refusal and no backup", err, c.lastWritten)
 	}
 }

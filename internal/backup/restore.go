@@ -25,7 +25,8 @@ const (
 
 // source is a cluster with backups.
 type source struct {
-	files []file // From the oldest to the newest.
+	files      []file   // From the oldest to the newest.
+	markerKeys []string // Those of all clusters.
 	// The remaining fields are the contents of the newest file, or why it is damaged.
 	parts            []catalog.Part
 	importedClusters []uint64
@@ -33,6 +34,12 @@ type source struct {
 }
 
 func (s *source) getNewest() file { return s.files[len(s.files)-1] }
+
+// isRestoredInto reports whether the cluster successorID has imported the newest backup, and still owns its objects.
+// Otherwise this cluster has resumed, and its backups can be the only record of some objects.
+func (s *source) isRestoredInto(successorID uint64) bool {
+	return s != nil && slices.Contains(s.markerKeys, s.getNewest().getMarkerKey(successorID))
+}
 
 // Restore adds the parts in the newest backup of an earlier cluster, which must never run again. An empty clusterID
 // selects the only other cluster that has a backup and no successor. A repeat finishes an interrupted restore.
@@ -49,6 +56,9 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 		return client.RestoreResult{}, err
 	}
 	if err := s.importSource(ctx, selected); err != nil {
+		return client.RestoreResult{}, err
+	}
+	if err := s.recordPredecessors(ctx, selected); err != nil {
 		return client.RestoreResult{}, err
 	}
 	// Imported parts begin in the next epoch.
@@ -95,14 +105,14 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
 		return nil, err
 	}
-	files, _, err := s.listFiles(ctx, keyPrefix)
+	files, markerKeys, err := s.listFiles(ctx, keyPrefix)
 	if err != nil {
 		return nil, err
 	}
 	sources := map[uint64]*source{}
 	for _, backupFile := range files {
 		if sources[backupFile.clusterID] == nil {
-			sources[backupFile.clusterID] = &source{}
+			sources[backupFile.clusterID] = &source{markerKeys: markerKeys}
 		}
 		sources[backupFile.clusterID].files = append(sources[backupFile.clusterID].files, backupFile)
 	}
@@ -132,15 +142,24 @@ func (s *Service) readSource(ctx context.Context, cluster *source) error {
 	return nil
 }
 
-// selectSource refuses a cluster that another has restored, because the successor has merged or deleted its objects.
+// selectSource refuses a backup that another cluster has restored, because that one has merged or deleted its objects.
 func selectSource(sources map[uint64]*source, clusterID string) (*source, error) {
 	candidates := map[string]*source{}
 	for id, cluster := range sources {
 		candidates[formatClusterID(id)] = cluster
 	}
+	var divergenceNotes []string
 	for successorID, successor := range sources {
 		for _, id := range successor.importedClusters {
-			if sources[id] != nil && formatClusterID(id) == clusterID {
+			if sources[id] == nil {
+				continue
+			}
+			if !sources[id].isRestoredInto(successorID) {
+				divergenceNotes = append(divergenceNotes, fmt.Sprintf("; %016x has data of %016x, but maybe not "+
+					"its newest backup, so choose the one that ran last", successorID, id))
+				continue
+			}
+			if formatClusterID(id) == clusterID {
 				return nil, model.Errorf(model.CodeConflict, "cluster_id=%s was restored into cluster_id=%s; "+
 					"restore that one", clusterID, formatClusterID(successorID))
 			}
@@ -149,8 +168,9 @@ func selectSource(sources map[uint64]*source, clusterID string) (*source, error)
 	}
 	availableIDs := slices.Sorted(maps.Keys(candidates))
 	if clusterID == "" && len(availableIDs) > 1 {
-		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s",
-			strings.Join(availableIDs, ", "))
+		slices.Sort(divergenceNotes)
+		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s%s",
+			strings.Join(availableIDs, ", "), strings.Join(divergenceNotes, ""))
 	}
 	if clusterID == "" && len(availableIDs) == 1 {
 		clusterID = availableIDs[0]
@@ -187,14 +207,27 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 	return s.catalog.ImportParts(ctx, newest.clusterID, cluster.parts)
 }
 
-// deleteSource deletes the backups of a cluster after those of its predecessors, which it alone marks as restored.
+// recordPredecessors marks the clusters that cluster has imported as imported here too. The backups of one that has
+// resumed stay in the bucket, and their import would duplicate rows.
+func (s *Service) recordPredecessors(ctx context.Context, cluster *source) error {
+	for _, id := range cluster.importedClusters {
+		if !slices.Contains(s.catalog.State().ListImportedClusters(), id) {
+			if err := s.catalog.ImportParts(ctx, id, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// deleteSource deletes the backups of a cluster after those of the predecessors whose newest backup it has imported.
 func (s *Service) deleteSource(ctx context.Context, sources map[uint64]*source, id uint64) error {
 	cluster := sources[id]
-	if cluster == nil {
-		return nil
-	}
 	delete(sources, id)
 	for _, predecessorID := range cluster.importedClusters {
+		if !sources[predecessorID].isRestoredInto(id) {
+			continue
+		}
 		if err := s.deleteSource(ctx, sources, predecessorID); err != nil {
 			return err
 		}

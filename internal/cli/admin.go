@@ -121,10 +121,13 @@ func newRestoreCommand(flags *connectionFlags) *cobra.Command {
 	var clusterID string
 	command := &cobra.Command{
 		Use: "restore", Short: "Recover the cold data of a lost cluster from its catalog backup", Args: cobra.NoArgs,
+		Long: "Recover the cold data of a lost cluster from its catalog backup. This cluster takes over the objects " +
+			"in place, and later merges and deletes them, so run a trial restore only on a copy of the bucket.",
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			result, err := connection.RestoreCatalog(command.Context(), clusterID)
 			return flags.printResult(command, result, err, func() {
-				command.Printf("Restored %d files (%s) of cluster %s.\n",
+				command.Printf("Restored %d files (%s) of cluster %s.\n"+
+					"This cluster now owns those objects. If the old cluster still runs, stop one of the two.\n",
 					result.Files, formatBytes(result.Bytes), result.ClusterID)
 			})
 		}),
