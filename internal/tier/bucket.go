@@ -24,6 +24,9 @@ const (
 	markBucketMethod    = "tier.mark_bucket"
 	surveyTimeout       = 3 * time.Second
 	sampledObjectCount  = 16
+	// acceptLossKeyFormat holds the cluster ID. The operator creates this object, with any contents.
+	acceptLossKeyFormat = "clusters/%016x/accept-missing-objects"
+	backupPrefixFormat  = "backups/%016x/"
 )
 
 // bucketGuard keeps a node from changing objects until it knows that its object_store.url is the cluster's.
@@ -38,6 +41,7 @@ type bucketGuard struct {
 type bucketSurvey struct {
 	addresses       map[model.NodeID]objstore.Address
 	unansweredCount int
+	oldReleaseCount int // The nodes of 0.3.0 that are up. They cannot report their address.
 }
 
 // CheckBucket returns nil if this node's object store holds the cluster's objects, or if there are none and no other
@@ -91,11 +95,15 @@ func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry b
 	}
 	// An upgraded or restored cluster has objects but no marker.
 	if objectKeys := s.sampleObjectKeys(); len(objectKeys) > 0 {
-		hasObjects, err := s.objects.HasKeyPerURL(ctx, objectKeys)
-		if err == nil && !hasObjects {
+		isOwnLocation, err := s.objects.HasKeyPerURL(ctx, objectKeys)
+		if err == nil && !isOwnLocation {
+			isOwnLocation, err = s.hasLocationEvidence(ctx)
+		}
+		if err == nil && !isOwnLocation {
 			return true, model.Errorf(model.CodeMisconfigured, "object_store.url with host=%q and path=%q lacks the "+
-				"cluster's objects, such as key=%s; this node changes no object",
-				address.Hosts, address.Paths, objectKeys[0])
+				"cluster's objects, such as key=%s; this node changes no object; correct the URL or, if the objects "+
+				"are lost, create an empty object with key=%s under that path",
+				address.Hosts, address.Paths, objectKeys[0], s.formatClusterKey(acceptLossKeyFormat))
 		}
 		if err == nil {
 			err = s.objects.PutMarkers(ctx, markerKeys)
@@ -106,9 +114,11 @@ func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry b
 	if !mustMark {
 		return false, nil
 	}
-	if nodeCount := len(survey.addresses) + survey.unansweredCount; 2*len(agreeingNodes) <= nodeCount {
-		return true, model.Errorf(model.CodeUnavailable, "only %d of node_count=%d confirm the bucket and prefix %q "+
-			"for the cluster's first object", len(agreeingNodes), nodeCount, address.Paths)
+	nodeCount := len(survey.addresses) + survey.unansweredCount + survey.oldReleaseCount
+	if 2*len(agreeingNodes) <= nodeCount {
+		return 2*survey.oldReleaseCount < nodeCount, model.Errorf(model.CodeUnavailable,
+			"only %d of node_count=%d confirm the bucket and prefix %q for the cluster's first object; "+
+				"%d cannot until they are upgraded", len(agreeingNodes), nodeCount, address.Paths, survey.oldReleaseCount)
 	}
 	markingNode := survey.chooseMarkingNode(agreeingNodes)
 	if _, err := invokeNode[struct{}, struct{}](ctx, s, markingNode, markBucketMethod, struct{}{}); err != nil {
@@ -122,8 +132,23 @@ func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry b
 	return false, nil
 }
 
+// hasLocationEvidence reports whether a location without the cluster's objects has the operator's acceptance of their
+// loss, or a backup of the cluster. A backup proves nothing about the other URLs of a list.
+func (s *Store) hasLocationEvidence(ctx context.Context) (isFound bool, err error) {
+	recordMatch := func(objstore.Object) { isFound = true }
+	err = s.objects.List(ctx, s.formatClusterKey(acceptLossKeyFormat), recordMatch)
+	if err == nil && !isFound && len(s.listMarkerKeys()) == 1 {
+		err = s.objects.List(ctx, s.formatClusterKey(backupPrefixFormat), recordMatch)
+	}
+	return isFound, err
+}
+
+func (s *Store) formatClusterKey(format string) string {
+	return fmt.Sprintf(format, s.catalog.State().GetCluster().ID)
+}
+
 func (s *Store) listMarkerKeys() []string {
-	return s.objects.ListMarkerKeys(fmt.Sprintf("clusters/%016x/", s.catalog.State().GetCluster().ID))
+	return s.objects.ListMarkerKeys(s.formatClusterKey("clusters/%016x/"))
 }
 
 // markBucket makes this node's location that of a cluster without objects.
@@ -160,7 +185,11 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range s.catalog.State().ListNodes() {
-		if !node.Up || node.ID == s.nodeID || node.MaxVersion < model.Version040 {
+		if !node.Up || node.ID == s.nodeID {
+			continue
+		}
+		if node.MaxVersion < model.Version040 {
+			survey.oldReleaseCount++
 			continue
 		}
 		group.Go(func() {

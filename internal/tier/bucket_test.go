@@ -2,6 +2,7 @@ package tier
 
 import (
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,5 +85,47 @@ func TestFirstObjectNeedsTheServerOfTheOtherNodes(t *testing.T) {
 	c.restartWithObjectURL(serveSimulator(t, otherSimulator), c.nodes[0])
 	c.expectObjectRefusal(c.nodes[0])
 	c.restartWithObjectURL(serveSimulator(t, c.simulator), c.nodes[0])
+	c.expectObjectWrite(c.nodes[0])
+}
+
+func TestAcceptedLossOfTheBucketResumesObjectWrites(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, c.buildBlock("a", 20*day, 10))
+	c.compact()
+	const key = "clusters/0000000000000001/accept-missing-objects"
+	newURL := c.objectURL + "/epochstore/new"
+	c.restartWithObjectURL(newURL, c.nodes...)
+	c.expectObjectRefusal(c.nodes[0])
+	if err := c.nodes[0].store.CheckBucket(t.Context()); err == nil || !strings.Contains(err.Error(), key) {
+		t.Fatalf("CheckBucket returned error=%v, expected it to name key=%s", err, key)
+	}
+	objects := c.newObjectClient(newURL)
+	requireSuccess(t, objects.Put(t.Context(), key, nil))
+	c.expectObjectWrite(c.nodes[0])
+	requireSuccess(t, objects.VerifyMarkers(t.Context(), c.nodes[0].store.listMarkerKeys()))
+}
+
+func TestBackupConfirmsALocationWithoutMarkerAndObjects(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, c.buildBlock("a", 20*day, 10))
+	c.compact()
+	url := c.objectURL + "/epochstore/only-backups"
+	requireSuccess(t, c.newObjectClient(url).Put(t.Context(), "backups/0000000000000001/1-1", []byte("backup")))
+	c.restartWithObjectURL(url, c.nodes...)
+	c.expectObjectWrite(c.nodes[0])
+}
+
+func TestOneUpgradedNodeOfThreeStoresNoFirstObject(t *testing.T) {
+	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.restartWithObjectURL(c.objectURL+"/epochstore/mistyped", c.nodes[0])
+	for _, node := range c.state.ListNodes()[1:] {
+		oldNode := *node
+		oldNode.MaxVersion = model.Version030
+		c.mustCommit(catalog.Command{RegisterNode: &oldNode})
+	}
+	if _, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold); err == nil {
+		t.Fatal("the only upgraded node has stored the first object under its own prefix")
+	}
+	c.restartWithObjectURL(c.objectURL, c.nodes[0], c.nodes[1])
 	c.expectObjectWrite(c.nodes[0])
 }

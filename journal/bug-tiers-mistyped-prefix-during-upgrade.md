@@ -1,0 +1,13 @@
+# The first upgraded node could commit an object under a mistyped prefix
+
+Found by an independent model tester, in a 0.3.0 cluster without objects. Its records stayed unreadable after the
+correction of the prefix.
+
+**Cause.** The survey of locations left out the nodes of 0.3.0, so one upgraded node was a majority.
+
+**Fix.** They count as nodes that have not confirmed the location.
+
+**Cost.** In a cluster without objects, the cold moves of upgraded nodes, and `admin compact` with them, fail until a
+majority is upgraded or a node of 0.3.0 has written an object.
+
+**Test.** `TestOneUpgradedNodeOfThreeStoresNoFirstObject`.
