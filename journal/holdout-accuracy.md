@@ -79,3 +79,6 @@ Its standard-size and onset figures in the docs were measured after change 11.
   batch with two hosts leaves a shared source behind.
 - Many remaining misses have about a dozen bad requests or fewer. Lower thresholds were not tried, because small controls already give 2 or 3
   false causes in 102.
+
+With the stricter rules of evidence after 0.3.0, `bench/holdout -seed 20001 -cases 11` fell from 206 to 205 of 209; it varies by 1 or 2 between runs.
+The Cloud-OpsBench causes among the first three fell from 24 to 23 of 27, when metrics got the failure thresholds of spans.

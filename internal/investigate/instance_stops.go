@@ -14,6 +14,8 @@ import (
 const (
 	// stopComparisonNanos is the time before and after a stop over which the rates are compared.
 	stopComparisonNanos = 5 * minute
+	// trendNanos is the time before a stop over which the growth of the rate is estimated.
+	trendNanos = 20 * minute
 	// longSilenceNanos is the age of a stop from which it counts unless the rate has fallen significantly.
 	longSilenceNanos = hour
 	// minEvidentShare is the share of a service's rate below which a change can come from its demand.
@@ -54,7 +56,7 @@ func (r reader) selectServicesByStops(ctx context.Context, task servicesTask) (s
 			stepNanos = summary.BucketNanos
 		}
 		times := model.TimeRange{
-			Start: model.FloorTime(stops.Times.Start-stopComparisonNanos, stepNanos),
+			Start: model.FloorTime(stops.Times.Start-trendNanos, stepNanos),
 			End: model.FloorTime(min(stops.Times.End+stopComparisonNanos, stops.EndTime-summary.BucketNanos),
 				stepNanos),
 		}
@@ -110,8 +112,9 @@ func (s *instanceStops) listRateChanges(
 	for _, instance := range instances {
 		endCells[instance.Host] = max(endCells[instance.Host], instance.EndCell)
 	}
+	minEndCell := min(int((s.Times.Start-times.Start)/stepNanos), cellCount)
 	stoppedInstances := slices.DeleteFunc(slices.Clone(instances), func(instance summary.Instance) bool {
-		return endCells[instance.Host] > cellCount-minSilentCellCount || instance.EndCell < comparedCount ||
+		return endCells[instance.Host] > cellCount-minSilentCellCount || instance.EndCell < minEndCell ||
 			!s.HasUnlistedHosts && !slices.Contains(s.Hosts, instance.Host)
 	})
 	for _, host := range s.Hosts {
@@ -127,7 +130,10 @@ func (s *instanceStops) listRateChanges(
 		getCount = func(cell *summary.InstanceCell) int64 { return cell.LogCount }
 		totals = sumInstanceCounts(instances, cellCount, getCount)
 	}
-	firstCell := slices.IndexFunc(totals, func(count float64) bool { return count > 0 })
+	findActiveCell := func(cell int) int {
+		return cell + max(0, slices.IndexFunc(totals[cell:], func(count float64) bool { return count > 0 }))
+	}
+	firstTrendCell, firstCell := findActiveCell(0), findActiveCell(max(0, minEndCell-comparedCount))
 	slices.SortFunc(stoppedInstances, func(a, b summary.Instance) int { return a.EndCell - b.EndCell })
 	for len(stoppedInstances) > 0 {
 		count := 1 // Of the instances that stop within one comparison.
@@ -136,18 +142,28 @@ func (s *instanceStops) listRateChanges(
 			count++
 		}
 		stopCell := stoppedInstances[count-1].EndCell - 1
-		startCell := max(stopCell-comparedCount, firstCell, 0)
+		startCell := max(stopCell-comparedCount, firstCell)
 		if startCell >= stopCell {
 			return changes, false
 		}
 		share, _ := estimateMean(sumInstanceCounts(stoppedInstances[:count], cellCount, getCount)[startCell:stopCell])
-		before, beforeVariance := estimateMean(totals[startCell:stopCell])
-		after, afterVariance := estimateMean(totals[stopCell+1 : min(stopCell+1+comparedCount, cellCount)])
+		endCell := min(stopCell+1+comparedCount, cellCount)
+		beforeCounts, afterCounts := totals[startCell:stopCell], totals[stopCell+1:endCell]
+		stoppedInstances = stoppedInstances[count:]
+		if s.HasSuccessors { // The time without any instance, as between the runs of a job, has no rate.
+			beforeCounts = selectRunningCells(instances, totals, startCell, stopCell)
+			afterCounts = selectRunningCells(instances, totals, stopCell+1, endCell)
+			if min(len(beforeCounts), len(afterCounts)) < minSilentCellCount {
+				continue
+			}
+		}
+		before, beforeVariance := estimateMean(beforeCounts)
+		after, afterVariance := estimateMean(afterCounts)
+		slope := estimateSteadyGrowth(totals[max(stopCell-int(trendNanos/stepNanos), firstTrendCell+1):stopCell])
 		changes = append(changes, rateChange{
 			stopTime: times.Start + int64(stopCell)*stepNanos, before: before, after: after, share: share,
-			noise: 3 * math.Sqrt(beforeVariance+afterVariance),
+			noise: 3 * math.Sqrt(beforeVariance+afterVariance), growth: slope * float64(endCell+1-startCell) / 2,
 		})
-		stoppedInstances = stoppedInstances[count:]
 	}
 	return changes, true
 }
@@ -158,13 +174,14 @@ type rateChange struct {
 	before, after float64
 	share         float64 // The part of before that the stopped instances had.
 	noise         float64 // The largest difference between before and after that chance explains.
+	growth        float64 // The rise from before to after that the earlier trend predicts.
 }
 
 // excludesLoss reports whether the requests of the stopped instances must have gone to the others.
 func (c rateChange) excludesLoss() bool {
-	difference := c.before - c.after
-	if c.share < minEvidentShare*c.before { // A rise shows that the demand varies, which can hide the loss.
-		difference = math.Abs(difference)
+	difference := c.before + c.growth - c.after
+	if c.share < minEvidentShare*c.before { // A rise well beyond growth shows varying demand, which can hide a loss.
+		difference = max(difference, -difference-c.growth/2, 0)
 	}
 	return difference < c.share/3 && c.share-difference > c.noise
 }
@@ -182,6 +199,38 @@ func sumInstanceCounts(
 		}
 	}
 	return totals
+}
+
+// selectRunningCells returns the totals of the cells in [startCell, endCell) throughout which one of instances ran.
+func selectRunningCells(instances []summary.Instance, totals []float64, startCell, endCell int) (counts []float64) {
+	for cell := startCell; cell < endCell; cell++ {
+		if slices.ContainsFunc(instances, func(instance summary.Instance) bool {
+			return instance.FirstCell < cell && (cell < instance.EndCell-1 || instance.EndCell == len(totals))
+		}) {
+			counts = append(counts, totals[cell])
+		}
+	}
+	return counts
+}
+
+// estimateSteadyGrowth returns the slope of values if they rise beyond chance and in both halves, unlike a step, or 0.
+func estimateSteadyGrowth(values []float64) float64 {
+	slope, middle := estimateSlope(values), len(values)/2
+	_, meanVariance := estimateMean(values)
+	if slope*float64(len(values)) <= 3*math.Sqrt(12*meanVariance) ||
+		min(estimateSlope(values[:middle]), estimateSlope(values[middle:])) < slope/3 {
+		return 0
+	}
+	return slope
+}
+
+// estimateSlope returns the least-squares change of values per index, or 0 for fewer than two values.
+func estimateSlope(values []float64) (slope float64) {
+	count := float64(len(values))
+	for index, value := range values {
+		slope += (float64(index) - (count-1)/2) * value
+	}
+	return 12 * slope / max(count*(count*count-1), 1)
 }
 
 // estimateMean returns the mean of values, and the variance of that mean.

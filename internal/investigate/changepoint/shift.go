@@ -310,6 +310,13 @@ func (t *Timeline) findHealthyCells(
 		test.computeEffect(healthy.GetLevel(), outage.GetLevel()) < 1 {
 		return Interval{}, false
 	}
+	// The cells are a pause of chronic failures if those have also filled the time before them, unless their share
+	// is harm from any baseline.
+	earlier := series.Sum(Interval{0, cells.First})
+	if healthy.Weight < min(earlier.Weight, outage.Weight) && earlier.GetLevel() >= outage.GetLevel()/2 &&
+		outage.GetLevel()-healthy.GetLevel() < test.MaxDifference {
+		return Interval{}, false
+	}
 	// An outage shifts nearly all other cells, unlike recurring bursts.
 	boundary, shiftedCount := test.getBoundary(healthy.GetLevel(), outage.GetLevel()), 0
 	for _, sample := range series[baseline.First:baseline.End] {

@@ -39,7 +39,7 @@ func (d *detector) examineEscalation(
 	shift := search(&timeline, incident)
 	shift.IsOngoing = shift.IsOngoing && firstShift.IsOngoing
 	if !shift.IsSignificant() || shift.Z < clearZ || timeline.GetDuration(shift.Cells) < minDuration ||
-		!d.verifyOngoing(symptom.Signal, &shift) {
+		!d.verifyOngoing(&symptom, &shift) {
 		return
 	}
 	badShare := shift.Current - shift.Baseline

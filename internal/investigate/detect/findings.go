@@ -170,7 +170,7 @@ func FindSymptoms(input Input) *Findings {
 		if symptom.Kind == Latency && symptom.IsOutbound && symptom.Peer == "" {
 			continue // Slow calls are no harm by themselves, and these name no candidate cause.
 		}
-		if !d.verifyOngoing(model.Metrics, &symptom.Shift) || !d.isAbsenceDelivered(&symptom) {
+		if !d.verifyOngoing(&symptom, &symptom.Shift) || !d.isAbsenceDelivered(&symptom) {
 			continue
 		}
 		if !symptom.NeedsOnset {
@@ -191,19 +191,20 @@ func (d *detector) isAbsenceDelivered(symptom *Symptom) bool {
 	return d.Timeline.GetDuration(changepoint.Interval{First: symptom.Cells.First, End: deliveredEnd}) >= minAbsence
 }
 
-// verifyOngoing clears shift.IsOngoing if its series has stopped while other delivered records of signal go on, as
-// after a failover or a rollback. It returns false if shift has then ended before the current window.
-func (d *detector) verifyOngoing(signal model.Signal, shift *changepoint.Shift) bool {
+// verifyOngoing clears shift.IsOngoing if its series has stopped while other delivered records of symptom.Signal
+// go on, as after a failover or a rollback. It returns false if shift has then ended before the current window.
+func (d *detector) verifyOngoing(symptom *Symptom, shift *changepoint.Shift) bool {
 	if !shift.IsOngoing || shift.MaxIdleDuration == 0 {
 		return true
 	}
-	idleCells := changepoint.Interval{First: shift.Cells.End, End: shift.Cells.End}
+	signal, idleCells := symptom.Signal, changepoint.Interval{First: shift.Cells.End, End: shift.Cells.End}
 	for cell := idleCells.First; cell < len(d.series) && d.isDelivered(signal, cell); cell++ {
 		if d.getRecordCounts(cell)[signal] > 0 {
 			idleCells.End = cell + 1
 		}
 	}
-	shift.IsOngoing = d.Timeline.GetDuration(idleCells) < shift.MaxIdleDuration
+	shift.IsOngoing = d.Timeline.GetDuration(idleCells) < shift.MaxIdleDuration ||
+		d.canBeBackoff(symptom, shift.BaselineCells, idleCells)
 	return shift.IsOngoing || shift.Cells.End > d.Timeline.CurrentStart
 }
 
@@ -289,7 +290,7 @@ func (d *detector) isCandidate(shift *changepoint.Shift) bool {
 
 // addSymptom records symptom with shift, and reports whether that is significant.
 func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSeverity float64) bool {
-	if !d.verifyOngoing(symptom.Signal, &shift) {
+	if !d.verifyOngoing(&symptom, &shift) {
 		return false
 	}
 	if !symptom.NeedsOnset {

@@ -185,7 +185,7 @@ func (s *groupSymptom) describeGroup(group *summary.Instance) Symptom {
 }
 
 func (d *detector) addGroupShift(strongest *groupSymptom, group *summary.Instance, shift changepoint.Shift) {
-	if !d.verifyOngoing(model.Traces, &shift) {
+	if symptom := strongest.describeGroup(group); !d.verifyOngoing(&symptom, &shift) {
 		return
 	}
 	isSustained := shift.IsSignificant() && shift.ShiftedCellCount >= minShiftedCellCount &&
