@@ -121,3 +121,29 @@ func TestClockThatWasAheadHidesNoLaterStall(t *testing.T) {
 		}
 	}
 }
+
+// Another service gets one refusal at second 1965, which stops the clock of all logs.
+func TestRefusalHidesNoStall(t *testing.T) {
+	traces, stalledLogs := newRelayed("a", model.Traces, 0, endOfTests), newRelayed("a", model.Logs, 0, 1960)
+	testCases := map[string]struct {
+		logs     sender
+		expected Status
+	}{
+		"stalled logs": {stalledLogs.withInterval(1), StatusLagging},
+		"timely logs":  {newRelayed("a", model.Logs, 0, endOfTests), StatusNotYetDue},
+		"idle logs":    {newRelayed("a", model.Logs, 0, 1850).withInterval(30), StatusNotYetDue},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			cluster := newSenderCluster(t, []sender{traces, testCase.logs})
+			cluster.sealEpoch(getTime(1960))
+			cluster.commitSeal(catalog.SealCommand{
+				WallTime: getTime(1965), Refusals: []catalog.RefusalKey{{Tenant: "tenant", Signal: model.Logs}},
+			})
+			logs := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2010)), "ledger")[1]
+			if logs.Status != testCase.expected || (logs.TimelyCount == 0) != (testCase.expected == StatusLagging) {
+				t.Errorf("coverage=%+v, expected status=%s", logs, testCase.expected)
+			}
+		})
+	}
+}

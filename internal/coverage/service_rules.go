@@ -46,6 +46,20 @@ var judgementBufferPool = sync.Pool{New: func() any { return &judgementBuffers{h
 func (v *partitionView) judgeService(service *serviceView, visit func(model.Signal, []judgement)) {
 	buffers := judgementBufferPool.Get().(*judgementBuffers)
 	defer judgementBufferPool.Put(buffers)
+	v.judgeInstances(&v.clock, service, buffers)
+	v.markOverdueOrigins(service, buffers.instances)
+	for index := range buffers.instances {
+		v.clock.awaitUnsentSignals(&buffers.instances[index], buffers)
+	}
+	for _, signal := range model.Signals {
+		if (buffers.signals | service.forgottenSignals).contains(signal) || len(buffers.judgements[signal]) > 0 {
+			visit(signal, buffers.judgements[signal])
+		}
+	}
+}
+
+// judgeInstances replaces the contents of buffers with the judgements of the instances of service under c.
+func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buffers *judgementBuffers) {
 	var signals signalSet
 	capacity := len(service.instances)
 	for _, member := range service.instances {
@@ -61,24 +75,40 @@ func (v *partitionView) judgeService(service *serviceView, visit func(model.Sign
 			}
 		}
 	}
-	c, result := &v.clock, &buffers.judgements
+	result := &buffers.judgements
 	for signal := range result {
 		result[signal] = slices.Grow(result[signal][:0], capacity) // The pointers to its elements stay valid.
 	}
 	buffers.signals, buffers.instances = signals, buffers.instances[:0]
 	isRecording := c.Reported.isRecording(service)
 	for _, member := range service.instances {
-		buffers.instances = append(buffers.instances, v.judgeInstance(member, isRecording, buffers))
+		buffers.instances = append(buffers.instances, v.judgeInstance(c, member, isRecording, buffers))
 	}
-	judgedInstances := buffers.instances
 	c.applyHosts(buffers)
-	applySuccessors(judgedInstances)
-	for index := range judgedInstances {
-		c.awaitUnsentSignals(&judgedInstances[index], buffers)
+	applySuccessors(buffers.instances)
+}
+
+// markOverdueOrigins sets stateLagging on the origins that are timely only because a silence clock has stopped. They do
+// not become silent, because that permits their retirement while the store can be the cause.
+func (v *partitionView) markOverdueOrigins(service *serviceView, judgedInstances []judgedInstance) {
+	runningClock := epochClock{Reported: v.clock.Reported}
+	for signal := range runningClock.Silence {
+		runningClock.Silence[signal] = v.clock.Reported
 	}
-	for _, signal := range model.Signals {
-		if (signals | service.forgottenSignals).contains(signal) || len(result[signal]) > 0 {
-			visit(signal, result[signal])
+	if runningClock == v.clock {
+		return
+	}
+	buffers := judgementBufferPool.Get().(*judgementBuffers)
+	defer judgementBufferPool.Put(buffers)
+	v.judgeInstances(&runningClock, service, buffers)
+	for index := range judgedInstances {
+		for signal, j := range judgedInstances[index].judgements {
+			if j == nil || (j.state != stateCurrent && j.state != stateIdle) {
+				continue
+			}
+			if state := buffers.instances[index].judgements[signal].state; state == stateLagging || state == stateSilent {
+				j.state = stateLagging
+			}
 		}
 	}
 }
@@ -104,8 +134,10 @@ func (c *epochClock) awaitUnsentSignals(member *judgedInstance, buffers *judgeme
 }
 
 // judgeInstance appends a judgement for each origin of member to buffers.
-func (v *partitionView) judgeInstance(member *instance, isRecording bool, buffers *judgementBuffers) judgedInstance {
-	c, result := &v.clock, &buffers.judgements
+func (v *partitionView) judgeInstance(
+	c *epochClock, member *instance, isRecording bool, buffers *judgementBuffers,
+) judgedInstance {
+	result := &buffers.judgements
 	instanceJudgement := judgedInstance{instance: member, firstTime: math.MaxInt64, quietTime: math.MaxInt64}
 	add := func(signal model.Signal, j judgement, firstTime int64) *judgement {
 		instanceJudgement.signals |= 1 << signal
