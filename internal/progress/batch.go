@@ -34,7 +34,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	var currentOrigin []byte
 	for rows := range records.OriginRows() {
 		isStale := rows.StaleSeries != nil
-		if isStale && !isTargetSeries(rows.StaleSeries) {
+		if isStale && !canEndOrigin(rows.Origin, rows.StaleSeries) {
 			continue
 		}
 		// The race detector makes bytes.Equal read all of two slices of the same memory.
@@ -59,11 +59,13 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	return b.Finish()
 }
 
-// isTargetSeries reports whether series is the one that Prometheus writes for as long as it scrapes a target. The
-// staleness marker of any other series ends only that series.
-func isTargetSeries(series []byte) bool {
+// canEndOrigin reports whether the staleness marker of series can end origin. Prometheus writes up for as long as it
+// scrapes a target, and a Pushgateway has push_time_seconds for as long as a group exists, so any other marker of a
+// host ends only its series. An origin without a host, such as the results of rules, has no such series.
+func canEndOrigin(origin, series []byte) bool {
 	descriptor, _, _ := block.ParseDescriptor(series)
-	return string(descriptor.Name) == "up"
+	return string(descriptor.Name) == "up" || string(descriptor.Name) == "push_time_seconds" ||
+		len(block.GetOriginIdentity(origin).Host) == 0
 }
 
 // findResource is findProgress for an encoded block.Origin.

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -70,19 +71,18 @@ func TestIntervals(t *testing.T) {
 	}
 }
 
-func TestCollect(t *testing.T) {
-	formatResource := func(host, processID, metric string, second, flags int) string {
-		return fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"s"}},
-			{"key":"host.name","value":{"stringValue":%q}},
-			{"key":"process.pid","value":{"stringValue":%q}}]},"scopeMetrics":
-			[{"metrics":[{"name":%q,"gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":1,"flags":%d}]}}]}]}`,
-			host, processID, metric, testStartTime+int64(second)*1e9, flags)
-	}
-	payload, err := otlp.ConvertJSON(model.Metrics, []byte(`{"resourceMetrics":[`+strings.Join([]string{
-		formatResource("a", "1", "m", 9, 0), formatResource("a", "2", "m", 3, 0), formatResource("a", "1", "up", 9, 1),
-		formatResource("b", "", "m", 4, 0), formatResource("b", "", "m", 5, 1), formatResource("b", "", "up", 5, 1),
-		formatResource("c", "", "m", 4, 0), formatResource("c", "", "m", 5, 1), formatResource("", "", "m", 99, 0),
-	}, ",")+`]}`))
+func formatResource(host, processID, metric string, second, flags int) string {
+	return fmt.Sprintf(`{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"s"}},
+		{"key":"host.name","value":{"stringValue":%q}},
+		{"key":"process.pid","value":{"stringValue":%q}}]},"scopeMetrics":
+		[{"metrics":[{"name":%q,"gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":1,"flags":%d}]}}]}]}`,
+		host, processID, metric, testStartTime+int64(second)*1e9, flags)
+}
+
+// collectOrigins formats the origins of a batch of resources as INSTANCE@SECOND:IS_STALE.
+func collectOrigins(t *testing.T, resources ...string) string {
+	t.Helper()
+	payload, err := otlp.ConvertJSON(model.Metrics, []byte(`{"resourceMetrics":[`+strings.Join(resources, ",")+`]}`))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,10 +97,35 @@ func TestCollect(t *testing.T) {
 			fmt.Sprintf("%s@%d:%t", origin.Instance, (origin.NewestTime-testStartTime)/1e9, origin.IsStale),
 		)
 	}
-	if actual, expected := strings.Join(
-		words,
-		" ",
-	), "gateway@10:false c@4:false b@5:true a/2@3:false a/1@9:false"; actual != expected {
+	return strings.Join(words, " ")
+}
+
+func TestCollect(t *testing.T) {
+	actual := collectOrigins(t,
+		formatResource("a", "1", "m", 9, 0), formatResource("a", "2", "m", 3, 0), formatResource("a", "1", "up", 9, 1),
+		formatResource("b", "", "m", 4, 0), formatResource("b", "", "m", 5, 1), formatResource("b", "", "up", 5, 1),
+		formatResource("c", "", "m", 4, 0), formatResource("c", "", "m", 5, 1), formatResource("", "", "m", 99, 0),
+	)
+	if expected := "gateway@10:false c@4:false b@5:true a/2@3:false a/1@9:false"; actual != expected {
 		t.Errorf("origins=%q, expected %q", actual, expected)
 	}
+}
+
+func TestMarkersEndRuleResultsAndPushgatewayGroups(t *testing.T) {
+	actual := collectOrigins(t,
+		formatResource("", "", "ALERTS", 4, 0), formatResource("", "", "ALERTS", 5, 1),
+		formatResource("a", "", "push_time_seconds", 4, 0), formatResource("a", "", "push_time_seconds", 5, 1),
+	)
+	if expected := "a@5:true gateway@5:true"; actual != expected {
+		t.Errorf("origins=%q, expected %q", actual, expected)
+	}
+}
+
+func TestMarkersOfAllSeriesEndATargetWithoutUp(t *testing.T) {
+	var violation error
+	actual := collectOrigins(t, formatResource("a", "", "m", 4, 0), formatResource("a", "", "m", 5, 1))
+	if expected := "a@5:true"; actual != expected {
+		violation = fmt.Errorf("origins=%q, expected %q", actual, expected)
+	}
+	knownbugtest.ExpectFailure(t, "removed_target_without_up_stays_silent", violation)
 }
