@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
@@ -54,9 +55,14 @@ func (w *worker) forEachChunk(
 	if slices.ContainsFunc(chunks, func(c chunk) bool { return c.openedPart != nil && c.isCold }) {
 		concurrency = max(2*concurrency, minColdConcurrency)
 	}
+	copyCount := int64(1)
+	if aggregation := w.program.Aggregation; aggregation != nil &&
+		matchColumnName(aggregation.ListColumns(), block.ColumnBody) {
+		copyCount = 3 // Bodies are mostly distinct, and a grouping copies each as an encoded value and as a key.
+	}
 	return admission.ForEach(ctx, len(chunks), concurrency, func(ctx context.Context, index int) error {
 		return admission.Run(ctx, func(ctx context.Context) error {
-			sizeBytes := chunks[index].estimateWorkingBytes(patterns)
+			sizeBytes := copyCount * chunks[index].estimateWorkingBytes(patterns)
 			return admission.UseMemory(ctx, sizeBytes, func(ctx context.Context) error {
 				evaluator := kernel.AcquireEvaluator()
 				evaluator.Context, evaluator.MasksStaleValues = ctx, w.program.SelectsRecordedPoints
