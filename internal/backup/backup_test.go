@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -311,4 +313,16 @@ func TestFirstObjectDuringABackupRepeatsTheBucketCheck(t *testing.T) {
 	if err := c.Write(t.Context()); !model.HasCode(err, model.CodeMisconfigured) || c.lastWritten != (file{}) {
 		t.Errorf("error=%v, last_written=%+v, expected a refusal and no backup", err, c.lastWritten)
 	}
+}
+
+func TestTrialRestoreSparesAClusterThatMissesTheMarker(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	production, trial := newTestCluster(t, objects, 1), newTestCluster(t, objects, 2)
+	production.addPartAndBackUp(t, 1)
+	// A cluster that runs 0.3.0 or cannot reach the bucket does not answer the marker, as if it were lost.
+	var violation error
+	if _, err := trial.Restore(t.Context(), ""); err == nil && trial.Write(t.Context()) == nil {
+		violation = errors.New("the trial cluster may delete objects that the production cluster lists")
+	}
+	knownbugtest.ExpectFailure(t, "trial_restore_of_unresponsive_cluster", violation)
 }
