@@ -29,6 +29,9 @@ const (
 	backupPrefixFormat  = "backups/%016x/"
 )
 
+var errOldReleaseMajority = model.Errorf(model.CodeUnavailable,
+	"at least half of the nodes run 0.3.0 and cannot confirm the bucket and prefix for the cluster's first object")
+
 // bucketGuard keeps a node from changing objects until it knows that its object_store.url is the cluster's.
 type bucketGuard struct {
 	isConfirmed atomic.Bool
@@ -115,10 +118,12 @@ func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry b
 		return false, nil
 	}
 	nodeCount := len(survey.addresses) + survey.unansweredCount + survey.oldReleaseCount
+	if 2*survey.oldReleaseCount >= nodeCount {
+		return false, errOldReleaseMajority
+	}
 	if 2*len(agreeingNodes) <= nodeCount {
-		return 2*survey.oldReleaseCount < nodeCount, model.Errorf(model.CodeUnavailable,
-			"only %d of node_count=%d confirm the bucket and prefix %q for the cluster's first object; "+
-				"%d cannot until they are upgraded", len(agreeingNodes), nodeCount, address.Paths, survey.oldReleaseCount)
+		return true, model.Errorf(model.CodeUnavailable, "only %d of node_count=%d confirm the bucket and prefix %q "+
+			"for the cluster's first object", len(agreeingNodes), nodeCount, address.Paths)
 	}
 	markingNode := survey.chooseMarkingNode(agreeingNodes)
 	if _, err := invokeNode[struct{}, struct{}](ctx, s, markingNode, markBucketMethod, struct{}{}); err != nil {

@@ -118,14 +118,37 @@ func TestBackupConfirmsALocationWithoutMarkerAndObjects(t *testing.T) {
 func TestOneUpgradedNodeOfThreeStoresNoFirstObject(t *testing.T) {
 	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.restartWithObjectURL(c.objectURL+"/epochstore/mistyped", c.nodes[0])
-	for _, node := range c.state.ListNodes()[1:] {
-		oldNode := *node
-		oldNode.MaxVersion = model.Version030
-		c.mustCommit(catalog.Command{RegisterNode: &oldNode})
-	}
+	c.registerOldRelease(c.state.ListNodes()[1:])
 	if _, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold); err == nil {
 		t.Fatal("the only upgraded node has stored the first object under its own prefix")
 	}
 	c.restartWithObjectURL(c.objectURL, c.nodes[0], c.nodes[1])
 	c.expectObjectWrite(c.nodes[0])
+}
+
+func TestNodeOfTheOldReleaseExecutesTheFirstColdMove(t *testing.T) {
+	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	c.flush(0, c.buildBlock("a", 20*day, 10))
+	c.registerOldRelease(c.state.ListNodes()[1:])
+	entry := c.state.ListParts((*catalog.Part).IsLive)[0]
+	// The peers run this release's code, so the test replaces their survey by its result.
+	for _, node := range c.nodes[1:] {
+		node.store.bucket.isConfirmed.Store(true)
+	}
+	_, err := c.nodes[0].runMove(t.Context(), move{Part: entry, Targets: coldTargets})
+	requireSuccess(t, err)
+	if tier := c.state.GetPart(entry.ID).GetTier(); tier != model.Cold {
+		t.Errorf("tier=%s, expected %s", tier, model.Cold)
+	}
+}
+
+func (c *testCluster) registerOldRelease(nodes []*catalog.Node) {
+	for _, node := range nodes {
+		oldNode := *node
+		oldNode.MaxVersion = model.Version030
+		c.mustCommit(catalog.Command{RegisterNode: &oldNode})
+	}
 }

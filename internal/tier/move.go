@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -42,9 +43,25 @@ func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
 		return struct{}{}, model.Errorf(model.CodeConflict, "another planner is moving part=%d", request.Part.ID)
 	}
 	defer m.movingParts.Delete(request.Part.ID)
-	return struct{}{}, admission.UseMemory(ctx, request.Part.SizeBytes, func(ctx context.Context) error {
+	err := admission.UseMemory(ctx, request.Part.SizeBytes, func(ctx context.Context) error {
 		return m.movePart(ctx, request)
 	})
+	if errors.Is(err, errOldReleaseMajority) {
+		err = m.forwardToOldRelease(ctx, request)
+	}
+	return struct{}{}, err
+}
+
+// forwardToOldRelease has a node of 0.3.0 execute a cold move. Its object then confirms the location to this node.
+func (m *Mover) forwardToOldRelease(ctx context.Context, request move) error {
+	for _, node := range m.store.catalog.State().ListNodes() {
+		isStorageNode := node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0
+		if node.Up && isStorageNode && node.ID != m.store.nodeID && node.MaxVersion < model.Version040 {
+			_, err := invokeNode[*move, struct{}](ctx, m.store, node.ID, moveMethod, &request)
+			return err
+		}
+	}
+	return errOldReleaseMajority
 }
 
 // movePart verifies the kept copies, writes the new ones, and swaps the locations with one catalog command.
