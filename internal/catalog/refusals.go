@@ -2,12 +2,19 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// maxRefusedTenants bounds the refusals of a heartbeat, a seal and an epoch. Further ones count for all tenants.
-const maxRefusedTenants = 48
+const (
+	// maxRefusedTenants bounds the refusals of a heartbeat, a seal and an epoch. Further ones count for all tenants.
+	maxRefusedTenants = 48
+	// MaxFirstBackoff is the longest delay before the first retry of an OpenTelemetry Collector, without Retry-After.
+	MaxFirstBackoff = 7500 * time.Millisecond
+	// maxAttemptDuration is the timeout of one attempt of a Collector, and the delay of a refusal's report.
+	maxAttemptDuration = 7500 * time.Millisecond
+)
 
 // RefusalKey names the batches of which a node has refused one with a retryable error.
 type RefusalKey struct {
@@ -23,10 +30,16 @@ func (k RefusalKey) Limit(keyCount int) RefusalKey {
 	return k
 }
 
-// Refusals is a period of refusals that are less than OutageRecoveryTime apart.
+// Refusals is a period of refusals that can all be those of one batch and its retries.
 type Refusals struct {
 	Key    RefusalKey `cbor:"1,keyasint"`
 	Period Outage     `cbor:"2,keyasint"`
+}
+
+// canIncludeRetry reports whether a batch that is refused at leaseTime can be the retry of one that r has refused.
+// Backoff is exponential, so it exceeds MaxFirstBackoff by at most 1.5 times the time that the batch has been retried.
+func (r Refusals) canIncludeRetry(leaseTime time.Duration) bool {
+	return leaseTime-r.Period.End <= (r.Period.End-r.Period.Start)*3/2+MaxFirstBackoff+maxAttemptDuration
 }
 
 // FindRefusals returns the period of refusals after which the senders of tenant can still be retrying batches.
@@ -57,6 +70,9 @@ func (e *Epoch) trackRefusals(previous *Epoch, keys []RefusalKey) {
 	for _, key := range keys {
 		if findEntry(key) < 0 {
 			key = key.Limit(len(e.Refusals))
+		}
+		if index := findEntry(key); index >= 0 && !e.Refusals[index].canIncludeRetry(previous.LeaseTime) {
+			e.Refusals = slices.Delete(e.Refusals, index, index+1)
 		}
 		if findEntry(key) < 0 {
 			period := Outage{Start: previous.LeaseTime, StartTime: previous.SealedAt}

@@ -139,7 +139,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 		received.soundAt = previous.soundAt
 	}
 	l.heartbeats[message.Node] = received
-	l.refusals.addKeys(message.Refusals...)
+	l.refusals.addKeys(time.Now(), message.Refusals...)
 	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
 			l.reports[report.Shard] = report

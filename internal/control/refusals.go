@@ -10,6 +10,9 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// maxReportedRetryAfter is the time after which a Collector drops a batch instead of retrying it.
+const maxReportedRetryAfter = 5 * time.Minute
+
 // refusalSet collects refusals on their way to a seal. The zero value is empty. It is safe for concurrent use.
 type refusalSet struct {
 	mutex     sync.Mutex
@@ -17,12 +20,13 @@ type refusalSet struct {
 }
 
 // ReportRefusal tells the catalog that this node has refused a batch that its sender will retry. The silence of that
-// tenant and signal is then no evidence for coverage.
-func (c *Client) ReportRefusal(tenant string, signal model.Signal) {
-	c.refusals.addKeys(catalog.RefusalKey{Tenant: tenant, Signal: signal})
+// tenant and signal is then no evidence for coverage. The report lasts as long as retryAfter exceeds the first backoff.
+func (c *Client) ReportRefusal(tenant string, signal model.Signal, retryAfter time.Duration) {
+	duration := max(min(retryAfter, maxReportedRetryAfter)-catalog.MaxFirstBackoff, 0)
+	c.refusals.addKeys(time.Now().Add(duration), catalog.RefusalKey{Tenant: tenant, Signal: signal})
 }
 
-func (s *refusalSet) addKeys(keys ...catalog.RefusalKey) {
+func (s *refusalSet) addKeys(lastTime time.Time, keys ...catalog.RefusalKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.lastTimes == nil {
@@ -32,7 +36,9 @@ func (s *refusalSet) addKeys(keys ...catalog.RefusalKey) {
 		if _, exists := s.lastTimes[key]; !exists {
 			key = key.Limit(len(s.lastTimes))
 		}
-		s.lastTimes[key] = time.Now()
+		if lastTime.After(s.lastTimes[key]) {
+			s.lastTimes[key] = lastTime
+		}
 	}
 }
 

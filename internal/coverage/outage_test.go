@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,5 +146,37 @@ func TestRefusalHidesNoStall(t *testing.T) {
 				t.Errorf("coverage=%+v, expected status=%s", logs, testCase.expected)
 			}
 		})
+	}
+}
+
+// refuseLogs seals an epoch each second from 1700 through lastSecond, and returns the last one's coverage of logs. Each
+// refusal is reported for 3 s.
+func refuseLogs(t *testing.T, refusalSeconds []int, lastSecond int) Coverage {
+	t.Helper()
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, endOfTests)})
+	var snapshot catalog.Snapshot
+	for second := 1700; second <= lastSecond; second++ {
+		command := catalog.SealCommand{WallTime: getTime(second)}
+		if slices.ContainsFunc(refusalSeconds, func(first int) bool { return second >= first && second <= first+3 }) {
+			command.Refusals = []catalog.RefusalKey{{Tenant: "tenant", Signal: model.Logs}}
+		}
+		snapshot = cluster.commitSeal(command)
+	}
+	return getWindowCoverage(t, cluster.services[0], snapshot, "ledger")[0]
+}
+
+func TestOnlyPossibleRetriesExtendRefusals(t *testing.T) {
+	sporadic := refuseLogs(t, []int{1780, 1820, 1860, 1900, 1940, 1980}, 2000)
+	if sporadic.CoveredThrough < getTime(1900) || sporadic.DeliveredThrough < getTime(1975) {
+		t.Errorf("a refusal every 40 s gives coverage=%+v, expected it to stop only at the last one", sporadic)
+	}
+	// The shortest backoffs of a Collector, each followed by the longest next one.
+	for _, seconds := range [][]int{
+		{1800, 1812, 1828, 1850, 1880, 1923, 1972}, {1800, 1803, 1807, 1813, 1843, 1886, 1935, 1984},
+		{1800, 1803, 1807, 1813, 1821, 1864, 1913, 1962},
+	} {
+		if retried := refuseLogs(t, seconds, 2000); retried.DeliveredThrough > getTime(1800) {
+			t.Errorf("refusalSeconds=%v give coverage=%+v, expected it to stop at the first one", seconds, retried)
+		}
 	}
 }

@@ -91,7 +91,7 @@ type Options struct {
 	// CheckRegistration is control.Client.CheckRegistration. Optional.
 	CheckRegistration func() error
 	// ReportRefusal is control.Client.ReportRefusal. Optional.
-	ReportRefusal func(tenant string, signal model.Signal)
+	ReportRefusal func(tenant string, signal model.Signal, retryAfter time.Duration)
 }
 
 // Service is the ingest path of one node. It is safe for concurrent use.
@@ -145,10 +145,20 @@ func (s *Service) listPeers() (peers []model.Peer) {
 }
 
 // Ticket is the memory reserved for the body of one request.
-type Ticket struct{ request *admission.Request }
+type Ticket struct {
+	request *admission.Request
+	service *Service
+	tenant  string
+	signal  model.Signal
+}
 
 // Grow reserves byteCount more bytes, or returns a retryable refusal.
-func (t Ticket) Grow(byteCount int64) error { return t.request.Reserve(byteCount) }
+func (t Ticket) Grow(byteCount int64) error {
+	if err := t.request.Reserve(byteCount); err != nil {
+		return t.service.refuse(t.tenant, t.signal, err)
+	}
+	return nil
+}
 
 // Release returns the reserved memory. Further calls have no effect.
 func (t Ticket) Release() { t.request.Finish() }
@@ -164,7 +174,7 @@ func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal,
 	if err != nil {
 		return Ticket{}, s.refuse(tenant, signal, err)
 	}
-	return Ticket{upload}, nil
+	return Ticket{upload, s, tenant, signal}, nil
 }
 
 // Write stores a batch and returns once it is durable on two nodes.
@@ -218,7 +228,7 @@ func (s *Service) refuse(tenant string, signal model.Signal, err error) error {
 		// A gap in a sequence and a closed connection are the sender's own.
 		isCausedBySender := refusal.ExpectedSequence != 0 || errors.Is(err, context.Canceled)
 		if s.options.ReportRefusal != nil && !isCausedBySender && !isInternal(tenant) {
-			s.options.ReportRefusal(tenant, signal)
+			s.options.ReportRefusal(tenant, signal, refusal.RetryAfter)
 		}
 	}
 	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()
