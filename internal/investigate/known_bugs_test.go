@@ -86,3 +86,16 @@ func TestKnownBugCrashedConsumerWithoutALagMetricIsInconclusive(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_silent_consumer",
 		compareFirstCause(data.analyze(t, Request{}), "mailer service"))
 }
+
+func TestKnownBugPauseOfFrequentChronicFailuresIsTheBaseline(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1380, 0, 3) {
+		data.addRequest(seconds, data.drawHop("payments", 1, selectValue(-780 < seconds && seconds < -680, 0, 0.15)))
+	}
+	var violation error
+	if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
+		violation = fmt.Errorf("summary=%q, expected no cause", result.Summary)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_pause_of_chronic_failures", violation)
+}
