@@ -10,3 +10,5 @@
 serves from memory.
 
 **Test.** `TestAssess`.
+
+The first version also asked the Raft host, and `TestRandomFaults` showed a panic when the call arrived before the host was open.

@@ -24,8 +24,8 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	}
 	failures.Storage = n.mover.GetFailures()
 	failures.Storage.HasOtherRetention = n.control.State().GetShardCount() > 0 && n.control.HasOtherRetention()
-	if err := n.checkFailure(); err != nil {
-		failures.Replicas = err.Error()
+	if damage := n.damage.Load(); damage != nil { // Not checkFailure: this call can arrive before the host is open.
+		failures.Replicas = (*damage).Error()
 	}
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -209,19 +208,18 @@ func TestOversizedBodiesAreDecodedOneAtATime(t *testing.T) {
 		return openFile(t, encodeBlocks(t, blocktest.Build("tenant", model.Logs, row)))
 	}
 	usual, oversized := openBodies(100), openBodies(40<<20)
-	synctest.Test(t, func(t *testing.T) {
-		read := func(reader *Reader) error {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			_, err := reader.ReadBlock(ctx, 0, nil)
-			return err
+	// No synctest: the channel of a pooled zstd decoder must not belong to a bubble.
+	read := func(reader *Reader, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := reader.ReadBlock(ctx, 0, nil)
+		return err
+	}
+	_, err := oversized.FilterBodies(t.Context(), 0, []uint32{0}, func(*logbody.Bodies, []uint32) ([]uint32, error) {
+		if err := read(oversized, 3*time.Second); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a second oversized read has error=%v, expected it to wait", err)
 		}
-		_, err := oversized.FilterBodies(t.Context(), 0, []uint32{0}, func(*logbody.Bodies, []uint32) ([]uint32, error) {
-			if err := read(oversized); !errors.Is(err, context.DeadlineExceeded) {
-				t.Errorf("a second oversized read has error=%v, expected it to wait", err)
-			}
-			return nil, read(usual)
-		})
-		checkNoError(t, errors.Join(err, read(oversized)))
+		return nil, read(usual, time.Minute)
 	})
+	checkNoError(t, errors.Join(err, read(oversized, time.Minute)))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -59,6 +60,27 @@ func TestOnlyTheSizeOfAPageDecidesOnItsRefusal(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A coordinator of release 0.3.0 does not read a page in steps, so it gets 400 where this one needs them.
+func TestPageWithinTheLimitNeedsNoSteps(t *testing.T) {
+	const rowCount, rowBytes = 1000, 8000
+	rows := make([]blocktest.Row, rowCount)
+	for number := range rows {
+		rows[number] = blocktest.Row{"time": 1 + number, "attr.id": fmt.Sprint(number, strings.Repeat("x", rowBytes))}
+	}
+	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, rows...)})
+	var statistics dispatch.Statistics
+	ctx := dispatch.WithStatistics(startLimitedRead(t, rowCount*rowBytes*3/2), &statistics)
+	_, err := engine.Execute(ctx, memorySnapshot, Request{Signal: model.Logs, End: math.MaxInt64, Limit: rowCount})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if scannedCount := statistics.Get(dispatch.CounterScannedRows); scannedCount > 2*rowCount {
+		violation = fmt.Errorf("scanned_row_count=%d, expected at most %d", scannedCount, 2*rowCount)
+	}
+	knownbugtest.ExpectFailure(t, "large_page_is_refused_during_upgrade", violation)
 }
 
 // TestRepeatedResourceIsNotExpandedBeyondTheLimit bounds the largest allocations: 4,000 rows expand to 400 MB.
