@@ -66,12 +66,16 @@ func (r *Runner) runProbe(ctx context.Context, probe freshnessProbe) error {
 }
 
 func (r *Runner) withSnapshot(ctx context.Context, commitTokens []string, use func(client.Snapshot) error) error {
-	snapshot, err := r.client.CreateSnapshot(ctx, commitTokens...)
+	const releaseTimeout = 30 * time.Second
+	// A request that is abandoned can still pin, and nothing would release that pin.
+	createContext, cancelCreate := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelCreate()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout/3, cancelCreate) })()
+	snapshot, err := r.client.CreateSnapshot(createContext, commitTokens...)
 	if err != nil {
 		return fmt.Errorf("create a snapshot: %w", err)
 	}
 	err = use(snapshot)
-	const releaseTimeout = 30 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	return errors.Join(err, r.client.ReleaseSnapshot(ctx, snapshot.ID))
