@@ -158,13 +158,14 @@ func (n *testNode) open() (*Host, error) {
 	n.transport = rpc.NewTransport(rpc.Options{
 		Self: n.peer, ClusterID: n.cluster.clusterID, Listener: listener, PeerTimeout: 2 * n.cluster.electionTimeout,
 	})
+	isLost := func(id model.NodeID) bool {
+		_, exists := n.cluster.lostNodes.Load(id)
+		return exists
+	}
 	return Open(Options{
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
 		ElectionTimeout: n.cluster.electionTimeout, StampPath: n.getStampPath(),
-		IsNodeLost: func(id model.NodeID) bool {
-			_, isLost := n.cluster.lostNodes.Load(id)
-			return isLost
-		},
+		IsNodeLost: isLost, IsNodeRetired: isLost,
 		ListNodes: func() (peers []model.Peer) {
 			for peer := range n.cluster.witnessedPeers.Range {
 				peers = append(peers, peer.(model.Peer))

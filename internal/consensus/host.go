@@ -60,7 +60,9 @@ type Options struct {
 	// ListNodes returns the nodes to witness besides the voters of the local replicas. Optional.
 	ListNodes func() []model.Peer
 	// IsNodeLost reports whether the disk of a node is known never to return. Silence is no such knowledge. Optional.
-	IsNodeLost      func(model.NodeID) bool
+	IsNodeLost func(model.NodeID) bool
+	// IsNodeRetired reports whether the cluster has committed that a node is no member any more. Optional.
+	IsNodeRetired   func(model.NodeID) bool
 	ElectionTimeout time.Duration // Default 1 s. An election starts after 1 to 1.5 times this, or later under overload.
 	SegmentBytes    int64         // Size of a log segment. Default 64 MiB.
 	Logger          *slog.Logger
@@ -138,7 +140,7 @@ func (h *Host) Start() {
 	transport.HandleMessage(methodStopping, h.handleStopping)
 	transport.Handle(methodSnapshot, h.handleSnapshot)
 	rpc.Register(transport, methodQuery, h.handleQuery)
-	rpc.Register(transport, methodVerify, h.handleVerify)
+	transport.Handle(methodVerify, h.handleVerify)
 	rpc.Register(transport, methodPoll, h.handlePoll)
 	rpc.Register(transport, methodCompare, h.handleCompare)
 	h.goroutines.Go(h.runLoop)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // waitForNextPoll returns once n has the current stamp of peer, and its answer about the boots of n.
@@ -92,6 +93,20 @@ func TestVoterWronglyDeclaredLostStopsAndKeepsItsDisk(t *testing.T) {
 	intact.host.Store(host)
 	if err := intact.waitForFatal(); !errors.Is(err, ErrDiverged) {
 		t.Fatalf("fatal error=%v, expected %v", err, ErrDiverged)
+	}
+	c.commit(testGroup, "last")
+}
+
+func TestRetiredWitnessStopsNoNodeThatContinuedWithoutIt(t *testing.T) {
+	c := startCluster(t, 3)
+	intact, rolledBack := rollBackWithoutWitness(c)
+	c.mayDiverge.Store(true)
+	intact.declareLost()
+	c.commit(testGroup, "after")
+	host := rolledBack.host.Load()
+	forgottenStamp := stamp{BootNumber: host.witness.getStamp().BootNumber + 1, BootID: 1, Position: 1}
+	if _, err := host.handleVerify(t.Context(), intact.peer, wire.Marshal(forgottenStamp)); err != nil {
+		t.Fatalf("the stamp of a retired node gave error=%v", err)
 	}
 	c.commit(testGroup, "last")
 }

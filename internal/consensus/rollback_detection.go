@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/wal"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
@@ -184,14 +185,24 @@ func (h *Host) persistPeerBoot(ctx context.Context, node model.NodeID, receivedS
 	}
 }
 
-func (h *Host) handleVerify(_ context.Context, savedStamp stamp) (stamp, error) {
-	if !h.witness.containsStamp(savedStamp) {
+// handleVerify ignores the stamp of a retired witness. The groups have continued without that node and can depend on
+// this disk, whatever it has forgotten.
+func (h *Host) handleVerify(_ context.Context, caller model.Peer, request []byte) ([]byte, error) {
+	var savedStamp stamp
+	if err := wire.Unmarshal(request, &savedStamp); err != nil {
+		return nil, err
+	}
+	isRetired := h.options.IsNodeRetired != nil && h.options.IsNodeRetired(caller.ID)
+	if !isRetired && !h.witness.containsStamp(savedStamp) {
 		h.fail(fmt.Errorf("%w: a peer has seen position=%d of boot_number=%d, which this disk does not have",
 			ErrStaleDisk, savedStamp.Position, savedStamp.BootNumber))
 	}
 	current := h.witness.getStamp()
 	if current.Position == 0 && h.ctx.Err() == nil {
-		return stamp{}, model.Errorf(model.CodeUnavailable, "boot_number=%d is not durable yet", current.BootNumber)
+		return nil, model.Errorf(model.CodeUnavailable, "boot_number=%d is not durable yet", current.BootNumber)
 	}
-	return current, context.Cause(h.ctx)
+	if err := context.Cause(h.ctx); err != nil {
+		return nil, err
+	}
+	return wire.Marshal(current), nil
 }

@@ -48,6 +48,11 @@ func (c *Client) ListPeers() (peers []model.Peer) {
 	return peers
 }
 
+// IsNodeRetired reports whether the catalog has replaced or removed id, or declared it lost.
+func (c *Client) IsNodeRetired(id model.NodeID) bool {
+	return c.getNewestState().GetRetirementReason(id) != catalog.NotRetired
+}
+
 // IsNodeLost reports whether id is retired, was just declared lost, or has a successor: another data directory that
 // runs under its name, and is neither retired nor a known duplicate.
 func (c *Client) IsNodeLost(id model.NodeID) bool {
