@@ -82,9 +82,11 @@ func TestIdleKeyringMissesNoDeletion(t *testing.T) {
 			t.Fatal(err)
 		}
 		go keyring.Run(t.Context())
+		synctest.Wait()
 		for _, content := range []string{"[]", "["} {
 			writeKeys(t, keyring.path, content)
 			time.Sleep(2 * reloadInterval)
+			synctest.Wait() // A reload at this instant must not see the next write half done.
 		}
 		if outcome := getOutcome(keyring, "a", "", ScopeRead); outcome != "unauthenticated" {
 			t.Errorf("outcome=%s, expected unauthenticated", outcome)
