@@ -32,11 +32,17 @@ const (
 	pacedStepCount  = 60
 )
 
-// objectProxy can throttle the reads of objects, which then progress without ending.
+// objectProxy can throttle the reads of objects, which then progress without ending. It can also hide
+// objects, like writes that are not yet visible.
 type objectProxy struct {
 	writtenPaths   sync.Map
 	throttledPaths atomic.Pointer[map[string]bool]
+	hiddenPaths    atomic.Pointer[map[string]bool]
+	// hiddenReadCount counts the reads of hiddenPaths. Those after maxHiddenReads succeed.
+	hiddenReadCount atomic.Int64
 }
+
+const maxHiddenReads = 4
 
 // throttledWriter sends four bytes a second while isThrottled.
 type throttledWriter struct {
@@ -69,6 +75,11 @@ func (p *objectProxy) install(cluster *devcluster.Cluster) (*httptest.Server, er
 			p.writtenPaths.Store(request.URL.Path, true)
 		}
 		if request.Method == http.MethodGet {
+			hiddenPaths := p.hiddenPaths.Load()
+			if hiddenPaths != nil && (*hiddenPaths)[request.URL.Path] && p.hiddenReadCount.Add(1) <= maxHiddenReads {
+				writer.WriteHeader(http.StatusNotFound)
+				return
+			}
 			writer = throttledWriter{writer, func() bool {
 				paths := p.throttledPaths.Load()
 				return paths != nil && (*paths)[request.URL.Path]
@@ -181,6 +192,16 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 	if 2*deletedCount < len(files) {
 		r.t.Errorf("only %d of %d files were deleted during the long reads, so the test shows nothing",
 			deletedCount, len(files))
+	}
+	r.proxy.hiddenPaths.Store(&r.baselinePaths)
+	if err := r.clearCaches(); err != nil {
+		return err
+	}
+	actual, err := r.runInvestigation(investigation)
+	readCount := r.proxy.hiddenReadCount.Load()
+	if err != nil || actual != expected["investigation"] || readCount <= maxHiddenReads {
+		r.t.Errorf("with hidden objects, the investigation returned %s with error=%v after read_count=%d, expected %s",
+			actual, err, readCount, expected["investigation"])
 	}
 	return r.client.ReleaseSnapshot(ctx, snapshot.ID)
 }
