@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -315,14 +313,14 @@ func TestFirstObjectDuringABackupRepeatsTheBucketCheck(t *testing.T) {
 	}
 }
 
-func TestTrialRestoreSparesAClusterThatMissesTheMarker(t *testing.T) {
+func TestRestoredPartsAreNeverMerged(t *testing.T) {
 	objects := startObjectStore(t, 0)
 	production, trial := newTestCluster(t, objects, 1), newTestCluster(t, objects, 2)
 	production.addPartAndBackUp(t, 1)
 	// A cluster that runs 0.3.0 or cannot reach the bucket does not answer the marker, as if it were lost.
-	var violation error
-	if _, err := trial.Restore(t.Context(), ""); err == nil && trial.Write(t.Context()) == nil {
-		violation = errors.New("the trial cluster may delete objects that the production cluster lists")
+	_, err := trial.Restore(t.Context(), "")
+	requireSuccess(t, err)
+	if entry := trial.state.GetPart(1); entry.Level != catalog.FinalLevel {
+		t.Errorf("the adopted part has level=%d, expected %d", entry.Level, catalog.FinalLevel)
 	}
-	knownbugtest.ExpectFailure(t, "trial_restore_of_unresponsive_cluster", violation)
 }

@@ -66,7 +66,7 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 		return client.RestoreResult{}, err
 	}
 	s.catalog.Propagate(ctx, s.catalog.State().GetIndex())
-	// This cluster now merges and deletes the objects, so the backups of its predecessors become invalid.
+	// This cluster now expires and deletes the objects, so the backups of its predecessors become invalid.
 	if err := s.Write(ctx); err != nil {
 		return client.RestoreResult{}, err
 	}
@@ -142,7 +142,7 @@ func (s *Service) readSource(ctx context.Context, cluster *source) error {
 	return nil
 }
 
-// selectSource refuses a backup that another cluster has restored, because that one has merged or deleted its objects.
+// selectSource refuses a backup that another cluster has restored, because that one can have deleted its objects.
 func selectSource(sources map[uint64]*source, clusterID string) (*source, error) {
 	candidates := map[string]*source{}
 	for id, cluster := range sources {
@@ -203,6 +203,10 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 	}
 	if err := s.objects.Put(ctx, markerKey, []byte(markerKey)); err != nil {
 		return err
+	}
+	// Nothing proves that the earlier cluster has ended, so its objects are deleted only when they expire there too.
+	for index := range cluster.parts {
+		cluster.parts[index].Level = catalog.FinalLevel
 	}
 	return s.catalog.ImportParts(ctx, newest.clusterID, cluster.parts)
 }

@@ -10,6 +10,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -156,6 +157,10 @@ type Part struct {
 	Visibility
 	IsMerged bool `cbor:",omitempty"` // The part has ended, and pinned epochs find its rows in other parts.
 }
+
+// FinalLevel is the Level of a part that is never merged: no merge can combine it with others within its memory, or the
+// cluster that wrote its object may still list that.
+const FinalLevel = math.MaxUint8
 
 func (p *Part) hasHistory() bool { return p.Kind == Flushed || p.Kind == StreamHistory }
 

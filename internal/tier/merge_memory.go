@@ -15,8 +15,6 @@ const (
 	minInputBytes = 64 << 20
 	// indexExpansionFactor is the memory of an opened index for each byte that it has in the file.
 	indexExpansionFactor = 32
-	// finalLevel is the level of a small part that no merge can combine with others within its memory.
-	finalLevel = math.MaxUint8
 )
 
 // errMustRunAlone ends a merge that has no memory for a single block while other merges run.
@@ -96,13 +94,13 @@ func (a *inputAccount) reserve(totalBytes int64, isRequired bool) error {
 	return nil
 }
 
-// markIfUnreduced gives finalLevel to the outputs of a merge of small parts of one window if they are no fewer than its
-// inputs. Otherwise the same merge would repeat for ever.
+// markIfUnreduced gives catalog.FinalLevel to the outputs of a merge of small parts of one window if they are no fewer
+// than its inputs. Otherwise the same merge would repeat for ever.
 func markIfUnreduced(inputs []*catalog.Part, outputs []catalog.Part, policy agePolicy) {
 	if len(outputs) < len(inputs) || inputs[0].Kind != catalog.Rewritten || policy.spansWindows(inputs...) {
 		return
 	}
 	for index := range outputs {
-		outputs[index].Level = finalLevel
+		outputs[index].Level = catalog.FinalLevel
 	}
 }

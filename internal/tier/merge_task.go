@@ -142,7 +142,7 @@ func (m *Mover) mergeAndStore(
 			writes.Go(func() error {
 				defer unstoredBytes.Release("", weight)
 				output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times), limits)
-				output.Level = min(inputLevel, finalLevel-2) + 1
+				output.Level = min(inputLevel, catalog.FinalLevel-2) + 1
 				mutex.Lock()
 				defer mutex.Unlock()
 				outputs = append(outputs, output)

@@ -30,7 +30,7 @@ func (m *Mover) getTaskBytes() int64 { return 2 * m.options.TargetPartBytes }
 func (m *Mover) isSmall(entry *catalog.Part) bool {
 	return entry.Kind == catalog.Rewritten && len(entry.Segments) == 1 &&
 		entry.SizeBytes < m.options.TargetPartBytes/4 && entry.TailBytes <= m.getMaxTailBytes()/2 &&
-		entry.Level != finalLevel
+		entry.Level != catalog.FinalLevel
 }
 
 // mergeGroup identifies the small parts that can become one part.

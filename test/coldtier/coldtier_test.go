@@ -67,7 +67,7 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 	recordCounts, commitTokens := sendBackfill(t, connection, start)
 	expectedRows := readRows(t, connection, start, commitTokens...)
 	requireSuccess(t, connection.Compact(t.Context()))
-	verifyColdRecords(t, connection, start, recordCounts)
+	verifyColdRecords(t, connection, start, recordCounts, 1)
 	if !slices.Equal(readRows(t, connection, start), expectedRows) {
 		t.Error("the rows in the cold tier differ from those before the compaction")
 	}
@@ -86,7 +86,7 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 	// An earlier backup is the newest one in a listing until the listing has settled.
 	time.Sleep(time.Second)
 	requireSuccess(t, restore())
-	verifyColdRecords(t, connection, start, recordCounts)
+	verifyColdRecords(t, connection, start, recordCounts, 1)
 	if !slices.Equal(readRows(t, connection, start), expectedRows) {
 		t.Error("the restored rows differ from the original ones")
 	}
@@ -95,13 +95,15 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 		t.Errorf("a second restore returned %v, expected status 409 or 404", refusal)
 	}
 
-	// The new cluster merges adopted objects with its own.
-	addedCounts, _ := sendBackfill(t, connection, start.Add(time.Minute))
-	for signal, count := range addedCounts {
-		recordCounts[signal] += count
+	// The new cluster merges its own objects, but not the adopted ones, which the original cluster may still list.
+	for _, offset := range []time.Duration{time.Minute, 2 * time.Minute} {
+		addedCounts, _ := sendBackfill(t, connection, start.Add(offset))
+		for signal, count := range addedCounts {
+			recordCounts[signal] += count
+		}
+		requireSuccess(t, connection.Compact(t.Context()))
+		verifyColdRecords(t, connection, start, recordCounts, 2)
 	}
-	requireSuccess(t, connection.Compact(t.Context()))
-	verifyColdRecords(t, connection, start, recordCounts)
 	return connection
 }
 
@@ -166,12 +168,13 @@ func readRows(t *testing.T, connection *client.Client, start time.Time, commitTo
 
 func verifyColdRecords(
 	t *testing.T, connection *client.Client, start time.Time, expectedCounts [model.SignalCount]int64,
+	filesPerSignal int,
 ) {
 	t.Helper()
 	status, err := connection.GetStatus(t.Context())
 	requireSuccess(t, err)
-	if status.Tiers["cold"].Files != model.SignalCount || status.Tiers["warm"].Files != 0 {
-		t.Errorf("tiers=%v, expected one cold file per signal", status.Tiers)
+	if status.Tiers["cold"].Files != filesPerSignal*model.SignalCount || status.Tiers["warm"].Files != 0 {
+		t.Errorf("tiers=%v, expected %d cold files per signal", status.Tiers, filesPerSignal)
 	}
 	for _, signal := range model.Signals {
 		count, err := connection.CountRecords(t.Context(),
