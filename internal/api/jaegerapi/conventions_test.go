@@ -25,6 +25,7 @@ func TestSpanConventions(t *testing.T) {
 		newSpan(4, 1, 3, 2, "db"),
 	}
 	delayedJob := []blocktest.Row{newSpan(-2*3600, 1, 1, 0, "api"), newSpan(0, 1, 2, 1, "worker")}
+	const lastMinute = "dependencies?endTs=1800000030000&lookback=60000"
 	var links []byte
 	for _, spanID := range []string{"abcdef", "\x01\x02", "longer than an ID"} {
 		links = wire.AppendDelimitedField(links, 13,
@@ -52,6 +53,15 @@ func TestSpanConventions(t *testing.T) {
 		{"a search finds an early root", delayedJob, "traces?service=worker", "data.0.spans.#.spanID", `["1","2"]`},
 		{"a lookup finds an early root", delayedJob, "traces/1?start=1800000000000&end=1800000001000",
 			"data.0.spans.#.spanID", `["1","2"]`},
+		{"a parent ends before the range", delayedJob, lastMinute, "data.#.[parent,child,callCount]",
+			`[["api","worker",1]]`},
+		{"a parent ends after the range", []blocktest.Row{newSpan(3600, 1, 1, 0, "api"), newSpan(0, 1, 2, 1, "db")},
+			lastMinute, "data.#.[parent,child,callCount]", `[["api","db",1]]`},
+		{"a linked span ends before the range", []blocktest.Row{
+			newSpan(-7200, 1, 1, 0, "web"), newSpan(-7200, 1, 2, 1, "till", "kind", 4),
+			newSpan(0, 2, 1, 0, "packer", "kind", 5, "extra", encodeLink(1, 2)),
+		}, lastMinute, "data.#.[parent,child,callCount]", `[["till","packer",1]]`},
+		{"invalid links are no dependencies", invalidLinks, "dependencies", "data", `[]`},
 		{"short link IDs are padded", invalidLinks, "traces?service=web",
 			"data.0.spans.0.references.#.spanID", `["0000000000abcdef","0000000000000102",""]`},
 		{"version 3 accepts invalid links", invalidLinks, "v3/traces/1",

@@ -24,8 +24,10 @@ const (
 	defaultDependencyLookback = 24 * time.Hour
 	// maxJoinedSpans is the number of spans above which the dependencies come from a sample of the traces.
 	maxJoinedSpans = 500_000
-	// maxLinkedTraces is the number of traces outside that sample that are read because a sampled span links to them.
-	maxLinkedTraces = maxTraceCount
+	// maxCompletedTraces is the number of traces that are read again because a parent or a linked span is missing.
+	maxCompletedTraces = 50_000
+	// maxMarginSpans bounds the spans outside the range whose trace IDs are read for that.
+	maxMarginSpans = 100_000_000
 )
 
 type edge struct {
@@ -58,12 +60,12 @@ type parentSpan struct {
 
 // callGraph joins spans with their parents.
 type callGraph struct {
-	parents      map[spanKey]parentSpan
-	children     map[childSpan]struct{} // A set, because a span can have been sent twice.
-	linkedTraces map[uint64]string      // The hexadecimal IDs of the targets of links between traces, by hash.
-	// isSampledLink has the hashes of the linked traces that were read. Each stands for linkWeight of them.
-	isSampledLink map[uint64]bool
-	linkWeight    float64
+	parents  map[spanKey]parentSpan
+	children map[childSpan]struct{} // A set, because a span can have been sent twice.
+	traceIDs map[uint64]string      // Of the traces that children refer to, by hash.
+	// isSampledParent has the parents that were looked up by trace ID. Each stands for parentWeight of them.
+	isSampledParent map[spanKey]bool
+	parentWeight    float64
 }
 
 var parentColumns = []string{block.ColumnTraceID, block.ColumnSpanID, block.ColumnKind}
@@ -78,24 +80,22 @@ func (g *callGraph) addSpans(source *block.Block, addsChildren bool) error {
 	for row, spanID := range expand(block.ColumnSpanID) {
 		key := spanKey{xxh3.Hash(traceIDs.GetRowBytes(row)), spanID}
 		service := unique.Make(string(block.GetOriginService(origins.GetBytes(row))))
-		g.addParent(key, parentSpan{service, kinds[row] == semconv.KindServer})
+		if addsChildren || g.isSampledParent[key] {
+			g.addParent(key, parentSpan{service, kinds[row] == semconv.KindServer})
+		}
 		if !addsChildren {
 			continue
 		}
 		parent := spanKey{key.traceHash, parentIDs[row]}
 		if parent.spanID != 0 {
-			g.children[childSpan{parent, key, service}] = struct{}{}
+			g.addChild(childSpan{parent, key, service}, traceIDs.GetRowBytes(row))
 		}
 		if kinds[row] == semconv.KindProducer { // It links to the messages of its batch, not to their origin.
 			continue
 		}
 		block.VisitLinks(extras.GetRowBytes(row), func(traceID []byte, linkedID int64) {
-			target := spanKey{xxh3.Hash(traceID), linkedID}
-			if target != parent {
-				g.children[childSpan{target, key, service}] = struct{}{}
-			}
-			if target.traceHash != key.traceHash {
-				g.linkedTraces[target.traceHash] = hex.EncodeToString(traceID)
+			if target := (spanKey{xxh3.Hash(traceID), linkedID}); target != parent {
+				g.addChild(childSpan{target, key, service}, traceID)
 			}
 		})
 	}
@@ -104,6 +104,14 @@ func (g *callGraph) addSpans(source *block.Block, addsChildren bool) error {
 			"the sampled traces have more than span_count=%d spans: shorten lookback", spanCount)
 	}
 	return nil
+}
+
+func (g *callGraph) addChild(child childSpan, parentTraceID []byte) {
+	const traceIDBytes = 16
+	g.children[child] = struct{}{}
+	if g.traceIDs[child.parent.traceHash] == "" && len(parentTraceID) == traceIDBytes {
+		g.traceIDs[child.parent.traceHash] = string(parentTraceID)
+	}
 }
 
 // addParent keeps, of spans with one ID, the server span and then the least service, whatever the order of the blocks.
@@ -115,28 +123,34 @@ func (g *callGraph) addParent(key spanKey, span parentSpan) {
 	}
 }
 
-// sampleLinkedTraces returns the IDs of at most maxLinkedTraces of the linked traces that have no span in g.
-func (g *callGraph) sampleLinkedTraces() (ids []string) {
-	for key := range g.parents {
-		delete(g.linkedTraces, key.traceHash)
+// sampleMissingParents sets g.isSampledParent for at most maxCompletedTraces traces, and returns their IDs.
+func (g *callGraph) sampleMissingParents() (ids []string) {
+	parentsByTrace := map[uint64][]spanKey{}
+	for child := range g.children {
+		if _, isFound := g.parents[child.parent]; !isFound && g.traceIDs[child.parent.traceHash] != "" {
+			parentsByTrace[child.parent.traceHash] = append(parentsByTrace[child.parent.traceHash], child.parent)
+		}
 	}
-	hashes := slices.Sorted(maps.Keys(g.linkedTraces))
-	sample := hashes[:min(len(hashes), maxLinkedTraces)]
+	hashes := slices.Sorted(maps.Keys(parentsByTrace))
+	sample := hashes[:min(len(hashes), maxCompletedTraces)]
 	for _, hash := range sample {
-		ids, g.isSampledLink[hash] = append(ids, g.linkedTraces[hash]), true
-		g.linkWeight = float64(len(hashes)) / float64(len(sample))
+		ids = append(ids, hex.EncodeToString([]byte(g.traceIDs[hash])))
+		for _, parent := range parentsByTrace[hash] {
+			g.isSampledParent[parent] = true
+		}
+		g.parentWeight = float64(len(hashes)) / float64(len(sample))
 	}
 	return ids
 }
 
 func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
 	// The counts are integers, because a sum of weights would depend on the order of the map.
-	counts, linkCounts := map[edge]int{}, map[edge]int{}
+	counts, weightedCounts := map[edge]int{}, map[edge]int{}
 	for child := range g.children {
 		if parent, isFound := g.parents[child.parent]; isFound && parent.service != child.service {
 			call := edge{parent.service.Value(), child.service.Value()}
-			if counts[call]++; g.isSampledLink[child.parent.traceHash] {
-				linkCounts[call]++
+			if counts[call]++; g.isSampledParent[child.parent] {
+				weightedCounts[call]++
 			}
 		}
 	}
@@ -145,13 +159,48 @@ func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
 		return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Child, b.Child))
 	}) {
 		// The conversion prevents a fused multiplication, which only some processors have.
-		count := float64(counts[call]-linkCounts[call]) + float64(float64(linkCounts[call])*g.linkWeight)
+		count := float64(counts[call]-weightedCounts[call]) + float64(float64(weightedCounts[call])*g.parentWeight)
 		dependencies = append(dependencies, dependency{call, int64(math.Round(count / sampledFraction))})
 	}
 	return dependencies
 }
 
-// serveDependencies counts the parents and linked spans that belong to another service.
+func (h *handler) countSpans(read *queryapi.Read, times model.TimeRange) (float64, error) {
+	counts, err := h.engine.Execute(read.Context(), read.Snapshot, query.Request{
+		Signal: model.Traces, Start: model.Time(times.Start), End: model.Time(times.End),
+		Aggregates: []query.Aggregate{{Op: query.OpCount}},
+	})
+	if err != nil {
+		return 0, err
+	}
+	return counts.Rows[0].Values[0], nil
+}
+
+// addMissingParents finds the parents that are outside the sample, or end outside times, which has spanCount spans.
+func (h *handler) addMissingParents(
+	read *queryapi.Read, graph *callGraph, times model.TimeRange, spanCount float64,
+) error {
+	const marginDivisor = 8
+	ids := graph.sampleMissingParents()
+	if len(ids) == 0 {
+		return nil
+	}
+	margin := rootMargin
+	for ; margin > time.Minute; margin /= marginDivisor {
+		widenedCount, err := h.countSpans(read, widenRange(times, margin))
+		if err != nil {
+			return err
+		} else if widenedCount-spanCount <= max(spanCount, maxMarginSpans) {
+			break
+		}
+	}
+	return h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
+		Signal: model.Traces, Times: widenRange(times, margin), Columns: parentColumns,
+		Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
+	}, func(source *block.Block) error { return graph.addSpans(source, false) })
+}
+
+// serveDependencies counts, for the spans that end in the range, the parents and linked spans of another service.
 func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 	end := read.ParseTime("endTs", read.NowNanos)
 	lookbackMillis, err := strconv.ParseUint(
@@ -163,28 +212,22 @@ func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 		return nil, read.Err
 	}
 	times := model.TimeRange{Start: end - int64(lookbackMillis)*int64(time.Millisecond), End: end}
-	counts, err := h.engine.Execute(read.Context(), read.Snapshot, query.Request{
-		Signal: model.Traces, Start: model.Time(times.Start), End: model.Time(times.End),
-		Aggregates: []query.Aggregate{{Op: query.OpCount}},
-	})
+	spanCount, err := h.countSpans(read, times)
 	if err != nil {
 		return nil, err
 	}
-	fraction := min(1, maxJoinedSpans/counts.Rows[0].Values[0])
+	fraction := min(1, maxJoinedSpans/spanCount)
 	graph := callGraph{
 		parents: map[spanKey]parentSpan{}, children: map[childSpan]struct{}{},
-		linkedTraces: map[uint64]string{}, isSampledLink: map[uint64]bool{},
+		traceIDs: map[uint64]string{}, isSampledParent: map[spanKey]bool{},
 	}
 	err = h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
 		Signal: model.Traces, Times: times,
 		Filter:  []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpSample, Value: fraction}},
 		Columns: append([]string{block.ColumnParentSpanID, block.ColumnExtra}, parentColumns...),
 	}, func(source *block.Block) error { return graph.addSpans(source, true) })
-	if ids := graph.sampleLinkedTraces(); err == nil && fraction < 1 && len(ids) > 0 {
-		err = h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
-			Signal: model.Traces, Times: times, Columns: parentColumns,
-			Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
-		}, func(source *block.Block) error { return graph.addSpans(source, false) })
+	if err == nil {
+		err = h.addMissingParents(read, &graph, times, spanCount)
 	}
 	dependencies := graph.listDependencies(fraction)
 	if service := read.Form.Get("service"); service != "" {

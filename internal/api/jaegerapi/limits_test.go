@@ -39,19 +39,19 @@ func TestTraceIsRefusedBeforeItsConversionExceedsTheMemory(t *testing.T) {
 
 func TestSampledCallCountDoesNotDependOnMapOrder(t *testing.T) {
 	graph := callGraph{
-		parents: map[spanKey]parentSpan{}, children: map[childSpan]struct{}{}, isSampledLink: map[uint64]bool{},
+		parents: map[spanKey]parentSpan{}, children: map[childSpan]struct{}{}, isSampledParent: map[spanKey]bool{},
 	}
 	for index := range uint64(1005) {
 		key := spanKey{index, 1}
-		graph.parents[key], graph.isSampledLink[index] = parentSpan{service: unique.Make("till")}, index >= 500
+		graph.parents[key], graph.isSampledParent[key] = parentSpan{service: unique.Make("till")}, index >= 500
 		graph.children[childSpan{key, spanKey{index, 2}, unique.Make("packer")}] = struct{}{}
 	}
 	for tenths := 11; tenths < 50; tenths += 2 { // 505 such weights and 500 ones add up to an integer and a half.
-		graph.linkWeight = float64(tenths) / 10
-		expected := int64(math.Round(500 + float64(505*graph.linkWeight)))
+		graph.parentWeight = float64(tenths) / 10
+		expected := int64(math.Round(500 + float64(505*graph.parentWeight)))
 		for range 10 {
 			if count := graph.listDependencies(1)[0].CallCount; count != expected {
-				t.Fatalf("link_weight=%v: call_count=%d, expected %d", graph.linkWeight, count, expected)
+				t.Fatalf("parent_weight=%v: call_count=%d, expected %d", graph.parentWeight, count, expected)
 			}
 		}
 	}

@@ -184,6 +184,13 @@ func encodeSpans(_ context.Context, source *block.Block) ([]byte, error) {
 	return partial, nil
 }
 
+// widenRange leaves a bound that would overflow unchanged.
+func widenRange(times model.TimeRange, margin time.Duration) model.TimeRange {
+	return model.TimeRange{
+		Start: min(times.Start, times.Start-int64(margin)), End: max(times.End, times.End+int64(margin)),
+	}
+}
+
 // readTraces returns those of the traces with the given distinct IDs that have a span within margin of times, in that
 // order.
 func (h *handler) readTraces(
@@ -195,12 +202,7 @@ func (h *handler) readTraces(
 			id: id, limitBytes: maxResponseBytes / len(ids), identities: map[otlp.SpanIdentity]struct{}{},
 		}
 	}
-	widenRange := func(distance time.Duration) model.TimeRange {
-		return model.TimeRange{
-			Start: min(times.Start, times.Start-int64(distance)), End: max(times.End, times.End+int64(distance)),
-		}
-	}
-	nearTimes, farTimes := widenRange(margin), widenRange(rootMargin)
+	nearTimes, farTimes := widenRange(times, margin), widenRange(times, rootMargin)
 	if err := h.addSpans(read, traces, nearTimes); err != nil {
 		return nil, err
 	}
