@@ -10,6 +10,6 @@ wall clock while no epoch was sealed.
 **Fix.** With a full window, the tail counts the older lines under the previous and the new snapshot, and reports a difference, even without
 a line to send. The start advances with the seal time.
 
-Cost: two counts per epoch for a tail whose window is full.
+[Reading the rows between two epochs](bug-loki-tail-omits-very-late-lines.md) has since replaced both.
 
 **Test.** `TestTailSendsOrReportsEveryLine`.

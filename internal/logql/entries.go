@@ -121,6 +121,7 @@ type EntryRequest struct {
 	Times      model.TimeRange
 	Limit      int // Positive.
 	IsBackward bool
+	AfterEpoch *catalog.Epoch // See query.ScanRequest.
 }
 
 // ListEntries returns the oldest entries of a log query in ascending order, or the newest in descending order.
@@ -134,7 +135,7 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 	if err != nil {
 		return nil, err
 	}
-	scan.Limit, scan.Descending = request.Limit, request.IsBackward
+	scan.Limit, scan.Descending, scan.AfterEpoch = request.Limit, request.IsBackward, request.AfterEpoch
 	if dropsLines {
 		scan.Limit = max(minBatchRows, 2*request.Limit)
 	}

@@ -22,6 +22,8 @@ type coordinator struct {
 	epoch   *catalog.Epoch
 	program *scan.Program
 	memory  *admission.Account
+	// afterEpoch is ScanRequest.AfterEpoch.
+	afterEpoch *catalog.Epoch
 	// distinctSpans, unless it is nil, replaces the rows of the epoch.
 	distinctSpans []*block.Block
 }
@@ -36,7 +38,12 @@ func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, 
 func (c *coordinator) planUnits(
 	ctx context.Context, times model.TimeRange,
 ) (units []dispatch.Unit, release func(), err error) {
-	return c.engine.dispatcher.PlanHeldUnits(ctx, c.epoch, c.program.BuildSelector(c.tenant, times))
+	selector := c.program.BuildSelector(c.tenant, times)
+	if c.afterEpoch != nil {
+		units, err = c.engine.dispatcher.PlanAddedUnits(ctx, c.afterEpoch, c.epoch, selector)
+		return units, func() {}, err
+	}
+	return c.engine.dispatcher.PlanHeldUnits(ctx, c.epoch, selector)
 }
 
 // dispatch is Dispatcher.Dispatch for the tenant and program of the request, whose memory the responses count against.

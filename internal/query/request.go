@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
@@ -157,4 +158,7 @@ type ScanRequest struct {
 	// of these in time. The result is thus every selected row of a prefix of Times. The caller still sorts it.
 	Limit      int
 	Descending bool
+	// AfterEpoch, unless it is nil, excludes the rows of that earlier epoch. The scan fails with CodeGone once merges
+	// have replaced the parts that were flushed since, which takes at least catalog.RecentEpochLifetime.
+	AfterEpoch *catalog.Epoch
 }

@@ -54,6 +54,7 @@ func (e *Engine) ScanReduced(
 	}
 	c := e.newCoordinator(ctx, snapshot, program)
 	defer c.memory.Close()
+	c.afterEpoch = request.AfterEpoch
 	times := request.Times
 	units, release, err := c.planUnits(ctx, times)
 	defer release()

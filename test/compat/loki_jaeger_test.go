@@ -154,4 +154,6 @@ func TestLokiTailSendsEachLineOnce(t *testing.T) {
 	checkMessage(`["repeated","repeated"]`)
 	sendLines(30*time.Second, "late")
 	checkMessage(`["late"]`)
+	sendLines(3*time.Hour, "very late")
+	checkMessage(`["very late"]`)
 }
