@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net/http"
@@ -38,8 +39,9 @@ type Payload struct {
 
 // StreamKey identifies a sequence of batches within a tenant.
 type StreamKey struct {
-	Signal  Signal
-	Source  string // If empty, the store derives it from the resource attributes.
+	Signal Signal
+	// Source, if empty, is derived by the store from the resource attributes. A Stream keeps that of its first batch.
+	Source  string
 	Session string // A sender that loses its sequence counter must use a new session.
 }
 
@@ -49,12 +51,15 @@ type Batch struct {
 	Payload
 	Sequence uint64 // 1, 2, 3, ... within the stream.
 	ID       string // An opaque alternative to Sequence.
+	// FormerSource, if set, is the part of Source before a slash. The batch is a duplicate if that source has it too.
+	FormerSource string
 }
 
 // Acknowledgement confirms that a batch is durable on at least two machines. That of an agent confirms only its own
 // disk, and has no Sequence or CommitToken.
 type Acknowledgement struct {
 	Sequence        uint64
+	DerivedSource   string // Of a batch with a Sequence and no Source. Empty from release 0.3.0.
 	IsDuplicate     bool   // An earlier attempt stored the batch.
 	CommitToken     string // For CreateSnapshot.
 	RejectedCount   int64  // The invalid records, which were not stored.
@@ -71,7 +76,7 @@ func NewSession() string { return rand.Text()[:12] }
 // SendBatch stores a batch. After an error the batch may have been stored, also after status 429, which can follow an
 // attempt that timed out. Sending the same batch again is safe.
 func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, error) {
-	if err := validateHeaderValues(batch.Source, batch.Session, batch.ID, batch.Encoding); err != nil {
+	if err := validateHeaderValues(batch.Source, batch.FormerSource, batch.Session, batch.ID, batch.Encoding); err != nil {
 		return Acknowledgement{}, err
 	}
 	header := http.Header{"Content-Type": {contentTypeProtobuf}}
@@ -82,6 +87,7 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 	}
 	setHeader("Content-Encoding", batch.Encoding, batch.Encoding != "" && len(batch.Body) > 0)
 	setHeader("X-Source-Id", batch.Source, batch.Source != "")
+	setHeader("X-Former-Source-Id", batch.FormerSource, batch.FormerSource != "")
 	setHeader("X-Source-Session", batch.Session, batch.Session != "")
 	setHeader("X-Batch-Id", batch.ID, batch.ID != "")
 	setHeader("X-Batch-Sequence", strconv.FormatUint(batch.Sequence, 10), batch.Sequence != 0)
@@ -99,6 +105,7 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 	result := Acknowledgement{
 		IsDuplicate: response.Header.Get("X-Batch-Status") == "duplicate",
 		CommitToken: response.Header.Get("X-Commit-Token"), Tenant: response.Header.Get("X-Scope-Orgid"),
+		DerivedSource: response.Header.Get("X-Source-Id"),
 	}
 	result.MaxAttributes, _ = strconv.Atoi(response.Header.Get("X-Max-Attributes"))
 	result.MaxNestingDepth, _ = strconv.Atoi(response.Header.Get("X-Max-Nesting-Depth"))
@@ -117,9 +124,9 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 // Stream numbers the batches of one source and signal, and sends them one at a time. It is safe for concurrent use.
 type Stream struct {
 	client *Client
-	key    StreamKey
 
 	mutex        sync.Mutex
+	key          StreamKey
 	lastSequence uint64
 	watermark    time.Time
 }
@@ -128,7 +135,8 @@ type Stream struct {
 // signal before; see NewSession.
 func (c *Client) NewStream(key StreamKey) *Stream { return &Stream{client: c, key: key} }
 
-// Send stores payload as the next batch. A watermark below the previous one is raised to it.
+// Send stores payload as the next batch. A watermark below the previous one is raised to it. Without a Source,
+// the heartbeats before the first records are not numbered, and their watermark takes effect with those records.
 //
 // The sequence advances only on success. Unless the store refused the payload itself with status 400 or 413, a failed
 // batch may have been stored, so the next call must pass the same payload; a different one may be refused with status
@@ -139,10 +147,14 @@ func (s *Stream) Send(ctx context.Context, payload Payload) (Acknowledgement, er
 	if payload.Watermark.Before(s.watermark) {
 		payload.Watermark = s.watermark
 	}
-	acknowledgement, err := s.client.SendBatch(ctx,
-		Batch{StreamKey: s.key, Payload: payload, Sequence: s.lastSequence + 1})
+	batch := Batch{StreamKey: s.key, Payload: payload, Sequence: s.lastSequence + 1}
+	if s.key.Source == "" && s.lastSequence == 0 && len(payload.Body) == 0 && !payload.Closed {
+		batch.Sequence = 0 // The store has no resource from which to derive the source.
+	}
+	acknowledgement, err := s.client.SendBatch(ctx, batch)
 	if err == nil {
-		s.lastSequence, s.watermark = s.lastSequence+1, payload.Watermark
+		s.lastSequence, s.watermark = batch.Sequence, payload.Watermark
+		s.key.Source = cmp.Or(s.key.Source, acknowledgement.DerivedSource)
 	}
 	return acknowledgement, err
 }

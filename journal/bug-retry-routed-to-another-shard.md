@@ -13,8 +13,7 @@ route of a named batch is predicted. `findFormerRoute` also looks up a batch in 
 can have chosen, if it has a record from before an hour after `finalize-upgrade`.
 
 **Rejected.** Keeping such batches spread, and asking the source's shard about each ID, would make every one depend on
-two shards. **Remaining.** Two attempts that are in flight in different shards while the cluster version changes can
-both be stored. A leader that still runs 0.3.0 does no such lookup.
+two shards. **Remaining.** A leader that still runs 0.3.0 does no such lookup.
 
 **Cost.** One source with IDs is limited to one shard's rate, like one with sequences. During an upgrade and for an hour
 after it, a gateway's large batches need a second shard's leader.

@@ -10,8 +10,6 @@ files, because a watermark changes the index time of a batch without timestamps.
 cannot compute the shard, and answers 503. The other shard's leader confirms its leadership before it answers, since a
 deposed one lacks its successor's batches.
 
-**Remaining.** Two attempts that are in flight in different shards can both be stored.
-
 **Cost.** During an upgrade and for an hour after it, large gateway batches with watermarks need a quorum of a second
 shard, and a round trip in it.
 

@@ -13,8 +13,7 @@ in a cluster that ran 0.2.0, and only if that release put it there too, because 
 
 **Remaining.** In such a cluster, those senders can still meet in `@unnamed` if they share a session, as in 0.2.0.
 
-**Cost.** A stream whose first batch has records of no single host again refuses a batch of one host with 503. An empty
-first batch that 0.3.0 stored gets 400 if it is retried after the upgrade.
+**Cost.** A stream whose first batch has records of no single host again refuses a batch of one host with 503.
 
 **Test.** `TestOvertakingBatchIsNotStoredInTheStreamOfAnotherSender`,
 `TestNumberedBatchesWithoutASourceDoNotBlockTheirSender`, `TestRetryIsLookedUpUnderTheSourceOfRelease020`.

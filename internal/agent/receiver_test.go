@@ -115,6 +115,7 @@ func TestRetryOfAnApplicationReachesTheSameStream(t *testing.T) {
 	h.deliver()
 	h.requireHeaderValues([]string{"X-Source-Id", "X-Source-Closed"},
 		"host ", "host/tailer ", "host ", "host ", "host/tailer ", "host/tailer ", "host/tailer true")
+	h.requireHeaderValues([]string{"X-Former-Source-Id"}, "", "host", "", "", "host", "", "")
 }
 
 func TestWatermarkOfAnApplicationPassesNoMissingBatch(t *testing.T) {

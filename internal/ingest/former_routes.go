@@ -19,6 +19,22 @@ func (b *routedBatch) canHaveBeenSpread(payload []byte) bool {
 	return b.Metadata.Sequence == 0 && b.isLargeRelay(payload, math.MaxInt)
 }
 
+// listFormerRoutes returns the result of findFormerRoute, and the routes that batch has with its former source.
+func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTime int64) (routes []shard.Route) {
+	if route := s.findFormerRoute(batch, payload, oldestTime); route != nil {
+		routes = append(routes, *route)
+	}
+	if batch.FormerSourceBytes == 0 {
+		return routes
+	}
+	former := *batch
+	stream := &former.Metadata.Stream
+	stream.Source, former.FormerSourceBytes, former.Metadata.IsShared = stream.Source[:batch.FormerSourceBytes], 0, false
+	former.Shard = shard.LocateSource(stream.Tenant, stream.Source, s.options.Catalog.GetShardCount())
+	routes = append(routes, shard.Route{Shard: former.Shard, Source: stream.Source})
+	return append(routes, s.listFormerRoutes(&former, payload, oldestTime)...)
+}
+
 // findFormerRoute returns where an earlier release of this cluster can have stored the first attempt of a batch, if
 // that differs from its route. oldestTime is the batch's GetOldestTime.
 func (s *Service) findFormerRoute(batch *routedBatch, payload []byte, oldestTime int64) *shard.Route {

@@ -16,6 +16,8 @@ const (
 	// appendMethod includes the version of its encodings, which docs/formats/log-entry.md describes.
 	appendMethod          = "ingest.append.v1"
 	maxPooledRequestBytes = 4 << 20
+	// formerSourceShift puts routedBatch.FormerSourceBytes above the flags, where release 0.3.0 ignores it.
+	formerSourceShift = 7
 )
 
 // The first byte of a response. A refusal is a response, so that an error of the RPC is always a transport failure.
@@ -79,8 +81,9 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding),
 		uint64(batch.JSONBytes))
-	buffer = append(buffer, wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0))
-	if batch.ReceiveTime != 0 {
+	flags := uint64(batch.FormerSourceBytes)<<formerSourceShift |
+		uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0))
+	if buffer = binary.AppendUvarint(buffer, flags); batch.ReceiveTime != 0 {
 		buffer = binary.AppendVarint(buffer, batch.ReceiveTime)
 	}
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
@@ -94,11 +97,15 @@ func decodeRoutedBatch(data []byte) (*routedBatch, error) {
 		Encoding:  otlp.Encoding(reader.ReadUvarint()),
 		JSONBytes: int64(reader.ReadUvarint()),
 	}
-	var hasReceiveTime bool
-	if reader.ReadFlags(&batch.IsPredicted, &hasReceiveTime); hasReceiveTime {
+	flags := reader.ReadUvarint()
+	if batch.IsPredicted = flags&1 != 0; flags&2 != 0 {
 		batch.ReceiveTime = reader.ReadVarint()
 	}
 	batch.Metadata = shard.ReadMetadata(&reader)
+	batch.FormerSourceBytes = int(flags >> formerSourceShift)
+	if batch.FormerSourceBytes > len(batch.Metadata.Stream.Source) {
+		reader.Fail()
+	}
 	batch.Body = reader.Remaining()
 	return batch, reader.Err()
 }

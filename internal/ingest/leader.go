@@ -122,8 +122,8 @@ func (s *Service) decode(
 			return err
 		}
 		if incomingBatch.Metadata.IsDeclared && s.options.Catalog.GetShardCount() == 0 &&
-			incomingBatch.canHaveBeenSpread(decompressedData) {
-			return errNoCatalog // waitForClock did not wait, and findFormerRoute needs the shard count.
+			(incomingBatch.FormerSourceBytes != 0 || incomingBatch.canHaveBeenSpread(decompressedData)) {
+			return errNoCatalog // waitForClock did not wait, and listFormerRoutes needs the shard count.
 		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal,
 			cmp.Or(incomingBatch.JSONBytes, int64(len(decompressedData)))); err != nil {
@@ -132,7 +132,8 @@ func (s *Service) decode(
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressedData)))
 		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, decompressedData)
 		if err == nil {
-			batch.FormerRoute = s.findFormerRoute(incomingBatch, decompressedData, batch.GetOldestTime())
+			batch.FormerRoutes = s.listFormerRoutes(incomingBatch, decompressedData, batch.GetOldestTime())
+			batch.RefusalIfNew = incomingBatch.checkFirstBatch(decompressedData)
 		}
 		return err
 	})

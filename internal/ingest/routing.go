@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -41,6 +42,8 @@ type routedBatch struct {
 	ReceiveTime int64
 	// IsPredicted reports that the route was chosen without the whole payload, so that the leader must verify it.
 	IsPredicted bool
+	// FormerSourceBytes is the length of Request.FormerSource.
+	FormerSourceBytes int
 
 	unreadRecords otlp.UnreadRecords // Known only to the receiving node.
 }
@@ -53,6 +56,10 @@ func validateRequest(request *Request) error {
 			return model.Errorf(model.CodeInvalidArgument, "%s has size_bytes=%d, above limit_bytes=%d",
 				identifier.name, len(identifier.value), maxIdentifierBytes)
 		}
+	}
+	if former := request.FormerSource; former != "" && !strings.HasPrefix(request.Source, former+"/") {
+		return model.Errorf(model.CodeInvalidArgument, "X-Source-Id=%q does not begin with X-Former-Source-Id=%.200q and /",
+			request.Source, former)
 	}
 	if request.Sequence > shard.MaxSequence {
 		return model.Errorf(
@@ -97,6 +104,7 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 			DeliveryID:  rand.Uint64(),
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
+		FormerSourceBytes: len(request.FormerSource),
 	}
 	if request.ReceiveTime != 0 && s.options.Catalog.GetClusterVersion() >= model.Version040 {
 		batch.ReceiveTime = request.ReceiveTime
@@ -223,7 +231,7 @@ func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON
 			batch.Encoding, batch.Body = otlp.EncodingIdentity, payload
 		}
 		batch.inspect(payload, shardCount, s.options.Catalog.GetClusterVersion())
-		return batch.checkFirstBatch(payload)
+		return nil
 	})
 }
 

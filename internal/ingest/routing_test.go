@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -244,6 +245,24 @@ func TestRetryIsLookedUpUnderTheSourceOfRelease020(t *testing.T) {
 		batch := findFinalRoute(t, testCase.service, Request{Sequence: 2, Body: testCase.payload}, testCase.payload)
 		if actual, err := testCase.service.hasFormerUnnamedStream(t.Context(), batch); actual != testCase.expected {
 			t.Errorf("case_index=%d: has_former_stream=%t error=%v, expected %t", index, actual, err, testCase.expected)
+		}
+	}
+}
+
+func TestRetryIsLookedUpOnEveryRouteOfItsFormerSource(t *testing.T) {
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version030, false)})
+	payload := encodeLargeLogs("a", "b")
+	retry, err := decodeRoutedBatch(appendRoutedBatch(nil, findFinalRoute(t, service,
+		Request{Source: "agent/tailer", FormerSource: "agent", BatchID: "id", HasWatermark: true, Body: payload}, payload)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	routes := service.listFormerRoutes(retry, payload, 1)
+	for _, hasWatermark := range []bool{false, true} {
+		request := Request{Source: "agent", BatchID: "id", HasWatermark: hasWatermark, Body: payload}
+		expected := shard.Route{Shard: findFinalRoute(t, service, request, payload).Shard, Source: "agent"}
+		if !slices.Contains(routes, expected) {
+			t.Errorf("has_watermark=%t: former_routes=%v, expected one to be %v", hasWatermark, routes, expected)
 		}
 	}
 }

@@ -47,6 +47,7 @@ type Request struct {
 	RemoteAddress string // Identifies the connection. It affects only speed.
 
 	Source       string // Empty derives it from the payload.
+	FormerSource string // The part of Source before a slash, if an earlier attempt can have had that source.
 	Session      string
 	Sequence     uint64 // Zero if the sender has no counter.
 	BatchID      string
@@ -60,6 +61,7 @@ type Request struct {
 type Result struct {
 	Duplicate       bool
 	Sequence        uint64
+	DerivedSource   string            // Of a numbered batch without a stated source.
 	Position        model.LogPosition // The commit token.
 	PreferredURL    string            // Of the shard's leader, if this node had to forward the batch.
 	RejectedCount   int64
@@ -205,6 +207,9 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPred
 	}
 	if err == nil {
 		s.addUnreadRecords(&result, batch)
+		if batch.Metadata.IsAnonymous && batch.Metadata.Sequence != 0 {
+			result.DerivedSource = batch.Metadata.Stream.Source
+		}
 	}
 	return result, err
 }

@@ -13,7 +13,8 @@ const missingSourceAdvice = "without X-Source-Id, each batch belongs to the stre
 	"set X-Source-Id to number other batches with them"
 
 // checkFirstBatch refuses a heartbeat that would begin a stream without a source. It would begin that of unnamedSource,
-// which the sender's next batches cannot continue if they name a host. The refusal loses no record.
+// which the sender's next batches cannot continue if they name a host. The refusal loses no record. It does not apply
+// to the retry of a heartbeat that release 0.3.0 has stored.
 func (b *routedBatch) checkFirstBatch(payload []byte) error {
 	if metadata := &b.Metadata; metadata.IsAnonymous && metadata.Sequence == 1 && !metadata.IsClosed && len(payload) == 0 {
 		return model.Errorf(model.CodeInvalidArgument,

@@ -60,7 +60,7 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	*a.encoded = batch.entry.appendBody((*a.encoded)[:0])
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for r.leader != nil {
+	for r.leader != nil && (batch.claimHolder == nil || batch.claimHolder == r.leader) {
 		a.unanswered = a.unanswered[:0]
 		outcome := a.decideLocked()
 		var counts storedCounts
@@ -72,6 +72,8 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		case len(a.unanswered) > 0:
 			flushedIndex := r.base.Index
 			a.runWait(func() { err = a.readAnswers(ctx, flushedIndex) })
+		case batch.RefusalIfNew != nil && outcome.duplicateSequence == 0:
+			err = batch.RefusalIfNew
 		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
 			err = a.waitLocked(ctx, outcome.err != nil)
 		case outcome.err != nil:

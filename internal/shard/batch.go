@@ -61,14 +61,18 @@ type Batch struct {
 	// BeforeWait, if set, is called before each wait for another batch or for a file.
 	BeforeWait func()
 	IsUrgent   bool // It does not wait for a group commit.
-	// FormerRoute, if set, is where an earlier release can have stored the batch.
-	FormerRoute *Route
+	// FormerRoutes lists where an earlier release can have stored the batch.
+	FormerRoutes []Route
+	// RefusalIfNew, if set, is the result of Append unless the batch is a duplicate.
+	RefusalIfNew error
 
 	records   *otlp.Batch // Belongs to the memtable once the batch applies.
 	sizeBytes int64
 	batchID   string
 	digest    xxh3.Uint128 // Of the payload.
 	entry     entry
+	// claimHolder, if set, is the only leader that may propose the batch. See appendUnlessAtFormerRoute.
+	claimHolder *leaderState
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
 }

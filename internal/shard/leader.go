@@ -17,6 +17,7 @@ type leaderState struct {
 	maxIndexTimes map[model.StreamKey]int64
 	streamCounts  map[string]int                      // By tenant.
 	pending       map[model.StreamKey]*pendingBatches // By source key.
+	claimCounts   map[recordKey]int                   // By content key. See appendUnlessAtFormerRoute.
 }
 
 // pendingBatches is the batches of one source and signal that are proposed but not applied, and those waiting to be.
@@ -27,7 +28,7 @@ type pendingBatches struct {
 }
 
 func newLeaderState(term uint64, table *Table, records []indexRecord) *leaderState {
-	leader := &leaderState{term: term, pending: map[model.StreamKey]*pendingBatches{}}
+	leader := &leaderState{term: term, pending: map[model.StreamKey]*pendingBatches{}, claimCounts: map[recordKey]int{}}
 	leader.leadership = control.Leadership{StartedAt: time.Now(), FirstIndex: table.Index}
 	leader.indexStreams(table)
 	leader.indexRecords(records)

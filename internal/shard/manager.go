@@ -200,10 +200,7 @@ func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func()
 	if err != nil {
 		return Receipt{}, err
 	}
-	receipt, err := m.findAtFormerRoute(ctx, batch)
-	if err == nil && !receipt.IsDuplicate {
-		receipt, err = r.append(ctx, batch)
-	}
+	receipt, err := r.appendUnlessAtFormerRoute(ctx, batch)
 	if batch.entry.term == 0 { // It was not proposed.
 		batch.Discard()
 	}

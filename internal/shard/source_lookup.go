@@ -23,62 +23,107 @@ type lookupRequest struct {
 	IsUntimed bool `cbor:"4,keyasint,omitempty"`
 }
 
-func newLookupRequest(batch *Batch) lookupRequest {
+type lookupResponse struct {
+	Receipt // Zero unless the shard has the batch.
+	// IsClaimed reports that another attempt can still store the batch.
+	IsClaimed bool `cbor:",omitempty"`
+}
+
+func newLookupRequest(batch *Batch, route Route) lookupRequest {
 	stream := batch.entry.header.Stream
-	stream.Source = batch.FormerRoute.Source
+	stream.Source = route.Source
 	return lookupRequest{
-		Shard: batch.FormerRoute.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
+		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
 		IsUntimed: batch.records.NewestSentTime <= untimed,
 	}
 }
 
-// findAtFormerRoute returns the receipt of an earlier attempt at batch.FormerRoute, or zero.
-func (m *Manager) findAtFormerRoute(ctx context.Context, batch *Batch) (receipt Receipt, err error) {
-	if batch.FormerRoute == nil || batch.entry.contentKey == (recordKey{}) {
-		return Receipt{}, nil
+// appendUnlessAtFormerRoute is append, unless one of batch.FormerRoutes has the batch. It claims the content key before
+// the lookups, and commits only in the term of that claim. Of two concurrent attempts on different routes, at least one
+// therefore finds the other.
+func (r *replica) appendUnlessAtFormerRoute(ctx context.Context, batch *Batch) (Receipt, error) {
+	key := batch.entry.contentKey
+	if len(batch.FormerRoutes) == 0 || key == (recordKey{}) {
+		return r.append(ctx, batch)
 	}
+	if batch.claimHolder = r.claimKey(key); batch.claimHolder == nil {
+		return Receipt{}, r.newNotLeaderError()
+	}
+	defer r.releaseKey(batch.claimHolder, key)
 	if batch.BeforeWait != nil {
 		batch.BeforeWait()
 	}
-	request := newLookupRequest(batch)
-	err = m.CallLeader(ctx, request.Shard, func(leader model.Peer) (err error) {
-		receipt, err = rpc.Invoke[lookupRequest, Receipt](
+	for _, route := range batch.FormerRoutes {
+		if receipt, err := r.manager.findAtRoute(ctx, batch, route); err != nil || receipt.IsDuplicate {
+			return receipt, err
+		}
+	}
+	return r.append(ctx, batch)
+}
+
+// claimKey returns the leader state that has the claim, or nil if the replica does not lead.
+func (r *replica) claimKey(key recordKey) *leaderState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader != nil {
+		r.leader.claimCounts[key]++
+	}
+	return r.leader
+}
+
+func (r *replica) releaseKey(leader *leaderState, key recordKey) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if leader.claimCounts[key]--; leader.claimCounts[key] == 0 {
+		delete(leader.claimCounts, key)
+	}
+}
+
+// findAtRoute returns the receipt of an earlier attempt at route, or zero.
+func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (Receipt, error) {
+	request := newLookupRequest(batch, route)
+	var response lookupResponse
+	err := m.CallLeader(ctx, request.Shard, func(leader model.Peer) (err error) {
+		response, err = rpc.Invoke[lookupRequest, lookupResponse](
 			ctx, m.options.Transport, leader, rpc.Bulk, lookupMethod, request)
 		return AllowRetry(err)
 	})
-	return receipt, err
+	if err == nil && response.IsClaimed && !response.IsDuplicate {
+		err = model.Errorf(model.CodeUnavailable, "another attempt of this batch is in progress in shard=%d", route.Shard)
+	}
+	return response.Receipt, err
 }
 
-func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (Receipt, error) {
+func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (lookupResponse, error) {
 	r, err := m.getLeadingReplica(request.Shard)
 	if err == nil {
 		err = r.log.ConfirmLeadership(ctx) // A deposed leader lacks the batches of its successor.
 	}
 	if err != nil {
-		return Receipt{}, err
+		return lookupResponse{}, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.leader == nil {
-		return Receipt{}, r.newNotLeaderError()
+		return lookupResponse{}, r.newNotLeaderError()
 	}
-	receipt := Receipt{
+	response := lookupResponse{IsClaimed: r.leader.claimCounts[request.Key] > 0, Receipt: Receipt{
 		Sequence: r.leader.sequences[request.Key],
 		Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
+	}}
+	baseIndex, indexTimes := r.base.Index, []model.TimeRange{getInstant(request.IndexTime)}
+	if request.IsUntimed { // As in findContentLocked.
+		indexTimes = append(indexTimes, recentlyFlushed, getInstant(untimed))
 	}
-	baseIndex, indexTimes := r.base.Index, []int64{request.IndexTime}
-	if request.IsUntimed && request.IndexTime != untimed {
-		indexTimes = append(indexTimes, untimed)
-	}
-	for _, indexTime := range indexTimes {
-		if receipt.Sequence != 0 || baseIndex == 0 || err != nil {
+	for _, times := range indexTimes {
+		if response.Sequence != 0 || baseIndex == 0 || err != nil {
 			break
 		}
-		query := indexQuery{request.Key, getInstant(indexTime)}
+		query := indexQuery{request.Key, times}
 		var search indexSearch
 		r.runUnlocked(func() { err = m.batchIndex.continueSearch(ctx, r.shard, baseIndex, query, &search) })
-		receipt.Sequence = search.sequence
+		response.Sequence = search.sequence
 	}
-	receipt.IsDuplicate = receipt.Sequence != 0
-	return receipt, err
+	response.IsDuplicate = response.Sequence != 0
+	return response, err
 }

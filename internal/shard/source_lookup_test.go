@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 func TestDigestYieldsTheSourceAndKeyOfVersion1(t *testing.T) {
@@ -34,8 +36,8 @@ func TestLookupFindsAnUntimedBatchWhoseRetryHasAWatermark(t *testing.T) {
 	cluster.replaceLeader()
 	batch.IsDeclared, batch.Watermark = true, testStartTime
 	retry := cluster.decodeBatch(batch)
-	retry.FormerRoute = &Route{Source: batch.Stream.Source}
-	receipt, err := cluster.leader.replica.manager.handleLookup(t.Context(), newLookupRequest(retry))
+	request := newLookupRequest(retry, Route{Source: batch.Stream.Source})
+	receipt, err := cluster.leader.replica.manager.handleLookup(t.Context(), request)
 	if err != nil || !receipt.IsDuplicate {
 		t.Errorf("receipt=%+v error=%v, expected a duplicate", receipt, err)
 	}
@@ -50,5 +52,42 @@ func TestDeposedLeaderAnswersNoLookup(t *testing.T) {
 	}
 	if _, err := manager.handleLookup(t.Context(), lookupRequest{}); !model.HasCode(err, model.CodeNotLeader) {
 		t.Errorf("error=%v, expected code=%s", err, model.CodeNotLeader)
+	}
+}
+
+func TestConcurrentAttemptsOnTwoRoutesAreStoredOnce(t *testing.T) {
+	for _, hasElection := range []bool{false, true} {
+		cluster, storedCount := newTestCluster(t), 0
+		cluster.onCommit = func(*fakeEntry, Receipt) { storedCount++ }
+		manager := cluster.leader.replica.manager
+		manager.setLeaderHint(0, cluster.transport.Self())
+		sendAttempt := func(source, formerSource string) (Receipt, error) {
+			stream := testStream
+			stream.Source = source
+			batch := cluster.decodeBatch(newTestBatch(Metadata{Stream: stream, BatchID: "id"}, "body", 0))
+			batch.FormerRoutes = []Route{{Source: formerSource}}
+			return manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+		}
+		lookupCount := 0
+		rpc.Register(cluster.transport, lookupMethod,
+			func(ctx context.Context, request lookupRequest) (lookupResponse, error) {
+				response, err := manager.handleLookup(ctx, request)
+				if lookupCount++; lookupCount == 1 { // The second attempt runs while this response is in transit.
+					if hasElection {
+						cluster.elect(cluster.leader, 0)
+					}
+					_, _ = sendAttempt("b", "a") // Either attempt may be refused.
+				}
+				return response, err
+			})
+		_, _ = sendAttempt("a", "b")
+		for _, sources := range [][2]string{{"a", "b"}, {"b", "a"}} {
+			if receipt, err := sendAttempt(sources[0], sources[1]); err != nil || !receipt.IsDuplicate {
+				t.Errorf("has_election=%t: receipt=%+v error=%v, expected a duplicate", hasElection, receipt, err)
+			}
+		}
+		if storedCount != 1 {
+			t.Errorf("has_election=%t: stored_count=%d, expected 1", hasElection, storedCount)
+		}
 	}
 }

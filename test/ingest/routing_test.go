@@ -3,13 +3,16 @@ package ingest
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -127,6 +130,58 @@ func TestJSONRecordsUnderAnUnknownKeyDoNotChangeTheBatchIdentity(t *testing.T) {
 		status := sendLogs(t, cluster.Nodes[0], retry, "X-Source-Id", source, "X-Batch-Id", "1")
 		if !strings.HasPrefix(status, "200 duplicate") {
 			t.Errorf("source=%q: the retry got status=%q, expected a duplicate", source, status)
+		}
+	}
+}
+
+func TestRetriesOfBatchesThatRelease030Stored(t *testing.T) {
+	t.Parallel()
+	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	watermark := fmt.Sprint(startTime.UnixNano())
+	for _, testCase := range []struct {
+		name, payload                 string
+		originalHeaders, retryHeaders []string
+	}{
+		{"anonymous first heartbeat", "{}",
+			[]string{"X-Source-Id", "@unnamed", "X-Batch-Sequence", "1"}, []string{"X-Batch-Sequence", "1"}},
+		{"request with a watermark through an agent", formatLogs("paid", "a"),
+			[]string{"X-Source-Id", "dc/agent", "X-Batch-Id", "digest"},
+			[]string{
+				"X-Source-Id", "dc/agent/tailer", "X-Former-Source-Id", "dc/agent", "X-Batch-Id", "digest",
+				"X-Watermark", watermark,
+			}},
+	} {
+		sendLogs(t, cluster.Nodes[0], testCase.payload, testCase.originalHeaders...)
+		for _, node := range cluster.Nodes {
+			if status := sendLogs(t, node, testCase.payload, testCase.retryHeaders...); status != "200 duplicate 1" {
+				t.Errorf("%s: the retry on node=%s got status=%q, expected a duplicate", testCase.name, node.Name, status)
+			}
+		}
+	}
+}
+
+func TestStreamWithoutASourceTakesBatchesOfAnyHost(t *testing.T) {
+	t.Parallel()
+	_, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for _, batches := range []string{"a b heartbeat a,b", "heartbeat heartbeat a heartbeat b", "a,b a heartbeat"} {
+		stream := connection.NewStream(client.StreamKey{Signal: client.Logs, Session: client.NewSession()})
+		var expectedSequence uint64
+		for index, hosts := range strings.Fields(batches) {
+			payload := client.Payload{Watermark: startTime}
+			if hosts != "heartbeat" {
+				request := formatLogs(fmt.Sprint(batches, index), strings.Split(hosts, ",")...)
+				payload.Body, _ = otlp.ConvertJSON(model.Logs, []byte(request)) // The request is valid.
+			}
+			if expectedSequence > 0 || payload.Body != nil {
+				expectedSequence++
+			}
+			acknowledgement, err := stream.Send(ctx, payload)
+			if err != nil || expectedSequence > 0 && acknowledgement.Sequence != expectedSequence {
+				t.Fatalf("batches=%q index=%d: acknowledgement=%+v error=%v, expected sequence=%d",
+					batches, index, acknowledgement, err, expectedSequence)
+			}
 		}
 	}
 }

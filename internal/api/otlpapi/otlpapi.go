@@ -129,12 +129,22 @@ func (h *handler) storeBatch(
 	if result.PreferredURL != "" {
 		header["X-Preferred-Node-Url"] = []string{result.PreferredURL}
 	}
+	if isExactHeaderValue(result.DerivedSource) {
+		header["X-Source-Id"] = []string{result.DerivedSource}
+	}
 	return result, nil
+}
+
+// isExactHeaderValue reports whether text is not empty, and both HTTP and gRPC carry it unchanged.
+func isExactHeaderValue(text string) bool {
+	isUnprintable := func(character rune) bool { return character < ' ' || character > '~' }
+	return text != "" && strings.TrimSpace(text) == text && !strings.ContainsFunc(text, isUnprintable)
 }
 
 func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
 	batch.Source, batch.Session, batch.BatchID = header.Get("X-Source-Id"), header.Get("X-Source-Session"),
 		header.Get("X-Batch-Id")
+	batch.FormerSource = header.Get("X-Former-Source-Id")
 	var err error
 	if text := header.Get("X-Batch-Sequence"); text != "" {
 		batch.Sequence, err = strconv.ParseUint(text, 10, 63)
