@@ -130,6 +130,10 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data 
 	return data, err
 }
 
+// localReadBuffers has *[]byte. A read that exceeds its timeout can still write to its buffer, which is thus never the
+// caller's memory.
+var localReadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // ReadLocalRange implements part.LocalSource.
 func (p *partSource) ReadLocalRange(
 	ctx context.Context, offset, length int64, allocate func(length int) []byte,
@@ -138,8 +142,14 @@ func (p *partSource) ReadLocalRange(
 	if !isLocal || p.store.disk.reads.isStalled() {
 		return nil
 	}
-	// After a failure, ReadRange tries the other copies.
-	data, _ := p.store.readLocalCopy(local.Copy, offset, allocate(int(length)))
+	buffer := localReadBuffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
+	if _, err := p.store.readLocalCopyWithTimeout(local.Copy, offset, *buffer); err != nil {
+		return nil // ReadRange tries the other copies.
+	}
+	data := allocate(int(length))
+	copy(data, *buffer)
+	localReadBuffers.Put(buffer)
 	p.store.metrics.readBytes[local.Tier].Add(float64(len(data)))
 	if statistics := GetReadStatistics(ctx); statistics != nil {
 		statistics.Bytes[local.Tier].Add(int64(len(data)))

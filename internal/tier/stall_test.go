@@ -73,6 +73,10 @@ func TestReadOfAStalledDiskUsesTheOtherCopy(t *testing.T) {
 	location, _ := findLocation(entry.Locations, stalledNode.store.nodeID)
 	stallPath(t, c.getCopyPath(location))
 	requireCompletion(t, func() error {
+		source := &partSource{store: stalledNode.store, entry: entry}
+		if source.ReadLocalRange(t.Context(), 0, 1, func(length int) []byte { return make([]byte, length) }) != nil {
+			t.Error("the stalled disk returned a range")
+		}
 		_, err := stalledNode.store.ReadFile(t.Context(), entry)
 		return err
 	})
