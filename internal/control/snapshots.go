@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
+
+// resolveTimeout lets a read without a quorum of the catalog fail before a client's usual timeout of 10 s.
+const resolveTimeout = 8 * time.Second
 
 // WaitForCommits waits until the newest epoch includes every position.
 func (c *Client) WaitForCommits(ctx context.Context, positions []model.LogPosition) error {
@@ -69,6 +73,8 @@ func (c *Client) parseSnapshotID(ctx context.Context, tenant, id string) (catalo
 
 // ResolveSnapshot returns the snapshot with the given ID, or an unpinned snapshot of the newest epoch for an empty ID.
 func (c *Client) ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
 	if id == "" {
 		err := c.waitForRegistration(ctx)
 		if err == nil {

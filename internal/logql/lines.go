@@ -14,6 +14,8 @@ type demand struct {
 	needsText, needsTime bool
 	// names has the labels that the query mentions.
 	names map[string]bool
+	// hasLaterNames is false if only the filters before the first transformation mention labels.
+	hasLaterNames bool
 	// The other labels that it needs, by category.
 	needsStream, needsMetadata, needsParsed bool
 	isVersion030                            bool // See task.IsVersion040.
@@ -24,6 +26,7 @@ func (d *demand) isNamed(name string) bool { return d.names[name] }
 // addNames also adds the labels that get those names through a collision.
 func (d *demand) addNames(names ...string) {
 	for _, name := range names {
+		d.hasLaterNames = true
 		for d.names[name] = true; strings.HasSuffix(name, collisionSuffix); d.names[name] = true {
 			name = strings.TrimSuffix(name, collisionSuffix)
 		}

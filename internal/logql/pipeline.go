@@ -156,6 +156,7 @@ func (p *pipeline) addLabelFilter(filter *syntax.LabelFilter, hasStoredLabels bo
 	if hasStoredLabels {
 		p.rowFilters = append(p.rowFilters, filter)
 		p.compileLabelFilter(filter) // A label that the query names belongs to its series.
+		p.demand.hasLaterNames = false
 		return
 	}
 	p.stages, p.dropsLines = append(p.stages, p.compileLabelFilter(filter)), true

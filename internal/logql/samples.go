@@ -72,10 +72,10 @@ func (p *program) addSampleDemand(logPipeline *pipeline) {
 }
 
 // toleratesError reports whether a metric query counts a line with an error of errorKind. As in Loki, it does if a
-// parser failed, and the query either examines the error or reads no label.
+// parser failed, and the query either examines the error or reads no label that a parser can set.
 func (p *program) toleratesError(fieldDemand *demand, errorKind string) bool {
 	return p.IsVersion040 && strings.HasSuffix(errorKind, "ParserErr") && !p.aggregation.HasUnwrap() &&
-		(fieldDemand.isNamed(labelError) || len(fieldDemand.names) == 0)
+		(fieldDemand.isNamed(labelError) || !fieldDemand.hasLaterNames)
 }
 
 // table holds accumulators by encoded label set and stepRange.

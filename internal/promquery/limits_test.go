@@ -99,12 +99,14 @@ func TestLongWindowEndsWithItsContext(t *testing.T) {
 func TestOneTenantLeavesSlotsToOthers(t *testing.T) {
 	engine := newTestEngine(newTestStore())
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		for err := error(nil); err == nil; {
-			_, err = engine.NewReader(ctx, catalog.Snapshot{Tenant: "busy"})
+		for number := range 2 * minTenantCount {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			for err := error(nil); err == nil; {
+				_, err = engine.NewReader(ctx, catalog.Snapshot{Tenant: fmt.Sprint("busy-", number)})
+			}
+			cancel()
 		}
-		ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		if _, err := engine.NewReader(ctx, catalog.Snapshot{Tenant: "quiet"}); err != nil {
 			t.Errorf("another tenant got error=%v", err)

@@ -36,8 +36,12 @@ const (
 // maxQueueDelay is the wait of a tenant's requests above which its new ones are refused.
 const maxQueueDelay = 5 * time.Second
 
-// minTenantCount is the number of tenants that it takes to hold all slots.
-const minTenantCount = 4
+const (
+	// minTenantCount is the number of tenants that it takes to hold all shared slots.
+	minTenantCount = 4
+	// maxOwnSlotCount is the number of tenants that can each run one request without a shared slot.
+	maxOwnSlotCount = 64
+)
 
 // Options configures an Engine. A zero field selects its default.
 type Options struct {
@@ -53,6 +57,9 @@ type Engine struct {
 	slots     *admission.Semaphore // Bounds the requests that hold intermediate results.
 	conflicts prometheus.Counter
 
+	ownSlotMutex sync.Mutex
+	usesOwnSlot  map[string]bool // By tenant.
+
 	minPartitionSize int // In series.
 }
 
@@ -66,7 +73,7 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 		parser.NewParser(parser.Options{EnableExperimentalFunctions: true, EnableBinopFillModifiers: true}),
 	}
 	return &Engine{
-		storage: source, parser: expressionParser, minPartitionSize: 256,
+		storage: source, parser: expressionParser, minPartitionSize: 256, usesOwnSlot: map[string]bool{},
 		promql: promql.NewEngine(promql.EngineOpts{
 			MaxSamples: sampleLimit, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta,
 			Parser:                   expressionParser,
@@ -92,6 +99,7 @@ func (e *Engine) GetParser() parser.Parser { return e.parser }
 type Reader struct {
 	engine        *Engine
 	snapshot      catalog.Snapshot
+	releaseSlot   func()
 	conflictCount atomic.Int64
 	// Of the expression under evaluation.
 	lookbackMillis  int64
@@ -105,12 +113,29 @@ type Reader struct {
 	queries []promql.Query
 }
 
+// acquireSlot prefers the tenant's own slot, so that busy tenants cannot make another wait.
+func (e *Engine) acquireSlot(ctx context.Context, tenant string) (release func(), err error) {
+	e.ownSlotMutex.Lock()
+	if e.usesOwnSlot[tenant] || len(e.usesOwnSlot) == maxOwnSlotCount {
+		e.ownSlotMutex.Unlock()
+		return func() { e.slots.Release(tenant, 1) }, e.slots.Acquire(ctx, tenant, 1)
+	}
+	defer e.ownSlotMutex.Unlock()
+	e.usesOwnSlot[tenant] = true
+	return func() {
+		e.ownSlotMutex.Lock()
+		defer e.ownSlotMutex.Unlock()
+		delete(e.usesOwnSlot, tenant)
+	}, nil
+}
+
 // NewReader waits until the node has capacity for another request.
 func (e *Engine) NewReader(ctx context.Context, snapshot catalog.Snapshot) (*Reader, error) {
-	if err := e.slots.Acquire(ctx, snapshot.Tenant, 1); err != nil {
+	releaseSlot, err := e.acquireSlot(ctx, snapshot.Tenant)
+	if err != nil {
 		return nil, err
 	}
-	return &Reader{engine: e, snapshot: snapshot, memory: admission.NewAccount(ctx)}, nil
+	return &Reader{engine: e, snapshot: snapshot, releaseSlot: releaseSlot, memory: admission.NewAccount(ctx)}, nil
 }
 
 // Close releases the reader's memory.
@@ -120,7 +145,7 @@ func (r *Reader) Close() {
 	}
 	r.engine.conflicts.Add(float64(r.GetConflictCount()))
 	r.memory.Close()
-	r.engine.slots.Release(r.snapshot.Tenant, 1)
+	r.releaseSlot()
 }
 
 // GetConflictCount returns how many samples were ignored for another value of the same series and millisecond.

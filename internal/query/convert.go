@@ -65,6 +65,9 @@ func validateRequest(request *Request) error {
 	case isAggregate && len(request.Fields) > 0:
 		return model.Errorf(model.CodeInvalidArgument, "fields=%q applies only to a query without aggregates",
 			request.Fields)
+	case slices.ContainsFunc(request.Fields, kernel.IsWildcardField):
+		return model.Errorf(model.CodeInvalidArgument,
+			"fields=%q has a wildcard, which only group_by accepts: omit fields to get every attribute", request.Fields)
 	case max(len(request.GroupBy), len(request.Aggregates), len(request.Fields)) > maxListLength:
 		return model.Errorf(model.CodeInvalidArgument,
 			"group_by, aggregates and fields have %d, %d and %d entries; the limit is %d each",

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
@@ -52,6 +54,8 @@ func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
+	// The body states a delay of the snapshot as a gap.
+	writer.Header().Set(api.SnapshotHeader, gjson.GetBytes(content, "snapshot").Str)
 	queryapi.SetStatisticsHeaders(writer.Header(), statistics, time.Since(startTime))
 	api.WriteEncodedJSON(writer, http.StatusOK, content)
 	return nil

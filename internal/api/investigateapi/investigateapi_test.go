@@ -102,6 +102,9 @@ func TestInvestigationsOnACluster(t *testing.T) {
 		}
 	}
 	requireCause(t, skewedResult)
+	if id := skewedResult.Header.Get("X-Snapshot-Id"); id != snapshot.ID {
+		t.Errorf("X-Snapshot-Id=%q, expected %q", id, snapshot.ID)
+	}
 	if len(skewedResult.Coverage) == 0 || skewedResult.Coverage[0].Signal != "logs" ||
 		len(skewedResult.Coverage[0].LaggingSources) == 0 {
 		t.Errorf("coverage=%v, expected the lagging log sources", skewedResult.Coverage)

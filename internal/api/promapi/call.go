@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -74,14 +75,14 @@ func (c *call) parseDuration(name string) time.Duration {
 	return duration
 }
 
-// parseCount returns 0, which means no limit, for an absent parameter or for -1.
-func (c *call) parseCount(name string) int {
+// parseLimit returns 0, which means no limit, for an absent parameter. Only /metadata accepts a negative one.
+func (c *call) parseLimit(name string) int {
 	text := c.request.Form.Get(name)
-	count, err := strconv.Atoi(text)
-	if (err != nil && text != "") || count < -1 {
+	limit, err := strconv.Atoi(text)
+	if (err != nil && text != "") || (limit < 0 && c.request.URL.Path != pathPrefix+"metadata") {
 		c.fail(name, "it is not a non-negative integer")
 	}
-	return max(count, 0)
+	return max(limit, 0)
 }
 
 func (c *call) parseSelection() promquery.Selection {
@@ -92,6 +93,11 @@ func (c *call) parseSelection() promquery.Selection {
 	selection.Selectors, err = c.parser.ParseMetricSelectors(c.request.Form["match[]"])
 	if err != nil {
 		c.fail("match[]", err.Error())
+	}
+	for _, matchers := range selection.Selectors {
+		if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches("") }) {
+			c.fail("match[]", "each selector must contain at least one non-empty matcher")
+		}
 	}
 	return selection
 }

@@ -81,7 +81,7 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	}
 	ctx, cancel := c.withTimeout(dispatch.WithStatistics(request.Context(), &statistics))
 	defer cancel()
-	c.request, c.limit = request.WithContext(ctx), c.parseCount("limit")
+	c.request, c.limit = request.WithContext(ctx), c.parseLimit("limit")
 	c.reader, err = h.engine.NewReader(ctx, snapshot)
 	if err != nil {
 		return err
@@ -218,6 +218,9 @@ func serveExemplars(c *call) error {
 	if err != nil {
 		c.fail("query", err.Error())
 	}
+	if selection.End < selection.Start {
+		c.fail("end", "it is before start")
+	}
 	if c.err != nil {
 		return c.err
 	}
@@ -230,7 +233,7 @@ func serveExemplars(c *call) error {
 func serveMetadata(c *call) error {
 	startMillis := c.parseTime("start", c.nowMillis-defaultMetadataAge.Milliseconds())
 	endMillis := c.parseTime("end", maxTimeMillis)
-	selectedName, limitPerMetric := c.request.Form.Get("metric"), c.parseCount("limit_per_metric")
+	selectedName, limitPerMetric := c.request.Form.Get("metric"), c.parseLimit("limit_per_metric")
 	if c.err != nil {
 		return c.err
 	}

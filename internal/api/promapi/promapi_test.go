@@ -273,6 +273,10 @@ func TestErrors(t *testing.T) {
 		{router, "query_range", []string{"query", "up", "start", "2", "end", "1", "step", "1"}, 400, "before start"},
 		{router, "query_range", []string{"query", "up", "start", "0", "end", "1e30", "step", "1"}, 400, "11,000"},
 		{router, "series", nil, 400, "match[]"},
+		{router, "series", []string{"match[]", "{}"}, 400, "non-empty matcher"},
+		{router, "labels", []string{"match[]", "up", "match[]", `{job=~".*"}`}, 400, "non-empty matcher"},
+		{router, "labels", []string{"limit", "-1"}, 400, "limit"},
+		{router, "query_exemplars", []string{"query", "up", "start", "1800000001", "end", "1800000000"}, 400, "before"},
 		{limitedRouter, "query", []string{"query", "m"}, 422, "query_memory_bytes"},
 		{limitedRouter, "query", []string{"query", "rate(m[1m])"}, 422, "query_memory_bytes"},
 	}
