@@ -39,6 +39,7 @@ type mockStore struct {
 	tenant   string
 
 	retentionSeconds int
+	unknownKey       string
 }
 
 func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -57,7 +58,8 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	switch {
 	case request.Header.Get("Authorization") == "Bearer key-of-another-tenant":
 		writer.WriteHeader(http.StatusForbidden)
-	case request.Header.Get("Authorization") == "Bearer unknown-key":
+	case request.Header.Get("Authorization") == "Bearer unknown-key",
+		request.Header.Get("Authorization") == "Bearer "+m.unknownKey:
 		writer.WriteHeader(http.StatusUnauthorized)
 	case body == "refused by a proxy":
 		http.Error(writer, "wrong port", http.StatusBadRequest)
@@ -301,7 +303,7 @@ func newLogRequest(timeNanos int64, batchID string) ingest.Request {
 }
 
 func (h *harness) receiveRequests(requests ...ingest.Request) *receiver {
-	ingester, err := newReceiver([model.SignalCount]*spool{h.spool, h.spool, h.spool}, h.tenant)
+	ingester, err := newReceiver(filepath.Dir(h.directory), [model.SignalCount]*spool{h.spool, h.spool, h.spool}, h.tenant)
 	h.requireNoError(err)
 	for _, request := range requests {
 		_, err := ingester.Write(h.Context(), request)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -11,20 +12,23 @@ const (
 	// maxIdentifierBytes is the store's limit on a source or a session.
 	maxIdentifierBytes     = 1024
 	maxDeclaredStreamCount = 10_000
-	// maxEarlySequenceCount is the number of batches after which a missing one no longer holds the watermark.
-	maxEarlySequenceCount = 1024
 )
 
 // declaredStream is the progress of an application that declares watermarks.
 type declaredStream struct {
-	isOpen         bool
-	lastSequence   uint64          // The spool has had every batch up to it. Zero before the first.
-	earlySequences map[uint64]bool // Those above it.
+	isOpen    bool
+	sequences sequenceSet // Of the batches that the spool has had.
+	// firstSequence is the first of this run. Earlier batches that have not arrived by resendDeadline are assumed to
+	// have reached an earlier run, whose record is lost.
+	firstSequence  uint64
+	resendDeadline time.Time
 }
 
 // declaredStreams gives the requests that have an application's watermark a stream of their own, because the agent's
 // watermark may already have passed their records. It is safe for concurrent use.
 type declaredStreams struct {
+	files sequenceFiles
+
 	mutex   sync.Mutex
 	streams map[model.StreamKey]*declaredStream // By the source and session of the application.
 }
@@ -50,11 +54,11 @@ func (d *declaredStreams) selectStream(request *ingest.Request, agentSource stri
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	stream := d.streams[getStreamKey(request)]
-	isEarly := stream != nil && stream.lastSequence != 0 && request.Sequence > stream.lastSequence+1
+	nextSequence := d.getStreamLocked(request).sequences.Last + 1
+	isEarly := request.Sequence > nextSequence
 	if isEarly && request.Closed {
 		return batchHeader{}, model.Errorf(model.CodeUnavailable,
-			"the closing batch has sequence=%d, but sequence=%d has not arrived", request.Sequence, stream.lastSequence+1)
+			"the closing batch has sequence=%d, but sequence=%d has not arrived", request.Sequence, nextSequence)
 	}
 	if header.isClosed = request.Closed; !isEarly { // The watermark of an early batch passes the missing one.
 		header.watermark = request.Watermark
@@ -69,32 +73,33 @@ func (d *declaredStreams) observeRequest(request *ingest.Request, isDeclared boo
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	stream := d.streams[getStreamKey(request)]
-	if stream == nil {
-		if d.streams == nil || len(d.streams) >= maxDeclaredStreamCount {
-			d.streams = map[model.StreamKey]*declaredStream{}
-		}
-		stream = &declaredStream{earlySequences: map[uint64]bool{}}
-		d.streams[getStreamKey(request)] = stream
-	}
+	stream := d.getStreamLocked(request)
 	if isDeclared {
 		stream.isOpen = !request.Closed
 	}
-	stream.addSequence(request.Sequence)
+	if request.Sequence > stream.sequences.Last {
+		stream.sequences.addSequence(request.Sequence)
+		d.files.saveSequences(getStreamKey(request), stream.sequences)
+	}
 }
 
-func (s *declaredStream) addSequence(sequence uint64) {
-	if sequence <= s.lastSequence {
-		return
+func (d *declaredStreams) getStreamLocked(request *ingest.Request) *declaredStream {
+	key := getStreamKey(request)
+	stream := d.streams[key]
+	if stream == nil {
+		stream = &declaredStream{sequences: d.files.loadSequences(key)}
+		if d.streams == nil || len(d.streams) >= maxDeclaredStreamCount {
+			d.streams = map[model.StreamKey]*declaredStream{}
+			d.files.deleteOldFiles()
+		}
+		d.streams[key] = stream
 	}
-	if s.lastSequence == 0 || len(s.earlySequences) >= maxEarlySequenceCount {
-		s.lastSequence = sequence
-		clear(s.earlySequences)
-		return
+	if stream.firstSequence == 0 {
+		stream.firstSequence, stream.resendDeadline = request.Sequence, time.Now().Add(watermarkHold)
+	} else if time.Now().After(stream.resendDeadline) {
+		stream.sequences.addPrefix(stream.firstSequence - 1)
 	}
-	for s.earlySequences[sequence] = true; s.earlySequences[s.lastSequence+1]; s.lastSequence++ {
-		delete(s.earlySequences, s.lastSequence+1)
-	}
+	return stream
 }
 
 // listOpenStreams returns the streams that have had a watermark in this run, and are not closed.

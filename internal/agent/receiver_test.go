@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
@@ -229,5 +230,61 @@ func TestJSONRecordsUnderAnUnknownKeyAreReportedButDoNotChangeTheDigest(t *testi
 	actual := encode(`{"logs":[{}]}`)
 	if actual.result.RejectedCount != 1 || actual.header.digest != encode(`{}`).header.digest {
 		t.Errorf("output=%+v, expected one rejection and the digest of an empty scope", actual)
+	}
+}
+
+func TestKeyIsNotAcceptedBeforeTheStoreKnowsIt(t *testing.T) {
+	h := newHarness(t)
+	h.store.tenant = "cards"
+	h.contactStore()
+	ctx := context.WithValue(t.Context(), requestHeaderKey{}, http.Header{"Authorization": {"Bearer esk_NEW"}})
+	h.store.unknownKey = "esk_NEW"
+	if _, err := h.receiveRequests().Write(ctx, newLogRequest(1e18, "")); !model.HasCode(err, model.CodeUnauthenticated) {
+		t.Errorf("error=%v, expected code=%s", err, model.CodeUnauthenticated)
+	}
+	h.store.unknownKey = ""
+	_, err := h.receiveRequests().Write(ctx, newLogRequest(1e18, ""))
+	h.requireNoError(err)
+}
+
+func TestWatermarkPassesNoMissingBatchAtAStartOrARestart(t *testing.T) {
+	// A number is a batch whose watermark is its sequence. The result has the watermarks that are forwarded.
+	for steps, expected := range map[string][]int64{
+		"2 1 3":                     {0, 1, 3},
+		"1 2 restart 3":             {1, 2, 3},
+		"1 2 restart 4 3 5":         {1, 2, 0, 3, 5},
+		"1 3 restart 2 4":           {1, 0, 2, 4},
+		"1 3 wait 4":                {1, 0, 0},
+		"1 2 lose-files 3 4 wait 5": {1, 2, 0, 0, 5},
+		"1 2 lose-files 3 5 wait 6": {1, 2, 0, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			streams := &declaredStreams{files: sequenceFiles{t.TempDir()}}
+			var watermarks []int64
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "restart":
+					streams = &declaredStreams{files: streams.files}
+				case "lose-files":
+					streams = &declaredStreams{files: sequenceFiles{t.TempDir()}}
+				case "wait":
+					time.Sleep(watermarkHold + time.Second)
+				default:
+					sequence, _ := strconv.ParseInt(step, 10, 64)
+					request := &ingest.Request{
+						Source: "tailer", Sequence: uint64(sequence), Watermark: sequence, HasWatermark: true,
+					}
+					header, err := streams.selectStream(request, "host")
+					if err != nil {
+						t.Fatal(err)
+					}
+					streams.observeRequest(request, true)
+					watermarks = append(watermarks, header.watermark)
+				}
+			}
+			if !slices.Equal(watermarks, expected) {
+				t.Errorf("steps=%q: watermarks=%v, expected %v", steps, watermarks, expected)
+			}
+		})
 	}
 }

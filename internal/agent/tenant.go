@@ -6,9 +6,12 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -47,16 +51,16 @@ type storeTenant struct {
 	path    string
 	options client.Options
 
-	mutex       sync.Mutex
-	description tenantDescription
-	isKnown     bool
-	keyErrors   map[string]error // The result of checkKey, by the digest of an application's key.
+	mutex        sync.Mutex
+	description  tenantDescription
+	isKnown      bool
+	acceptedKeys map[string]bool // The digests of the applications' keys that have passed checkKey.
 }
 
 func loadStoreTenant(directory string, options client.Options) *storeTenant {
 	credentials := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", options.APIKey, options.Tenant)))
 	t := &storeTenant{
-		path: filepath.Join(directory, tenantFileName), options: options, keyErrors: map[string]error{},
+		path: filepath.Join(directory, tenantFileName), options: options, acceptedKeys: map[string]bool{},
 		description: tenantDescription{Credentials: credentials, Name: options.Tenant}, isKnown: options.Tenant != "",
 	}
 	var saved savedTenant
@@ -64,7 +68,7 @@ func loadStoreTenant(directory string, options client.Options) *storeTenant {
 		saved.Credentials == credentials {
 		t.description, t.isKnown = saved.tenantDescription, true
 		for _, keyDigest := range saved.AcceptedKeys {
-			t.keyErrors[keyDigest] = nil
+			t.acceptedKeys[keyDigest] = true
 		}
 	}
 	return t
@@ -83,20 +87,14 @@ func (t *storeTenant) observeAcknowledgement(acknowledgement client.Acknowledgem
 		return nil
 	}
 	if description.Name != t.description.Name {
-		clear(t.keyErrors)
+		clear(t.acceptedKeys)
 	}
 	t.description = description
 	return t.saveLocked()
 }
 
 func (t *storeTenant) saveLocked() error {
-	saved := savedTenant{tenantDescription: t.description}
-	for keyDigest, keyError := range t.keyErrors {
-		if keyError == nil {
-			saved.AcceptedKeys = append(saved.AcceptedKeys, keyDigest)
-		}
-	}
-	data, err := json.Marshal(saved)
+	data, err := json.Marshal(savedTenant{t.description, slices.Sorted(maps.Keys(t.acceptedKeys))})
 	if err != nil {
 		return err
 	}
@@ -147,14 +145,15 @@ func (t *storeTenant) resolveRequest(ctx context.Context, header http.Header) (s
 	return cmp.Or(name, requestedName), nil
 }
 
-// checkKey returns an error if key may not write to tenant. A key that the store does not know names no tenant.
+// checkKey returns an error if key may not write to tenant. The store can learn a key of its own format later, so
+// only an unknown key of another format names no tenant.
 func (t *storeTenant) checkKey(ctx context.Context, tenant, key string) error {
 	keyDigest := fmt.Sprintf("%x", sha256.Sum256([]byte(key)))
 	t.mutex.Lock()
-	keyError, isChecked := t.keyErrors[keyDigest]
+	isAccepted := t.acceptedKeys[keyDigest]
 	t.mutex.Unlock()
-	if isChecked {
-		return keyError
+	if isAccepted {
+		return nil
 	}
 	options := t.options
 	options.APIKey, options.Tenant, options.OnRetry = key, tenant, nil
@@ -167,20 +166,21 @@ func (t *storeTenant) checkKey(ctx context.Context, tenant, key string) error {
 	defer cancel()
 	switch _, err := connection.SendBatch(ctx, client.Batch{StreamKey: client.StreamKey{Signal: client.Logs}}); {
 	case client.IsRefusal(err, http.StatusForbidden):
-		keyError = model.Errorf(model.CodePermissionDenied,
+		return model.Errorf(model.CodePermissionDenied,
 			"the agent delivers to tenant=%q, to which the request's API key may not write", tenant)
+	case client.IsRefusal(err, http.StatusUnauthorized) && strings.HasPrefix(key, auth.SecretPrefix):
+		return model.Errorf(model.CodeUnauthenticated, "the store does not know the request's API key")
 	case err != nil && !client.IsRefusal(err, http.StatusUnauthorized):
 		return model.Errorf(model.CodeUnavailable, "check the tenant of the request's API key: %v", err)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.keyErrors) >= maxCheckedKeyCount {
-		clear(t.keyErrors)
+	if len(t.acceptedKeys) >= maxCheckedKeyCount {
+		clear(t.acceptedKeys)
 	}
-	if t.keyErrors[keyDigest] = keyError; keyError == nil {
-		_ = t.saveLocked() // After a failure, the next start checks the key again.
-	}
-	return keyError
+	t.acceptedKeys[keyDigest] = true
+	_ = t.saveLocked() // After a failure, the next start checks the key again.
+	return nil
 }
 
 type requestHeaderKey struct{}

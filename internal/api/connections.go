@@ -23,12 +23,15 @@ const (
 )
 
 // ConnectionLimiter bounds the memory of the connections that have no admitted request, and so no reservation. Above
-// its limit it closes the oldest, first those with large unfinished requests. It is safe for concurrent use.
+// its limit it closes the oldest: of those with large unfinished requests while they hold over half of it, and otherwise
+// of the others. TLS and HTTP/2 read ahead, so an ordinary upload is large until its handler starts. It is safe for
+// concurrent use.
 type ConnectionLimiter struct {
 	limitBytes int64
 
 	mutex                              sync.Mutex
 	sizeBytes                          int64
+	largeBytes                         int64     // The part of sizeBytes that largeConnections hold.
 	evictedBytes                       int64     // Of the connections that are closed, but whose goroutines still hold their memory.
 	smallConnections, largeConnections list.List // Of *limitedConnection, oldest first.
 }
@@ -80,9 +83,9 @@ func (c *limitedConnection) updateState(change func()) {
 	c.recountLocked()
 	var evictedConnections []net.Conn
 	for l.sizeBytes > l.limitBytes {
-		oldest := l.largeConnections.Front()
-		if oldest == nil {
-			oldest = l.smallConnections.Front()
+		oldest := l.smallConnections.Front()
+		if l.largeBytes > l.limitBytes/2 {
+			oldest = l.largeConnections.Front()
 		}
 		evicted := oldest.Value.(*limitedConnection)
 		evicted.isClosed, evicted.evictedBytes = true, evicted.countedBytes
@@ -104,6 +107,12 @@ func (c *limitedConnection) recountLocked() {
 		queue = &c.limiter.largeConnections
 	}
 	c.limiter.sizeBytes += sizeBytes - c.countedBytes
+	if c.queue == &c.limiter.largeConnections {
+		c.limiter.largeBytes -= c.countedBytes
+	}
+	if queue == &c.limiter.largeConnections {
+		c.limiter.largeBytes += sizeBytes
+	}
 	c.countedBytes = sizeBytes
 	if queue == c.queue {
 		return
@@ -140,7 +149,12 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := c.Conn.Read(buffer)
 	if byteCount > 0 && c.requestCount.Load() == 0 {
-		c.updateState(func() { c.pendingBytes = min(c.pendingBytes+int64(byteCount), maxPendingBytes) })
+		c.updateState(func() {
+			if c.pendingBytes == 0 && c.queue != nil { // The connection is no longer idle.
+				c.queue.MoveToBack(c.element)
+			}
+			c.pendingBytes = min(c.pendingBytes+int64(byteCount), maxPendingBytes)
+		})
 	}
 	return byteCount, err
 }

@@ -83,3 +83,23 @@ func TestEvictedConnectionsHoldBackLargeRequestsUntilTheyEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleConnectionsAreClosedBeforeAnUpload(t *testing.T) {
+	const connectionCount = 200
+	for _, readBytes := range []int{100, 100 << 10} {
+		limiter := NewConnectionLimiter(connectionCount * connectionBytes)
+		var connections []*limitedConnection
+		for range connectionCount {
+			connections = append(connections, &limitedConnection{Conn: floodingConnection{}, limiter: limiter})
+			connections[len(connections)-1].updateState(func() {})
+		}
+		for range 2 {
+			if _, err := connections[0].Read(make([]byte, readBytes)); err != nil {
+				t.Errorf("read_bytes=%d: the active connection has error=%v", readBytes, err)
+			}
+		}
+		if !connections[1].isClosed {
+			t.Errorf("read_bytes=%d: the oldest idle connection is open", readBytes)
+		}
+	}
+}

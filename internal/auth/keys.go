@@ -83,9 +83,12 @@ func hashSecret(secret string) string {
 	return hex.EncodeToString(digest[:])
 }
 
+// SecretPrefix starts every key that CreateKey returns.
+const SecretPrefix = "esk_"
+
 // CreateKey appends a new key to the keys file at path and returns its secret, which is not stored.
 func CreateKey(path, name, tenant string, scopes []Scope) (string, error) {
-	secret := "esk_" + rand.Text()
+	secret := SecretPrefix + rand.Text()
 	key := Key{Name: name, Tenant: tenant, Scopes: scopes, SHA256: hashSecret(secret)}
 	if err := key.validate(); err != nil {
 		return "", err
