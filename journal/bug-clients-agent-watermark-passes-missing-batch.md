@@ -7,7 +7,8 @@ after the agent's restart, the later watermark was forwarded, and the earlier ba
 
 **Fix.** A stream starts at 1, and its spooled sequence numbers are kept in `sequences/`. That record can be missing,
 after an upgrade or a power loss. So the batches below the first of a run hold the watermark only for 50 s, the bound for
-resends that the agent's own watermark has too.
+resends that the agent's own watermark has too. An early batch with timestamps declares a watermark in 1973, since the
+store would otherwise estimate one from its records.
 
 **Cost.** One small write for each numbered request. A stream that continues without the record has no watermark for
 50 s, and its closing batch gets 503 meanwhile.

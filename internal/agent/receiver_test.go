@@ -130,7 +130,7 @@ func TestWatermarkOfAnApplicationPassesNoMissingBatch(t *testing.T) {
 	}
 	h.receiveRequests(requests...)
 	h.deliver()
-	h.requireHeaderValues([]string{"X-Watermark"}, "1", "", "2", "4")
+	h.requireHeaderValues([]string{"X-Watermark"}, "1", fmt.Sprint(int64(earliestWatermark)), "2", "4")
 }
 
 func TestExitClosesTheStreamsOfApplications(t *testing.T) {
