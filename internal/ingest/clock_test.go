@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/plog"
@@ -118,4 +119,33 @@ func TestBatchThatRetentionWouldDeleteIsNotAcknowledged(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFastLeaderRejectsARecordThatIsOverAnHourAhead(t *testing.T) {
+	clusterTime, clock := time.Now().Add(-3*time.Hour), &model.ClusterClock{}
+	clock.SetTime(clusterTime.UnixNano())
+	for offset, expected := range map[time.Duration]model.Code{
+		50 * time.Minute: "", 3 * time.Hour: model.CodeInvalidArgument,
+	} {
+		if err := decodeLogAt(t, "tenant", clusterTime.Add(offset), clusterTime, clock); getCode(err) != expected {
+			t.Errorf("offset=%s: error=%v, expected code=%q", offset, err, expected)
+		}
+	}
+}
+
+func TestSteppedClockCountsUntilALaterReadingContradictsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = 3 * time.Hour
+		clock := &model.ClusterClock{}
+		clock.SetTime(time.Now().UnixNano())
+		clock.SetTime(time.Now().Add(-step).UnixNano()) // From before the step.
+		time.Sleep(time.Minute)
+		if offset := time.Until(time.Unix(0, clock.GetUpperBound())); offset != 0 {
+			t.Errorf("before a second reading, the upper bound has offset=%s, expected 0", offset)
+		}
+		clock.SetTime(time.Now().Add(-step).UnixNano()) // Only this node's clock has stepped.
+		if offset := time.Until(time.Unix(0, clock.GetUpperBound())); offset != -step {
+			t.Errorf("after a second reading, the upper bound has offset=%s, expected %s", offset, -step)
+		}
+	})
 }

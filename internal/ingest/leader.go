@@ -150,16 +150,15 @@ func (s *Service) decode(
 }
 
 // getDecodeOptions takes each bound of the record times from the more permissive of this node's clock and the
-// replicated ones, so that a clock jump rejects no valid record.
+// replicated ones, so that a clock jump rejects no valid record. A clock that is known to be fast does not count.
 func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replicatedTime int64) otlp.Options {
 	tenant, now := s.getTenant(tenantName), time.Now().UnixNano()
 	options := otlp.Options{
 		Format: format, Version: otlp.SelectVersion(s.options.Catalog.GetClusterVersion()),
 		ReceiveTime: s.options.Clock.GetTime().UnixNano(),
-		MaxTime:     max(now, replicatedTime) + int64(maxClockSkew),
+		MaxTime:     max(s.options.Clock.GetUpperBound(), replicatedTime) + int64(maxClockSkew),
 		Limits:      otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
 	}
-	options.MaxTime = max(options.MaxTime, options.ReceiveTime+int64(maxClockSkew))
 	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
 		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))
 	}
