@@ -31,6 +31,8 @@ type Header struct {
 	LateCount uint64
 	Services  []string     // Sorted. Set if the batch declares the watermark of its stream.
 	Origins   progress.Run // Set otherwise.
+
+	BodyBytes int64 // Of the payload in the log entry. It is not encoded.
 }
 
 // getSizeBytes returns the approximate memory of the header and its index records.
@@ -65,7 +67,7 @@ func readStreamKey(reader *wire.Reader) model.StreamKey {
 	return key
 }
 
-// appendHeader appends every field of header except Index.
+// appendHeader appends every field of header except Index and BodyBytes.
 func appendHeader(buffer []byte, header *Header) []byte {
 	if header.Command != nil {
 		return wire.AppendBytes(buffer, wire.Marshal(header.Command))

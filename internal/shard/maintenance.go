@@ -82,8 +82,12 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 	for _, r := range m.listReplicas() {
 		flushedIndex := getFlushedIndex(m.options.Catalog, r.shard)
 		r.scheduleRelease(now, flushedIndex, isUnderPressure)
-		headerBytes := r.measureHistory(backlog)
-		usage, isNeeded := r.memtable.measure(flushedIndex, backlog.BytesByTenant), r.isFlushNeeded(now, flushedIndex)
+		rowBytesByTenant := map[string]int64{}
+		usage, isNeeded := r.memtable.measure(flushedIndex, rowBytesByTenant), r.isFlushNeeded(now, flushedIndex)
+		for tenant, sizeBytes := range rowBytesByTenant {
+			backlog.BytesByTenant[tenant] += sizeBytes
+		}
+		headerBytes := r.measureHistory(backlog, rowBytesByTenant)
 		r.schedule.buildIndex = 0
 		if isNeeded {
 			r.schedule.buildIndex = usage.lastQueued
@@ -110,23 +114,28 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 	return due
 }
 
-// measureHistory adds the table, the headers and the index records to backlog. It returns the size of the last two,
-// which even empty batches add, unless a release is pending.
-func (r *replica) measureHistory(backlog *Backlog) (unflushedBytes int64) {
+// measureHistory adds to backlog the table, the headers, the index records, and on a leader what the payloads in the log
+// have beyond rowBytesByTenant: rejected records, and entries of earlier leaders that are not built yet. It returns the
+// size of all but the table, unless a release is pending.
+func (r *replica) measureHistory(backlog *Backlog, rowBytesByTenant map[string]int64) (unflushedBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	backlog.tableBytes += r.baseUsage.totalBytes
 	backlog.replicaCount++
-	commandBytes := r.headerBytes
+	commandBytes, unflushedBytes := r.headerBytes, r.headerBytes
 	for tenant, sizeBytes := range r.headerBytesByTenant {
 		backlog.BytesByTenant[tenant] += sizeBytes
 		commandBytes -= sizeBytes
+		if excessBytes := r.bodyBytesByTenant[tenant] - rowBytesByTenant[tenant]; excessBytes > 0 && r.leader != nil {
+			backlog.BytesByTenant[tenant] += excessBytes
+			unflushedBytes += excessBytes
+		}
 	}
 	backlog.TotalBytes += commandBytes
 	if r.schedule.releaseIndex > r.base.Index {
 		return 0
 	}
-	return r.headerBytes
+	return unflushedBytes
 }
 
 func (m *Manager) runFlush(ctx context.Context, r *replica) {

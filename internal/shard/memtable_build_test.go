@@ -212,3 +212,23 @@ func TestOneLargeEntryIsBuiltWithinTheLimit(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "large_batch_of_0_3_0_exceeds_memory", violation)
 }
+
+func TestBacklogOfALeaderCountsItsLog(t *testing.T) {
+	const bodyBytes, rejectedCount = 1 << 10, 1000
+	cluster := newTestCluster(t)
+	batch := newTestBatch(Metadata{}, strings.Repeat("x", bodyBytes), append(make([]time.Duration, rejectedCount), 10)...)
+	batch.minTime = testStartTime + 5
+	index := cluster.mustSend(t, batch).Position.Index
+	checkBacklog := func(step string, node *fakeNode, isCounted bool) {
+		if sizeBytes := node.measureBacklog(); (sizeBytes >= bodyBytes*rejectedCount) != isCounted {
+			t.Errorf("%s: backlog_bytes=%d, expected is_log_counted=%t", step, sizeBytes, isCounted)
+		}
+	}
+	checkBacklog("rejected records", cluster.leader, true)
+	cluster.nodes[1].catchUp(index)
+	checkBacklog("follower", cluster.nodes[1], false)
+	cluster.elect(cluster.nodes[1], 0)
+	checkBacklog("inherited entry", cluster.leader, true)
+	cluster.flushAndRelease(t)
+	checkBacklog("flushed entry", cluster.leader, false)
+}

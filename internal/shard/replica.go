@@ -63,6 +63,7 @@ type replica struct {
 	lastDeclarations    map[model.StreamKey]*Header // See removeKnownServicesLocked.
 	baseUsage           tableUsage
 	headerBytesByTenant map[string]int64 // Without the commands.
+	bodyBytesByTenant   map[string]int64 // The sum of Header.BodyBytes.
 	headerBytes         int64            // The memory of headers and records.
 	applied             chan struct{}    // If not nil, closes at the next apply.
 	leader              *leaderState     // Nil unless this replica leads and has applied all earlier terms.
@@ -92,7 +93,7 @@ func (r *replica) reset(base *Table) {
 // summarizeHeadersLocked recomputes the fields that addToSummaryLocked maintains.
 func (r *replica) summarizeHeadersLocked() {
 	r.oldestRecordTime, r.unflushedTenants, r.headerBytes = math.MaxInt64, 0, 0
-	r.headerBytesByTenant = map[string]int64{}
+	r.headerBytesByTenant, r.bodyBytesByTenant = map[string]int64{}, map[string]int64{}
 	for _, header := range r.headers {
 		r.addToSummaryLocked(header)
 	}
@@ -103,6 +104,7 @@ func (r *replica) addToSummaryLocked(header *Header) {
 	r.headerBytes += sizeBytes
 	if header.Command == nil {
 		r.headerBytesByTenant[header.Stream.Tenant] += sizeBytes
+		r.bodyBytesByTenant[header.Stream.Tenant] += header.BodyBytes
 	}
 	if !header.Times.IsEmpty() {
 		r.oldestRecordTime = min(r.oldestRecordTime, header.Times.Start)
@@ -189,7 +191,7 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	case !isEffective:
 		return model.Errorf(model.CodeNotLeader, "the state of shard=%d changed while the batch was proposed", r.shard)
 	}
-	header.Index = index
+	header.Index, header.BodyBytes = index, int64(len(logEntry.payload.Body))
 	r.removeKnownServicesLocked(header)
 	r.headers = append(r.headers, header)
 	r.addToSummaryLocked(header)
