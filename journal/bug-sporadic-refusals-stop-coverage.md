@@ -10,12 +10,9 @@ by half each time, so it is at most 7.5 s plus 1.5 times the time for which a ba
 with 7.5 s for the attempt and its report, starts a new period. A node now reports a refusal through its `Retry-After`,
 which was not awaited if it exceeded 50 s.
 
-**Open.** Refusals under about 25 s apart still form one period, and so do those under 50 s apart that follow 25 s of
-dense ones. A batch is refused before its body is read, so the store knows neither its origins nor whether its retry
-was stored.
+Denser refusals are [another bug](bug-frequent-refusals-delay-investigations.md).
 
 **Cost.** A sender with a fixed backoff over about 25 s, whose batch is refused repeatedly while no other is, has only
 the usual lateness bounds. A long `Retry-After` holds coverage for that long, up to 5 minutes.
 
-**Test.** `TestOnlyPossibleRetriesExtendRefusals`, `TestRefusalIsReportedDuringItsRetryAfter`;
-`TestFrequentRefusalsOfOtherBatchesDelayCoverageOnlyBriefly` is expected to fail.
+**Test.** `TestOnlyPossibleRetriesExtendRefusals`, `TestRefusalIsReportedDuringItsRetryAfter`.

@@ -122,6 +122,8 @@ type SealCommand struct {
 	Nodes    []NodeStatus
 	// Refusals names the batches of which a node has refused one since about the previous seal.
 	Refusals []RefusalKey `cbor:",omitempty"`
+	// RefusalAges moves the starts of periods of refusals forward.
+	RefusalAges []RefusalAge `cbor:",omitempty"`
 	// LacksReports means that a shard can have acknowledged a spread batch beyond its cut.
 	LacksReports bool `cbor:",omitempty"`
 	// SpreadTenants have sent a spread batch since the previous seal.

@@ -42,6 +42,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	}
 	epoch.trackOutage(c.getNewestEpoch(), slices.Min(epoch.ReportedAt) != oldestReportTime)
 	epoch.trackRefusals(c.getNewestEpoch(), command.Refusals)
+	epoch.shortenRefusals(command.RefusalAges)
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
 	c.updateHeldEpochs(command, c.getEpoch(epoch.Number-1))

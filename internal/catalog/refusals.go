@@ -36,10 +36,21 @@ type Refusals struct {
 	Period Outage     `cbor:"2,keyasint"`
 }
 
+// RefusalAge is the longest time since the first refusal of any batch of Key that can still be in backoff.
+type RefusalAge struct {
+	Key RefusalKey    `cbor:"1,keyasint"`
+	Age time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// GetMaxRetryDelay returns the longest time from a refusal to the end of the next attempt, for a batch that has been
+// retried for retryDuration. Backoff is exponential, so it exceeds MaxFirstBackoff by at most 1.5 times that.
+func GetMaxRetryDelay(retryDuration time.Duration) time.Duration {
+	return min(min(retryDuration, OutageRecoveryTime)*3/2+MaxFirstBackoff+maxAttemptDuration, OutageRecoveryTime)
+}
+
 // canIncludeRetry reports whether a batch that is refused at leaseTime can be the retry of one that r has refused.
-// Backoff is exponential, so it exceeds MaxFirstBackoff by at most 1.5 times the time that the batch has been retried.
 func (r Refusals) canIncludeRetry(leaseTime time.Duration) bool {
-	return leaseTime-r.Period.End <= (r.Period.End-r.Period.Start)*3/2+MaxFirstBackoff+maxAttemptDuration
+	return leaseTime-r.Period.End <= GetMaxRetryDelay(r.Period.End-r.Period.Start)
 }
 
 // FindRefusals returns the period of refusals after which the senders of tenant can still be retrying batches.
@@ -82,5 +93,19 @@ func (e *Epoch) trackRefusals(previous *Epoch, keys []RefusalKey) {
 			e.Refusals = append(e.Refusals, Refusals{key, period})
 		}
 		e.Refusals[findEntry(key)].Period.End = e.LeaseTime
+	}
+}
+
+// shortenRefusals removes from the periods of e the refusals of the batches that are no longer retried.
+func (e *Epoch) shortenRefusals(ages []RefusalAge) {
+	for index := range e.Refusals {
+		entry := &e.Refusals[index]
+		ageIndex := slices.IndexFunc(ages, func(age RefusalAge) bool { return age.Key == entry.Key })
+		if ageIndex < 0 || e.IsRecovering() {
+			continue
+		}
+		if start := min(e.LeaseTime-ages[ageIndex].Age, entry.Period.End); start > entry.Period.Start {
+			entry.Period.Start, entry.Period.StartTime = start, e.SealedAt-int64(e.LeaseTime-start)
+		}
 	}
 }

@@ -268,7 +268,7 @@ func (c *Client) saveMembership(addresses []string) error {
 func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime int64) heartbeat {
 	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
-	message.Refusals = c.refusals.listKeys()
+	message.Refusals, message.RefusedBatches = c.refusals.listKeys(), c.refusals.listBatches()
 	if c.HasOtherRetention() {
 		message.Retention = &c.options.Retention
 	}

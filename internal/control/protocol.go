@@ -56,6 +56,8 @@ type heartbeat struct {
 	Disk     catalog.DiskUsage
 	Shards   []ShardReport
 	Refusals []catalog.RefusalKey `cbor:",omitempty"`
+	// RefusedBatches has the batches that Refusals stands for.
+	RefusedBatches []refusedBatch `cbor:",omitempty"`
 	// See reportFence.
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`

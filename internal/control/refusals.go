@@ -10,36 +10,64 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// maxReportedRetryAfter is the time after which a Collector drops a batch instead of retrying it.
-const maxReportedRetryAfter = 5 * time.Minute
+const (
+	// maxReportedRetryAfter is the time after which a Collector drops a batch instead of retrying it.
+	maxReportedRetryAfter = 5 * time.Minute
+	// maxReportedBatches bounds the fingerprints of a heartbeat.
+	maxReportedBatches = 256
+)
 
 // refusalSet collects refusals on their way to a seal. The zero value is empty. It is safe for concurrent use.
 type refusalSet struct {
-	mutex     sync.Mutex
-	lastTimes map[catalog.RefusalKey]time.Time
+	mutex      sync.Mutex
+	lastTimes  map[catalog.RefusalKey]time.Time
+	batchTimes map[refusedBatch]time.Time // Empty on the leader.
 }
 
 // ReportRefusal tells the catalog that this node has refused a batch that its sender will retry. The silence of that
 // tenant and signal is then no evidence for coverage. The report lasts as long as retryAfter exceeds the first backoff.
-func (c *Client) ReportRefusal(tenant string, signal model.Signal, retryAfter time.Duration) {
+// fingerprint is the same for each retry of the batch, or zero if it is unknown.
+func (c *Client) ReportRefusal(tenant string, signal model.Signal, fingerprint uint64, retryAfter time.Duration) {
 	duration := max(min(retryAfter, maxReportedRetryAfter)-catalog.MaxFirstBackoff, 0)
-	c.refusals.addKeys(time.Now().Add(duration), catalog.RefusalKey{Tenant: tenant, Signal: signal})
+	c.refusals.addBatch(time.Now().Add(duration),
+		refusedBatch{catalog.RefusalKey{Tenant: tenant, Signal: signal}, fingerprint})
+}
+
+func (s *refusalSet) addBatch(lastTime time.Time, batch refusedBatch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batchTimes == nil {
+		s.batchTimes = map[refusedBatch]time.Time{}
+	}
+	batch.Key = s.addKeyLocked(lastTime, batch.Key)
+	if _, exists := s.batchTimes[batch]; !exists && len(s.batchTimes) >= maxReportedBatches {
+		batch.Fingerprint = 0
+	}
+	if lastTime.After(s.batchTimes[batch]) {
+		s.batchTimes[batch] = lastTime
+	}
 }
 
 func (s *refusalSet) addKeys(lastTime time.Time, keys ...catalog.RefusalKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, key := range keys {
+		s.addKeyLocked(lastTime, key)
+	}
+}
+
+// addKeyLocked returns key, or the key of all tenants if that stands for it.
+func (s *refusalSet) addKeyLocked(lastTime time.Time, key catalog.RefusalKey) catalog.RefusalKey {
 	if s.lastTimes == nil {
 		s.lastTimes = map[catalog.RefusalKey]time.Time{}
 	}
-	for _, key := range keys {
-		if _, exists := s.lastTimes[key]; !exists {
-			key = key.Limit(len(s.lastTimes))
-		}
-		if lastTime.After(s.lastTimes[key]) {
-			s.lastTimes[key] = lastTime
-		}
+	if _, exists := s.lastTimes[key]; !exists {
+		key = key.Limit(len(s.lastTimes))
 	}
+	if lastTime.After(s.lastTimes[key]) {
+		s.lastTimes[key] = lastTime
+	}
+	return key
 }
 
 func (s *refusalSet) listKeys() []catalog.RefusalKey {
@@ -48,8 +76,15 @@ func (s *refusalSet) listKeys() []catalog.RefusalKey {
 	return slices.Collect(maps.Keys(s.lastTimes))
 }
 
+func (s *refusalSet) listBatches() []refusedBatch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.batchTimes))
+}
+
 func (s *refusalSet) removeKeysBefore(limit time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.lastTimes, func(_ catalog.RefusalKey, lastTime time.Time) bool { return lastTime.Before(limit) })
+	maps.DeleteFunc(s.batchTimes, func(_ refusedBatch, lastTime time.Time) bool { return lastTime.Before(limit) })
 }

@@ -20,15 +20,3 @@ func TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "recording_is_complete_at_once", violation)
 }
-
-func TestFrequentRefusalsOfOtherBatchesDelayCoverageOnlyBriefly(t *testing.T) {
-	var refusalSeconds []int
-	for second := 1710; second < 2000; second += 15 {
-		refusalSeconds = append(refusalSeconds, second)
-	}
-	var violation error
-	if coverage := refuseLogs(t, refusalSeconds, 2000); coverage.CoveredThrough < getTime(1800) {
-		violation = fmt.Errorf("coverage=%+v, although the origin has delivered every batch on time", coverage)
-	}
-	knownbugtest.ExpectFailure(t, "frequent_refusals_delay_investigations", violation)
-}

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -149,14 +150,14 @@ func TestRefusalHidesNoStall(t *testing.T) {
 	}
 }
 
-// refuseLogs seals an epoch each second from 1700 through lastSecond, and returns the last one's coverage of logs. Each
-// refusal is reported for 3 s.
-func refuseLogs(t *testing.T, refusalSeconds []int, lastSecond int) Coverage {
+// refuseLogs seals an epoch each second from 1700 through 2000, and returns the last one's coverage of logs. Each
+// refusal is reported for 3 s. Each seal has ages.
+func refuseLogs(t *testing.T, refusalSeconds []int, ages ...catalog.RefusalAge) Coverage {
 	t.Helper()
 	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, endOfTests)})
 	var snapshot catalog.Snapshot
-	for second := 1700; second <= lastSecond; second++ {
-		command := catalog.SealCommand{WallTime: getTime(second)}
+	for second := 1700; second <= 2000; second++ {
+		command := catalog.SealCommand{WallTime: getTime(second), RefusalAges: ages}
 		if slices.ContainsFunc(refusalSeconds, func(first int) bool { return second >= first && second <= first+3 }) {
 			command.Refusals = []catalog.RefusalKey{{Tenant: "tenant", Signal: model.Logs}}
 		}
@@ -166,7 +167,7 @@ func refuseLogs(t *testing.T, refusalSeconds []int, lastSecond int) Coverage {
 }
 
 func TestOnlyPossibleRetriesExtendRefusals(t *testing.T) {
-	sporadic := refuseLogs(t, []int{1780, 1820, 1860, 1900, 1940, 1980}, 2000)
+	sporadic := refuseLogs(t, []int{1780, 1820, 1860, 1900, 1940, 1980})
 	if sporadic.CoveredThrough < getTime(1900) || sporadic.DeliveredThrough < getTime(1975) {
 		t.Errorf("a refusal every 40 s gives coverage=%+v, expected it to stop only at the last one", sporadic)
 	}
@@ -175,8 +176,24 @@ func TestOnlyPossibleRetriesExtendRefusals(t *testing.T) {
 		{1800, 1812, 1828, 1850, 1880, 1923, 1972}, {1800, 1803, 1807, 1813, 1843, 1886, 1935, 1984},
 		{1800, 1803, 1807, 1813, 1821, 1864, 1913, 1962},
 	} {
-		if retried := refuseLogs(t, seconds, 2000); retried.DeliveredThrough > getTime(1800) {
+		if retried := refuseLogs(t, seconds); retried.DeliveredThrough > getTime(1800) {
 			t.Errorf("refusalSeconds=%v give coverage=%+v, expected it to stop at the first one", seconds, retried)
 		}
+	}
+}
+
+func TestFrequentRefusalsOfOtherBatchesDelayCoverageOnlyBriefly(t *testing.T) {
+	var refusalSeconds []int
+	for second := 1710; second < 2000; second += 15 {
+		refusalSeconds = append(refusalSeconds, second)
+	}
+	key := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}
+	coverage := refuseLogs(t, refusalSeconds, catalog.RefusalAge{Key: key, Age: 25 * time.Second})
+	if coverage.CoveredThrough < getTime(1900) || coverage.DeliveredThrough != getTime(1975) {
+		t.Errorf("coverage=%+v, expected it to stop at the oldest batch that can be in backoff", coverage)
+	}
+	coverage = refuseLogs(t, refusalSeconds, catalog.RefusalAge{Key: key, Age: math.MaxInt64})
+	if coverage.DeliveredThrough > getTime(1710) {
+		t.Errorf("an unknown age gives coverage=%+v, expected it to stop at the first refusal", coverage)
 	}
 }

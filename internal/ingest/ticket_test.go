@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func TestTicketReportsARefusalToGrow(t *testing.T) {
 	service := NewService(Options{
 		Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState(),
 		Admission: admission.NewController(admission.Options{MemoryBytes: memoryBytes}),
-		ReportRefusal: func(tenant string, signal model.Signal, _ time.Duration) {
+		ReportRefusal: func(tenant string, signal model.Signal, _ uint64, _ time.Duration) {
 			reports = append(reports, catalog.RefusalKey{Tenant: tenant, Signal: signal})
 		},
 	})
@@ -32,5 +33,32 @@ func TestTicketReportsARefusalToGrow(t *testing.T) {
 	expected := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}
 	if getCode(growError) != model.CodeRateLimited || len(reports) != 1 || reports[0] != expected {
 		t.Errorf("error=%v reports=%+v, expected a refusal that is reported as %+v", growError, reports, expected)
+	}
+}
+
+func TestRetryHasTheFingerprintOfItsFirstRefusal(t *testing.T) {
+	var fingerprints []uint64
+	service := NewService(Options{
+		Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState(),
+		Admission: admission.NewController(admission.Options{MemoryBytes: 400 << 20}),
+		ReportRefusal: func(_ string, _ model.Signal, fingerprint uint64, _ time.Duration) {
+			fingerprints = append(fingerprints, fingerprint)
+		},
+	})
+	ticket, err := service.Admit(t.Context(), "tenant", model.Logs, 400<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ticket.Release)
+	body := bytes.Repeat([]byte("a"), 2*FingerprintBytes)
+	for _, prefix := range [][]byte{body[:FingerprintBytes], []byte("b"), nil} {
+		ctx := WithPrefixReader(t.Context(), func() []byte { return prefix })
+		if _, err := service.Admit(ctx, "tenant", model.Logs, 400<<20); err == nil {
+			t.Fatal("Admit() succeeded beyond the memory limit")
+		}
+	}
+	if len(fingerprints) != 3 || fingerprints[0] != getFingerprint(body) || fingerprints[1] == fingerprints[0] ||
+		fingerprints[1] == 0 || fingerprints[2] != 0 {
+		t.Errorf("fingerprints=%v, expected that of the whole body, another and 0", fingerprints)
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // loadCoverage reads the coverage of the current window for the services in scope.
@@ -49,6 +51,20 @@ func (a *analysis) addHeldEpochOmission() {
 	}
 }
 
+// addRefusalNotes names the store's refusals as a reason for incomplete coverage.
+func (a *analysis) addRefusalNotes() {
+	for _, signal := range model.Signals {
+		period, exists := a.snapshot.Epoch.FindRefusals(a.snapshot.Tenant, signal)
+		if exists && slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool {
+			return entry.Signal == signal && !entry.Complete
+		}) {
+			a.notes = append(a.notes, fmt.Sprintf("The cluster has refused batches of this tenant's %s with 429 or 503. "+
+				"Coverage waits for the retries of those since %s.", signal,
+				time.Unix(0, a.snapshot.Epoch.GetStartTime(period)).UTC().Format("15:04:05 UTC")))
+		}
+	}
+}
+
 func (a *analysis) addAssumptionNotes() {
 	hasForgottenOrigins := func(signalCoverage coverage.Coverage) bool { return signalCoverage.HasForgottenOrigins }
 	if index := slices.IndexFunc(a.coverage, hasForgottenOrigins); index >= 0 {
@@ -66,6 +82,7 @@ func (a *analysis) addAssumptionNotes() {
 // retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for. It adds a note for
 // each kind of origin that stops counting without such evidence.
 func (a *analysis) retireSilentOrigins(ctx context.Context) error {
+	a.addRefusalNotes()
 	a.addAssumptionNotes()
 	if err := a.verifyReplacements(ctx); err != nil {
 		return err

@@ -22,6 +22,8 @@ import (
 const (
 	// discardTimeout bounds how long the body of a refused request is read and discarded.
 	discardTimeout = 5 * time.Second
+	// prefixTimeout bounds how long a refusal waits for the prefix that identifies its batch.
+	prefixTimeout = time.Second
 
 	initialBodyBytes   = 64 << 10
 	bodyGrowthFactor   = 4
@@ -87,7 +89,8 @@ func (h *handler) storeBatch(
 		return ingest.Result{}, model.Errorf(model.CodeTooLarge, "request size_bytes=%d exceeds limit_bytes=%d",
 			bodySize, otlp.MaxPayloadBytes)
 	}
-	ticket, err := h.admit(request.Context(), batch.Tenant, batch.Signal, getInitialBodyBytes(bodySize))
+	ctx := ingest.WithPrefixReader(request.Context(), func() []byte { return readRefusedPrefix(writer, request) })
+	ticket, err := h.admit(ctx, batch.Tenant, batch.Signal, getInitialBodyBytes(bodySize))
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -214,10 +217,27 @@ func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte,
 	return buffer, nil
 }
 
+// readRefusedPrefix is the argument of ingest.WithPrefixReader. It does not ask a waiting sender for the body.
+func readRefusedPrefix(writer http.ResponseWriter, request *http.Request) []byte {
+	if expectsContinue(request) ||
+		http.NewResponseController(writer).SetReadDeadline(time.Now().Add(prefixTimeout)) != nil {
+		return nil
+	}
+	prefix, err := io.ReadAll(io.LimitReader(request.Body, ingest.FingerprintBytes))
+	if err != nil {
+		return nil
+	}
+	return prefix
+}
+
+func expectsContinue(request *http.Request) bool {
+	return strings.EqualFold(request.Header.Get("Expect"), "100-continue")
+}
+
 // discardBody reads the rest of a refused HTTP/1 request. Otherwise the server closes the connection, and a sender
 // that is still writing sees a connection reset instead of the status.
 func discardBody(writer http.ResponseWriter, request *http.Request) {
-	if request.ProtoMajor == 1 && !strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
+	if request.ProtoMajor == 1 && !expectsContinue(request) {
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
 		// The response does not depend on the outcome.
 		_, _ = io.CopyN(io.Discard, request.Body, 4*otlp.MaxPayloadBytes)

@@ -1,0 +1,72 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestRefusalAgeIsThatOfTheOldestRetriedBatch(t *testing.T) {
+	const lastSecond, unknownAge = 200, -1
+	key := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}
+	retried := refusedBatch{key, 1}
+	testCases := map[string]struct {
+		batches     map[int]refusedBatch // By second. Another batch is refused once every 10 s.
+		blindSecond int
+		expectedAge int
+	}{
+		"each batch is refused once": {expectedAge: 10},
+		"one batch is retried": {
+			batches:     map[int]refusedBatch{61: retried, 68: retried, 79: retried, 104: retried, 153: retried},
+			expectedAge: 139,
+		},
+		"its last retry has succeeded": {
+			batches: map[int]refusedBatch{61: retried, 68: retried, 79: retried, 104: retried}, expectedAge: 10,
+		},
+		"a batch has no fingerprint":       {batches: map[int]refusedBatch{155: {Key: key}}, expectedAge: unknownAge},
+		"a later batch can be its retry":   {batches: map[int]refusedBatch{125: {Key: key}}, expectedAge: unknownAge},
+		"its retries have ended":           {batches: map[int]refusedBatch{85: {Key: key}}, expectedAge: 10},
+		"too many tenants have refusals":   {batches: map[int]refusedBatch{155: {Fingerprint: 1}}, expectedAge: unknownAge},
+		"a retry can predate the election": {blindSecond: 125, expectedAge: unknownAge},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			getTime := func(second int) time.Time { return time.Unix(1_800_000_000+int64(second), 0) }
+			epoch := &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}}
+			var tracker retryTracker
+			var ages []catalog.RefusalAge
+			for second := range lastSecond + 1 {
+				if second == testCase.blindSecond {
+					tracker = retryTracker{blindAt: getTime(second)}
+				}
+				if batch, exists := testCase.batches[second]; exists {
+					tracker.addBatches(getTime(second), []refusedBatch{batch})
+				} else if second%10 == 0 {
+					tracker.addBatches(getTime(second), []refusedBatch{{key, uint64(1000 + second)}})
+				}
+				ages = tracker.listAges(getTime(second), epoch)
+			}
+			actualAge := unknownAge
+			if len(ages) > 0 && ages[0].Age <= lastSecond*time.Second {
+				actualAge = int(ages[0].Age / time.Second)
+			}
+			if actualAge != testCase.expectedAge {
+				t.Errorf("ages=%+v, expected age_seconds=%d", ages, testCase.expectedAge)
+			}
+		})
+	}
+}
+
+func TestRefusalsBeyondTheLimitOfAHeartbeatHaveNoFingerprint(t *testing.T) {
+	var client Client
+	for fingerprint := range uint64(2 * maxReportedBatches) {
+		client.ReportRefusal("tenant", model.Logs, fingerprint+1, 0)
+	}
+	unidentified := refusedBatch{Key: catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}}
+	if _, exists := client.refusals.batchTimes[unidentified]; !exists ||
+		len(client.refusals.listBatches()) != maxReportedBatches+1 {
+		t.Errorf("batches=%+v, expected %d and one without a fingerprint", client.refusals.listBatches(), maxReportedBatches)
+	}
+}

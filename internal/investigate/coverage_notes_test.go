@@ -1,0 +1,42 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// hasGap investigates a healthy service with the coverage entry, and reports whether a gap contains text.
+func hasGap(t *testing.T, snapshot catalog.Snapshot, entry coverage.Coverage, text string) bool {
+	t.Helper()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 1) {
+		data.addRequest(seconds, data.drawHop(entry.Service, 1, 0))
+	}
+	engine := data.newEngine()
+	engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
+		return []coverage.Coverage{entry}, nil
+	}
+	result, err := engine.Analyze(t.Context(), snapshot, Request{Service: entry.Service})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.ContainsFunc(result.Gaps, func(gap string) bool { return strings.Contains(gap, text) })
+}
+
+func TestGapNamesTheRefusalsOfAnIncompleteSignal(t *testing.T) {
+	t.Parallel()
+	snapshot := getTelemetrySnapshot()
+	snapshot.Epoch.Refusals = []catalog.Refusals{{Key: catalog.RefusalKey{Tenant: snapshot.Tenant, Signal: model.Logs}}}
+	for signal, expected := range map[model.Signal]bool{model.Logs: true, model.Traces: false} {
+		entry := coverage.Coverage{Service: "tax", Signal: signal, Status: coverage.StatusNotYetDue}
+		if actual := hasGap(t, snapshot, entry, "refused batches"); actual != expected {
+			t.Errorf("incomplete signal=%s has a gap about refusals: %t, expected %t", signal, actual, expected)
+		}
+	}
+}
