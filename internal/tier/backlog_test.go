@@ -139,3 +139,16 @@ func TestFullDisksWithoutABucketStillMergeAndExpire(t *testing.T) {
 		})
 	})
 }
+
+func TestLackOfRoomStartsNoMergeBeforeItsDelay(t *testing.T) {
+	const capacityBytes = 512 << 10
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Hour},
+		repeatNode(2, nodeConfig{roles: hotAndWarm, capacityBytes: capacityBytes, lacksObjectStore: true})...)
+	for sumSizes(c.listLiveParts()) < capacityBytes*6/10 {
+		c.flush(0, c.buildBlock("a", 0, 2000))
+		time.Sleep(2 * testPollInterval)
+		if slices.ContainsFunc(c.listLiveParts(), func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed }) {
+			t.Fatalf("a merge ran at stored_bytes=%d of capacity_bytes=%d", sumSizes(c.listLiveParts()), capacityBytes)
+		}
+	}
+}

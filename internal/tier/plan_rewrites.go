@@ -137,10 +137,11 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 			flushedParts = flushedParts[1:]
 			continue
 		}
-		// The outputs of small inputs can be larger than those.
-		inputs := p.takeInputs(flushedParts,
-			min(int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes(), roomBytes/2))
+		inputs := p.takeInputs(flushedParts, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
 		isDue := len(inputs) < len(flushedParts) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
+		// The outputs of small inputs can be larger than those. A lack of room makes no merge due, because a merge
+		// takes room from flushes until its inputs are deleted.
+		inputs = p.takeInputs(inputs, roomBytes/2)
 		if !isDue && !p.isForced(inputs, phaseFlushed) {
 			return
 		}

@@ -1,0 +1,13 @@
+# Without a bucket, early merges filled half-empty disks
+
+**Found by** a model, in a review of a failing script.
+
+**Symptom.** With a long `merge_delay`, writes got 429 or 503 when the parts filled 48% of the disks. 0.3.0 accepted them. The set-up of the
+script for a planner change during an eviction failed for this reason.
+
+**Cause.** The fix for [full disks](bug-full-disks-of-flushed-parts-never-expire.md) limited a merge to the free space, and a merge that had
+reached any limit was due. So merges started at once and took all the room until their inputs were deleted.
+
+**Fix.** Only the limits of a job make a merge due. The free space then shortens it.
+
+**Test.** `TestLackOfRoomStartsNoMergeBeforeItsDelay`.
