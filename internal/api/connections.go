@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +67,8 @@ type limitedConnection struct {
 	net.Conn
 	limiter      *ConnectionLimiter
 	requestCount atomic.Int32 // Of the admitted requests. It changes under the limiter's mutex.
+	hasReadEOF   atomic.Bool
+	hasHandler   atomic.Bool // A handler has started since the connection was last idle.
 
 	// The limiter's mutex guards these.
 	pendingBytes int64 // Read since the last admitted request.
@@ -148,6 +152,9 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 		}
 	}
 	byteCount, err := c.Conn.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		c.hasReadEOF.Store(true)
+	}
 	if byteCount > 0 && c.requestCount.Load() == 0 {
 		c.updateState(func() {
 			if c.pendingBytes == 0 && c.queue != nil { // The connection is no longer idle.
@@ -157,6 +164,14 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 		})
 	}
 	return byteCount, err
+}
+
+// Write discards the 400 with which net/http answers a truncated header. A sender would not retry after it.
+func (c *limitedConnection) Write(data []byte) (int, error) {
+	if c.hasReadEOF.Load() && !c.hasHandler.Load() {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return c.Conn.Write(data)
 }
 
 func (c *limitedConnection) Close() error {
@@ -177,12 +192,33 @@ func (c *limitedConnection) CloseWrite() error {
 
 type connectionKey struct{}
 
+func unwrapTLS(connection net.Conn) net.Conn {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		return encrypted.NetConn()
+	}
+	return connection
+}
+
 // addConnectionToContext is an http.Server.ConnContext.
 func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		connection = encrypted.NetConn()
+	return context.WithValue(ctx, connectionKey{}, unwrapTLS(connection))
+}
+
+// trackHandlers maintains limitedConnection.hasHandler for the connections of server.
+func trackHandlers(server *http.Server) *http.Server {
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if connection, isLimited := request.Context().Value(connectionKey{}).(*limitedConnection); isLimited {
+			connection.hasHandler.Store(true)
+		}
+		next.ServeHTTP(writer, request)
+	})
+	server.ConnState = func(socket net.Conn, state http.ConnState) {
+		if connection, isLimited := unwrapTLS(socket).(*limitedConnection); isLimited && state == http.StateIdle {
+			connection.hasHandler.Store(false)
+		}
 	}
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return server
 }
 
 // protectConnection exempts the connection of an admitted request from its ConnectionLimiter until release is called.

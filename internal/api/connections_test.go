@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/epochstore/epochstore/internal/porttest"
 )
 
 func TestConnectionsWithoutARequestAreLimited(t *testing.T) {
@@ -101,5 +103,38 @@ func TestIdleConnectionsAreClosedBeforeAnUpload(t *testing.T) {
 		if !connections[1].isClosed {
 			t.Errorf("read_bytes=%d: the oldest idle connection is open", readBytes)
 		}
+	}
+}
+
+func TestNoPrefixOfARequestGetsAPermanentStatus(t *testing.T) {
+	const request = "POST /upload HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"
+	router, listener := NewRouter(Options{}), porttest.Listen(t)
+	router.Handle("POST /upload", ScopeIngest, WriteError, func(_ http.ResponseWriter, request *http.Request) error {
+		if body, err := io.ReadAll(request.Body); err != nil {
+			return ClassifyReadError(err, len(body))
+		}
+		return nil
+	})
+	server := NewServer(router, nil, slog.Default())
+	go func() { _ = server.Serve(NewConnectionLimiter(1 << 20).WrapListener(listener)) }()
+	defer server.Close()
+	sendAndHalfClose := func(text string) string {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		requireSuccess(t, err)
+		defer connection.Close()
+		_, err = io.WriteString(connection, text)
+		requireSuccess(t, err)
+		requireSuccess(t, connection.(*net.TCPConn).CloseWrite())
+		responses, _ := io.ReadAll(connection)
+		return string(responses)
+	}
+	for sizeBytes := 1; sizeBytes <= 2*len(request); sizeBytes++ {
+		responses := sendAndHalfClose((request + request)[:sizeBytes])
+		if strings.Contains(responses, "HTTP/1.1 4") || strings.Count(responses, "200 OK") != sizeBytes/len(request) {
+			t.Errorf("size_bytes=%d got responses=%q, expected 200 for each whole request and no 4xx", sizeBytes, responses)
+		}
+	}
+	if response := sendAndHalfClose("POST /upload HTTP/1.1\r\nHost\r\n\r\n"); !strings.Contains(response, " 400 ") {
+		t.Errorf("a malformed header got response=%q, expected 400", response)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -56,7 +57,9 @@ func ClassifyReadError(err error, receivedBytes int) error {
 			receivedBytes, readProgressBytes, readProgressTimeout)
 	}
 	code := model.CodeInvalidArgument
-	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) {
+	// The error of net/http for a truncated trailer has the text of io.ErrUnexpectedEOF, but does not wrap it.
+	isTruncated := strings.Contains(err.Error(), io.ErrUnexpectedEOF.Error())
+	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || isTruncated {
 		code = model.CodeUnavailable // A proxy can have closed the connection, so a retry can succeed.
 	}
 	return model.Errorf(code, "request body is truncated after received_bytes=%d: %v", receivedBytes, err)

@@ -20,7 +20,7 @@ const (
 // NewServer returns a server with the timeouts that Router relies on. Start it with Serve if tlsConfig is nil, and
 // otherwise with ServeTLS and empty file names.
 func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger) *http.Server {
-	return &http.Server{
+	return trackHandlers(&http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig.Clone(),
 		ReadHeaderTimeout: readHeaderTimeout,
@@ -30,5 +30,5 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger)
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: writeProgressTimeout},
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
+	})
 }
