@@ -43,6 +43,8 @@ const DefaultTenant = "default"
 const (
 	maxTenantBytes = 150
 	reloadInterval = time.Second
+	// maxRewriteDuration is how long the file can be empty before that counts as the deletion of all keys.
+	maxRewriteDuration = time.Minute
 )
 
 // errEmptyKeysFile is retryable: a copy in progress must lose no batch, and the deletion of all keys must admit none.
@@ -142,6 +144,9 @@ type Keyring struct {
 	reloadMutex sync.Mutex
 	loadedAt    time.Time
 	loadError   error
+	// suspendedKeys were in effect until the file became empty at suspendedAt.
+	suspendedKeys *map[string]Key
+	suspendedAt   time.Time
 }
 
 // OpenKeyring reads the keys file at path. It returns nil for an empty path.
@@ -160,7 +165,9 @@ func (k *Keyring) loadKeys() error {
 		return fmt.Errorf("read keys_file: %w", err)
 	}
 	if len(bytes.TrimSpace(data)) == 0 {
-		k.keys.Store(nil)
+		if keys := k.keys.Swap(nil); keys != nil {
+			k.suspendedKeys, k.suspendedAt = keys, time.Now()
+		}
 		k.loadedAt = time.Time{} // A copy usually ends at once.
 		return nil
 	}
@@ -183,6 +190,9 @@ func (k *Keyring) reloadIfDue() {
 	defer k.reloadMutex.Unlock()
 	if time.Since(k.loadedAt) >= reloadInterval {
 		if k.loadError = k.loadKeys(); k.loadError != nil {
+			if time.Since(k.suspendedAt) < maxRewriteDuration {
+				k.keys.CompareAndSwap(nil, k.suspendedKeys)
+			}
 			slog.Error("the keys file is invalid, so the previous keys remain in effect", "error", k.loadError)
 		}
 	}

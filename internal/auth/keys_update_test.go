@@ -93,3 +93,26 @@ func TestIdleKeyringMissesNoDeletion(t *testing.T) {
 		}
 	})
 }
+
+func TestInvalidFileKeepsTheKeysFromBeforeItsRewrite(t *testing.T) {
+	for emptyDuration, isAccepted := range map[time.Duration]bool{2 * time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "keys.yaml")
+			secret, _ := CreateKey(path, "", "payments", []Scope{ScopeRead}) // OpenKeyring fails after an error.
+			keyring, err := OpenKeyring(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, content := range []string{"", "- {typo"} {
+				if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(emptyDuration)
+				_, err = keyring.Authenticate(secret, "", ScopeRead)
+			}
+			if (err == nil) != isAccepted {
+				t.Errorf("empty_duration=%s: error=%v, expected is_accepted=%t", emptyDuration, err, isAccepted)
+			}
+		})
+	}
+}
