@@ -37,6 +37,21 @@ func roundCount(count float64) uint64 {
 	return 0
 }
 
+// bucketRounder carries the rounding error of each bucket to the next, so that their sum is rounded only once.
+type bucketRounder struct {
+	carry      float64
+	totalCount uint64
+}
+
+func (r *bucketRounder) roundBucket(count float64) uint64 {
+	if !(count > 0) { // Also NaN.
+		return 0
+	}
+	rounded := roundCount(count + r.carry)
+	r.carry, r.totalCount = r.carry+(count-float64(rounded)), r.totalCount+rounded
+	return rounded
+}
+
 // appendNativePoint appends the fields of an OTLP point of kind for a remote write histogram.
 func (e *rowEncoder) appendNativePoint(
 	series *block.Series, kind block.MetricKind, native *histogram.FloatHistogram, exemplars [][]byte,
@@ -46,12 +61,12 @@ func (e *rowEncoder) appendNativePoint(
 	e.appendColumn(block.ColumnStartTime, pointStartTime, wire.Fixed64)
 	e.appendColumn(block.ColumnTime, pointTime, wire.Fixed64)
 	e.appendColumn(block.ColumnFlags, int(layout.flags), wire.Varint)
-	e.appendColumn(block.ColumnCount, distributionCount, wire.Fixed64)
 	e.appendColumn(block.ColumnSum, distributionSum, wire.Fixed64)
+	var rounder bucketRounder
 	if kind == block.Histogram {
 		counts := make([]uint64, len(native.CustomValues)+1)
 		for buckets := native.PositiveBucketIterator(); buckets.Next(); {
-			counts[buckets.At().Index] = roundCount(buckets.At().Count)
+			counts[buckets.At().Index] = rounder.roundBucket(buckets.At().Count)
 		}
 		for _, count := range counts {
 			e.buffer = wire.AppendFixed64Field(e.buffer, histogramBuckets, count)
@@ -66,10 +81,15 @@ func (e *rowEncoder) appendNativePoint(
 			}
 		}
 		e.buffer = wire.AppendVarintField(e.buffer, scaleField, protowire.EncodeZigZag(int64(native.Schema)))
-		e.buffer = wire.AppendFixed64Field(e.buffer, zeroCountField, roundCount(native.ZeroCount))
-		e.appendDenseBuckets(positiveField, native.PositiveBucketIterator())
-		e.appendDenseBuckets(negativeField, native.NegativeBucketIterator())
+		e.buffer = wire.AppendFixed64Field(e.buffer, zeroCountField, rounder.roundBucket(native.ZeroCount))
+		e.appendDenseBuckets(positiveField, native.PositiveBucketIterator(), &rounder)
+		e.appendDenseBuckets(negativeField, native.NegativeBucketIterator(), &rounder)
 		e.buffer = wire.AppendFixed64Field(e.buffer, zeroThresholdField, math.Float64bits(native.ZeroThreshold))
+	}
+	if math.Abs(native.Count-float64(rounder.totalCount)) < 1 && native.Count != math.Trunc(native.Count) {
+		e.buffer = wire.AppendFixed64Field(e.buffer, distributionCount, rounder.totalCount)
+	} else {
+		e.appendColumn(block.ColumnCount, distributionCount, wire.Fixed64)
 	}
 	for _, attribute := range series.Attributes {
 		e.buffer = block.AppendKeyValue(e.buffer, int(layout.attributes), attribute.Key, attribute.Value)
@@ -89,7 +109,7 @@ func measureRange(spans []histogram.Span) (bucketCount int64) {
 }
 
 // appendDenseBuckets appends an OTLP Buckets message. Its indexes are lower by one than those of Prometheus.
-func (e *rowEncoder) appendDenseBuckets(number int, buckets histogram.BucketIterator[float64]) {
+func (e *rowEncoder) appendDenseBuckets(number int, buckets histogram.BucketIterator[float64], rounder *bucketRounder) {
 	const offsetField, countsField = 1, 2
 	var firstIndex int64
 	var counts []byte
@@ -101,7 +121,7 @@ func (e *rowEncoder) appendDenseBuckets(number int, buckets histogram.BucketIter
 		for ; position < min(int64(bucket.Index)-firstIndex, maxEncodedBucketRange); position++ {
 			counts = append(counts, 0)
 		}
-		counts = protowire.AppendVarint(counts, roundCount(bucket.Count))
+		counts = protowire.AppendVarint(counts, rounder.roundBucket(bucket.Count))
 	}
 	if counts != nil {
 		content := wire.AppendVarintField(nil, offsetField, protowire.EncodeZigZag(firstIndex-1))
