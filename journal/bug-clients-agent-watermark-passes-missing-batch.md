@@ -1,7 +1,8 @@
 # The agent forwarded a watermark past a missing batch
 
 Found by an independent model tester. An application pipelined numbered batches. When 2 overtook 1, or 4 overtook 3
-after the agent's restart, the later watermark was forwarded, and the earlier batch counted as late.
+after the agent's restart, the later watermark was forwarded, and the earlier batch counted as late. When the retries after a
+restart skipped a batch that had been acknowledged, the agent waited for it, and refused the closure for ever.
 
 **Cause.** The agent adopted the first sequence that a run saw as the start of the stream.
 

@@ -254,6 +254,7 @@ func TestWatermarkPassesNoMissingBatchAtAStartOrARestart(t *testing.T) {
 		"1 2 restart 3":             {1, 2, 3},
 		"1 2 restart 4 3 5":         {1, 2, 0, 3, 5},
 		"1 3 restart 2 4":           {1, 0, 2, 4},
+		"1 2 3 restart 1 3 4":       {1, 2, 3, 1, 3, 4},
 		"1 3 wait 4":                {1, 0, 0},
 		"1 2 lose-files 3 4 wait 5": {1, 2, 0, 0, 5},
 		"1 2 lose-files 3 5 wait 6": {1, 2, 0, 0, 0},

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
@@ -21,14 +22,21 @@ func TestLeaderRefusesABatchThatItsFlushCouldNotHold(t *testing.T) {
 	}
 	resource := wrap(1, block.AppendKeyValue(nil, 1, "dump", block.NewString(string(make([]byte, resourceBytes)))))
 	for name, testCase := range map[string]struct {
-		scopeCount, rowCount int
-		expectedCode         model.Code
+		scopeCount, rowCount, dayCount int
+		expectedCode                   model.Code
 	}{
-		"few origins":           {2, 1, ""},
-		"many origins":          {10, 1, model.CodeTooLarge},
-		"origin in many blocks": {1, 500_000, model.CodeTooLarge},
+		"few origins":           {2, 1, 1, ""},
+		"many origins":          {10, 1, 1, model.CodeTooLarge},
+		"origin in many blocks": {1, 500_000, 1, model.CodeTooLarge},
+		"origin on two days":    {1, 10, 2, ""},
+		"origin on many days":   {1, 1, 20, model.CodeTooLarge},
 	} {
-		scopes := bytes.Repeat(wrap(2, bytes.Repeat(wrap(2, nil), testCase.rowCount)), testCase.scopeCount)
+		rows := wrap(2, nil)
+		for day := 1; day < testCase.dayCount; day++ {
+			recordTime := time.Now().Add(-time.Duration(day) * model.Day).UnixNano()
+			rows = append(rows, wrap(2, wire.AppendFixed64Field(nil, 1, uint64(recordTime)))...)
+		}
+		scopes := bytes.Repeat(wrap(2, bytes.Repeat(rows, testCase.rowCount)), testCase.scopeCount)
 		body := wrap(1, append(resource, scopes...))
 		controller := admission.NewController(admission.Options{MemoryBytes: 400 << 20})
 		service := NewService(Options{

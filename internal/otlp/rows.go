@@ -17,7 +17,8 @@ type rowState struct {
 
 	origin      []byte // The encoded origin of the current scope.
 	originRange block.Range
-	hasOrigin   bool // originRange is valid.
+	hasOrigin   bool                           // originRange is valid.
+	originDays  map[block.Range]map[int64]bool // See chargeOriginCopies.
 
 	keys    block.InternTable
 	keyRows []uint32 // By attribute key: validCount in the last row that had it.
@@ -29,7 +30,7 @@ func (s *rowState) start(records *block.Records) {
 	const usualKeyCount = 40
 	s.records, s.validCount, s.refusedCount, s.counts = records, 0, 0, remoteWriteCounts{}
 	s.hasOrigin, s.keyRows = false, s.keyRows[:0]
-	s.hasUncountedRejection = false
+	s.hasUncountedRejection, s.originDays = false, nil
 	s.keys.Reset(usualKeyCount)
 }
 
@@ -57,13 +58,29 @@ func (d *decoder) beginRow(timeNanos int64) bool {
 	}
 	d.chargeBytes(rowOverheadBytes)
 	if len(d.origin) >= rowsPerStoredOrigin && d.options.MaxDecodedBytes > 0 {
-		d.chargeBytes(len(d.origin) / rowsPerStoredOrigin)
+		d.chargeOriginCopies(timeNanos)
 	}
 	d.validCount++
 	d.countsBefore = d.counts
 	records.BeginRow(timeNanos)
 	records.AppendRange(block.FieldOrigin, block.Bytes, d.originRange)
 	return true
+}
+
+// chargeOriginCopies counts a large origin once for each block that its rows fill, and for each further day that they
+// have, because no merged part spans two days.
+func (d *decoder) chargeOriginCopies(timeNanos int64) {
+	d.chargeBytes(len(d.origin) / rowsPerStoredOrigin)
+	if d.originDays == nil {
+		d.originDays = map[block.Range]map[int64]bool{}
+	}
+	days, day := d.originDays[d.originRange], model.FloorTime(timeNanos, int64(model.Day))
+	if days == nil {
+		d.originDays[d.originRange] = map[int64]bool{day: true}
+	} else if !days[day] {
+		days[day] = true
+		d.chargeBytes(len(d.origin))
+	}
 }
 
 // endRow writes the extra fields of the record, and applies Options.RefusedRows.
