@@ -8,11 +8,8 @@ target without `up` was removed, the origin stayed `silent`.
 **Fix.** Any marker can end an origin without a host, which is what rules that aggregate over instances write. The
 marker of `push_time_seconds`, which a Pushgateway exposes for each group, counts like that of `up`.
 
-**Open.** A host with neither series still stays silent. Its end differs from a stall after the marker of one series
-only in the set of its live series, which the stored progress lacks. Accepting any marker again would give a wrong
-`no_anomaly` for that stall, which is worse than `inconclusive`.
+A host with neither series is [another bug](bug-removed-target-without-up-stays-silent.md).
 
 **Cost.** An origin without a host that stalls directly after a marker is retired after 2 minutes, as in 0.3.0.
 
-**Test.** `TestMarkersEndRuleResultsAndPushgatewayGroups`; `TestMarkersOfAllSeriesEndATargetWithoutUp` is expected to
-fail.
+**Test.** `TestMarkersEndRuleResultsAndPushgatewayGroups`.

@@ -11,4 +11,10 @@ the same, unless the hole is 15 to 120 s in dense records.
 run on a busy machine, and 2 of 25 checks of conventions failed. Every import and demonstration would wait. A backlog
 that arrives after the store's own outage does wait.
 
-**Test.** `TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests`, an expected failure.
+**Fixed in part.** The store does know of a request that it has refused, and a recording ignored that. It now waits for
+the retries. Also, a recording that went on live lost its coverage from 50 to 65 s after its first delivery, which made a
+healthy service `inconclusive`: it no longer counted as one, and its first delivery was not yet known to be settled.
+
+**Test.** `TestRecordingWaitsForItsRefusedRequests`, `TestHistoryOfANewServiceStaysCoveredOnceItSendsLive`.
+`TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests` is an expected failure. Up to its snapshot, the store has
+received the same bytes as from a finished upload, so no rule can cover one at once and not the other.

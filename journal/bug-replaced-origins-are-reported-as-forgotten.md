@@ -1,12 +1,22 @@
-# Open: replaced origins are reported as forgotten
+# Replaced origins were reported as forgotten
 
-Known from the design of origins. A fleet that deploys daily without closing its streams always has the gap about
-forgotten origins. No verdict changes.
+Known from the design of origins. A fleet that deploys daily without closing its streams always had the gap about
+forgotten origins. So did a live host that had not logged for a day.
 
-**Cause.** A shard marks each open origin that it forgets. Its successor is usually in another shard, and only readers
+**Cause.** A shard marked each open origin that it forgot. Its successor is usually in another shard, and only readers
 join them.
 
-**Not tried.** Writing the readers' retirements back to the shards needs a periodic job for each tenant, and would make
-an inference permanent.
+**Fix.** Before a spill with markers, the leader lists the tenant's old origins that windows still wait for, and marks only
+those. If the listing fails, it marks all.
 
-**Test.** `TestReplacedOriginIsForgottenWithoutAMarker`, an expected failure.
+Reading the spill showed two more faults, which tests confirmed:
+
+- The markers came from the flushed table, but a spill also removes the origins of later entries. It is now planned on the
+  applied table.
+- An origin whose newest time came from a clock that was ahead was not forgotten before that time. From cluster version 4,
+  the lease clock alone decides for it.
+
+**Cost.** One listing for each shard and tenant with such origins, every 5 minutes. A spill has a new field.
+
+**Test.** `TestSpillMarksOnlyTheOriginsThatWindowsAwait`, `TestWindowsAwaitNoReplacedOrIdleOrigin`,
+`TestOriginWithAFutureTimeIsForgottenFromVersion040`.

@@ -12,20 +12,28 @@ type OriginRows struct {
 	Times  []int64
 	// StaleSeries is the encoded series of a row that is a staleness marker. It is nil for other rows.
 	StaleSeries []byte
+	Series      []byte // Encoded. Only SeriesRows sets it.
 }
 
 func (r *Records) getBytes(value int64) []byte { return r.Data[value>>32 : uint32(value)] }
 
 // OriginRows iterates over all rows. FieldOrigin must be the first value of each, and FieldSeries must precede
 // FieldFlags.
-func (r *Records) OriginRows() iter.Seq[OriginRows] {
+func (r *Records) OriginRows() iter.Seq[OriginRows] { return r.iterateRows(false) }
+
+// SeriesRows is OriginRows for metrics, with one series in each element.
+func (r *Records) SeriesRows() iter.Seq[OriginRows] { return r.iterateRows(true) }
+
+func (r *Records) iterateRows(isBySeries bool) iter.Seq[OriginRows] {
 	return func(yield func(OriginRows) bool) {
 		var origin, series int64
 		var firstRow uint32
 		yieldRows := func(endRow uint32, staleSeries []byte) bool {
-			times := r.Times[firstRow:endRow]
-			firstRow = endRow
-			return len(times) == 0 || yield(OriginRows{r.getBytes(origin), times, staleSeries})
+			rows := OriginRows{Origin: r.getBytes(origin), Times: r.Times[firstRow:endRow], StaleSeries: staleSeries}
+			if firstRow = endRow; isBySeries {
+				rows.Series = r.getBytes(series)
+			}
+			return len(rows.Times) == 0 || yield(rows)
 		}
 		for _, current := range r.cells {
 			switch field := Field(current.column >> typeBits); {
@@ -34,7 +42,10 @@ func (r *Records) OriginRows() iter.Seq[OriginRows] {
 					return
 				}
 				origin = current.value
-			case field == FieldSeries:
+			case field == FieldSeries && current.value != series:
+				if isBySeries && !yieldRows(current.row, nil) {
+					return
+				}
 				series = current.value
 			case field == FieldFlags && r.Signal == model.Metrics && current.value&FlagNoRecordedValue != 0:
 				if !yieldRows(current.row, nil) || !yieldRows(current.row+1, r.getBytes(series)) {

@@ -17,6 +17,7 @@ const (
 	changeDeclaration = model.SignalCount + iota // Precedes a service, a source and a declaration.
 	changeClosure                                // Precedes a progress.Sender and the delivery time.
 	changeSpill                                  // The partition must be built from whole tables.
+	changeTakeover                               // Precedes a source, and a change with origins that its declarations have closed.
 )
 
 // declaration is the state of a stream with declared watermarks, for one service of its source.
@@ -24,7 +25,7 @@ type declaration struct {
 	firstIndex                                        uint64 // Identifies the stream within its source.
 	watermark                                         int64
 	firstTime                                         int64 // Of the service, in any stream of the source.
-	delivery                                          progress.Tick
+	delivery, lateDelivery                            progress.Tick
 	signal                                            model.Signal
 	carriesService, isClosed, isSuperseded, isDelayed bool
 }
@@ -32,14 +33,14 @@ type declaration struct {
 func (s source) getDeclaration(stream *shard.Stream) declaration {
 	return declaration{
 		firstIndex: stream.FirstIndex, watermark: stream.Watermark, delivery: stream.Delivery,
-		signal:   stream.Key.Signal,
+		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery,
 		isClosed: stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
 }
 
 func (d *declaration) appendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, byte(d.signal), wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed))
-	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery))
+	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(d.firstTime))
 }
@@ -48,6 +49,7 @@ func (d *declaration) read(reader *wire.Reader) {
 	d.signal = model.Signal(reader.ReadUvarint() % model.SignalCount)
 	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed)
 	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
+	d.lateDelivery = progress.Tick(reader.ReadUvarint())
 	d.watermark, d.firstTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
 }
 
@@ -162,7 +164,14 @@ func (l *changeLog) addToSource(stream *shard.Stream) *declaringSource {
 
 func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 	for run := range stream.Origins.RunsAfter(0) {
-		l.appendOrigins(stream.Key.Signal, run)
+		if !stream.IsDeclared {
+			l.appendOrigins(stream.Key.Signal, run)
+			continue
+		}
+		for service, group := range run.Groups() {
+			changes := &l.changes[shard.GetPartition(string(service))]
+			*changes = appendGroup(wire.AppendBytes(append(*changes, changeTakeover), stream.Key.Source), stream.Key.Signal, group)
+		}
 	}
 	if stream.IsDeclared {
 		state := owner.streams.getDeclaration(stream)
@@ -185,8 +194,12 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 func (l *changeLog) appendOrigins(signal model.Signal, run progress.Run) {
 	for service, group := range run.Groups() {
 		changes := &l.changes[shard.GetPartition(string(service))]
-		*changes = wire.AppendBytes(append(*changes, byte(signal)), []byte(group))
+		*changes = appendGroup(*changes, signal, group)
 	}
+}
+
+func appendGroup(changes []byte, signal model.Signal, group progress.Run) []byte {
+	return wire.AppendBytes(append(changes, byte(signal)), []byte(group))
 }
 
 func appendDeclaration(changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress) []byte {

@@ -16,9 +16,10 @@ const maxReportAge = 5 * time.Second
 // clock is the moment at which origins are judged. Later batches never count as progress, because earlier ones of the
 // same sender can be missing.
 type clock struct {
-	Time      int64         `cbor:"1,keyasint"`
-	Tick      progress.Tick `cbor:"2,keyasint"`
-	IsStalled bool          `cbor:"3,keyasint,omitempty"` // A shard is cut off, or has just been.
+	Time       int64         `cbor:"1,keyasint"`
+	Tick       progress.Tick `cbor:"2,keyasint"`
+	IsStalled  bool          `cbor:"3,keyasint,omitempty"` // A shard is cut off, or has just been.
+	IsRefusing bool          `cbor:"4,keyasint,omitempty"` // A refused batch can be in backoff.
 }
 
 // epochClock is the moment up to which an epoch has every batch of every shard.
@@ -44,6 +45,7 @@ func newClockAt(snapshot catalog.Snapshot, reportedAt int64) (result epochClock)
 		silence := result.Reported
 		if refusals, exists := epoch.FindRefusals(snapshot.Tenant, signal); exists {
 			silence.stopAt(epoch, refusals)
+			silence.IsRefusing = true
 			// A sender that is refused for longer has dropped its older requests.
 			silence.Time = max(silence.Time, result.Reported.Time-int64(maxRetryAge))
 			silence.Tick = max(silence.Tick, result.Reported.Tick-progress.ToTick(maxRetryAge))

@@ -77,6 +77,9 @@ type Coverage struct {
 type Assumptions struct {
 	HasForgottenOrigins bool // An origin no longer counts because of its silence alone.
 	HasRecentRecording  bool // A backfill within ReorderBound counts as sent in order.
+	// HasLateRecords means that within LateRecordMemory, an origin has delivered a record behind its watermark, or without
+	// one later than progress.MaxRecordDelay.
+	HasLateRecords bool
 	// ReplacedTimes has the last record times of the origins that a successor has ended within the longest lateness
 	// bound. They can also have stalled as the service grew.
 	ReplacedTimes model.TimeRange

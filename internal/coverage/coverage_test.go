@@ -35,14 +35,15 @@ type sender struct {
 	delay                           int    // From a record's time to its receive time.
 	receivedAt                      int    // If set, the receive time of all batches.
 	gateway                         string // The named source of its spread batches.
-	isHeartbeat                     bool
+	source                          string // Of its stream, if that is not its host.
+	isHeartbeat, isLate             bool
 	sharedShardCount                int // If set, the batches rotate over the shared sources of this many shards.
 }
 
 func (s sender) getHeader(second int) *shard.Header {
 	receivedAt, isLast := cmp.Or(s.receivedAt, second+s.delay), second+s.interval > s.last
 	header := &shard.Header{
-		Stream:      model.StreamKey{Tenant: "tenant", Source: s.host, Session: s.session, Signal: s.signal},
+		Stream:      model.StreamKey{Tenant: "tenant", Source: cmp.Or(s.source, s.host), Session: s.session, Signal: s.signal},
 		ReceiveTime: getTime(receivedAt), Delivery: getTick(receivedAt), Watermark: getTime(second),
 		IsDeclared: s.isDeclared, IsClosed: s.isClosed && isLast, IsShared: s.sharedShardCount > 0,
 	}
@@ -52,7 +53,7 @@ func (s sender) getHeader(second int) *shard.Header {
 	service := cmp.Or(s.service, "ledger")
 	header.Times = model.TimeRange{Start: getTime(second), End: getTime(second) + 1}
 	if s.isDeclared {
-		header.Services = []string{service}
+		header.Services, header.IsLate = []string{service}, s.isLate
 		return header
 	}
 	builder, origin := progress.NewBuilder(), progress.Origin{
@@ -60,6 +61,9 @@ func (s sender) getHeader(second int) *shard.Header {
 		Progress: progress.New(getTime(second), header.ReceiveTime, header.Delivery),
 	}
 	origin.IsStale = s.isStale && isLast
+	if s.isLate {
+		origin.LateDelivery = header.Delivery
+	}
 	if s.gateway != "" {
 		origin.Sender = shard.GetSender(model.StreamKey{Source: s.gateway, Signal: s.signal})
 	}

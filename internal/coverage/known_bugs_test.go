@@ -20,3 +20,16 @@ func TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "recording_is_complete_at_once", violation)
 }
+
+// The origin has never been late, and its host delivers other signals on time.
+func TestWindowIsIncompleteWithoutAFirstLateRecord(t *testing.T) {
+	logs := newRelayed("a", model.Logs, 0, 1500).withInterval(300)
+	lateRecord := logs.with(func(s *sender) { s.first, s.last = 1950, 1950 }).withReceiveTime(2200)
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Metrics, 0, endOfTests), logs, lateRecord})
+	var violation error
+	coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2150)), "ledger")[1]
+	if coverage.Complete && !coverage.HasLateRecords {
+		violation = fmt.Errorf("coverage=%+v lacks a record that arrives 250 s late", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "first_late_record_is_no_gap", violation)
+}

@@ -43,6 +43,8 @@ type OriginFilter struct {
 	States   []string       `cbor:"4,keyasint,omitempty"`
 	After    *Origin        `cbor:"5,keyasint,omitempty"`
 	Limit    int            `cbor:"6,keyasint,omitempty"`
+	// BeforeTime selects the origins with a lower watermark.
+	BeforeTime int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // OriginPage is some origins, by state and then by descending delay.
@@ -106,7 +108,8 @@ func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[Or
 		for len(judgements) > 0 {
 			var j *judgement
 			j, judgements = takeInstance(judgements)
-			if j.state == stateUnlisted || !filter.matchesInstance(j.instance, isServiceFound) {
+			if j.state == stateUnlisted || !filter.matchesInstance(j.instance, isServiceFound) ||
+				filter.BeforeTime != 0 && j.newestTime >= filter.BeforeTime {
 				continue
 			}
 			origin := describeOrigin(service, signal, j)

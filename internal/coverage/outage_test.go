@@ -197,3 +197,17 @@ func TestFrequentRefusalsOfOtherBatchesDelayCoverageOnlyBriefly(t *testing.T) {
 		t.Errorf("an unknown age gives coverage=%+v, expected it to stop at the first refusal", coverage)
 	}
 }
+
+func TestRecordingWaitsForItsRefusedRequests(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 1000, 2500).withReceiveTime(9000)})
+	cluster.sealEpoch(getTime(8999))
+	cluster.commitSeal(catalog.SealCommand{
+		WallTime: getTime(9000), Refusals: []catalog.RefusalKey{{Tenant: "tenant", Signal: model.Logs}},
+	})
+	for _, second := range []int{9001, 9045, 9060} {
+		coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(second)), "ledger")[0]
+		if expected := second == 9060; coverage.Complete != expected {
+			t.Errorf("second=%d has coverage=%+v, expected complete=%t", second, coverage, expected)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,7 +15,7 @@ import (
 )
 
 // bytesPerInstance is the memory of an instance with three origins.
-const bytesPerInstance = 400
+const bytesPerInstance = 500
 
 var errSpilled = errors.New("a spill has removed streams since the preceding view")
 
@@ -135,21 +136,34 @@ func (v *partitionView) applyChanges(data []byte) error {
 		case changeClosure:
 			sender, tick := progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
 			v.closures.set(sender, max(tick, v.closures.values[sender]))
+		case changeTakeover:
+			source, signal := reader.ReadBytes(), reader.ReadUvarint()
+			v.addOrigins(model.Signal(signal%model.SignalCount), reader.ReadBytes(), source)
 		default:
-			for origin := range progress.Run(reader.ReadBytes()).Origins() {
-				if origin.IsClosed && string(origin.Instance) == progress.ForgottenInstance {
-					v.getService(origin.Service).forgottenSignals |= 1 << (kind % model.SignalCount)
-					continue
-				}
-				member := v.getInstance(origin.Service, origin.Instance, origin.HostLength)
-				if member.origins == nil {
-					member.origins = make([]progress.Progress, model.SignalCount)
-				}
-				member.origins[kind%model.SignalCount].Join(&origin.Progress)
-			}
+			v.addOrigins(model.Signal(kind%model.SignalCount), reader.ReadBytes(), nil)
 		}
 	}
 	return reader.Err()
+}
+
+// addOrigins joins run. declaringSource, if not nil, has closed those origins by its first watermark. That speaks only
+// for its own host, and for the origins that no other sender carries.
+func (v *partitionView) addOrigins(signal model.Signal, run progress.Run, declaringSource []byte) {
+	for origin := range run.Origins() {
+		if origin.IsClosed && string(origin.Instance) == progress.ForgottenInstance {
+			v.getService(origin.Service).forgottenSignals |= 1 << signal
+			continue
+		}
+		if host := origin.Instance[:origin.HostLength]; declaringSource != nil && origin.Sender != 0 && len(host) > 0 &&
+			!bytes.Equal(host, declaringSource) {
+			origin.IsClosed, origin.IsTakenOver = false, origin.IsClosed
+		}
+		member := v.getInstance(origin.Service, origin.Instance, origin.HostLength)
+		if member.origins == nil {
+			member.origins = make([]progress.Progress, model.SignalCount)
+		}
+		member.origins[signal].Join(&origin.Progress)
+	}
 }
 
 // visitServices calls visit for the named services, or for all if names is empty, in any order.

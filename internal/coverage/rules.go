@@ -24,6 +24,8 @@ const (
 	maxWatermarkAge = LatenessBound + ReorderBound + shard.MaxTimelyDelay
 	// maxTickSkew bounds the difference between the delivery times that two nodes assign at one moment.
 	maxTickSkew = 2 * time.Second
+	// LateRecordMemory is the time for which a late record shows that others can be late too.
+	LateRecordMemory = time.Hour
 )
 
 // judgement is the effect of one origin on any window. Times are Unix nanoseconds.
@@ -42,6 +44,7 @@ type judgement struct {
 	isReplaced   bool // It has ended only because its instance has a successor.
 	// isOrderAssumed means that coveredTime holds only if its backfill was sent in order.
 	isOrderAssumed bool
+	hasLateRecords bool // See Assumptions.HasLateRecords.
 }
 
 type originState uint8
@@ -73,7 +76,7 @@ func (j *judgement) getDeliveredTime() int64 {
 }
 
 func (j *judgement) retire() {
-	j.state, j.coveredTime, j.isOrderAssumed = stateRetired, math.MaxInt64, false
+	j.state, j.coveredTime, j.isOrderAssumed, j.hasLateRecords = stateRetired, math.MaxInt64, false, false
 }
 
 // end records evidence that the origin has ended. It is retired once it has been quiet for LatenessBound.
@@ -95,6 +98,7 @@ func (c *epochClock) judgeDeclaration(d *declaration) judgement {
 	j := judgement{
 		coveredTime: watermark, newestTime: watermark,
 		state: stateCurrent, isDeclared: true, isQuiet: quietTime > shard.MaxTimelyDelay,
+		hasLateRecords: c.Reported.isRemembered(d.lateDelivery),
 	}
 	switch {
 	case d.isClosed:
@@ -110,6 +114,10 @@ func (c *epochClock) judgeDeclaration(d *declaration) judgement {
 	return j
 }
 
+func (c clock) isRemembered(lateDelivery progress.Tick) bool {
+	return lateDelivery != 0 && c.Tick.Sub(lateDelivery) < LateRecordMemory
+}
+
 // judgeFutureOrigin judges an origin whose newest record hides its progress. Only its deliveries are known, so the
 // longest bounds apply.
 func (c clock) judgeFutureOrigin(origin *progress.Progress) judgement {
@@ -118,7 +126,7 @@ func (c clock) judgeFutureOrigin(origin *progress.Progress) judgement {
 		coveredTime: deliveryTime - int64(LatenessBound), newestTime: deliveryTime - int64(LatenessBound),
 		state: stateCurrent, isIdle: quietTime >= continuousLatenessBound, isQuiet: quietTime > shard.MaxTimelyDelay,
 	}
-	if origin.IsClosed || origin.IsStale { // Later deliveries have not cleared these.
+	if origin.HasClosure() || origin.HaveAllSeriesEnded() { // Later deliveries have not cleared these.
 		j.end(quietTime)
 	} else if quietTime >= LatenessBound {
 		j.state = stateSilent
@@ -172,7 +180,8 @@ func (c clock) isRecording(service *serviceView) bool {
 	for _, member := range service.instances {
 		for signal := range member.origins {
 			origin := &member.origins[signal]
-			if !isBackfill(origin) {
+			// getSettledTime can omit the first delivery until then.
+			if origin.LastDelivery.Sub(origin.FirstDelivery) > ReorderBound+progress.PeriodDuration {
 				return false
 			}
 			hasOldRecord = hasOldRecord ||
@@ -191,6 +200,8 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 	j := judgement{
 		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime, state: stateCurrent,
 	}
+	// The first deliveries have rules of their own.
+	j.hasLateRecords = c.isRemembered(origin.LateDelivery) && origin.LateDelivery.Sub(origin.FirstDelivery) >= ReorderBound
 	settledTime := c.getSettledTime(origin)
 	j.coveredTime = max(j.coveredTime, settledTime)
 	isAwaitingRetries := !isRecording && settledTime == 0 && origin.GetFirstTime() < backfillTime
@@ -199,7 +210,7 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 		j.coveredTime -= int64(LatenessBound) // The requests in backoff are the oldest of the backlog.
 	case !isRecording && settledTime == 0: // Its first delivery can have overtaken a request too.
 		j.coveredTime = min(j.coveredTime, origin.GetFirstTime()-int64(ReorderBound))
-	case isRecording && j.coveredTime < backfillTime && (!c.IsStalled || origin.LastDelivery < c.Tick):
+	case isRecording && j.coveredTime < backfillTime && (!c.IsStalled && !c.IsRefusing || origin.LastDelivery < c.Tick):
 		j.coveredTime = max(j.coveredTime, min(origin.FindGap(LatenessBound), backfillTime))
 		j.isOrderAssumed = true
 	}
@@ -244,9 +255,9 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 		j.coveredTime = max(j.coveredTime, now-int64(LatenessBound))
 	}
 	switch {
-	case origin.IsClosed:
+	case origin.HasClosure():
 		j.retire()
-	case origin.IsStale:
+	case origin.HaveAllSeriesEnded():
 		j.end(quietTime)
 	case isSparse && quietTime >= LatenessBound:
 		j.state = stateIdle

@@ -167,7 +167,7 @@ func (v *partitionView) judgeInstance(
 		if origin := &member.origins[signal]; !origin.IsZero() {
 			quietTime := c.Silence[signal].getQuietTime(origin)
 			instanceJudgement.quietTime = min(instanceJudgement.quietTime, quietTime)
-			isLive = isLive || (!origin.IsClosed && !v.isSenderClosed(origin) && quietTime < LatenessBound)
+			isLive = isLive || (!origin.HasClosure() && !v.isSenderClosed(origin) && quietTime < LatenessBound)
 		}
 	}
 	for index := range member.origins {
@@ -253,7 +253,7 @@ func (c *epochClock) applyHosts(buffers *judgementBuffers) {
 		}
 		for signal, j := range member.judgements {
 			if j != nil {
-				member.host.add(j, member.origins[signal].IsStale)
+				member.host.add(j, member.origins[signal].HasTargetEnded())
 			}
 		}
 	}
@@ -276,7 +276,7 @@ func (c *epochClock) applyHost(member *judgedInstance, host *hostState) {
 		}
 		origin, now := &member.origins[signal], c.Silence[signal]
 		j.isHostActive = host.isActive
-		if origin.IsClosed && host.isDeclaring {
+		if origin.HasClosure() && host.isDeclaring {
 			j.state, j.isDeclared = stateUnlisted, true
 		}
 		if j.state >= stateRetired || !j.isIdle {

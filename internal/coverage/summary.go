@@ -47,6 +47,7 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 			for index := range judgements {
 				j := &judgements[index]
 				summary.assumptions.HasRecentRecording = summary.assumptions.HasRecentRecording || j.isOrderAssumed
+				summary.assumptions.HasLateRecords = summary.assumptions.HasLateRecords || j.hasLateRecords
 				if j.isReplaced && v.clock.Silence[signal].getAge(j.newestTime) < continuousLatenessBound {
 					summary.assumptions.ReplacedTimes = summary.assumptions.ReplacedTimes.Union(
 						model.TimeRange{Start: j.newestTime, End: j.newestTime + 1})
@@ -96,6 +97,7 @@ func (v *partitionView) getSignalIndex() *signalIndex {
 		})
 		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasForgottenOrigins })
 		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasRecentRecording })
+		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasLateRecords })
 	})
 	return result
 }

@@ -25,6 +25,8 @@ type Delivery struct {
 	IsScraped bool
 	Sender    Sender
 	IsClosed  bool
+	// TracksLateness and TracksSeries add fields that need cluster version 4. TracksSeries is only for metrics.
+	TracksLateness, TracksSeries bool
 }
 
 // Collect returns the progress of each origin of one batch.
@@ -32,9 +34,18 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	b := NewBuilder()
 	var current *Progress
 	var currentOrigin []byte
-	for rows := range records.OriginRows() {
-		isStale := rows.StaleSeries != nil
-		if isStale && !canEndOrigin(rows.Origin, rows.StaleSeries) {
+	allRows := records.OriginRows()
+	if delivery.TracksSeries {
+		allRows = records.SeriesRows()
+	}
+	for rows := range allRows {
+		isStale, sketch := rows.StaleSeries != nil, seriesSketch(0)
+		switch endsOrigin := isStale && canEndOrigin(rows.Origin, rows.StaleSeries); {
+		case delivery.TracksSeries && endsOrigin:
+			sketch = emptySketch
+		case delivery.TracksSeries:
+			sketch = newSeriesSketch(rows.Series)
+		case isStale && !endsOrigin:
 			continue
 		}
 		// The race detector makes bytes.Equal read all of two slices of the same memory.
@@ -48,12 +59,22 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
 				continue
 			}
+			// Prometheus dates the markers of a removed target over one scrape interval back.
+			isLate := delivery.TracksLateness && !isStale && recordTime < delivery.ReceiveTime-int64(MaxRecordDelay)
 			recordTime = max(min(recordTime, delivery.MaxTime), 0)
 			if current.IsZero() {
 				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)
 				current.IsStale, current.IsClosed, current.Sender = isStale, delivery.IsClosed, delivery.Sender
+				current.series = newSeriesRecord(recordTime, isStale, sketch).series
 			}
-			current.AddRecord(recordTime, isStale)
+			if isLate {
+				current.LateDelivery = delivery.Tick
+			}
+			if sketch == 0 {
+				current.AddRecord(recordTime, isStale)
+			} else {
+				current.addSeriesRecord(recordTime, isStale, sketch)
+			}
 		}
 	}
 	return b.Finish()

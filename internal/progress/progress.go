@@ -18,6 +18,10 @@ const (
 	// periodTicks is the resolution of the delivery times that a Progress keeps, of which it has periodCount.
 	periodTicks = 15
 	periodCount = 5
+	// PeriodDuration is the time of deliveries that GetNewestTimeBefore can omit.
+	PeriodDuration = periodTicks * time.Second
+	// MaxRecordDelay is the age of an arriving record up to which it keeps every lateness bound.
+	MaxRecordDelay = 50 * time.Second
 )
 
 // Tick is a time on the catalog's lease clock, in seconds.
@@ -46,8 +50,14 @@ type Progress struct {
 	// earlierSeconds has at index i the Unix time of the newest record that was delivered more than i periods before
 	// that of LastDelivery, or zero.
 	earlierSeconds [periodCount]uint32
-	IsStale        bool // Every record at NewestTime is the staleness marker of a target.
-	IsClosed       bool // The sender or an operator has stated that no record follows NewestTime.
+	// LateDelivery is the last delivery with a record that was older than MaxRecordDelay, or zero.
+	LateDelivery Tick
+	series       seriesProgress
+	IsStale      bool // Every record at NewestTime is a staleness marker. See HaveAllSeriesEnded.
+	IsClosed     bool // The sender or an operator has stated that no record follows NewestTime.
+	// IsTakenOver means that a sender of the record at NewestTime has since begun to declare watermarks. A Run does not
+	// store it.
+	IsTakenOver bool
 }
 
 // New returns the progress of one record.
@@ -78,14 +88,42 @@ func shiftBitmaps(slots, seconds uint64, earlierTime, laterTime int64) (shiftedS
 // IsZero reports whether p has no batch.
 func (p *Progress) IsZero() bool { return p.slots == 0 }
 
+// HasClosure reports whether the origin is closed, or its only sender has taken it over.
+func (p *Progress) HasClosure() bool { return p.IsClosed || p.IsTakenOver && p.Sender != 0 }
+
 // GetFirstTime returns the time of the oldest record, rounded down to a second.
 func (p *Progress) GetFirstTime() int64 { return toNanos(p.firstSecond) }
 
 // GetFirstReceiveTime returns the lowest wall time of a delivery, rounded down to a second.
 func (p *Progress) GetFirstReceiveTime() int64 { return toNanos(p.firstReceiveSecond) }
 
-// AddRecord adds a record of the last delivery. recordTime must not be negative.
+// AddRecord adds a record of the last delivery, whose series is unknown. recordTime must not be negative.
 func (p *Progress) AddRecord(recordTime int64, isStale bool) {
+	if p.series != (seriesProgress{}) {
+		p.addSeriesRecord(recordTime, isStale, 0)
+		return
+	}
+	p.addTime(recordTime, isStale)
+}
+
+// newSeriesRecord returns the part of a Progress that joinSeries reads.
+func newSeriesRecord(recordTime int64, isStale bool, sketch seriesSketch) Progress {
+	if sketch == emptySketch {
+		return Progress{NewestTime: recordTime, series: seriesProgress{markers: sketch, samples: sketch}}
+	}
+	if isStale && sketch != 0 {
+		return Progress{NewestTime: recordTime, series: seriesProgress{markers: sketch, sampleAge: recordTime}}
+	}
+	return Progress{NewestTime: recordTime, series: seriesProgress{samples: sketch}}
+}
+
+func (p *Progress) addSeriesRecord(recordTime int64, isStale bool, sketch seriesSketch) {
+	previous, record := *p, newSeriesRecord(recordTime, isStale, sketch)
+	p.addTime(recordTime, isStale)
+	p.series = joinSeries(&previous, &record, p.IsStale)
+}
+
+func (p *Progress) addTime(recordTime int64, isStale bool) {
 	if recordTime > p.NewestTime {
 		p.slots, p.seconds = shiftBitmaps(p.slots, p.seconds, p.NewestTime, recordTime)
 		p.NewestTime, p.IsStale = recordTime, isStale
@@ -117,11 +155,14 @@ func (p *Progress) Join(other *Progress) {
 		seconds:            seconds | otherSeconds,
 		FirstDelivery:      min(p.FirstDelivery, other.FirstDelivery),
 		LastDelivery:       max(p.LastDelivery, other.LastDelivery),
+		LateDelivery:       max(p.LateDelivery, other.LateDelivery),
 		firstSecond:        min(p.firstSecond, other.firstSecond),
 		firstReceiveSecond: min(p.firstReceiveSecond, other.firstReceiveSecond),
 		IsStale:            (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),
+		IsTakenOver:        (p.IsTakenOver && isNewest) || (other.IsTakenOver && isOtherNewest),
 		IsClosed:           (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
 	}
+	joinedProgress.series = joinSeries(p, other, joinedProgress.IsStale)
 	if p.Sender == other.Sender {
 		joinedProgress.Sender = other.Sender
 	}

@@ -2,13 +2,13 @@ package progress
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -24,7 +24,9 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "batchCount") {
 			drawTime := func() int64 { return testStartTime + rapid.Int64Range(0, 30).Draw(t, "time")*47_300_000_001 }
 			batch := New(drawTime(), drawTime(), Tick(rapid.IntRange(0, 200).Draw(t, "tick")))
-			batch.AddRecord(drawTime(), rapid.Bool().Draw(t, "isStale"))
+			sketch := rapid.SampledFrom([]seriesSketch{0, 0x1_0003, 0x3_0001, emptySketch}).Draw(t, "sketch")
+			batch.addSeriesRecord(drawTime(), rapid.Bool().Draw(t, "isStale"), sketch)
+			batch.LateDelivery = Tick(rapid.IntRange(0, 2).Draw(t, "lateDelivery"))
 			batch.IsClosed = rapid.Bool().Draw(t, "isClosed")
 			expected.Join(&batch)
 			builder := NewBuilder()
@@ -79,8 +81,7 @@ func formatResource(host, processID, metric string, second, flags int) string {
 		host, processID, metric, testStartTime+int64(second)*1e9, flags)
 }
 
-// collectOrigins formats the origins of a batch of resources as INSTANCE@SECOND:IS_STALE.
-func collectOrigins(t *testing.T, resources ...string) string {
+func collectRun(t *testing.T, delivery Delivery, resources ...string) Run {
 	t.Helper()
 	payload, err := otlp.ConvertJSON(model.Metrics, []byte(`{"resourceMetrics":[`+strings.Join(resources, ",")+`]}`))
 	if err != nil {
@@ -90,8 +91,14 @@ func collectOrigins(t *testing.T, resources ...string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return Collect(batch.Records, delivery)
+}
+
+// collectOrigins formats the origins of a batch of resources as INSTANCE@SECOND:IS_STALE.
+func collectOrigins(t *testing.T, resources ...string) string {
+	t.Helper()
 	var words []string
-	for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime + 10e9, Instance: "gateway"}).Origins() {
+	for origin := range collectRun(t, Delivery{MaxTime: testStartTime + 10e9, Instance: "gateway"}, resources...).Origins() {
 		words = append(
 			words,
 			fmt.Sprintf("%s@%d:%t", origin.Instance, (origin.NewestTime-testStartTime)/1e9, origin.IsStale),
@@ -121,11 +128,50 @@ func TestMarkersEndRuleResultsAndPushgatewayGroups(t *testing.T) {
 	}
 }
 
+// Each resource of a case is a batch of its own, and then all are one batch.
 func TestMarkersOfAllSeriesEndATargetWithoutUp(t *testing.T) {
-	var violation error
-	actual := collectOrigins(t, formatResource("a", "", "m", 4, 0), formatResource("a", "", "m", 5, 1))
-	if expected := "a@5:true"; actual != expected {
-		violation = fmt.Errorf("origins=%q, expected %q", actual, expected)
+	formatScrape := func(second, flags, seriesCount int) (resources []string) {
+		for index := range seriesCount {
+			resources = append(resources, formatResource("a", "", fmt.Sprint("m", index), second, flags))
+		}
+		return resources
 	}
-	knownbugtest.ExpectFailure(t, "removed_target_without_up_stays_silent", violation)
+	scrape, upMarker := formatScrape(4, 0, 50), []string{formatResource("a", "", "up", 5, 1)}
+	testCases := map[string]struct {
+		resources                      []string
+		haveSeriesEnded, isTargetEnded bool
+	}{
+		"all series end":            {slices.Concat(formatScrape(3, 0, 99), scrape, formatScrape(5, 1, 50)), true, false},
+		"a stall after one marker":  {slices.Concat(scrape, formatScrape(5, 1, 1)), false, false},
+		"one series goes on":        {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(5, 0, 1)), false, false},
+		"the target returns":        {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(6, 0, 50)), false, false},
+		"only markers have arrived": {formatScrape(5, 1, 50), false, false},
+		"up ends":                   {slices.Concat(scrape, formatScrape(5, 1, 1), upMarker), true, true},
+		"an alert ends after up":    {slices.Concat(scrape, upMarker, formatScrape(6, 1, 1)), true, true},
+	}
+	for name, testCase := range testCases {
+		delivery, builder := Delivery{MaxTime: testStartTime + 10e9, TracksSeries: true}, NewBuilder()
+		for _, resource := range slices.Backward(testCase.resources) {
+			builder.AddRun(collectRun(t, delivery, resource))
+		}
+		for _, run := range []Run{builder.Finish(), collectRun(t, delivery, testCase.resources...)} {
+			origin := slices.Collect(run.Origins())[0]
+			if origin.HaveAllSeriesEnded() != testCase.haveSeriesEnded || origin.HasTargetEnded() != testCase.isTargetEnded {
+				t.Errorf("%s: origin=%+v, expected HaveAllSeriesEnded=%t and HasTargetEnded=%t",
+					name, origin, testCase.haveSeriesEnded, testCase.isTargetEnded)
+			}
+		}
+	}
+}
+
+func TestCollectRecordsALateDelivery(t *testing.T) {
+	delivery := Delivery{Tick: 7, ReceiveTime: testStartTime + 60e9, MaxTime: testStartTime + 60e9, TracksLateness: true}
+	for resource, expected := range map[string]Tick{
+		formatResource("a", "", "m", 9, 0): 7, formatResource("a", "", "m", 10, 0): 0, formatResource("a", "", "up", 0, 1): 0,
+	} {
+		run := collectRun(t, delivery, resource, formatResource("a", "", "m", 60, 0))
+		if actual := slices.Collect(run.Origins())[0].LateDelivery; actual != expected {
+			t.Errorf("resource=%s has LateDelivery=%d, expected %d", resource, actual, expected)
+		}
+	}
 }

@@ -31,6 +31,12 @@ const (
 	flagBitCount   = iota
 )
 
+// These flags follow the length of the instance after its host. They occur only from cluster version 4.
+const (
+	flagLate = 1 << (iota + 21)
+	flagSeries
+)
+
 // Groups iterates over the services and their groups.
 func (r Run) Groups() iter.Seq2[[]byte, Run] {
 	return func(yield func([]byte, Run) bool) {
@@ -65,7 +71,7 @@ func (r Run) Origins() iter.Seq[Origin] {
 func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	o.Instance = reader.ReadBytes()
 	flags := reader.ReadUvarint()
-	o.HostLength = len(o.Instance) - int(min(flags>>flagBitCount, uint64(len(o.Instance))))
+	o.HostLength = len(o.Instance) - int(min(flags%flagLate>>flagBitCount, uint64(len(o.Instance))))
 	sender := o.Sender
 	if flags&flagSender != 0 {
 		sender = Sender(reader.ReadUint64())
@@ -77,6 +83,15 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	o.slots |= reader.ReadUvarint()
 	o.seconds |= reader.ReadUvarint()
 	o.IsStale, o.IsClosed = flags&flagStale != 0, flags&flagClosed != 0
+	if flags&flagLate != 0 {
+		o.LateDelivery = baseTick + Tick(reader.ReadVarint())
+	}
+	if flags&flagSeries != 0 {
+		o.series.samples, o.series.sampleAge = seriesSketch(reader.ReadUint64()), reader.ReadVarint()
+	}
+	if flags&flagSeries != 0 && o.IsStale {
+		o.series.markers = seriesSketch(reader.ReadUint64())
+	}
 	if flags&flagDeliveries == 0 {
 		return
 	}
@@ -103,6 +118,12 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	if o.Sender != previousSender {
 		flags |= flagSender
 	}
+	if o.LateDelivery != 0 {
+		flags |= flagLate
+	}
+	if o.series != (seriesProgress{}) {
+		flags |= flagSeries
+	}
 	newestSecond := toSecond(o.NewestTime)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
 	if flags&flagSender != 0 {
@@ -111,6 +132,15 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	buffer = binary.AppendVarint(buffer, o.NewestTime-baseTime)
 	buffer = binary.AppendVarint(buffer, int64(o.firstReceiveSecond)-int64(newestSecond))
 	buffer = wire.AppendUvarints(buffer, uint64(newestSecond-o.firstSecond), o.slots, o.seconds)
+	if flags&flagLate != 0 {
+		buffer = binary.AppendVarint(buffer, int64(o.LateDelivery-baseTick))
+	}
+	if flags&flagSeries != 0 {
+		buffer = binary.AppendVarint(binary.LittleEndian.AppendUint64(buffer, uint64(o.series.samples)), o.series.sampleAge)
+	}
+	if flags&flagSeries != 0 && o.IsStale {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(o.series.markers))
+	}
 	if flags&flagDeliveries == 0 {
 		return buffer
 	}

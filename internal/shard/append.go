@@ -52,8 +52,9 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	r.limitAnonymousClaims(batch)
-	batch.setDelivery(r.manager.clock.getTick())
-	if batch.Counts.RejectedCount > 0 && r.manager.options.Catalog.State().GetClusterVersion() >= model.Version040 {
+	version := r.manager.options.Catalog.State().GetClusterVersion()
+	batch.setDelivery(r.manager.clock.getTick(), version)
+	if batch.Counts.RejectedCount > 0 && version >= model.Version040 {
 		batch.entry.counts = batch.Counts.getStored()
 	}
 	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: entryBuffers.Get().(*[]byte)}
@@ -285,6 +286,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	leader := a.leader
 	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index,
 		a.countLateRecordsLocked()
+	a.header.IsLate = a.batch.tracksLateness && a.header.LateCount > 0
 	proposedAt := time.Now()
 	var delay time.Duration
 	stream := a.table.Streams[a.header.Stream]

@@ -75,6 +75,7 @@ type Batch struct {
 	claimHolder *leaderState
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
+	tracksLateness                           bool // The cluster version has Header.IsLate.
 }
 
 // DecodeBatch decodes decompressedData, which is the content of payload.Body, and derives the header and the
@@ -150,9 +151,9 @@ func (b *Batch) HasRecordAtReceiveTime() bool {
 func (b *Batch) Discard() { b.records.Release() }
 
 // setDelivery completes the header with the delivery time, and with the services or the origins.
-func (b *Batch) setDelivery(tick progress.Tick) {
+func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 	header := b.entry.header
-	header.Delivery = tick
+	header.Delivery, b.tracksLateness = tick, version >= model.Version040
 	if header.DeclaresStream() {
 		header.Services = b.records.Services
 		return
@@ -168,6 +169,9 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		Instance:    header.Stream.Source,
 		IsScraped:   !b.isAnonymous && b.entry.payload.Options.Format != otlp.FormatOTLP,
 		IsClosed:    b.closesOrigins,
+
+		TracksLateness: b.tracksLateness,
+		TracksSeries:   version >= model.Version040 && b.entry.payload.Options.Format != otlp.FormatOTLP,
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance = header.Stream.Session

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func TestRemoteWriteMetadataHasNoOrigin(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer batch.Discard()
-	batch.setDelivery(1)
+	batch.setDelivery(1, model.MaxClusterVersion)
 	if origins := batch.entry.header.Origins; batch.Counts.RecordCount != 1 || len(origins) > 0 {
 		t.Errorf("record_count=%d origins=%q, expected 1 and none", batch.Counts.RecordCount, origins)
 	}
@@ -55,7 +56,7 @@ func TestEachNamedPrometheusHasItsOwnOrigins(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		batch.setDelivery(1)
+		batch.setDelivery(1, model.MaxClusterVersion)
 		actual := formatOrigins(newRunList(1, batch.entry.header.Origins))
 		if len(actual) != 1 || actual[0] != "ledger/"+expected+"@1000000000000000000" {
 			t.Errorf("source=%q has origins=%q, expected instance=%q", source, actual, expected)
@@ -83,8 +84,53 @@ func TestStalenessMarkersDoNotCompareTheirResource(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer batch.Discard()
-	batch.setDelivery(1)
+	batch.setDelivery(1, model.MaxClusterVersion)
 	if origins := slices.Collect(batch.entry.header.Origins.Origins()); len(origins) != 1 || !origins[0].IsStale {
 		t.Errorf("origin_count=%d, expected one stale origin", len(origins))
+	}
+}
+
+func TestLateBatchOfADeclaredStreamIsRemembered(t *testing.T) {
+	headers := []*Header{
+		{Index: 1, Stream: testStream, Delivery: 10, IsLate: true},
+		{Index: 2, Stream: testStream, Delivery: 20, IsDeclared: true, IsLate: true},
+		{Index: 3, Stream: testStream, Delivery: 30, IsDeclared: true, IsLate: true},
+		{Index: 4, Stream: testStream, Delivery: 40, IsDeclared: true},
+	}
+	for index, expected := range map[uint64]progress.Tick{2: 0, 4: 30} {
+		history, err := DecodeHistory(History{Base: NewTable(), Headers: headers}.Encode())
+		if err == nil {
+			history, err = DecodeHistory(History{Base: history.Base.Advance(history.Headers, index)}.Encode())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := history.Base.Streams[testStream].LateDelivery; actual != expected {
+			t.Errorf("index=%d has LateDelivery=%d, expected %d", index, actual, expected)
+		}
+	}
+}
+
+func TestOriginsHaveNoNewFieldBeforeVersion040(t *testing.T) {
+	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels:  []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "instance", Value: "a"}, {Name: "job", Value: "s"}},
+		Samples: []prompb.Sample{{Timestamp: 1e12 - 100e3, Value: 1}},
+	}}}).Marshal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for version, expected := range map[model.ClusterVersion]bool{model.Version030: false, model.Version040: true} {
+		options := otlp.Options{Format: otlp.FormatRemoteWrite1, Version: otlp.Version, ReceiveTime: 1e18}
+		metadata := Metadata{Stream: model.StreamKey{Source: "@shared-0", Signal: model.Metrics}, IsShared: true}
+		batch, err := DecodeBatch(&metadata, Payload{Body: body, Options: options}, body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		batch.setDelivery(1, version)
+		actual, plain := slices.Collect(batch.entry.header.Origins.Origins())[0].Progress, progress.New(1e18-100e9, 1e18, 1)
+		if (actual != plain) != expected || (actual.LateDelivery == 1) != expected {
+			t.Errorf("version=%d has progress=%+v, expected new fields: %t", version, actual, expected)
+		}
+		batch.Discard()
 	}
 }

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,9 +19,40 @@ const (
 	maxForgottenServices = largeEntryCount / model.SignalCount
 )
 
+// OriginKey identifies an origin within its tenant.
+type OriginKey struct {
+	Service, Instance string
+	Signal            model.Signal
+}
+
+// findAwaitedOrigins returns, by tenant, the origins that windows wait for among those that command removes. It omits a
+// tenant for which that is unknown. Only a reader knows that an origin has a successor, or that its host is live.
+func (m *Manager) findAwaitedOrigins(ctx context.Context, command *Command) map[string]map[OriginKey]bool {
+	ctx, cancel := context.WithTimeout(ctx, tableMaintenanceTimeout/3)
+	defer cancel()
+	awaitedOrigins := map[string]map[OriginKey]bool{}
+	for _, transfer := range command.Transfers {
+		if _, exists := awaitedOrigins[transfer.Tenant]; exists || m.options.FindAwaitedOrigins == nil {
+			continue
+		}
+		beforeTime := int64(math.MinInt64)
+		for _, spill := range command.Spills {
+			if spill.Tenant == "" || spill.Tenant == transfer.Tenant {
+				beforeTime = max(beforeTime, spill.BeforeTime)
+			}
+		}
+		if origins, err := m.options.FindAwaitedOrigins(ctx, transfer.Tenant, beforeTime); err == nil {
+			awaitedOrigins[transfer.Tenant] = origins
+		}
+	}
+	return awaitedOrigins
+}
+
 // markForgottenOrigins returns a progress.ForgottenInstance for each service and signal of which spills remove an open
-// origin or an awaited stream.
-func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick progress.Tick) (transfers []Transfer) {
+// origin or an awaited stream. awaitedOrigins, which can be nil, is the result of Manager.findAwaitedOrigins.
+func (t *Table) markForgottenOrigins(
+	spills []Spill, currentTime int64, tick progress.Tick, awaitedOrigins map[string]map[OriginKey]bool,
+) (transfers []Transfer) {
 	newestTimes := map[builderKey]map[string]int64{}
 	addService := func(stream model.StreamKey, service string, newestTime int64) {
 		key := builderKey{stream.Tenant, stream.Signal}
@@ -27,7 +60,7 @@ func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick pro
 			newestTimes[key] = map[string]int64{}
 		}
 		if previous, exists := newestTimes[key][service]; exists || len(newestTimes[key]) < maxForgottenServices {
-			newestTimes[key][service] = max(previous, newestTime)
+			newestTimes[key][service] = max(previous, min(newestTime, currentTime))
 		}
 	}
 	addOrigins := func(stream model.StreamKey, origins *RunList) {
@@ -35,8 +68,13 @@ func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick pro
 			for origin := range run.Origins() {
 				isRenewed := string(origin.Instance) == progress.ForgottenInstance &&
 					currentTime-origin.NewestTime < int64(maxForgottenAge)
-				if (isRenewed || (!origin.IsClosed && !origin.IsStale)) &&
-					selectsOrigin(spills, stream.Tenant, &origin) {
+				if !isRenewed && (origin.IsClosed || origin.HaveAllSeriesEnded()) ||
+					!selectsOrigin(spills, stream.Tenant, &origin) {
+					continue
+				}
+				awaited, isKnown := awaitedOrigins[stream.Tenant]
+				if isRenewed || !isKnown || origin.NewestTime > currentTime ||
+					awaited[OriginKey{string(origin.Service), string(origin.Instance), stream.Signal}] {
 					addService(stream, string(origin.Service), origin.NewestTime)
 				}
 			}

@@ -1,35 +1,84 @@
 package shard
 
 import (
-	"fmt"
+	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 )
 
-func TestReplacedOriginIsForgottenWithoutAMarker(t *testing.T) {
-	const age = 2 * longIdleTime
+// newOriginRun returns one origin of each of services, which was delivered at the first tick.
+func newOriginRun(recordTime int64, services ...string) progress.Run {
 	builder := progress.NewBuilder()
-	for instance, times := range map[string][]time.Duration{"old": {0, time.Hour}, "new": {time.Hour, age}} {
-		for _, at := range times {
-			builder.Add(&progress.Origin{
-				Service: []byte("ledger"), Instance: []byte(instance),
-				Progress: progress.New(int64(at), int64(at), progress.ToTick(at)),
+	for _, service := range services {
+		builder.Add(&progress.Origin{
+			Service: []byte(service), Instance: []byte("pod"), Progress: progress.New(recordTime, recordTime, 1),
+		})
+	}
+	return builder.Finish()
+}
+
+// The origins are in a log entry that is not flushed.
+func TestSpillMarksOnlyTheOriginsThatWindowsAwait(t *testing.T) {
+	testCases := map[string]struct {
+		err      error
+		expected []string
+	}{
+		"one has a successor": {nil, []string{"silent@forgotten"}},
+		"no reader answers":   {errors.New("unavailable"), []string{"replaced@forgotten", "silent@forgotten"}},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t)
+			leader := cluster.leader.replica
+			leader.manager.options.FindAwaitedOrigins = func(context.Context, string, int64) (map[OriginKey]bool, error) {
+				return map[OriginKey]bool{{"silent", "pod", model.Logs}: true}, testCase.err
+			}
+			transfer := Transfer{testTenant, model.Logs, newOriginRun(1, "replaced", "silent")}
+			if _, err := leader.commitCommand(t.Context(), &Command{Transfers: []Transfer{transfer}}); err != nil {
+				t.Fatal(err)
+			}
+			cluster.applyCommand(catalog.Command{
+				Seal: &catalog.SealCommand{WallTime: time.Now().UnixNano(), Elapsed: 2 * longIdleTime},
 			})
-		}
+			cluster.leader.followCatalog()
+			leader.manager.clock.update(time.Now(), 2*longIdleTime)
+			if err := leader.spill(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			leader.mutex.Lock()
+			defer leader.mutex.Unlock()
+			var actual []string
+			table := leader.base.Advance(leader.headers, leader.table.Index)
+			for run := range table.Transferred[model.StreamKey{Tenant: testTenant, Signal: model.Logs}].RunsAfter(0) {
+				for origin := range run.Origins() {
+					actual = append(actual, string(origin.Service)+string(origin.Instance))
+				}
+			}
+			if slices.Sort(actual); !slices.Equal(actual, testCase.expected) {
+				t.Errorf("origins=%q, expected %q", actual, testCase.expected)
+			}
+		})
 	}
-	table := NewTable().Advance([]*Header{{
-		Index: 1, Stream: testStream, ReceiveTime: int64(age), Delivery: progress.ToTick(age), Origins: builder.Finish(),
-	}}, 1)
-	command := planSpill(table, int64(age), progress.ToTick(age), 100, true)
-	if command == nil {
-		t.Fatal("planSpill() = nil, expected the removal of the old instance")
+}
+
+func TestOriginWithAFutureTimeIsForgottenFromVersion040(t *testing.T) {
+	const age = 2 * longIdleTime
+	transfer := Transfer{testTenant, model.Logs, newOriginRun(int64(100*age), "ledger")}
+	table := NewTable().Advance([]*Header{{Index: 1, Command: &Command{Transfers: []Transfer{transfer}}}}, 1)
+	if command := planSpill(table, int64(age), progress.ToTick(age), 100, false); command != nil {
+		t.Errorf("command=%+v before cluster version 4, expected none", command)
 	}
-	var violation error
-	if len(command.Transfers) > 0 {
-		violation = fmt.Errorf("transfers=%+v mark an origin that its successor had ended", command.Transfers)
+	if command := planSpill(table, int64(age), progress.ToTick(time.Hour), 100, true); command != nil {
+		t.Errorf("command=%+v an hour after the delivery, expected none", command)
 	}
-	knownbugtest.ExpectFailure(t, "replaced_origins_are_reported_as_forgotten", violation)
+	if command := planSpill(table, int64(age), progress.ToTick(age), 100, true); command == nil ||
+		len(command.Transfers) != 1 {
+		t.Errorf("command=%+v, expected a spill with a marker", command)
+	}
 }

@@ -24,6 +24,7 @@ type Header struct {
 	IsDeclared   bool
 	IsClosed     bool
 	IsShared     bool // The stream has arbitrary batches of senders that span shards.
+	IsLate       bool // LateCount is positive. It is false before cluster version 4.
 	Delivery     progress.Tick
 
 	Times     model.TimeRange // Of the stored records. Empty if there are none.
@@ -73,7 +74,7 @@ func appendHeader(buffer []byte, header *Header) []byte {
 		return wire.AppendBytes(buffer, wire.Marshal(header.Command))
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
-	buffer = append(buffer, wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared))
+	buffer = append(buffer, wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate))
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -153,7 +154,7 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 // readHeaderPrefix reads the fields with which the header of a batch starts in every version.
 func readHeaderPrefix(reader *wire.Reader) *Header {
 	header := &Header{Stream: readStreamKey(reader)}
-	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared)
+	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate)
 	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
 	header.LateCount = reader.ReadUvarint()
 	return header

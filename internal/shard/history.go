@@ -145,10 +145,14 @@ func readRunList(reader *wire.Reader) (list *RunList) {
 
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
-	buffer = append(buffer, wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed))
+	buffer = append(buffer,
+		wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed, stream.LateDelivery != 0))
 	buffer = wire.AppendUvarints(buffer,
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
+	if stream.LateDelivery != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(stream.LateDelivery))
+	}
 	buffer = appendTimes(buffer, stream.Watermark, stream.NewestRecordTime, stream.maxIndexTime, stream.ReceiveTime)
 	buffer = binary.AppendUvarint(buffer, uint64(len(stream.Services)))
 	for _, service := range stream.Services {
@@ -159,7 +163,8 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
-	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed)
+	var hasLateDelivery bool
+	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery)
 	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
 	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {
@@ -168,6 +173,9 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 	}
 	stream.LastIndex, stream.Delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
 	stream.ClosedDelivery = progress.Tick(reader.ReadUvarint())
+	if hasLateDelivery {
+		stream.LateDelivery = progress.Tick(reader.ReadUvarint())
+	}
 	readTimes(reader, &stream.Watermark, &stream.NewestRecordTime, &stream.maxIndexTime, &stream.ReceiveTime)
 	for range reader.ReadCount() {
 		stream.Services = append(

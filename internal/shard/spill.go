@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,9 @@ type Spill struct {
 	IncludesDeclared bool `cbor:"4,keyasint,omitempty"`
 	// IsPerSignal applies Stream.Supersedes. Before cluster version 4, the newest stream of a source supersedes all.
 	IsPerSignal bool `cbor:"5,keyasint,omitempty"`
+	// FutureTime is the record time above which an origin is judged by the lease clock alone, because a clock was ahead.
+	// It is zero before cluster version 4.
+	FutureTime int64 `cbor:"6,keyasint,omitempty"`
 }
 
 func (s Spill) selects(tenant string, wallTime int64, tick progress.Tick) bool {
@@ -92,6 +96,9 @@ func (t *Table) spillStreams(spills []Spill) (spilledStreams []*Stream) {
 
 func selectsOrigin(spills []Spill, tenant string, origin *progress.Origin) bool {
 	return slices.ContainsFunc(spills, func(spill Spill) bool {
+		if spill.FutureTime != 0 && origin.NewestTime > spill.FutureTime && origin.LastDelivery != 0 {
+			return spill.selects(tenant, math.MinInt64, origin.LastDelivery)
+		}
 		return spill.selects(tenant, origin.NewestTime, origin.LastDelivery)
 	})
 }
@@ -133,17 +140,21 @@ func (r *replica) spill(ctx context.Context) error {
 	// The replicated clock keeps a jump of this node's clock from removing streams that have no delivery time.
 	currentTime := min(time.Now().UnixNano(), options.Catalog.State().GetRetentionTime())
 	r.mutex.Lock()
-	base := r.base
+	base, headers, index := r.base, slices.Clone(r.headers), r.table.Index
 	r.mutex.Unlock()
 	isPerSignal := options.Catalog.State().GetClusterVersion() >= model.Version040
 	if err := r.manager.tableSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	command := planSpill(base, currentTime, tick, options.MaxStreamsPerTenant, isPerSignal,
+	table := base.Advance(headers, index) // The spill also applies to the entries that are not flushed.
+	command := planSpill(table, currentTime, tick, options.MaxStreamsPerTenant, isPerSignal,
 		r.listTenantsOverTableLimit()...)
 	r.manager.tableSlots.Release(1)
 	if command == nil {
 		return nil
+	}
+	if awaitedOrigins := r.manager.findAwaitedOrigins(ctx, command); len(awaitedOrigins) > 0 {
+		command.Transfers = table.markForgottenOrigins(command.Spills, currentTime, tick, awaitedOrigins)
 	}
 	_, err := r.commitCommand(ctx, command)
 	return err
@@ -153,10 +164,14 @@ func (r *replica) spill(ctx context.Context) error {
 func planSpill(
 	base *Table, currentTime int64, tick progress.Tick, maxEntryCount int, isPerSignal bool, tenantsOverLimit ...string,
 ) *Command {
-	command := &Command{}
+	command, futureTime := &Command{}, int64(0)
+	if isPerSignal {
+		futureTime = currentTime
+	}
 	addSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) {
 		command.Spills = append(command.Spills, Spill{
 			tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared, isPerSignal,
+			futureTime,
 		})
 	}
 	counts, totalCount := base.countEntries()
@@ -183,6 +198,6 @@ func planSpill(
 	if _, count := countRemaining(); count == totalCount {
 		return nil
 	}
-	command.Transfers = base.markForgottenOrigins(command.Spills, currentTime, tick)
+	command.Transfers = base.markForgottenOrigins(command.Spills, currentTime, tick, nil)
 	return command
 }

@@ -29,6 +29,7 @@ type Stream struct {
 
 	Delivery         progress.Tick     // Of the last batch.
 	ClosedDelivery   progress.Tick     // Of the last batch that closed it while it had no declarations.
+	LateDelivery     progress.Tick     // Of the last batch with a record before the declared watermark, or zero.
 	ReceiveTime      int64             // Of the last batch.
 	Watermark        int64             // Zero if unknown.
 	NewestRecordTime int64             // Zero if the stream has no records.
@@ -133,6 +134,9 @@ func (s *Stream) addBatch(header *Header) {
 	s.maxIndexTime = max(s.maxIndexTime, header.IndexTime)
 	if header.IsClosed && !header.IsShared && !s.IsDeclared {
 		s.ClosedDelivery = max(s.Delivery, 1)
+	}
+	if header.IsLate && s.IsDeclared {
+		s.LateDelivery = s.Delivery
 	}
 	s.advanceWatermark(header)
 	if !header.Times.IsEmpty() {

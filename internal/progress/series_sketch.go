@@ -1,0 +1,68 @@
+package progress
+
+import (
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+)
+
+// seriesSketch is the MinHash of a set of series, in four registers of 16 bits. Zero stands for all series.
+type seriesSketch uint64
+
+// emptySketch is also that of a marker that ends a whole target, after which no series is left.
+const emptySketch seriesSketch = math.MaxUint64
+
+// newSeriesSketch returns the sketch of one encoded series. It omits the metadata, which a staleness marker can lack.
+func newSeriesSketch(series []byte) seriesSketch {
+	const lowestBits = 0x0001_0001_0001_0001
+	descriptor, _, attributes := block.ParseDescriptor(series)
+	return seriesSketch(xxh3.HashSeed(attributes, xxh3.Hash(descriptor.Name)) | lowestBits)
+}
+
+func (s seriesSketch) union(other seriesSketch) (result seriesSketch) {
+	for mask := seriesSketch(0xffff); mask != 0; mask <<= 16 {
+		result |= min(s&mask, other&mask)
+	}
+	return result
+}
+
+// seriesProgress tells whether every series of an origin has ended. The zero value stands for records of unknown series,
+// of which only a marker that ends a whole target counts as one.
+type seriesProgress struct {
+	markers   seriesSketch // Of the staleness markers at Progress.NewestTime. Zero unless Progress.IsStale.
+	samples   seriesSketch // Of the newest other records.
+	sampleAge int64        // From those records to Progress.NewestTime, which it equals without any.
+}
+
+// joinSeries returns the seriesProgress of the join of a and b. isStale is that of the join.
+func joinSeries(a, b *Progress, isStale bool) (result seriesProgress) {
+	joinAtNewest := func(timeA, timeB int64, sketchA, sketchB seriesSketch) seriesSketch {
+		switch {
+		case timeA > timeB:
+			return sketchA
+		case timeB > timeA:
+			return sketchB
+		}
+		return sketchA.union(sketchB)
+	}
+	timeA, timeB := a.NewestTime-a.series.sampleAge, b.NewestTime-b.series.sampleAge
+	result.samples = joinAtNewest(timeA, timeB, a.series.samples, b.series.samples)
+	result.sampleAge = max(a.NewestTime, b.NewestTime) - max(timeA, timeB)
+	if isStale {
+		result.markers = joinAtNewest(a.NewestTime, b.NewestTime, a.series.markers, b.series.markers)
+	}
+	return result
+}
+
+// HasTargetEnded reports whether a staleness marker has ended the whole target, and so its host.
+func (p *Progress) HasTargetEnded() bool {
+	return p.IsStale && (p.series.markers == 0 || p.series.samples == emptySketch)
+}
+
+// HaveAllSeriesEnded reports whether each series of the last collection has a staleness marker at NewestTime. If only a
+// share q of them has, it is true with probability q^4. Without HasTargetEnded, a scrape can also have failed.
+func (p *Progress) HaveAllSeriesEnded() bool {
+	return p.IsStale && p.series.markers.union(p.series.samples) == p.series.markers
+}
