@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3"
 )
 
 // startLeaderlessCluster returns a cluster before its first election, in which only the test runs ticks.
@@ -124,4 +126,26 @@ func TestCampaignBeforeTheFirstFsyncIsNotLost(t *testing.T) {
 		return true
 	})
 	c.waitForRoles()
+}
+
+func TestCommitTimeoutGrowsWithTheSizeOfAnEntry(t *testing.T) {
+	c := startTicklessCluster(t)
+	leader := c.nodes[0]
+	c.partitionNode(leader, c.nodes[1:]...)
+	if _, err := leader.getGroup(testGroup).Propose(make([]byte, 8<<20), nil); err != nil {
+		t.Fatal(err)
+	}
+	c.waitUntil("the proposal is pending", func() bool {
+		return leader.checkReplica(func(r *replica) bool { return len(r.proposals) > 0 })
+	})
+	for _, pendingTicks := range []int{15 * electionTicks, 20 * electionTicks} {
+		isLeader := leader.checkReplica(func(r *replica) bool {
+			r.progressTick = r.host.tickCount - pendingTicks
+			r.checkLeaderTimeouts()
+			return r.node.BasicStatus().RaftState == raft.StateLeader
+		})
+		if expected := pendingTicks < 18*electionTicks; isLeader != expected {
+			t.Errorf("pending_ticks=%d: is_leader=%t, expected %t", pendingTicks, isLeader, expected)
+		}
+	}
 }

@@ -21,6 +21,8 @@ const (
 	// timeoutGapFactor is the timeout as a multiple of the recent gaps between the envelopes of a peer.
 	timeoutGapFactor = 3
 	gapMemoryTicks   = 20 * electionTicks
+	// minEntryBytesPerTick is the slowest replication, 1 MiB per election timeout, at which any entry commits.
+	minEntryBytesPerTick = 1 << 20 / electionTicks
 	// maxTicksPerSchedulerRound makes a timeout outlast the run queue waits of one heartbeat and its response.
 	maxTicksPerSchedulerRound = 3
 )
@@ -167,6 +169,10 @@ func (r *replica) checkLeaderTimeouts() {
 	commitTimeoutTicks := maxElectionTicks
 	if h.logStatus.WriteError != nil {
 		commitTimeoutTicks = electionTicks
+	} else { // A step-down would only restart the transfer of a large entry.
+		for _, proposal := range r.proposals {
+			commitTimeoutTicks = max(commitTimeoutTicks, maxElectionTicks+len(proposal.data)/minEntryBytesPerTick)
+		}
 	}
 	if activeSurplus <= 0 || h.tickCount-r.progressTick > commitTimeoutTicks {
 		for range 2 { // The first check marks every follower inactive, and the second steps down.
