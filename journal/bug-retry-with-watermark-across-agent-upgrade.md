@@ -9,8 +9,11 @@ index files, since the two attempts have different watermarks.
 
 **Rejected.** Sending old records under the agent's source needs no header, but ignores their application's watermark.
 
+**Failed attempt.** The lookup first waited for the next periodic heartbeat to confirm its leader. That limited an agent
+to 10 such batches a second, so a confirmation now sends its own.
+
 **Cost.** Each such batch takes a round trip in the shard of the agent's source, on which its queue already depends. A
 leader that runs 0.3.0 does no lookup, so upgrade the nodes before the agents.
 
 **Test.** `TestRetriesOfBatchesThatRelease030Stored`, `TestRetryIsLookedUpOnEveryRouteOfItsFormerSource`,
-`TestRetryOfAnApplicationReachesTheSameStream`.
+`TestRetryOfAnApplicationReachesTheSameStream`, `TestConfirmationDoesNotWaitForATick`.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -21,7 +22,11 @@ const heartbeatContextBytes = 8
 // any node. It adds nothing to the log. The error is CodeNotLeader if the replica does not lead.
 func (g *Group) ConfirmLeadership(ctx context.Context) error {
 	const pollInterval = 5 * time.Millisecond
-	for calledAt := time.Now(); ; {
+	calledAt := time.Now()
+	if g.isHeartbeatPosted.CompareAndSwap(false, true) { // The periodic one would delay each call by up to 100 ms.
+		g.host.inbox.post(g.replica.sendExtraHeartbeat)
+	}
+	for {
 		g.mutex.Lock()
 		if !g.status.IsLeader {
 			defer g.mutex.Unlock()
@@ -35,6 +40,13 @@ func (g *Group) ConfirmLeadership(ctx context.Context) error {
 		if err := admission.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
+	}
+}
+
+func (r *replica) sendExtraHeartbeat() {
+	r.group.isHeartbeatPosted.Store(false)
+	if r.leaderTerm != 0 {
+		r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 

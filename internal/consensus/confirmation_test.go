@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -28,5 +29,15 @@ func TestOnlyAMajorityConfirmsALeadership(t *testing.T) {
 	}
 	if confirmedAt := leader.Status().ConfirmedAt; confirmedAt.After(stoppedAt) {
 		t.Errorf("the leadership was confirmed %s after the last follower stopped", confirmedAt.Sub(stoppedAt))
+	}
+}
+
+func TestConfirmationDoesNotWaitForATick(t *testing.T) {
+	c := startTicklessCluster(t)
+	c.commit(testGroup, "before")
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := c.nodes[0].getGroup(testGroup).ConfirmLeadership(ctx); err != nil {
+		t.Error(err)
 	}
 }

@@ -50,6 +50,8 @@ type Group struct {
 	appliedIndex  atomic.Uint64
 	commitIndex   atomic.Uint64
 	proposedBytes atomic.Int64
+	// isHeartbeatPosted is set while the loop has a task that calls sendExtraHeartbeat.
+	isHeartbeatPosted atomic.Bool
 
 	mutex             sync.Mutex
 	status            Status
