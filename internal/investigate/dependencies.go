@@ -48,7 +48,8 @@ func (a *analysis) examineDependencies(ctx context.Context) error {
 
 // examineDependency adds a symptom of all calls to peer to the caller with the most failures in it.
 func (a *analysis) examineDependency(ctx context.Context, peer string) error {
-	sharesByCaller, err := a.readFailedCalls(ctx, peer)
+	callCounts := detect.NewCallCounts(a.scope.Timeline)
+	sharesByCaller, err := a.readFailedCalls(ctx, peer, callCounts)
 	shares := make(changepoint.Series, len(a.scope.Timeline.Cells))
 	for _, series := range sharesByCaller {
 		for cell, sample := range series {
@@ -57,9 +58,9 @@ func (a *analysis) examineDependency(ctx context.Context, peer string) error {
 	}
 	symptom := detect.FindCallFailures(a.scope.Timeline, shares)
 	// The calls can have stopped, and nothing here tells whether they are only late.
-	hasStopped := symptom.MaxIdleDuration > 0 &&
-		a.scope.Timeline.GetDuration(changepoint.Interval{First: symptom.Cells.End, End: len(shares)}) >
-			symptom.MaxIdleDuration
+	idleCells := changepoint.Interval{First: symptom.Cells.End, End: len(shares)}
+	hasStopped := symptom.MaxIdleDuration > 0 && a.scope.Timeline.GetDuration(idleCells) > symptom.MaxIdleDuration &&
+		!callCounts.CanBeBackoff(a.scope.Timeline, symptom.BaselineCells, idleCells)
 	if err != nil || !symptom.IsSignificant() || !a.scope.IsClear(&symptom) || hasStopped {
 		return err
 	}
@@ -76,8 +77,11 @@ func (a *analysis) examineDependency(ctx context.Context, peer string) error {
 	return nil
 }
 
-// readFailedCalls returns the share of failed calls to peer for each of its busiest callers in scope.
-func (a *analysis) readFailedCalls(ctx context.Context, peer string) (map[string]changepoint.Series, error) {
+// readFailedCalls returns the share of failed calls to peer for each of its busiest callers in scope. It adds all
+// their calls to callCounts.
+func (a *analysis) readFailedCalls(
+	ctx context.Context, peer string, callCounts detect.CallCounts,
+) (map[string]changepoint.Series, error) {
 	callers := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 		return !slices.ContainsFunc(a.scope.Services[name].Peers, func(other summary.Peer) bool {
 			return other.Name == peer
@@ -105,6 +109,7 @@ func (a *analysis) readFailedCalls(ctx context.Context, peer string) (map[string
 		mutex.Lock()
 		defer mutex.Unlock()
 		sharesByCaller[rollups.Service] = shares
+		callCounts.AddOperations(rollups.Operations, peer)
 		return nil
 	})
 	return sharesByCaller, err
