@@ -5,5 +5,6 @@
   `inconclusive`.
 - **Cause.** The rate after a replaced instance's stop included the time before its successor started.
 - **Fix.** Both rates are those of the cells throughout which an instance ran.
-- **Limit.** A run whose rate is a fifth below that of the previous one still has the gap.
-- **Test.** `TestPauseBetweenRunsOfAJobIsNoLossOfRequests`.
+  A slower run still had the gap, so after two pauses without any instance, the rates of runs are not compared.
+- **Limit.** After only one pause, a slower run is the same data as a stalled instance beside a new one, and has the gap.
+- **Test.** `TestPauseBetweenRunsOfAJobIsNoLossOfRequests`, `TestSlowerRunOfAJobIsNoLossOfRequests`.

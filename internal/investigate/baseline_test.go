@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -200,5 +201,47 @@ func TestOverviewMarksAnIncidentAfterAShortHealthyStart(t *testing.T) {
 			-offset) > 5*minute {
 			t.Errorf("onset=%g is dated with offset_ns=%d", onset, offset)
 		}
+	}
+}
+
+func TestAnalyzeTakesNoUsualFailuresOfAHostForAnOngoingOutage(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			data := &testTelemetry{Rand: rand.New(rand.NewPCG(seed, 0))}
+			for seconds := range data.generateTimes(-1800, 0, 8) {
+				isOutage := -780 < seconds && seconds < -600
+				data.addRequest(seconds, data.drawHop("payments", 15, selectValue(isOutage, 0.9, 0.003)))
+			}
+			for _, request := range []Request{{}, {Current: newTestWindow(-300, 0)}} {
+				checkCauses(t, data.analyze(t, request), "")
+			}
+		})
+	}
+}
+
+func TestAnalyzeFindsTheRemainderOfAnOutage(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1800, 0, 5) {
+		failureShare := selectValue(seconds > -600, 0.04, selectValue(seconds > -780, 0.9, 0.003))
+		data.addRequest(seconds, data.drawHop("payments", 15, failureShare))
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+}
+
+func TestAnalyzeFindsTheRelapseOfASkippedStep(t *testing.T) {
+	for _, absence := range [][2]float64{{-1500, -1200}, {-3200, -2900}, {-3600, -1800}} {
+		t.Run(fmt.Sprint(absence), func(t *testing.T) {
+			t.Parallel()
+			data, instance := newTelemetry(), testInstance{service: "payments"}
+			for seconds := range data.generateTimes(-3600, 0, 3) {
+				data.addLog(instance, seconds, "request received", false)
+				if seconds < -300 && (seconds < absence[0] || seconds > absence[1]) && data.IntN(2) == 0 {
+					data.addLog(instance, seconds, "ledger entry written", false)
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+		})
 	}
 }

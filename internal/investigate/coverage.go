@@ -138,6 +138,7 @@ func (a *analysis) verifyReplacements(ctx context.Context) error {
 		return nil
 	}
 	services, err := stopStep.runOnOwners(ctx, a.reader, task)
+	a.possiblyStalledServices = services
 	if len(services) > 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("Instances of %s stopped delivering as new ones started, and "+
 			"the rate fell with them. If they still run, their records are missing.", slices.Min(services)))

@@ -42,6 +42,10 @@ func (a *analysis) removeUndeliveredCandidates(
 	slices.Sort(services)
 	coverages, err := a.getServiceCoverage(ctx, slices.Compact(services))
 	coverages = slices.DeleteFunc(slices.Clone(coverages), func(entry coverage.Coverage) bool { return entry.Complete })
+	for _, symptom := range a.scope.ListSymptoms() {
+		symptom.IsConfirmedByBacklog = symptom.IsConfirmedByBacklog &&
+			slices.ContainsFunc(coverages, func(entry coverage.Coverage) bool { return entry.Service == symptom.Service })
+	}
 	return slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
 		isUncertain := hasLateHandler(candidate, coverages) || a.hasUnseenCallee(candidate, coverages)
 		if isUncertain && !candidate.IsProvisional() {

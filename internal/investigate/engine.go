@@ -103,7 +103,9 @@ type analysis struct {
 	namedServices []string
 	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.
 	absentCallees []string
-	coverage      []coverage.Coverage
+	// possiblyStalledServices have lost requests together with instances that count as replaced.
+	possiblyStalledServices []string
+	coverage                []coverage.Coverage
 	// See report.Analysis.
 	notes, omissions []string
 	unexplained      []*detect.Symptom
@@ -156,8 +158,8 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
 func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
-		a.retireSilentOrigins, a.examineScope, a.dateOnsets, a.examineDependencies, a.examineNamedFilter,
-		a.measureQueueDelays,
+		a.retireSilentOrigins, a.examineScope, a.verifyBusiestInstances, a.dateOnsets, a.examineDependencies,
+		a.examineNamedFilter, a.measureQueueDelays,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

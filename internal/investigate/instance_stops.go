@@ -20,6 +20,8 @@ const (
 	longSilenceNanos = hour
 	// minEvidentShare is the share of a service's rate below which a change can come from its demand.
 	minEvidentShare = 0.2
+	// minSilentCellCount is the number of cells without a record after which an instance has stopped.
+	minSilentCellCount = 2
 )
 
 var stopStep = remoteStep[string]{method: "investigate.stops.1", run: reader.selectServicesByStops}
@@ -95,10 +97,27 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 
 // hasLostTraffic reports whether the rate has fallen at a stop by more than the demand explains.
 func (s *instanceStops) hasLostTraffic(instances []summary.Instance, times model.TimeRange, stepNanos int64) bool {
+	if countPauses(instances) >= 2 {
+		return false // The instances are the runs of a job, which each have a rate of their own.
+	}
 	changes, _ := s.listRateChanges(instances, times, stepNanos)
 	return slices.ContainsFunc(changes, func(change rateChange) bool {
 		return change.showsLoss() && change.after < (1-minEvidentShare)*change.before
 	})
+}
+
+// countPauses returns the number of times that an instance started some cells after all earlier ones had stopped.
+func countPauses(instances []summary.Instance) (pauseCount int) {
+	endCell := 0
+	for index, instance := range slices.SortedFunc(slices.Values(instances), func(a, b summary.Instance) int {
+		return a.FirstCell - b.FirstCell
+	}) {
+		if index > 0 && instance.FirstCell >= endCell+minSilentCellCount {
+			pauseCount++
+		}
+		endCell = max(endCell, instance.EndCell)
+	}
+	return pauseCount
 }
 
 // listRateChanges returns the change at each stop of the rate of requests, or without any that of logs. isComplete is
@@ -106,7 +125,6 @@ func (s *instanceStops) hasLostTraffic(instances []summary.Instance, times model
 func (s *instanceStops) listRateChanges(
 	instances []summary.Instance, times model.TimeRange, stepNanos int64,
 ) (changes []rateChange, isComplete bool) {
-	const minSilentCellCount = 2
 	cellCount, comparedCount := int((times.End-times.Start)/stepNanos), int(stopComparisonNanos/stepNanos)
 	endCells := map[string]int{} // By host. An instance also ends when its host gets a new version.
 	for _, instance := range instances {

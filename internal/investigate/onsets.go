@@ -66,11 +66,12 @@ func (a *analysis) adoptOnsets(
 	return err
 }
 
-// removeUndatedSymptoms removes the losses of throughput that can be the time of day.
+// removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
 func (a *analysis) removeUndatedSymptoms() {
 	for _, service := range a.scope.Services {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
-			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty()
+			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty() ||
+				symptom.IsPartialLoss() && slices.Contains(a.possiblyStalledServices, service.Service)
 		})
 	}
 }

@@ -42,9 +42,9 @@ func TestAnalyzeTakesNoBackoffForARecovery(t *testing.T) {
 		t.Run(fmt.Sprint(idleSeconds), func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
-			for seconds := range data.generateTimes(-1500, 0, 4) {
+			for seconds := range data.generateTimes(-1500, 0, 8) {
 				hop := data.drawHop("payments", 1, selectValue(seconds > -idleSeconds-60, 1.0, 0))
-				if data.IntN(2) == 0 {
+				if data.IntN(4) > 0 {
 					hop.name, hop.status = "GET /status", 200
 				} else if seconds > -idleSeconds {
 					continue
@@ -124,6 +124,26 @@ func TestScaleDownDuringRisingDemandIsRetired(t *testing.T) {
 			})
 			if verdict != expected {
 				t.Errorf("is_cut_off=%t has verdict=%s, expected %s", isCutOff, verdict, expected)
+			}
+		})
+	}
+}
+
+func TestSlowerRunOfAJobIsNoLossOfRequests(t *testing.T) {
+	for _, runSeconds := range []float64{150, 400} {
+		t.Run(fmt.Sprint(runSeconds), func(t *testing.T) {
+			t.Parallel()
+			data, period := newTelemetry(), runSeconds+200
+			for index, rate := range []float64{10, 10, 10, 6} {
+				start := -140 - period*float64(3-index)
+				for seconds := range data.generateTimes(start, min(start+runSeconds, 0), rate) {
+					data.addRequest(seconds, testHop{testInstance: testInstance{service: "job", index: index}})
+				}
+			}
+			entry := coverage.Coverage{Service: "job", Signal: model.Traces, Complete: true}
+			entry.ReplacedTimes = model.TimeRange{Start: convertSeconds(-340 - period), End: convertSeconds(-340)}
+			if verdict := data.analyzeWithCoverage(t, entry); verdict != report.VerdictNoAnomaly {
+				t.Errorf("verdict=%s, expected %s", verdict, report.VerdictNoAnomaly)
 			}
 		})
 	}

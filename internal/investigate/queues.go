@@ -10,12 +10,15 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -56,19 +59,118 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 		return err
 	}
 	windows, deliveries := a.selectQueueWindows(isSmall), make([]queueResult, len(names))
+	earliestDeliveries := make([]queueResult, len(names)) // For a backlog that fills windows.Baseline too.
 	err = admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) (err error) {
-		task := queueTask{a.selectTraces(names[index:index+1], windows, 10*maxMessageCount), isSmall}
-		deliveries[index], err = queueRead.runOnOwner(ctx, a.reader, names[index], task)
+		deliveries[index], err = a.readDeliveries(ctx, names[index], windows, isSmall)
+		if err != nil || !a.scope.Timeline.IsOpen || !localize.CanHaveBacklog(deliveries[index].Deliveries[0]) {
+			return err
+		}
+		baseline, err := a.findEarliestQueueWindow(ctx, names[index], windows.Baseline)
+		if err == nil && !baseline.IsEmpty() {
+			earliestDeliveries[index], err = a.readDeliveries(ctx, names[index],
+				callgraph.Windows{Baseline: baseline, Current: windows.Current}, isSmall)
+		}
 		return err
 	})
 	for index, name := range names {
-		a.scope.AddQueueDelay(name, slices.Concat(deliveries[index].Deliveries[:]...))
-		if deliveries[index].HasLostProducers {
+		if !a.scope.AddQueueDelay(name, slices.Concat(deliveries[index].Deliveries[:]...)) {
+			a.scope.AddStandingQueueDelay(name, earliestDeliveries[index].Deliveries)
+		}
+		if deliveries[index].HasLostProducers || earliestDeliveries[index].HasLostProducers {
 			a.omissions = append(a.omissions,
 				fmt.Sprintf("The queue delay of %s is unknown: most of its messages have no producer span.", name))
 		}
 	}
 	return err
+}
+
+func (a *analysis) readDeliveries(
+	ctx context.Context, consumer string, windows callgraph.Windows, isSmallTenant bool,
+) (queueResult, error) {
+	task := queueTask{a.selectTraces([]string{consumer}, windows, 10*maxMessageCount), isSmallTenant}
+	return queueRead.runOnOwner(ctx, a.reader, consumer, task)
+}
+
+// contrastDeliveries compares the delays of the versions of a consumer during its last rollout, from the first delayed
+// message on. That message is the onset of symptom, unless the delay precedes the rollout.
+func (a *analysis) contrastDeliveries(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
+	contrast := attribution.Contrast{Service: symptom.Service, VersionCounts: map[string]attribution.Counts{}}
+	rollouts := a.scope.Services[symptom.Service].Rollouts
+	if len(rollouts) == 0 {
+		return contrast, nil
+	}
+	isSmall, err := a.isSmallTenant(ctx)
+	if err != nil {
+		return contrast, err
+	}
+	rollout := slices.MaxFunc(rollouts, func(left, right detect.Rollout) int {
+		return cmp.Compare(left.Times.Start, right.Times.Start)
+	})
+	start := rollout.Times.Start
+	end := min(max(rollout.OthersEnd, rollout.Times.End+minute), start+maxQueueWindowNanos)
+	result, err := a.readDeliveries(ctx, symptom.Service, callgraph.Windows{
+		Baseline: model.TimeRange{Start: start - 2*minute, End: start}, Current: model.TimeRange{Start: start, End: end},
+	}, isSmall)
+	deliveries, usual := slices.Concat(result.Deliveries[:]...), a.scope.Deliveries[symptom.Service][0]
+	onset := findDelayOnset(deliveries, usual)
+	if onset < len(result.Deliveries[0]) || onset == len(deliveries) {
+		return contrast, err
+	}
+	for index, delivery := range deliveries {
+		counts := contrast.VersionCounts[delivery.Version]
+		sample := &counts.Current
+		if index < onset {
+			sample = &counts.Baseline
+		}
+		if sample.Weight++; delivery.IsDelayedBeyond(usual) {
+			sample.Sum++
+		}
+		contrast.VersionCounts[delivery.Version] = counts
+	}
+	if !symptom.HasOnset && len(result.Deliveries[0]) > 0 {
+		onsetTime := model.FloorTime(deliveries[onset].Consumer.EndNanos, summary.BucketNanos)
+		symptom.Onset = model.TimeRange{Start: onsetTime, End: onsetTime + summary.BucketNanos}
+	}
+	return contrast, nil
+}
+
+// findDelayOnset returns the index from which the share of delayed ones among deliveries is greatest in excess of
+// minShare, or len(deliveries).
+func findDelayOnset(deliveries []localize.Delivery, usual localize.Delivery) int {
+	const minShare = 0.15
+	onset, excess, maxExcess := len(deliveries), 0.0, 0.0
+	for index, delivery := range slices.Backward(deliveries) {
+		if excess -= minShare; delivery.IsDelayedBeyond(usual) {
+			excess++
+		}
+		if excess > maxExcess {
+			onset, maxExcess = index, excess
+		}
+	}
+	return onset
+}
+
+// findEarliestQueueWindow returns the first minutes with messages of consumer from the same time a day earlier, when a
+// daily backlog is the same as now. The result is empty unless it precedes baseline.
+func (a *analysis) findEarliestQueueWindow(
+	ctx context.Context, consumer string, baseline model.TimeRange,
+) (model.TimeRange, error) {
+	const lengthNanos = 5 * minute
+	times := model.TimeRange{
+		Start: model.FloorTime(a.windows.current.End-day-lengthNanos, minute), End: baseline.Start - lengthNanos,
+	}
+	if times.IsEmpty() {
+		return model.TimeRange{}, nil
+	}
+	rows, err := a.queryRows(ctx, query.Request{
+		Signal: model.Traces, Fields: []string{"service"}, Order: query.OrderAscending, Limit: 1,
+		Filter: []query.Filter{report.FilterEqual("service", consumer), report.FilterEqual("kind", "consumer")},
+	}, times)
+	if len(rows) == 0 {
+		return model.TimeRange{}, err
+	}
+	start := model.FloorTime(int64(rows[0].Time), minute)
+	return model.TimeRange{Start: start, End: start + lengthNanos}, nil
 }
 
 // selectQueueWindows returns the end of both windows. In a large tenant they are rounded, so that requests

@@ -3,6 +3,7 @@ package investigate
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -33,5 +34,59 @@ func TestQueueDelayIsFoundAmongManyServices(t *testing.T) {
 			addSpan(blocktest.Row{"time": fleet.getEnd() - second, "service": fmt.Sprint("other-", index)})
 		}
 		checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("mailer")), "mailer service map[]")
+	}
+}
+
+// addDelayedMessages adds a message every 4 s from start. mailer processes it after getDelay of the time of its processing.
+func (d *testTelemetry) addDelayedMessages(start, end float64, getDelay func(seconds float64) float64) {
+	for seconds := start; seconds < end; seconds += 4 {
+		sent := seconds - getDelay(seconds)
+		producer := d.addSpan(testInstance{service: "orders"}, nil,
+			blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, sent-0.002, sent)
+		d.addSpan(testInstance{service: "mailer"}, producer,
+			blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, seconds, seconds+0.02)
+	}
+}
+
+func TestAnalyzeFindsABacklogOfAnyAge(t *testing.T) {
+	const mailerCause = "mailer service map[]"
+	for name, test := range map[string]struct {
+		onset, earlierDelay float64
+		expected            string
+	}{
+		"70 minutes": {-4200, 0.05, mailerCause}, "5 hours": {-18_000, 0.05, mailerCause},
+		"constant delay": {-4200, 90, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			data.addDelayedMessages(test.onset-1200, 0, func(seconds float64) float64 {
+				return selectValue(seconds > test.onset, 90, test.earlierDelay)
+			})
+			checkCauses(t, data.analyze(t, Request{Service: "mailer"}), test.expected)
+		})
+	}
+}
+
+func TestAnalyzeCallsNoLateConsumerUnavailable(t *testing.T) {
+	for _, backlogStart := range []float64{-600, -200} {
+		t.Run(fmt.Sprint(backlogStart), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			data.addDelayedMessages(-1800, 0, func(float64) float64 { return 0.05 })
+			for seconds := -1800.0; seconds < 0; seconds += 15 {
+				data.addRow(model.Metrics, testInstance{service: "kafka"}, seconds, blocktest.Row{
+					"name": "kafka_consumergroup_lag", "value": 5 + 10*max(0, seconds-backlogStart),
+				})
+			}
+			data.getDelay = func(_ model.Signal, service, _ string) float64 {
+				return selectValue(service == "mailer", 200.0, 0)
+			}
+			result := data.analyze(t, Request{})
+			if len(result.Causes) == 0 || strings.Contains(fmt.Sprint(result.Causes, result.Symptoms), "unavailable") {
+				t.Errorf("causes=%q symptoms=%+v, expected a cause that is not unavailable",
+					formatCauses(result), result.Symptoms)
+			}
+		})
 	}
 }

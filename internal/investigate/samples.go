@@ -33,6 +33,9 @@ func (a *analysis) contrastRecords(
 	if symptom.Signal != model.Metrics && (symptom.Kind == detect.ErrorLogs || symptom.Kind == detect.Named) {
 		return a.contrastGroups(ctx, symptom)
 	}
+	if symptom.Signal == model.Traces && symptom.Kind == detect.Lag {
+		return a.contrastDeliveries(ctx, symptom)
+	}
 	if len(candidate.Trails) == 0 {
 		return contrast, nil
 	}
@@ -64,7 +67,8 @@ func (a *analysis) contrastRecords(
 
 // contrastReceivers finds the instances of candidate that lack the requests of its failed calls.
 func (a *analysis) contrastReceivers(ctx context.Context, candidate *localize.Candidate) (attribution.Contrast, error) {
-	if a.scope.FindSymptom(candidate.Service, candidate.GetSymptom(), detect.Throughput) != nil {
+	drop := a.scope.FindSymptom(candidate.Service, candidate.GetSymptom(), detect.Throughput)
+	if drop != nil && !drop.IsPartialLoss() {
 		return attribution.Contrast{}, nil // No control group remains.
 	}
 	request := query.Request{

@@ -2,7 +2,9 @@ package investigate
 
 import (
 	"context"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
@@ -21,29 +23,63 @@ func (a *analysis) removeSamplingArtifacts(ctx context.Context) error {
 			return symptom.HasSamplingChange
 		})
 	})
-	return admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) (err error) {
+	return admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) error {
 		service := a.scope.Services[names[index]]
-		isArtifact := func(symptom detect.Symptom) bool {
-			if !symptom.HasSamplingChange || err != nil {
-				return false
+		for _, symptoms := range [...]*[]detect.Symptom{&service.Symptoms, &service.Escalations} {
+			var confirmedSymptoms []detect.Symptom
+			for _, symptom := range *symptoms {
+				if isConfirmed, err := a.confirmByWeights(ctx, &symptom); err != nil {
+					return err
+				} else if isConfirmed {
+					confirmedSymptoms = append(confirmedSymptoms, symptom)
+				}
 			}
-			windows := a.scope.SelectWindows(&symptom, service.Rates[model.Traces], traceSampleSize)
-			var sample *callgraph.Sample
-			sample, err = a.loadSample(ctx, a.selectTraces(names[index:index+1], windows, traceSampleSize))
-			return err == nil && isSamplingArtifact(&symptom, sample)
+			*symptoms = confirmedSymptoms
 		}
-		service.Symptoms = slices.DeleteFunc(service.Symptoms, isArtifact)
-		service.Escalations = slices.DeleteFunc(service.Escalations, isArtifact)
-		return err
+		return nil
 	})
 }
 
-// isSamplingArtifact reports whether the weights of the spans in sample remove most of the rise of symptom.
-func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool {
-	var rawLevels, weightedLevels [2]changepoint.Sample
+// confirmByWeights reports whether the weighted spans show the harm of symptom. Harm can also start long after the
+// change of sampling, so if only the last minutes of symptom show it, it restricts symptom to those.
+func (a *analysis) confirmByWeights(ctx context.Context, symptom *detect.Symptom) (bool, error) {
+	const lastNanos = 2 * minute
+	if !symptom.HasSamplingChange {
+		return true, nil
+	}
+	timeline := a.scope.Timeline
+	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Traces, symptom.Service), traceSampleSize)
+	sample, err := a.loadSample(ctx, a.selectTraces([]string{symptom.Service}, windows, traceSampleSize))
+	if err != nil || !isSamplingArtifact(symptom, sample) || hasWeightedRise(symptom, sample) {
+		return true, err
+	}
+	last := symptom.Cells
+	last.First = timeline.FindCell(last, timeline.GetTimes(last).End-lastNanos)
+	if last == symptom.Cells {
+		return false, nil
+	}
+	windows.Current = timeline.GetTimes(last)
+	sample, err = a.loadSample(ctx, a.selectTraces([]string{symptom.Service}, windows, traceSampleSize))
+	if err != nil || !hasWeightedRise(symptom, sample) {
+		return false, err
+	}
+	symptom.Cells, symptom.HasOnset, symptom.Onset = last, false, model.TimeRange{}
+	return true, nil
+}
+
+// weightedSpan is the harm of a span, which is its duration or else 1 if it is bad, and the requests that it stands for.
+type weightedSpan struct{ harm, weight float64 }
+
+// listWeightedSpans returns the spans that symptom measures, of the baseline and of the current window. The baseline
+// of a new host or version is that of its service.
+func listWeightedSpans(symptom *detect.Symptom, sample *callgraph.Sample) (windows [2][]weightedSpan) {
 	for window, spans := range [...][]*callgraph.Span{sample.Baseline, sample.Current} {
+		series := *symptom
+		if window == 0 && !slices.ContainsFunc(spans, func(span *callgraph.Span) bool { return isMeasured(symptom, span) }) {
+			series.Host, series.Version = "", ""
+		}
 		for _, span := range spans {
-			if !isMeasured(symptom, span) {
+			if !isMeasured(&series, span) {
 				continue
 			}
 			var harm float64
@@ -55,9 +91,20 @@ func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool 
 				harm = 1
 			}
 			weight := semconv.GetSamplingWeight(block.GetTraceState(span.GetExtra()))
+			windows[window] = append(windows[window], weightedSpan{harm, weight})
+		}
+	}
+	return windows
+}
+
+// isSamplingArtifact reports whether the weights of the spans in sample remove most of the rise of symptom.
+func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool {
+	var rawLevels, weightedLevels [2]changepoint.Sample
+	for window, spans := range listWeightedSpans(symptom, sample) {
+		for _, span := range spans {
 			raw, weighted := &rawLevels[window], &weightedLevels[window]
-			raw.Sum, raw.Weight = raw.Sum+harm, raw.Weight+1
-			weighted.Sum, weighted.Weight = weighted.Sum+weight*harm, weighted.Weight+weight
+			raw.Sum, raw.Weight = raw.Sum+span.harm, raw.Weight+1
+			weighted.Sum, weighted.Weight = weighted.Sum+span.weight*span.harm, weighted.Weight+span.weight
 		}
 	}
 	rawRise := rawLevels[1].GetLevel() - rawLevels[0].GetLevel()
@@ -67,6 +114,45 @@ func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool 
 
 // minHarmfulShare is the rise of a share of bad requests, beyond its doubling, from which it is harm.
 const minHarmfulShare = 0.005
+
+// hasWeightedRise reports whether the weighted share of the bad spans in sample has doubled beyond chance. For latency,
+// the spans beyond any of several durations are bad, because a slow minority hardly moves the mean.
+func hasWeightedRise(symptom *detect.Symptom, sample *callgraph.Sample) bool {
+	const minZ = 4
+	windows, minHarm := listWeightedSpans(symptom, sample), 1.0
+	if len(windows[0]) == 0 || len(windows[1]) == 0 {
+		return false
+	}
+	if symptom.Kind == detect.Latency {
+		minHarm = float64(time.Millisecond)
+	}
+	for ; ; minHarm *= math.Sqrt2 {
+		before, beforeVariance := estimateWeightedShare(windows[0], minHarm)
+		after, afterVariance := estimateWeightedShare(windows[1], minHarm)
+		if after < minHarmfulShare {
+			return false
+		} else if after-before >= max(before+minHarmfulShare, minZ*math.Sqrt(beforeVariance+afterVariance)) {
+			return true
+		}
+	}
+}
+
+// estimateWeightedShare returns the weighted share of spans with at least minHarm, and the variance of that estimate.
+func estimateWeightedShare(spans []weightedSpan, minHarm float64) (share, variance float64) {
+	var total, badSum, badSquares, goodSquares, maxWeight float64
+	for _, span := range spans {
+		total, maxWeight = total+span.weight, max(maxWeight, span.weight)
+		if span.harm >= minHarm {
+			badSum, badSquares = badSum+span.weight, badSquares+span.weight*span.weight
+		} else {
+			goodSquares += span.weight * span.weight
+		}
+	}
+	share = badSum / total
+	// A sample without a good span can have missed one of the greatest weight.
+	goodSquares = max(goodSquares, maxWeight*maxWeight)
+	return share, (badSquares*(1-share)*(1-share) + goodSquares*share*share) / (total * total)
+}
 
 func isMeasured(symptom *detect.Symptom, span *callgraph.Span) bool {
 	if symptom.IsOutbound {

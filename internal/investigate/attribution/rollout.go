@@ -49,6 +49,9 @@ func (d *Diagnosis) listClearedVersions(scope *localize.Scope, contrast Contrast
 // only at full resolution.
 func (d *Diagnosis) judgeRollout(scope *localize.Scope, contrast Contrast, rollout *detect.Rollout) rolloutVerdict {
 	symptom := d.GetSymptom()
+	if symptom.Service == d.Service && symptom.GradualVersion == rollout.Version {
+		return rolloutBlamed
+	}
 	var own, older Counts
 	for version, counts := range contrast.VersionCounts {
 		switch {

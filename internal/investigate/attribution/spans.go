@@ -110,7 +110,8 @@ func toSample(span localize.LabeledSpan) changepoint.Sample {
 	return changepoint.Sample{Weight: 1}
 }
 
-// selectKeys returns the keys with a value that is much more frequent in a few bad spans than in a few good ones.
+// selectKeys returns the keys with a value that is much more frequent in a few bad spans than in a few good ones, and
+// the versions. A rollout can leave the old version so early that it has few of the good spans.
 func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
 	const maxExamined, minDifference = 100, 0.15
 	type attribute struct {
@@ -130,7 +131,8 @@ func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
 		}
 	}
 	for candidate, difference := range differences {
-		if difference >= minDifference && candidate.value != nil && !slices.Contains(keys, candidate.key) {
+		isVersion := candidate.key.IsResource && semconv.ClassifyKey(candidate.key.Name) == semconv.KeyVersion
+		if (difference >= minDifference || isVersion) && candidate.value != nil && !slices.Contains(keys, candidate.key) {
 			keys = append(keys, candidate.key)
 		}
 	}

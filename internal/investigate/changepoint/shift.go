@@ -260,6 +260,7 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 	if cells.First == cells.End {
 		return Shift{}
 	}
+	cells.End = t.findRecovery(series, test, healthySeries.Sum(baseline), cells, current.End)
 	isOngoing := !t.hasRecovered(series, test, cells, current.End)
 	if isOngoing {
 		cells.End = current.End
@@ -290,6 +291,19 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 		t.verifyOnset(series, test, &shift)
 	}
 	return shift
+}
+
+// findRecovery returns the end of cells by their own level, if the rest up to end is no shift from baseline by itself,
+// and otherwise cells.End. A few chance events after a large shift are enough to extend its cells.
+func (t *Timeline) findRecovery(series Series, test *Test, baseline Sample, cells Interval, end int) int {
+	const minRemainderZ = 4
+	core := findMaxExcess(series, test, cells, test.getBoundary(baseline.GetLevel(), series.Sum(cells).GetLevel()))
+	remainder := series.Sum(Interval{core.End, end})
+	if core.First == core.End || !t.hasRecovered(series, test, core, end) ||
+		test.computeEffect(baseline.GetLevel(), remainder.GetLevel()) >= 1 && test.hasZ(baseline, remainder, minRemainderZ) {
+		return cells.End
+	}
+	return core.End
 }
 
 // findHealthyCells finds the best sustained part of a baseline of failure shares, if the rest of it is an outage
@@ -470,6 +484,16 @@ func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval)
 		}
 	}
 	return series, healthyCells, total.GetLevel()
+}
+
+// RemoveWorstInterval returns a copy of series without the worst part of cells, and without the cells next to that.
+func RemoveWorstInterval(series Series, test Test, cells Interval) Series {
+	worst := findWorstInterval(series, &test, cells, series.Sum(cells).GetLevel())
+	series = slices.Clone(series)
+	if worst.First < worst.End {
+		clear(series[max(worst.First-1, cells.First):min(worst.End+1, cells.End)])
+	}
+	return series
 }
 
 func countShiftedCells(series Series, test *Test, cells Interval, baselineLevel float64) int {

@@ -178,6 +178,7 @@ func FindSymptoms(input Input) *Findings {
 		}
 		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	}
+	d.matchAbsencesToRollouts()
 	return new(d.findings)
 }
 

@@ -259,11 +259,35 @@ func (d *detector) computeBurstyZ(counts []int64, shift *changepoint.Shift) floa
 		start := d.Timeline.GetTimes(shift.Cells).Start - int64(max(time.Hour, 2*duration))
 		baseline.First = d.Timeline.FindCell(baseline, start)
 	}
-	dispersion := max(d.Timeline.EstimateDispersion(series, baseline, duration),
-		d.Timeline.EstimateDispersion(series, changepoint.Interval{First: shift.Cells.First + 1, End: shift.Cells.End},
-			duration))
-	z := changepoint.CompareSamples(series.Sum(baseline), series.Sum(shift.Cells), missingLogTest).Z
-	return z / math.Sqrt(max(1, safetyFactor*(dispersion-chanceDispersion)))
+	computeZ := func(baseline, cells changepoint.Interval) float64 {
+		dispersion := max(d.Timeline.EstimateDispersion(series, baseline, duration),
+			d.Timeline.EstimateDispersion(series, changepoint.Interval{First: cells.First + 1, End: cells.End}, duration))
+		z := changepoint.CompareSamples(series.Sum(baseline), series.Sum(cells), missingLogTest).Z
+		return z / math.Sqrt(max(1, safetyFactor*(dispersion-chanceDispersion)))
+	}
+	// A gradual change, as during a rollout, is no burst. It lies on both sides of the onset.
+	const maxRampDuration, minBaselineDuration = 5 * time.Minute, 5 * time.Minute
+	onset, earlier, later := d.Timeline.GetTimes(shift.Cells).Start, baseline, shift.Cells
+	earlier.End = d.Timeline.FindCell(baseline, onset-int64(min(duration, maxRampDuration)))
+	later.First = d.Timeline.FindCell(later, onset+int64(min(duration/2, maxRampDuration)))
+	if earlier.First == earlier.End || d.Timeline.GetDuration(earlier) < minBaselineDuration ||
+		series.Sum(earlier).Weight < series.Sum(baseline).Weight/2 {
+		earlier = baseline
+	}
+	z := max(computeZ(baseline, shift.Cells), computeZ(earlier, later))
+	// The only absence of an otherwise steady template is an earlier incident, or the time before its introduction.
+	const minSteadySeconds = 600
+	series = changepoint.RemoveWorstInterval(series, missingLogTest, baseline)
+	var steadySeconds float64
+	for cell := baseline.First; cell < baseline.End; cell++ {
+		if series[cell].Weight > 0 {
+			steadySeconds += d.Timeline.GetSeconds(cell)
+		}
+	}
+	if steadySeconds >= minSteadySeconds && d.Timeline.EstimateDispersion(series, baseline, duration) <= chanceDispersion {
+		z = max(z, computeZ(baseline, shift.Cells))
+	}
+	return z
 }
 
 // getRate returns counts per second in the active ones of cells. More requests of another kind do not lower it.

@@ -90,6 +90,13 @@ type Symptom struct {
 	IsOfAllRecords bool `cbor:"46,keyasint,omitzero"`
 	// IsConfined means that the other hosts or versions have handled requests during the shift, and as well as before.
 	IsConfined bool `cbor:"47,keyasint,omitzero"`
+	// IsOfBusiestInstance means that Measure applies to each process, and the level is the worst of those. Such a
+	// symptom is provisional until the points of one process confirm it.
+	IsOfBusiestInstance bool `cbor:"48,keyasint,omitzero"`
+	// GradualVersion is set if an absence has grown with the share of the instances that have this version.
+	GradualVersion string `cbor:"49,keyasint,omitzero"`
+	// IsConfirmedByBacklog marks a silent consumer that counts as Unavailable, but can be slow and have late records.
+	IsConfirmedByBacklog bool `cbor:"-"`
 	// Onset, if not empty, is the part of a long first cell in which the shift starts.
 	Onset model.TimeRange `cbor:"-"`
 	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.
@@ -103,6 +110,11 @@ func (s *Symptom) IsTraceable() bool {
 
 // IsSilence reports whether s means that the service, or only its telemetry, has stopped.
 func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisional }
+
+// IsPartialLoss reports whether s is lost throughput of which over a third remains.
+func (s *Symptom) IsPartialLoss() bool {
+	return s.Kind == Throughput && dropTest.MinRatio*s.Current > s.Baseline
+}
 
 // HasSameSeries reports whether s and other, which belong to one service, measure the same records.
 func (s *Symptom) HasSameSeries(other *Symptom) bool {

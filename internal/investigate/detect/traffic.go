@@ -15,9 +15,10 @@ const (
 )
 
 var (
-	dropTest      = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 3}
-	surgeTest     = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
-	callRatioTest = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
+	dropTest        = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 3}
+	partialDropTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 1.5}
+	surgeTest       = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
+	callRatioTest   = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
 )
 
 // examineTraffic tests the request rate. A sharp fall is harm, and a rise is an observation.
@@ -25,7 +26,7 @@ func (d *detector) examineTraffic() {
 	symptom := Symptom{Service: d.findings.Service, Kind: Traffic, Signal: model.Traces, Unit: UnitPerSecond}
 	symptom.IsInternal = d.findings.HasInternalRequests
 	rates := d.fillRequestRates()
-	drop := d.Timeline.FindShift(rates, dropTest)
+	drop, isPartial := FindLostRequests(d.Timeline, rates)
 	// A time without records, and the partial cell after it, is no baseline for a rise.
 	for cell := range rates {
 		if !d.isActive(cell) || cell > 0 && !d.isActive(cell-1) {
@@ -39,8 +40,8 @@ func (d *detector) examineTraffic() {
 	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
 	remainingShare, isKnown := d.measureOtherTraffic(&drop)
 	const minUnchangedShare, minMissingZ = 0.7, 7
-	if isKnown && remainingShare >= minUnchangedShare {
-		if drop.Z >= minMissingZ {
+	if isKnown && remainingShare >= max(minUnchangedShare, (1+drop.Current/drop.Baseline)/2) {
+		if drop.Z >= minMissingZ && !isPartial {
 			d.findings.MissingSpans = d.Timeline.GetTimes(drop.Cells)
 		}
 		return
@@ -49,6 +50,23 @@ func (d *detector) examineTraffic() {
 	// Against a distant baseline, a tenth of the rate can still be the time of day.
 	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 && !d.Timeline.IsSameTimeOfDay()
 	d.addSymptom(symptom, drop, throughputSeverity)
+}
+
+// FindLostRequests returns a fall of rates to a third or, with isPartial, by a third. Demand also varies by a third, so
+// a partial loss must last a minute, and has an onset only if it is a step.
+func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) (_ changepoint.Shift, isPartial bool) {
+	drop := timeline.FindShift(rates, dropTest)
+	if drop.IsSignificant() {
+		return drop, false
+	}
+	partialDrop := timeline.FindShift(rates, partialDropTest)
+	if !partialDrop.IsSignificant() || timeline.GetDuration(partialDrop.Cells) < timeline.LimitDuration(time.Minute) {
+		return drop, false
+	}
+	partialDrop.HasOnset = timeline.IsStep(rates, partialDropTest, &partialDrop)
+	// Its severity is on the scale of any other loss.
+	partialDrop.Effect = min(partialDrop.Effect, 1)
+	return partialDrop, true
 }
 
 // fillRequestRates returns the requests per second before sampling, from the first record of the service.

@@ -13,7 +13,10 @@ import (
 )
 
 // Delivery is the spans that sent and processed one message.
-type Delivery struct{ Producer, Consumer *callgraph.Span }
+type Delivery struct {
+	Producer, Consumer *callgraph.Span
+	Version            string // Of the consumer.
+}
 
 // GetDelay returns the time for which the message waited, in nanoseconds.
 func (d Delivery) GetDelay() int64 { return max(0, d.Consumer.GetStart()-d.Producer.EndNanos) }
@@ -26,44 +29,99 @@ func JoinDeliveries(consumers, producers []*callgraph.Span) (deliveries []Delive
 	}
 	for _, consumer := range consumers {
 		if producer := producersByReference[consumer.GetProducer()]; producer != nil {
-			deliveries = append(deliveries, Delivery{producer.OmitAttributes(), consumer.OmitAttributes()})
+			deliveries = append(deliveries,
+				Delivery{producer.OmitAttributes(), consumer.OmitAttributes(), consumer.GetOrigin().Version})
 		}
 	}
 	return deliveries
 }
 
-// AddQueueDelay adds a symptom to service if its consumers start much later after their producers than in the baseline.
-// It also adds the producers' services as callers.
-func (s *Scope) AddQueueDelay(service string, deliveries []Delivery) {
-	// minDelay hides the skew between the clocks of both ends.
-	const minDelay, minRatio, margin, maxSeverity = 100 * time.Millisecond, 3, 2 * time.Second, 1
-	levels := make(changepoint.Series, len(s.Timeline.Cells))
+// A queue delay is harm from minDelayRatio times the baseline plus delayMargin. minDelay hides the skew between the
+// clocks of both ends.
+const minDelayRatio, delayMargin, minDelay = 3, 2 * time.Second, 100 * time.Millisecond
+
+// CanHaveBacklog reports whether most of deliveries have waited for delayMargin, or none has a recent producer.
+func CanHaveBacklog(deliveries []Delivery) bool {
+	return len(deliveries) == 0 || findMedianDelivery(deliveries).GetDelay() >= int64(delayMargin)
+}
+
+// IsDelayedBeyond reports whether the delay of d is harm, compared with that of baseline.
+func (d Delivery) IsDelayedBeyond(baseline Delivery) bool {
+	return d.GetDelay() >= minDelayRatio*baseline.GetDelay()+int64(delayMargin)
+}
+
+func findMedianDelivery(deliveries []Delivery) Delivery {
+	return slices.SortedStableFunc(slices.Values(deliveries), func(left, right Delivery) int {
+		return cmp.Compare(left.GetDelay(), right.GetDelay())
+	})[len(deliveries)/2]
+}
+
+// AddQueueDelay adds a symptom to service if its consumers start much later after their producers than in the baseline,
+// and reports whether it has. It also adds the producers' services as callers.
+func (s *Scope) AddQueueDelay(service string, deliveries []Delivery) bool {
+	shift := s.findDelayShift(service, s.Timeline, deliveries, 1)
+	if shift.IsSignificant() {
+		s.addDelaySymptom(service, shift)
+	}
+	return shift.IsSignificant()
+}
+
+// AddStandingQueueDelay is AddQueueDelay for the deliveries of a baseline that can precede s.Timeline, and those of the
+// current window. The symptom has no BaselineCells.
+func (s *Scope) AddStandingQueueDelay(service string, deliveries [2][]Delivery) {
+	const thresholdFactor = 2.5 // As for any onset of a day ago.
+	var baseline model.TimeRange
+	for _, delivery := range deliveries[0] {
+		baseline = baseline.Union(model.TimeRange{Start: delivery.Consumer.EndNanos, End: delivery.Consumer.EndNanos + 1})
+	}
+	if baseline.IsEmpty() {
+		return
+	}
+	timeline := &changepoint.Timeline{
+		Cells: append([]model.TimeRange{baseline}, s.Timeline.Cells[s.Timeline.CurrentStart:]...), CurrentStart: 1,
+	}
+	shift := s.findDelayShift(service, timeline, slices.Concat(deliveries[:]...), thresholdFactor)
+	if shift.IsSignificant() {
+		offset := s.Timeline.CurrentStart - timeline.CurrentStart
+		shift.Cells = changepoint.Interval{First: shift.Cells.First + offset, End: shift.Cells.End + offset}
+		shift.BaselineCells, shift.HasOnset = changepoint.Interval{}, false
+		s.addDelaySymptom(service, shift).BeforeOnset = baseline
+	}
+}
+
+// findDelayShift tests the delays of deliveries on timeline. It sets s.Deliveries if the result is significant.
+func (s *Scope) findDelayShift(
+	service string, timeline *changepoint.Timeline, deliveries []Delivery, thresholdFactor float64,
+) changepoint.Shift {
+	levels := make(changepoint.Series, len(timeline.Cells))
 	for _, delivery := range deliveries {
 		s.Graph.AddCall(delivery.Producer.Service, service)
 		delay := max(delivery.GetDelay(), int64(minDelay))
-		for cell, times := range s.Timeline.Cells {
+		for cell, times := range timeline.Cells {
 			if times.Contains(delivery.Consumer.EndNanos) {
 				levels[cell].Sum += float64(summary.GetLevel(delay))
 				levels[cell].Weight++
 			}
 		}
 	}
-	shift := detect.FindDurationShift(s.Timeline, levels, 0, minRatio, margin)
-	if !shift.IsSignificant() {
-		return
-	}
-	slices.SortStableFunc(deliveries, func(left, right Delivery) int {
-		return cmp.Compare(left.GetDelay(), right.GetDelay())
-	})
+	shift := detect.FindDurationShift(timeline, levels, 0, 1+thresholdFactor*(minDelayRatio-1),
+		time.Duration(thresholdFactor*float64(delayMargin)))
 	findMedian := func(cells changepoint.Interval) Delivery {
-		selectedDeliveries := slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
-			return !s.Timeline.GetTimes(cells).Contains(delivery.Consumer.EndNanos)
-		})
-		return selectedDeliveries[len(selectedDeliveries)/2]
+		return findMedianDelivery(slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
+			return !timeline.GetTimes(cells).Contains(delivery.Consumer.EndNanos)
+		}))
 	}
-	s.Deliveries[service] = [2]Delivery{findMedian(shift.BaselineCells), findMedian(shift.Cells)}
-	s.Services[service].Symptoms = append(s.Services[service].Symptoms, detect.Symptom{
+	if shift.IsSignificant() {
+		s.Deliveries[service] = [2]Delivery{findMedian(shift.BaselineCells), findMedian(shift.Cells)}
+	}
+	return shift
+}
+
+func (s *Scope) addDelaySymptom(service string, shift changepoint.Shift) *detect.Symptom {
+	findings := s.Services[service]
+	findings.Symptoms = append(findings.Symptoms, detect.Symptom{
 		Shift: shift, Service: service, Kind: detect.Lag, Signal: model.Traces, Unit: detect.UnitMillis,
-		Severity: detect.ComputeSeverity(&shift, maxSeverity),
+		Severity: detect.ComputeSeverity(&shift, 1),
 	})
+	return &findings.Symptoms[len(findings.Symptoms)-1]
 }

@@ -34,7 +34,7 @@ func (l *localizer) assignUntraced(symptoms []*detect.Symptom) {
 
 // confirmSilence takes the end of the metrics of a service for an outage if failures began at that time in a caller or,
 // without known callers, in any service. Several services that end together have more likely lost their collector.
-// A backlog confirms the silence of a consumer.
+// A backlog confirms the silence of a consumer, unless it is older.
 func (l *localizer) confirmSilence() {
 	s := l.Scope
 	const maxOffset, outageSeverity = 90 * time.Second, 0.7
@@ -42,9 +42,11 @@ func (l *localizer) confirmSilence() {
 	for _, silence := range symptoms {
 		if silence.IsSilence() && s.Services[silence.Service].IsConsumer &&
 			slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
-				return harm.Kind == detect.Lag && Coincide(harm, silence)
+				lead := s.Timeline.Cells[silence.Cells.First].Start - s.Timeline.Cells[harm.Cells.First].End
+				return harm.Kind == detect.Lag && Coincide(harm, silence) && time.Duration(lead) <= maxOffset
 			}) {
 			silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
+			silence.IsConfirmedByBacklog = true
 		}
 	}
 	silences := slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {

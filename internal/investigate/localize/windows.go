@@ -77,7 +77,8 @@ func (s *Scope) isEstablished(symptom *detect.Symptom) bool {
 	if !symptom.IsOngoing || symptom.Z < minOnsetZ || s.Timeline.GetDuration(symptom.Cells) < 2*time.Minute {
 		return false
 	}
-	return !slices.ContainsFunc(s.Graph.ListDownstream(symptom.Service), func(name string) bool {
+	services := slices.Concat(s.Graph.ListDownstream(symptom.Service), s.Graph.ListCallers(symptom.Service))
+	return !slices.ContainsFunc(services, func(name string) bool {
 		return s.Services[name] != nil && len(s.Services[name].Rollouts) > 0
 	})
 }
@@ -154,6 +155,9 @@ func selectLength(rate, recordCount float64) int64 {
 // GetBaselineTimes returns the baseline of symptom, without a last cell that can contain the onset.
 func (s *Scope) GetBaselineTimes(symptom *detect.Symptom) model.TimeRange {
 	baseline := symptom.BaselineCells
+	if baseline.First == baseline.End {
+		return symptom.BeforeOnset
+	}
 	if baseline.End-baseline.First > 3 && baseline.End == symptom.Cells.First {
 		baseline.End--
 	}

@@ -166,6 +166,9 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	impact = Symptom{
 		Service: p.impactSymptom.Service, Kind: string(p.impactSymptom.Kind), Ongoing: p.impactSymptom.IsOngoing,
 	}
+	if p.impactSymptom.IsConfirmedByBacklog {
+		impact.Kind = string(detect.Lag)
+	}
 	figure, clause := p.impact.evaluate()
 	impact.Figure, impact.Summary = figure, describeSymptom(p.impactSymptom)+"."
 	if clause != "" {
@@ -256,8 +259,15 @@ var harmPhrases = map[detect.Kind]string{
 	detect.Traffic: "gets more requests", detect.Usage: "uses more of a resource",
 }
 
+func getHarmPhrase(symptom *detect.Symptom) string {
+	if symptom.IsConfirmedByBacklog {
+		return "has stopped sending telemetry while a backlog grows"
+	}
+	return harmPhrases[symptom.Kind]
+}
+
 func describeSymptom(symptom *detect.Symptom) string {
-	text := symptom.Service + " " + harmPhrases[symptom.Kind]
+	text := symptom.Service + " " + getHarmPhrase(symptom)
 	switch {
 	case symptom.IsOutbound && symptom.Kind == detect.Traffic:
 		text = fmt.Sprintf("%s makes more calls per request to %s", symptom.Service,
@@ -276,7 +286,7 @@ func describeSymptom(symptom *detect.Symptom) string {
 // describeFault returns the cause as a short clause.
 func (p *CausePlan) describeFault() string {
 	d := p.diagnosis
-	phrase, origin := harmPhrases[d.GetSymptom().Kind], localize.Origin{}
+	phrase, origin := getHarmPhrase(d.GetSymptom()), localize.Origin{}
 	if len(d.Trails) > 0 {
 		phrase, origin = harmPhrases[d.Trails[0].Kind], d.Trails[0].Origin
 	}

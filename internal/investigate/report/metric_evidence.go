@@ -87,13 +87,13 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 		request.Filter = append(request.Filter,
 			query.Filter{Field: "attr." + label.Key, Op: query.OpRegex, Value: pattern})
 	}
-	// This excludes NaN, which staleness markers and the quantiles of idle summaries are.
+	// This excludes staleness markers, and the quantiles of idle summaries, which are NaN.
 	isNumber := func(field string) query.Filter {
 		return query.Filter{Field: field, Op: query.OpGreater, Value: -1e300}
 	}
 	if operation, isGauge := gaugeOperations[symptom.Measure]; isGauge {
 		request.Filter, request.GroupBy = append(request.Filter, isNumber("value")),
-			append([]string{"host"}, extraFields...)
+			append([]string{getGaugeGroup(symptom)}, extraFields...)
 		request.Aggregates = []query.Aggregate{{Op: operation, Field: "value"}, countRows}
 		return request
 	}
@@ -124,6 +124,13 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	return request
 }
 
+func getGaugeGroup(symptom *detect.Symptom) string {
+	if symptom.IsOfBusiestInstance {
+		return "process"
+	}
+	return "host"
+}
+
 // getIncrease returns the increase of one field of a stream. If the stream was reset without a new start time, it
 // returns the increase on the longer side of the reset.
 func getIncrease(row *query.Row, fieldIndex int) float64 {
@@ -146,6 +153,30 @@ func getIncrease(row *query.Row, fieldIndex int) float64 {
 // ComputeLevel returns the level of the symptom in rows, and the number of requests or points that it is based on.
 // The level is NaN if rows do not determine it.
 func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
+	if !m.Symptom.IsOfBusiestInstance {
+		return m.computeTotalLevel(rows)
+	}
+	rowsByProcess := map[string][]query.Row{}
+	for _, row := range rows {
+		process := fmt.Sprint(row.Group[0])
+		rowsByProcess[process] = append(rowsByProcess[process], row)
+	}
+	for _, processRows := range rowsByProcess {
+		_, processWeight := m.computeTotalLevel(processRows)
+		weight = max(weight, processWeight)
+	}
+	const minWeightShare = 0.75 // A process with fewer points has started or stopped in the window.
+	level, sign := math.NaN(), m.Symptom.Current-m.Symptom.Baseline
+	for _, processRows := range rowsByProcess {
+		processLevel, processWeight := m.computeTotalLevel(processRows)
+		if processWeight >= minWeightShare*weight && (math.IsNaN(level) || sign*(processLevel-level) > 0) {
+			level = processLevel
+		}
+	}
+	return level, weight
+}
+
+func (m MetricQuery) computeTotalLevel(rows []query.Row) (level, weight float64) {
 	if _, isGauge := gaugeOperations[m.Symptom.Measure]; isGauge {
 		return m.computeGaugeLevel(rows)
 	}
@@ -215,7 +246,8 @@ var measureNames = map[detect.Measure]string{
 
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	queries := PlanMetricQueries(p.scope, symptom)
-	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by host"
+	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by " +
+		getGaugeGroup(symptom)
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
 		subject = "Each series of " + formatMetric(symptom) +
 			", with the sum, minimum, maximum, first-half minimum and " +
@@ -240,14 +272,17 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	case detect.MeasureStreamRate:
 		comparedMeasurement.figure.Unit = detect.UnitPerSecond
 	}
+	if symptom.IsOfBusiestInstance {
+		name += "the busiest process of "
+	}
 	comparedMeasurement.figure.Name = name + symptom.Service + " " + formatMetric(symptom)
 	comparedMeasurement.computeLevel = func(q *Query) float64 {
 		window := queries[1]
 		if q == comparedMeasurement.baseline {
 			window = queries[0]
 		}
-		if len(q.Rows) == maxStreamRows && symptom.Measure == detect.MeasureRate {
-			return math.NaN() // A mean or a share of some processes is an estimate, but their total is not.
+		if len(q.Rows) == maxStreamRows && (symptom.Measure == detect.MeasureRate || symptom.IsOfBusiestInstance) {
+			return math.NaN() // A mean or a share of some processes is an estimate, but their total or maximum is not.
 		}
 		level, _ := window.ComputeLevel(q.Rows)
 		return level

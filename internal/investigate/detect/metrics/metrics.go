@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -87,7 +88,20 @@ func findSymptoms(
 		d.discountTimeouts()
 		d.detectLostThroughput()
 	}
+	d.removeRedundantSymptoms()
 	return d.sortSymptoms()
+}
+
+// removeRedundantSymptoms removes the symptoms of the busiest instance that all instances together show as well.
+func (d *detector) removeRedundantSymptoms() {
+	symptoms := slices.Clone(d.symptoms)
+	d.symptoms = slices.DeleteFunc(d.symptoms, func(busiest detect.Symptom) bool {
+		return busiest.IsOfBusiestInstance && slices.ContainsFunc(symptoms, func(other detect.Symptom) bool {
+			delay := d.timeline.GetDuration(changepoint.Interval{First: busiest.Cells.First, End: other.Cells.First})
+			return !other.IsOfBusiestInstance && other.HasSameSeries(&busiest) && delay <= time.Minute &&
+				(other.IsOngoing || !busiest.IsOngoing)
+		})
+	})
 }
 
 // FindTraffic returns the requests per second that the service handles, or nil if no series counts them.

@@ -167,20 +167,18 @@ func guessShareScale(maxValue, maxFraction float64) float64 {
 	return 1
 }
 
-// detectLostThroughput tests whether most requests have stopped.
+// detectLostThroughput tests whether a third or more of the requests have stopped.
 func (d *detector) detectLostThroughput() {
 	const minLostRequests, minCellCount = 100, 3
 	f, rates := d.trafficFamily, d.traffic
 	if f == nil {
 		return
 	}
-	shift := d.timeline.FindShift(rates, changepoint.Test{
-		Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 3,
-	})
+	shift, isPartial := detect.FindLostRequests(d.timeline, rates)
 	if !d.timeline.IsLasting(&shift) || !shift.IsSignificant() ||
 		countShiftedCells(rates, &shift) < minCellCount ||
 		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
-		2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:shift.BaselineCells.End]) {
+		!isPartial && 2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:shift.BaselineCells.End]) {
 		return
 	}
 	var symptom *detect.Symptom

@@ -26,13 +26,25 @@ type load struct {
 	measure detect.Measure
 	shares  changepoint.Series // Of the limit, or nil if that is unknown.
 	limit   float64            // In the unit of the metric.
+	// isOfBusiestInstance is detect.Symptom.IsOfBusiestInstance.
+	isOfBusiestInstance bool
 }
 
-// measureLoad returns the load of the busiest instance or, with isMean or for a counter, of the average instance.
-func (d *detector) measureLoad(f *family, isMean bool) load {
-	var result load
+// instanceSelection says which instance the level of a load is that of.
+type instanceSelection uint8
+
+const (
+	averageInstance instanceSelection = iota
+	extremePoint                      // The worst point of a gauge in each cell. For a counter, averageInstance.
+	busiestInstance                   // See buildRecentExtremes.
+)
+
+func (d *detector) measureLoad(f *family, selection instanceSelection) load {
+	result := load{isOfBusiestInstance: selection == busiestInstance}
 	switch {
-	case isMean || f.Instrument != semconv.Gauge:
+	case selection == busiestInstance:
+		result.values, result.measure = d.buildRecentExtremes(f, f.Measure == semconv.MeasureFree || f.IsUnused)
+	case selection == averageInstance || f.Instrument != semconv.Gauge:
 		result.values, result.measure = d.buildMeans(f)
 	case f.Measure == semconv.MeasureFree || f.IsUnused:
 		result.values, result.measure = d.buildMinima(f), detect.MeasureMin
@@ -140,7 +152,8 @@ func (d *detector) detectSaturation(f *family) {
 		return
 	}
 	if f.Measure == semconv.MeasureUsage && d.getLimit(f) == 0 {
-		d.detectUnreportedLimit(f)
+		d.detectUnreportedLimit(f, averageInstance)
+		d.detectUnreportedLimit(f, busiestInstance)
 		return
 	}
 	const truncationFactor = 1.001 // Of summary.FindMax.
@@ -149,7 +162,19 @@ func (d *detector) detectSaturation(f *family) {
 		return
 	}
 	// One instance that is briefly busy, as each is when it starts, is not a symptom.
-	current := d.measureLoad(f, f.Resource == semconv.ResourceCPU || isPool(f))
+	selection := extremePoint
+	if f.Resource == semconv.ResourceCPU || isPool(f) {
+		selection = averageInstance
+	}
+	d.detectExhaustion(f, selection)
+	if f.Instrument != semconv.Distribution {
+		d.detectExhaustion(f, busiestInstance)
+	}
+}
+
+// detectExhaustion is detectSaturation for one selection.
+func (d *detector) detectExhaustion(f *family, selection instanceSelection) {
+	current := d.measureLoad(f, selection)
 	series, test := current.shares, getShareTest(f)
 	if f.Measure == semconv.MeasureSaturation {
 		series, test = current.values, getWaitTest(f)
@@ -160,7 +185,7 @@ func (d *detector) detectSaturation(f *family) {
 	if !shift.IsSignificant() && f.Measure != semconv.MeasureSaturation && findMaxLevel(series) >= exhaustedShare {
 		shift = d.findLostHeadroom(series, test.MinDifference)
 	}
-	if !d.isSustained(f, series, &shift) ||
+	if !d.isSustained(f, selection, series, &shift) ||
 		current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
 		return
 	}
@@ -177,9 +202,13 @@ func (d *detector) findLostHeadroom(shares changepoint.Series, minDifference flo
 }
 
 // isSustained reports whether shift is persistent and outlasts the start of a process.
-func (d *detector) isSustained(f *family, series changepoint.Series, shift *changepoint.Shift) bool {
+func (d *detector) isSustained(
+	f *family, selection instanceSelection, series changepoint.Series, shift *changepoint.Shift,
+) bool {
 	if !d.isPersistent(series, shift) || !d.timeline.IsLasting(shift) {
 		return false
+	} else if selection == busiestInstance {
+		return d.timeline.GetDuration(shift.Cells) >= d.timeline.LimitDuration(2*time.Minute)
 	}
 	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
 	// The only point of a window stands for all of it, and several instances do not start at once.
@@ -237,6 +266,9 @@ func getFinalLevel(series changepoint.Series, cells changepoint.Interval) float6
 func (d *detector) addLoad(f *family, kind detect.Kind, shift changepoint.Shift, current *load) *detect.Symptom {
 	symptom := d.addSymptom(f, kind, shift, current.measure, current.values)
 	symptom.Resource, symptom.Limit = f.Resource, current.limit
+	if current.isOfBusiestInstance {
+		symptom.IsOfBusiestInstance, symptom.IsProvisional = true, true
+	}
 	return symptom
 }
 
@@ -268,8 +300,8 @@ func FindMechanisms(
 // addContention adds f if it is near its limit or has waiters during harm. It reports whether f can tell.
 func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
 	const minZ = 3 // There is no search, because the cells are those of the harm.
-	for _, isMean := range [...]bool{true, false} {
-		current := d.measureLoad(f, isMean)
+	for _, selection := range [...]instanceSelection{averageInstance, extremePoint} {
+		current := d.measureLoad(f, selection)
 		series, test := current.shares, getShareTest(f)
 		if f.Measure == semconv.MeasureSaturation {
 			series, test = current.values, getWaitTest(f)
@@ -299,7 +331,7 @@ func (d *detector) addCorrelatedUsage(f *family, harm *detect.Symptom, hasLimit 
 	if f.IsUnused || f.Measure != semconv.MeasureUsage && !isPause {
 		return
 	}
-	current, test := d.measureLoad(f, true), changepoint.Test{MinRatio: 2}
+	current, test := d.measureLoad(f, averageInstance), changepoint.Test{MinRatio: 2}
 	switch {
 	case isPause:
 		const minPausedShare = 0.05

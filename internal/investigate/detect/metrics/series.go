@@ -73,6 +73,29 @@ func (d *detector) buildMinima(f *family) changepoint.Series {
 	})
 }
 
+// buildRecentExtremes returns the greatest, or with isMinimum the least, value of a gauge or rate of one stream of a
+// counter in the minute up to each cell. Instances that report at different times thus all count in every cell.
+func (d *detector) buildRecentExtremes(f *family, isMinimum bool) (changepoint.Series, detect.Measure) {
+	measure, cells := detect.MeasureStreamRate, d.timeline.Cells
+	if f.Instrument == semconv.Gauge {
+		measure = detect.MeasureMean
+	}
+	return d.buildSeries(func(cell int) (level, weight float64) {
+		if !f.hasEvents(cell) {
+			return 0, 0
+		}
+		total := f.cells[cell]
+		for earlier := cell - 1; earlier >= 0 && cells[earlier].End == cells[earlier+1].Start &&
+			cells[cell].End-cells[earlier].Start <= int64(time.Minute); earlier-- {
+			total.Add(&f.cells[earlier])
+		}
+		if isMinimum {
+			return total.GetMin(), 1
+		}
+		return total.GetMax(), 1
+	}), measure
+}
+
 // hasEvents reports whether the events of f in cell are known, even if there are none.
 func (f *family) hasEvents(cell int) bool {
 	return f.cells[cell].IntervalCount > 0 || f.Instrument == semconv.Gauge && f.cells[cell].Count > 0

@@ -12,7 +12,7 @@ import (
 // detectUnreportedLimit tests the two shapes that imply a limit although no metric states one. Use of the CPU that
 // stops at a whole number of cores has reached a quota, or the one thread of an event loop. Memory that was steady, has
 // doubled and is still growing reaches any limit. Other increases are no symptom.
-func (d *detector) detectUnreportedLimit(f *family) {
+func (d *detector) detectUnreportedLimit(f *family, selection instanceSelection) {
 	isCPUTime := f.Resource == semconv.ResourceCPU && f.Instrument == semconv.Counter && f.IsTime
 	// One generation of a heap grows until each collection.
 	isMemory := f.Resource == semconv.ResourceMemory && f.Instrument == semconv.Gauge && f.Member == ""
@@ -20,7 +20,8 @@ func (d *detector) detectUnreportedLimit(f *family) {
 		return
 	}
 	const minRatio = 2
-	values, measure := d.buildMeans(f)
+	current := d.measureLoad(f, selection)
+	values := current.values
 	final := getFinalLevel(values, d.timeline.GetCurrent())
 	if !hasLevelBelow(values, final/minRatio) || isCPUTime && !isWholeCores(final*f.Scale) {
 		return
@@ -30,10 +31,9 @@ func (d *detector) detectUnreportedLimit(f *family) {
 	if isMemory && shift.Strength > 0 && d.timeline.IsOpen {
 		shift = d.extendToGrowthStart(values, test, shift)
 	}
-	if !d.isSustained(f, values, &shift) || final < minRatio*shift.Baseline {
+	if !d.isSustained(f, selection, values, &shift) || final < minRatio*shift.Baseline {
 		return
 	}
-	current := load{values: values, measure: measure}
 	if isCPUTime && isWholeCores(findMaxLevel(values[shift.Cells.First:])*f.Scale) {
 		current.limit = math.Round(final*f.Scale) / f.Scale
 	} else if isCPUTime || !d.isLeak(values, &shift) {

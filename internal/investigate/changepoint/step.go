@@ -1,0 +1,42 @@
+package changepoint
+
+import "time"
+
+// stepSideDuration is the time on each side of a step over which its levels are measured.
+const stepSideDuration = 2 * time.Minute
+
+// IsStep reports whether series makes most of shift between the minutes around its onset, unlike on a ramp, and has
+// not had that level in the hour before, as it has at the end of a surge.
+func (t *Timeline) IsStep(series Series, test Test, shift *Shift) bool {
+	const maxCellDuration, lookback, minEffectOverEarlier = 5 * time.Minute, time.Hour, 0.5
+	const minEarlierDuration = 4 * time.Minute // Less does not show how the level varies.
+	onset := shift.Cells.First
+	if !shift.HasOnset || onset == 0 || t.GetDuration(Interval{onset - 1, onset}) > maxCellDuration {
+		return false
+	}
+	earlier := series.trim(Interval{t.FindCell(Interval{0, onset}, t.Cells[onset].Start-int64(lookback)), onset})
+	earlier.First = min(earlier.First+1, earlier.End) // The first cell of a series is partial.
+	earlierLevel := t.findWorstLevel(series, &test, earlier, min(t.GetDuration(shift.Cells), stepSideDuration), 0)
+	if t.GetDuration(earlier) < minEarlierDuration ||
+		test.computeEffect(earlierLevel, shift.Current) < minEffectOverEarlier {
+		return false
+	}
+	// Either cell can contain the onset, and then has a level between both.
+	return t.hasStepAcross(series, &test, shift, onset) || t.hasStepAcross(series, &test, shift, onset-1)
+}
+
+// hasStepAcross reports whether the minutes before and after cell differ by about as much as the levels of shift.
+func (t *Timeline) hasStepAcross(series Series, test *Test, shift *Shift, cell int) bool {
+	const minShare, maxShare, minZ = 0.7, 1.4, 3
+	before, after := Interval{cell, cell}, Interval{cell + 1, cell + 1}
+	for before.First > 0 && t.GetDuration(before) < stepSideDuration {
+		before.First--
+	}
+	for after.End < shift.Cells.End && t.GetDuration(after) < stepSideDuration {
+		after.End++
+	}
+	first, second := series.Sum(before), series.Sum(after)
+	share := (second.GetLevel() - first.GetLevel()) / (shift.Current - shift.Baseline)
+	return minShare <= share && share <= maxShare && test.computeEffect(first.GetLevel(), second.GetLevel()) >= minShare &&
+		test.hasZ(first, second, minZ)
+}

@@ -1,0 +1,62 @@
+package investigate
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+)
+
+// newVaryingTraffic returns the requests of payments from start, as spans or as a counter, at up to 8 a second.
+func newVaryingTraffic(isCounter bool, start float64, getShare func(seconds float64) float64) *testTelemetry {
+	const maxRate = 8
+	data := newTelemetry()
+	if isCounter {
+		data.addCounter(testInstance{service: "payments"}, start, blocktest.Row{"name": "http_requests_total"},
+			func(seconds float64) float64 {
+				mean := 10 * maxRate * getShare(seconds)
+				return mean + math.Sqrt(mean)*data.NormFloat64()
+			})
+		return data
+	}
+	for seconds := range data.generateTimes(start, 0, maxRate) {
+		if data.Float64() < getShare(seconds) {
+			data.addRequest(seconds, data.drawHop("payments", 2, 0))
+		}
+	}
+	return data
+}
+
+func TestAnalyzeFindsTheLossOfAThirdOfTheRequests(t *testing.T) {
+	for _, isCounter := range []bool{false, true} {
+		for onset, share := range map[float64]float64{-120: 0.5, -300: 0.62, -900: 0.6, -2400: 0.55} {
+			t.Run(fmt.Sprint(isCounter, onset), func(t *testing.T) {
+				t.Parallel()
+				data := newVaryingTraffic(isCounter, 2*onset-900, func(seconds float64) float64 {
+					return selectValue(seconds > onset, share, 1)
+				})
+				checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+			})
+		}
+	}
+}
+
+func TestAnalyzeTakesNoChangeOfDemandForLostRequests(t *testing.T) {
+	for name, getShare := range map[string]func(seconds float64) float64{
+		"ramp over an hour":    func(seconds float64) float64 { return 0.4 - seconds/6000 },
+		"ramp over 10 minutes": func(seconds float64) float64 { return min(1, max(0.5, 0.5-(seconds+180)/1200)) },
+		"end of a surge": func(seconds float64) float64 {
+			return selectValue(-1900 < seconds && seconds < -200, 1, 0.5)
+		},
+		"periodic load":   func(seconds float64) float64 { return selectValue(int(-seconds/240)%2 == 1, 1, 0.5) },
+		"fall by a fifth": func(seconds float64) float64 { return selectValue(seconds > -300, 0.8, 1) },
+	} {
+		for _, isCounter := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, isCounter), func(t *testing.T) {
+				t.Parallel()
+				checkCauses(t, newVaryingTraffic(isCounter, -3600, getShare).analyze(t, Request{}), "")
+			})
+		}
+	}
+}

@@ -1,0 +1,9 @@
+# An outage that had ended was the cause now
+
+- **Found by** an independent model tester. 0.3.0 rarely had it.
+- **Symptom.** Ten minutes after an outage, a service with 15 hosts and 0.3% of usual failures was `cause_found`.
+- **Cause.** Two chance failures of one host extended its interval to the end of the data, because only the start of an
+  interval was dated by its own level. A host that looks ongoing takes precedence.
+- **Fix.** `findRecovery` dates the end in the same way, unless the remainder is a shift by itself.
+- **Test.** `TestAnalyzeTakesNoUsualFailuresOfAHostForAnOngoingOutage`. `TestAnalyzeFindsTheRemainderOfAnOutage` is a
+  control.
