@@ -82,7 +82,6 @@ func (a *analysis) addAssumptionNotes() {
 // retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for. It adds a note for
 // each kind of origin that stops counting without such evidence.
 func (a *analysis) retireSilentOrigins(ctx context.Context) error {
-	a.addRefusalNotes()
 	a.addAssumptionNotes()
 	if err := a.verifyReplacements(ctx); err != nil {
 		return err

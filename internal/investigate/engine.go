@@ -168,6 +168,7 @@ func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.
 	a.removeUndatedSymptoms()
 	a.addComparisonOmissions()
 	a.addHeldEpochOmission()
+	a.addRefusalNotes()
 	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
 	if err := a.removeSamplingArtifacts(ctx); err != nil {
