@@ -77,6 +77,11 @@ func (a *analysis) addAssumptionNotes() {
 			fmt.Sprintf("The history of new services, such as %s, arrived within the last minute. "+
 				"If it was sent out of order, some of it can still be missing.", a.coverage[index].Service))
 	}
+	hasLateRecords := func(signalCoverage coverage.Coverage) bool { return signalCoverage.HasLateRecords }
+	if index := slices.IndexFunc(a.coverage, hasLateRecords); index >= 0 {
+		a.notes = append(a.notes, fmt.Sprintf("Within the last hour, records such as the %s of %s have arrived later than "+
+			"coverage waits. Others that are as late can be missing.", a.coverage[index].Signal, a.coverage[index].Service))
+	}
 }
 
 // retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for. It adds a note for

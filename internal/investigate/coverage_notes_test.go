@@ -40,3 +40,12 @@ func TestGapNamesTheRefusalsOfAnIncompleteSignal(t *testing.T) {
 		}
 	}
 }
+
+func TestGapNamesLateRecords(t *testing.T) {
+	t.Parallel()
+	entry := coverage.Coverage{Service: "tax", Signal: model.Logs, Complete: true}
+	entry.HasLateRecords = true
+	if !hasGap(t, getTelemetrySnapshot(), entry, "the logs of tax have arrived later") {
+		t.Errorf("coverage=%+v gives no gap about late records", entry)
+	}
+}
