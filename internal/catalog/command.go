@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -16,6 +17,8 @@ type Command struct {
 	Version uint32
 	// RequestID, if nonzero, makes a retry return the first result instead of applying the command again.
 	RequestID uint64 `cbor:",omitempty"`
+	// CopyIDGap is the number of copy IDs to skip once the command has succeeded. See AddCopyIDGap.
+	CopyIDGap uint64 `cbor:",omitempty"`
 
 	Barrier        *struct{}              `cbor:",omitempty"` // Commits without effect.
 	RaiseVersion   *RaiseVersionCommand   `cbor:",omitempty"`
@@ -39,6 +42,15 @@ type Command struct {
 	Pin            *PinCommand            `cbor:",omitempty"`
 	Release        *ReleaseCommand        `cbor:",omitempty"`
 	Hold           *Layout                `cbor:",omitempty"` // Retains its files for another RecentEpochLifetime.
+}
+
+// AddCopyIDGap gives a random gap to the commands after which two catalogs can have the same next copy ID: an import,
+// and a registration from a copied data directory. Copy IDs are object keys, so one would overwrite the other's objects.
+func (c *Command) AddCopyIDGap(version model.ClusterVersion) {
+	const maxCopyIDGap = 1 << 40
+	if version >= model.Version040 && (c.Import != nil || c.RegisterNode != nil) {
+		c.CopyIDGap = rand.Uint64N(maxCopyIDGap)
+	}
 }
 
 // Result is the outcome of a Command.

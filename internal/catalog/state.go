@@ -121,6 +121,8 @@ func (s *State) Apply(index uint64, entry []byte) Result {
 	result := Result{Index: index}
 	if err := s.applyCommand(&command, &result); err != nil {
 		result.Error = model.AsError(err)
+	} else {
+		s.NextCopyID += model.CopyID(command.CopyIDGap)
 	}
 	if command.RequestID != 0 {
 		s.retainResult(command.RequestID, result)

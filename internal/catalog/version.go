@@ -20,7 +20,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
-	if c.Seal != nil && c.Seal.hasVersion040ReportFields() {
+	if c.CopyIDGap != 0 || c.Seal != nil && c.Seal.hasVersion040ReportFields() {
 		return model.Version040
 	}
 	return model.Version030

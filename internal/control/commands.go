@@ -17,6 +17,7 @@ func (c *Client) submit(ctx context.Context, command catalog.Command) (catalog.R
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	command.RequestID = rand.Uint64() | 1
+	command.AddCopyIDGap(c.state.GetClusterVersion())
 	result, err := invokeLeader[[]byte, catalog.Result](ctx, c, rpc.Control, methodPropose,
 		catalog.EncodeCommand(command))
 	if err == nil {
