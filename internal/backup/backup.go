@@ -49,6 +49,8 @@ type Service struct {
 	mutex sync.Mutex // Serializes Write.
 	// lastWritten is the last backup that this node wrote, or zero.
 	lastWritten file
+	// lastRetained is the last abandoned backup that this node copied, or zero.
+	lastRetained file
 }
 
 // file is one backup in the object store.
@@ -136,6 +138,9 @@ func (s *Service) Write(ctx context.Context) error {
 		}
 		return isAbandoned
 	})
+	if err := s.retainAbandonedBackup(ctx, abandonedFiles, parts); err != nil {
+		return err
+	}
 	// A listing can omit the newest backup, and s.lastWritten is not the newest if another node wrote one
 	// since.
 	newest := s.lastWritten

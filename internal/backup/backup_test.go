@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // testCluster is a Service on a local catalog.State, which seals an epoch only when it is waited for.
@@ -212,9 +213,38 @@ func TestBackupAfterARollbackReplacesTheAbandonedOne(t *testing.T) {
 	for id := range model.PartID(3) {
 		abandonedCluster.addPartAndBackUp(t, id+1)
 	}
+	requireSuccess(t, objects.Put(t.Context(), tier.GetObjectKey(10), []byte("part")))
 	newTestCluster(t, objects, 1).addPartAndBackUp(t, 10)
 	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 1 {
 		t.Errorf("summary=%+v, error=%v, expected the 1 file after the rollback", summary, err)
+	}
+
+	// The documented recovery of the abandoned history.
+	abandoned := abandonedCluster.lastWritten
+	data, err := objects.ReadRange(t.Context(), abandonedKeyPrefix+abandoned.getKey(), 0,
+		int64(len(archive.EncodeManifest(abandonedCluster.state.ListParts(isRestorable),
+			abandonedCluster.state.ListImportedClusters()...))))
+	requireSuccess(t, err)
+	requireSuccess(t, objects.Put(t.Context(), abandoned.getKey(), data))
+	summary, err := newTestCluster(t, objects, 3).Restore(t.Context(), formatClusterID(1))
+	if err != nil || summary.Files != 3 {
+		t.Errorf("summary=%+v, error=%v, expected the 3 files of the abandoned backup", summary, err)
+	}
+}
+
+func TestOldDirectoriesWithoutNewObjectsKeepTheNewestBackup(t *testing.T) {
+	objects := startObjectStore(t, 0)
+	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+	for id := range model.PartID(4) {
+		original.addPartAndBackUp(t, id+2)
+	}
+	requireSuccess(t, oldCopy.addPart(t.Context(), 1)) // The original has merged and deleted this object.
+	requireSuccess(t, oldCopy.addPart(t.Context(), 2))
+	if err := oldCopy.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+		t.Errorf("Write returned error=%v, expected code=%s", err, model.CodeConflict)
+	}
+	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 4 {
+		t.Errorf("summary=%+v, error=%v, expected the 4 files of the newest backup", summary, err)
 	}
 }
 

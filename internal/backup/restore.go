@@ -28,6 +28,7 @@ type source struct {
 	files      []file   // From the oldest to the newest.
 	markerKeys []string // Those of all clusters.
 	// The remaining fields are the contents of the newest file, or why it is damaged.
+	data             []byte
 	parts            []catalog.Part
 	importedClusters []uint64
 	damage           error
@@ -137,6 +138,7 @@ func (s *Service) readSource(ctx context.Context, cluster *source) error {
 	case checksum != newest.checksum:
 		cluster.damage = model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x", newest.getKey(), checksum)
 	default:
+		cluster.data = data
 		cluster.parts, cluster.importedClusters, cluster.damage = archive.DecodeBackup(data)
 	}
 	return nil

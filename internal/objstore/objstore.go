@@ -10,6 +10,9 @@
 //	                                             A marker: another cluster has adopted that backup's objects.
 //	backups/<cluster ID>/running-<predecessor's ID>
 //	                                             A marker: the restored cluster has run after the restore.
+//	abandoned-backups/<cluster ID>/<catalog index>-<XXH3>
+//	                                             A copy of a backup that is later than the cluster's data directories.
+//	clusters/<cluster ID>/nodes/<random text>    A marker by which nodes with different host names compare locations.
 //	clusters/<cluster ID>/accept-missing-objects The operator's confirmation of a location without the objects.
 //	clusters/<cluster ID>/<URL count>-<number>   A marker at each URL: this location holds the cluster's objects.
 //	restores/<cluster ID>/<import count>-<n>     A marker; once it is listed, so is the newest backup.
