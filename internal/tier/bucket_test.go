@@ -152,3 +152,40 @@ func (c *testCluster) registerOldRelease(nodes []*catalog.Node) {
 		c.mustCommit(catalog.Command{RegisterNode: &oldNode})
 	}
 }
+
+func TestNodeThatMissesTheMoveOfTheColdTierStoresNoObject(t *testing.T) {
+	for name, hasOtherServer := range map[string]bool{"other prefix": false, "other server": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+			c.expectObjectWrite(c.nodes[0])
+			newURL := c.objectURL + "/epochstore/moved"
+			if hasOtherServer {
+				otherSimulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+				requireSuccess(t, err)
+				newURL = serveSimulator(t, otherSimulator)
+			}
+			requireSuccess(t, c.newObjectClient(newURL).PutMarkers(t.Context(), c.nodes[0].store.listMarkerKeys()))
+			for _, node := range c.nodes {
+				node.stopMover()
+			}
+			c.restartWithObjectURL(newURL, c.nodes[1:]...)
+			c.restartWithObjectURL(c.objectURL, c.nodes[0])
+			c.expectObjectRefusal(c.nodes[0])
+			c.expectObjectWrite(c.nodes[1])
+
+			c.nodes[2].stop()
+			c.setLiveness(c.nodes[2], false, false)
+			c.expectObjectRefusal(c.nodes[0])
+		})
+	}
+}
+
+func TestFirstNodeWithABucketStoresNoObject(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
+	c.restartWithObjectURL(c.objectURL, c.nodes[0])
+	if _, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold); err == nil {
+		t.Fatal("the only node with a bucket has stored the first object")
+	}
+	c.restartWithObjectURL(c.objectURL, c.nodes[1])
+	c.expectObjectWrite(c.nodes[0])
+}

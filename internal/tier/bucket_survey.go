@@ -1,0 +1,126 @@
+package tier
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+)
+
+const (
+	bucketAddressMethod = "tier.bucket_address"
+	findMarkersMethod   = "tier.find_markers"
+	surveyTimeout       = 3 * time.Second
+)
+
+// bucketSurvey counts the nodes by whether they use this node's location.
+type bucketSurvey struct {
+	agreeingCount     int                // Includes this node.
+	otherAddresses    []objstore.Address // One for each node with another location.
+	unansweredCount   int
+	downCount         int
+	unconfiguredCount int // The hot and warm nodes without an object store.
+	oldReleaseCount   int // The nodes of 0.3.0 that are up. They cannot report their address.
+}
+
+// checkMajority fails unless the agreeing nodes outnumber those that may use another location. Nodes that are down are
+// among those only if some node does.
+func (s bucketSurvey) checkMajority(address objstore.Address) error {
+	otherCount := len(s.otherAddresses)
+	if otherCount > 0 && s.agreeingCount <= otherCount+s.unansweredCount+s.downCount {
+		return model.Errorf(model.CodeMisconfigured, "object_store.url with host=%q and path=%q is the location of "+
+			"only node_count=%d, and another has host=%q and path=%q; this node changes no object", address.Hosts,
+			address.Paths, s.agreeingCount, s.otherAddresses[0].Hosts, s.otherAddresses[0].Paths)
+	}
+	if s.agreeingCount <= s.unansweredCount {
+		return model.Errorf(model.CodeUnavailable, "node_count=%d have not confirmed the location of the objects",
+			s.unansweredCount)
+	}
+	return nil
+}
+
+// surveyBuckets needs s.bucket.slot.
+func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
+	survey := bucketSurvey{agreeingCount: 1}
+	writeNodeMarkers := sync.OnceValue(func() error { return s.writeNodeMarkers(ctx) })
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, node := range s.catalog.State().ListNodes() {
+		switch {
+		case node.ID == s.nodeID:
+		case !node.Up:
+			survey.downCount++
+		case node.MaxVersion < model.Version040:
+			survey.oldReleaseCount++
+		default:
+			group.Go(func() {
+				address, isShared, err := s.compareLocation(ctx, node.ID, writeNodeMarkers)
+				mutex.Lock()
+				defer mutex.Unlock()
+				switch {
+				case err != nil:
+					survey.unansweredCount++
+				case isShared:
+					survey.agreeingCount++
+				case address != objstore.Address{}:
+					survey.otherAddresses = append(survey.otherAddresses, address)
+				case node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0:
+					survey.unconfiguredCount++
+				}
+			})
+		}
+	}
+	group.Wait()
+	return survey
+}
+
+// compareLocation returns the address of another node, and whether that leads to this node's objects.
+func (s *Store) compareLocation(
+	ctx context.Context, id model.NodeID, writeNodeMarkers func() error,
+) (address objstore.Address, isShared bool, err error) {
+	callContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	address, err = invokeNode[struct{}, objstore.Address](callContext, s, id, bucketAddressMethod, struct{}{})
+	ownAddress := s.objects.GetAddress()
+	if err != nil || address == ownAddress || address.Paths != ownAddress.Paths {
+		return address, address == ownAddress, err
+	}
+	if err := writeNodeMarkers(); err != nil {
+		return address, false, err
+	}
+	callContext, cancel = context.WithTimeout(ctx, s.objects.GetRetryTimeout())
+	defer cancel()
+	isShared, err = invokeNode[[]string, bool](callContext, s, id, findMarkersMethod, s.bucket.nodeMarkerKeys)
+	return address, isShared, err
+}
+
+func (s *Store) writeNodeMarkers(ctx context.Context) error {
+	if s.bucket.nodeMarkerKeys != nil {
+		return nil
+	}
+	keys := s.objects.ListMarkerKeys(s.formatClusterKey("clusters/%016x/nodes/") + rand.Text() + "-")
+	if err := s.objects.PutMarkers(ctx, keys); err != nil {
+		return err
+	}
+	s.bucket.nodeMarkerKeys = keys
+	return nil
+}
+
+// getBucketAddress returns the zero address on a node without an object store.
+func (s *Store) getBucketAddress(context.Context, struct{}) (address objstore.Address, _ error) {
+	if s.objects != nil {
+		address = s.objects.GetAddress()
+	}
+	return address, nil
+}
+
+func (s *Store) findMarkers(ctx context.Context, keys []string) (bool, error) {
+	if s.objects == nil {
+		return false, errNoObjectStore
+	}
+	return s.objects.HasKeyPerURL(ctx, keys)
+}
