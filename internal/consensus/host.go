@@ -44,6 +44,11 @@ var ErrStaleDisk = errors.New("the Raft state on disk is stale or corrupt")
 var ErrDiverged = errors.New("the group has lost committed entries that this disk has; keep a copy of the data " +
 	"directory, and start the node with an empty one")
 
+// ErrCopiedCluster means that copies of the cluster's data directories have run as a cluster of their own, and have
+// reached the original. Either can have the only copy of some entries, so the process that started later stops.
+var ErrCopiedCluster = errors.New("this node has reached a cluster that runs on other copies of the same data " +
+	"directories; this directory is unchanged; stop one cluster, or keep their networks apart")
+
 var errHostClosed = model.Errorf(model.CodeUnavailable, "the Raft host is closed")
 
 // Options configures a Host.

@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -359,4 +361,40 @@ func TestOriginalDirectoryWaitsForVotersThatJoinedBesideItsCopy(t *testing.T) {
 	copied.waitForNextPoll(lagging)
 	c.expectNoCommit()
 	copied.waitForAwaitedVoter(intact)
+}
+
+func TestCopiedClusterStopsWithoutDiscardingEitherDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	original, copied := c.nodes[0], c.nodes[1]
+	original.waitForStamp(copied)
+	copied.stop()
+	// The copy of this node has run beside a copy of the original, and the original beside the original of this one.
+	setForeignStamp := func(host *Host, peer *testNode) {
+		host.witness.mutex.Lock()
+		defer host.witness.mutex.Unlock()
+		host.witness.stamps[peer.peer.ID] = stamp{BootNumber: 9, BootID: 1, Position: 1}
+	}
+	for _, isCaller := range []bool{true, false} {
+		c.network.Cut(original.peer.Address, copied.peer.Address)
+		c.network.Cut(copied.peer.Address, original.peer.Address)
+		copied.start()
+		originalHost, copiedHost := original.host.Load(), copied.host.Load()
+		setForeignStamp(originalHost, copied)
+		setForeignStamp(copiedHost, original)
+		if isCaller {
+			c.network.Heal()
+		} else {
+			request := verifyRequest{originalHost.witness.getPeerStamp(copied.peer.ID), originalHost.witness.boots,
+				time.Since(originalHost.witness.startTime)}
+			_, _ = copiedHost.handleVerify(t.Context(), original.peer, wire.Marshal(request)) // It stops the host.
+		}
+		if err := copied.waitForFatal(); !errors.Is(err, ErrCopiedCluster) {
+			t.Fatalf("is_caller=%t: fatal error=%v, expected %v", isCaller, err, ErrCopiedCluster)
+		}
+		if err := context.Cause(originalHost.ctx); err != nil {
+			t.Fatalf("is_caller=%t: the earlier process has stopped: %v", isCaller, err)
+		}
+		copied.stop()
+	}
 }

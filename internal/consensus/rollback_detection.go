@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -37,6 +38,20 @@ type stamp struct {
 	Position   wal.Position
 }
 
+// verifyRequest has the stamp that the caller remembers of the receiver. A node of 0.3.0 sets nothing else.
+type verifyRequest struct {
+	stamp
+	CallerBoots  []boot        `cbor:",omitempty"`
+	CallerUptime time.Duration `cbor:",omitempty"`
+}
+
+// verifyResponse has the current stamp of the receiver.
+type verifyResponse struct {
+	stamp
+	// MustStop means that each disk lacks the stamp that the other node remembers, and the caller started later.
+	MustStop bool `cbor:",omitempty"`
+}
+
 // hostRecord is the durable state of a witness.
 type hostRecord struct {
 	Boots  []boot
@@ -45,7 +60,8 @@ type hostRecord struct {
 
 // witness remembers the newest stamp of each peer, and checks the stamps that peers remember of this node.
 type witness struct {
-	boots           []boot        // Immutable. The last is the current one.
+	boots           []boot // Immutable. The last is the current one.
+	startTime       time.Time
 	durablePosition atomic.Uint64 // Zero until the current boot is durable.
 	verifications   singleflight.Group
 	durableBootIDs  sync.Map // By model.NodeID, the last boot that persistPeerBoot has made durable.
@@ -67,6 +83,7 @@ func newWitness(record hostRecord, start wal.Position) *witness {
 	return &witness{
 		boots:      append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
 		stamps:     record.Stamps,
+		startTime:  time.Now(),
 		firstBoots: map[model.NodeID]uint64{},
 	}
 }
@@ -77,13 +94,22 @@ func (w *witness) getStamp() stamp {
 }
 
 // containsStamp reports whether the history of this disk includes a stamp that a peer remembers.
-func (w *witness) containsStamp(savedStamp stamp) bool {
-	if savedStamp.BootNumber < w.boots[0].Number {
+func (w *witness) containsStamp(savedStamp stamp) bool { return savedStamp.isIn(w.boots) }
+
+// isIn reports whether the history of the disk with boots includes s.
+func (s stamp) isIn(boots []boot) bool {
+	if len(boots) == 0 || s.BootNumber < boots[0].Number {
 		return true
 	}
-	index := savedStamp.BootNumber - w.boots[0].Number
-	return index < uint64(len(w.boots)) && w.boots[index].ID == savedStamp.BootID &&
-		(index+1 == uint64(len(w.boots)) || savedStamp.Position <= w.boots[index+1].Start)
+	index := s.BootNumber - boots[0].Number
+	return index < uint64(len(boots)) && boots[index].ID == s.BootID &&
+		(index+1 == uint64(len(boots)) || s.Position <= boots[index+1].Start)
+}
+
+func (w *witness) getPeerStamp(node model.NodeID) stamp {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.stamps[node]
 }
 
 // recordStamp reports false if the stamp is from a boot of the peer that is not verified.
@@ -125,15 +151,17 @@ func (w *witness) encodeRecord() []byte {
 func (h *Host) startVerification(peer model.Peer) <-chan singleflight.Result {
 	w := h.witness
 	return w.verifications.DoChan(peer.ID.String(), func() (any, error) {
-		w.mutex.Lock()
-		savedStamp := w.stamps[peer.ID]
-		w.mutex.Unlock()
-		current, err := rpc.Invoke[stamp, stamp](h.ctx, h.options.Transport, peer, rpc.Control,
-			methodVerify, savedStamp)
+		savedStamp := w.getPeerStamp(peer.ID)
+		current, err := rpc.Invoke[verifyRequest, verifyResponse](h.ctx, h.options.Transport, peer, rpc.Control,
+			methodVerify, verifyRequest{savedStamp, w.boots, time.Since(w.startTime)})
+		if err == nil && current.MustStop {
+			h.fail(fmt.Errorf("peer address=%s: %w", peer.Address, ErrCopiedCluster))
+			return nil, ErrCopiedCluster
+		}
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if err == nil && current.BootID != savedStamp.BootID {
-			w.stamps[peer.ID], w.hasChanged = current, true
+			w.stamps[peer.ID], w.hasChanged = current.stamp, true
 		}
 		return nil, err
 	})
@@ -187,15 +215,22 @@ func (h *Host) persistPeerBoot(ctx context.Context, node model.NodeID, receivedS
 
 // handleVerify ignores the stamp of a retired witness. The groups have continued without that node and can depend on
 // this disk, whatever it has forgotten.
-func (h *Host) handleVerify(_ context.Context, caller model.Peer, request []byte) ([]byte, error) {
-	var savedStamp stamp
-	if err := wire.Unmarshal(request, &savedStamp); err != nil {
+func (h *Host) handleVerify(_ context.Context, caller model.Peer, payload []byte) ([]byte, error) {
+	var request verifyRequest
+	if err := wire.Unmarshal(payload, &request); err != nil {
 		return nil, err
 	}
 	isRetired := h.options.IsNodeRetired != nil && h.options.IsNodeRetired(caller.ID)
-	if !isRetired && !h.witness.containsStamp(savedStamp) {
+	switch {
+	case isRetired || h.witness.containsStamp(request.stamp):
+	case h.witness.getPeerStamp(caller.ID).isIn(request.CallerBoots):
 		h.fail(fmt.Errorf("%w: a peer has seen position=%d of boot_number=%d, which this disk does not have",
-			ErrStaleDisk, savedStamp.Position, savedStamp.BootNumber))
+			ErrStaleDisk, request.Position, request.BootNumber))
+	// Rollbacks within one history cannot make both disks lack what the other remembers.
+	case request.CallerUptime < time.Since(h.witness.startTime):
+		return wire.Marshal(verifyResponse{MustStop: true}), nil
+	default:
+		h.fail(fmt.Errorf("peer address=%s: %w", caller.Address, ErrCopiedCluster))
 	}
 	current := h.witness.getStamp()
 	if current.Position == 0 && h.ctx.Err() == nil {
@@ -204,5 +239,5 @@ func (h *Host) handleVerify(_ context.Context, caller model.Peer, request []byte
 	if err := context.Cause(h.ctx); err != nil {
 		return nil, err
 	}
-	return wire.Marshal(current), nil
+	return wire.Marshal(verifyResponse{stamp: current}), nil
 }

@@ -83,6 +83,11 @@ func (c *Client) ResolveAddress(id model.NodeID) string {
 	return ""
 }
 
+// listSeedAddresses omits the catalog's former addresses, at which the original of a copied cluster can be running.
+func (c *Client) listSeedAddresses() []string {
+	return slices.Concat(c.options.SeedAddresses, *c.savedAddresses.Load())
+}
+
 func (c *Client) createAnnouncement() announcement {
 	ownAnnouncement := announcement{Peer: c.Self(), AwaitedName: c.findAwaitedName()}
 	if !c.isDuplicate.Load() {
@@ -108,7 +113,7 @@ func (c *Client) announceAddress(ctx context.Context) {
 		defer cancel()
 		var calls sync.WaitGroup
 		defer calls.Wait()
-		for _, address := range c.options.SeedAddresses {
+		for _, address := range c.listSeedAddresses() {
 			calls.Go(func() {
 				// An unreachable seed leaves peerAnnouncements empty.
 				peerAnnouncements, _ := rpc.Invoke[announcement, []announcement](

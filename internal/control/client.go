@@ -27,6 +27,8 @@ type Options struct {
 	ClusterID uint64
 	// SeedAddresses are RPC addresses through which the node finds the catalog.
 	SeedAddresses []string
+	// SavedAddresses are the last ones of SaveMembership. They are seeds until the next call of that.
+	SavedAddresses []string
 	// SaveMembership durably records the cluster ID and the addresses of the catalog nodes. Optional.
 	SaveMembership func(clusterID uint64, addresses []string) error
 	// SaveClusterVersion durably records the cluster version. It is called often, also with an unchanged one. Optional.
@@ -62,6 +64,7 @@ type Client struct {
 	replica         atomic.Pointer[replica]
 	leaderHint      atomic.Pointer[model.Peer]
 	addresses       addressBook
+	savedAddresses  atomic.Pointer[[]string]
 	host            atomic.Pointer[consensus.Host] // Nil before Run.
 	lossDeclaration atomic.Pointer[lossDeclaration]
 	creation        creationReservation
@@ -91,6 +94,7 @@ func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	client := &Client{options: options, state: catalog.NewState(), duplicateTimeout: defaultDuplicateTimeout}
 	client.addresses.entries = map[model.NodeID]announcement{}
+	client.savedAddresses.Store(&options.SavedAddresses)
 	client.feedTime.Store(&time.Time{})
 	client.observations.Store(&catalog.Observations{})
 	client.isDuplicate.Store(options.IsDuplicate)
@@ -198,7 +202,7 @@ func (c *Client) chooseTarget(failedPeer model.Peer) model.Peer {
 	for _, peerAnnouncement := range c.addresses.listAnnouncements() {
 		candidates = append(candidates, peerAnnouncement.Peer)
 	}
-	for _, address := range c.options.SeedAddresses {
+	for _, address := range c.listSeedAddresses() {
 		if !slices.ContainsFunc(candidates, func(peer model.Peer) bool { return peer.Address == address }) ||
 			rand.IntN(4) == 0 {
 			candidates = append(candidates, model.Peer{Address: address})

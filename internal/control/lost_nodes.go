@@ -146,7 +146,7 @@ func invokeAll[Request, Response any](ctx context.Context, c *Client, method str
 		}
 	}
 	if !hasLeader {
-		addresses = append(addresses, c.options.SeedAddresses...)
+		addresses = append(addresses, c.listSeedAddresses()...)
 		for _, peerAnnouncement := range c.addresses.listAnnouncements() {
 			addresses = append(addresses, peerAnnouncement.Peer.Address)
 		}

@@ -54,6 +54,10 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			c.sendHeartbeats(ctx, host)
 			return nil
 		})
+		tasks.Go(func() error {
+			runPeriodically(ctx, heartbeatInterval, func() { c.restoreRegistration(ctx) })
+			return nil
+		})
 		c.completeRegistration(ctx, index)
 		reconciler := reconciler{client: c, host: host, transferableSince: map[model.ShardID]time.Time{}}
 		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
@@ -104,7 +108,7 @@ func (c *Client) followFeed(ctx context.Context, host *consensus.Host) error {
 		response, err := invokeLeader[uint64, feedResponse](ctx, c, lane, methodFollow, after)
 		if err != nil {
 			if ctx.Err() == nil {
-				c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.options.SeedAddresses,
+				c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.listSeedAddresses(),
 					"error", err)
 			}
 			continue
@@ -203,6 +207,16 @@ func (c *Client) register(ctx context.Context) (uint64, error) {
 	return 0, nil
 }
 
+// restoreRegistration registers again if a copy of this data directory has registered at another address. The other
+// nodes reject one of the two, which then stops.
+func (c *Client) restoreRegistration(ctx context.Context) {
+	if node := c.state.GetNode(c.Self().ID); node != nil && node.Address != c.options.Node.Address {
+		_, err := c.submitRegistration(ctx)
+		c.options.Logger.Warn("a copy of this data directory has registered, so the node registered again",
+			"copy_address", node.Address, "error", err)
+	}
+}
+
 func (c *Client) setDuplicate(isDuplicate bool) error {
 	if c.isDuplicate.Swap(isDuplicate) == isDuplicate || c.options.SaveDuplicate == nil {
 		return nil
@@ -258,6 +272,7 @@ func (c *Client) completeRegistration(ctx context.Context, index uint64) {
 }
 
 func (c *Client) saveMembership(addresses []string) error {
+	c.savedAddresses.Store(&addresses)
 	if c.options.SaveMembership == nil {
 		return nil
 	}

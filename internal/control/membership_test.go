@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/internal/wal"
 )
@@ -162,4 +163,58 @@ func TestUpgradeIsNotFinalizedDirectlyAfterAMemberStops(t *testing.T) {
 	if version := leader.State().GetClusterVersion(); err == nil || version != model.MinClusterVersion {
 		t.Errorf("error=%v cluster_version=%d, expected a refusal", err, version)
 	}
+}
+
+func TestNodeRegistersAgainAfterACopyOfItsDirectory(t *testing.T) {
+	t.Parallel()
+	leader, followers := waitForRoles(t, startCatalog(t))
+	original := followers[0].options.Node
+	copiedNode := original
+	copiedNode.Address = porttest.ReserveAddress(t)
+	waittest.WaitForSuccess(t, time.Minute, func() error {
+		return leader.commit(t.Context(), catalog.Command{RegisterNode: &copiedNode})
+	})
+	waitUntil(t, "the catalog has the running node's address", func() bool {
+		return leader.state.GetNode(original.ID).Address == original.Address
+	})
+}
+
+func TestCatalogsWithOneAncestorIssueDifferentCopyIDs(t *testing.T) {
+	t.Parallel()
+	leader, _ := waitForRoles(t, startCatalog(t))
+	const importedID = 1 << 60
+	reserveAfter := func(command catalog.Command) (id model.CopyID) {
+		waittest.WaitForSuccess(t, time.Minute, func() error {
+			if err := leader.commit(t.Context(), command); err != nil && !model.HasCode(err, model.CodeConflict) {
+				return err
+			}
+			locations, err := leader.ReserveCopies(t.Context(), []catalog.Location{{Tier: model.Cold}})
+			if err == nil {
+				id = locations[0].Copy
+			}
+			return err
+		})
+		return id
+	}
+	// Without a gap, each ID is a function of the commands before it. A gap below 100 has a probability of 1e-10.
+	afterImport := reserveAfter(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2, Parts: []catalog.Part{
+		{ID: 1, Kind: catalog.Rewritten, Locations: []catalog.Location{{Copy: importedID, Tier: model.Cold}}},
+	}}})
+	afterRegistration := reserveAfter(catalog.Command{RegisterNode: &leader.options.Node})
+	if afterImport < importedID+1<<32+100 || afterRegistration < afterImport+100 {
+		t.Errorf("copy_id=%d after the import and %d after the registration, expected gaps", afterImport,
+			afterRegistration)
+	}
+}
+
+func TestFormerCatalogAddressesStopBeingSeeds(t *testing.T) {
+	t.Parallel()
+	formerAddress := porttest.ReserveAddress(t)
+	nodes := startConfiguredCatalog(t, func(_ int, client *Client) {
+		client.savedAddresses.Store(&[]string{formerAddress})
+	})
+	waitUntil(t, "the seeds are the catalog's current addresses", func() bool {
+		seeds := nodes[0].listSeedAddresses()
+		return !slices.Contains(seeds, formerAddress) && slices.Contains(seeds, nodes[2].Self().Address)
+	})
 }

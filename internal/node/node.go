@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -173,7 +172,8 @@ func (n *node) createControl() error {
 		SaveClusterVersion: n.directory.saveClusterVersion, CheckFailure: n.checkFailure,
 		IsDuplicate:       n.directory.hasMarker(duplicateFileName),
 		SaveDuplicate:     func(isSet bool) error { return n.directory.saveMarker(duplicateFileName, isSet) },
-		SeedAddresses:     slices.Concat(n.options.JoinAddresses, n.directory.identity.CatalogAddresses),
+		SeedAddresses:     n.options.JoinAddresses,
+		SavedAddresses:    n.directory.identity.CatalogAddresses,
 		ReportShards:      func() []control.ShardReport { return n.shards.ReportShards() },
 		ListSpreadTenants: func() []string { return n.shards.ListSpreadTenants() },
 		ReportDisk:        func() catalog.DiskUsage { return n.store.GetDiskUsage() },
