@@ -75,32 +75,63 @@ const streamFields = ["service", "process", "name", "temporality", "labels"];
 const counterFields = ["value", "count", "sum"];
 const counterAggregates = [
   { op: "max", field: "time" }, ...counterFields.flatMap((field) => [{ op: "max", field }, { op: "sum", field }]),
+  { op: "min", field: "start_time" },
 ];
+
+/** @param {AggregateRow} row @returns {boolean} */
+function isDelta(row) {
+  return row.group?.temporality === "delta";
+}
 
 /**
  * @param {AggregateRow[]} rows With counterAggregates, in time order. @param {string} field One of counterFields.
- * @returns {{previous: AggregateRow, row: AggregateRow, increase: number}[]} Between successive rows of each stream.
+ * @returns {{start: number, end: number, increase: number, isLast: boolean}[]} Of the delta rows, in milliseconds.
+ */
+function listDeltas(rows, field) {
+  const sumIndex = 2 + 2 * counterFields.indexOf(field);
+  const deltaRows = rows.filter((row) => isDelta(row) && Number.isFinite(Number(row.values[sumIndex - 1] ?? NaN)));
+  /** @param {AggregateRow} [row] */
+  const getTimes = (row) => [row?.values.at(-1), row?.values[0]].map((nanos) => Number(nanos ?? 0) / 1e6);
+  return groupRows(deltaRows, streamFields).flatMap(([, stream]) => stream.map((row, index) => {
+    const [[start, end], [previousStart, previousEnd]] = [getTimes(row), getTimes(stream[index - 1])];
+    const hasOwnStart = start > previousStart && start < end; // Some senders omit or repeat the start time.
+    return {
+      start: hasOwnStart ? start : previousEnd || getRowTime(row) - 1, end, increase: Number(row.values[sumIndex]),
+      isLast: index === stream.length - 1,
+    };
+  }));
+}
+
+/**
+ * @param {AggregateRow[]} rows With counterAggregates, in time order. @param {string} field One of counterFields.
+ * @returns {{previous: AggregateRow, row: AggregateRow, increase: number}[]} Between successive cumulative rows.
  */
 function listIncreases(rows, field) {
   const maxIndex = 1 + 2 * counterFields.indexOf(field);
-  const numericRows = rows.filter(({ values }) => Number.isFinite(Number(values[maxIndex] ?? NaN)));
+  const numericRows = rows.filter((row) => !isDelta(row) && Number.isFinite(Number(row.values[maxIndex] ?? NaN)));
   return groupRows(numericRows, streamFields).flatMap(([, stream]) => stream.slice(1).map((row, index) => {
-    const [maximum, sum] = row.values.slice(maxIndex).map(Number);
-    const increase = row.group?.temporality === "delta" ? sum : maximum - Number(stream[index].values[maxIndex]);
+    const increase = Number(row.values[maxIndex]) - Number(stream[index].values[maxIndex]);
     return { previous: stream[index], row, increase };
   }));
 }
 
 /**
  * An increase is divided by the time between its points and not by the step, which would cause aliasing.
- * @param {AggregateRow[]} rows @param {string} field @param {number} step In seconds.
+ * @param {AggregateRow[]} rows @param {string} field @param {number} step In seconds. @param {number[]} times Steps.
  * @returns {Map<number, number>} The increase per second of all streams, by the start of the step.
  */
-function computeRates(rows, field, step) {
-  /** @type {Map<number, number>} */
-  const rates = new Map();
+function computeRates(rows, field, step, times) {
+  const deltas = listDeltas(rows, field);
+  // Senders omit the deltas of idle intervals.
+  const rates = new Map(deltas.length ? times.map((time) => [time, 0]) : []);
+  for (const { start, end, increase } of deltas) {
+    for (const time of times.filter((time) => time < end && time + 1000 * step > start)) {
+      const share = (Math.min(end, time + 1000 * step) - Math.max(start, time)) / (end - start);
+      rates.set(time, (rates.get(time) ?? 0) + (share * increase) / step);
+    }
+  }
   for (const { previous, row, increase } of listIncreases(rows, field)) {
-    if (increase < 0 && row.group?.temporality !== "delta") continue; // The increase across a reset is unknown.
+    if (increase < 0) continue; // The increase across a reset is unknown.
     const rate = (1e9 * increase) / (Number(row.values[0]) - Number(previous.values[0]));
     for (let time = getRowTime(row); time > getRowTime(previous); time -= 1000 * step) {
       rates.set(time, (rates.get(time) ?? 0) + rate);
@@ -114,6 +145,14 @@ function computeRates(rows, field, step) {
  * @param {AggregateRow[]} rows @param {number[]} times @param {number} step In seconds. @returns {number[]}
  */
 function selectCompleteSteps(rows, times, step) {
+  const deltas = ["value", "count"].flatMap((field) => listDeltas(rows, field));
+  if (deltas.length > 0) {
+    // A delta that ends after the range also covers some of it.
+    const durations = deltas.map(({ start, end }) => end - start).sort((left, right) => left - right);
+    const reportedEnd = deltas.reduce((time, { end, isLast }) => (isLast ? Math.min(time, end) : time), Infinity);
+    const idleEnd = times[times.length - 1] - durations[Math.floor(durations.length / 2)];
+    return times.filter((time) => time + 1000 * step <= Math.max(reportedEnd, idleEnd));
+  }
   const intervals = ["value", "count"].flatMap((field) => listIncreases(rows, field))
     .map(({ previous, row }) => getRowTime(row) - getRowTime(previous)).sort((left, right) => left - right);
   if (intervals.length === 0) return [];
@@ -142,7 +181,7 @@ function buildCounterPanels({ rows, step, times }, fields, name, unit) {
   const isSplit = ["sum", "count"].every((field) => selectSeries(rows, field).length > 0);
   /** @param {AggregateRow[]} members @param {string} field */
   const getRates = (members, field) =>
-    (isSplit ? computeRates(selectSeries(members, field), "value", step) : computeRates(members, field, step));
+    computeRates(isSplit ? selectSeries(members, field) : members, isSplit ? "value" : field, step, completeTimes);
   /** @param {string} field @param {string} [divisorField] */
   const buildRateGroups = (field, divisorField) => buildGroups(rows, fields, (members) => {
     const [rates, divisors] = [getRates(members, field), divisorField && getRates(members, divisorField)];
@@ -162,12 +201,12 @@ function buildCounterPanels({ rows, step, times }, fields, name, unit) {
 }
 
 /**
- * A rate needs several steps with points, so the range narrows to the points if they fill only a few.
+ * A cumulative rate needs several steps with points, so the range narrows to the points if they fill only a few.
  * @param {Query} selection @param {string[]} fields @returns {Promise<StepRows>}
  */
 async function fetchCounterSteps(selection, fields) {
   const result = await fetchSteps(selection, [...fields, ...streamFields], counterAggregates);
-  if (result.rows.length === 0) return result;
+  if (result.rows.every(isDelta)) return result;
   const start = Math.max(getRowTime(result.rows[0]), Date.parse(selection.start));
   const end = Math.min(getRowTime(result.rows[result.rows.length - 1]) + 1000 * result.step, Date.parse(selection.end));
   const narrowed = { ...selection, start: formatTimestamp(start), end: formatTimestamp(end) };

@@ -6,8 +6,9 @@ import { createAsyncBox } from "./loading.js";
 import { createRecordDetails } from "./records.js";
 
 const maxSpanCount = 5000;
-/** Related records are searched within this distance from a known time of the trace. */
-const searchRadiusMillis = 3_600_000;
+/** Spans are searched within this distance from a known time of the trace, as in the Jaeger API. */
+const searchRadiusMillis = 48 * 3_600_000;
+const logMarginMillis = 3_600_000;
 
 /** @param {RecordRow} span @returns {number} Unix milliseconds with a fraction, which Date.parse would drop. */
 function getStartTime(span) {
@@ -56,9 +57,10 @@ function createWaterfall(spans) {
   ];
 }
 
-/** @param {number} time Unix milliseconds. @returns {TimeWindow} */
-function getSearchWindow(time) {
-  return { start: formatTimestamp(time - searchRadiusMillis), end: formatTimestamp(time + searchRadiusMillis) };
+/** @param {number[]} times Unix milliseconds. @param {number} marginMillis @returns {TimeWindow} */
+function getSearchWindow(times, marginMillis) {
+  const [start, end] = [Math.min(...times) - marginMillis, Math.max(...times) + marginMillis].map(formatTimestamp);
+  return { start, end };
 }
 
 /**
@@ -69,7 +71,7 @@ function getSearchWindow(time) {
 async function fetchSpans(query, time) {
   if (time) {
     /** @type {QueryResult<RecordRow>} */
-    const near = await runQuery({ ...query, ...getSearchWindow(time) });
+    const near = await runQuery({ ...query, ...getSearchWindow([time], searchRadiusMillis) });
     if (near.rows.some((span) => !span.parent_span_id && getStartTime(span) >= time - searchRadiusMillis)) return near;
   }
   return runQuery(query);
@@ -81,7 +83,8 @@ export function renderTrace(traceID, { snapshot, time = "" }) {
   const toolbar = createToolbar(`Trace ${traceID}`, createBox("spacer"));
   return [toolbar, createAsyncBox(async () => {
     const result = await fetchSpans({ ...selection, signal: "traces", limit: maxSpanCount }, Date.parse(time));
-    const window = getSearchWindow(Date.parse(formatValue(result.rows[0]?.time ?? time)) || Date.now());
+    const times = result.rows.flatMap((span) => [getStartTime(span), Date.parse(formatValue(span.time))]);
+    const window = getSearchWindow(times.length ? times : [Date.parse(time) || Date.now()], logMarginMillis);
     toolbar.append(createLink(buildExplorerLink({ ...selection, signal: "logs", ...window }), "Logs of this trace"));
     if (result.rows.length === 0) return createBox("state empty", "No retained span has this trace ID.");
     const note = result.next_cursor && createNote(`Only the first ${maxSpanCount} spans are shown.`);
