@@ -3,6 +3,7 @@ package promquery
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
@@ -41,7 +42,8 @@ func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
 		}
 		switch {
 		case name == "irate":
-			getWeight = deltas.getInstantWeight
+			weights := deltas.listInstantWeights()
+			getWeight = func(index int) float64 { return weights[index] }
 		case !selector.Anchored && !selector.Smoothed:
 			factor = deltas.computeCoverageFactor(startMillis, endMillis)
 		}
@@ -161,25 +163,47 @@ func (d *deltaWindow) computeCoverageFactor(startMillis, endMillis int64) float6
 	return float64(endMillis-startMillis) / float64(lastMillis-firstMillis)
 }
 
-// getInstantWeight returns the weight of a delta in irate, per second. That is the last delta over the time since the
-// previous one or, if these overlap, the sum of the rates of the deltas that end during the last.
-func (d *deltaWindow) getInstantWeight(index int) float64 {
-	last := d.getLast()
-	if last == 0 {
-		return 0
-	}
-	lastStart, durationMillis := d.getStart(last), int64(0)
-	if lastStart >= d.getTime(last-1) {
-		if index == last {
-			durationMillis = d.getTime(last) - d.getTime(last-1)
+// findPredecessor returns the previous delta of the same sender, or -1, and the start that follows from it. That is the
+// delta whose end is nearest to the start, within a quarter of the duration, because senders round start times.
+func (d *deltaWindow) findPredecessor(index int) (predecessor int, startMillis int64) {
+	startMillis, predecessor = d.getStart(index), -1
+	next := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis })
+	maxDistance := (d.getTime(index) - startMillis) / 4
+	for candidate := max(next-1, 0); candidate <= next && candidate < index; candidate++ {
+		if difference := d.getTime(candidate) - startMillis; max(difference, -difference) <= maxDistance {
+			predecessor, maxDistance = candidate, max(difference, -difference)
 		}
-	} else if 100*(d.getTime(index)-lastStart) > d.getTime(last)-lastStart {
-		durationMillis = cmp.Or(d.getTime(index)-d.getStart(index), d.getTime(last)-lastStart)
 	}
-	if durationMillis == 0 {
-		return 0
+	if predecessor >= 0 {
+		startMillis = max(startMillis, d.getTime(predecessor))
 	}
-	return 1000 / float64(durationMillis)
+	return predecessor, startMillis
+}
+
+// listInstantWeights returns the weight of each delta in irate, per second. That is the last delta over the time since
+// the previous one or, if these overlap, the sum of the latest rates of the senders whose deltas end during the last.
+func (d *deltaWindow) listInstantWeights() []float64 {
+	last := d.getLast()
+	weights, hasSuccessor := make([]float64, last+1), make([]bool, last+1)
+	if last == 0 {
+		return weights
+	}
+	_, lastStart := d.findPredecessor(last)
+	if lastStart >= d.getTime(last-1) {
+		weights[last] = 1000 / float64(d.getTime(last)-d.getTime(last-1))
+		return weights
+	}
+	lastMillis := d.getTime(last) - lastStart
+	for index := last; index >= 0 && 100*(d.getTime(index)-lastStart) > lastMillis; index-- {
+		predecessor, startMillis := d.findPredecessor(index)
+		if predecessor >= 0 {
+			hasSuccessor[predecessor] = true
+		}
+		if !hasSuccessor[index] {
+			weights[index] = 1000 / float64(cmp.Or(d.getTime(index)-startMillis, lastMillis))
+		}
+	}
+	return weights
 }
 
 // applyWeights returns the deltas whose weight is not zero, multiplied by it.

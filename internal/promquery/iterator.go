@@ -102,6 +102,9 @@ func mergeMilliseconds(samples []sample) (result []sample, conflictCount int64) 
 			continue
 		}
 		previous := &samples[count-1]
+		if current.isDelta && previous.isDelta && previous.startTime != 0 { // Their sum covers the longer interval.
+			current.startTime = min(cmp.Or(current.startTime, previous.startTime), previous.startTime)
+		}
 		switch precedence := current.getPrecedence(); {
 		case precedence != previous.getPrecedence():
 			conflictCount++
