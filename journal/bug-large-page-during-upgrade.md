@@ -1,4 +1,4 @@
-# A large pinned page gets 400 during the upgrade (open)
+# A large pinned page gets 400 during the upgrade
 
 **Found by** an independent model tester.
 
@@ -6,7 +6,9 @@
 
 **Cause.** An upgraded node also reserves the encoded copy of the page. A new coordinator then reads in steps, which 0.3.0 cannot.
 
-**Fix.** None. Reserving the copy outside the limit of the request was tried and undone: the script still had 3 violations, and a page of
-83% of the limit got 429 where steps had answered it.
+**Fix.** Until `finalize-upgrade`, a node holds only the keys and JSON of the records against the limit, as 0.3.0 does, and adds the copy to
+its pool without a refusal. Cost: until then, large pages can take twice their share of the pool, as in 0.3.0.
 
-**Test.** `TestPageWithinTheLimitNeedsNoSteps` is expected to fail.
+A first attempt reserved the copy in an account of its own. The pool then refused a page of 83% of the limit with 429.
+
+**Test.** `TestPageWithinTheLimitNeedsNoSteps`. Pages of up to 90 MB kept their bytes during a roll of real nodes.

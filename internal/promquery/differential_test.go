@@ -37,6 +37,26 @@ var grammar = map[string][]string{
 		"sum by (job, instance) (VECTOR) + on (job, instance) max by (job, instance) (VECTOR)",
 		"info(sum by (job, instance) (VECTOR), INFO_SELECTOR)", `label_replace(VECTOR, "copy", "$1", "job", "(.*)")`,
 	},
+	"FURTHER": {
+		"WINDOW_FUNCTION(SELECTOR[RANGE] MODIFIER)", "AGGREGATION GROUPING (WINDOW_FUNCTION(COUNTER[RANGE] MODIFIER))",
+		"STATISTIC GROUPING (load MODIFIER)", "quantile GROUPING (0.371, RATE(COUNTER[RANGE] MODIFIER))",
+		"quantile_over_time(0.371, SELECTOR[RANGE] MODIFIER)", "predict_linear(load[RANGE] MODIFIER, 60)",
+		"AGGREGATION GROUPING (SELECTOR MODIFIER)", "clamp(load MODIFIER, 0.25, 0.75)", "load MODIFIER > bool 0.5",
+		"load MODIFIER * on (job) group_left () count by (job) (SELECTOR MODIFIER)",
+		"load MODIFIER * scalar(count(SELECTOR MODIFIER))", `label_join(VECTOR, "copy", "-", "job", "code")`,
+		"count by (job, code) (SELECTOR MODIFIER) + fill (0) count by (job, code) (SELECTOR MODIFIER)",
+		"histogram_quantile(QUANTILE, BUCKETS)", "histogram_avg(sum GROUPING (size MODIFIER) * 2)",
+		"histogram_quantile(QUANTILE, sum by (le) (latency_bucket{le!~\"BOUND\"} MODIFIER))",
+		"histogram_stddev(RATE(size[RANGE] MODIFIER))", "WINDOW_FUNCTION((COUNTER MODIFIER)[RANGE:STEP])",
+		"RATE(sum by (job) (COUNTER MODIFIER)[RANGE:STEP])", "sum GROUPING (COUNTER EXTENSION MODIFIER)",
+	},
+	"WINDOW_FUNCTION": {
+		"deriv", "min_over_time", "sum_over_time", "stddev_over_time", "stdvar_over_time", "first_over_time",
+		"mad_over_time", "ts_of_max_over_time", "ts_of_last_over_time", "irate", "idelta", "delta", "resets", "changes",
+	},
+	"STATISTIC": {"stddev", "stdvar"},
+	"QUANTILE":  {"0", "0.371", "1", "-1", "2", "NaN"},
+	"BOUND":     {"2", ".Inf", "0.5|2"},
 	// The order of these is specified in an evaluation of one step.
 	"ORDERED": {
 		"sort_desc(load MODIFIER)", "sort(load MODIFIER) or on () vector(0)", "topk(3, load MODIFIER * 2)",
@@ -143,16 +163,21 @@ func TestRandomQueriesAgreeWithPrometheus(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 6))
 			exports := drawExports(t, random)
 			reference, engines := newPrometheusStorage(t, exports), newLayoutEngines(t, random, exports)
-			for index := range 600 {
+			for index := range 900 {
 				text, steps := drawExpression(random, "VECTOR", index%3), drawSteps(random)
 				isOrdered := index%10 == 0
-				if isOrdered {
+				if index >= 600 && !isOrdered {
+					text, steps.Interval = drawExpression(random, "FURTHER", 1), steps.Interval/3*2
+					steps.End = steps.Start + min(steps.End-steps.Start, 10*steps.Interval)
+				} else if isOrdered {
 					text = drawExpression(random, []string{"ORDERED", "limitk(1, (ORDERED) * 2)"}[index/10%2], 0)
 					steps.End = steps.Start
 				}
 				var results []string
-				for _, engine := range engines {
-					value, notes, err := newTestReader(engine).Evaluate(t.Context(), text, steps, 0)
+				for layout, engine := range engines {
+					reader := newTestReader(engine)
+					reader.compactsChunks = layout == index%4
+					value, notes, err := reader.Evaluate(t.Context(), text, steps, 0)
 					results = append(results, formatResult(&promql.Result{Value: value, Warnings: notes, Err: err}))
 				}
 				if results = slices.Compact(results); len(results) > 1 {
@@ -197,8 +222,10 @@ func TestListingsAgreeWithPrometheus(t *testing.T) {
 			}
 		}
 		querier.Close()
-		for _, engine := range engines {
-			checkListings(t, newTestReader(engine), selection, expected)
+		for layout, engine := range engines {
+			reader := newTestReader(engine)
+			reader.compactsChunks = layout == index%4
+			checkListings(t, reader, selection, expected)
 		}
 	}
 }

@@ -24,7 +24,7 @@ const exemplarDelayMillis = 5 * 60 * 1000
 func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exemplar.QueryResult, error) {
 	endMillis := min(selection.End, math.MaxInt64-exemplarDelayMillis) + exemplarDelayMillis
 	series, err := r.scanSeries(ctx, r.newScanRequests(selection.Selectors, selection.Start, endMillis,
-		selectorArgument{Reduction: reduceToExemplars}), true)
+		selectorArgument{Reduction: reduceToExemplars}), reduceToExemplars, true)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -172,25 +174,75 @@ func newLimitedReader(t *testing.T, engine *Engine) *Reader {
 	return reader
 }
 
-func TestMemoryRefusalDoesNotDependOnTheLayout(t *testing.T) {
-	var rows []blocktest.Row
-	splitStore := newTestStore()
-	for seconds := range 20 {
-		for code := range 500 {
-			rows = append(rows, blocktest.Row{"time": seconds * 1e9, "name": "m", "attr.code": code, "value": 1})
-		}
-		newRows := blocktest.Build(testTenant, model.Metrics, rows[500*seconds:]...)
-		if err := splitStore.AddPart(false, newRows); err != nil {
+// evaluateInLayouts evaluates text with 1 MiB on merged rows, and on one part for each index that getPart returns.
+func evaluateInLayouts(
+	t *testing.T, rows []blocktest.Row, getPart func(row int) int, text string,
+) (results [2]string) {
+	t.Helper()
+	splitStore, rowsByPart := newTestStore(), map[int][]blocktest.Row{}
+	for index, row := range rows {
+		rowsByPart[getPart(index)] = append(rowsByPart[getPart(index)], row)
+	}
+	for _, partRows := range rowsByPart {
+		if err := splitStore.AddPart(false, blocktest.Build(testTenant, model.Metrics, partRows...)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	steps := Steps{Start: 20_000, End: 20_000}
-	if _, _, err := newLimitedReader(t, newRowEngine(rows)).Evaluate(t.Context(), "sum(m)", steps, 0); err != nil {
-		t.Fatal(err)
+	for layout, engine := range []*Engine{newRowEngine(rows), newTestEngine(splitStore)} {
+		controller := admission.NewController(admission.Options{MemoryBytes: 4 << 20, ProcessorCount: 1})
+		ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
+		reader := newTestReader(engine)
+		reader.memory = admission.NewAccount(ctx)
+		err := reader.Run(func() error {
+			value, _, err := reader.Evaluate(ctx, text, Steps{Start: 1e6, End: 1e6}, time.Hour)
+			results[layout] = formatResult(&promql.Result{Value: value, Err: err})
+			return err
+		})
+		if err != nil && !model.HasCode(err, model.CodeTooLarge) {
+			t.Fatal(err)
+		}
+		request.Finish()
 	}
-	_, _, err := newLimitedReader(t, newTestEngine(splitStore)).Evaluate(t.Context(), "sum(m)", steps, 0)
-	if err != nil && !model.HasCode(err, model.CodeTooLarge) {
-		t.Fatal(err)
+	return results
+}
+
+func buildScrapes(scrapeCount, seriesCount int) (rows []blocktest.Row) {
+	random := rand.New(rand.NewPCG(1, 10))
+	for index := range scrapeCount * seriesCount {
+		rows = append(rows, blocktest.Row{
+			"time": 1e9 + index/seriesCount*1e9, "name": "m", "attr.code": index % seriesCount,
+			"value": float64(index) + random.Float64(),
+		})
 	}
-	knownbugtest.ExpectFailure(t, "promql_memory_refusal_depends_on_layout", err)
+	return rows
+}
+
+func TestMemoryRefusalDoesNotDependOnTheLayout(t *testing.T) {
+	for text, seriesCounts := range map[string][]int{
+		"sum(m)": {500, 1100, 1200, 1300}, "max(m) + min(m)": {300, 550, 600, 650},
+	} {
+		outcomes := map[bool]bool{}
+		for _, seriesCount := range seriesCounts {
+			results := evaluateInLayouts(t, buildScrapes(20, seriesCount), func(row int) int { return row / seriesCount },
+				text)
+			if outcomes[results[0] == "error"] = true; results[0] != results[1] {
+				t.Errorf("%s with series_count=%d gives %q, and in 20 parts %q", text, seriesCount, results[0], results[1])
+			}
+		}
+		if len(outcomes) != 2 {
+			t.Errorf("%s: refusals=%v, expected both outcomes", text, outcomes)
+		}
+	}
+}
+
+// Digests need less memory than samples, but the digests of parts that overlap in time cannot be combined.
+func TestRefusalOfARateDoesNotDependOnTheLayout(t *testing.T) {
+	const seriesCount = 1400
+	results := evaluateInLayouts(t, buildScrapes(20, seriesCount), func(row int) int { return row / seriesCount % 2 },
+		"sum(rate(m[1h]))")
+	var violation error
+	if results[0] != results[1] {
+		violation = fmt.Errorf("the result is %q, and in overlapping parts %q", results[0], results[1])
+	}
+	knownbugtest.ExpectFailure(t, "promql_memory_refusal_depends_on_layout", violation)
 }

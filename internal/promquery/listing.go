@@ -30,7 +30,8 @@ func (r *Reader) newListingRequests(s Selection, argument selectorArgument) []qu
 
 // ListSeries returns the sorted label sets of the selected series.
 func (r *Reader) ListSeries(ctx context.Context, selection Selection) ([]labels.Labels, error) {
-	series, err := r.scanSeries(ctx, r.newListingRequests(selection, selectorArgument{Reduction: reduceToSeries}), true)
+	series, err := r.scanSeries(ctx, r.newListingRequests(selection, selectorArgument{Reduction: reduceToSeries}),
+		reduceToSeries, true)
 	if err != nil {
 		return nil, err
 	}

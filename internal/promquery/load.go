@@ -51,7 +51,7 @@ func (r *Reader) loadSeries(
 	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, isSorted bool,
 ) ([]storage.Series, error) {
 	series, err := r.scanSeries(ctx, r.newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis,
-		selectorArgument{Reduction: reduceToSamples}), isSorted)
+		selectorArgument{Reduction: reduceToSamples}), reduceToSamples, isSorted)
 	if err != nil {
 		return nil, storageError{err}
 	}
@@ -64,10 +64,14 @@ const maxLabelOrderedCount = 256
 // scanSeries executes requests whose reduction returns chunks. It returns one *storedSeries per label set, in an order
 // that depends only on their labels.
 func (r *Reader) scanSeries(
-	ctx context.Context, requests []query.ScanRequest, isSortedByLabels bool,
+	ctx context.Context, requests []query.ScanRequest, kind reduction, isSortedByLabels bool,
 ) (_ []storage.Series, err error) {
 	defer admission.RecoverPanic(&err)
-	chunks, order, err := r.scanChunks(ctx, requests)
+	scanChunks := r.scanChunks
+	if r.compactsChunks && kind != reduceToExemplars {
+		scanChunks = r.scanCompactedChunks
+	}
+	chunks, order, err := scanChunks(ctx, requests)
 	if err != nil {
 		return nil, err
 	}
@@ -85,18 +89,30 @@ func (r *Reader) scanSeries(
 
 // scanChunks executes requests whose reduction returns chunks.
 func (r *Reader) scanChunks(ctx context.Context, requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
+	r.hasScanned.Store(true)
 	var partials [][]byte
 	offsets := []int{0} // Of the chunks of each partial result.
 	for _, request := range requests {
 		err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
 			partials, offsets = append(partials, partial), append(offsets, offsets[len(partials)]+countChunks(partial))
-			return r.reserveBytes(len(partial) + countChunks(partial)*bytesPerChunk)
+			return r.reservePartial(partial)
 		})
 		if err != nil {
 			return nil, nil, ClassifyRefusal(err)
 		}
 	}
 	return r.parsePartials(ctx, partials, offsets)
+}
+
+func measurePartial(partial []byte) int { return len(partial) + countChunks(partial)*bytesPerChunk }
+
+// reservePartial leaves a margin, so that a request that is answered would also be answered with compaction.
+func (r *Reader) reservePartial(partial []byte) error {
+	marginBytes := 0
+	if !r.compactsChunks {
+		marginBytes = len(partial) / chunkMarginDivisor
+	}
+	return r.reserveBytes(measurePartial(partial) + marginBytes)
 }
 
 // hashedChunk is the hashLabels and the index of a chunk.

@@ -101,6 +101,9 @@ type Reader struct {
 	snapshot      catalog.Snapshot
 	releaseSlot   func()
 	conflictCount atomic.Int64
+	// See Run.
+	hasScanned     atomic.Bool
+	compactsChunks bool
 	// Of the expression under evaluation.
 	lookbackMillis  int64
 	builtLabelBytes int
@@ -138,11 +141,16 @@ func (e *Engine) NewReader(ctx context.Context, snapshot catalog.Snapshot) (*Rea
 	return &Reader{engine: e, snapshot: snapshot, releaseSlot: releaseSlot, memory: admission.NewAccount(ctx)}, nil
 }
 
-// Close releases the reader's memory.
-func (r *Reader) Close() {
+func (r *Reader) closeQueries() {
 	for _, preparedQuery := range r.queries {
 		preparedQuery.Close()
 	}
+	r.queries = nil
+}
+
+// Close releases the reader's memory.
+func (r *Reader) Close() {
+	r.closeQueries()
 	r.engine.conflicts.Add(float64(r.GetConflictCount()))
 	r.memory.Close()
 	r.releaseSlot()

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // The bits of the first byte of the payload of a chunk of samples.
@@ -83,15 +84,21 @@ func (c *chunk) openPayload() (flags byte, frames pack.FrameReader) {
 	return c.payload[0], openFrames(c.payload[1:])
 }
 
-// appendSamples appends the samples of a chunk. Their times are in nanoseconds.
-func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample, error) {
+// decodeColumns sets d.times, d.values and d.startTimes, and returns the result of appendHistograms.
+func (d *sampleDecoder) decodeColumns(source *chunk) (histograms wire.Reader, err error) {
 	flags, frames := source.openPayload()
 	d.values, d.startTimes = block.Resize(d.values, source.times.count), d.startTimes[:0]
 	if frames.Read(d.values); flags&hasStartTimes != 0 {
 		d.startTimes = block.Resize(d.startTimes, source.times.count)
 		frames.Read(d.startTimes)
 	}
-	if err := cmp.Or(frames.Err(), d.decodeTimes(source.times)); err != nil {
+	return frames.Bits, cmp.Or(frames.Err(), d.decodeTimes(source.times))
+}
+
+// appendSamples appends the samples of a chunk. Their times are in nanoseconds.
+func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample, error) {
+	histograms, err := d.decodeColumns(source)
+	if err != nil {
 		return samples, err
 	}
 	start := len(samples)
@@ -113,8 +120,8 @@ func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample
 	}
 	samples = samples[:start]
 	for _, current := range newSamples {
-		if isHistogram := frames.Bits.ReadUvarint() != 0; isHistogram {
-			current.histogram = convertHistogram(frames.Bits.ReadUvarint(), current.value, frames.Bits.ReadBytes(),
+		if isHistogram := histograms.ReadUvarint() != 0; isHistogram {
+			current.histogram = convertHistogram(histograms.ReadUvarint(), current.value, histograms.ReadBytes(),
 				source.output.family.series)
 			current.value = 0
 			if current.histogram == nil {
@@ -123,7 +130,7 @@ func (d *sampleDecoder) appendSamples(samples []sample, source *chunk) ([]sample
 		}
 		samples = append(samples, current)
 	}
-	return samples, frames.Err()
+	return samples, histograms.Err()
 }
 
 // compareFirstTimes orders the chunks of a series so that its samples are usually sorted.

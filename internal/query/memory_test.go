@@ -14,11 +14,11 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
 
 // startLimitedRead returns the context of a read that may reserve limitBytes.
@@ -62,25 +62,72 @@ func TestOnlyTheSizeOfAPageDecidesOnItsRefusal(t *testing.T) {
 	}
 }
 
-// A coordinator of release 0.3.0 does not read a page in steps, so it gets 400 where this one needs them.
+// A coordinator of release 0.3.0 does not read a page in steps, so it would get 400 where this one needs them.
 func TestPageWithinTheLimitNeedsNoSteps(t *testing.T) {
 	const rowCount, rowBytes = 1000, 8000
 	rows := make([]blocktest.Row, rowCount)
 	for number := range rows {
 		rows[number] = blocktest.Row{"time": 1 + number, "attr.id": fmt.Sprint(number, strings.Repeat("x", rowBytes))}
 	}
-	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, rows...)})
+	store := scantest.NewStoreAtVersion(model.Version030, []*block.Block{blocktest.Build("tenant", model.Logs, rows...)})
+	engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store})
 	var statistics dispatch.Statistics
 	ctx := dispatch.WithStatistics(startLimitedRead(t, rowCount*rowBytes*3/2), &statistics)
 	_, err := engine.Execute(ctx, memorySnapshot, Request{Signal: model.Logs, End: math.MaxInt64, Limit: rowCount})
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
 	if scannedCount := statistics.Get(dispatch.CounterScannedRows); scannedCount > 2*rowCount {
-		violation = fmt.Errorf("scanned_row_count=%d, expected at most %d", scannedCount, 2*rowCount)
+		t.Errorf("scanned_row_count=%d, expected at most %d", scannedCount, 2*rowCount)
 	}
-	knownbugtest.ExpectFailure(t, "large_page_is_refused_during_upgrade", violation)
+}
+
+// The sketches of a page are far larger than its JSON.
+func TestAggregateIsReadInAsManyStepsAsItNeeds(t *testing.T) {
+	const groupCount, rowsPerGroup, limitBytes = 600, 100, 8 << 20
+	var blocks []*block.Block
+	for group := range groupCount {
+		rows := make([]blocktest.Row, rowsPerGroup)
+		for index := range rows {
+			rows[index] = blocktest.Row{"time": 1, "attr.id": group, "attr.size": math.Pow(2, float64(index))}
+		}
+		blocks = append(blocks, blocktest.Build("tenant", model.Logs, rows...))
+	}
+	engine, request := newMemoryEngine(blocks), countRequest
+	request.GroupBy, request.Limit = []string{"attr.id"}, MaxLimit
+	request.Aggregates = nil
+	for bound := range 16 {
+		request.Aggregates = append(request.Aggregates, Aggregate{
+			Op: OpQuantile, Field: "attr.size", Q: new(0.5), Filter: []Filter{{Field: "attr.size", Op: ">", Value: bound}},
+		})
+	}
+	actual, err := engine.Execute(startLimitedRead(t, limitBytes), memorySnapshot, request)
+	expected, _ := engine.Execute(t.Context(), memorySnapshot, request)
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("err=%v, or the page differs from that without a limit", err)
+	}
+}
+
+// Together, the responses of the nodes exceed the limit.
+func TestScanAsksFewerNodesAtOnceIfMemoryIsShort(t *testing.T) {
+	const rowBytes = 2000
+	c, snapshot := newLoadedCluster(t, Options{}, 100, func(number int) blocktest.Row {
+		return blocktest.Row{"time": 1, "attr.id": fmt.Sprint(number, strings.Repeat("x", rowBytes))}
+	})
+	countRows := func(ctx context.Context) (rowCount int64) {
+		request := ScanRequest{Signal: model.Logs, Times: model.AllTime}
+		if err := c.nodes[0].engine.Scan(ctx, snapshot, request, func(rows *block.Block) error {
+			rowCount += int64(rows.RowCount)
+			return nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return rowCount
+	}
+	expected := countRows(t.Context())
+	if actual := countRows(startLimitedRead(t, expected*rowBytes*9/10)); actual != expected {
+		t.Errorf("row_count=%d, expected %d", actual, expected)
+	}
 }
 
 // TestRepeatedResourceIsNotExpandedBeyondTheLimit bounds the largest allocations: 4,000 rows expand to 400 MB.

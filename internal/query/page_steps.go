@@ -11,11 +11,7 @@ import (
 
 // The memory that a page takes on the way depends on how its rows are divided among nodes and blocks. A page that
 // exceeds the limit of a request is therefore read again in steps, and only its own size decides on a refusal.
-const (
-	stepDivisor = 4
-	// maxGroupStepCount bounds the steps of an aggregate, each of which reads all rows.
-	maxGroupStepCount = 16
-)
+const stepDivisor = 4
 
 // assemblePage returns a page of records or groups. If more follow, nextKey and nextSkipCount locate the next page.
 func (c *coordinator) assemblePage(
@@ -74,15 +70,11 @@ func (c *coordinator) readStep(
 
 // getMinStepLimit returns the limit of page if smaller steps would need as much memory.
 func (c *coordinator) getMinStepLimit(page kernel.Page) int {
-	aggregation := c.program.Aggregation
-	switch {
-	case aggregation == nil:
-		return 1
-	case c.distinctSpans != nil || aggregation.IsWildcard() || len(aggregation.GroupBy) == 0 && aggregation.StepNanos == 0:
+	if aggregation := c.program.Aggregation; aggregation != nil && (c.distinctSpans != nil || aggregation.IsWildcard() ||
+		len(aggregation.GroupBy) == 0 && aggregation.StepNanos == 0) {
 		return page.Limit
-	default:
-		return (page.Limit + maxGroupStepCount - 1) / maxGroupStepCount
 	}
+	return 1
 }
 
 func measureRows(rows []Row) (sizeBytes int64) {

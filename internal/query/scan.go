@@ -62,31 +62,39 @@ func (e *Engine) ScanReduced(
 		times, units, err = c.narrowToFirstRows(ctx, times, units,
 			kernel.Page{Limit: request.Limit, Descending: request.Descending})
 	}
-	for err == nil && len(units) > 0 {
-		batch := units[:min(len(units), scanBatchUnits)]
-		var unread []dispatch.Unit
-		unread, err = c.scanBatch(ctx, batch, times, visit)
-		units = append(unread, units[len(batch):]...)
-		c.memory.ReleaseAll()
+	batchUnits := scanBatchUnits
+	if request.ResponseBytes > 0 {
+		batchUnits = 1
+	}
+	for ; err == nil && len(units) > 0; c.memory.ReleaseAll() {
+		batch := units[:min(len(units), batchUnits)]
+		var responses []dispatch.Response
+		responses, err = c.dispatch(ctx,
+			dispatch.Task{Kind: dispatch.KindScan, Units: batch, Ranges: []model.TimeRange{times}})
+		switch {
+		case admission.IsOverRequestLimit(err) && len(batch) > 1: // Fewer nodes then respond at once.
+			batchUnits, err = max(len(batch)/stepDivisor, 1), nil
+		case err == nil:
+			if request.ResponseBytes > 0 {
+				batchUnits = scaleBatch(len(batch), responses, request.ResponseBytes)
+			}
+			err = admission.Run(ctx, func(ctx context.Context) error {
+				unread, err := visitPartials(ctx, responses, visit)
+				units = append(unread, units[len(batch):]...)
+				return err
+			})
+		}
 	}
 	return err
 }
 
-// scanBatch returns what remains to be read of units.
-func (c *coordinator) scanBatch(
-	ctx context.Context, units []dispatch.Unit, times model.TimeRange, visit func([]byte) error,
-) ([]dispatch.Unit, error) {
-	responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindScan, Units: units,
-		Ranges: []model.TimeRange{times}})
-	if err != nil {
-		return nil, err
+// scaleBatch returns the number of units that give responses of about expectedBytes, if unitCount gave responses.
+func scaleBatch(unitCount int, responses []dispatch.Response, expectedBytes int64) int {
+	sizeBytes := int64(1)
+	for _, response := range responses {
+		sizeBytes += int64(len(response.Payload))
 	}
-	var unread []dispatch.Unit
-	err = admission.Run(ctx, func(ctx context.Context) (err error) {
-		unread, err = visitPartials(ctx, responses, visit)
-		return err
-	})
-	return unread, err
+	return max(1, int(min(int64(unitCount)*min(expectedBytes, 2*sizeBytes)/sizeBytes, scanBatchUnits)))
 }
 
 // visitPartials returns the units that responses report as unread.

@@ -1,7 +1,6 @@
 package promapi
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -72,7 +71,10 @@ func appendLargeArray[Element any](
 	}
 	partitionMemory := admission.NewAccount(ctx)
 	defer partitionMemory.Close()
-	err := cmp.Or(admission.Reserve(ctx, int64(expectedBytes)), partitionMemory.Reserve(int64(expectedBytes)))
+	err := partitionMemory.Reserve(int64(expectedBytes))
+	if err == nil {
+		err = admission.Reserve(ctx, int64(expectedBytes))
+	}
 	if err != nil {
 		return promquery.ClassifyRefusal(err)
 	}

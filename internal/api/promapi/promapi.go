@@ -74,7 +74,6 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	var statistics dispatch.Statistics
 	c := &call{
 		request: request, parser: h.engine.GetParser(), nowMillis: h.router.GetTime().UnixMilli(),
-		body: []byte(successPrefix),
 	}
 	if id, _ := api.GetSnapshotID(request, ""); id != "" { // ResolveSnapshot has checked it.
 		c.nowMillis = time.Unix(0, snapshot.Epoch.SealedAt).UnixMilli()
@@ -88,7 +87,10 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	}
 	err = func() error {
 		defer c.reader.Close() // Before the write, which a slow client can delay.
-		return serve(c)
+		return c.reader.Run(func() error {
+			c.body, c.warnings, c.infos = []byte(successPrefix), nil, nil
+			return serve(c)
+		})
 	}()
 	if err != nil {
 		return err

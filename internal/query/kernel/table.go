@@ -142,7 +142,7 @@ func (t *Table) selectGroups(page *Page, limit int) *Selection[uint32] {
 func (t *Table) discardLaterGroups() {
 	const minDiscardedCount = 1024
 	excessCount := t.groups.keys.Len() - 3*(t.page.Limit+1)
-	if t.page.Limit == 0 || excessCount < 0 || excessCount < minDiscardedCount && len(t.groups.keys.Data) < maxBatchBytes {
+	if t.page.Limit == 0 || excessCount < 0 || excessCount < minDiscardedCount && t.GetSizeBytes() < maxBatchBytes {
 		return
 	}
 	first := t.selectGroups(&t.page, t.page.Limit+1)

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -69,7 +70,14 @@ func (w *worker) computeRecords(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	collector := recordCollector{selection: w.Page.NewRecordSelection(), memory: w.memory}
+	collector := recordCollector{
+		selection: w.Page.NewRecordSelection(), memory: w.memory, overheadBytes: int64(unsafe.Sizeof(kernel.Record{})),
+	}
+	// A coordinator of release 0.3.0 reads no page in steps, so the limit must apply only to what that release counts.
+	isVersion030 := w.executor.options.Catalog.State().GetClusterVersion() < model.Version040
+	if isVersion030 {
+		collector.overheadBytes = 0
+	}
 	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		return w.collectRecords(ctx, evaluator, c, &collector)
 	})
@@ -77,7 +85,9 @@ func (w *worker) computeRecords(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	collector.releaseEvicted()
-	if err := w.memory.Reserve(collector.reservedBytes); err != nil { // The payload is a copy.
+	if isVersion030 { // The payload is a copy.
+		w.memory.AddAllocated(collector.reservedBytes)
+	} else if err := w.memory.Reserve(collector.reservedBytes); err != nil {
 		return nil, err
 	}
 	return EncodeRecords(collector.selection.List()), nil
@@ -91,12 +101,13 @@ type recordCollector struct {
 	mutex         sync.Mutex
 	selection     *kernel.Selection[kernel.Record]
 	memory        *admission.Account
+	overheadBytes int64 // Per record.
 	reservedBytes int64
 	selectedBytes int64 // At the last releaseEvicted.
 }
 
-func measureRecord(r kernel.Record) int64 {
-	return int64(unsafe.Sizeof(r)) + int64(len(r.Key)+len(r.Encoded))
+func (c *recordCollector) measureRecord(r kernel.Record) int64 {
+	return c.overheadBytes + int64(len(r.Key)+len(r.Encoded))
 }
 
 func (c *recordCollector) addRecords(records []kernel.Record) error {
@@ -108,7 +119,7 @@ func (c *recordCollector) addRecords(records []kernel.Record) error {
 	var addedBytes int64
 	for _, r := range records {
 		if c.selection.Add(r) {
-			addedBytes += measureRecord(r)
+			addedBytes += c.measureRecord(r)
 		}
 	}
 	c.reservedBytes += addedBytes
@@ -118,7 +129,7 @@ func (c *recordCollector) addRecords(records []kernel.Record) error {
 func (c *recordCollector) releaseEvicted() {
 	c.selectedBytes = 0
 	for _, r := range c.selection.List() {
-		c.selectedBytes += measureRecord(r)
+		c.selectedBytes += c.measureRecord(r)
 	}
 	c.memory.Release(c.reservedBytes - c.selectedBytes)
 	c.reservedBytes = c.selectedBytes
