@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -71,6 +72,7 @@ type jsonConverter struct {
 	reservedBytes int                         // For output.
 	rejection     string                      // Why the innermost open message that isRejectable is invalid.
 	reasonBytes   int                         // Of all rejections in output.
+	misplacedKey  string                      // An unknown key with records in the last resource or scope.
 }
 
 func (c *jsonConverter) reject(format string, arguments ...any) {
@@ -111,6 +113,8 @@ func (c *jsonConverter) appendRejection(reason string) {
 
 func (c *jsonConverter) convertFields(schema *messageSchema) {
 	unknownKey, hasRecordField := "", false
+	var metricType *fieldSchema
+	var metricData []byte // The JSON of metricType.
 	for more := c.beginContainer('}'); more; more = c.continueContainer('}') {
 		field := c.consumeUsualKey(schema)
 		if field == nil {
@@ -124,8 +128,18 @@ func (c *jsonConverter) convertFields(schema *messageSchema) {
 		hasRecordField = hasRecordField || field.holdsRecords
 		switch {
 		case c.peek() == 'n' && c.consumeNull():
+		case schema == metricSchema && field.holdsRecords:
+			if metricType != field && hasRecordKey(metricData) { // Of a oneof, Decode reads only the last.
+				c.reportUnread(field, fmt.Sprintf("a Metric has both %q and %q", metricType.jsonName, field.jsonName))
+			}
+			start := c.offset
+			c.convertField(field)
+			metricType, metricData = field, c.input[start:c.offset]
 		case !field.isRepeated:
 			c.convertField(field)
+			if c.misplacedKey != "" && (field.message == resourceSchema || field.message == scopeSchema) {
+				unknownKey, c.misplacedKey = field.jsonName+"."+c.misplacedKey, ""
+			}
 		case !c.consume('['):
 			c.skipMistypedContainer(field, "an array")
 		case field.message != nil || field.kind == protoreflect.StringKind:
@@ -145,15 +159,19 @@ func (c *jsonConverter) convertFields(schema *messageSchema) {
 func (c *jsonConverter) rejectUnknownRecords(schema *messageSchema, key string) {
 	field := schema.findRecordField()
 	if schema != requestSchemas[c.signal] {
-		reason := fmt.Sprintf("a %s has key=%.80q, expected a key such as %q", schema.name, key, field.jsonName)
-		if c.unread == nil {
-			c.appendRejectedMessage(field, reason)
-		} else {
-			c.unread.Count, c.unread.Message = c.unread.Count+1, cmp.Or(c.unread.Message, reason)
-		}
+		c.reportUnread(field, fmt.Sprintf("a %s has key=%.80q, expected a key such as %q", schema.name, key, field.jsonName))
 	} else if c.err == nil { // Most likely another signal's request, or another format.
 		c.err, c.offset = model.Errorf(model.CodeInvalidArgument, "OTLP JSON for signal=%s has key=%.80q, expected %q",
 			c.signal, key, field.jsonName), len(c.input)
+	}
+}
+
+// reportUnread counts one rejected record for a container whose records would belong in field.
+func (c *jsonConverter) reportUnread(field *fieldSchema, reason string) {
+	if c.unread == nil {
+		c.appendRejectedMessage(field, reason)
+	} else {
+		c.unread.Count, c.unread.Message = c.unread.Count+1, cmp.Or(c.unread.Message, reason)
 	}
 }
 
@@ -231,14 +249,31 @@ func (c *jsonConverter) convertStringPair(fieldNumber int) (isConverted bool) {
 	return true
 }
 
+// recordKeyPattern matches a JSON key that only a record or a list of records has.
+var recordKeyPattern = regexp.MustCompile(
+	`(?i)"(log_?records|spans|\w*time_?unix_?nano|body|span_?id|as_?(double|int))"\s*:`)
+
+// hasRecordKey reports whether the start of json matches recordKeyPattern.
+func hasRecordKey(json []byte) bool {
+	const maxScannedBytes = 16 << 10
+	return len(json) > 0 && recordKeyPattern.Match(json[:min(len(json), maxScannedBytes)])
+}
+
 // skipUnknownField returns key if schema is a container of records, and the value can have been meant to hold them.
 func (c *jsonConverter) skipUnknownField(schema *messageSchema, key []byte) (recordKey string) {
-	if schema.findRecordField() == nil {
+	isHeader := schema == resourceSchema || schema == scopeSchema
+	if schema.findRecordField() == nil && !isHeader {
 		c.skipValue()
 		return ""
 	}
 	recordKey = string(key)
 	first, start := c.peek(), c.offset
+	if isHeader {
+		if c.skipValue(); first == '[' && hasRecordKey(c.input[start:c.offset]) {
+			c.misplacedKey = recordKey
+		}
+		return ""
+	}
 	// OTLP renamed instrumentationLibrarySpans and its equivalents to scopeSpans in version 0.15.
 	if first == '[' && (strings.HasPrefix(recordKey, "instrumentationLibrary") ||
 		strings.HasPrefix(recordKey, "instrumentation_library")) {
@@ -246,7 +281,8 @@ func (c *jsonConverter) skipUnknownField(schema *messageSchema, key []byte) (rec
 	}
 	c.skipValue()
 	isRoot := schema == requestSchemas[c.signal]
-	canHoldRecords := isRoot || first == '[' || first == '{' && schema == metricSchema
+	canHoldRecords := isRoot || first == '[' || first == '{' && schema == metricSchema ||
+		hasRecordKey([]byte(`"`+recordKey+`":`)) || hasRecordKey(c.input[start:c.offset])
 	if c.err != nil || !canHoldRecords || first == 'n' ||
 		(first == '[' || first == '{') && len(bytes.TrimSpace(c.input[start+1:c.offset])) == 1 {
 		return ""

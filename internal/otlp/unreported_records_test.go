@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/zlib"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,6 +23,8 @@ import (
 
 func TestJSONRecordsUnderAnUnknownKeyAreReported(t *testing.T) {
 	const logs = `"resourceLogs":[{"scopeLogs":[{"logRecords":[{}]}]}]`
+	const metricPrefix = `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"a",`
+	const gauge = `"gauge":{"dataPoints":[{"timeUnixNano":"1800000000000000000","asDouble":1}]}`
 	const invalid, rejected, complete = "invalid", "rejected", "complete"
 	for _, testCase := range []struct {
 		signal         model.Signal
@@ -38,6 +41,15 @@ func TestJSONRecordsUnderAnUnknownKeyAreReported(t *testing.T) {
 		{model.Metrics, `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"a","intSum":{"a":1}}]}]}]}`, rejected},
 		{model.Metrics, `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"a","sum":{"points":[{}]}}]}]}]}`,
 			rejected},
+		{model.Logs, `{"resourceLogs":[{"scopeLogs":[{"logRecord":{"body":{}}}]}]}`, rejected},
+		{model.Logs, `{"resourceLogs":[{"scopeLog":{"logRecords":[{}]}}]}`, rejected},
+		{model.Logs, `{"resourceLogs":[{"scopeLogs":[{"timeUnixNano":"1"}]}]}`, rejected},
+		{model.Logs, `{"resourceLogs":[{"scopeLogs":[{"scope":{"logRecords":[{"body":{}}]}}]}]}`, rejected},
+		{model.Logs, `{"resourceLogs":[{"resource":{"scopeLogs":[{"logRecords":[{}]}]}}]}`, rejected},
+		{model.Metrics, metricPrefix + `"gauge":{"asDouble":1}}]}]}]}`, rejected},
+		{model.Metrics, metricPrefix + gauge + `,"sum":{}}]}]}]}`, rejected},
+		{model.Metrics, metricPrefix + `"sum":{"dataPoints":[]},` + gauge + `,"summary":null}]}]}]}`, complete},
+		{model.Logs, `{"resourceLogs":[{"resource":{"future":[1]},"scopeLogs":[{"scope":{"future":[1]}}]}]}`, complete},
 		{model.Logs, `{` + logs + `,"future":[1],"resourceSpans":[ ]} {} {"future":null}`, complete},
 		{model.Logs, `{"resourceLogs":[{"future":[1],"scopeLogs":[{"future":{"a":1}}]}]}`, complete},
 	} {
@@ -48,7 +60,12 @@ func TestJSONRecordsUnderAnUnknownKeyAreReported(t *testing.T) {
 				actual = rejected
 			}
 		}
-		if actual != testCase.expected {
+		for sizeBytes := range len(testCase.json) { // No truncation may panic.
+			_, _ = otlp.ConvertJSON(testCase.signal, slices.Clip([]byte(testCase.json[:sizeBytes])))
+		}
+		var unread otlp.UnreadRecords
+		_, _ = otlp.ConvertJSONWithin(testCase.signal, []byte(testCase.json), nil, &unread) // It fails like ConvertJSON.
+		if actual != testCase.expected || (actual == rejected) != (unread.Count > 0) {
 			t.Errorf("%s is %s, expected %s", testCase.json, actual, testCase.expected)
 		}
 	}
