@@ -139,6 +139,14 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 	// The allowance is for pooled buffers and part indexes.
 	const maxRatio, allowanceBytes, sampleCount = 1.25, budgetBytes / 16, 12
 	n := startNode(t)
+	waittest.WaitForSuccess(t, drainTimeout, func() error { // Flushed rows would raise the first baseline.
+		for _, member := range n.members {
+			if sizeBytes := sumMetrics(t.Context(), member)["epochstore_shard_memtable_bytes"]; sizeBytes > 1<<20 {
+				return fmt.Errorf("memtable_bytes=%.0f after the flush", sizeBytes)
+			}
+		}
+		return nil
+	})
 	omitLastByte := func(request string) string { return request[:len(request)-1] }
 	padding := strings.Repeat(" ", 4_000_000)
 	testCases := []struct {

@@ -1,0 +1,17 @@
+# The test of reservations failed once under load
+
+Found by the project's own tests. `TestReservationsCoverTheLiveHeap` failed once at a load average of 75, and its message
+was lost.
+
+**Cause.** Most likely [unreserved log bodies](bug-grouping-by-body-reserves-too-little.md), which were fixed later and had
+the same rate of one in five runs. Eleven runs since then passed, at load averages of 50 to 90, nine of them with the whole
+cluster on one or two cores. The highest case, `exports`, reached 70% of its limit: a stalled export does not reserve its
+lists of rows.
+
+**Fix.** The first baseline now waits for the release of the flushed rows, which had hidden about 60 MiB.
+
+**Failed attempt.** A second test sent all kinds of request at once to nodes with Go's memory limit, and compared their peak
+resident memory with the budget. They reached 945 of 1,024 MiB, also on one core. But that is the limit at work: with a
+pool four times as large the result was the same, so the test was dropped.
+
+**Remaining.** The allowance of 64 MiB is unchanged, so the test misses a smaller error.
