@@ -289,3 +289,17 @@ func TestWatermarkPassesNoMissingBatchAtAStartOrARestart(t *testing.T) {
 		})
 	}
 }
+
+func TestAgentRefusesItsOwnBatches(t *testing.T) {
+	h := newHarness(t)
+	for _, testCase := range []struct {
+		source, session, formerSource string
+		isRefused                     bool
+	}{{"host", h.spool.stream.Name, "", true}, {"host/tailer", "", "host", true}, {"host", "application", "", false}} {
+		request := newLogRequest(1e18, "")
+		request.Source, request.Session, request.FormerSource = testCase.source, testCase.session, testCase.formerSource
+		if _, err := h.receiveRequests().Write(t.Context(), request); (err != nil) != testCase.isRefused {
+			t.Errorf("%+v: error=%v", testCase, err)
+		}
+	}
+}
