@@ -1,0 +1,41 @@
+package upgrade_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+func TestOvertakingBatchOfAContainerStaysOutOfTheUnnamedStream(t *testing.T) {
+	lockFixturePorts(t)
+	directory := t.TempDir()
+	runTar(t, "-xzf", "testdata/0.2.0-gateway.tar.gz", "-C", directory)
+	cluster, _ := devclustertest.Start(t, devcluster.Options{Directory: directory}, configuration)
+	store, err := client.New(client.Options{URLs: cluster.ListURLs(), SequenceGapTimeout: time.Nanosecond})
+	requireSuccess(t, err)
+	defer store.Close()
+	sendBatch := func(resourceKey string, sequence uint64) error {
+		body, err := otlp.ConvertJSON(model.Logs, fmt.Appendf(nil, `{"resourceLogs":[{"resource":{"attributes":[`+
+			`{"key":%q,"value":{"stringValue":"a"}}]},"scopeLogs":[{"logRecords":[{}]}]}]}`, resourceKey))
+		requireSuccess(t, err)
+		_, err = store.SendBatch(t.Context(), client.Batch{
+			StreamKey: client.StreamKey{Signal: client.Logs}, Payload: client.Payload{Body: body}, Sequence: sequence,
+		})
+		return err
+	}
+	requireSuccess(t, sendBatch("service.name", 1))
+	var violation error
+	if err := sendBatch("container.id", 2); !client.IsSequenceGap(err) {
+		requireSuccess(t, err)
+		violation = errors.New("sequence=2 of another sender is stored before its first batch, expected a gap")
+	}
+	knownbugtest.ExpectFailure(t, "container_senders_share_unnamed_stream", violation)
+}
