@@ -9,6 +9,8 @@ Found by an independent model tester. A record under `"logRecord": {…}`, direc
 `timeUnixNano` or `body`, and so does such an array in its resource or scope. So does a metric's overridden type. The
 protobuf form is unchanged, so retries across an upgrade keep their identity.
 
+Protobuf had the same fault for a resource whose records are only in the deprecated field 1000. That is now one rejection.
+
 **Remaining.** An unknown field beside the proper field of records is ignored, as the specification requires.
 
-**Test.** `TestJSONRecordsUnderAnUnknownKeyAreReported`.
+**Test.** `TestJSONRecordsUnderAnUnknownKeyAreReported`, `TestProtobufRecordsInAnUnknownFieldAreReported`.

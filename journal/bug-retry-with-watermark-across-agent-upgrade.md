@@ -12,7 +12,8 @@ index files, since the two attempts have different watermarks.
 **Failed attempt.** The lookup first waited for the next periodic heartbeat to confirm its leader. That limited an agent
 to 10 such batches a second, so a confirmation now sends its own.
 
-**Cost.** Each such batch takes a round trip in the shard of the agent's source, on which its queue already depends. A
+**Cost.** Until its watermark is an hour past the agent's start, each such batch takes a round trip, about 6 ms,
+in the shard of the agent's source, on which its queue already depends. A
 leader that runs 0.3.0 does no lookup, so upgrade the nodes before the agents.
 
 **Test.** `TestRetriesOfBatchesThatRelease030Stored`, `TestRetryIsLookedUpOnEveryRouteOfItsFormerSource`,

@@ -1,8 +1,12 @@
 package agent
 
 import (
+	"strconv"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -38,7 +42,15 @@ func getStreamKey(request *ingest.Request) model.StreamKey {
 }
 
 func formatDeclaredSource(agentSource, applicationSource string) string {
-	return agentSource + "/" + applicationSource
+	return agentSource + "/" + quoteIfUnsendable(applicationSource)
+}
+
+// quoteIfUnsendable returns a form of an application's identifier that the spool's JSON and the client carry unchanged.
+func quoteIfUnsendable(identifier string) string {
+	if utf8.ValidString(identifier) && !strings.ContainsFunc(identifier, unicode.IsControl) {
+		return identifier
+	}
+	return strconv.Quote(identifier)
 }
 
 // selectStream returns the zero header for the agent's own stream. The choice depends only on the request, so that the
@@ -47,7 +59,7 @@ func (d *declaredStreams) selectStream(request *ingest.Request, agentSource stri
 	if request.Source == "" || (!request.HasWatermark && !request.Closed) {
 		return batchHeader{}, nil
 	}
-	header.Source, header.Session = formatDeclaredSource(agentSource, request.Source), request.Session
+	header.Source, header.Session = formatDeclaredSource(agentSource, request.Source), quoteIfUnsendable(request.Session)
 	if sizeBytes := max(len(header.Source), len(header.Session)); sizeBytes > maxIdentifierBytes {
 		return batchHeader{}, model.Errorf(model.CodeInvalidArgument, "X-Source-Session, or X-Source-Id with the "+
 			"agent's source, has size_bytes=%d, above limit_bytes=%d", sizeBytes, maxIdentifierBytes)

@@ -303,3 +303,23 @@ func TestAgentRefusesItsOwnBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOldWatermarkNeedsALookupAtTheAgentSource(t *testing.T) {
+	h := newHarness(t)
+	h.spool.tracker.startedAt = time.Now().Add(-2 * time.Hour)
+	for _, age := range []time.Duration{2 * time.Hour, 0} {
+		request := newLogRequest(1e18+int64(age)+1, "")
+		request.Source, request.Watermark, request.HasWatermark = "tailer", time.Now().Add(-age).UnixNano(), true
+		h.receiveRequests(request)
+	}
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Former-Source-Id"}, "host", "")
+}
+
+func TestIdentifiersWithControlCharactersAreDelivered(t *testing.T) {
+	h, request := newHarness(t), newLogRequest(1e18, "")
+	request.Source, request.Session, request.Watermark, request.HasWatermark = "a\tb", "\xff\u0085", 7, true
+	h.receiveRequests(request)
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Source-Id", "X-Source-Session"}, `host/"a\tb" "\xff\u0085"`)
+}

@@ -255,6 +255,8 @@ const (
 	tagHeader    = 1<<3 | wire.Delimited // In a group: the Resource or InstrumentationScope.
 	tagChild     = 2<<3 | wire.Delimited // In a group: a scope group, or a span, log record or metric.
 	tagSchemaURL = 3<<3 | wire.Delimited
+	// tagDeprecatedChild held the scope groups of a resource group in OTLP 0.15 to 0.18, alone or as a copy.
+	tagDeprecatedChild = 1000<<3 | wire.Delimited
 )
 
 func (d *decoder) decodeRequest(payload []byte) {
@@ -307,11 +309,17 @@ func (d *decoder) decodeResourceGroup(group []byte) {
 		d.setOriginResource(resource, schemaURL)
 	}
 	isRejected, resourceSize, recordCount := d.isRejected, len(d.origin), d.countRecords()
+	hasDeprecatedChild := false
 	for message := wire.NewMessage(group); d.err == nil && message.Next(); {
 		if message.Tag == tagChild {
 			d.isRejected, d.origin = isRejected, d.origin[:resourceSize]
 			d.decodeScopeGroup(message.Bytes())
 		}
+		hasDeprecatedChild = hasDeprecatedChild || message.Tag == tagDeprecatedChild
+	}
+	if hasDeprecatedChild && recordCount == d.countRecords() {
+		d.reject("a resource has its records in field=1000, which OTLP 0.19 removed; expected field=2")
+		d.countRejection()
 	}
 	if !isRejected && len(resource) > 0 && recordCount == d.countRecords() {
 		d.addService(d.origin)

@@ -83,6 +83,14 @@ func TestProtobufRecordsInAnUnknownFieldAreReported(t *testing.T) {
 	if batch := mustSucceed(otlp.Decode(wrapFields(intSum, 2, 2, 1), otlp.Options{})); batch.RejectedCount != 1 {
 		t.Errorf("a metric of an unknown type has rejected_count=%d, expected 1", batch.RejectedCount)
 	}
+	deprecated := wrapFields(nil, 2, 1000)
+	withCopy := slices.Concat(deprecated, wrapFields(nil, 2, 2))
+	for group, expected := range map[string]int64{string(deprecated): 1, string(withCopy): 0} {
+		batch := mustSucceed(otlp.Decode(wrapFields([]byte(group), 1), otlp.Options{Signal: model.Logs}))
+		if batch.RejectedCount != expected {
+			t.Errorf("resource_group=%x has rejected_count=%d, expected %d", group, batch.RejectedCount, expected)
+		}
+	}
 	if _, err := otlp.Decode(newRemoteWrite2(), otlp.Options{}); !model.HasCode(err, model.CodeInvalidArgument) {
 		t.Errorf("remote write as OTLP has error=%v, expected code=%s", err, model.CodeInvalidArgument)
 	}
