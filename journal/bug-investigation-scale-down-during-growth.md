@@ -6,6 +6,6 @@
 - **Cause.** The rate after the stop was compared with a constant.
 - **Fix.** If the rate has risen steadily and beyond chance over the 20 minutes before the stop, the expected rate
   continues that trend. A step is no trend. Accepting either the constant or the trend retired the cut-off host.
-- **Cost.** The rollup read around a stop starts 15 minutes earlier. A scale-down during falling or irregular demand, or
-  just as the growth ends, can still be `inconclusive` for an hour.
+- **Cost.** The rollup read around a stop starts 15 minutes earlier. [Falling demand](bug-scale-down-under-falling-demand.md) was
+  another bug.
 - **Test.** `TestScaleDownDuringRisingDemandIsRetired`.

@@ -133,10 +133,11 @@ func (a *analysis) verifyReplacements(ctx context.Context) error {
 		}
 		if !exists {
 			task.Services = append(task.Services, signalCoverage.Service)
+			stops = instanceStops{EndTime: a.windows.current.End, HasUnlistedHosts: true, HasSuccessors: true}
 		}
-		task.Stops[signalCoverage.Service] = instanceStops{
-			Times: stops.Times.Union(times), EndTime: a.windows.current.End, HasUnlistedHosts: true, HasSuccessors: true,
-		}
+		stops.Times = stops.Times.Union(times)
+		stops.limitToDelivered(&signalCoverage)
+		task.Stops[signalCoverage.Service] = stops
 	}
 	if len(task.Services) == 0 {
 		return nil

@@ -49,3 +49,13 @@ func TestGapNamesLateRecords(t *testing.T) {
 		t.Errorf("coverage=%+v gives no gap about late records", entry)
 	}
 }
+
+func TestNoAnomalyHasNoGapAboutUnlistedSignals(t *testing.T) {
+	t.Parallel()
+	entry := coverage.Coverage{
+		Service: "tax", Signal: model.Logs, Status: coverage.StatusNotYetDue, CoveredThrough: convertSeconds(-60),
+	}
+	if hasGap(t, getTelemetrySnapshot(), entry, "more signals") {
+		t.Errorf("coverage=%+v gives a gap about further signals", entry)
+	}
+}

@@ -2,7 +2,6 @@ package investigate
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -18,8 +17,6 @@ const (
 	trendNanos = 20 * minute
 	// longSilenceNanos is the age of a stop from which it counts unless the rate has fallen significantly.
 	longSilenceNanos = hour
-	// minEvidentShare is the share of a service's rate below which a change can come from its demand.
-	minEvidentShare = 0.2
 	// minSilentCellCount is the number of cells without a record after which an instance has stopped.
 	minSilentCellCount = 2
 )
@@ -30,7 +27,7 @@ var stopStep = remoteStep[string]{method: "investigate.stops.1", run: reader.sel
 type instanceStops struct {
 	Times   model.TimeRange `cbor:"1,keyasint"` // Of their last records.
 	Hosts   []string        `cbor:"2,keyasint"` // Of the listed ones.
-	EndTime int64           `cbor:"3,keyasint"` // Of the current window.
+	EndTime int64           `cbor:"3,keyasint"` // Of the delivered part of the current window.
 	// IsStrict rejects a stop whose share is within the noise of the rate, however old it is.
 	IsStrict bool `cbor:"4,keyasint,omitempty"`
 	// HasUnlistedHosts means that every host that stopped around Times is examined, and not only Hosts.
@@ -39,11 +36,19 @@ type instanceStops struct {
 	HasSuccessors bool `cbor:"6,keyasint,omitempty"`
 }
 
+// limitToDelivered keeps the spans that have yet to arrive from counting as a fall of the rate.
+func (s *instanceStops) limitToDelivered(signalCoverage *coverage.Coverage) {
+	if !signalCoverage.Complete && signalCoverage.Signal == model.Traces {
+		s.EndTime = min(s.EndTime, signalCoverage.DeliveredWithoutSilent)
+	}
+}
+
 func (s *instanceStops) addOrigins(signalCoverage *coverage.Coverage) {
 	s.Times = s.Times.Union(model.TimeRange{
 		Start: signalCoverage.Silent[0].Watermark, End: signalCoverage.LastSilentTime + 1,
 	})
 	s.HasUnlistedHosts = s.HasUnlistedHosts || signalCoverage.SilentCount > len(signalCoverage.Silent)
+	s.limitToDelivered(signalCoverage)
 	for _, origin := range signalCoverage.Silent {
 		s.Hosts = append(s.Hosts, origin.Host)
 	}
@@ -95,15 +100,13 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 	})
 }
 
-// hasLostTraffic reports whether the rate has fallen at a stop by more than the demand explains.
+// hasLostTraffic reports whether the rate shows that the instances of a stop still get requests.
 func (s *instanceStops) hasLostTraffic(instances []summary.Instance, times model.TimeRange, stepNanos int64) bool {
 	if countPauses(instances) >= 2 {
 		return false // The instances are the runs of a job, which each have a rate of their own.
 	}
 	changes, _ := s.listRateChanges(instances, times, stepNanos)
-	return slices.ContainsFunc(changes, func(change rateChange) bool {
-		return change.showsLoss() && change.after < (1-minEvidentShare)*change.before
-	})
+	return slices.ContainsFunc(changes, rateChange.showsStall)
 }
 
 // countPauses returns the number of times that an instance started some cells after all earlier ones had stopped.
@@ -131,8 +134,12 @@ func (s *instanceStops) listRateChanges(
 		endCells[instance.Host] = max(endCells[instance.Host], instance.EndCell)
 	}
 	minEndCell := min(int((s.Times.Start-times.Start)/stepNanos), cellCount)
+	maxEndCell := cellCount - minSilentCellCount
+	if s.HasSuccessors { // A host with later records has only paused.
+		maxEndCell = min(maxEndCell, int((s.Times.End-times.Start)/stepNanos)+1)
+	}
 	stoppedInstances := slices.DeleteFunc(slices.Clone(instances), func(instance summary.Instance) bool {
-		return endCells[instance.Host] > cellCount-minSilentCellCount || instance.EndCell < minEndCell ||
+		return endCells[instance.Host] > maxEndCell || instance.EndCell < minEndCell ||
 			!s.HasUnlistedHosts && !slices.Contains(s.Hosts, instance.Host)
 	})
 	for _, host := range s.Hosts {
@@ -175,37 +182,15 @@ func (s *instanceStops) listRateChanges(
 				continue
 			}
 		}
-		before, beforeVariance := estimateMean(beforeCounts)
-		after, afterVariance := estimateMean(afterCounts)
-		slope := estimateSteadyGrowth(totals[max(stopCell-int(trendNanos/stepNanos), firstTrendCell+1):stopCell])
-		changes = append(changes, rateChange{
-			stopTime: times.Start + int64(stopCell)*stepNanos, before: before, after: after, share: share,
-			noise: 3 * math.Sqrt(beforeVariance+afterVariance), growth: slope * float64(endCell+1-startCell) / 2,
-		})
+		change := compareRates(totals[max(stopCell-int(trendNanos/stepNanos), firstTrendCell+1):stopCell],
+			beforeCounts, afterCounts)
+		change.stopTime, change.share = times.Start+int64(stopCell)*stepNanos, share
+		change.laterShare = min(share, share*countRunningInstances(instances, startCell, stopCell)/
+			(countRunningInstances(instances, stopCell+1, endCell)+float64(count)))
+		changes = append(changes, change)
 	}
 	return changes, true
 }
-
-// rateChange is the rate of a service before and after a stop.
-type rateChange struct {
-	stopTime      int64
-	before, after float64
-	share         float64 // The part of before that the stopped instances had.
-	noise         float64 // The largest difference between before and after that chance explains.
-	growth        float64 // The rise from before to after that the earlier trend predicts.
-}
-
-// excludesLoss reports whether the requests of the stopped instances must have gone to the others.
-func (c rateChange) excludesLoss() bool {
-	difference := c.before + c.growth - c.after
-	if c.share < minEvidentShare*c.before { // A rise well beyond growth shows varying demand, which can hide a loss.
-		difference = max(difference, -difference-c.growth/2, 0)
-	}
-	return difference < c.share/3 && c.share-difference > c.noise
-}
-
-// showsLoss reports whether the rate has fallen by a third of the share, and beyond chance.
-func (c rateChange) showsLoss() bool { return c.before-c.after > max(c.share/3, c.noise) }
 
 func sumInstanceCounts(
 	instances []summary.Instance, cellCount int, getCount func(*summary.InstanceCell) int64,
@@ -231,34 +216,11 @@ func selectRunningCells(instances []summary.Instance, totals []float64, startCel
 	return counts
 }
 
-// estimateSteadyGrowth returns the slope of values if they rise beyond chance and in both halves, unlike a step, or 0.
-func estimateSteadyGrowth(values []float64) float64 {
-	slope, middle := estimateSlope(values), len(values)/2
-	_, meanVariance := estimateMean(values)
-	if slope*float64(len(values)) <= 3*math.Sqrt(12*meanVariance) ||
-		min(estimateSlope(values[:middle]), estimateSlope(values[middle:])) < slope/3 {
-		return 0
+// countRunningInstances returns the mean number of instances that run in the cells in [startCell, endCell).
+func countRunningInstances(instances []summary.Instance, startCell, endCell int) float64 {
+	cellCount := 0
+	for _, instance := range instances {
+		cellCount += max(min(instance.EndCell, endCell)-max(instance.FirstCell, startCell), 0)
 	}
-	return slope
-}
-
-// estimateSlope returns the least-squares change of values per index, or 0 for fewer than two values.
-func estimateSlope(values []float64) (slope float64) {
-	count := float64(len(values))
-	for index, value := range values {
-		slope += (float64(index) - (count-1)/2) * value
-	}
-	return 12 * slope / max(count*(count*count-1), 1)
-}
-
-// estimateMean returns the mean of values, and the variance of that mean.
-func estimateMean(values []float64) (mean, variance float64) {
-	count := float64(len(values))
-	for _, value := range values {
-		mean += value / count
-	}
-	for _, value := range values {
-		variance += (value - mean) * (value - mean) / (count * max(count-1, 1))
-	}
-	return mean, variance
+	return float64(cellCount) / float64(max(endCell-startCell, 1))
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -39,9 +38,7 @@ func TestSmallStallDuringAScaleOutForbidsNoAnomaly(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
 	if result.Verdict == report.VerdictNoAnomaly {
-		violation = fmt.Errorf("verdict=%s, although the records of host=tax-0 are missing", result.Verdict)
+		t.Errorf("verdict=%s, although the records of host=tax-0 are missing", result.Verdict)
 	}
-	knownbugtest.ExpectFailure(t, "small_stall_during_scale_out_is_missed", violation)
 }

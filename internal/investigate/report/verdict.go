@@ -61,7 +61,8 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	result.RuledOut, result.Observations = ruledOut, a.listObservations(undecidedReleases)
 	result.Gaps = a.listGaps(result.Coverage)
 	result.Verdict, result.Summary = a.conclude(result, causeSentence)
-	if omittedCount := a.countIncomplete() - min(len(result.Coverage), maxCoverageLength); omittedCount > 0 {
+	omittedCount := a.countIncomplete() - min(len(result.Coverage), maxCoverageLength)
+	if omittedCount > 0 && result.Verdict != VerdictNoAnomaly { // That verdict ends the window where coverage ends.
 		slices.SortStableFunc(result.Coverage, func(left, right Coverage) int {
 			getRank := func(entry Coverage) int {
 				return strings.Count(entry.Status, coverage.StatusNotYetDue.String())

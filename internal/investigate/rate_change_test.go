@@ -1,0 +1,113 @@
+package investigate
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// stopScenario has 10 hosts for 20 minutes, and then 5 minutes without the records of one.
+type stopScenario struct {
+	rate                       float64 // Requests per second at the stop.
+	earlierGrowth, laterGrowth float64 // The factors by which the demand changes in 5 minutes.
+	hasSuccessor               bool
+	isStalled                  bool // The host still gets requests.
+}
+
+const stopTrialCount = 400
+
+// countSelected returns the number of trials in which the host is retired, or with a successor is found to be stalled.
+func (s stopScenario) countSelected() (count int) {
+	const stopCell, cellCount = 120, 151
+	random, times := rand.New(rand.NewPCG(1, 2)), model.TimeRange{End: cellCount * summary.BucketNanos}
+	for range stopTrialCount {
+		instances := make([]summary.Instance, selectValue(s.hasSuccessor, 11, 10))
+		laterHostCount := float64(len(instances) - selectValue(s.isStalled, 0, 1))
+		for host := range instances {
+			instance := &instances[host]
+			instance.Host, instance.Cells = fmt.Sprint(host), make([]summary.InstanceCell, cellCount)
+			for cell := selectValue(host == 10, stopCell+1, 0); cell < selectValue(host == 0, stopCell+1, cellCount); cell++ {
+				growth := selectValue(cell > stopCell, s.laterGrowth, s.earlierGrowth)
+				mean := 10 * s.rate * math.Pow(growth, float64(cell-stopCell)/30) / selectValue(cell > stopCell, laterHostCount, 10)
+				for total := random.ExpFloat64(); total < mean; total += random.ExpFloat64() {
+					instance.FirstCell, instance.EndCell = selectValue(instance.EndCell == 0, cell, instance.FirstCell), cell+1
+					instance.Cells[cell].RequestCount++
+				}
+			}
+		}
+		stopTime := int64(instances[0].EndCell-1) * summary.BucketNanos
+		stops := instanceStops{
+			Times: model.TimeRange{Start: stopTime, End: stopTime + 1}, EndTime: times.End, Hosts: []string{"0"},
+			IsStrict: true, HasSuccessors: s.hasSuccessor, HasUnlistedHosts: s.hasSuccessor,
+		}
+		if selectValue(s.hasSuccessor, stops.hasLostTraffic, stops.hasShiftedTraffic)(instances, times, summary.BucketNanos) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestRatesTellAnEndFromAStall(t *testing.T) {
+	testCases := map[string]struct {
+		scenario               stopScenario
+		minPercent, maxPercent int
+	}{
+		"scale-down under falling demand":     {stopScenario{30, 0.94, 0.94, false, false}, 80, 100},
+		"stall under falling demand":          {stopScenario{30, 0.94, 0.94, false, true}, 0, 2},
+		"scale-down as the demand turns":      {stopScenario{100, 1, 0.9, false, false}, 80, 100},
+		"stall as the demand stops falling":   {stopScenario{100, 0.88, 1, false, true}, 0, 2},
+		"stall as the demand starts to rise":  {stopScenario{100, 1, 1.15, false, true}, 0, 2},
+		"stall during a scale-out":            {stopScenario{100, 1, 1, true, true}, 95, 100},
+		"replacement":                         {stopScenario{100, 1, 1, true, false}, 0, 1},
+		"replacement as the demand turns":     {stopScenario{100, 1, 0.9, true, false}, 0, 2},
+		"replacement among thinly used hosts": {stopScenario{0.5, 1, 1, true, false}, 0, 2},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			percent := 100 * testCase.scenario.countSelected() / stopTrialCount
+			if percent < testCase.minPercent || percent > testCase.maxPercent {
+				t.Errorf("selected_percent=%d, expected %d to %d", percent, testCase.minPercent, testCase.maxPercent)
+			}
+		})
+	}
+}
+
+func TestStallOfAThinlyUsedInstanceDuringAScaleOutIsFound(t *testing.T) {
+	var violation error
+	if count := (stopScenario{5, 1, 1, true, true}).countSelected(); count < stopTrialCount/2 {
+		violation = fmt.Errorf("found_count=%d of %d stalls", count, stopTrialCount)
+	}
+	knownbugtest.ExpectFailure(t, "small_stall_during_scale_out_is_missed", violation)
+}
+
+// Tail sampling holds the spans of the last 30 s, except those of one host.
+func TestUndeliveredSpansAfterARolloutAreNoStall(t *testing.T) {
+	t.Parallel()
+	const stopSeconds, deliveredSeconds = -35, -30
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1200, 0, 20) {
+		hop := data.drawHop("tax", 4, 0)
+		if hop.index == 0 && seconds > stopSeconds {
+			hop.index = 4
+		}
+		if seconds < deliveredSeconds || hop.index == 1 {
+			data.addRequest(seconds, hop)
+		}
+	}
+	entry := coverage.Coverage{
+		Service: "tax", Signal: model.Traces, Status: coverage.StatusNotYetDue, CoveredThrough: convertSeconds(-90),
+		DeliveredThrough: convertSeconds(deliveredSeconds), DeliveredWithoutSilent: convertSeconds(deliveredSeconds),
+	}
+	entry.ReplacedTimes = model.TimeRange{Start: convertSeconds(stopSeconds - 1), End: convertSeconds(stopSeconds)}
+	if verdict := data.analyzeWithCoverage(t, entry); verdict != report.VerdictNoAnomaly {
+		t.Errorf("verdict=%s, expected %s", verdict, report.VerdictNoAnomaly)
+	}
+}
