@@ -6,5 +6,5 @@
 - **Fix.** A clean interval is a pause if it is the lesser part of the baseline, and all the time before it, which must
   have more requests, has at least half of the failure share.
 - **Limit.** Failures 10 points above the pause still count. Nothing tells them from the relapse of an outage that is
-  older than the data, and missing that is worse.
+  older than the data, and missing that is worse. The result [states both](bug-investigation-indistinguishable-causes.md).
 - **Test.** `TestAnalyzeTakesNoPauseOfChronicFailuresForTheBaseline`. `TestAnalyzeFindsARelapseOfAFewFailures` is a control.

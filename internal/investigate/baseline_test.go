@@ -245,3 +245,38 @@ func TestAnalyzeFindsTheRelapseOfASkippedStep(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeTakesNoFastFailuresForTheBaselineOfLatency(t *testing.T) {
+	for _, test := range []struct {
+		start, end, failureShare, finalMillis float64
+		expected                              string
+	}{
+		{-480, -180, 1, 60, ""}, {-2400, -900, 1, 60, ""}, {-1500, -900, 0.4, 60, ""},
+		{-1500, -900, 1, 200, "fraud service map[]"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-3600, 0, 1.5) {
+				fraud := data.drawHop("fraud", 3, selectValue(test.start < seconds && seconds < test.end, test.failureShare, 0))
+				fraud.ownMillis = selectValue(fraud.status != 200, 1, selectValue(seconds > -150, test.finalMillis, 60))
+				data.addRequest(seconds, data.drawHop("payments", 3, 0), fraud)
+			}
+			checkCauses(t, data.analyze(t, Request{}), test.expected)
+		})
+	}
+}
+
+func TestAnalyzeTakesNoFastFailuresForTheBaselineOfALatencyMetric(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "fraud"}
+	for code, millis := range map[int]float64{200: 60, 503: 1} {
+		for suffix, increase := range map[string]float64{"_count": 1000, "_sum": millis} {
+			labels := blocktest.Row{"name": "http_request_duration_seconds" + suffix, "attr.code": code}
+			data.addCounter(instance, -3600, labels, func(seconds float64) float64 {
+				return selectValue((-2400 < seconds && seconds < -600) == (code == 503), increase, 0)
+			})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}

@@ -2,40 +2,27 @@ package investigate
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// verifyBusiestInstances keeps a symptom with IsOfBusiestInstance only if one process has had its level for minutes.
-// The maximum in the rollups can pass from each process to the next, as during a rolling restart.
+// verifyBusiestInstances keeps a symptom with IsOfBusiestInstance only if one process has had the harm for minutes.
+// The rollups have only sums, and maxima that can pass from each process to the next, as during a rolling restart.
 func (a *analysis) verifyBusiestInstances(ctx context.Context) error {
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !symptom.IsOfBusiestInstance
 	})
 	err := admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
-		const minShiftShare = 0.8
-		symptom := symptoms[index]
-		times := a.scope.Timeline.GetTimes(symptom.Cells)
-		if times.End-times.Start >= 3*minute {
-			times.End -= minute // Each maximum extends into the next minute.
-		}
-		times.Start = max(times.Start, times.End-2*max(minute, symptom.IntervalNanos))
-		window := report.MetricQuery{Symptom: symptom, Times: times}
-		request := window.BuildRequest()
-		request.Limit = query.MaxLimit
-		rows, err := a.queryOwner(ctx, symptom.Service, request)
-		if err != nil {
-			return err
-		}
-		level, _ := window.ComputeLevel(rows[0])
-		if (level-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare {
-			symptom.IsProvisional = false
-		}
-		return nil
+		isConfirmed, err := a.confirmBusiestInstance(ctx, symptoms[index])
+		symptoms[index].IsProvisional = !isConfirmed
+		return err
 	})
 	for _, service := range a.scope.Services {
 		verifiedSymptoms := slices.DeleteFunc(slices.Clone(service.Symptoms), func(symptom detect.Symptom) bool {
@@ -48,4 +35,40 @@ func (a *analysis) verifyBusiestInstances(ctx context.Context) error {
 		}), verifiedSymptoms...)
 	}
 	return err
+}
+
+// confirmBusiestInstance reports whether one process has the harm of symptom in the last minutes of its cells.
+func (a *analysis) confirmBusiestInstance(ctx context.Context, symptom *detect.Symptom) (bool, error) {
+	const minShiftShare, minLatencyRatio = 0.8, 2.5
+	readLevel := func(times model.TimeRange) (changepoint.Sample, error) {
+		times.Start = max(times.Start, times.End-2*max(minute, symptom.IntervalNanos))
+		window := report.MetricQuery{Symptom: symptom, Times: times}
+		request := window.BuildRequest()
+		request.Limit = query.MaxLimit
+		rows, err := a.queryOwner(ctx, symptom.Service, request)
+		if err != nil {
+			return changepoint.Sample{}, err
+		}
+		level, weight := window.ComputeLevel(rows[0])
+		if math.IsNaN(level) {
+			return changepoint.Sample{}, nil
+		}
+		return changepoint.Sample{Sum: level * weight, Weight: weight}, nil
+	}
+	times := a.scope.Timeline.GetTimes(symptom.Cells)
+	if symptom.Kind == detect.Saturation && times.End-times.Start >= 3*minute {
+		times.End -= minute // Each maximum extends into the next minute.
+	}
+	current, err := readLevel(times)
+	if err != nil || current.Weight == 0 {
+		return false, err
+	} else if symptom.Kind == detect.Saturation {
+		return (current.GetLevel()-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare, nil
+	}
+	// The worst process of the baseline shows how much the processes differ by chance, or always.
+	baseline, err := readLevel(a.scope.GetBaselineTimes(symptom))
+	if symptom.Kind == detect.Latency {
+		return current.GetLevel() >= minLatencyRatio*max(baseline.GetLevel(), symptom.Baseline), err
+	}
+	return detect.HasMoreFailures(baseline, current), err
 }

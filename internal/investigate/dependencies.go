@@ -19,7 +19,7 @@ import (
 const maxPooledPeers, maxPooledCallers = 8, 64
 
 // examineDependencies tests the calls of all callers together, for each dependency without traces of which several
-// have more failed calls. Each of them alone can have too few.
+// have more failed calls, or one in a scope that can lack the others. Each of them alone can have too few.
 func (a *analysis) examineDependencies(ctx context.Context) error {
 	suspectCounts := map[string]int{}
 	for name, service := range a.scope.Services {
@@ -34,22 +34,65 @@ func (a *analysis) examineDependencies(ctx context.Context) error {
 			delete(suspectCounts, symptom.Peer)
 		}
 	}
-	maps.DeleteFunc(suspectCounts, func(_ string, callerCount int) bool { return callerCount < 2 })
+	maps.DeleteFunc(suspectCounts, func(_ string, callerCount int) bool { return callerCount < 2 && a.isFleetWide })
+	if len(suspectCounts) == 0 {
+		return nil
+	}
+	callers, err := a.listTenantCallers(ctx)
+	if err != nil {
+		return err
+	}
 	peers := slices.SortedFunc(maps.Keys(suspectCounts), func(left, right string) int {
 		return cmp.Or(cmp.Compare(suspectCounts[right], suspectCounts[left]), cmp.Compare(left, right))
 	})
 	for _, peer := range peers[:min(len(peers), maxPooledPeers)] {
-		if err := a.examineDependency(ctx, peer); err != nil {
+		if err := a.examineDependency(ctx, peer, callers); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// examineDependency adds a symptom of all calls to peer to the caller with the most failures in it.
-func (a *analysis) examineDependency(ctx context.Context, peer string) error {
+var callerStep = remoteStep[*detect.Findings]{"investigate.callers.1", reader.readCallers}
+
+// readCallers returns only the Service, Peers and span rate of each service of task.
+func (r reader) readCallers(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
+	timeline := task.Layout.buildTimeline()
+	return mapRollups(ctx, r, task, summary.Activity|summary.Peers, func(rollups *summary.Summary) *detect.Findings {
+		findings := &detect.Findings{Service: rollups.Service, Peers: slices.Clone(rollups.Peers)}
+		for _, cell := range rollups.Activity {
+			findings.Rates[model.Traces] += float64(cell.SpanCount) / timeline.GetDuration(timeline.GetCurrent()).Seconds()
+		}
+		return findings
+	})
+}
+
+// listTenantCallers returns the services in scope, and then the others of the tenant, each by descending span rate.
+func (a *analysis) listTenantCallers(ctx context.Context) (_ []*detect.Findings, err error) {
+	callers := slices.Collect(maps.Values(a.scope.Services))
+	scopeSize := len(callers)
+	if !a.isFleetWide {
+		end := a.windows.current.End
+		grid := summary.NewGrid(model.TimeRange{Start: end - defaultCurrentNanos, End: end}, defaultCurrentNanos)
+		var others []*detect.Findings
+		others, err = callerStep.runOnOwners(ctx, a.reader, servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}})
+		callers = append(callers, slices.DeleteFunc(others, func(other *detect.Findings) bool {
+			return a.scope.Services[other.Service] != nil
+		})...)
+	}
+	for _, group := range [...][]*detect.Findings{callers[:scopeSize], callers[scopeSize:]} {
+		slices.SortFunc(group, func(left, right *detect.Findings) int {
+			return cmp.Or(cmp.Compare(right.Rates[model.Traces], left.Rates[model.Traces]),
+				cmp.Compare(left.Service, right.Service))
+		})
+	}
+	return callers, err
+}
+
+// examineDependency adds a symptom of the calls of callers to peer, to the one in scope with the most failures in it.
+func (a *analysis) examineDependency(ctx context.Context, peer string, callers []*detect.Findings) error {
 	callCounts := detect.NewCallCounts(a.scope.Timeline)
-	sharesByCaller, err := a.readFailedCalls(ctx, peer, callCounts)
+	sharesByCaller, err := a.readFailedCalls(ctx, peer, callers, callCounts)
 	shares := make(changepoint.Series, len(a.scope.Timeline.Cells))
 	for _, series := range sharesByCaller {
 		for cell, sample := range series {
@@ -64,6 +107,21 @@ func (a *analysis) examineDependency(ctx context.Context, peer string) error {
 	if err != nil || !symptom.IsSignificant() || !a.scope.IsClear(&symptom) || hasStopped {
 		return err
 	}
+	// The failures of other callers show only that those in scope are no chance.
+	const minFailureCount = 2
+	var failureCount, excessCount, callCount float64
+	for _, caller := range slices.Sorted(maps.Keys(sharesByCaller)) {
+		if series := sharesByCaller[caller]; a.scope.Services[caller] == nil {
+			delete(sharesByCaller, caller)
+		} else {
+			calls := series.Sum(symptom.Cells)
+			failureCount, callCount = failureCount+calls.Sum, callCount+calls.Weight
+			excessCount += calls.Sum - series.Sum(symptom.BaselineCells).GetLevel()*calls.Weight
+		}
+	}
+	if failureCount < minFailureCount || excessCount < (symptom.Current-symptom.Baseline)*callCount/3 {
+		return nil
+	}
 	countFailures := func(caller string) float64 { return sharesByCaller[caller].Sum(symptom.Cells).Sum }
 	symptom.Service = slices.MaxFunc(slices.Sorted(maps.Keys(sharesByCaller)), func(left, right string) int {
 		return cmp.Compare(countFailures(left), countFailures(right))
@@ -77,19 +135,17 @@ func (a *analysis) examineDependency(ctx context.Context, peer string) error {
 	return nil
 }
 
-// readFailedCalls returns the share of failed calls to peer for each of its busiest callers in scope. It adds all
+// readFailedCalls returns the share of failed calls to peer for the first of services that call it. It adds all
 // their calls to callCounts.
 func (a *analysis) readFailedCalls(
-	ctx context.Context, peer string, callCounts detect.CallCounts,
+	ctx context.Context, peer string, services []*detect.Findings, callCounts detect.CallCounts,
 ) (map[string]changepoint.Series, error) {
-	callers := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-		return !slices.ContainsFunc(a.scope.Services[name].Peers, func(other summary.Peer) bool {
-			return other.Name == peer
-		})
-	})
-	slices.SortStableFunc(callers, func(left, right string) int {
-		return cmp.Compare(a.scope.SumRates(model.Traces, right), a.scope.SumRates(model.Traces, left))
-	})
+	var callers []string
+	for _, service := range services {
+		if slices.ContainsFunc(service.Peers, func(other summary.Peer) bool { return other.Name == peer }) {
+			callers = append(callers, service.Service)
+		}
+	}
 	var mutex sync.Mutex
 	sharesByCaller := map[string]changepoint.Series{}
 	request := rollup.Request{

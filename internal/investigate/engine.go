@@ -73,6 +73,7 @@ func NewEngine(options EngineOptions) *Engine {
 		screenStep.register(e)
 		detailStep.register(e)
 		stopStep.register(e)
+		callerStep.register(e)
 		overviewStep.register(e)
 		traceRead.register(e)
 		contrastRead.register(e)
@@ -99,6 +100,8 @@ type analysis struct {
 	scope   *localize.Scope
 	// isFleetWide means that the health of all services was read.
 	isFleetWide bool
+	// tenantStart, if not zero, is the time of a record of the tenant that precedes all those of the scope.
+	tenantStart int64
 	// namedServices can have the symptom that the request names.
 	namedServices []string
 	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.
@@ -172,6 +175,9 @@ func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.
 	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
 	if err := a.removeSamplingArtifacts(ctx); err != nil {
+		return nil, err
+	}
+	if err := a.confirmStoppedConsumers(ctx); err != nil {
 		return nil, err
 	}
 	if a.request.Current.IsZero() {

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
-	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // compareFirstCause returns an error unless the first cause of result is expected, which is a service and a kind.
@@ -18,28 +16,15 @@ func compareFirstCause(result *report.Result, expected string) error {
 	return fmt.Errorf("summary=%q, expected the cause %q", result.Summary, expected)
 }
 
-func TestKnownBugReleaseCoincidesWithAnUnrelatedFault(t *testing.T) {
+func TestKnownBugOwnDelayIsHiddenByALargerInheritedOne(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()
-	for seconds := range data.generateTimes(-900, 0, 3) {
-		hop := data.drawHop("payments", 4, selectValue(seconds > -180, 0.3, 0))
-		hop.version = selectValue(seconds > -200, "v2", "v1")
-		data.addRequest(seconds, hop)
+	data.addFaultAfterRelease(-200, 220)
+	result, violation := data.analyze(t, Request{}), error(nil)
+	if expected := "fraud service map[]; payments release map[service.version:v2]"; formatCauses(result) != expected {
+		violation = fmt.Errorf("causes=%q, expected %q", formatCauses(result), expected)
 	}
-	knownbugtest.ExpectFailure(t, "investigation_coincident_release",
-		compareFirstCause(data.analyze(t, Request{}), "payments service"))
-}
-
-func TestKnownBugDeletedDataIsBlamedOnTheCaller(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-900, 0, 3) {
-		catalog := data.drawHop("catalog", 2, 0)
-		catalog.status = selectValue(seconds > -240 && data.IntN(3) == 0, 404, 200)
-		data.addRequest(seconds, data.drawHop("web", 2, 0), catalog)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_deleted_data",
-		compareFirstCause(data.analyze(t, Request{}), "catalog service"))
+	knownbugtest.ExpectFailure(t, "investigation_hidden_second_fault", violation)
 }
 
 func TestKnownBugFewBadRequestsAreMissed(t *testing.T) {
@@ -69,33 +54,4 @@ func TestKnownBugUnrecordedCallIsTheCallersOwnTime(t *testing.T) {
 		violation = fmt.Errorf("causes=%q, expected only currency", formatCauses(result))
 	}
 	knownbugtest.ExpectFailure(t, "investigation_recorded_misses", violation)
-}
-
-func TestKnownBugCrashedConsumerWithoutALagMetricIsInconclusive(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-900, 0, 2) {
-		request := data.addRequest(seconds, data.drawHop("orders", 1, 0))
-		producer := data.addSpan(testInstance{service: "orders"}, request,
-			blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, seconds, seconds+0.002)
-		if seconds < -240 {
-			data.addSpan(testInstance{service: "mailer"}, producer,
-				blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, seconds+0.05, seconds+0.07)
-		}
-	}
-	knownbugtest.ExpectFailure(t, "investigation_silent_consumer",
-		compareFirstCause(data.analyze(t, Request{}), "mailer service"))
-}
-
-func TestKnownBugPauseOfFrequentChronicFailuresIsTheBaseline(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-1380, 0, 3) {
-		data.addRequest(seconds, data.drawHop("payments", 1, selectValue(-780 < seconds && seconds < -680, 0, 0.15)))
-	}
-	var violation error
-	if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
-		violation = fmt.Errorf("summary=%q, expected no cause", result.Summary)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_pause_of_chronic_failures", violation)
 }

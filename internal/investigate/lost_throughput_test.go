@@ -3,9 +3,12 @@ package investigate
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // newVaryingTraffic returns the requests of payments from start, as spans or as a counter, at up to 8 a second.
@@ -58,5 +61,29 @@ func TestAnalyzeTakesNoChangeOfDemandForLostRequests(t *testing.T) {
 				checkCauses(t, newVaryingTraffic(isCounter, -3600, getShare).analyze(t, Request{}), "")
 			})
 		}
+	}
+}
+
+func TestAnalyzeTakesNoPendingRequestsForLostDemand(t *testing.T) {
+	for _, test := range []struct{ onset, delay, share float64 }{{-50, 30, 1}, {-100, 120, 0.55}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			data, gateway := newTelemetry(), testInstance{service: "gateway"}
+			for seconds := range data.generateTimes(-1200, -1, 6) {
+				end := seconds + selectValue(seconds > test.onset && data.Float64() < test.share, test.delay, 0.05)
+				request := data.addSpan(gateway, nil, newHTTPSpan("POST /pay", semconv.KindServer, 200), seconds, end)
+				for _, peer := range []string{"auth", "bank"} {
+					call := newHTTPSpan("POST", semconv.KindClient, 200)
+					call["attr.server.address"] = peer
+					data.addSpan(gateway, request, call, seconds+0.001, selectValue(peer == "auth", seconds+0.01, end-0.001))
+				}
+			}
+			data.rows[model.Traces] = slices.DeleteFunc(data.rows[model.Traces], func(row blocktest.Row) bool {
+				return row["time"].(int64) >= telemetryEnd
+			})
+			if result := data.analyze(t, Request{}); formatCauses(result) != "bank dependency map[]" {
+				checkInconclusive(t, result)
+			}
+		})
 	}
 }

@@ -173,6 +173,7 @@ func TestAnalyzeSumsTheCallsOfAllCallersOfADependency(t *testing.T) {
 					seconds+0.002)
 			}
 		}
+		checkCauses(t, data.analyze(t, Request{Service: "caller-0"}), testCase.expected)
 		checkCauses(t, data.analyze(t, Request{}), testCase.expected)
 	}
 }

@@ -217,6 +217,9 @@ func (a *analysis) selectDetailedServices() []string {
 
 // examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
 func (a *analysis) examineScope(ctx context.Context) error {
+	if err := a.findTenantStart(ctx); err != nil {
+		return err
+	}
 	observedFromNanos := a.findObservedStart()
 	baselineEnd, err := a.screenDetails(ctx, observedFromNanos)
 	if err != nil {
@@ -251,9 +254,21 @@ func (a *analysis) readDetails(ctx context.Context, task servicesTask) (_ []*det
 	return detailStep.runOnOwners(ctx, a.reader, task)
 }
 
-// findObservedStart returns the time from which the scope has records, to the precision of a long cell.
+// findTenantStart sets a.tenantStart if the scope has only logs, which start inside the timeline. A service
+// that logs only errors is silent while it is healthy, and only the records of others show that it was observed.
+func (a *analysis) findTenantStart(ctx context.Context) (err error) {
+	services := a.scope.ListServices()
+	times := model.TimeRange{Start: a.scope.Timeline.Cells[0].Start, End: a.getExtent().Start}
+	if a.scope.Root != "" && !times.IsEmpty() &&
+		a.scope.SumRates(model.Traces, services...)+a.scope.SumRates(model.Metrics, services...) == 0 {
+		a.tenantStart, err = a.findRecordTime(ctx, times, query.OrderAscending)
+	}
+	return err
+}
+
+// findObservedStart returns the time from which the tenant has records, to the precision of a long cell.
 func (a *analysis) findObservedStart() int64 {
-	start := a.getExtent().Start
+	start := cmp.Or(a.tenantStart, a.getExtent().Start)
 	for _, times := range a.scope.Timeline.Cells {
 		if times.Contains(start) {
 			return times.End

@@ -40,6 +40,10 @@ type Diagnosis struct {
 	Mechanism *detect.Symptom
 	// Zone is set for a host that is the only one of its service in that zone.
 	Zone *Separator
+	// IsOnlyCoincident means that nothing but its time links the fault to Rollout.
+	IsOnlyCoincident bool
+	// RejectingService, if set, has answered that what Service asks for does not exist. It can have lost that data.
+	RejectingService string
 	// isClear means that the spans of the cause have changed so much that it stands beside any stronger one.
 	isClear bool
 }
@@ -237,7 +241,8 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 	return nil
 }
 
-// applyBadRequests attributes rejections to the caller if it was just released, or if it asks for what does not exist.
+// applyBadRequests attributes rejections to the caller if it was just released, or if it asks for what does not exist
+// and is not known to have existed.
 func (d *Diagnosis) applyBadRequests(scope *localize.Scope, contrast Contrast) {
 	const grpcNotFound = 5
 	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections {
@@ -252,7 +257,13 @@ func (d *Diagnosis) applyBadRequests(scope *localize.Scope, contrast Contrast) {
 	} else if callers := scope.Graph.ListCallers(server); len(callers) == 1 {
 		d.Service = callers[0]
 	}
-	if !d.applyRollout(scope, contrast) && !isAbsent {
+	switch {
+	case isAbsent && contrast.HasLostTargets:
 		d.Service = server
+	case d.applyRollout(scope, contrast):
+	case !isAbsent:
+		d.Service = server
+	case d.Service != server:
+		d.RejectingService = server
 	}
 }

@@ -17,6 +17,7 @@ type rolloutVerdict uint8
 const (
 	rolloutUnknown rolloutVerdict = iota
 	rolloutBlamed
+	rolloutCoincident // Blamed for its time alone.
 	rolloutCleared
 )
 
@@ -26,8 +27,8 @@ const maxDelay, maxLead = int64(30 * time.Second), int64(20 * time.Second)
 // applyRollout names the release of d.Service that judgeRollout blames, if there is one.
 func (d *Diagnosis) applyRollout(scope *localize.Scope, contrast Contrast) bool {
 	for _, rollout := range slices.Backward(listRollouts(scope, d.Service)) {
-		if d.judgeRollout(scope, contrast, &rollout) == rolloutBlamed {
-			d.Kind, d.Rollout = KindRelease, &rollout
+		if verdict := d.judgeRollout(scope, contrast, &rollout); verdict == rolloutBlamed || verdict == rolloutCoincident {
+			d.Kind, d.Rollout, d.IsOnlyCoincident = KindRelease, &rollout, verdict == rolloutCoincident
 			return true
 		}
 	}
@@ -70,7 +71,7 @@ func (d *Diagnosis) judgeRollout(scope *localize.Scope, contrast Contrast, rollo
 	if !rollout.HasOnset {
 		// No record shows either onset, so the release is all that has changed, unless most services have one.
 		if !isDated && !hasUnmeasuredControl && !areUndatedRolloutsCommon(scope) {
-			return rolloutBlamed
+			return rolloutCoincident
 		}
 		return rolloutUnknown
 	}
@@ -81,9 +82,10 @@ func (d *Diagnosis) judgeRollout(scope *localize.Scope, contrast Contrast, rollo
 		return rolloutCleared
 	case rollout.End <= starts.Start:
 		return rolloutUnknown
-	case isWorse(older.Current, own.Current, own.Current.GetLevel()/2), // As during a gradual rollout.
-		isPrecise && rollout.Times.Overlaps(starts) && !hasUnmeasuredControl:
+	case isWorse(older.Current, own.Current, own.Current.GetLevel()/2): // As during a gradual rollout.
 		return rolloutBlamed
+	case isPrecise && rollout.Times.Overlaps(starts) && !hasUnmeasuredControl:
+		return rolloutCoincident
 	case isDated && max(rollout.Times.End, rollout.OthersEnd) <= starts.Start && d.Mechanism == nil &&
 		symptom.Kind != detect.Lag && symptom.Kind != detect.Restarts:
 		return rolloutCleared // It has served all requests without harm, and this harm does not accumulate.

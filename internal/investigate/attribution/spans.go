@@ -27,6 +27,8 @@ type Contrast struct {
 	// VersionCounts has the records of each version of Service.
 	VersionCounts map[string]Counts
 	Service       string
+	// HasLostTargets means that the server rejects URLs that it served in the baseline.
+	HasLostTargets bool
 }
 
 // minMedianCount is the number of spans whose median is trusted.
@@ -42,6 +44,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.Service = origin.Service
 		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
 	}
+	contrast.HasLostTargets = hasLostTargets(baseline, current)
 	for _, key := range selectKeys(current) {
 		if !canSeparate(semconv.ClassifyKey(key.Name)) {
 			continue
@@ -77,6 +80,36 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.IsHarmful = contrast.Deviance >= minSeparatorDeviance && isMuchSlower(current, baseline, minRatio)
 	}
 	return contrast
+}
+
+// hasLostTargets reports whether most rejected URLs that the baseline has were served then, and are no longer.
+func hasLostTargets(baseline, current []localize.LabeledSpan) bool {
+	const minLostCount = 5
+	isRejected := func(span localize.LabeledSpan) bool { return span.IsBad && span.Outcome == semconv.OutcomeRejected }
+	if !slices.ContainsFunc(current, isRejected) {
+		return false
+	}
+	var lostCount, knownCount float64
+	for target, counts := range countSpans([...][]localize.LabeledSpan{baseline, current}, getTarget) {
+		if target == "" || counts.Baseline.Weight == 0 {
+			continue
+		}
+		// The first requests after the estimated onset can still succeed.
+		if knownCount += counts.Current.Sum; counts.Baseline.GetLevel() < 0.5 && counts.Current.GetLevel() >= 0.9 {
+			lostCount += counts.Current.Sum
+		}
+	}
+	return lostCount >= max(minLostCount, knownCount/2)
+}
+
+// getTarget returns the URL or the path that span requests, or "".
+func getTarget(span *callgraph.Span) (target string) {
+	for _, key := range [...]string{"url.full", "http.url", "http.target", "url.path", "url.query"} {
+		if value, isFound := span.Block.FindValue(block.AttributePrefix+key, span.Row); isFound {
+			target += value.String()
+		}
+	}
+	return target
 }
 
 // countSpans groups the spans of the baseline and of the current window.

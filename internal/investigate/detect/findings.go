@@ -130,10 +130,11 @@ func (f *Findings) AdoptOnsets(
 
 type detector struct {
 	Input
-	findings     Findings
-	series       changepoint.Series // The buffer of fillSeries.
-	logExposures []logExposure      // By cell.
-	summedCalls  []summary.SpanCell // The buffer of sumCalls.
+	findings         Findings
+	series           changepoint.Series // The buffer of fillSeries.
+	logExposures     []logExposure      // By cell.
+	summedCalls      []summary.SpanCell // The buffer of sumCalls.
+	fastFailureCells []int              // The ListFastFailureCells of all requests.
 }
 
 var detectorPool = sync.Pool{New: func() any { return new(detector) }}
@@ -151,6 +152,7 @@ func FindSymptoms(input Input) *Findings {
 	d.countRecords()
 	d.findOverflowMetrics()
 	if d.hasRecords(model.Traces) {
+		d.findFastFailures()
 		d.examineSpans()
 		d.measureHarm()
 		d.examineTraffic()

@@ -87,13 +87,16 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		if sumInstanceCells(&group, changepoint.Interval{End: group.EndCell}).FailureCount > 0 {
 			shares := fillGroupSeries(func(failureCount, _ int64) int64 { return failureCount })
 			shift := d.Timeline.FindShift(shares, failureTest)
-			d.examineEscalation(failures.describeGroup(&group), shares, &shift, newShareSearch(failureTest))
-			d.addGroupShift(&failures, &group, shift)
+			if !d.isDueToMix(Failures, &shift, shares.Sum(shift.Cells).Weight) {
+				d.examineEscalation(failures.describeGroup(&group), shares, &shift, newShareSearch(failureTest))
+				d.addGroupShift(&failures, &group, shift)
+			}
 		}
 		if !canHaveLatencyShift(&group, minLevel) {
 			continue
 		}
 		levels := fillGroupSeries(func(_, levelSum int64) int64 { return levelSum })
+		d.clearFastFailures(levels, &group)
 		shift := FindDurationShift(d.Timeline, levels, variance, hostLatencyRatio, latencyMargin)
 		// A new instance can have replaced the slowest one, on the same machine.
 		if shift.Effect < 1 || 2*firstCell < shift.BaselineCells.First+shift.BaselineCells.End ||

@@ -156,6 +156,7 @@ func (d *detector) examineCalls(symptom Symptom, cells []summary.SpanCell) {
 	if d.Summary.Operations != nil &&
 		slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool { return other.Kind == Failures }) {
 		symptom.Kind, symptom.Unit, symptom.IsProvisional = Latency, UnitMillis, true
+		cells = d.removeFastFailures(cells)
 		variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
 		shift := FindDurationShift(d.Timeline, d.fillLevels(cells, nil), variance, tailRatio,
 			harmMarginMillis*time.Millisecond)
@@ -196,6 +197,46 @@ func FindCallFailures(timeline *changepoint.Timeline, shares changepoint.Series)
 	}
 }
 
+// HasMoreFailures reports whether the share of failed requests has risen from baseline to current as for a symptom.
+func HasMoreFailures(baseline, current changepoint.Sample) bool {
+	shift := changepoint.CompareSamples(baseline, current, failureTest)
+	return shift.IsSignificant()
+}
+
+// isDueToMix reports whether the failures or rejections in shift are those that each operation had in the baseline,
+// for requestCount requests of the service's new mix of operations.
+func (d *detector) isDueToMix(kind Kind, shift *changepoint.Shift, requestCount float64) bool {
+	const minBaselineCount, minZ = 30, 3
+	test := failureTest
+	if kind == Rejections {
+		test = rejectionTest
+	}
+	var expected changepoint.Sample
+	for _, operation := range d.Summary.Operations {
+		if operation.Role != semconv.RoleEntry || shift.Effect < 1 {
+			continue
+		}
+		var before, after summary.SpanCell
+		for cell := shift.BaselineCells.First; cell < shift.BaselineCells.End; cell++ {
+			before.Add(&operation.Cells[cell])
+		}
+		for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
+			after.Add(&operation.Cells[cell])
+		}
+		share := shift.Baseline
+		if before.Count >= minBaselineCount && kind == Rejections {
+			share = float64(before.RejectionCount) / float64(before.Count)
+		} else if before.Count >= minBaselineCount {
+			share = float64(before.FailureCount) / float64(before.Count)
+		}
+		expected.Sum, expected.Weight = expected.Sum+share*float64(after.Count), expected.Weight+float64(after.Count)
+	}
+	remainder := changepoint.CompareSamples(expected,
+		changepoint.Sample{Sum: shift.Current * requestCount, Weight: requestCount}, test)
+	return expected.GetLevel()-shift.Baseline > (shift.Current-shift.Baseline)/3 &&
+		(remainder.Effect < 1 || remainder.Z < minZ)
+}
+
 // examineShare tests the share of the spans of cells that getCount counts.
 func (d *detector) examineShare(
 	symptom Symptom, cells []summary.SpanCell, test changepoint.Test, maxSeverity float64,
@@ -205,7 +246,13 @@ func (d *detector) examineShare(
 		return float64(getCount(&cells[cell])), float64(cells[cell].Count)
 	})
 	shift := d.Timeline.FindShift(shares, test)
+	if symptom.Name == "" && !symptom.IsOutbound && d.isDueToMix(symptom.Kind, &shift, shares.Sum(shift.Cells).Weight) {
+		return // Each operation has a test of its own.
+	}
 	d.examineEscalation(symptom, shares, &shift, newShareSearch(test))
+	earlier := shares.Sum(changepoint.Interval{End: shift.BaselineCells.First})
+	symptom.CanBeChronic = shift.IsSignificant() && earlier.GetLevel() >= (shift.Baseline+shift.Current)/2 &&
+		earlier.Weight >= shares.Sum(shift.BaselineCells).Weight
 	if symptom.Kind == Failures && symptom.Peer != "" && shift.Effect >= minSuspectEffect {
 		d.findings.SuspectPeers = append(d.findings.SuspectPeers, symptom.Peer)
 	}
@@ -268,7 +315,7 @@ func (d *detector) fillLevels(cells []summary.SpanCell, offsets []float64) chang
 
 // examineLatency tests the geometric mean of the durations and, if that has not shifted, the share of slow spans.
 func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, offsets []float64) {
-	symptom.Kind, symptom.Unit = Latency, UnitMillis
+	symptom.Kind, symptom.Unit, cells = Latency, UnitMillis, d.removeFastFailures(cells)
 	variance := estimateLevelVariance(cells[:d.Timeline.CurrentStart])
 	levels := d.fillLevels(cells, offsets)
 	shift := FindDurationShift(d.Timeline, levels, variance, latencyRatio, latencyMargin)

@@ -95,6 +95,8 @@ type Symptom struct {
 	IsOfBusiestInstance bool `cbor:"48,keyasint,omitzero"`
 	// GradualVersion is set if an absence has grown with the share of the instances that have this version.
 	GradualVersion string `cbor:"49,keyasint,omitzero"`
+	// CanBeChronic marks failures that were about as frequent in all the data before their baseline.
+	CanBeChronic bool `cbor:"50,keyasint,omitzero"`
 	// IsConfirmedByBacklog marks a silent consumer that counts as Unavailable, but can be slow and have late records.
 	IsConfirmedByBacklog bool `cbor:"-"`
 	// Onset, if not empty, is the part of a long first cell in which the shift starts.
@@ -109,7 +111,7 @@ func (s *Symptom) IsTraceable() bool {
 }
 
 // IsSilence reports whether s means that the service, or only its telemetry, has stopped.
-func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisional }
+func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisional && !s.IsTooRecent }
 
 // IsPartialLoss reports whether s is lost throughput of which over a third remains.
 func (s *Symptom) IsPartialLoss() bool {

@@ -1,11 +1,13 @@
 package detect
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
@@ -49,7 +51,43 @@ func (d *detector) examineTraffic() {
 	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
 	// Against a distant baseline, a tenth of the rate can still be the time of day.
 	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 && !d.Timeline.IsSameTimeOfDay()
+	if drop.IsOngoing && d.hasPendingRequests(&drop) {
+		symptom.IsProvisional, symptom.IsTooRecent = true, true
+	}
 	d.addSymptom(symptom, drop, throughputSeverity)
+}
+
+// hasPendingRequests reports whether the requests that are missing during drop have started, and have not ended yet.
+// The first of them have then taken much of that time, or a call that each of them makes goes on as before.
+func (d *detector) hasPendingRequests(drop *changepoint.Shift) bool {
+	const maxPendingDuration, minCorrelation, minCallShare = 5 * time.Minute, 0.8, 0.85
+	duration := d.Timeline.GetDuration(drop.Cells)
+	if duration > maxPendingDuration {
+		return false
+	}
+	requestCounts, baselineMicros := make([]int64, len(d.series)), changepoint.Sample{}
+	for cell := range requestCounts {
+		requests := &d.Summary.Requests[cell]
+		requestCounts[cell] = requests.Count
+		if cell >= drop.BaselineCells.First && cell < drop.BaselineCells.End {
+			baselineMicros.Sum += float64(requests.DurationMicros)
+			baselineMicros.Weight += float64(requests.Count)
+		}
+	}
+	last := &d.Summary.Requests[drop.Cells.End-1]
+	if last.Count > 0 &&
+		float64(last.DurationMicros/last.Count)-baselineMicros.GetLevel() >= float64(duration.Microseconds())/3 {
+		return true
+	}
+	return slices.ContainsFunc(d.Summary.Operations, func(operation summary.Operation) bool {
+		callCounts := make([]int64, len(d.series))
+		for cell := range callCounts {
+			callCounts[cell] = operation.Cells[cell].Count
+		}
+		_, correlation := findCorrelatedSeries(callCounts, [][]int64{requestCounts}, d.selectEqualCells(drop.BaselineCells))
+		return operation.Role == semconv.RoleOutbound && correlation >= minCorrelation &&
+			d.getRate(callCounts, drop.Cells) >= minCallShare*d.getRate(callCounts, drop.BaselineCells)
+	})
 }
 
 // FindLostRequests returns a fall of rates to a third or, with isPartial, by a third. Demand also varies by a third, so

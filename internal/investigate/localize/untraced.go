@@ -37,7 +37,7 @@ func (l *localizer) assignUntraced(symptoms []*detect.Symptom) {
 // A backlog confirms the silence of a consumer, unless it is older.
 func (l *localizer) confirmSilence() {
 	s := l.Scope
-	const maxOffset, outageSeverity = 90 * time.Second, 0.7
+	const maxOffset = 90 * time.Second
 	symptoms := s.ListSymptoms()
 	for _, silence := range symptoms {
 		if silence.IsSilence() && s.Services[silence.Service].IsConsumer &&
@@ -45,7 +45,7 @@ func (l *localizer) confirmSilence() {
 				lead := s.Timeline.Cells[silence.Cells.First].Start - s.Timeline.Cells[harm.Cells.First].End
 				return harm.Kind == detect.Lag && Coincide(harm, silence) && time.Duration(lead) <= maxOffset
 			}) {
-			silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
+			ConfirmOutage(silence)
 			silence.IsConfirmedByBacklog = true
 		}
 	}
@@ -61,9 +61,15 @@ func (l *localizer) confirmSilence() {
 				(slices.Contains(callers, harm.Service) ||
 					len(callers) == 0 && len(silences) == 1 && s.SumRates(model.Traces, harm.Service) == 0)
 		}) {
-			silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
+			ConfirmOutage(silence)
 		}
 	}
+}
+
+// ConfirmOutage turns silence into harm.
+func ConfirmOutage(silence *detect.Symptom) {
+	const outageSeverity = 0.7
+	silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
 }
 
 // hasWorkingCalls reports whether the service of harm has spans of calls to callee, and those do not fail.

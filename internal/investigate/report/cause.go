@@ -186,13 +186,28 @@ func getOnsetTime(scope *localize.Scope, symptom *detect.Symptom) int64 {
 	return scope.GetOnset(symptom).Start
 }
 
-// describeOnset returns the first sentence of cause.Summary.
+// describeOnset returns the start of cause.Summary.
 func (p *CausePlan) describeOnset(cause *Cause) string {
 	since := " since "
 	if cause.AlreadyPresent {
 		since = ", already present at "
 	}
-	return p.describeFault() + since + formatClock(cause.Onset.UnixNano()) + "."
+	return p.describeFault() + since + formatClock(cause.Onset.UnixNano()) + "." + p.describeAlternative()
+}
+
+// describeAlternative returns a space and a sentence if another explanation gives the same data, and otherwise "".
+func (p *CausePlan) describeAlternative() string {
+	switch d := p.diagnosis; {
+	case d.IsOnlyCoincident:
+		return " Only the time links this to the release: no other version was measured to be healthy meanwhile."
+	case d.RejectingService != "":
+		return fmt.Sprintf(" The data does not show whether those requests are wrong or %s has lost what they ask for.",
+			d.RejectingService)
+	case d.GetSymptom().CanBeChronic:
+		return " That was as frequent before the baseline, so it is a relapse, or chronic with a pause."
+	default:
+		return ""
+	}
 }
 
 // isRefuted reports whether only a sample supports the cause, and all records together are no worse than before.

@@ -2,8 +2,10 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -165,12 +167,17 @@ func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
 		_, processWeight := m.computeTotalLevel(processRows)
 		weight = max(weight, processWeight)
 	}
-	const minWeightShare = 0.75 // A process with fewer points has started or stopped in the window.
+	// A process with fewer points has started or stopped in the window. A bad one can get few of the requests.
+	const minWeightShare, minRequestCount = 0.75, 30
+	minWeight := minWeightShare * weight
+	if m.Symptom.Kind != detect.Saturation {
+		minWeight = minRequestCount
+	}
 	level, sign := math.NaN(), m.Symptom.Current-m.Symptom.Baseline
-	for _, processRows := range rowsByProcess {
-		processLevel, processWeight := m.computeTotalLevel(processRows)
-		if processWeight >= minWeightShare*weight && (math.IsNaN(level) || sign*(processLevel-level) > 0) {
-			level = processLevel
+	for _, process := range slices.Sorted(maps.Keys(rowsByProcess)) {
+		processLevel, processWeight := m.computeTotalLevel(rowsByProcess[process])
+		if processWeight >= minWeight && (math.IsNaN(level) || sign*(processLevel-level) > 0) {
+			level, weight = processLevel, processWeight
 		}
 	}
 	return level, weight
@@ -273,7 +280,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		comparedMeasurement.figure.Unit = detect.UnitPerSecond
 	}
 	if symptom.IsOfBusiestInstance {
-		name += "the busiest process of "
+		name += "the worst process of "
 	}
 	comparedMeasurement.figure.Name = name + symptom.Service + " " + formatMetric(symptom)
 	comparedMeasurement.computeLevel = func(q *Query) float64 {

@@ -1,8 +1,10 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -12,10 +14,14 @@ import (
 // harm of diagnoses. Any other recent release that is not a cause is in undecidedReleases.
 func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []RuledOut, undecidedReleases []Event) {
 	causes, origins := map[string][]*attribution.Diagnosis{}, map[string]string{}
+	harmStarts := map[string]int64{}
 	for _, diagnosis := range slices.Backward(diagnoses) {
 		causes[diagnosis.Service] = append(causes[diagnosis.Service], diagnosis)
 		for _, link := range diagnosis.Links {
 			origins[link.Service] = diagnosis.Service
+			if onset := a.Scope.GetOnset(link.Symptom).Start; !link.IsProvisional {
+				harmStarts[link.Service] = min(onset, cmp.Or(harmStarts[link.Service], onset))
+			}
 		}
 	}
 	hasOtherHarm := map[string]bool{}
@@ -39,7 +45,8 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 		for _, rollout := range service.Rollouts {
 			switch {
 			case rollout.Times.End <= a.Baseline.Start || isBlamed(causes[name], rollout):
-			case isUndecided || rollout.End <= a.Current.Start || !isCleared(causes[name], rollout):
+			case causes[name] == nil && harmStarts[name] != 0 && !hasServedBefore(rollout, harmStarts[name]),
+				isUndecided || rollout.End <= a.Current.Start || !isCleared(causes[name], rollout):
 				undecidedReleases = append(undecidedReleases, newRolloutEvent(name, rollout))
 			default:
 				ruledOut = append(ruledOut, RuledOut{
@@ -53,6 +60,14 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 	}
 	ruledOut = append(ruledOut, inheritingServices...)
 	return ruledOut[:min(len(ruledOut), maxListLength)], undecidedReleases
+}
+
+// hasServedBefore reports whether rollout had spread before harm began at onsetNanos. Otherwise its calls can cause the
+// harm that its service seems to inherit, or that harm can hide its own.
+func hasServedBefore(rollout detect.Rollout, onsetNanos int64) bool {
+	const maxSpread, minHealthyDuration = int64(5 * time.Minute), int64(30 * time.Second)
+	return rollout.HasOnset &&
+		max(rollout.Times.End, min(rollout.OthersEnd, rollout.Times.End+maxSpread))+minHealthyDuration <= onsetNanos
 }
 
 func isBlamed(diagnoses []*attribution.Diagnosis, rollout detect.Rollout) bool {

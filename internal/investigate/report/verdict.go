@@ -57,6 +57,7 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		cause.Rank, impact.CauseRank = len(result.Causes)+1, len(result.Causes)+1
 		result.Causes, result.Symptoms = append(result.Causes, cause), append(result.Symptoms, impact)
 	}
+	causeSentence += a.describeCommonSlowdown(diagnoses)
 	ruledOut, undecidedReleases := a.listRuledOut(diagnoses)
 	result.RuledOut, result.Observations = ruledOut, a.listObservations(undecidedReleases)
 	result.Gaps = a.listGaps(result.Coverage)
@@ -77,6 +78,19 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		result.Gaps = []string{result.Summary}
 	}
 	return result, nil
+}
+
+// describeCommonSlowdown returns a space and a sentence if the first of diagnoses and others are slowdowns without a
+// mechanism that start together, and otherwise "".
+func (a *Analysis) describeCommonSlowdown(diagnoses []*attribution.Diagnosis) string {
+	slowdowns := slices.DeleteFunc(slices.Clone(diagnoses), func(d *attribution.Diagnosis) bool {
+		return d.Kind != attribution.KindService && d.Kind != attribution.KindDependency || d.Separator != nil ||
+			d.GetSymptom().Kind != detect.Latency || !a.Scope.HaveSameOnset(d.GetSymptom(), diagnoses[0].GetSymptom())
+	})
+	if len(slowdowns) < 2 || slowdowns[0] != diagnoses[0] {
+		return ""
+	}
+	return fmt.Sprintf(" %d causes became slow at that time, so they can share a machine or a network.", len(slowdowns))
 }
 
 // countIncomplete returns the number of incomplete signals, including those that a.Coverage omits.

@@ -11,6 +11,9 @@ import (
 // minSlowdown keeps the Severity of a symptom positive.
 const minSlowdown = 0.1
 
+// dilutedLatencyTest finds a rise that one slow instance of many can account for.
+var dilutedLatencyTest = changepoint.Test{UnitVariance: 0.25, MinDifference: math.Log(1.15)}
+
 // getLatencyTest returns a test of logarithms, because latencies have a long tail and faults multiply them.
 func getLatencyTest(f *family) changepoint.Test {
 	if f.Quantile > 0.5 {
@@ -24,7 +27,7 @@ func (d *detector) buildLogarithms(f *family) changepoint.Series {
 	// maxCellWeight keeps the cells in which a slow service completes few requests from being outweighed.
 	const maxCellWeight = 30
 	means, _ := d.buildMeans(f)
-	return d.buildSeries(func(cell int) (sum, weight float64) {
+	logarithms := d.buildSeries(func(cell int) (sum, weight float64) {
 		if means[cell].Sum <= 0 { // A gauge is zero in an interval without requests.
 			return 0, 0
 		}
@@ -35,6 +38,26 @@ func (d *detector) buildLogarithms(f *family) changepoint.Series {
 		weight = min(weight, maxCellWeight)
 		return math.Log(means[cell].GetLevel()) * weight, weight
 	})
+	outcomes := f
+	if len(f.outcomeKeys) == 0 && !f.IsClient && d.trafficFamily != nil {
+		outcomes = d.trafficFamily
+	}
+	if len(outcomes.outcomeKeys) == 0 {
+		return logarithms
+	}
+	for _, cell := range detect.ListFastFailureCells(d.timeline, func(cell int) (requests detect.OutcomeCell) {
+		for index := 0; index < len(outcomes.members) && logarithms[cell].Weight > 0; index++ {
+			count := outcomes.members[index].countEvents(cell)
+			if requests.Count += count; outcomes.members[index].outcome != semconv.OutcomeOK {
+				requests.UnsuccessfulCount += count
+			}
+		}
+		requests.LevelSum = requests.Count * logarithms[cell].GetLevel()
+		return requests
+	}) {
+		logarithms[cell] = changepoint.Sample{}
+	}
+	return logarithms
 }
 
 func (d *detector) detectLatency() {
@@ -45,12 +68,17 @@ func (d *detector) detectLatency() {
 		}
 		logarithms := d.buildLogarithms(f)
 		shift := d.timeline.FindShift(logarithms, getLatencyTest(f))
-		if !d.isPersistent(logarithms, &shift) ||
+		isDiluted := !shift.IsSignificant() && !f.IsClient && f.Instrument != semconv.Gauge
+		if isDiluted {
+			shift = d.timeline.FindShift(logarithms, dilutedLatencyTest)
+		}
+		if !d.isPersistent(logarithms, &shift) || isDiluted && !d.outlastsStart(&shift) ||
 			f.IsTime && (math.Exp(shift.Current)-math.Exp(shift.Baseline))*f.Scale < minAddedSeconds {
 			continue
 		}
 		means, measure := d.buildMeans(f)
 		symptom := d.addSymptom(f, detect.Latency, shift, measure, means)
+		symptom.IsOfBusiestInstance, symptom.IsProvisional = isDiluted, symptom.IsProvisional || isDiluted
 		symptom.Severity = computeRequestSeverity(logarithms, &shift, d.measureSlowdown(f, &shift))
 		if f.Quantile == 0 && d.traffic != nil && !f.IsClient {
 			symptom.Excess = (symptom.Current - symptom.Baseline) * d.traffic.Sum(shift.Cells).Sum

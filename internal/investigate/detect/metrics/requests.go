@@ -16,6 +16,8 @@ var (
 	failureShareTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, IsFailureShare: true,
 	}
+	// dilutedFailureTest finds a rise that the failures of one of many instances can account for.
+	dilutedFailureTest = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.1, MinDifference: 0.0005}
 	rejectionShareTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.03, MaxDifference: 0.2,
 	}
@@ -106,9 +108,15 @@ func (d *detector) detectOutcomes(f *family) {
 			}
 			return sum, weight
 		})
-		if shift := d.timeline.FindShift(shares, test); hasEnoughFailures(shares, &shift) {
+		shift := d.timeline.FindShift(shares, test)
+		isDiluted := !shift.IsSignificant() && kind == detect.Failures && !f.IsClient && f.Instrument != semconv.Gauge
+		if isDiluted {
+			shift = d.timeline.FindShift(shares, dilutedFailureTest)
+		}
+		if hasEnoughFailures(shares, &shift) && (!isDiluted || d.outlastsStart(&shift)) {
 			symptom := d.addSymptom(f, kind, shift, detect.MeasureShare, shares)
-			symptom.Unit = detect.UnitRatio
+			symptom.Unit, symptom.IsOfBusiestInstance = detect.UnitRatio, isDiluted
+			symptom.IsProvisional = symptom.IsProvisional || isDiluted
 			rateFailures(symptom, &shift, shares)
 		}
 	}
@@ -183,6 +191,14 @@ func (d *detector) detectLostThroughput() {
 	}
 	var symptom *detect.Symptom
 	if f.Instrument == semconv.Gauge {
+		// A scale-out lowers the mean of the instances, but not the sum of their points.
+		totals := d.measureExposure(f.hasEvents)
+		for cell := range totals {
+			totals[cell].Sum = f.sumCell(cell).GetSum()
+		}
+		if 4*totals.Sum(shift.Cells).GetLevel() > 3*totals.Sum(shift.BaselineCells).GetLevel() {
+			return
+		}
 		means, measure := d.buildMeans(f)
 		symptom = d.addSymptom(f, detect.Throughput, shift, measure, means)
 	} else {

@@ -208,12 +208,17 @@ func (d *detector) isSustained(
 	if !d.isPersistent(series, shift) || !d.timeline.IsLasting(shift) {
 		return false
 	} else if selection == busiestInstance {
-		return d.timeline.GetDuration(shift.Cells) >= d.timeline.LimitDuration(2*time.Minute)
+		return d.outlastsStart(shift)
 	}
 	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
 	// The only point of a window stands for all of it, and several instances do not start at once.
 	return d.timeline.GetDuration(shift.Cells) >= minDuration || series.CountCells(d.timeline.GetCurrent()) == 1 ||
 		f.Resource == semconv.ResourceCPU && f.sumCell(shift.Cells.End-1).Count > 2
+}
+
+// outlastsStart reports whether shift is longer than one instance needs to warm up.
+func (d *detector) outlastsStart(shift *changepoint.Shift) bool {
+	return d.timeline.IsLasting(shift) && d.timeline.GetDuration(shift.Cells) >= d.timeline.LimitDuration(2*time.Minute)
 }
 
 // projectShare returns the final share of shift. For memory or disk space that is still growing at its end, it returns

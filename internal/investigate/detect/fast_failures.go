@@ -1,0 +1,73 @@
+package detect
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// OutcomeCell is the requests of one cell. LevelSum adds the logarithms of their durations.
+type OutcomeCell struct{ Count, UnsuccessfulCount, LevelSum float64 }
+
+func newOutcomeCell(count, unsuccessfulCount, levelSum int64) OutcomeCell {
+	return OutcomeCell{float64(count), float64(unsuccessfulCount), float64(levelSum)}
+}
+
+// ListFastFailureCells returns the cells that are faster than the others because more of their requests are
+// unsuccessful than in the current window. They are no baseline for latency, or a recovery would be a slowdown.
+func ListFastFailureCells(timeline *changepoint.Timeline, getCell func(cell int) OutcomeCell) (cells []int) {
+	const minAddedShare, minUnsuccessfulCount = 0.05, 2
+	var currentShare, otherLevel changepoint.Sample
+	for cell := timeline.CurrentStart; cell < len(timeline.Cells); cell++ {
+		spans := getCell(cell)
+		currentShare.Sum += spans.UnsuccessfulCount
+		currentShare.Weight += spans.Count
+	}
+	for cell := range timeline.Cells {
+		if spans := getCell(cell); spans.UnsuccessfulCount >= minUnsuccessfulCount &&
+			spans.UnsuccessfulCount >= (currentShare.GetLevel()+minAddedShare)*spans.Count {
+			cells = append(cells, cell)
+		} else {
+			otherLevel.Sum, otherLevel.Weight = otherLevel.Sum+spans.LevelSum, otherLevel.Weight+spans.Count
+		}
+	}
+	return slices.DeleteFunc(cells, func(cell int) bool {
+		spans := getCell(cell)
+		return spans.LevelSum >= otherLevel.GetLevel()*spans.Count
+	})
+}
+
+// findFastFailures sets d.fastFailureCells. A request also gets faster if it tolerates a call that fails fast.
+func (d *detector) findFastFailures() {
+	d.fastFailureCells = ListFastFailureCells(d.Timeline, func(cell int) OutcomeCell {
+		requests, calls := &d.Summary.Requests[cell], &d.Summary.Calls[cell]
+		unsuccessfulCount := max(requests.FailureCount+requests.RejectionCount, min(calls.FailureCount, requests.Count))
+		return newOutcomeCell(requests.Count, unsuccessfulCount, requests.LevelSum)
+	})
+}
+
+// removeFastFailures returns cells, or a copy without its own fast failures and those of the service.
+func (d *detector) removeFastFailures(cells []summary.SpanCell) []summary.SpanCell {
+	removedCells := append(ListFastFailureCells(d.Timeline, func(cell int) OutcomeCell {
+		spans := &cells[cell]
+		return newOutcomeCell(spans.Count, spans.FailureCount+spans.RejectionCount, spans.LevelSum)
+	}), d.fastFailureCells...)
+	if len(removedCells) > 0 {
+		cells = slices.Clone(cells)
+	}
+	for _, cell := range removedCells {
+		cells[cell] = summary.SpanCell{}
+	}
+	return cells
+}
+
+// clearFastFailures removes from levels the fast failures of group and those of the service.
+func (d *detector) clearFastFailures(levels changepoint.Series, group *summary.Instance) {
+	for _, cell := range append(ListFastFailureCells(d.Timeline, func(cell int) OutcomeCell {
+		spans := sumInstanceCells(group, changepoint.Interval{First: cell, End: cell + 1})
+		return newOutcomeCell(spans.RequestCount, spans.FailureCount+spans.RejectionCount, spans.LevelSum)
+	}), d.fastFailureCells...) {
+		levels[cell] = changepoint.Sample{}
+	}
+}
