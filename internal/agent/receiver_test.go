@@ -323,3 +323,11 @@ func TestIdentifiersWithControlCharactersAreDelivered(t *testing.T) {
 	h.deliver()
 	h.requireHeaderValues([]string{"X-Source-Id", "X-Source-Session"}, `host/"a\tb" "\xff\u0085"`)
 }
+
+func TestBatchAfterARestartHasAWatermarkAndIsNotSpread(t *testing.T) {
+	h := newHarness(t)
+	h.reopen()
+	h.receiveRequests(newLogRequest(1e18+1, ""))
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Watermark"}, fmt.Sprint(int64(earliestWatermark)))
+}
