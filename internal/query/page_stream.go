@@ -23,7 +23,7 @@ func (e *Engine) streamPages(
 	request.Limit = min(firstSliceRows, remainingCount)
 	for hasStarted := false; ; hasStarted = true {
 		var result *Result
-		err := readWithinMemory(ctx, &request.Limit, hasStarted, func() (err error) {
+		err := readWithinMemory(ctx, &request.Limit, hasStarted, func() {}, func() (err error) {
 			result, err = e.Execute(ctx, snapshot, request)
 			return err
 		})
@@ -46,10 +46,17 @@ func mayLackMemory(err error) bool {
 }
 
 // readWithinMemory calls readPage, and again with a quarter of rowLimit for as long as the page may be too large.
-func readWithinMemory(ctx context.Context, rowLimit *int, canWait bool, readPage func() error) error {
+// It calls releaseMemory after each refusal, because streams that wait with memory can deadlock.
+func readWithinMemory(
+	ctx context.Context, rowLimit *int, canWait bool, releaseMemory func(), readPage func() error,
+) error {
 	var backoff admission.Backoff
 	for startedAt := time.Now(); ; {
-		switch err := readPage(); {
+		err := readPage()
+		if model.HasCode(err, model.CodeRateLimited) {
+			releaseMemory()
+		}
+		switch {
 		case mayLackMemory(err) && *rowLimit > 1:
 			*rowLimit = max(*rowLimit/4, 1)
 		case !model.HasCode(err, model.CodeRateLimited) || !canWait || time.Since(startedAt) > streamMemoryTimeout:

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +50,9 @@ type recordStream struct {
 	freeBuffers     chan []byte
 	bufferMemory    *admission.Account // Of the slices that wait for visit, and of freeBuffers.
 	hasStarted      bool               // visit has received rows.
+
+	mutex           sync.Mutex
+	unvisitedSlices []*timeSlice // In order, from the one that visitSlice has or gets next.
 }
 
 // maxEpochHold is the default lease, so that a slow client retains files no longer than a pin would.
@@ -122,7 +127,7 @@ func (s *recordStream) startSlices(
 			if err != nil {
 				return err
 			}
-			return readWithinMemory(ctx, &first.Limit, !isFirst, func() (err error) {
+			return readWithinMemory(ctx, &first.Limit, !isFirst, s.releaseFreeBuffers, func() (err error) {
 				c.memory.ReleaseAll()
 				slice.first = first
 				slice.times, units, err = c.findFirstRows(ctx, times, plannedUnits, first)
@@ -133,6 +138,9 @@ func (s *recordStream) startSlices(
 			release()
 			return err
 		}
+		s.mutex.Lock()
+		s.unvisitedSlices = append(s.unvisitedSlices, slice)
+		s.mutex.Unlock()
 		select {
 		case pendingSlices <- slice:
 		case <-ctx.Done():
@@ -178,8 +186,7 @@ func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []
 		slice.buffer, err = nil, cmp.Or(err, reserveErr)
 	}
 	if mayLackMemory(err) {
-		s.bufferMemory.Release(int64(cap(slice.buffer)))
-		slice.records, slice.buffer, slice.isComplete = nil, nil, false
+		s.discardSlice(slice)
 	} else if err != nil {
 		return err
 	}
@@ -189,6 +196,28 @@ func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []
 	close(slice.isRead)
 	return nil
 }
+
+// discardSlice makes visitSlice read slice again, in pages.
+func (s *recordStream) discardSlice(slice *timeSlice) {
+	s.bufferMemory.Release(int64(cap(slice.buffer)))
+	slice.records, slice.buffer, slice.isComplete = nil, nil, false
+}
+
+// discardSlices releases all that was read ahead. Only the goroutine of visitSlices may call it.
+func (s *recordStream) discardSlices() {
+	s.releaseFreeBuffers()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, slice := range s.unvisitedSlices {
+		select {
+		case <-slice.isRead:
+			s.discardSlice(slice)
+		default:
+		}
+	}
+}
+
+func (s *recordStream) releaseFreeBuffers() { s.reuseBuffer(math.MaxInt) }
 
 // reuseBuffer returns the memory of an earlier slice, or nil. The first touch of new memory costs more than its
 // contents.
@@ -219,6 +248,9 @@ func (s *recordStream) visitSlices(ctx context.Context, pendingSlices <-chan *ti
 			if err := s.visitSlice(ctx, slice); err != nil {
 				return err
 			}
+			s.mutex.Lock()
+			s.unvisitedSlices = slices.Delete(s.unvisitedSlices, 0, 1)
+			s.mutex.Unlock()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -232,7 +264,7 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 		return ctx.Err()
 	}
 	if !slice.isComplete {
-		s.reuseBuffer(math.MaxInt) // Frees all of them.
+		s.releaseFreeBuffers()
 		return s.visitPages(ctx, slice.times, slice.first)
 	}
 	rows, _, _ := selectPage(kernel.Page{Limit: s.remainingCount}, slice.records)
@@ -249,7 +281,7 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 func (s *recordStream) visitPages(ctx context.Context, times model.TimeRange, next kernel.Page) error {
 	for s.remainingCount > 0 {
 		var rows []Row
-		err := readWithinMemory(ctx, &next.Limit, s.hasStarted, func() error {
+		err := readWithinMemory(ctx, &next.Limit, s.hasStarted, s.discardSlices, func() error {
 			return s.withCoordinator(ctx, func(c *coordinator) error {
 				pageRows, afterKey, skipCount, err := c.listRecords(ctx, times, next)
 				if err == nil {

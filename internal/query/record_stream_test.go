@@ -9,13 +9,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/scan"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestStreamRowsEqualsThePagesOfExecute(t *testing.T) {
@@ -129,5 +132,45 @@ func TestStreamRowsExceedsTheMemoryOfAQuery(t *testing.T) {
 				limit, err, rowCount, admittedRequest.GetReservedBytes(), expectedCount)
 		}
 		admittedRequest.Finish()
+	}
+}
+
+// Streams that keep what they have read ahead can each wait for the memory of the others.
+func TestStreamWaitsForMemoryWithoutHoldingAny(t *testing.T) {
+	const rowCount, poolBytes = 80_000, 32 << 20
+	rows := make([]blocktest.Row, rowCount)
+	for index := range rows {
+		rows[index] = blocktest.Row{"time": int64(index)}
+	}
+	for _, row := range rows[firstSliceRows:][:1000] { // The second slice is read in pages, after the third.
+		row["attr.padding"] = strings.Repeat("x", 10_000)
+	}
+	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, rows...)})
+	controller := admission.NewController(admission.Options{MemoryBytes: poolBytes})
+	ctx, _ := controller.Start(t.Context(), admission.Read, "tenant")
+	otherMemory := admission.NewWorkingAccount(ctx)
+	var visitedCount atomic.Int64
+	result := make(chan error, 1)
+	go func() {
+		request := Request{Signal: model.Logs, End: math.MaxInt64}
+		result <- engine.StreamRows(ctx, memorySnapshot, request, func(rows []Row) error {
+			if visitedCount.Load() == 0 {
+				time.Sleep(200 * time.Millisecond) // The stream reads ahead. The test passes without that too.
+				otherMemory.AddAllocated(poolBytes)
+			}
+			for _, row := range rows {
+				if index := visitedCount.Add(1) - 1; row.Time != model.Time(index) {
+					return fmt.Errorf("row_index=%d has time=%d", index, row.Time)
+				}
+			}
+			return nil
+		})
+	}()
+	waittest.WaitUntil(t, time.Minute, "the stream holds no memory", func() bool {
+		return len(result) > 0 || visitedCount.Load() > 0 && controller.GetReservedBytes() == poolBytes
+	})
+	otherMemory.Close()
+	if err := <-result; err != nil || visitedCount.Load() != rowCount {
+		t.Errorf("err=%v row_count=%d, expected %d", err, visitedCount.Load(), rowCount)
 	}
 }

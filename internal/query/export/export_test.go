@@ -49,3 +49,13 @@ func TestParquetBytesDoNotDependOnPageSizes(t *testing.T) {
 			len(rows))
 	}
 }
+
+func TestCSVRowWithOnlyANullIsNoEmptyLine(t *testing.T) {
+	var output bytes.Buffer
+	request := query.Request{Aggregates: []query.Aggregate{{Op: "avg", Field: "value"}}}
+	rows := []query.Row{{JSON: []byte(`{"group":{},"values":[null]}`), Values: []float64{0}}}
+	err := newCSVEncoder(&output, listColumns(&request)).writeRows(t.Context(), rows)
+	if expected := "avg_value\n\"\"\n"; err != nil || output.String() != expected {
+		t.Errorf("output=%q err=%v, expected %q", output.String(), err, expected)
+	}
+}

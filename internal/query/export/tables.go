@@ -104,7 +104,10 @@ func (b *csvBatch) convert(rows []query.Row) error {
 		for index, cell := range b.splitter.split(&rows[rowIndex]) {
 			fields[index] = escapeFormula(string(cell))
 		}
-		if err := writer.Write(fields); err != nil {
+		if len(fields) == 1 && fields[0] == "" { // Readers skip an empty line.
+			writer.Flush()
+			b.encoded.WriteString("\"\"\n")
+		} else if err := writer.Write(fields); err != nil {
 			return err
 		}
 	}
