@@ -146,7 +146,8 @@ func (a *analysis) verifyReplacements(ctx context.Context) error {
 	a.possiblyStalledServices = services
 	if len(services) > 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("Instances of %s stopped delivering as new ones started, and "+
-			"the rate fell with them. If they still run, their records are missing.", slices.Min(services)))
+			"the request rate does not confirm their end. If they still run, their records are missing.",
+			slices.Min(services)))
 	}
 	return err
 }

@@ -100,7 +100,7 @@ func (s *instanceStops) hasShiftedTraffic(instances []summary.Instance, times mo
 	})
 }
 
-// hasLostTraffic reports whether the rate shows that the instances of a stop still get requests.
+// hasLostTraffic reports whether the rate suggests that the instances of a stop still get requests.
 func (s *instanceStops) hasLostTraffic(instances []summary.Instance, times model.TimeRange, stepNanos int64) bool {
 	if countPauses(instances) >= 2 {
 		return false // The instances are the runs of a job, which each have a rate of their own.
@@ -174,6 +174,9 @@ func (s *instanceStops) listRateChanges(
 		share, _ := estimateMean(sumInstanceCounts(stoppedInstances[:count], cellCount, getCount)[startCell:stopCell])
 		endCell := min(stopCell+1+comparedCount, cellCount)
 		beforeCounts, afterCounts := totals[startCell:stopCell], totals[stopCell+1:endCell]
+		endsHarm := s.HasSuccessors && slices.ContainsFunc(stoppedInstances[:count], func(instance summary.Instance) bool {
+			return hadHarmAtStop(&instance, instances, stopCell+1, endCell)
+		})
 		stoppedInstances = stoppedInstances[count:]
 		if s.HasSuccessors { // The time without any instance, as between the runs of a job, has no rate.
 			beforeCounts = selectRunningCells(instances, totals, startCell, stopCell)
@@ -184,12 +187,38 @@ func (s *instanceStops) listRateChanges(
 		}
 		change := compareRates(totals[max(stopCell-int(trendNanos/stepNanos), firstTrendCell+1):stopCell],
 			beforeCounts, afterCounts)
-		change.stopTime, change.share = times.Start+int64(stopCell)*stepNanos, share
+		change.stopTime, change.share, change.endsHarm = times.Start+int64(stopCell)*stepNanos, share, endsHarm
 		change.laterShare = min(share, share*countRunningInstances(instances, startCell, stopCell)/
 			(countRunningInstances(instances, stopCell+1, endCell)+float64(count)))
 		changes = append(changes, change)
 	}
 	return changes, true
+}
+
+// hadHarmAtStop reports whether the last requests of stopped were much worse than those of its version in
+// [startCell, endCell). If that version has none, a release has replaced it.
+func hadHarmAtStop(stopped *summary.Instance, instances []summary.Instance, startCell, endCell int) bool {
+	const lastCellCount, minBadCount, minFailureShare, minRatio, minAddedNanos = 12, 10, 0.1, 3, 50e6
+	var last, later summary.InstanceCell
+	for cell := max(stopped.EndCell-lastCellCount, 0); cell < stopped.EndCell; cell++ {
+		last.Add(&stopped.Cells[cell])
+	}
+	for _, instance := range instances {
+		for cell := startCell; cell < endCell && instance.Version == stopped.Version; cell++ {
+			later.Add(&instance.Cells[cell])
+		}
+	}
+	if last.RequestCount < minBadCount || later.RequestCount == 0 {
+		return false
+	}
+	getShare := func(cell summary.InstanceCell) float64 {
+		return float64(cell.FailureCount) / float64(cell.RequestCount)
+	}
+	getNanos := func(cell summary.InstanceCell) float64 {
+		return summary.GetLevelNanos(float64(cell.LevelSum) / float64(cell.RequestCount))
+	}
+	return last.FailureCount >= minBadCount && getShare(last) > minRatio*getShare(later)+minFailureShare ||
+		getNanos(last) > minRatio*getNanos(later)+minAddedNanos
 }
 
 func sumInstanceCounts(

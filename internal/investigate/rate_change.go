@@ -18,6 +18,8 @@ type rateChange struct {
 	// steady trend, but dropNoise is about twice as large as noise.
 	drop, dropNoise float64
 	dispersion      float64 // See estimateDispersion.
+	// endsHarm means that a stopped instance was unhealthy, so that its stall would look like a recovery.
+	endsHarm bool
 }
 
 // compareRates describes a stop by the counts of the cells before and after it. trendCounts ends as beforeCounts does.
@@ -61,8 +63,12 @@ func (c rateChange) excludesLoss() bool {
 func (c rateChange) showsLoss() bool { return c.before-c.after > max(c.share/3, c.noise) }
 
 // showsStall reports whether the rate has fallen by more than the demand explains, or at the stop and by the share of
-// the stopped instances.
+// the stopped instances. With endsHarm, it is enough that the rate does not exclude such a fall.
 func (c rateChange) showsStall() bool {
+	scaleOut := c
+	if scaleOut.share = c.laterShare; c.endsHarm && !scaleOut.excludesLoss() {
+		return true
+	}
 	if c.showsLoss() && c.after < (1-minEvidentShare)*c.before {
 		return true
 	}

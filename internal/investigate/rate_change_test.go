@@ -111,3 +111,42 @@ func TestUndeliveredSpansAfterARolloutAreNoStall(t *testing.T) {
 		t.Errorf("verdict=%s, expected %s", verdict, report.VerdictNoAnomaly)
 	}
 }
+
+func TestStallOfAnUnhealthyInstanceDuringAScaleOutIsNoRecovery(t *testing.T) {
+	const hostCount, stopSeconds = 8, -400
+	testCases := map[string]struct {
+		rate              float64
+		isStalled, isSlow bool
+		expected          string
+	}{
+		"failing host stalls":      {4, true, false, report.VerdictInconclusive},
+		"slow host stalls":         {4, true, true, report.VerdictInconclusive},
+		"failing host is replaced": {40, false, false, report.VerdictNoAnomaly},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-1200, 0, testCase.rate) {
+				hop := data.drawHop("tax", selectValue(seconds > stopSeconds && testCase.isStalled, hostCount+1, hostCount), 0)
+				switch {
+				case hop.index != 0 || seconds < stopSeconds-180:
+				case seconds > stopSeconds && testCase.isStalled:
+					continue
+				case seconds > stopSeconds:
+					hop.index = hostCount
+				case testCase.isSlow:
+					hop.ownMillis += 500
+				default:
+					hop.status = 500
+				}
+				data.addRequest(seconds, hop)
+			}
+			entry := coverage.Coverage{Service: "tax", Signal: model.Traces, Complete: true}
+			entry.ReplacedTimes = model.TimeRange{Start: convertSeconds(stopSeconds - 10), End: convertSeconds(stopSeconds)}
+			if verdict := data.analyzeWithCoverage(t, entry); verdict != testCase.expected {
+				t.Errorf("verdict=%s, expected %s", verdict, testCase.expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# A failing host that stalled beside a new pod counted as recovered
+
+Found by an independent model tester. A host failed 90% of its requests, a ninth pod started, and the host's telemetry stalled.
+From 2 minutes later the verdict was `no_anomaly`, without a gap.
+
+**Cause.** The new pod counted as its successor, and its share of the requests was too small for the rate to show the stall.
+
+**Fix.** If an instance was failing or slow at its stop, compared with those of its version afterwards, the burden of proof is that
+of a scale-down: the rate must show that its requests went to the others. A version that has no instance left was replaced by a
+release, so a rollback keeps its verdict.
+
+**Cost.** After a bad pod is really replaced, a service with few requests is `inconclusive` for 15 minutes. A stall that lasts
+longer than that counts as an end.
+
+**Test.** `TestStallOfAnUnhealthyInstanceDuringAScaleOutIsNoRecovery`.
