@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | No chart for a burst of a delta counter after 45 idle minutes | Deltas were divided by the time since the previous point, and that gap was trimmed from both ends. | A delta is spread over its own interval, and idle steps are 0. |
-| `attr.id = 1876543210987654321` matched nothing, as did the link "only". | Integers of 16 or more digits were sent only as strings. | They are also sent as numbers, with `JSON.rawJSON`. A browser without it behaves as before. |
+| `attr.id = 1876543210987654` matched nothing. | Integers of 16 digits were sent as strings, which the API takes as integers only beyond 2^53. | They are typed up to 2^53. |
 | A trace lacked a span 2 hours after its root. | A root within an hour ended the search. | The search covers 48 hours, as in the Jaeger API. Cost: it reads the trace filters of more parts. |
 
 **Test.** `TestPagesOmitNoRecords`.

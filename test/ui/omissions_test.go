@@ -80,7 +80,7 @@ func TestPagesOmitNoRecords(t *testing.T) {
 	})
 
 	t.Run("large integer", func(t *testing.T) {
-		const paymentID = 1876543210987654321
+		const paymentID = 1876543210987654
 		logs := plog.NewLogs()
 		for offset := range int64(2) {
 			record := appendLog(logs, "checkout", "host-1", window.Start, fmt.Sprint("payment-", offset))

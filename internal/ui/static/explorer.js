@@ -2,7 +2,7 @@
 
 import { APIError, InputError, fetchJSON, readWithFallback, runQuery } from "./api.js";
 import { createBox, createCard, createElement, createLink, createPager, createTable, createToolbar } from "./dom.js";
-import { listFormFilters, parseCondition, parseExactJSON } from "./filters.js";
+import { listFormFilters, parseCondition } from "./filters.js";
 import { capitalizeText, formatFilter, formatValue } from "./format.js";
 import { createField, createForm, createInput, createSelect } from "./forms.js";
 import { buildLink, openLink } from "./links.js";
@@ -43,7 +43,7 @@ class Explorer {
     this.page = { cursor, before, tieCount: Number(tie_count ?? 0), end: page_end };
     this.parameters = parameters;
     /** @type {Filter[]} Those without a form field. */
-    this.filters = parseExactJSON(parameters.filter ?? "[]");
+    this.filters = JSON.parse(parameters.filter ?? "[]");
   }
 
   /** @param {ViewParameters} changes @returns {string} */

@@ -5,17 +5,6 @@ import { InputError } from "./api.js";
 const conditionPattern = /^([^\s=!<>]+)\s*(!=|<=|>=|=~|==?|<|>|(?<=\s)(?:contains|regex|(?:not )?exists)\b)\s*(.*)$/s;
 const numericFields = ["duration_ns", "severity_number", "value", "count", "sum", "min", "max"];
 
-/**
- * JSON.parse, but an integer beyond 2^53 becomes a value that JSON.stringify writes with all of its digits.
- * @param {string} text @returns {any}
- */
-export function parseExactJSON(text) {
-  // TypeScript declares neither the third argument of a reviver nor JSON.rawJSON.
-  const { parse, rawJSON = String } = /** @type {any} */ (JSON);
-  return parse(text, (/** @type {string} */ _, /** @type {JSONValue} */ value, { source = "" } = {}) =>
-    (/^-?\d+$/.test(source) && !Number.isSafeInteger(value) ? rawJSON(source) : value));
-}
-
 /** @param {string} text Such as `attr.http.route = /pay`. @returns {Filter} */
 export function parseCondition(text) {
   const [, field, op, literal] = conditionPattern.exec(text) ?? [];
@@ -30,12 +19,13 @@ export function parseCondition(text) {
 /** @param {string} field @param {string} op @param {string} literal The value, of any type. @returns {Filter} */
 export function buildFilter(field, op, literal) {
   const isAttribute = field.includes(".");
-  const isTyped = /^(-?(0|[1-9]\d{0,18})(\.\d+)?|true|false)$/.test(literal) && /^[=!<>]+$/.test(op) &&
-    (isAttribute || numericFields.includes(field));
+  // The API takes an integer beyond 2^53 as a string.
+  const isTyped = /^(-?(0|[1-9]\d*)(\.\d+)?|true|false)$/.test(literal) && /^[=!<>]+$/.test(op) &&
+    !(Math.abs(Number(literal)) > 2 ** 53 - 1) && (isAttribute || numericFields.includes(field));
   if (!isTyped) return { field, op, value: literal };
-  if (!isAttribute || /[<>]/.test(op)) return { field, op, value: parseExactJSON(literal) };
+  if (!isAttribute || /[<>]/.test(op)) return { field, op, value: JSON.parse(literal) };
   // Senders differ in the type of an attribute such as a status code.
-  return { field, op: op === "!=" ? "not in" : "in", value: [parseExactJSON(literal), literal] };
+  return { field, op: op === "!=" ? "not in" : "in", value: [JSON.parse(literal), literal] };
 }
 
 /** @param {Signal} signal @param {ViewParameters} parameters @returns {Filter[]} Those of the form's fields. */

@@ -1,17 +1,8 @@
 // Tables of query rows.
 
 import { createBadge, createBox, createElement, createLink, createTable } from "./dom.js";
-import { buildFilter } from "./filters.js";
 import { formatFilter, formatQuantity, formatValue } from "./format.js";
 import { buildLink } from "./links.js";
-
-/**
- * A record has an integer beyond 2^53 as a string.
- * @param {string} field @param {string} op @param {JSONValue} value @returns {Filter}
- */
-function buildValueFilter(field, op, value) {
-  return typeof value === "string" && /^-?\d{16,}$/.test(value) ? buildFilter(field, op, value) : { field, op, value };
-}
 
 /**
  * @param {RecordRow} row @param {string} text @param {(filter: Filter) => string} [buildFilterLink]
@@ -24,7 +15,7 @@ export function createRecordDetails(row, text, buildFilterLink) {
     createElement("dt", {}, field),
     createElement("dd", {}, createElement("code", {}, formatValue(value)),
       buildFilterLink && typeof value !== "object" && Object.entries({ only: "=", exclude: "!=" }).map(([label, op]) =>
-        createLink(buildFilterLink(buildValueFilter(field, op, value)), label))),
+        createLink(buildFilterLink({ field, op, value }), label))),
   ];
   const appendFields = () => details.append(createElement("dl", {}, Object.entries(row).map(createEntry)));
   details.addEventListener("toggle", appendFields, { once: true });
