@@ -53,6 +53,12 @@ func TestSpanConventions(t *testing.T) {
 		{"a search finds an early root", delayedJob, "traces?service=worker", "data.0.spans.#.spanID", `["1","2"]`},
 		{"a lookup finds an early root", delayedJob, "traces/1?start=1800000000000&end=1800000001000",
 			"data.0.spans.#.spanID", `["1","2"]`},
+		{"a lookup finds a delayed consumer", delayedJob, "traces/1?start=1799992800000&end=1799992801000",
+			"data.0.spans.#.spanID", `["1","2"]`},
+		{"a search finds a span that ends hours after the range", []blocktest.Row{
+			newSpan(0, 1, 1, 0, "batch", "duration_ns", 3*time.Hour), newSpan(-3*3600, 2, 1, 0, "batch"),
+			newSpan(0, 3, 1, 0, "batch", "duration_ns", time.Hour),
+		}, "traces?service=batch&start=1799989100000&end=1799989300000", "data.#.traceID", `["01","02"]`},
 		{"a parent ends before the range", delayedJob, lastMinute, "data.#.[parent,child,callCount]",
 			`[["api","worker",1]]`},
 		{"a parent ends after the range", []blocktest.Row{newSpan(3600, 1, 1, 0, "api"), newSpan(0, 1, 2, 1, "db")},

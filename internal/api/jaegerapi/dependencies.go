@@ -185,7 +185,7 @@ func (h *handler) addMissingParents(
 	if len(ids) == 0 {
 		return nil
 	}
-	margin := rootMargin
+	margin := traceMargin
 	for ; margin > time.Minute; margin /= marginDivisor {
 		widenedCount, err := h.countSpans(read, widenRange(times, margin))
 		if err != nil {

@@ -29,8 +29,8 @@ const (
 	defaultTraceCount     = 100
 	maxTraceCount         = 2000
 	defaultSearchLookback = 48 * time.Hour
-	// searchMargin is how long after the searched range a span that starts in it can end. Spans are stored by their
-	// end.
+	// Spans are stored by their end. One that starts in the searched range and ends over searchMargin after it is long,
+	// so the statistics of durations exclude most blocks there.
 	searchMargin = 15 * time.Minute
 )
 
@@ -231,12 +231,21 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 			block.ColumnKind, block.ColumnStatus, block.ColumnStatusMessage, block.ColumnExtra)
 	}
 	var matches []match
-	err := h.engine.ScanInBatches(read.Context(), read.Snapshot, request, func(data []byte) (query.ScannedRows, error) {
+	addMatches := func(data []byte) (query.ScannedRows, error) {
 		var partial searchPartial
 		err := wire.Unmarshal(data, &partial)
 		matches = search.keepNewest(append(matches, partial.Matches...))
 		return partial.Rows, err
-	}, func() bool { return len(matches) == search.Limit })
+	}
+	isComplete := func() bool { return len(matches) == search.Limit }
+	longSpans := request
+	longSpans.Times = model.TimeRange{Start: request.Times.End, End: request.Times.End + int64(traceMargin)}
+	longSpans.Filter = append(slices.Clip(request.Filter),
+		query.Filter{Field: block.ColumnDuration, Op: query.OpGreaterOrEqual, Value: int64(searchMargin)})
+	err := h.engine.ScanInBatches(read.Context(), read.Snapshot, longSpans, addMatches, isComplete)
+	if err == nil && !isComplete() {
+		err = h.engine.ScanInBatches(read.Context(), read.Snapshot, request, addMatches, isComplete)
+	}
 	if err != nil || len(matches) == 0 {
 		return nil, err
 	}
@@ -245,5 +254,5 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 		ids[index] = matches[index].TraceID
 	}
 	times := model.TimeRange{Start: matches[len(matches)-1].TimeNanos, End: matches[0].TimeNanos}
-	return h.readTraces(read, ids, times, rootMargin)
+	return h.readTraces(read, ids, times)
 }

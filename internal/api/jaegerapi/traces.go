@@ -28,11 +28,9 @@ const (
 	spanSelectorName = "jaeger.spans.v2"
 	// maxResponseBytes is shared equally among the traces of a response. It counts each span as OTLP with its resource.
 	maxResponseBytes = 128 << 20
-	// traceMargin is how far from a requested time range the other spans of a trace are found.
-	traceMargin = time.Hour
-	// rootMargin is that distance for a search, and for a trace that lacks its root. All spans since the start of the
-	// root are found too.
-	rootMargin = 48 * time.Hour
+	// traceMargin is how far from a requested time range the other spans of a trace are found. All spans since the
+	// start of the first are found too.
+	traceMargin = 48 * time.Hour
 	// spanOverheadBytes is the memory of a storedSpan and of its entry in trace.identities.
 	spanOverheadBytes = 160
 	// decodingFactor and encodingFactor are the memory per byte of OTLP of a trace's decoded forms, and of its JSON
@@ -191,38 +189,23 @@ func widenRange(times model.TimeRange, margin time.Duration) model.TimeRange {
 	}
 }
 
-// readTraces returns those of the traces with the given distinct IDs that have a span within margin of times, in that
-// order.
-func (h *handler) readTraces(
-	read *queryapi.Read, ids []string, times model.TimeRange, margin time.Duration,
-) ([]*trace, error) {
+// readTraces returns those of the traces with the given distinct IDs that have a span within traceMargin of times, in
+// that order.
+func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
 	traces := make([]*trace, len(ids))
 	for index, id := range ids {
 		traces[index] = &trace{
 			id: id, limitBytes: maxResponseBytes / len(ids), identities: map[otlp.SpanIdentity]struct{}{},
 		}
 	}
-	nearTimes, farTimes := widenRange(times, margin), widenRange(times, rootMargin)
+	nearTimes := widenRange(times, traceMargin)
 	if err := h.addSpans(read, traces, nearTimes); err != nil {
 		return nil, err
 	}
 	traces = slices.DeleteFunc(traces, func(current *trace) bool { return len(current.spans) == 0 })
 
 	// Spans are stored by their end, so the root of a long trace is after times, and its first children are before it.
-	// The root of a delayed consumer is before times.
-	var withoutRoot, longTraces []*trace
-	for _, current := range traces {
-		if !slices.ContainsFunc(current.spans, func(span storedSpan) bool { return span.parentID == 0 }) {
-			withoutRoot = append(withoutRoot, current)
-		}
-	}
-	for _, outerTimes := range []model.TimeRange{
-		{Start: nearTimes.End, End: farTimes.End}, {Start: farTimes.Start, End: nearTimes.Start},
-	} {
-		if err := h.addSpans(read, withoutRoot, outerTimes); err != nil {
-			return nil, err
-		}
-	}
+	var longTraces []*trace
 	earlierTimes := model.TimeRange{Start: nearTimes.Start, End: nearTimes.Start}
 	for _, current := range traces {
 		if startNanos := current.spans[0].identity.StartNanos; startNanos < nearTimes.Start {
@@ -296,7 +279,7 @@ func (h *handler) findTraces(read *queryapi.Read, ids ...string) ([]*trace, erro
 			normalizedIDs = append(normalizedIDs, paddedID)
 		}
 	}
-	traces, err := h.readTraces(read, normalizedIDs, times, traceMargin)
+	traces, err := h.readTraces(read, normalizedIDs, times)
 	if err == nil && len(traces) == 0 {
 		err = model.Errorf(model.CodeNotFound, "trace not found")
 	}
