@@ -26,6 +26,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"io"
+	"net/http"
 	"strings"
 	"time"
 
@@ -140,11 +141,17 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 	}
 	read := func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
 		start := time.Now()
-		body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, options)
+		body, response, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, options)
+		if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			err = errTruncated
+		}
 		if err != nil {
 			return nil, err
 		}
 		defer func() { _ = body.Close() }()
+		if response.Size >= 0 && response.Size < length {
+			return nil, errTruncated
+		}
 		attempt.ReportProgress()
 		c.latency.observe(time.Since(start))
 		buffer := make([]byte, length)

@@ -3,6 +3,7 @@ package objstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -208,5 +209,19 @@ func TestQueryGivesUpOnAMissingObjectBeforeTheRetryTimeout(t *testing.T) {
 	defer cancel()
 	if _, err := client.ReadRange(ctx, "key", 0, 8); !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("error=%v, expected code=unavailable before the deadline", err)
+	}
+}
+
+func TestTruncatedObjectIsMissingAndNoOutage(t *testing.T) {
+	_, url := startSimulator(t, objsim.Faults{})
+	client := createClient(t, Options{URL: url, RetryTimeout: time.Second})
+	if err := client.Put(t.Context(), "key", []byte("1234")); err != nil {
+		t.Fatal(err)
+	}
+	for _, offset := range []int64{0, 6} {
+		_, err := client.ReadRange(t.Context(), "key", offset, 8)
+		if failingSince := client.endpoints[0].outage.failingSince; !errors.Is(err, ErrMissing) || !failingSince.IsZero() {
+			t.Errorf("offset=%d: error=%v, failing_since=%s, expected ErrMissing and no outage", offset, err, failingSince)
+		}
 	}
 }

@@ -34,8 +34,11 @@ const (
 	readOperation = "read"
 )
 
-// ErrMissing accompanies CodeUnavailable when the store still has no such key at the retry timeout.
-var ErrMissing = errors.New("the key does not exist")
+// ErrMissing accompanies CodeUnavailable when the store still has no such key or range at the retry timeout.
+var ErrMissing = errors.New("the key does not exist, or its object is truncated")
+
+// errTruncated means that an object ends before the requested range does.
+var errTruncated = errors.New("the object is too short")
 
 // retry calls attempt with jittered exponential backoff until it succeeds, isMisconfigured or the retry timeout passes.
 // A read also ends during an outage of target.
@@ -63,7 +66,8 @@ func (c *Client) retry(
 		}
 		status := minio.ToErrorResponse(err).StatusCode
 		// 404 is the answer of a working store about an object that is not yet visible.
-		target.outage.observe(attemptStart, time.Now(), err == nil || status == http.StatusNotFound)
+		target.outage.observe(attemptStart, time.Now(),
+			err == nil || status == http.StatusNotFound || errors.Is(err, errTruncated))
 		return !isMisconfigured(err) && !mustFailFast(), err
 	})
 	switch {
@@ -75,7 +79,7 @@ func (c *Client) retry(
 		return model.Errorf(model.CodeMisconfigured,
 			"the object store refused the %s of bucket=%s key=%s with code=%s: %v",
 			operation, target.bucket, key, minio.ToErrorResponse(err).Code, err)
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey, errors.Is(err, errTruncated):
 		failure := model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key)
 		return fmt.Errorf("%w: %w", failure, ErrMissing)
 	default:
