@@ -205,7 +205,7 @@ func (s *State) ListSnapshots(tenant string, after SnapshotReference, limit int)
 				reference := SnapshotReference{
 					CatalogIndex: batch.Index, Ordinal: uint8(bits.TrailingZeros64(batch.Live)),
 				}
-				id := formatSnapshotID(s.Cluster.Secret, tenant, reference)
+				id := formatSnapshotID(s.Cluster.Secret, tenant, reference, s.getEpoch(group.Epoch))
 				snapshots = append(snapshots,
 					Snapshot{id, tenant, s.getEpoch(group.Epoch), batch.ExpiresAt, batch.Delay})
 			}

@@ -39,13 +39,18 @@ type SnapshotReference struct {
 	Delay time.Duration
 	// hasOtherRules is set for the ID of another release. Its pin can be released, but not read.
 	hasOtherRules bool
+	// sealCheck, if nonzero, is that of the snapshot's epoch. Old copies of all directories issue CatalogIndex again.
+	sealCheck uint32
 }
+
+func (e *Epoch) getSealCheck() uint32 { return uint32(e.SealedAt/int64(time.Microsecond)) | 1 }
 
 // formatSnapshotID signs the ID for one tenant. The signature tells an expired ID from an unknown one
 // without any record of expired pins.
-func formatSnapshotID(secret []byte, tenant string, reference SnapshotReference) string {
+func formatSnapshotID(secret []byte, tenant string, reference SnapshotReference, epoch *Epoch) string {
 	payload := wire.AppendUvarints([]byte{snapshotIDVersion}, uint64(rulesVersion),
-		reference.CatalogIndex, uint64(reference.UnpinnedEpoch), uint64(reference.Ordinal), uint64(reference.Delay))
+		reference.CatalogIndex, uint64(reference.UnpinnedEpoch), uint64(reference.Ordinal), uint64(reference.Delay),
+		uint64(epoch.getSealCheck()))
 	return hex.EncodeToString(append(payload, signSnapshotID(secret, tenant, payload)...))
 }
 
@@ -79,14 +84,14 @@ func (s *State) ParseSnapshotID(tenant, id string) (SnapshotReference, error) {
 	return SnapshotReference{
 		CatalogIndex: reader.ReadUvarint(), UnpinnedEpoch: model.EpochNumber(reader.ReadUvarint()),
 		Ordinal: uint8(reader.ReadUvarint()), Delay: time.Duration(reader.ReadUvarint()),
-		hasOtherRules: issuerRulesVersion != rulesVersion,
+		hasOtherRules: issuerRulesVersion != rulesVersion, sealCheck: uint32(reader.ReadUvarint()),
 	}, nil
 }
 
 // GetSnapshot returns the referenced snapshot, or CodeGone. The state must have applied reference.CatalogIndex.
 func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapshot, error) {
 	snapshot := s.findSnapshot(tenant, reference)
-	if snapshot.Epoch == nil {
+	if snapshot.Epoch == nil || reference.isOfOtherHistory(snapshot.Epoch) {
 		return Snapshot{}, errSnapshotGone
 	}
 	if reference.hasOtherRules {
@@ -95,8 +100,20 @@ func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapsho
 	if err := checkEpochVersion(snapshot.Epoch); err != nil {
 		return Snapshot{}, err
 	}
-	snapshot.ID, snapshot.Tenant = formatSnapshotID(s.GetCluster().Secret, tenant, reference), tenant
+	snapshot.ID, snapshot.Tenant = formatSnapshotID(s.GetCluster().Secret, tenant, reference, snapshot.Epoch), tenant
 	return snapshot, nil
+}
+
+func (r SnapshotReference) isOfOtherHistory(epoch *Epoch) bool {
+	return r.sealCheck != 0 && r.sealCheck != epoch.getSealCheck()
+}
+
+// CheckHistory returns CodeGone if reference has the index of a pin that this catalog has not issued it for.
+func (s *State) CheckHistory(tenant string, reference SnapshotReference) error {
+	if epoch := s.findSnapshot(tenant, reference).Epoch; epoch != nil && reference.isOfOtherHistory(epoch) {
+		return errSnapshotGone
+	}
+	return nil
 }
 
 // findSnapshot returns the Epoch and ExpiresAt of a snapshot, or the zero value.

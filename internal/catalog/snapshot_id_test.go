@@ -29,3 +29,18 @@ func TestSnapshotIDOfAnotherReleaseIsReleasableButNotReadable(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotIDOfAnAbandonedHistoryIsGone(t *testing.T) {
+	abandoned, current := newFixture(t), newFixture(t)
+	abandoned.seal(time.Second)
+	current.seal(time.Minute)
+	reference, currentReference := current.parseID(abandoned.pin(time.Hour).ID), current.parseID(current.pin(time.Hour).ID)
+	if reference.CatalogIndex != currentReference.CatalogIndex {
+		t.Fatalf("references=%+v and %+v, expected equal indexes", reference, currentReference)
+	}
+	_, readErr := current.state.GetSnapshot(testTenant, reference)
+	releaseErr := current.state.CheckHistory(testTenant, reference)
+	if !model.HasCode(readErr, model.CodeGone) || !model.HasCode(releaseErr, model.CodeGone) {
+		t.Errorf("read_error=%v, release_error=%v, expected code=%s", readErr, releaseErr, model.CodeGone)
+	}
+}

@@ -56,6 +56,9 @@ func (c *Client) Release(ctx context.Context, tenant, id string) error {
 		return model.Errorf(model.CodeInvalidArgument,
 			"snapshot=%s is the epoch of a read without a snapshot, and holds no pin", id)
 	}
+	if err := c.state.CheckHistory(tenant, reference); err != nil {
+		return err
+	}
 	command := catalog.ReleaseCommand{Pin: reference.CatalogIndex, Ordinal: reference.Ordinal}
 	result, err := c.submit(ctx, catalog.Command{Release: &command})
 	if err != nil && !model.HasCode(err, model.CodeGone) {
