@@ -102,6 +102,14 @@ func (h *Host) GetIncomingPollTime() time.Time {
 	return time.Time{}
 }
 
+// IsBootAccepted reports whether a peer has answered a poll, which it does only after it has verified this boot.
+func (h *Host) IsBootAccepted() bool {
+	for range h.pollTimes.Range {
+		return true
+	}
+	return false
+}
+
 // GetOutgoingPollTime returns when this node last reached a peer, or the zero time.
 func (h *Host) GetOutgoingPollTime(id model.NodeID) time.Time {
 	value, _ := h.pollTimes.Load(id)

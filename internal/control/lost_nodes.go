@@ -131,8 +131,9 @@ func (c *Client) describeAwaitedNode() string {
 
 // DescribeWait says that the catalog waits for the named node, and what ends the wait.
 func DescribeWait(name string) string {
-	return fmt.Sprintf("the catalog waits for node name=%q after a restart; start that node or, if its disk is "+
-		"permanently lost, run `epochstore admin declare-lost %s`", name, name)
+	return fmt.Sprintf("the catalog waits for node name=%q after a restart; start that node, or make its "+
+		"disk writable if it runs; if its disk is permanently lost, run `epochstore admin declare-lost %s`",
+		name, name)
 }
 
 // invokeAll returns the responses of the reachable nodes. A node with several known addresses is called at each.

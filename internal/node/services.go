@@ -169,6 +169,8 @@ func (n *node) registerInterfaces(router *api.Router) {
 	ui.Register(router)
 }
 
+const bootAcceptancePollInterval = 20 * time.Millisecond
+
 // runServices starts the background work once the local catalog is current, and returns when ctx ends.
 func (n *node) runServices(ctx context.Context) {
 	for !n.control.IsRegistered() {
@@ -188,6 +190,10 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
+	// The catalog knows only the node ID, so an old copy of this directory would remove the running node's newer files.
+	for !n.host.IsBootAccepted() && ctx.Err() == nil {
+		_ = admission.Sleep(ctx, bootAcceptancePollInterval) // The loop checks ctx.
+	}
 	for ctx.Err() == nil {
 		err := n.mover.Reconcile(ctx)
 		if err == nil {

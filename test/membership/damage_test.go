@@ -114,3 +114,30 @@ func TestEveryInterfaceNamesTheAwaitedVoter(t *testing.T) {
 		t.Errorf("the metrics of a node without the catalog report health:\n%s", metrics)
 	}
 }
+
+func TestCloneWithTheAddressOfARunningNodeRemovesNoCopy(t *testing.T) {
+	c := startCluster(t, "", "catalog,hot", "catalog,hot", "catalog,hot", "warm")
+	original := c.nodes[3]
+	original.setFlag("--advertise-host", original.RPCAddress)
+	clone := c.defineNode(original.Name, "warm")
+	clone.setFlag("--advertise-host", original.RPCAddress)
+	original.Kill()
+	requireSuccess(t, os.CopyFS(clone.DataDirectory, os.DirFS(original.DataDirectory)))
+	original.start()
+	c.waitUntilReady(original)
+	c.writeLogs(c.nodes[0], recordCount, 24*time.Hour)
+	c.compact(c.nodes[0])
+	if len(original.listFiles("parts/*.part")) == 0 {
+		t.Fatal("the original has no part file")
+	}
+
+	clone.start()
+	c.waitUntil("the clone has registered", func() bool {
+		err := clone.connect().CheckReady(t.Context())
+		return err != nil && strings.Contains(err.Error(), "--advertise-host")
+	})
+	time.Sleep(2 * time.Second)
+	if output := clone.ReadLogTail(); strings.Contains(output, "a copy is missing") {
+		t.Errorf("the clone has removed a copy of the original:\n%s", output)
+	}
+}
