@@ -6,7 +6,9 @@ package porttest
 
 import (
 	"net"
+	"runtime"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,17 +22,33 @@ const releaseDelay = 5 * time.Second
 // Connections to it are refused while nothing listens.
 //
 // The reservation is a socket that is bound but does not listen. Linux never assigns its port automatically, but lets
-// a listener with SO_REUSEADDR, which Go sets, bind it by number.
+// a listener with SO_REUSEADDR, which Go sets, bind it by number. Other systems do not, so there the port is free but
+// not reserved.
 func ReserveAddress(t testing.TB) string {
 	t.Helper()
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	socket, err := openSocket()
 	requireSuccess(t, err)
-	t.Cleanup(func() { time.AfterFunc(releaseDelay, func() { _ = unix.Close(socket) }) })
+	if runtime.GOOS == "linux" {
+		t.Cleanup(func() { time.AfterFunc(releaseDelay, func() { _ = unix.Close(socket) }) })
+	} else {
+		defer func() { _ = unix.Close(socket) }()
+	}
 	requireSuccess(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
 	requireSuccess(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
 	address, err := unix.Getsockname(socket)
 	requireSuccess(t, err)
 	return "127.0.0.1:" + strconv.Itoa(address.(*unix.SockaddrInet4).Port)
+}
+
+// openSocket returns a TCP socket that no child process inherits. Darwin has no SOCK_CLOEXEC.
+func openSocket() (int, error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+	if err == nil {
+		unix.CloseOnExec(socket)
+	}
+	return socket, err
 }
 
 // Listen returns a listener on an address from ReserveAddress. It closes when t ends.
