@@ -117,16 +117,21 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 	return err
 }
 
-func (d *demo) newRunner(start time.Time, endNanos int64, incidents ...*loadgen.Incident) (*loadgen.Runner, error) {
+// getSenderOptions returns the client options of traffic that ends at endNanos.
+func (d *demo) getSenderOptions(endNanos int64) client.Options {
 	options := client.Options{URLs: d.cluster.ListURLs(), RetryTimeout: time.Minute}
 	if endNanos == math.MaxInt64 && !d.shouldExit { // The live traffic outlasts any outage that the user causes.
 		options.RetryTimeout = 0
 	}
+	return options
+}
+
+func (d *demo) newRunner(start time.Time, endNanos int64, incidents ...*loadgen.Incident) (*loadgen.Runner, error) {
 	return loadgen.NewRunner(d.fleet, loadgen.RunOptions{
 		GenerateOptions: loadgen.GenerateOptions{
 			Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Incidents: incidents, CloseStreams: true,
 		},
-		Client: options,
+		Client: d.getSenderOptions(endNanos),
 	})
 }
 
