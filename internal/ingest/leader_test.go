@@ -71,6 +71,15 @@ func TestSmallBodyReservesWhatItExpandsTo(t *testing.T) {
 		if _, err := service.decode(ctx, ticket, batch); ticket.GetReservedBytes() < 50<<20 {
 			t.Errorf("%s: reserved_bytes=%d and error=%v, expected at least 50 MiB", name, ticket.GetReservedBytes(), err)
 		}
+		ticket.Finish()
+		_, other := controller.Start(t.Context(), admission.Ingest, "other")
+		if err := other.Reserve(12 << 20); err != nil { // Over a quarter of the class.
+			t.Fatal(err)
+		}
+		ctx, ticket = controller.Start(t.Context(), admission.Ingest, "tenant")
+		if _, err := service.decode(ctx, ticket, batch); getCode(err) != model.CodeRateLimited {
+			t.Errorf("%s: error=%v, expected a refusal for lack of memory", name, err)
+		}
 	}
 }
 

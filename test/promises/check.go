@@ -124,8 +124,10 @@ func (c *checker) indexEvents() {
 		if current.Malformed != "" {
 			c.addViolation(violationMalformed, current, "%s", current.Malformed)
 		}
-		// A URL that stays down is not a fault: the cluster must return to normal operation without it.
-		if current.Status == http.StatusServiceUnavailable || isDown[current.URL] != (current.Status == 0) {
+		// A URL that stays down is not a fault: the cluster must return to normal operation without it. Nor is a
+		// sequence gap, which a healthy leader reports.
+		isUnavailable := current.Status == http.StatusServiceUnavailable && current.ExpectedSequence == 0
+		if isUnavailable || isDown[current.URL] != (current.Status == 0) {
 			c.faultEvents = append(c.faultEvents, current)
 		}
 		isDown[current.URL] = current.Status == 0

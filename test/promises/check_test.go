@@ -171,6 +171,13 @@ func TestCheckHistory(t *testing.T) {
 				Kind: kindPin, Start: 25 * second, End: 26 * second, Status: http.StatusServiceUnavailable,
 			}
 		}, ""},
+		{"stale read after a sequence gap", func(h testHistory) {
+			h.setTotals("unpinned totals", 2, 3)
+			h["gap"] = &event{
+				Kind: kindWrite, Batch: h["write 2"].Batch, Start: 25 * second, End: 26 * second,
+				Status: http.StatusServiceUnavailable, ExpectedSequence: 3,
+			}
+		}, violationStale},
 		{"read of an old epoch during a fault", func(h testHistory) {
 			h.setTotals("unpinned totals", 0, 0)
 			h["fault"] = &event{
@@ -188,6 +195,17 @@ func TestCheckHistory(t *testing.T) {
 		}, violationAvailability},
 		{"write keeps failing", func(h testHistory) { delaySecondBatch(h, 503) }, violationAvailability},
 		{"write fails around a rate limit", func(h testHistory) { delaySecondBatch(h, 429) }, violationAvailability},
+		{"write is only rate limited", func(h testHistory) {
+			delaySecondBatch(h, 429)
+			h["first attempt"].Status, h["last attempt"].Status = 429, 429
+			const delay = 50 * second // The later reads follow the acknowledgement.
+			h["final pin"].ExpiresAt += delay
+			for _, later := range h {
+				if later.Kind != kindWrite && later.Start >= 30*second {
+					later.Start, later.End = later.Start+delay, later.End+delay
+				}
+			}
+		}, ""},
 		{"no final snapshot", func(h testHistory) { delete(h, "final") }, violationAvailability},
 	}
 	for _, testCase := range testCases {
