@@ -122,16 +122,22 @@ func sendShiftedRequest(
 		return err
 	}
 	// A history arrives much faster than it was recorded, so the cluster may throttle it.
-	return retryUntilSuccess(ctx, func() error {
+	var permanentErr error
+	err = retryUntilSuccess(ctx, func() error {
 		response, err := shiftedEvent.sendRequest(ctx, clusterURL, tenant)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
-		if response.StatusCode >= http.StatusMultipleChoices {
-			return fmt.Errorf("path=%s got status=%d: %q", recordedEvent.Path, response.StatusCode, body)
+		if response.StatusCode < http.StatusMultipleChoices {
+			return err
+		}
+		err = fmt.Errorf("path=%s got status=%d: %q", recordedEvent.Path, response.StatusCode, body)
+		if response.StatusCode != http.StatusTooManyRequests && response.StatusCode != http.StatusServiceUnavailable {
+			permanentErr, err = err, nil
 		}
 		return err
 	})
+	return errors.Join(permanentErr, err)
 }

@@ -9,6 +9,7 @@ package upgrade_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -83,40 +84,50 @@ func (r read) send(t *testing.T, store *client.Client) ([]byte, error) {
 
 var snapshotIDPattern = regexp.MustCompile(`(/snapshots/|"snapshot": ?")[0-9a-f]+`)
 
-// check expects the stored response. If the snapshot is refused because its query rules are gone, the snapshot newID
-// must have the same data.
-func (r read) check(t *testing.T, store *client.Client, newID string) {
-	expected := r.Response
-	actual, err := r.send(t, store)
-	if client.HasStatus(err, http.StatusGone) && strings.Contains(err.Error(), "predates an upgrade") {
+// releasesWithOtherRules wrote snapshots that this release must refuse, because it lacks their query rules.
+var releasesWithOtherRules = regexp.MustCompile(`^0\.[123]\.0\b`)
+
+// check expects the stored response, and returns the actual one. If newID is set, the stored snapshot must be refused
+// instead, and the snapshot newID must have the same data.
+func (r read) check(t *testing.T, store *client.Client, newID string) []byte {
+	response, err := r.send(t, store)
+	actual, expected := response, r.Response
+	if newID != "" && snapshotIDPattern.MatchString(r.Path+string(r.Request)) {
+		if !client.HasStatus(err, http.StatusGone) || !strings.Contains(err.Error(), "predates an upgrade") {
+			t.Errorf("%s %s %s returned error=%v, expected status=410", r.Method, r.Path, r.Request, err)
+		}
 		r.Path = snapshotIDPattern.ReplaceAllString(r.Path, "${1}"+newID)
 		r.Request = snapshotIDPattern.ReplaceAll(r.Request, []byte("${1}"+newID))
-		actual, err = r.send(t, store)
-		actual, expected = extractData(t, actual), extractData(t, expected)
+		response, err = r.send(t, store)
+		actual, expected = extractData(t, response), extractData(t, expected)
 	}
 	if err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("%s %s %s returned %.300s and error=%v, expected %.300s",
 			r.Method, r.Path, r.Request, actual, err, expected)
 	}
+	return response
 }
 
-// extractData returns the rows or streams of a JSON response, or all of any other. It omits the state of a stream,
-// which depends on the time of the seal.
+// extractData returns a response without the ID of its snapshot and the states of its streams, which depend on the time
+// of the seal.
 func extractData(t *testing.T, response []byte) []byte {
-	var data struct {
-		Rows    json.RawMessage              `json:"rows"`
-		Streams []map[string]json.RawMessage `json:"streams"`
-	}
-	if json.Unmarshal(response, &data) != nil {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(response, &fields) != nil {
 		return response
 	}
-	if len(data.Rows) == 0 && len(data.Streams) == 0 {
+	var streams []map[string]json.RawMessage
+	if fields["streams"] != nil {
+		requireSuccess(t, json.Unmarshal(fields["streams"], &streams))
+	}
+	if len(fields["rows"]) == 0 && len(streams) == 0 {
 		t.Errorf("response=%.300s has no rows and no streams", response)
 	}
-	for _, stream := range data.Streams {
+	for _, stream := range streams {
 		delete(stream, "state")
 	}
-	content, err := json.Marshal(data)
+	delete(fields, "snapshot")
+	delete(fields, "streams")
+	content, err := json.Marshal([]any{streams, fields})
 	requireSuccess(t, err)
 	return content
 }
@@ -162,19 +173,34 @@ func checkFixture(t *testing.T, path string) {
 		}
 		commitTokens = append(commitTokens, acknowledgement.CommitToken)
 	}
-	checkReads := func() {
+	pinSnapshot := func() string {
+		if !releasesWithOtherRules.MatchString(filepath.Base(path)) {
+			return ""
+		}
 		snapshot, err := store.CreateSnapshot(t.Context(), commitTokens...)
 		requireSuccess(t, err)
+		return snapshot.ID
+	}
+	checkReads := func(newID string) (responses [][]byte) {
 		for _, storedRead := range expected.Reads {
-			storedRead.check(t, store, snapshot.ID)
+			responses = append(responses, storedRead.check(t, store, newID))
 		}
+		return responses
 	}
-	checkReads()
-	requireSuccess(t, store.Compact(t.Context()))
-	checkReads()
-	if retiredPaths, _ := filepath.Glob(filepath.Join(directory, "*", "retired")); len(retiredPaths) > 0 {
-		t.Errorf("nodes discarded their data: %v", retiredPaths)
+	firstID := pinSnapshot()
+	firstResponses := checkReads(firstID)
+	finalizeUpgrade := func(ctx context.Context) error { // It gets 409 until every node has reported its release.
+		waittest.WaitForSuccess(t, time.Minute, func() error { return store.FinalizeUpgrade(ctx) })
+		return store.Compact(ctx)
 	}
+	for index, step := range []func(context.Context) error{store.Compact, finalizeUpgrade} {
+		requireSuccess(t, step(t.Context()))
+		if !slices.EqualFunc(checkReads(firstID), firstResponses, bytes.Equal) {
+			t.Errorf("step_index=%d changed a response under snapshot=%q", index, firstID)
+		}
+		checkReads(pinSnapshot())
+	}
+	requireNoRetiredState(t, directory)
 }
 
 // sendRange sends 10 s of a small fleet, starting in the given year.
