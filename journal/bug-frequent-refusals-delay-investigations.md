@@ -20,4 +20,5 @@ without decoding it, which is the work that the refusal avoids.
 refusal, and then the usual lateness bounds. Heartbeats and seals have a new field.
 
 **Test.** `TestFrequentRefusalsOfOtherBatchesDelayCoverageOnlyBriefly`, `TestRefusalAgeIsThatOfTheOldestRetriedBatch`,
-`TestRetryHasTheFingerprintOfItsFirstRefusal`, `TestGapNamesTheRefusalsOfAnIncompleteSignal`.
+`TestRetryHasTheFingerprintOfItsFirstRefusal`, `TestRefusedBodyHasOneFingerprintOverHTTPAndGRPC`,
+`TestGapNamesTheRefusalsOfAnIncompleteSignal`.
