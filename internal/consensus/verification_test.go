@@ -1,12 +1,16 @@
 package consensus
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/wal"
 )
 
@@ -129,4 +133,26 @@ func TestLostNodeFindsDivergenceOnlyIfItsGroupLacksAnEntry(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDamagedEntryStopsOnlyItsReplica(t *testing.T) {
+	c := startCluster(t, 3)
+	node := c.nodes[0]
+	index := c.commit(testGroup, "damaged")
+	c.waitForEntry(testGroup, "damaged", node)
+	names, _ := node.disk.ListFiles()
+	readEntry := func() error {
+		return node.getGroup(testGroup).ReadEntries(index-1, index, func(uint64, []byte) error { return nil })
+	}
+	c.waitUntil("the entry is read from the damaged file", func() bool {
+		for _, name := range names {
+			file, _ := node.disk.OpenFile(name)
+			contents, _ := io.ReadAll(io.NewSectionReader(file, 0, 1<<20))
+			if offset := bytes.Index(contents, []byte("damaged")); offset >= 0 {
+				_, _ = file.WriteAt([]byte("D"), int64(offset))
+			}
+		}
+		return readEntry() != nil
+	})
+	knownbugtest.ExpectFailure(t, "damaged_entry_discards_node", context.Cause(node.host.Load().ctx))
 }

@@ -218,3 +218,39 @@ func TestFormerCatalogAddressesStopBeingSeeds(t *testing.T) {
 		return !slices.Contains(seeds, formerAddress) && slices.Contains(seeds, nodes[2].Self().Address)
 	})
 }
+
+func TestReplacementDoesNotCountOnASilentNode(t *testing.T) {
+	t.Parallel()
+	leader, _ := waitForRoles(t, startCatalog(t))
+	register := func(id model.NodeID, name string) error {
+		node := leader.options.Node
+		node.ID, node.Name, node.Roles, node.Address = id, name, catalog.RoleWarm, porttest.ReserveAddress(t)
+		return leader.commit(t.Context(), catalog.Command{RegisterNode: &node})
+	}
+	waittest.WaitForSuccess(t, time.Minute, func() error {
+		if err := errors.Join(register(11, "first"), register(12, "second")); err != nil {
+			return err
+		}
+		locations, err := leader.ReserveCopies(t.Context(), []catalog.Location{{Node: 11}, {Node: 12}})
+		if err != nil || len(leader.state.ListPartsOnNode(11)) > 0 {
+			return err
+		}
+		return leader.CommitFlush(t.Context(), catalog.FlushCommand{
+			Log: model.LogRange{Through: 1}, Part: &catalog.Part{Locations: locations},
+		})
+	})
+	waitUntil(t, "the first node is down", func() bool { return !leader.state.GetNode(11).Up })
+	waittest.WaitForSuccess(t, time.Minute, func() error {
+		if err := register(12, "second"); err != nil { // It is up again, but sends no heartbeat.
+			return err
+		}
+		err := register(13, "first")
+		if err == nil {
+			t.Fatal("a node was replaced although the other copy of its part is on a silent node")
+		}
+		if strings.Contains(err.Error(), "last copy") {
+			return nil
+		}
+		return err
+	})
+}

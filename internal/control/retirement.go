@@ -32,15 +32,27 @@ func (l *leader) proposeChecked(ctx context.Context, entry []byte) (catalog.Resu
 			"the catalog's leader or the node with name=%q has changed", node.Name)
 	}
 	if refusal == nil {
-		l.mutex.Lock()
-		observations := l.observeLocked()
-		l.mutex.Unlock()
-		refusal = state.CheckRedundancy(node, reason, observations)
+		refusal = state.CheckRedundancy(node, reason, l.observeWithSilentNodes())
 	}
 	if refusal != nil && state.GetNode(node.ID) != nil { // Otherwise entry can be the retry of a committed command.
 		return catalog.Result{Index: state.GetIndex(), Error: model.AsError(refusal)}, nil
 	}
 	return l.replica.propose(ctx, entry)
+}
+
+// observeWithSilentNodes counts a node without a recent heartbeat as failing. Of two nodes that stop together, one is
+// sealed as down first, and the other must not stand in for it.
+func (l *leader) observeWithSilentNodes() catalog.Observations {
+	nodes := l.replica.state.ListNodes()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	observations := l.observeLocked()
+	for _, node := range nodes {
+		if last := l.heartbeats[node.ID]; last.wallTime == 0 || time.Since(last.receivedAt) > livenessTimeout/2 {
+			observations.Failures[node.ID] = "it has sent no recent heartbeat"
+		}
+	}
+	return observations
 }
 
 // waitUntilDown returns nil once node is silent and sealed as down, and CodeConflict at its next heartbeat.
