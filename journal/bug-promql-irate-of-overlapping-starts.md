@@ -8,7 +8,6 @@
 
 **Fix.** A delta succeeds the one whose end is nearest to its start, within a quarter of its duration. Only deltas without a successor count.
 
-Deltas that end in one millisecond are one sample, which now has the earliest start. If their intervals differ, `irate` at that sample is too
-high by at most the faster sender's rate times the ratio of the intervals: 1.08 in the example. `rate` and `increase` are exact.
+Deltas that end in one millisecond are one sample, which now has the earliest start. If their intervals differ, `irate` uses them separately.
 
 **Test.** `TestDeltasAddUp`.

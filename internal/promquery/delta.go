@@ -42,6 +42,7 @@ func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
 		}
 		switch {
 		case name == "irate":
+			deltas = deltas.splitSums(selector.UnexpandedSeriesSet.(*seriesSet).selector.iterator.coincidentDeltas)
 			weights := deltas.listInstantWeights()
 			getWeight = func(index int) float64 { return weights[index] }
 		case !selector.Anchored && !selector.Smoothed:
@@ -93,6 +94,58 @@ func findDeltas(
 		}
 	}
 	return deltas
+}
+
+// findCoincidentDeltas returns copies of the deltas that mergeMilliseconds will add up although their intervals differ,
+// by millisecond. The sorted samples have times in nanoseconds, and the copies in milliseconds.
+func findCoincidentDeltas(samples []sample) (deltasByTime map[int64][]sample) {
+	for first, end := 0, 0; first < len(samples); first = end {
+		timeMillis, hasOtherStart, areValid := floorMillis(samples[first].time), false, true
+		for ; end < len(samples) && floorMillis(samples[end].time) == timeMillis; end++ {
+			startMillis := floorMillis(samples[end].startTime)
+			hasOtherStart = hasOtherStart || startMillis != floorMillis(samples[first].startTime)
+			areValid = areValid && startMillis != 0 && startMillis < timeMillis && samples[end].isDelta &&
+				samples[end].getPrecedence() == samples[first].getPrecedence()
+		}
+		if !hasOtherStart || !areValid {
+			continue
+		}
+		if deltasByTime == nil {
+			deltasByTime = map[int64][]sample{}
+		}
+		for _, delta := range samples[first:end] {
+			if delta.time, delta.startTime = timeMillis, floorMillis(delta.startTime); delta.histogram != nil {
+				delta.histogram = delta.histogram.Copy()
+			}
+			deltasByTime[timeMillis] = append(deltasByTime[timeMillis], delta)
+		}
+	}
+	return deltasByTime
+}
+
+// splitSums returns d with the deltas of deltasByTime in place of their sums.
+func (d *deltaWindow) splitSums(deltasByTime map[int64][]sample) *deltaWindow {
+	if len(deltasByTime) == 0 {
+		return d
+	}
+	result := &deltaWindow{Series: &promql.Series{Metric: d.Metric}}
+	for index, startMillis := range d.startTimes {
+		timeMillis := d.getTime(index)
+		deltas := deltasByTime[timeMillis]
+		if deltas == nil && len(d.Floats) > 0 {
+			deltas = []sample{{startTime: startMillis, value: d.Floats[index].F}}
+		} else if deltas == nil {
+			deltas = []sample{{startTime: startMillis, histogram: d.Histograms[index].H}}
+		}
+		for _, delta := range deltas {
+			if result.startTimes = append(result.startTimes, delta.startTime); delta.histogram == nil {
+				result.Floats = append(result.Floats, promql.FPoint{T: timeMillis, F: delta.value})
+			} else {
+				result.Histograms = append(result.Histograms, promql.HPoint{T: timeMillis, H: delta.histogram})
+			}
+		}
+	}
+	return result
 }
 
 func (d *deltaWindow) getLast() int { return len(d.startTimes) - 1 }

@@ -62,9 +62,8 @@ func TestDeltasAddUp(t *testing.T) {
 		{"start before the previous end", buildDeltas(630, 990, 10, 11, 20), map[string]float64{"irate(%s[5m])": 2}},
 		{"long interval last", append(buildDeltas(630, 990, 10, 10, 10), buildDeltas(631, 991, 60, 60, 60)...),
 			map[string]float64{"irate(%s[5m])": 2}},
-		// The sum of the last two deltas counts over the longer interval.
 		{"two intervals end together", append(buildDeltas(630, 990, 10, 10, 60), buildDeltas(630, 990, 60, 60, 30)...),
-			map[string]float64{"irate(%s[5m])": 7.5}},
+			map[string]float64{"irate(%s[5m])": 6.5}},
 		{"small sender first", append(buildDeltas(630, 990, 60, 60, 6), buildDeltas(631, 991, 60, 60, 114)...),
 			map[string]float64{"increase(%s[1m])": 120, "rate(%s[2m] smoothed offset 1m)": 2, "irate(%s[5m])": 2}},
 	}

@@ -40,6 +40,9 @@ func (s *storedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
 			break
 		}
 	}
+	if iterator.coincidentDeltas = nil; iterator.hasDeltas {
+		iterator.coincidentDeltas = findCoincidentDeltas(samples)
+	}
 	var conflictCount int64
 	iterator.samples, conflictCount = mergeMilliseconds(samples)
 	if conflictCount > 0 && !s.hasCountedConflicts {
@@ -146,9 +149,11 @@ type unixMillis = int64
 // sampleIterator implements chunkenc.Iterator over samples with times in milliseconds.
 type sampleIterator struct {
 	samples []sample
-	index   int
-	decoder sampleDecoder
-	err     error
+	// coincidentDeltas is the result of findCoincidentDeltas.
+	coincidentDeltas map[int64][]sample
+	index            int
+	decoder          sampleDecoder
+	err              error
 
 	hasDeltas bool
 	// yieldContext is set for a smoothed selector, whose steps each read all earlier samples and call no hook.
