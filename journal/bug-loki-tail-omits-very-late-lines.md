@@ -12,4 +12,7 @@ ordinary units, so nodes of 0.3.0 execute them too. The hashes of lines and the 
 Merged parts have no log indexes. If the tail cannot read for 2 minutes and its entries are merged meanwhile, it sends the lines that are
 newer than all that it has sent, and reports `dropped_entries`.
 
+The first version planned all parts of the tenant, and so read every manifest file. An independent model tester found that such a tail
+was silent while the bucket was down. It now plans only the log ranges.
+
 **Tests.** `TestLokiTailSendsEachLineOnce`, `TestTailSendsOrReportsEveryLine`, `TestScanAfterAnEpochReturnsExactlyTheAddedRows`.

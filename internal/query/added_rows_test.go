@@ -45,6 +45,9 @@ func TestScanAfterAnEpochReturnsExactlyTheAddedRows(t *testing.T) {
 		}
 		previous = snapshot
 	}
+	if count := c.plannedPartCount.Load(); count > 0 { // A plan of old parts needs the manifest files in the bucket.
+		t.Errorf("planned_part_count=%d, expected none", count)
+	}
 	c.deleteMergedParts(func() {})
 	if _, err := listAddedTimes(first, c.seal(), 0); !model.HasCode(err, model.CodeGone) {
 		t.Errorf("err=%v after the deletion of flushed parts, expected code=%s", err, model.CodeGone)

@@ -38,6 +38,8 @@ type testCluster struct {
 	afterPlan  atomic.Pointer[func()]
 	holdLayout func(catalog.Layout) (release func()) // Optional.
 
+	plannedPartCount atomic.Int64
+
 	mutex sync.Mutex
 	logs  [testShardCount][]*block.Block // The entry with index i is at i-1.
 	files map[model.CopyID][]byte
@@ -248,6 +250,7 @@ func (c *testCluster) BuildPlan(
 	_ context.Context, epoch *catalog.Epoch, selector catalog.Selector,
 ) (catalog.Plan, error) {
 	plan, err := c.state.BuildPlan(epoch, selector)
+	c.plannedPartCount.Add(int64(len(plan.Parts)))
 	if afterPlan := c.afterPlan.Swap(nil); afterPlan != nil {
 		(*afterPlan)()
 	}

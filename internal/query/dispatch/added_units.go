@@ -14,7 +14,10 @@ import (
 func (d *Dispatcher) PlanAddedUnits(
 	ctx context.Context, earlierEpoch, epoch *catalog.Epoch, selector catalog.Selector,
 ) (units []Unit, err error) {
-	plan, err := d.options.Catalog.BuildPlan(ctx, epoch, selector)
+	// Only the log ranges are needed, which do not depend on the start. Older parts can be in manifest files.
+	logSelector := selector
+	logSelector.Times.Start = selector.Times.End - 1
+	plan, err := d.options.Catalog.BuildPlan(ctx, epoch, logSelector)
 	if err != nil {
 		return nil, err
 	}
