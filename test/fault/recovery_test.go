@@ -95,6 +95,36 @@ func TestNodeDeclaredLostIsReplacedAndReturnsAsNew(t *testing.T) {
 	})
 }
 
+func TestEmptyDiskEndsTheWaitAfterAllNodesRestart(t *testing.T) {
+	runSingleFault(t, func(c *cluster, nodes []*node) {
+		missing := c.listVotersOfFirstShard()[0]
+		others := slices.DeleteFunc(nodes, func(member *node) bool { return member == missing })
+		missing.SendSignal(syscall.SIGSTOP)
+		c.restart(missing.Kill, others...)
+		c.waitUntilAwaited(missing, others[0])
+		c.require(os.RemoveAll(missing.DataDirectory))
+		c.require(missing.Start())
+	})
+}
+
+func TestLostMachineAndALaterCrashNeedNoOperator(t *testing.T) {
+	runSingleFault(t, func(c *cluster, _ []*node) {
+		voters := c.listVotersOfFirstShard()
+		missing, crashed := voters[0], voters[1]
+		missing.Kill()
+		c.require(os.RemoveAll(missing.DataDirectory))
+		c.restart(func() {}, crashed)
+		c.waitUntil("all replicas and copies are repaired", stablePollCount, func(ctx context.Context) error {
+			status, err := c.getStatus(ctx, crashed)
+			if err == nil && (status.UnderReplicated > 0 || slices.Contains(status.Shards[0].Voters, missing.Name)) {
+				return fmt.Errorf("status=%s", status.Body)
+			}
+			return err
+		})
+		c.require(missing.Start())
+	})
+}
+
 func TestAllDisksFullIsReportedOnEveryInterface(t *testing.T) {
 	runSingleFault(t, func(c *cluster, nodes []*node) {
 		for _, member := range nodes {
