@@ -7,4 +7,4 @@
   time counted as current.
 - **Fix.** A term is a phrase, the key of an ID or a word. Baseline evidence shows its baseline, and an onset is drawn
   only inside the axis.
-- **Test.** `TestListFindsAnIDAndAPhrase`, `TestCauseAttributeValueIsComparedWithAllOthers`.
+- **Test.** `TestListFindsAnIDAndAPhrase`, `TestCauseAttributeValueIsComparedWithAllOthers`, `TestOnsetIsDrawnOnlyInsideTheAxis`.

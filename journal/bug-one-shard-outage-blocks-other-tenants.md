@@ -8,4 +8,5 @@
   commit, so the list ignores a repeated key.
 - **Cost.** During such an outage an investigation takes seconds longer for each unavailable shard that it tries. A
   0.3.0 node lists a repeated key twice.
-- **Test.** `TestPutUsesAnotherSourceIfAShardHasNoLeader`, `TestListIgnoresARecordThatTwoShardsCommitted`.
+- **Test.** `TestPutUsesAnotherSourceIfAShardHasNoLeader`, `TestPutUsesAnotherSourceIfAShardDoesNotAnswer`,
+  `TestListIgnoresARecordThatTwoShardsCommitted`.

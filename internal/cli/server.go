@@ -69,7 +69,7 @@ func newServerCommand() *cobra.Command {
 		"advertise-host", "", "host, or host:port, at which other nodes reach this one")
 	flags.StringSliceVar(&options.JoinAddresses, "join", nil, "RPC addresses of other nodes")
 	flags.StringSliceVar(&options.Roles, "roles", nil, "any of catalog, hot, warm (default: all)")
-	flags.StringVar(&options.Zone, "zone", "", "failure domain; copies go to different zones")
+	flags.StringVar(&options.Zone, "zone", "", "failure domain; copies go to different zones if possible")
 	flags.StringVar(&options.ObjectStoreURL,
 		"object-store-url", "", "S3 endpoint of the cold tier; overrides object_store.url")
 	flags.Int64Var(&options.MemoryBytes, "memory-bytes", 0,

@@ -1,0 +1,50 @@
+# Tests that had been loosened, or could not see their bug
+
+A model read the history up to release 0.3.0, and listed 14 such tests and checkers. Another, which had written none of
+the fixes, compared each with the code of 0.4.0.
+
+| | In 0.3.0 | Outcome |
+|---|---|---|
+| F1 | The test of spread senders took a read's timeout for a 503, and then stopped reading. | [Fixed](bug-read-hangs-with-both-copies-cut-off.md). A timeout fails. After a 503 it pins 20 snapshots, which it checks later, and reads again. |
+| F2 | The checker of completeness excused backfills, instances without a record, and retries after an outage. | [Fixed](bug-lenient-promise-checkers.md). |
+| F3 | Any 429 restarted the minute for which a write may fail. | [Fixed](bug-lenient-promise-checkers.md). A write that gets only 429 still passes, as the guarantee says. |
+| F4 | The benchmark excused a missed dependency with quiet callers. | Fixed: the exemption is gone. The published 0.3% of wrong answers was counted with it. |
+| F5 | The load generator ignored a release that timed out. | Fixed: that ends the run. |
+| F6 | `TestReservationsCoverTheLiveHeap` runs without Go's memory limit. | [Stricter, but partly open](bug-live-heap-test-failed-under-load.md): it misses an error below 64 MiB. |
+| F7 | `TestPinOnEveryEpoch` retried objects for 24 hours. | [Fixed](bug-cold-reads-hang-in-an-outage.md). The tolerance of `TestPinnedReadsOutlastMergedParts` is the two copies of the live and pinned parts, so it stays. |
+| F8 | `kill_all_and_lose_one` calls `declare-lost`. | The call stays: [no timeout can safely end that wait](restart-without-timeouts.md). New tests require recovery without it in both promised cases: `TestLostMachineAndALaterCrashNeedNoOperator` and `TestEmptyDiskEndsTheWaitAfterAllNodesRestart`. |
+| F9 | A fixture's snapshot could get its bytes or 410, and then only rows and streams were compared. | Fixed. Releases with other rules must get 410, and later ones their bytes. Under a new pin, all fields but a stream's `state` must equal the fixture's, and all bytes must outlast a compaction and `finalize-upgrade`. |
+| F10 | The holdout scorer accepted any lagging source of a closed fleet. | Fixed: it needs the name of a late host. |
+| F11 | Fault runs began in the agent's first 2 minutes. | [Fixed](bug-late-process-behind-agent.md) in `inject_faults.py`. The fault suite has no time for that wait, so CI relies on `TestDefaultWatermarkPassesNoLateRecord`. |
+| F12 | No counts were verified at saturation above three nodes. | Measured below, on one machine. The 8 elections of one earlier cluster remain unexplained. |
+| F13 | CI skipped the lease, DuckDB and the long shard model. Any 503 excused a stale read. | CI runs a lease of 3 minutes, DuckDB, the browser and 3,000 cases of the model. A sequence gap no longer excuses staleness. Open: `TestFailoverTime` and a lease of 2 hours run only by hand, and any other 503 still counts as a fault. |
+| F14 | Six repairs of flaky tests | A replay again fails on any status but 429 and 503. `TestListOrigins` has the order that `TestNamedGatewaySpansShards` ignores. The others are waits, a test's clock and ports. |
+
+## Counts at saturation
+
+`epochstore dev --nodes N` ran on four cores of a busy machine, with `node.memory_bytes: 512MiB`. One run each of
+`epochstore loadgen --start -8m --end now --verify` sent 23.2 million records in 145,800 batches as fast as it could.
+
+| Nodes | Retries | Counts |
+|---|---|---|
+| 6 | 21,667 | Exact |
+| 12 | 10,575 | Exact |
+| 24 | 1,309 | Exact |
+
+## Tests that the fixes changed
+
+The same model read every change of an existing test since 0.3.0. Most follow from an intended change, or are stricter.
+Four had lost an assertion, which is back:
+
+| Lost | Now in |
+|---|---|
+| The leader accepts a correct prediction of a route. | `TestLeaderRefusesThePredictedRouteOfAGatewayOnly` |
+| A small body that expands is refused when memory is short. | `TestSmallBodyReservesWhatItExpandsTo` |
+| Emptying the keys file ends a running request within 2 s. | `TestEmptyKeysFileCancelsTheHandler` |
+| A rate-limited write is no violation. | `TestCheckHistory` |
+
+## Tests that had never failed
+
+Fourteen parts of fixes were undone one at a time, with `go test -overlay`: the panic of an investigation and its pin,
+the storage and search of results, Markdown, an alert's job, and the charts of evidence. The tests noticed twelve. The timeout for storing a result
+and the onset outside a chart's axis got tests that notice them, as did [the demo](bug-demo-exits-in-an-outage.md).
