@@ -125,3 +125,24 @@ func TestInvalidCommandLineNamesTheProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyValueSelectsNoDefault(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{}`)
+	}))
+	defer server.Close()
+	t.Setenv(urlVariable, server.URL)
+	for _, commandLine := range []string{
+		"query logs --snapshot", "query logs --tenant", "query logs --url", "query logs --cluster", "investigate",
+		"investigate --snapshot", "investigate --id", "origins list --snapshot", "snapshot create --commit-token",
+		"snapshot release", "admin restore --cluster-id",
+	} {
+		exitCode, _, errorOutput := runCommand(append(strings.Fields(commandLine), "")...)
+		if exitCode != 1 || !strings.Contains(errorOutput, "is empty") {
+			t.Errorf("%s '': exit_code=%d, error_output=%q; expected a refusal", commandLine, exitCode, errorOutput)
+		}
+	}
+	if exitCode, _, errorOutput := runCommand("query", "logs", "--cursor", ""); exitCode != 0 {
+		t.Errorf("an empty cursor has exit_code=%d, error_output=%q; expected 0", exitCode, errorOutput)
+	}
+}

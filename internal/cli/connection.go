@@ -2,11 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
@@ -45,6 +48,25 @@ func (f *connectionFlags) registerInteractive(command *cobra.Command) {
 	command.PersistentFlags().Var(newDurationFlag(&f.options.RetryTimeout, defaultRetryTimeout), "retry-timeout",
 		"how long to retry a failing request; 0 is unlimited")
 	command.PersistentFlags().BoolVar(&f.isJSON, "json", false, "print JSON")
+	command.PersistentPreRunE = rejectEmptyValues
+}
+
+// rejectEmptyValues fails for an empty argument or flag value, which is usually an unset shell variable. As a default,
+// it would select another snapshot, tenant or cluster. An empty --cursor is the first page of a loop.
+func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
+	if index := slices.Index(arguments, ""); index >= 0 {
+		return fmt.Errorf("argument %d is empty", index+1)
+	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		isEmpty := flag.Value.Type() == "string" && flag.Value.String() == ""
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			isEmpty = len(list.GetSlice()) == 0
+		}
+		if isEmpty && flag.Name != "cursor" {
+			err = fmt.Errorf("--%s is empty; give it a value or omit it", flag.Name)
+		}
+	})
+	return err
 }
 
 func (f *connectionFlags) resolveOptions() (options client.Options, err error) {
