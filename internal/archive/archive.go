@@ -113,10 +113,12 @@ func (a *Archive) deleteExpiredParts(ctx context.Context) error {
 			return err
 		}
 	}
+	var readError error
 	for _, garbage := range expiredFiles {
 		parts, err := a.ListParts(ctx, garbage.Manifest)
-		if err != nil {
-			return err
+		if err != nil { // A lost or corrupt file must not keep the objects of the others.
+			readError = cmp.Or(readError, err)
+			continue
 		}
 		deletions, _ := admission.NewGroup(ctx)
 		deletions.SetLimit(requestConcurrency)
@@ -132,7 +134,7 @@ func (a *Archive) deleteExpiredParts(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return readError
 }
 
 // ListParts returns the parts that a manifest file lists. The caller must not modify them.
