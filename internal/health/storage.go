@@ -74,7 +74,7 @@ func (a *assessment) assessStorage(inputs Inputs) {
 		"Give all nodes the same configuration, or finish the rolling restart.")
 }
 
-// assessTierAges names the nodes with a shorter age than another, because their moves could not be undone.
+// assessTierAges names the nodes with a shorter age than another.
 func (a *assessment) assessTierAges(inputs Inputs) {
 	var maxAges [2]time.Duration
 	for _, failures := range inputs.Failures {
@@ -89,6 +89,6 @@ func (a *assessment) assessTierAges(inputs Inputs) {
 		}
 	}
 	a.addProblem(client.SeverityWarning, "tier_ages_differ", names,
-		"Nodes with a shorter tiers.hot or tiers.warm than other nodes: %s. Data moves by the ages of one node.",
+		"Nodes with a shorter tiers.hot or tiers.warm than other nodes: %s. The longest apply.",
 		"Give all nodes the same configuration, or finish the rolling restart.")
 }

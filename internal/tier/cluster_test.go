@@ -120,6 +120,10 @@ func newTestClusterAtVersion(
 	})
 	t.Cleanup(sealer.Wait)
 	c.advanceTime(0)
+	c.waitUntil("the planner has the tier ages", func() bool {
+		_, isKnown := c.nodes[0].getClusterAges()
+		return isKnown
+	})
 	return c
 }
 

@@ -69,6 +69,12 @@ func (p *planner) compact(ctx context.Context, _ struct{}) (struct{}, error) {
 	if err := p.store.catalog.Sync(ctx); err != nil {
 		return struct{}{}, err
 	}
+	if err := p.fetchTierAges(ctx); err != nil {
+		return struct{}{}, err
+	}
+	if _, isKnown := p.getClusterAges(); !isKnown {
+		return struct{}{}, model.Errorf(model.CodeUnavailable, "the planner cannot fetch the tier ages of most nodes")
+	}
 	newCompaction := &compaction{policy: p.getAgePolicy(), done: make(chan struct{}), progressTime: time.Now()}
 	p.mutex.Lock()
 	p.compactions[newCompaction] = struct{}{}
@@ -108,14 +114,46 @@ func (p *planner) checkProgress(current *compaction) error {
 	return nil
 }
 
-// isForced reports whether a compaction in the given phase waits for the rewrite of one of parts.
+func (c *compaction) countCoveredParts(parts []*catalog.Part) (count int) {
+	for _, entry := range parts {
+		if c.coversPart(entry) {
+			count++
+		}
+	}
+	return count
+}
+
+// isForced reports whether the merge of parts advances a compaction in the given phase.
 func (p *pass) isForced(parts []*catalog.Part, phase compactionPhase) bool {
+	minCount := 1
+	if phase == phaseSmall {
+		minCount = 2
+	}
 	for current := range p.compactions {
-		if current.phase == phase && slices.ContainsFunc(parts, current.coversPart) {
+		if current.phase == phase && current.countCoveredParts(parts) >= minCount {
 			return true
 		}
 	}
 	return false
+}
+
+// selectMergeable returns the small parts of one group whose merge can start. It omits a part that a compaction waits
+// for if that merge would not advance the compaction: under continuous ingest, the part could always be in a merge with
+// newer ones, and never free for the job that is awaited.
+func (p *pass) selectMergeable(groupParts []*catalog.Part) []*catalog.Part {
+	parts := p.selectRewritable(slices.Clone(groupParts))
+	for current := range p.compactions {
+		switch {
+		case current.phase == phaseSmall && current.countCoveredParts(groupParts) > 1 &&
+			current.countCoveredParts(parts) == 1:
+			parts = slices.DeleteFunc(parts, current.coversPart)
+		case current.phase == phaseMoves:
+			parts = slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
+				return current.coversPart(entry) && p.getRequiredTier(entry, current.policy) != entry.GetTier()
+			})
+		}
+	}
+	return parts
 }
 
 func (p *pass) advanceCompactions() {

@@ -15,7 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// MoverOptions configures a Mover. All nodes need the same ages. A zero selects the default.
+// MoverOptions configures a Mover. The longest ages of any node apply. A zero selects the default.
 type MoverOptions struct {
 	HotAge  time.Duration // Event-time age at which a part leaves the hot tier. Default 6 h.
 	WarmAge time.Duration // Event-time age at which a part leaves the warm tier. Default 14 days.
@@ -57,6 +57,7 @@ type Mover struct {
 
 	mergeSlots      *semaphore.Weighted
 	movingParts     sync.Map                  // The PartIDs of the moves that this node is executing.
+	peerAges        sync.Map                  // By NodeID, the tierAges of the other nodes. Only the planner has them.
 	coldRetryTime   atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
 	refusedTenants  atomic.Pointer[[]string]  // The planner's last throttledTenants.
 	unverifiedBytes atomic.Int64              // Of the files that this node has not verified since its start.
@@ -106,6 +107,9 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	rpc.Register(store.transport, historyMethod, mover.extractHistory)
 	rpc.Register(store.transport, moveMethod, mover.runMove)
 	rpc.Register(store.transport, compactMethod, mover.planner.compact)
+	rpc.Register(store.transport, tierAgesMethod, func(context.Context, struct{}) (tierAges, error) {
+		return mover.getOwnAges(), nil
+	})
 	return mover
 }
 
@@ -127,6 +131,7 @@ func (m *Mover) Run(ctx context.Context) {
 	})
 	group.Go(func() { m.objectScrubber.run(ctx) })
 	group.Go(func() { m.repeat(ctx, 2*m.options.PollInterval, "fetch the merge backlog", m.fetchThrottledTenants) })
+	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "fetch the tier ages", m.fetchTierAges) })
 	group.Go(func() { m.runBackups(ctx) })
 	group.Wait()
 }

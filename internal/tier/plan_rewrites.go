@@ -74,7 +74,7 @@ func (p *pass) planMerges() {
 	p.planFlushedMerges(p.selectRewritable(flushedParts))
 	for group, parts := range p.groupSmallParts() {
 		if len(parts) > 1 {
-			p.planSmallMerges(group.window, p.selectRewritable(parts))
+			p.planSmallMerges(group.window, p.selectMergeable(parts))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -110,5 +111,45 @@ func TestLargePartsOfOneMergeMoveAtASteadyRate(t *testing.T) {
 	}
 	if slices.Max(moveCounts[:]) > partCount/intervalCount+2 {
 		t.Errorf("moves per interval=%v, expected about %d each", moveCounts, partCount/intervalCount)
+	}
+}
+
+func TestAwaitedPartStartsNoMergeWithOnlyNewerParts(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	planner := c.nodes[0].planner
+	requireSuccess(t, planner.fetchTierAges(t.Context()))
+	for range 3 {
+		inputs := []*catalog.Part{c.flush(0, c.buildBlock("a", day, 10))}
+		requireSuccess(t, planner.rewriteParts(t.Context(), reasonFlushed, inputs, planner.getAgePolicy()))
+	}
+	parts := c.listLiveParts()
+	c.advanceTime(3 * time.Hour) // The window is idle, so its merge is due without the compaction too.
+	startsMerge := func(current *compaction) bool {
+		planner.mutex.Lock()
+		defer planner.jobGroup.Wait()
+		defer planner.mutex.Unlock()
+		planner.compactions = map[*compaction]struct{}{current: {}}
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		clear(planner.failures)
+		planner.newPassLocked(ctx, (*catalog.Part).IsLive).planMerges()
+		return planner.running[partKey{id: parts[0].ID}] != nil
+	}
+	merging := &compaction{phase: phaseSmall, lastPart: parts[1].ID}
+	planner.running[partKey{id: parts[1].ID}] = &job{}
+	if startsMerge(merging) {
+		t.Error("a part merges with a newer one while the other awaited part is in a merge")
+	}
+	clear(planner.running)
+	if startsMerge(&compaction{phase: phaseMoves, lastPart: parts[0].ID, policy: agePolicy{
+		NowNanos: c.getTime().UnixNano(), LastTier: model.Cold,
+	}}) {
+		t.Error("a part merges while its move is awaited")
+	}
+	if !startsMerge(merging) {
+		t.Error("the awaited parts do not merge")
 	}
 }

@@ -80,7 +80,8 @@ func (p agePolicy) getWindow(shortestAge time.Duration, timeNanos int64) (window
 
 func (m *Mover) getAgePolicy() agePolicy {
 	shortestTierAge := time.Duration(math.MaxInt64)
-	for _, age := range []time.Duration{m.options.HotAge, m.options.WarmAge} {
+	ages, isKnown := m.getClusterAges()
+	for _, age := range []time.Duration{ages.Hot, ages.Warm} {
 		// An age below 1 s skips its tier, so no window has to resolve it.
 		if age >= time.Second {
 			shortestTierAge = min(shortestTierAge, age)
@@ -88,12 +89,15 @@ func (m *Mover) getAgePolicy() agePolicy {
 	}
 	retention := m.store.catalog.State().GetRetention().Current
 	policy := agePolicy{
-		NowNanos: m.options.GetTime().UnixNano(), HotAge: m.options.HotAge, WarmAge: m.options.WarmAge,
+		NowNanos: m.options.GetTime().UnixNano(), HotAge: ages.Hot, WarmAge: ages.Warm,
 		LastTier:    model.Cold,
 		ShortestAge: min(shortestTierAge, retention.GetPeriod("")), TenantShortestAges: map[string]time.Duration{},
 	}
 	// Rows never return to a higher tier, so clocks that are ahead for a while must not move them.
 	jump := m.store.catalog.State().GetUnconfirmedClockJump(policy.NowNanos)
+	if !isKnown { // Nor must this node's ages, which can be shorter than the cluster's.
+		jump = math.MaxInt64
+	}
 	policy.HotAge += min(jump, math.MaxInt64-policy.HotAge)
 	policy.WarmAge += min(jump, math.MaxInt64-policy.WarmAge)
 	for tenant, period := range retention.Tenants {
