@@ -249,11 +249,17 @@ func (a *assessment) assessParts(parts []*catalog.Part, damagedCopies map[model.
 func (a *assessment) assessObjectStore(inputs Inputs) {
 	var names []string
 	var failure string
+	isConfigured := false
+	for _, failures := range inputs.Failures { // An unreachable node, or one of 0.3.0, reports no ages.
+		isConfigured = isConfigured || (!failures.LacksObjectStore && failures.Storage.TierAges != [2]time.Duration{})
+	}
 	for _, node := range inputs.Nodes {
 		if message := inputs.Failures[node.Name].ObjectStore; message != "" {
 			names, failure = append(names, node.Name), message
 		} else if inputs.Failures[node.Name].LacksObjectStore && inputs.HasColdData {
 			names, failure = append(names, node.Name), "the cold tier has data, but object_store.url is not set"
+		} else if inputs.Failures[node.Name].LacksObjectStore && isConfigured {
+			names, failure = append(names, node.Name), "object_store.url is set only on other nodes"
 		}
 	}
 	var violatedProperties []*bool

@@ -59,3 +59,18 @@ func TestDifferingTierAgesAreAProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWithoutTheBucketOfOthersIsAProblem(t *testing.T) {
+	storage := StorageFailures{TierAges: [2]time.Duration{time.Minute, model.Week}}
+	for isConfigured, expectedCount := range map[bool]int{true: 1, false: 0} {
+		inputs := newHealthyInputs()
+		inputs.HasColdData = false
+		inputs.Failures = map[string]NodeFailures{
+			"a": {Storage: storage, LacksObjectStore: true}, "b": {Storage: storage, LacksObjectStore: !isConfigured},
+			"c": {},
+		}
+		if problems := Assess(inputs).Problems; len(problems) != expectedCount {
+			t.Errorf("is_configured=%t: problems=%+v, expected count=%d", isConfigured, problems, expectedCount)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ const (
 	// trip.
 	wholePartBytes = 1 << 20
 	syncTimeout    = 2 * time.Second
+	readFileMethod = "tier.read_file"
+	maxRelayNodes  = 3
 )
 
 // ReadStatistics counts the bytes that a request reads. Cached cold ranges count as cold.
@@ -87,8 +90,28 @@ func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reade
 	return reader.WithSource(source), nil
 }
 
-// ReadFile returns the contents of a part, verified against its checksum. The result is not cached.
+// ReadFile returns the contents of a part, verified against its checksum. The result is not cached. A node that the
+// bucket refuses, or that has none, reads an object through other nodes.
 func (s *Store) ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
+	data, err := s.readFileDirectly(ctx, entry)
+	if err == nil || entry.GetTier() != model.Cold || (s.objects != nil && !model.HasCode(err, model.CodeMisconfigured)) {
+		return data, err
+	}
+	nodes := slices.DeleteFunc(slices.Clone(s.catalog.State().ListNodes()), func(node *catalog.Node) bool {
+		return node.ID == s.nodeID || !node.Up || node.MaxVersion < model.Version040
+	})
+	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxRelayNodes)] {
+		callContext, cancel := context.WithTimeout(ctx, computeDiskTimeout(defaultDiskTimeout, entry.SizeBytes))
+		data, relayError := invokeNode[*catalog.Part, []byte](callContext, s, nodes[index].ID, readFileMethod, entry)
+		cancel()
+		if relayError == nil {
+			return data, nil
+		}
+	}
+	return nil, err
+}
+
+func (s *Store) readFileDirectly(ctx context.Context, entry *catalog.Part) ([]byte, error) {
 	source := &partSource{store: s, entry: entry}
 	for range copyCount + 1 {
 		data, err := source.ReadRange(ctx, 0, entry.SizeBytes)
