@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
@@ -31,6 +32,7 @@ const (
 type batchIndex struct {
 	catalog         Catalog
 	store           FileStore
+	transport       *rpc.Transport
 	files           *cache.Cache[uint64, indexFile] // By checksum, which is known before the catalog assigns an ID.
 	mirrorDirectory string                          // Optional. See updateMirror.
 }
@@ -137,7 +139,7 @@ func (b *batchIndex) readFile(ctx context.Context, entry *catalog.Part) (indexFi
 		data := b.readMirror(entry)
 		if data == nil {
 			var err error
-			if data, err = b.store.ReadFile(ctx, entry); err != nil {
+			if data, err = b.fetchFile(ctx, entry); err != nil {
 				return nil, 0, err
 			}
 		}

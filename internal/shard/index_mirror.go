@@ -48,9 +48,13 @@ func (b *batchIndex) readMirror(entry *catalog.Part) []byte {
 func (b *batchIndex) writeMirror(ctx context.Context, entry *catalog.Part) (err error) {
 	data, isCached := b.files.Get(entry.Checksum)
 	if !isCached {
-		if data, err = b.store.ReadFile(ctx, entry); err != nil {
+		if data, err = b.fetchFile(ctx, entry); err != nil {
 			return err
 		}
+	}
+	if xxh3.Hash(data) != entry.Checksum { // The file is lost. Its substitute must not outlast this process.
+		b.files.Put(entry.Checksum, data, getCachedSize(data))
+		return nil
 	}
 	path := filepath.Join(b.mirrorDirectory, getMirrorName(entry))
 	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {

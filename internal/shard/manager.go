@@ -44,6 +44,7 @@ type FileStore interface {
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
 	Abandon(ctx context.Context, locations []catalog.Location)
 	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
+	IsLostWithRows(ctx context.Context, index *catalog.Part) bool
 }
 
 // Options configures a Manager.
@@ -102,8 +103,8 @@ func NewManager(options Options) *Manager {
 		flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		tableSlots: semaphore.NewWeighted(2),
 		batchIndex: batchIndex{
-			options.Catalog, options.Store, cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)),
-			options.IndexDirectory,
+			options.Catalog, options.Store, options.Transport,
+			cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)), options.IndexDirectory,
 		},
 		replicas: map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
 	}
@@ -112,6 +113,7 @@ func NewManager(options Options) *Manager {
 	rpc.Register(options.Transport, flushMethod, m.handleFlush)
 	rpc.Register(options.Transport, commandMethod, m.handleCommand)
 	rpc.Register(options.Transport, lookupMethod, m.handleLookup)
+	rpc.Register(options.Transport, readIndexCopyMethod, m.batchIndex.handleReadCopy)
 	return m
 }
 

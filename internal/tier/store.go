@@ -50,6 +50,7 @@ type Store struct {
 	damagedCopies   sync.Map           // The CopyIDs of local copies that failed verification.
 	objectsToVerify chan *catalog.Part // Cold parts whose read has found them missing or corrupt.
 	writeFailures   sync.Map           // By NodeID, the time.Time at which the write of a new part has last timed out.
+	lostObjects     sync.Map           // The CopyIDs that IsLostWithRows has found missing, so that a repeated call progresses.
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.

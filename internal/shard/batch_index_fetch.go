@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	readIndexCopyMethod = "shard.read_index_copy"
+	indexHedgeDelay     = 250 * time.Millisecond
+	peerReadTimeout     = 5 * time.Second
+)
+
+var errIndexIsNeeded = errors.New("the file or some of its rows can still exist")
+
+// fetchFile reads a file from the store or from another replica's copy. It returns a file without records, and thus
+// with another checksum, for one that is lost together with all its rows.
+func (b *batchIndex) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
+	type source = func(context.Context) ([]byte, error)
+	var storeError atomic.Pointer[error]
+	readStore := func(ctx context.Context) ([]byte, error) {
+		data, err := b.store.ReadFile(ctx, entry)
+		storeError.Store(&err)
+		return data, err
+	}
+	var sources []source
+	for _, peer := range b.listPeers(entry.Log.Shard) {
+		sources = append(sources, func(ctx context.Context) ([]byte, error) { return b.readPeerCopy(ctx, peer, entry) })
+	}
+	if entry.GetTier() == model.Cold {
+		sources = append(sources, readStore, func(ctx context.Context) ([]byte, error) {
+			if !b.store.IsLostWithRows(ctx, entry) {
+				return nil, errIndexIsNeeded
+			}
+			return []byte(indexFileMagic), nil
+		})
+	} else {
+		sources = slices.Insert(sources, 0, readStore)
+	}
+	data, err := admission.Hedge(ctx, admission.HedgeOptions{AttemptCount: len(sources), Delay: indexHedgeDelay},
+		func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
+			return sources[attempt.Index](ctx)
+		})
+	if err != nil && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if cause := storeError.Load(); err != nil && cause != nil && *cause != nil {
+		return nil, *cause
+	}
+	return data, err
+}
+
+// listPeers returns the other nodes that can have a copy of the files of shard.
+func (b *batchIndex) listPeers(shard model.ShardID) (peers []model.Peer) {
+	state := b.catalog.State()
+	entry := state.GetShard(shard)
+	if entry == nil || b.mirrorDirectory == "" {
+		return nil
+	}
+	for _, id := range slices.Concat(entry.Voters, entry.DesiredNodes) {
+		node := state.GetNode(id)
+		if node != nil && node.Up && node.MaxVersion >= model.Version040 && id != b.transport.Self().ID &&
+			!slices.Contains(peers, node.Peer) {
+			peers = append(peers, node.Peer)
+		}
+	}
+	return peers
+}
+
+func (b *batchIndex) readPeerCopy(ctx context.Context, peer model.Peer, entry *catalog.Part) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
+	defer cancel()
+	data, err := rpc.Invoke[uint64, []byte](ctx, b.transport, peer, rpc.Bulk, readIndexCopyMethod, entry.Checksum)
+	if err == nil && xxh3.Hash(data) != entry.Checksum {
+		return nil, model.Errorf(model.CodeNotFound, "node=%s has no copy of part=%d", peer.ID, entry.ID)
+	}
+	return data, err
+}
+
+// handleReadCopy returns this node's copy of the file with checksum, or nil.
+func (b *batchIndex) handleReadCopy(_ context.Context, checksum uint64) ([]byte, error) {
+	if file, isCached := b.files.Get(checksum); isCached {
+		return file, nil
+	}
+	return b.readMirror(&catalog.Part{Checksum: checksum}), nil
+}

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+)
+
+func newUntimedTestBatch(id string) testBatch {
+	batch := newTestBatch(Metadata{BatchID: id}, "body")
+	batch.recordTimes = []int64{0}
+	return batch
+}
+
+// moveIndexesToBucket changes only the catalog, so the fake store has none of the objects.
+func (c *fakeCluster) moveIndexesToBucket(t *testing.T) {
+	for _, entry := range c.catalog.ListBatchIndexes(0, model.AllTime) {
+		locations := c.applyCommand(catalog.Command{
+			Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: model.Cold}}},
+		}).Locations
+		if err := c.leader.commitCommand(catalog.Command{Relocate: &catalog.RelocateCommand{
+			Part: entry.ID, Add: locations, Remove: []model.CopyID{entry.Locations[0].Copy, entry.Locations[1].Copy},
+		}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.isStoreDown = true
+}
+
+func TestNewReplicaReadsTheBatchIndexFromAnother(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.mustSend(t, newUntimedTestBatch("a"))
+	cluster.flushAndRelease(t)
+	holder, transport := cluster.nodes[2], rpctest.NewTransport(t, 3)
+	for id := model.NodeID(2); id <= 3; id++ { // Node 2 fails each call, because its address is that of node 3.
+		cluster.applyCommand(catalog.Command{RegisterNode: &catalog.Node{
+			Peer: model.Peer{ID: id, Address: transport.Self().Address}, Name: id.String(),
+			MaxVersion: model.MaxClusterVersion,
+		}})
+	}
+	holder.followCatalog()
+	manager := NewManager(Options{Transport: transport, Catalog: holder, Store: holder, IndexDirectory: t.TempDir()})
+	manager.addReplica(0, holder)
+	if err := manager.updateMirror(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.moveIndexesToBucket(t)
+
+	newcomer, directory := cluster.nodes[1], t.TempDir()
+	newcomer.followCatalog()
+	newcomer.restart()
+	newcomer.replica.manager.batchIndex.mirrorDirectory = directory
+	cluster.replaceLeader()
+	if cluster.mustSend(t, newUntimedTestBatch("b")).IsDuplicate ||
+		!cluster.mustSend(t, newUntimedTestBatch("a")).IsDuplicate {
+		t.Error("expected that only batch a is a duplicate")
+	}
+	newcomer.replica.manager.batchIndex.files.Clear()
+	if err := newcomer.replica.manager.updateMirror(t.Context()); err != nil {
+		t.Errorf("the new replica has no copy of its own: %v", err)
+	}
+}
+
+type storeWithLoss struct {
+	FileStore
+	isLost bool
+}
+
+func (s storeWithLoss) IsLostWithRows(context.Context, *catalog.Part) bool { return s.isLost }
+
+func TestBatchIndexIsSkippedOnlyIfLostWithItsRows(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.mustSend(t, newUntimedTestBatch("a"))
+	cluster.flushAndRelease(t)
+	cluster.moveIndexesToBucket(t)
+	manager := cluster.leader.replica.manager
+	manager.batchIndex.files.Clear()
+	if _, err := cluster.send(t, newUntimedTestBatch("a")); !model.HasCode(err, model.CodeUnavailable) {
+		t.Fatalf("a retry got error=%v, expected code=%s", err, model.CodeUnavailable)
+	}
+	manager.batchIndex.store = storeWithLoss{manager.batchIndex.store, true}
+	if cluster.mustSend(t, newUntimedTestBatch("a")).IsDuplicate ||
+		!cluster.mustSend(t, newUntimedTestBatch("a")).IsDuplicate {
+		t.Error("expected that the resent batch is stored once")
+	}
+	manager.batchIndex.mirrorDirectory = t.TempDir()
+	err := manager.updateMirror(t.Context())
+	if files, _ := os.ReadDir(manager.batchIndex.mirrorDirectory); err != nil || len(files) > 0 {
+		t.Errorf("error=%v and copies=%v, expected no copy of a lost file", err, files)
+	}
+}
