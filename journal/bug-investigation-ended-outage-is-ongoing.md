@@ -5,5 +5,7 @@
 - **Cause.** Two chance failures of one host extended its interval to the end of the data, because only the start of an
   interval was dated by its own level. A host that looks ongoing takes precedence.
 - **Fix.** `findRecovery` dates the end in the same way, unless the remainder is a shift by itself.
+- **Failed attempt.** Applied to all shifts, it made a cause of the mild slowdowns of a busy machine in 6 of 60 healthy
+  windows of the live fleet. It now needs five times the threshold, and none has a cause.
 - **Test.** `TestAnalyzeTakesNoUsualFailuresOfAHostForAnOngoingOutage`. `TestAnalyzeFindsTheRemainderOfAnOutage` is a
   control.

@@ -163,7 +163,8 @@ func (a *analysis) joinStalledTraces(ctx context.Context, isSmall bool) error {
 		hasEnded := entry.Status == coverage.StatusSilent && !entry.HasSilentDeclaration &&
 			entry.DeliveredThrough < a.windows.current.Start-longSilenceNanos
 		return entry.Signal != model.Traces || entry.Status < coverage.StatusSilent || hasEnded ||
-			entry.DeliveredThrough <= 0 || entry.DeliveredThrough > a.windows.current.Start ||
+			entry.DeliveredThrough <= 0 ||
+			entry.Status != coverage.StatusSilent && entry.DeliveredThrough > a.windows.current.Start ||
 			slices.Contains(a.scope.Graph.ListDownstream(a.scope.Root), entry.Service)
 	})
 	slices.SortStableFunc(coverages, func(left, right coverage.Coverage) int {

@@ -293,13 +293,14 @@ func (t *Timeline) compareWindows(series Series, test *Test, baseline, current I
 	return shift
 }
 
-// findRecovery returns the end of cells by their own level, if the rest up to end is no shift from baseline by itself,
-// and otherwise cells.End. A few chance events after a large shift are enough to extend its cells.
+// findRecovery returns the end of a large shift in cells by its own level, if the rest up to end is no shift from
+// baseline by itself, and otherwise cells.End. A few chance events after such a shift are enough to extend its cells.
 func (t *Timeline) findRecovery(series Series, test *Test, baseline Sample, cells Interval, end int) int {
-	const minRemainderZ = 4
+	const minCoreEffect, minRemainderZ = 5, 4
 	core := findMaxExcess(series, test, cells, test.getBoundary(baseline.GetLevel(), series.Sum(cells).GetLevel()))
 	remainder := series.Sum(Interval{core.End, end})
-	if core.First == core.End || !t.hasRecovered(series, test, core, end) ||
+	if core.First == core.End || test.computeEffect(baseline.GetLevel(), series.Sum(core).GetLevel()) < minCoreEffect ||
+		!t.hasRecovered(series, test, core, end) ||
 		test.computeEffect(baseline.GetLevel(), remainder.GetLevel()) >= 1 && test.hasZ(baseline, remainder, minRemainderZ) {
 		return cells.End
 	}

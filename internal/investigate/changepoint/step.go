@@ -1,6 +1,11 @@
 package changepoint
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
 
 // stepSideDuration is the time on each side of a step over which its levels are measured.
 const stepSideDuration = 2 * time.Minute
@@ -39,4 +44,27 @@ func (t *Timeline) hasStepAcross(series Series, test *Test, shift *Shift, cell i
 	share := (second.GetLevel() - first.GetLevel()) / (shift.Current - shift.Baseline)
 	return minShare <= share && share <= maxShare && test.computeEffect(first.GetLevel(), second.GetLevel()) >= minShare &&
 		test.hasZ(first, second, minZ)
+}
+
+// FindEarlierLevel returns a quantile, by time, of the levels of series in the 90 minutes before shift. Unlike the
+// baseline, that includes earlier shifts. It returns NaN without 10 minutes of data.
+func (t *Timeline) FindEarlierLevel(series Series, shift *Shift, quantile float64) float64 {
+	const lookback, minSeconds = 90 * time.Minute, 600
+	earlier := Interval{End: shift.Cells.First}
+	earlier.First = t.FindCell(earlier, t.GetTimes(shift.Cells).Start-int64(lookback))
+	var cells []int
+	var seconds float64
+	for cell := earlier.First; cell < earlier.End; cell++ {
+		if series[cell].Weight > 0 {
+			cells, seconds = append(cells, cell), seconds+t.GetSeconds(cell)
+		}
+	}
+	if seconds < minSeconds {
+		return math.NaN()
+	}
+	slices.SortFunc(cells, func(left, right int) int { return cmp.Compare(series[left].GetLevel(), series[right].GetLevel()) })
+	for seconds *= quantile; len(cells) > 1 && seconds > t.GetSeconds(cells[0]); cells = cells[1:] {
+		seconds -= t.GetSeconds(cells[0])
+	}
+	return series[cells[0]].GetLevel()
 }

@@ -95,10 +95,15 @@ func (d *detector) hasPendingRequests(drop *changepoint.Shift) bool {
 func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) (_ changepoint.Shift, isPartial bool) {
 	drop := timeline.FindShift(rates, dropTest)
 	if drop.IsSignificant() {
+		usualRate := timeline.FindEarlierLevel(rates, &drop, 0.5)
+		if timeline.IsOpen && usualRate > 0 && partialDropTest.MinRatio*drop.Current > usualRate {
+			return changepoint.Shift{}, false // A surge has ended.
+		}
 		return drop, false
 	}
 	partialDrop := timeline.FindShift(rates, partialDropTest)
-	if !partialDrop.IsSignificant() || timeline.GetDuration(partialDrop.Cells) < timeline.LimitDuration(time.Minute) {
+	if !partialDrop.IsSignificant() || partialDrop.Current < partialDrop.Baseline/10 ||
+		timeline.GetDuration(partialDrop.Cells) < timeline.LimitDuration(time.Minute) {
 		return drop, false
 	}
 	partialDrop.HasOnset = timeline.IsStep(rates, partialDropTest, &partialDrop)

@@ -183,10 +183,14 @@ func (d *detector) detectLostThroughput() {
 		return
 	}
 	shift, isPartial := detect.FindLostRequests(d.timeline, rates)
+	steadyEnd := shift.BaselineCells.End // The baseline of a gradual loss ends with its beginning.
+	for steadyEnd > shift.BaselineCells.First+1 && rates[steadyEnd-1].GetLevel() < shift.Baseline {
+		steadyEnd--
+	}
 	if !d.timeline.IsLasting(&shift) || !shift.IsSignificant() ||
 		countShiftedCells(rates, &shift) < minCellCount ||
 		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
-		!isPartial && 2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:shift.BaselineCells.End]) {
+		!isPartial && 2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:steadyEnd]) {
 		return
 	}
 	var symptom *detect.Symptom

@@ -186,10 +186,23 @@ func (d *detector) detectExhaustion(f *family, selection instanceSelection) {
 		shift = d.findLostHeadroom(series, test.MinDifference)
 	}
 	if !d.isSustained(f, selection, series, &shift) ||
-		current.shares != nil && d.projectShare(f, series, &shift) < exhaustedShare {
+		current.shares != nil &&
+			(d.projectShare(f, series, &shift) < exhaustedShare || d.isUsualMemory(f, series, &shift)) {
 		return
 	}
 	d.addLoad(f, detect.Saturation, shift, &current)
+}
+
+// isUsualMemory reports whether f is memory that returns to its usual level after a restart, or a heap that rises to
+// the peak at which it was collected before, without staying there.
+func (d *detector) isUsualMemory(f *family, series changepoint.Series, shift *changepoint.Shift) bool {
+	const tolerance = 1.02
+	if f.Resource != semconv.ResourceMemory || !d.timeline.IsOpen {
+		return false
+	}
+	final, peak := getFinalLevel(series, shift.Cells), d.timeline.FindEarlierLevel(series, shift, 1)
+	return final <= tolerance*d.timeline.FindEarlierLevel(series, shift, 0.5) ||
+		f.Pool != "" && tolerance*shift.Current <= peak && final <= tolerance*peak
 }
 
 // findLostHeadroom returns the shift of shares that were too near their limit to rise by minDifference. It needs half

@@ -36,7 +36,7 @@ func (d *detector) detectUnreportedLimit(f *family, selection instanceSelection)
 	}
 	if isCPUTime && isWholeCores(findMaxLevel(values[shift.Cells.First:])*f.Scale) {
 		current.limit = math.Round(final*f.Scale) / f.Scale
-	} else if isCPUTime || !d.isLeak(values, &shift) {
+	} else if isCPUTime || !d.isLeak(values, &shift) || d.isUsualMemory(f, values, &shift) {
 		return
 	}
 	d.addLoad(f, detect.Saturation, shift, &current).Severity = detect.ComputeSeverity(&shift, maxObservationSeverity)

@@ -1,0 +1,68 @@
+package investigate
+
+import (
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestAnalyzeTakesNoUsualLevelOfMemoryForExhaustion(t *testing.T) {
+	refill := func(usual, final float64) func(int, float64) float64 {
+		return func(_ int, seconds float64) float64 {
+			return selectValue(seconds < -700, usual, min(final, 0.1+(seconds+700)/800))
+		}
+	}
+	for name, test := range map[string]struct {
+		metric, limitMetric string
+		getShare            func(index int, seconds float64) float64
+		expected            string
+	}{
+		"refill":                 {"container_memory_working_set_bytes", "container_spec_memory_limit_bytes", refill(0.9, 0.9), ""},
+		"refill without a limit": {"process_resident_memory_bytes", "", refill(1, 1), ""},
+		"growth beyond the usual level": {
+			"container_memory_working_set_bytes", "container_spec_memory_limit_bytes", refill(0.5, 0.95),
+			"payments resource map[]",
+		},
+		"collections": {"jvm.memory.used", "jvm.memory.limit", func(index int, seconds float64) float64 {
+			return 0.3 + 0.62*math.Mod(seconds+7180+170*float64(index), 1200)/1200
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for index := range 2 {
+				instance := testInstance{service: "payments", index: index}
+				for seconds := -5400.0; seconds < 0; seconds += 15 {
+					data.addRow(model.Metrics, instance, seconds,
+						blocktest.Row{"name": test.metric, "value": 1e9 * test.getShare(index, seconds)})
+					if test.limitMetric != "" {
+						data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": test.limitMetric, "value": 1e9})
+					}
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{}), test.expected)
+		})
+	}
+}
+
+func TestAnalyzeTakesNoEndOfALongSurgeForLostRequests(t *testing.T) {
+	t.Parallel()
+	for _, isCounter := range []bool{false, true} {
+		data := newVaryingTraffic(isCounter, -5400, func(seconds float64) float64 {
+			return selectValue(-1700 < seconds && seconds < -200, 0.6, 0.12)
+		})
+		checkCauses(t, data.analyze(t, Request{}), "")
+	}
+}
+
+func TestAnalyzeFindsAGradualLossOfNearlyAllRequestsInACounter(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []float64{400, 900} {
+		data := newVaryingTraffic(true, -2400, func(seconds float64) float64 {
+			return 10 * min(1, max(0.02, (-120-seconds)/duration))
+		})
+		checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+	}
+}
