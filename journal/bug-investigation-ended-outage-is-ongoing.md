@@ -9,3 +9,6 @@
   windows of the live fleet. It now needs five times the threshold, and none has a cause.
 - **Test.** `TestAnalyzeTakesNoUsualFailuresOfAHostForAnOngoingOutage`. `TestAnalyzeFindsTheRemainderOfAnOutage` is a
   control.
+- **A second cause.** The series of a new host starts with the records of its service, so failures before its first
+  request were its own, and its few requests could not show their end. Those cells are now only a baseline
+  (`TestAnalyzeTakesNoFailuresOfDrainedHostsForOngoingHarm`).

@@ -280,3 +280,22 @@ func TestAnalyzeTakesNoFastFailuresForTheBaselineOfALatencyMetric(t *testing.T) 
 	}
 	checkCauses(t, data.analyze(t, Request{}), "")
 }
+
+func TestAnalyzeTakesNoFailuresOfDrainedHostsForOngoingHarm(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			data := &testTelemetry{Rand: rand.New(rand.NewPCG(seed, 0))}
+			for seconds := range data.generateTimes(-1800, 0, 8) {
+				hop := data.drawHop("payments", 15, 0.004)
+				if age := seconds + 700 - 20*float64(hop.index); age > 0 {
+					hop.index, hop.version = hop.index+15, "v2"
+				} else if age > -5 {
+					hop.status = 500
+				}
+				data.addRequest(seconds, hop)
+			}
+			checkCauses(t, data.analyze(t, Request{}), "")
+		})
+	}
+}

@@ -86,7 +86,7 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		}
 		if sumInstanceCells(&group, changepoint.Interval{End: group.EndCell}).FailureCount > 0 {
 			shares := fillGroupSeries(func(failureCount, _ int64) int64 { return failureCount })
-			shift := d.Timeline.FindShift(shares, failureTest)
+			shift := d.findOwnShift(shares, firstCell, newShareSearch(failureTest))
 			if !d.isDueToMix(Failures, &shift, shares.Sum(shift.Cells).Weight) {
 				d.examineEscalation(failures.describeGroup(&group), shares, &shift, newShareSearch(failureTest))
 				d.addGroupShift(&failures, &group, shift)
@@ -97,7 +97,10 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		}
 		levels := fillGroupSeries(func(_, levelSum int64) int64 { return levelSum })
 		d.clearFastFailures(levels, &group)
-		shift := FindDurationShift(d.Timeline, levels, variance, hostLatencyRatio, latencyMargin)
+		shift := d.findOwnShift(levels, firstCell,
+			func(timeline *changepoint.Timeline, levels changepoint.Series) changepoint.Shift {
+				return FindDurationShift(timeline, levels, variance, hostLatencyRatio, latencyMargin)
+			})
 		// A new instance can have replaced the slowest one, on the same machine.
 		if shift.Effect < 1 || 2*firstCell < shift.BaselineCells.First+shift.BaselineCells.End ||
 			shift.Current >= latencyRatio*d.findSlowestMillis(shift.BaselineCells.First, firstCell) {
@@ -115,6 +118,20 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		d.isPause(&latency.Shift) && latency.Current > tailRatio*latency.Baseline+harmMarginMillis
 	d.addGroupSymptom(failures.Symptom, failureSeverity)
 	d.addGroupSymptom(latency.Symptom, latencySeverity)
+}
+
+// findOwnShift returns the shift of a group whose series has the records of its service before firstCell. Those are only
+// a baseline, so it clears the ones that have shifted, and searches again.
+func (d *detector) findOwnShift(series changepoint.Series, firstCell int, search shiftSearch) changepoint.Shift {
+	const maxSearchCount = 3
+	for range maxSearchCount {
+		shift := search(d.Timeline, series)
+		if shift.Strength == 0 || shift.Cells.First >= firstCell {
+			return shift
+		}
+		clear(series[shift.Cells.First:firstCell])
+	}
+	return changepoint.Shift{}
 }
 
 // canHaveLatencyShift reports whether the slowest cell of group exceeds the threshold over its fastest, or over the
