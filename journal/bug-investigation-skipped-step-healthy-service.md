@@ -9,4 +9,7 @@
 - **Large scopes.** The correction for the number of templates now adds to that for the number of services. Before that
   change, 1 of 400 answers with 4,000 thin services named a skipped step, from 0.225 to 0 lines a second. Its cause was
   not found, and no run has shown that it is gone.
+- **Examined later.** Two such answers of 200 were a burst in a baseline of 2 minutes, and a background statement
+  whose service had more requests. Each had kept 38% of its rate per second. A template that follows no requests must now
+  fall to a third per second too (`TestAnalyzeTakesNoGrowthOfRequestsForASkippedBackgroundStep`).
 - **Test.** `TestAnalyzeTakesNoPauseOfABurstyTemplateForASkippedStep`.

@@ -66,3 +66,18 @@ func TestAnalyzeFindsAGradualLossOfNearlyAllRequestsInACounter(t *testing.T) {
 		checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
 	}
 }
+
+func TestAnalyzeTakesNoGrowthOfRequestsForASkippedBackgroundStep(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	for seconds := range data.generateTimes(-1500, 0, 3) {
+		if seconds > -400 || data.IntN(3) > 0 {
+			data.addRequest(seconds, testHop{testInstance: instance})
+			data.addLog(instance, seconds, "request handled", false)
+		}
+	}
+	for seconds := -1500.0; seconds < 0; seconds += selectValue(seconds > -400, 2.4, 1) {
+		data.addLog(instance, seconds, "metrics export finished", false)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}

@@ -224,7 +224,8 @@ func (d *detector) findMissingTemplate() {
 	for index, candidate := range candidates {
 		counts := candidateCounts[index]
 		reference, correlation := findCorrelatedSeries(counts, references, d.selectEqualCells(candidate.BaselineCells))
-		if correlation >= minCorrelation {
+		switch {
+		case correlation >= minCorrelation:
 			// Each record of the reference is a trial, which the template follows or not.
 			test := missingLogTest
 			test.Distribution = changepoint.Binomial
@@ -232,7 +233,9 @@ func (d *detector) findMissingTemplate() {
 				func(cell int) int64 { return min(counts[cell], reference[cell]) },
 				func(cell int) int64 { return reference[cell] },
 			), test, &candidate.Shift)
-		} else {
+		case missingLogTest.MinRatio*d.getRate(counts, candidate.Cells) > d.getRate(counts, candidate.BaselineCells):
+			continue // A template that is not known to follow the requests must also fall to a third per second.
+		default:
 			candidate.Z = min(candidate.Z, d.computeBurstyZ(counts, &candidate.Shift))
 		}
 		// searchDeviance corrects for selecting the most significant of Summary.Templates, as the scope does for
@@ -274,7 +277,12 @@ func (d *detector) computeBurstyZ(counts []int64, shift *changepoint.Shift) floa
 		series.Sum(earlier).Weight < series.Sum(baseline).Weight/2 {
 		earlier = baseline
 	}
-	z := max(computeZ(baseline, shift.Cells), computeZ(earlier, later))
+	z := computeZ(baseline, shift.Cells)
+	const maxRemainingShare = 0.1 // Only a template that has nearly stopped gets the more lenient estimates.
+	if series.Sum(later).GetLevel() > maxRemainingShare*shift.Baseline {
+		return z
+	}
+	z = max(z, computeZ(earlier, later))
 	// The only absence of an otherwise steady template is an earlier incident, or the time before its introduction.
 	const minSteadySeconds = 600
 	series = changepoint.RemoveWorstInterval(series, missingLogTest, baseline)
