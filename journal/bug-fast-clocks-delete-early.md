@@ -12,4 +12,7 @@ ages ignore a jump of over an hour for an hour.
 **Cost.** After downtime, deletion stays late by that time for 7 more days. After over an hour of it, moves by age
 resume an hour later.
 
+**Open.** After those 7 days it still deletes early, because such clocks look like downtime. Without any gain, deletion would stay late
+by all downtime; that was not tried. `TestClocksThatAreAheadForWeeksExpireNothingEarly` is an expected failure.
+
 **Test.** `TestClocksThatAreAheadForDaysExpireNothingEarly`, `TestClocksThatJumpAheadMoveNoPartAtOnce`.

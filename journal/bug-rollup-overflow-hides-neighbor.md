@@ -8,5 +8,5 @@
   `readUnfolded` ranks its members from the rows and restores the series of the worst. `gaps` names a service with such
   a sum.
 - **Cost.** Scans of the service's rows: 30 minutes for the ranking, and the timeline for the selected members. Harm
-  that does not move the sum stays hidden.
+  that does not move the sum stays hidden; `TestAnalyzeFindsHarmThatDoesNotMoveAnOverflowSeries` is an expected failure.
 - **Test.** `TestAnalyzeFindsHarmInsideAnOverflowSeries`.
