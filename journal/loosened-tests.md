@@ -17,7 +17,7 @@ the fixes, compared each with the code of 0.4.0.
 | F10 | The holdout scorer accepted any lagging source of a closed fleet. | Fixed: it needs the name of a late host. |
 | F11 | Fault runs began in the agent's first 2 minutes. | [Fixed](bug-late-process-behind-agent.md) in `inject_faults.py`. The fault suite has no time for that wait, so CI relies on `TestDefaultWatermarkPassesNoLateRecord`. |
 | F12 | No counts were verified at saturation above three nodes. | Measured below, on one machine. The 8 elections of one earlier cluster remain unexplained. |
-| F13 | CI skipped the lease, DuckDB and the long shard model. Any 503 excused a stale read. | CI runs a lease of 3 minutes, DuckDB, the browser and 3,000 cases of the model. A sequence gap no longer excuses staleness. Open: `TestFailoverTime` and a lease of 2 hours run only by hand, and any other 503 still counts as a fault. |
+| F13 | CI skipped the lease, DuckDB and the long shard model. Any 503 excused a stale read. | CI runs a lease of 3 minutes, DuckDB, the browser and 3,000 cases of the model. A sequence gap no longer excuses staleness, and a run with 12 faults and 57,942 batches had no violation. Open: `TestFailoverTime` and a lease of 2 hours run only by hand, and any other 503 still counts as a fault. |
 | F14 | Six repairs of flaky tests | A replay again fails on any status but 429 and 503. `TestListOrigins` has the order that `TestNamedGatewaySpansShards` ignores. The others are waits, a test's clock and ports. |
 
 ## Counts at saturation
@@ -34,13 +34,14 @@ the fixes, compared each with the code of 0.4.0.
 ## Tests that the fixes changed
 
 The same model read every change of an existing test since 0.3.0. Most follow from an intended change, or are stricter.
-Four had lost an assertion, which is back:
+Five had lost an assertion, which is back:
 
 | Lost | Now in |
 |---|---|
 | The leader accepts a correct prediction of a route. | `TestLeaderRefusesThePredictedRouteOfAGatewayOnly` |
 | A small body that expands is refused when memory is short. | `TestSmallBodyReservesWhatItExpandsTo` |
 | Emptying the keys file ends a running request within 2 s. | `TestEmptyKeysFileCancelsTheHandler` |
+| The web UI filters by an integer above 2^53. | `TestPagesOmitNoRecords` |
 | A rate-limited write is no violation. | `TestCheckHistory` |
 
 ## Tests that had never failed

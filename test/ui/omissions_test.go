@@ -79,21 +79,22 @@ func TestPagesOmitNoRecords(t *testing.T) {
 		b.expectText("main", "spans: 2")
 	})
 
-	t.Run("large integer", func(t *testing.T) {
-		const paymentID = 1876543210987654
-		logs := plog.NewLogs()
-		for offset := range int64(2) {
-			record := appendLog(logs, "checkout", "host-1", window.Start, fmt.Sprint("payment-", offset))
-			record.Attributes().PutInt("id", paymentID+offset)
-		}
-		sendLogs(t, store, "gateway", logs, time.Time{})
-		b := startBrowser(t, cluster.Nodes[0].URL)
-		b.open("logs?" + encodeWindow(window))
-		b.submitForm("Search", map[string]string{"condition": fmt.Sprint("attr.id = ", paymentID+1)})
-		b.expectText(".records tr:only-child", "payment-1")
-		b.clickElement("summary", "payment-1")
-		b.waitUntil(`(link => (link?.click(), link !== undefined))([...document.querySelectorAll("dd a")].find(
-			({ text, parentNode }) => text === "exclude" && parentNode.previousSibling.textContent === "attr.id"))`)
-		b.expectText(".empty", "No record matches")
-	})
+	for _, paymentID := range []int64{1876543210987654, 1876543210987654321} { // Below and above 2^53.
+		t.Run(fmt.Sprint("integer ", paymentID), func(t *testing.T) {
+			logs := plog.NewLogs()
+			for offset := range int64(2) {
+				record := appendLog(logs, "checkout", "host-1", window.Start, fmt.Sprint("payment-", offset))
+				record.Attributes().PutInt("id", paymentID+offset)
+			}
+			sendLogs(t, store, fmt.Sprint("gateway-", paymentID), logs, time.Time{})
+			b := startBrowser(t, cluster.Nodes[0].URL)
+			b.open("logs?" + encodeWindow(window))
+			b.submitForm("Search", map[string]string{"condition": fmt.Sprint("attr.id = ", paymentID+1)})
+			b.expectText(".records tr:only-child", "payment-1")
+			b.clickElement("summary", "payment-1")
+			b.waitUntil(`(link => (link?.click(), link !== undefined))([...document.querySelectorAll("dd a")].find(
+				({ text, parentNode }) => text === "exclude" && parentNode.previousSibling.textContent === "attr.id"))`)
+			b.expectText(".empty", "No record matches")
+		})
+	}
 }
