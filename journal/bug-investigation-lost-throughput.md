@@ -5,8 +5,12 @@
 - **Fix.** A fall by a third counts if it lasts a minute and is a step: the 2 minutes on each side of the onset show most
   of it, and the hour before has no such level. Ramps, periodic load and the end of a surge are demand.
 - **Failed attempts.** With under 4 minutes of history, the bursts of one RCABench control were a cause. A stalled
-  instance that counted as replaced was one too, and is now only a gap.
-- **Limit.** Cells of an hour cannot tell a step from a ramp, so such a loss is found for about 45 minutes. A sudden,
+  instance that counted as replaced was one too, and is now only a gap. So was a consumer
+  that waits in a blocking receive because half as many messages arrive.
+- **Limit.** Cells of an hour cannot tell a step from a ramp, so such a loss is found for an hour or two
+  (`TestKnownBugOldLossOfHalfOfTheRequestsIsMissed`). A sudden,
   lasting fall in demand is the same data as a loss, and has the kind `traffic`.
+- **Log statements** had the same mismatch. One that every request reached now counts from a fall by a third
+  (`TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip`). Others, such as that of a cache hit, vary that much without a fault.
 - **Test.** `lost_throughput_test.go`. In `TestAnalyzeTakesNoBackoffForARecovery`, the removed operation now has a
   quarter of the requests, because half of them is a loss.

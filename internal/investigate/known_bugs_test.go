@@ -55,3 +55,10 @@ func TestKnownBugUnrecordedCallIsTheCallersOwnTime(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_recorded_misses", violation)
 }
+
+func TestKnownBugOldLossOfHalfOfTheRequestsIsMissed(t *testing.T) {
+	t.Parallel()
+	data := newVaryingTraffic(true, -8*3600, func(seconds float64) float64 { return selectValue(seconds > -7000, 0.4, 1) })
+	knownbugtest.ExpectFailure(t, "investigation_old_partial_loss",
+		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
+}

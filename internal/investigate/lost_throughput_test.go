@@ -87,3 +87,18 @@ func TestAnalyzeTakesNoPendingRequestsForLostDemand(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeTakesNoIdleConsumerForLostRequests(t *testing.T) {
+	t.Parallel()
+	data, instance, previous := newTelemetry(), testInstance{service: "mailer"}, -1200.0
+	for seconds := range data.generateTimes(previous, -1, 6) {
+		if seconds < -300 || data.IntN(2) == 0 {
+			data.addSpan(instance, nil, blocktest.Row{
+				"name": "receive", "kind": semconv.KindClient, "attr.messaging.system": "aws_sqs",
+			}, previous, seconds)
+			data.addSpan(instance, nil, blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, seconds, seconds+0.002)
+			previous = seconds
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}

@@ -81,3 +81,21 @@ func TestAnalyzeTakesNoGrowthOfRequestsForASkippedBackgroundStep(t *testing.T) {
 	}
 	checkCauses(t, data.analyze(t, Request{}), "")
 }
+
+func TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip(t *testing.T) {
+	// A statement that only some requests reach, such as that of a cache hit, varies without a fault.
+	for usualShare, expected := range map[float64]string{1: paymentsCause, 0.85: ""} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			data, instance := newTelemetry(), testInstance{service: "payments"}
+			for seconds := range data.generateTimes(-1200, 0, 4) {
+				data.addRequest(seconds, testHop{testInstance: instance})
+				data.addLog(instance, seconds, "request received", false)
+				if data.Float64() < usualShare*selectValue(seconds > -240, 0.5, 1) {
+					data.addLog(instance, seconds, "ledger entry written", false)
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{}), expected)
+		})
+	}
+}

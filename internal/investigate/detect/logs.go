@@ -198,12 +198,16 @@ func (d *detector) findMissingTemplate() {
 			continue
 		}
 		shift := d.Timeline.FindShift(d.fillPerRequest(template.Cells), missingLogTest)
+		maxRateShare := 0.5
+		if shift.Effect < 1 {
+			shift, maxRateShare = d.Timeline.FindShift(d.fillPerRequest(template.Cells), partialDropTest), 0.75
+		}
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
 		} else if d.Timeline.IsLasting(&shift) && shift.Baseline >= minRequestShare &&
 			d.Timeline.GetDuration(shift.Cells) >= minAbsence &&
 			isRegular(template.Cells[shift.BaselineCells.First:shift.BaselineCells.End]) && !d.hasNewTemplate(&shift) &&
-			d.getRate(template.Cells, shift.Cells) < d.getRate(template.Cells, shift.BaselineCells)/2 {
+			d.getRate(template.Cells, shift.Cells) < maxRateShare*d.getRate(template.Cells, shift.BaselineCells) {
 			candidates = append(candidates, Symptom{Shift: shift, Name: template.Text})
 			candidateCounts = append(candidateCounts, template.Cells)
 		}
@@ -229,12 +233,21 @@ func (d *detector) findMissingTemplate() {
 			// Each record of the reference is a trial, which the template follows or not.
 			test := missingLogTest
 			test.Distribution = changepoint.Binomial
-			candidate.Shift = d.Timeline.MeasureShift(d.fillLogRatio(
+			shares := d.fillLogRatio(
 				func(cell int) int64 { return min(counts[cell], reference[cell]) },
 				func(cell int) int64 { return reference[cell] },
-			), test, &candidate.Shift)
-		case missingLogTest.MinRatio*d.getRate(counts, candidate.Cells) > d.getRate(counts, candidate.BaselineCells):
-			continue // A template that is not known to follow the requests must also fall to a third per second.
+			)
+			const minUnconditionalShare = 0.95 // A statement that every request reached is missed from a third on.
+			isUnconditional := shares.Sum(candidate.BaselineCells).GetLevel() >= minUnconditionalShare
+			shift := d.Timeline.MeasureShift(shares, test, &candidate.Shift)
+			if test.MinRatio = partialDropTest.MinRatio; shift.Effect < 1 && isUnconditional {
+				shift = d.Timeline.MeasureShift(shares, test, &candidate.Shift)
+				shift.Effect = min(shift.Effect, 1) // Its severity is on the scale of any other absence.
+			}
+			candidate.Shift = shift
+		case missingLogTest.MinRatio*candidate.Current > candidate.Baseline,
+			missingLogTest.MinRatio*d.getRate(counts, candidate.Cells) > d.getRate(counts, candidate.BaselineCells):
+			continue // A template that is not known to follow the requests must fall to a third, also per second.
 		default:
 			candidate.Z = min(candidate.Z, d.computeBurstyZ(counts, &candidate.Shift))
 		}

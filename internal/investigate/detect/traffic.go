@@ -36,7 +36,8 @@ func (d *detector) examineTraffic() {
 		}
 	}
 	d.addObservation(symptom, d.Timeline.FindShift(rates, surgeTest))
-	if !drop.IsSignificant() || d.Timeline.GetDuration(drop.Cells) < d.Timeline.LimitDuration(minAbsence) {
+	if !drop.IsSignificant() || d.Timeline.GetDuration(drop.Cells) < d.Timeline.LimitDuration(minAbsence) ||
+		isPartial && d.isWaitingForMessages(drop.Cells) {
 		return
 	}
 	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
@@ -55,6 +56,16 @@ func (d *detector) examineTraffic() {
 		symptom.IsProvisional, symptom.IsTooRecent = true, true
 	}
 	d.addSymptom(symptom, drop, throughputSeverity)
+}
+
+// isWaitingForMessages reports whether the service is a consumer that spends most of cells in calls outside its
+// requests, such as a blocking receive. It then processes all that arrives.
+func (d *detector) isWaitingForMessages(cells changepoint.Interval) bool {
+	var waitMicros int64
+	for cell := cells.First; cell < cells.End; cell++ {
+		waitMicros += d.Summary.Calls[cell].DurationMicros - d.Summary.Requests[cell].DurationMicros
+	}
+	return d.findings.IsConsumer && 2*waitMicros > d.Timeline.GetDuration(cells).Microseconds()
 }
 
 // hasPendingRequests reports whether the requests that are missing during drop have started, and have not ended yet.
