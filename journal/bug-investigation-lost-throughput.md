@@ -10,7 +10,5 @@
 - **Limit.** Cells of an hour cannot tell a step from a ramp, so such a loss is found for an hour or two
   (`TestKnownBugOldLossOfHalfOfTheRequestsIsMissed`). A sudden,
   lasting fall in demand is the same data as a loss, and has the kind `traffic`.
-- **Log statements** had the same mismatch. One that every request reached now counts from a fall by a third
-  (`TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip`). Others, such as that of a cache hit, vary that much without a fault.
 - **Test.** `lost_throughput_test.go`. In `TestAnalyzeTakesNoBackoffForARecovery`, the removed operation now has a
   quarter of the requests, because half of them is a loss.

@@ -95,6 +95,7 @@ func TestAnalyzeTakesNoIdleConsumerForLostRequests(t *testing.T) {
 		if seconds < -300 || data.IntN(2) == 0 {
 			data.addSpan(instance, nil, blocktest.Row{
 				"name": "receive", "kind": semconv.KindClient, "attr.messaging.system": "aws_sqs",
+				"attr.messaging.operation.type": "receive",
 			}, previous, seconds)
 			data.addSpan(instance, nil, blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, seconds, seconds+0.002)
 			previous = seconds

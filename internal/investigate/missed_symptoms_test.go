@@ -33,8 +33,9 @@ func TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip(t *testing.T) {
 		}
 		return data
 	}
-	knownbugtest.ExpectFailure(t, "investigation_partly_skipped_step",
-		findMissedCause(t, generateTelemetry(0.9), generateTelemetry(0.5)))
+	if err := findMissedCause(t, generateTelemetry(0.9), generateTelemetry(0.5)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAnalyzeFindsHarmThatDoesNotMoveAnOverflowSeries(t *testing.T) {

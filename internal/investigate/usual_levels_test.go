@@ -82,7 +82,7 @@ func TestAnalyzeTakesNoGrowthOfRequestsForASkippedBackgroundStep(t *testing.T) {
 	checkCauses(t, data.analyze(t, Request{}), "")
 }
 
-func TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip(t *testing.T) {
+func TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt(t *testing.T) {
 	// A statement that only some requests reach, such as that of a cache hit, varies without a fault.
 	for usualShare, expected := range map[float64]string{1: paymentsCause, 0.85: ""} {
 		t.Run(expected, func(t *testing.T) {

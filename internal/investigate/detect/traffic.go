@@ -51,19 +51,22 @@ func (d *detector) examineTraffic() {
 	}
 	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
 	// Against a distant baseline, a tenth of the rate can still be the time of day.
-	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 && !d.Timeline.IsSameTimeOfDay()
+	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 &&
+		(isPartial || !d.Timeline.IsSameTimeOfDay())
 	if drop.IsOngoing && d.hasPendingRequests(&drop) {
 		symptom.IsProvisional, symptom.IsTooRecent = true, true
 	}
 	d.addSymptom(symptom, drop, throughputSeverity)
 }
 
-// isWaitingForMessages reports whether the service is a consumer that spends most of cells in calls outside its
-// requests, such as a blocking receive. It then processes all that arrives.
+// isWaitingForMessages reports whether the service spends most of cells in blocking receives. It then processes all
+// that arrives.
 func (d *detector) isWaitingForMessages(cells changepoint.Interval) bool {
 	var waitMicros int64
-	for cell := cells.First; cell < cells.End; cell++ {
-		waitMicros += d.Summary.Calls[cell].DurationMicros - d.Summary.Requests[cell].DurationMicros
+	for _, operation := range d.Summary.Operations {
+		for cell := cells.First; cell < cells.End && operation.Role == semconv.RoleReceive; cell++ {
+			waitMicros += operation.Cells[cell].DurationMicros
+		}
 	}
 	return d.findings.IsConsumer && 2*waitMicros > d.Timeline.GetDuration(cells).Microseconds()
 }

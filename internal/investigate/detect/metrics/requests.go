@@ -210,7 +210,7 @@ func (d *detector) detectLostThroughput() {
 		symptom.Unit = detect.UnitPerSecond
 	}
 	// Against a distant baseline, a lower rate that is not zero can be the time of day.
-	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && !d.timeline.IsSameTimeOfDay()
+	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && (isPartial || !d.timeline.IsSameTimeOfDay())
 }
 
 func (d *detector) detectLag(f *family) {
