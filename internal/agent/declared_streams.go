@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,6 +27,19 @@ type declaredStream struct {
 	// have reached an earlier run, whose record is lost.
 	firstSequence  uint64
 	resendDeadline time.Time
+	// withheldWatermarks has, by sequence, those of the batches that overtook a missing one.
+	withheldWatermarks map[uint64]int64
+}
+
+func (s *declaredStream) applyResendDeadline() {
+	if s.firstSequence != 0 && time.Now().After(s.resendDeadline) {
+		s.sequences.addPrefix(s.firstSequence - 1)
+	}
+}
+
+// discardWatermarks forgets the withheld watermarks that do not exceed limit.
+func (s *declaredStream) discardWatermarks(limit int64) {
+	maps.DeleteFunc(s.withheldWatermarks, func(_ uint64, watermark int64) bool { return watermark <= limit })
 }
 
 // declaredStreams gives the requests that have an application's watermark a stream of their own, because the agent's
@@ -45,6 +59,11 @@ func formatDeclaredSource(agentSource, applicationSource string) string {
 	return agentSource + "/" + quoteIfUnsendable(applicationSource)
 }
 
+func newDeclaredHeader(agentSource string, key model.StreamKey) (header batchHeader) {
+	header.Source, header.Session = formatDeclaredSource(agentSource, key.Source), quoteIfUnsendable(key.Session)
+	return header
+}
+
 // quoteIfUnsendable returns a form of an application's identifier that the spool's JSON and the client carry unchanged.
 func quoteIfUnsendable(identifier string) string {
 	if utf8.ValidString(identifier) && !strings.ContainsFunc(identifier, unicode.IsControl) {
@@ -59,27 +78,32 @@ func (d *declaredStreams) selectStream(request *ingest.Request, agentSource stri
 	if request.Source == "" || (!request.HasWatermark && !request.Closed) {
 		return batchHeader{}, nil
 	}
-	header.Source, header.Session = formatDeclaredSource(agentSource, request.Source), quoteIfUnsendable(request.Session)
+	header = newDeclaredHeader(agentSource, getStreamKey(request))
 	if sizeBytes := max(len(header.Source), len(header.Session)); sizeBytes > maxIdentifierBytes {
 		return batchHeader{}, model.Errorf(model.CodeInvalidArgument, "X-Source-Session, or X-Source-Id with the "+
 			"agent's source, has size_bytes=%d, above limit_bytes=%d", sizeBytes, maxIdentifierBytes)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	nextSequence := d.getStreamLocked(request).sequences.Last + 1
+	stream := d.getStreamLocked(request)
+	nextSequence := stream.sequences.Last + 1
 	isEarly := request.Sequence > nextSequence
 	if isEarly && request.Closed {
 		return batchHeader{}, model.Errorf(model.CodeUnavailable,
 			"the closing batch has sequence=%d, but sequence=%d has not arrived", request.Sequence, nextSequence)
 	}
-	if header.isClosed = request.Closed; !isEarly { // The watermark of an early batch passes the missing one.
+	if header.isClosed = request.Closed; header.isClosed { // A later heartbeat would reopen the stream.
+		clear(stream.withheldWatermarks)
+	}
+	if !isEarly { // The watermark of an early batch passes the missing one.
 		header.watermark = request.Watermark
 	}
 	return header, nil
 }
 
-// observeRequest records a request that is in the spool.
-func (d *declaredStreams) observeRequest(request *ingest.Request, isDeclared bool) {
+// observeRequest records a request that is in the spool with header.
+func (d *declaredStreams) observeRequest(request *ingest.Request, header batchHeader) {
+	isDeclared := header.Source != ""
 	if request.Source == "" || (!isDeclared && request.Sequence == 0) {
 		return
 	}
@@ -88,8 +112,12 @@ func (d *declaredStreams) observeRequest(request *ingest.Request, isDeclared boo
 	stream := d.getStreamLocked(request)
 	if isDeclared {
 		stream.isOpen = !request.Closed
+		stream.discardWatermarks(header.watermark)
 	}
 	if request.Sequence > stream.sequences.Last {
+		if request.Watermark > header.watermark {
+			stream.withheldWatermarks[request.Sequence] = request.Watermark
+		}
 		stream.sequences.addSequence(request.Sequence)
 		d.files.saveSequences(getStreamKey(request), stream.sequences)
 	}
@@ -99,7 +127,7 @@ func (d *declaredStreams) getStreamLocked(request *ingest.Request) *declaredStre
 	key := getStreamKey(request)
 	stream := d.streams[key]
 	if stream == nil {
-		stream = &declaredStream{sequences: d.files.loadSequences(key)}
+		stream = &declaredStream{sequences: d.files.loadSequences(key), withheldWatermarks: map[uint64]int64{}}
 		if d.streams == nil || len(d.streams) >= maxDeclaredStreamCount {
 			d.streams = map[model.StreamKey]*declaredStream{}
 			d.files.deleteOldFiles()
@@ -108,10 +136,28 @@ func (d *declaredStreams) getStreamLocked(request *ingest.Request) *declaredStre
 	}
 	if stream.firstSequence == 0 {
 		stream.firstSequence, stream.resendDeadline = request.Sequence, time.Now().Add(watermarkHold)
-	} else if time.Now().After(stream.resendDeadline) {
-		stream.sequences.addPrefix(stream.firstSequence - 1)
 	}
+	stream.applyResendDeadline()
 	return stream
+}
+
+// releaseWatermarks passes to appendHeartbeat the highest withheld watermark of each stream that no longer passes a
+// missing batch. After an error, the next call repeats it.
+func (d *declaredStreams) releaseWatermarks(appendHeartbeat func(key model.StreamKey, watermark int64) error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, stream := range d.streams {
+		stream.applyResendDeadline()
+		var highest int64
+		for sequence, watermark := range stream.withheldWatermarks {
+			if sequence <= stream.sequences.Last {
+				highest = max(highest, watermark)
+			}
+		}
+		if highest > 0 && appendHeartbeat(key, highest) == nil {
+			stream.discardWatermarks(highest)
+		}
+	}
 }
 
 // listOpenStreams returns the streams that have had a watermark in this run, and are not closed.

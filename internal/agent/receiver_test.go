@@ -279,7 +279,7 @@ func TestWatermarkPassesNoMissingBatchAtAStartOrARestart(t *testing.T) {
 					if err != nil {
 						t.Fatal(err)
 					}
-					streams.observeRequest(request, true)
+					streams.observeRequest(request, header)
 					watermarks = append(watermarks, header.watermark)
 				}
 			}
@@ -287,6 +287,58 @@ func TestWatermarkPassesNoMissingBatchAtAStartOrARestart(t *testing.T) {
 				t.Errorf("steps=%q: watermarks=%v, expected %v", steps, watermarks, expected)
 			}
 		})
+	}
+}
+
+func TestWithheldWatermarkFollowsWithoutAnotherBatch(t *testing.T) {
+	// A number is a batch whose watermark is its sequence. The result has the watermarks of the spool's heartbeats.
+	for steps, expected := range map[string][]int64{
+		"1 2 3 wait":            nil,
+		"11 12 second":          nil,
+		"11 12 wait wait":       {12},
+		"11 12 14 wait":         {12},
+		"1 3 4 wait":            nil,
+		"1 3 5 2 second":        {3},
+		"1 3 5 2 second 4 wait": {3, 5},
+		"1 3 2 4 wait":          nil,
+		"1 3 2 close wait":      nil,
+	} {
+		h := newHarness(t)
+		ingester := h.receiveRequests()
+		synctest.Test(t, func(t *testing.T) {
+			go ingester.runWatermarkRelease(t.Context())
+			for step := range strings.FieldsSeq(steps) {
+				request := newLogRequest(1e18, "")
+				request.Source = "tailer"
+				switch step {
+				case "second":
+					time.Sleep(watermarkReleaseInterval * 3 / 2)
+					continue
+				case "wait":
+					time.Sleep(watermarkHold + 2*watermarkReleaseInterval)
+					continue
+				case "close":
+					request.Closed = true
+				default:
+					request.Sequence, _ = strconv.ParseUint(step, 10, 64)
+					request.Watermark, request.HasWatermark = 1e18+int64(request.Sequence), true
+				}
+				if _, err := ingester.Write(t.Context(), request); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+		var watermarks []int64
+		for _, entry := range h.spool.pending {
+			header, body, err := readBatchFile(h.spool.getPath(entry.index))
+			h.requireNoError(err)
+			if len(body) == 0 && header.Source == "host/tailer" {
+				watermarks = append(watermarks, header.watermark-1e18)
+			}
+		}
+		if !slices.Equal(watermarks, expected) {
+			t.Errorf("steps=%q: watermarks=%v, expected %v", steps, watermarks, expected)
+		}
 	}
 }
 
