@@ -69,6 +69,8 @@ type limitedConnection struct {
 	requestCount atomic.Int32 // Of the admitted requests. It changes under the limiter's mutex.
 	hasReadEOF   atomic.Bool
 	hasHandler   atomic.Bool // A handler has started since the connection was last idle.
+	// isReadingBody is hasHandler for HTTP/1, where what is read is then a body, which the connection does not keep.
+	isReadingBody atomic.Bool
 
 	// The limiter's mutex guards these.
 	pendingBytes int64 // Read since the last admitted request.
@@ -155,7 +157,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	if errors.Is(err, io.EOF) {
 		c.hasReadEOF.Store(true)
 	}
-	if byteCount > 0 && c.requestCount.Load() == 0 {
+	if byteCount > 0 && c.requestCount.Load() == 0 && !c.isReadingBody.Load() {
 		c.updateState(func() {
 			if c.pendingBytes == 0 && c.queue != nil { // The connection is no longer idle.
 				c.queue.MoveToBack(c.element)
@@ -204,18 +206,20 @@ func addConnectionToContext(ctx context.Context, connection net.Conn) context.Co
 	return context.WithValue(ctx, connectionKey{}, unwrapTLS(connection))
 }
 
-// trackHandlers maintains limitedConnection.hasHandler for the connections of server.
+// trackHandlers maintains hasHandler and isReadingBody for the connections of server.
 func trackHandlers(server *http.Server) *http.Server {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if connection, isLimited := request.Context().Value(connectionKey{}).(*limitedConnection); isLimited {
 			connection.hasHandler.Store(true)
+			connection.isReadingBody.Store(request.ProtoMajor == 1)
 		}
 		next.ServeHTTP(writer, request)
 	})
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		if connection, isLimited := unwrapTLS(socket).(*limitedConnection); isLimited && state == http.StateIdle {
 			connection.hasHandler.Store(false)
+			connection.isReadingBody.Store(false)
 		}
 	}
 	return server

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/porttest"
 )
 
@@ -104,6 +106,32 @@ func TestIdleConnectionsAreClosedBeforeAnUpload(t *testing.T) {
 			t.Errorf("read_bytes=%d: the oldest idle connection is open", readBytes)
 		}
 	}
+}
+
+func TestBodyOfARefusedRequestIsNoUnfinishedHeader(t *testing.T) {
+	const bodyBytes = 2 << 20
+	synctest.Test(t, func(t *testing.T) {
+		router, listener := NewRouter(Options{}), bufconn.Listen(64<<10)
+		discardAndWriteError := func(writer http.ResponseWriter, request *http.Request, err error) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			WriteError(writer, request, err)
+		}
+		router.Handle("POST /upload", ScopeIngest, discardAndWriteError, func(http.ResponseWriter, *http.Request) error {
+			return model.Errorf(model.CodeRateLimited, "the tenant is over its rate")
+		})
+		server := NewServer(router, nil, slog.Default())
+		go func() { _ = server.Serve(NewConnectionLimiter(1 << 20).WrapListener(listener)) }()
+		defer time.Sleep(time.Hour) // Lets the goroutines of closed connections exit.
+		defer server.Close()
+		connection, err := listener.Dial()
+		requireSuccess(t, err)
+		_, err = fmt.Fprintf(connection, "POST /upload HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", bodyBytes,
+			make([]byte, bodyBytes))
+		requireSuccess(t, err)
+		if response, _ := io.ReadAll(connection); !strings.Contains(string(response), " 429 ") {
+			t.Errorf("response=%q, expected 429", response)
+		}
+	})
 }
 
 func TestNoPrefixOfARequestGetsAPermanentStatus(t *testing.T) {
