@@ -36,16 +36,21 @@ type Refusals struct {
 	Period Outage     `cbor:"2,keyasint"`
 }
 
-// RefusalAge is the longest time since the first refusal of any batch of Key that can still be in backoff.
+// RefusalAge is the longest time for which any batch of Key that can still be in backoff has waited for the store.
 type RefusalAge struct {
 	Key RefusalKey    `cbor:"1,keyasint"`
 	Age time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
-// GetMaxRetryDelay returns the longest time from a refusal to the end of the next attempt, for a batch that has been
-// retried for retryDuration. Backoff is exponential, so it exceeds MaxFirstBackoff by at most 1.5 times that.
+// GetMaxBackoff returns the longest time from a refusal to the next attempt, for a batch that has been retried for
+// retryDuration. Backoff is exponential, so it exceeds MaxFirstBackoff by at most 1.5 times that.
+func GetMaxBackoff(retryDuration time.Duration) time.Duration {
+	return min(min(retryDuration, OutageRecoveryTime)*3/2+MaxFirstBackoff, OutageRecoveryTime)
+}
+
+// GetMaxRetryDelay is GetMaxBackoff to the end of that attempt.
 func GetMaxRetryDelay(retryDuration time.Duration) time.Duration {
-	return min(min(retryDuration, OutageRecoveryTime)*3/2+MaxFirstBackoff+maxAttemptDuration, OutageRecoveryTime)
+	return min(GetMaxBackoff(retryDuration)+maxAttemptDuration, OutageRecoveryTime)
 }
 
 // canIncludeRetry reports whether a batch that is refused at leaseTime can be the retry of one that r has refused.

@@ -7,8 +7,12 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 )
 
-// maxTrackedBatches bounds the memory of a retryTracker.
-const maxTrackedBatches = 16 << 10
+const (
+	// maxTrackedBatches bounds the memory of a retryTracker.
+	maxTrackedBatches = 16 << 10
+	// maxDrainDuration is how long a sender with a backlog takes from a successful retry to its next refusal.
+	maxDrainDuration = 2 * time.Second
+)
 
 // refusedBatch identifies a refused batch across its retries, whichever nodes get them.
 type refusedBatch struct {
@@ -17,17 +21,29 @@ type refusedBatch struct {
 	Fingerprint uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-// retryTracker knows since when each batch that can still be in backoff has been refused. Without that, any refusal can
+// retryTracker knows since when each batch that can still be in backoff has waited. Without that, any refusal can
 // be the retry of the first one of its period. The zero value is empty.
 type retryTracker struct {
-	batches map[refusedBatch]refusalTimes
+	batches  map[refusedBatch]refusalTimes
+	backlogs map[catalog.RefusalKey]backlogPeriod
 	// blindAt is the last time at which a batch of any tenant can have been refused without being tracked.
 	blindAt time.Time
 }
 
 type refusalTimes struct {
-	firstAt time.Time // Zero if the batch can have had an untracked refusal.
-	lastAt  time.Time
+	firstAt  time.Time // Zero if the batch can have had an untracked refusal.
+	lastAt   time.Time
+	queuedAt time.Time // The start of the earliest backlogPeriod that the batch has been refused in.
+}
+
+// backlogPeriod is a time without a pause in which a sender can have been blocked by a refused batch. The store has not
+// seen the batches in that sender's queue, so any batch that is refused within it can have waited since startAt.
+type backlogPeriod struct{ startAt, endAt time.Time }
+
+// getBacklogEnd returns the latest time at which the batches that are queued behind this one are first refused.
+func (t refusalTimes) getBacklogEnd() time.Time {
+	refusedAt := t.lastAt.Add(-livenessTimeout) // A node repeats a report for that long.
+	return refusedAt.Add(catalog.GetMaxBackoff(max(refusedAt.Sub(t.firstAt), 0)) + maxDrainDuration)
 }
 
 func (t refusalTimes) canBeInBackoff(now time.Time) bool {
@@ -40,7 +56,7 @@ func (t *retryTracker) isBlind(now time.Time) bool {
 
 func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 	if t.batches == nil {
-		t.batches = map[refusedBatch]refusalTimes{}
+		t.batches, t.backlogs = map[refusedBatch]refusalTimes{}, map[catalog.RefusalKey]backlogPeriod{}
 	}
 	for _, batch := range batches {
 		times, exists := t.batches[batch]
@@ -50,16 +66,25 @@ func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 		}
 		_, hasUnidentified := t.batches[refusedBatch{Key: batch.Key}]
 		if !exists && batch.Fingerprint != 0 && !hasUnidentified && !t.isBlind(now) {
-			times.firstAt = now
+			times.firstAt, times.queuedAt = now, now
 		}
 		times.lastAt = now
-		t.batches[batch] = times
+		backlog := t.backlogs[batch.Key]
+		if !now.After(backlog.endAt) && backlog.startAt.Before(times.queuedAt) {
+			times.queuedAt = backlog.startAt
+		}
+		backlog.startAt = times.queuedAt
+		if endAt := times.getBacklogEnd(); endAt.After(backlog.endAt) {
+			backlog.endAt = endAt
+		}
+		t.batches[batch], t.backlogs[batch.Key] = times, backlog
 	}
 }
 
 // listAges returns an upper bound of the age of each period of refusals in epoch, or none. epoch can be nil.
 func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []catalog.RefusalAge) {
 	maps.DeleteFunc(t.batches, func(_ refusedBatch, times refusalTimes) bool { return !times.canBeInBackoff(now) })
+	maps.DeleteFunc(t.backlogs, func(_ catalog.RefusalKey, backlog backlogPeriod) bool { return now.After(backlog.endAt) })
 	if epoch == nil || epoch.IsRecovering() { // No node reports the attempts that an outage has failed.
 		t.blindAt = now
 	}
@@ -68,7 +93,7 @@ func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []cat
 	}
 	maxAges := map[catalog.RefusalKey]time.Duration{}
 	for batch, times := range t.batches {
-		maxAges[batch.Key] = max(maxAges[batch.Key], now.Sub(times.firstAt))
+		maxAges[batch.Key] = max(maxAges[batch.Key], now.Sub(times.queuedAt))
 	}
 	for _, entry := range epoch.Refusals {
 		if entry.Key.Tenant != "" {

@@ -20,7 +20,7 @@ func TestRefusalAgeIsThatOfTheOldestRetriedBatch(t *testing.T) {
 		"each batch is refused once": {expectedAge: 10},
 		"one batch is retried": {
 			batches:     map[int]refusedBatch{61: retried, 68: retried, 79: retried, 104: retried, 153: retried},
-			expectedAge: 139,
+			expectedAge: 140, // It can have been queued behind the batch of second 60.
 		},
 		"its last retry has succeeded": {
 			batches: map[int]refusedBatch{61: retried, 68: retried, 79: retried, 104: retried}, expectedAge: 10,
@@ -38,7 +38,7 @@ func TestRefusalAgeIsThatOfTheOldestRetriedBatch(t *testing.T) {
 			var tracker retryTracker
 			var ages []catalog.RefusalAge
 			for second := range lastSecond + 1 {
-				if second == testCase.blindSecond {
+				if second > 0 && second == testCase.blindSecond {
 					tracker = retryTracker{blindAt: getTime(second)}
 				}
 				if batch, exists := testCase.batches[second]; exists {
@@ -68,5 +68,39 @@ func TestRefusalsBeyondTheLimitOfAHeartbeatHaveNoFingerprint(t *testing.T) {
 	if _, exists := client.refusals.batchTimes[unidentified]; !exists ||
 		len(client.refusals.listBatches()) != maxReportedBatches+1 {
 		t.Errorf("batches=%+v, expected %d and one without a fingerprint", client.refusals.listBatches(), maxReportedBatches)
+	}
+}
+
+func TestRefusalAgeIncludesTheWaitInTheQueueOfASender(t *testing.T) {
+	const lastSecond = 200
+	key := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}
+	testCases := map[string]struct {
+		intervalSeconds int   // Between the first refusals of two batches.
+		refusalSeconds  []int // Of each batch, since its first.
+		expectedAge     int
+	}{
+		"several consumers":                     {1, []int{0}, lastSecond},
+		"one consumer with the longest backoff": {8, []int{0}, lastSecond},
+		"one consumer with two retries":         {20, []int{0, 7}, lastSecond},
+		"the sender has been idle in between":   {10, []int{0}, 20},
+	}
+	for name, testCase := range testCases {
+		startTime, epoch := time.Unix(1_800_000_000, 0), &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}}
+		var tracker retryTracker
+		var ages []catalog.RefusalAge
+		for second := range lastSecond + 1 {
+			now := startTime.Add(time.Duration(second) * time.Second)
+			for first := 0; first <= second; first += testCase.intervalSeconds {
+				for _, offset := range testCase.refusalSeconds {
+					if age := time.Duration(second-first-offset) * time.Second; age >= 0 && age <= livenessTimeout {
+						tracker.addBatches(now, []refusedBatch{{key, uint64(first + 1)}})
+					}
+				}
+			}
+			ages = tracker.listAges(now, epoch)
+		}
+		if len(ages) != 1 || ages[0].Age != time.Duration(testCase.expectedAge)*time.Second {
+			t.Errorf("%s: ages=%+v, expected age_seconds=%d", name, ages, testCase.expectedAge)
+		}
 	}
 }
