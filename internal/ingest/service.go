@@ -157,7 +157,7 @@ type Ticket struct {
 // Grow reserves byteCount more bytes, or returns a retryable refusal.
 func (t Ticket) Grow(byteCount int64) error {
 	if err := t.request.Reserve(byteCount); err != nil {
-		return t.service.refuse(t.tenant, t.signal, nil, err)
+		return t.service.refuse(t.tenant, t.signal, 0, err)
 	}
 	return nil
 }
@@ -174,17 +174,17 @@ func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal,
 		err = upload.Reserve(initialBytes)
 	}
 	if err != nil {
-		return Ticket{}, s.refuse(tenant, signal, readBodyPrefix(ctx), err)
+		return Ticket{}, s.refuse(tenant, signal, readFingerprint(ctx), err)
 	}
 	return Ticket{upload, s, tenant, signal}, nil
 }
 
 // Write stores a batch and returns once it is durable on two nodes.
 func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
-	startedAt, body := time.Now(), request.Body
+	startedAt, original := time.Now(), request
 	result, err := s.routeAndDeliver(ctx, &request, true)
 	if err != nil {
-		return Result{}, s.refuse(request.Tenant, request.Signal, body, err)
+		return Result{}, s.refuse(request.Tenant, request.Signal, getFingerprint(&original, original.Body), err)
 	}
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
 	tenant := s.getTenant(request.Tenant)
@@ -225,15 +225,15 @@ func (s *Service) addUnreadRecords(result *Result, batch *routedBatch) {
 }
 
 // refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused
-// together. body is the request's, or its first FingerprintBytes, or nil if it is unknown.
-func (s *Service) refuse(tenant string, signal model.Signal, body []byte, err error) error {
+// together. fingerprint is zero if it is unknown.
+func (s *Service) refuse(tenant string, signal model.Signal, fingerprint uint64, err error) error {
 	refusal := model.AsError(err)
 	if refusal.IsRetryable() {
 		refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(s.jitters.addRefusal(tenant))
 		// A gap in a sequence and a closed connection are the sender's own.
 		isCausedBySender := refusal.ExpectedSequence != 0 || errors.Is(err, context.Canceled)
 		if s.options.ReportRefusal != nil && !isCausedBySender && !isInternal(tenant) {
-			s.options.ReportRefusal(tenant, signal, getFingerprint(body), refusal.RetryAfter)
+			s.options.ReportRefusal(tenant, signal, fingerprint, refusal.RetryAfter)
 		}
 	}
 	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()

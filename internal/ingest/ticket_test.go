@@ -52,13 +52,24 @@ func TestRetryHasTheFingerprintOfItsFirstRefusal(t *testing.T) {
 	t.Cleanup(ticket.Release)
 	body := bytes.Repeat([]byte("a"), 2*FingerprintBytes)
 	for _, prefix := range [][]byte{body[:FingerprintBytes], []byte("b"), nil} {
-		ctx := WithPrefixReader(t.Context(), func() []byte { return prefix })
+		ctx := WithPrefixReader(t.Context(), &Request{}, func() []byte { return prefix })
 		if _, err := service.Admit(ctx, "tenant", model.Logs, 400<<20); err == nil {
 			t.Fatal("Admit() succeeded beyond the memory limit")
 		}
 	}
-	if len(fingerprints) != 3 || fingerprints[0] != getFingerprint(body) || fingerprints[1] == fingerprints[0] ||
+	if len(fingerprints) != 3 || fingerprints[0] != getFingerprint(&Request{}, body) || fingerprints[1] == fingerprints[0] ||
 		fingerprints[1] == 0 || fingerprints[2] != 0 {
 		t.Errorf("fingerprints=%v, expected that of the whole body, another and 0", fingerprints)
+	}
+}
+
+func TestHeartbeatsHaveDistinctFingerprints(t *testing.T) {
+	isSeen := map[uint64]bool{0: true}
+	for _, request := range []Request{{}, {Source: "a"}, {Source: "b"}, {Session: "a"}, {Sequence: 1}, {BatchID: "a"}} {
+		fingerprint := getFingerprint(&request, nil)
+		if isSeen[fingerprint] {
+			t.Errorf("request=%+v has fingerprint=%d, expected a new one", request, fingerprint)
+		}
+		isSeen[fingerprint] = true
 	}
 }

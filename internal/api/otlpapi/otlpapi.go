@@ -89,7 +89,7 @@ func (h *handler) storeBatch(
 		return ingest.Result{}, model.Errorf(model.CodeTooLarge, "request size_bytes=%d exceeds limit_bytes=%d",
 			bodySize, otlp.MaxPayloadBytes)
 	}
-	ctx := ingest.WithPrefixReader(request.Context(), func() []byte { return readRefusedPrefix(writer, request) })
+	ctx := ingest.WithPrefixReader(request.Context(), &batch, func() []byte { return readRefusedPrefix(writer, request) })
 	ticket, err := h.admit(ctx, batch.Tenant, batch.Signal, getInitialBodyBytes(bodySize))
 	if err != nil {
 		return ingest.Result{}, err
