@@ -58,6 +58,7 @@ type instance struct {
 	epoch        model.EpochNumber   // Of the view that created this copy.
 	origins      []progress.Progress // By signal, or nil without any.
 	declarations []declaration       // By firstIndex.
+	carriers     []carrier           // Of the origins that have had several senders.
 }
 
 // sharedMap is a map that is copied at the first write of each view.
@@ -101,6 +102,7 @@ func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *i
 	if result.epoch != v.epoch {
 		result = &instance{
 			result.name, result.hostLength, v.epoch, slices.Clone(result.origins), slices.Clone(result.declarations),
+			slices.Clone(result.carriers),
 		}
 		service.instances[index] = result
 	}
@@ -147,7 +149,7 @@ func (v *partitionView) applyChanges(data []byte) error {
 }
 
 // addOrigins joins run. declaringSource, if not nil, has closed those origins by its first watermark. That speaks only
-// for its own host, and for the origins that no other sender carries.
+// for its own host, and for its own part of the other origins.
 func (v *partitionView) addOrigins(signal model.Signal, run progress.Run, declaringSource []byte) {
 	for origin := range run.Origins() {
 		if origin.IsClosed && string(origin.Instance) == progress.ForgottenInstance {
@@ -158,11 +160,7 @@ func (v *partitionView) addOrigins(signal model.Signal, run progress.Run, declar
 			!bytes.Equal(host, declaringSource) {
 			origin.IsClosed, origin.IsTakenOver = false, origin.IsClosed
 		}
-		member := v.getInstance(origin.Service, origin.Instance, origin.HostLength)
-		if member.origins == nil {
-			member.origins = make([]progress.Progress, model.SignalCount)
-		}
-		member.origins[signal].Join(&origin.Progress)
+		v.getInstance(origin.Service, origin.Instance, origin.HostLength).joinOrigin(signal, &origin.Progress)
 	}
 }
 
