@@ -11,4 +11,8 @@ removed the copies that it lacked.
 **Fix.** A node compares its files with the catalog, and runs its mover, only once a peer has answered a poll, which needs the verification
 of its boot.
 
-**Test.** `TestCloneWithTheAddressOfARunningNodeRemovesNoCopy`.
+A tester then found that a new node took the first stamp of a peer unverified. If that came from the clone, it made the intact original discard its state.
+A first stamp is now fetched from the peer's address, like any new boot's. Dropping Raft messages until then lost a new group's first
+election, so only polls and queries wait.
+
+**Test.** `TestFirstStampComesFromTheAddressOfItsNode`, `TestCloneWithTheAddressOfARunningNodeRemovesNoCopy`.

@@ -187,9 +187,12 @@ func (h *Host) handleEnvelope(from model.Peer, envelope []byte) {
 		h.options.Logger.Error("a peer sent malformed Raft messages", "node", from.ID, "error", err)
 		return
 	}
+	isNewPeer := h.witness.getPeerStamp(from.ID) == stamp{}
 	if !h.witness.recordStamp(from.ID, sender) {
 		h.startVerification(from)
-		return
+		if !isNewPeer { // A new peer has no earlier boot to contradict.
+			return
+		}
 	}
 	h.inbox.postMessages(func() {
 		h.recordEnvelope(from.ID, sender.BootID)

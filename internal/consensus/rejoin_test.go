@@ -398,3 +398,22 @@ func TestCopiedClusterStopsWithoutDiscardingEitherDisk(t *testing.T) {
 		copied.stop()
 	}
 }
+
+func TestFirstStampComesFromTheAddressOfItsNode(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	original, newcomer := c.nodes[0], c.nodes[1]
+	host := newcomer.host.Load()
+	c.network.Cut(original.peer.Address, newcomer.peer.Address)
+	c.network.Cut(newcomer.peer.Address, original.peer.Address)
+	cloneStamp := stamp{BootNumber: 2, BootID: 1, Position: 1 << 40}
+	clearStamps(newcomer)
+	if host.witness.recordStamp(original.peer.ID, cloneStamp) {
+		t.Fatal("the stamp of a clone was accepted without a verification")
+	}
+	c.network.Heal()
+	newcomer.waitForNextPoll(original)
+	if err := context.Cause(original.host.Load().ctx); err != nil {
+		t.Fatalf("the original has stopped: %v", err)
+	}
+}

@@ -112,12 +112,13 @@ func (w *witness) getPeerStamp(node model.NodeID) stamp {
 	return w.stamps[node]
 }
 
-// recordStamp reports false if the stamp is from a boot of the peer that is not verified.
+// recordStamp reports false if the stamp is from a boot of the peer that is not verified. That includes the first
+// one, which could come from a clone that does not run at the peer's address.
 func (w *witness) recordStamp(node model.NodeID, receivedStamp stamp) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	savedStamp, exists := w.stamps[node]
-	if exists && savedStamp.BootID != receivedStamp.BootID {
+	savedStamp := w.stamps[node]
+	if savedStamp.BootID != receivedStamp.BootID {
 		return false
 	}
 	if receivedStamp.Position > savedStamp.Position {
