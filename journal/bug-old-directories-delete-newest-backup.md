@@ -8,6 +8,9 @@
 at once.
 
 **Fix.** Such a backup is first copied to `abandoned-backups/`. It stays the newest, and the cluster reports `backup_failing`, until the
-cluster lists an existing object that the backup lacks, or its index passes that of the backup.
+cluster lists an existing object that the backup lacks.
+
+The first version forgot the abandoned backup once the index had passed it; its copy now marks it. If the index passes it before the first backup,
+30 s after the start, nothing is kept. Once the cluster goes on, its merges delete objects that the copy lists.
 
 **Test.** `TestOldDirectoriesWithoutNewObjectsKeepTheNewestBackup`, `TestBackupAfterARollbackReplacesTheAbandonedOne`.

@@ -14,7 +14,9 @@ const abandonedKeyPrefix = "abandoned-"
 
 // retainAbandonedBackup copies the newest of abandonedFiles, which can be the only list of some objects. It fails while
 // that backup is the better one to restore: it has other objects than ownParts, and lacks none that still exist.
-func (s *Service) retainAbandonedBackup(ctx context.Context, abandonedFiles []file, ownParts []*catalog.Part) error {
+func (s *Service) retainAbandonedBackup(
+	ctx context.Context, abandonedFiles, retainedFiles []file, ownParts []*catalog.Part,
+) error {
 	if len(abandonedFiles) == 0 {
 		return nil
 	}
@@ -31,11 +33,10 @@ func (s *Service) retainAbandonedBackup(ctx context.Context, abandonedFiles []fi
 		return nil
 	}
 	key := abandoned.getNewest().getKey()
-	if s.lastRetained != abandoned.getNewest() {
+	if !slices.Contains(retainedFiles, abandoned.getNewest()) {
 		if err := s.objects.Put(ctx, abandonedKeyPrefix+key, abandoned.data); err != nil {
 			return err
 		}
-		s.lastRetained = abandoned.getNewest()
 	}
 	for _, entry := range abandoned.parts {
 		delete(isOnlyOwn, entry.Locations[0].Copy)
@@ -47,5 +48,6 @@ func (s *Service) retainAbandonedBackup(ctx context.Context, abandonedFiles []fi
 	}
 	return model.Errorf(model.CodeConflict, "the data directories are older than the backup with key=%s, which has "+
 		"more cold data; to recover that, stop this cluster and run `epochstore admin restore` in a new one; this "+
-		"cluster's first new object abandons the backup, whose copy has key=%s", key, abandonedKeyPrefix+key)
+		"cluster's first new object abandons the backup, and its merges then delete objects that the backup's copy "+
+		"with key=%s lists", key, abandonedKeyPrefix+key)
 }

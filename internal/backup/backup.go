@@ -49,8 +49,6 @@ type Service struct {
 	mutex sync.Mutex // Serializes Write.
 	// lastWritten is the last backup that this node wrote, or zero.
 	lastWritten file
-	// lastRetained is the last abandoned backup that this node copied, or zero.
-	lastRetained file
 }
 
 // file is one backup in the object store.
@@ -77,8 +75,8 @@ func New(catalog Catalog, objects *objstore.Client, checkBucket func(context.Con
 func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, markerKeys []string, err error) {
 	err = s.objects.List(ctx, prefix, func(object objstore.Object) {
 		backupFile := file{sizeBytes: object.SizeBytes}
-		_, err := fmt.Sscanf(object.Key, keyFormat, &backupFile.clusterID, &backupFile.catalogIndex,
-			&backupFile.checksum)
+		_, err := fmt.Sscanf(strings.TrimPrefix(object.Key, abandonedKeyPrefix), keyFormat, &backupFile.clusterID,
+			&backupFile.catalogIndex, &backupFile.checksum)
 		if err == nil {
 			files = append(files, backupFile)
 		} else if strings.Contains(object.Key, restoredKeyInfix) || strings.Contains(object.Key, runningKeyInfix) {
@@ -113,7 +111,8 @@ func (s *Service) Write(ctx context.Context) error {
 	if err := s.checkBucket(ctx); err != nil {
 		return err
 	}
-	ownFiles, markerKeys, err := s.listFiles(ctx, keyPrefix+formatClusterID(state.GetCluster().ID)+"/")
+	ownPrefix := keyPrefix + formatClusterID(state.GetCluster().ID) + "/"
+	ownFiles, markerKeys, err := s.listFiles(ctx, ownPrefix)
 	if err != nil {
 		return err
 	}
@@ -129,16 +128,21 @@ func (s *Service) Write(ctx context.Context) error {
 	current.checksum = xxh3.Hash(data)
 
 	// ownFiles predate Sync, so one beyond this catalog's index belongs to a history that a rollback of the data
-	// directories has abandoned.
+	// directories has abandoned. Its copy marks it after the index has passed it.
+	retainedFiles, _, err := s.listFiles(ctx, abandonedKeyPrefix+ownPrefix)
+	if err != nil {
+		return err
+	}
 	var abandonedFiles []file
 	ownFiles = slices.DeleteFunc(ownFiles, func(listedFile file) bool {
-		isAbandoned := listedFile.catalogIndex >= current.catalogIndex && listedFile.getKey() != current.getKey()
+		isAbandoned := listedFile.catalogIndex >= current.catalogIndex && listedFile.getKey() != current.getKey() ||
+			slices.Contains(retainedFiles, listedFile)
 		if isAbandoned {
 			abandonedFiles = append(abandonedFiles, listedFile)
 		}
 		return isAbandoned
 	})
-	if err := s.retainAbandonedBackup(ctx, abandonedFiles, parts); err != nil {
+	if err := s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, parts); err != nil {
 		return err
 	}
 	// A listing can omit the newest backup, and s.lastWritten is not the newest if another node wrote one

@@ -240,8 +240,11 @@ func TestOldDirectoriesWithoutNewObjectsKeepTheNewestBackup(t *testing.T) {
 	}
 	requireSuccess(t, oldCopy.addPart(t.Context(), 1)) // The original has merged and deleted this object.
 	requireSuccess(t, oldCopy.addPart(t.Context(), 2))
-	if err := oldCopy.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
-		t.Errorf("Write returned error=%v, expected code=%s", err, model.CodeConflict)
+	for oldCopy.state.GetIndex() <= original.state.GetIndex()+1 {
+		if err := oldCopy.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+			t.Errorf("index=%d: error=%v, expected code=%s", oldCopy.state.GetIndex(), err, model.CodeConflict)
+		}
+		requireSuccess(t, oldCopy.commit(catalog.Command{Barrier: &struct{}{}}))
 	}
 	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 4 {
 		t.Errorf("summary=%+v, error=%v, expected the 4 files of the newest backup", summary, err)
