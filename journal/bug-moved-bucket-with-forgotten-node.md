@@ -12,4 +12,6 @@ path and different hosts compare their stores by a random marker. That also repl
 
 **Cost.** With different host names, a node's first object after a start waits for the store's visibility delay.
 
-**Test.** `TestNodeThatMissesTheMoveOfTheColdTierStoresNoObject`.
+The first version wrote its markers once, so an emptied bucket made all nodes differ. A failed check now writes them again.
+
+**Test.** `TestNodeMarkersAreWrittenAgainAfterTheirLoss`, `TestNodeThatMissesTheMoveOfTheColdTierStoresNoObject`.

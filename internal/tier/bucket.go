@@ -34,6 +34,7 @@ type bucketGuard struct {
 	failureTime time.Time
 	// nodeMarkerKeys are random, so a node that finds their objects uses the same location under another host name.
 	nodeMarkerKeys []string
+	hasNodeMarkers bool
 }
 
 // CheckBucket returns nil if this node's object store is that of most nodes, and holds the cluster's objects if there
@@ -66,6 +67,7 @@ func (s *Store) confirmBucket(ctx context.Context, mustMark bool) error {
 	})
 	if err != nil && ctx.Err() == nil {
 		s.bucket.failure, s.bucket.failureTime = err, time.Now()
+		s.bucket.hasNodeMarkers = false // The bucket can have been emptied.
 	}
 	return err
 }

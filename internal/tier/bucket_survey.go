@@ -99,15 +99,16 @@ func (s *Store) compareLocation(
 }
 
 func (s *Store) writeNodeMarkers(ctx context.Context) error {
-	if s.bucket.nodeMarkerKeys != nil {
+	if s.bucket.hasNodeMarkers {
 		return nil
 	}
-	keys := s.objects.ListMarkerKeys(s.formatClusterKey("clusters/%016x/nodes/") + rand.Text() + "-")
-	if err := s.objects.PutMarkers(ctx, keys); err != nil {
-		return err
+	if s.bucket.nodeMarkerKeys == nil {
+		prefix := s.formatClusterKey("clusters/%016x/nodes/") + rand.Text() + "-"
+		s.bucket.nodeMarkerKeys = s.objects.ListMarkerKeys(prefix)
 	}
-	s.bucket.nodeMarkerKeys = keys
-	return nil
+	err := s.objects.PutMarkers(ctx, s.bucket.nodeMarkerKeys)
+	s.bucket.hasNodeMarkers = err == nil
+	return err
 }
 
 // getBucketAddress returns the zero address on a node without an object store.

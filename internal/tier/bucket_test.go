@@ -189,3 +189,15 @@ func TestFirstNodeWithABucketStoresNoObject(t *testing.T) {
 	c.restartWithObjectURL(c.objectURL, c.nodes[1])
 	c.expectObjectWrite(c.nodes[0])
 }
+
+func TestNodeMarkersAreWrittenAgainAfterTheirLoss(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.restartWithObjectURL(serveSimulator(t, c.simulator), c.nodes[0])
+	store := c.nodes[0].store
+	waittest.WaitForSuccess(t, waitTimeout, func() error { return store.CheckBucket(t.Context()) })
+	requireSuccess(t, store.bucket.slot.Acquire(t.Context(), 1))
+	requireSuccess(t, c.objects.Delete(t.Context(), store.bucket.nodeMarkerKeys[0]))
+	time.Sleep(3 * testFaults.VisibilityDelay)
+	store.bucket.slot.Release(1)
+	waittest.WaitForSuccess(t, waitTimeout, func() error { return store.CheckBucket(t.Context()) })
+}
