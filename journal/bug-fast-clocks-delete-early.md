@@ -7,12 +7,10 @@ the bucket for good.
 **Cause.** The retention clock gained on wall time at once, to catch up after downtime. Tier ages used wall time alone.
 
 **Fix.** From cluster version 4, the retention clock gains on a difference of over a minute only after 7 days, and tier
-ages ignore a jump of over an hour for an hour.
+ages ignore a jump of over an hour for an hour. That alone still deleted 33 hours early after 21 days, so deletion now never counts
+such a gain.
 
-**Cost.** After downtime, deletion stays late by that time for 7 more days. After over an hour of it, moves by age
+**Cost.** After downtime, deletion stays late by that time, but not beyond one retention period of storage. After over an hour of it, moves by age
 resume an hour later.
 
-**Open.** After those 7 days it still deletes early, because such clocks look like downtime. Without any gain, deletion would stay late
-by all downtime; that was not tried. `TestClocksThatAreAheadForWeeksExpireNothingEarly` is an expected failure.
-
-**Test.** `TestClocksThatAreAheadForDaysExpireNothingEarly`, `TestClocksThatJumpAheadMoveNoPartAtOnce`.
+**Test.** `TestClocksThatAreAheadForWeeksExpireNothingEarly`, `TestClocksThatAreAheadForDaysExpireNothingEarly`, `TestClocksThatJumpAheadMoveNoPartAtOnce`.

@@ -1,11 +1,8 @@
 package catalog
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 )
 
 func TestClocksThatAreAheadForWeeksExpireNothingEarly(t *testing.T) {
@@ -19,10 +16,8 @@ func TestClocksThatAreAheadForWeeksExpireNothingEarly(t *testing.T) {
 	for range 21 * 24 {
 		f.sealWithClockOffset(time.Hour, offset)
 	}
-	var violation error
 	if f.isExpired(age, offset) {
-		violation = fmt.Errorf("a part of age=%s expires; the retention clock is ahead by %s", age,
+		t.Errorf("a part of age=%s expires; the retention clock is ahead by %s", age,
 			time.Duration(f.state.GetRetentionTime()-f.getTrueTime()))
 	}
-	knownbugtest.ExpectFailure(t, "fast_clocks_delete_early", violation)
 }

@@ -177,7 +177,11 @@ func (c *contents) advanceRetention(wallTime int64, elapsedTime time.Duration) {
 	if c.ClockAheadDuration > 0 && c.ClockAheadDuration < maxClockAgreement {
 		gain = 0 // Downtime looks the same as clocks that are ahead.
 	}
-	c.RetentionTime += min(max(wallTime-c.RetentionTime, 0), int64(elapsedTime+gain))
+	step := min(time.Duration(max(wallTime-c.RetentionTime, 0)), elapsedTime+gain)
+	c.RetentionTime += int64(step)
+	if c.ClockAheadDuration > 0 {
+		c.RetentionGain += max(step-elapsedTime, 0)
+	}
 	if c.ClusterVersion < model.Version030 {
 		return
 	}
@@ -190,7 +194,7 @@ func (c *contents) advanceRetention(wallTime int64, elapsedTime time.Duration) {
 	// Until there are records, it also yields to a clock that has outlasted it, because ingest refuses older ones.
 	if len(c.epochs) == 0 || c.ClockAgreement < -minClockDisagreement ||
 		(c.ClusterVersion >= model.Version040 && c.ClockAgreement < 0 && !c.hasRecords()) {
-		c.RetentionTime, c.ClockAgreement = wallTime, 0
+		c.RetentionTime, c.ClockAgreement, c.RetentionGain = wallTime, 0, 0
 	}
 	if c.ClusterVersion >= model.Version040 {
 		c.trackClockAhead(wallTime, elapsedTime)
@@ -222,7 +226,7 @@ func (c *contents) trackClockAhead(wallTime int64, elapsedTime time.Duration) {
 	}
 	current := Expiry{
 		retention: Retention{Current: c.Retention.Current}, // A grace period would only postpone the loss.
-		wallTime:  wallTime, retentionTime: c.RetentionTime, leaseTime: c.LeaseTime,
+		wallTime:  wallTime, retentionTime: c.RetentionTime - int64(c.RetentionGain), leaseTime: c.LeaseTime,
 	}
 	stepped := current
 	stepped.retentionTime = wallTime
@@ -231,7 +235,7 @@ func (c *contents) trackClockAhead(wallTime int64, elapsedTime time.Duration) {
 			return
 		}
 	}
-	c.RetentionTime, c.ClockAgreement, c.ClockAheadDuration = wallTime, 0, 0
+	c.RetentionTime, c.ClockAgreement, c.ClockAheadDuration, c.RetentionGain = wallTime, 0, 0, 0
 }
 
 // GetUnconfirmedClockJump returns how far wallTime is ahead of the retention clock, if that is over an hour and has
@@ -263,7 +267,7 @@ func (s *State) GetExpiry(localTimeNanos int64) Expiry {
 	}
 	expiry := Expiry{retention: s.getRetention(), wallTime: min(epoch.SealedAt, localTimeNanos), leaseTime: s.LeaseTime}
 	if s.ClockAgreement >= 0 { // Otherwise the retention clock is likelier to be wrong than right.
-		expiry.retentionTime = s.RetentionTime
+		expiry.retentionTime = s.RetentionTime - int64(s.RetentionGain)
 	}
 	return expiry
 }

@@ -50,11 +50,14 @@ type scalars struct {
 	// ClockAgreement is the time for which wall time has agreed with RetentionTime, minus that for which it was behind.
 	ClockAgreement time.Duration
 	// ClockAheadDuration is the time for which wall time has been ahead of RetentionTime without interruption.
-	ClockAheadDuration time.Duration    `cbor:",omitempty"`
-	Holds              []hold           `cbor:",omitempty"` // Sorted by epoch, then tenant. An update replaces the slice.
-	ExpiredThrough     map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
-	UpgradeTime        int64            `cbor:",omitempty"` // See GetUpgradeTime.
-	Version040Time     int64            `cbor:",omitempty"` // See GetVersion040Time.
+	ClockAheadDuration time.Duration `cbor:",omitempty"`
+	// RetentionGain is how much RetentionTime has gained on the lease clock toward a wall time that is far ahead.
+	// That time can be wrong, so deletion does not count the gain.
+	RetentionGain  time.Duration    `cbor:",omitempty"`
+	Holds          []hold           `cbor:",omitempty"` // Sorted by epoch, then tenant. An update replaces the slice.
+	ExpiredThrough map[string]int64 `cbor:",omitempty"` // See GetExpiredThrough. An update replaces the map.
+	UpgradeTime    int64            `cbor:",omitempty"` // See GetUpgradeTime.
+	Version040Time int64            `cbor:",omitempty"` // See GetVersion040Time.
 	// Version040LeaseTime is the reading of the lease clock at Version040Time.
 	Version040LeaseTime time.Duration `cbor:",omitempty"`
 
