@@ -39,13 +39,14 @@ func Collect(records *block.Records, delivery Delivery) Run {
 		allRows = records.SeriesRows()
 	}
 	for rows := range allRows {
-		isStale, sketch := rows.StaleSeries != nil, seriesSketch(0)
+		isStale, sketch, isUp := rows.StaleSeries != nil, seriesSketch(0), false
+		if delivery.TracksSeries {
+			sketch, isUp = newSeriesSketch(rows.Series)
+		}
 		switch endsOrigin := isStale && canEndOrigin(rows.Origin, rows.StaleSeries); {
 		case delivery.TracksSeries && endsOrigin:
 			sketch = emptySketch
-		case delivery.TracksSeries:
-			sketch = newSeriesSketch(rows.Series)
-		case isStale && !endsOrigin:
+		case !delivery.TracksSeries && isStale && !endsOrigin:
 			continue
 		}
 		// The race detector makes bytes.Equal read all of two slices of the same memory.
@@ -70,6 +71,9 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			if isLate {
 				current.LateDelivery = delivery.Tick
 			}
+			if isUp {
+				current.up = max(current.up, newUpRecord(recordTime, isStale))
+			}
 			if sketch == 0 {
 				current.AddRecord(recordTime, isStale)
 			} else {
@@ -80,13 +84,11 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	return b.Finish()
 }
 
-// canEndOrigin reports whether the staleness marker of series can end origin. Prometheus writes up for as long as it
-// scrapes a target, and a Pushgateway has push_time_seconds for as long as a group exists, so any other marker of a
-// host ends only its series. An origin without a host, such as the results of rules, has no such series.
+// canEndOrigin reports whether the staleness marker of series can end origin. For a host, only that of an isUpSeries
+// can. An origin without a host, such as the results of rules, has no such series.
 func canEndOrigin(origin, series []byte) bool {
 	descriptor, _, _ := block.ParseDescriptor(series)
-	return string(descriptor.Name) == "up" || string(descriptor.Name) == "push_time_seconds" ||
-		len(block.GetOriginIdentity(origin).Host) == 0
+	return isUpSeries(descriptor.Name) || len(block.GetOriginIdentity(origin).Host) == 0
 }
 
 // findResource is findProgress for an encoded block.Origin.

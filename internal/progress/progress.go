@@ -53,8 +53,9 @@ type Progress struct {
 	// LateDelivery is the last delivery with a record that was older than MaxRecordDelay, or zero.
 	LateDelivery Tick
 	series       seriesProgress
-	IsStale      bool // Every record at NewestTime is a staleness marker. See HaveAllSeriesEnded.
-	IsClosed     bool // The sender or an operator has stated that no record follows NewestTime.
+	up           upRecord // The newest. Zero without Delivery.TracksSeries.
+	IsStale      bool     // Every record at NewestTime is a staleness marker. See HaveAllSeriesEnded.
+	IsClosed     bool     // The sender or an operator has stated that no record follows NewestTime.
 	// IsTakenOver means that a sender of the record at NewestTime has since begun to declare watermarks. A Run does not
 	// store it. After a Join of different senders, the caller must decide it from what each has carried.
 	IsTakenOver bool
@@ -156,6 +157,7 @@ func (p *Progress) Join(other *Progress) {
 		FirstDelivery:      min(p.FirstDelivery, other.FirstDelivery),
 		LastDelivery:       max(p.LastDelivery, other.LastDelivery),
 		LateDelivery:       max(p.LateDelivery, other.LateDelivery),
+		up:                 max(p.up, other.up),
 		firstSecond:        min(p.firstSecond, other.firstSecond),
 		firstReceiveSecond: min(p.firstReceiveSecond, other.firstReceiveSecond),
 		IsStale:            (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),

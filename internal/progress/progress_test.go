@@ -26,6 +26,9 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 			batch := New(drawTime(), drawTime(), Tick(rapid.IntRange(0, 200).Draw(t, "tick")))
 			sketch := rapid.SampledFrom([]seriesSketch{0, 0x1_0003, 0x3_0001, emptySketch}).Draw(t, "sketch")
 			batch.addSeriesRecord(drawTime(), rapid.Bool().Draw(t, "isStale"), sketch)
+			if rapid.Bool().Draw(t, "hasUp") {
+				batch.up = newUpRecord(batch.NewestTime, rapid.Bool().Draw(t, "isUpStale"))
+			}
 			batch.LateDelivery = Tick(rapid.IntRange(0, 2).Draw(t, "lateDelivery"))
 			batch.IsClosed = rapid.Bool().Draw(t, "isClosed")
 			expected.Join(&batch)
@@ -136,18 +139,25 @@ func TestMarkersOfAllSeriesEndATargetWithoutUp(t *testing.T) {
 		}
 		return resources
 	}
+	formatUp := func(second int) []string { return []string{formatResource("a", "", "up", second, 0)} }
 	scrape, upMarker := formatScrape(4, 0, 50), []string{formatResource("a", "", "up", 5, 1)}
 	testCases := map[string]struct {
 		resources                      []string
 		haveSeriesEnded, isTargetEnded bool
 	}{
-		"all series end":            {slices.Concat(formatScrape(3, 0, 99), scrape, formatScrape(5, 1, 50)), true, false},
-		"a stall after one marker":  {slices.Concat(scrape, formatScrape(5, 1, 1)), false, false},
-		"one series goes on":        {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(5, 0, 1)), false, false},
-		"the target returns":        {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(6, 0, 50)), false, false},
-		"only markers have arrived": {formatScrape(5, 1, 50), false, false},
-		"up ends":                   {slices.Concat(scrape, formatScrape(5, 1, 1), upMarker), true, true},
-		"an alert ends after up":    {slices.Concat(scrape, upMarker, formatScrape(6, 1, 1)), true, true},
+		"all series end":                    {slices.Concat(formatScrape(3, 0, 99), scrape, formatScrape(5, 1, 50)), true, false},
+		"a stall after one marker":          {slices.Concat(scrape, formatScrape(5, 1, 1)), false, false},
+		"one series goes on":                {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(5, 0, 1)), false, false},
+		"the target returns":                {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(6, 0, 50)), false, false},
+		"only markers have arrived":         {formatScrape(5, 1, 50), false, false},
+		"up ends":                           {slices.Concat(scrape, formatScrape(5, 1, 1), upMarker), true, true},
+		"a rule outlives up":                {slices.Concat(scrape, upMarker, formatScrape(6, 0, 1), formatScrape(7, 1, 1)), true, true},
+		"a rule goes on":                    {slices.Concat(scrape, upMarker, formatScrape(6, 0, 1)), false, false},
+		"an alert ends between two scrapes": {slices.Concat(scrape, formatUp(4), formatScrape(6, 0, 1), formatScrape(7, 1, 1)), false, false},
+		"the same after the target returned": {
+			slices.Concat(upMarker, formatUp(6), formatScrape(7, 0, 1), formatScrape(8, 1, 1)), false, false,
+		},
+		"an alert ends after up": {slices.Concat(scrape, upMarker, formatScrape(6, 1, 1)), true, true},
 	}
 	for name, testCase := range testCases {
 		delivery, builder := Delivery{MaxTime: testStartTime + 10e9, TracksSeries: true}, NewBuilder()

@@ -35,6 +35,7 @@ const (
 const (
 	flagLate = 1 << (iota + 21)
 	flagSeries
+	flagUp
 )
 
 // Groups iterates over the services and their groups.
@@ -92,6 +93,9 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	if flags&flagSeries != 0 && o.IsStale {
 		o.series.markers = seriesSketch(reader.ReadUint64())
 	}
+	if flags&flagUp != 0 {
+		o.up = newUpRecord(o.NewestTime, false) - upRecord(reader.ReadUvarint())
+	}
 	if flags&flagDeliveries == 0 {
 		return
 	}
@@ -124,6 +128,9 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	if o.series != (seriesProgress{}) {
 		flags |= flagSeries
 	}
+	if o.up != 0 {
+		flags |= flagUp
+	}
 	newestSecond := toSecond(o.NewestTime)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
 	if flags&flagSender != 0 {
@@ -140,6 +147,9 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	}
 	if flags&flagSeries != 0 && o.IsStale {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(o.series.markers))
+	}
+	if flags&flagUp != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(newUpRecord(o.NewestTime, false)-o.up))
 	}
 	if flags&flagDeliveries == 0 {
 		return buffer

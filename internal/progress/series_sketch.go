@@ -2,6 +2,7 @@ package progress
 
 import (
 	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,11 +16,34 @@ type seriesSketch uint64
 const emptySketch seriesSketch = math.MaxUint64
 
 // newSeriesSketch returns the sketch of one encoded series. It omits the metadata, which a staleness marker can lack.
-func newSeriesSketch(series []byte) seriesSketch {
+// isUp is the result of isUpSeries.
+func newSeriesSketch(series []byte) (sketch seriesSketch, isUp bool) {
 	const lowestBits = 0x0001_0001_0001_0001
 	descriptor, _, attributes := block.ParseDescriptor(series)
-	return seriesSketch(xxh3.HashSeed(attributes, xxh3.Hash(descriptor.Name)) | lowestBits)
+	return seriesSketch(xxh3.HashSeed(attributes, xxh3.Hash(descriptor.Name)) | lowestBits), isUpSeries(descriptor.Name)
 }
+
+// isUpSeries reports whether a series lasts as long as its target. Prometheus writes up for as long as it scrapes one,
+// and a Pushgateway has push_time_seconds for as long as a group exists.
+func isUpSeries(name []byte) bool { return string(name) == "up" || string(name) == "push_time_seconds" }
+
+// upRecord is twice the time of a record of an isUpSeries, plus 1 unless it is a staleness marker. Zero stands for none.
+// The newest one decides whether the target exists, because the series of rules begin and end at other times.
+type upRecord uint64
+
+// maxUpAge is the age from which a sample of up no longer shows that remote write includes that series.
+const maxUpAge = 15 * time.Minute
+
+func newUpRecord(recordTime int64, isStale bool) upRecord {
+	if isStale {
+		return 2 * upRecord(recordTime)
+	}
+	return 2*upRecord(recordTime) + 1
+}
+
+func (r upRecord) isMarker() bool { return r != 0 && r%2 == 0 }
+
+func (r upRecord) isSampleAfter(timeNanos int64) bool { return r%2 == 1 && int64(r/2) > timeNanos }
 
 func (s seriesSketch) union(other seriesSketch) (result seriesSketch) {
 	for mask := seriesSketch(0xffff); mask != 0; mask <<= 16 {
@@ -58,11 +82,15 @@ func joinSeries(a, b *Progress, isStale bool) (result seriesProgress) {
 
 // HasTargetEnded reports whether a staleness marker has ended the whole target, and so its host.
 func (p *Progress) HasTargetEnded() bool {
-	return p.IsStale && (p.series.markers == 0 || p.series.samples == emptySketch)
+	return p.IsStale && (p.series.markers == 0 || p.series.samples == emptySketch || p.up.isMarker())
 }
 
 // HaveAllSeriesEnded reports whether each series of the last collection has a staleness marker at NewestTime. If only a
 // share q of them has, it is true with probability q^4. Without HasTargetEnded, a scrape can also have failed.
 func (p *Progress) HaveAllSeriesEnded() bool {
-	return p.IsStale && p.series.markers.union(p.series.samples) == p.series.markers
+	if p.HasTargetEnded() {
+		return true
+	}
+	return p.IsStale && !p.up.isSampleAfter(p.NewestTime-int64(maxUpAge)) &&
+		p.series.markers.union(p.series.samples) == p.series.markers
 }
