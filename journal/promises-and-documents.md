@@ -38,7 +38,7 @@ that the difference is one of wording. *Open* means that a better one is possibl
 | E23 | An exact retry never duplicates, but some without an ID do. | [Inherent](bug-duplicates-without-identity.md) without an ID, and listed as `retry_without_identity_is_stored_twice`. The resend of a quarantined batch is a new batch by intent. |
 | E24 | Crashes only delay, but a restart of all nodes at full load did not recover. | [Open](bug-restart-of-all-nodes-under-load.md): it does not repeat on a small cluster. |
 | E25 | Each object is verified every 720 hours, but the scrub covered 21 TB. | [Fixed](bug-object-scrub-skips-objects.md). Open: [`damaged_object_has_no_other_copy`](bug-damaged-object-has-no-other-copy.md). |
-| E26 | A wrong clock only delays, but most clocks ahead made retention run 10% fast. | [Fixed](bug-fast-clocks-delete-early.md). The invariant now names the fault model. |
+| E26 | A wrong clock only delays, but most clocks ahead made retention run 10% fast. | [Fixed](bug-fast-clocks-delete-early.md). Inherent: with most clocks wrong, the store has no other time by which to judge or date a new record. |
 | E27 | Overload is a 429 that stores nothing, or a 503 with an unknown outcome. | Both are true of one attempt, and the page on overload now says when each applies. A client's 429 can follow an attempt that timed out. |
 | E28 | A reused batch ID gets 409, or is stored. | The page of statuses now has the condition. [Inherent](equal-payloads.md) without a source; the 10 minutes are unchanged. Nothing is lost or doubled. |
 | E29 | A batch is stored whole, or only its valid records are. | The glossary was wrong: OTLP's partial success and remote write's 400 both keep the valid records. |
