@@ -12,6 +12,7 @@ path and different hosts compare their stores by a random marker. That also repl
 
 **Cost.** With different host names, a node's first object after a start waits for the store's visibility delay.
 
-The first version wrote its markers once, so an emptied bucket made all nodes differ. A failed check now writes them again.
+The first version wrote its markers once, so an emptied bucket made all nodes differ. A failed check now writes them again. It also let a minority that started
+first confirm its location for good. Nodes that are down but not lost now count against a location, and one that returns causes a new survey.
 
-**Test.** `TestNodeMarkersAreWrittenAgainAfterTheirLoss`, `TestNodeThatMissesTheMoveOfTheColdTierStoresNoObject`.
+**Test.** `TestMinorityThatStartsFirstStoresNoObject`, `TestNodeMarkersAreWrittenAgainAfterTheirLoss`, `TestNodeThatMissesTheMoveOfTheColdTierStoresNoObject`.

@@ -1,8 +1,10 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 	"time"
 
@@ -22,23 +24,26 @@ type bucketSurvey struct {
 	agreeingCount     int                // Includes this node.
 	otherAddresses    []objstore.Address // One for each node with another location.
 	unansweredCount   int
-	downCount         int
+	lastError         error // Of an unanswered node.
+	downNodes         []model.NodeID
+	lostCount         int // Of downNodes.
 	unconfiguredCount int // The hot and warm nodes without an object store.
 	oldReleaseCount   int // The nodes of 0.3.0 that are up. They cannot report their address.
 }
 
-// checkMajority fails unless the agreeing nodes outnumber those that may use another location. Nodes that are down are
-// among those only if some node does.
+// checkMajority fails unless the agreeing nodes outnumber those that may use another location. Lost nodes are among
+// those only if some node does.
 func (s bucketSurvey) checkMajority(address objstore.Address) error {
 	otherCount := len(s.otherAddresses)
-	if otherCount > 0 && s.agreeingCount <= otherCount+s.unansweredCount+s.downCount {
+	if otherCount > 0 && s.agreeingCount <= otherCount+s.unansweredCount+len(s.downNodes) {
 		return model.Errorf(model.CodeMisconfigured, "object_store.url with host=%q and path=%q is the location of "+
 			"only node_count=%d, and another has host=%q and path=%q; this node changes no object", address.Hosts,
 			address.Paths, s.agreeingCount, s.otherAddresses[0].Hosts, s.otherAddresses[0].Paths)
 	}
-	if s.agreeingCount <= s.unansweredCount {
-		return model.Errorf(model.CodeUnavailable, "node_count=%d have not confirmed the location of the objects",
-			s.unansweredCount)
+	silentCount := s.unansweredCount + len(s.downNodes) - s.lostCount
+	if s.agreeingCount+s.oldReleaseCount <= silentCount {
+		return model.Errorf(model.CodeUnavailable, "node_count=%d have not confirmed the location of the objects: %v",
+			silentCount, cmp.Or(s.lastError, errors.New("they are down")))
 	}
 	return nil
 }
@@ -53,7 +58,10 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 		switch {
 		case node.ID == s.nodeID:
 		case !node.Up:
-			survey.downCount++
+			survey.downNodes = append(survey.downNodes, node.ID)
+			if node.Lost {
+				survey.lostCount++
+			}
 		case node.MaxVersion < model.Version040:
 			survey.oldReleaseCount++
 		default:
@@ -63,7 +71,7 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 				defer mutex.Unlock()
 				switch {
 				case err != nil:
-					survey.unansweredCount++
+					survey.unansweredCount, survey.lastError = survey.unansweredCount+1, err
 				case isShared:
 					survey.agreeingCount++
 				case address != objstore.Address{}:

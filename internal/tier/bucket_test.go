@@ -201,3 +201,24 @@ func TestNodeMarkersAreWrittenAgainAfterTheirLoss(t *testing.T) {
 	store.bucket.slot.Release(1)
 	waittest.WaitForSuccess(t, waitTimeout, func() error { return store.CheckBucket(t.Context()) })
 }
+
+func TestMinorityThatStartsFirstStoresNoObject(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.expectObjectWrite(c.nodes[0])
+	newURL := c.objectURL + "/epochstore/moved"
+	requireSuccess(t, c.newObjectClient(newURL).PutMarkers(t.Context(), c.nodes[0].store.listMarkerKeys()))
+	for _, node := range c.nodes[1:] {
+		node.stop()
+		c.setLiveness(node, false, false)
+	}
+	c.restartWithObjectURL(c.objectURL, c.nodes[0])
+	if _, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold); err == nil {
+		t.Fatal("one node of three has stored an object while the others are down")
+	}
+	for _, node := range c.nodes[1:] {
+		c.setLiveness(node, false, true)
+	}
+	c.expectObjectWrite(c.nodes[0])
+	c.restartWithObjectURL(newURL, c.nodes[1:]...)
+	c.expectObjectRefusal(c.nodes[0])
+}
