@@ -45,10 +45,11 @@ type Command struct {
 }
 
 // AddCopyIDGap gives a random gap to the commands after which two catalogs can have the same next copy ID: an import,
-// and a registration from a copied data directory. Copy IDs are object keys, so one would overwrite the other's objects.
+// a registration from a copied data directory, and an upgrade after such a copy was taken. Copy IDs are object keys, so
+// one catalog would overwrite the other's objects.
 func (c *Command) AddCopyIDGap(version model.ClusterVersion) {
 	const maxCopyIDGap = 1 << 40
-	if version >= model.Version040 && (c.Import != nil || c.RegisterNode != nil) {
+	if version >= model.Version040 && (c.Import != nil || c.RegisterNode != nil || c.RaiseVersion != nil) {
 		c.CopyIDGap = rand.Uint64N(maxCopyIDGap)
 	}
 }

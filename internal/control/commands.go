@@ -96,7 +96,11 @@ func (c *Client) RaiseVersion(ctx context.Context) error {
 	if err := c.confirmUpgradedNodes(ctx); err != nil {
 		return err
 	}
-	result, err := c.submit(ctx, catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+	command, previousVersion := catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}}, c.state.GetClusterVersion()
+	result, err := c.submit(ctx, command)
+	if err == nil && previousVersion < model.Version040 { // Only a command of the new version can have a CopyIDGap.
+		result, err = c.submit(ctx, command)
+	}
 	if err == nil {
 		c.Propagate(ctx, result.Index)
 	}

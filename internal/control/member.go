@@ -208,7 +208,7 @@ func (c *Client) register(ctx context.Context) (uint64, error) {
 }
 
 // restoreRegistration registers again if a copy of this data directory has registered at another address. The other
-// nodes reject one of the two, which then stops.
+// nodes reject one of the two once they reach it.
 func (c *Client) restoreRegistration(ctx context.Context) {
 	if node := c.state.GetNode(c.Self().ID); node != nil && node.Address != c.options.Node.Address {
 		_, err := c.submitRegistration(ctx)

@@ -201,9 +201,10 @@ func TestCatalogsWithOneAncestorIssueDifferentCopyIDs(t *testing.T) {
 		{ID: 1, Kind: catalog.Rewritten, Locations: []catalog.Location{{Copy: importedID, Tier: model.Cold}}},
 	}}})
 	afterRegistration := reserveAfter(catalog.Command{RegisterNode: &leader.options.Node})
-	if afterImport < importedID+1<<32+100 || afterRegistration < afterImport+100 {
-		t.Errorf("copy_id=%d after the import and %d after the registration, expected gaps", afterImport,
-			afterRegistration)
+	afterUpgrade := reserveAfter(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+	if afterImport < importedID+1<<32+100 || afterRegistration < afterImport+100 || afterUpgrade < afterRegistration+100 {
+		t.Errorf("copy_id=%d after the import, %d after the registration and %d after the upgrade, expected gaps",
+			afterImport, afterRegistration, afterUpgrade)
 	}
 }
 
