@@ -115,9 +115,9 @@ type Request struct {
 type scope struct {
 	context.Context
 
-	request          *Request
-	slot             *slot // Nil outside Run.
-	hasWorkingMemory bool  // Inside UseMemory.
+	request      *Request
+	slot         *slot // Nil outside Run.
+	workingDepth int   // The number of enclosing calls of UseMemory.
 }
 
 type scopeKey struct{}
@@ -147,7 +147,7 @@ func newScope(ctx context.Context, controller *Controller, class Class, tenant s
 // Start returns the context of a new request. The caller must call Finish.
 func (c *Controller) Start(ctx context.Context, class Class, tenant string) (context.Context, *Request) {
 	startedScope, parent := newScope(ctx, c, class, tenant), getScope(ctx)
-	startedScope.slot, startedScope.hasWorkingMemory = parent.slot, parent.hasWorkingMemory
+	startedScope.slot, startedScope.workingDepth = parent.slot, parent.workingDepth
 	return startedScope, startedScope.request
 }
 

@@ -23,6 +23,7 @@ const (
 type memoryPool struct {
 	limitBytes int64
 	working    [classCount]*Semaphore
+	nested     [classCount]*Semaphore // For UseMemory within UseMemory. Nil unless the class is a query.
 
 	mutex     sync.Mutex
 	usedBytes int64
@@ -47,6 +48,7 @@ func newMemoryPool(limitBytes int64) *memoryPool {
 		options := SemaphoreOptions{Capacity: p.getShare(policy.workingPercent)}
 		if policy.isQuery {
 			options.QueueLimits = QueueLimits{Resource: "memory", Timeout: workingQueueTimeout}
+			p.nested[class] = NewSemaphore(SemaphoreOptions{Capacity: options.Capacity / 2, QueueLimits: options.QueueLimits})
 		}
 		p.working[class], p.classes[class].tenants = NewSemaphore(options), map[string]signalBytes{}
 	}
@@ -88,6 +90,9 @@ func (p *memoryPool) checkLocked(account *Account, sizeBytes int64) error {
 	// However many are busy, memory remains for one that is not, and no share needs to be configured.
 	usage, headroomBytes := class.tenants[request.tenant], requestBytes/2
 	if policy.isQuery {
+		// A class has room for a lone request's limit, half of that, and the working share. Nested working memory is
+		// soon released, and so is taken from that half.
+		headroomBytes -= min(headroomBytes, request.workingBytes, p.nested[request.class].options.Capacity)
 		headroomBytes += (usage.sum() - request.heldBytes - request.workingBytes) / 4
 	} else if request.class <= Upload {
 		headroomBytes += usage.sum() - request.heldBytes + (usage[request.signal]-request.heldBytes)/2
@@ -254,16 +259,20 @@ func UseMemory(ctx context.Context, sizeBytes int64, work func(ctx context.Conte
 	}
 	queue := request.controller.memory.working[request.class]
 	sizeBytes = min(sizeBytes, queue.options.Capacity) // It then runs alone.
-	if !holding.hasWorkingMemory {                     // A holder that waited in the queue again could deadlock.
-		if err := queue.Acquire(ctx, request.tenant, sizeBytes); err != nil {
+	if holding.workingDepth == 1 {                     // A holder that waited in the same queue again could deadlock.
+		queue = request.controller.memory.nested[request.class]
+	}
+	if queue != nil && holding.workingDepth <= 1 {
+		weight := min(sizeBytes, queue.options.Capacity)
+		if err := queue.Acquire(ctx, request.tenant, weight); err != nil {
 			return err
 		}
-		defer queue.Release(request.tenant, sizeBytes)
+		defer queue.Release(request.tenant, weight)
 	}
 	account := Account{request: request, isWorking: true}
 	defer account.Close()
 	backoff, startedAt := Backoff{Initial: 2 * time.Millisecond, Max: 100 * time.Millisecond}, time.Now()
-	hasTimeout := policies[request.class].isQuery || holding.hasWorkingMemory
+	hasTimeout := policies[request.class].isQuery || holding.workingDepth > 0
 	for err := account.Reserve(sizeBytes); err != nil; err = account.Reserve(sizeBytes) {
 		if !model.HasCode(err, model.CodeRateLimited) || (hasTimeout && time.Since(startedAt) > poolTimeout) {
 			return err
@@ -276,6 +285,6 @@ func UseMemory(ctx context.Context, sizeBytes int64, work func(ctx context.Conte
 			return err
 		}
 	}
-	holding.Context, holding.hasWorkingMemory = ctx, true
+	holding.Context, holding.workingDepth = ctx, holding.workingDepth+1
 	return work(&holding)
 }

@@ -34,3 +34,28 @@ func TestWorkThatRunsAloneDoesNotWaitForAHolderInItsQueue(t *testing.T) {
 		group.Wait()
 	})
 }
+
+// Each chunk of a read holds working memory, and more of it within that, while the read reserves its whole limit.
+func TestWorkingMemoryOfALoneReadLeavesItsLimitFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const poolBytes, chunkCount, chunkBytes, nestedBytes = 400 << 20, 32, 1500 << 10, 8 << 20
+		ctx, request := NewController(Options{MemoryBytes: poolBytes}).Start(t.Context(), Read, "tenant")
+		defer request.Finish()
+		var group sync.WaitGroup
+		defer group.Wait()
+		for range chunkCount {
+			group.Go(func() {
+				if err := UseMemory(ctx, chunkBytes, func(ctx context.Context) error {
+					time.Sleep(time.Millisecond)
+					return UseMemory(ctx, nestedBytes, func(ctx context.Context) error { return Sleep(ctx, time.Second) })
+				}); err != nil {
+					t.Errorf("a chunk has error=%v", err)
+				}
+			})
+		}
+		time.Sleep(time.Second / 2)
+		if err := request.Reserve(GetRequestLimit(ctx)); err != nil {
+			t.Errorf("the reservation of the limit has error=%v", err)
+		}
+	})
+}
