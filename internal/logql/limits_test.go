@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/querytest"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
 
 func buildFields(fieldCount int) map[string]any {
@@ -51,6 +55,40 @@ func TestFlattenedNamesAreBounded(t *testing.T) {
 	for _, label := range labels {
 		if len(label.Name) > maxNameBytes {
 			t.Fatalf("name_bytes=%d, expected at most %d", len(label.Name), maxNameBytes)
+		}
+	}
+}
+
+// Every block offers a whole result, so the responses of a scan fill the limit before the entries are trimmed.
+func TestOnlyTheSizeOfTheEntriesDecidesOnTheirRefusal(t *testing.T) {
+	const partCount, entryCount = 40, 100
+	store := scantest.NewStore(nil)
+	for part := range partCount {
+		rows := make([]blocktest.Row, entryCount)
+		for index := range rows {
+			rows[index] = blocktest.Row{"time": 1, "service": "api", "body": fmt.Sprint(part, index, strings.Repeat("x", 5000))}
+		}
+		if err := store.AddPart(false, blocktest.Build("tenant", model.Logs, rows...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	listEntries := func(ctx context.Context) ([]Entry, error) {
+		queries := querytest.NewStoreEngine(store)
+		return NewEngine(queries, nil).ListEntries(ctx, catalog.Snapshot{Tenant: "tenant", Epoch: scantest.Epoch},
+			EntryRequest{Query: `{service_name="api"}`, Times: model.AllTime, Limit: entryCount})
+	}
+	expected, err := listEntries(t.Context())
+	if err != nil || len(expected) != entryCount {
+		t.Fatalf("entry_count=%d err=%v, expected %d", len(expected), err, entryCount)
+	}
+	for _, percent := range []int64{90, 130, 200, 400} {
+		limitBytes := MeasureEntries(expected) * percent / 100
+		controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes, ProcessorCount: 1})
+		ctx, request := controller.Start(t.Context(), admission.Read, "tenant")
+		actual, err := listEntries(ctx)
+		request.Finish()
+		if percent < 100 && !admission.IsOverRequestLimit(err) || percent > 100 && !reflect.DeepEqual(actual, expected) {
+			t.Errorf("a limit of %d%% of the result gives entry_count=%d err=%v", percent, len(actual), err)
 		}
 	}
 }
