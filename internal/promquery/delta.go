@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -175,7 +176,8 @@ func (d *deltaWindow) getStart(index int) int64 {
 }
 
 // repeatsStart reports whether a delta has the start time of the previous one and follows it. The deltas of two senders
-// with equal schedules share a start too, but end much closer to each other than to that start.
+// with equal schedules share a start too, but end much closer to each other than to that start, or start where an
+// earlier delta ends.
 func (d *deltaWindow) repeatsStart(index int) bool {
 	const minIntervalMillis = 1000
 	startMillis, previousMillis := d.startTimes[index], d.getTime(index-1)
@@ -183,6 +185,11 @@ func (d *deltaWindow) repeatsStart(index int) bool {
 		return false
 	}
 	gapMillis, isSecond := d.getTime(index)-previousMillis, index >= 2 && d.startTimes[index-2] != startMillis
+	toleranceMillis := gapMillis / 100
+	next := sort.Search(index-1, func(earlier int) bool { return d.getTime(earlier) >= startMillis-toleranceMillis })
+	if next < index-1 && d.startTimes[next] != startMillis && d.getTime(next) <= startMillis+toleranceMillis {
+		return false
+	}
 	return 2*gapMillis >= previousMillis-startMillis || gapMillis >= minIntervalMillis && !isSecond
 }
 
@@ -217,14 +224,20 @@ func (d *deltaWindow) computeCoverageFactor(startMillis, endMillis int64) float6
 }
 
 // findPredecessor returns the previous delta of the same sender, or -1, and the start that follows from it. That is the
-// delta whose end is nearest to the start, within a quarter of the duration, because senders round start times.
+// delta whose end is nearest to the start, within a quarter of the duration, because senders round start times. Of
+// those with equal ends, it is the one with the nearest duration.
 func (d *deltaWindow) findPredecessor(index int) (predecessor int, startMillis int64) {
 	startMillis, predecessor = d.getStart(index), -1
 	next := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis })
-	maxDistance := (d.getTime(index) - startMillis) / 4
-	for candidate := max(next-1, 0); candidate <= next && candidate < index; candidate++ {
-		if difference := d.getTime(candidate) - startMillis; max(difference, -difference) <= maxDistance {
-			predecessor, maxDistance = candidate, max(difference, -difference)
+	durationMillis := d.getTime(index) - startMillis
+	nearest := []int64{durationMillis / 4, math.MaxInt64}
+	for candidate := max(next-1, 0); candidate < index && d.getTime(candidate) <= d.getTime(next); candidate++ {
+		endError := d.getTime(candidate) - startMillis
+		durationError := d.getTime(candidate) - d.getStart(candidate) - durationMillis
+		distances := [2]int64{max(endError, -endError), max(durationError, -durationError)}
+		if slices.Compare(distances[:], nearest) <= 0 {
+			predecessor = candidate
+			copy(nearest, distances[:])
 		}
 	}
 	if predecessor >= 0 {
@@ -234,7 +247,8 @@ func (d *deltaWindow) findPredecessor(index int) (predecessor int, startMillis i
 }
 
 // listInstantWeights returns the weight of each delta in irate, per second. That is the last delta over the time since
-// the previous one or, if these overlap, the sum of the latest rates of the senders whose deltas end during the last.
+// the previous one or, with several senders, the sum of their latest rates. Another sender's last delta ends during the
+// last of all, or overlaps its own previous one and has no successor due yet.
 func (d *deltaWindow) listInstantWeights() []float64 {
 	last := d.getLast()
 	weights, hasSuccessor := make([]float64, last+1), make([]bool, last+1)
@@ -242,19 +256,26 @@ func (d *deltaWindow) listInstantWeights() []float64 {
 		return weights
 	}
 	_, lastStart := d.findPredecessor(last)
-	if lastStart >= d.getTime(last-1) {
-		weights[last] = 1000 / float64(d.getTime(last)-d.getTime(last-1))
-		return weights
-	}
-	lastMillis := d.getTime(last) - lastStart
-	for index := last; index >= 0 && 100*(d.getTime(index)-lastStart) > lastMillis; index-- {
+	lastMillis, hasSeveralSenders := d.getTime(last)-lastStart, lastStart < d.getTime(last-1)
+	for index := last; index >= 0; index-- {
 		predecessor, startMillis := d.findPredecessor(index)
 		if predecessor >= 0 {
 			hasSuccessor[predecessor] = true
 		}
-		if !hasSuccessor[index] {
-			weights[index] = 1000 / float64(cmp.Or(d.getTime(index)-startMillis, lastMillis))
+		if hasSuccessor[index] {
+			continue
 		}
+		endMillis := d.getTime(index)
+		durationMillis := endMillis - startMillis
+		isConcurrent := index > 0 && 4*(d.getTime(index-1)-startMillis) > durationMillis &&
+			10*(d.getTime(last)-endMillis) <= 11*durationMillis
+		if hasSeveralSenders = hasSeveralSenders || isConcurrent; isConcurrent || 100*(endMillis-lastStart) > lastMillis {
+			weights[index] = 1000 / float64(max(cmp.Or(durationMillis, lastMillis), 1))
+		}
+	}
+	if !hasSeveralSenders {
+		clear(weights)
+		weights[last] = 1000 / float64(d.getTime(last)-d.getTime(last-1))
 	}
 	return weights
 }
