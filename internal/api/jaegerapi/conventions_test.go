@@ -59,6 +59,9 @@ func TestSpanConventions(t *testing.T) {
 			newSpan(0, 1, 1, 0, "batch", "duration_ns", 3*time.Hour), newSpan(-3*3600, 2, 1, 0, "batch"),
 			newSpan(0, 3, 1, 0, "batch", "duration_ns", time.Hour),
 		}, "traces?service=batch&start=1799989100000&end=1799989300000", "data.#.traceID", `["01","02"]`},
+		{"long spans do not displace those that started later", []blocktest.Row{
+			newSpan(0, 1, 1, 0, "batch", "duration_ns", 3*time.Hour), newSpan(-3*3600+50, 2, 1, 0, "batch"),
+		}, "traces?service=batch&start=1799989100000&end=1799989300000&limit=1", "data.#.traceID", `["02"]`},
 		{"a parent ends before the range", delayedJob, lastMinute, "data.#.[parent,child,callCount]",
 			`[["api","worker",1]]`},
 		{"a parent ends after the range", []blocktest.Row{newSpan(3600, 1, 1, 0, "api"), newSpan(0, 1, 2, 1, "db")},

@@ -230,21 +230,14 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 		request.Columns = append(request.Columns, block.AttributePrefix+key,
 			block.ColumnKind, block.ColumnStatus, block.ColumnStatusMessage, block.ColumnExtra)
 	}
-	var matches []match
-	addMatches := func(data []byte) (query.ScannedRows, error) {
-		var partial searchPartial
-		err := wire.Unmarshal(data, &partial)
-		matches = search.keepNewest(append(matches, partial.Matches...))
-		return partial.Rows, err
-	}
-	isComplete := func() bool { return len(matches) == search.Limit }
-	longSpans := request
-	longSpans.Times = model.TimeRange{Start: request.Times.End, End: request.Times.End + int64(traceMargin)}
-	longSpans.Filter = append(slices.Clip(request.Filter),
-		query.Filter{Field: block.ColumnDuration, Op: query.OpGreaterOrEqual, Value: int64(searchMargin)})
-	err := h.engine.ScanInBatches(read.Context(), read.Snapshot, longSpans, addMatches, isComplete)
-	if err == nil && !isComplete() {
-		err = h.engine.ScanInBatches(read.Context(), read.Snapshot, request, addMatches, isComplete)
+	matches, err := h.findMatches(read, request, search)
+	if err == nil && len(matches) < search.Limit { // Long spans end last, but must not displace those that started later.
+		request.Times = model.TimeRange{Start: request.Times.End, End: request.Times.End + int64(traceMargin)}
+		request.Filter = append(request.Filter,
+			query.Filter{Field: block.ColumnDuration, Op: query.OpGreaterOrEqual, Value: int64(searchMargin)})
+		var longMatches []match
+		longMatches, err = h.findMatches(read, request, search)
+		matches = search.keepNewest(search.fillMatches(matches, longMatches))
 	}
 	if err != nil || len(matches) == 0 {
 		return nil, err
@@ -255,4 +248,30 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 	}
 	times := model.TimeRange{Start: matches[len(matches)-1].TimeNanos, End: matches[0].TimeNanos}
 	return h.readTraces(read, ids, times)
+}
+
+// findMatches returns the search.Limit newest matches of request.
+func (h *handler) findMatches(read *queryapi.Read, request query.ScanRequest, search tagSearch) ([]match, error) {
+	var matches []match
+	err := h.engine.ScanInBatches(read.Context(), read.Snapshot, request, func(data []byte) (query.ScannedRows, error) {
+		var partial searchPartial
+		err := wire.Unmarshal(data, &partial)
+		matches = search.keepNewest(append(matches, partial.Matches...))
+		return partial.Rows, err
+	}, func() bool { return len(matches) == search.Limit })
+	return matches, err
+}
+
+// fillMatches appends to matches those of others, until they have s.Limit traces.
+func (s *tagSearch) fillMatches(matches, others []match) []match {
+	isMatched := map[string]bool{}
+	for _, current := range matches {
+		isMatched[current.TraceID] = true
+	}
+	for _, other := range others {
+		if isMatched[other.TraceID] || len(isMatched) < s.Limit {
+			matches, isMatched[other.TraceID] = append(matches, other), true
+		}
+	}
+	return matches
 }
