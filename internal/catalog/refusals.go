@@ -12,6 +12,8 @@ const (
 	maxRefusedTenants = 48
 	// MaxFirstBackoff is the longest delay before the first retry of an OpenTelemetry Collector, without Retry-After.
 	MaxFirstBackoff = 7500 * time.Millisecond
+	// MaxRetryAge is the time after which a Collector drops a request that it could not deliver.
+	MaxRetryAge = 5 * time.Minute
 	// maxAttemptDuration is the timeout of one attempt of a Collector, and the delay of a refusal's report.
 	maxAttemptDuration = 7500 * time.Millisecond
 )
@@ -113,4 +115,25 @@ func (e *Epoch) shortenRefusals(ages []RefusalAge) {
 			entry.Period.Start, entry.Period.StartTime = start, e.SealedAt-int64(e.LeaseTime-start)
 		}
 	}
+}
+
+// GetFaultStartTime returns the wall time since which the store itself can have delayed a batch that it receives at
+// receiveTime, or else receiveTime. e is the newest epoch, or nil.
+func (e *Epoch) GetFaultStartTime(tenant string, signal model.Signal, receiveTime int64) int64 {
+	startTime := receiveTime
+	if e == nil {
+		return startTime
+	}
+	if refusals, exists := e.FindRefusals(tenant, signal); exists {
+		startTime = min(startTime, max(e.GetStartTime(refusals), receiveTime-int64(MaxRetryAge)))
+	}
+	if e.IsRecovering() {
+		startTime = min(startTime, e.GetStartTime(e.Outage))
+	}
+	for _, reportedAt := range e.ReportedAt { // The first retries can precede the first seal after an outage.
+		if reportedAt != 0 && reportedAt < receiveTime-int64(minOutageDuration) {
+			startTime = min(startTime, reportedAt)
+		}
+	}
+	return startTime
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -16,7 +17,7 @@ const (
 	// continuousLatenessBound replaces LatenessBound for metrics, and for other origins that have never paused.
 	continuousLatenessBound = 15 * time.Minute
 	// maxRetryAge is the time for which an OpenTelemetry Collector retries a request before it drops it.
-	maxRetryAge = 5 * time.Minute
+	maxRetryAge = catalog.MaxRetryAge
 	// maxPipelineDelay is the age of arriving records above which an origin lags. Tail sampling holds spans for 30 s.
 	maxPipelineDelay = 35 * time.Second
 	// maxWatermarkAge is the age of a watermark above which its stream lags. An agent holds its watermark back by
@@ -76,7 +77,7 @@ func (j *judgement) getDeliveredTime() int64 {
 }
 
 func (j *judgement) retire() {
-	j.state, j.coveredTime, j.isOrderAssumed, j.hasLateRecords = stateRetired, math.MaxInt64, false, false
+	j.state, j.coveredTime, j.isOrderAssumed = stateRetired, math.MaxInt64, false
 }
 
 // end records evidence that the origin has ended. It is retired once it has been quiet for LatenessBound.
@@ -200,8 +201,6 @@ func (c clock) judgeOrigin(signal model.Signal, origin *progress.Progress, isRec
 	j := judgement{
 		coveredTime: min(origin.GetFirstTime(), backfillTime), newestTime: origin.NewestTime, state: stateCurrent,
 	}
-	// The first deliveries have rules of their own.
-	j.hasLateRecords = c.isRemembered(origin.LateDelivery) && origin.LateDelivery.Sub(origin.FirstDelivery) >= ReorderBound
 	settledTime := c.getSettledTime(origin)
 	j.coveredTime = max(j.coveredTime, settledTime)
 	isAwaitingRetries := !isRecording && settledTime == 0 && origin.GetFirstTime() < backfillTime

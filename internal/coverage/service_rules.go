@@ -162,9 +162,10 @@ func (v *partitionView) judgeInstance(
 			add(signal, j, streamDeclaration.firstTime)
 		}
 	}
-	isLive := instanceJudgement.isOpen
+	isLive, firstDelivery := instanceJudgement.isOpen, progress.Tick(math.MaxInt32)
 	for signal := range member.origins {
 		if origin := &member.origins[signal]; !origin.IsZero() {
+			firstDelivery = min(firstDelivery, origin.FirstDelivery)
 			quietTime := c.Silence[signal].getQuietTime(origin)
 			instanceJudgement.quietTime = min(instanceJudgement.quietTime, quietTime)
 			isLive = isLive || (!origin.HasClosure() && !v.isSenderClosed(origin) && quietTime < LatenessBound)
@@ -176,6 +177,9 @@ func (v *partitionView) judgeInstance(
 			continue
 		}
 		j := c.Silence[signal].judgeOrigin(signal, origin, isRecording)
+		// The first deliveries of an instance, and the signals of a recording, have rules of their own.
+		j.hasLateRecords = !isRecording && c.Silence[signal].isRemembered(origin.LateDelivery) &&
+			origin.LateDelivery.Sub(firstDelivery) >= ReorderBound
 		if !isLive && v.isSenderClosed(origin) {
 			j.retire()
 		}

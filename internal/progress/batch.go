@@ -3,6 +3,7 @@ package progress
 import (
 	"bytes"
 	"fmt"
+	"time"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -17,6 +18,8 @@ const maxInstanceBytes = 256
 type Delivery struct {
 	Tick        Tick
 	ReceiveTime int64
+	// FaultDuration is the time before ReceiveTime in which the store itself can have delayed the batch.
+	FaultDuration time.Duration
 	// MaxTime caps the record times, so that a sender's fast clock cannot complete a window that has not ended.
 	MaxTime int64
 	// Instance names the resources that name none.
@@ -61,7 +64,8 @@ func Collect(records *block.Records, delivery Delivery) Run {
 				continue
 			}
 			// Prometheus dates the markers of a removed target over one scrape interval back.
-			isLate := delivery.TracksLateness && !isStale && recordTime < delivery.ReceiveTime-int64(MaxRecordDelay)
+			isLate := delivery.TracksLateness && !isStale &&
+				recordTime < delivery.ReceiveTime-int64(MaxRecordDelay+delivery.FaultDuration)
 			recordTime = max(min(recordTime, delivery.MaxTime), 0)
 			if current.IsZero() {
 				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)

@@ -185,3 +185,16 @@ func TestCollectRecordsALateDelivery(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayDuringAFaultOfTheStoreIsNotLate(t *testing.T) {
+	delivery := Delivery{
+		Tick: 7, ReceiveTime: testStartTime + 160e9, MaxTime: testStartTime + 160e9, TracksLateness: true,
+		FaultDuration: 100 * time.Second,
+	}
+	for second, expected := range map[int]Tick{9: 7, 10: 0} {
+		run := collectRun(t, delivery, formatResource("a", "", "m", second, 0))
+		if actual := slices.Collect(run.Origins())[0].LateDelivery; actual != expected {
+			t.Errorf("second=%d has LateDelivery=%d, expected %d", second, actual, expected)
+		}
+	}
+}

@@ -52,7 +52,10 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	r.limitAnonymousClaims(batch)
-	version := r.manager.options.Catalog.State().GetClusterVersion()
+	state, header := r.manager.options.Catalog.State(), batch.entry.header
+	version := state.GetClusterVersion()
+	batch.faultDuration = time.Duration(header.ReceiveTime -
+		state.GetNewestEpoch().GetFaultStartTime(header.Stream.Tenant, header.Stream.Signal, header.ReceiveTime))
 	batch.setDelivery(r.manager.clock.getTick(), version)
 	if batch.Counts.RejectedCount > 0 && version >= model.Version040 {
 		batch.entry.counts = batch.Counts.getStored()

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -75,7 +76,8 @@ type Batch struct {
 	claimHolder *leaderState
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
-	tracksLateness                           bool // The cluster version has Header.IsLate.
+	tracksLateness                           bool          // The cluster version has Header.IsLate.
+	faultDuration                            time.Duration // See progress.Delivery.
 }
 
 // DecodeBatch decodes decompressedData, which is the content of payload.Body, and derives the header and the
@@ -170,6 +172,7 @@ func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 		IsScraped:   !b.isAnonymous && b.entry.payload.Options.Format != otlp.FormatOTLP,
 		IsClosed:    b.closesOrigins,
 
+		FaultDuration:  b.faultDuration,
 		TracksLateness: b.tracksLateness,
 		TracksSeries:   version >= model.Version040 && b.entry.payload.Options.Format != otlp.FormatOTLP,
 	}
