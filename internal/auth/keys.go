@@ -45,6 +45,8 @@ const (
 	reloadInterval = time.Second
 	// maxRewriteDuration is how long the file can be empty before that counts as the deletion of all keys.
 	maxRewriteDuration = time.Minute
+	// settleDuration is the time after its last modification in which the file can be the first part of a copy.
+	settleDuration = time.Second
 )
 
 // errEmptyKeysFile is retryable: a copy in progress must lose no batch, and the deletion of all keys must admit none.
@@ -141,6 +143,7 @@ func parseKeys(path string, data []byte) ([]Key, error) {
 type Keyring struct {
 	path        string
 	keys        atomic.Pointer[map[string]Key] // By digest. Nil while the file is empty.
+	settledKeys atomic.Pointer[map[string]Key] // Of the first version, or the last that was older than settleDuration.
 	reloadMutex sync.Mutex
 	loadedAt    time.Time
 	loadError   error
@@ -180,7 +183,29 @@ func (k *Keyring) loadKeys() error {
 		byDigest[key.SHA256] = key
 	}
 	k.keys.Store(&byDigest)
+	if k.isSettled() {
+		k.settledKeys.Store(&byDigest)
+	} else {
+		k.settledKeys.CompareAndSwap(nil, &byDigest)
+		k.loadedAt = k.loadedAt.Add(-reloadInterval * 9 / 10) // The next reload is due sooner.
+	}
 	return nil
+}
+
+func (k *Keyring) isSettled() bool {
+	info, err := os.Stat(k.path)
+	if err != nil {
+		return false
+	}
+	age := time.Since(info.ModTime())
+	return age < 0 || age >= settleDuration // A file server's clock can be ahead.
+}
+
+func (k *Keyring) isSettledKey(digest string) (isFound bool) {
+	if keys := k.settledKeys.Load(); keys != nil {
+		_, isFound = (*keys)[digest]
+	}
+	return isFound
 }
 
 func (k *Keyring) reloadIfDue() {
@@ -237,10 +262,13 @@ func (k *Keyring) Authenticate(secret, requestedTenant string, scope Scope) (str
 	if keys == nil {
 		return "", errEmptyKeysFile
 	}
-	key, isFound := (*keys)[hashSecret(secret)]
+	digest := hashSecret(secret)
+	key, isFound := (*keys)[digest]
 	switch {
 	case secret == "":
 		return "", model.Errorf(model.CodeUnauthenticated, `the request has no "Authorization: Bearer" API key`)
+	case !isFound && scope == ScopeIngest && k.isSettledKey(digest): // A sender drops its batch after 401.
+		return "", model.Errorf(model.CodeUnavailable, "the API key has just been removed from the node's keys file")
 	case !isFound:
 		return "", model.Errorf(model.CodeUnauthenticated, "the API key is unknown or revoked")
 	case !slices.Contains(key.Scopes, scope):

@@ -116,3 +116,29 @@ func TestInvalidFileKeepsTheKeysFromBeforeItsRewrite(t *testing.T) {
 		})
 	}
 }
+
+func TestPartlyCopiedFileRefusesNoBatchPermanently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := formatKey("a", "payments", "ingest"), formatKey("b", "cards", "ingest")
+		keyring, err := openKeys(t, first+second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, step := range []struct {
+			content, secret, expected string
+			age                       time.Duration // Of the file when it is read.
+		}{
+			{first, "b", "unavailable", 0}, {first, "a", "payments", 0}, {first, "c", "unauthenticated", 0},
+			{first + second, "b", "cards", 0}, {first, "b", "unauthenticated", time.Second},
+		} {
+			time.Sleep(reloadInterval)
+			writeKeys(t, keyring.path, step.content)
+			if err := os.Chtimes(keyring.path, time.Time{}, time.Now().Add(-step.age)); err != nil {
+				t.Fatal(err)
+			}
+			if outcome := getOutcome(keyring, step.secret, "", ScopeIngest); outcome != step.expected {
+				t.Errorf("%+v: outcome=%s", step, outcome)
+			}
+		}
+	})
+}
