@@ -22,6 +22,8 @@ const (
 	maxPendingBytes = 1 << 20
 	// largePendingBytes exceeds an ordinary header and a TLS handshake.
 	largePendingBytes = 16 << 10
+	// maxControlRecordBytes lies between the sizes of a TLS alert or key update and of net/http's own responses.
+	maxControlRecordBytes = 96
 )
 
 // ConnectionLimiter bounds the memory of the connections that have no admitted request, and so no reservation. Above
@@ -71,6 +73,8 @@ type limitedConnection struct {
 	hasHandler   atomic.Bool // A handler has started since the connection was last idle.
 	// isReadingBody is hasHandler for HTTP/1, where what is read is then a body, which the connection does not keep.
 	isReadingBody atomic.Bool
+	// headerReader is the TLS connection over this one, while that serves HTTP/1 and has no handler.
+	headerReader atomic.Pointer[tls.Conn]
 
 	// The limiter's mutex guards these.
 	pendingBytes int64 // Read since the last admitted request.
@@ -170,10 +174,31 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 
 // Write discards the 400 with which net/http answers a truncated header. A sender would not retry after it.
 func (c *limitedConnection) Write(data []byte) (int, error) {
-	if c.hasReadEOF.Load() && !c.hasHandler.Load() {
+	if !c.hasHandler.Load() && (c.hasReadEOF.Load() || len(data) > maxControlRecordBytes && c.hasReadCloseNotify()) {
 		return 0, io.ErrUnexpectedEOF
 	}
 	return c.Conn.Write(data)
+}
+
+// hasReadCloseNotify reports whether TLS has ended the input before a request that gets no handler. Only a further read
+// shows that. It needs its own goroutine, because it can have to wait for the write that is in progress.
+func (c *limitedConnection) hasReadCloseNotify() bool {
+	const probeTimeout = time.Second
+	encrypted := c.headerReader.Swap(nil)
+	if encrypted == nil || c.SetReadDeadline(time.Now()) != nil {
+		return false
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := encrypted.Read(make([]byte, 1))
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return errors.Is(err, io.EOF)
+	case <-time.After(probeTimeout):
+		return false
+	}
 }
 
 func (c *limitedConnection) Close() error {
@@ -206,20 +231,32 @@ func addConnectionToContext(ctx context.Context, connection net.Conn) context.Co
 	return context.WithValue(ctx, connectionKey{}, unwrapTLS(connection))
 }
 
-// trackHandlers maintains hasHandler and isReadingBody for the connections of server.
+// trackHandlers maintains hasHandler, isReadingBody and headerReader for the connections of server.
 func trackHandlers(server *http.Server) *http.Server {
 	next := server.Handler
+	server.DisableGeneralOptionsHandler = true // It would answer "OPTIONS *" without a tracked handler.
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if connection, isLimited := request.Context().Value(connectionKey{}).(*limitedConnection); isLimited {
 			connection.hasHandler.Store(true)
+			connection.headerReader.Store(nil)
 			connection.isReadingBody.Store(request.ProtoMajor == 1)
 		}
-		next.ServeHTTP(writer, request)
+		if request.Method != http.MethodOptions || request.RequestURI != "*" {
+			next.ServeHTTP(writer, request)
+		}
 	})
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
-		if connection, isLimited := unwrapTLS(socket).(*limitedConnection); isLimited && state == http.StateIdle {
+		connection, isLimited := unwrapTLS(socket).(*limitedConnection)
+		encrypted, isEncrypted := socket.(*tls.Conn)
+		if !isLimited || (state != http.StateActive && state != http.StateIdle) {
+			return
+		}
+		if state == http.StateIdle {
 			connection.hasHandler.Store(false)
 			connection.isReadingBody.Store(false)
+		}
+		if isEncrypted && encrypted.ConnectionState().NegotiatedProtocol != "h2" {
+			connection.headerReader.Store(encrypted)
 		}
 	}
 	return server

@@ -1,11 +1,14 @@
 package api
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -164,5 +167,36 @@ func TestNoPrefixOfARequestGetsAPermanentStatus(t *testing.T) {
 	}
 	if response := sendAndHalfClose("POST /upload HTTP/1.1\r\nHost\r\n\r\n"); !strings.Contains(response, " 400 ") {
 		t.Errorf("a malformed header got response=%q, expected 400", response)
+	}
+}
+
+func TestHeaderThatTLSClosesGetsNoPermanentStatus(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	clientConfig := certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
+	server, listener := NewServer(NewRouter(Options{}), certificateSource.TLS, slog.Default()), porttest.Listen(t)
+	go func() { _ = server.ServeTLS(NewConnectionLimiter(1<<20).WrapListener(listener), "", "") }()
+	defer server.Close()
+	const request = "GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	for text, expected := range map[string][]string{
+		request[:10]: nil, request[:30]: nil, request: {"200"}, request + request[:30]: {"200"},
+		"GET /ready HTTP/1.1\r\nHost\r\n\r\n": {"400"},
+	} {
+		connection, err := tls.Dial("tcp", listener.Addr().String(), clientConfig)
+		requireSuccess(t, err)
+		_, err = io.WriteString(connection, text)
+		requireSuccess(t, err)
+		if !slices.Contains(expected, "400") {
+			requireSuccess(t, connection.CloseWrite()) // It sends close_notify, and leaves the socket open.
+		}
+		responses, _ := io.ReadAll(connection)
+		connection.Close()
+		var statuses []string
+		for _, response := range strings.Split(string(responses), "HTTP/1.1 ")[1:] {
+			statuses = append(statuses, response[:3])
+		}
+		if !slices.Equal(statuses, expected) {
+			t.Errorf("text=%q got statuses=%v, expected %v", text, statuses, expected)
+		}
 	}
 }
