@@ -8,6 +8,13 @@ watermarks, four stayed `silent`, and investigations were `inconclusive`.
 **Fix.** Readers keep the newest time of each sender of such an origin. It ends once every sender of its last 2 minutes has
 declared. Stored state is unchanged.
 
+A gateway's batches of 32 KiB or more had been spread, so its stream did not have those origins, as in 0.3.0. An origin with one sender
+now also ends 2 minutes after its last delivery if that sender has since delivered the service with watermarks.
+
+**Open.** Spread batches of several gateways. Shards join those origins every 10 s and keep no list of their senders, so a reader
+cannot tell them from those of a sender without a name. That needs a change of the stored format.
+`TestWatermarksOfAllGatewaysEndTheOriginsOfTheirSpreadBatches` is an expected failure.
+
 **Cost.** 24 bytes in a cached view for each of those senders.
 
-**Test.** `TestFirstWatermarkOfAGatewayEndsOnlyTheOriginsThatItAloneCarries`.
+**Test.** `TestFirstWatermarkOfAGatewayEndsOnlyTheOriginsThatItAloneCarries`, `TestWatermarksOfAGatewayEndTheOriginsOfItsSpreadBatches`.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // carrier is what one sender has delivered of an origin that has several.
@@ -50,4 +51,47 @@ func (i *instance) addCarrier(signal model.Signal, part *progress.Progress) {
 		added.newestTime == i.carriers[index].newestTime && added.isTakenOver:
 		i.carriers[index] = added
 	}
+}
+
+// declaringSender is a source and signal that declares watermarks for a service.
+type declaringSender struct {
+	source   string
+	delivery progress.Tick // The last, in any session.
+}
+
+// endSpreadOrigins ends each quiet origin whose only sender has since delivered its service with watermarks. That sender's
+// stream has not closed the origins of its spread batches.
+func (c *epochClock) endSpreadOrigins(members []judgedInstance) {
+	var senders map[progress.Sender]declaringSender
+	for index := range members {
+		member := &members[index]
+		for signal, j := range member.judgements {
+			if j == nil || !j.isQuiet || j.state == stateRetired || member.origins[signal].Sender == 0 {
+				continue
+			}
+			if senders == nil {
+				senders = listDeclaringSenders(members)
+			}
+			origin := &member.origins[signal]
+			// The anonymous batches of a host have its name as their source too, but are not those of its agent.
+			if sender, exists := senders[origin.Sender]; exists && sender.delivery > origin.LastDelivery &&
+				sender.source != member.name[:member.hostLength] {
+				j.end(c.Silence[signal].getQuietTime(origin))
+			}
+		}
+	}
+}
+
+func listDeclaringSenders(members []judgedInstance) map[progress.Sender]declaringSender {
+	senders := map[progress.Sender]declaringSender{}
+	for index := range members {
+		source := members[index].name
+		for _, current := range members[index].declarations {
+			if current.carriesService {
+				key := shard.GetSender(model.StreamKey{Source: source, Signal: current.signal})
+				senders[key] = declaringSender{source, max(senders[key].delivery, current.delivery)}
+			}
+		}
+	}
+	return senders
 }

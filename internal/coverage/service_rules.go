@@ -84,6 +84,7 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	for _, member := range service.instances {
 		buffers.instances = append(buffers.instances, v.judgeInstance(c, member, isRecording, buffers))
 	}
+	c.endSpreadOrigins(buffers.instances)
 	c.applyHosts(buffers)
 	applySuccessors(buffers.instances)
 }
