@@ -26,11 +26,15 @@ type refusalSet struct {
 
 // ReportRefusal tells the catalog that this node has refused a batch that its sender will retry. The silence of that
 // tenant and signal is then no evidence for coverage. The report lasts as long as retryAfter exceeds the first backoff.
-// fingerprint is the same for each retry of the batch, or zero if it is unknown.
-func (c *Client) ReportRefusal(tenant string, signal model.Signal, fingerprint uint64, retryAfter time.Duration) {
+// fingerprint is the same for each retry of the batch, or zero if it is unknown. burstDuration is the time since the
+// tenant's token bucket was full, or zero without one.
+func (c *Client) ReportRefusal(
+	tenant string, signal model.Signal, fingerprint uint64, retryAfter, burstDuration time.Duration,
+) {
 	duration := max(min(retryAfter, maxReportedRetryAfter)-catalog.MaxFirstBackoff, 0)
 	c.refusals.addBatch(time.Now().Add(duration),
-		refusedBatch{catalog.RefusalKey{Tenant: tenant, Signal: signal}, fingerprint})
+		refusedBatch{catalog.RefusalKey{Tenant: tenant, Signal: signal}, fingerprint,
+			min(burstDuration, maxBurstDuration).Round(time.Second)})
 }
 
 func (s *refusalSet) addBatch(lastTime time.Time, batch refusedBatch) {
@@ -41,7 +45,7 @@ func (s *refusalSet) addBatch(lastTime time.Time, batch refusedBatch) {
 	}
 	batch.Key = s.addKeyLocked(lastTime, batch.Key)
 	if _, exists := s.batchTimes[batch]; !exists && len(s.batchTimes) >= maxReportedBatches {
-		batch.Fingerprint = 0
+		batch.Fingerprint, batch.BurstDuration = 0, 0
 	}
 	if lastTime.After(s.batchTimes[batch]) {
 		s.batchTimes[batch] = lastTime

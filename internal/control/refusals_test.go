@@ -10,7 +10,7 @@ import (
 func TestRefusalOfAnyNodeReachesAnEpoch(t *testing.T) {
 	nodes := startCatalog(t)
 	waitUntil(t, "a seal", func() bool { return nodes[0].State().GetNewestEpoch() != nil })
-	nodes[2].ReportRefusal("tenant", model.Logs, 0, 0)
+	nodes[2].ReportRefusal("tenant", model.Logs, 0, 0, 0)
 	waitUntil(t, "an epoch with the refusal", func() bool {
 		_, exists := nodes[0].State().GetNewestEpoch().FindRefusals("tenant", model.Logs)
 		return exists
@@ -20,9 +20,9 @@ func TestRefusalOfAnyNodeReachesAnEpoch(t *testing.T) {
 
 func TestRefusalIsReportedDuringItsRetryAfter(t *testing.T) {
 	var client Client
-	client.ReportRefusal("tenant", model.Logs, 0, 4*time.Minute)
-	client.ReportRefusal("tenant", model.Logs, 0, time.Second)
-	client.ReportRefusal("other", model.Logs, 0, time.Second)
+	client.ReportRefusal("tenant", model.Logs, 0, 4*time.Minute, 0)
+	client.ReportRefusal("tenant", model.Logs, 0, time.Second, 0)
+	client.ReportRefusal("other", model.Logs, 0, time.Second, 0)
 	client.refusals.removeKeysBefore(time.Now().Add(time.Minute))
 	if keys := client.refusals.listKeys(); len(keys) != 1 || keys[0].Tenant != "tenant" {
 		t.Errorf("keys=%+v after a minute, expected only that with retryAfter=4m", keys)

@@ -10,8 +10,11 @@ import (
 const (
 	// maxTrackedBatches bounds the memory of a retryTracker.
 	maxTrackedBatches = 16 << 10
-	// maxDrainDuration is how long a sender with a backlog takes from a successful retry to its next refusal.
+	// maxDrainDuration is how long a sender with a backlog takes from a successful retry to its next refusal, apart
+	// from the time in which it uses up its tenant's burst.
 	maxDrainDuration = 2 * time.Second
+	// maxBurstDuration bounds refusedBatch.BurstDuration. After a longer pause, a period of refusals has ended.
+	maxBurstDuration = catalog.OutageRecoveryTime
 )
 
 // refusedBatch identifies a refused batch across its retries, whichever nodes get them.
@@ -19,6 +22,8 @@ type refusedBatch struct {
 	Key catalog.RefusalKey `cbor:"1,keyasint"`
 	// Fingerprint is zero for batches that can be any others. Batches that share one count as retries of the first.
 	Fingerprint uint64 `cbor:"2,keyasint,omitempty"`
+	// BurstDuration is how long the tenant had been using its burst. It does not identify the batch.
+	BurstDuration time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // retryTracker knows since when each batch that can still be in backoff has waited. Without that, any refusal can
@@ -59,6 +64,8 @@ func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 		t.batches, t.backlogs = map[refusedBatch]refusalTimes{}, map[catalog.RefusalKey]backlogPeriod{}
 	}
 	for _, batch := range batches {
+		burstStart := now.Add(-batch.BurstDuration)
+		batch.BurstDuration = 0
 		times, exists := t.batches[batch]
 		if batch.Key.Tenant == "" || !exists && len(t.batches) >= maxTrackedBatches {
 			t.blindAt = now
@@ -70,7 +77,7 @@ func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 		}
 		times.lastAt = now
 		backlog := t.backlogs[batch.Key]
-		if !now.After(backlog.endAt) && backlog.startAt.Before(times.queuedAt) {
+		if !burstStart.After(backlog.endAt) && backlog.startAt.Before(times.queuedAt) {
 			times.queuedAt = backlog.startAt
 		}
 		backlog.startAt = times.queuedAt
@@ -84,7 +91,9 @@ func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 // listAges returns an upper bound of the age of each period of refusals in epoch, or none. epoch can be nil.
 func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []catalog.RefusalAge) {
 	maps.DeleteFunc(t.batches, func(_ refusedBatch, times refusalTimes) bool { return !times.canBeInBackoff(now) })
-	maps.DeleteFunc(t.backlogs, func(_ catalog.RefusalKey, backlog backlogPeriod) bool { return now.After(backlog.endAt) })
+	maps.DeleteFunc(t.backlogs, func(_ catalog.RefusalKey, backlog backlogPeriod) bool {
+		return now.Sub(backlog.endAt) > maxBurstDuration
+	})
 	if epoch == nil || epoch.IsRecovering() { // No node reports the attempts that an outage has failed.
 		t.blindAt = now
 	}

@@ -11,7 +11,7 @@ import (
 func TestRefusalAgeIsThatOfTheOldestRetriedBatch(t *testing.T) {
 	const lastSecond, unknownAge = 200, -1
 	key := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}
-	retried := refusedBatch{key, 1}
+	retried := refusedBatch{Key: key, Fingerprint: 1}
 	testCases := map[string]struct {
 		batches     map[int]refusedBatch // By second. Another batch is refused once every 10 s.
 		blindSecond int
@@ -44,7 +44,7 @@ func TestRefusalAgeIsThatOfTheOldestRetriedBatch(t *testing.T) {
 				if batch, exists := testCase.batches[second]; exists {
 					tracker.addBatches(getTime(second), []refusedBatch{batch})
 				} else if second%10 == 0 {
-					tracker.addBatches(getTime(second), []refusedBatch{{key, uint64(1000 + second)}})
+					tracker.addBatches(getTime(second), []refusedBatch{{Key: key, Fingerprint: uint64(1000 + second)}})
 				}
 				ages = tracker.listAges(getTime(second), epoch)
 			}
@@ -62,7 +62,7 @@ func TestRefusalAgeIsThatOfTheOldestRetriedBatch(t *testing.T) {
 func TestRefusalsBeyondTheLimitOfAHeartbeatHaveNoFingerprint(t *testing.T) {
 	var client Client
 	for fingerprint := range uint64(2 * maxReportedBatches) {
-		client.ReportRefusal("tenant", model.Logs, fingerprint+1, 0)
+		client.ReportRefusal("tenant", model.Logs, fingerprint+1, 0, 0)
 	}
 	unidentified := refusedBatch{Key: catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}}
 	if _, exists := client.refusals.batchTimes[unidentified]; !exists ||
@@ -77,12 +77,15 @@ func TestRefusalAgeIncludesTheWaitInTheQueueOfASender(t *testing.T) {
 	testCases := map[string]struct {
 		intervalSeconds int   // Between the first refusals of two batches.
 		refusalSeconds  []int // Of each batch, since its first.
+		burstDuration   time.Duration
 		expectedAge     int
 	}{
-		"several consumers":                     {1, []int{0}, lastSecond},
-		"one consumer with the longest backoff": {8, []int{0}, lastSecond},
-		"one consumer with two retries":         {20, []int{0, 7}, lastSecond},
-		"the sender has been idle in between":   {10, []int{0}, 20},
+		"one consumer on a slow link":           {20, []int{0}, 12 * time.Second, lastSecond},
+		"the burst has refilled in between":     {20, []int{0}, 2 * time.Second, 20},
+		"several consumers":                     {1, []int{0}, 0, lastSecond},
+		"one consumer with the longest backoff": {8, []int{0}, 0, lastSecond},
+		"one consumer with two retries":         {20, []int{0, 7}, 0, lastSecond},
+		"the sender has been idle in between":   {10, []int{0}, 0, 20},
 	}
 	for name, testCase := range testCases {
 		startTime, epoch := time.Unix(1_800_000_000, 0), &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}}
@@ -93,7 +96,7 @@ func TestRefusalAgeIncludesTheWaitInTheQueueOfASender(t *testing.T) {
 			for first := 0; first <= second; first += testCase.intervalSeconds {
 				for _, offset := range testCase.refusalSeconds {
 					if age := time.Duration(second-first-offset) * time.Second; age >= 0 && age <= livenessTimeout {
-						tracker.addBatches(now, []refusedBatch{{key, uint64(first + 1)}})
+						tracker.addBatches(now, []refusedBatch{{key, uint64(first + 1), testCase.burstDuration}})
 					}
 				}
 			}

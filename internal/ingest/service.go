@@ -93,7 +93,7 @@ type Options struct {
 	// CheckRegistration is control.Client.CheckRegistration. Optional.
 	CheckRegistration func() error
 	// ReportRefusal is control.Client.ReportRefusal. Optional.
-	ReportRefusal func(tenant string, signal model.Signal, fingerprint uint64, retryAfter time.Duration)
+	ReportRefusal func(tenant string, signal model.Signal, fingerprint uint64, retryAfter, burstDuration time.Duration)
 }
 
 // Service is the ingest path of one node. It is safe for concurrent use.
@@ -233,7 +233,7 @@ func (s *Service) refuse(tenant string, signal model.Signal, fingerprint uint64,
 		// A gap in a sequence and a closed connection are the sender's own.
 		isCausedBySender := refusal.ExpectedSequence != 0 || errors.Is(err, context.Canceled)
 		if s.options.ReportRefusal != nil && !isCausedBySender && !isInternal(tenant) {
-			s.options.ReportRefusal(tenant, signal, fingerprint, refusal.RetryAfter)
+			s.options.ReportRefusal(tenant, signal, fingerprint, refusal.RetryAfter, s.rates.getBurstDuration(tenant))
 		}
 	}
 	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()

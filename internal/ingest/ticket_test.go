@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -17,7 +18,7 @@ func TestTicketReportsARefusalToGrow(t *testing.T) {
 	service := NewService(Options{
 		Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState(),
 		Admission: admission.NewController(admission.Options{MemoryBytes: memoryBytes}),
-		ReportRefusal: func(tenant string, signal model.Signal, _ uint64, _ time.Duration) {
+		ReportRefusal: func(tenant string, signal model.Signal, _ uint64, _, _ time.Duration) {
 			reports = append(reports, catalog.RefusalKey{Tenant: tenant, Signal: signal})
 		},
 	})
@@ -41,7 +42,7 @@ func TestRetryHasTheFingerprintOfItsFirstRefusal(t *testing.T) {
 	service := NewService(Options{
 		Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState(),
 		Admission: admission.NewController(admission.Options{MemoryBytes: 400 << 20}),
-		ReportRefusal: func(_ string, _ model.Signal, fingerprint uint64, _ time.Duration) {
+		ReportRefusal: func(_ string, _ model.Signal, fingerprint uint64, _, _ time.Duration) {
 			fingerprints = append(fingerprints, fingerprint)
 		},
 	})
@@ -72,4 +73,21 @@ func TestHeartbeatsHaveDistinctFingerprints(t *testing.T) {
 		}
 		isSeen[fingerprint] = true
 	}
+}
+
+func TestBurstDurationIsTheTimeSinceTheBucketWasFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 1000
+		limiter := newRateLimiter(func(string) int64 { return rate }, func(usageReport) {})
+		for range 2 {
+			startTime := time.Now()
+			for limiter.consume("tenant", model.Logs, 2*rate) == nil {
+				time.Sleep(time.Second)
+			}
+			if actual := limiter.getBurstDuration("tenant"); actual == 0 || actual != time.Since(startTime) {
+				t.Errorf("burst_duration=%s, expected %s", actual, time.Since(startTime))
+			}
+			time.Sleep(time.Minute)
+		}
+	})
 }

@@ -24,7 +24,7 @@ func TestRefusedBodyHasOneFingerprintOverHTTPAndGRPC(t *testing.T) {
 	service := ingest.NewService(ingest.Options{
 		Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState(),
 		Admission:     admission.NewController(admission.Options{MemoryBytes: memoryBytes}),
-		ReportRefusal: func(_ string, _ model.Signal, fingerprint uint64, _ time.Duration) { fingerprints <- fingerprint },
+		ReportRefusal: func(_ string, _ model.Signal, fingerprint uint64, _, _ time.Duration) { fingerprints <- fingerprint },
 	})
 	t.Cleanup(mustSucceed(service.Admit(t.Context(), tenant, model.Logs, memoryBytes)).Release)
 	router := api.NewRouter(api.Options{})
