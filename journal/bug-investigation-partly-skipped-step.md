@@ -4,6 +4,6 @@
 - **Symptom.** Half of 10 requests a second no longer write a log line that each had written, and the verdict is `no_anomaly`.
   The manual of 0.3.0 gave the threshold as "a third".
 - **Cause.** The rule needs a fall to a third, and always had.
-- **Fix.** A statement that every request of an operation reached counts from a fall by a third. Others, such as that of a cache hit, vary
+- **Fix.** A statement that always followed another one, which goes on, counts from a fall by a third. Others, such as that of a cache hit, vary
   that much without a fault, and would bring back the [false causes](bug-investigation-skipped-step-healthy-service.md). One more Nezha fault is right.
 - **Test.** `TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip`, `TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt`.

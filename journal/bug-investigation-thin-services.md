@@ -13,4 +13,8 @@
   those callers has only its dozen failures.
 - **Cost.** With the screen of details, a round with own windows took 74 to 85 CPU-s in three runs, against 44 in one
   run of 0.3.0. A round with only a service took 12 to 13, against 11. The machine was overloaded.
+- **Callers outside the scope** are now summed too, once one in scope has suspect failures. In one run each, wrong
+  answers fell from 32 to 10 of 400, and none named a healthy service. Those examined had 6 failed calls in scope, or 24
+  calls at twice the latency. One node used 124 CPU-s instead of 45 with own windows, and 7.5 instead of 6.7 with only a
+  service, on a machine that was far more overloaded in the second run.
 - **Test.** `TestAnalyzeSumsTheCallsOfAllCallersOfADependency`, and `TestKnownBugFewBadRequestsAreMissed` for the rest.

@@ -39,9 +39,9 @@ func (a *analysis) verifyBusiestInstances(ctx context.Context) error {
 
 // confirmBusiestInstance reports whether one process has the harm of symptom in the last minutes of its cells.
 func (a *analysis) confirmBusiestInstance(ctx context.Context, symptom *detect.Symptom) (bool, error) {
-	const minShiftShare, minLatencyRatio = 0.8, 2.5
-	readLevel := func(times model.TimeRange) (changepoint.Sample, error) {
-		times.Start = max(times.Start, times.End-2*max(minute, symptom.IntervalNanos))
+	const minShiftShare, minLatencyRatio = 0.85, 2.5
+	readLevel := func(times model.TimeRange, lengthNanos int64) (changepoint.Sample, error) {
+		times.Start = max(times.Start, times.End-max(lengthNanos, 2*symptom.IntervalNanos))
 		window := report.MetricQuery{Symptom: symptom, Times: times}
 		request := window.BuildRequest()
 		request.Limit = query.MaxLimit
@@ -59,14 +59,14 @@ func (a *analysis) confirmBusiestInstance(ctx context.Context, symptom *detect.S
 	if symptom.Kind == detect.Saturation && times.End-times.Start >= 3*minute {
 		times.End -= minute // Each maximum extends into the next minute.
 	}
-	current, err := readLevel(times)
+	current, err := readLevel(times, 2*minute)
 	if err != nil || current.Weight == 0 {
 		return false, err
 	} else if symptom.Kind == detect.Saturation {
 		return (current.GetLevel()-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare, nil
 	}
 	// The worst process of the baseline shows how much the processes differ by chance, or always.
-	baseline, err := readLevel(a.scope.GetBaselineTimes(symptom))
+	baseline, err := readLevel(a.scope.GetBaselineTimes(symptom), 10*minute)
 	if symptom.Kind == detect.Latency {
 		return current.GetLevel() >= minLatencyRatio*max(baseline.GetLevel(), symptom.Baseline), err
 	}

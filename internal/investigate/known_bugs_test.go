@@ -62,3 +62,16 @@ func TestKnownBugOldLossOfHalfOfTheRequestsIsMissed(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_old_partial_loss",
 		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
 }
+
+func TestKnownBugGradualRiseOfDemandIsBlamedForAFault(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, 0, 9) {
+		if payments := data.drawHop("payments", 2, 0); data.Float64() < max(0.28, 1+seconds/1600) {
+			payments.ownMillis = selectValue(seconds > -300, 320.0, 20)
+			data.addRequest(seconds, data.drawHop("gateway", 2, 0), payments)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_fault_during_growth",
+		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+}

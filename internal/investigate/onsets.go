@@ -67,11 +67,13 @@ func (a *analysis) adoptOnsets(
 }
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
+// A partial loss counts only where requests enter, because a caller can need its callee less.
 func (a *analysis) removeUndatedSymptoms() {
 	for _, service := range a.scope.Services {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty() ||
-				symptom.IsPartialLoss() && slices.Contains(a.possiblyStalledServices, service.Service)
+				symptom.IsPartialLoss() && (slices.Contains(a.possiblyStalledServices, service.Service) ||
+					symptom.GradualVersion == "" && len(a.scope.Graph.ListCallers(service.Service)) > 0)
 		})
 	}
 }

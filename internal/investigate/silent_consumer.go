@@ -52,7 +52,7 @@ func (a *analysis) hasUnprocessedMessages(ctx context.Context, silence *detect.S
 		return false, err
 	}
 	result, err := a.readDeliveries(ctx, silence.Service, windows, isSmall)
-	if err != nil || len(result.Deliveries[0]) == 0 {
+	if err != nil || localize.CanHaveBacklog(result.Deliveries[0]) { // Messages usually wait for a scheduled consumer.
 		return false, err
 	}
 	countByService := func(filters ...query.Filter) (rates [2]map[string]float64, _ error) {

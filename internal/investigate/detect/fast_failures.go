@@ -14,10 +14,11 @@ func newOutcomeCell(count, unsuccessfulCount, levelSum int64) OutcomeCell {
 	return OutcomeCell{float64(count), float64(unsuccessfulCount), float64(levelSum)}
 }
 
-// ListFastFailureCells returns the cells that are faster than the others because more of their requests are
+// ListFastFailureCells returns the cells that are faster than the earlier ones because more of their requests are
 // unsuccessful than in the current window. They are no baseline for latency, or a recovery would be a slowdown.
 func ListFastFailureCells(timeline *changepoint.Timeline, getCell func(cell int) OutcomeCell) (cells []int) {
 	const minAddedShare, minUnsuccessfulCount = 0.05, 2
+	const minOutageShare = 0.8 // Without earlier cells, only an outage is known to have no usual latency.
 	var currentShare, otherLevel changepoint.Sample
 	for cell := timeline.CurrentStart; cell < len(timeline.Cells); cell++ {
 		spans := getCell(cell)
@@ -25,17 +26,17 @@ func ListFastFailureCells(timeline *changepoint.Timeline, getCell func(cell int)
 		currentShare.Weight += spans.Count
 	}
 	for cell := range timeline.Cells {
-		if spans := getCell(cell); spans.UnsuccessfulCount >= minUnsuccessfulCount &&
-			spans.UnsuccessfulCount >= (currentShare.GetLevel()+minAddedShare)*spans.Count {
-			cells = append(cells, cell)
-		} else {
+		spans := getCell(cell)
+		isFaster := otherLevel.Weight > 0 && spans.LevelSum < otherLevel.GetLevel()*spans.Count
+		switch {
+		case spans.UnsuccessfulCount < minUnsuccessfulCount ||
+			spans.UnsuccessfulCount < (currentShare.GetLevel()+minAddedShare)*spans.Count:
 			otherLevel.Sum, otherLevel.Weight = otherLevel.Sum+spans.LevelSum, otherLevel.Weight+spans.Count
+		case isFaster, otherLevel.Weight == 0 && spans.UnsuccessfulCount >= minOutageShare*spans.Count:
+			cells = append(cells, cell)
 		}
 	}
-	return slices.DeleteFunc(cells, func(cell int) bool {
-		spans := getCell(cell)
-		return spans.LevelSum >= otherLevel.GetLevel()*spans.Count
-	})
+	return cells
 }
 
 // findFastFailures sets d.fastFailureCells. A request also gets faster if it tolerates a call that fails fast.

@@ -193,6 +193,8 @@ func (d *detector) findMissingTemplate() {
 	const minCandidateStrength, minCorrelation, minRequestShare = 0.4, 0.9, 0.02
 	var candidates []Symptom
 	var candidateCounts, references [][]int64
+	var reducedReferences [][]int64 // Templates that have fallen, but not to a third.
+	isPartial := map[string]bool{}
 	for _, template := range d.Summary.Templates {
 		if template.Severity != summary.SeverityInfo || template.IsOverflow {
 			continue
@@ -201,6 +203,10 @@ func (d *detector) findMissingTemplate() {
 		maxRateShare := 0.5
 		if shift.Effect < 1 {
 			shift, maxRateShare = d.Timeline.FindShift(d.fillPerRequest(template.Cells), partialDropTest), 0.75
+			isPartial[template.Text] = true
+			if shift.Effect >= 1 && shift.Strength >= minCandidateStrength {
+				reducedReferences = append(reducedReferences, template.Cells)
+			}
 		}
 		if shift.Effect < 1 || shift.Strength < minCandidateStrength {
 			references = append(references, template.Cells)
@@ -212,7 +218,8 @@ func (d *detector) findMissingTemplate() {
 			candidateCounts = append(candidateCounts, template.Cells)
 		}
 	}
-	if len(candidates) == 0 || len(references) == 0 {
+	steadyTemplates := slices.Clone(references)
+	if references = append(references, reducedReferences...); len(candidates) == 0 || len(references) == 0 {
 		return // If all templates have stopped, the log level or the collection has changed.
 	}
 	for _, operation := range d.Summary.Operations {
@@ -227,7 +234,14 @@ func (d *detector) findMissingTemplate() {
 	var clearest Symptom
 	for index, candidate := range candidates {
 		counts := candidateCounts[index]
-		reference, correlation := findCorrelatedSeries(counts, references, d.selectEqualCells(candidate.BaselineCells))
+		equalCells := d.selectEqualCells(candidate.BaselineCells)
+		reference, correlation := findCorrelatedSeries(counts, references, equalCells)
+		if isPartial[candidate.Name] {
+			// Sampling, or the log level of some hosts, reduces all statements of a request alike.
+			if reference, correlation = findCorrelatedSeries(counts, steadyTemplates, equalCells); correlation < minCorrelation {
+				continue
+			}
+		}
 		switch {
 		case correlation >= minCorrelation:
 			// Each record of the reference is a trial, which the template follows or not.

@@ -31,7 +31,8 @@ func (d *detector) fillAbsenceSeries(symptom *Symptom) changepoint.Series {
 			return template.Text == symptom.Name && template.Severity == summary.SeverityInfo
 		})
 		return d.fillPerRequest(d.Summary.Templates[index].Cells)
-	case symptom.Kind != Throughput || symptom.IsSilence():
+	case symptom.Kind != Throughput || symptom.IsSilence() ||
+		symptom.IsPartialLoss() && symptom.NeedsOnset: // Demand falls as gradually.
 		return nil
 	case symptom.Signal == model.Metrics:
 		return d.GetMetricTraffic()

@@ -168,7 +168,7 @@ func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
 		weight = max(weight, processWeight)
 	}
 	// A process with fewer points has started or stopped in the window. A bad one can get few of the requests.
-	const minWeightShare, minRequestCount = 0.75, 30
+	const minWeightShare, minRequestCount = 0.85, 30
 	minWeight := minWeightShare * weight
 	if m.Symptom.Kind != detect.Saturation {
 		minWeight = minRequestCount

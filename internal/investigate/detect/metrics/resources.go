@@ -201,8 +201,9 @@ func (d *detector) isUsualMemory(f *family, series changepoint.Series, shift *ch
 		return false
 	}
 	final, peak := getFinalLevel(series, shift.Cells), d.timeline.FindEarlierLevel(series, shift, 1)
-	return final <= tolerance*d.timeline.FindEarlierLevel(series, shift, 0.5) ||
-		f.Pool != "" && tolerance*shift.Current <= peak && final <= tolerance*peak
+	return f.Pool == "" && final <= tolerance*d.timeline.FindEarlierLevel(series, shift, 0.5) ||
+		f.Pool != "" && tolerance*shift.Current <= peak && final <= tolerance*peak &&
+			(isGrowing(series, shift) || d.timeline.GetDuration(shift.Cells) < 5*time.Minute)
 }
 
 // findLostHeadroom returns the shift of shares that were too near their limit to rise by minDifference. It needs half
@@ -221,7 +222,11 @@ func (d *detector) isSustained(
 	if !d.isPersistent(series, shift) || !d.timeline.IsLasting(shift) {
 		return false
 	} else if selection == busiestInstance {
-		return d.outlastsStart(shift)
+		// A periodic job has had the same level for a part of the earlier time.
+		const periodicQuantile, minLevelShare = 0.9, 0.95
+		isPeriodic := f.Resource != semconv.ResourceMemory &&
+			d.timeline.FindEarlierLevel(series, shift, periodicQuantile) >= minLevelShare*shift.Current
+		return d.outlastsStart(shift) && !isPeriodic
 	}
 	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
 	// The only point of a window stands for all of it, and several instances do not start at once.

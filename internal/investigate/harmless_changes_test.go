@@ -1,0 +1,96 @@
+package investigate
+
+import (
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+func TestAnalyzeFindsASlowdownThatEndsChronicFailures(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 8) {
+		hop := data.drawHop("payments", 1, selectValue(seconds > -400, 0, 0.3))
+		hop.ownMillis = selectValue(seconds > -400, 320.0, 20)
+		data.addRequest(seconds, hop)
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+}
+
+func TestAnalyzeTakesNoScheduledConsumerForAStoppedOne(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-3800, -1, 1) {
+		producer := data.addSpan(testInstance{service: "orders"}, data.addRequest(seconds, data.drawHop("orders", 1, 0)),
+			blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, seconds, seconds+0.002)
+		runStart := 900*math.Ceil((seconds+500)/900) - 500
+		if start := runStart + (seconds-runStart+900)/3; start < 0 {
+			data.addSpan(testInstance{service: "mailer"}, producer,
+				blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, start, start+0.02)
+		}
+	}
+	if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
+		t.Errorf("summary=%q, expected no cause", result.Summary)
+	}
+}
+
+func TestAnalyzeTakesNoCacheOfACallerForLostRequests(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1200, 0, 6) {
+		hops := []testHop{data.drawHop("payments", 2, 0), data.drawHop("fraud", 2, 0)}
+		data.addRequest(seconds, hops[:selectValue(seconds > -300 && data.IntN(2) == 0, 1, 2)]...)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeBlamesNoSlowRolloutForFallingDemand(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, 0, 16) {
+		if hop := data.drawHop("gateway", 10, 0); data.Float64() < 0.4-seconds/2000 {
+			if seconds > -1000+90*float64(hop.index) {
+				hop.index, hop.version = hop.index+10, "v2"
+			}
+			data.addRequest(seconds, hop)
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeTakesNoPeriodicJobOfAHostForExhaustion(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 6 {
+		for seconds := -3000.0; seconds < 0; seconds += 15 {
+			isBusy := index == 2 && math.Mod(seconds+3800, 900) < 240
+			data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds,
+				blocktest.Row{"name": "process.cpu.utilization", "value": selectValue(isBusy, 0.97, 0.3)})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeComparesAPartlySkippedStepWithTheOtherStatements(t *testing.T) {
+	for shares, expected := range map[[2]float64]string{{0, 0.55}: paymentsCause, {0.5, 0.5}: ""} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			data, instance := newTelemetry(), testInstance{service: "payments"}
+			for seconds := range data.generateTimes(-1200, 0, 6) {
+				data.addRequest(seconds, testHop{testInstance: instance})
+				for index, body := range []string{"transaction completed", "took the fast path"} {
+					if seconds < -200 || data.Float64() < shares[index] {
+						data.addLog(instance, seconds, body, false)
+					}
+				}
+			}
+			for seconds := -1200.0; seconds < 0 && expected == ""; seconds += 1 {
+				data.addLog(instance, seconds, "heartbeat", false)
+			}
+			checkCauses(t, data.analyze(t, Request{}), expected)
+		})
+	}
+}

@@ -1,0 +1,21 @@
+# Faults of the rules for partial losses, single processes and fast failures
+
+Found by an independent model tester. 0.3.0 had none of them. The tests are in `harmless_changes_test.go`; that of the
+scheduled consumer also passed before its fix, and the heap and the quiet host have none.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A slowdown that ended chronic failures gave `no_anomaly`. | The whole baseline counted as fast failures. | Such cells must be faster than earlier, healthy ones. |
+| A scheduled consumer was unavailable between its runs. | Any silence of a minute was confirmed. | Not if its messages usually wait. |
+| A callee was the cause when its caller added a cache. | A partial loss counted in any service. | Only where requests enter. |
+| A slow rollout was blamed for the evening's decline. | Any ramp fits a rollout. | A partial loss must be a step, also during a rollout. |
+| One busy process was a cause at its start, or during a periodic job. | 90 s passed the confirmation, and earlier runs were incidents. | It needs 85% of the points and of the shift, at a level that was rare before. |
+| A heap that stayed at 95% was usual. | The maxima of long cells are all peaks. | A heap is usual only while it grows, or for 5 minutes. |
+| A quiet host that was always slow became a cause. | 2 minutes of baseline had too few of its requests. | 10 minutes are read. |
+| Sampled logs were a skipped step, and a reduced statement hid a missing one. | Reduced templates were no references. | They are for missing ones, and need a steady one themselves. |
+
+**What the data cannot distinguish.** Head sampling that changes without weights or other signals is the same data as lost
+requests, and a new cache before a statement the same as a step that is partly skipped. Both are causes.
+
+**Open.** During a gradual rise of the demand, a slowdown is blamed on the traffic, as in 0.3.0, because a ramp has an onset
+wherever its baseline ends. No fix was tried (`TestKnownBugGradualRiseOfDemandIsBlamedForAFault`).
