@@ -201,9 +201,13 @@ func (d *detector) isUsualMemory(f *family, series changepoint.Series, shift *ch
 		return false
 	}
 	final, peak := getFinalLevel(series, shift.Cells), d.timeline.FindEarlierLevel(series, shift, 1)
+	const minRiseShare = 0.08
+	firstThird := changepoint.Interval{First: shift.Cells.First, End: (2*shift.Cells.First + shift.Cells.End + 2) / 3}
+	hasRisen := findMaxLevel(series[shift.Cells.First:shift.Cells.End])-series.Sum(firstThird).GetLevel() >=
+		minRiseShare*peak
 	return f.Pool == "" && final <= tolerance*d.timeline.FindEarlierLevel(series, shift, 0.5) ||
 		f.Pool != "" && tolerance*shift.Current <= peak && final <= tolerance*peak &&
-			(isGrowing(series, shift) || d.timeline.GetDuration(shift.Cells) < 5*time.Minute)
+			(hasRisen || d.timeline.GetDuration(shift.Cells) < 5*time.Minute)
 }
 
 // findLostHeadroom returns the shift of shares that were too near their limit to rise by minDifference. It needs half
