@@ -21,6 +21,9 @@ Simulated Poisson traffic, with 1 of 10 instances gone for 5 minutes. Each cell 
 | Rises by 15% from the stop | 200 | 0%, 99% | 61%, 0% |
 | Random walk, 3% in 10 s | 200 | 22%, 31% | 11%, 17% |
 
+With evenly spaced requests, the first version of the drop had almost no noise, and retired a host that was cut off as the demand stepped up
+by a tenth. It now assumes at least half the noise of Poisson arrivals (`TestStepInRegularDemandHidesNoLoss`).
+
 **What remains.** At 5 requests a second, or when the demand moves by an instance's share within a minute, the rate cannot tell the
 two apart.
 

@@ -17,7 +17,9 @@ type rateChange struct {
 	// drop is the fall at the stop between a line through the earlier cells and one through the later cells. It needs no
 	// steady trend, but dropNoise is about twice as large as noise.
 	drop, dropNoise float64
-	dispersion      float64 // See estimateDispersion.
+	// minDropNoise is half the dropNoise of Poisson arrivals. More regular ones do not make the demand any steadier.
+	minDropNoise float64
+	dispersion   float64 // See estimateDispersion.
 	// endsHarm means that a stopped instance was unhealthy, so that its stall would look like a recovery.
 	endsHarm bool
 }
@@ -38,6 +40,7 @@ func compareRates(trendCounts, beforeCounts, afterCounts []float64) (c rateChang
 		before, beforeVariance := extrapolateLine(beforeCounts, beforeCount)
 		after, afterVariance := extrapolateLine(afterCounts, -1)
 		c.drop, c.dropNoise = before-after, 3*math.Sqrt(beforeVariance+afterVariance)
+		c.minDropNoise = 3 * math.Sqrt(c.before/beforeCount+c.after/afterCount)
 	}
 	return c
 }
@@ -56,7 +59,7 @@ func (c rateChange) excludesLoss() bool {
 		isTrendPlausible = c.drop < c.share/2 && !math.IsInf(c.dropNoise, 1)
 	}
 	return isTrendPlausible && isExcluded(c.before+c.growth-c.after, max(c.growth/2, 0), c.noise) ||
-		isExcluded(c.drop, 0, c.dropNoise)
+		isExcluded(c.drop, 0, max(c.dropNoise, c.minDropNoise))
 }
 
 // showsLoss reports whether the rate has fallen by a third of the share, and beyond chance.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -148,5 +149,25 @@ func TestStallOfAnUnhealthyInstanceDuringAScaleOutIsNoRecovery(t *testing.T) {
 				t.Errorf("verdict=%s, expected %s", verdict, testCase.expected)
 			}
 		})
+	}
+}
+
+// One of 15 hosts is cut off as evenly spaced requests become a tenth more frequent.
+func TestStepInRegularDemandHidesNoLoss(t *testing.T) {
+	const requestsPerCell, hostCount = 30, 15
+	for phase := range 10 * hostCount {
+		before, after := slices.Repeat([]float64{requestsPerCell}, 30), make([]float64, 7)
+		for request := range 33 * len(after) {
+			if (request+phase)%hostCount != 0 {
+				after[request/33]++
+			}
+		}
+		after[phase/hostCount%len(after)]-- // A request that falls into the next cell.
+		change := compareRates(before, before, after)
+		change.share = requestsPerCell / hostCount
+		isRiseEvident := change.after-change.before >= change.share/3
+		if isRiseEvident && change.excludesLoss() {
+			t.Fatalf("counts=%v after %d in each cell exclude a loss", after, requestsPerCell)
+		}
 	}
 }
