@@ -15,3 +15,6 @@ is now 461 MiB. Cost: a node of 1 GiB keeps about 2,000 idle connections.
 **Second attempt.** On a busy machine the script still failed in two of three runs, because evicted connections stopped counting while their goroutines
 went on reading. Their reads now fail at once, and large unfinished requests wait while the evicted ones hold more than the limit. Four runs then peaked at
 598 to 833 MiB of 1,024. `TestEvictedConnectionsHoldBackLargeRequestsUntilTheyEnd`.
+
+**Third attempt.** Under load, two of four runs still reached about 1,300 MiB, apparently of garbage. An evicted large request now counts for 250 ms after its
+end, which bounds the allocation rate. Six runs peaked at 224 to 297 MiB.

@@ -22,6 +22,9 @@ const (
 	maxPendingBytes = 1 << 20
 	// largePendingBytes exceeds an ordinary header and a TLS handshake.
 	largePendingBytes = 16 << 10
+	// collectionDelay is how long the buffers of an evicted large request count after its end. Without it, a flood
+	// allocates faster than a busy machine collects.
+	collectionDelay = 250 * time.Millisecond
 	// maxControlRecordBytes lies between the sizes of a TLS alert or key update and of net/http's own responses.
 	maxControlRecordBytes = 96
 )
@@ -202,10 +205,14 @@ func (c *limitedConnection) hasReadCloseNotify() bool {
 }
 
 func (c *limitedConnection) Close() error {
-	c.updateState(func() {
-		c.limiter.evictedBytes -= c.evictedBytes
-		c.isClosed, c.evictedBytes = true, 0
-	})
+	var evictedBytes int64
+	c.updateState(func() { evictedBytes, c.isClosed, c.evictedBytes = c.evictedBytes, true, 0 })
+	release := func() { c.updateState(func() { c.limiter.evictedBytes -= evictedBytes }) }
+	if evictedBytes > connectionBytes+headerCopyCount*largePendingBytes {
+		time.AfterFunc(collectionDelay, release)
+	} else if evictedBytes > 0 {
+		release()
+	}
 	return c.Conn.Close()
 }
 

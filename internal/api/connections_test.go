@@ -46,6 +46,7 @@ func TestConnectionsWithoutARequestAreLimited(t *testing.T) {
 			for range connectionCount {
 				unfinished = append(unfinished, send("GET /slow HTTP/1.0\r\nBaggage: "+strings.Repeat("b", headerBytes)))
 			}
+			time.Sleep(5 * time.Second) // Each connection that was held back reads its header.
 			openCount := 0
 			for _, connection := range unfinished {
 				if _, err := io.WriteString(connection, "b"); err == nil {
@@ -85,8 +86,8 @@ func TestEvictedConnectionsHoldBackLargeRequestsUntilTheyEnd(t *testing.T) {
 		}
 		time.AfterFunc(time.Second, func() { connections[0].Close() })
 		startTime := time.Now()
-		if _, err := connections[2].Read(buffer[:1]); err != nil || time.Since(startTime) < time.Second {
-			t.Errorf("the read returned err=%v after %s, expected it to wait for 1s", err, time.Since(startTime))
+		if _, err := connections[2].Read(buffer[:1]); err != nil || time.Since(startTime) < 1200*time.Millisecond {
+			t.Errorf("the read returned err=%v after %s, expected it to wait for the collection", err, time.Since(startTime))
 		}
 	})
 }
