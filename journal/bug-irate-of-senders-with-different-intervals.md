@@ -7,8 +7,8 @@ A lead of an independent model tester. For a true rate of 2, senders with interv
 counted only while the last two deltas overlapped.
 
 **Fix.** A start at which an earlier delta ends is no repeated one. A sender whose delta overlaps another counts until its
-next one is a tenth overdue.
+next one is a tenth overdue. Each delta has at most one successor, since senders with nearly equal ends otherwise counted twice.
 
 **Cost.** `irate` of deltas visits its whole window.
 
-**Test.** `TestDeltasAddUp`.
+**Test.** `TestDeltasAddUp`, `TestInstantRateCountsNoSenderTwice`.

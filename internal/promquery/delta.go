@@ -225,8 +225,8 @@ func (d *deltaWindow) computeCoverageFactor(startMillis, endMillis int64) float6
 
 // findPredecessor returns the previous delta of the same sender, or -1, and the start that follows from it. That is the
 // delta whose end is nearest to the start, within a quarter of the duration, because senders round start times. Of
-// those with equal ends, it is the one with the nearest duration.
-func (d *deltaWindow) findPredecessor(index int) (predecessor int, startMillis int64) {
+// those with equal ends, it is the one with the nearest duration. It skips those that hasSuccessor marks.
+func (d *deltaWindow) findPredecessor(index int, hasSuccessor []bool) (predecessor int, startMillis int64) {
 	startMillis, predecessor = d.getStart(index), -1
 	next := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis })
 	durationMillis := d.getTime(index) - startMillis
@@ -235,7 +235,7 @@ func (d *deltaWindow) findPredecessor(index int) (predecessor int, startMillis i
 		endError := d.getTime(candidate) - startMillis
 		durationError := d.getTime(candidate) - d.getStart(candidate) - durationMillis
 		distances := [2]int64{max(endError, -endError), max(durationError, -durationError)}
-		if slices.Compare(distances[:], nearest) <= 0 {
+		if !hasSuccessor[candidate] && slices.Compare(distances[:], nearest) <= 0 {
 			predecessor = candidate
 			copy(nearest, distances[:])
 		}
@@ -255,10 +255,10 @@ func (d *deltaWindow) listInstantWeights() []float64 {
 	if last == 0 {
 		return weights
 	}
-	_, lastStart := d.findPredecessor(last)
+	_, lastStart := d.findPredecessor(last, hasSuccessor)
 	lastMillis, hasSeveralSenders := d.getTime(last)-lastStart, lastStart < d.getTime(last-1)
 	for index := last; index >= 0; index-- {
-		predecessor, startMillis := d.findPredecessor(index)
+		predecessor, startMillis := d.findPredecessor(index, hasSuccessor)
 		if predecessor >= 0 {
 			hasSuccessor[predecessor] = true
 		}

@@ -144,3 +144,20 @@ func TestInstantRateOfSendersWithEqualSchedules(t *testing.T) {
 		}
 	}
 }
+
+// Two deltas end in one millisecond, so each is the nearest predecessor of both that follow.
+func TestInstantRateCountsNoSenderTwice(t *testing.T) {
+	var rows []blocktest.Row
+	for _, timesMillis := range [][]int{{969_982, 979_975, 989_980, 999_981}, {969_978, 979_981, 989_980, 999_976}} {
+		for index, endMillis := range timesMillis[1:] {
+			row := buildDeltas(0, 0, 1, 0, endMillis-timesMillis[index])[0]
+			row["time"], row[block.ColumnStartTime] = endMillis*1e6, timesMillis[index]*1e6
+			rows = append(rows, row)
+		}
+	}
+	const text, expected = "round(sum(irate(errors_total[5m])) / 1000)", "{} => 2 @[1000000]"
+	actual, _, err := newTestReader(newRowEngine(rows)).Evaluate(t.Context(), text, Steps{Start: 1e6, End: 1e6}, 0)
+	if err != nil || actual.String() != expected {
+		t.Errorf("result=%v, error=%v; expected %s", actual, err, expected)
+	}
+}
