@@ -14,4 +14,8 @@ the burst that has refilled during its backoff. So a refusal counts from the tim
 for up to 5 minutes. So do those of a tenant whose bucket never fills in between. A sender whose refusals are over 22 s apart has the usual
 lateness bounds: it then spends most of its time on its own link.
 
-**Test.** `TestRefusalAgeIncludesTheWaitInTheQueueOfASender`.
+On a cluster, a healthy service was `inconclusive` beside a 429 every 10 s, and had `no_anomaly` with one every 12, 15, 20 or 25 s.
+Telling the two apart needs the time of each successful retry, which no node reports.
+
+**Test.** `TestRefusalAgeIncludesTheWaitInTheQueueOfASender`, `TestBurstDurationIsTheTimeSinceTheBucketWasFull`.
+`TestUnrelatedRefusalsAFewSecondsApartHaveTheirOwnAges` is an expected failure.

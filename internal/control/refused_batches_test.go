@@ -1,10 +1,12 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -106,4 +108,19 @@ func TestRefusalAgeIncludesTheWaitInTheQueueOfASender(t *testing.T) {
 			t.Errorf("%s: ages=%+v, expected age_seconds=%d", name, ages, testCase.expectedAge)
 		}
 	}
+}
+
+// Each batch is of another sender, and is stored by its first retry.
+func TestUnrelatedRefusalsAFewSecondsApartHaveTheirOwnAges(t *testing.T) {
+	key, now := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}, time.Unix(1_800_000_000, 0)
+	var tracker retryTracker
+	for fingerprint := range uint64(40) {
+		now = now.Add(5 * time.Second)
+		tracker.addBatches(now, []refusedBatch{{Key: key, Fingerprint: fingerprint + 1}})
+	}
+	var violation error
+	if ages := tracker.listAges(now, &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}}); ages[0].Age > time.Minute {
+		violation = fmt.Errorf("age=%s, although no batch has waited for over 5 s", ages[0].Age)
+	}
+	knownbugtest.ExpectFailure(t, "dense_refusals_delay_investigations", violation)
 }
