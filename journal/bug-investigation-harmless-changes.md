@@ -1,7 +1,7 @@
 # Faults of the rules for partial losses, single processes and fast failures
 
 Found by an independent model tester. 0.3.0 had none of them. The tests are in `harmless_changes_test.go`; that of the
-scheduled consumer also passed before its fix, and the heap and the quiet host have none.
+scheduled consumer also passed before its fix, and the heap, the quiet host and the raised reference have none.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -13,9 +13,15 @@ scheduled consumer also passed before its fix, and the heap and the quiet host h
 | A heap that stayed at 95% was usual. | The maxima of long cells are all peaks. | A heap is usual only while it grows, or for 5 minutes. |
 | A quiet host that was always slow became a cause. | 2 minutes of baseline had too few of its requests. | 10 minutes are read. |
 | Sampled logs were a skipped step, and a reduced statement hid a missing one. | Reduced templates were no references. | They are for missing ones, and need a steady one themselves. |
+| A callee was the cause in its own scope, or by its metrics. | Its callers were unknown. | Those of the root are read. With metrics, most services must have the loss. A note states it. |
+| A queue that delays messages by design was behind. | Its first messages can only have short delays. | The baseline starts two delays later. |
+| The relapse of a loss of 95% was the end of a surge. | The loss filled the earlier time. | A surge is at most sixfold. |
+| Healthy cells after a slowdown counted as fast failures. | The slowdown had raised their reference. | The reference is the least earlier mean. |
+| With a tail sampler, an ended outage was listed beside a new fault. | One sparse host's series spanned both. | Beside a clear symptom of its service, a host counts only if it alone is affected (`sampling_test.go`). |
 
 **What the data cannot distinguish.** Head sampling that changes without weights or other signals is the same data as lost
-requests, and a new cache before a statement the same as a step that is partly skipped. Both are causes.
+requests, and a new cache before a statement the same as a step that is partly skipped. So is the end of a surge that fills nearly
+all the data of a young tenant. All three are causes.
 
 **Open.** During a gradual rise of the demand, a slowdown is blamed on the traffic, as in 0.3.0, because a ramp has an onset
 wherever its baseline ends. No fix was tried (`TestKnownBugGradualRiseOfDemandIsBlamedForAFault`).

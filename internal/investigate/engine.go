@@ -174,6 +174,9 @@ func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.
 	a.addRefusalNotes()
 	a.removeSymptomsOfEmptyWindow()
 	a.scope.RemoveChanceSymptoms()
+	if err := a.removeLossesOfCallees(ctx); err != nil {
+		return nil, err
+	}
 	if err := a.removeSamplingArtifacts(ctx); err != nil {
 		return nil, err
 	}

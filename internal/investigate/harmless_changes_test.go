@@ -94,3 +94,40 @@ func TestAnalyzeComparesAPartlySkippedStepWithTheOtherStatements(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeTakesNoLowerDemandOfUnseenCallersForLostRequests(t *testing.T) {
+	t.Parallel()
+	spans, counters := newTelemetry(), newTelemetry()
+	for seconds := range spans.generateTimes(-1200, 0, 6) {
+		hops := []testHop{spans.drawHop("payments", 2, 0), spans.drawHop("fraud", 2, 0)}
+		spans.addRequest(seconds, hops[:selectValue(seconds > -300 && spans.IntN(2) == 0, 1, 2)]...)
+	}
+	checkCauses(t, spans.analyze(t, Request{Service: "fraud"}), "")
+	for _, service := range []string{"gateway", "payments", "fraud"} {
+		counters.addCounter(testInstance{service: service}, -1200, blocktest.Row{"name": "http_requests_total"},
+			func(seconds float64) float64 { return selectValue(service == "fraud" && seconds > -300, 100.0, 200) })
+	}
+	checkCauses(t, counters.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeTakesNoStartOfADelayedQueueForItsBaseline(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-7200, 0, 1) {
+		producer := data.addSpan(testInstance{service: "orders"}, nil,
+			blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, seconds, seconds+0.002)
+		if start := seconds + 1500*data.Float64(); start < -1 {
+			data.addSpan(testInstance{service: "mailer"}, producer,
+				blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, start, start+0.02)
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeFindsTheRelapseOfALossOfNearlyAllRequests(t *testing.T) {
+	t.Parallel()
+	data := newVaryingTraffic(false, -5400, func(seconds float64) float64 {
+		return selectValue(-1300 < seconds && seconds < -400, 1, 0.05)
+	})
+	checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+}

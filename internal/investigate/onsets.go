@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -67,15 +68,47 @@ func (a *analysis) adoptOnsets(
 }
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
-// A partial loss counts only where requests enter, because a caller can need its callee less.
 func (a *analysis) removeUndatedSymptoms() {
 	for _, service := range a.scope.Services {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty() ||
-				symptom.IsPartialLoss() && (slices.Contains(a.possiblyStalledServices, service.Service) ||
-					symptom.GradualVersion == "" && len(a.scope.Graph.ListCallers(service.Service)) > 0)
+				symptom.IsPartialLoss() && slices.Contains(a.possiblyStalledServices, service.Service)
 		})
 	}
+}
+
+// removeLossesOfCallees turns a partial loss of requests into a note unless they enter at that service, because a
+// caller can need its callee less. Metrics name no callers, so there most services, or the root, must have the loss.
+func (a *analysis) removeLossesOfCallees(ctx context.Context) (err error) {
+	losingServices, isCalled := map[string]bool{}, map[string]bool{}
+	for _, symptom := range a.scope.ListSymptoms() {
+		losingServices[symptom.Service] = losingServices[symptom.Service] || symptom.Kind == detect.Throughput
+		if symptom.IsPartialLoss() && symptom.Service == a.scope.Root && len(isCalled) == 0 {
+			var callers []*detect.Findings
+			if callers, err = a.listTenantCallers(ctx); err != nil {
+				return err
+			}
+			isCalled[a.scope.Root] = slices.ContainsFunc(callers, func(caller *detect.Findings) bool {
+				return caller.Service != a.scope.Root && slices.ContainsFunc(caller.Peers, func(peer summary.Peer) bool {
+					return a.scope.ResolvePeer(peer) == a.scope.Root
+				})
+			})
+		}
+	}
+	maps.DeleteFunc(losingServices, func(_ string, hasLoss bool) bool { return !hasLoss })
+	for _, name := range slices.Sorted(maps.Keys(losingServices)) {
+		service := a.scope.Services[name]
+		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
+			isCallee := isCalled[name] || len(a.scope.Graph.ListCallers(name)) > 0 ||
+				symptom.Signal == model.Metrics && name != a.scope.Root && 2*len(losingServices) <= len(a.scope.Services)
+			isRemoved := isCallee && symptom.IsPartialLoss() && symptom.GradualVersion == ""
+			if isRemoved && symptom.IsOngoing {
+				a.notes = append(a.notes, name+" gets fewer requests, which can be the demand of its callers.")
+			}
+			return isRemoved
+		})
+	}
+	return nil
 }
 
 // selectUndatedTables returns the tables that show those changes of service whose onset is unknown and can matter. Harm

@@ -65,7 +65,7 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 		if err != nil || !a.scope.Timeline.IsOpen || !localize.CanHaveBacklog(deliveries[index].Deliveries[0]) {
 			return err
 		}
-		baseline, err := a.findEarliestQueueWindow(ctx, names[index], windows.Baseline)
+		baseline, err := a.findEarliestQueueWindow(ctx, names[index], windows.Baseline, deliveries[index].Deliveries[0])
 		if err == nil && !baseline.IsEmpty() {
 			earliestDeliveries[index], err = a.readDeliveries(ctx, names[index],
 				callgraph.Windows{Baseline: baseline, Current: windows.Current}, isSmall)
@@ -151,9 +151,9 @@ func findDelayOnset(deliveries []localize.Delivery, usual localize.Delivery) int
 }
 
 // findEarliestQueueWindow returns the first minutes with messages of consumer from the same time a day earlier, when a
-// daily backlog is the same as now. The result is empty unless it precedes baseline.
+// daily backlog is the same as now. The result is empty unless it precedes baseline, which has deliveries.
 func (a *analysis) findEarliestQueueWindow(
-	ctx context.Context, consumer string, baseline model.TimeRange,
+	ctx context.Context, consumer string, baseline model.TimeRange, deliveries []localize.Delivery,
 ) (model.TimeRange, error) {
 	const lengthNanos = 5 * minute
 	times := model.TimeRange{
@@ -170,6 +170,12 @@ func (a *analysis) findEarliestQueueWindow(
 		return model.TimeRange{}, err
 	}
 	start := model.FloorTime(int64(rows[0].Time), minute)
+	if start > times.Start+lengthNanos { // The first messages of a new queue can only have short delays.
+		start += model.FloorTime(2*localize.ComputeMedianDelay(deliveries), minute)
+	}
+	if start >= times.End {
+		return model.TimeRange{}, nil
+	}
 	return model.TimeRange{Start: start, End: start + lengthNanos}, nil
 }
 

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -10,12 +11,19 @@ import (
 
 // addSampledRequest adds hop with a probability of 1/weight, which its trace state records.
 func (d *testTelemetry) addSampledRequest(seconds float64, hop testHop, weight int) {
+	if d.IntN(weight) == 0 {
+		d.addWeightedRequest(seconds, weight, hop)
+	}
+}
+
+func (d *testTelemetry) addWeightedRequest(seconds float64, weight int, hops ...testHop) {
 	const traceStateField = 3
 	traceState := map[int]string{1: "ot=th:0", 2: "ot=th:8", 8: "ot=th:e", 32: "ot=th:f8"}[weight]
-	hop.attributes = blocktest.Row{block.ColumnExtra: wire.AppendDelimitedField(nil, traceStateField, traceState)}
-	if d.IntN(weight) == 0 {
-		d.addRequest(seconds, hop)
+	extra := wire.AppendDelimitedField(nil, traceStateField, traceState)
+	for index := range hops {
+		hops[index].attributes = blocktest.Row{block.ColumnExtra: extra}
 	}
+	d.addRequest(seconds, hops...)
 }
 
 func TestAnalyzeFindsSlowRequestsThatATailSamplerKeeps(t *testing.T) {
@@ -61,5 +69,21 @@ func TestAnalyzeFindsFailuresLongAfterAChangeOfSampling(t *testing.T) {
 			}
 			checkCauses(t, data.analyze(t, Request{}), expected)
 		})
+	}
+}
+
+func TestAnalyzeListsNoEndedOutageBesideANewFaultUnderTailSampling(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		data := &testTelemetry{Rand: rand.New(rand.NewPCG(seed, 0))}
+		for seconds := range data.generateTimes(-2400, 0, 4) {
+			auth := data.drawHop("auth", 6, selectValue(-780 < seconds && seconds < -600, 0.8, 0.001))
+			fraud := data.drawHop("fraud", 6, selectValue(seconds > -200, 0.25, 0.001))
+			if auth.status != 200 || fraud.status != 200 || data.IntN(8) == 0 {
+				weight := selectValue(auth.status == 200 && fraud.status == 200, 8, 1)
+				data.addWeightedRequest(seconds, weight, data.drawHop("gateway", 6, 0.002), auth, fraud)
+			}
+		}
+		checkCauses(t, data.analyze(t, Request{}), "fraud service map[]")
 	}
 }

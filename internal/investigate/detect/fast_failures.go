@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -25,15 +26,23 @@ func ListFastFailureCells(timeline *changepoint.Timeline, getCell func(cell int)
 		currentShare.Sum += spans.UnsuccessfulCount
 		currentShare.Weight += spans.Count
 	}
+	// usualLevel is the least mean of the earlier cells, which an earlier slowdown does not raise.
+	const minUsualCount, minFailedShare = 100, 0.5
+	usualLevel := math.Inf(1)
 	for cell := range timeline.Cells {
 		spans := getCell(cell)
-		isFaster := otherLevel.Weight > 0 && spans.LevelSum < otherLevel.GetLevel()*spans.Count
+		hasMoreFailures := spans.UnsuccessfulCount >= max(minUnsuccessfulCount,
+			(currentShare.GetLevel()+minAddedShare)*spans.Count)
+		isFaster := otherLevel.Weight > 0 && spans.LevelSum < min(usualLevel, otherLevel.GetLevel())*spans.Count
 		switch {
-		case spans.UnsuccessfulCount < minUnsuccessfulCount ||
-			spans.UnsuccessfulCount < (currentShare.GetLevel()+minAddedShare)*spans.Count:
-			otherLevel.Sum, otherLevel.Weight = otherLevel.Sum+spans.LevelSum, otherLevel.Weight+spans.Count
-		case isFaster, otherLevel.Weight == 0 && spans.UnsuccessfulCount >= minOutageShare*spans.Count:
+		case hasMoreFailures &&
+			(isFaster || otherLevel.Weight == 0 && spans.UnsuccessfulCount >= minOutageShare*spans.Count):
 			cells = append(cells, cell)
+		case !hasMoreFailures || spans.UnsuccessfulCount < minFailedShare*spans.Count:
+			otherLevel.Sum, otherLevel.Weight = otherLevel.Sum+spans.LevelSum, otherLevel.Weight+spans.Count
+			if otherLevel.Weight >= minUsualCount {
+				usualLevel = min(usualLevel, otherLevel.GetLevel())
+			}
 		}
 	}
 	return cells

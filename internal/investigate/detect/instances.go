@@ -274,7 +274,8 @@ func sumInstanceCells(instance *summary.Instance, cells changepoint.Interval) (t
 func (d *detector) addGroupSymptom(symptom Symptom, maxSeverity float64) {
 	symptom.Signal = model.Traces
 	if !slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
-		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional && !other.HasSamplingChange &&
+		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional &&
+			(!other.HasSamplingChange || !symptom.IsConfined) &&
 			(other.IsOngoing || !symptom.IsOngoing) && other.Z >= min(symptom.Z, clearZ)
 	}) {
 		d.addSymptom(symptom, symptom.Shift, maxSeverity)

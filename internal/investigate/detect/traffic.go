@@ -109,8 +109,10 @@ func (d *detector) hasPendingRequests(drop *changepoint.Shift) bool {
 func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) (_ changepoint.Shift, isPartial bool) {
 	drop := timeline.FindShift(rates, dropTest)
 	if drop.IsSignificant() {
+		const maxSurgeRatio = 6 // A larger fall is more likely the relapse of a long outage.
 		usualRate := timeline.FindEarlierLevel(rates, &drop, 0.5)
-		if timeline.IsOpen && usualRate > 0 && partialDropTest.MinRatio*drop.Current > usualRate {
+		if timeline.IsOpen && usualRate > 0 && partialDropTest.MinRatio*drop.Current > usualRate &&
+			maxSurgeRatio*drop.Current >= drop.Baseline {
 			return changepoint.Shift{}, false // A surge has ended.
 		}
 		return drop, false

@@ -42,12 +42,20 @@ const minDelayRatio, delayMargin, minDelay = 3, 2 * time.Second, 100 * time.Mill
 
 // CanHaveBacklog reports whether most of deliveries have waited for delayMargin, or none has a recent producer.
 func CanHaveBacklog(deliveries []Delivery) bool {
-	return len(deliveries) == 0 || findMedianDelivery(deliveries).GetDelay() >= int64(delayMargin)
+	return len(deliveries) == 0 || ComputeMedianDelay(deliveries) >= int64(delayMargin)
 }
 
 // IsDelayedBeyond reports whether the delay of d is harm, compared with that of baseline.
 func (d Delivery) IsDelayedBeyond(baseline Delivery) bool {
 	return d.GetDelay() >= minDelayRatio*baseline.GetDelay()+int64(delayMargin)
+}
+
+// ComputeMedianDelay returns the nanoseconds for which most of deliveries have waited, or 0 without any.
+func ComputeMedianDelay(deliveries []Delivery) int64 {
+	if len(deliveries) == 0 {
+		return 0
+	}
+	return findMedianDelivery(deliveries).GetDelay()
 }
 
 func findMedianDelivery(deliveries []Delivery) Delivery {
