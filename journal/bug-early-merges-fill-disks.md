@@ -10,4 +10,8 @@ reached any limit was due. So merges started at once and took all the room until
 
 **Fix.** Only the limits of a job make a merge due. The free space then shortens it.
 
-**Test.** `TestLackOfRoomStartsNoMergeBeforeItsDelay`.
+That alone let a burst leave a larger backlog in the log, whose flush filled the disks a second time. In 5 of 5 runs, writes were still refused when the
+last rows had expired. Merges therefore start early once flushed parts have three quarters of the space, and that happened in 1 of 5 runs. The reproduction
+of the full disks writes at that very moment, but expired files stay for up to 2 minutes for reads in flight, so it can still fail.
+
+**Test.** `TestHalfEmptyDisksStartNoMergeBeforeItsDelay`.

@@ -28,6 +28,8 @@ const (
 	minFileLimitBytes = 16 << 20
 )
 
+var errPartNotStored = errors.New("the part could not be stored")
+
 // getPartLimit returns the size of the rows at which a flushed part ends.
 func (m *Manager) getPartLimit() int64 {
 	return max(min(flushLimitFactor*m.options.FlushBytes, m.options.MemtableBytes/2, maxFlushBytes), 1)
@@ -76,8 +78,9 @@ func (r *replica) flushPrefix(ctx context.Context, through *uint64) (isComplete 
 	switch err = r.flushRange(ctx, logRange, maxFileBytes); {
 	case err == nil:
 		r.flushLimitBytes = min(2*limitBytes, usualLimitBytes)
-	case errors.Is(err, context.DeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded):
-		r.flushLimitBytes = max(leadingBytes/2, 1) // The same rows would time out again.
+	case errors.Is(err, context.DeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded) ||
+		errors.Is(err, errPartNotStored):
+		r.flushLimitBytes = max(leadingBytes/2, 1) // The same rows would time out, or exceed the free space, again.
 	case model.HasCode(err, model.CodeTooLarge) && leadingBytes > 0:
 		r.flushLimitBytes = max(leadingBytes/2, 1)
 		return false, nil
@@ -173,14 +176,18 @@ func (r *replica) writePart(
 			})
 			return err
 		})
-		if err == nil {
-			writtenPart, err = r.manager.options.Store.PutPart(ctx, file, model.Hot)
+		if err != nil {
+			return err
+		}
+		writtenPart, err = r.manager.options.Store.PutPart(ctx, file, model.Hot)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errPartNotStored, err)
 		}
 		// An HTTP client can read a request body after the response.
-		if err == nil && writtenPart.GetTier() != model.Cold {
+		if writtenPart.GetTier() != model.Cold {
 			file.Release()
 		}
-		return err
+		return nil
 	})
 	return writtenPart, err
 }

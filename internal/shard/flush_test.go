@@ -11,16 +11,17 @@ import (
 	"github.com/epochstore/epochstore/internal/part"
 )
 
-// slowStore times out on each part that has more than maxRowCount rows.
+// slowStore returns failure for each part that has more than maxRowCount rows.
 type slowStore struct {
 	FileStore
 	maxRowCount    int64
 	storedRowCount int64
+	failure        error
 }
 
 func (s *slowStore) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
 	if file.Segments[0].RowCount > s.maxRowCount {
-		return catalog.Part{}, context.DeadlineExceeded
+		return catalog.Part{}, s.failure
 	}
 	s.storedRowCount += file.Segments[0].RowCount
 	return s.FileStore.PutPart(ctx, file, tier)
@@ -31,7 +32,11 @@ func TestBacklogIsFlushedInParts(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		flushBytes      int64
 		maxAttemptCount int
-	}{"by size": {bodyBytes, 1}, "after timeouts": {1 << 20, 10}} {
+		failure         error
+	}{
+		"by size": {bodyBytes, 1, context.DeadlineExceeded}, "after timeouts": {1 << 20, 10, context.DeadlineExceeded},
+		"without room": {1 << 20, 10, model.Errorf(model.CodeUnavailable, "no disk has room")},
+	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t)
 			for number := range batchCount {
@@ -40,6 +45,7 @@ func TestBacklogIsFlushedInParts(t *testing.T) {
 			}
 			cluster.elect(cluster.nodes[1], 0)
 			leader, store := cluster.leader.replica, &slowStore{FileStore: cluster.leader, maxRowCount: 8}
+			store.failure = testCase.failure
 			leader.manager.options.Store, leader.manager.options.FlushBytes = store, testCase.flushBytes
 			for attemptCount := 1; leader.flush(t.Context()) != nil; attemptCount++ {
 				if attemptCount == testCase.maxAttemptCount {

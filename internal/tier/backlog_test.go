@@ -140,7 +140,7 @@ func TestFullDisksWithoutABucketStillMergeAndExpire(t *testing.T) {
 	})
 }
 
-func TestLackOfRoomStartsNoMergeBeforeItsDelay(t *testing.T) {
+func TestHalfEmptyDisksStartNoMergeBeforeItsDelay(t *testing.T) {
 	const capacityBytes = 512 << 10
 	c := newTestCluster(t, MoverOptions{MergeDelay: time.Hour},
 		repeatNode(2, nodeConfig{roles: hotAndWarm, capacityBytes: capacityBytes, lacksObjectStore: true})...)

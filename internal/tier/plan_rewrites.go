@@ -20,6 +20,8 @@ const (
 	maxExpiredBatch = 4096
 	// A flushed part is overdue after this multiple of MergeDelay.
 	overdueMergeDelays = 2
+	// Without a bucket, flushed parts are due once the free space is below their size divided by this.
+	earlyMergeRoomDivisor = 3
 )
 
 // getTaskBytes returns the input size of one merge task. A larger rewrite is split over several nodes.
@@ -139,8 +141,9 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 		}
 		inputs := p.takeInputs(flushedParts, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
 		isDue := len(inputs) < len(flushedParts) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
-		// The outputs of small inputs can be larger than those. A lack of room makes no merge due, because a merge
-		// takes room from flushes until its inputs are deleted.
+		// A merge takes room from flushes until its inputs are deleted, so it starts early only before the room is gone.
+		isDue = isDue || roomBytes < sumSizes(flushedParts)/earlyMergeRoomDivisor
+		// The outputs of small inputs can be larger than those.
 		inputs = p.takeInputs(inputs, roomBytes/2)
 		if !isDue && !p.isForced(inputs, phaseFlushed) {
 			return
