@@ -21,7 +21,8 @@ scheduled consumer also passed before its fix, and the heap, the quiet host and 
 
 **What the data cannot distinguish.** Head sampling that changes without weights or other signals is the same data as lost
 requests, and a new cache before a statement the same as a step that is partly skipped. So is the end of a surge that fills nearly
-all the data of a young tenant. All three are causes.
+all the data of a young tenant. All three are causes. The relapse of a long loss of up to five sixths is the same
+data as the end of a surge, and is no cause.
 
 **Open.** During a gradual rise of the demand, a slowdown is blamed on the traffic, as in 0.3.0, because a ramp has an onset
 wherever its baseline ends. No fix was tried (`TestKnownBugGradualRiseOfDemandIsBlamedForAFault`).

@@ -7,3 +7,5 @@
 - **Fix.** A statement that always followed another one, which goes on, counts from a fall by a third. Others, such as that of a cache hit, vary
   that much without a fault, and would bring back the [false causes](bug-investigation-skipped-step-healthy-service.md). One more Nezha fault is right.
 - **Test.** `TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip`, `TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt`.
+- **Open.** After 10 minutes the baseline has too few equal cells to show that one statement follows another
+  (`TestKnownBugOldPartlySkippedStepIsMissed`).

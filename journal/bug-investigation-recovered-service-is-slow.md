@@ -5,4 +5,8 @@
 - **Cause.** The fast cells of the outage were the baseline, and the healthy ones before them an earlier incident.
 - **Fix.** A cell has no latency if it is faster than the others and 5 points more of its requests are unsuccessful than
   in the current window. That holds for services, operations, hosts and metrics.
+  The reference is the earlier cells or, for an outage that is older than the timeline, the present, if the outage's
+  successful requests took as long as those of now.
 - **Test.** `TestAnalyzeTakesNoFastFailuresForTheBaselineOfLatency` and `...OfALatencyMetric`.
+- **Open.** For about 2 minutes after a partial outage the current window is mostly outage itself, so its cells stay the
+  baseline (`TestKnownBugServiceIsSlowJustAfterAPartialOutage`). The share of the last minute was not tried as the reference.

@@ -252,6 +252,7 @@ func TestAnalyzeTakesNoFastFailuresForTheBaselineOfLatency(t *testing.T) {
 		expected                              string
 	}{
 		{-480, -180, 1, 60, ""}, {-2400, -900, 1, 60, ""}, {-1500, -900, 0.4, 60, ""},
+		{-3600, -400, 0.5, 60, ""},
 		{-1500, -900, 1, 200, "fraud service map[]"},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {

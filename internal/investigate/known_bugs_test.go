@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -73,5 +74,34 @@ func TestKnownBugGradualRiseOfDemandIsBlamedForAFault(t *testing.T) {
 		}
 	}
 	knownbugtest.ExpectFailure(t, "investigation_fault_during_growth",
+		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+}
+
+func TestKnownBugServiceIsSlowJustAfterAPartialOutage(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 12 && violation == nil; seed++ {
+		data := &testTelemetry{Rand: rand.New(rand.NewPCG(seed, 0))}
+		for seconds := range data.generateTimes(-3600, 0, 3) {
+			hop := data.drawHop("payments", 6, selectValue(-1900 < seconds && seconds < -90, 0.4, 0))
+			hop.ownMillis = selectValue(hop.status == 200, 120.0, 1)
+			data.addRequest(seconds, hop)
+		}
+		if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
+			violation = fmt.Errorf("seed=%d has summary=%q, expected no cause", seed, result.Summary)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_slow_after_recovery", violation)
+}
+
+func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	for seconds := range data.generateTimes(-3600, 0, 3) {
+		if data.addLog(instance, seconds, "request received", false); seconds < -1200 || data.IntN(2) == 0 {
+			data.addLog(instance, seconds, "ledger entry written", false)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
 		compareFirstCause(data.analyze(t, Request{}), "payments service"))
 }

@@ -9,10 +9,13 @@ import (
 )
 
 // OutcomeCell is the requests of one cell. LevelSum adds the logarithms of their durations.
-type OutcomeCell struct{ Count, UnsuccessfulCount, LevelSum float64 }
+type OutcomeCell struct {
+	Count, UnsuccessfulCount, LevelSum float64
+	DurationSum                        float64 // In any unit, or zero if unknown.
+}
 
-func newOutcomeCell(count, unsuccessfulCount, levelSum int64) OutcomeCell {
-	return OutcomeCell{float64(count), float64(unsuccessfulCount), float64(levelSum)}
+func newOutcomeCell(count, unsuccessfulCount, levelSum, durationSum int64) OutcomeCell {
+	return OutcomeCell{float64(count), float64(unsuccessfulCount), float64(levelSum), float64(durationSum)}
 }
 
 // ListFastFailureCells returns the cells that are faster than the earlier ones because more of their requests are
@@ -26,14 +29,32 @@ func ListFastFailureCells(timeline *changepoint.Timeline, getCell func(cell int)
 		currentShare.Sum += spans.UnsuccessfulCount
 		currentShare.Weight += spans.Count
 	}
+	exceedsCurrentShare := func(spans OutcomeCell) bool {
+		return spans.UnsuccessfulCount >= max(minUnsuccessfulCount, (currentShare.GetLevel()+minAddedShare)*spans.Count)
+	}
+	// An outage can also be older than the timeline. Its failures explain its speed if its successes took as long as now.
+	var successDuration, currentDuration, currentLevel changepoint.Sample
+	for cell := range timeline.Cells {
+		spans := getCell(cell)
+		if exceedsCurrentShare(spans) {
+			successDuration.Sum += spans.DurationSum
+			successDuration.Weight += spans.Count - spans.UnsuccessfulCount
+		} else if cell >= timeline.CurrentStart {
+			currentDuration.Sum += spans.DurationSum
+			currentDuration.Weight += spans.Count - spans.UnsuccessfulCount
+			currentLevel.Sum, currentLevel.Weight = currentLevel.Sum+spans.LevelSum, currentLevel.Weight+spans.Count
+		}
+	}
+	const minDurationShare = 0.8
+	isExplained := currentDuration.Sum > 0 && successDuration.GetLevel() >= minDurationShare*currentDuration.GetLevel()
 	// usualLevel is the least mean of the earlier cells, which an earlier slowdown does not raise.
 	const minUsualCount, minFailedShare = 100, 0.5
 	usualLevel := math.Inf(1)
 	for cell := range timeline.Cells {
 		spans := getCell(cell)
-		hasMoreFailures := spans.UnsuccessfulCount >= max(minUnsuccessfulCount,
-			(currentShare.GetLevel()+minAddedShare)*spans.Count)
+		hasMoreFailures := exceedsCurrentShare(spans)
 		isFaster := otherLevel.Weight > 0 && spans.LevelSum < min(usualLevel, otherLevel.GetLevel())*spans.Count
+		isFaster = isFaster || isExplained && spans.LevelSum < currentLevel.GetLevel()*spans.Count
 		switch {
 		case hasMoreFailures &&
 			(isFaster || otherLevel.Weight == 0 && spans.UnsuccessfulCount >= minOutageShare*spans.Count):
@@ -53,7 +74,7 @@ func (d *detector) findFastFailures() {
 	d.fastFailureCells = ListFastFailureCells(d.Timeline, func(cell int) OutcomeCell {
 		requests, calls := &d.Summary.Requests[cell], &d.Summary.Calls[cell]
 		unsuccessfulCount := max(requests.FailureCount+requests.RejectionCount, min(calls.FailureCount, requests.Count))
-		return newOutcomeCell(requests.Count, unsuccessfulCount, requests.LevelSum)
+		return newOutcomeCell(requests.Count, unsuccessfulCount, requests.LevelSum, requests.DurationMicros)
 	})
 }
 
@@ -61,7 +82,7 @@ func (d *detector) findFastFailures() {
 func (d *detector) removeFastFailures(cells []summary.SpanCell) []summary.SpanCell {
 	removedCells := append(ListFastFailureCells(d.Timeline, func(cell int) OutcomeCell {
 		spans := &cells[cell]
-		return newOutcomeCell(spans.Count, spans.FailureCount+spans.RejectionCount, spans.LevelSum)
+		return newOutcomeCell(spans.Count, spans.FailureCount+spans.RejectionCount, spans.LevelSum, spans.DurationMicros)
 	}), d.fastFailureCells...)
 	if len(removedCells) > 0 {
 		cells = slices.Clone(cells)
@@ -76,7 +97,7 @@ func (d *detector) removeFastFailures(cells []summary.SpanCell) []summary.SpanCe
 func (d *detector) clearFastFailures(levels changepoint.Series, group *summary.Instance) {
 	for _, cell := range append(ListFastFailureCells(d.Timeline, func(cell int) OutcomeCell {
 		spans := sumInstanceCells(group, changepoint.Interval{First: cell, End: cell + 1})
-		return newOutcomeCell(spans.RequestCount, spans.FailureCount+spans.RejectionCount, spans.LevelSum)
+		return newOutcomeCell(spans.RequestCount, spans.FailureCount+spans.RejectionCount, spans.LevelSum, 0)
 	}), d.fastFailureCells...) {
 		levels[cell] = changepoint.Sample{}
 	}

@@ -53,6 +53,7 @@ func (d *detector) buildLogarithms(f *family) changepoint.Series {
 			}
 		}
 		requests.LevelSum = requests.Count * logarithms[cell].GetLevel()
+		requests.DurationSum = requests.Count * means[cell].GetLevel()
 		return requests
 	}) {
 		logarithms[cell] = changepoint.Sample{}
