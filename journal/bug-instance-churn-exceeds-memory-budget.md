@@ -17,3 +17,21 @@ transfers were repeated for 3.5 s, and all shards planned their spills at once.
 known instances, which no index tells from new ones.
 
 **Test.** `TestInstanceChurnIsRefusedUntilItIsSpilled`.
+
+## Regression
+
+The same workload later took a node to 1,368 MiB in 2 of 2 runs, at the first spill after 2 minutes. The build of the
+first fix peaked at 950 MiB beside them.
+
+**Cause.** Since [the fix of false markers](bug-replaced-origins-are-reported-as-forgotten.md), a spill first lists the
+tenant's origins. Heap profiles showed 800 MB of partition views and judgements for 520,000 instances, outside the
+budget. Several shards listed at once, under different epochs. The new fields of origins and headers were not the cause.
+
+**Fix.** A spill first counts the tenant's instances in all shards, from their hashes, with the new RPC method
+`coverage.instances`. It lists them only if that takes at most 8% of the budget, and a node serves one such listing at a
+time. A count of its own shard would miss a tenant that is large in the others.
+
+**Cost.** Above 86,000 instances for each GiB of a node, a spill marks every service of which it forgets an open origin.
+Their investigations then have the gap about forgotten origins, even if those had successors.
+
+**Test.** `TestSpillListsNoTenantWhoseInstancesExceedTheMemory`, `TestListingsForSpillsRunOneAtATime`.

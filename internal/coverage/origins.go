@@ -43,7 +43,7 @@ type OriginFilter struct {
 	States   []string       `cbor:"4,keyasint,omitempty"`
 	After    *Origin        `cbor:"5,keyasint,omitempty"`
 	Limit    int            `cbor:"6,keyasint,omitempty"`
-	// BeforeTime selects the origins with a lower watermark.
+	// BeforeTime selects the origins with a lower watermark. Only a spill sets it.
 	BeforeTime int64 `cbor:"7,keyasint,omitempty"`
 }
 
@@ -100,6 +100,12 @@ func (s *Service) ListOrigins(ctx context.Context, snapshot catalog.Snapshot, fi
 
 func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[OriginFilter]) (OriginPage, error) {
 	page, filter := OriginPage{Counts: map[string]int{}}, &request.Parameters
+	if filter.BeforeTime != 0 {
+		if err := s.spillListing.Acquire(ctx, 1); err != nil {
+			return OriginPage{}, err
+		}
+		defer s.spillListing.Release(1)
+	}
 	addOrigins := func(service string, signal model.Signal, judgements []judgement) {
 		if len(filter.Signals) > 0 && !slices.Contains(filter.Signals, signal) {
 			return

@@ -56,6 +56,8 @@ type Service struct {
 	tables     *cache.Cache[model.LogPosition, *shard.Table]
 	changeLogs *cache.Cache[changeLogKey, *changeLog]
 	partitions *cache.Cache[partitionKey, *partitionView]
+	// spillListing is held while origins are listed for a spill. All shards spill at once, under different epochs.
+	spillListing *semaphore.Weighted
 
 	mutex sync.Mutex
 	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A table is derived from
@@ -66,7 +68,8 @@ type Service struct {
 
 // NewService registers the RPC handlers.
 func NewService(options Options) *Service {
-	cacheBytes := cmp.Or(options.CacheBytes, 256<<20)
+	options.CacheBytes = cmp.Or(options.CacheBytes, 256<<20)
+	cacheBytes := options.CacheBytes
 	s := &Service{
 		options:    options,
 		tables:     cache.New[model.LogPosition, *shard.Table](cacheBytes / 8),
@@ -74,11 +77,14 @@ func NewService(options Options) *Service {
 		partitions: cache.New[partitionKey, *partitionView](cacheBytes / 2),
 		recentCuts: map[model.ShardID][]uint64{},
 		locks:      map[lockKey]*semaphore.Weighted{},
+
+		spillListing: semaphore.NewWeighted(1),
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	options.Transport.Handle(checkMethod, s.handleCheck)
 	options.Transport.Handle(changesMethod, s.handleChanges)
 	rpc.Register(options.Transport, originsMethod, s.handleOrigins)
+	rpc.Register(options.Transport, instancesMethod, s.handleInstances)
 	return s
 }
 
