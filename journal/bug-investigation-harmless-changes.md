@@ -11,7 +11,7 @@ scheduled consumer also passed before its fix, and the heap, the quiet host and 
 | A slow rollout was blamed for the evening's decline. | Any ramp fits a rollout. | A partial loss must be a step, also during a rollout. |
 | One busy process was a cause at its start, or during a periodic job. | 90 s passed the confirmation, and earlier runs were incidents. | It needs 85% of the points and of the shift, at a level that was rare before. |
 | A heap that stayed at 95% was usual. | The maxima of long cells are all peaks. | A heap is usual only while it grows, or for 5 minutes. |
-| A quiet host that was always slow became a cause. | 2 minutes of baseline had too few of its requests. | 10 minutes are read. |
+| A quiet host that was always slow became a cause. | 2 minutes of baseline had too few of its requests. | 10 minutes are read, and must have a process with enough requests. |
 | Sampled logs were a skipped step, and a reduced statement hid a missing one. | Reduced templates were no references. | They are for missing ones, and need a steady one themselves. |
 | A callee was the cause in its own scope, or by its metrics. | Its callers were unknown. | Those of the root are read. With metrics, most services must have the loss. A note states it. |
 | A queue that delays messages by design was behind. | Its first messages can only have short delays. | The baseline starts two delays later. |

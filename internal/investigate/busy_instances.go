@@ -68,7 +68,7 @@ func (a *analysis) confirmBusiestInstance(ctx context.Context, symptom *detect.S
 	// The worst process of the baseline shows how much the processes differ by chance, or always.
 	baseline, err := readLevel(a.scope.GetBaselineTimes(symptom), 10*minute)
 	if symptom.Kind == detect.Latency {
-		return current.GetLevel() >= minLatencyRatio*max(baseline.GetLevel(), symptom.Baseline), err
+		return baseline.Weight > 0 && current.GetLevel() >= minLatencyRatio*max(baseline.GetLevel(), symptom.Baseline), err
 	}
 	return detect.HasMoreFailures(baseline, current), err
 }
