@@ -21,3 +21,6 @@ once on each node.
 
 **Test.** `TestNewReplicaReadsTheBatchIndexFromAnother`, `TestBatchIndexIsSkippedOnlyIfLostWithItsRows`,
 `TestBatchIndexIsLostOnlyWithAcceptanceAndAllItsRows`.
+
+A tester then found that a merge replaced the entry of a skipped index, so retries were stored twice after the objects had returned. Merges now leave
+such an entry (`TestMergeKeepsTheEntryOfALostBatchIndex`). `admin compact` fails while a new part shares a window with a lost one.

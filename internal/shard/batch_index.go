@@ -195,9 +195,15 @@ func (b *batchIndex) mergeGroup(ctx context.Context, inputs []*catalog.Part) err
 		if err != nil {
 			return err
 		}
+		if xxh3.Hash(file) != input.Checksum {
+			continue // It is the substitute of a lost file, whose entry must stay in case its object returns.
+		}
 		files, ids, times, level = append(files, file), append(ids,
 			input.ID), times.Union(input.Times), max(level, input.Level)
 		log.After, log.Through = min(log.After, input.Log.After), max(log.Through, input.Log.Through)
+	}
+	if len(files) < 2 {
+		return nil
 	}
 	output, err := b.writeFile(ctx, timedIndexFile{data: mergeIndexFiles(files), times: times})
 	if err != nil {
@@ -209,7 +215,9 @@ func (b *batchIndex) mergeGroup(ctx context.Context, inputs []*catalog.Part) err
 		return err
 	}
 	for _, input := range inputs {
-		b.files.Remove(input.Checksum)
+		if slices.Contains(ids, input.ID) {
+			b.files.Remove(input.Checksum)
+		}
 	}
 	return nil
 }

@@ -93,3 +93,27 @@ func TestBatchIndexIsSkippedOnlyIfLostWithItsRows(t *testing.T) {
 		t.Errorf("error=%v and copies=%v, expected no copy of a lost file", err, files)
 	}
 }
+
+func TestMergeKeepsTheEntryOfALostBatchIndex(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.mustSend(t, newUntimedTestBatch("a"))
+	cluster.flushAndRelease(t)
+	cluster.moveIndexesToBucket(t)
+	index := &cluster.leader.replica.manager.batchIndex
+	index.files.Clear()
+	index.store = storeWithLoss{index.store, true}
+	lostID := cluster.catalog.ListBatchIndexes(0, model.AllTime)[0].ID
+	for _, body := range []string{"b", "c"} {
+		cluster.mustSend(t, newUntimedTestBatch(body)) // The first finds the file lost, and caches its substitute.
+		cluster.isStoreDown = false
+		cluster.flushAndRelease(t)
+	}
+	inputs := cluster.catalog.ListBatchIndexes(0, model.AllTime)
+	if err := index.mergeGroup(t.Context(), inputs); err != nil {
+		t.Fatal(err)
+	}
+	files := cluster.catalog.ListBatchIndexes(0, model.AllTime)
+	if len(files) >= len(inputs) || cluster.catalog.GetPart(lostID) == nil {
+		t.Errorf("file_count=%d of input_count=%d, expected a merge that keeps id=%d", len(files), len(inputs), lostID)
+	}
+}
