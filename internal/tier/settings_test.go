@@ -51,3 +51,21 @@ func newRefusingBucket(t *testing.T) string {
 	t.Cleanup(server.Close)
 	return server.URL
 }
+
+func TestSuccessorOfThePlannerKeepsItsLongerAges(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{HotAge: 7 * day, WarmAge: 90 * day}, nodeConfig{roles: hotAndWarm})
+	c.moverOptions.WarmAge = 14 * day
+	successor := c.addNode(nodeConfig{roles: hotAndWarm})
+	c.addNode(nodeConfig{roles: hotAndWarm})
+	requireSuccess(t, successor.fetchTierAges(t.Context()))
+	c.waitUntil("the successor has the planner's ages", func() bool {
+		ages, _ := successor.getClusterAges()
+		return ages.Warm == 90*day
+	})
+	c.nodes[0].stop()
+	c.setLiveness(c.nodes[0], false, false)
+	requireSuccess(t, successor.fetchTierAges(t.Context()))
+	if ages, _ := successor.getClusterAges(); !successor.isPlanner() || ages.Warm != 90*day {
+		t.Errorf("is_planner=%t, ages=%+v, expected the warm age of the stopped planner", successor.isPlanner(), ages)
+	}
+}

@@ -29,18 +29,20 @@ func (m *Mover) listAgeReporters() (nodes []*catalog.Node) {
 	return nodes
 }
 
-// fetchTierAges updates m.peerAges on the planner. A node that does not answer keeps its last ages.
+// fetchTierAges updates m.peerAges: on the planner those of all nodes, and elsewhere those of the planner, in case that
+// restarts. A node that does not answer keeps its last ages.
 func (m *Mover) fetchTierAges(ctx context.Context) error {
-	if !m.isPlanner() {
-		m.peerAges.Clear()
-		return nil
-	}
+	plannerID := m.getPlannerID()
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	agesByNode := map[model.NodeID]tierAges{}
 	for _, node := range m.listAgeReporters() {
+		if plannerID != m.store.nodeID && node.ID != plannerID {
+			m.peerAges.Delete(node.ID)
+			continue
+		}
 		if !node.Up {
 			continue
 		}
@@ -67,8 +69,11 @@ func (m *Mover) getClusterAges() (ages tierAges, isKnown bool) {
 	ages = m.getOwnAges()
 	knownCount, unknownCount := 0, 0
 	for _, node := range m.listAgeReporters() {
-		if value, exists := m.peerAges.Load(node.ID); exists {
+		value, exists := m.peerAges.Load(node.ID)
+		if exists {
 			ages = tierAges{max(ages.Hot, value.(tierAges).Hot), max(ages.Warm, value.(tierAges).Warm)}
+		}
+		if node.Up && exists {
 			knownCount++
 		} else if node.Up {
 			unknownCount++
