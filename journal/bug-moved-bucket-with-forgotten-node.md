@@ -13,6 +13,7 @@ path and different hosts compare their stores by a random marker. That also repl
 **Cost.** With different host names, a node's first object after a start waits for the store's visibility delay.
 
 The first version wrote its markers once, so an emptied bucket made all nodes differ. A failed check now writes them again. It also let a minority that started
-first confirm its location for good. Nodes that are down but not lost now count against a location, and one that returns causes a new survey.
+first confirm its location for good. A node now writes no part until a majority of all members has confirmed its location. Exempting lost nodes
+only moved the fault by 30 s, and holding back probes and backups too reported false problems.
 
 **Test.** `TestMinorityThatStartsFirstStoresNoObject`, `TestNodeMarkersAreWrittenAgainAfterTheirLoss`, `TestNodeThatMissesTheMoveOfTheColdTierStoresNoObject`.

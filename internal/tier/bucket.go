@@ -29,8 +29,6 @@ var errOldReleaseMajority = model.Errorf(model.CodeUnavailable,
 // bucketGuard keeps a node from changing objects until it knows that its object_store.url is the cluster's.
 type bucketGuard struct {
 	isConfirmed atomic.Bool
-	// downNodes were down at the last survey, which no longer counts once one of them is up.
-	downNodes   atomic.Pointer[[]model.NodeID]
 	slot        *semaphore.Weighted // Held during a check. It guards the fields below.
 	failure     error
 	failureTime time.Time
@@ -43,21 +41,12 @@ type bucketGuard struct {
 // are any.
 func (s *Store) CheckBucket(ctx context.Context) error { return s.confirmBucket(ctx, false) }
 
-func (s *Store) isBucketConfirmed() bool {
-	isUp := func(id model.NodeID) bool {
-		node := s.catalog.State().GetNode(id)
-		return node != nil && node.Up
-	}
-	downNodes := s.bucket.downNodes.Load()
-	return s.bucket.isConfirmed.Load() && (downNodes == nil || !slices.ContainsFunc(*downNodes, isUp))
-}
-
 // confirmBucket is CheckBucket. With mustMark, it also decides the location of a cluster without objects.
 func (s *Store) confirmBucket(ctx context.Context, mustMark bool) error {
 	if s.objects == nil {
 		return errNoObjectStore
 	}
-	if s.isBucketConfirmed() {
+	if s.bucket.isConfirmed.Load() {
 		return nil
 	}
 	defer admission.Suspend(ctx).Resume()
@@ -66,7 +55,7 @@ func (s *Store) confirmBucket(ctx context.Context, mustMark bool) error {
 		return err
 	}
 	defer s.bucket.slot.Release(1)
-	if s.isBucketConfirmed() {
+	if s.bucket.isConfirmed.Load() {
 		return nil
 	}
 	if s.bucket.failureTime.After(start) {
@@ -84,20 +73,22 @@ func (s *Store) confirmBucket(ctx context.Context, mustMark bool) error {
 }
 
 func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry bool, err error) {
-	s.bucket.isConfirmed.Store(false)
 	address, survey := s.objects.GetAddress(), s.surveyBuckets(ctx)
-	s.bucket.downNodes.Store(&survey.downNodes)
 	// A moved cold tier has its marker and objects in both locations, so only the other nodes can tell which is current.
 	if err := survey.checkMajority(address); err != nil {
 		// A marker of this node can be invisible to one with another host name.
 		hasSamePaths := func(other objstore.Address) bool { return other.Paths == address.Paths }
-		return survey.unansweredCount > 0 || len(survey.otherAddresses) == 0 ||
-			slices.ContainsFunc(survey.otherAddresses, hasSamePaths), err
+		return survey.unansweredCount > 0 || slices.ContainsFunc(survey.otherAddresses, hasSamePaths), err
 	}
+	if err := survey.checkDownNodes(); err != nil && mustMark {
+		return false, err
+	}
+	// Without a majority, probes and backups go on, but their check does not count for a later object.
+	canConfirm := survey.checkDownNodes() == nil
 	markerKeys := s.listMarkerKeys()
 	isMarked, err := s.objects.HasKeyPerURL(ctx, markerKeys)
 	if err != nil || isMarked {
-		s.bucket.isConfirmed.Store(isMarked)
+		s.bucket.isConfirmed.Store(isMarked && canConfirm)
 		return false, err
 	}
 	// An upgraded or restored cluster has objects but no marker.
@@ -115,7 +106,7 @@ func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry b
 		if err == nil {
 			err = s.objects.PutMarkers(ctx, markerKeys)
 		}
-		s.bucket.isConfirmed.Store(err == nil)
+		s.bucket.isConfirmed.Store(err == nil && canConfirm)
 		return false, err
 	}
 	if !mustMark {

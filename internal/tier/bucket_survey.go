@@ -1,10 +1,8 @@
 package tier
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"sync"
 	"time"
 
@@ -25,25 +23,32 @@ type bucketSurvey struct {
 	otherAddresses    []objstore.Address // One for each node with another location.
 	unansweredCount   int
 	lastError         error // Of an unanswered node.
-	downNodes         []model.NodeID
-	lostCount         int // Of downNodes.
+	downCount         int
 	unconfiguredCount int // The hot and warm nodes without an object store.
 	oldReleaseCount   int // The nodes of 0.3.0 that are up. They cannot report their address.
 }
 
-// checkMajority fails unless the agreeing nodes outnumber those that may use another location. Lost nodes are among
-// those only if some node does.
+// checkMajority fails unless the agreeing nodes outnumber those that may use another location. Nodes that are down
+// are among those only if some node does.
 func (s bucketSurvey) checkMajority(address objstore.Address) error {
 	otherCount := len(s.otherAddresses)
-	if otherCount > 0 && s.agreeingCount <= otherCount+s.unansweredCount+len(s.downNodes) {
+	if otherCount > 0 && s.agreeingCount <= otherCount+s.unansweredCount+s.downCount {
 		return model.Errorf(model.CodeMisconfigured, "object_store.url with host=%q and path=%q is the location of "+
 			"only node_count=%d, and another has host=%q and path=%q; this node changes no object", address.Hosts,
 			address.Paths, s.agreeingCount, s.otherAddresses[0].Hosts, s.otherAddresses[0].Paths)
 	}
-	silentCount := s.unansweredCount + len(s.downNodes) - s.lostCount
-	if s.agreeingCount+s.oldReleaseCount <= silentCount {
+	if s.agreeingCount+s.oldReleaseCount <= s.unansweredCount {
 		return model.Errorf(model.CodeUnavailable, "node_count=%d have not confirmed the location of the objects: %v",
-			silentCount, cmp.Or(s.lastError, errors.New("they are down")))
+			s.unansweredCount, s.lastError)
+	}
+	return nil
+}
+
+// checkDownNodes fails if the nodes that are down could have moved the cold tier without the running ones.
+func (s bucketSurvey) checkDownNodes() error {
+	if s.agreeingCount+s.oldReleaseCount <= s.unansweredCount+s.downCount {
+		return model.Errorf(model.CodeUnavailable, "a node's first object needs a majority that confirms the bucket, "+
+			"but node_count=%d are down; start or remove them", s.downCount)
 	}
 	return nil
 }
@@ -58,10 +63,7 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 		switch {
 		case node.ID == s.nodeID:
 		case !node.Up:
-			survey.downNodes = append(survey.downNodes, node.ID)
-			if node.Lost {
-				survey.lostCount++
-			}
+			survey.downCount++
 		case node.MaxVersion < model.Version040:
 			survey.oldReleaseCount++
 		default:

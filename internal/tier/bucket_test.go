@@ -212,13 +212,15 @@ func TestMinorityThatStartsFirstStoresNoObject(t *testing.T) {
 		c.setLiveness(node, false, false)
 	}
 	c.restartWithObjectURL(c.objectURL, c.nodes[0])
-	if _, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold); err == nil {
-		t.Fatal("one node of three has stored an object while the others are down")
+	for _, areLost := range []bool{false, true} {
+		for _, node := range c.nodes[1:] {
+			c.setLiveness(node, false, areLost)
+		}
+		waittest.WaitForSuccess(t, waitTimeout, func() error { return c.nodes[0].store.CheckBucket(t.Context()) })
+		if _, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold); err == nil {
+			t.Fatalf("are_lost=%t: one node of three has stored an object while the others are down", areLost)
+		}
 	}
-	for _, node := range c.nodes[1:] {
-		c.setLiveness(node, false, true)
-	}
-	c.expectObjectWrite(c.nodes[0])
 	c.restartWithObjectURL(newURL, c.nodes[1:]...)
 	c.expectObjectRefusal(c.nodes[0])
 }
