@@ -93,6 +93,16 @@ func callPartitions[Parameters any](
 func (r *partitionRequest[Parameters]) visitPartitions(
 	ctx context.Context, s *Service, visit func(view *partitionView, services []string),
 ) error {
+	if slices.ContainsFunc(r.Selections, func(selected selection) bool {
+		next := partitionKey{r.Epoch.Tenant, selected.Partition, r.Epoch.Number + 1}
+		return s.findPrecedingPartition(next).cuts == nil
+	}) {
+		unlock, err := s.lockFullBuild(ctx, r.Epoch.Tenant)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
 	views := make([]*partitionView, len(r.Selections))
 	err := admission.ForEach(ctx, len(views), len(views), func(ctx context.Context, index int) (err error) {
 		views[index], err = s.getPartition(ctx, &r.Epoch, r.Selections[index].Partition)

@@ -8,6 +8,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
@@ -16,6 +20,11 @@ import (
 
 // bytesPerInstance is the memory of an instance with three origins.
 const bytesPerInstance = 500
+
+const (
+	fullBuildLockCount   = 256
+	fullBuildLockTimeout = 5 * time.Second
+)
 
 var errSpilled = errors.New("a spill has removed streams since the preceding view")
 
@@ -176,6 +185,33 @@ func (v *partitionView) visitServices(names []string, visit func(*serviceView)) 
 			visit(&v.services[index])
 		}
 	}
+}
+
+func newFullBuildLocks() (locks [fullBuildLockCount]*semaphore.Weighted) {
+	for index := range locks {
+		locks[index] = semaphore.NewWeighted(1)
+	}
+	return locks
+}
+
+func (s *Service) getFullBuildLock(tenant string) *semaphore.Weighted {
+	return s.fullBuildLocks[xxh3.HashString(tenant)%fullBuildLockCount]
+}
+
+// lockFullBuild serializes the requests of tenant that build views from whole tables. A view that exceeds the cache is
+// built by every request, so concurrent ones would multiply its memory. The lock expires after fullBuildLockTimeout, so
+// that a stalled read of a part or a peer does not block the other requests.
+func (s *Service) lockFullBuild(ctx context.Context, tenant string) (unlock func(), err error) {
+	lock := s.getFullBuildLock(tenant)
+	if err := lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(fullBuildLockTimeout, func() { lock.Release(1) })
+	return func() {
+		if timer.Stop() {
+			lock.Release(1)
+		}
+	}, nil
 }
 
 // getPartition returns the view of a partition. It derives that from an earlier epoch's if possible.

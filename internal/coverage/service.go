@@ -57,7 +57,8 @@ type Service struct {
 	changeLogs *cache.Cache[changeLogKey, *changeLog]
 	partitions *cache.Cache[partitionKey, *partitionView]
 	// spillListing is held while origins are listed for a spill. All shards spill at once, under different epochs.
-	spillListing *semaphore.Weighted
+	spillListing   *semaphore.Weighted
+	fullBuildLocks [fullBuildLockCount]*semaphore.Weighted // By the hash of a tenant.
 
 	mutex sync.Mutex
 	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A table is derived from
@@ -78,7 +79,7 @@ func NewService(options Options) *Service {
 		recentCuts: map[model.ShardID][]uint64{},
 		locks:      map[lockKey]*semaphore.Weighted{},
 
-		spillListing: semaphore.NewWeighted(1),
+		spillListing: semaphore.NewWeighted(1), fullBuildLocks: newFullBuildLocks(),
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	options.Transport.Handle(checkMethod, s.handleCheck)
