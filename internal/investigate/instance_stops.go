@@ -138,6 +138,7 @@ func (s *instanceStops) listRateChanges(
 	if s.HasSuccessors { // A host with later records has only paused.
 		maxEndCell = min(maxEndCell, int((s.Times.End-times.Start)/stepNanos)+1)
 	}
+	cellsByVersion := sumCellsByVersion(instances, cellCount)
 	stoppedInstances := slices.DeleteFunc(slices.Clone(instances), func(instance summary.Instance) bool {
 		return endCells[instance.Host] > maxEndCell || instance.EndCell < minEndCell ||
 			!s.HasUnlistedHosts && !slices.Contains(s.Hosts, instance.Host)
@@ -175,7 +176,7 @@ func (s *instanceStops) listRateChanges(
 		endCell := min(stopCell+1+comparedCount, cellCount)
 		beforeCounts, afterCounts := totals[startCell:stopCell], totals[stopCell+1:endCell]
 		endsHarm := s.HasSuccessors && slices.ContainsFunc(stoppedInstances[:count], func(instance summary.Instance) bool {
-			return hadHarmAtStop(&instance, instances, stopCell+1, endCell)
+			return hadHarmAtStop(&instance, cellsByVersion[instance.Version][stopCell+1:endCell])
 		})
 		stoppedInstances = stoppedInstances[count:]
 		if s.HasSuccessors { // The time without any instance, as between the runs of a job, has no rate.
@@ -195,18 +196,30 @@ func (s *instanceStops) listRateChanges(
 	return changes, true
 }
 
-// hadHarmAtStop reports whether the last requests of stopped were much worse than those of its version in
-// [startCell, endCell). If that version has none, a release has replaced it.
-func hadHarmAtStop(stopped *summary.Instance, instances []summary.Instance, startCell, endCell int) bool {
+// sumCellsByVersion returns cellCount cells for each version.
+func sumCellsByVersion(instances []summary.Instance, cellCount int) map[string][]summary.InstanceCell {
+	cellsByVersion := map[string][]summary.InstanceCell{}
+	for _, instance := range instances {
+		if cellsByVersion[instance.Version] == nil {
+			cellsByVersion[instance.Version] = make([]summary.InstanceCell, cellCount)
+		}
+		for cell := instance.FirstCell; cell < instance.EndCell; cell++ {
+			cellsByVersion[instance.Version][cell].Add(&instance.Cells[cell])
+		}
+	}
+	return cellsByVersion
+}
+
+// hadHarmAtStop reports whether the last requests of stopped were much worse than those of its version in laterCells.
+// If that version has none, a release has replaced it.
+func hadHarmAtStop(stopped *summary.Instance, laterCells []summary.InstanceCell) bool {
 	const lastCellCount, minBadCount, minFailureShare, minRatio, minAddedNanos = 12, 10, 0.1, 3, 50e6
 	var last, later summary.InstanceCell
 	for cell := max(stopped.EndCell-lastCellCount, 0); cell < stopped.EndCell; cell++ {
 		last.Add(&stopped.Cells[cell])
 	}
-	for _, instance := range instances {
-		for cell := startCell; cell < endCell && instance.Version == stopped.Version; cell++ {
-			later.Add(&instance.Cells[cell])
-		}
+	for cell := range laterCells {
+		later.Add(&laterCells[cell])
 	}
 	if last.RequestCount < minBadCount || later.RequestCount == 0 {
 		return false
