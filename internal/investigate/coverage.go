@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
@@ -58,8 +59,13 @@ func (a *analysis) addRefusalNotes() {
 		if exists && slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool {
 			return entry.Signal == signal && !entry.Complete
 		}) {
-			a.notes = append(a.notes, fmt.Sprintf("The cluster has refused batches of this tenant's %s with 429 or 503. "+
-				"Coverage waits for the retries of those since %s.", signal,
+			subject := fmt.Sprintf("this tenant's %s", signal)
+			ownRefusals := catalog.Refusals{Key: catalog.RefusalKey{Tenant: a.snapshot.Tenant, Signal: signal}, Period: period}
+			if !slices.Contains(a.snapshot.Epoch.Refusals, ownRefusals) { // The period is that of all tenants.
+				subject = fmt.Sprintf("many tenants' %s, which can include this tenant's,", signal)
+			}
+			a.notes = append(a.notes, fmt.Sprintf("The cluster has refused batches of %s with 429 or 503. "+
+				"Coverage waits for the retries of those since %s.", subject,
 				time.Unix(0, a.snapshot.Epoch.GetStartTime(period)).UTC().Format("15:04:05 UTC")))
 		}
 	}

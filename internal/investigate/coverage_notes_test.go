@@ -41,6 +41,19 @@ func TestGapNamesTheRefusalsOfAnIncompleteSignal(t *testing.T) {
 	}
 }
 
+func TestGapAttributesRefusalsOnlyToARefusedTenant(t *testing.T) {
+	t.Parallel()
+	entry := coverage.Coverage{Service: "tax", Signal: model.Logs, Status: coverage.StatusNotYetDue}
+	for tenant, expected := range map[string]string{"tenant": "this tenant's logs", "": "many tenants' logs"} {
+		snapshot := getTelemetrySnapshot()
+		snapshot.Tenant = "tenant"
+		snapshot.Epoch.Refusals = []catalog.Refusals{{Key: catalog.RefusalKey{Tenant: tenant, Signal: model.Logs}}}
+		if !hasGap(t, snapshot, entry, expected) {
+			t.Errorf("refusals of tenant=%q give no gap with text=%q", tenant, expected)
+		}
+	}
+}
+
 func TestGapNamesLateRecords(t *testing.T) {
 	t.Parallel()
 	entry := coverage.Coverage{Service: "tax", Signal: model.Logs, Complete: true}
