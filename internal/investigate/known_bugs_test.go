@@ -105,3 +105,20 @@ func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
 		compareFirstCause(data.analyze(t, Request{}), "payments service"))
 }
+
+func TestKnownBugContentionOfAFewMillisecondsIsACause(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-900, 0, 10) {
+		// Both services share a machine, whose other load makes each of them 2.5 times as slow.
+		gateway, cart := data.drawHop("gateway", 2, 0), data.drawHop("cart", 2, 0)
+		gateway.ownMillis = selectValue(seconds > -240, 10.0, 4)
+		cart.ownMillis = gateway.ownMillis
+		data.addRequest(seconds, gateway, cart)
+	}
+	result, violation := data.analyze(t, Request{}), error(nil)
+	if len(result.Causes) > 0 {
+		violation = fmt.Errorf("summary=%q, expected no cause", result.Summary)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_machine_contention", violation)
+}
