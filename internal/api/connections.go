@@ -259,6 +259,7 @@ func trackHandlers(server *http.Server) *http.Server {
 			return
 		}
 		if state == http.StateIdle {
+			connection.hasReadEOF.Store(false) // A buffered request is truncated only if its own read ends too.
 			connection.hasHandler.Store(false)
 			connection.isReadingBody.Store(false)
 		}

@@ -147,6 +147,10 @@ func TestNoPrefixOfARequestGetsAPermanentStatus(t *testing.T) {
 		}
 		return nil
 	})
+	router.Handle("GET /wait", ScopeRead, WriteError, func(_ http.ResponseWriter, request *http.Request) error {
+		<-request.Context().Done() // The connection has read its end.
+		return nil
+	})
 	server := NewServer(router, nil, slog.Default())
 	go func() { _ = server.Serve(NewConnectionLimiter(1 << 20).WrapListener(listener)) }()
 	defer server.Close()
@@ -168,6 +172,10 @@ func TestNoPrefixOfARequestGetsAPermanentStatus(t *testing.T) {
 	}
 	if response := sendAndHalfClose("POST /upload HTTP/1.1\r\nHost\r\n\r\n"); !strings.Contains(response, " 400 ") {
 		t.Errorf("a malformed header got response=%q, expected 400", response)
+	}
+	response := sendAndHalfClose("GET /wait HTTP/1.1\r\nHost: localhost\r\n\r\nPOST /upload HTTP/1.1\r\nHost\r\n\r\n")
+	if !strings.Contains(response, " 400 ") {
+		t.Errorf("a pipelined malformed header got response=%q, expected 400", response)
 	}
 }
 
