@@ -12,3 +12,10 @@ next one is a tenth overdue. Each delta has at most one successor, since senders
 **Cost.** `irate` of deltas visits its whole window.
 
 **Test.** `TestDeltasAddUp`, `TestInstantRateCountsNoSenderTwice`.
+
+**Second attempt.** A tester found that this doubled the rate of a sender that repeats its start time after a quick restart, and counted one of four jittered
+senders twice. A repeated start that continues the schedule is now one sender's, and a predecessor is the nearest unmarked delta within a quarter
+(`TestDeltasAddUp`, `TestInstantRateCountsEachJitteredSenderOnce`). The search also ends at deltas that are too old to count.
+
+**Open.** Deltas that end in one millisecond are merged before this rule sees them. With four senders and 2 ms of jitter, 32 of 112 steps are wrong, against 11
+before these fixes. `TestInstantRateCountsSendersThatEndInOneMillisecond` is an expected failure.

@@ -187,10 +187,22 @@ func (d *deltaWindow) repeatsStart(index int) bool {
 	gapMillis, isSecond := d.getTime(index)-previousMillis, index >= 2 && d.startTimes[index-2] != startMillis
 	toleranceMillis := gapMillis / 100
 	next := sort.Search(index-1, func(earlier int) bool { return d.getTime(earlier) >= startMillis-toleranceMillis })
-	if next < index-1 && d.startTimes[next] != startMillis && d.getTime(next) <= startMillis+toleranceMillis {
+	if next < index-1 && d.startTimes[next] != startMillis && d.getTime(next) <= startMillis+toleranceMillis &&
+		!d.continuesSchedule(index) {
 		return false
 	}
 	return 2*gapMillis >= previousMillis-startMillis || gapMillis >= minIntervalMillis && !isSecond
+}
+
+// continuesSchedule reports whether a delta with the previous one's start ends one more interval after it, and alone.
+func (d *deltaWindow) continuesSchedule(index int) bool {
+	previousStart, gapMillis := d.startTimes[index], d.getTime(index)-d.getTime(index-1)
+	if index >= 2 && d.startTimes[index-2] == previousStart {
+		previousStart = d.getTime(index - 2)
+	}
+	difference := d.getTime(index-1) - previousStart - gapMillis
+	return 50*max(difference, -difference) <= gapMillis &&
+		(index == d.getLast() || 50*(d.getTime(index+1)-d.getTime(index)) > gapMillis)
 }
 
 // getShare returns the part of a delta that is in (startMillis, endMillis]. Unless isSmoothed, it is all at its end.
@@ -228,14 +240,17 @@ func (d *deltaWindow) computeCoverageFactor(startMillis, endMillis int64) float6
 // those with equal ends, it is the one with the nearest duration. It skips those that hasSuccessor marks.
 func (d *deltaWindow) findPredecessor(index int, hasSuccessor []bool) (predecessor int, startMillis int64) {
 	startMillis, predecessor = d.getStart(index), -1
-	next := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis })
 	durationMillis := d.getTime(index) - startMillis
 	nearest := []int64{durationMillis / 4, math.MaxInt64}
-	for candidate := max(next-1, 0); candidate < index && d.getTime(candidate) <= d.getTime(next); candidate++ {
+	first := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis-nearest[0] })
+	for candidate := first; candidate < index && d.getTime(candidate) <= startMillis+nearest[0]; candidate++ {
+		if hasSuccessor[candidate] {
+			continue
+		}
 		endError := d.getTime(candidate) - startMillis
 		durationError := d.getTime(candidate) - d.getStart(candidate) - durationMillis
 		distances := [2]int64{max(endError, -endError), max(durationError, -durationError)}
-		if !hasSuccessor[candidate] && slices.Compare(distances[:], nearest) <= 0 {
+		if slices.Compare(distances[:], nearest) <= 0 {
 			predecessor = candidate
 			copy(nearest, distances[:])
 		}
@@ -257,7 +272,12 @@ func (d *deltaWindow) listInstantWeights() []float64 {
 	}
 	_, lastStart := d.findPredecessor(last, hasSuccessor)
 	lastMillis, hasSeveralSenders := d.getTime(last)-lastStart, lastStart < d.getTime(last-1)
-	for index := last; index >= 0; index-- {
+	var maxDurationMillis int64
+	for index := range weights {
+		maxDurationMillis = max(maxDurationMillis, d.getTime(index)-d.getStart(index))
+	}
+	// An earlier delta is the last of no sender that still runs.
+	for index := last; index >= 0 && 10*(d.getTime(last)-d.getTime(index)) <= 11*maxDurationMillis; index-- {
 		predecessor, startMillis := d.findPredecessor(index, hasSuccessor)
 		if predecessor >= 0 {
 			hasSuccessor[predecessor] = true

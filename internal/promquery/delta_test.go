@@ -3,12 +3,14 @@ package promquery
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -39,6 +41,10 @@ func TestDeltasAddUp(t *testing.T) {
 	for _, row := range constantStart {
 		row[block.ColumnStartTime] = int(1e9)
 	}
+	restarted := buildDeltas(810, 990, 60, 60, 120)
+	for _, row := range restarted {
+		row[block.ColumnStartTime] = int(750e9)
+	}
 	testCases := []struct {
 		name     string
 		rows     []blocktest.Row
@@ -57,6 +63,8 @@ func TestDeltasAddUp(t *testing.T) {
 			map[string]float64{"increase(%s[1m])": 120, "rate(%s[5m])": 2, "irate(%s[5m])": 2}},
 		{"constant start time", constantStart,
 			map[string]float64{"increase(%s[5m])": 600, "irate(%s[5m])": 2, "rate(%s[2m] smoothed offset 1m)": 2}},
+		{"constant start time after a quick restart", append(buildDeltas(630, 750, 60, 60, 120), restarted...),
+			map[string]float64{"irate(%s[10m])": 2, "irate(%s[10m] offset 1m)": 2, "irate(%s[10m] offset 2m)": 2}},
 		{"large sender first", append(buildDeltas(630, 990, 60, 60, 114), buildDeltas(631, 991, 60, 60, 6)...),
 			map[string]float64{"increase(%s[1m])": 120, "increase(%s[2m])": 240, "irate(%s[5m])": 2}},
 		{"start before the previous end", buildDeltas(630, 990, 10, 11, 20), map[string]float64{"irate(%s[5m])": 2}},
@@ -160,4 +168,53 @@ func TestInstantRateCountsNoSenderTwice(t *testing.T) {
 	if err != nil || actual.String() != expected {
 		t.Errorf("result=%v, error=%v; expected %s", actual, err, expected)
 	}
+}
+
+func TestInstantRateCountsEachJitteredSenderOnce(t *testing.T) {
+	const senderCount, intervalMillis, roundCount = 4, 10_000, 6
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var intervals [][2]int64
+		for range senderCount {
+			for round, start := int64(2), intervalMillis+random.Int64N(50); round <= roundCount; round++ {
+				intervals = append(intervals, [2]int64{start, round*intervalMillis + random.Int64N(50)})
+				start = intervals[len(intervals)-1][1]
+			}
+		}
+		slices.SortFunc(intervals, func(left, right [2]int64) int { return int(left[1] - right[1]) })
+		window := deltaWindow{Series: &promql.Series{}}
+		for _, interval := range intervals {
+			window.startTimes = append(window.startTimes, interval[0])
+			window.Floats = append(window.Floats, promql.FPoint{T: interval[1]})
+		}
+		weights := slices.DeleteFunc(window.listInstantWeights(), func(weight float64) bool { return weight == 0 })
+		if len(weights) != senderCount {
+			t.Fatalf("intervals=%v give sender_count=%d, expected %d", intervals, len(weights), senderCount)
+		}
+	}
+}
+
+func TestInstantRateCountsSendersThatEndInOneMillisecond(t *testing.T) {
+	const senderCount, jitterNanos = 4, 2e6
+	random := rand.New(rand.NewPCG(1, 2))
+	var rows []blocktest.Row
+	for range senderCount {
+		startNanos := int(590e9)
+		for _, row := range buildDeltas(600, 990, 10, 10, 10) {
+			if row["name"] == "errors" {
+				row["time"], row[block.ColumnStartTime] = row["time"].(int)+random.IntN(jitterNanos), startNanos
+				rows, startNanos = append(rows, row), row["time"].(int)
+			}
+		}
+	}
+	actual, _, err := newTestReader(newRowEngine(rows)).Evaluate(t.Context(),
+		"abs(sum(irate(errors_total[5m])) - 4) > 0.5", Steps{Start: 705_000, End: 995_000, Interval: 10_000}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if actual.String() != "" {
+		violation = fmt.Errorf("the rate differs from 4 by %s", actual)
+	}
+	knownbugtest.ExpectFailure(t, "irate_of_coincident_senders", violation)
 }
