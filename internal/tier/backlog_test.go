@@ -152,3 +152,18 @@ func TestHalfEmptyDisksStartNoMergeBeforeItsDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestNearlyFullDisksMergeBeforeTheDelay(t *testing.T) {
+	const capacityBytes = 512 << 10
+	c := newTestCluster(t, MoverOptions{MergeDelay: time.Hour},
+		repeatNode(2, nodeConfig{roles: hotAndWarm, capacityBytes: capacityBytes, lacksObjectStore: true})...)
+	c.nodes[0].planner.mutex.Lock() // It suspends planning.
+	for sumSizes(c.listLiveParts()) < capacityBytes*8/10 {
+		c.flush(0, c.buildBlock("a", 0, 2000))
+	}
+	c.nodes[0].planner.mutex.Unlock()
+	c.waitUntil("a merge has committed", func() bool {
+		c.advanceTime(0)
+		return slices.ContainsFunc(c.listLiveParts(), func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed })
+	})
+}

@@ -223,4 +223,5 @@ func TestMinorityThatStartsFirstStoresNoObject(t *testing.T) {
 	}
 	c.restartWithObjectURL(newURL, c.nodes[1:]...)
 	c.expectObjectRefusal(c.nodes[0])
+	c.expectObjectWrite(c.nodes[1])
 }
