@@ -1,13 +1,11 @@
-# A pinned log query got 200 or 400 by attempt
+# A pinned log query got 200 or 400 by attempt (open)
 
 Found by an independent model tester. A LogQL query for 5,000 parsed lines of 1.5 KB got either, on idle nodes of 1 GiB.
 
 **Cause.** The entries shared the request's limit with the responses in flight and the blocks in progress, whose sizes depend
 on timing and layout.
 
-**Fix.** The limit applies to each block alone. A query that lacks memory is repeated once with small responses, and the
-limit then applies to its entries alone.
+**Failed attempt (489699f, undone).** The limit applied to each block alone, and a query that lacked memory was repeated with small responses. A tester
+then got 429 on every attempt: the concurrent blocks were outside any queue, and filled the memory of all reads. That was worse than the bug.
 
-**Cost.** Such a query reads its rows twice.
-
-**Test.** `TestOnlyTheSizeOfTheEntriesDecidesOnTheirRefusal`.
+**Test.** `TestOnlyTheSizeOfTheEntriesDecidesOnTheirRefusal`, expected to fail.

@@ -13,11 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const (
-	minBatchRows = 2048 // For a pipeline that drops lines.
-	// responseLimitDivisor gives the share of a request's memory for the responses of a scan that has lacked memory.
-	responseLimitDivisor = 16
-)
+const minBatchRows = 2048 // For a pipeline that drops lines.
 
 // Entry is a line of the result of a log query.
 type Entry struct {
@@ -80,7 +76,7 @@ func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, sour
 	defer reader.close()
 	var entries []Entry
 	var sizeBytes int64
-	memory := growingReservation{Account: admission.NewWorkingAccount(ctx)}
+	memory := newGrowingReservation(ctx)
 	defer memory.Close()
 	for position, row := range rows {
 		if position%rowsPerYield == 0 {
@@ -143,33 +139,20 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 	if dropsLines {
 		scan.Limit = max(minBatchRows, 2*request.Limit)
 	}
-	entries, err := e.collectEntries(ctx, snapshot, scan, selection, admission.NewAccount(ctx))
-	if admission.IsOverRequestLimit(err) || model.HasCode(err, model.CodeRateLimited) {
-		// The responses of the nodes depend on the layout of the rows, so only the entries may decide on a refusal.
-		scan.ResponseBytes = admission.GetRequestLimit(ctx) / responseLimitDivisor
-		return e.collectEntries(ctx, snapshot, scan, selection, admission.NewWorkingAccount(ctx))
-	}
-	return entries, err
-}
-
-// collectEntries runs the scan of ListEntries. It reserves the entries in account, which it closes.
-func (e *Engine) collectEntries(
-	ctx context.Context, snapshot catalog.Snapshot, scan query.ScanRequest, selection *entryTask,
-	account *admission.Account,
-) (entries []Entry, err error) {
+	var entries []Entry
 	var sizeBytes int64
-	memory := growingReservation{Account: account}
+	memory := newGrowingReservation(ctx)
 	defer memory.Close()
 	err = e.queries.ScanInBatches(ctx, snapshot, scan, func(data []byte) (query.ScannedRows, error) {
 		var partial entryPartial
 		err := wire.Unmarshal(data, &partial)
 		entries, sizeBytes = append(entries, partial.Entries...), sizeBytes+MeasureEntries(partial.Entries)
-		if len(entries) >= 2*selection.Limit || sizeBytes >= admission.GetRequestLimit(ctx)/2 {
+		if len(entries) >= 2*request.Limit || sizeBytes >= admission.GetRequestLimit(ctx)/2 {
 			entries = selection.keepFirst(entries)
 			sizeBytes = MeasureEntries(entries)
 		}
 		return partial.Rows, cmp.Or(err, memory.growTo(sizeBytes))
-	}, func() bool { return len(entries) >= selection.Limit })
+	}, func() bool { return len(entries) >= request.Limit })
 	if err != nil {
 		return nil, err
 	}
