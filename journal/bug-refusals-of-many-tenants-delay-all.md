@@ -1,30 +1,23 @@
-# Open: the refusals of many tenants delay all
+# The refusals of many tenants delayed all
 
 Found by `bench/holdout`, whose healthy controls were `inconclusive` in 6 of 22 and 8 of 16 cases, against 1 and 1 in an
 earlier run. None of them sends watermarks.
 
-**Cause.** Each case is a new tenant that uploads its history at once, and some get 429 for their surge. An epoch names
-48 refused pairs of a tenant and a signal, and a further one stands for all tenants. Since af1c8b0 a recording waits for
-refused requests, so it also waits for that entry. Its gap then said that batches of "this tenant" were refused, even
-since a time before the tenant's first request.
+**Cause.** Each case is a new tenant that uploads its history at once, and some get 429 for their surge. An epoch named
+48 refused pairs of a tenant and a signal, and a further one stood for all tenants. Since af1c8b0 a recording waits for
+refused requests, so it also waited for that entry.
 
-With only the controls, and data that was 2 minutes old at its upload:
+The same mistake was in two other limits. One tenant's refusals could fill the 256 fingerprints of a heartbeat, or the
+leader's 16,384, and then every refusal of another tenant counted as the retry of its first.
 
-| Cluster | `inconclusive` at bcba921 | With af1c8b0 |
-|---|---|---|
-| New | 2 of 22, 1 of 16 | 2 or 3 of 22, 1 of 16 |
-| After five earlier runs within 90 s | 2 of 22, 1 of 16 | 6 of 22, 8 of 16, all with that gap |
+**Fix.** An epoch names 4,096 pairs. The limit was low because a pinned epoch lasts for hours; after 2 minutes it now keeps
+only the periods of the tenants that have pinned it, since no other can read it. Each pair has 8 fingerprints that no other can displace.
 
-With data that is seconds old, both builds miss the same 4 or 5 and 6 cases, so the result also depends on how long the
-preceding scenarios take.
+A filter of the refused tenants was rejected: all of them would still share one period, and so each other's delay.
 
-**Fixed in part.** The gap now says that many tenants were refused, which can include this one.
+**Cost.** About 13 KB of each node's memory for each refused pair, so up to 55 MB, and about as much in a checkpoint. Above
+4,096 pairs, all tenants still wait, and their gap says why. A seal states its limit, so that earlier ones replay as before.
 
-**Why it is open.** The wait is right for a tenant that was refused, and the epoch does not say which those are. A
-recording that ignored the entry of all tenants would be complete without a refused request. A higher bound only moves
-the fault, enlarges every retained epoch during an overload, and changes the replay of stored seals. A filter of the
-refused tenants in that entry would fix most cases, but needs new fields in heartbeats, seals and epochs. None of these
-was tried.
-
-**Test.** `TestRecordingIgnoresTheRefusalsOfOtherTenants` is an expected failure.
-`TestGapAttributesRefusalsOnlyToARefusedTenant` checks the gap.
+**Test.** `TestRefusalsOfManyTenantsCountForNoOther`, `TestRefusalsCountForOtherTenantsOnlyAboveMaxRefusalKeys`,
+`TestOldEpochKeepsOnlyTheRefusalsOfItsPinningTenants`, `TestRefusalsOfOneTenantDisplaceNoFingerprintOfAnother`,
+`TestGapAttributesRefusalsOnlyToARefusedTenant`.

@@ -135,6 +135,8 @@ type SealCommand struct {
 	Nodes    []NodeStatus
 	// Refusals names the batches of which a node has refused one since about the previous seal.
 	Refusals []RefusalKey `cbor:",omitempty"`
+	// MaxRefusalKeys bounds the keys that Refusals can bring the epoch to. Zero selects defaultMaxRefusalKeys.
+	MaxRefusalKeys int `cbor:",omitempty"`
 	// RefusalAges moves the starts of periods of refusals forward.
 	RefusalAges []RefusalAge `cbor:",omitempty"`
 	// LacksReports means that a shard can have acknowledged a spread batch beyond its cut.

@@ -41,12 +41,13 @@ func (c *contents) sealEpoch(command *SealCommand) {
 		}
 	}
 	epoch.trackOutage(c.getNewestEpoch(), slices.Min(epoch.ReportedAt) != oldestReportTime)
-	epoch.trackRefusals(c.getNewestEpoch(), command.Refusals)
+	epoch.trackRefusals(c.getNewestEpoch(), command)
 	epoch.shortenRefusals(command.RefusalAges)
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
 	c.updateHeldEpochs(command, c.getEpoch(epoch.Number-1))
 	c.expireHolds()
+	c.trimRefusals(c.getEpoch(epoch.Number - 1))
 	c.expireEpochs()
 	if epoch.Number%collectionPeriod == 0 {
 		c.collectGarbage()

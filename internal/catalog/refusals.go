@@ -1,15 +1,19 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 const (
-	// maxRefusedTenants bounds the refusals of a heartbeat, a seal and an epoch. Further ones count for all tenants.
-	maxRefusedTenants = 48
+	// MaxRefusalKeys bounds the refusals of a heartbeat, a seal and an epoch. Further ones count for all tenants.
+	MaxRefusalKeys = 4096
+	// defaultMaxRefusalKeys applies to a logged seal without SealCommand.MaxRefusalKeys.
+	defaultMaxRefusalKeys = 48
 	// MaxFirstBackoff is the longest delay before the first retry of an OpenTelemetry Collector, without Retry-After.
 	MaxFirstBackoff = 7500 * time.Millisecond
 	// MaxRetryAge is the time after which a Collector drops a request that it could not deliver.
@@ -24,9 +28,9 @@ type RefusalKey struct {
 	Signal model.Signal `cbor:"2,keyasint,omitempty"`
 }
 
-// Limit returns k if a set of keyCount keys has room for it, and otherwise the key of all tenants.
-func (k RefusalKey) Limit(keyCount int) RefusalKey {
-	if keyCount >= maxRefusedTenants {
+// Limit returns k if keyCount is below maxKeyCount, and otherwise the key of all tenants.
+func (k RefusalKey) Limit(keyCount, maxKeyCount int) RefusalKey {
+	if keyCount >= maxKeyCount {
 		k.Tenant = ""
 	}
 	return k
@@ -72,7 +76,7 @@ func (e *Epoch) FindRefusals(tenant string, signal model.Signal) (period Outage,
 }
 
 // trackRefusals sets e.Refusals. It must follow trackOutage. previous is nil for the first epoch.
-func (e *Epoch) trackRefusals(previous *Epoch, keys []RefusalKey) {
+func (e *Epoch) trackRefusals(previous *Epoch, command *SealCommand) {
 	if previous == nil {
 		return
 	}
@@ -82,36 +86,64 @@ func (e *Epoch) trackRefusals(previous *Epoch, keys []RefusalKey) {
 			e.Refusals = append(e.Refusals, entry)
 		}
 	}
-	findEntry := func(key RefusalKey) int {
-		return slices.IndexFunc(e.Refusals, func(entry Refusals) bool { return entry.Key == key })
+	indexes := make(map[RefusalKey]int, len(e.Refusals))
+	for index, entry := range e.Refusals {
+		indexes[entry.Key] = index
 	}
-	for _, key := range keys {
-		if findEntry(key) < 0 {
-			key = key.Limit(len(e.Refusals))
+	newPeriod := Outage{Start: previous.LeaseTime, StartTime: previous.SealedAt}
+	if e.IsRecovering() { // The refused batch can be a retry from the outage.
+		newPeriod.Start, newPeriod.StartTime = e.Outage.Start, e.Outage.StartTime
+	}
+	for _, key := range command.Refusals {
+		if _, exists := indexes[key]; !exists {
+			key = key.Limit(len(indexes), cmp.Or(command.MaxRefusalKeys, defaultMaxRefusalKeys))
 		}
-		if index := findEntry(key); index >= 0 && !e.Refusals[index].canIncludeRetry(previous.LeaseTime) {
-			e.Refusals = slices.Delete(e.Refusals, index, index+1)
+		index, exists := indexes[key]
+		if !exists {
+			index, indexes[key] = len(e.Refusals), len(e.Refusals)
+			e.Refusals = append(e.Refusals, Refusals{key, newPeriod})
+		} else if !e.Refusals[index].canIncludeRetry(previous.LeaseTime) {
+			e.Refusals[index].Period = newPeriod
 		}
-		if findEntry(key) < 0 {
-			period := Outage{Start: previous.LeaseTime, StartTime: previous.SealedAt}
-			if e.IsRecovering() { // The refused batch can be a retry from the outage.
-				period.Start, period.StartTime = e.Outage.Start, e.Outage.StartTime
+		e.Refusals[index].Period.End = e.LeaseTime
+	}
+}
+
+// trimRefusals keeps, in each epoch that the newest seal has aged beyond RecentEpochLifetime, only the refusals of the
+// tenants that can still read it. previous precedes the newest epoch, and is nil if that is the first.
+func (c *contents) trimRefusals(previous *Epoch) {
+	recentIndex := sort.Search(len(c.epochs), func(index int) bool { return c.isRecent(c.epochs[index]) })
+	for index, epoch := range slices.Backward(c.epochs[:recentIndex]) {
+		if previous.LeaseTime-epoch.LeaseTime > RecentEpochLifetime {
+			return
+		}
+		if len(epoch.Refusals) <= defaultMaxRefusalKeys+model.SignalCount || c.pinGroupCounts[epoch.Number] == 0 {
+			continue
+		}
+		trimmedEpoch := *epoch
+		trimmedEpoch.Refusals = nil
+		for _, entry := range epoch.Refusals {
+			if entry.Key.Tenant == "" || c.isPinned(entry.Key.Tenant, epoch.Number) {
+				trimmedEpoch.Refusals = append(trimmedEpoch.Refusals, entry)
 			}
-			e.Refusals = append(e.Refusals, Refusals{key, period})
 		}
-		e.Refusals[findEntry(key)].Period.End = e.LeaseTime
+		c.epochs[index] = &trimmedEpoch
 	}
 }
 
 // shortenRefusals removes from the periods of e the refusals of the batches that are no longer retried.
 func (e *Epoch) shortenRefusals(ages []RefusalAge) {
+	agesByKey := make(map[RefusalKey]time.Duration, len(ages))
+	for _, age := range ages {
+		agesByKey[age.Key] = age.Age
+	}
 	for index := range e.Refusals {
 		entry := &e.Refusals[index]
-		ageIndex := slices.IndexFunc(ages, func(age RefusalAge) bool { return age.Key == entry.Key })
-		if ageIndex < 0 || e.IsRecovering() {
+		age, exists := agesByKey[entry.Key]
+		if !exists || e.IsRecovering() {
 			continue
 		}
-		if start := min(e.LeaseTime-ages[ageIndex].Age, entry.Period.End); start > entry.Period.Start {
+		if start := min(e.LeaseTime-age, entry.Period.End); start > entry.Period.Start {
 			entry.Period.Start, entry.Period.StartTime = start, e.SealedAt-int64(e.LeaseTime-start)
 		}
 	}

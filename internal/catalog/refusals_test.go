@@ -10,7 +10,7 @@ import (
 
 func TestEpochHasBoundedRefusalsUntilSendersHaveRetried(t *testing.T) {
 	f, seal := newFixture(t), SealCommand{Elapsed: time.Second}
-	for index := range 10 * maxRefusedTenants {
+	for index := range 10 * defaultMaxRefusalKeys {
 		seal.Refusals = append(seal.Refusals, RefusalKey{fmt.Sprint("tenant-", index), model.Logs})
 	}
 	f.expectError(Command{Seal: &seal}, model.CodeInvalidArgument)
@@ -23,8 +23,8 @@ func TestEpochHasBoundedRefusalsUntilSendersHaveRetried(t *testing.T) {
 				t.Fatalf("age=%s: FindRefusals(%+v) has exists=%t", age, key, exists)
 			}
 		}
-		if len(epoch.Refusals) > maxRefusedTenants+1 {
-			t.Fatalf("entry_count=%d, expected at most %d", len(epoch.Refusals), maxRefusedTenants+1)
+		if len(epoch.Refusals) > defaultMaxRefusalKeys+1 {
+			t.Fatalf("entry_count=%d, expected at most %d", len(epoch.Refusals), defaultMaxRefusalKeys+1)
 		}
 		f.seal(time.Second)
 	}
@@ -45,6 +45,46 @@ func TestGapBetweenSealsIsAnOutageFromVersion040(t *testing.T) {
 		}
 		if epoch := f.state.GetNewestEpoch(); epoch.IsRecovering() != expected {
 			t.Errorf("cluster_version=%d has outage=%+v, expected one: %t", epoch.ClusterVersion, epoch.Outage, expected)
+		}
+	}
+}
+
+func newRefusalSeal(tenantCount int) *SealCommand {
+	seal := &SealCommand{Elapsed: time.Second, MaxRefusalKeys: MaxRefusalKeys}
+	for index := range tenantCount {
+		seal.Refusals = append(seal.Refusals, RefusalKey{fmt.Sprint("tenant-", index), model.Logs})
+	}
+	return seal
+}
+
+func TestRefusalsCountForOtherTenantsOnlyAboveMaxRefusalKeys(t *testing.T) {
+	for _, tenantCount := range []int{defaultMaxRefusalKeys + 1, MaxRefusalKeys, MaxRefusalKeys + 10} {
+		f := newFixture(t)
+		f.mustApply(Command{RaiseVersion: &RaiseVersionCommand{}})
+		f.mustApply(Command{Seal: newRefusalSeal(tenantCount)})
+		epoch := f.state.GetNewestEpoch()
+		_, hasLast := epoch.FindRefusals(fmt.Sprint("tenant-", tenantCount-1), model.Logs)
+		_, hasOther := epoch.FindRefusals("other", model.Logs)
+		if !hasLast || hasOther != (tenantCount > MaxRefusalKeys) || len(epoch.Refusals) > MaxRefusalKeys+1 {
+			t.Errorf("tenant_count=%d gives entry_count=%d, has_last=%t, has_other=%t",
+				tenantCount, len(epoch.Refusals), hasLast, hasOther)
+		}
+	}
+}
+
+func TestOldEpochKeepsOnlyTheRefusalsOfItsPinningTenants(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(Command{RaiseVersion: &RaiseVersionCommand{}})
+	f.mustApply(Command{Seal: newRefusalSeal(100)})
+	original := f.state.GetNewestEpoch()
+	f.mustApply(Command{Pin: &PinCommand{Tenant: "tenant-70", Lease: time.Hour, MaxPins: 1}})
+	expected, _ := original.FindRefusals("tenant-70", model.Logs)
+	for _, expectedCount := range []int{100, 100, 1, 1} {
+		f.seal(RecentEpochLifetime / 2)
+		epoch := f.state.GetEpoch(original.Number)
+		actual, _ := epoch.FindRefusals("tenant-70", model.Logs)
+		if len(epoch.Refusals) != expectedCount || actual != expected || len(original.Refusals) != 100 {
+			t.Fatalf("entry_count=%d and period=%+v, expected %d and %+v", len(epoch.Refusals), actual, expectedCount, expected)
 		}
 	}
 }

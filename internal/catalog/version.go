@@ -27,14 +27,14 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 }
 
 func (s *SealCommand) hasVersion040ReportFields() bool {
-	return s.ReportedIndex != 0 || len(s.Refusals) > 0 || len(s.RefusalAges) > 0 ||
+	return s.ReportedIndex != 0 || len(s.Refusals) > 0 || s.MaxRefusalKeys != 0 || len(s.RefusalAges) > 0 ||
 		slices.ContainsFunc(s.Shards, func(report ShardReport) bool { return report.UnflushedTenants != 0 })
 }
 
 // RemoveReportFieldsAfter clears the fields about the reports that version lacks.
 func (s *SealCommand) RemoveReportFieldsAfter(version model.ClusterVersion) {
 	if version < model.Version040 {
-		s.ReportedIndex, s.Refusals, s.RefusalAges = 0, nil, nil
+		s.ReportedIndex, s.Refusals, s.MaxRefusalKeys, s.RefusalAges = 0, nil, 0, nil
 		for index := range s.Shards {
 			s.Shards[index].UnflushedTenants = 0
 		}

@@ -188,6 +188,9 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 		return nil
 	}
 	seal := &catalog.SealCommand{WallTime: clusterTime, Elapsed: now.Sub(l.sealedAt), Refusals: l.refusals.listKeys()}
+	if len(seal.Refusals) > 0 {
+		seal.MaxRefusalKeys = catalog.MaxRefusalKeys
+	}
 	l.refusals.removeKeysBefore(now)
 	seal.RefusalAges = l.retries.listAges(now, l.replica.state.GetNewestEpoch())
 	for _, report := range l.reports {

@@ -13,15 +13,16 @@ import (
 const (
 	// maxReportedRetryAfter is the time after which a Collector drops a batch instead of retrying it.
 	maxReportedRetryAfter = 5 * time.Minute
-	// maxReportedBatches bounds the fingerprints of a heartbeat.
+	// maxReportedBatches bounds the fingerprints of a heartbeat, apart from reservedBatchesPerKey.
 	maxReportedBatches = 256
 )
 
 // refusalSet collects refusals on their way to a seal. The zero value is empty. It is safe for concurrent use.
 type refusalSet struct {
-	mutex      sync.Mutex
-	lastTimes  map[catalog.RefusalKey]time.Time
-	batchTimes map[refusedBatch]time.Time // Empty on the leader.
+	mutex       sync.Mutex
+	lastTimes   map[catalog.RefusalKey]time.Time
+	batchTimes  map[refusedBatch]time.Time // Empty on the leader.
+	batchCounts batchCounts                // Of batchTimes.
 }
 
 // ReportRefusal tells the catalog that this node has refused a batch that its sender will retry. The silence of that
@@ -41,11 +42,15 @@ func (s *refusalSet) addBatch(lastTime time.Time, batch refusedBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.batchTimes == nil {
-		s.batchTimes = map[refusedBatch]time.Time{}
+		s.batchTimes, s.batchCounts = map[refusedBatch]time.Time{}, batchCounts{}
 	}
 	batch.Key = s.addKeyLocked(lastTime, batch.Key)
-	if _, exists := s.batchTimes[batch]; !exists && len(s.batchTimes) >= maxReportedBatches {
+	_, isReported := s.batchTimes[batch]
+	if !isReported && !s.batchCounts.hasRoom(batch.Key, len(s.batchTimes), maxReportedBatches) {
 		batch.Fingerprint, batch.BurstDuration = 0, 0
+	}
+	if _, exists := s.batchTimes[batch]; !exists {
+		s.batchCounts[batch.Key]++
 	}
 	if lastTime.After(s.batchTimes[batch]) {
 		s.batchTimes[batch] = lastTime
@@ -66,7 +71,7 @@ func (s *refusalSet) addKeyLocked(lastTime time.Time, key catalog.RefusalKey) ca
 		s.lastTimes = map[catalog.RefusalKey]time.Time{}
 	}
 	if _, exists := s.lastTimes[key]; !exists {
-		key = key.Limit(len(s.lastTimes))
+		key = key.Limit(len(s.lastTimes), catalog.MaxRefusalKeys)
 	}
 	if lastTime.After(s.lastTimes[key]) {
 		s.lastTimes[key] = lastTime
@@ -90,5 +95,10 @@ func (s *refusalSet) removeKeysBefore(limit time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.lastTimes, func(_ catalog.RefusalKey, lastTime time.Time) bool { return lastTime.Before(limit) })
-	maps.DeleteFunc(s.batchTimes, func(_ refusedBatch, lastTime time.Time) bool { return lastTime.Before(limit) })
+	for batch, lastTime := range s.batchTimes {
+		if lastTime.Before(limit) {
+			delete(s.batchTimes, batch)
+			s.batchCounts.removeBatch(batch.Key)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,4 +28,20 @@ func TestRefusalIsReportedDuringItsRetryAfter(t *testing.T) {
 	if keys := client.refusals.listKeys(); len(keys) != 1 || keys[0].Tenant != "tenant" {
 		t.Errorf("keys=%+v after a minute, expected only that with retryAfter=4m", keys)
 	}
+}
+
+func TestRefusalsOfManyTenantsCountForNoOther(t *testing.T) {
+	const tenantCount = 500
+	nodes := startCatalog(t)
+	waitUntil(t, "a seal", func() bool { return nodes[0].State().GetNewestEpoch() != nil })
+	for index := range tenantCount {
+		nodes[index%len(nodes)].ReportRefusal(fmt.Sprint("tenant-", index), model.Logs, 1, 0, 0)
+	}
+	waitUntil(t, "an epoch with all refusals", func() bool {
+		epoch := nodes[0].State().GetNewestEpoch()
+		if period, exists := epoch.FindRefusals("other", model.Logs); exists {
+			t.Fatalf("a tenant without a refusal has period=%+v", period)
+		}
+		return len(epoch.Refusals) == tenantCount
+	})
 }

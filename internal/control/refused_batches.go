@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxTrackedBatches bounds the memory of a retryTracker.
+	// maxTrackedBatches bounds the memory of a retryTracker, apart from reservedBatchesPerKey.
 	maxTrackedBatches = 16 << 10
+	// reservedBatchesPerKey is the number of fingerprints of a tenant and signal that other tenants cannot displace.
+	reservedBatchesPerKey = 8
 	// maxDrainDuration is how long a sender with a backlog takes from a successful retry to its next refusal, apart
 	// from the time in which it uses up its tenant's burst.
 	maxDrainDuration = 2 * time.Second
@@ -26,11 +28,25 @@ type refusedBatch struct {
 	BurstDuration time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
+// batchCounts has the number of batches of each key in a set.
+type batchCounts map[catalog.RefusalKey]int
+
+func (c batchCounts) hasRoom(key catalog.RefusalKey, totalCount, maxTotalCount int) bool {
+	return totalCount < maxTotalCount || c[key] < reservedBatchesPerKey
+}
+
+func (c batchCounts) removeBatch(key catalog.RefusalKey) {
+	if c[key]--; c[key] == 0 {
+		delete(c, key)
+	}
+}
+
 // retryTracker knows since when each batch that can still be in backoff has waited. Without that, any refusal can
 // be the retry of the first one of its period. The zero value is empty.
 type retryTracker struct {
-	batches  map[refusedBatch]refusalTimes
-	backlogs map[catalog.RefusalKey]backlogPeriod
+	batches     map[refusedBatch]refusalTimes
+	batchCounts batchCounts
+	backlogs    map[catalog.RefusalKey]backlogPeriod
 	// blindAt is the last time at which a batch of any tenant can have been refused without being tracked.
 	blindAt time.Time
 }
@@ -62,14 +78,21 @@ func (t *retryTracker) isBlind(now time.Time) bool {
 func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 	if t.batches == nil {
 		t.batches, t.backlogs = map[refusedBatch]refusalTimes{}, map[catalog.RefusalKey]backlogPeriod{}
+		t.batchCounts = batchCounts{}
 	}
 	for _, batch := range batches {
 		burstStart := now.Add(-batch.BurstDuration)
 		batch.BurstDuration = 0
-		times, exists := t.batches[batch]
-		if batch.Key.Tenant == "" || !exists && len(t.batches) >= maxTrackedBatches {
+		if batch.Key.Tenant == "" {
 			t.blindAt = now
 			continue
+		}
+		if _, exists := t.batches[batch]; !exists && !t.batchCounts.hasRoom(batch.Key, len(t.batches), maxTrackedBatches) {
+			batch.Fingerprint = 0
+		}
+		times, exists := t.batches[batch]
+		if !exists {
+			t.batchCounts[batch.Key]++
 		}
 		_, hasUnidentified := t.batches[refusedBatch{Key: batch.Key}]
 		if !exists && batch.Fingerprint != 0 && !hasUnidentified && !t.isBlind(now) {
@@ -90,7 +113,12 @@ func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 
 // listAges returns an upper bound of the age of each period of refusals in epoch, or none. epoch can be nil.
 func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []catalog.RefusalAge) {
-	maps.DeleteFunc(t.batches, func(_ refusedBatch, times refusalTimes) bool { return !times.canBeInBackoff(now) })
+	for batch, times := range t.batches {
+		if !times.canBeInBackoff(now) {
+			delete(t.batches, batch)
+			t.batchCounts.removeBatch(batch.Key)
+		}
+	}
 	maps.DeleteFunc(t.backlogs, func(_ catalog.RefusalKey, backlog backlogPeriod) bool {
 		return now.Sub(backlog.endAt) > maxBurstDuration
 	})

@@ -124,3 +124,24 @@ func TestUnrelatedRefusalsAFewSecondsApartHaveTheirOwnAges(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "dense_refusals_delay_investigations", violation)
 }
+
+func TestRefusalsOfOneTenantDisplaceNoFingerprintOfAnother(t *testing.T) {
+	busyKey := catalog.RefusalKey{Tenant: "busy", Signal: model.Logs}
+	key := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}
+	now, client, tracker := time.Unix(1_800_000_000, 0), Client{}, retryTracker{}
+	for fingerprint := range uint64(2 * maxTrackedBatches) {
+		client.ReportRefusal(busyKey.Tenant, model.Logs, fingerprint+1, 0, 0)
+		tracker.addBatches(now, []refusedBatch{{Key: busyKey, Fingerprint: fingerprint + 1}})
+	}
+	client.ReportRefusal(key.Tenant, model.Logs, 1, 0, 0)
+	tracker.addBatches(now, client.refusals.listBatches())
+	ages := tracker.listAges(now.Add(time.Second), &catalog.Epoch{Refusals: []catalog.Refusals{{Key: busyKey}, {Key: key}}})
+	if len(ages) != 2 || ages[0].Age < time.Hour || ages[1].Age != time.Second || len(tracker.batches) > maxTrackedBatches+2 {
+		t.Errorf("ages=%+v and batch_count=%d, expected an unknown age and 1s", ages, len(tracker.batches))
+	}
+	client.refusals.removeKeysBefore(time.Now().Add(time.Hour))
+	tracker.listAges(now.Add(time.Hour), nil)
+	if len(client.refusals.batchCounts)+len(tracker.batchCounts) > 0 {
+		t.Errorf("batch_counts=%v and %v without batches", client.refusals.batchCounts, tracker.batchCounts)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"unsafe"
 
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
@@ -23,29 +22,6 @@ func TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests(t *testing.T) {
 		violation = fmt.Errorf("coverage=%+v lacks a request that arrives a second later", coverage)
 	}
 	knownbugtest.ExpectFailure(t, "recording_is_complete_at_once", violation)
-}
-
-// An epoch names 48 pairs of a tenant and a signal. A further one stands for all tenants.
-func TestRecordingIgnoresTheRefusalsOfOtherTenants(t *testing.T) {
-	getCoverage := func(refusedTenantCount int) Coverage {
-		cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 1000, 2500).withReceiveTime(9000)})
-		cluster.sealEpoch(getTime(8999))
-		command := catalog.SealCommand{WallTime: getTime(9000)}
-		for index := range refusedTenantCount {
-			command.Refusals = append(command.Refusals,
-				catalog.RefusalKey{Tenant: fmt.Sprintf("other-%d", index), Signal: model.Logs})
-		}
-		cluster.commitSeal(command)
-		return getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(9001)), "ledger")[0]
-	}
-	if coverage := getCoverage(48); !coverage.Complete {
-		t.Errorf("refusedTenantCount=48 gives coverage=%+v, expected it to be complete", coverage)
-	}
-	var violation error
-	if coverage := getCoverage(49); !coverage.Complete {
-		violation = fmt.Errorf("coverage=%+v waits for retries, though no batch of its tenant was refused", coverage)
-	}
-	knownbugtest.ExpectFailure(t, "refusals_of_many_tenants_delay_all", violation)
 }
 
 // The origin has never been late, and its host delivers other signals on time.
