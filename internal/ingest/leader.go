@@ -155,9 +155,9 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replic
 	tenant, now := s.getTenant(tenantName), time.Now().UnixNano()
 	options := otlp.Options{
 		Format: format, Version: otlp.SelectVersion(s.options.Catalog.GetClusterVersion()),
-		ReceiveTime: s.options.Clock.GetTime().UnixNano(),
-		MaxTime:     max(s.options.Clock.GetUpperBound(), replicatedTime) + int64(maxClockSkew),
-		Limits:      otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
+		ReceiveTime: s.options.Clock.GetTime().UnixNano(), ChecksSignal: true,
+		MaxTime: max(s.options.Clock.GetUpperBound(), replicatedTime) + int64(maxClockSkew),
+		Limits:  otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
 	}
 	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
 		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))

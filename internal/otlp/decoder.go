@@ -40,14 +40,15 @@ type decoder struct {
 	batch   Batch
 	rowState
 
-	err              error // The whole payload is invalid.
-	isRejected       bool  // The current record, or a message that contains it, is invalid.
-	rejection        string
-	malformedCount   int    // Of the messages within records, resources and scopes.
-	malformedName    string // Of the first of them.
-	hasForeignRecord bool   // A log record looks like a span or a metric.
-	remainingBytes   int    // Of the limit on the decoded size.
-	reserveAtBytes   int    // The value of remainingBytes below which more memory is needed.
+	err            error // The whole payload is invalid.
+	isRejected     bool  // The current record, or a message that contains it, is invalid.
+	rejection      string
+	malformedCount int    // Of the messages within records, resources and scopes.
+	malformedName  string // Of the first of them.
+	// foreignCount is the number of spans, log records and metrics that look like another signal's, of itemCount.
+	foreignCount, itemCount int
+	remainingBytes          int // Of the limit on the decoded size.
+	reserveAtBytes          int // The value of remainingBytes below which more memory is needed.
 
 	attributes []attribute // Of the current record.
 	extra      []byte      // Of the current record.
@@ -92,7 +93,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 
 	d := decoderPool.Get().(*decoder)
 	d.options, d.isRejected = options, false
-	d.malformedCount, d.malformedName, d.hasForeignRecord = 0, "", false
+	d.malformedCount, d.malformedName, d.foreignCount, d.itemCount = 0, "", 0, 0
 	d.start(block.NewRecords(options.Tenant, options.Signal, len(payload)))
 	d.remainingBytes = min(d.getMaxDecodedBytes(), minDecodedLimitBytes+maxExpansionRatio*len(payload))
 	d.reserveAtBytes = max(d.remainingBytes-max(len(payload), reservationStepBytes), 0)
@@ -106,7 +107,12 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 	default:
 		d.fail(model.CodeInvalidArgument, "format=%d is not valid for signal=%d", options.Format, options.Signal)
 	}
-	if d.malformedCount > 0 && (d.validCount == 0 || d.hasForeignRecord) { // Most likely another signal or format.
+	if options.ChecksSignal && d.foreignCount > 0 && d.foreignCount == d.itemCount {
+		d.fail(model.CodeInvalidArgument, "the protobuf payload has the records of another signal than signal=%s; "+
+			"check the path of the exporter's endpoint", options.Signal)
+	}
+	isForeignLog := options.Signal == model.Logs && d.foreignCount > 0
+	if d.malformedCount > 0 && (d.validCount == 0 || isForeignLog) { // Most likely another signal or format.
 		d.failSyntax(d.malformedName)
 	}
 	if d.err != nil {
@@ -255,8 +261,6 @@ const (
 	tagHeader    = 1<<3 | wire.Delimited // In a group: the Resource or InstrumentationScope.
 	tagChild     = 2<<3 | wire.Delimited // In a group: a scope group, or a span, log record or metric.
 	tagSchemaURL = 3<<3 | wire.Delimited
-	// tagDeprecatedChild held the scope groups of a resource group in OTLP 0.15 to 0.18, alone or as a copy.
-	tagDeprecatedChild = 1000<<3 | wire.Delimited
 )
 
 func (d *decoder) decodeRequest(payload []byte) {
@@ -309,20 +313,30 @@ func (d *decoder) decodeResourceGroup(group []byte) {
 		d.setOriginResource(resource, schemaURL)
 	}
 	isRejected, resourceSize, recordCount := d.isRejected, len(d.origin), d.countRecords()
-	hasDeprecatedChild := false
 	for message := wire.NewMessage(group); d.err == nil && message.Next(); {
 		if message.Tag == tagChild {
 			d.isRejected, d.origin = isRejected, d.origin[:resourceSize]
 			d.decodeScopeGroup(message.Bytes())
 		}
-		hasDeprecatedChild = hasDeprecatedChild || message.Tag == tagDeprecatedChild
 	}
-	if hasDeprecatedChild && recordCount == d.countRecords() {
-		d.reject("a resource has its records in field=1000, which OTLP 0.19 removed; expected field=2")
-		d.countRejection()
+	if recordCount == d.countRecords() {
+		d.rejectUnknownField(group, "resource")
 	}
 	if !isRejected && len(resource) > 0 && recordCount == d.countRecords() {
 		d.addService(d.origin)
+	}
+}
+
+// rejectUnknownField counts one rejected record if a group without records has an unknown field that can hold them.
+// OTLP 0.15 to 0.18 had the scope groups in field 1000, alone or as a copy.
+func (d *decoder) rejectUnknownField(group []byte, groupName string) {
+	for message := wire.NewMessage(group); message.Next(); {
+		if message.Tag>>3 > tagSchemaURL>>3 && message.Tag&7 == wire.Delimited && message.Scalar > 0 {
+			d.reject("a %s has no records, but the unknown field=%d; expected its records in field=2, as since OTLP 0.19",
+				groupName, message.Tag>>3)
+			d.countRejection()
+			return
+		}
 	}
 }
 
@@ -335,11 +349,12 @@ func (d *decoder) decodeScopeGroup(group []byte) {
 	}
 	d.validateMessage(scopeSchema, scope, 0)
 	d.origin, d.hasOrigin = block.AppendOriginScope(d.origin, scope, schemaURL), false
-	isRejected := d.isRejected
+	isRejected, itemCount := d.isRejected, d.itemCount
 	for message := wire.NewMessage(group); d.err == nil && message.Next(); {
 		if message.Tag != tagChild {
 			continue
 		}
+		d.itemCount++
 		d.isRejected, d.attributes, d.extra = isRejected, d.attributes[:0], d.extra[:0]
 		switch d.options.Signal {
 		case model.Metrics:
@@ -350,6 +365,16 @@ func (d *decoder) decodeScopeGroup(group []byte) {
 		case model.Logs:
 			d.decodeLogRecord(message.Bytes())
 		}
+	}
+	if itemCount == d.itemCount {
+		d.rejectUnknownField(group, "scope")
+	}
+}
+
+// countForeignItem counts the current span, log record or metric if it has a field that only another signal has.
+func (d *decoder) countForeignItem(isForeign bool) {
+	if isForeign {
+		d.foreignCount++
 	}
 }
 

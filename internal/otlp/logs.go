@@ -23,7 +23,7 @@ func (d *decoder) decodeLogRecord(record []byte) {
 	var traceID, spanID, severityText []byte
 	var sentTime, observedTime, severityNumber, flags int64
 	var body scalar
-	hasBody := false
+	hasBody, isForeign := false, false
 	message := wire.NewMessage(record)
 	for message.Next() {
 		switch message.Tag {
@@ -49,10 +49,11 @@ func (d *decoder) decodeLogRecord(record []byte) {
 		case logSpanID<<3 | wire.Delimited:
 			spanID = message.Bytes()
 		default:
-			d.hasForeignRecord = d.hasForeignRecord || message.Tag == logTime<<3|wire.Delimited
+			isForeign = isForeign || message.Tag == spanTraceID<<3|wire.Delimited // Or the name of a metric.
 			d.keepExtraField(logSchema, &message)
 		}
 	}
+	d.countForeignItem(isForeign)
 	d.checkSyntax(&message, "LogRecord")
 	d.checkAttributeCount("LogRecord", len(d.attributes))
 	timeNanos := d.selectLogTime(sentTime, observedTime)
@@ -120,4 +121,9 @@ func (d *decoder) writeBody(body *scalar) {
 	start := len(d.records.Data)
 	d.records.Data = logtemplate.Append(d.records.Data, text)
 	d.records.AppendRange(block.FieldTemplate, block.String, d.records.GetRange(start))
+}
+
+// isLogTime reports whether tag is that of a time of a log record, which neither a span nor a metric has.
+func isLogTime(tag uint64) bool {
+	return tag == logTime<<3|wire.Fixed64 || tag == logObservedTime<<3|wire.Fixed64
 }

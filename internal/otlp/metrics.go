@@ -78,6 +78,7 @@ func (d *decoder) decodeMetric(metric []byte) {
 	state.descriptor, state.extra = block.Descriptor{}, state.extra[:0]
 	var data []byte
 	var unknownField uint64 // The number of one that can be the data.
+	isForeign := false
 	message := wire.NewMessage(metric)
 	for message.Next() {
 		switch message.Tag {
@@ -93,6 +94,7 @@ func (d *decoder) decodeMetric(metric []byte) {
 			})
 			switch {
 			case kind < 0:
+				isForeign = isForeign || isLogTime(message.Tag) || message.Tag == spanEndTime<<3|wire.Fixed64
 				if d.validateField(metricSchema, &message, 0) == nil && message.Tag&7 == wire.Delimited &&
 					message.Scalar > 0 {
 					unknownField = message.Tag >> 3
@@ -105,10 +107,12 @@ func (d *decoder) decodeMetric(metric []byte) {
 			}
 		}
 	}
+	d.countForeignItem(isForeign)
 	d.checkSyntax(&message, "Metric")
 	d.parseMetricData(data)
 	if len(state.descriptor.Name) == 0 {
 		d.reject("a Metric has an empty name")
+		d.hasUncountedRejection = d.hasUncountedRejection || len(metric) > 0 // It can be a log record without a time.
 	}
 	if data == nil && unknownField != 0 {
 		d.reject("metric=%.200q has field=%d in place of a known data type", state.descriptor.Name, unknownField)

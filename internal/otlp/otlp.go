@@ -59,8 +59,8 @@ type Limits struct {
 	MaxNestingDepth   int // Of arrays and maps in one value.
 }
 
-// Options are the inputs of Decode other than the payload. A log entry must record all but Reserve and
-// MaxDecodedBytes, which refuse only new batches.
+// Options are the inputs of Decode other than the payload. A log entry must record all but Reserve,
+// MaxDecodedBytes and ChecksSignal, which refuse only new batches.
 type Options struct {
 	Format      Format
 	Signal      model.Signal
@@ -78,6 +78,8 @@ type Options struct {
 	// MaxDecodedBytes, if set, lowers the limit on the decoded size. That then includes the copies of each origin that
 	// the blocks of a part would have.
 	MaxDecodedBytes int
+	// ChecksSignal refuses a payload whose records all look like those of another signal.
+	ChecksSignal bool
 }
 
 // Batch is a decoded request. It does not alias the payload.

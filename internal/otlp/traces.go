@@ -32,6 +32,7 @@ const (
 func (d *decoder) decodeSpan(span []byte) {
 	var traceID, spanID, parentSpanID, name, description []byte
 	var kind, code, flags, startTime, endTime int64
+	isForeign := false
 	message := wire.NewMessage(span)
 	for message.Next() {
 		switch message.Tag {
@@ -66,9 +67,11 @@ func (d *decoder) decodeSpan(span []byte) {
 			d.checkSyntax(&status, "Status")
 			d.extra = d.appendUnknownFields(d.extra, spanStatus, message.Bytes(), statusCode)
 		default:
+			isForeign = isForeign || isLogTime(message.Tag)
 			d.keepExtraField(spanSchema, &message)
 		}
 	}
+	d.countForeignItem(isForeign)
 	d.checkSyntax(&message, "Span")
 	d.recordSentTime(endTime)
 	d.checkTime("end_time_unix_nano", endTime)

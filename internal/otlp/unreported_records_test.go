@@ -85,7 +85,9 @@ func TestProtobufRecordsInAnUnknownFieldAreReported(t *testing.T) {
 	}
 	deprecated := wrapFields(nil, 2, 1000)
 	withCopy := slices.Concat(deprecated, wrapFields(nil, 2, 2))
-	for group, expected := range map[string]int64{string(deprecated): 1, string(withCopy): 0} {
+	for group, expected := range map[string]int64{
+		string(deprecated): 1, string(withCopy): 0, string(wrapFields(nil, 2, 4)): 1, string(wrapFields(nil, 1, 4, 2)): 1,
+	} {
 		batch := mustSucceed(otlp.Decode(wrapFields([]byte(group), 1), otlp.Options{Signal: model.Logs}))
 		if batch.RejectedCount != expected {
 			t.Errorf("resource_group=%x has rejected_count=%d, expected %d", group, batch.RejectedCount, expected)
@@ -199,5 +201,44 @@ func TestExpandingInputReservesItsMemory(t *testing.T) {
 	mustSucceed(otlp.Decode(symbols, otlp.Options{Format: otlp.FormatRemoteWrite2, Reserve: reserve}))
 	if expected := int64(24 * elementCount); reservedBytes < expected {
 		t.Errorf("empty symbols have reserved_bytes=%d, expected at least %d", reservedBytes, expected)
+	}
+}
+
+func TestRecordsOfAnotherSignalAreNeitherStoredNorIgnored(t *testing.T) {
+	const time, point = `"1800000000000000000"`, `"dataPoints":[{"timeUnixNano":"1800000000000000000","asDouble":1}]`
+	const span = `"traceId":"0102030405060708090a0b0c0d0e0f10","startTimeUnixNano":` + time + `,"endTimeUnixNano":` + time
+	prefixes := map[model.Signal]string{
+		model.Logs:    `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{`,
+		model.Traces:  `{"resourceSpans":[{"scopeSpans":[{"spans":[{`,
+		model.Metrics: `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{`,
+	}
+	for signal, records := range map[model.Signal][]string{
+		model.Logs: {
+			`"timeUnixNano":` + time, `"observedTimeUnixNano":` + time + `,"body":{"intValue":1}`, `"body":{"intValue":1}`,
+		},
+		model.Traces: {span, span + `,"name":"GET"`},
+		model.Metrics: {
+			`"name":"a","gauge":{` + point + `}`, `"name":"a","sum":{"aggregationTemporality":1,` + point + `}`,
+			`"name":"sixteen_bytes_xx","gauge":{` + point + `}`,
+		},
+	} {
+		for _, record := range records {
+			payload := mustSucceed(otlp.ConvertJSON(signal, []byte(prefixes[signal]+record+`}]}]}]}`)))
+			for _, pathSignal := range model.Signals {
+				options := otlp.Options{Signal: pathSignal, MinTime: 1, ReceiveTime: 1, ChecksSignal: true}
+				batch, err := otlp.Decode(payload, options)
+				isReported := err != nil || batch.RejectedCount > 0 && batch.Records.RowCount() == 0
+				if isReported != (pathSignal != signal) {
+					t.Errorf("signal=%s record=%s path_signal=%s: batch=%+v error=%v", signal, record, pathSignal, batch, err)
+				}
+			}
+		}
+	}
+}
+
+func TestLogEntryWithRecordsOfAnotherSignalKeepsItsRows(t *testing.T) {
+	payload := wrapFields([]byte("name"), 1, 2, 2, 1)
+	if batch := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs})); batch.Records.RowCount() != 1 {
+		t.Errorf("row_count=%d, expected 1", batch.Records.RowCount())
 	}
 }
