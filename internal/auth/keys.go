@@ -43,7 +43,8 @@ const DefaultTenant = "default"
 const (
 	maxTenantBytes = 150
 	reloadInterval = time.Second
-	// maxRewriteDuration is how long the file can be empty before that counts as the deletion of all keys.
+	// maxRewriteDuration is how long the file can be empty before that counts as the deletion of all keys, and how long
+	// a copy that keeps it open can pause.
 	maxRewriteDuration = time.Minute
 	// settleDuration is the time after its last modification in which the file can be the first part of a copy.
 	settleDuration = time.Second
@@ -143,7 +144,7 @@ func parseKeys(path string, data []byte) ([]Key, error) {
 type Keyring struct {
 	path        string
 	keys        atomic.Pointer[map[string]Key] // By digest. Nil while the file is empty.
-	settledKeys atomic.Pointer[map[string]Key] // Of the first version, or the last that was older than settleDuration.
+	settledKeys atomic.Pointer[map[string]Key] // Of the first version, or the last that was not being written.
 	reloadMutex sync.Mutex
 	loadedAt    time.Time
 	loadError   error
@@ -193,19 +194,23 @@ func (k *Keyring) loadKeys() error {
 }
 
 func (k *Keyring) isSettled() bool {
+	minAge := settleDuration
+	if hasWriter(k.path) { // Before Stat, so that a copy that has ended since the read is recent.
+		minAge = maxRewriteDuration
+	}
 	info, err := os.Stat(k.path)
 	if err != nil {
 		return false
 	}
 	age := time.Since(info.ModTime())
-	return age < 0 || age >= settleDuration // A file server's clock can be ahead.
+	return age < 0 || age >= minAge // A file server's clock can be ahead.
 }
 
-func (k *Keyring) isSettledKey(digest string) (isFound bool) {
+func (k *Keyring) findSettledKey(digest string) (key Key, isFound bool) {
 	if keys := k.settledKeys.Load(); keys != nil {
-		_, isFound = (*keys)[digest]
+		key, isFound = (*keys)[digest]
 	}
-	return isFound
+	return key, isFound
 }
 
 func (k *Keyring) reloadIfDue() {
@@ -264,11 +269,15 @@ func (k *Keyring) Authenticate(secret, requestedTenant string, scope Scope) (str
 	}
 	digest := hashSecret(secret)
 	key, isFound := (*keys)[digest]
+	settledKey, isSettled := k.findSettledKey(digest)
 	switch {
 	case secret == "":
 		return "", model.Errorf(model.CodeUnauthenticated, `the request has no "Authorization: Bearer" API key`)
-	case !isFound && scope == ScopeIngest && k.isSettledKey(digest): // A sender drops its batch after 401.
-		return "", model.Errorf(model.CodeUnavailable, "the API key has just been removed from the node's keys file")
+	case isSettled && scope == ScopeIngest && slices.Contains(settledKey.Scopes, scope) &&
+		!slices.Contains(key.Scopes, scope), // A sender drops its batch after 401 or 403.
+		isSettled && isFound && key.Tenant != settledKey.Tenant: // The file can end within the name.
+		return "", model.Errorf(model.CodeUnavailable,
+			"the API key has just been removed or changed in the node's keys file")
 	case !isFound:
 		return "", model.Errorf(model.CodeUnauthenticated, "the API key is unknown or revoked")
 	case !slices.Contains(key.Scopes, scope):
