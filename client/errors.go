@@ -70,6 +70,11 @@ func validateHeaderValues(values ...string) error {
 	return nil
 }
 
+// isHeaderValue reports whether a header carries text unchanged.
+func isHeaderValue(text string) bool {
+	return validateHeaderValues(text) == nil && strings.TrimSpace(text) == text
+}
+
 // isRetryable reports whether the same request can succeed later.
 func isRetryable(err error) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok {

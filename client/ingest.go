@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"net/http"
 	"strconv"
 	"sync"
@@ -76,6 +77,11 @@ func NewSession() string { return rand.Text()[:12] }
 // SendBatch stores a batch. After an error the batch may have been stored, also after status 429, which can follow an
 // attempt that timed out. Sending the same batch again is safe.
 func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, error) {
+	return c.sendBatch(ctx, batch, "")
+}
+
+// sendBatch also takes a source that no text header can carry, in place of batch.Source.
+func (c *Client) sendBatch(ctx context.Context, batch Batch, binarySource string) (Acknowledgement, error) {
 	if err := validateHeaderValues(batch.Source, batch.FormerSource, batch.Session, batch.ID, batch.Encoding); err != nil {
 		return Acknowledgement{}, err
 	}
@@ -87,6 +93,7 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 	}
 	setHeader("Content-Encoding", batch.Encoding, batch.Encoding != "" && len(batch.Body) > 0)
 	setHeader("X-Source-Id", batch.Source, batch.Source != "")
+	setHeader("X-Source-Id-Bin", base64.RawStdEncoding.EncodeToString([]byte(binarySource)), binarySource != "")
 	setHeader("X-Former-Source-Id", batch.FormerSource, batch.FormerSource != "")
 	setHeader("X-Source-Session", batch.Session, batch.Session != "")
 	setHeader("X-Batch-Id", batch.ID, batch.ID != "")
@@ -107,6 +114,9 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 		CommitToken: response.Header.Get("X-Commit-Token"), Tenant: response.Header.Get("X-Scope-Orgid"),
 		DerivedSource: response.Header.Get("X-Source-Id"),
 	}
+	if source, err := base64.RawStdEncoding.DecodeString(response.Header.Get("X-Source-Id-Bin")); err == nil {
+		result.DerivedSource = cmp.Or(result.DerivedSource, string(source))
+	}
 	result.MaxAttributes, _ = strconv.Atoi(response.Header.Get("X-Max-Attributes"))
 	result.MaxNestingDepth, _ = strconv.Atoi(response.Header.Get("X-Max-Nesting-Depth"))
 	result.RetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds"))
@@ -125,10 +135,11 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 type Stream struct {
 	client *Client
 
-	mutex        sync.Mutex
-	key          StreamKey
-	lastSequence uint64
-	watermark    time.Time
+	mutex         sync.Mutex
+	key           StreamKey
+	derivedSource string
+	lastSequence  uint64
+	watermark     time.Time
 }
 
 // NewStream returns a stream that starts at sequence 1. key.Session must not have been used for the same source and
@@ -151,10 +162,16 @@ func (s *Stream) Send(ctx context.Context, payload Payload) (Acknowledgement, er
 	if s.key.Source == "" && s.lastSequence == 0 && len(payload.Body) == 0 && !payload.Closed {
 		batch.Sequence = 0 // The store has no resource from which to derive the source.
 	}
-	acknowledgement, err := s.client.SendBatch(ctx, batch)
+	var binarySource string
+	if batch.Source == "" && isHeaderValue(s.derivedSource) {
+		batch.Source = s.derivedSource
+	} else if batch.Source == "" {
+		binarySource = s.derivedSource
+	}
+	acknowledgement, err := s.client.sendBatch(ctx, batch, binarySource)
 	if err == nil {
 		s.lastSequence, s.watermark = batch.Sequence, payload.Watermark
-		s.key.Source = cmp.Or(s.key.Source, acknowledgement.DerivedSource)
+		s.derivedSource = cmp.Or(s.derivedSource, acknowledgement.DerivedSource)
 	}
 	return acknowledgement, err
 }

@@ -165,12 +165,15 @@ func TestStreamWithoutASourceTakesBatchesOfAnyHost(t *testing.T) {
 	_, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	for _, batches := range []string{"a b heartbeat a,b", "heartbeat heartbeat a heartbeat b", "a,b a heartbeat"} {
+	for _, batches := range []string{
+		"a b heartbeat a,b", "heartbeat heartbeat a heartbeat b", "a,b a heartbeat",
+		"zürich heartbeat b", "a_ heartbeat b", "a| heartbeat b",
+	} {
 		stream := connection.NewStream(client.StreamKey{Signal: client.Logs, Session: client.NewSession()})
 		var expectedSequence uint64
 		for index, hosts := range strings.Fields(batches) {
 			payload := client.Payload{Watermark: startTime}
-			if hosts != "heartbeat" {
+			if hosts = strings.NewReplacer("_", " ", "|", "\n").Replace(hosts); hosts != "heartbeat" {
 				request := formatLogs(fmt.Sprint(batches, index), strings.Split(hosts, ",")...)
 				payload.Body, _ = otlp.ConvertJSON(model.Logs, []byte(request)) // The request is valid.
 			}

@@ -4,6 +4,7 @@ package otlpapi
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
@@ -134,6 +135,8 @@ func (h *handler) storeBatch(
 	}
 	if isExactHeaderValue(result.DerivedSource) {
 		header["X-Source-Id"] = []string{result.DerivedSource}
+	} else if result.DerivedSource != "" {
+		header["X-Source-Id-Bin"] = []string{base64.RawStdEncoding.EncodeToString([]byte(result.DerivedSource))}
 	}
 	return result, nil
 }
@@ -149,6 +152,13 @@ func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
 		header.Get("X-Batch-Id")
 	batch.FormerSource = header.Get("X-Former-Source-Id")
 	var err error
+	if text := header.Get("X-Source-Id-Bin"); text != "" && batch.Source == "" {
+		source, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "="))
+		if err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "X-Source-Id-Bin=%.80q is not base64", text)
+		}
+		batch.Source = string(source)
+	}
 	if text := header.Get("X-Batch-Sequence"); text != "" {
 		batch.Sequence, err = strconv.ParseUint(text, 10, 63)
 		if err != nil || batch.Sequence == 0 {
