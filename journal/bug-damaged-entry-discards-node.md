@@ -1,14 +1,20 @@
-# A read of a damaged log entry discards the node at once (open)
+# A read of a damaged log entry discarded the node at once (open for a restart)
 
 **Found by** an independent model tester.
 
 **Symptom.** The scrub had found the damage, and kept the node running because another was down. A leadership then moved to it, it read the
-entry and joined as a new node, and the catalog had no quorum until the other returned.
+entry and joined as a new node, and the catalog had no quorum until the other returned. Two damaged nodes both discarded their state, and if
+neither read the entry, they waited for each other for ever.
 
-**Cause.** Raft cannot go on without an entry, and all groups of a node share one log and one event loop, so the read stops them all. A
-restart does the same, because the log does not open.
+**Cause.** All groups of a node share one log and one event loop, so any failed read stopped them all. The scrub never withdrew a finding.
 
-**Fix.** None. It needs a replica that can stop alone, or the repair of one record from a peer; neither was built. The state stays in
-`retired/`. With one damaged disk nothing is lost.
+**Fix.** Raft gives an index and a term to only one entry, so a replica gets a corrupt entry from any peer, and appends it as a copy. Until
+then, reads of that entry get 503, and a leader sends its followers only the entries before it. The scrub repeats its check while it waits,
+and withdraws the finding once the corrupt segment is released. A peer of 0.3.0 has no such call.
 
-**Test.** `TestDamagedEntryStopsOnlyItsReplica`, expected to fail.
+**Still open.** A start with a corrupt batch cannot know which records it had, and one of them can be a vote, so skipping it could elect two
+leaders. Raft has no way to postpone the apply of an entry either. In both cases the state stays in `retired/`, and with one damaged disk
+nothing is lost.
+
+**Test.** `TestCorruptEntryIsReadFromAPeer`, `TestLeaderSendsAFollowerThePeersCopyOfACorruptEntry`, `TestSegmentWithACorruptEntryIsReleased`
+and `TestNodeCountsAgainOnceItsFilesAreIntact`. `TestLogWithACorruptEntryOpens` is expected to fail.

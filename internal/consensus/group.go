@@ -147,7 +147,7 @@ func (g *Group) createNotLeaderErrorLocked() error {
 }
 
 // ReadEntries calls visit for every applied index in (after, through], with nil data for Raft's own entries.
-// The error is CodeMoved if the range was compacted.
+// The error is CodeMoved if the range was compacted, and CodeUnavailable while no peer can replace a corrupt entry.
 func (g *Group) ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error {
 	if commitIndex := g.commitIndex.Load(); through > commitIndex {
 		return model.Errorf(model.CodeUnavailable, "group=%d has commit_index=%d, below through=%d",
@@ -157,6 +157,9 @@ func (g *Group) ReadEntries(after, through uint64, visit func(index uint64, data
 		entry, err := g.store.readEntry(index)
 		if errors.Is(err, wal.ErrReleased) && g.host.ctx.Err() == nil {
 			continue // The entry was copied forward or compacted during the read.
+		}
+		if isCorruption(err) {
+			entry, err = g.store.repairEntry(index)
 		}
 		if err != nil {
 			return err

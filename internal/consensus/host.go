@@ -126,7 +126,7 @@ func Open(options Options) (_ *Host, err error) {
 }
 
 func classifyDiskError(err error) error {
-	if errors.Is(err, wal.ErrCorrupt) || model.HasCode(err, model.CodeCorrupt) {
+	if isCorruption(err) {
 		return fmt.Errorf("%w: %w", ErrStaleDisk, err)
 	}
 	return err
@@ -148,6 +148,7 @@ func (h *Host) Start() {
 	transport.Handle(methodVerify, h.handleVerify)
 	rpc.Register(transport, methodPoll, h.handlePoll)
 	rpc.Register(transport, methodCompare, h.handleCompare)
+	rpc.Register(transport, methodEntry, h.handleEntry)
 	h.goroutines.Go(h.runLoop)
 	h.goroutines.Go(h.runPollers)
 	for _, group := range groups {

@@ -59,15 +59,15 @@ func (h *Host) copyEntriesForward(before wal.Position) {
 				continue
 			}
 			record, err := h.log.Read(slot.location)
+			if isCorruption(err) {
+				store.startRepair(store.firstIndex + uint64(index))
+				break
+			}
 			if err != nil {
 				h.fail(err)
 				return
 			}
-			record[0] = recordCopiedEntry
-			location := h.appendRecord(record)
-			store.mutex.Lock()
-			store.slots[index].location = location
-			store.mutex.Unlock()
+			store.appendCopy(store.firstIndex+uint64(index), record)
 			h.metrics.copiedBytes.Add(float64(len(record)))
 			copiedBytes += len(record)
 			if copiedBytes >= maxCopiedBytesPerTick {

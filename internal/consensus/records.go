@@ -132,7 +132,9 @@ func (g *replayedGroup) createStore(h *Host, id GroupID) (*logStore, error) {
 	if g.state.ReplicaID == 0 {
 		return nil, fmt.Errorf("%w: group=%d has entries and no state", wal.ErrCorrupt, id)
 	}
-	store := &logStore{host: h, state: g.state, stateLocation: g.stateLocation, firstIndex: g.state.Snapshot.Index + 1}
+	store := &logStore{
+		host: h, group: id, state: g.state, stateLocation: g.stateLocation, firstIndex: g.state.Snapshot.Index + 1,
+	}
 	for index := store.firstIndex; index <= g.state.LastIndex; index++ {
 		slot, exists := g.slots[index]
 		if !exists {

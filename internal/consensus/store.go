@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -36,9 +37,11 @@ type entrySlot struct {
 }
 
 // logStore is the raft.Storage of one replica: an index of its records in the shared log.
-// Only the loop changes it. Other goroutines call only readEntry.
+// Only the loop changes it. Other goroutines call only readEntry and repairEntry.
 type logStore struct {
 	host              *Host
+	group             GroupID
+	isRepairing       atomic.Bool
 	state             replicaState
 	stateLocation     wal.Location
 	lastWritePosition wal.Position
@@ -53,7 +56,7 @@ type logStore struct {
 }
 
 func (h *Host) createStore(state replicaState) *logStore {
-	store := &logStore{host: h, state: state, firstIndex: 1}
+	store := &logStore{host: h, group: state.Group, state: state, firstIndex: 1}
 	h.stores[state.Group] = store
 	store.saveState()
 	return store
@@ -128,6 +131,15 @@ func (s *logStore) appendEntries(entries []*pb.Entry, commitIndex uint64) {
 	s.lastWritePosition = s.host.appendedPosition
 }
 
+// appendCopy makes record, which it modifies, the record of the entry at index.
+func (s *logStore) appendCopy(index uint64, record []byte) {
+	record[0] = recordCopiedEntry
+	location := s.host.appendRecord(record)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.slots[index-s.firstIndex].location = location
+}
+
 func (s *logStore) uncacheSlots(slots []entrySlot) {
 	for index := range slots {
 		if slot := &slots[index]; slot.cached != nil {
@@ -163,7 +175,7 @@ func (s *logStore) replaceSnapshot(snapshot snapshotMetadata, keepsSuffix bool) 
 	s.host.runWhenDurable(func() { s.host.removeSnapshotFile(previousFileID) })
 }
 
-// readEntry returns CodeMoved if index is not in the log. A damaged record stops the host.
+// readEntry returns CodeMoved if index is not in the log. An I/O error stops the host.
 func (s *logStore) readEntry(index uint64) (*pb.Entry, error) {
 	s.mutex.RLock()
 	firstIndex, lastIndex := s.firstIndex, s.getLastIndex()
@@ -186,7 +198,7 @@ func (s *logStore) readEntry(index uint64) (*pb.Entry, error) {
 		err = model.Errorf(model.CodeCorrupt, "the record at position=%d is not the entry at index=%d",
 			slot.location.Position, index)
 	}
-	if err != nil && !errors.Is(err, wal.ErrReleased) {
+	if err != nil && !errors.Is(err, wal.ErrReleased) && !isCorruption(err) {
 		s.host.fail(err)
 	}
 	return decodedRecord.entry, err
@@ -210,7 +222,13 @@ func (s *logStore) Entries(firstIndex, endIndex, maxBytes uint64) ([]*pb.Entry, 
 			break
 		}
 		entry, err := s.readEntry(index)
+		// Raft reads an applied entry only for a follower, and repeats that with each heartbeat. It needs any other at once.
+		if isCorruption(err) && index <= s.host.replicas[s.group].node.BasicStatus().Applied {
+			s.startRepair(index)
+			break
+		}
 		if err != nil {
+			s.host.fail(err)
 			return nil, err
 		}
 		entries = append(entries, entry)

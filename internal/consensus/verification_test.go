@@ -1,10 +1,7 @@
 package consensus
 
 import (
-	"bytes"
-	"context"
 	"errors"
-	"io"
 	"slices"
 	"strings"
 	"syscall"
@@ -135,24 +132,18 @@ func TestLostNodeFindsDivergenceOnlyIfItsGroupLacksAnEntry(t *testing.T) {
 	}
 }
 
-func TestDamagedEntryStopsOnlyItsReplica(t *testing.T) {
+func TestLogWithACorruptEntryOpens(t *testing.T) {
 	c := startCluster(t, 3)
 	node := c.nodes[0]
-	index := c.commit(testGroup, "damaged")
-	c.waitForEntry(testGroup, "damaged", node)
-	names, _ := node.disk.ListFiles()
-	readEntry := func() error {
-		return node.getGroup(testGroup).ReadEntries(index-1, index, func(uint64, []byte) error { return nil })
+	c.corruptEntry(node, c.commit(testGroup, corruptibleData))
+	c.commit(testGroup, "later") // A corrupt last batch would count as torn.
+	c.waitForEntry(testGroup, "later", node)
+	node.stop()
+	host, err := node.open()
+	if err == nil {
+		node.host.Store(host)
+	} else {
+		_ = node.transport.Close()
 	}
-	c.waitUntil("the entry is read from the damaged file", func() bool {
-		for _, name := range names {
-			file, _ := node.disk.OpenFile(name)
-			contents, _ := io.ReadAll(io.NewSectionReader(file, 0, 1<<20))
-			if offset := bytes.Index(contents, []byte("damaged")); offset >= 0 {
-				_, _ = file.WriteAt([]byte("D"), int64(offset))
-			}
-		}
-		return readEntry() != nil
-	})
-	knownbugtest.ExpectFailure(t, "damaged_entry_discards_node", context.Cause(node.host.Load().ctx))
+	knownbugtest.ExpectFailure(t, "damaged_entry_discards_node", err)
 }

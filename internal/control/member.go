@@ -55,7 +55,7 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			return nil
 		})
 		tasks.Go(func() error {
-			runPeriodically(ctx, heartbeatInterval, func() { c.restoreRegistration(ctx) })
+			c.restoreRegistration(ctx, host.GetIncomingPollTime)
 			return nil
 		})
 		c.completeRegistration(ctx, index)
@@ -207,14 +207,22 @@ func (c *Client) register(ctx context.Context) (uint64, error) {
 	return 0, nil
 }
 
-// restoreRegistration registers again if a copy of this data directory has registered at another address. The other
-// nodes reject one of the two once they reach it.
-func (c *Client) restoreRegistration(ctx context.Context) {
-	if node := c.state.GetNode(c.Self().ID); node != nil && node.Address != c.options.Node.Address {
+// restoreRegistration registers again whenever a copy of this data directory has registered at another address. The
+// other nodes reject one of the two once they reach it. A process that they have never reached may be the copy, so it
+// first waits for duplicateTimeout.
+func (c *Client) restoreRegistration(ctx context.Context, getIncomingPollTime func() time.Time) {
+	registeredAt := time.Now()
+	runPeriodically(ctx, heartbeatInterval, func() {
+		node := c.state.GetNode(c.Self().ID)
+		if node == nil || node.Address == c.options.Node.Address ||
+			getIncomingPollTime().IsZero() && time.Since(registeredAt) < c.duplicateTimeout {
+			return
+		}
 		_, err := c.submitRegistration(ctx)
 		c.options.Logger.Warn("a copy of this data directory has registered, so the node registered again",
 			"copy_address", node.Address, "error", err)
-	}
+		registeredAt = time.Now()
+	})
 }
 
 func (c *Client) setDuplicate(isDuplicate bool) error {

@@ -1,7 +1,10 @@
 package control
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -177,6 +180,23 @@ func TestNodeRegistersAgainAfterACopyOfItsDirectory(t *testing.T) {
 	waitUntil(t, "the catalog has the running node's address", func() bool {
 		return leader.state.GetNode(original.ID).Address == original.Address
 	})
+}
+
+func TestUnreachedCopyOfADirectoryDelaysItsNextRegistration(t *testing.T) {
+	t.Parallel()
+	leader, followers := waitForRoles(t, startCatalog(t))
+	original := followers[0]
+	copied := &Client{options: original.options, state: original.state, duplicateTimeout: time.Hour}
+	copied.options.Node.Address = porttest.ReserveAddress(t)
+	var output bytes.Buffer
+	copied.options.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*heartbeatInterval)
+	defer cancel()
+	copied.restoreRegistration(ctx, func() time.Time { return time.Time{} })
+	if address := leader.state.GetNode(original.Self().ID).Address; output.Len() > 0 ||
+		address != original.options.Node.Address {
+		t.Errorf("the catalog has address=%s, and the copy has logged %q", address, output.String())
+	}
 }
 
 func TestCatalogsWithOneAncestorIssueDifferentCopyIDs(t *testing.T) {

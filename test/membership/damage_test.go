@@ -66,6 +66,24 @@ func TestDamagedNodeKeepsRunningWhileItsGroupsNeedIt(t *testing.T) {
 	c.waitForRecords(damaged)
 }
 
+func TestNodeCountsAgainOnceItsFilesAreIntact(t *testing.T) {
+	c := startCluster(t, "tiers: {scrub_interval: 1s}", allRoles, allRoles, allRoles)
+	observer, damaged, stopped := c.nodes[0], c.nodes[1], c.nodes[2]
+	previousID := damaged.readNodeID()
+	stopped.Kill()
+	c.waitUntilDown(observer, stopped)
+	corruptLog(t, damaged)
+	c.waitForStatus(observer, func(status client.Status) bool { return hasProblem(status, "node_failing") })
+	corruptLog(t, damaged) // It flips the same bit back.
+	c.waitForStatus(observer, func(status client.Status) bool { return !hasProblem(status, "node_failing") })
+	stopped.start()
+	c.waitUntilReady(stopped)
+	c.waitUntilReady(damaged)
+	if id := damaged.readNodeID(); id != previousID {
+		t.Errorf("the node has id=%s, expected %s", id, previousID)
+	}
+}
+
 func TestUnreachableNodeIsNotReadyAndIsReported(t *testing.T) {
 	c := startCluster(t, "", allRoles, allRoles, allRoles, "warm")
 	observer, unreachable := c.nodes[0], c.nodes[3]
