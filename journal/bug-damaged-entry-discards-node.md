@@ -10,11 +10,12 @@ neither read the entry, they waited for each other for ever.
 
 **Fix.** Raft gives an index and a term to only one entry, so a replica gets a corrupt entry from any peer, and appends it as a copy. Until
 then, reads of that entry get 503, and a leader sends its followers only the entries before it. The scrub repeats its check while it waits,
-and withdraws the finding once the corrupt segment is released. A peer of 0.3.0 has no such call.
+and withdraws the finding once the corrupt segment is released. A peer of 0.3.0 has no such call. A leader whose snapshot file is corrupt
+hands over to another voter.
 
 **Still open.** A start with a corrupt batch cannot know which records it had, and one of them can be a vote, so skipping it could elect two
 leaders. Raft has no way to postpone the apply of an entry either. In both cases the state stays in `retired/`, and with one damaged disk
 nothing is lost.
 
-**Test.** `TestCorruptEntryIsReadFromAPeer`, `TestLeaderSendsAFollowerThePeersCopyOfACorruptEntry`, `TestSegmentWithACorruptEntryIsReleased`
-and `TestNodeCountsAgainOnceItsFilesAreIntact`. `TestLogWithACorruptEntryOpens` is expected to fail.
+**Test.** `TestCorruptEntryIsReadFromAPeer`, `TestLeaderSendsAFollowerThePeersCopyOfACorruptEntry`, `TestSegmentWithACorruptEntryIsReleased`,
+`TestLeaderWithACorruptSnapshotLetsAnotherVoterSendOne` and `TestNodeCountsAgainOnceItsFilesAreIntact`. `TestLogWithACorruptEntryOpens` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,41 @@ import (
 	"github.com/epochstore/epochstore/internal/porttest"
 )
 
+// meteredListener sums connectionBytes and the bytes read, for the connections that the server has not closed.
+type meteredListener struct {
+	net.Listener
+	heldBytes atomic.Int64
+}
+
+type meteredConnection struct {
+	net.Conn
+	listener  *meteredListener
+	heldBytes atomic.Int64
+}
+
+func (l *meteredListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	connection := &meteredConnection{Conn: socket, listener: l}
+	connection.addBytes(connectionBytes)
+	return connection, err
+}
+
+func (c *meteredConnection) addBytes(byteCount int) {
+	c.heldBytes.Add(int64(byteCount))
+	c.listener.heldBytes.Add(int64(byteCount))
+}
+
+func (c *meteredConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.addBytes(byteCount)
+	return byteCount, err
+}
+
+func (c *meteredConnection) Close() error {
+	c.listener.heldBytes.Add(-c.heldBytes.Swap(0))
+	return c.Conn.Close()
+}
+
 func TestConnectionsWithoutARequestAreLimited(t *testing.T) {
 	const limitBytes, connectionCount = 4 << 20, 300
 	for _, headerBytes := range []int{0, 200_000} {
@@ -29,8 +65,8 @@ func TestConnectionsWithoutARequestAreLimited(t *testing.T) {
 				<-unblock
 				return nil
 			})
-			server := NewServer(router, nil, slog.Default())
-			go func() { _ = server.Serve(NewConnectionLimiter(limitBytes).WrapListener(listener)) }()
+			server, meter := NewServer(router, nil, slog.Default()), &meteredListener{Listener: listener}
+			go func() { _ = server.Serve(NewConnectionLimiter(limitBytes).WrapListener(meter)) }()
 			defer time.Sleep(time.Hour) // Lets the goroutines of closed connections exit.
 			defer server.Close()
 			send := func(text string) net.Conn {
@@ -43,10 +79,21 @@ func TestConnectionsWithoutARequestAreLimited(t *testing.T) {
 			}
 			admitted := send("GET /slow HTTP/1.0\r\n\r\n")
 			var unfinished []net.Conn
+			admittedBytes := meter.heldBytes.Load()
+			checkHeldBytes := func() {
+				if heldBytes := meter.heldBytes.Load() - admittedBytes; heldBytes > limitBytes {
+					t.Fatalf("header_bytes=%d: held_bytes=%d with limit_bytes=%d", headerBytes, heldBytes, limitBytes)
+				}
+			}
 			for range connectionCount {
 				unfinished = append(unfinished, send("GET /slow HTTP/1.0\r\nBaggage: "+strings.Repeat("b", headerBytes)))
+				checkHeldBytes()
 			}
-			time.Sleep(5 * time.Second) // Each connection that was held back reads its header.
+			for range 1000 { // Each connection that was held back reads its header.
+				time.Sleep(5 * time.Millisecond)
+				synctest.Wait()
+				checkHeldBytes()
+			}
 			openCount := 0
 			for _, connection := range unfinished {
 				if _, err := io.WriteString(connection, "b"); err == nil {

@@ -108,3 +108,21 @@ func TestSegmentWithACorruptEntryIsReleased(t *testing.T) {
 		return slices.Contains(node.getMachine(testGroup).listEntries(), corruptibleData)
 	})
 }
+
+func TestLeaderWithACorruptSnapshotLetsAnotherVoterSendOne(t *testing.T) {
+	c := startCluster(t, 3)
+	_, _, lateNode := c.waitForRoles()
+	lateNode.stop()
+	for _, node := range c.nodes {
+		if node != lateNode {
+			c.compactOn(node, node.peer.Address)
+		}
+	}
+	leader, _, _ := c.waitForRoles()
+	snapshots, _ := leader.host.Load().listSnapshots(t.Context())
+	file, _ := leader.disk.OpenFile(formatSnapshotName(snapshots[0].FileID))
+	_, _ = file.WriteAt([]byte("corrupt"), 0)
+	lateNode.start()
+	c.waitForEntry(testGroup, leader.peer.Address, lateNode)
+	leader.expectRunning()
+}

@@ -211,6 +211,14 @@ func (h *Host) transferSnapshot(to model.Peer, header snapshotHeader, file wal.F
 	h.snapshotSlots <- struct{}{}
 	defer func() { <-h.snapshotSlots }()
 	data, err := readSnapshotFile(file, header.Metadata)
+	if isCorruption(err) { // VerifyFiles reports it, and another voter has a snapshot of its own.
+		h.inbox.post(func() {
+			if r := h.replicas[header.Group]; r != nil && r.leaderTerm != 0 {
+				r.yieldLeadership(nil)
+			}
+		})
+		return err
+	}
 	if err != nil {
 		h.fail(err)
 		return err

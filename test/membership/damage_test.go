@@ -116,6 +116,7 @@ func TestEveryInterfaceNamesTheAwaitedVoter(t *testing.T) {
 	}
 	connection, wait := c.nodes[3].connect(), "declare-lost "+missing.Name
 	c.waitForRefusal(wait, connection.CheckReady)
+	c.waitForRefusal("disk writable", connection.CheckReady) // A running voter with a full disk gives no report either.
 	c.waitForRefusal(wait, func(ctx context.Context) error {
 		_, err := connection.Query(ctx, client.QueryRequest{Signal: client.Logs})
 		return err
