@@ -42,8 +42,11 @@ type OriginPage struct {
 // ListOrigins returns one page of origins.
 func (c *Client) ListOrigins(ctx context.Context, filter OriginFilter) (page OriginPage, err error) {
 	parameters := url.Values{
-		"snapshot": {filter.Snapshot}, "service": {filter.Service}, "signal": {string(filter.Signal)},
+		"service": {filter.Service}, "signal": {string(filter.Signal)},
 		"search": {filter.Search}, "state": filter.States, "cursor": {filter.Cursor},
+	}
+	if filter.Snapshot != "" {
+		parameters.Set("snapshot", filter.Snapshot)
 	}
 	if filter.Limit != 0 {
 		parameters.Set("limit", strconv.Itoa(filter.Limit))

@@ -142,6 +142,12 @@ func TestEmptyValueSelectsNoDefault(t *testing.T) {
 			t.Errorf("%s '': exit_code=%d, error_output=%q; expected a refusal", commandLine, exitCode, errorOutput)
 		}
 	}
+	for _, commandLine := range []string{"query logs --tenant", "query logs --snapshot", "loadgen --tenant"} {
+		exitCode, _, errorOutput := runCommand(append(strings.Fields(commandLine), " ")...)
+		if exitCode != 1 || !strings.Contains(errorOutput, "is empty") {
+			t.Errorf("%s ' ': exit_code=%d, error_output=%q; expected a refusal", commandLine, exitCode, errorOutput)
+		}
+	}
 	if exitCode, _, errorOutput := runCommand("query", "logs", "--cursor", ""); exitCode != 0 {
 		t.Errorf("an empty cursor has exit_code=%d, error_output=%q; expected 0", exitCode, errorOutput)
 	}

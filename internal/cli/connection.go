@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -58,7 +59,7 @@ func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
 		return fmt.Errorf("argument %d is empty", index+1)
 	}
 	command.Flags().Visit(func(flag *pflag.Flag) {
-		isEmpty := flag.Value.Type() == "string" && flag.Value.String() == ""
+		isEmpty := flag.Value.Type() == "string" && strings.TrimSpace(flag.Value.String()) == ""
 		if list, isList := flag.Value.(pflag.SliceValue); isList {
 			isEmpty = len(list.GetSlice()) == 0
 		}
@@ -71,6 +72,9 @@ func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
 
 func (f *connectionFlags) resolveOptions() (options client.Options, err error) {
 	options, options.APIKey = f.options, os.Getenv(apiKeyVariable)
+	if options.Tenant != "" && strings.TrimSpace(options.Tenant) == "" { // HTTP would trim it to the default tenant.
+		return options, errors.New("--tenant is empty apart from spaces; give it a value or omit it")
+	}
 	if f.clusterDirectory != "" {
 		options.URLs, err = devcluster.ReadURLs(f.clusterDirectory)
 		if err != nil {

@@ -78,7 +78,7 @@ export async function validateInput(path, options) {
  */
 export async function readWithFallback(snapshot, read) {
   try {
-    return await read(snapshot);
+    return await read(snapshot || undefined);
   } catch (error) {
     if (!snapshot || !(error instanceof APIError) || ![404, 410].includes(error.status)) throw error;
     document.querySelector("#snapshot-notice")?.removeAttribute("hidden");
