@@ -1,6 +1,7 @@
 package lokiapi
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -10,18 +11,23 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // A tail sends the lines that each epoch adds to the previous one, whatever their times.
 const (
 	tailInterval = 500 * time.Millisecond
-	maxTailLines = 2000 // Per message.
+	maxTailLines = 2000 // Per message, and per tailInterval.
+	// maxBacklogIntervals is the number of missed intervals whose lines a tail reads at once.
+	maxBacklogIntervals = 10
 
 	maxTailCount     = 64 // Per node.
 	maxTailDuration  = time.Hour
@@ -37,44 +43,95 @@ type tail struct {
 	engine entryReader
 	query  string
 	epoch  *catalog.Epoch // The newest whose lines were sent.
-	// unsentNanos is after the time of every line that was sent.
+	// unsentNanos is after the time of every line that was sent, except futureLines.
 	unsentNanos int64
+	// futureLines are the sent lines from unsentNanos on, in ascending order. They were ahead of their epoch.
+	futureLines []sentLine
 }
 
-// listNewest returns the newest entries of request in ascending order, and advances t to snapshot.
+type sentLine struct {
+	timeNanos int64
+	hash      uint64
+}
+
+func identifyLine(entry logql.Entry) sentLine {
+	return sentLine{entry.TimeNanos, xxh3.Hash(wire.Marshal(entry))}
+}
+
+// listNewest returns the newest entries of request in ascending order.
 func (t *tail) listNewest(
 	ctx context.Context, snapshot catalog.Snapshot, request logql.EntryRequest,
 ) ([]logql.Entry, error) {
 	request.Query, request.IsBackward = t.query, true
 	entries, err := t.engine.ListEntries(ctx, snapshot, request)
-	if err != nil {
-		return nil, err
-	}
-	if t.epoch = snapshot.Epoch; len(entries) > 0 {
-		t.unsentNanos = max(t.unsentNanos, entries[0].TimeNanos+1)
-	}
 	slices.Reverse(entries)
-	return entries, nil
+	return entries, err
 }
 
-// listNewEntries returns the ascending entries that snapshot adds to t.epoch. If some can be missing, droppedNanos is
-// a time for dropped_entries, and otherwise 0.
+// recordSent advances t to epoch, of which entries are sent.
+func (t *tail) recordSent(epoch *catalog.Epoch, entries []logql.Entry) {
+	t.epoch = epoch
+	for _, entry := range entries {
+		if entry.TimeNanos > epoch.SealedAt {
+			t.futureLines = append(t.futureLines, identifyLine(entry))
+		} else {
+			t.unsentNanos = max(t.unsentNanos, entry.TimeNanos+1)
+		}
+	}
+	slices.SortFunc(t.futureLines, func(a, b sentLine) int { return cmp.Compare(a.timeNanos, b.timeNanos) })
+	if excessCount := len(t.futureLines) - maxTailLines; excessCount > 0 {
+		t.unsentNanos = max(t.unsentNanos, t.futureLines[excessCount-1].timeNanos+1)
+	}
+	t.futureLines = slices.DeleteFunc(t.futureLines, func(line sentLine) bool { return line.timeNanos < t.unsentNanos })
+}
+
+// removeSent returns entries without t.futureLines.
+func (t *tail) removeSent(entries []logql.Entry) []logql.Entry {
+	counts := map[sentLine]int{}
+	for _, line := range t.futureLines {
+		counts[line]++
+	}
+	return slices.DeleteFunc(entries, func(entry logql.Entry) bool {
+		line := identifyLine(entry)
+		counts[line]--
+		return counts[line] >= 0
+	})
+}
+
+// listNewEntries returns the ascending entries that snapshot adds to t.epoch, and advances t. If some can be missing,
+// droppedNanos is a time for dropped_entries, and otherwise 0.
 func (t *tail) listNewEntries(
 	ctx context.Context, snapshot catalog.Snapshot,
 ) (entries []logql.Entry, droppedNanos int64, err error) {
 	if snapshot.Epoch.Number <= t.epoch.Number {
 		return nil, 0, nil
 	}
-	request := logql.EntryRequest{Times: model.AllTime, Limit: maxTailLines + 1, AfterEpoch: t.epoch}
+	intervalCount := min(max((snapshot.Epoch.SealedAt-t.epoch.SealedAt)/int64(tailInterval), 1), maxBacklogIntervals)
+	entries, droppedNanos, err = t.listUnsent(ctx, snapshot, int(intervalCount)*maxTailLines)
+	if intervalCount > 1 && (admission.IsOverRequestLimit(err) || model.HasCode(err, model.CodeRateLimited)) {
+		entries, droppedNanos, err = t.listUnsent(ctx, snapshot, maxTailLines)
+	}
+	if err == nil {
+		t.recordSent(snapshot.Epoch, entries)
+	}
+	return entries, droppedNanos, err
+}
+
+// listUnsent is listNewEntries for at most limit entries. It does not advance t.
+func (t *tail) listUnsent(
+	ctx context.Context, snapshot catalog.Snapshot, limit int,
+) (entries []logql.Entry, droppedNanos int64, err error) {
+	request := logql.EntryRequest{Times: model.AllTime, Limit: limit + 1, AfterEpoch: t.epoch}
 	entries, err = t.listNewest(ctx, snapshot, request)
 	if model.HasCode(err, model.CodeGone) { // Only its time can now show that a line is new.
 		request.Times.Start, request.AfterEpoch, droppedNanos = t.unsentNanos, nil, max(t.unsentNanos, 1)
 		entries, err = t.listNewest(ctx, snapshot, request)
+		entries = t.removeSent(entries)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	if len(entries) > maxTailLines {
+	if len(entries) > limit {
 		entries, droppedNanos = entries[1:], max(entries[0].TimeNanos, 1)
 	}
 	return entries, droppedNanos, nil
@@ -104,6 +161,7 @@ func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
+	t.recordSent(read.Snapshot.Epoch, entries)
 	// The Upgrader refuses a page of another origin, and answers every failed request itself.
 	if connection, err := new(websocket.Upgrader).Upgrade(writer, request, nil); err == nil {
 		defer connection.Close()
@@ -132,8 +190,10 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 	request, ticker := read.Request, time.NewTicker(tailInterval)
 	defer ticker.Stop()
 	for droppedNanos := int64(0); ; {
-		if len(entries) > 0 || droppedNanos != 0 {
-			message := appendStreams([]byte{'{'}, "streams", entries, isCategorized(request))
+		for ; len(entries) > 0 || droppedNanos != 0; droppedNanos = 0 {
+			lineCount := min(len(entries), maxTailLines)
+			message := appendStreams([]byte{'{'}, "streams", entries[:lineCount], isCategorized(request))
+			entries = entries[lineCount:]
 			if droppedNanos != 0 {
 				message = append(message,
 					`,"dropped_entries":[{"labels":{},"timestamp":"`+strconv.FormatInt(droppedNanos, 10)+`"}]`...)

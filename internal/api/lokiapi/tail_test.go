@@ -35,13 +35,10 @@ func (e *epochLines) ListEntries(
 
 func TestTailSendsOrReportsEveryLine(t *testing.T) {
 	type batch struct{ second, lineCount int }
-	getSnapshot := func(number model.EpochNumber) catalog.Snapshot {
-		return catalog.Snapshot{Tenant: "default", Epoch: &catalog.Epoch{Number: number, OldestUnflushed: []int64{0}}}
-	}
 	for name, test := range map[string]struct {
-		batches                [2]batch
-		sentCount              int
-		isMerged, expectReport bool
+		batches                 [2]batch
+		sentCount, stallSeconds int
+		isMerged, expectReport  bool
 	}{
 		"newer lines":          {batches: [2]batch{{10, 2500}, {20, 50}}, sentCount: 50},
 		"equal lines":          {batches: [2]batch{{10, 50}, {10, 50}}, sentCount: 50},
@@ -51,17 +48,34 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 		"burst after a future": {batches: [2]batch{{40, 1}, {10, 3000}}, sentCount: 2000, expectReport: true},
 		"newer merged lines":   {batches: [2]batch{{10, 9}, {20, 50}}, isMerged: true, sentCount: 50, expectReport: true},
 		"late merged lines":    {batches: [2]batch{{10, 9}, {5, 50}}, isMerged: true, expectReport: true},
+		"merged lines after a future": {
+			batches: [2]batch{{300, 2}, {20, 50}}, isMerged: true, sentCount: 50, expectReport: true,
+		},
+		"equal merged future lines": {
+			batches: [2]batch{{300, 2}, {300, 3}}, isMerged: true, sentCount: 3, expectReport: true,
+		},
+		"backlog of a stall": {batches: [2]batch{{10, 1}, {20, 3300}}, stallSeconds: 160, sentCount: 3300},
+		"excessive backlog": {
+			batches: [2]batch{{10, 1}, {20, 20_001}}, stallSeconds: 160, sentCount: 20_000, expectReport: true,
+		},
 	} {
+		getSnapshot := func(number model.EpochNumber) catalog.Snapshot {
+			sealedAt := blocktest.Build("default", model.Logs, newRow(10+int(number)*test.stallSeconds, "", "")).GetTimes()[0]
+			return catalog.Snapshot{
+				Tenant: "default", Epoch: &catalog.Epoch{Number: number, SealedAt: sealedAt, OldestUnflushed: []int64{0}},
+			}
+		}
 		lines := &epochLines{isMerged: test.isMerged}
 		for _, current := range test.batches {
 			lines.blocks = append(lines.blocks, blocktest.Build("default", model.Logs,
 				slices.Repeat([]blocktest.Row{newRow(current.second, "api", "line")}, current.lineCount)...))
 		}
 		subject := &tail{engine: lines, query: `{} | json`}
-		_, err := subject.listNewest(t.Context(), getSnapshot(0), logql.EntryRequest{Times: model.AllTime, Limit: 5})
+		entries, err := subject.listNewest(t.Context(), getSnapshot(0), logql.EntryRequest{Times: model.AllTime, Limit: 5})
 		if err != nil {
 			t.Fatal(err)
 		}
+		subject.recordSent(getSnapshot(0).Epoch, entries)
 		entries, droppedNanos, err := subject.listNewEntries(t.Context(), getSnapshot(1))
 		if err != nil || len(entries) != test.sentCount || (droppedNanos != 0) != test.expectReport {
 			t.Errorf("%s: sent_count=%d dropped_nanos=%d err=%v, expected %d and report=%t",
