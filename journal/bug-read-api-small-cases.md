@@ -14,7 +14,6 @@
 
 Left as they are:
 
-- LogQL's `x / 0` is `+Inf`, and in Loki `NaN`. The documentation of 0.3.0 states that, and queries can depend on it.
 - If a rollup's primary replica cannot reach any copy of the rows that fill a gap, the standby is not asked, although an asymmetric partition
   may let it reach them. The read gets 503 within 9 s, and a second attempt elsewhere would double that for every real outage. Counts then use
   the rows.

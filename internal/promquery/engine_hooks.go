@@ -27,6 +27,7 @@ func init() {
 			promql.FunctionCalls[name] = withYield(withDeltas(name, function))
 		}
 	}
+	promql.FunctionCalls[divisorFunction] = replaceZerosWithNaN
 }
 
 // runQuery executes a prepared query of source, which yields and ends with ctx.
