@@ -1,13 +1,21 @@
-# Concurrent sessions of one source supersede each other
+# Concurrent sessions of one source superseded each other
 
 A lead of an independent model tester, confirmed by a test. Two processes of one host send numbered batches with watermarks and
-their own sessions, but without `X-Source-Id`. If the older one stalls for 2 minutes, its windows are complete without its records.
+their own sessions, but without `X-Source-Id`. If the older one stalled for 2 minutes, its windows were complete without its records.
 
-**Cause.** Both have the host as their source, and a newer session of a source is taken for its restart.
+**Cause.** Both have the host as their source, and a newer session of a source was taken for its restart.
 
-**Open.** Three rules were considered, none built. Never superseding a derived source leaves every restarted process silent for
-a day, and a Go `Stream` states the derived source from its second batch. Requiring a common service does that to an agent
-whose applications have changed. Requiring that the sessions did not overlap does it to a process whose successor starts
-first. Giving each process an `X-Source-Id` avoids the bug.
+**Fix.** A stream remembers that its first batch stated no source; a Go `Stream` states the derived one from its second. Such a session
+counts only for its own services, and ends by the rule of instances: with a successor of its own in that service, which started toward
+its end or later. Investigations then check the request rate, as after any replacement. Between such a session and one with a stated
+source, the newer ends the older only if it carries all its services, which covers a restart across the upgrade.
 
-**Test.** `TestStalledSessionIsAwaitedBesideAConcurrentOne` is an expected failure.
+**Rejected.** Never superseding a derived source leaves every restarted process silent for a day. Requiring a common service of all
+sources does that to an agent whose applications have changed.
+
+**Cost.** A header and a stream have a new flag from cluster version 4, so the fix applies to sessions that begin after `finalize-upgrade`.
+A process that ends without a closure or a successor is `silent` until it is retired or forgotten, although another of its host has started.
+The listing of streams calls a replaced session `stale` instead of `closed`.
+
+**Test.** `TestAnonymousSessionEndsOnlyWithASuccessorOfItsOwn`, `TestStreamStaysAnonymousOnceItsSenderStatesTheDerivedSource`,
+`TestSpillMarksAnAnonymousStreamOnlyIfWindowsAwaitIt`.

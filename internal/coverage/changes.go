@@ -23,33 +23,37 @@ const (
 // declaration is the state of a stream with declared watermarks, for one service of its source.
 type declaration struct {
 	firstIndex                                        uint64 // Identifies the stream within its source.
+	lastIndex                                         uint64
 	watermark                                         int64
-	firstTime                                         int64 // Of the service, in any stream of the source.
+	firstTime                                         int64 // Of the service, in any stream of the source unless isAnonymous.
 	delivery, lateDelivery                            progress.Tick
 	signal                                            model.Signal
 	carriesService, isClosed, isSuperseded, isDelayed bool
+	isAnonymous                                       bool
 }
 
 func (s source) getDeclaration(stream *shard.Stream) declaration {
 	return declaration{
 		firstIndex: stream.FirstIndex, watermark: stream.Watermark, delivery: stream.Delivery,
-		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery,
-		isClosed: stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
+		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery, lastIndex: stream.LastIndex,
+		isAnonymous: stream.IsAnonymous,
+		isClosed:    stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
 }
 
 func (d *declaration) appendEncoded(buffer []byte) []byte {
-	buffer = append(buffer, byte(d.signal), wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed))
-	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery))
+	buffer = append(buffer, byte(d.signal),
+		wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed, d.isAnonymous))
+	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.lastIndex)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(d.firstTime))
 }
 
 func (d *declaration) read(reader *wire.Reader) {
 	d.signal = model.Signal(reader.ReadUvarint() % model.SignalCount)
-	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed)
+	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed, &d.isAnonymous)
 	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
-	d.lateDelivery = progress.Tick(reader.ReadUvarint())
+	d.lateDelivery, d.lastIndex = progress.Tick(reader.ReadUvarint()), reader.ReadUvarint()
 	d.watermark, d.firstTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
 }
 
@@ -203,7 +207,14 @@ func appendGroup(changes []byte, signal model.Signal, group progress.Run) []byte
 }
 
 func appendDeclaration(changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress) []byte {
-	state.firstTime, state.carriesService = service.FirstTime, stream.FindService(service.Name) != nil
+	ownService := stream.FindService(service.Name)
+	state.firstTime, state.carriesService = service.FirstTime, ownService != nil
+	if stream.IsAnonymous { // The other services of its source can be those of other processes.
+		if ownService == nil {
+			return changes
+		}
+		state.firstTime = ownService.FirstTime
+	}
 	changes = wire.AppendBytes(append(changes, changeDeclaration), service.Name)
 	return state.appendEncoded(wire.AppendBytes(changes, stream.Key.Source))
 }

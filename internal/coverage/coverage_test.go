@@ -28,16 +28,16 @@ func getTick(seconds int) progress.Tick { return progress.Tick(30_000 + seconds)
 
 // sender describes an origin that sends one batch with one record every interval seconds in [first, last].
 type sender struct {
-	host, process, session, service string
-	signal                          model.Signal
-	first, last, interval           int
-	isDeclared, isClosed, isStale   bool
-	delay                           int    // From a record's time to its receive time.
-	receivedAt                      int    // If set, the receive time of all batches.
-	gateway                         string // The named source of its spread batches.
-	source                          string // Of its stream, if that is not its host.
-	isHeartbeat, isLate             bool
-	sharedShardCount                int // If set, the batches rotate over the shared sources of this many shards.
+	host, process, session, service  string
+	signal                           model.Signal
+	first, last, interval            int
+	isDeclared, isClosed, isStale    bool
+	delay                            int    // From a record's time to its receive time.
+	receivedAt                       int    // If set, the receive time of all batches.
+	gateway                          string // The named source of its spread batches.
+	source                           string // Of its stream, if that is not its host.
+	isHeartbeat, isLate, isAnonymous bool
+	sharedShardCount                 int // If set, the batches rotate over the shared sources of this many shards.
 }
 
 func (s sender) getHeader(second int) *shard.Header {
@@ -46,6 +46,7 @@ func (s sender) getHeader(second int) *shard.Header {
 		Stream:      model.StreamKey{Tenant: "tenant", Source: cmp.Or(s.source, s.host), Session: s.session, Signal: s.signal},
 		ReceiveTime: getTime(receivedAt), Delivery: getTick(receivedAt), Watermark: getTime(second),
 		IsDeclared: s.isDeclared, IsClosed: s.isClosed && isLast, IsShared: s.sharedShardCount > 0,
+		IsAnonymous: s.isAnonymous,
 	}
 	if s.isHeartbeat {
 		return header

@@ -37,18 +37,6 @@ func TestWindowIsIncompleteWithoutAFirstLateRecord(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "first_late_record_is_no_gap", violation)
 }
 
-// Two processes of one host number their batches without X-Source-Id, so both have the host as their source.
-func TestStalledSessionIsAwaitedBesideAConcurrentOne(t *testing.T) {
-	stalled := newDeclaring("a", model.Logs, 0, 1900).with(func(s *sender) { s.session = "first" })
-	other := newDeclaring("a", model.Logs, 500, endOfTests).with(func(s *sender) { s.session, s.service = "second", "mail" })
-	cluster := newSenderCluster(t, []sender{stalled, other})
-	var violation error
-	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2100)), "ledger")[0]; coverage.Complete {
-		violation = fmt.Errorf("coverage=%+v passes the watermark of the service's only sender", coverage)
-	}
-	knownbugtest.ExpectFailure(t, "concurrent_sessions_supersede_each_other", violation)
-}
-
 func TestWatermarksOfAllGatewaysEndTheOriginsOfTheirSpreadBatches(t *testing.T) {
 	senders := []sender{newRelayed("b", model.Logs, 0, endOfTests)}
 	for _, gateway := range []string{"first", "second"} {

@@ -150,9 +150,13 @@ func (v *partitionView) judgeInstance(
 		return &result[signal][len(result[signal])-1]
 	}
 	isDeclaring := slices.ContainsFunc(member.declarations, c.isActive)
+	sessions := c.judgeAnonymousSessions(member)
 	for index := range member.declarations {
 		streamDeclaration := &member.declarations[index]
 		j, signal := c.judgeDeclaration(streamDeclaration), streamDeclaration.signal
+		if streamDeclaration.isAnonymous {
+			j, sessions = sessions[0], sessions[1:]
+		}
 		j.isHostActive = isDeclaring
 		if !buffers.signals.contains(signal) && j.state == stateCurrent {
 			j.state = stateUnlisted

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 func TestAnonymousBatchSpeaksOnlyForItself(t *testing.T) {
@@ -53,5 +55,51 @@ func TestAnonymousBatchSpeaksOnlyForItself(t *testing.T) {
 				t.Errorf("streams are %s, expected %s", actual, testCase.expected)
 			}
 		})
+	}
+}
+
+func TestStreamStaysAnonymousOnceItsSenderStatesTheDerivedSource(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.raiseVersion()
+	for index := range uint64(2) {
+		metadata := Metadata{IsAnonymous: index == 0, IsDeclared: true, Sequence: index + 1, DeliveryID: index + 1}
+		cluster.mustSend(t, newTestBatch(metadata, "a", time.Duration(index)*time.Second))
+	}
+	leader := cluster.leader.replica
+	history, err := DecodeHistory(History{Base: leader.base, Headers: leader.headers}.Encode())
+	if err == nil {
+		history, err = DecodeHistory(History{Base: history.Base.Advance(history.Headers, leader.table.Index)}.Encode())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if stream := history.Base.Streams[testStream]; !stream.IsAnonymous {
+		t.Errorf("stream=%+v, expected IsAnonymous", stream)
+	}
+}
+
+func TestSpillMarksAnAnonymousStreamOnlyIfWindowsAwaitIt(t *testing.T) {
+	stream := &Stream{Key: testStream, IsDeclared: true, IsAnonymous: true, Services: []ServiceProgress{{Name: "a"}}}
+	table := &Table{Streams: map[model.StreamKey]*Stream{testStream: stream}}
+	spills := []Spill{{BeforeTime: 1, BeforeTick: 1, IsPerSignal: true}}
+	for _, isAwaited := range []bool{false, true} {
+		awaited := map[string]map[OriginKey]bool{testTenant: {{"a", testStream.Source, testStream.Signal}: isAwaited}}
+		if transfers := table.markForgottenOrigins(spills, 1, 1, awaited); (len(transfers) > 0) != isAwaited {
+			t.Errorf("is_awaited=%t gives transfers=%+v", isAwaited, transfers)
+		}
+	}
+}
+
+func TestSpillAwaitsANamedStreamUnlessAnAnonymousOneCarriesItsServices(t *testing.T) {
+	for service, expected := range map[string]bool{"a": false, "b": true} {
+		named := &Stream{Key: testStream, FirstIndex: 1, IsDeclared: true, Services: []ServiceProgress{{Name: "a"}}}
+		anonymous := &Stream{
+			Key: testStream, FirstIndex: 2, IsDeclared: true, IsAnonymous: true, Services: []ServiceProgress{{Name: service}},
+		}
+		anonymous.Key.Session = "later"
+		table := &Table{Streams: map[model.StreamKey]*Stream{named.Key: named, anonymous.Key: anonymous}}
+		if isAwaited := table.findAwaitedStreams(true); isAwaited[named] != expected || isAwaited[anonymous] {
+			t.Errorf("service=%q gives is_awaited=%v, expected %t for the named stream", service, isAwaited, expected)
+		}
 	}
 }

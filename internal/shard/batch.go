@@ -156,6 +156,7 @@ func (b *Batch) Discard() { b.records.Release() }
 func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 	header := b.entry.header
 	header.Delivery, b.tracksLateness = tick, version >= model.Version040
+	header.IsAnonymous = b.isAnonymous && header.Sequence != 0 && version >= model.Version040
 	if header.DeclaresStream() {
 		header.Services = b.records.Services
 		return

@@ -82,6 +82,15 @@ func (t *Table) markForgottenOrigins(
 	}
 	for key, stream := range t.Streams {
 		addOrigins(key, stream.Origins)
+		if !stream.IsAnonymous || !stream.IsDeclared || stream.IsClosed || !selectsStream(spills, stream, false) {
+			continue
+		}
+		awaited, isKnown := awaitedOrigins[key.Tenant]
+		for _, service := range stream.Services {
+			if !isKnown || awaited[OriginKey{service.Name, key.Source, key.Signal}] {
+				addService(key, service.Name, stream.Watermark)
+			}
+		}
 	}
 	for key, origins := range t.Transferred {
 		addOrigins(key, origins)

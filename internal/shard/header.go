@@ -25,7 +25,9 @@ type Header struct {
 	IsClosed     bool
 	IsShared     bool // The stream has arbitrary batches of senders that span shards.
 	IsLate       bool // LateCount is positive. It is false before cluster version 4.
-	Delivery     progress.Tick
+	// IsAnonymous marks a numbered batch without a stated source. It is false before cluster version 4.
+	IsAnonymous bool
+	Delivery    progress.Tick
 
 	Times     model.TimeRange // Of the stored records. Empty if there are none.
 	IndexTime int64           // The time under which the batch index files the batch, or untimed.
@@ -74,7 +76,8 @@ func appendHeader(buffer []byte, header *Header) []byte {
 		return wire.AppendBytes(buffer, wire.Marshal(header.Command))
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
-	buffer = append(buffer, wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate))
+	buffer = append(buffer,
+		wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate, header.IsAnonymous))
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -154,7 +157,7 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 // readHeaderPrefix reads the fields with which the header of a batch starts in every version.
 func readHeaderPrefix(reader *wire.Reader) *Header {
 	header := &Header{Stream: readStreamKey(reader)}
-	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate)
+	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate, &header.IsAnonymous)
 	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
 	header.LateCount = reader.ReadUvarint()
 	return header

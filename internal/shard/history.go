@@ -145,8 +145,8 @@ func readRunList(reader *wire.Reader) (list *RunList) {
 
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
-	buffer = append(buffer,
-		wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed, stream.LateDelivery != 0))
+	buffer = append(buffer, wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
+		stream.LateDelivery != 0, stream.IsAnonymous))
 	buffer = wire.AppendUvarints(buffer,
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
@@ -164,7 +164,8 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
 	var hasLateDelivery bool
-	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery)
+	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery,
+		&stream.IsAnonymous)
 	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
 	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {

@@ -33,7 +33,8 @@ type Spill struct {
 	BeforeTick progress.Tick `cbor:"3,keyasint"`
 	// IncludesDeclared also selects the open streams with declared watermarks that no session has superseded.
 	IncludesDeclared bool `cbor:"4,keyasint,omitempty"`
-	// IsPerSignal applies Stream.Supersedes. Before cluster version 4, the newest stream of a source supersedes all.
+	// IsPerSignal lets only a declaring stream of the same signal supersede one. Before cluster version 4, the newest
+	// stream of a source supersedes all.
 	IsPerSignal bool `cbor:"5,keyasint,omitempty"`
 	// FutureTime is the record time above which an origin is judged by the lease clock alone, because a clock was ahead.
 	// It is zero before cluster version 4.
@@ -45,16 +46,26 @@ func (s Spill) selects(tenant string, wallTime int64, tick progress.Tick) bool {
 }
 
 // Supersedes reports whether s continues other, a stream of its source, in a later session. Only a stream that declares
-// watermarks can continue one that does.
+// watermarks can continue one that does. A session of an anonymous stream says nothing about the other processes of its
+// host, so among two of those the reader decides.
 func (s *Stream) Supersedes(other *Stream) bool {
-	return s.followsSession(other) && s.Key.Signal == other.Key.Signal && (s.IsDeclared || !other.IsDeclared)
+	switch {
+	case !s.followsSession(other) || s.Key.Signal != other.Key.Signal:
+		return false
+	case !other.IsDeclared || !s.IsAnonymous && !other.IsAnonymous:
+		return s.IsDeclared || !other.IsDeclared
+	}
+	lacksService := func(service ServiceProgress) bool { return s.FindService(service.Name) == nil }
+	return s.IsDeclared && s.IsAnonymous != other.IsAnonymous && len(other.Services) > 0 &&
+		!slices.ContainsFunc(other.Services, lacksService)
 }
 
 func (s *Stream) followsSession(other *Stream) bool {
 	return !s.IsShared && !other.IsShared && s.FirstIndex > other.FirstIndex && s.Key.Session != other.Key.Session
 }
 
-// findAwaitedStreams returns the open streams with declared watermarks that no session has superseded.
+// findAwaitedStreams returns the open streams with declared watermarks that no session has superseded, without the
+// anonymous ones, which are forgotten like origins.
 func (t *Table) findAwaitedStreams(isPerSignal bool) map[*Stream]bool {
 	getGroup := func(key model.StreamKey) model.StreamKey {
 		if !isPerSignal {
@@ -62,16 +73,20 @@ func (t *Table) findAwaitedStreams(isPerSignal bool) map[*Stream]bool {
 		}
 		return getSourceKey(key)
 	}
-	newestStreams := map[model.StreamKey]*Stream{}
+	newestStreams, anonymousStreams := map[model.StreamKey]*Stream{}, map[model.StreamKey][]*Stream{}
 	for key, stream := range t.Streams {
 		newest := newestStreams[getGroup(key)]
-		if (stream.IsDeclared || !isPerSignal) && (newest == nil || stream.FirstIndex > newest.FirstIndex) {
+		if stream.IsAnonymous {
+			anonymousStreams[getGroup(key)] = append(anonymousStreams[getGroup(key)], stream)
+		} else if (stream.IsDeclared || !isPerSignal) && (newest == nil || stream.FirstIndex > newest.FirstIndex) {
 			newestStreams[getGroup(key)] = stream
 		}
 	}
 	isAwaited := map[*Stream]bool{}
 	for key, stream := range t.Streams {
-		if stream.IsDeclared && !stream.IsClosed && !newestStreams[getGroup(key)].followsSession(stream) {
+		if stream.IsDeclared && !stream.IsClosed && !stream.IsAnonymous &&
+			!newestStreams[getGroup(key)].followsSession(stream) &&
+			!slices.ContainsFunc(anonymousStreams[getGroup(key)], func(other *Stream) bool { return other.Supersedes(stream) }) {
 			isAwaited[stream] = true
 		}
 	}
@@ -82,16 +97,19 @@ func (t *Table) findAwaitedStreams(isPerSignal bool) map[*Stream]bool {
 func (t *Table) spillStreams(spills []Spill) (spilledStreams []*Stream) {
 	isAwaited := t.findAwaitedStreams(spills[0].IsPerSignal)
 	for key, stream := range t.Streams {
-		if slices.ContainsFunc(spills, func(spill Spill) bool {
-			return spill.selects(key.Tenant, stream.ReceiveTime, stream.Delivery) &&
-				(spill.IncludesDeclared || !isAwaited[stream])
-		}) {
+		if selectsStream(spills, stream, isAwaited[stream]) {
 			spilledStreams = append(spilledStreams, stream)
 			t.spilledIndexTime = max(t.spilledIndexTime, stream.maxIndexTime)
 			delete(t.Streams, key)
 		}
 	}
 	return spilledStreams
+}
+
+func selectsStream(spills []Spill, stream *Stream, isAwaited bool) bool {
+	return slices.ContainsFunc(spills, func(spill Spill) bool {
+		return spill.selects(stream.Key.Tenant, stream.ReceiveTime, stream.Delivery) && (spill.IncludesDeclared || !isAwaited)
+	})
 }
 
 func selectsOrigin(spills []Spill, tenant string, origin *progress.Origin) bool {

@@ -26,6 +26,8 @@ type Stream struct {
 	IsClosed   bool
 	IsShared   bool
 	IsDelayed  bool // Its last records arrived after MaxTimelyDelay, and no heartbeat has passed them.
+	// IsAnonymous is that of its first header. Other sessions of its source can be those of other processes.
+	IsAnonymous bool
 
 	Delivery         progress.Tick     // Of the last batch.
 	ClosedDelivery   progress.Tick     // Of the last batch that closed it while it had no declarations.
@@ -110,7 +112,9 @@ func (t *Table) Advance(headers []*Header, index uint64) *Table {
 
 // copyStream replaces previous, which is nil before the first batch of a stream, with a copy that no reader has.
 func (t *Table) copyStream(previous *Stream, header *Header) *Stream {
-	stream := Stream{Key: header.Stream, FirstIndex: header.Index, Sequence: header.BaseSequence}
+	stream := Stream{
+		Key: header.Stream, FirstIndex: header.Index, Sequence: header.BaseSequence, IsAnonymous: header.IsAnonymous,
+	}
 	if previous != nil {
 		stream = *previous
 	}

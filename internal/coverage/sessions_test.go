@@ -1,0 +1,48 @@
+package coverage
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Processes of one host number their batches without X-Source-Id, so all have the host as their source.
+func TestAnonymousSessionEndsOnlyWithASuccessorOfItsOwn(t *testing.T) {
+	newSession := func(session, service string, first, last int) sender {
+		return newDeclaring("a", model.Logs, first, last).with(func(s *sender) {
+			s.session, s.service, s.isAnonymous = session, service, true
+		})
+	}
+	withSource := func(s sender) sender { return s.with(func(s *sender) { s.isAnonymous = false }) }
+	stalled, restarted := newSession("1", "ledger", 0, 1900), newSession("2", "ledger", 1910, endOfTests)
+	otherService := newSession("3", "mail", 1910, endOfTests)
+	const silent, lagging, covered = "logs:silent@1900 silent(a@1900)", "logs:lagging@1900 lagging(a@1900)", "logs:covered"
+	checkCompleteness(t, []completenessCase{
+		{"another service runs", []sender{stalled, newSession("2", "mail", 500, endOfTests)}, 2100, silent},
+		{"another service starts", []sender{stalled, otherService}, 2100, silent},
+		{"another worker runs", []sender{stalled, newSession("2", "ledger", 500, endOfTests)}, 2100, lagging},
+		{
+			"another worker restarts",
+			[]sender{stalled, newSession("2", "ledger", 10, 1950), newSession("3", "ledger", 1960, endOfTests)}, 2100, lagging,
+		},
+		{"an agent starts", []sender{stalled, withSource(otherService)}, 2100, lagging},
+		{"a process starts beside an agent", []sender{withSource(stalled), otherService}, 2100, silent},
+		{"it restarts", []sender{stalled, restarted}, 2100, covered},
+		{"it has just restarted", []sender{stalled, restarted}, 2010, "logs:not_yet_due@1900"},
+		{"its successor starts first", []sender{stalled, newSession("2", "ledger", 1800, endOfTests)}, 2100, covered},
+		{
+			"it restarts twice",
+			[]sender{newSession("0", "ledger", -2000, -10), stalled, restarted}, 2100, covered,
+		},
+		{
+			"it restarts with old records",
+			[]sender{stalled, newSession("2", "ledger", 1000, 2050).withReceiveTime(2050)}, 2060, covered,
+		},
+		{"it restarts with a source", []sender{stalled, withSource(restarted)}, 2100, covered},
+		{"it restarts without one", []sender{withSource(stalled), restarted}, 2100, covered},
+		{
+			"another service stalls",
+			[]sender{newSession("2", "mail", 500, 1900), newSession("1", "ledger", 0, endOfTests)}, 2100, covered,
+		},
+	})
+}
