@@ -69,6 +69,8 @@ type Acknowledgement struct {
 	// The tenant that has the batch, and its limits. They are zero in a response of release 0.3.0 or earlier.
 	Tenant                                           string
 	MaxAttributes, MaxNestingDepth, RetentionSeconds int
+	// The node's limit on a decoded batch, and the cluster's version. They are zero in such a response too.
+	MaxDecodedBytes, ClusterVersion int
 }
 
 // NewSession returns a random session name.
@@ -120,6 +122,8 @@ func (c *Client) sendBatch(ctx context.Context, batch Batch, binarySource string
 	result.MaxAttributes, _ = strconv.Atoi(response.Header.Get("X-Max-Attributes"))
 	result.MaxNestingDepth, _ = strconv.Atoi(response.Header.Get("X-Max-Nesting-Depth"))
 	result.RetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds"))
+	result.MaxDecodedBytes, _ = strconv.Atoi(response.Header.Get("X-Max-Decoded-Bytes"))
+	result.ClusterVersion, _ = strconv.Atoi(response.Header.Get("X-Cluster-Version"))
 	result.ServerTime, _ = http.ParseTime(response.Header.Get("Date"))
 	result.Sequence, _ = strconv.ParseUint(response.Header.Get("X-Batch-Sequence"), 10, 64)
 	// The responses of the three signals have the same wire format.

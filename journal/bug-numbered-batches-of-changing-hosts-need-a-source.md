@@ -13,4 +13,8 @@ name, when b's batch 2 overtakes its batch 1. Storing it in a's stream
 [doubles it and refuses a's next batch](bug-senders-unnamed-stream-takes-other-sender.md). Storing it in b's stream
 breaks that stream's prefix, and a permanent refusal loses it. Only 503 is safe; its message names the header.
 
+**Compared with 0.3.0.** All 125 series of three batches from a heartbeat, host a, host b, both hosts and no host were sent to both
+releases, with the same number again after a 400. Every batch with records that 0.3.0 accepts is accepted. Only a heartbeat before
+the first records differs: it gets 400, where 0.3.0 stored it and then refused a host's records for ever.
+
 **Test.** `TestStreamWithoutASourceTakesBatchesOfAnyHost`; `TestKnownBugsOfDeduplication` for the open case.

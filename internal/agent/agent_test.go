@@ -40,6 +40,9 @@ type mockStore struct {
 
 	retentionSeconds int
 	unknownKey       string
+	isRelease030     bool
+	maxDecodedBytes  int
+	rejectedCount    uint64 // Of every nonempty batch.
 }
 
 func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -55,7 +58,16 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("X-Scope-OrgID", m.tenant)
 	writer.Header().Set("X-Retention-Seconds", strconv.Itoa(m.retentionSeconds))
 	writer.Header().Set("X-Max-Attributes", strconv.Itoa(testMaxAttributes))
+	if !m.isRelease030 {
+		writer.Header().Set("X-Cluster-Version", "4")
+		writer.Header().Set("X-Max-Decoded-Bytes", strconv.Itoa(m.maxDecodedBytes))
+	}
 	switch {
+	case body != "" && m.rejectedCount > 0:
+		_, _ = writer.Write(wire.AppendDelimitedField(nil, 1, wire.AppendVarintField(nil, 1, m.rejectedCount)))
+	case body == "" && batchID != "" && slices.Contains(m.batchIDs, batchID) &&
+		m.bodies[slices.Index(m.batchIDs, batchID)] != "":
+		writer.WriteHeader(http.StatusConflict)
 	case request.Header.Get("Authorization") == "Bearer key-of-another-tenant":
 		writer.WriteHeader(http.StatusForbidden)
 	case request.Header.Get("Authorization") == "Bearer unknown-key",
@@ -75,7 +87,8 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	case sequence > len(m.bodies)+1:
 		writer.Header().Set("X-Expected-Sequence", strconv.Itoa(len(m.bodies)+1))
 		writer.WriteHeader(http.StatusServiceUnavailable)
-	case batchID != "" && slices.Contains(m.batchIDs, batchID):
+	case batchID != "" && slices.Contains(m.batchIDs, batchID) &&
+		(!m.isRelease030 || request.Header.Get("X-Former-Source-Id") == ""):
 	case sequence == 0, sequence == len(m.bodies)+1:
 		m.batchIDs, m.bodies = append(m.batchIDs, batchID), append(m.bodies, body)
 	case m.bodies[sequence-1] != body:

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
 	"strconv"
 	"strings"
@@ -17,6 +18,9 @@ const (
 	// maxIdentifierBytes is the store's limit on a source or a session.
 	maxIdentifierBytes     = 1024
 	maxDeclaredStreamCount = 10_000
+	// uncertainGapTimeout is how long a missing batch holds the watermark if a predecessor can have acknowledged it. It
+	// is the longest lateness bound, and three times as long as a Collector retries.
+	uncertainGapTimeout = 15 * time.Minute
 )
 
 // declaredStream is the progress of an application that declares watermarks.
@@ -27,6 +31,8 @@ type declaredStream struct {
 	// have reached an earlier run, whose record is lost.
 	firstSequence  uint64
 	resendDeadline time.Time
+	// gapDeadlines has, for each of sequences.Early, the time at which an uncertain gap before it closes.
+	gapDeadlines map[uint64]time.Time
 	// withheldWatermarks has, by sequence, those of the batches that overtook a missing one.
 	withheldWatermarks map[uint64]int64
 }
@@ -34,6 +40,10 @@ type declaredStream struct {
 func (s *declaredStream) applyResendDeadline() {
 	if s.firstSequence != 0 && time.Now().After(s.resendDeadline) {
 		s.sequences.addPrefix(s.firstSequence - 1)
+	}
+	maps.DeleteFunc(s.gapDeadlines, func(sequence uint64, _ time.Time) bool { return sequence <= s.sequences.Last })
+	for s.sequences.hasUncertainGap() && time.Now().After(s.gapDeadlines[s.sequences.Early[0]]) {
+		s.sequences.addPrefix(s.sequences.Early[0])
 	}
 }
 
@@ -45,7 +55,8 @@ func (s *declaredStream) discardWatermarks(limit int64) {
 // declaredStreams gives the requests that have an application's watermark a stream of their own, because the agent's
 // watermark may already have passed their records. It is safe for concurrent use.
 type declaredStreams struct {
-	files sequenceFiles
+	files     sequenceFiles
+	startTime int64 // Of this run, in Unix nanoseconds.
 
 	mutex   sync.Mutex
 	streams map[model.StreamKey]*declaredStream // By the source and session of the application.
@@ -118,7 +129,11 @@ func (d *declaredStreams) observeRequest(request *ingest.Request, header batchHe
 		if request.Watermark > header.watermark {
 			stream.withheldWatermarks[request.Sequence] = request.Watermark
 		}
+		if request.Watermark > d.startTime {
+			stream.sequences.FirstNew = min(cmp.Or(stream.sequences.FirstNew, request.Sequence), request.Sequence)
+		}
 		stream.sequences.addSequence(request.Sequence)
+		stream.gapDeadlines[request.Sequence] = time.Now().Add(uncertainGapTimeout)
 		d.files.saveSequences(getStreamKey(request), stream.sequences)
 	}
 }
@@ -127,7 +142,13 @@ func (d *declaredStreams) getStreamLocked(request *ingest.Request) *declaredStre
 	key := getStreamKey(request)
 	stream := d.streams[key]
 	if stream == nil {
-		stream = &declaredStream{sequences: d.files.loadSequences(key), withheldWatermarks: map[uint64]int64{}}
+		stream = &declaredStream{
+			sequences: d.files.loadSequences(key), withheldWatermarks: map[uint64]int64{},
+			gapDeadlines: map[uint64]time.Time{},
+		}
+		for _, sequence := range stream.sequences.Early {
+			stream.gapDeadlines[sequence] = time.Now().Add(uncertainGapTimeout)
+		}
 		if d.streams == nil || len(d.streams) >= maxDeclaredStreamCount {
 			d.streams = map[model.StreamKey]*declaredStream{}
 			d.files.deleteOldFiles()

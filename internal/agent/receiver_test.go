@@ -383,3 +383,114 @@ func TestBatchAfterARestartHasAWatermarkAndIsNotSpread(t *testing.T) {
 	h.deliver()
 	h.requireHeaderValues([]string{"X-Watermark"}, fmt.Sprint(int64(earliestWatermark)))
 }
+
+func TestRetryKeepsTheSourceOfItsFirstAttempt(t *testing.T) {
+	h := newHarness(t)
+	plain, declared := newLogRequest(1e18+1, ""), newLogRequest(1e18+2, "")
+	declared.Source, declared.Watermark, declared.HasWatermark = "tailer", 7, true
+	for index, source := range []string{"pod-1", "pod-2", "pod-3"} {
+		h.source = source
+		h.reopen()
+		h.receiveRequests(plain, declared, newLogRequest(1e18+3+int64(index), ""))
+		h.store.headers = nil
+		h.deliver()
+		h.requireHeaderValues([]string{"X-Source-Id"}, "pod-1", "pod-1/tailer", source)
+	}
+}
+
+func TestRetryAcrossTheUpgradeOfAnAgentIsRecognizedByRelease030(t *testing.T) {
+	h := newHarness(t)
+	h.store.isRelease030 = true
+	retried, next := newLogRequest(1e18+1, ""), newLogRequest(1e18+2, "")
+	retried.Source, next.Source = "tailer", "tailer"
+	h.receiveRequests(retried) // Without a watermark, it takes the route that it had in release 0.3.0.
+	h.deliver()
+	h.reopen()
+	retried.Watermark, retried.HasWatermark, next.Watermark, next.HasWatermark = 7, true, 8, true
+	h.receiveRequests(retried, next)
+	h.deliver()
+	rows := h.listHeaderValues("X-Source-Id", "X-Watermark")
+	if count := len(h.store.listStored()); count != 2 || !slices.Contains(rows, "host/tailer 7") {
+		t.Errorf("stored_count=%d requests=%q, expected 2 and the watermark of the retry", count, rows)
+	}
+}
+
+func TestRejectionByTheAgentHidesNoneByTheStore(t *testing.T) {
+	for _, isLimitRaised := range []bool{false, true} {
+		h := newHarness(t)
+		h.store.tenant, h.store.rejectedCount = "cards", 1
+		attributeCount := testMaxAttributes + 1
+		if isLimitRaised { // Until its first contact, the agent has the lower default.
+			attributeCount = testMaxAttributes
+		}
+		h.receiveRequests(ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+			`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}, {"attributes": [{}` +
+				strings.Repeat(",{}", attributeCount-1) + `]}]}]}]}`)})
+		h.deliver()
+		if files := h.spool.quarantine.files; (len(files) == 1) != isLimitRaised {
+			t.Errorf("is_limit_raised=%t: quarantined=%v", isLimitRaised, files)
+		}
+	}
+}
+
+func TestAgentRefusesABatchAboveTheDecodedLimitOfTheStore(t *testing.T) {
+	h := newHarness(t)
+	h.store.tenant, h.store.maxDecodedBytes = "cards", 1000
+	h.contactStore()
+	_, err := h.receiveRequests().Write(t.Context(), ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+		`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}` + strings.Repeat(",{}", 100) + `]}]}]}`)})
+	if !model.HasCode(err, model.CodeTooLarge) {
+		t.Errorf("error=%v, expected code=%s", err, model.CodeTooLarge)
+	}
+}
+
+func TestSourceThatCannotBeDeliveredStopsTheAgent(t *testing.T) {
+	for _, source := range []string{"host\n", "\xff", strings.Repeat("h", maxIdentifierBytes+1)} {
+		if options := (Options{HTTPAddress: "127.0.0.1:0", Source: source}); options.applyDefaults() == nil {
+			t.Errorf("source=%.20q is accepted", source)
+		}
+	}
+}
+
+func TestWatermarkPassesABatchThatOnlyTheFormerAgentAcknowledged(t *testing.T) {
+	// A number is a batch whose watermark is its sequence. Those above 19 were created after the agent's start.
+	for steps, expected := range map[string]int64{
+		"11 13 timeout 14":                    14,
+		"11 timeout 13 timeout 14":            14,
+		"11 13 15 timeout 16":                 16,
+		"2 timeout 4 restart 5 timeout 6":     6,
+		"11 13 minute 14":                     0,
+		"11 timeout 13 14":                    0,
+		"11 13 timeout 15 minute 16":          0,
+		"18 20 22 timeout 21":                 21,
+		"18 20 22 timeout timeout timeout 23": 0,
+		"20 22 timeout 23":                    0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			streams := &declaredStreams{files: sequenceFiles{t.TempDir()}, startTime: 19}
+			var header batchHeader
+			for step := range strings.FieldsSeq(steps) {
+				switch sequence, _ := strconv.ParseInt(step, 10, 64); step {
+				case "restart":
+					streams = &declaredStreams{files: streams.files, startTime: 19}
+				case "minute":
+					time.Sleep(time.Minute)
+				case "timeout":
+					time.Sleep(uncertainGapTimeout + time.Second)
+				default:
+					request := &ingest.Request{
+						Source: "tailer", Sequence: uint64(sequence), Watermark: sequence, HasWatermark: true,
+					}
+					var err error
+					if header, err = streams.selectStream(request, "host"); err != nil {
+						t.Fatal(err)
+					}
+					streams.observeRequest(request, header)
+				}
+			}
+			if header.watermark != expected {
+				t.Errorf("steps=%q: watermark=%d, expected %d", steps, header.watermark, expected)
+			}
+		})
+	}
+}

@@ -22,6 +22,10 @@ const (
 type sequenceSet struct {
 	Last  uint64   `json:"last"`
 	Early []uint64 `json:"early,omitempty"` // Sorted, and above Last+1.
+	// IsPartial means that the set began without a file, so that a predecessor can have acknowledged what it lacks.
+	IsPartial bool `json:"is_partial,omitempty"`
+	// FirstNew is the lowest number of a batch that was created after the set began, or zero.
+	FirstNew uint64 `json:"first_new,omitempty"`
 }
 
 func (s *sequenceSet) addSequence(sequence uint64) {
@@ -31,6 +35,11 @@ func (s *sequenceSet) addSequence(sequence uint64) {
 		s.Early = slices.Insert(s.Early, position, sequence)
 		s.addPrefix(s.Last)
 	}
+}
+
+// hasUncertainGap reports whether the lowest missing number can be that of a batch that a predecessor has acknowledged.
+func (s *sequenceSet) hasUncertainGap() bool {
+	return s.IsPartial && len(s.Early) > 0 && (s.FirstNew == 0 || s.Last+1 < s.FirstNew)
 }
 
 // addPrefix adds the numbers 1 to last.
@@ -51,13 +60,13 @@ func (f sequenceFiles) getPath(key model.StreamKey) string {
 
 func (f sequenceFiles) loadSequences(key model.StreamKey) (sequences sequenceSet) {
 	if data, err := os.ReadFile(f.getPath(key)); err != nil || json.Unmarshal(data, &sequences) != nil {
-		return sequenceSet{}
+		return sequenceSet{IsPartial: true}
 	}
 	return sequences
 }
 
 func (f sequenceFiles) saveSequences(key model.StreamKey, sequences sequenceSet) {
-	data, _ := json.Marshal(sequences) // It has only numbers.
+	data, _ := json.Marshal(sequences) // It has only numbers and a boolean.
 	_ = os.MkdirAll(f.directory, 0o700)
 	_ = os.WriteFile(f.getPath(key), data, 0o600)
 }

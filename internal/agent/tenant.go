@@ -37,6 +37,7 @@ type tenantDescription struct {
 	MaxAttributes    int    `json:"max_attributes"`
 	MaxNestingDepth  int    `json:"max_nesting_depth"`
 	RetentionSeconds int    `json:"retention_seconds"`
+	MaxDecodedBytes  int    `json:"max_decoded_bytes"`
 }
 
 // savedTenant is the content of tenantFileName.
@@ -81,7 +82,7 @@ func (t *storeTenant) observeAcknowledgement(acknowledgement client.Acknowledgem
 	t.isKnown = true
 	description := tenantDescription{
 		t.description.Credentials, acknowledgement.Tenant, acknowledgement.MaxAttributes, acknowledgement.MaxNestingDepth,
-		acknowledgement.RetentionSeconds,
+		acknowledgement.RetentionSeconds, acknowledgement.MaxDecodedBytes,
 	}
 	if description.Name == "" || description == t.description {
 		return nil
@@ -112,6 +113,13 @@ func (t *storeTenant) getLimits() otlp.Limits {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return otlp.Limits{MaxAttributeCount: t.description.MaxAttributes, MaxNestingDepth: t.description.MaxNestingDepth}
+}
+
+// getMaxDecodedBytes returns the store's limit on a decoded batch, or 0.
+func (t *storeTenant) getMaxDecodedBytes() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.description.MaxDecodedBytes
 }
 
 // getMinRecordTime returns a time before which the store rejects records at storeTime, or 0.

@@ -69,8 +69,10 @@ type Result struct {
 	// The numbers of stored remote write float samples, native histograms and exemplars.
 	SampleCount, HistogramCount, ExemplarCount int64
 	// Limits and Retention are the tenant's. An agent applies them before it acknowledges a request.
-	Limits    otlp.Limits
-	Retention time.Duration
+	Limits          otlp.Limits
+	Retention       time.Duration
+	MaxDecodedBytes int // Of this node.
+	ClusterVersion  model.ClusterVersion
 	// IsSpooled means that an agent, not the cluster, has the batch. It has no Sequence, Position or Limits.
 	IsSpooled bool
 
@@ -189,7 +191,8 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
 	tenant := s.getTenant(request.Tenant)
 	result.Limits = otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth}
-	result.Retention = tenant.Retention
+	result.Retention, result.MaxDecodedBytes = tenant.Retention, s.getMaxDecodedBytes()
+	result.ClusterVersion = s.options.Catalog.GetClusterVersion()
 	return result, nil
 }
 

@@ -128,6 +128,8 @@ func (h *handler) storeBatch(
 		header["X-Max-Nesting-Depth"] = []string{strconv.Itoa(result.Limits.MaxNestingDepth)}
 	}
 	header["X-Retention-Seconds"] = []string{strconv.Itoa(int(result.Retention.Seconds()))}
+	header["X-Max-Decoded-Bytes"] = []string{strconv.Itoa(result.MaxDecodedBytes)}
+	header["X-Cluster-Version"] = []string{strconv.Itoa(int(result.ClusterVersion))}
 	header["X-Batch-Sequence"] = []string{strconv.FormatUint(result.Sequence, 10)}
 	header["X-Commit-Token"] = []string{model.FormatCommitToken(result.Position)}
 	if result.PreferredURL != "" {

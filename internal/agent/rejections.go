@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+// recordBounds is what decides on the rejection of a well-formed record, and can change until its delivery.
+type recordBounds struct {
+	MinTime         int64 `json:"min_time"`
+	MaxTime         int64 `json:"max_time"`
+	MaxAttributes   int   `json:"max_attributes"`
+	MaxNestingDepth int   `json:"max_nesting_depth"`
+}
+
+func getRecordBounds(options *otlp.Options) recordBounds {
+	return recordBounds{
+		options.MinTime, options.MaxTime, cmp.Or(options.Limits.MaxAttributeCount, otlp.DefaultMaxAttributeCount),
+		cmp.Or(options.Limits.MaxNestingDepth, otlp.DefaultMaxNestingDepth),
+	}
+}
+
+// getDecodeOptions returns those that the store is expected to apply to a batch now.
+func getDecodeOptions(signal model.Signal, clock *storeClock, tenant *storeTenant) otlp.Options {
+	options := otlp.Options{
+		Signal: signal, Limits: tenant.getLimits(), ReceiveTime: time.Now().UnixNano(), MaxTime: clock.getMaxRecordTime(),
+	}
+	if storeTime, isKnown := clock.estimateTime(); isKnown {
+		options.MinTime = tenant.getMinRecordTime(min(storeTime, options.ReceiveTime))
+		// The store's time is rounded to seconds, so it replaces only a wrong host clock.
+		if time.Duration(storeTime-options.ReceiveTime).Abs() > model.MaxClockOffset+time.Second {
+			options.ReceiveTime = storeTime
+		}
+	}
+	return options
+}
+
+// countSharedRejections returns how many of the records that the response to the application listed as rejected are
+// still invalid under options. The store has accepted the others, so they must not hide its own rejections.
+func countSharedRejections(header batchHeader, body []byte, options otlp.Options) int64 {
+	earlier, current := header.RejectionBounds, getRecordBounds(&options)
+	if earlier == (recordBounds{}) {
+		return header.reportedRejections
+	}
+	// The clock in options is from the Date header, which is rounded down by up to 1 s.
+	options.MinTime, options.MaxTime = min(earlier.MinTime, current.MinTime),
+		max(earlier.MaxTime, current.MaxTime+int64(time.Second))
+	options.Source, options.Limits = header.Source, otlp.Limits{
+		MaxAttributeCount: max(earlier.MaxAttributes, current.MaxAttributes),
+		MaxNestingDepth:   max(earlier.MaxNestingDepth, current.MaxNestingDepth),
+	}
+	payload, err := otlp.Decompress(nil, otlp.EncodingZstd, body, otlp.MaxPayloadBytes)
+	if err != nil {
+		return 0
+	}
+	batch, err := otlp.Decode(payload, options)
+	if err != nil {
+		return 0
+	}
+	defer batch.Release()
+	return batch.RejectedCount
+}

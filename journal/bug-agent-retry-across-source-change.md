@@ -1,0 +1,14 @@
+# A retry was stored twice after the agent's source changed
+
+A lead of an independent model tester, confirmed by a test. The default source is the host name, so an agent that restarts in a
+new pod on the same volume has another. The requests whose responses the restart had lost were stored under both.
+
+**Cause.** A batch ID belongs to a source, and the agent forgot each batch at its delivery.
+
+**Fix.** Each run records the digests of its last 16,384 requests. A later run with another source delivers such a request
+under the source that it had, where the store recognizes it. Dropping it instead would lose it if the tenant or the cluster changed too.
+
+**Cost.** One write without a sync for each request, and up to 4.3 MiB outside the spool's limit. An agent of 0.3.0 left no such
+record, and a new directory has none.
+
+**Test.** `TestRetryKeepsTheSourceOfItsFirstAttempt`.
