@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -20,6 +21,8 @@ type StorageFailures struct {
 	// HasOtherRetention means that the node's configuration differs from the cluster's retention policy.
 	HasOtherRetention bool             `cbor:"6,keyasint,omitempty"`
 	TierAges          [2]time.Duration `cbor:"7,keyasint"` // The node's tiers.hot and tiers.warm. Zero on a node of 0.3.0.
+	// LacksBucketMajority means that too few nodes were up at the node's last check of its object_store.url.
+	LacksBucketMajority bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ListDamagedCopies returns the set of the DamagedCopies of all nodes.
@@ -55,6 +58,7 @@ func (a *assessment) assessStorage(inputs Inputs) {
 		}
 	}
 	a.assessTierAges(inputs)
+	a.assessBucketMajority(inputs)
 	slices.Sort(damagedObjects)
 	a.addProblem(client.SeverityCritical, "object_damaged", slices.Compact(damagedObjects),
 		"Objects that are missing or corrupt: %s. Reads that need one fail.",
@@ -91,4 +95,19 @@ func (a *assessment) assessTierAges(inputs Inputs) {
 	a.addProblem(client.SeverityWarning, "tier_ages_differ", names,
 		"Nodes with a shorter tiers.hot or tiers.warm than other nodes: %s. The longest apply.",
 		"Give all nodes the same configuration, or finish the rolling restart.")
+}
+
+func (a *assessment) assessBucketMajority(inputs Inputs) {
+	if !slices.ContainsFunc(inputs.Nodes, func(node *catalog.Node) bool { return !node.Up }) {
+		return // A report can predate the return of the nodes.
+	}
+	var names []string
+	for _, node := range inputs.Nodes {
+		if inputs.Failures[node.Name].Storage.LacksBucketMajority {
+			names = append(names, node.Name)
+		}
+	}
+	a.addProblem(client.SeverityWarning, "cold_tier_blocked", names,
+		"Nodes that store and delete no object until a majority of the members has confirmed their bucket: %s.",
+		"Start or remove the nodes that are down. Until then, nothing moves to the cold tier and the disks fill.")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -71,6 +72,21 @@ func TestNodeWithoutTheBucketOfOthersIsAProblem(t *testing.T) {
 		}
 		if problems := Assess(inputs).Problems; len(problems) != expectedCount {
 			t.Errorf("is_configured=%t: problems=%+v, expected count=%d", isConfigured, problems, expectedCount)
+		}
+	}
+}
+
+func TestUnconfirmedBucketIsAProblemWhileNodesAreDown(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		inputs := newHealthyInputs()
+		inputs.Nodes[2].Up = !isDown
+		inputs.Failures = map[string]NodeFailures{"a": {Storage: StorageFailures{LacksBucketMajority: true}}}
+		problems := Assess(inputs).Problems
+		isReported := slices.ContainsFunc(problems, func(problem client.Problem) bool {
+			return problem.Kind == "cold_tier_blocked"
+		})
+		if isReported != isDown {
+			t.Errorf("is_down=%t: problems=%+v", isDown, problems)
 		}
 	}
 }

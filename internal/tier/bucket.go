@@ -28,10 +28,12 @@ var errOldReleaseMajority = model.Errorf(model.CodeUnavailable,
 
 // bucketGuard keeps a node from changing objects until it knows that its object_store.url is the cluster's.
 type bucketGuard struct {
-	isConfirmed atomic.Bool
-	slot        *semaphore.Weighted // Held during a check. It guards the fields below.
-	failure     error
-	failureTime time.Time
+	isConfirmed   atomic.Bool
+	lacksMajority atomic.Bool         // The last survey has failed checkDownNodes.
+	slot          *semaphore.Weighted // Held during a check. It guards the fields below.
+	failure       error
+	failureTime   time.Time
+	wasMarking    bool // The check that failed had mustMark, so one without it can pass.
 	// nodeMarkerKeys are random, so a node that finds their objects uses the same location under another host name.
 	nodeMarkerKeys []string
 	hasNodeMarkers bool
@@ -58,7 +60,7 @@ func (s *Store) confirmBucket(ctx context.Context, mustMark bool) error {
 	if s.bucket.isConfirmed.Load() {
 		return nil
 	}
-	if s.bucket.failureTime.After(start) {
+	if s.bucket.failureTime.After(start) && (mustMark || !s.bucket.wasMarking) {
 		return s.bucket.failure
 	}
 	// A new marker or object can be invisible, and a node that has not answered can still do so.
@@ -66,7 +68,7 @@ func (s *Store) confirmBucket(ctx context.Context, mustMark bool) error {
 		return s.tryConfirmBucket(ctx, mustMark)
 	})
 	if err != nil && ctx.Err() == nil {
-		s.bucket.failure, s.bucket.failureTime = err, time.Now()
+		s.bucket.failure, s.bucket.failureTime, s.bucket.wasMarking = err, time.Now(), mustMark
 		s.bucket.hasNodeMarkers = false // The bucket can have been emptied.
 	}
 	return err
@@ -80,11 +82,12 @@ func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry b
 		hasSamePaths := func(other objstore.Address) bool { return other.Paths == address.Paths }
 		return survey.unansweredCount > 0 || slices.ContainsFunc(survey.otherAddresses, hasSamePaths), err
 	}
-	if err := survey.checkDownNodes(); err != nil && mustMark {
-		return false, err
-	}
 	// Without a majority, probes and backups go on, but their check does not count for a later object.
 	canConfirm := survey.checkDownNodes() == nil
+	s.bucket.lacksMajority.Store(!canConfirm)
+	if mustMark && !canConfirm {
+		return false, survey.checkDownNodes()
+	}
 	markerKeys := s.listMarkerKeys()
 	isMarked, err := s.objects.HasKeyPerURL(ctx, markerKeys)
 	if err != nil || isMarked {

@@ -17,6 +17,12 @@ const (
 	surveyTimeout       = 3 * time.Second
 )
 
+// bucketReport is a node's answer to bucketAddressMethod. The Address is zero without an object store.
+type bucketReport struct {
+	objstore.Address
+	IsConfirmed bool
+}
+
 // bucketSurvey counts the nodes by whether they use this node's location.
 type bucketSurvey struct {
 	agreeingCount     int                // Includes this node.
@@ -24,8 +30,9 @@ type bucketSurvey struct {
 	unansweredCount   int
 	lastError         error // Of an unanswered node.
 	downCount         int
-	unconfiguredCount int // The hot and warm nodes without an object store.
-	oldReleaseCount   int // The nodes of 0.3.0 that are up. They cannot report their address.
+	unconfiguredCount int  // The hot and warm nodes without an object store.
+	oldReleaseCount   int  // The nodes of 0.3.0 that are up. They cannot report their address.
+	hasConfirmedPeer  bool // An agreeing node has confirmed the location since its start.
 }
 
 // checkMajority fails unless the agreeing nodes outnumber those that may use another location. Nodes that are down
@@ -44,9 +51,10 @@ func (s bucketSurvey) checkMajority(address objstore.Address) error {
 	return nil
 }
 
-// checkDownNodes fails if the nodes that are down could have moved the cold tier without the running ones.
+// checkDownNodes fails if the nodes that are down could have moved the cold tier without the running ones. A move
+// stops all nodes, so there has been none since the start of a confirmed peer.
 func (s bucketSurvey) checkDownNodes() error {
-	if s.agreeingCount+s.oldReleaseCount <= s.unansweredCount+s.downCount {
+	if !s.hasConfirmedPeer && s.agreeingCount+s.oldReleaseCount <= s.unansweredCount+s.downCount {
 		return model.Errorf(model.CodeUnavailable, "a node's first object needs a majority that confirms the bucket, "+
 			"but node_count=%d are down; start or remove them", s.downCount)
 	}
@@ -68,7 +76,7 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 			survey.oldReleaseCount++
 		default:
 			group.Go(func() {
-				address, isShared, err := s.compareLocation(ctx, node.ID, writeNodeMarkers)
+				report, isShared, err := s.compareLocation(ctx, node.ID, writeNodeMarkers)
 				mutex.Lock()
 				defer mutex.Unlock()
 				switch {
@@ -76,8 +84,9 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 					survey.unansweredCount, survey.lastError = survey.unansweredCount+1, err
 				case isShared:
 					survey.agreeingCount++
-				case address != objstore.Address{}:
-					survey.otherAddresses = append(survey.otherAddresses, address)
+					survey.hasConfirmedPeer = survey.hasConfirmedPeer || report.IsConfirmed
+				case report.Address != objstore.Address{}:
+					survey.otherAddresses = append(survey.otherAddresses, report.Address)
 				case node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0:
 					survey.unconfiguredCount++
 				}
@@ -88,24 +97,24 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 	return survey
 }
 
-// compareLocation returns the address of another node, and whether that leads to this node's objects.
+// compareLocation returns the report of another node, and whether its address leads to this node's objects.
 func (s *Store) compareLocation(
 	ctx context.Context, id model.NodeID, writeNodeMarkers func() error,
-) (address objstore.Address, isShared bool, err error) {
+) (report bucketReport, isShared bool, err error) {
 	callContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	address, err = invokeNode[struct{}, objstore.Address](callContext, s, id, bucketAddressMethod, struct{}{})
+	report, err = invokeNode[struct{}, bucketReport](callContext, s, id, bucketAddressMethod, struct{}{})
 	ownAddress := s.objects.GetAddress()
-	if err != nil || address == ownAddress || address.Paths != ownAddress.Paths {
-		return address, address == ownAddress, err
+	if err != nil || report.Address == ownAddress || report.Paths != ownAddress.Paths {
+		return report, report.Address == ownAddress, err
 	}
 	if err := writeNodeMarkers(); err != nil {
-		return address, false, err
+		return report, false, err
 	}
 	callContext, cancel = context.WithTimeout(ctx, s.objects.GetRetryTimeout())
 	defer cancel()
 	isShared, err = invokeNode[[]string, bool](callContext, s, id, findMarkersMethod, s.bucket.nodeMarkerKeys)
-	return address, isShared, err
+	return report, isShared, err
 }
 
 func (s *Store) writeNodeMarkers(ctx context.Context) error {
@@ -121,12 +130,11 @@ func (s *Store) writeNodeMarkers(ctx context.Context) error {
 	return err
 }
 
-// getBucketAddress returns the zero address on a node without an object store.
-func (s *Store) getBucketAddress(context.Context, struct{}) (address objstore.Address, _ error) {
+func (s *Store) getBucketAddress(context.Context, struct{}) (report bucketReport, _ error) {
 	if s.objects != nil {
-		address = s.objects.GetAddress()
+		report = bucketReport{s.objects.GetAddress(), s.bucket.isConfirmed.Load()}
 	}
-	return address, nil
+	return report, nil
 }
 
 func (s *Store) findMarkers(ctx context.Context, keys []string) (bool, error) {

@@ -207,10 +207,7 @@ func TestMinorityThatStartsFirstStoresNoObject(t *testing.T) {
 	c.expectObjectWrite(c.nodes[0])
 	newURL := c.objectURL + "/epochstore/moved"
 	requireSuccess(t, c.newObjectClient(newURL).PutMarkers(t.Context(), c.nodes[0].store.listMarkerKeys()))
-	for _, node := range c.nodes[1:] {
-		node.stop()
-		c.setLiveness(node, false, false)
-	}
+	c.stopMajority()
 	c.restartWithObjectURL(c.objectURL, c.nodes[0])
 	for _, areLost := range []bool{false, true} {
 		for _, node := range c.nodes[1:] {
@@ -224,4 +221,55 @@ func TestMinorityThatStartsFirstStoresNoObject(t *testing.T) {
 	c.restartWithObjectURL(newURL, c.nodes[1:]...)
 	c.expectObjectRefusal(c.nodes[0])
 	c.expectObjectWrite(c.nodes[1])
+}
+
+// stopMajority leaves one of three nodes running.
+func (c *testCluster) stopMajority() {
+	for _, node := range c.nodes[1:] {
+		node.stop()
+		c.setLiveness(node, false, false)
+	}
+}
+
+func TestMinorityThatStartsFirstDeletesNoObject(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.expectObjectWrite(c.nodes[0])
+	c.stopMajority()
+	c.restartWithObjectURL(c.objectURL, c.nodes[0])
+	store := c.nodes[0].store
+	waittest.WaitForSuccess(t, waitTimeout, func() error { return store.CheckBucket(t.Context()) })
+	// The catalog would forget the object, and it would stay in the location of the other nodes.
+	if store.DeleteObject(t.Context(), 1) == nil {
+		t.Error("one node of three has deleted an object while the others are down")
+	}
+	if !c.nodes[0].GetFailures().LacksBucketMajority {
+		t.Error("the node does not report that it waits for a majority")
+	}
+	c.restartWithObjectURL(c.objectURL, c.nodes[1])
+	waittest.WaitForSuccess(t, waitTimeout, func() error { return store.DeleteObject(t.Context(), 1) })
+	if c.nodes[0].GetFailures().LacksBucketMajority {
+		t.Error("the node still reports that it waits for a majority")
+	}
+}
+
+func TestRollingRestartKeepsTheBucketConfirmedWhileHalfOfTheNodesAreDown(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
+	c.expectObjectWrite(c.nodes[1])
+	for _, node := range c.nodes[2:] {
+		node.stop()
+		c.setLiveness(node, false, true)
+	}
+	for _, node := range c.nodes[:2] {
+		c.restartWithObjectURL(c.objectURL, node)
+		c.expectObjectWrite(node)
+	}
+}
+
+func TestSurveyNamesTheErrorOfTheNodesOwnBucket(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.restartWithObjectURL(newRefusingBucket(t), c.nodes[0]) // It differs from the others only in the host.
+	c.waitUntil("the error names the refusal", func() bool {
+		err := c.nodes[0].store.CheckBucket(t.Context())
+		return err != nil && strings.Contains(err.Error(), "the object store refused the put")
+	})
 }

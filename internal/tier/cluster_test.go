@@ -325,6 +325,7 @@ func (c *testCluster) compact() {
 
 // pin returns the newest epoch, which then stays readable for lease.
 func (c *testCluster) pin(lease time.Duration) *catalog.Epoch {
+	defer c.advanceTime(0) // A lease starts at the next seal, which must not be a jump in time.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, tenant := range []string{"a", "b"} {

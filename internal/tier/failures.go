@@ -11,6 +11,7 @@ import (
 func (m *Mover) GetFailures() health.StorageFailures {
 	failures := health.StorageFailures{
 		UnverifiedBytes: m.unverifiedBytes.Load(), TierAges: [2]time.Duration{m.options.HotAge, m.options.WarmAge},
+		LacksBucketMajority: m.store.bucket.lacksMajority.Load(),
 	}
 	if err := m.backupFailure.Load(); err != nil {
 		failures.Backup = (*err).Error()

@@ -230,7 +230,6 @@ func TestRetentionIsPerTenantAndPinsOutrankIt(t *testing.T) {
 	c.flush(0, retainedBlock, c.buildBlock("b", time.Minute, 10))
 	c.compact()
 	pinnedEpoch := c.pin(2 * time.Hour)
-	c.advanceTime(0) // The lease starts at the next seal.
 	c.advanceTime(time.Hour)
 	c.compact()
 	c.verifyRows(c.nodes[1], c.state.GetNewestEpoch(), blocktest.FormatRows(retainedBlock))

@@ -221,7 +221,7 @@ func (s *Store) Abandon(ctx context.Context, locations []catalog.Location) {
 
 // DeleteObject deletes a cold copy that the catalog has marked obsolete. Deleting an absent object succeeds.
 func (s *Store) DeleteObject(ctx context.Context, id model.CopyID) error {
-	if err := s.CheckBucket(ctx); err != nil {
+	if err := s.confirmBucket(ctx, true); err != nil {
 		return err
 	}
 	return s.objects.Delete(ctx, GetObjectKey(id))
