@@ -10,7 +10,7 @@ at once.
 **Fix.** Such a backup is first copied to `abandoned-backups/`. It stays the newest, and the cluster reports `backup_failing`, until the
 cluster lists an existing object that the backup lacks.
 
-The first version forgot the abandoned backup once the index had passed it; its copy now marks it. If the index passes it before the first backup,
-30 s after the start, nothing is kept. Once the cluster goes on, its merges delete objects that the copy lists.
+The first version forgot the abandoned backup once the index had passed it; its copy now marks it. Three further gaps are in
+[Abandoned backups lost their objects](bug-abandoned-backup-cases.md).
 
 **Test.** `TestOldDirectoriesWithoutNewObjectsKeepTheNewestBackup`, `TestBackupAfterARollbackReplacesTheAbandonedOne`.

@@ -11,7 +11,7 @@ from an ID that the original had used.
 **Fix.** From cluster version 4, each import and each registration skips a random number of up to 2^40 copy IDs. The gap is part of the
 command, so earlier logs replay unchanged. Two histories that each write n objects collide with a probability of about n/2^39.
 
-A tester then found that copies from before `finalize-upgrade` get no gap, so that command now adds one to the original. **Open:** objects that the
-original wrote between the copy and its finalization, since 0.3.0 cannot read the gap (`TestCopiesOfAnUnfinalizedClusterIssueDifferentCopyIDs`).
+A tester then found that copies from before `finalize-upgrade` get no gap, so that command now adds one to the original. Until then,
+[conditional writes](bug-unfinalized-copies-overwrite-objects.md) protect the objects.
 
 **Test.** `TestCatalogsWithOneAncestorIssueDifferentCopyIDs`.

@@ -3,51 +3,202 @@ package backup
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/tier"
 )
 
-// abandonedKeyPrefix precedes the key of a backup that a rollback of the data directories has abandoned.
-const abandonedKeyPrefix = "abandoned-"
+const (
+	// abandonedKeyPrefix precedes the key of a backup that a rollback of the data directories has abandoned.
+	abandonedKeyPrefix = "abandoned-"
+	// listingTimeoutFactor multiplies the retry timeout, because listings can lag behind reads.
+	listingTimeoutFactor = 4
+)
 
-// retainAbandonedBackup copies the newest of abandonedFiles, which can be the only list of some objects. It fails while
-// that backup is the better one to restore: it has other objects than ownParts, and lacks none that still exist.
+// objectOwners has, for each object of a backup, the entry with which it expires: its own or its manifest file's.
+type objectOwners map[model.CopyID]*catalog.Part
+
+func getObjectID(entry *catalog.Part) model.CopyID { return entry.Locations[0].Copy }
+
+func (s *Service) getExpiry() catalog.Expiry {
+	return s.catalog.State().GetExpiry(time.Now().UnixNano())
+}
+
+// hasAnyObject reports whether the bucket has the object of one of ids.
+func (s *Service) hasAnyObject(ctx context.Context, ids map[model.CopyID]bool) (bool, error) {
+	for id := range ids {
+		if exists, err := s.objects.HasKeyPerURL(ctx, []string{tier.GetObjectKey(id)}); err != nil || exists {
+			return exists, err
+		}
+	}
+	return false, nil
+}
+
+// readListedParts returns the parts in a backup or a manifest file, or nil if that is missing or corrupt.
+func (s *Service) readListedParts(
+	ctx context.Context, key string, sizeBytes int64, checksum uint64,
+) ([]catalog.Part, error) {
+	if exists, err := s.objects.HasKeyPerURL(ctx, []string{key}); err != nil || !exists {
+		return nil, err
+	}
+	contents, err := s.readFile(ctx, key, sizeBytes, checksum)
+	return contents.parts, err
+}
+
+func (s *Service) readManifest(ctx context.Context, entry *catalog.Part) ([]catalog.Part, error) {
+	return s.readListedParts(ctx, tier.GetObjectKey(getObjectID(entry)), entry.SizeBytes, entry.Checksum)
+}
+
+// hasForeignObject reports whether a backup lists an existing object that this catalog has never had. A catalog
+// forgets an object only when it has deleted it, or has moved its entry into a manifest file.
+func (s *Service) hasForeignObject(ctx context.Context, backupFile file) (bool, error) {
+	parts, err := s.readListedParts(ctx, backupFile.getKey(), backupFile.sizeBytes, backupFile.checksum)
+	state, expiry := s.catalog.State(), s.getExpiry()
+	isUnknown, isListed := map[model.CopyID]bool{}, map[model.CopyID]bool{}
+	for index := range parts {
+		entry := &parts[index]
+		if id := getObjectID(entry); entry.Kind == catalog.Manifest && state.GetPart(entry.ID) != nil {
+			isListed[id] = true
+		} else if (!state.IsCopyIssued(id) || !state.IsCopyKnown(id)) && !expiry.Includes(entry) {
+			isUnknown[id] = true
+		}
+	}
+	if len(isUnknown) == 0 {
+		return false, err
+	}
+	for _, manifest := range state.ListParts(func(entry *catalog.Part) bool {
+		return entry.Kind == catalog.Manifest && !isListed[getObjectID(entry)]
+	}) {
+		archivedParts, err := s.readManifest(ctx, manifest)
+		if err != nil {
+			return false, err
+		}
+		for index := range archivedParts {
+			delete(isUnknown, getObjectID(&archivedParts[index]))
+		}
+	}
+	if exists, err := s.hasAnyObject(ctx, isUnknown); err != nil || !exists {
+		return false, err
+	}
+	// The listing can have omitted a later backup, and the deletions after that can still be invisible.
+	if err := admission.Sleep(ctx, s.objects.GetRetryTimeout()); err != nil {
+		return false, err
+	}
+	return s.hasAnyObject(ctx, isUnknown)
+}
+
+// retainAbandonedBackup copies the newest of abandonedFiles, which can be the only list of some objects, and returns
+// retainedFiles with that copy. It fails while that backup is the better one to restore: it has other unexpired objects
+// than ownParts, and lacks none that still exist.
 func (s *Service) retainAbandonedBackup(
 	ctx context.Context, abandonedFiles, retainedFiles []file, ownParts []*catalog.Part,
-) error {
+) ([]file, error) {
 	if len(abandonedFiles) == 0 {
-		return nil
+		return retainedFiles, nil
 	}
 	abandoned := &source{files: abandonedFiles}
 	if err := s.readSource(ctx, abandoned); err != nil || abandoned.damage != nil {
-		return err
+		return retainedFiles, err
 	}
-	isOnlyOwn := map[model.CopyID]bool{}
+	isOnlyOwn, expiry := map[model.CopyID]bool{}, s.getExpiry()
 	for _, entry := range ownParts {
-		isOnlyOwn[entry.Locations[0].Copy] = true
+		isOnlyOwn[getObjectID(entry)] = true
 	}
-	isUnlisted := func(entry catalog.Part) bool { return !isOnlyOwn[entry.Locations[0].Copy] }
+	isUnlisted := func(entry catalog.Part) bool { return !isOnlyOwn[getObjectID(&entry)] && !expiry.Includes(&entry) }
 	if !slices.ContainsFunc(abandoned.parts, isUnlisted) {
-		return nil
+		return retainedFiles, nil
+	}
+	if !slices.Contains(retainedFiles, abandoned.getNewest()) {
+		if err := s.copyAbandonedBackup(ctx, abandoned); err != nil {
+			return nil, err
+		}
+		retainedFiles = append(retainedFiles, abandoned.getNewest())
+	}
+	for index := range abandoned.parts {
+		delete(isOnlyOwn, getObjectID(&abandoned.parts[index]))
+	}
+	if exists, err := s.hasAnyObject(ctx, isOnlyOwn); err != nil || exists {
+		return retainedFiles, err
 	}
 	key := abandoned.getNewest().getKey()
-	if !slices.Contains(retainedFiles, abandoned.getNewest()) {
-		if err := s.objects.Put(ctx, abandonedKeyPrefix+key, abandoned.data); err != nil {
-			return err
+	return nil, model.Errorf(model.CodeConflict, "the data directories are older than the backup with key=%s, which "+
+		"has more cold data; to recover that, stop this cluster and run `epochstore admin restore` in a new one; "+
+		"after this cluster's first new object, only its copy with key=%s remains", key, abandonedKeyPrefix+key)
+}
+
+// copyAbandonedBackup returns once listings have the copy, because they tell every node which objects to retain.
+func (s *Service) copyAbandonedBackup(ctx context.Context, abandoned *source) error {
+	key := abandonedKeyPrefix + abandoned.getNewest().getKey()
+	if err := s.objects.Put(ctx, key, abandoned.data); err != nil {
+		return err
+	}
+	return admission.Retry(ctx, listingTimeoutFactor*s.objects.GetRetryTimeout(), func() (bool, error) {
+		files, _, err := s.listFiles(ctx, key)
+		if err == nil && len(files) == 0 {
+			return true, model.Errorf(model.CodeUnavailable, "the object store's listings lack key=%s", key)
+		}
+		return false, err
+	})
+}
+
+// loadRetainedObjects sets s.retainedObjects. It reads each of retainedFiles once.
+func (s *Service) loadRetainedObjects(ctx context.Context, retainedFiles []file) (err error) {
+	previous, ownersByFile := s.getRetainedObjects(), map[file]objectOwners{}
+	for _, retainedFile := range retainedFiles {
+		if ownersByFile[retainedFile] = previous[retainedFile]; ownersByFile[retainedFile] == nil {
+			if ownersByFile[retainedFile], err = s.readObjectOwners(ctx, retainedFile); err != nil {
+				return err
+			}
 		}
 	}
-	for _, entry := range abandoned.parts {
-		delete(isOnlyOwn, entry.Locations[0].Copy)
-	}
-	for id := range isOnlyOwn {
-		if exists, err := s.objects.HasKeyPerURL(ctx, []string{tier.GetObjectKey(id)}); err != nil || exists {
-			return err
+	s.retainedObjects.Store(&ownersByFile)
+	return nil
+}
+
+// readObjectOwners omits the objects that this catalog deletes only at their expiry, or never.
+func (s *Service) readObjectOwners(ctx context.Context, retainedFile file) (objectOwners, error) {
+	parts, err := s.readListedParts(ctx, abandonedKeyPrefix+retainedFile.getKey(), retainedFile.sizeBytes,
+		retainedFile.checksum)
+	state, owners := s.catalog.State(), objectOwners{}
+	addObject := func(entry, owner *catalog.Part) {
+		if id := getObjectID(entry); state.IsCopyKnown(id) {
+			owners[id] = owner
 		}
 	}
-	return model.Errorf(model.CodeConflict, "the data directories are older than the backup with key=%s, which has "+
-		"more cold data; to recover that, stop this cluster and run `epochstore admin restore` in a new one; this "+
-		"cluster's first new object abandons the backup, and its merges then delete objects that the backup's copy "+
-		"with key=%s lists", key, abandonedKeyPrefix+key)
+	for _, owner := range parts {
+		addObject(&owner, &owner)
+		if ownEntry := state.GetPart(owner.ID); owner.Kind != catalog.Manifest ||
+			(ownEntry != nil && ownEntry.Checksum == owner.Checksum) {
+			continue
+		}
+		archivedParts, err := s.readManifest(ctx, &owner)
+		if err != nil {
+			return nil, err
+		}
+		for index := range archivedParts {
+			addObject(&archivedParts[index], &owner)
+		}
+	}
+	return owners, err
+}
+
+func (s *Service) getRetainedObjects() map[file]objectOwners {
+	if ownersByFile := s.retainedObjects.Load(); ownersByFile != nil {
+		return *ownersByFile
+	}
+	return nil
+}
+
+// IsObjectRetained reports whether, as of the last successful Write, the copy of an abandoned backup needs an object.
+// It does so until the object's rows are past retention.
+func (s *Service) IsObjectRetained(id model.CopyID) bool {
+	for _, owners := range s.getRetainedObjects() {
+		if owner := owners[id]; owner != nil && !s.getExpiry().Includes(owner) {
+			return true
+		}
+	}
+	return false
 }

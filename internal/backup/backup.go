@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -49,6 +50,8 @@ type Service struct {
 	mutex sync.Mutex // Serializes Write.
 	// lastWritten is the last backup that this node wrote, or zero.
 	lastWritten file
+	// retainedObjects has the objects that each copy of an abandoned backup lists. Write replaces the map.
+	retainedObjects atomic.Pointer[map[file]objectOwners]
 }
 
 // file is one backup in the object store.
@@ -142,7 +145,15 @@ func (s *Service) Write(ctx context.Context) error {
 		}
 		return isAbandoned
 	})
-	if err := s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, parts); err != nil {
+	if last := len(ownFiles) - 1; len(abandonedFiles) == 0 && last >= 0 && ownFiles[last].checksum != current.checksum &&
+		ownFiles[last].catalogIndex > s.lastWritten.catalogIndex {
+		if isAbandoned, err := s.hasForeignObject(ctx, ownFiles[last]); err != nil {
+			return err
+		} else if isAbandoned {
+			ownFiles, abandonedFiles = ownFiles[:last], ownFiles[last:]
+		}
+	}
+	if retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, parts); err != nil {
 		return err
 	}
 	// A listing can omit the newest backup, and s.lastWritten is not the newest if another node wrote one
@@ -167,6 +178,9 @@ func (s *Service) Write(ctx context.Context) error {
 	}
 	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
 	err = s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))
+	if err == nil {
+		err = s.loadRetainedObjects(ctx, retainedFiles)
+	}
 	if err == nil && len(markerKeys) > 0 {
 		return model.Errorf(model.CodeConflict, "the backup is written, but this cluster deletes no object, because "+
 			"the cluster that it was restored from has run since and uses the same objects; "+

@@ -25,9 +25,13 @@ const (
 
 // source is a cluster with backups.
 type source struct {
-	files      []file   // From the oldest to the newest.
-	markerKeys []string // Those of all clusters.
-	// The remaining fields are the contents of the newest file, or why it is damaged.
+	files        []file   // From the oldest to the newest.
+	markerKeys   []string // Those of all clusters.
+	fileContents          // Of the newest file.
+}
+
+// fileContents is a decoded backup or manifest file, or why it is damaged.
+type fileContents struct {
 	data             []byte
 	parts            []catalog.Part
 	importedClusters []uint64
@@ -127,21 +131,28 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 }
 
 // readSource succeeds for a damaged backup, so that it does not prevent the restore of another cluster.
-func (s *Service) readSource(ctx context.Context, cluster *source) error {
+func (s *Service) readSource(ctx context.Context, cluster *source) (err error) {
 	newest := cluster.getNewest()
-	data, err := s.objects.ReadRange(ctx, newest.getKey(), 0, newest.sizeBytes)
+	cluster.fileContents, err = s.readFile(ctx, newest.getKey(), newest.sizeBytes, newest.checksum)
+	return err
+}
+
+func (s *Service) readFile(
+	ctx context.Context, key string, sizeBytes int64, expectedChecksum uint64,
+) (contents fileContents, _ error) {
+	data, err := s.objects.ReadRange(ctx, key, 0, sizeBytes)
 	switch checksum := xxh3.Hash(data); {
 	case errors.Is(err, objstore.ErrMissing):
-		cluster.damage = err
+		contents.damage = err
 	case err != nil:
-		return err
-	case checksum != newest.checksum:
-		cluster.damage = model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x", newest.getKey(), checksum)
+		return contents, err
+	case checksum != expectedChecksum:
+		contents.damage = model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x", key, checksum)
 	default:
-		cluster.data = data
-		cluster.parts, cluster.importedClusters, cluster.damage = archive.DecodeBackup(data)
+		contents.data = data
+		contents.parts, contents.importedClusters, contents.damage = archive.DecodeBackup(data)
 	}
-	return nil
+	return contents, nil
 }
 
 // selectSource refuses a backup that another cluster has restored, because that one can have deleted its objects.

@@ -23,6 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/logql"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
@@ -114,6 +115,7 @@ func (n *node) createStorage() (err error) {
 	configuration := &n.options.Config
 	var objects *objstore.Client
 	var writeBackup func(context.Context) error
+	var isObjectRetained func(model.CopyID) bool
 	if configuration.ObjectStore.URL != "" {
 		objects, err = objstore.New(configuration.ObjectStore)
 		if err != nil {
@@ -121,7 +123,7 @@ func (n *node) createStorage() (err error) {
 		}
 		n.objectMonitor.Client, n.objectMonitor.CheckLocation = objects, n.checkBucket
 		n.backups = backup.New(n.control, objects, n.checkBucket)
-		writeBackup = n.backups.Write
+		writeBackup, isObjectRetained = n.backups.Write, n.backups.IsObjectRetained
 	}
 	n.store, err = tier.OpenStore(tier.Options{
 		Directory: n.directory.getPath(partsDirectoryName), Catalog: n.control,
@@ -136,7 +138,7 @@ func (n *node) createStorage() (err error) {
 	n.mover = tier.NewMover(n.store, tier.MoverOptions{
 		// A configured age of zero skips the tier, whereas a zero option selects the default.
 		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
-		WriteBackup: writeBackup, GetTime: n.control.Clock().GetTime,
+		WriteBackup: writeBackup, IsObjectRetained: isObjectRetained, GetTime: n.control.Clock().GetTime,
 		ObjectScrubInterval: tiers.ObjectScrubInterval, MemoryBytes: n.options.MemoryBytes,
 		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
 			return n.archive.ListParts(ctx, manifest)

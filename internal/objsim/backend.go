@@ -1,6 +1,7 @@
 package objsim
 
 import (
+	"cmp"
 	"crypto/md5"
 	"errors"
 	"io"
@@ -131,7 +132,7 @@ func (b *diskBackend) HeadObject(bucket, key string) (*gofakes3.Object, error) {
 func (b *diskBackend) PutObject(bucket, key string, _ map[string]string, input io.Reader, size int64,
 	conditions *gofakes3.PutConditions,
 ) (result gofakes3.PutObjectResult, err error) {
-	if conditions != nil {
+	if conditions != nil && (conditions.IfMatch != nil || *conditions.IfNoneMatch != "*") {
 		return result, gofakes3.ErrNotImplemented
 	}
 	file, err := os.CreateTemp(filepath.Join(b.directory, uploadDirectory), "")
@@ -139,7 +140,7 @@ func (b *diskBackend) PutObject(bucket, key string, _ map[string]string, input i
 		return result, err
 	}
 	defer func() {
-		err = errors.Join(err, file.Close())
+		err = cmp.Or(err, file.Close()) // gofakes3 finds no status for a wrapped error.
 		if err != nil {
 			_ = os.Remove(file.Name())
 		}
@@ -163,7 +164,14 @@ func (b *diskBackend) PutObject(bucket, key string, _ map[string]string, input i
 	if err := file.Sync(); err != nil {
 		return result, err
 	}
-	if err := os.Rename(file.Name(), b.getPath(bucket, liveDirectory, key)); err != nil {
+	if conditions == nil {
+		err = os.Rename(file.Name(), b.getPath(bucket, liveDirectory, key))
+	} else if err = os.Link(file.Name(), b.getPath(bucket, liveDirectory, key)); errors.Is(err, fs.ErrExist) {
+		err = gofakes3.ErrPreconditionFailed
+	} else if err == nil {
+		err = os.Remove(file.Name())
+	}
+	if err != nil {
 		return result, err
 	}
 	// On journaling file systems, a second fsync of the file also commits its rename.

@@ -25,6 +25,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -55,6 +56,9 @@ type Options struct {
 	// RetryTimeout is the time after which a failing operation is not attempted again. The default is 30 s.
 	RetryTimeout time.Duration `yaml:"retry_timeout"`
 }
+
+// ErrKeyExists is the refusal of PutIfAbsent.
+var ErrKeyExists = errors.New("the key already has an object")
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -98,14 +102,44 @@ func (c *Client) Put(ctx context.Context, key string, data []byte) error {
 	return c.Verify(ctx, key, int64(len(data)), xxh3.Hash(data))
 }
 
-// upload sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
+// PutIfAbsent is Put, but returns ErrKeyExists instead of replacing an object. Only a store with conditional writes
+// also protects an object that is not visible yet.
+func (c *Client) PutIfAbsent(ctx context.Context, key string, data []byte) error {
+	if exists, err := c.HasKeyPerURL(ctx, []string{key}); err != nil || exists {
+		return cmp.Or(err, ErrKeyExists)
+	}
+	if err := c.uploadWithCondition(ctx, key, data, true); err != nil {
+		return err
+	}
+	return c.Verify(ctx, key, int64(len(data)), xxh3.Hash(data))
+}
+
 func (c *Client) upload(ctx context.Context, key string, data []byte) error {
+	return c.uploadWithCondition(ctx, key, data, false)
+}
+
+// uploadWithCondition sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
+// mustBeAbsent applies only to the first attempt: that can have succeeded, and some stores refuse every condition.
+func (c *Client) uploadWithCondition(ctx context.Context, key string, data []byte, mustBeAbsent bool) error {
 	target, size, digest := c.getEndpoint(key), int64(len(data)), md5.Sum(data)
-	return c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
+	var conflict error
+	err := c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
+		options, isConditional := minio.PutObjectOptions{DisableContentSha256: true}, mustBeAbsent
+		if isConditional {
+			options.SetMatchETagExcept("*")
+			mustBeAbsent = false
+		}
 		_, err := target.core.PutObject(ctx, target.bucket, target.prefix+key, bytes.NewReader(data), size,
-			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+			base64.StdEncoding.EncodeToString(digest[:]), "", options)
+		response := minio.ToErrorResponse(err)
+		if isConditional &&
+			(response.StatusCode == http.StatusPreconditionFailed || response.Code == "ConditionalRequestConflict") {
+			conflict = ErrKeyExists
+			return nil
+		}
 		return err
 	})
+	return cmp.Or(conflict, err)
 }
 
 // Verify reads a whole object, and returns CodeCorrupt if its XXH3 checksum differs from expectedChecksum.

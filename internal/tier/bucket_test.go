@@ -2,9 +2,13 @@ package tier
 
 import (
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -272,4 +276,38 @@ func TestSurveyNamesTheErrorOfTheNodesOwnBucket(t *testing.T) {
 		err := c.nodes[0].store.CheckBucket(t.Context())
 		return err != nil && strings.Contains(err.Error(), "the object store refused the put")
 	})
+}
+
+func TestCopyOfAnUnfinalizedClusterKeepsTheObjectsOfTheOriginal(t *testing.T) {
+	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.simulator.SetFaults(objsim.Faults{})
+	locations, err := c.ReserveCopies(t.Context(), []catalog.Location{{Tier: model.Cold}})
+	requireSuccess(t, err)
+	// The original has used the next keys of this catalog.
+	const objectCount, contents = 8, "original"
+	for offset := range model.CopyID(objectCount) {
+		requireSuccess(t, c.objects.Put(t.Context(), GetObjectKey(locations[0].Copy+1+offset), []byte(contents)))
+	}
+	c.expectObjectWrite(c.nodes[0])
+	c.waitUntil("all garbage is deleted", func() bool { return len(c.state.ListGarbage()) == 0 })
+	for offset := range model.CopyID(objectCount) {
+		key := GetObjectKey(locations[0].Copy + 1 + offset)
+		requireSuccess(t, c.objects.Verify(t.Context(), key, int64(len(contents)), xxh3.HashString(contents)))
+	}
+}
+
+func TestRetainedObjectIsDeletedOnlyAfterItsRelease(t *testing.T) {
+	var retainedID atomic.Uint64
+	options := MoverOptions{IsObjectRetained: func(id model.CopyID) bool { return uint64(id) == retainedID.Load() }}
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	locations, err := c.ReserveCopies(t.Context(), slices.Repeat(coldTargets, 2))
+	requireSuccess(t, err)
+	retainedID.Store(uint64(locations[0].Copy))
+	requireSuccess(t, c.AbandonCopies(t.Context(), listCopyIDs(locations)))
+	c.waitUntil("the other object is deleted", func() bool { return !c.state.IsCopyKnown(locations[1].Copy) })
+	if !c.state.IsCopyKnown(locations[0].Copy) {
+		t.Fatal("the retained object is deleted")
+	}
+	retainedID.Store(0)
+	c.waitUntil("all garbage is deleted", func() bool { return len(c.state.ListGarbage()) == 0 })
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -218,10 +219,7 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 func (s *Store) writeCopy(ctx context.Context, location catalog.Location, data []byte, checksum uint64) error {
 	target := copyIdentity{Copy: location.Copy, SizeBytes: int64(len(data)), Checksum: checksum}
 	if location.Tier == model.Cold {
-		if err := s.confirmBucket(ctx, true); err != nil {
-			return err
-		}
-		return s.objects.Put(ctx, GetObjectKey(location.Copy), data)
+		return s.writeObject(ctx, GetObjectKey(location.Copy), data)
 	}
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
@@ -240,6 +238,22 @@ func (s *Store) writeCopy(ctx context.Context, location catalog.Location, data [
 		}
 	}
 	return nil
+}
+
+func (s *Store) writeObject(ctx context.Context, key string, data []byte) error {
+	if err := s.confirmBucket(ctx, true); err != nil {
+		return err
+	}
+	if s.catalog.State().GetClusterVersion() >= model.Version040 {
+		return s.objects.Put(ctx, key, data)
+	}
+	// Without catalog.Command.CopyIDGap, a copy of all data directories issues the keys that the original has used.
+	err := s.objects.PutIfAbsent(ctx, key, data)
+	if errors.Is(err, objstore.ErrKeyExists) {
+		err = fmt.Errorf("%w: %w", model.Errorf(model.CodeUnavailable, "another copy of the data directories has used "+
+			"key=%s; `epochstore admin finalize-upgrade` skips all such keys", key), err)
+	}
+	return err
 }
 
 // verifyCopy has the node that holds a hot or warm copy read all of it and compare its checksum.

@@ -78,7 +78,8 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 	}
 	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
 		isBackedUp := m.options.WriteBackup == nil || int64(garbage.ObsoleteAt) < m.backupLeaseTime.Load()
-		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp
+		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp &&
+			(m.options.IsObjectRetained == nil || !m.options.IsObjectRetained(garbage.Copy))
 	}, func(garbage catalog.Garbage) error {
 		return m.store.DeleteObject(ctx, garbage.Copy)
 	})

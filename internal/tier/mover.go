@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -41,6 +42,8 @@ type MoverOptions struct {
 	// object.
 	WriteBackup    func(context.Context) error
 	BackupInterval time.Duration
+	// IsObjectRetained, if set, postpones the deletion of an object. It is called only after a successful WriteBackup.
+	IsObjectRetained func(model.CopyID) bool
 	// ListManifestParts returns the parts that a manifest file lists. It is optional without such files.
 	ListManifestParts func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error)
 	// GetTime returns the wall time for tier ages. Default time.Now.

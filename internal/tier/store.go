@@ -195,14 +195,21 @@ func (s *Store) createCopies(
 		group.Go(func() { failures[index] = write(location) })
 	}
 	group.Wait()
+	var foreignIDs []model.CopyID
 	for index, location := range reservedCopies {
 		if failures[index] == nil {
 			writtenCopies = append(writtenCopies, location)
 		} else {
 			failedCopies = append(failedCopies, location)
 		}
+		if errors.Is(failures[index], objstore.ErrKeyExists) {
+			foreignIDs = append(foreignIDs, location.Copy)
+		}
 	}
 	s.Abandon(ctx, failedCopies)
+	if len(foreignIDs) > 0 { // As garbage, they would have the objects of another catalog deleted.
+		failures = append(failures, s.catalog.ConfirmDeleted(context.WithoutCancel(ctx), foreignIDs))
+	}
 	return writtenCopies, failedCopies, errors.Join(failures...)
 }
 

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/tier"
+)
+
+// startReliableObjectStore has a short retry timeout, for which hasForeignObject waits.
+func startReliableObjectStore(t *testing.T) *objstore.Client {
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	requireSuccess(t, err)
+	server := httptest.NewServer(simulator)
+	t.Cleanup(server.Close)
+	objects, err := objstore.New(objstore.Options{URL: server.URL, RetryTimeout: 100 * time.Millisecond})
+	requireSuccess(t, err)
+	return objects
+}
+
+// addObjects adds cold parts whose objects exist.
+func (c *testCluster) addObjects(t *testing.T, ids ...model.PartID) {
+	for _, id := range ids {
+		requireSuccess(t, c.objects.Put(t.Context(), tier.GetObjectKey(model.CopyID(id)), []byte("part")))
+		requireSuccess(t, c.addPart(t.Context(), id))
+	}
+}
+
+// archivePart moves the entry of a part into a manifest file.
+func (c *testCluster) archivePart(t *testing.T, id model.PartID) {
+	requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{}}))
+	parts := []*catalog.Part{c.state.GetPart(id)}
+	data, manifest := archive.EncodeManifest(parts), archive.DescribeManifest(parts)
+	reservation := catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: model.Cold}}}}
+	manifest.Locations = c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(reservation)).Locations
+	manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
+	requireSuccess(t, c.objects.Put(t.Context(), tier.GetObjectKey(getObjectID(&manifest)), data))
+	requireSuccess(t, c.commit(catalog.Command{
+		Archive: &catalog.ArchiveCommand{Inputs: []catalog.Part{*parts[0]}, Manifest: manifest},
+	}))
+}
+
+// passRetention makes every part of addPart older than the retention, and ends the grace period of its import.
+func (c *testCluster) passRetention(t *testing.T) {
+	requireSuccess(t, c.commit(catalog.Command{SetRetention: &catalog.RetentionPolicy{Default: time.Hour}}))
+	requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{WallTime: int64(model.Day), Elapsed: model.Day}}))
+}
+
+func (c *testCluster) advanceIndex(t *testing.T, entryCount int) {
+	for range entryCount {
+		requireSuccess(t, c.commit(catalog.Command{Barrier: &struct{}{}}))
+	}
+}
+
+func TestObjectsOfAnAbandonedBackupAreRetainedUntilTheyExpire(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+	original.addObjects(t, 1, 2, 3)
+	original.archivePart(t, 2)
+	requireSuccess(t, original.Write(t.Context()))
+	oldCopy.addObjects(t, 1, 2, 4)
+	requireSuccess(t, oldCopy.Write(t.Context()))
+	nextPlanner := New(oldCopy, objects, oldCopy.checkBucket)
+	requireSuccess(t, nextPlanner.Write(t.Context()))
+	for _, service := range []*Service{oldCopy.Service, nextPlanner} {
+		for id, expected := range map[model.CopyID]bool{1: true, 2: true, 4: false} {
+			if actual := service.IsObjectRetained(id); actual != expected {
+				t.Errorf("copy=%d has is_retained=%t, expected %t", id, actual, expected)
+			}
+		}
+	}
+	requireSuccess(t, objects.Delete(t.Context(), abandonedKeyPrefix+original.lastWritten.getKey()))
+	requireSuccess(t, nextPlanner.Write(t.Context()))
+	if nextPlanner.IsObjectRetained(1) {
+		t.Error("an object is retained after the deletion of the backup's copy")
+	}
+	oldCopy.passRetention(t)
+	if oldCopy.IsObjectRetained(1) || oldCopy.IsObjectRetained(2) {
+		t.Error("an expired object is retained")
+	}
+}
+
+func TestOldDirectoriesWhoseIndexHasPassedTheNewestBackupKeepIt(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+	original.addObjects(t, 1, 2)
+	requireSuccess(t, original.Write(t.Context()))
+	oldCopy.addObjects(t, 1)
+	oldCopy.advanceIndex(t, 10)
+	for range 2 {
+		if err := oldCopy.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+			t.Errorf("error=%v, expected code=%s", err, model.CodeConflict)
+		}
+	}
+	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the newest backup", summary, err)
+	}
+}
+
+func TestNextPlannerAbandonsNoBackupOfItsOwnCatalog(t *testing.T) {
+	c := newTestCluster(t, startReliableObjectStore(t), 1)
+	c.addObjects(t, 1, 2)
+	requireSuccess(t, c.Write(t.Context()))
+	c.archivePart(t, 2)
+	requireSuccess(t, New(c, c.objects, c.checkBucket).Write(t.Context()))
+	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
+		t.Errorf("abandoned_files=%v, error=%v, expected none", files, err)
+	}
+}
+
+func TestReturnedDirectoriesBackUpAfterAnExpiry(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+	original.addObjects(t, 1, 2)
+	requireSuccess(t, original.Write(t.Context()))
+	if err := oldCopy.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+		t.Fatalf("error=%v, expected code=%s", err, model.CodeConflict)
+	}
+	original.passRetention(t)
+	requireSuccess(t, original.commit(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{1}}}))
+	requireSuccess(t, original.Write(t.Context()))
+}
