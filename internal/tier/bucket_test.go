@@ -281,6 +281,10 @@ func TestSurveyNamesTheErrorOfTheNodesOwnBucket(t *testing.T) {
 func TestCopyOfAnUnfinalizedClusterKeepsTheObjectsOfTheOriginal(t *testing.T) {
 	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.simulator.SetFaults(objsim.Faults{})
+	c.expectObjectWrite(c.nodes[0])
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
 	locations, err := c.ReserveCopies(t.Context(), []catalog.Location{{Tier: model.Cold}})
 	requireSuccess(t, err)
 	// The original has used the next keys of this catalog.
@@ -289,10 +293,12 @@ func TestCopyOfAnUnfinalizedClusterKeepsTheObjectsOfTheOriginal(t *testing.T) {
 		requireSuccess(t, c.objects.Put(t.Context(), GetObjectKey(locations[0].Copy+1+offset), []byte(contents)))
 	}
 	c.expectObjectWrite(c.nodes[0])
-	c.waitUntil("all garbage is deleted", func() bool { return len(c.state.ListGarbage()) == 0 })
 	for offset := range model.CopyID(objectCount) {
-		key := GetObjectKey(locations[0].Copy + 1 + offset)
-		requireSuccess(t, c.objects.Verify(t.Context(), key, int64(len(contents)), xxh3.HashString(contents)))
+		id := locations[0].Copy + 1 + offset
+		requireSuccess(t, c.objects.Verify(t.Context(), GetObjectKey(id), int64(len(contents)), xxh3.HashString(contents)))
+		if c.state.IsCopyKnown(id) {
+			t.Errorf("copy=%d is garbage, so the original's object will be deleted", id)
+		}
 	}
 }
 
