@@ -57,6 +57,55 @@ func (d *declaration) read(reader *wire.Reader) {
 	d.watermark, d.firstTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
 }
 
+// change is one decoded change. Its slices alias the input.
+type change struct {
+	kind        uint64
+	service     []byte // Of the declaration or the origins.
+	source      []byte // Of the declaration, or that which has taken the origins over.
+	declaration declaration
+	signal      model.Signal
+	origins     progress.Run
+	sender      progress.Sender // Of a closure, like tick.
+	tick        progress.Tick
+}
+
+// readChanges calls visit, which must not retain its argument, for each change of responses until it fails.
+func readChanges(responses [][]byte, visit func(*change) error) error {
+	var current change
+	for _, data := range responses {
+		reader := wire.NewReader(data)
+		for len(reader.Remaining()) > 0 {
+			switch current = (change{kind: reader.ReadUvarint()}); current.kind {
+			case changeSpill:
+				return errSpilled
+			case changeDeclaration:
+				current.service, current.source = reader.ReadBytes(), reader.ReadBytes()
+				current.declaration.read(&reader)
+			case changeClosure:
+				current.sender, current.tick = progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
+			case changeTakeover:
+				current.source = reader.ReadBytes()
+				current.readOrigins(reader.ReadUvarint(), &reader)
+			default:
+				current.readOrigins(current.kind, &reader)
+			}
+			if err := visit(&current); err != nil {
+				return err
+			}
+		}
+		if err := reader.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) readOrigins(signal uint64, reader *wire.Reader) {
+	c.signal, c.origins = model.Signal(signal%model.SignalCount), reader.ReadBytes()
+	group := wire.NewReader(c.origins)
+	c.service = group.ReadBytes()
+}
+
 // changeLog has the encoded changes of one shard and tenant, by partition and in log order: the streams of a table,
 // followed by the entries after it. The changes of a log range are therefore a slice, and its updates.
 type changeLog struct {

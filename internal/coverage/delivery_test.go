@@ -2,6 +2,7 @@ package coverage
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -131,7 +132,7 @@ func TestChangesHaveOneDeclarationForEachCut(t *testing.T) {
 	}
 	for _, through := range []uint64{serviceCount + 1, serviceCount + batchCount} {
 		changes, view := log.getChanges(0, model.LogRange{After: serviceCount, Through: through}), &partitionView{}
-		if err := view.applyChanges(changes); err != nil || len(changes) != tableBytes {
+		if err := view.applyChanges([][]byte{changes}, math.MaxInt); err != nil || len(changes) != tableBytes {
 			t.Fatalf("through=%d has error=%v and size_bytes=%d, expected %d", through, err, len(changes), tableBytes)
 		}
 		if actual := view.services[0].instances[0].declarations[0].watermark; actual != getTime(int(through)-1) {

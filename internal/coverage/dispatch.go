@@ -2,8 +2,10 @@ package coverage
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -89,7 +91,8 @@ func callPartitions[Parameters any](
 		})
 }
 
-// visitPartitions calls visit for each selection of the request.
+// visitPartitions calls visit for each selection of the request, or for each step of a large one. The calls have any
+// order, but do not overlap.
 func (r *partitionRequest[Parameters]) visitPartitions(
 	ctx context.Context, s *Service, visit func(view *partitionView, services []string),
 ) error {
@@ -103,16 +106,21 @@ func (r *partitionRequest[Parameters]) visitPartitions(
 		}
 		defer unlock()
 	}
-	views := make([]*partitionView, len(r.Selections))
-	err := admission.ForEach(ctx, len(views), len(views), func(ctx context.Context, index int) (err error) {
-		views[index], err = s.getPartition(ctx, &r.Epoch, r.Selections[index].Partition)
+	var mutex sync.Mutex
+	return admission.ForEach(ctx, len(r.Selections), len(r.Selections), func(ctx context.Context, index int) error {
+		selected := r.Selections[index]
+		visitView := func(view *partitionView) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			visit(view, selected.Services)
+		}
+		view, err := s.getPartition(ctx, &r.Epoch, selected.Partition)
+		if large, isLarge := errors.AsType[*largePartitionError](err); isLarge {
+			return visitLargePartition(ctx, &r.Epoch, large.responses, selected.Services, visitView)
+		}
+		if err == nil {
+			visitView(view)
+		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	for index, view := range views {
-		visit(view, r.Selections[index].Services)
-	}
-	return nil
 }

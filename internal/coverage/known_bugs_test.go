@@ -3,12 +3,9 @@ package coverage
 import (
 	"fmt"
 	"testing"
-	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/progress"
-	"github.com/epochstore/epochstore/internal/shard"
 )
 
 func TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests(t *testing.T) {
@@ -49,35 +46,4 @@ func TestWatermarksOfAllGatewaysEndTheOriginsOfTheirSpreadBatches(t *testing.T) 
 		violation = fmt.Errorf("coverage=%+v waits for a host whose gateways both declare watermarks", coverage)
 	}
 	knownbugtest.ExpectFailure(t, "spread_origins_of_several_gateways_stay_silent", violation)
-}
-
-// The encoded origins of a node can take 3% of its memory, and the pool for requests has 40%.
-func TestViewOfAFullTableFitsInTheMemoryPool(t *testing.T) {
-	const tablePercent, poolPercent = 3, 40
-	builder := progress.NewBuilder()
-	for number := range 1000 {
-		builder.Add(&progress.Origin{
-			Service: []byte("ledger"), Instance: fmt.Appendf(nil, "%012d", number),
-			Progress: progress.New(getTime(0), getTime(0), getTick(0)),
-		})
-	}
-	run := builder.Finish()
-	cluster := newTestCluster(t, 1, []shard.History{{Base: shard.NewTable()}})
-	cluster.insertCommand(0, getTime(0),
-		&shard.Command{Transfers: []shard.Transfer{{Tenant: "tenant", Signal: model.Logs, Origins: run}}})
-	snapshot := cluster.sealEpoch(getTime(1))
-	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot)}
-	view, err := cluster.services[0].getPartition(t.Context(), &epoch, shard.GetPartition("ledger"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	viewBytes := 0
-	for _, member := range view.services[0].instances {
-		viewBytes += int(unsafe.Sizeof(*member)) + cap(member.origins)*int(unsafe.Sizeof(progress.Progress{}))
-	}
-	var violation error
-	if viewBytes*tablePercent > len(run)*poolPercent {
-		violation = fmt.Errorf("origins with size_bytes=%d take view_bytes=%d", len(run), viewBytes)
-	}
-	knownbugtest.ExpectFailure(t, "coverage_of_churning_tenant_exceeds_memory", violation)
 }

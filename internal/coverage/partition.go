@@ -13,20 +13,29 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// bytesPerInstance is the memory of an instance with three origins.
-const bytesPerInstance = 500
+const (
+	// bytesPerInstance is the memory of an instance with three origins.
+	bytesPerInstance = 500
+	// minChangeBytes is the least that the changes have for an instance.
+	minChangeBytes = 8
+	// partitionCacheDivisor gives the share of Options.CacheBytes that the views have.
+	partitionCacheDivisor = 2
+)
 
 const (
 	fullBuildLockCount   = 256
 	fullBuildLockTimeout = 5 * time.Second
 )
 
-var errSpilled = errors.New("a spill has removed streams since the preceding view")
+var (
+	errSpilled          = errors.New("a spill has removed streams since the preceding view")
+	errTooManyInstances = errors.New("the view exceeds its limit of instances")
+)
 
 // partitionKey identifies one partition of a tenant's services under one epoch.
 type partitionKey struct {
@@ -44,6 +53,10 @@ type partitionView struct {
 	services []serviceView
 	indexes  sharedMap[string, int] // Into services, by name.
 	closures sharedMap[progress.Sender, progress.Tick]
+
+	entryCount int // Of its services and instances.
+	// step is nil if the view has all services of the partition.
+	step *partitionStep
 
 	indexed sync.Once
 	signals signalIndex
@@ -91,6 +104,7 @@ func (v *partitionView) getService(serviceName []byte) *serviceView {
 	if !exists {
 		index, v.services = len(v.services), append(v.services, serviceView{name: string(serviceName)})
 		v.indexes.set(v.services[index].name, index)
+		v.entryCount++
 	}
 	return &v.services[index]
 }
@@ -106,6 +120,7 @@ func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *i
 		index = len(service.instances)
 		service.instances = append(service.instances, &instance{name: string(name), epoch: v.epoch})
 		service.indexes.set(service.instances[index].name, index)
+		v.entryCount++
 	}
 	result := service.instances[index]
 	if result.epoch != v.epoch {
@@ -133,34 +148,32 @@ func (i *instance) setDeclaration(addedDeclaration declaration) {
 	i.declarations[index] = addedDeclaration
 }
 
-func (v *partitionView) applyChanges(data []byte) error {
-	reader := wire.NewReader(data)
-	for len(reader.Remaining()) > 0 {
-		switch kind := reader.ReadUvarint(); kind {
-		case changeSpill:
-			return errSpilled
-		case changeDeclaration:
-			var addedDeclaration declaration
-			service, name := reader.ReadBytes(), reader.ReadBytes()
-			addedDeclaration.read(&reader)
-			v.getInstance(service, name, len(name)).setDeclaration(addedDeclaration)
-		case changeClosure:
-			sender, tick := progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
-			v.closures.set(sender, max(tick, v.closures.values[sender]))
-		case changeTakeover:
-			source, signal := reader.ReadBytes(), reader.ReadUvarint()
-			v.addOrigins(model.Signal(signal%model.SignalCount), reader.ReadBytes(), source)
+// applyChanges returns errTooManyInstances once v has more than maxEntryCount services and instances.
+func (v *partitionView) applyChanges(responses [][]byte, maxEntryCount int) error {
+	return readChanges(responses, func(current *change) error {
+		switch {
+		case current.kind == changeClosure:
+			v.closures.set(current.sender, max(current.tick, v.closures.values[current.sender]))
+		case v.step != nil && !v.step.services[string(current.service)]:
+		case current.kind == changeDeclaration:
+			v.getInstance(current.service, current.source, len(current.source)).setDeclaration(current.declaration)
 		default:
-			v.addOrigins(model.Signal(kind%model.SignalCount), reader.ReadBytes(), nil)
+			v.addOrigins(current.signal, current.origins, current.source, maxEntryCount)
 		}
-	}
-	return reader.Err()
+		if v.entryCount > maxEntryCount {
+			return errTooManyInstances
+		}
+		return nil
+	})
 }
 
 // addOrigins joins run. declaringSource, if not nil, has closed those origins by its first watermark. That speaks only
 // for its own host, and for its own part of the other origins.
-func (v *partitionView) addOrigins(signal model.Signal, run progress.Run, declaringSource []byte) {
+func (v *partitionView) addOrigins(signal model.Signal, run progress.Run, declaringSource []byte, maxEntryCount int) {
 	for origin := range run.Origins() {
+		if v.entryCount > maxEntryCount {
+			return
+		}
 		if origin.IsClosed && string(origin.Instance) == progress.ForgottenInstance {
 			v.getService(origin.Service).forgottenSignals |= 1 << signal
 			continue
@@ -214,23 +227,47 @@ func (s *Service) lockFullBuild(ctx context.Context, tenant string) (unlock func
 	}, nil
 }
 
-// getPartition returns the view of a partition. It derives that from an earlier epoch's if possible.
+// getPartition returns the view of a partition. It derives that from an earlier epoch's if possible. The error is a
+// *largePartitionError if the view would exceed the cache.
 func (s *Service) getPartition(ctx context.Context, epoch *epochState, partition int) (*partitionView, error) {
 	key := partitionKey{epoch.Tenant, partition, epoch.Number}
-	return s.partitions.GetOrCompute(ctx, key, func(ctx context.Context) (*partitionView, int64, error) {
-		view, err := s.derivePartition(ctx, key, epoch, s.findPrecedingPartition(key))
-		if errors.Is(err, errSpilled) {
-			view, err = s.derivePartition(ctx, key, epoch, &partitionView{})
+	return s.partitions.GetOrCompute(ctx, key, func(ctx context.Context) (view *partitionView, _ int64, err error) {
+		previous := s.findPrecedingPartition(key)
+		if previous.cuts != nil {
+			view, err = s.derivePartition(ctx, key, epoch, previous)
+		}
+		if previous.cuts == nil || errors.Is(err, errSpilled) || errors.Is(err, errTooManyInstances) {
+			view, err = s.buildPartition(ctx, key, epoch)
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		count := 1
-		for index := range view.services {
-			count += len(view.services[index].instances) + 1
-		}
-		return view, int64(count) * bytesPerInstance, nil
+		return view, int64(view.entryCount+1) * bytesPerInstance, nil
 	})
+}
+
+func (s *Service) getMaxCachedEntryCount() int {
+	return int(s.options.CacheBytes / partitionCacheDivisor / bytesPerInstance)
+}
+
+func (s *Service) buildPartition(ctx context.Context, key partitionKey, epoch *epochState) (*partitionView, error) {
+	responses, err := s.fetchChanges(ctx, key, nil, epoch.Cuts)
+	if err != nil {
+		return nil, err
+	}
+	view, maxEntryCount := newPartitionView(epoch), s.getMaxCachedEntryCount()
+	maxBytes := int64(min(countBytes(responses)/minChangeBytes, maxEntryCount)) * bytesPerInstance
+	err = admission.UseMemory(ctx, maxBytes, func(context.Context) error {
+		return view.applyChanges(responses, maxEntryCount)
+	})
+	if errors.Is(err, errTooManyInstances) {
+		return nil, &largePartitionError{responses}
+	}
+	return view, err
+}
+
+func newPartitionView(epoch *epochState) *partitionView {
+	return &partitionView{epoch: epoch.Number, cuts: epoch.Cuts, clock: epoch.Clock}
 }
 
 func (s *Service) derivePartition(
@@ -240,9 +277,8 @@ func (s *Service) derivePartition(
 	if err != nil {
 		return nil, err
 	}
-	view := &partitionView{
-		epoch: key.Epoch, cuts: epoch.Cuts, clock: epoch.Clock, services: make([]serviceView, len(previous.services)),
-	}
+	view := newPartitionView(epoch)
+	view.services, view.entryCount = make([]serviceView, len(previous.services)), previous.entryCount
 	view.indexes.values, view.closures.values = previous.indexes.values, previous.closures.values
 	for index := range view.services {
 		service, sharedView := &view.services[index], &previous.services[index]
@@ -250,12 +286,7 @@ func (s *Service) derivePartition(
 			sharedView.indexes.values
 		service.forgottenSignals = sharedView.forgottenSignals
 	}
-	for _, changes := range responses {
-		if err := view.applyChanges(changes); err != nil {
-			return nil, err
-		}
-	}
-	return view, nil
+	return view, view.applyChanges(responses, s.getMaxCachedEntryCount())
 }
 
 // findPrecedingPartition returns the newest cached view before key, or an empty one.

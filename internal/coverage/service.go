@@ -75,7 +75,7 @@ func NewService(options Options) *Service {
 		options:    options,
 		tables:     cache.New[model.LogPosition, *shard.Table](cacheBytes / 8),
 		changeLogs: cache.New[changeLogKey, *changeLog](cacheBytes * 3 / 8),
-		partitions: cache.New[partitionKey, *partitionView](cacheBytes / 2),
+		partitions: cache.New[partitionKey, *partitionView](cacheBytes / partitionCacheDivisor),
 		recentCuts: map[model.ShardID][]uint64{},
 		locks:      map[lockKey]*semaphore.Weighted{},
 

@@ -41,11 +41,19 @@ type judgementBuffers struct {
 
 var judgementBufferPool = sync.Pool{New: func() any { return &judgementBuffers{hosts: map[string]*hostState{}} }}
 
+// release keeps the buffers of a large service, and the instances that they point to, from occupying the pool.
+func (b *judgementBuffers) release() {
+	const maxPooledInstanceCount = 16 << 10
+	if cap(b.instances) <= maxPooledInstanceCount {
+		judgementBufferPool.Put(b)
+	}
+}
+
 // judgeService calls visit for each signal that service has sent, with the judgements of its origins. Those of one
 // instance are adjacent. visit must not retain the slice.
 func (v *partitionView) judgeService(service *serviceView, visit func(model.Signal, []judgement)) {
 	buffers := judgementBufferPool.Get().(*judgementBuffers)
-	defer judgementBufferPool.Put(buffers)
+	defer buffers.release()
 	v.judgeInstances(&v.clock, service, buffers)
 	v.markOverdueOrigins(service, buffers.instances)
 	for index := range buffers.instances {
@@ -79,7 +87,7 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	for signal := range result {
 		result[signal] = slices.Grow(result[signal][:0], capacity) // The pointers to its elements stay valid.
 	}
-	buffers.signals, buffers.instances = signals, buffers.instances[:0]
+	buffers.signals, buffers.instances = signals, slices.Grow(buffers.instances[:0], len(service.instances))
 	isRecording := c.Reported.isRecording(service)
 	for _, member := range service.instances {
 		buffers.instances = append(buffers.instances, v.judgeInstance(c, member, isRecording, buffers))
@@ -100,7 +108,7 @@ func (v *partitionView) markOverdueOrigins(service *serviceView, judgedInstances
 		return
 	}
 	buffers := judgementBufferPool.Get().(*judgementBuffers)
-	defer judgementBufferPool.Put(buffers)
+	defer buffers.release()
 	v.judgeInstances(&runningClock, service, buffers)
 	for index := range judgedInstances {
 		for signal, j := range judgedInstances[index].judgements {

@@ -89,6 +89,14 @@ func (v *partitionView) getSignalIndex() *signalIndex {
 				}
 			}
 		})
+		if step := v.step; step != nil { // The last step selects among the timely signals of all.
+			for _, summary := range result.timely {
+				*step.timely = append(*step.timely, new(*summary)) // The original retains the instances of its service.
+			}
+			if result.timely = nil; step.isLast {
+				result.timely = *step.timely
+			}
+		}
 		slices.SortFunc(result.timely, func(a, b *signalSummary) int {
 			if a.coveredTime != b.coveredTime {
 				return cmp.Compare(a.coveredTime, b.coveredTime)
