@@ -181,9 +181,9 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.index, b.index) })
 	l.offsets = make([]changeOffset, 0, 2*len(entries))
-	for partition := range l.changes {
+	for partition, largeBytes := range measureLargeRuns(tenant, table) {
 		const bytesPerEntry = 128 // Includes a later batch of the stream.
-		l.changes[partition] = make([]byte, 0, len(entries)*bytesPerEntry/shard.PartitionCount)
+		l.changes[partition] = make([]byte, 0, len(entries)*bytesPerEntry/shard.PartitionCount+largeBytes)
 	}
 	for _, current := range entries {
 		l.appendStream(current.source, current.stream)
@@ -191,6 +191,28 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 	}
 	l.tableBytes = l.getSizeBytes()
 	return l
+}
+
+// measureLargeRuns returns the size of the changes, by partition, for the runs of tenant that dominate a large table.
+func measureLargeRuns(tenant string, table *shard.Table) (sizes [shard.PartitionCount]int) {
+	const minRunBytes, groupPrefixBytes = 16 << 10, 6
+	addList := func(key model.StreamKey, origins *shard.RunList) {
+		for run := range origins.RunsAfter(0) {
+			if len(run) < minRunBytes || key.Tenant != tenant {
+				continue
+			}
+			for service, group := range run.Groups() {
+				sizes[shard.GetPartition(string(service))] += len(group) + groupPrefixBytes
+			}
+		}
+	}
+	for key, stream := range table.Streams {
+		addList(key, stream.Origins)
+	}
+	for key, origins := range table.Transferred {
+		addList(key, origins)
+	}
+	return sizes
 }
 
 // addToSource returns the source of stream, or nil if neither stream nor an earlier one of its source is declared.

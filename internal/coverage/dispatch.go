@@ -34,7 +34,7 @@ func callReplicas[Item, Result any](
 		result, err := call(ctx, peer, itemsByPeer[peer])
 		results[index] = []Result{result}
 		// This node has already tried every copy of a table.
-		if err != nil && ctx.Err() == nil && peer.ID != self.ID {
+		if err != nil && ctx.Err() == nil && peer.ID != self.ID && !isOverInstanceLimit(err) {
 			excludedPeers := append(slices.Clip(failedPeers), peer)
 			results[index], err = callReplicas(ctx, s, itemsByPeer[peer], getShard, excludedPeers, call)
 		}

@@ -109,10 +109,28 @@ func (s *Service) getChangeLogLocked(
 	if err != nil {
 		return nil, err
 	}
-	log = newChangeLog(partition.Tenant, history.Base)
-	if !log.appendHeaders(history, position.Index) {
-		log = newChangeLog(partition.Tenant, history.Base.Advance(history.Headers, position.Index))
+	err = useMemoryIfLarge(ctx, estimateChangeLogBytes(partition.Tenant, history), func(context.Context) error {
+		log = newChangeLog(partition.Tenant, history.Base)
+		if !log.appendHeaders(history, position.Index) {
+			log = newChangeLog(partition.Tenant, history.Base.Advance(history.Headers, position.Index))
+		}
+		s.changeLogs.Put(key, log, log.getSizeBytes())
+		return nil
+	})
+	return log, err
+}
+
+// estimateChangeLogBytes returns the memory that the origins of tenant take while their changeLog grows.
+func estimateChangeLogBytes(tenant string, history shard.History) int64 {
+	const growthFactor = 3
+	sizeBytes := 0
+	for _, partitionBytes := range measureLargeRuns(tenant, history.Base) {
+		sizeBytes += partitionBytes
 	}
-	s.changeLogs.Put(key, log, log.getSizeBytes())
-	return log, nil
+	for _, header := range history.Headers {
+		if header.Stream.Tenant == tenant {
+			sizeBytes += len(header.Origins)
+		}
+	}
+	return growthFactor * int64(sizeBytes)
 }

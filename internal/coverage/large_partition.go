@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,6 +24,13 @@ const (
 	bytesPerCountedInstance = 24
 	bytesPerCountedService  = 600
 )
+
+// instanceLimitMarker identifies the error of a service that exceeds a request's limit, also from another node.
+const instanceLimitMarker = "has more than max_instances="
+
+func isOverInstanceLimit(err error) bool {
+	return model.HasCode(err, model.CodeInvalidArgument) && strings.Contains(err.Error(), instanceLimitMarker)
+}
 
 // largePartitionError has the changes of a partition whose view would exceed the cache.
 type largePartitionError struct{ responses [][]byte }
@@ -125,9 +133,9 @@ func countInstancesByService(
 			}
 		}
 		if len(hashes) > maxCount {
-			return model.Errorf(model.CodeInvalidArgument, "service=%q has more than max_instances=%d, which is what one "+
-				"read can hold with this node.memory_bytes; keep request IDs out of its service.instance.id, "+
-				"and name another service until its idle instances are forgotten", service, maxCount)
+			return model.Errorf(model.CodeInvalidArgument, "service=%q %s%d, which is what one read can hold with this "+
+				"node.memory_bytes; keep request IDs out of its service.instance.id, and name another service until its "+
+				"idle instances are forgotten", service, instanceLimitMarker, maxCount)
 		}
 		return account.Reserve(int64(serviceBytes + (len(hashes)-previousCount)*bytesPerCountedInstance))
 	})

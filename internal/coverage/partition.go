@@ -257,13 +257,22 @@ func (s *Service) buildPartition(ctx context.Context, key partitionKey, epoch *e
 	}
 	view, maxEntryCount := newPartitionView(epoch), s.getMaxCachedEntryCount()
 	maxBytes := int64(min(countBytes(responses)/minChangeBytes, maxEntryCount)) * bytesPerInstance
-	err = admission.UseMemory(ctx, maxBytes, func(context.Context) error {
+	err = useMemoryIfLarge(ctx, maxBytes, func(context.Context) error {
 		return view.applyChanges(responses, maxEntryCount)
 	})
 	if errors.Is(err, errTooManyInstances) {
 		return nil, &largePartitionError{responses}
 	}
 	return view, err
+}
+
+// useMemoryIfLarge is admission.UseMemory, but keeps the builds of small tenants out of its queue.
+func useMemoryIfLarge(ctx context.Context, sizeBytes int64, work func(context.Context) error) error {
+	const minReservedBytes = 1 << 20
+	if sizeBytes < minReservedBytes {
+		return work(ctx)
+	}
+	return admission.UseMemory(ctx, sizeBytes, work)
 }
 
 func newPartitionView(epoch *epochState) *partitionView {

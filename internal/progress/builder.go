@@ -2,7 +2,10 @@ package progress
 
 import (
 	"encoding/binary"
+	"iter"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -90,4 +93,30 @@ func (b *Builder) Finish() Run {
 		b.encoded = wire.AppendBytes(wire.AppendBytes(b.encoded, b.services.Get(uint32(serviceCode))), b.group)
 	}
 	return append(Run(nil), b.encoded...)
+}
+
+// JoinRuns iterates over runs that together have each origin of runs once. A Builder takes over 10 times the encoded
+// size of its origins, so a large input is joined in several passes, each of which selects origins by their hash.
+func JoinRuns(runs iter.Seq[Run]) iter.Seq[Run] {
+	const bytesPerPass, maxPassCount = 1 << 20, 16
+	return func(yield func(Run) bool) {
+		sizeBytes := 0
+		for run := range runs {
+			sizeBytes += len(run)
+		}
+		passCount := uint64(min(1+sizeBytes/bytesPerPass, maxPassCount))
+		for pass := range passCount {
+			builder := NewBuilder()
+			for run := range runs {
+				for origin := range run.Origins() {
+					if passCount == 1 || xxh3.HashSeed(origin.Instance, xxh3.Hash(origin.Service))%passCount == pass {
+						builder.Add(&origin)
+					}
+				}
+			}
+			if !yield(builder.Finish()) {
+				return
+			}
+		}
+	}
 }

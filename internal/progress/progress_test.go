@@ -198,3 +198,33 @@ func TestDelayDuringAFaultOfTheStoreIsNotLate(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinRunsBuildsAFractionOfALargeInputAtATime(t *testing.T) {
+	const originCount = 100_000
+	var runs []Run
+	for _, recordTime := range []int64{1e18, 2e18} {
+		builder := NewBuilder()
+		for number := range originCount {
+			builder.Add(&Origin{
+				Service: []byte("ledger"), Instance: fmt.Appendf(nil, "%012d", number), Progress: New(recordTime, recordTime, 1),
+			})
+		}
+		runs = append(runs, builder.Finish())
+	}
+	names := map[string]bool{}
+	for run := range JoinRuns(slices.Values(runs)) {
+		previousCount := len(names)
+		for origin := range run.Origins() {
+			if names[string(origin.Instance)] || origin.NewestTime != 2e18 || origin.GetFirstTime() != 1e18 {
+				t.Fatalf("origin=%+v is repeated or not joined", origin)
+			}
+			names[string(origin.Instance)] = true
+		}
+		if count := len(names) - previousCount; count > originCount/3 {
+			t.Errorf("one pass has origin_count=%d of %d", count, originCount)
+		}
+	}
+	if len(names) != originCount {
+		t.Errorf("origin_count=%d, expected %d", len(names), originCount)
+	}
+}

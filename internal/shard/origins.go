@@ -2,6 +2,7 @@ package shard
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
@@ -41,27 +42,25 @@ func (l *RunList) merge() *RunList {
 	if l == nil || l.next == nil {
 		return l
 	}
-	builder := progress.NewBuilder()
-	for run := range l.RunsAfter(0) {
-		builder.AddRun(run)
-	}
-	return newRunList(l.index, builder.Finish())
+	return newRunList(l.index, slices.Concat(slices.Collect(progress.JoinRuns(l.RunsAfter(0)))...))
 }
 
 func newRunList(index uint64, run progress.Run) *RunList { return (*RunList)(nil).prepend(index, run) }
 
 // filter returns one run of the joined origins for which update returns true. update can modify them.
 func (l *RunList) filter(update func(*progress.Origin) bool) progress.Run {
-	builder := progress.NewBuilder()
 	var origin progress.Origin
-	for run := range l.merge().RunsAfter(0) {
+	var filteredRuns []progress.Run
+	for run := range progress.JoinRuns(l.RunsAfter(0)) {
+		builder := progress.NewBuilder()
 		for origin = range run.Origins() {
 			if update(&origin) {
 				builder.Add(&origin)
 			}
 		}
+		filteredRuns = append(filteredRuns, builder.Finish())
 	}
-	return builder.Finish()
+	return slices.Concat(filteredRuns...)
 }
 
 func (l *RunList) trimThrough(index uint64) *RunList {
