@@ -12,9 +12,7 @@ the end of its range. No retry can then duplicate a row. The empty file stays in
 
 **Rejected.** Skipping every missing file would duplicate the rows that have survived.
 
-**Remaining.** If such a part survives and no replica has the file, the batches that need it get 503 until the object is
-restored (`damaged_object_has_no_other_copy`). A numbered batch of the lost period that its stream has passed gets 409,
-because nothing shows that its payload is the same.
+If such a part survives, [the batch's own rows decide](bug-lost-index-beside-surviving-parts.md).
 
 **Cost.** A cold index file is first requested from two replicas. Proving a loss takes one request for each older object,
 once on each node.
@@ -23,4 +21,4 @@ once on each node.
 `TestBatchIndexIsLostOnlyWithAcceptanceAndAllItsRows`.
 
 A tester then found that a merge replaced the entry of a skipped index, so retries were stored twice after the objects had returned. Merges now leave
-such an entry (`TestMergeKeepsTheEntryOfALostBatchIndex`). `admin compact` fails while a new part shares a window with a lost one.
+such an entry (`TestMergeKeepsTheEntryOfALostBatchIndex`).

@@ -164,6 +164,12 @@ const FinalLevel = math.MaxUint8
 
 func (p *Part) hasHistory() bool { return p.Kind == Flushed || p.Kind == StreamHistory }
 
+// CanIndex reports whether other can have rows of the batches in the batch index file p. No such row is newer than the
+// file's range or was committed after the file, but it can be of any age.
+func (p *Part) CanIndex(other *Part) bool {
+	return len(other.Segments) > 0 && other.FirstRowEpoch <= p.BeginEpoch && other.Times.Start < p.Times.End
+}
+
 // IsLive reports whether the next epoch will include the part.
 func (p *Part) IsLive() bool { return p.EndEpoch == 0 }
 

@@ -37,6 +37,7 @@ type attempt struct {
 	unanswered []indexQuery
 	gapTimer   <-chan time.Time
 	isGapFinal bool // The wait is over, and the replica has confirmed its leadership since.
+	rowCount   storedRowCount
 }
 
 // decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
@@ -71,11 +72,20 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		if outcome.duplicateSequence != 0 {
 			counts = a.findStoredCountsLocked()
 		}
+		needsRowCount := len(a.unanswered) == 0 && a.needsRowCountLocked(outcome)
 		var err error
 		switch {
 		case len(a.unanswered) > 0:
 			flushedIndex := r.base.Index
 			a.runWait(func() { err = a.readAnswers(ctx, flushedIndex) })
+		case needsRowCount && a.rowCount.flushedIndex != r.base.Index:
+			err = a.countStoredRowsLocked(ctx)
+		case needsRowCount && a.rowCount.count == 0 && counts[0] == 0 && header.Sequence != 0:
+			return a.appendAsResentLocked(ctx)
+		case needsRowCount && a.rowCount.count == 0 && counts[0] == 0:
+			a.rowCount.ignoresFiles = true
+		case needsRowCount && outcome.duplicateSequence == 0:
+			err = a.newUnknownBatchError()
 		case batch.RefusalIfNew != nil && outcome.duplicateSequence == 0:
 			err = batch.RefusalIfNew
 		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
@@ -83,7 +93,11 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		case outcome.err != nil:
 			err = outcome.err
 		case outcome.duplicateSequence != 0:
+			decodedCounts := batch.Counts
 			batch.Counts.setStored(counts)
+			if needsRowCount {
+				batch.Counts.rejectExpiredRows(decodedCounts, a.rowCount.count)
+			}
 			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
 			isRetry := batch.entry.contentKey != recordKey{} // Otherwise only the forwarding was repeated.
 			return Receipt{
@@ -231,6 +245,9 @@ func (a *attempt) findLocked(key recordKey, times model.TimeRange) uint64 {
 	if sequence, exists := a.leader.sequences[key]; exists || a.base.Index == 0 {
 		return sequence
 	}
+	if a.ignoresFilesLocked() && (key == a.batch.entry.contentKey || key == a.batch.entry.idKey) {
+		return 0
+	}
 	query := indexQuery{key, times}
 	search := a.searches[query]
 	if search.flushedIndex != a.base.Index {
@@ -246,6 +263,7 @@ func (a *attempt) readAnswers(ctx context.Context, flushedIndex uint64) error {
 	}
 	for _, query := range a.unanswered {
 		search := a.searches[query]
+		search.canCountRows = query.times.Start != untimed && a.canCountRows()
 		if err := a.manager.batchIndex.continueSearch(ctx, a.shard, flushedIndex, query, &search); err != nil {
 			return err
 		}

@@ -35,6 +35,8 @@ type batchIndex struct {
 	transport       *rpc.Transport
 	files           *cache.Cache[uint64, indexFile] // By checksum, which is known before the catalog assigns an ID.
 	mirrorDirectory string                          // Optional. See updateMirror.
+	// filesWithoutRows has the PartIDs for which FileStore.IsLostWithRows was true.
+	filesWithoutRows sync.Map
 }
 
 // indexQuery is the search for a key in the files that can have a record with an index time in times.
@@ -86,6 +88,8 @@ type indexSearch struct {
 	sequence      uint64 // The highest of the key among the entries up to at least flushedIndex, or zero.
 	flushedIndex  uint64
 	searchedFiles map[model.PartID]bool
+	// With canCountRows, a lost file only sets hasLostFile, and the caller looks for the rows of its batch instead.
+	canCountRows, hasLostFile bool
 }
 
 // continueSearch advances search to flushedIndex.
@@ -102,10 +106,16 @@ func (b *batchIndex) continueSearch(
 				catalogFlushedIndex, shard, flushedIndex)
 		}
 	}
-	var uncachedEntries []*catalog.Part
+	var uncachedEntries, lostEntries []*catalog.Part
+	findKey := func(entry *catalog.Part, file indexFile) {
+		search.sequence = max(search.sequence, file.findSequence(query.key))
+		if int64(len(file)) != entry.SizeBytes {
+			lostEntries = append(lostEntries, entry)
+		}
+	}
 	for _, entry := range b.listFiles(shard, query.times) {
 		if file, isCached := b.files.Get(entry.Checksum); isCached {
-			search.sequence = max(search.sequence, file.findSequence(query.key))
+			findKey(entry, file)
 		} else if !search.searchedFiles[entry.ID] {
 			uncachedEntries = append(uncachedEntries, entry)
 		}
@@ -118,7 +128,7 @@ func (b *batchIndex) continueSearch(
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		search.sequence = max(search.sequence, file.findSequence(query.key))
+		findKey(uncachedEntries[index], file)
 		search.searchedFiles[uncachedEntries[index].ID] = true
 		return nil
 	}
@@ -127,6 +137,11 @@ func (b *batchIndex) continueSearch(
 			search.searchedFiles = map[model.PartID]bool{}
 		}
 		if err := admission.ForEach(ctx, len(uncachedEntries), indexReadConcurrency, searchFile); err != nil {
+			return err
+		}
+	}
+	for _, entry := range lostEntries {
+		if err := b.skipLostFile(ctx, entry, search); err != nil {
 			return err
 		}
 	}

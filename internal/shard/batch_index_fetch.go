@@ -21,10 +21,10 @@ const (
 	peerReadTimeout     = 5 * time.Second
 )
 
-var errIndexIsNeeded = errors.New("the file or some of its rows can still exist")
+var errIndexIsNeeded = errors.New("the file can still exist")
 
 // fetchFile reads a file from the store or from another replica's copy. It returns a file without records, and thus
-// with another checksum, for one that is lost together with all its rows.
+// with another checksum, for one that is lost.
 func (b *batchIndex) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
 	type source = func(context.Context) ([]byte, error)
 	var storeError atomic.Pointer[error]
@@ -39,7 +39,7 @@ func (b *batchIndex) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte
 	}
 	if entry.GetTier() == model.Cold {
 		sources = append(sources, readStore, func(ctx context.Context) ([]byte, error) {
-			if !b.store.IsLostWithRows(ctx, entry) {
+			if !b.store.IsLost(ctx, entry) {
 				return nil, errIndexIsNeeded
 			}
 			return []byte(indexFileMagic), nil
@@ -58,6 +58,20 @@ func (b *batchIndex) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte
 		return nil, *cause
 	}
 	return data, err
+}
+
+// skipLostFile fails unless search can do without a lost file.
+func (b *batchIndex) skipLostFile(ctx context.Context, entry *catalog.Part, search *indexSearch) error {
+	if search.canCountRows {
+		search.hasLostFile = true
+		return nil
+	}
+	if _, isKnown := b.filesWithoutRows.Load(entry.ID); !isKnown && !b.store.IsLostWithRows(ctx, entry) {
+		return model.Errorf(model.CodeUnavailable, "batch index part=%d is lost, and some of its rows can still exist; "+
+			"restore its object", entry.ID)
+	}
+	b.filesWithoutRows.Store(entry.ID, struct{}{})
+	return nil
 }
 
 // listPeers returns the other nodes that can have a copy of the files of shard.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
@@ -65,10 +66,20 @@ func TestNewReplicaReadsTheBatchIndexFromAnother(t *testing.T) {
 	}
 }
 
+func (n *fakeNode) IsLost(context.Context, *catalog.Part) bool         { return false }
+func (n *fakeNode) IsLostWithRows(context.Context, *catalog.Part) bool { return false }
+
+func (n *fakeNode) CountStoredRows(_ context.Context, rows *block.Block) (int, error) {
+	return rows.RowCount, nil
+}
+
+// storeWithLoss has lost all objects of the batch index, and with isLost also their rows.
 type storeWithLoss struct {
 	FileStore
 	isLost bool
 }
+
+func (s storeWithLoss) IsLost(context.Context, *catalog.Part) bool { return true }
 
 func (s storeWithLoss) IsLostWithRows(context.Context, *catalog.Part) bool { return s.isLost }
 
@@ -81,6 +92,10 @@ func TestBatchIndexIsSkippedOnlyIfLostWithItsRows(t *testing.T) {
 	manager.batchIndex.files.Clear()
 	if _, err := cluster.send(t, newUntimedTestBatch("a")); !model.HasCode(err, model.CodeUnavailable) {
 		t.Fatalf("a retry got error=%v, expected code=%s", err, model.CodeUnavailable)
+	}
+	manager.batchIndex.store = storeWithLoss{manager.batchIndex.store, false}
+	if _, err := cluster.send(t, newUntimedTestBatch("a")); !model.HasCode(err, model.CodeUnavailable) {
+		t.Fatalf("with surviving rows, a retry got error=%v, expected code=%s", err, model.CodeUnavailable)
 	}
 	manager.batchIndex.store = storeWithLoss{manager.batchIndex.store, true}
 	if cluster.mustSend(t, newUntimedTestBatch("a")).IsDuplicate ||

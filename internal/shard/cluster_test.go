@@ -268,8 +268,6 @@ func (n *fakeNode) PutPart(ctx context.Context, file part.File, tier model.Tier)
 
 func (n *fakeNode) Abandon(context.Context, []catalog.Location) {}
 
-func (n *fakeNode) IsLostWithRows(context.Context, *catalog.Part) bool { return false }
-
 func (n *fakeNode) ReadFile(_ context.Context, entry *catalog.Part) ([]byte, error) {
 	storeMutex.Lock()
 	defer storeMutex.Unlock()

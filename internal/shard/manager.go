@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
@@ -44,6 +45,8 @@ type FileStore interface {
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
 	Abandon(ctx context.Context, locations []catalog.Location)
 	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
+	CountStoredRows(ctx context.Context, rows *block.Block) (int, error)
+	IsLost(ctx context.Context, entry *catalog.Part) bool
 	IsLostWithRows(ctx context.Context, index *catalog.Part) bool
 }
 
@@ -103,8 +106,9 @@ func NewManager(options Options) *Manager {
 		flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		tableSlots: semaphore.NewWeighted(2),
 		batchIndex: batchIndex{
-			options.Catalog, options.Store, options.Transport,
-			cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)), options.IndexDirectory,
+			catalog: options.Catalog, store: options.Store, transport: options.Transport,
+			files:           cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)),
+			mirrorDirectory: options.IndexDirectory,
 		},
 		replicas: map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
 	}

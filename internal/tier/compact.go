@@ -193,15 +193,18 @@ func (p *pass) listPendingParts(current *compaction) (pending []*catalog.Part) {
 		}
 		return pending
 	}
-	expiry := p.store.catalog.State().GetExpiry(current.policy.NowNanos)
+	isExpired := map[model.PartID]bool{}
+	for _, entry := range p.listExpiredParts(current.policy.NowNanos) {
+		isExpired[entry.ID] = true
+	}
 	return p.selectLiveParts(func(entry *catalog.Part) bool {
 		switch {
 		case !current.coversPart(entry):
 			return false
 		case current.phase == phaseFlushed:
-			return entry.Kind == catalog.Flushed
+			return p.awaitsFirstMerge(entry)
 		default:
-			return expiry.Includes(entry) || p.getRequiredTier(entry, current.policy) != entry.GetTier()
+			return isExpired[entry.ID] || p.getRequiredTier(entry, current.policy) != entry.GetTier()
 		}
 	})
 }

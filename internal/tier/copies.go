@@ -112,6 +112,7 @@ func (s *Store) registerHandlers() {
 	})
 	rpc.Register(s.transport, bucketAddressMethod, s.getBucketAddress)
 	rpc.Register(s.transport, readFileMethod, s.readFileDirectly)
+	rpc.Register(s.transport, findLostObjectsMethod, s.findLostObjects)
 	rpc.Register(s.transport, findMarkersMethod, s.findMarkers)
 	rpc.Register(s.transport, reserveMethod, func(_ context.Context, target copyIdentity) (struct{}, error) {
 		return struct{}{}, s.disk.allocateUpTo(target.Copy, target.SizeBytes, reserveFraction)

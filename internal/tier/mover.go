@@ -99,6 +99,7 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
+	store.listManifestParts = options.ListManifestParts
 	mover := &Mover{
 		store:      store,
 		options:    options,

@@ -46,7 +46,7 @@ type mergeGroup struct {
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 	groups := map[mergeGroup][]*catalog.Part{}
 	for _, entry := range p.selectLiveParts(p.isSmall) {
-		if !p.store.catalog.State().IsMergeable(entry) {
+		if !p.store.catalog.State().IsMergeable(entry) || p.store.isKnownLost(entry) {
 			continue
 		}
 		segment := &entry.Segments[0]
@@ -69,8 +69,12 @@ func (p *pass) selectLiveParts(isSelected func(*catalog.Part) bool) (selectedPar
 	return selectedParts
 }
 
+func (p *pass) awaitsFirstMerge(entry *catalog.Part) bool {
+	return entry.Kind == catalog.Flushed && !p.store.isKnownLost(entry)
+}
+
 func (p *pass) planMerges() {
-	flushedParts := p.selectLiveParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })
+	flushedParts := p.selectLiveParts(p.awaitsFirstMerge)
 	p.backlogBytes[reasonFlushed] = sumSizes(flushedParts)
 	p.throttledTenants.Store(new(p.listThrottledTenants(flushedParts)))
 	p.planFlushedMerges(p.selectRewritable(flushedParts))
@@ -92,8 +96,26 @@ func (p *pass) isReadable(entry *catalog.Part) bool {
 	return entry.GetTier() == model.Cold || p.findReadableNode(entry) != nil
 }
 
+// listExpiredParts keeps a batch index while a part can have its rows. Rows expire with the newest of their part, and
+// once the retention is raised, their batch can be retried again.
+func (p *pass) listExpiredParts(nowNanos int64) []*catalog.Part {
+	expiry := p.store.catalog.State().GetExpiry(nowNanos)
+	expiredParts, endTime := p.selectLiveParts(expiry.Includes), int64(math.MinInt64)
+	for _, entry := range expiredParts {
+		if entry.Kind == catalog.BatchIndex {
+			endTime = max(endTime, entry.Times.End)
+		}
+	}
+	oldParts := p.selectLiveParts(func(entry *catalog.Part) bool {
+		return entry.Times.Start < endTime && len(entry.Segments) > 0 && !expiry.Includes(entry)
+	})
+	return slices.DeleteFunc(expiredParts, func(entry *catalog.Part) bool {
+		return entry.Kind == catalog.BatchIndex && slices.ContainsFunc(oldParts, entry.CanIndex)
+	})
+}
+
 func (p *pass) planRetention() {
-	expiredParts := p.selectLiveParts(p.store.catalog.State().GetExpiry(p.options.GetTime().UnixNano()).Includes)
+	expiredParts := p.listExpiredParts(p.options.GetTime().UnixNano())
 	p.backlogBytes[reasonRetention] = sumSizes(expiredParts)
 	expiredParts = slices.DeleteFunc(expiredParts, func(entry *catalog.Part) bool {
 		return !p.isAvailable(partKey{id: entry.ID})

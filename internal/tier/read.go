@@ -97,24 +97,39 @@ func (s *Store) ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, erro
 	if err == nil || entry.GetTier() != model.Cold || (s.objects != nil && !model.HasCode(err, model.CodeMisconfigured)) {
 		return data, err
 	}
+	timeout := computeDiskTimeout(defaultDiskTimeout, entry.SizeBytes)
+	if data, relayError := relayCall[[]byte](ctx, s, timeout, readFileMethod, entry); relayError == nil {
+		return data, nil
+	}
+	return nil, err
+}
+
+// relayCall has another node execute a method that needs the object store.
+func relayCall[Response, Request any](
+	ctx context.Context, s *Store, timeout time.Duration, method string, request Request,
+) (response Response, err error) {
+	err = errNoObjectStore
 	nodes := slices.DeleteFunc(slices.Clone(s.catalog.State().ListNodes()), func(node *catalog.Node) bool {
 		return node.ID == s.nodeID || !node.Up || node.MaxVersion < model.Version040
 	})
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxRelayNodes)] {
-		callContext, cancel := context.WithTimeout(ctx, computeDiskTimeout(defaultDiskTimeout, entry.SizeBytes))
-		data, relayError := invokeNode[*catalog.Part, []byte](callContext, s, nodes[index].ID, readFileMethod, entry)
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		response, err = invokeNode[Request, Response](callContext, s, nodes[index].ID, method, request)
 		cancel()
-		if relayError == nil {
-			return data, nil
+		if err == nil {
+			break
 		}
 	}
-	return nil, err
+	return response, err
 }
 
 func (s *Store) readFileDirectly(ctx context.Context, entry *catalog.Part) ([]byte, error) {
 	source := &partSource{store: s, entry: entry}
 	for range copyCount + 1 {
 		data, err := source.ReadRange(ctx, 0, entry.SizeBytes)
+		if err != nil && ctx.Err() != nil { // A request for a batch ends before the retry timeout of a missing object.
+			s.queueObjectVerification(source.getCurrentEntry())
+		}
 		if err != nil || xxh3.Hash(data) == entry.Checksum {
 			return data, err
 		}

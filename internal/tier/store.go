@@ -50,7 +50,10 @@ type Store struct {
 	damagedCopies   sync.Map           // The CopyIDs of local copies that failed verification.
 	objectsToVerify chan *catalog.Part // Cold parts whose read has found them missing or corrupt.
 	writeFailures   sync.Map           // By NodeID, the time.Time at which the write of a new part has last timed out.
-	lostObjects     sync.Map           // The CopyIDs that IsLostWithRows has found missing, so that a repeated call progresses.
+	missingObjects  sync.Map           // By CopyID, the time.Time at which lookUpObject has first missed an object.
+	lostObjects     sync.Map           // The CopyIDs of the objects that are known to be lost.
+
+	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error) // NewMover sets it.
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.

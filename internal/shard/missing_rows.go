@@ -1,0 +1,84 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The batch index tells whether a batch is stored, except in two cases: a file of the index is lost, or retention has
+// deleted rows of the batch's time and was raised since. The rows in the parts then decide.
+
+const (
+	// resentSessionSuffix ends the session that stores a numbered batch again, since its own has passed that number.
+	resentSessionSuffix = "@resent"
+
+	expiredRowsMessage = "an earlier attempt of this batch was stored, but retention has deleted its oldest records; " +
+		"send those in a new batch"
+)
+
+// storedRowCount is the result of FileStore.CountStoredRows for a batch. It is void after another flush.
+type storedRowCount struct {
+	flushedIndex uint64
+	count        int
+	ignoresFiles bool // No row is stored, so the batch is new whatever the index files say.
+}
+
+// canCountRows is false if the rows of an earlier attempt can have other times.
+func (a *attempt) canCountRows() bool { return !a.batch.HasRecordAtReceiveTime() }
+
+func (a *attempt) ignoresFilesLocked() bool {
+	return a.rowCount.ignoresFiles && a.rowCount.flushedIndex == a.base.Index
+}
+
+// needsRowCountLocked reports whether outcome depends on a lost file, or on records whose rows can have expired.
+func (a *attempt) needsRowCountLocked(outcome decision) bool {
+	if len(a.searches) == 0 || outcome.mustWait || a.ignoresFilesLocked() {
+		return false
+	}
+	isDuplicate, isConflict := outcome.duplicateSequence != 0, model.HasCode(outcome.err, model.CodeConflict)
+	if _, isUnflushed := a.leader.sequences[a.batch.entry.getIdentityKey()]; isUnflushed {
+		return false
+	}
+	for _, search := range a.searches {
+		if search.hasLostFile && !isDuplicate {
+			return true
+		}
+	}
+	return (isDuplicate || isConflict) && !a.header.Times.IsEmpty() && a.canCountRows() &&
+		a.header.Times.Start < a.manager.options.Catalog.State().GetExpiredThrough(a.header.Stream.Tenant)
+}
+
+func (a *attempt) countStoredRowsLocked(ctx context.Context) (err error) {
+	a.rowCount = storedRowCount{flushedIndex: a.base.Index}
+	a.runWait(func() { a.rowCount.count, err = a.manager.options.Store.CountStoredRows(ctx, a.batch.GetBlock()) })
+	if err != nil {
+		return model.Errorf(model.CodeUnavailable, "search the stored records of the batch: %v", err)
+	}
+	return nil
+}
+
+// appendAsResentLocked stores a numbered batch without its number and its claims. A retry finds it by its content key.
+func (a *attempt) appendAsResentLocked(ctx context.Context) (receipt Receipt, err error) {
+	sequence := a.header.Sequence
+	a.header.Stream.Session += resentSessionSuffix
+	a.header.Sequence, a.header.BaseSequence, a.header.Services = 0, 0, nil
+	a.header.IsDeclared, a.header.IsClosed = false, false
+	a.runUnlocked(func() { receipt, err = a.append(ctx, a.batch) })
+	receipt.Sequence = sequence
+	return receipt, err
+}
+
+func (a *attempt) newUnknownBatchError() error {
+	return model.Errorf(model.CodeConflict, "stored_count=%d of the batch's record_count=%d are already stored, and "+
+		"the batch index that would show whether it is a retry is lost or has expired; send only the others",
+		a.rowCount.count, a.batch.Counts.RecordCount)
+}
+
+// rejectExpiredRows reports the records of a duplicate that are valid, but no longer stored.
+func (c *Counts) rejectExpiredRows(decoded Counts, storedCount int) {
+	missingCount := decoded.RecordCount - int64(storedCount)
+	if missingCount > 0 && decoded.RejectedCount+missingCount > c.RejectedCount {
+		c.RejectedCount, c.RejectedMessage = decoded.RejectedCount+missingCount, expiredRowsMessage
+	}
+}

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// storeWithRows has storedCount rows of every batch.
+type storeWithRows struct {
+	FileStore
+	storedCount int
+}
+
+func (s storeWithRows) CountStoredRows(context.Context, *block.Block) (int, error) {
+	return s.storedCount, nil
+}
+
+func (c *fakeCluster) setStoredRowCount(count int) {
+	options := &c.leader.replica.manager.options
+	options.Store = storeWithRows{options.Store, count}
+}
+
+// testResentBatches calls run for each kind of identity, with a flushed batch of two records.
+func testResentBatches(t *testing.T, run func(*testing.T, *fakeCluster, testBatch)) {
+	for name, metadata := range map[string]Metadata{"content": {}, "ID": {BatchID: "a"}, "number": {Sequence: 1}} {
+		t.Run(name, func(t *testing.T) {
+			cluster, batch := newTestCluster(t), newTestBatch(metadata, "body", time.Second, 2*time.Second)
+			cluster.mustSend(t, batch)
+			cluster.flushAndRelease(t)
+			run(t, cluster, batch)
+		})
+	}
+}
+
+// requireOneMoreCopy checks that the first resend is stored, and no retry before or after the next flush.
+func (c *fakeCluster) requireOneMoreCopy(t *testing.T, batch testBatch) {
+	t.Helper()
+	c.setStoredRowCount(0)
+	if receipt := c.mustSend(t, batch); receipt.IsDuplicate || (batch.Sequence != 0 && receipt.Sequence != 1) {
+		t.Fatalf("a batch without stored rows has receipt=%+v, expected it to be stored", receipt)
+	}
+	if !c.mustSend(t, batch).IsDuplicate {
+		t.Error("an unflushed resend is stored again")
+	}
+	c.isStoreDown = false
+	c.flushAndRelease(t)
+	c.setStoredRowCount(len(batch.recordTimes))
+	if !c.mustSend(t, batch).IsDuplicate {
+		t.Error("a flushed resend is stored again")
+	}
+}
+
+func TestRowsDecideWhetherABatchOfALostIndexIsStored(t *testing.T) {
+	testResentBatches(t, func(t *testing.T, cluster *fakeCluster, batch testBatch) {
+		cluster.moveIndexesToBucket(t)
+		index := &cluster.leader.replica.manager.batchIndex
+		index.files.Clear()
+		index.store = storeWithLoss{index.store, false}
+		cluster.setStoredRowCount(1)
+		if _, err := cluster.send(t, batch); !model.HasCode(err, model.CodeConflict) {
+			t.Fatalf("a batch with a surviving row got error=%v, expected code=%s", err, model.CodeConflict)
+		}
+		cluster.requireOneMoreCopy(t, batch)
+	})
+}
+
+func TestRetryOfExpiredRowsIsStoredOrReportsThem(t *testing.T) {
+	testResentBatches(t, func(t *testing.T, cluster *fakeCluster, batch testBatch) {
+		cluster.setStoredRowCount(0)
+		if !cluster.mustSend(t, batch).IsDuplicate {
+			t.Fatal("before any expiry, the batch index alone must decide")
+		}
+		rows := cluster.catalog.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
+		if err := cluster.leader.CommitRewrite(t.Context(), []model.PartID{rows.ID}, nil); err != nil {
+			t.Fatal(err)
+		}
+		cluster.setStoredRowCount(1)
+		decodedBatch := cluster.decodeBatch(batch)
+		receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0,
+			func() (*Batch, error) { return decodedBatch, nil })
+		if err != nil || !receipt.IsDuplicate || decodedBatch.Counts.RejectedCount != 1 {
+			t.Fatalf("receipt=%+v, counts=%+v, error=%v, expected a duplicate with 1 rejected record",
+				receipt, decodedBatch.Counts, err)
+		}
+		cluster.requireOneMoreCopy(t, batch)
+	})
+}

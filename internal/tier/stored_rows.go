@@ -1,0 +1,114 @@
+package tier
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// rowIdentityColumns are the columns that hashRowIdentity reads.
+var rowIdentityColumns = []string{
+	block.ColumnTime, block.ColumnOrigin, block.ColumnBody, block.ColumnSpanID, block.ColumnSeries,
+}
+
+// hashRowIdentity covers the time, the resource, and the body, span ID or metric name. It omits what the limits or the
+// decoder version can change between two attempts of a batch.
+func hashRowIdentity(rows *block.Block, row int) xxh3.Uint128 {
+	identity := wire.AppendBytes(wire.AppendUvarints(nil, uint64(rows.GetTimes()[row])),
+		block.GetOriginResource(rows.FindColumn(block.ColumnOrigin, block.Bytes).GetRowBytes(row)))
+	if series := rows.FindColumn(block.ColumnSeries, block.Bytes); series != nil {
+		identity = wire.AppendBytes(identity, block.GetSeriesName(series.GetRowBytes(row)))
+	}
+	for _, name := range []string{block.ColumnBody, block.ColumnSpanID} {
+		if value, exists := rows.FindValue(name, row); exists {
+			identity = block.AppendKeyValue(identity, 1, name, value)
+		}
+	}
+	return xxh3.Hash128(identity)
+}
+
+// rowSearch is the state of CountStoredRows.
+type rowSearch struct {
+	selector     catalog.Selector
+	times        []int64              // Sorted.
+	missingCount map[xxh3.Uint128]int // By the identity of the rows that have not been found.
+}
+
+// CountStoredRows returns how many of rows have the hashRowIdentity of a row in a live part that is not lost.
+func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block) (int, error) {
+	if rows.RowCount == 0 {
+		return 0, nil
+	}
+	search := rowSearch{times: slices.Sorted(slices.Values(rows.GetTimes())), missingCount: map[xxh3.Uint128]int{}}
+	search.selector = catalog.Selector{
+		Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal},
+		Times: model.TimeRange{Start: search.times[0], End: search.times[len(search.times)-1] + 1},
+	}
+	origins := &rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
+	for code := range uint32(origins.Len()) {
+		search.selector.Services = append(search.selector.Services, string(block.GetOriginService(origins.Get(code))))
+	}
+	slices.Sort(search.selector.Services)
+	for row := range rows.RowCount {
+		search.missingCount[hashRowIdentity(rows, row)]++
+	}
+	parts, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
+		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times)
+	})
+	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
+		var reader *part.Reader
+		if reader, err = s.OpenPart(ctx, parts[index]); err == nil {
+			err = search.searchPart(ctx, reader)
+		}
+	}
+	storedCount := rows.RowCount
+	for _, count := range search.missingCount {
+		storedCount -= count
+	}
+	return storedCount, err
+}
+
+func (r *rowSearch) hasTimeIn(times model.TimeRange) bool {
+	index, _ := slices.BinarySearch(r.times, times.Start)
+	return index < len(r.times) && r.times[index] < times.End
+}
+
+func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
+	isSelected := func(rows part.ServiceRows) bool {
+		_, exists := slices.BinarySearch(r.selector.Services, rows.Service)
+		return exists
+	}
+	for index, info := range reader.ListBlocks() {
+		if info.Tenant != r.selector.Tenant || info.Signal != r.selector.Signals[0] || !r.hasTimeIn(info.Times) ||
+			!slices.ContainsFunc(info.Services, isSelected) {
+			continue
+		}
+		rows, err := reader.ReadBlock(ctx, index, []string{block.ColumnTime})
+		if err != nil {
+			return err
+		}
+		var candidateRows []uint32
+		for row, time := range rows.GetTimes() {
+			if _, exists := slices.BinarySearch(r.times, time); exists {
+				candidateRows = append(candidateRows, uint32(row))
+			}
+		}
+		if len(candidateRows) == 0 {
+			continue
+		}
+		if rows, err = reader.ReadRows(ctx, index, rowIdentityColumns, candidateRows); err != nil {
+			return err
+		}
+		for row := range rows.RowCount {
+			delete(r.missingCount, hashRowIdentity(rows, row))
+		}
+	}
+	return nil
+}
