@@ -1,15 +1,18 @@
-# Each side of a partition admits a tenant's whole rate
+# Each side of a partition admitted a tenant's whole rate
 
-Open. Found by reading the documents against the promises. It loses nothing, and memory and backlog limits still apply on
-each node.
+Found by reading the documents against the promises. Nodes subtract each other's usage reports from their token buckets, and a
+partition stops the reports.
 
-**Why no rule is right.** A side that can commit cannot tell whether the other side is idle or receives the tenant's whole
-rate. To keep the sum within the rate in the second case, it must admit only a share. In the first case it then refuses a
-tenant that is within its rate, for example one whose only source is in a shard of this side.
+**Fix.** A node that admits a tenant with a rate pings the others once a second. It leaves one share of the rate to each shard that has a
+majority of its voters among those that do not answer, because only such a shard can commit elsewhere. The shares of two sides then add
+up to the rate. One unreachable node, or a side without any majority, takes nothing.
 
-**Rejected.** Shares by the number of shards that each side leads would bound the sum, and need no knowledge of the other
-side. But a shard without a quorum looks the same, so any such fault would also cut the rate in the healthy shards, and
-each refusal [delays coverage](../docs/ingest.md#complete-windows). The same holds for `max_series`, whose rejections are
-permanent.
+**Rejected.** Shares by the number of shards that each side leads would cut the rate at every election. The catalog's view of the nodes is
+out of date on the side without its majority.
 
-**Test.** `TestSidesOfAPartitionShareTheRate`, an expected failure.
+**Cost.** Two crashed nodes look like a side of a partition. While they leave some shards without a quorum, the others have only their share.
+
+**Not changed.** Each side still counts `max_series` alone, as [documented](../docs/protocols.md#limits) since 0.3.0. Its rejections are
+permanent, so a share would lose the records of a tenant that is within its limit.
+
+**Test.** `TestSidesOfAPartitionShareTheRate`.

@@ -24,7 +24,8 @@ const testRate = 1_000_000
 func newLimiters(nodeCount int) []*rateLimiter {
 	limiters := make([]*rateLimiter, nodeCount)
 	for sender := range limiters {
-		limiters[sender] = newRateLimiter(func(string) int64 { return testRate }, func(report usageReport) {
+		getRate, getShare := func(string) int64 { return testRate }, func() float64 { return 1 }
+		limiters[sender] = newRateLimiter(getRate, getShare, func(report usageReport) {
 			for receiver, limiter := range limiters {
 				if receiver != sender {
 					time.AfterFunc(time.Millisecond, func() { limiter.addReport(report) })

@@ -43,6 +43,7 @@ func (s *signalBytes) sum() int64 { return s[model.Metrics] + s[model.Traces] + 
 // nodes accept between reports becomes debt, which delays later batches.
 type rateLimiter struct {
 	getRate   func(tenant string) int64 // Bytes per second, or zero for no limit.
+	getShare  func() float64            // See partitionShare.
 	broadcast func(usageReport)
 
 	mutex      sync.Mutex
@@ -51,7 +52,8 @@ type rateLimiter struct {
 }
 
 type tokenBucket struct {
-	rate        float64
+	rate        float64 // The share of the configured one.
+	share       float64
 	tokens      float64 // Negative while in debt.
 	updatedAt   time.Time
 	fullAt      time.Time // The last update that found the bucket full.
@@ -60,9 +62,12 @@ type tokenBucket struct {
 	hasTimer    bool
 }
 
-func newRateLimiter(getRate func(tenant string) int64, broadcast func(usageReport)) *rateLimiter {
+func newRateLimiter(
+	getRate func(tenant string) int64, getShare func() float64, broadcast func(usageReport),
+) *rateLimiter {
 	return &rateLimiter{
-		getRate: getRate, broadcast: broadcast, buckets: map[string]*tokenBucket{}, pruneCount: minPruneCount,
+		getRate: getRate, getShare: getShare, broadcast: broadcast, buckets: map[string]*tokenBucket{},
+		pruneCount: minPruneCount,
 	}
 }
 
@@ -87,7 +92,8 @@ func (l *rateLimiter) update(tenant string, visit func(*tokenBucket) error) erro
 		bucket = &tokenBucket{tokens: rate * burstSeconds, updatedAt: now}
 		l.buckets[tenant] = bucket
 	}
-	bucket.rate = rate
+	bucket.share = l.getShare()
+	bucket.rate = rate * bucket.share
 	bucket.refill(now)
 	return visit(bucket)
 }
@@ -176,11 +182,15 @@ func (b *tokenBucket) check(tenant string, signal model.Signal) error {
 	if b.tokens >= neededTokens {
 		return nil
 	}
+	var partitionNote string
+	if b.share < 1 {
+		partitionNote = fmt.Sprintf(" times share=%.2f of the reachable shards", b.share)
+	}
 	return &model.Error{
 		Code:       model.CodeRateLimited,
 		RetryAfter: time.Duration(min((neededTokens-b.tokens)/b.rate, time.Hour.Seconds()) * float64(time.Second)),
-		Message: fmt.Sprintf("tenant=%q exceeds ingest_bytes_per_second=%.0f with a batch of signal=%s",
-			tenant, b.rate, signal),
+		Message: fmt.Sprintf("tenant=%q exceeds ingest_bytes_per_second=%.0f%s with a batch of signal=%s",
+			tenant, b.rate/b.share, partitionNote, signal),
 	}
 }
 

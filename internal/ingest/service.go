@@ -116,14 +116,16 @@ func NewService(options Options) *Service {
 		options.GetTenant = new(config.Default()).GetTenant
 	}
 	s := &Service{options: options, sourceHints: newSourceHints()}
+	share := &partitionShare{listShards: options.Catalog.ListShards, listUnreachable: s.listUnreachableNodes}
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) },
-		s.broadcastUsage)
+		share.getShare, s.broadcastUsage)
 	s.startSeriesLimiter()
 	if options.Directory != "" {
 		s.loadLimits()
 	}
 	s.metrics = newMetrics(s)
 	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)
+	options.Transport.Handle(pingMethod, handlePing)
 	options.Transport.HandleMessage(usageMethod, s.handleUsage)
 	options.Transport.HandleMessage(historyMethod, s.handleHistory)
 	return s

@@ -78,7 +78,8 @@ func TestHeartbeatsHaveDistinctFingerprints(t *testing.T) {
 func TestBurstDurationIsTheTimeSinceTheBucketWasFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rate = 1000
-		limiter := newRateLimiter(func(string) int64 { return rate }, func(usageReport) {})
+		limiter := newRateLimiter(func(string) int64 { return rate }, func() float64 { return 1 },
+			func(usageReport) {})
 		for range 2 {
 			startTime := time.Now()
 			for limiter.consume("tenant", model.Logs, 2*rate) == nil {
