@@ -52,23 +52,31 @@ type node struct {
 
 // cluster is real processes under a recorded workload. Their RPC connections pass through network.
 type cluster struct {
-	t           *testing.T
-	random      *rand.Rand
-	directory   string
-	network     *rpctest.Network
-	nodes       []*node // The current members.
-	objectStore *devcluster.Process
-	template    *devcluster.Process // The first node, whose ports later nodes follow.
-	nodeNumber  int
-	recorder    *history.Recorder
-	workload    *workload.Workload
-	stopLoad    func()
-	stockReport stocksenders.Report // Set by stopLoad.
+	t              *testing.T
+	random         *rand.Rand
+	directory      string
+	network        *rpctest.Network
+	nodes          []*node // The current members.
+	objectStore    *devcluster.Process
+	template       *devcluster.Process // The first node, whose ports later nodes follow.
+	nodeNumber     int
+	recorder       *history.Recorder
+	workload       *workload.Workload
+	stopLoad       func()
+	hasAgentFaults bool
+	stockReport    stocksenders.Report // Set by stopLoad.
 }
 
 func startCluster(t *testing.T, options workload.Options) *cluster {
+	c := startIdleCluster(t, options.Seed)
+	c.hasAgentFaults = true
+	c.startLoad(options, c.startAgent())
+	return c
+}
+
+func startIdleCluster(t *testing.T, seed uint64) *cluster {
 	c := &cluster{
-		t: t, random: rand.New(rand.NewPCG(options.Seed, 0)), network: rpctest.NewNetwork(), nodeNumber: nodeCount,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: rpctest.NewNetwork(), nodeNumber: nodeCount,
 	}
 	t.Cleanup(c.network.Close)
 	var err error
@@ -106,11 +114,10 @@ func startCluster(t *testing.T, options workload.Options) *cluster {
 		startedCluster.Stop()
 	})
 	c.waitUntilHealthy()
-	c.startLoad(options)
 	return c
 }
 
-func (c *cluster) startLoad(options workload.Options) {
+func (c *cluster) startLoad(options workload.Options, agent *node) {
 	var err error
 	c.recorder, err = history.NewRecorder(c.getHistoryPath())
 	c.require(err)
@@ -123,7 +130,6 @@ func (c *cluster) startLoad(options workload.Options) {
 	load.Go(func() { c.workload.Run(ctx) })
 	c.t.Cleanup(func() { _ = c.recorder.Close() }) // It keeps the history of a test that stops early.
 	var stockLoad sync.WaitGroup
-	agent := c.startAgent()
 	stockLoad.Go(func() { c.runStockSenders(ctx, agent, options.Seed) })
 	c.t.Cleanup(stockLoad.Wait)
 	c.stopLoad = func() {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,9 @@ func (c *cluster) runStockSenders(ctx context.Context, agent *node, seed uint64)
 	agentFaultsEnded := make(chan struct{})
 	go func() {
 		defer close(agentFaultsEnded)
+		if !c.hasAgentFaults {
+			return
+		}
 		if err := injectAgentFaults(ctx, agent, rand.New(rand.NewPCG(seed, 2))); err != nil {
 			c.t.Error(err)
 		}
@@ -56,6 +60,7 @@ func (c *cluster) startAgent() *node {
 	}}
 	c.superviseProcess(agent)
 	c.require(agent.Start())
+	c.t.Cleanup(agent.Kill)
 	return agent
 }
 
@@ -101,6 +106,30 @@ func TestShardOutageCompletesNoWindowEarly(t *testing.T) {
 	counts := c.stockReport.Counts
 	if counts[stocksenders.BeyondBoundCount] > 0 || counts[stocksenders.CompleteCountPrefix+"origins"] == 0 {
 		t.Errorf("counts=%v, expected complete windows, none of which gained a record", counts)
+	}
+}
+
+// An agent holds its watermark back in its first minutes, and while it knows no process. Only an older one with a
+// current process shows whether it passes a late process that joins.
+func TestOldAgentCompletesNoWindowEarly(t *testing.T) {
+	t.Parallel()
+	const agentAge = 4 * time.Minute
+	c := startIdleCluster(t, 0)
+	agent := c.startAgent()
+	var resident sync.WaitGroup
+	t.Cleanup(resident.Wait)
+	options := stocksenders.Options{ListURLs: c.listURLs, Tenant: stockTenant, AgentURL: agent.URL}
+	resident.Go(func() {
+		if err := stocksenders.RunResidentProcess(t.Context(), options); err != nil {
+			t.Error(err)
+		}
+	})
+	time.Sleep(agentAge)
+	c.startLoad(workload.Options{SourceCount: 1}, agent)
+	time.Sleep(stocksenders.ReorderBound + 30*time.Second)
+	c.checkHistory()
+	if counts := c.stockReport.Counts; counts[stocksenders.CompleteCountPrefix+"agent_watermark"] == 0 {
+		t.Errorf("counts=%v, expected windows that the agent's watermark completes", counts)
 	}
 }
 

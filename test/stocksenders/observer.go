@@ -30,7 +30,10 @@ type window struct {
 func (w *workload) callAPI(ctx context.Context, snapshot, path string, body object, response any) (err error) {
 	apiRequest := request{
 		method: http.MethodGet, path: "/api/v1/" + path,
-		header: map[string]string{"Content-Type": "application/json", "X-Snapshot-Id": snapshot},
+		header: map[string]string{"Content-Type": "application/json"},
+	}
+	if snapshot != "" {
+		apiRequest.header["X-Snapshot-Id"] = snapshot
 	}
 	if body != nil {
 		apiRequest.method = http.MethodPost
@@ -212,6 +215,9 @@ func (w *workload) countRecords(ctx context.Context, snapshot, signal string) (m
 		}
 		for _, row := range response.Rows {
 			host, batchIndex := row.Group.Host, -1
+			if host == residentHost {
+				continue
+			}
 			if index := slices.IndexFunc(instances, func(i Instance) bool { return i.Host == host }); index >= 0 {
 				batchIndex = int((row.Time.Sub(w.history.Start) + instances[index].Lag) / time.Second)
 			}

@@ -131,3 +131,25 @@ func (w *workload) runStream(ctx context.Context, source sender, stream *Stream)
 		}
 	}
 }
+
+// residentHost is that of RunResidentProcess. Run ignores its records.
+const residentHost = "resident-1"
+
+// RunResidentProcess sends current records to the agent of options until ctx ends. It can precede Run.
+func RunResidentProcess(ctx context.Context, options Options) error {
+	w := &workload{Options: options, history: History{Start: time.Now().Truncate(time.Second)}}
+	defer w.client.CloseIdleConnections()
+	for index := 0; admission.Sleep(ctx, time.Until(w.history.Start)+time.Duration(index+1)*time.Second) == nil; index++ {
+		for _, signal := range signals {
+			stream := &Stream{Signal: signal, Instances: []Instance{{"resident", residentHost, 0}}}
+			apiRequest, err := w.buildWrite(sender{usesAgent: true}, stream, index)
+			if err == nil {
+				_, err = w.send(ctx, apiRequest)
+			}
+			if err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
