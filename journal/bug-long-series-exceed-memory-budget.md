@@ -10,9 +10,7 @@ batch was 512 MiB on any node.
 **Fix.** Blocks count their series, and a merge reserves them. A merge ends an output at 48 MiB of indexes, and a flush omits a series index above
 128 MiB. A leader refuses, with 413, a batch that decodes to more than 14% of its budget, within 128 to 512 MiB. A replay has no such limit.
 
-**Open.** One entry is decoded and built whole, which takes twice its decoded size. The batch of 310 MB, acknowledged by 0.3.0 and replayed with
-1 GiB, was flushed and merged with a peak RSS of 941 to 1,107 MiB and a live heap of 674 MB. `TestOneLargeEntryIsBuiltWithinTheLimit` is an
-expected failure. Sizing its dictionary in advance (`TestLongSeriesOfOneBatchAreCopiedOnce`) did not lower the peak RSS.
+Batches that 0.3.0 has already acknowledged are [replayed in chunks](bug-large-batch-of-0-3-0-exceeds-memory.md).
 
 **Cost.** Below 3.6 GiB the limit on a decoded batch is lower. Queries of a flushed part without a series index read its blocks.
 

@@ -1,8 +1,11 @@
 package block
 
 import (
+	"cmp"
 	"encoding/binary"
+	"iter"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -113,6 +116,18 @@ func (r *Records) Release() {
 		r.Times, r.Data, r.cells = r.Times[:0], r.Data[:0], r.cells[:0]
 		r.keys = Dictionary{Data: r.keys.Data[:0], Ends: r.keys.Ends[:0]}
 		r.pool.Put(r)
+	}
+}
+
+// RemoveRows removes all rows, and keeps the attribute keys. Only keptRanges stay valid, with new values.
+func (r *Records) RemoveRows(keptRanges ...*Range) {
+	slices.SortFunc(keptRanges, func(a, b *Range) int { return cmp.Compare(*a, *b) })
+	data := r.Data
+	r.Times, r.Data, r.cells = r.Times[:0], r.Data[:0], r.cells[:0]
+	for _, kept := range keptRanges {
+		start := len(r.Data)
+		r.Data = append(r.Data, data[*kept>>32:uint32(*kept)]...)
+		*kept = r.GetRange(start)
 	}
 }
 
@@ -240,18 +255,30 @@ const minPresizedBytes = 64 << 20
 // presizeDictionaries prepares the origin and series columns, whose values alone can far exceed the payload, with the
 // capacity for those of records.
 func (b *Builder) presizeDictionaries(records *Records) {
-	for _, field := range []Field{FieldOrigin, FieldSeries} {
+	for _, field := range expandingFields {
 		cellColumn := uint32(field)<<typeBits | uint32(Bytes)
 		var sizeBytes int
-		var lastRange Range
-		for _, current := range records.cells {
-			if value := Range(current.value); current.column == cellColumn && value > lastRange {
-				sizeBytes, lastRange = sizeBytes+len(records.GetBytes(value)), value
-			}
+		for value := range records.listValues(field) {
+			sizeBytes += len(value)
 		}
 		if sizeBytes >= minPresizedBytes {
 			column := b.prepareColumn(records, cellColumn)
 			b.targets[cellColumn], column.Dictionary.Data = column, grow(column.Dictionary.Data, sizeBytes)
+		}
+	}
+}
+
+// listValues yields each range of a Bytes field once.
+func (r *Records) listValues(field Field) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		cellColumn := uint32(field)<<typeBits | uint32(Bytes)
+		var lastRange Range
+		for _, current := range r.cells {
+			if value := Range(current.value); current.column == cellColumn && value > lastRange {
+				if lastRange = value; !yield(r.GetBytes(value)) {
+					return
+				}
+			}
 		}
 	}
 }

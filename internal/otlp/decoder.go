@@ -50,10 +50,11 @@ type decoder struct {
 	remainingBytes          int // Of the limit on the decoded size.
 	reserveAtBytes          int // The value of remainingBytes below which more memory is needed.
 
-	attributes []attribute // Of the current record.
-	extra      []byte      // Of the current record.
-	ordinal    int64       // Of the last log row.
-	scratch    []byte
+	attributes  []attribute // Of the current record.
+	extra       []byte      // Of the current record.
+	ordinal     int64       // Of the last log row.
+	ordinalTime int64       // Of the last log row.
+	scratch     []byte
 
 	metric      metricState
 	remoteWrite remoteWriteState
@@ -96,6 +97,9 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 	d.malformedCount, d.malformedName, d.foreignCount, d.itemCount = 0, "", 0, 0
 	d.start(block.NewRecords(options.Tenant, options.Signal, len(payload)))
 	d.remainingBytes = min(d.getMaxDecodedBytes(), minDecodedLimitBytes+maxExpansionRatio*len(payload))
+	if options.VisitChunk != nil { // A chunk repeats origins that counted once.
+		d.remainingBytes = math.MaxInt
+	}
 	d.reserveAtBytes = max(d.remainingBytes-max(len(payload), reservationStepBytes), 0)
 	switch {
 	case options.Format == FormatOTLP && options.Signal < model.SignalCount:
@@ -128,7 +132,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 // finishBatch returns the result, and removes the decoder's references to it.
 func (d *decoder) finishBatch() *Batch {
 	batch := d.batch
-	batch.Records, d.batch, d.records = d.records, Batch{}, nil
+	batch.Records, d.batch, d.records, d.options = d.records, Batch{}, nil, Options{}
 	batch.RejectedCount += int64(d.refusedCount)
 	batch.SampleCount, batch.HistogramCount, batch.ExemplarCount = d.counts.sampleCount, d.counts.histogramCount,
 		d.counts.exemplarCount

@@ -60,7 +60,7 @@ func (d *decoder) decodeLogRecord(record []byte) {
 	if !d.beginRow(timeNanos) {
 		return
 	}
-	d.writeOrdinal()
+	d.writeOrdinal(timeNanos)
 	if observedTime != 0 {
 		d.writeInt(block.FieldObservedDelay, observedTime-timeNanos)
 	}
@@ -102,9 +102,9 @@ func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
 	return d.options.ReceiveTime
 }
 
-func (d *decoder) writeOrdinal() {
-	if times := d.records.Times; len(times) == 1 || times[len(times)-1] != times[len(times)-2] {
-		d.ordinal = 0
+func (d *decoder) writeOrdinal(timeNanos int64) {
+	if d.validCount == 1 || timeNanos != d.ordinalTime {
+		d.ordinal, d.ordinalTime = 0, timeNanos
 	} else {
 		d.ordinal++
 		d.writeInt(block.FieldOrdinal, d.ordinal)

@@ -59,8 +59,7 @@ type Limits struct {
 	MaxNestingDepth   int // Of arrays and maps in one value.
 }
 
-// Options are the inputs of Decode other than the payload. A log entry must record all but Reserve,
-// MaxDecodedBytes and ChecksSignal, which refuse only new batches.
+// Options are the inputs of Decode other than the payload. A log entry must record all up to RefusedRows.
 type Options struct {
 	Format      Format
 	Signal      model.Signal
@@ -80,6 +79,10 @@ type Options struct {
 	MaxDecodedBytes int
 	// ChecksSignal refuses a payload whose records all look like those of another signal.
 	ChecksSignal bool
+	// VisitChunk, if set, takes the rows whenever they have grown by ChunkBytes. They are valid during the call, and
+	// Batch has only the rest. It is for a payload that has been accepted, and lifts the limit on the decoded size.
+	VisitChunk func(*block.Records)
+	ChunkBytes int
 }
 
 // Batch is a decoded request. It does not alias the payload.

@@ -20,6 +20,8 @@ type rowState struct {
 	hasOrigin   bool                           // originRange is valid.
 	originDays  map[block.Range]map[int64]bool // See chargeOriginCopies.
 
+	keptBytes int // The size of records after the last chunk.
+
 	keys    block.InternTable
 	keyRows []uint32 // By attribute key: validCount in the last row that had it.
 }
@@ -30,7 +32,7 @@ func (s *rowState) start(records *block.Records) {
 	const usualKeyCount = 40
 	s.records, s.validCount, s.refusedCount, s.counts = records, 0, 0, remoteWriteCounts{}
 	s.hasOrigin, s.keyRows = false, s.keyRows[:0]
-	s.hasUncountedRejection, s.originDays = false, nil
+	s.hasUncountedRejection, s.originDays, s.keptBytes = false, nil, 0
 	s.keys.Reset(usualKeyCount)
 }
 
@@ -92,6 +94,25 @@ func (d *decoder) endRow() {
 		d.counts = d.countsBefore
 		d.records.RemoveLastRow()
 	}
+	if d.options.VisitChunk != nil && d.records.SizeBytes()-d.keptBytes >= d.options.ChunkBytes {
+		d.endChunk()
+	}
+}
+
+// endChunk passes the rows to Options.VisitChunk, and keeps only the origin and series that the next row can share.
+func (d *decoder) endChunk() {
+	d.options.VisitChunk(d.records)
+	var keptRanges []*block.Range
+	if d.hasOrigin {
+		keptRanges = append(keptRanges, &d.originRange)
+	}
+	if state := &d.remoteWrite; d.options.Format != FormatOTLP {
+		if clear(state.originRanges); state.hasSeries {
+			keptRanges = append(keptRanges, &state.seriesRange)
+		}
+	}
+	d.records.RemoveRows(keptRanges...)
+	d.keptBytes = d.records.SizeBytes()
 }
 
 func (d *decoder) addService(origin []byte) {

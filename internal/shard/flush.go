@@ -65,7 +65,9 @@ func (r *replica) flushPrefix(ctx context.Context, through *uint64) (isComplete 
 		*through = r.memtable.seal()
 	}
 	logRange := model.LogRange{Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard)}
-	if err := r.memtable.buildForFlush(ctx, logRange.After, *through); err != nil {
+	endFlush, err := r.memtable.buildForFlush(ctx, logRange.After, *through)
+	defer endFlush()
+	if err != nil {
 		return false, err
 	}
 	usualLimitBytes := r.manager.getPartLimit()

@@ -75,6 +75,7 @@ type Manager struct {
 	options       Options
 	gapTimeout    time.Duration
 	batchIndex    batchIndex
+	oversizedSlot *semaphore.Weighted // See acquireOversizedSlot.
 	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
 	tableSlots    *semaphore.Weighted // Each release and each plan of a spill builds a table.
 	groupCommit   groupCommit
@@ -103,8 +104,9 @@ func NewManager(options Options) *Manager {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	m := &Manager{
 		options: options, gapTimeout: gapTimeout,
-		flushSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
-		tableSlots: semaphore.NewWeighted(2),
+		oversizedSlot: semaphore.NewWeighted(1),
+		flushSlots:    semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		tableSlots:    semaphore.NewWeighted(2),
 		batchIndex: batchIndex{
 			catalog: options.Catalog, store: options.Store, transport: options.Transport,
 			files:           cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)),

@@ -73,6 +73,7 @@ type builtEntry struct {
 type queuedEntry struct {
 	index     uint64
 	records   *otlp.Batch // Nil if this replica has not decoded the entry.
+	large     *largeEntry // Nil unless a build has found it to be large.
 	tenant    string
 	sizeBytes int64 // Of records, and of the columns that they can add.
 }

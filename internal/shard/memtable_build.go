@@ -1,14 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/otlp"
 )
 
 // The columns of a backlog can need any multiple of the memory that its log had when it was acknowledged. Each kind of
@@ -19,19 +18,28 @@ func (m *memtable) build(ctx context.Context, flushedIndex, through uint64) erro
 	m.skipFlushed(flushedIndex)
 	_, err := m.buildWhile(ctx, flushedIndex, through, func(next queuedEntry) bool {
 		backlog := m.manager.GetBacklog() // It already counts the decoded entries.
-		return m.measureBuilt(0, math.MaxUint64) < backlog.LimitBytes &&
+		return m.measureBuilt(0, math.MaxUint64) < backlog.LimitBytes && !m.isOversized(next) &&
 			(next.records != nil || backlog.TotalBytes < backlog.LimitBytes)
 	})
 	return err
 }
 
-// buildForFlush builds the entries of the next part.
-func (m *memtable) buildForFlush(ctx context.Context, flushedIndex, through uint64) error {
+// buildForFlush builds the entries of the next part. The caller calls endFlush after the flush, also on an error.
+func (m *memtable) buildForFlush(ctx context.Context, flushedIndex, through uint64) (endFlush func(), err error) {
 	m.skipFlushed(flushedIndex)
-	_, err := m.buildWhile(ctx, flushedIndex, through, func(next queuedEntry) bool {
-		return m.measureBuilt(flushedIndex, next.index) < m.manager.getPartLimit()
+	endFlush = func() {}
+	var slotError error
+	_, err = m.buildWhile(ctx, flushedIndex, through, func(next queuedEntry) bool {
+		if m.measureBuilt(flushedIndex, next.index) >= m.manager.getPartLimit() {
+			return false
+		}
+		if m.isOversized(next) {
+			endFlush()
+			endFlush, slotError = m.manager.acquireOversizedSlot(ctx)
+		}
+		return slotError == nil
 	})
-	return err
+	return endFlush, cmp.Or(err, slotError)
 }
 
 // buildForRead builds all entries up to through, or fails until flushes have made room for them.
@@ -39,8 +47,8 @@ func (m *memtable) buildForRead(ctx context.Context, after, through uint64) erro
 	const minLimitBytes = 64 << 20
 	// The batches that are in flight when the memtables fill are acknowledged too.
 	limitBytes := max(2*m.manager.options.MemtableBytes, minLimitBytes)
-	isComplete, err := m.buildWhile(ctx, after, through, func(queuedEntry) bool {
-		return m.measureBuilt(0, math.MaxUint64) < limitBytes
+	isComplete, err := m.buildWhile(ctx, after, through, func(next queuedEntry) bool {
+		return m.measureBuilt(0, math.MaxUint64) < limitBytes && !m.isOversized(next)
 	})
 	if err == nil && !isComplete {
 		return model.Errorf(model.CodeUnavailable, "the unflushed rows through index=%d exceed limit_bytes=%d; "+
@@ -110,9 +118,17 @@ func (m *memtable) buildSegment(
 		if !canBuild(next) {
 			return false, nil
 		}
-		if next.records == nil {
-			next.records, err = m.decodeLogEntry(ctx, next.index)
-			if err != nil {
+		if next.records == nil && next.large == nil {
+			if next.records, next.large, err = m.readLogEntry(ctx, next.index); err != nil {
+				return false, err
+			}
+			if next.large != nil { // canBuild decides again, with its size.
+				m.setLargeEntry(s, next)
+				continue
+			}
+		}
+		if next.large != nil {
+			if next.records, err = m.appendChunks(ctx, s, next); err != nil {
 				return false, err
 			}
 		}
@@ -190,24 +206,6 @@ func (m *memtable) findPrefixEnd(after, through uint64, limitBytes int64) (end u
 		}
 	}
 	return through, leadingBytes
-}
-
-func (m *memtable) decodeLogEntry(ctx context.Context, index uint64) (records *otlp.Batch, err error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	err = m.log.ReadEntries(index-1, index, func(_ uint64, data []byte) error {
-		logEntry, err := decodeEntry(data)
-		if err != nil {
-			return fmt.Errorf("read log entry index=%d: %w", index, err)
-		}
-		records, err = logEntry.payload.decode()
-		if err != nil {
-			return model.Errorf(model.CodeCorrupt, "decode log entry index=%d: %v", index, err)
-		}
-		return nil
-	})
-	return records, err
 }
 
 // getBuilder returns the builder of s for key. A new one gets the capacity that the preceding segment needed,

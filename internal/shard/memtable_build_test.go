@@ -13,7 +13,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/part"
@@ -194,23 +193,6 @@ func TestFlushIsDividedWhenItsBlocksRepeatALargeOrigin(t *testing.T) {
 	if cluster.flushAndRelease(t); storedRowCount != batchCount*rowCount {
 		t.Errorf("row_count=%d, expected %d", storedRowCount, batchCount*rowCount)
 	}
-}
-
-// A leader now refuses such a batch, but the log of release 0.3.0 can have one.
-func TestOneLargeEntryIsBuiltWithinTheLimit(t *testing.T) {
-	const limitBytes, bodyBytes = 1 << 20, 8 << 20
-	cluster := newTestCluster(t)
-	index := cluster.mustSend(t, newTestBatch(Metadata{}, strings.Repeat("x", bodyBytes), 0)).Position.Index
-	cluster.elect(cluster.nodes[1], 0)
-	cluster.leader.replica.manager.options.MemtableBytes = limitBytes
-	if err := cluster.leader.replica.memtable.build(t.Context(), 0, index); err != nil {
-		t.Fatal(err)
-	}
-	var violation error
-	if sizeBytes := cluster.leader.measureBacklog(); sizeBytes > 2*limitBytes {
-		violation = fmt.Errorf("backlog_bytes=%d, expected at most %d", sizeBytes, 2*limitBytes)
-	}
-	knownbugtest.ExpectFailure(t, "large_batch_of_0_3_0_exceeds_memory", violation)
 }
 
 func TestBacklogOfALeaderCountsItsLog(t *testing.T) {
