@@ -89,7 +89,7 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	}
 	buffers.signals, buffers.instances = signals, slices.Grow(buffers.instances[:0], len(service.instances))
 	isRecording := c.Reported.isRecording(service)
-	for _, member := range service.instances {
+	for _, member := range service.listInstances() {
 		buffers.instances = append(buffers.instances, v.judgeInstance(c, member, isRecording, buffers))
 	}
 	c.endSpreadOrigins(buffers.instances)

@@ -25,6 +25,7 @@ type Delivery struct {
 	// Instance names the resources that name none.
 	Instance string
 	// IsScraped means that Instance names a Prometheus. Two of them scrape different series, also at equal addresses.
+	// It renames their origins, so it needs cluster version 4.
 	IsScraped bool
 	Sender    Sender
 	IsClosed  bool

@@ -165,17 +165,18 @@ func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 	if b.entry.payload.Options.Format != otlp.FormatOTLP && b.Counts.SampleCount+b.Counts.HistogramCount == 0 {
 		return
 	}
+	tracksSeries := version >= model.Version040 && b.entry.payload.Options.Format != otlp.FormatOTLP
 	delivery := progress.Delivery{
 		ReceiveTime: header.ReceiveTime,
 		Tick:        tick,
 		MaxTime:     header.ReceiveTime,
 		Instance:    header.Stream.Source,
-		IsScraped:   !b.isAnonymous && b.entry.payload.Options.Format != otlp.FormatOTLP,
+		IsScraped:   !b.isAnonymous && tracksSeries,
 		IsClosed:    b.closesOrigins,
 
 		FaultDuration:  b.faultDuration,
 		TracksLateness: b.tracksLateness,
-		TracksSeries:   version >= model.Version040 && b.entry.payload.Options.Format != otlp.FormatOTLP,
+		TracksSeries:   tracksSeries,
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance = header.Stream.Session

@@ -128,6 +128,14 @@ func TestOriginsHaveNoNewFieldBeforeVersion040(t *testing.T) {
 		}
 		batch.setDelivery(1, version)
 		actual, plain := slices.Collect(batch.entry.header.Origins.Origins())[0].Progress, progress.New(1e18-100e9, 1e18, 1)
+		metadata.Stream.Source = "prometheus"
+		if batch, err = DecodeBatch(&metadata, Payload{Body: body, Options: options}, body); err != nil {
+			t.Fatal(err)
+		}
+		batch.setDelivery(1, version)
+		if name := string(slices.Collect(batch.entry.header.Origins.Origins())[0].Instance); (name != "a") != expected {
+			t.Errorf("version=%d has instance=%q, expected the source in it: %t", version, name, expected)
+		}
 		if (actual != plain) != expected || (actual.LateDelivery == 1) != expected {
 			t.Errorf("version=%d has progress=%+v, expected new fields: %t", version, actual, expected)
 		}

@@ -1,0 +1,60 @@
+package coverage
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
+)
+
+// listInstances returns the instances of s, with each metrics origin moved to the INSTANCE@SOURCE that continues it.
+// Remote write gets that name from cluster version 4, or once its sender states a source. The instance has then neither
+// stalled under its old name, nor started under the new one.
+func (s *serviceView) listInstances() []*instance {
+	var members []*instance
+	for index, member := range s.instances {
+		suffixIndex := strings.IndexByte(member.name[member.hostLength:], '@')
+		if suffixIndex < 0 || member.origins == nil {
+			continue
+		}
+		formerIndex, exists := s.indexes.values[member.name[:member.hostLength+suffixIndex]]
+		if !exists || formerIndex == index || s.instances[formerIndex].origins == nil {
+			continue
+		}
+		former, renamed := s.instances[formerIndex], member.origins[model.Metrics]
+		if !isRenamed(&former.origins[model.Metrics], &renamed) {
+			continue
+		}
+		if members == nil {
+			members = slices.Clone(s.instances)
+		}
+		renamed.Join(&former.origins[model.Metrics])
+		renamed.Sender = member.origins[model.Metrics].Sender
+		members[index], members[formerIndex] = member.withMetrics(renamed), former.withMetrics(progress.Progress{})
+	}
+	if members == nil {
+		return s.instances
+	}
+	return members
+}
+
+// isRenamed reports whether the deliveries of former ended as those of renamed began, and can be of the same sender.
+func isRenamed(former, renamed *progress.Progress) bool {
+	pause := renamed.FirstDelivery.Sub(former.LastDelivery)
+	switch {
+	case former.IsZero() || renamed.IsZero() || pause < -ReorderBound || former.GetFirstTime() >= renamed.GetFirstTime():
+		return false
+	case former.Sender != 0:
+		return former.Sender == renamed.Sender
+	default:
+		return pause <= LatenessBound && renamed.GetFirstTime()-former.GetFirstTime() > int64(ReorderBound)
+	}
+}
+
+func (i *instance) withMetrics(origin progress.Progress) *instance {
+	result := *i
+	result.origins = slices.Clone(i.origins)
+	result.origins[model.Metrics] = origin
+	return &result
+}
