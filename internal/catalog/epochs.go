@@ -41,6 +41,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 		}
 	}
 	epoch.trackOutage(c.getNewestEpoch(), slices.Min(epoch.ReportedAt) != oldestReportTime)
+	epoch.trackNodeOutage(c.getNewestEpoch(), c.nodes)
 	epoch.trackRefusals(c.getNewestEpoch(), command)
 	epoch.shortenRefusals(command.RefusalAges)
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch

@@ -65,3 +65,30 @@ func (e *Epoch) trackOutage(previous *Epoch, hasOldestReportChanged bool) {
 		outage.AdvancedAt = e.LeaseTime
 	}
 }
+
+// HasNodeOutage reports whether a sender can still be retrying batches that it has sent to a node that was down for over
+// minOutageDuration. Such a node cannot report whose batches those are.
+func (e *Epoch) HasNodeOutage() bool {
+	return e.NodeOutage != nil && e.NodeOutage.End-e.NodeOutage.Start > minOutageDuration
+}
+
+// trackNodeOutage sets e.NodeOutage. previous is nil for the first epoch.
+func (e *Epoch) trackNodeOutage(previous *Epoch, nodes map[model.NodeID]*Node) {
+	if previous == nil || e.ClusterVersion < model.Version040 {
+		return
+	}
+	if previous.HasNodeOutage() && e.isRecoveringFrom(*previous.NodeOutage) {
+		e.NodeOutage = previous.NodeOutage
+	}
+	for _, node := range nodes {
+		if node.Up {
+			continue
+		}
+		outage := Outage{Start: previous.LeaseTime, End: e.LeaseTime, StartTime: previous.SealedAt}
+		if e.NodeOutage != nil || previous.NodeOutage != nil && previous.NodeOutage.End == previous.LeaseTime {
+			outage.Start, outage.StartTime = previous.NodeOutage.Start, previous.NodeOutage.StartTime
+		}
+		e.NodeOutage = &outage
+		return
+	}
+}

@@ -99,6 +99,8 @@ type Epoch struct {
 	LeaseTime        time.Duration  // Reading of the lease clock at the seal.
 	Outage           Outage
 	Refusals         []Refusals `cbor:",omitempty"`
+	// NodeOutage is the period in which some node has been down, until senders have retried, or nil. See HasNodeOutage.
+	NodeOutage *Outage `cbor:",omitempty"`
 	// ClusterVersion selects the query rules of every read under the epoch.
 	ClusterVersion model.ClusterVersion `cbor:"SemanticsVersion"`
 }

@@ -20,6 +20,8 @@ type clock struct {
 	Tick       progress.Tick `cbor:"2,keyasint"`
 	IsStalled  bool          `cbor:"3,keyasint,omitempty"` // A shard is cut off, or has just been.
 	IsRefusing bool          `cbor:"4,keyasint,omitempty"` // A refused batch can be in backoff.
+	// HasNodeOutage is that of the epoch.
+	HasNodeOutage bool `cbor:"5,keyasint,omitempty"`
 }
 
 // epochClock is the moment up to which an epoch has every batch of every shard.
@@ -39,7 +41,7 @@ func newClockAt(snapshot catalog.Snapshot, reportedAt int64) (result epochClock)
 	age := time.Duration(max(epoch.SealedAt-reportedAt, 0))
 	result.Reported = clock{
 		Time: epoch.SealedAt - int64(age), Tick: progress.ToTick(epoch.LeaseTime - age),
-		IsStalled: age > maxReportAge || epoch.IsRecovering(),
+		IsStalled: age > maxReportAge || epoch.IsRecovering(), HasNodeOutage: epoch.HasNodeOutage(),
 	}
 	for _, signal := range model.Signals {
 		silence := result.Reported

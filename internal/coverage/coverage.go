@@ -80,6 +80,8 @@ type Assumptions struct {
 	// HasLateRecords means that within LateRecordMemory, an origin has delivered a record behind its watermark, or without
 	// one later than progress.MaxRecordDelay.
 	HasLateRecords bool
+	// HasNodeOutage means that an origin without watermarks can be retrying batches that it sent to a node that is down.
+	HasNodeOutage bool
 	// ReplacedTimes has the last record times of the origins that a successor has ended within the longest lateness
 	// bound. They can also have stalled as the service grew.
 	ReplacedTimes model.TimeRange

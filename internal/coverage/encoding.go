@@ -14,7 +14,8 @@ import (
 func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
 	buffer = c.appendProgress(buffer, baseTime)
 	if c.Assumptions != (Assumptions{}) { // The last fields are optional.
-		buffer = append(buffer, wire.EncodeFlags(c.HasForgottenOrigins, c.HasRecentRecording, c.HasLateRecords))
+		buffer = append(buffer,
+			wire.EncodeFlags(c.HasForgottenOrigins, c.HasRecentRecording, c.HasLateRecords, c.HasNodeOutage))
 		buffer = wire.AppendUvarints(buffer, uint64(c.ReplacedTimes.Start), uint64(c.ReplacedTimes.End))
 	}
 	return buffer
@@ -57,7 +58,7 @@ func (r *responseReader) readSubstring() string { return r.readNested().text }
 func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	c.readProgress(reader, baseTime)
 	if len(reader.Remaining()) > 0 {
-		reader.ReadFlags(&c.HasForgottenOrigins, &c.HasRecentRecording, &c.HasLateRecords)
+		reader.ReadFlags(&c.HasForgottenOrigins, &c.HasRecentRecording, &c.HasLateRecords, &c.HasNodeOutage)
 		c.ReplacedTimes = model.TimeRange{Start: int64(reader.ReadUvarint()), End: int64(reader.ReadUvarint())}
 	}
 }

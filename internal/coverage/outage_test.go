@@ -211,3 +211,31 @@ func TestRecordingWaitsForItsRefusedRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeOutageIsAnAssumptionOfOriginsWithoutWatermarks(t *testing.T) {
+	cluster := newSenderCluster(t,
+		[]sender{newDeclaring("a", model.Metrics, 0, endOfTests), newRelayed("a", model.Logs, 0, endOfTests)})
+	cluster.sealEpoch(getTime(2095))
+	for _, step := range []struct {
+		second   int
+		status   catalog.NodeStatus
+		expected bool
+	}{
+		{2100, catalog.NodeStatus{}, false}, {2105, catalog.NodeStatus{Up: true}, false},
+		{2110, catalog.NodeStatus{}, false}, {2115, catalog.NodeStatus{}, false}, {2121, catalog.NodeStatus{}, true},
+		{2125, catalog.NodeStatus{Up: true}, true}, {2174, catalog.NodeStatus{Up: true}, true},
+		{2176, catalog.NodeStatus{Up: true}, false}, {2200, catalog.NodeStatus{}, false},
+		{2900, catalog.NodeStatus{Lost: true}, true},
+	} {
+		cluster.sealEpoch(getTime(step.second - 1))
+		step.status.ID = 3
+		nodes := []catalog.NodeStatus{{ID: 1, Up: true}, {ID: 2, Up: true}, step.status}
+		snapshot := cluster.commitSeal(catalog.SealCommand{WallTime: getTime(step.second), Nodes: nodes})
+		coverages := getWindowCoverage(t, cluster.services[0], snapshot, "ledger")
+		hasOutage := func(coverage Coverage) bool { return coverage.HasNodeOutage }
+		if coverages[0].HasNodeOutage || coverages[1].HasNodeOutage != step.expected ||
+			slices.ContainsFunc(getWindowCoverage(t, cluster.services[0], snapshot), hasOutage) != step.expected {
+			t.Errorf("second=%d has coverages=%+v, expected has_node_outage=%t for logs", step.second, coverages, step.expected)
+		}
+	}
+}

@@ -48,6 +48,9 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 				j := &judgements[index]
 				summary.assumptions.HasRecentRecording = summary.assumptions.HasRecentRecording || j.isOrderAssumed
 				summary.assumptions.HasLateRecords = summary.assumptions.HasLateRecords || j.hasLateRecords
+				if v.clock.Reported.HasNodeOutage && !j.isDeclared && j.state != stateRetired {
+					summary.assumptions.HasNodeOutage = true
+				}
 				if j.isReplaced && v.clock.Silence[signal].getAge(j.newestTime) < continuousLatenessBound {
 					summary.assumptions.ReplacedTimes = summary.assumptions.ReplacedTimes.Union(
 						model.TimeRange{Start: j.newestTime, End: j.newestTime + 1})
@@ -106,6 +109,7 @@ func (v *partitionView) getSignalIndex() *signalIndex {
 		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasForgottenOrigins })
 		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasRecentRecording })
 		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasLateRecords })
+		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasNodeOutage })
 	})
 	return result
 }

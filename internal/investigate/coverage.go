@@ -88,6 +88,18 @@ func (a *analysis) addAssumptionNotes() {
 		a.notes = append(a.notes, fmt.Sprintf("Within the last hour, records such as the %s of %s have arrived later than "+
 			"coverage waits. Others that are as late can be missing.", a.coverage[index].Signal, a.coverage[index].Service))
 	}
+	a.addNodeOutageNote()
+}
+
+func (a *analysis) addNodeOutageNote() {
+	if !slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.HasNodeOutage }) {
+		return
+	}
+	startTime := a.snapshot.Epoch.GetStartTime(*a.snapshot.Epoch.NodeOutage)
+	if a.windows.current.End > startTime-int64(coverage.LatenessBound) {
+		a.notes = append(a.notes, fmt.Sprintf("A node of the cluster became unreachable at %s. The records of senders "+
+			"without watermarks that still retry on that node are missing.", time.Unix(0, startTime).UTC().Format("15:04:05 UTC")))
+	}
 }
 
 // retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for. It adds a note for

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -70,5 +71,18 @@ func TestNoAnomalyHasNoGapAboutUnlistedSignals(t *testing.T) {
 	}
 	if hasGap(t, getTelemetrySnapshot(), entry, "more signals") {
 		t.Errorf("coverage=%+v gives a gap about further signals", entry)
+	}
+}
+
+func TestGapNamesANodeOutageThatCanAffectTheWindow(t *testing.T) {
+	t.Parallel()
+	entry := coverage.Coverage{Service: "tax", Signal: model.Logs, Complete: true}
+	entry.HasNodeOutage = true
+	for age, expected := range map[time.Duration]bool{time.Minute: true, -time.Hour: false} {
+		snapshot := getTelemetrySnapshot()
+		snapshot.Epoch.NodeOutage = &catalog.Outage{Start: snapshot.Epoch.LeaseTime - age}
+		if actual := hasGap(t, snapshot, entry, "became unreachable"); actual != expected {
+			t.Errorf("an outage with age=%s has a gap: %t, expected %t", age, actual, expected)
+		}
 	}
 }
