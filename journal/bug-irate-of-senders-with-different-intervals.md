@@ -17,5 +17,16 @@ next one is a tenth overdue. Each delta has at most one successor, since senders
 senders twice. A repeated start that continues the schedule is now one sender's, and a predecessor is the nearest unmarked delta within a quarter
 (`TestDeltasAddUp`, `TestInstantRateCountsEachJitteredSenderOnce`). The search also ends at deltas that are too old to count.
 
-**Open.** Deltas that end in one millisecond are merged before this rule sees them. With four senders and 2 ms of jitter, 32 of 112 steps are wrong, against 11
-before these fixes. `TestInstantRateCountsSendersThatEndInOneMillisecond` is an expected failure.
+**Third attempt** (`irate_of_coincident_senders`). A randomized comparison with the senders' true rates came first. Of 200 seeds for each of 15 kinds of sender,
+8 kinds had errors, up to 136 seeds for exact start times on aligned schedules. A tester independently found the second cause.
+
+| Cause | Fix |
+|---|---|
+| Deltas with the same start and end millisecond stayed one sum, so their successors did not pair up. | They are separated, unless they repeat their process's start time. |
+| A start within 1% of any sender's end was moved there, although its own sender's delta ends exactly at it. | Exact matches come first, each end once. Ties go to the nearest duration and value. |
+| A start in whole seconds could miss the previous end by over a quarter of the interval. | It matches an end that is truncated or rounded to it. |
+| The first sender of a round overlapped only later deltas, and was omitted once another had moved on. | An overlap with a later delta counts too. |
+
+No seed fails now. `rate` and `increase` are unchanged. Senders that all repeat their start times, or send none, cannot be told apart.
+
+**Tests.** `TestInstantRateOfRandomSenders`, `TestInstantRateCountsSendersThatEndInOneMillisecond`.

@@ -71,6 +71,8 @@ func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
 type deltaWindow struct {
 	*promql.Series
 	startTimes []int64 // As they were sent.
+	// predecessors, for irate, has the result of matchStarts.
+	predecessors []int
 }
 
 // findDeltas returns nil unless window, which is of the series that selector has opened last, has only deltas.
@@ -81,7 +83,7 @@ func findDeltas(
 	if !isStored || !set.selector.iterator.hasDeltas || (len(window.Floats) > 0) == (len(window.Histograms) > 0) {
 		return nil
 	}
-	deltas, samples := &deltaWindow{window, startTimes.Floats}, set.selector.iterator.samples
+	deltas, samples := &deltaWindow{Series: window, startTimes: startTimes.Floats}, set.selector.iterator.samples
 	if len(window.Floats) == 0 {
 		deltas.startTimes = startTimes.Histograms
 	}
@@ -97,18 +99,17 @@ func findDeltas(
 	return deltas
 }
 
-// findCoincidentDeltas returns copies of the deltas that mergeMilliseconds will add up although their intervals differ,
-// by millisecond. The sorted samples have times in nanoseconds, and the copies in milliseconds.
+// findCoincidentDeltas returns copies of the deltas that mergeMilliseconds will add up, by millisecond.
+// The sorted samples have times in nanoseconds, and the copies in milliseconds.
 func findCoincidentDeltas(samples []sample) (deltasByTime map[int64][]sample) {
 	for first, end := 0, 0; first < len(samples); first = end {
-		timeMillis, hasOtherStart, areValid := floorMillis(samples[first].time), false, true
+		timeMillis, areValid := floorMillis(samples[first].time), true
 		for ; end < len(samples) && floorMillis(samples[end].time) == timeMillis; end++ {
 			startMillis := floorMillis(samples[end].startTime)
-			hasOtherStart = hasOtherStart || startMillis != floorMillis(samples[first].startTime)
 			areValid = areValid && startMillis != 0 && startMillis < timeMillis && samples[end].isDelta &&
 				samples[end].getPrecedence() == samples[first].getPrecedence()
 		}
-		if !hasOtherStart || !areValid {
+		if end-first == 1 || !areValid {
 			continue
 		}
 		if deltasByTime == nil {
@@ -124,15 +125,26 @@ func findCoincidentDeltas(samples []sample) (deltasByTime map[int64][]sample) {
 	return deltasByTime
 }
 
-// splitSums returns d with the deltas of deltasByTime in place of their sums.
+// splitSums returns d with the deltas of deltasByTime in place of their sums. Those with one interval stay a sum if
+// they repeat the start time of their process, which repeatsStart recognizes only in consecutive deltas.
 func (d *deltaWindow) splitSums(deltasByTime map[int64][]sample) *deltaWindow {
 	if len(deltasByTime) == 0 {
 		return d
 	}
 	result := &deltaWindow{Series: &promql.Series{Metric: d.Metric}}
+	isEnd, isStart := make(map[int64]bool, len(d.startTimes)), make(map[int64]bool, len(d.startTimes))
+	for index, startMillis := range d.startTimes {
+		isEnd[d.getTime(index)], isStart[startMillis] = true, true
+	}
 	for index, startMillis := range d.startTimes {
 		timeMillis := d.getTime(index)
 		deltas := deltasByTime[timeMillis]
+		isRepeated := index > 0 && d.startTimes[index-1] == startMillis ||
+			index < d.getLast() && d.startTimes[index+1] == startMillis
+		if isRepeated && !isEnd[startMillis] && !isStart[timeMillis] &&
+			!slices.ContainsFunc(deltas, func(delta sample) bool { return delta.startTime != startMillis }) {
+			deltas = nil
+		}
 		if deltas == nil && len(d.Floats) > 0 {
 			deltas = []sample{{startTime: startMillis, value: d.Floats[index].F}}
 		} else if deltas == nil {
@@ -164,6 +176,9 @@ func (d *deltaWindow) getStart(index int) int64 {
 	startMillis, timeMillis := d.startTimes[index], d.getTime(index)
 	if startMillis == 0 || startMillis >= timeMillis {
 		return timeMillis
+	}
+	if d.predecessors != nil && d.predecessors[index] >= 0 {
+		return d.getTime(d.predecessors[index])
 	}
 	if index > 0 {
 		previousMillis := d.getTime(index - 1)
@@ -235,11 +250,69 @@ func (d *deltaWindow) computeCoverageFactor(startMillis, endMillis int64) float6
 	return float64(endMillis-startMillis) / float64(lastMillis-firstMillis)
 }
 
+// matchStarts returns, for each delta, the earlier one that ends at its start, or -1. Each has at most one successor,
+// which hasSuccessor marks. Without such an end, a start in whole seconds matches an end that is rounded to it.
+func (d *deltaWindow) matchStarts(hasSuccessor []bool) []int {
+	predecessors := slices.Repeat([]int{-1}, len(d.startTimes))
+	for _, isRounded := range []bool{false, true} {
+		for index, startMillis := range d.startTimes {
+			if predecessors[index] >= 0 || startMillis == 0 || startMillis >= d.getTime(index) ||
+				isRounded && startMillis%1000 != 0 {
+				continue
+			}
+			if predecessors[index] = d.matchStart(index, isRounded, hasSuccessor); predecessors[index] >= 0 {
+				hasSuccessor[predecessors[index]] = true
+			}
+		}
+	}
+	return predecessors
+}
+
+// matchStart is matchStarts for one delta. Of several candidates, it takes that with the nearest duration and value.
+func (d *deltaWindow) matchStart(index int, isRounded bool, hasSuccessor []bool) (predecessor int) {
+	startMillis := d.startTimes[index]
+	firstMillis, lastMillis := startMillis, startMillis
+	if isRounded {
+		firstMillis, lastMillis = startMillis-500, min(startMillis+999, d.getTime(index)-1)
+	}
+	predecessor, nearest := -1, math.Inf(1)
+	first := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= firstMillis })
+	for candidate := first; candidate < index && d.getTime(candidate) <= lastMillis; candidate++ {
+		if hasSuccessor[candidate] ||
+			isRounded && (d.startTimes[candidate]%1000 != 0 || d.startTimes[candidate] >= startMillis) {
+			continue
+		}
+		distance := computeRelativeDistance(float64(d.getTime(index)-startMillis),
+			float64(d.getTime(candidate)-d.startTimes[candidate]))
+		distance = durationWeight*distance + computeRelativeDistance(d.getCount(index), d.getCount(candidate))
+		if predecessor < 0 || distance < nearest {
+			predecessor, nearest = candidate, distance
+		}
+	}
+	return predecessor
+}
+
+// durationWeight lets another interval outweigh any difference of values, but not jitter.
+const durationWeight = 10
+
+func computeRelativeDistance(a, b float64) float64 {
+	return math.Abs(a-b) / cmp.Or(math.Abs(a)+math.Abs(b), 1)
+}
+
+func (d *deltaWindow) getCount(index int) float64 {
+	if len(d.Floats) > 0 {
+		return d.Floats[index].F
+	}
+	return d.Histograms[index].H.Count
+}
+
 // findPredecessor returns the previous delta of the same sender, or -1, and the start that follows from it. That is the
 // delta whose end is nearest to the start, within a quarter of the duration, because senders round start times. Of
 // those with equal ends, it is the one with the nearest duration. It skips those that hasSuccessor marks.
 func (d *deltaWindow) findPredecessor(index int, hasSuccessor []bool) (predecessor int, startMillis int64) {
-	startMillis, predecessor = d.getStart(index), -1
+	if startMillis, predecessor = d.getStart(index), d.predecessors[index]; predecessor >= 0 {
+		return predecessor, startMillis
+	}
 	durationMillis := d.getTime(index) - startMillis
 	nearest := []int64{durationMillis / 4, math.MaxInt64}
 	first := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis-nearest[0] })
@@ -263,32 +336,36 @@ func (d *deltaWindow) findPredecessor(index int, hasSuccessor []bool) (predecess
 
 // listInstantWeights returns the weight of each delta in irate, per second. That is the last delta over the time since
 // the previous one or, with several senders, the sum of their latest rates. Another sender's last delta ends during the
-// last of all, or overlaps its own previous one and has no successor due yet.
+// last of all, or overlaps another and has no successor due yet.
 func (d *deltaWindow) listInstantWeights() []float64 {
 	last := d.getLast()
 	weights, hasSuccessor := make([]float64, last+1), make([]bool, last+1)
 	if last == 0 {
 		return weights
 	}
+	d.predecessors = d.matchStarts(hasSuccessor)
 	_, lastStart := d.findPredecessor(last, hasSuccessor)
 	lastMillis, hasSeveralSenders := d.getTime(last)-lastStart, lastStart < d.getTime(last-1)
 	var maxDurationMillis int64
 	for index := range weights {
 		maxDurationMillis = max(maxDurationMillis, d.getTime(index)-d.getStart(index))
 	}
+	laterStart := d.getTime(last) // The earliest start of the deltas after index.
 	// An earlier delta is the last of no sender that still runs.
 	for index := last; index >= 0 && 10*(d.getTime(last)-d.getTime(index)) <= 11*maxDurationMillis; index-- {
 		predecessor, startMillis := d.findPredecessor(index, hasSuccessor)
 		if predecessor >= 0 {
 			hasSuccessor[predecessor] = true
 		}
-		if hasSuccessor[index] {
+		endMillis := d.getTime(index)
+		durationMillis, overlapMillis := endMillis-startMillis, endMillis-max(laterStart, startMillis)
+		if laterStart = min(laterStart, startMillis); hasSuccessor[index] {
 			continue
 		}
-		endMillis := d.getTime(index)
-		durationMillis := endMillis - startMillis
-		isConcurrent := index > 0 && 4*(d.getTime(index-1)-startMillis) > durationMillis &&
-			10*(d.getTime(last)-endMillis) <= 11*durationMillis
+		if index > 0 {
+			overlapMillis = max(overlapMillis, d.getTime(index-1)-startMillis)
+		}
+		isConcurrent := 4*overlapMillis > durationMillis && 10*(d.getTime(last)-endMillis) <= 11*durationMillis
 		if hasSeveralSenders = hasSeveralSenders || isConcurrent; isConcurrent || 100*(endMillis-lastStart) > lastMillis {
 			weights[index] = 1000 / float64(max(cmp.Or(durationMillis, lastMillis), 1))
 		}

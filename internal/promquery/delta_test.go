@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -212,9 +211,7 @@ func TestInstantRateCountsSendersThatEndInOneMillisecond(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
 	if actual.String() != "" {
-		violation = fmt.Errorf("the rate differs from 4 by %s", actual)
+		t.Errorf("the rate differs from 4 by %s", actual)
 	}
-	knownbugtest.ExpectFailure(t, "irate_of_coincident_senders", violation)
 }
