@@ -21,11 +21,19 @@ read its rows hundreds of times, until its timeout.
 **Tests.** `TestMemoryRefusalDoesNotDependOnTheLayout`, `TestScanAsksFewerNodesAtOnceIfMemoryIsShort`,
 `TestAggregateIsReadInAsManyStepsAsItNeeds`. `TestRandomQueriesAgreeWithPrometheus` compacts in one layout of most queries.
 
-**Open.** `TestRefusalOfARateDoesNotDependOnTheLayout` is expected to fail.
+**Second fix.** Three more cases depended on the layout.
 
-- An instant `sum(rate(…))` reads digests, which are far smaller than samples, but cannot combine parts that overlap in time. Charging digests
-  like samples would make the refusal uniform, by refusing the long windows that digests exist for. The remedy is to evaluate samples in
-  several passes over partitions of the series, which every evaluator would have to support.
-- Exemplars are not compacted. A wildcard grouping needs all values of an attribute to apply its limit of 1,000, so it has no steps.
-- The refusal comes as soon as the samples so far exceed the limit. Samples with gaps can pack worse than all of them, and a single
-  block must fit too, so the last percent of the limit can still differ.
+| Case | Fix | Test |
+|---|---|---|
+| An instant `sum(rate(…))` reads digests, which are far smaller than samples, but cannot combine parts that overlap in time. | The second attempt aggregates the samples in passes over subsets of the series, and keeps only the groups. | `TestRefusalOfARateDoesNotDependOnTheLayout` |
+| Exemplars were not compacted. | They are. | `TestRefusalOfExemplarsDoesNotDependOnTheLayout` |
+| A random half of a steady counter's samples packs many times worse than all of them, and the samples so far decided. | The second attempt completes one subset of the series at a time. Only complete series count. | `TestRefusalOfRegularSamplesDoesNotDependOnTheLayout` |
+
+Each pass repeats the scan, so a refusal takes several times as long. An instant rate over far more samples than fit can reach its timeout, and gets 503 instead of 422.
+
+**Open.**
+
+- Above 50 million samples, a selector gets no passes. Its packed size is known only after whole scans, so every hopeless query would run until its timeout.
+  The size of the samples so far then decides. The last case of `TestRefusalOfRegularSamplesDoesNotDependOnTheLayout` is expected to fail.
+- A wildcard grouping (`wildcard_memory_refusal_depends_on_layout`) holds the first 1,000 values of an attribute that turns out to have more, whatever their size. It has no steps,
+  because a page would have to know the number of values beyond its end. `TestRefusalOfAWildcardDoesNotDependOnTheLayout` is expected to fail.

@@ -60,6 +60,17 @@ func (t *entryTask) keepFirst(entries []Entry) []Entry {
 	return slices.Delete(entries, min(len(entries), t.Limit), len(entries))
 }
 
+// keepWithinLimit removes the sorted entries that follow the first one above limitBytes. A result that has one of
+// them has all before it too, and is refused in any case.
+func keepWithinLimit(entries []Entry, limitBytes int64) []Entry {
+	for index := range entries {
+		if limitBytes -= MeasureEntries(entries[index : index+1]); limitBytes < 0 {
+			return slices.Delete(entries, index+1, len(entries))
+		}
+	}
+	return entries
+}
+
 func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, source *block.Block) ([]byte, error) {
 	t := p.Entries
 	// The first pass over a line builds only the labels that the query names.
@@ -94,7 +105,11 @@ func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, sour
 				Labels: slices.SortedFunc(slices.Values(current.labels), compareLabels),
 				Source: source.GetOrigin(int(row)).Source, Ordinal: ordinals.GetRowInt(int(row)),
 			})
-			sizeBytes += MeasureEntries(entries[len(entries)-1:])
+			sizeBytes += measureEntryCopies(entries[len(entries)-1:], 2) // With their encoding.
+			if len(entries) > t.Limit+t.Limit/4 {                               // Any number of lines can tie in time.
+				entries = t.keepFirst(entries)
+				sizeBytes = measureEntryCopies(entries, 2)
+			}
 			if err := memory.growTo(sizeBytes); err != nil {
 				return nil, err
 			}
@@ -139,30 +154,41 @@ func (e *Engine) ListEntries(ctx context.Context, snapshot catalog.Snapshot, req
 	if dropsLines {
 		scan.Limit = max(minBatchRows, 2*request.Limit)
 	}
+	// Only the size of the result decides on a refusal, not that of the entries that happen to arrive first.
 	var entries []Entry
-	var sizeBytes int64
-	memory := newGrowingReservation(ctx)
+	var resultBytes, sizeBytes int64 // Of entries: by MeasureEntries, and as they are.
+	memory, limitBytes := newGrowingReservation(ctx), admission.GetRequestLimit(ctx)
 	defer memory.Close()
 	err = e.queries.ScanInBatches(ctx, snapshot, scan, func(data []byte) (query.ScannedRows, error) {
 		var partial entryPartial
 		err := wire.Unmarshal(data, &partial)
-		entries, sizeBytes = append(entries, partial.Entries...), sizeBytes+MeasureEntries(partial.Entries)
-		if len(entries) >= 2*request.Limit || sizeBytes >= admission.GetRequestLimit(ctx)/2 {
-			entries = selection.keepFirst(entries)
-			sizeBytes = MeasureEntries(entries)
+		entries = append(entries, partial.Entries...)
+		resultBytes, sizeBytes = resultBytes+MeasureEntries(partial.Entries), sizeBytes+measureEntryCopies(partial.Entries, 1)
+		if len(entries) >= 2*request.Limit || resultBytes > limitBytes {
+			entries = keepWithinLimit(selection.keepFirst(entries), limitBytes)
+			resultBytes, sizeBytes = MeasureEntries(entries), measureEntryCopies(entries, 1)
 		}
 		return partial.Rows, cmp.Or(err, memory.growTo(sizeBytes))
-	}, func() bool { return len(entries) >= request.Limit })
+	}, func() bool { return len(entries) >= request.Limit || resultBytes > limitBytes })
 	if err != nil {
 		return nil, err
 	}
-	return selection.keepFirst(entries), nil
+	entries = selection.keepFirst(entries)
+	memory.ReleaseAll()
+	if err := memory.Reserve(MeasureEntries(entries)); err != nil {
+		return nil, err
+	}
+	return entries, nil
 }
 
 // MeasureEntries returns the memory of entries and of their encoding.
-func MeasureEntries(entries []Entry) (sizeBytes int64) {
+func MeasureEntries(entries []Entry) int64 {
+	return measureEntryCopies(entries, 4) // The text, a buffer that doubles, and the result.
+}
+
+// measureEntryCopies returns the memory of entries with copyCount copies of their text.
+func measureEntryCopies(entries []Entry, copyCount int64) (sizeBytes int64) {
 	const entryBytes, labelBytes = 80, 40
-	const copyCount = 4 // The text, a buffer that doubles, and the result.
 	for _, entry := range entries {
 		sizeBytes += entryBytes + copyCount*int64(len(entry.Line))
 		for _, label := range entry.Labels {

@@ -56,11 +56,13 @@ func newGrowingReservation(ctx context.Context) *growingReservation {
 	return &growingReservation{Account: admission.NewAccount(ctx)}
 }
 
+// growTo reserves sizeBytes, rounded up so that the total does not depend on earlier sizes.
 func (r *growingReservation) growTo(sizeBytes int64) error {
 	if sizeBytes <= r.reservedBytes {
 		return nil
 	}
-	addedBytes := sizeBytes + reservationStepBytes - r.reservedBytes
-	r.reservedBytes += addedBytes
+	sizeBytes = (sizeBytes + reservationStepBytes - 1) &^ (reservationStepBytes - 1)
+	addedBytes := sizeBytes - r.reservedBytes
+	r.reservedBytes = sizeBytes
 	return r.Reserve(addedBytes)
 }

@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/logql/syntax"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
@@ -60,38 +65,95 @@ func TestFlattenedNamesAreBounded(t *testing.T) {
 	}
 }
 
-// Every block offers a whole result, so the responses of a scan fill the limit before the entries are trimmed.
-func TestOnlyTheSizeOfTheEntriesDecidesOnTheirRefusal(t *testing.T) {
-	const partCount, entryCount = 40, 100
-	store := scantest.NewStore(nil)
-	for part := range partCount {
-		rows := make([]blocktest.Row, entryCount)
-		for index := range rows {
-			rows[index] = blocktest.Row{"time": 1, "service": "api", "body": fmt.Sprint(part, index, strings.Repeat("x", 5000))}
-		}
-		if err := store.AddPart(false, blocktest.Build("tenant", model.Logs, rows...)); err != nil {
-			t.Fatal(err)
-		}
+// buildLayouts returns engines that have the same rows: in parts, in the blocks of one part, and in a log.
+func buildLayouts(t *testing.T, rows []blocktest.Row, blockRows int) map[string]*Engine {
+	t.Helper()
+	var blocks []*block.Block
+	for chunk := range slices.Chunk(rows, blockRows) {
+		blocks = append(blocks, blocktest.Build("tenant", model.Logs, chunk...))
 	}
-	listEntries := func(ctx context.Context) ([]Entry, error) {
+	stores := map[string]*scantest.Store{
+		"parts": scantest.NewStore(nil), "blocks": scantest.NewStore(nil), "log": scantest.NewStore(blocks),
+	}
+	err := stores["blocks"].AddPart(false, blocks...)
+	for _, source := range blocks {
+		err = errors.Join(err, stores["parts"].AddPart(false, source))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	engines := map[string]*Engine{}
+	for name, store := range stores {
 		queries := querytest.NewStoreEngine(store)
-		return NewEngine(queries, nil).ListEntries(ctx, catalog.Snapshot{Tenant: "tenant", Epoch: scantest.Epoch},
-			EntryRequest{Query: `{service_name="api"}`, Times: model.AllTime, Limit: entryCount})
+		engines[name] = NewEngine(queries, promquery.NewEngine(queries, promquery.Options{}))
 	}
-	expected, err := listEntries(t.Context())
-	if err != nil || len(expected) != entryCount {
-		t.Fatalf("entry_count=%d err=%v, expected %d", len(expected), err, entryCount)
-	}
-	var violation error
-	for _, percent := range []int64{90, 130, 200, 400} {
-		limitBytes := MeasureEntries(expected) * percent / 100
-		controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes, ProcessorCount: 1})
-		ctx, request := controller.Start(t.Context(), admission.Read, "tenant")
-		actual, err := listEntries(ctx)
-		request.Finish()
-		if percent < 100 && !admission.IsOverRequestLimit(err) || percent > 100 && !reflect.DeepEqual(actual, expected) {
-			violation = errors.Join(fmt.Errorf("a limit of %d%% of the result gives entry_count=%d", percent, len(actual)), err)
+	return engines
+}
+
+// startLimitedRead returns the context of a read that may reserve limitBytes, on a node with many processors.
+func startLimitedRead(t *testing.T, limitBytes int64) context.Context {
+	t.Helper()
+	controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes, ProcessorCount: 16})
+	ctx, request := controller.Start(t.Context(), admission.Read, "tenant")
+	t.Cleanup(request.Finish)
+	return ctx
+}
+
+var limitSnapshot = catalog.Snapshot{Tenant: "tenant", Epoch: scantest.Epoch}
+
+func TestOnlyTheSizeOfTheEntriesDecidesOnTheirRefusal(t *testing.T) {
+	const rowCount, entryCount = 2000, 200
+	for name, buildRow := range map[string]func(index int) (timeNanos, sizeBytes int){
+		"every block offers a whole result": func(int) (int, int) { return 1, 5000 },
+		"distinct times":                    func(index int) (int, int) { return 1 + index*7919%rowCount, 5000 },
+		"larger lines arrive first":         func(index int) (int, int) { return rowCount - index, 12_000 - 5*index },
+	} {
+		rows := make([]blocktest.Row, rowCount)
+		for index := range rows {
+			timeNanos, sizeBytes := buildRow(index)
+			rows[index] = blocktest.Row{
+				"time": timeNanos, "service": "api", "body": fmt.Sprintf("id=%d %s", index, strings.Repeat("x", sizeBytes)),
+			}
+		}
+		request := EntryRequest{Query: `{service_name="api"} | logfmt | id>=0`, Times: model.AllTime, Limit: entryCount}
+		expected, err := buildLayouts(t, rows, rowCount)["log"].ListEntries(t.Context(), limitSnapshot, request)
+		if err != nil || len(expected) != entryCount {
+			t.Fatalf("entry_count=%d err=%v, expected %d", len(expected), err, entryCount)
+		}
+		for layout, engine := range buildLayouts(t, rows, 100) {
+			for _, percent := range []int64{50, 99, 101, 130, 400} {
+				ctx := startLimitedRead(t, MeasureEntries(expected)*percent/100)
+				actual, err := engine.ListEntries(ctx, limitSnapshot, request)
+				if percent < 100 && !admission.IsOverRequestLimit(err) ||
+					percent > 100 && !reflect.DeepEqual(actual, expected) {
+					t.Errorf("%s in %s: a limit of %d%% of the result gives entry_count=%d err=%v",
+						name, layout, percent, len(actual), err)
+				}
+			}
 		}
 	}
-	knownbugtest.ExpectFailure(t, "logql_memory_refusal_varies", violation)
+}
+
+// Every block has a partial result with all series.
+func TestOnlyTheSeriesDecideOnTheRefusalOfAMetricQuery(t *testing.T) {
+	const seriesCount = 2000
+	rows := make([]blocktest.Row, 20*seriesCount)
+	for index := range rows {
+		rows[index] = blocktest.Row{"time": 1 + index, "service": "api", "attr.id": index % seriesCount}
+	}
+	parsedQuery, err := syntax.Parse(`count(sum by (id) (count_over_time({service_name="api"}[1h])))`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	steps := Steps{StartNanos: 1e9, IntervalNanos: 1, Count: 1}
+	for layout, engine := range buildLayouts(t, rows, seriesCount) {
+		for limitBytes, expected := range map[int64]string{900 << 10: "", 1500 << 10: "{} => 2000 @[0]"} {
+			var actual string
+			err := engine.Evaluate(startLimitedRead(t, limitBytes), limitSnapshot, parsedQuery, steps, true,
+				func(value parser.Value) { actual = value.String() })
+			if actual != expected || expected == "" && !admission.IsOverRequestLimit(err) {
+				t.Errorf("%s with limit_bytes=%d gives %q and err=%v, expected %q", layout, limitBytes, actual, err, expected)
+			}
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/epochstore/epochstore/internal/exact"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -57,29 +56,17 @@ func (e *evaluation) streamAggregation(
 	}
 	slices.Sort(a.names)
 	a.names = slices.Compact(a.names)
-	partitions, err := []map[string]*group(nil), errUnsupported
+	allGroups, err := map[string]*group{}, errUnsupported
 	if e.canUseDigests(expression) {
-		chargedBytes := e.reader.chargedBytes
-		partitions, err = e.aggregateDigests(ctx, a, expression)
-		if errors.Is(err, errUnsupported) || model.HasCode(err, model.CodeTooLarge) { // Samples can be smaller.
-			_, err = e.reader.reserveBytes(int(chargedBytes-e.reader.chargedBytes)), errUnsupported
-		}
+		allGroups, err = e.aggregateWindow(ctx, a, expression)
 	}
 	if errors.Is(err, errUnsupported) {
+		var partitions []map[string]*group
 		partitions, err = streamSeries(ctx, e, expression, a.aggregatePartition)
+		allGroups = a.mergePartitions(partitions)
 	}
 	if err != nil {
 		return nil, err
-	}
-	allGroups := partitions[0]
-	for _, partition := range partitions[1:] {
-		for key, newGroup := range partition {
-			if destination := allGroups[key]; destination != nil {
-				a.mergeGroups(destination, newGroup)
-			} else {
-				allGroups[key] = newGroup
-			}
-		}
 	}
 	matrix, results := make(promql.Matrix, 0, len(allGroups)), make([]float64, steps.count())
 	for _, resultGroup := range allGroups {
@@ -95,6 +82,24 @@ func (e *evaluation) streamAggregation(
 	}
 	slices.SortFunc(matrix, compareSeries)
 	return matrix, nil
+}
+
+// mergePartitions adds the groups of the later partitions to the first, and returns that.
+func (a *streamedAggregation) mergePartitions(partitions []map[string]*group) map[string]*group {
+	if len(partitions) == 0 {
+		return nil
+	}
+	allGroups := partitions[0]
+	for _, partition := range partitions[1:] {
+		for key, newGroup := range partition {
+			if destination := allGroups[key]; destination != nil {
+				a.mergeGroups(destination, newGroup)
+			} else {
+				allGroups[key] = newGroup
+			}
+		}
+	}
+	return allGroups
 }
 
 // groupTable is the groups of one partition.

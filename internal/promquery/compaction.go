@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part/pack"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -64,12 +63,13 @@ func compareEncodedSamples(a, b encodedSample) int {
 		bytes.Compare(a.histogram, b.histogram))
 }
 
-// chunkCompactor merges chunks of samples, or of a listing, into one for each compactionKey.
+// chunkCompactor merges chunks of samples, of exemplars or of a listing into one for each compactionKey.
 type chunkCompactor struct {
-	chunks  []chunk
-	indexes map[compactionKey]int // In chunks.
-	// timeLists lets the series of a scrape share their times. The key is the hash of the frames.
-	timeLists map[xxh3.Uint128]*timeList
+	hasExemplars bool
+
+	chunks    []chunk
+	indexes   map[compactionKey]int // In chunks.
+	sizeBytes int                   // Of chunks.
 
 	decoder sampleDecoder
 	frames  pack.FrameWriter
@@ -91,23 +91,21 @@ func (c *chunkCompactor) addChunks(ctx context.Context, added []chunk) error {
 			index, c.indexes[key] = len(c.chunks), len(c.chunks)
 			c.chunks = append(c.chunks, chunk{target: source.target, output: source.output})
 		}
-		if source.times != nil {
+		if c.hasExemplars {
+			c.chunks[index].payload = appendExemplars(c.chunks[index].payload, source.payload)
+		} else if source.times != nil {
 			addedByIndex[index] = append(addedByIndex[index], source)
 		}
 	}
-	c.timeLists = map[xxh3.Uint128]*timeList{}
+	knownTimes := map[xxh3.Uint128]*timeList{}
+	c.sizeBytes = 0
 	for index := range c.chunks {
-		destination := &c.chunks[index]
 		if sources := addedByIndex[index]; len(sources) > 0 {
-			if err := cmp.Or(admission.Yield(ctx), c.mergeChunks(destination, sources)); err != nil {
+			if err := cmp.Or(admission.Yield(ctx), c.mergeChunks(&c.chunks[index], sources)); err != nil {
 				return err
 			}
 		}
-		if destination.times != nil {
-			hash := xxh3.Hash128Seed(destination.times.frames, uint64(destination.times.count))
-			destination.times = cmp.Or(c.timeLists[hash], destination.times)
-			c.timeLists[hash] = destination.times
-		}
+		c.sizeBytes += shareTimes(c.chunks[index:index+1], knownTimes)
 	}
 	return nil
 }
@@ -174,59 +172,19 @@ func readEncodedHistogram(reader *wire.Reader) []byte {
 	return data[:len(data)-len(reader.Remaining())]
 }
 
-func (c *chunkCompactor) measureBytes() (sizeBytes int) {
-	for index := range c.chunks {
-		sizeBytes += bytesPerChunk + len(c.chunks[index].payload)
-	}
-	for _, times := range c.timeLists {
-		sizeBytes += len(times.frames)
+// shareTimes lets the series of a scrape share their times, which it adds to knownTimes by the hash of their frames.
+// It returns the memory of chunks, without the times that were known.
+func shareTimes(chunks []chunk, knownTimes map[xxh3.Uint128]*timeList) (sizeBytes int) {
+	for index := range chunks {
+		current := &chunks[index]
+		if sizeBytes += bytesPerChunk + len(current.payload); current.times == nil {
+			continue
+		}
+		hash := xxh3.Hash128Seed(current.times.frames, uint64(current.times.count))
+		if knownTimes[hash] == nil {
+			knownTimes[hash], sizeBytes = current.times, sizeBytes+len(current.times.frames)
+		}
+		current.times = knownTimes[hash]
 	}
 	return sizeBytes
-}
-
-// scanCompactedChunks is scanChunks with one chunk for each compactionKey.
-func (r *Reader) scanCompactedChunks(
-	ctx context.Context, requests []query.ScanRequest,
-) ([]chunk, []hashedChunk, error) {
-	ctx, scanRequest := admission.StartChild(ctx) // The responses of the nodes depend on the layout too.
-	defer scanRequest.Finish()
-	memory := admission.NewWorkingAccount(ctx)
-	defer memory.Close()
-	compactor := chunkCompactor{indexes: map[compactionKey]int{}}
-	parser := chunkParser{translation: getTranslation(r.isVersion040())}
-	var pending []chunk
-	var pendingBytes, chargedBytes int
-	compactPending := func() error {
-		if err := compactor.addChunks(ctx, pending); err != nil {
-			return err
-		}
-		previousBytes := chargedBytes
-		pending, pendingBytes, chargedBytes = nil, 0, compactor.measureBytes()
-		memory.ReleaseAll()
-		return r.reserveBytes(chargedBytes - previousBytes)
-	}
-	maxPendingBytes := admission.GetRequestLimit(ctx) / pendingLimitDivisor
-	for _, request := range requests {
-		request.ResponseBytes = maxPendingBytes / 2
-		err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, func(partial []byte) error {
-			chunks, sizeBytes := make([]chunk, countChunks(partial)), measurePartial(partial)
-			if err := cmp.Or(memory.Reserve(int64(sizeBytes)), parser.parseChunks(chunks, partial)); err != nil {
-				return err
-			}
-			pending, pendingBytes = append(pending, chunks...), pendingBytes+sizeBytes
-			if int64(pendingBytes) < maxPendingBytes {
-				return nil
-			}
-			return compactPending()
-		})
-		if err != nil {
-			return nil, nil, ClassifyRefusal(err)
-		}
-	}
-	err := compactPending()
-	hashes := make([]hashedChunk, len(compactor.chunks))
-	for index, source := range compactor.chunks {
-		hashes[index] = hashedChunk{source.output.hashLabels(source.target), index}
-	}
-	return compactor.chunks, hashes, err
 }

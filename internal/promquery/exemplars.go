@@ -83,6 +83,25 @@ func (s *selector) encodeExemplars(table *block.RunTable, points *block.Block) [
 	return writer.finish()
 }
 
+// appendExemplars adds the exemplars of source to destination, which can be empty. Both are payloads of
+// encodeExemplars. The count of the result is padded, so that it can grow in place.
+func appendExemplars(destination, source []byte) []byte {
+	const countBytes = binary.MaxVarintLen32
+	count, _ := binary.Uvarint(destination)
+	if len(destination) == 0 {
+		destination = make([]byte, countBytes)
+	}
+	reader := wire.NewReader(source)
+	for range reader.ReadCount() {
+		destination, count = wire.AppendBytes(destination, reader.ReadBytes()), count+1
+	}
+	for index := range countBytes {
+		destination[index] = byte(count>>(7*index)) | 0x80
+	}
+	destination[countBytes-1] &^= 0x80
+	return destination
+}
+
 // findExemplarOutput returns the series that shows an exemplar: for a histogram, the bucket that contains its value.
 func (f *family) findExemplarOutput(value float64) *output {
 	for index := range f.outputs {

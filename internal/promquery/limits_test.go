@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -23,6 +24,8 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // countingContext counts the calls of Err, which admission.Yield makes.
@@ -174,9 +177,18 @@ func newLimitedReader(t *testing.T, engine *Engine) *Reader {
 	return reader
 }
 
-// evaluateInLayouts evaluates text with 1 MiB on merged rows, and on one part for each index that getPart returns.
-func evaluateInLayouts(
-	t *testing.T, rows []blocktest.Row, getPart func(row int) int, text string,
+// evaluateInLayouts is readInLayouts for an instant query.
+func evaluateInLayouts(t *testing.T, rows []blocktest.Row, getPart func(row int) int, text string) [2]string {
+	t.Helper()
+	return readInLayouts(t, rows, getPart, func(ctx context.Context, reader *Reader) (string, error) {
+		value, _, err := reader.Evaluate(ctx, text, Steps{Start: 1e6, End: 1e6}, time.Hour)
+		return formatResult(&promql.Result{Value: value, Err: err}), err
+	})
+}
+
+// readInLayouts calls read with 1 MiB on merged rows, and on one part for each index that getPart returns.
+func readInLayouts(
+	t *testing.T, rows []blocktest.Row, getPart func(row int) int, read func(context.Context, *Reader) (string, error),
 ) (results [2]string) {
 	t.Helper()
 	splitStore, rowsByPart := newTestStore(), map[int][]blocktest.Row{}
@@ -193,9 +205,8 @@ func evaluateInLayouts(
 		ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
 		reader := newTestReader(engine)
 		reader.memory = admission.NewAccount(ctx)
-		err := reader.Run(func() error {
-			value, _, err := reader.Evaluate(ctx, text, Steps{Start: 1e6, End: 1e6}, time.Hour)
-			results[layout] = formatResult(&promql.Result{Value: value, Err: err})
+		err := reader.Run(func() (err error) {
+			results[layout], err = read(ctx, reader)
 			return err
 		})
 		if err != nil && !model.HasCode(err, model.CodeTooLarge) {
@@ -237,12 +248,80 @@ func TestMemoryRefusalDoesNotDependOnTheLayout(t *testing.T) {
 
 // Digests need less memory than samples, but the digests of parts that overlap in time cannot be combined.
 func TestRefusalOfARateDoesNotDependOnTheLayout(t *testing.T) {
-	const seriesCount = 1400
-	results := evaluateInLayouts(t, buildScrapes(20, seriesCount), func(row int) int { return row / seriesCount % 2 },
-		"sum(rate(m[1h]))")
+	for _, testCase := range []struct {
+		text        string
+		seriesCount int
+		isRefused   bool
+	}{
+		{"sum(rate(m[1h]))", 1400, false},
+		{"avg(increase(m[1h])) / max(rate(m[1h]))", 2500, false},
+		{"sum by (code) (rate(m[1h]))", 1400, false},
+		{"sum by (code) (rate(m[1h])) + max by (code) (rate(m[1h])) + min by (code) (rate(m[1h]))", 1400, true},
+	} {
+		rows := buildScrapes(28_000/testCase.seriesCount, testCase.seriesCount)
+		results := evaluateInLayouts(t, rows, func(row int) int { return row / testCase.seriesCount % 2 }, testCase.text)
+		expected := "error"
+		if !testCase.isRefused {
+			value, _, err := newTestReader(newRowEngine(rows)).Evaluate(t.Context(), testCase.text,
+				Steps{Start: 1e6, End: 1e6}, time.Hour)
+			expected = formatResult(&promql.Result{Value: value, Err: err})
+		}
+		if results != [2]string{expected, expected} {
+			t.Errorf("%+v gives %.80q, and in overlapping parts %.80q; expected %.80q",
+				testCase, results[0], results[1], expected)
+		}
+	}
+}
+
+func TestRefusalOfExemplarsDoesNotDependOnTheLayout(t *testing.T) {
+	const scrapeCount = 20
+	for seriesCount, isRefused := range map[int]bool{500: false, 1500: true} {
+		rows := buildScrapes(scrapeCount, seriesCount)
+		for _, row := range rows {
+			message := binary.LittleEndian.AppendUint64([]byte{2<<3 | wire.Fixed64}, uint64(row["time"].(int)))
+			row[block.ColumnExtra] = wire.AppendBytes([]byte{byte(otlp.GetExemplarTag(block.Gauge))}, message)
+			row["kind"] = block.Gauge
+		}
+		results := readInLayouts(t, rows, func(row int) int { return row / seriesCount },
+			func(ctx context.Context, reader *Reader) (string, error) {
+				matcher := labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")
+				found, err := reader.ListExemplars(ctx, Selection{Selectors: [][]*labels.Matcher{{matcher}}, End: 1e6})
+				if (err != nil) != isRefused && reader.compactsChunks || err == nil && len(found[0].Exemplars) != scrapeCount {
+					t.Errorf("series_count=%d gives err=%v, or too few exemplars", seriesCount, err)
+				}
+				return fmt.Sprint(found), err
+			})
+		if results[0] != results[1] || (results[0] == "[]") != isRefused {
+			t.Errorf("series_count=%d gives %.80q, and in 20 parts %.80q", seriesCount, results[0], results[1])
+		}
+	}
+}
+
+// Counters with a steady rate pack into almost nothing, but a random half of their samples does not.
+func TestRefusalOfRegularSamplesDoesNotDependOnTheLayout(t *testing.T) {
+	const scrapeCount, seriesCount = 2000, 200
+	random, partIndexes := rand.New(rand.NewPCG(1, 11)), make([]int, scrapeCount)
+	for index := range partIndexes {
+		partIndexes[index] = random.IntN(8)
+	}
+	rows := buildScrapes(scrapeCount, seriesCount)
+	for index, row := range rows {
+		row["value"] = index / seriesCount * 1_234_567_890_123
+	}
+	evaluate := func(maxDividedSampleCount int) [2]string {
+		return readInLayouts(t, rows, func(row int) int { return partIndexes[row/seriesCount] },
+			func(ctx context.Context, reader *Reader) (string, error) {
+				reader.engine.maxDividedSampleCount = maxDividedSampleCount
+				value, _, err := reader.Evaluate(ctx, "sum(sum_over_time(m[1h]))", Steps{Start: 3e6, End: 3e6}, 0)
+				return formatResult(&promql.Result{Value: value, Err: err}), err
+			})
+	}
+	if results := evaluate(maxSampleCount); results[0] == "error" || results[0] != results[1] {
+		t.Errorf("the result is %q, and in interleaved parts %q", results[0], results[1])
+	}
 	var violation error
-	if results[0] != results[1] {
-		violation = fmt.Errorf("the result is %q, and in overlapping parts %q", results[0], results[1])
+	if results := evaluate(len(rows) / 10); results[0] != results[1] {
+		violation = fmt.Errorf("above the sample limit, the result is %q, and in parts %q", results[0], results[1])
 	}
 	knownbugtest.ExpectFailure(t, "promql_memory_refusal_depends_on_layout", violation)
 }

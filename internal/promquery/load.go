@@ -67,11 +67,13 @@ func (r *Reader) scanSeries(
 	ctx context.Context, requests []query.ScanRequest, kind reduction, isSortedByLabels bool,
 ) (_ []storage.Series, err error) {
 	defer admission.RecoverPanic(&err)
-	scanChunks := r.scanChunks
-	if r.compactsChunks && kind != reduceToExemplars {
-		scanChunks = r.scanCompactedChunks
+	var chunks []chunk
+	var order []hashedChunk
+	if r.compactsChunks {
+		chunks, order, err = r.scanCompactedChunks(ctx, requests, kind)
+	} else {
+		chunks, order, err = r.scanChunks(ctx, requests)
 	}
-	chunks, order, err := scanChunks(ctx, requests)
 	if err != nil {
 		return nil, err
 	}

@@ -61,6 +61,8 @@ type Engine struct {
 	usesOwnSlot  map[string]bool // By tenant.
 
 	minPartitionSize int // In series.
+	// maxDividedSampleCount bounds a selector that is read in passes, so that a far larger one is refused quickly.
+	maxDividedSampleCount int
 }
 
 // NewEngine returns an Engine over source. Every node must create one, because it also registers the filter that other
@@ -74,6 +76,7 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 	}
 	return &Engine{
 		storage: source, parser: expressionParser, minPartitionSize: 256, usesOwnSlot: map[string]bool{},
+		maxDividedSampleCount: maxSampleCount,
 		promql: promql.NewEngine(promql.EngineOpts{
 			MaxSamples: sampleLimit, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta,
 			Parser:                   expressionParser,
@@ -104,6 +107,7 @@ type Reader struct {
 	// See Run.
 	hasScanned     atomic.Bool
 	compactsChunks bool
+	subset         seriesSubset // That which a scan with compaction keeps.
 	// Of the expression under evaluation.
 	lookbackMillis  int64
 	builtLabelBytes int

@@ -298,7 +298,8 @@ func (n *testNode) ReadLog(
 	if !slices.Contains(listTestReplicas(logRange.Shard), n.id) {
 		return nil, model.Errorf(model.CodeUnavailable, "node=%s has no replica of shard=%d", n.id, logRange.Shard)
 	}
-	return scantest.NewStore(n.buildMemtables(logRange)).ReadLog(ctx, logRange, tenant, signal)
+	store := scantest.NewStore(n.buildMemtables(logRange))
+	return store.ReadLog(ctx, model.LogRange{Through: math.MaxInt32}, tenant, signal)
 }
 
 func (c *testCluster) flushAll() {

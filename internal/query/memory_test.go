@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -201,4 +202,35 @@ func TestCachedFirstRowsUseTheEntriesOfTheCurrentPlan(t *testing.T) {
 			t.Errorf("is_archived=%t: units=%v err=%v, expected the entries of the plan", isArchived, units, err)
 		}
 	}
+}
+
+// Until an attribute has too many values, a table holds those that arrive first, whatever their size.
+func TestRefusalOfAWildcardDoesNotDependOnTheLayout(t *testing.T) {
+	var blocks []*block.Block
+	for _, sizeBytes := range []int{1, 2000} {
+		rows := make([]blocktest.Row, kernel.MaxWildcardValues)
+		for index := range rows {
+			rows[index] = blocktest.Row{"time": 1, "attr.id": fmt.Sprint(index, strings.Repeat("x", sizeBytes))}
+		}
+		blocks = append(blocks, blocktest.Build("tenant", model.Logs, rows...))
+	}
+	request := countRequest
+	request.GroupBy = []string{"attr.*"}
+	var errs [2]error
+	for layout := range errs {
+		store := scantest.NewStore(nil)
+		for _, rows := range blocks {
+			if err := store.AddPart(false, rows); err != nil {
+				t.Fatal(err)
+			}
+		}
+		engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store})
+		_, errs[layout] = engine.Execute(startLimitedRead(t, 4<<20), memorySnapshot, request)
+		slices.Reverse(blocks)
+	}
+	var violation error
+	if (errs[0] == nil) != (errs[1] == nil) {
+		violation = fmt.Errorf("two orders of the parts give errs=%v", errs)
+	}
+	knownbugtest.ExpectFailure(t, "wildcard_memory_refusal_depends_on_layout", violation)
 }

@@ -22,7 +22,8 @@ func (c *coordinator) assemblePage(
 	for step := page; ; {
 		var stepRows []Row
 		stepRows, nextKey, nextSkipCount, err = c.readStep(ctx, times, step)
-		lacksMemory := admission.IsOverRequestLimit(err) || len(rows) > 0 && model.HasCode(err, model.CodeRateLimited)
+		lacksMemory := admission.IsOverRequestLimit(err) ||
+			step.Limit < page.Limit && model.HasCode(err, model.CodeRateLimited)
 		if minLimit := c.getMinStepLimit(page); lacksMemory && step.Limit > minLimit {
 			step.Limit = max(step.Limit/stepDivisor, minLimit)
 			continue

@@ -8,7 +8,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
@@ -62,38 +61,20 @@ func (e *Engine) ScanReduced(
 		times, units, err = c.narrowToFirstRows(ctx, times, units,
 			kernel.Page{Limit: request.Limit, Descending: request.Descending})
 	}
-	batchUnits := scanBatchUnits
+	if err != nil {
+		return err
+	}
+	c.memory.ReleaseAll()
+	s := &scanSteps{coordinator: c, visit: visit, batchUnits: scanBatchUnits, responseBytes: request.ResponseBytes}
 	if request.ResponseBytes > 0 {
-		batchUnits = 1
+		s.batchUnits, s.isDivided = 1, true
 	}
-	for ; err == nil && len(units) > 0; c.memory.ReleaseAll() {
-		batch := units[:min(len(units), batchUnits)]
-		var responses []dispatch.Response
-		responses, err = c.dispatch(ctx,
-			dispatch.Task{Kind: dispatch.KindScan, Units: batch, Ranges: []model.TimeRange{times}})
-		switch {
-		case admission.IsOverRequestLimit(err) && len(batch) > 1: // Fewer nodes then respond at once.
-			batchUnits, err = max(len(batch)/stepDivisor, 1), nil
-		case err == nil:
-			if request.ResponseBytes > 0 {
-				batchUnits = scaleBatch(len(batch), responses, request.ResponseBytes)
-			}
-			err = admission.Run(ctx, func(ctx context.Context) error {
-				unread, err := visitPartials(ctx, responses, visit)
-				units = append(unread, units[len(batch):]...)
-				return err
-			})
-		}
-	}
-	return err
+	return s.readUnits(ctx, units, times)
 }
 
 // scaleBatch returns the number of units that give responses of about expectedBytes, if unitCount gave responses.
 func scaleBatch(unitCount int, responses []dispatch.Response, expectedBytes int64) int {
-	sizeBytes := int64(1)
-	for _, response := range responses {
-		sizeBytes += int64(len(response.Payload))
-	}
+	sizeBytes := 1 + measureResponses(responses)
 	return max(1, int(min(int64(unitCount)*min(expectedBytes, 2*sizeBytes)/sizeBytes, scanBatchUnits)))
 }
 

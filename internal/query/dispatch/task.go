@@ -29,6 +29,8 @@ type Task struct {
 	Ranges []model.TimeRange `cbor:"4,keyasint"` // Sorted and disjoint. Only KindAggregate has more than one.
 	Shape  []byte            `cbor:"5,keyasint"`
 	Page   kernel.Page       `cbor:"6,keyasint"`
+	// ResponseBytes, if positive, makes a scan read one chunk at a time, and stop at that size. Release 0.3.0 ignores it.
+	ResponseBytes int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Response is the result of a task for some of its units.

@@ -55,6 +55,9 @@ func (w *worker) forEachChunk(
 	if slices.ContainsFunc(chunks, func(c chunk) bool { return c.openedPart != nil && c.isCold }) {
 		concurrency = max(2*concurrency, minColdConcurrency)
 	}
+	if w.ResponseBytes > 0 {
+		concurrency = 1
+	}
 	copyCount := int64(1)
 	if aggregation := w.program.Aggregation; aggregation != nil &&
 		matchColumnName(aggregation.ListColumns(), block.ColumnBody) {

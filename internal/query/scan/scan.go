@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"sync"
@@ -22,12 +23,13 @@ type scanProgress struct {
 	unreadBlocks [][]int // By unit.
 	blocks       [][]byte
 	sizeBytes    int
+	limitBytes   int
 }
 
 func (p *scanProgress) claimChunk(c *chunk, isLogRange bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.sizeBytes >= MaxResponseBytes && (!isLogRange || !p.isStarted[c.unitIndex]) {
+	if p.sizeBytes >= p.limitBytes && (!isLogRange || !p.isStarted[c.unitIndex]) {
 		p.unreadBlocks[c.unitIndex] = append(p.unreadBlocks[c.unitIndex], c.blockIndex)
 		return false
 	}
@@ -47,7 +49,10 @@ func (w *worker) scan(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	progress := scanProgress{isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units))}
+	progress := scanProgress{
+		isStarted: make([]bool, len(w.Units)), unreadBlocks: make([][]int, len(w.Units)),
+		limitBytes: int(min(cmp.Or(w.ResponseBytes, MaxResponseBytes), MaxResponseBytes)),
+	}
 	addResult := func(data []byte, err error) error {
 		if err != nil || len(data) == 0 {
 			return err

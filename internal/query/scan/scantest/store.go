@@ -21,7 +21,7 @@ var Epoch = &catalog.Epoch{
 }
 
 // Store is the transport, the catalog, the logs and the parts of one node. Every plan has all of its parts, and its
-// memtables as one log range of shard 0.
+// memtables as the entries of one log range of shard 0.
 type Store struct {
 	state     *catalog.State
 	memtables []shard.Rows
@@ -88,7 +88,7 @@ func (s *Store) Handle(string, rpc.Handler) {}
 
 // BuildPlan implements dispatch.Catalog.
 func (s *Store) BuildPlan(context.Context, *catalog.Epoch, catalog.Selector) (catalog.Plan, error) {
-	return catalog.Plan{Parts: s.parts, LogRanges: []model.LogRange{{Through: 1}}}, nil
+	return catalog.Plan{Parts: s.parts, LogRanges: []model.LogRange{{Through: uint64(max(len(s.memtables), 1))}}}, nil
 }
 
 // State implements dispatch.Catalog.
@@ -99,9 +99,9 @@ func (s *Store) Sync(context.Context) error { return nil }
 
 // ReadLog implements scan.LogReader.
 func (s *Store) ReadLog(
-	_ context.Context, _ model.LogRange, tenant string, signal model.Signal,
+	_ context.Context, logRange model.LogRange, tenant string, signal model.Signal,
 ) (selectedRows []shard.Rows, err error) {
-	for _, rows := range s.memtables {
+	for _, rows := range s.memtables[logRange.After:min(int(logRange.Through), len(s.memtables))] {
 		if rows.Block.Tenant == tenant && rows.Block.Signal == signal {
 			selectedRows = append(selectedRows, rows)
 		}

@@ -1,0 +1,96 @@
+package promquery
+
+import (
+	"context"
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Digests answer a rate whose samples exceed the memory of a request, but only in some layouts of parts. In the others,
+// the samples are aggregated in passes over subsets of the series, so that only the groups decide on a refusal.
+
+const (
+	seriesBucketBits = 12
+	passDivisor      = 4
+)
+
+// seriesSubset is the series whose bucket is in [first, end). The zero value is all series.
+type seriesSubset struct{ first, end uint64 }
+
+func (s seriesSubset) excludes(source chunk) bool {
+	const multiplier = 0x9e3779b97f4a7c15 // Most labels affect only the low bits of the hash.
+	if s.end == 0 {
+		return false
+	}
+	bucket := source.output.hashLabels(source.target) * multiplier >> (64 - seriesBucketBits)
+	return bucket < s.first || bucket >= s.end
+}
+
+// runPasses calls pass with consecutive subsets of at most bucketCount buckets. It divides a subset that lacks memory,
+// if pass permits that.
+func runPasses(bucketCount uint64, pass func(seriesSubset) (canDivide bool, err error)) error {
+	for first := uint64(0); first < 1<<seriesBucketBits; {
+		switch canDivide, err := pass(seriesSubset{first, first + bucketCount}); {
+		case err == nil:
+			first += bucketCount
+		case canDivide && bucketCount > 1 &&
+			(model.HasCode(err, model.CodeTooLarge) || model.HasCode(err, model.CodeRateLimited)):
+			bucketCount /= passDivisor
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// aggregateWindow returns the groups of an expression that passes canUseDigests. Only those stay reserved.
+// It returns errUnsupported if the caller has to load all samples.
+func (e *evaluation) aggregateWindow(
+	ctx context.Context, a *streamedAggregation, expression *seriesExpression,
+) (map[string]*group, error) {
+	chargedBytes := e.reader.chargedBytes
+	retainGroups := func(groups map[string]*group) {
+		groupBytes := int64(len(groups) * (bytesPerCell + bytesPerGroup))
+		_ = e.reader.reserveBytes(int(chargedBytes + groupBytes - e.reader.chargedBytes)) // It only releases.
+	}
+	var groups map[string]*group
+	partitions, err := e.aggregateDigests(ctx, a, expression)
+	switch {
+	case err == nil:
+		groups = a.mergePartitions(partitions)
+	case !errors.Is(err, errUnsupported) && !model.HasCode(err, model.CodeTooLarge):
+	case e.reader.compactsChunks:
+		groups, err = e.aggregateInPasses(ctx, a, expression, retainGroups)
+	default: // Samples can be smaller than digests.
+		err = errUnsupported
+	}
+	retainGroups(groups)
+	return groups, err
+}
+
+// aggregateInPasses calls retainGroups before each pass, to release all other memory.
+func (e *evaluation) aggregateInPasses(
+	ctx context.Context, a *streamedAggregation, expression *seriesExpression, retainGroups func(map[string]*group),
+) (map[string]*group, error) {
+	defer func() { e.reader.subset = seriesSubset{} }()
+	groups, initialConflictCount := map[string]*group{}, e.reader.conflictCount.Load()
+	err := runPasses(1<<seriesBucketBits, func(subset seriesSubset) (canDivide bool, err error) {
+		retainGroups(groups)
+		e.reader.subset = subset
+		conflictCount := e.reader.conflictCount.Load()
+		partitions, err := streamSeries(ctx, e, expression, a.aggregatePartition)
+		delete(e.loaded, expression.selector.LabelMatchers[0])
+		if err != nil {
+			e.reader.conflictCount.Store(conflictCount)
+			return true, err
+		}
+		a.mergePartitions(append([]map[string]*group{groups}, partitions...))
+		return false, nil
+	})
+	if err != nil {
+		e.reader.conflictCount.Store(initialConflictCount)
+		return nil, err
+	}
+	return groups, nil
+}
