@@ -106,7 +106,8 @@ func (p *program) selectEntries(ctx context.Context, logPipeline *pipeline, sour
 				Source: source.GetOrigin(int(row)).Source, Ordinal: ordinals.GetRowInt(int(row)),
 			})
 			sizeBytes += measureEntryCopies(entries[len(entries)-1:], 2) // With their encoding.
-			if len(entries) > t.Limit+t.Limit/4 {                               // Any number of lines can tie in time.
+			// Any number of lines can tie in time.
+			if len(entries) > t.Limit+t.Limit/4 {
 				entries = t.keepFirst(entries)
 				sizeBytes = measureEntryCopies(entries, 2)
 			}

@@ -43,6 +43,7 @@ func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
 		}
 		switch {
 		case name == "irate":
+			deltas.keepLatest()
 			deltas = deltas.splitSums(selector.UnexpandedSeriesSet.(*seriesSet).selector.iterator.coincidentDeltas)
 			weights := deltas.listInstantWeights()
 			getWeight = func(index int) float64 { return weights[index] }
@@ -123,6 +124,26 @@ func findCoincidentDeltas(samples []sample) (deltasByTime map[int64][]sample) {
 		}
 	}
 	return deltasByTime
+}
+
+// keepLatest removes the deltas that are too old to affect irate.
+func (d *deltaWindow) keepLatest() {
+	const intervalCount, minCount = 4, 4
+	var maxDurationMillis int64
+	for index, startMillis := range d.startTimes {
+		if startMillis != 0 {
+			maxDurationMillis = max(maxDurationMillis, d.getTime(index)-startMillis)
+		}
+	}
+	first := sort.Search(max(len(d.startTimes)-minCount, 0), func(index int) bool {
+		return (d.getTime(d.getLast())-d.getTime(index))/intervalCount <= maxDurationMillis
+	})
+	d.startTimes = d.startTimes[first:]
+	if len(d.Floats) > 0 {
+		d.Series = &promql.Series{Metric: d.Metric, Floats: d.Floats[first:]}
+	} else {
+		d.Series = &promql.Series{Metric: d.Metric, Histograms: d.Histograms[first:]}
+	}
 }
 
 // splitSums returns d with the deltas of deltasByTime in place of their sums. Those with one interval stay a sum if
