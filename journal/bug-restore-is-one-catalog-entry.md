@@ -1,12 +1,16 @@
-# A restore imports all parts in one catalog entry (open)
+# A restore imported all parts in one catalog entry
 
-Found by an independent model tester. The restore of 360,000 parts succeeded, but its node reached 2.85 GB of its 3 GiB.
+**Found by** an independent model tester.
 
-**Cause.** The entry has 129 MiB for that many parts. In one process without Raft, decoding the backup, encoding the entry and
-applying it keep at most 510 MiB alive and allocate 1.7 GiB, so the peak is probably mostly uncollected garbage and Raft's copies.
-Both grow with the backup, and an entry cannot exceed the 1 GiB of an RPC, which is about 2.8 million parts.
+**Symptom.** The restore of 360,000 parts took its node to 2.85 GB of its 3 GiB. About 2.8 million would exceed the 1 GiB of an RPC.
 
-**Not fixed.** The catalog accepts one import for each source cluster. An import in several entries needs a new command, and
-a state in which reads, rollups and backups ignore a partial import. That was judged riskier than the limit, and not attempted.
+**Cause.** The catalog accepted one import for each source cluster, so the entry grew with the backup, and Raft holds several copies of it.
 
-**Test.** `TestRestoreImportsInBoundedEntries`, an expected failure.
+**Fix.** From cluster version 4, the import is split into entries of 4,096 parts. The catalog keeps all but the last in packed form, and applies them
+with the last, so no read, rollup or backup sees a partial import. A repeat starts again. With a generated backup of 360,000 parts, the restoring
+node's peak fell from 2,169 to 1,107 MiB; 1 million parts took 2,510 MiB.
+
+**Cost.** Three command fields and a checkpoint field. The chunks of an interrupted restore stay in the catalog until the next one. The restoring
+node still decodes the whole backup.
+
+**Test.** `TestLargeImportHasBoundedEntriesAndTakesEffectAtOnce`, `TestRepeatedImportReplacesAnInterruptedOne`.

@@ -193,6 +193,10 @@ type ImportCommand struct {
 	// SourceCluster is imported at most once, because a repeat after a merge would duplicate rows.
 	SourceCluster uint64
 	Parts         []Part
+	// The remaining fields are those of SplitImport. A ChunkIndex of zero discards the chunks of any earlier import.
+	StagingID  uint64 `cbor:",omitempty"`
+	ChunkIndex int    `cbor:",omitempty"`
+	IsPartial  bool   `cbor:",omitempty"` // More chunks follow.
 }
 
 // ConfirmDeletedCommand removes deleted copies from the garbage list. For a manifest file, it confirms the

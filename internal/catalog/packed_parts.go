@@ -22,7 +22,17 @@ func packParts(parts *partTree) []byte {
 	return buffer
 }
 
-// unpackParts calls add for each part, in ID order.
+// packPartList is packParts for parts in any order. The differences of their IDs wrap around.
+func packPartList(parts []Part) (buffer []byte) {
+	var previousID model.PartID
+	for index := range parts {
+		part := &parts[index]
+		buffer, previousID = appendPart(binary.AppendUvarint(buffer, uint64(part.ID-previousID)), part), part.ID
+	}
+	return buffer
+}
+
+// unpackParts calls add for each part, in the order of packedData.
 func unpackParts(packedData []byte, version uint32, add func(*Part)) error {
 	reader := wire.NewReader(packedData)
 	names := nameTable{}

@@ -62,6 +62,7 @@ type scalars struct {
 	Version040LeaseTime time.Duration `cbor:",omitempty"`
 
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
+	StagedImport  *stagedImport           `cbor:",omitempty"`
 }
 
 // NewState returns the state before the first command.

@@ -20,7 +20,8 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
-	if c.CopyIDGap != 0 || c.Seal != nil && c.Seal.hasVersion040ReportFields() {
+	if c.CopyIDGap != 0 || c.Seal != nil && c.Seal.hasVersion040ReportFields() ||
+		c.Import != nil && c.Import.StagingID != 0 {
 		return model.Version040
 	}
 	return model.Version030

@@ -73,7 +73,12 @@ func (c *Client) CommitArchive(ctx context.Context, inputs []catalog.Part, manif
 
 // ImportParts adds cold parts of an earlier cluster. It returns CodeConflict if sourceCluster was imported before.
 func (c *Client) ImportParts(ctx context.Context, sourceCluster uint64, parts []catalog.Part) error {
-	return c.commit(ctx, catalog.Command{Import: &catalog.ImportCommand{SourceCluster: sourceCluster, Parts: parts}})
+	for _, command := range catalog.SplitImport(sourceCluster, parts, c.state.GetClusterVersion()) {
+		if err := c.commit(ctx, catalog.Command{Import: &command}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ConfirmDeleted removes deleted copies from the garbage list.
