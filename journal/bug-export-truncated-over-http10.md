@@ -7,7 +7,8 @@
 **Cause.** The abort relied on the missing last chunk, and HTTP/1.0 has no chunks.
 
 **Fix.** `api.StartStream` sets `SO_LINGER` to 0 until the export is complete, so every other end of the connection is a reset, a kill
-included. Refusing HTTP/1.0 was rejected, since nginx uses it by default. With TLS, a server shutdown between two writes can still send
-`close_notify` first.
+included. Refusing HTTP/1.0 was rejected, since nginx uses it by default. That failed under TLS, where another tester
+saw nginx take the reset for the end of the body in 12 of 12 runs. There the export now runs twice, and states its `Content-Length`. That
+doubles its cost, and a first pass that outlasts the proxy's timeout gives an error.
 
-**Test.** `TestTruncatedExportIsAnErrorOverHTTP10`.
+**Test.** `TestTruncatedExportIsAnErrorOverHTTP10` and `TestExportOverHTTP10WithTLSStatesItsLength`.

@@ -5,6 +5,12 @@ import (
 	"net/http"
 )
 
+// NeedsContentLength reports whether a client cannot see that a response of unknown length is truncated. Under TLS,
+// nginx takes even a reset for the end of an HTTP/1.0 response.
+func NeedsContentLength(request *http.Request) bool {
+	return request.TLS != nil && !request.ProtoAtLeast(1, 1)
+}
+
 // StartStream must precede a response of unknown length. HTTP/1.0 marks the end of one only by an orderly close, so
 // until finish(true), every end of its connection is a reset, even if this process is killed.
 func StartStream(writer http.ResponseWriter, request *http.Request) (finish func(isComplete bool)) {
@@ -22,7 +28,7 @@ func StartStream(writer http.ResponseWriter, request *http.Request) (finish func
 		if isComplete && http.NewResponseController(writer).Flush() == nil {
 			_ = socket.SetLinger(-1)
 		} else {
-			_ = socket.Close() // Before TLS can announce an orderly end.
+			_ = socket.Close()
 		}
 	}
 }

@@ -3,8 +3,10 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
+	"time"
 )
 
 // LoadServerTLS returns the configuration of the client-facing listeners, or nil for an empty certificateFile.
@@ -37,4 +39,24 @@ func LoadMutualTLS(certificateFile, keyFile, caFile string) (*tls.Config, error)
 	configuration.MinVersion, configuration.ClientAuth = tls.VersionTLS13, tls.RequireAndVerifyClientCert
 	configuration.RootCAs, configuration.ClientCAs = pool, pool
 	return configuration, nil
+}
+
+// CheckExpiry returns an error if the certificate of a result of LoadMutualTLS, or its authority, has expired at now.
+func CheckExpiry(configuration *tls.Config, now time.Time) error {
+	if configuration == nil {
+		return nil
+	}
+	certificate, intermediates := configuration.Certificates[0], x509.NewCertPool()
+	for _, encoded := range certificate.Certificate[1:] {
+		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
+			intermediates.AddCert(intermediate)
+		}
+	}
+	options := x509.VerifyOptions{Roots: configuration.RootCAs, Intermediates: intermediates, CurrentTime: now}
+	_, err := certificate.Leaf.Verify(options)
+	// The authorities of the peers can differ from this node's, so any other error proves nothing.
+	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired {
+		return err
+	}
+	return nil
 }

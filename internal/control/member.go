@@ -250,20 +250,28 @@ func (c *Client) submitRegistration(ctx context.Context) (uint64, error) {
 
 // CheckRegistration returns nil if IsRegistered, and otherwise CodeUnavailable with what the node waits for.
 func (c *Client) CheckRegistration() error {
+	if c.IsRegistered() {
+		return nil
+	}
+	if err := c.options.Transport.GetHandshakeFailure(); err != nil {
+		return model.Errorf(model.CodeUnavailable, "%v; check security.node_tls and the release of both nodes; "+
+			"apart from that, %s", err, c.describeRegistrationWait())
+	}
+	return model.Errorf(model.CodeUnavailable, "%s", c.describeRegistrationWait())
+}
+
+func (c *Client) describeRegistrationWait() string {
 	awaited, refusal := c.describeAwaitedNode(), c.registrationRefusal.Load()
 	switch {
-	case c.IsRegistered():
-		return nil
 	case awaited != "":
-		return model.Errorf(model.CodeUnavailable, "%s", awaited)
+		return awaited
 	case refusal != nil:
-		return model.Errorf(model.CodeUnavailable, "this node cannot register: %v", *refusal)
+		return fmt.Sprintf("this node cannot register: %v", *refusal)
 	case c.getClusterID() != 0:
-		return model.Errorf(model.CodeUnavailable, "this node has not reached a leader of the catalog since its "+
-			"start; that needs two of the catalog's three replicas, and a current address in --join")
+		return "this node has not reached a leader of the catalog since its start; that needs two of the catalog's " +
+			"three replicas, and a current address in --join"
 	}
-	return model.Errorf(model.CodeUnavailable,
-		"the node has not joined a cluster; check --join, or create one with `epochstore admin init`")
+	return "the node has not joined a cluster; check --join, or create one with `epochstore admin init`"
 }
 
 // completeRegistration makes IsRegistered true once the cluster time is known, and the newest epoch does not predate an

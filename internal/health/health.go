@@ -41,6 +41,7 @@ type NodeFailures struct {
 	LacksObjectStore bool            `cbor:"10,keyasint,omitempty"` // None is configured.
 	Keys             string          `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
 	Replicas         string          `cbor:"12,keyasint,omitempty"` // Why they do not count, which a leader of 0.3.0 does not relay.
+	Certificate      string          `cbor:"19,keyasint,omitempty"` // The expiry of node_tls.
 	Storage          StorageFailures `cbor:"20,keyasint,omitempty"`
 	Unreachable      string          `cbor:"-"` // Of the call for this value.
 }
@@ -273,12 +274,17 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 }
 
 func (a *assessment) assessKeys(inputs Inputs) {
-	var failures []string
+	var failures, expiries []string
 	for _, node := range inputs.Nodes {
+		if expiry := inputs.Failures[node.Name].Certificate; expiry != "" {
+			expiries = append(expiries, fmt.Sprintf("%s (%s)", node.Name, expiry))
+		}
 		if failure := inputs.Failures[node.Name].Keys; failure != "" {
 			failures = append(failures, fmt.Sprintf("%s (%s)", node.Name, failure))
 		}
 	}
 	a.addProblem(client.SeverityCritical, "keys_file", failures, "Nodes that cannot load their keys file: %s.",
 		"Correct its content, owner and mode. Until then, new keys fail and deleted ones can still work.")
+	a.addProblem(client.SeverityCritical, "node_certificate", expiries, "Nodes that cannot make a new connection: %s.",
+		"Renew security.node_tls, and restart all of these nodes together.", &a.Safe)
 }

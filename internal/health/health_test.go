@@ -102,6 +102,11 @@ func TestAssess(t *testing.T) {
 			[3]bool{true, true, true}, []string{"keys_file"},
 		},
 		{
+			"expired certificate",
+			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {Certificate: "expired"}} },
+			[3]bool{false, true, true}, []string{"node_certificate"},
+		},
+		{
 			"stalled shard", func(inputs *Inputs) { inputs.Epoch.SealedAt = int64(time.Minute) },
 			[3]bool{true, true, false}, []string{"shard_stalled"},
 		},

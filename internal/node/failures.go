@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -32,6 +33,9 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	}
 	if err := n.keyring.Load().GetFailure(); err != nil {
 		failures.Keys = err.Error()
+	}
+	if err := auth.CheckExpiry(n.mutualTLS, time.Now()); err != nil {
+		failures.Certificate = err.Error()
 	}
 	return failures, nil
 }

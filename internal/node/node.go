@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -38,6 +39,7 @@ type node struct {
 
 	keyring      atomic.Pointer[auth.Keyring] // Nil without keys.
 	contact      contactMonitor
+	mutualTLS    *tls.Config           // Nil without node_tls.
 	damage       atomic.Pointer[error] // Of the Raft state on disk, or nil.
 	isReconciled atomic.Bool
 	isCaughtUp   atomic.Bool
@@ -147,6 +149,7 @@ func (n *node) createTransport() error {
 	if err != nil {
 		return err
 	}
+	n.mutualTLS = mutualTLS
 	n.transport = rpc.NewTransport(rpc.Options{
 		Self:     model.Peer{ID: n.directory.identity.NodeID, Address: n.getAdvertisedAddress(n.listeners.rpc)},
 		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, TLS: mutualTLS, Logger: n.options.Logger,

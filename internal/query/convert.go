@@ -68,6 +68,8 @@ func validateRequest(request *Request) error {
 	case slices.ContainsFunc(request.Fields, kernel.IsWildcardField):
 		return model.Errorf(model.CodeInvalidArgument,
 			"fields=%q has a wildcard, which only group_by accepts: omit fields to get every attribute", request.Fields)
+	case usesResourceHashOutsideGroups(request):
+		return model.Errorf(model.CodeInvalidArgument, "only group_by accepts field=%q", kernel.FieldResourceHash)
 	case max(len(request.GroupBy), len(request.Aggregates), len(request.Fields)) > maxListLength:
 		return model.Errorf(model.CodeInvalidArgument,
 			"group_by, aggregates and fields have %d, %d and %d entries; the limit is %d each",
@@ -75,6 +77,14 @@ func validateRequest(request *Request) error {
 	default:
 		return nil
 	}
+}
+
+func usesResourceHashOutsideGroups(request *Request) bool {
+	isOnHash := func(filter Filter) bool { return filter.Field == kernel.FieldResourceHash }
+	return slices.Contains(request.Fields, kernel.FieldResourceHash) || slices.ContainsFunc(request.Filter, isOnHash) ||
+		slices.ContainsFunc(request.Aggregates, func(aggregate Aggregate) bool {
+			return aggregate.Field == kernel.FieldResourceHash || slices.ContainsFunc(aggregate.Filter, isOnHash)
+		})
 }
 
 func newPage(request *Request) kernel.Page {

@@ -23,6 +23,12 @@ func (e *Engine) compileShape(snapshot catalog.Snapshot, shape scan.Shape) (*sca
 		for index, measure := range shape.Grouping.Measures {
 			shape.Grouping.Measures[index].Conditions = expandExclusions(measure.Conditions)
 		}
+		shape.Grouping.GroupBy = slices.Clone(shape.Grouping.GroupBy)
+		for index, name := range shape.Grouping.GroupBy {
+			if name == kernel.FieldResourceHash && shape.Signal == model.Metrics {
+				shape.Grouping.GroupBy[index] = "scope"
+			}
+		}
 	}
 	return e.executor.Compile(shape)
 }

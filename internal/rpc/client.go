@@ -108,6 +108,7 @@ func (c *clientConnection) run() {
 		stream = tls.Client(socket, config)
 	}
 	if err := c.performHandshake(stream); err != nil {
+		c.recordHandshakeFailure(err)
 		c.close(err)
 		return
 	}

@@ -98,3 +98,28 @@ func (s *serverConnection) performHandshake(stream net.Conn) error {
 	local.MinVersion, local.Version = version, version
 	return writeHello(stream, local)
 }
+
+// handshakeFailureLifetime exceeds the interval at which a node dials a peer that it needs.
+const handshakeFailureLifetime = 10 * time.Second
+
+type handshakeFailure struct {
+	err      error
+	failedAt time.Time
+}
+
+// recordHandshakeFailure ignores the errors that a peer causes by being stopped or replaced.
+func (c *clientConnection) recordHandshakeFailure(err error) {
+	if c.ctx.Err() == nil && !model.HasCode(err, model.CodeGone) {
+		c.transport.handshakeFailure.Store(&handshakeFailure{
+			fmt.Errorf("the handshake with address=%s failed: %w", c.peer.Address, err), time.Now(),
+		})
+	}
+}
+
+// GetHandshakeFailure returns why a peer that accepts connections has recently been unusable, or nil.
+func (t *Transport) GetHandshakeFailure() error {
+	if failure := t.handshakeFailure.Load(); failure != nil && time.Since(failure.failedAt) < handshakeFailureLifetime {
+		return failure.err
+	}
+	return nil
+}

@@ -90,6 +90,8 @@ type Transport struct {
 	handlerWorkers *workers.Pool
 	payloadBytes   *prometheus.CounterVec
 
+	handshakeFailure atomic.Pointer[handshakeFailure]
+
 	borrowingMethods sync.Map // The set of the methods of HandleBorrowed.
 	poolingMethods   sync.Map // The names given to HandlePooled.
 

@@ -131,9 +131,7 @@ func (c *secureCluster) start() {
 		})
 	}
 	for index, options := range c.nodes {
-		store, err := client.New(client.Options{URLs: []string{"https://" + options.HTTPAddress}, APIKey: c.ownerKey,
-			TLSConfig: c.clientTLS.Clone(), MaxBackoff: 200 * time.Millisecond})
-		requireSuccess(t, err)
+		store := c.connect(options)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		if index == 0 {
 			requireSuccess(t, store.InitializeCluster(ctx, 3, 3))
@@ -143,6 +141,13 @@ func (c *secureCluster) start() {
 		store.Close()
 		requireSuccess(t, err)
 	}
+}
+
+func (c *secureCluster) connect(options node.Options) *client.Client {
+	store, err := client.New(client.Options{URLs: []string{"https://" + options.HTTPAddress}, APIKey: c.ownerKey,
+		TLSConfig: c.clientTLS.Clone(), MaxBackoff: 200 * time.Millisecond})
+	requireSuccess(c.t, err)
+	return store
 }
 
 // call is a request and, after send, its response.

@@ -112,6 +112,51 @@ func buildSums(window client.Window) pmetric.Metrics {
 	return metrics
 }
 
+// buildAmbiguousSums returns two counters that differ only in their resource, and a burst without an interval.
+func buildAmbiguousSums(window client.Window) pmetric.Metrics {
+	metrics := pmetric.NewMetrics()
+	addSum := func(database, name string, temporality pmetric.AggregationTemporality, valuesBySecond map[int]int) {
+		resource := metrics.ResourceMetrics().AppendEmpty()
+		resource.Resource().Attributes().PutStr("service.name", "checkout")
+		resource.Resource().Attributes().PutStr("database", database)
+		metric := resource.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+		metric.SetName(name)
+		metric.SetEmptySum().SetAggregationTemporality(temporality)
+		for second, value := range valuesBySecond {
+			point := metric.Sum().DataPoints().AppendEmpty()
+			point.SetTimestamp(pcommon.NewTimestampFromTime(window.Start.Add(time.Duration(second) * time.Second)))
+			point.SetIntValue(int64(value))
+		}
+	}
+	archive, payments := map[int]int{}, map[int]int{}
+	for second := 0; second < 580; second += 10 {
+		archive[second], payments[second] = 1_000_000+second, 100*second
+	}
+	addSum("archive", "commits", pmetric.AggregationTemporalityCumulative, archive)
+	addSum("payments", "commits", pmetric.AggregationTemporalityCumulative, payments)
+	addSum("payments", "errors", pmetric.AggregationTemporalityDelta, map[int]int{5: 1, 555: 600})
+	return metrics
+}
+
+func TestChartsSeparateResourcesAndKeepBurstsInTheirStep(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	window := getPastWindow()
+	body, err := (&pmetric.ProtoMarshaler{}).MarshalMetrics(buildAmbiguousSums(window))
+	requireSuccess(t, err)
+	sendPayload(t, store, client.StreamKey{Source: "gateway", Signal: client.Metrics}, client.Payload{Body: body})
+	b := startBrowser(t, cluster.Nodes[0].URL)
+	for name, expected := range map[string]string{"commits": "Rate of commits: 101/s", "errors": "Rate of errors: 0/s"} {
+		b.open("metrics?service=checkout&name=" + name + "&" + encodeWindow(window))
+		b.expectText("figure:has(path)", name)
+		b.waitUntil(`document.querySelector(".chart").dispatchEvent(new PointerEvent("pointermove", {clientX: 300}))`)
+		b.expectText(".tooltip", expected)
+	}
+	b.waitUntil(`import(new URL("static/filters.js", location)).then(({parseCondition}) =>
+		document.body.append(Object.assign(document.createElement("p"),
+			{id: "operator", textContent: parseCondition("service <> cart").op})))`)
+	b.expectText("#operator", "!=")
+}
+
 func TestMetricChartsShowRatesAndUnits(t *testing.T) {
 	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
 	window := getPastWindow()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strconv"
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -13,6 +14,13 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/export"
 )
+
+type byteCounter int64
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
+}
 
 func (h *handler) serveExport(writer http.ResponseWriter, httpRequest *http.Request) error {
 	if httpRequest.URL.Query().Get("format") == "otlp" {
@@ -28,8 +36,17 @@ func (h *handler) serveExport(writer http.ResponseWriter, httpRequest *http.Requ
 	}
 	ctx, release := h.followSnapshot(httpRequest, &request, snapshot)
 	defer release()
+	var counter byteCounter
+	if api.NeedsContentLength(httpRequest) { // Under one snapshot, both passes have the same bytes.
+		if err := export.Write(ctx, h.engine, snapshot, request, format, func() io.Writer { return &counter }); err != nil {
+			return cmp.Or(api.GetRevocation(ctx), err)
+		}
+	}
 	var finish func(isComplete bool)
 	err = export.Write(ctx, h.engine, snapshot, request, format, func() io.Writer {
+		if api.NeedsContentLength(httpRequest) {
+			writer.Header().Set("Content-Length", strconv.FormatInt(int64(counter), 10))
+		}
 		finish = api.StartStream(writer, httpRequest)
 		api.SetSnapshotHeaders(writer.Header(), snapshot)
 		writer.Header().Set("Content-Type", format.ContentType)

@@ -148,6 +148,22 @@ func TestTruncatedExportIsAnErrorOverHTTP10(t *testing.T) {
 	}
 }
 
+func TestExportOverHTTP10WithTLSStatesItsLength(t *testing.T) {
+	s := newExportServer(nil, buildLogs(30_000, 100))
+	for _, format := range []string{"jsonl", "csv", "parquet"} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost,
+			"https://localhost/api/v1/export?format="+format, strings.NewReader(`{"signal":"logs"}`))
+		request.Proto, request.ProtoMinor = "HTTP/1.0", 0
+		response := httptest.NewRecorder()
+		s.Router.ServeHTTP(response, request)
+		if length := response.Header().Get("Content-Length"); response.Code != http.StatusOK ||
+			length != fmt.Sprint(response.Body.Len()) {
+			t.Errorf("format=%s: status=%d, content_length=%q, size_bytes=%d",
+				format, response.Code, length, response.Body.Len())
+		}
+	}
+}
+
 func TestCSVHasNoFormula(t *testing.T) {
 	var rows []blocktest.Row
 	for index, body := range []string{"=1+1", "@SUM(A1)", "-2+cmd", "-2.5", "-", "a=b"} {

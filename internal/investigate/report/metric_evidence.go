@@ -60,7 +60,7 @@ var gaugeOperations = map[detect.Measure]string{
 const (
 	groupName = iota + 1
 	groupTemporality
-	streamGroupCount = 5
+	streamGroupCount = 6
 )
 
 // The offsets in a stream's Row.Values, from the first aggregate of a field.
@@ -102,7 +102,9 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	request.Filter[1].Op = query.OpIn
 	request.Filter[1].Value = []string{symptom.Name, symptom.Name + "_sum", symptom.Name + "_count"}
 	request.Start -= model.Time(symptom.IntervalNanos) // The first increase needs the preceding point.
-	request.GroupBy = []string{"process", groupName: "name", groupTemporality: "temporality", "labels", "start_time"}
+	request.GroupBy = []string{
+		"process", groupName: "name", groupTemporality: "temporality", "labels", "start_time", "resource_hash",
+	}
 	for _, key := range symptom.OutcomeKeys {
 		request.GroupBy = append(request.GroupBy, "attr."+key)
 	}

@@ -47,3 +47,30 @@ func TestLevelsOfCountersFollowFromTheirRows(t *testing.T) {
 		}
 	}
 }
+
+func TestCountersOfDifferentResourcesAreSeparateStreams(t *testing.T) {
+	var rows []blocktest.Row
+	for seconds := 10; seconds < 200; seconds += 10 {
+		for database, value := range map[string]int{"archive": 1_000_000 + seconds, "payments": 100 * seconds} {
+			rows = append(rows, blocktest.Row{
+				"time": (1_800_000_000 + seconds) * 1e9, "service": "db", "resource.database": database,
+				"name": "commits", "kind": block.Sum, "temporality": block.Cumulative, "value": value,
+			})
+		}
+	}
+	engine := querytest.NewEngine([]*block.Block{blocktest.Build("default", model.Metrics, rows...)})
+	snapshot := catalog.Snapshot{
+		Tenant: "default", Epoch: &catalog.Epoch{OldestUnflushed: []int64{0}, ClusterVersion: model.Version040},
+	}
+	window := MetricQuery{
+		Symptom: &detect.Symptom{Service: "db", Name: "commits", Measure: detect.MeasureRate, IntervalNanos: 10e9},
+		Times:   model.TimeRange{Start: 1_800_000_100e9, End: 1_800_000_160e9},
+	}
+	result, err := engine.Execute(t.Context(), snapshot, window.BuildRequest())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, _ := window.ComputeLevel(result.Rows); actual != 101 {
+		t.Errorf("level=%v, expected 101", actual)
+	}
+}

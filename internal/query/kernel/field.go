@@ -7,10 +7,16 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
 )
+
+// FieldResourceHash identifies the resource and the scope of a metric point. It needs model.Version040.
+const FieldResourceHash = "resource_hash"
 
 // The field names that other packages treat specially.
 const (
@@ -263,6 +269,17 @@ var (
 		}
 		return text[:max(len(text)-1, 0)]
 	})
+	resourceHashField = newTextField(FieldResourceHash, block.ColumnOrigin, func(data []byte) []byte {
+		origin := block.ParseOrigin(data)
+		key := wire.AppendBytes(wire.AppendBytes(nil, []byte(origin.ScopeName)), []byte(origin.ScopeVersion))
+		for _, attributes := range [...][]block.Attribute{origin.Attributes, origin.ScopeAttributes} {
+			key = binary.AppendUvarint(key, uint64(len(attributes)))
+			for _, attribute := range attributes {
+				key = wire.AppendBytes(wire.AppendBytes(key, []byte(attribute.Key)), attribute.Value.AppendText(nil))
+			}
+		}
+		return hex.AppendEncode(nil, binary.BigEndian.AppendUint64(nil, xxh3.Hash(key)))
+	})
 )
 
 func parseField(signal model.Signal, name string) (*field, error) {
@@ -270,6 +287,8 @@ func parseField(signal model.Signal, name string) (*field, error) {
 		return processField, nil
 	} else if name == labelsField.name && signal == model.Metrics {
 		return labelsField, nil
+	} else if name == FieldResourceHash && signal == model.Metrics {
+		return resourceHashField, nil
 	}
 	for _, intrinsic := range intrinsicFields[signal] {
 		if intrinsic.name == name {

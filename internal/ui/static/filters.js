@@ -2,12 +2,13 @@
 
 import { InputError } from "./api.js";
 
-const conditionPattern = /^([^\s=!<>]+)\s*(!=|<=|>=|=~|==?|<|>|(?<=\s)(?:contains|regex|(?:not )?exists)\b)\s*(.*)$/s;
+const conditionPattern = /^([^\s=!<>]+)\s*(!=|<>|<=|>=|=~|==?|<|>|(?<=\s)(?:contains|regex|(?:not )?exists)\b)\s*(.*)$/s;
 const numericFields = ["duration_ns", "severity_number", "value", "count", "sum", "min", "max"];
 
 /** @param {string} text Such as `attr.http.route = /pay`. @returns {Filter} */
 export function parseCondition(text) {
-  const [, field, op, literal] = conditionPattern.exec(text) ?? [];
+  const [, field, spelling, literal] = conditionPattern.exec(text) ?? [];
+  const op = spelling === "<>" ? "!=" : spelling;
   if (op?.endsWith("exists") && !literal) return { field, op: "exists", value: op === "exists" };
   if (!literal || op.endsWith("exists")) {
     throw new InputError({ condition: "expected a field, then =, !=, <, <=, >, >=, contains or regex, then a value" });

@@ -71,7 +71,9 @@ async function fetchRecordPanels(selection, fields) {
   ];
 }
 
-const streamFields = ["service", "process", "name", "temporality", "labels"];
+const streamFields = ["service", "process", "name", "temporality", "labels", "resource_hash"];
+// After a longer pause, a delta without an interval is a burst in its own step.
+const maxExportMillis = 120_000;
 const counterFields = ["value", "count", "sum"];
 const counterAggregates = [
   { op: "max", field: "time" }, ...counterFields.flatMap((field) => [{ op: "max", field }, { op: "sum", field }]),
@@ -95,9 +97,10 @@ function listDeltas(rows, field) {
   return groupRows(deltaRows, streamFields).flatMap(([, stream]) => stream.map((row, index) => {
     const [[start, end], [previousStart, previousEnd]] = [getTimes(row), getTimes(stream[index - 1])];
     const hasOwnStart = start > previousStart && start < end; // Some senders omit or repeat the start time.
+    const followsPrevious = previousEnd > 0 && (end - previousEnd <= maxExportMillis || (start > 0 && start < end));
     return {
-      start: hasOwnStart ? start : previousEnd || getRowTime(row) - 1, end, increase: Number(row.values[sumIndex]),
-      isLast: index === stream.length - 1,
+      start: hasOwnStart ? start : followsPrevious ? previousEnd : getRowTime(row) - 1, end,
+      increase: Number(row.values[sumIndex]), isLast: index === stream.length - 1,
     };
   }));
 }
