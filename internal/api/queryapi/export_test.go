@@ -155,7 +155,7 @@ func TestExportOverHTTP10WithTLSStatesItsLength(t *testing.T) {
 			"https://localhost/api/v1/export?format="+format, strings.NewReader(`{"signal":"logs"}`))
 		request.Proto, request.ProtoMinor = "HTTP/1.0", 0
 		response := httptest.NewRecorder()
-		s.Router.ServeHTTP(response, request)
+		s.ServeHTTP(response, request)
 		if length := response.Header().Get("Content-Length"); response.Code != http.StatusOK ||
 			length != fmt.Sprint(response.Body.Len()) {
 			t.Errorf("format=%s: status=%d, content_length=%q, size_bytes=%d",

@@ -283,11 +283,12 @@ var (
 )
 
 func parseField(signal model.Signal, name string) (*field, error) {
-	if name == processField.name {
+	switch {
+	case name == processField.name:
 		return processField, nil
-	} else if name == labelsField.name && signal == model.Metrics {
+	case name == labelsField.name && signal == model.Metrics:
 		return labelsField, nil
-	} else if name == FieldResourceHash && signal == model.Metrics {
+	case name == FieldResourceHash && signal == model.Metrics:
 		return resourceHashField, nil
 	}
 	for _, intrinsic := range intrinsicFields[signal] {

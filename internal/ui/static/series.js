@@ -99,7 +99,7 @@ function listDeltas(rows, field) {
     const hasOwnStart = start > previousStart && start < end; // Some senders omit or repeat the start time.
     const followsPrevious = previousEnd > 0 && (end - previousEnd <= maxExportMillis || (start > 0 && start < end));
     return {
-      start: hasOwnStart ? start : followsPrevious ? previousEnd : getRowTime(row) - 1, end,
+      start: hasOwnStart ? start : followsPrevious ? previousEnd : Math.min(getRowTime(row), end - 1), end,
       increase: Number(row.values[sumIndex]), isLast: index === stream.length - 1,
     };
   }));
