@@ -189,15 +189,15 @@ func TestOutageDetector(t *testing.T) {
 	}
 	expectActive(0, false)
 	detector.observe(start, start, false)
-	expectActive(2*outageDelay, false) // One failure and no further request.
-	detector.observe(start.Add(outageDelay), start.Add(outageDelay), false)
-	expectActive(outageDelay, false)
-	detector.observe(start.Add(outageDelay), start.Add(outageDelay+1), false)
-	expectActive(outageDelay+1, true)
+	expectActive(2*OutageDelay, false) // One failure and no further request.
+	detector.observe(start.Add(OutageDelay), start.Add(OutageDelay), false)
+	expectActive(OutageDelay, false)
+	detector.observe(start.Add(OutageDelay), start.Add(OutageDelay+1), false)
+	expectActive(OutageDelay+1, true)
 	expectActive(outageExpiry+1, false)
 	detector.observe(start, start.Add(1), true)
-	detector.observe(start, start.Add(outageDelay+1), false) // One stalled request does not outweigh a later success.
-	expectActive(outageDelay+1, false)
+	detector.observe(start, start.Add(OutageDelay+1), false) // One stalled request does not outweigh a later success.
+	expectActive(OutageDelay+1, false)
 }
 
 func TestQueryGivesUpOnAMissingObjectBeforeTheRetryTimeout(t *testing.T) {

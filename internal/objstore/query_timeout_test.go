@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,30 @@ func TestQueryWaitsLongerOnlyForAStoreThatIsSlowButWorking(t *testing.T) {
 			defer query.Finish()
 			if err := request(ctx, readOperation, 6*time.Second); (err == nil) != expectsSuccess {
 				t.Errorf("probe_latency=%s: error=%v, expected success=%t", probeLatency, err, expectsSuccess)
+			}
+		})
+	}
+}
+
+func TestQueryLeavesANodeEarlyOnlyAfterRepeatedFailures(t *testing.T) {
+	for _, testCase := range []struct {
+		latency      time.Duration
+		failureCount int
+		isOutage     bool
+	}{{time.Millisecond, 1000, true}, {time.Millisecond, 4, false}, {2 * time.Second, 1, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, query := admission.NewController(admission.Options{}).Start(t.Context(), admission.Read, "tenant")
+			defer query.Finish()
+			client, startTime, attemptCount := &Client{retryTimeout: time.Minute}, time.Now(), 0
+			err := client.retry(ctx, &endpoint{}, readOperation, "key", 8, func(context.Context) error {
+				time.Sleep(testCase.latency)
+				if attemptCount++; attemptCount <= testCase.failureCount {
+					return syscall.ECONNREFUSED
+				}
+				return nil
+			})
+			if IsOutage(err) != testCase.isOutage || (err != nil && time.Since(startTime) > 2100*time.Millisecond) {
+				t.Errorf("case=%+v: error=%v after %s", testCase, err, time.Since(startTime))
 			}
 		})
 	}

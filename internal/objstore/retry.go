@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// OutageDelay is the time for which all requests to an endpoint must have failed before it has an outage.
+const OutageDelay = 3 * time.Second
+
 const (
 	listPageSize      = 1000
 	maxHedgedRequests = 3
@@ -25,14 +29,20 @@ const (
 	baseAttemptTimeout = 10 * time.Second
 	minBytesPerSecond  = 2 << 20
 	initialLatency     = 50 * time.Millisecond
-	// An endpoint has an outage once all its requests have failed for outageDelay. A client waits for a read, so during
-	// an outage a read gets one attempt, of outageAttemptTimeout plus the transfer time.
-	outageDelay          = 3 * time.Second
+	// A client waits for a read, so during an outage a read gets one attempt, of outageAttemptTimeout plus the transfer
+	// time.
 	outageAttemptTimeout = time.Second
 	// An outage is forgotten after outageExpiry, so that reads also resume from a store that has become slow.
 	outageExpiry  = 30 * time.Second
 	readOperation = "read"
+	// A query tries two nodes, so it leaves the first after half of OutageDelay, and at least minFailureCount requests.
+	minFailureCount = 3
+	// outageMarker identifies the errors of IsOutage, also in the response of another node.
+	outageMarker = "all recent requests to the object store have failed"
 )
+
+// IsOutage reports whether err is that of a read, on any node, that has ended early because all requests fail.
+func IsOutage(err error) bool { return err != nil && strings.Contains(err.Error(), outageMarker) }
 
 // ErrMissing accompanies CodeUnavailable when the store still has no such key or range at the retry timeout.
 var ErrMissing = errors.New("the key does not exist, or its object is truncated")
@@ -48,7 +58,8 @@ func (c *Client) retry(
 	defer admission.Suspend(ctx).Resume()
 	mustFailFast := func() bool { return operation == readOperation && target.outage.isActive(time.Now()) }
 	retryTimeout, attemptTimeout := c.retryTimeout, baseAttemptTimeout
-	if operation == readOperation && admission.IsQuery(ctx) {
+	isQuery, isOutage, failureCount := operation == readOperation && admission.IsQuery(ctx), false, 0
+	if isQuery {
 		attemptTimeout = target.queryTimeout.getTimeout()
 		retryTimeout = min(retryTimeout, attemptTimeout)
 	}
@@ -66,9 +77,14 @@ func (c *Client) retry(
 		}
 		status := minio.ToErrorResponse(err).StatusCode
 		// 404 is the answer of a working store about an object that is not yet visible.
-		target.outage.observe(attemptStart, time.Now(),
-			err == nil || status == http.StatusNotFound || errors.Is(err, errTruncated))
-		return !isMisconfigured(err) && !mustFailFast(), err
+		isWorking := err == nil || status == http.StatusNotFound || errors.Is(err, errTruncated)
+		target.outage.observe(attemptStart, time.Now(), isWorking)
+		if !isWorking {
+			failureCount++
+		}
+		isOutage = mustFailFast() ||
+			(isQuery && failureCount >= minFailureCount && target.outage.getDuration(time.Now()) > OutageDelay/2)
+		return !isMisconfigured(err) && !isOutage, err
 	})
 	switch {
 	case err == nil:
@@ -82,6 +98,8 @@ func (c *Client) retry(
 	case minio.ToErrorResponse(err).Code == minio.NoSuchKey, errors.Is(err, errTruncated):
 		failure := model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key)
 		return fmt.Errorf("%w: %w", failure, ErrMissing)
+	case isOutage:
+		return model.Errorf(model.CodeUnavailable, "%s, as has the read of key=%s: %v", outageMarker, key, err)
 	default:
 		return model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed: %v", operation, key, err)
 	}
@@ -144,11 +162,16 @@ func (d *outageDetector) observe(attemptStart, attemptEnd time.Time, hasSucceede
 	}
 }
 
-// isActive measures the outage up to its last failure, because a time without requests is no evidence of one.
-func (d *outageDetector) isActive(now time.Time) bool {
+func (d *outageDetector) isActive(now time.Time) bool { return d.getDuration(now) > OutageDelay }
+
+// getDuration measures the outage up to its last failure, because a time without requests is no evidence of one.
+func (d *outageDetector) getDuration(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.lastFailure.Sub(d.failingSince) > outageDelay && now.Sub(d.failingSince) <= outageExpiry
+	if now.Sub(d.failingSince) > outageExpiry {
+		return 0
+	}
+	return d.lastFailure.Sub(d.failingSince)
 }
 
 // latencyEstimator tracks the median time to first byte by stepping 1/16 toward each sample.

@@ -25,6 +25,7 @@ type coldCluster struct {
 	failures  []model.Code // By node ID minus 1. Empty for a node that succeeds.
 	callCount atomic.Int64
 	callDelay time.Duration
+	message   string // Of the failures.
 }
 
 func (c *coldCluster) State() *catalog.State { return c.state }
@@ -34,7 +35,7 @@ func (c *coldCluster) Call(_ context.Context, to model.Peer, _ rpc.Lane, _ strin
 	c.callCount.Add(1)
 	time.Sleep(c.callDelay)
 	if code := c.failures[to.ID-1]; code != "" {
-		return nil, model.Errorf(code, "injected failure")
+		return nil, model.Errorf(code, "injected failure: %s", c.message)
 	}
 	return make([]byte, TrailerBytes), nil
 }
@@ -115,4 +116,20 @@ func TestColdReadEndsAfterTwoNodesHaveWaitedInVain(t *testing.T) {
 			t.Errorf("error=%v after %s and call_count=%d, expected 2 calls", err, elapsedTime, c.callCount.Load())
 		}
 	})
+}
+
+func TestColdReadEndsAfterThreeSecondsOfAnOutage(t *testing.T) {
+	// A node waits for the first of these at the start of an outage, and for the second once it knows of it.
+	for _, callDelay := range []time.Duration{1600 * time.Millisecond, time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c, dispatcher, work := newColdCluster(t, 5*time.Second, slices.Repeat([]model.Code{model.CodeUnavailable}, 5)...)
+			work.Units, c.callDelay, dispatcher.options.HedgeDelay = work.Units[:1], callDelay, time.Second
+			c.message = "all recent requests to the object store have failed"
+			startTime := time.Now()
+			_, err := dispatcher.Dispatch(t.Context(), work, nil)
+			if elapsedTime := time.Since(startTime); !IsUnreadable(err) || elapsedTime.Truncate(time.Second) != 3*time.Second {
+				t.Errorf("call_delay=%s: error=%v after %s, expected it after 3 s", callDelay, err, elapsedTime)
+			}
+		})
+	}
 }

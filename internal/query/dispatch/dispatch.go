@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -58,11 +59,13 @@ type fanOut struct {
 }
 
 // Dispatch runs work on the nodes that hold its units. Each unit belongs to exactly one of the responses.
-// After a failure of every copy, it retries until Options.RetryTimeout has passed.
+// After a failure of every copy, it retries until Options.RetryTimeout or objstore.OutageDelay has passed.
 func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) (responses []Response, err error) {
+	startTime := time.Now()
 	err = admission.Retry(ctx, d.options.RetryTimeout, func() (canRetry bool, err error) {
 		responses, err = fanOut{d, runLocal}.callNodes(ctx, work, nil)
-		return err != nil && shouldTryAgain(ctx, err), err
+		hasWaitedForOutage := objstore.IsOutage(err) && time.Since(startTime) >= objstore.OutageDelay
+		return err != nil && shouldTryAgain(ctx, err) && !hasWaitedForOutage, err
 	})
 	if err != nil && shouldTryAgain(ctx, err) {
 		return nil, fmt.Errorf("%s: %w", unreadableMarker, err)
@@ -141,6 +144,7 @@ func (f fanOut) callWithFailover(
 		IsFinal: func(err error) bool {
 			return !shouldTryAnotherNode(ctx, err) ||
 				(isSecondColdRead && time.Since(startTime) > 2*f.options.HedgeDelay) ||
+				(isSecondColdRead && objstore.IsOutage(err) && time.Since(startTime) > f.options.HedgeDelay) ||
 				(model.HasCode(err, model.CodeMisconfigured) && !f.hasOtherNode(node.ID, excludedNodes))
 		},
 	}
