@@ -10,6 +10,10 @@
   restored.
 - **Cost:** A query gets 503 from a store whose first byte takes over 4 s, or whose objects stay invisible for over 8 s.
   It waits 5 s instead of 10 s for a node that has the only copy.
+- **Later:** An audit noted that 0.3.0 had promised 503 after 3 s. Measured, it took 10 s with a stopped store and 18 s with a paused one, and
+  the fix above 5 to 8 s. A node now gives up after 1.5 s of failed requests, and the task is not retried beyond 3 s, so a stopped store takes 3.1 to
+  3.4 s. Queries no longer outlast an outage of 3 to 5 s. A paused store takes 8 s at first and then 4 s: within 3 s it cannot be told from
+  one that answers after 4 s, which must work (`TestColdReadEndsAfterThreeSecondsOfAnOutage`, `TestQueryLeavesANodeEarlyOnlyAfterRepeatedFailures`).
 - **Test:** `TestQueryGivesUpOnAMissingObjectBeforeTheRetryTimeout`, `TestColdReadEndsAfterTwoNodesHaveWaitedInVain`.
   `TestPinOnEveryEpoch` no longer sets `retry_timeout: 24h`, under which a failing read hung; it holds its long
   investigation by throttling the objects instead of hiding them.

@@ -23,6 +23,8 @@ const (
 	writeMethod  = "tier.write"
 	linkMethod   = "tier.link"
 	verifyMethod = "tier.verify"
+	// readDamagedMethod is readMethod, also for a copy that has failed its verification.
+	readDamagedMethod = "tier.read_damaged"
 	// reserveMethod allocates a copy up to reserveFraction, so that its write is accepted.
 	reserveMethod = "tier.allocate_reserve"
 )
@@ -91,17 +93,19 @@ func GetObjectKey(id model.CopyID) string {
 }
 
 func (s *Store) registerHandlers() {
-	s.transport.HandlePooled(readMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
-		header, _, err := decodeChunk(request)
-		if err != nil {
-			return nil, err
-		}
-		if header.SizeBytes > chunkBytes {
-			return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d",
-				header.SizeBytes, chunkBytes)
-		}
-		return s.readLocalCopyWithTimeout(header.Copy, header.Offset, rpc.AllocateResponse(int(header.SizeBytes)))
-	})
+	for _, method := range []string{readMethod, readDamagedMethod} {
+		s.transport.HandlePooled(method, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
+			header, _, err := decodeChunk(request)
+			if err != nil {
+				return nil, err
+			}
+			if header.SizeBytes > chunkBytes {
+				return nil, model.Errorf(model.CodeInvalidArgument, "read length=%d exceeds %d",
+					header.SizeBytes, chunkBytes)
+			}
+			return s.readLocalCopy(method, header.Copy, header.Offset, rpc.AllocateResponse(int(header.SizeBytes)))
+		})
+	}
 	s.transport.HandleBorrowed(writeMethod, func(_ context.Context, _ model.Peer, request []byte) ([]byte, error) {
 		header, chunk, err := decodeChunk(request)
 		if err != nil {
@@ -199,15 +203,25 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 		return nil, errNoObjectStore
 	case location.Tier == model.Cold:
 		return s.objects.ReadRange(ctx, GetObjectKey(location.Copy), offset, length)
+	default:
+		return s.readDiskCopy(ctx, readMethod, location, offset, length)
+	}
+}
+
+// readDiskCopy is readCopy for a hot or warm copy. method is readMethod or readDamagedMethod.
+func (s *Store) readDiskCopy(
+	ctx context.Context, method string, location catalog.Location, offset, length int64,
+) ([]byte, error) {
+	switch {
 	case s.isLocal(location):
-		return s.readLocalCopyWithTimeout(location.Copy, offset, make([]byte, length))
+		return s.readLocalCopy(method, location.Copy, offset, make([]byte, length))
 	case length <= chunkBytes:
-		return s.transferChunk(ctx, location.Node, readMethod,
+		return s.transferChunk(ctx, location.Node, method,
 			chunkHeader{Copy: location.Copy, SizeBytes: length, Offset: offset}.appendEncoded(nil), length)
 	}
 	data := make([]byte, 0, length)
 	for done := int64(0); done < length; done += chunkBytes {
-		chunk, err := s.readCopy(ctx, location, offset+done, min(chunkBytes, length-done))
+		chunk, err := s.readDiskCopy(ctx, method, location, offset+done, min(chunkBytes, length-done))
 		if err != nil {
 			return nil, err
 		}
@@ -263,23 +277,17 @@ func (s *Store) verifyCopy(ctx context.Context, entry *catalog.Part, location ca
 	return err
 }
 
-// readLocalCopy fills and returns buffer. It refuses to read a damaged copy, so that the caller fails over to another
-// one.
-func (s *Store) readLocalCopy(id model.CopyID, offset int64, buffer []byte) ([]byte, error) {
-	if _, isDamaged := s.damagedCopies.Load(id); isDamaged {
+// readLocalCopy fills and returns buffer, which the caller must not reuse after an error. With readMethod, it refuses
+// to read a damaged copy, so that the caller fails over to another one.
+func (s *Store) readLocalCopy(method string, id model.CopyID, offset int64, buffer []byte) ([]byte, error) {
+	if _, isDamaged := s.damagedCopies.Load(id); isDamaged && method == readMethod {
 		return nil, model.Errorf(model.CodeCorrupt, "copy=%d is damaged and awaits repair", id)
 	}
-	data, err := s.disk.readRange(id, offset, buffer)
-	if err != nil {
-		s.copiesToVerify.Store(id, struct{}{})
-	}
-	return data, err
-}
-
-// readLocalCopyWithTimeout is readLocalCopy for a buffer that the caller does not reuse after an error.
-func (s *Store) readLocalCopyWithTimeout(id model.CopyID, offset int64, buffer []byte) ([]byte, error) {
 	err := s.disk.reads.run(int64(len(buffer)), func() error {
-		_, err := s.readLocalCopy(id, offset, buffer)
+		_, err := s.disk.readRange(id, offset, buffer)
+		if err != nil {
+			s.copiesToVerify.Store(id, struct{}{})
+		}
 		return err
 	})
 	if err != nil {

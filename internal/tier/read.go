@@ -67,12 +67,16 @@ type partSource struct {
 	// ranges, if set, caches what is read from the object store and, with cachesRemoteFiles, from other nodes.
 	ranges            *rangeCache
 	cachesRemoteFiles bool
+	// With readsDamagedCopy, a range that no intact copy can supply comes from damagedCopy, until it is in corruptRanges.
+	readsDamagedCopy bool
+	damagedCopy      atomic.Pointer[catalog.Location]
+	corruptRanges    sync.Map // Its keys are byteRanges.
 }
 
 // OpenPart returns a reader that follows the part's copies as they move. It reads the local copy, another node's or
 // the object, fails over between them, and has corrupt copies repaired. Part indexes are cached.
 func (s *Store) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
-	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: s.coldRanges})
+	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: s.coldRanges, readsDamagedCopy: true})
 }
 
 func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reader, error) {
@@ -182,7 +186,7 @@ func (p *partSource) ReadLocalRange(
 	}
 	buffer := localReadBuffers.Get().(*[]byte)
 	*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
-	if _, err := p.store.readLocalCopyWithTimeout(local.Copy, offset, *buffer); err != nil {
+	if _, err := p.store.readLocalCopy(readMethod, local.Copy, offset, *buffer); err != nil {
 		return nil // ReadRange tries the other copies.
 	}
 	data := allocate(int(length))
@@ -213,6 +217,9 @@ func (p *partSource) fetchRange(
 		previous := locations
 		locations = p.getCurrentEntry().Locations
 		if slices.Equal(previous, locations) {
+			if data := p.readDamagedCopy(ctx, offset, length); data != nil {
+				return data, nil
+			}
 			if errors.Is(err, objstore.ErrMissing) {
 				p.store.queueObjectVerification(p.getCurrentEntry())
 			}
@@ -225,11 +232,22 @@ func (p *partSource) fetchRange(
 	}
 }
 
+// readDamagedCopy returns a range of a copy that has failed its verification, or nil. Most of such a copy is usually
+// intact, and a part.Reader verifies each range.
+func (p *partSource) readDamagedCopy(ctx context.Context, offset, length int64) []byte {
+	location := p.damagedCopy.Load()
+	if _, isCorrupt := p.corruptRanges.Load(byteRange{p.entry.ID, offset, length}); location == nil || isCorrupt {
+		return nil
+	}
+	data, _ := p.store.readDiskCopy(ctx, readDamagedMethod, *location, offset, length) // The caller has its own error.
+	return data
+}
+
 func (p *partSource) readAnyCopy(
 	ctx context.Context, locations []catalog.Location, offset, length int64,
 ) ([]byte, error) {
 	if local, exists := findLocation(locations, p.store.nodeID); exists {
-		if data, err := p.store.fetchCopy(ctx, local, offset, length); err == nil {
+		if data, err := p.fetchCopy(ctx, local, offset, length); err == nil {
 			return data, nil
 		}
 	}
@@ -237,7 +255,7 @@ func (p *partSource) readAnyCopy(
 	case 0:
 		return nil, model.Errorf(model.CodeUnavailable, "the part has no copies")
 	case 1:
-		return p.store.fetchCopy(ctx, locations[0], offset, length)
+		return p.fetchCopy(ctx, locations[0], offset, length)
 	}
 	orderedLocations := slices.Clone(locations)
 	slices.SortStableFunc(orderedLocations, func(left, right catalog.Location) int {
@@ -246,7 +264,7 @@ func (p *partSource) readAnyCopy(
 	delay := hedgeDelay + time.Duration(length)*(time.Second/hedgeBytesPerSecond)
 	options := admission.HedgeOptions{AttemptCount: len(orderedLocations), Delay: delay}
 	return admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
-		return p.store.fetchCopy(ctx, orderedLocations[attempt.Index], offset, length)
+		return p.fetchCopy(ctx, orderedLocations[attempt.Index], offset, length)
 	})
 }
 
@@ -265,9 +283,12 @@ func (p *partSource) getReadCost(location catalog.Location) int {
 }
 
 // fetchCopy is readCopy with accounting.
-func (s *Store) fetchCopy(ctx context.Context, location catalog.Location, offset, length int64) ([]byte, error) {
-	data, err := s.readCopy(ctx, location, offset, length)
-	s.metrics.readBytes[location.Tier].Add(float64(len(data)))
+func (p *partSource) fetchCopy(ctx context.Context, location catalog.Location, offset, length int64) ([]byte, error) {
+	data, err := p.store.readCopy(ctx, location, offset, length)
+	p.store.metrics.readBytes[location.Tier].Add(float64(len(data)))
+	if p.readsDamagedCopy && location.Tier != model.Cold && model.HasCode(err, model.CodeCorrupt) {
+		p.damagedCopy.Store(&location)
+	}
 	return data, err
 }
 
@@ -282,6 +303,7 @@ func (p *partSource) getCachedRange(offset, length int64) byteRange {
 // until it is restored, so the repeated read reaches an intact copy.
 func (p *partSource) ReportCorruption(ctx context.Context, offset, length int64) (retry bool) {
 	p.store.logger.Warn("a read failed its checksum", "part", p.entry.ID, "offset", offset, "length", length)
+	p.corruptRanges.Store(byteRange{p.entry.ID, offset, length}, struct{}{})
 	if p.ranges != nil {
 		p.ranges.Remove(p.getCachedRange(offset, length))
 	}

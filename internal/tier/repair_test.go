@@ -2,6 +2,7 @@ package tier
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 // getSpareNode returns the first node without a copy of entry.
@@ -127,5 +129,36 @@ func TestRunningNodeThatIsLostGetsNoCopyAndPlansNothing(t *testing.T) {
 	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(c.nodes[0]))
 	if c.setLiveness(c.nodes[0], true, false); !c.nodes[0].isPlanner() {
 		t.Error("the node does not plan after its recovery")
+	}
+}
+
+func TestIntactRangesOfTheLastCopyStayReadable(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{ScrubInterval: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	entry := c.flush(0, c.buildBlock("a", 0, 100), c.buildBlock("b", 0, 100))
+	path := c.getCopyPath(entry.Locations[0])
+	data, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	data[(entry.SizeBytes-entry.TailBytes)/4] ^= 1 // In the first block.
+	requireSuccess(t, os.WriteFile(path, data, 0o600))
+	if c.getNode(entry.Locations[0].Node).store.verifyLocalCopy(identifyCopy(entry, entry.Locations[0])) == nil {
+		t.Fatal("the copy is intact")
+	}
+	lostNode := c.getNode(entry.Locations[1].Node)
+	lostNode.stop()
+	c.setLiveness(lostNode, false, true)
+	for _, node := range slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == lostNode }) {
+		var reader *part.Reader
+		waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
+			if reader, err = node.store.OpenPart(t.Context(), entry); err == nil {
+				_, err = reader.ReadBlock(t.Context(), 1, nil)
+			}
+			return err
+		})
+		if _, err := reader.ReadBlock(t.Context(), 0, nil); !model.HasCode(err, model.CodeUnavailable) {
+			t.Errorf("the corrupt block has error=%v, expected code=%s", err, model.CodeUnavailable)
+		}
 	}
 }

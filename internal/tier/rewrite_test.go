@@ -144,9 +144,13 @@ func TestRecentPartsAreMergedBeforeABacklog(t *testing.T) {
 			"overlapping jobs for some of the other %d",
 			isRecentMerging, mergingCount, overdueJobCount, backlogCount)
 	}
-	c.waitForAllParts("every flushed part is merged", func(entry *catalog.Part) bool {
-		return entry.Kind != catalog.Flushed || !entry.IsLive()
-	})
+	// Each task syncs its outputs of 4 KiB one after another, so on a busy disk all jobs together exceed one timeout.
+	for _, entry := range c.state.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed }) {
+		c.waitUntil("the flushed part is merged", func() bool {
+			current := c.state.GetPart(entry.ID)
+			return current == nil || !current.IsLive()
+		})
+	}
 	c.advanceTime(0)
 	c.verifyNewestRows(c.nodes[1])
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestShorterAgesOfThePlannerMoveNoPart(t *testing.T) {
@@ -68,4 +69,25 @@ func TestSuccessorOfThePlannerKeepsItsLongerAges(t *testing.T) {
 	if ages, _ := successor.getClusterAges(); !successor.isPlanner() || ages.Warm != 90*day {
 		t.Errorf("is_planner=%t, ages=%+v, expected the warm age of the stopped planner", successor.isPlanner(), ages)
 	}
+}
+
+func TestMergeWithoutTheTierAgesKeepsTheTier(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, c.buildBlock("a", 10*day, 10), c.buildBlock("a", 20*day, 10))
+	c.compact()
+	planner := c.addNode(nodeConfig{roles: catalog.RoleCatalog, lacksObjectStore: true})
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	planner.peerAges.Clear()
+	for _, entry := range c.listLiveParts() {
+		waittest.WaitForSuccess(t, waitTimeout, func() error {
+			return planner.planner.rewriteParts(t.Context(), reasonSmall, []*catalog.Part{entry}, planner.getAgePolicy())
+		})
+	}
+	c.advanceTime(0)
+	if parts := c.listLiveParts(); len(parts) != 2 || parts[0].GetTier()+parts[1].GetTier() != model.Warm+model.Cold {
+		t.Errorf("tiers=%+v, expected one warm and one cold part", c.state.ComputeStatistics().Tiers)
+	}
+	c.verifyNewestRows(c.nodes[0])
 }
