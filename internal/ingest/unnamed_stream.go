@@ -66,3 +66,23 @@ func (s *Service) hasFormerUnnamedStream(ctx context.Context, batch *routedBatch
 	})
 	return hasStream, err
 }
+
+// isMovedToUnnamedStream reports whether continueUnnamedStream has replaced the source that payload has.
+func (b *routedBatch) isMovedToUnnamedStream(payload []byte) bool {
+	if !b.Metadata.IsAnonymous || b.Metadata.Stream.Source != unnamedSource {
+		return false
+	}
+	source := otlp.DeriveSource(b.Format, payload)
+	return source != "" && source != unnamedSource && len(source) <= maxIdentifierBytes
+}
+
+// checkUnnamedStream runs on the leader, for a batch that isMovedToUnnamedStream. It refuses batch, unless it is a
+// retry, if the stream began after release 0.2.0, because that is another sender's.
+func (s *Service) checkUnnamedStream(ctx context.Context, incomingBatch *routedBatch, batch *shard.Batch) error {
+	canPrecede, err := s.options.Shards.CanStreamPrecede(
+		ctx, incomingBatch.Shard, incomingBatch.Metadata.Stream, s.options.Catalog.GetUpgradeTime())
+	if err == nil && !canPrecede {
+		batch.RefusalIfNew = &model.Error{Code: model.CodeUnavailable, ExpectedSequence: 1, Message: missingSourceAdvice}
+	}
+	return err
+}

@@ -22,18 +22,26 @@ func TestOvertakingBatchOfAContainerStaysOutOfTheUnnamedStream(t *testing.T) {
 	store, err := client.New(client.Options{URLs: cluster.ListURLs(), SequenceGapTimeout: time.Nanosecond})
 	requireSuccess(t, err)
 	defer store.Close()
-	sendBatch := func(resourceKey string, sequence uint64) error {
+	sendBatch := func(session, resourceKey string, sequence uint64, recordTime int64) error {
 		body, err := otlp.ConvertJSON(model.Logs, fmt.Appendf(nil, `{"resourceLogs":[{"resource":{"attributes":[`+
-			`{"key":%q,"value":{"stringValue":"a"}}]},"scopeLogs":[{"logRecords":[{}]}]}]}`, resourceKey))
+			`{"key":%q,"value":{"stringValue":"a"}}]},"scopeLogs":[{"logRecords":[{"timeUnixNano":"%d"}]}]}]}`,
+			resourceKey, recordTime))
 		requireSuccess(t, err)
 		_, err = store.SendBatch(t.Context(), client.Batch{
-			StreamKey: client.StreamKey{Signal: client.Logs}, Payload: client.Payload{Body: body}, Sequence: sequence,
+			StreamKey: client.StreamKey{Signal: client.Logs, Session: session}, Payload: client.Payload{Body: body},
+			Sequence: sequence,
 		})
 		return err
 	}
-	requireSuccess(t, sendBatch("service.name", 1))
+	requireSuccess(t, sendBatch("new", "service.name", 1, 0))
+	if err := sendBatch("new", "container.id", 2, 0); !client.IsSequenceGap(err) {
+		t.Errorf("sequence=2 of another sender has error=%v before its first batch, expected a gap", err)
+	}
+	// A record from before the upgrade makes the stream look like one that release 0.2.0 began.
+	oldTime := time.Date(2026, time.December, 1, 0, 0, 0, 0, time.UTC)
+	requireSuccess(t, sendBatch("old", "service.name", 1, oldTime.UnixNano()))
 	var violation error
-	if err := sendBatch("container.id", 2); !client.IsSequenceGap(err) {
+	if err := sendBatch("old", "container.id", 2, 0); !client.IsSequenceGap(err) {
 		requireSuccess(t, err)
 		violation = errors.New("sequence=2 of another sender is stored before its first batch, expected a gap")
 	}
