@@ -14,8 +14,4 @@ stores the first once loses a record of the second, so no fix is possible. `X-Ba
 lost or doubled. Two anonymous senders can use the same IDs, so a 409 [lost batches](equal-payloads.md).
 [The manual](../docs/protocols.md#statuses) had promised 409 for every reuse, and now states the condition.
 
-**After a restore**, a resent batch is stored again, because a backup has no batch index. It has only cold parts, so that
-concerns batches older than `tiers.warm`, or evicted ones. Restoring the cold index files too would lose data. They move
-independently of the rows, and one batch's rows can be in several tiers, so a record could answer `duplicate` to the resend of rows
-that the disaster destroyed. A safe index would have to be written with each cold part, and found under the new cluster's shard
-count. That was not built.
+**After a restore**, [some retries](bug-retry-after-restore-is-stored-twice.md) are stored again.

@@ -22,8 +22,8 @@ that the difference is one of wording. *Open* means that a better one is possibl
 | E12 | An upgrade or an operator can end a lease. | Other bytes under one ID are [fixed](bug-changed-rules-under-old-snapshots.md). The 410 is open, as the price of not keeping wrong rules. An operator's release is intended. |
 | E13 | Identical bytes assume one version and one CPU architecture. | The version is [fixed](bug-changed-rules-under-old-snapshots.md). The architecture is open: Go can fuse a multiplication and an addition on arm64. The 224 results of the engine's tests were byte-identical with and without that (`GOAMD64=v3` and `v1`), but no arm64 machine was compared. |
 | E14 | One shard that is cut off withholds all new data of a tenant with spread batches. | Open. Data is delayed, never shown in part. [A second cut](spread-prefix.md) was not built. |
-| E15 | A lasting burst becomes the normal load. Each side of a partition admits the whole rate. | [Fixed](bug-burst-at-restart-is-not-limited.md) where the burst delays other tenants. Open: [`partition_multiplies_tenant_rate`](bug-partition-multiplies-tenant-rate.md). |
-| E16 | Below 6 GiB a node can exceed its budget, and 12% is uncounted. | Partly fixed: [merges](bug-merge-of-large-records-exceeds-memory.md), [series](bug-long-series-exceed-memory-budget.md), [RPC buffers](bug-rpc-buffers-are-unreserved.md) and [connections](bug-connections-exceed-memory-budget.md). Open for the caches of parsed series, the smallest merge, and `large_batch_of_0_3_0_exceeds_memory`. |
+| E15 | A lasting burst becomes the normal load. Each side of a partition admits the whole rate. | [Fixed](bug-burst-at-restart-is-not-limited.md) where the burst delays other tenants. [So is](bug-partition-multiplies-tenant-rate.md) the partition. |
+| E16 | Below 6 GiB a node can exceed its budget, and 12% is uncounted. | Partly fixed: [merges](bug-merge-of-large-records-exceeds-memory.md), [series](bug-long-series-exceed-memory-budget.md), [RPC buffers](bug-rpc-buffers-are-unreserved.md) and [connections](bug-connections-exceed-memory-budget.md). Open for the caches of parsed series and the smallest merge. |
 | E17 | A pin keeps rows, not file versions. | Inherent in keeping disks from filling under long pins. The results are identical (`TestPinnedReadsOutlastMergedParts`). |
 | E18 | Data leaves a tier early under disk pressure, or late. Two lost replicas of a group leave only the cold tier. | Inherent: the alternatives are a full disk and a rewrite for each record. Two losses are beyond the requirement of one. |
 | E19 | Some investigations are wrong. | Open. Many [kinds](README.md#bugs) are fixed, and the score on public recordings is about the same. Some causes [cannot be distinguished](bug-investigation-indistinguishable-causes.md). The live fleet was not measured for this review. |

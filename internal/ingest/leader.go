@@ -33,6 +33,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 	}
 	defer releaseSlot()
 	var batch *shard.Batch
+	var isRestored bool
 	receipt, err := s.options.Shards.Append(ctx, incomingBatch.Shard, func() (_ *shard.Batch, err error) {
 		if err := s.waitForClock(ctx, &incomingBatch.Metadata); err != nil {
 			return nil, err
@@ -45,6 +46,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
+			isRestored, err = s.removeRestoredRows(ctx, batch)
 		}
 		return batch, err
 	})
@@ -60,6 +62,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		s.shareHistoryIfDue(incomingBatch.Shard, window)
 	}
 	records := &batch.Counts
+	receipt.IsDuplicate = receipt.IsDuplicate || isRestored
 	if !receipt.IsDuplicate {
 		s.metrics.countRecords(stream.Signal, records)
 	}

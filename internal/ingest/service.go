@@ -92,6 +92,7 @@ type Options struct {
 	Registerer        prometheus.Registerer
 	Directory         string                    // For the state of the limits. Only Run needs it.
 	CheckMergeBacklog func(tenant string) error // Optional. Its error refuses a batch.
+	RestoredRows      RestoredRows              // Optional.
 	// CheckRegistration is control.Client.CheckRegistration. Optional.
 	CheckRegistration func() error
 	// ReportRefusal is control.Client.ReportRefusal. Optional.

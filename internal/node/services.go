@@ -80,9 +80,9 @@ func (n *node) createServices() error {
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
-		CheckRegistration: n.control.CheckRegistration,
-		Directory:         n.directory.getPath(limitsDirectoryName),
-		ReportRefusal:     n.control.ReportRefusal, CheckMergeBacklog: n.mover.CheckMergeBacklog,
+		CheckRegistration: n.control.CheckRegistration, RestoredRows: &tier.RestoredRows{Store: n.store},
+		Directory:     n.directory.getPath(limitsDirectoryName),
+		ReportRefusal: n.control.ReportRefusal, CheckMergeBacklog: n.mover.CheckMergeBacklog,
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)

@@ -39,14 +39,22 @@ type rowSearch struct {
 	selector     catalog.Selector
 	times        []int64              // Sorted.
 	missingCount map[xxh3.Uint128]int // By the identity of the rows that have not been found.
+	// isExact compares all columns, lets a stored row match only one, and searches only cold parts.
+	isExact bool
 }
 
 // CountStoredRows returns how many of rows have the hashRowIdentity of a row in a live part that is not lost.
 func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block) (int, error) {
+	return s.countStoredRows(ctx, rows, false)
+}
+
+func (s *Store) countStoredRows(ctx context.Context, rows *block.Block, isExact bool) (int, error) {
 	if rows.RowCount == 0 {
 		return 0, nil
 	}
-	search := rowSearch{times: slices.Sorted(slices.Values(rows.GetTimes())), missingCount: map[xxh3.Uint128]int{}}
+	search := rowSearch{
+		times: slices.Sorted(slices.Values(rows.GetTimes())), missingCount: map[xxh3.Uint128]int{}, isExact: isExact,
+	}
 	search.selector = catalog.Selector{
 		Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal},
 		Times: model.TimeRange{Start: search.times[0], End: search.times[len(search.times)-1] + 1},
@@ -56,11 +64,12 @@ func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block) (int, er
 		search.selector.Services = append(search.selector.Services, string(block.GetOriginService(origins.Get(code))))
 	}
 	slices.Sort(search.selector.Services)
-	for row := range rows.RowCount {
-		search.missingCount[hashRowIdentity(rows, row)]++
+	for _, hash := range search.hashRows(rows) {
+		search.missingCount[hash]++
 	}
 	parts, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
-		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times)
+		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) &&
+			(!isExact || entry.GetTier() == model.Cold)
 	})
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
 		var reader *part.Reader
@@ -73,6 +82,17 @@ func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block) (int, er
 		storedCount -= count
 	}
 	return storedCount, err
+}
+
+func (r *rowSearch) hashRows(rows *block.Block) []xxh3.Uint128 {
+	if r.isExact {
+		return hashWholeRows(rows)
+	}
+	hashes := make([]xxh3.Uint128, rows.RowCount)
+	for row := range hashes {
+		hashes[row] = hashRowIdentity(rows, row)
+	}
+	return hashes
 }
 
 func (r *rowSearch) hasTimeIn(times model.TimeRange) bool {
@@ -103,11 +123,17 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 		if len(candidateRows) == 0 {
 			continue
 		}
-		if rows, err = reader.ReadRows(ctx, index, rowIdentityColumns, candidateRows); err != nil {
+		columnNames := rowIdentityColumns
+		if r.isExact {
+			columnNames = nil
+		}
+		if rows, err = reader.ReadRows(ctx, index, columnNames, candidateRows); err != nil {
 			return err
 		}
-		for row := range rows.RowCount {
-			delete(r.missingCount, hashRowIdentity(rows, row))
+		for _, hash := range r.hashRows(rows) {
+			if r.missingCount[hash]--; !r.isExact || r.missingCount[hash] <= 0 {
+				delete(r.missingCount, hash)
+			}
 		}
 	}
 	return nil

@@ -95,6 +95,10 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 		t.Errorf("a second restore returned %v, expected status 409 or 404", refusal)
 	}
 
+	sendBackfill(t, connection, start) // The restored cluster has no batch index for this replay.
+	requireSuccess(t, connection.Compact(t.Context()))
+	verifyColdRecords(t, connection, start, recordCounts, 1)
+
 	// The new cluster merges its own objects, but not the adopted ones, which the original cluster may still list.
 	for _, offset := range []time.Duration{time.Minute, 2 * time.Minute} {
 		addedCounts, _ := sendBackfill(t, connection, start.Add(offset))

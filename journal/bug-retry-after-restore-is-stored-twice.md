@@ -1,0 +1,19 @@
+# A retry after a restore was stored twice
+
+Found by reading the documents against the promises. A backup has no batch index, so a sender that replayed its archive to refill the lost
+hot and warm data doubled the cold rows.
+
+**Rejected.** Restoring the cold index files would lose data. They move independently of the rows, so a record could answer `duplicate` to the
+resend of rows that the disaster destroyed. Their shards need not exist in the new cluster either.
+
+**Fix.** The rows decide. In a restored cluster, the leader searches the cold parts for a batch that lies within the restored times and that
+[no other sender can produce](../docs/ingest.md#deduplication). If each of its rows equals a cold row of its own in every column, the batch is
+committed without rows, so that its stream advances, and is a `duplicate`.
+
+**Cost.** Such a batch reads cold blocks, and gets 503 while the bucket is down. Clusters without a restore, and current batches, pay nothing.
+
+**Open.** A batch is stored whole if only some of its rows were restored, or if equal rows need not be a retry, such as logs with times in whole seconds.
+Without its ID, the second kind is the same as a new batch with equal lines. Removing only the restored rows of the first would need a log entry
+that lists them without counting them as rejected.
+
+**Tests.** `TestColdTierOnSimulator`, and `TestRestoredClusterLosesNoBatchThatResemblesARetry`, which ends in the expected failure.

@@ -1,0 +1,66 @@
+package coldtier
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	requireSuccess(t, err)
+	server := httptest.NewServer(simulator)
+	t.Cleanup(server.Close)
+	start := time.Now().Add(-100 * model.Day).Truncate(time.Hour)
+	// Each character of accounts is the attribute of one log record.
+	sendLogs := func(connection *client.Client, id, accounts string, offset time.Duration) (isDuplicate bool) {
+		var records []string
+		for _, account := range accounts {
+			records = append(records, fmt.Sprintf(`{"timeUnixNano":"%d","body":{"stringValue":"paid"},`+
+				`"attributes":[{"key":"account","value":{"stringValue":"%c"}}]}`, start.Add(offset).UnixNano(), account))
+		}
+		body, err := otlp.ConvertJSON(model.Logs,
+			[]byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[`+strings.Join(records, ",")+`]}]}]}`))
+		requireSuccess(t, err)
+		acknowledgement, err := connection.SendBatch(t.Context(), client.Batch{
+			StreamKey: client.StreamKey{Signal: client.Logs, Source: "host"}, ID: id, Payload: client.Payload{Body: body},
+		})
+		requireSuccess(t, err)
+		return acknowledgement.IsDuplicate
+	}
+	original, connection := startCluster(t, server.URL+"/telemetry")
+	sendLogs(connection, "1", "aab", time.Nanosecond)
+	sendLogs(connection, "2", "a", time.Second)
+	requireSuccess(t, connection.Compact(t.Context()))
+	_, err = connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/backup", nil, nil)
+	requireSuccess(t, err)
+	for _, node := range original.Nodes {
+		node.Kill()
+	}
+	_, connection = startCluster(t, server.URL+"/telemetry")
+	_, err = connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/restore", struct{}{}, nil)
+	requireSuccess(t, err)
+
+	if !sendLogs(connection, "1", "aab", time.Nanosecond) {
+		t.Error("the retry of a restored batch is stored again")
+	}
+	for _, accounts := range []string{"c", "abc", "aaab"} {
+		if sendLogs(connection, accounts, accounts, time.Nanosecond) {
+			t.Errorf("the new batch with accounts=%s is a duplicate", accounts)
+		}
+	}
+	var violation error
+	if !sendLogs(connection, "2", "a", time.Second) {
+		violation = fmt.Errorf("the retry of batch_id=2 with time=%s is stored again", start.Add(time.Second))
+	}
+	knownbugtest.ExpectFailure(t, "retry_after_restore_is_stored_twice", violation)
+}
