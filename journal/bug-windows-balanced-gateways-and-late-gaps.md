@@ -11,10 +11,16 @@ declared. Stored state is unchanged.
 A gateway's batches of 32 KiB or more had been spread, so its stream did not have those origins, as in 0.3.0. An origin with one sender
 now also ends 2 minutes after its last delivery if that sender has since delivered the service with watermarks.
 
-**Open.** Spread batches of several gateways. Shards join those origins every 10 s and keep no list of their senders, so a reader
-cannot tell them from those of a sender without a name. That needs a change of the stored format.
-`TestWatermarksOfAllGatewaysEndTheOriginsOfTheirSpreadBatches` is an expected failure.
+Shards join the spread origins of several gateways every 10 s, and keep no list of their senders. But each named gateway has streams of its own
+for its spread batches, so a reader knows every sender that can have carried such an origin: those that spread a batch in its last 2 minutes,
+and any without a name that has spread its service. The origin ends once all of them have declared.
+
+**Open.** If one of those goes on without watermarks, the origin stays `silent`, even if that gateway never carried it
+(`spread_origins_of_several_gateways_stay_silent`). The stored origin is then the same as one that this gateway has stalled. A list of senders
+in each origin would multiply the tables by the number of gateways, and a filter of them would end origins by chance.
+`TestSpreadOriginOfDeclaringGatewaysEndsBesideAnAnonymousOne` is an expected failure.
 
 **Cost.** 24 bytes in a cached view for each of those senders.
 
-**Test.** `TestFirstWatermarkOfAGatewayEndsOnlyTheOriginsThatItAloneCarries`, `TestWatermarksOfAGatewayEndTheOriginsOfItsSpreadBatches`.
+**Test.** `TestFirstWatermarkOfAGatewayEndsOnlyTheOriginsThatItAloneCarries`, `TestWatermarksOfAGatewayEndTheOriginsOfItsSpreadBatches`,
+`TestWatermarksOfAllGatewaysEndTheOriginsOfTheirSpreadBatches`.

@@ -59,27 +59,66 @@ type declaringSender struct {
 	delivery progress.Tick // The last, in any session.
 }
 
-// endSpreadOrigins ends each quiet origin whose only sender has since delivered its service with watermarks. That sender's
-// stream has not closed the origins of its spread batches.
-func (c *epochClock) endSpreadOrigins(members []judgedInstance) {
+// endSpreadOrigins ends each quiet origin whose senders have all since delivered its service with watermarks. Their
+// streams have not closed the origins of their spread batches.
+func (v *partitionView) endSpreadOrigins(c *epochClock, service *serviceView, members []judgedInstance) {
 	var senders map[progress.Sender]declaringSender
 	for index := range members {
 		member := &members[index]
 		for signal, j := range member.judgements {
-			if j == nil || !j.isQuiet || j.state == stateRetired || member.origins[signal].Sender == 0 {
+			if j == nil || !j.isQuiet || j.state == stateRetired {
 				continue
 			}
 			if senders == nil {
 				senders = listDeclaringSenders(members)
 			}
-			origin := &member.origins[signal]
-			// The anonymous batches of a host have its name as their source too, but are not those of its agent.
-			if sender, exists := senders[origin.Sender]; exists && sender.delivery > origin.LastDelivery &&
-				sender.source != member.name[:member.hostLength] {
-				j.end(c.Silence[signal].getQuietTime(origin))
+			if len(senders) == 0 {
+				return
+			}
+			if v.haveSendersDeclared(service, member.instance, model.Signal(signal), senders) {
+				j.end(c.Silence[signal].getQuietTime(&member.origins[signal]))
 			}
 		}
 	}
+}
+
+// haveSendersDeclared reports whether each sender that can have carried the last LatenessBound of an origin has since
+// delivered its service with watermarks.
+func (v *partitionView) haveSendersDeclared(
+	service *serviceView, member *instance, signal model.Signal, senders map[progress.Sender]declaringSender,
+) bool {
+	origin := &member.origins[signal]
+	hasDeclared := func(key progress.Sender) bool {
+		// The anonymous batches of a host have its name as their source too, but are not those of its agent.
+		sender, exists := senders[key]
+		return exists && sender.delivery > origin.LastDelivery && sender.source != member.name[:member.hostLength]
+	}
+	if origin.Sender != 0 {
+		return hasDeclared(origin.Sender)
+	}
+	hasCarriers, hasUnknownSender := false, false
+	for _, current := range member.carriers {
+		if current.signal != signal {
+			continue
+		}
+		if current.sender != 0 && !current.isTakenOver && !hasDeclared(current.sender) {
+			return false
+		}
+		hasCarriers, hasUnknownSender = true, hasUnknownSender || current.sender == 0
+	}
+	if hasCarriers && !hasUnknownSender {
+		return true
+	}
+	// A shard has joined spread batches of several senders, which can be any that spread batches at that time.
+	candidateCount := 0
+	for key, delivery := range v.spreadSenders[signal].values {
+		if origin.LastDelivery.Sub(delivery) <= LatenessBound {
+			if candidateCount++; !hasDeclared(key) {
+				return false
+			}
+		}
+	}
+	return candidateCount > 0 && origin.LastDelivery != 0 && !service.anonymousSignals.contains(signal)
 }
 
 func listDeclaringSenders(members []judgedInstance) map[progress.Sender]declaringSender {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
@@ -14,10 +15,12 @@ import (
 
 // The first byte of an encoded change. A lower value is a model.Signal, and precedes one group of a progress.Run.
 const (
-	changeDeclaration = model.SignalCount + iota // Precedes a service, a source and a declaration.
-	changeClosure                                // Precedes a progress.Sender and the delivery time.
-	changeSpill                                  // The partition must be built from whole tables.
-	changeTakeover                               // Precedes a source, and a change with origins that its declarations have closed.
+	changeDeclaration     = model.SignalCount + iota // Precedes a service, a source and a declaration.
+	changeClosure                                    // Precedes a progress.Sender and the delivery time.
+	changeSpill                                      // The partition must be built from whole tables.
+	changeTakeover                                   // Precedes a source, and a change with origins that its declarations have closed.
+	changeSpreadSender                               // Precedes a signal, a progress.Sender and the time of a delivery that was spread.
+	changeAnonymousSpread                            // Precedes a signal and a service, of which a batch without a source was spread.
 )
 
 // declaration is the state of a stream with declared watermarks, for one service of its source.
@@ -65,7 +68,7 @@ type change struct {
 	declaration declaration
 	signal      model.Signal
 	origins     progress.Run
-	sender      progress.Sender // Of a closure, like tick.
+	sender      progress.Sender // Of a closure or a spread delivery, like tick.
 	tick        progress.Tick
 }
 
@@ -81,6 +84,11 @@ func readChanges(responses [][]byte, visit func(*change) error) error {
 			case changeDeclaration:
 				current.service, current.source = reader.ReadBytes(), reader.ReadBytes()
 				current.declaration.read(&reader)
+			case changeAnonymousSpread:
+				current.signal, current.service = model.Signal(reader.ReadUvarint()%model.SignalCount), reader.ReadBytes()
+			case changeSpreadSender:
+				current.signal = model.Signal(reader.ReadUvarint() % model.SignalCount)
+				fallthrough
 			case changeClosure:
 				current.sender, current.tick = progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
 			case changeTakeover:
@@ -115,8 +123,14 @@ type changeLog struct {
 	sources               map[string]*declaringSource
 	changes               [shard.PartitionCount][]byte
 	offsets               []changeOffset
-	updates               []declarationUpdate // Of the entries after the table. A range encodes only the last of each stream.
-	tableBytes            int64               // The size before the first entry.
+	updates               []declarationUpdate      // Of the entries after the table. A range encodes only the last of each stream.
+	anonymousSpreads      map[anonymousSpread]bool // Those that changes has.
+	tableBytes            int64                    // The size before the first entry.
+}
+
+type anonymousSpread struct {
+	service string
+	signal  model.Signal
 }
 
 // changeOffset is the length of each partition's changes through a log index.
@@ -141,7 +155,10 @@ type declaringSource struct {
 }
 
 func newChangeLog(tenant string, table *shard.Table) *changeLog {
-	l := &changeLog{tenant: tenant, tableIndex: table.Index, lastIndex: table.Index, spillIndex: table.SpillIndex}
+	l := &changeLog{
+		tenant: tenant, tableIndex: table.Index, lastIndex: table.Index, spillIndex: table.SpillIndex,
+		anonymousSpreads: map[anonymousSpread]bool{},
+	}
 	type entry struct {
 		index  uint64 // Of its last change.
 		stream *shard.Stream
@@ -256,6 +273,12 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 			owner.partitions[partition] = true
 		}
 	}
+	if stream.IsShared {
+		l.appendSpreadSender(stream.Key, stream.Delivery)
+		for _, service := range stream.Services {
+			l.appendAnonymousSpread(stream.Key, service.Name)
+		}
+	}
 	if stream.ClosedDelivery == 0 {
 		return
 	}
@@ -263,6 +286,39 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 	for partition, changes := range l.changes {
 		l.changes[partition] = wire.AppendUvarints(append(changes, changeClosure), sender,
 			uint64(stream.ClosedDelivery))
+	}
+}
+
+// appendSpreadSender records a delivery of a shared stream, if its source is named.
+func (l *changeLog) appendSpreadSender(key model.StreamKey, delivery progress.Tick) {
+	if shard.IsSharedSource(key.Source) {
+		return
+	}
+	sender := uint64(shard.GetSender(key))
+	for partition, changes := range l.changes {
+		l.changes[partition] = wire.AppendUvarints(append(changes, changeSpreadSender, byte(key.Signal)), sender,
+			uint64(delivery))
+	}
+}
+
+// appendAnonymousSpread records a service of a shared stream, if its source is not named.
+func (l *changeLog) appendAnonymousSpread(key model.StreamKey, service string) {
+	if !shard.IsSharedSource(key.Source) || l.anonymousSpreads[anonymousSpread{service, key.Signal}] {
+		return
+	}
+	l.anonymousSpreads[anonymousSpread{strings.Clone(service), key.Signal}] = true
+	changes := &l.changes[shard.GetPartition(service)]
+	*changes = wire.AppendBytes(append(*changes, changeAnonymousSpread, byte(key.Signal)), service)
+}
+
+// appendEstimatedBatch adds a batch of a stream without declared watermarks.
+func (l *changeLog) appendEstimatedBatch(header *shard.Header) {
+	l.appendOrigins(header.Stream.Signal, header.Origins)
+	if header.IsShared {
+		l.appendSpreadSender(header.Stream, header.Delivery)
+		for service := range header.Origins.Groups() {
+			l.appendAnonymousSpread(header.Stream, string(service))
+		}
 	}
 }
 
@@ -360,7 +416,7 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return false
 	}
 	if owner == nil {
-		l.appendOrigins(header.Stream.Signal, header.Origins)
+		l.appendEstimatedBatch(header)
 		return true
 	}
 	index := slices.IndexFunc(owner.streams, func(stream *shard.Stream) bool {
@@ -378,7 +434,7 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return false
 	}
 	if !stream.IsDeclared {
-		l.appendOrigins(header.Stream.Signal, header.Origins)
+		l.appendEstimatedBatch(header)
 		return true
 	}
 	owner.streams[index] = stream.Advance(header)
@@ -406,7 +462,7 @@ func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
 func (l *changeLog) getSizeBytes() int64 {
 	const fixedBytes, bytesPerSource, bytesPerOffset, bytesPerUpdate = 4 << 10, 700, 40, 64
 	sizeBytes := fixedBytes + len(l.sources)*bytesPerSource + cap(l.offsets)*bytesPerOffset +
-		cap(l.updates)*bytesPerUpdate
+		(cap(l.updates)+len(l.anonymousSpreads))*bytesPerUpdate
 	for _, changes := range l.changes {
 		sizeBytes += cap(changes)
 	}

@@ -80,7 +80,9 @@ func newSenderCluster(t *testing.T, senders []sender) *testCluster {
 	for _, s := range senders {
 		for number, second := 0, s.first; second <= s.last; number, second = number+1, second+s.interval {
 			header, index := s.getHeader(second), number%max(s.sharedShardCount, 1)
-			if header.IsShared {
+			if header.IsShared && s.gateway != "" {
+				header.Stream.Source, header.Stream.Session = s.gateway, fmt.Sprint("@shared-", index)
+			} else if header.IsShared {
 				header.Stream.Source = fmt.Sprint("@shared-", index)
 			}
 			logs[index].Headers = append(logs[index].Headers, header)

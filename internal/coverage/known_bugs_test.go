@@ -34,13 +34,10 @@ func TestWindowIsIncompleteWithoutAFirstLateRecord(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "first_late_record_is_no_gap", violation)
 }
 
-func TestWatermarksOfAllGatewaysEndTheOriginsOfTheirSpreadBatches(t *testing.T) {
-	senders := []sender{newRelayed("b", model.Logs, 0, endOfTests)}
-	for _, gateway := range []string{"first", "second"} {
-		senders = append(senders, newDeclaring(gateway, model.Logs, 0, endOfTests),
-			sender{host: "a", signal: model.Logs, last: 1900, interval: 5, gateway: gateway, sharedShardCount: 2})
-	}
-	cluster := newSenderCluster(t, senders)
+// A gateway without X-Source-Id goes on carrying another host of the service.
+func TestSpreadOriginOfDeclaringGatewaysEndsBesideAnAnonymousOne(t *testing.T) {
+	cluster := newSenderCluster(t, append(newDeclaringGateways(), newRelayed("b", model.Logs, 0, endOfTests)))
+	cluster.transferOrigins(getTime(1950))
 	var violation error
 	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2100)), "ledger")[0]; !coverage.Complete {
 		violation = fmt.Errorf("coverage=%+v waits for a host whose gateways both declare watermarks", coverage)

@@ -114,7 +114,7 @@ func countInstancesByService(
 	err := readChanges(responses, func(current *change) error {
 		service := string(current.service)
 		if _, isNamed := slices.BinarySearch(services, service); current.kind == changeClosure ||
-			len(services) > 0 && !isNamed {
+			current.kind == changeSpreadSender || len(services) > 0 && !isNamed {
 			return nil
 		}
 		hashes := hashesByService[service]

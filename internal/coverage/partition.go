@@ -53,6 +53,8 @@ type partitionView struct {
 	services []serviceView
 	indexes  sharedMap[string, int] // Into services, by name.
 	closures sharedMap[progress.Sender, progress.Tick]
+	// spreadSenders has, by signal, the last spread delivery of each named source.
+	spreadSenders [model.SignalCount]sharedMap[progress.Sender, progress.Tick]
 
 	entryCount int // Of its services and instances.
 	// step is nil if the view has all services of the partition.
@@ -69,6 +71,8 @@ type serviceView struct {
 	ownsSlice bool                   // No earlier view shares instances.
 	// forgottenSignals has the signals of which a shard has removed an open origin.
 	forgottenSignals signalSet
+	// anonymousSignals has the signals of which a batch without a source has been spread.
+	anonymousSignals signalSet
 
 	brief, detailed serviceSummary
 }
@@ -154,7 +158,12 @@ func (v *partitionView) applyChanges(responses [][]byte, maxEntryCount int) erro
 		switch {
 		case current.kind == changeClosure:
 			v.closures.set(current.sender, max(current.tick, v.closures.values[current.sender]))
+		case current.kind == changeSpreadSender:
+			senders := &v.spreadSenders[current.signal]
+			senders.set(current.sender, max(current.tick, senders.values[current.sender]))
 		case v.step != nil && !v.step.services[string(current.service)]:
+		case current.kind == changeAnonymousSpread:
+			v.getService(current.service).anonymousSignals |= 1 << current.signal
 		case current.kind == changeDeclaration:
 			v.getInstance(current.service, current.source, len(current.source)).setDeclaration(current.declaration)
 		default:
@@ -293,7 +302,10 @@ func (s *Service) derivePartition(
 		service, sharedView := &view.services[index], &previous.services[index]
 		service.name, service.instances, service.indexes.values = sharedView.name, sharedView.instances,
 			sharedView.indexes.values
-		service.forgottenSignals = sharedView.forgottenSignals
+		service.forgottenSignals, service.anonymousSignals = sharedView.forgottenSignals, sharedView.anonymousSignals
+	}
+	for signal := range view.spreadSenders {
+		view.spreadSenders[signal].values = previous.spreadSenders[signal].values
 	}
 	return view, view.applyChanges(responses, s.getMaxCachedEntryCount())
 }

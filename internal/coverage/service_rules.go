@@ -92,7 +92,7 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	for _, member := range service.listInstances() {
 		buffers.instances = append(buffers.instances, v.judgeInstance(c, member, isRecording, buffers))
 	}
-	c.endSpreadOrigins(buffers.instances)
+	v.endSpreadOrigins(c, service, buffers.instances)
 	c.applyHosts(buffers)
 	applySuccessors(buffers.instances)
 }
