@@ -142,6 +142,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	}
 	l.heartbeats[message.Node] = received
 	l.refusals.addKeys(time.Now(), message.Refusals...)
+	l.retries.deliveries.addAges(time.Now(), message.DeliveryAges...)
 	l.retries.addBatches(time.Now(), message.RefusedBatches)
 	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {

@@ -300,6 +300,7 @@ func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime 
 	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
 	message.Refusals, message.RefusedBatches = c.refusals.listKeys(), c.refusals.listBatches()
+	message.DeliveryAges = c.deliveries.listAges(now)
 	if c.HasOtherRetention() {
 		message.Retention = &c.options.Retention
 	}
@@ -349,6 +350,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 		return
 	}
 	c.refusals.removeKeysBefore(now.Add(-livenessTimeout)) // A leader can fail before it seals them.
+	c.deliveries.removeBefore(now)                         // A new leader assumes the longest wait.
 	c.observations.Store(&grant.Observations)
 	c.renewLease(grant, now)
 	if grant.ClusterTime != 0 {

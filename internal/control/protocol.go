@@ -58,6 +58,8 @@ type heartbeat struct {
 	Refusals []catalog.RefusalKey `cbor:",omitempty"`
 	// RefusedBatches has the batches that Refusals stands for.
 	RefusedBatches []refusedBatch `cbor:",omitempty"`
+	// DeliveryAges has the oldest record that the node has just stored, for each key with refusals.
+	DeliveryAges []catalog.RefusalAge `cbor:",omitempty"`
 	// See reportFence.
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,5 +44,22 @@ func TestRefusalsOfManyTenantsCountForNoOther(t *testing.T) {
 			t.Fatalf("a tenant without a refusal has period=%+v", period)
 		}
 		return len(epoch.Refusals) == tenantCount
+	})
+}
+
+func TestDeliveryReachesTheLeaderOnlyDuringRefusals(t *testing.T) {
+	nodes := startCatalog(t)
+	waitUntil(t, "the delivery of a refused tenant on the leader", func() bool {
+		nodes[2].ReportRefusal("tenant", model.Logs, 1, 0, 0)
+		nodes[2].ReportDelivery("other", model.Logs, time.Minute)
+		nodes[2].ReportDelivery("tenant", model.Logs, time.Minute)
+		return slices.ContainsFunc(nodes, func(node *testNode) bool {
+			current, _ := node.getLocalLeader()
+			if current == nil {
+				return false
+			}
+			ages := current.retries.deliveries.listAges(time.Now())
+			return len(ages) == 1 && ages[0].Key.Tenant == "tenant" && ages[0].Age >= time.Minute
+		})
 	})
 }

@@ -47,6 +47,7 @@ type retryTracker struct {
 	batches     map[refusedBatch]refusalTimes
 	batchCounts batchCounts
 	backlogs    map[catalog.RefusalKey]backlogPeriod
+	deliveries  deliverySet // Within deliveryWindow.
 	// blindAt is the last time at which a batch of any tenant can have been refused without being tracked.
 	blindAt time.Time
 }
@@ -55,6 +56,8 @@ type refusalTimes struct {
 	firstAt  time.Time // Zero if the batch can have had an untracked refusal.
 	lastAt   time.Time
 	queuedAt time.Time // The start of the earliest backlogPeriod that the batch has been refused in.
+	// predecessorQueuedAt is the earliest queuedAt of the deliveries around firstAt, or firstAt.
+	predecessorQueuedAt time.Time
 }
 
 // backlogPeriod is a time without a pause in which a sender can have been blocked by a refused batch. The store has not
@@ -96,9 +99,11 @@ func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 		}
 		_, hasUnidentified := t.batches[refusedBatch{Key: batch.Key}]
 		if !exists && batch.Fingerprint != 0 && !hasUnidentified && !t.isBlind(now) {
-			times.firstAt, times.queuedAt = now, now
+			times.firstAt, times.queuedAt, times.predecessorQueuedAt = now, now, now
 		}
 		times.lastAt = now
+		// Its sender can drop it now, and go on with the next.
+		t.deliveries.addAges(now, catalog.RefusalAge{Key: batch.Key, Age: min(now.Sub(times.firstAt), catalog.MaxRetryAge)})
 		backlog := t.backlogs[batch.Key]
 		if !burstStart.After(backlog.endAt) && backlog.startAt.Before(times.queuedAt) {
 			times.queuedAt = backlog.startAt
@@ -117,8 +122,12 @@ func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []cat
 		if !times.canBeInBackoff(now) {
 			delete(t.batches, batch)
 			t.batchCounts.removeBatch(batch.Key)
+		} else if now.Sub(times.firstAt) <= livenessTimeout { // Another node can report the predecessor later.
+			times.predecessorQueuedAt = t.deliveries.getQueueTime(batch.Key, times.predecessorQueuedAt)
+			t.batches[batch] = times
 		}
 	}
+	t.deliveries.removeBefore(now.Add(-deliveryWindow))
 	maps.DeleteFunc(t.backlogs, func(_ catalog.RefusalKey, backlog backlogPeriod) bool {
 		return now.Sub(backlog.endAt) > maxBurstDuration
 	})
@@ -130,7 +139,8 @@ func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []cat
 	}
 	maxAges := map[catalog.RefusalKey]time.Duration{}
 	for batch, times := range t.batches {
-		maxAges[batch.Key] = max(maxAges[batch.Key], now.Sub(times.queuedAt))
+		age := min(now.Sub(times.queuedAt), now.Sub(t.deliveries.getQueueTime(batch.Key, times.predecessorQueuedAt)))
+		maxAges[batch.Key] = max(maxAges[batch.Key], age)
 	}
 	for _, entry := range epoch.Refusals {
 		if entry.Key.Tenant != "" {

@@ -1,12 +1,10 @@
 package control
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -95,6 +93,9 @@ func TestRefusalAgeIncludesTheWaitInTheQueueOfASender(t *testing.T) {
 		var ages []catalog.RefusalAge
 		for second := range lastSecond + 1 {
 			now := startTime.Add(time.Duration(second) * time.Second)
+			if second%testCase.intervalSeconds == 0 { // The sender's queue was filled at startTime.
+				tracker.deliveries.addAges(now, catalog.RefusalAge{Key: key, Age: now.Sub(startTime)})
+			}
 			for first := 0; first <= second; first += testCase.intervalSeconds {
 				for _, offset := range testCase.refusalSeconds {
 					if age := time.Duration(second-first-offset) * time.Second; age >= 0 && age <= livenessTimeout {
@@ -110,19 +111,52 @@ func TestRefusalAgeIncludesTheWaitInTheQueueOfASender(t *testing.T) {
 	}
 }
 
-// Each batch is of another sender, and is stored by its first retry.
-func TestUnrelatedRefusalsAFewSecondsApartHaveTheirOwnAges(t *testing.T) {
-	key, now := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}, time.Unix(1_800_000_000, 0)
+// Another batch is refused every 5 s. At each second, a sender delivers records that are 5 s old.
+func TestDenseRefusalsAreABacklogOnlyIfOldRecordsArrive(t *testing.T) {
+	const lastSecond = 200
+	key, startTime := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}, time.Unix(1_800_000_000, 0)
+	for name, testCase := range map[string]struct {
+		isBacklogDelivered func(second int) bool
+		expectedAge        int
+	}{
+		"no backlog":                    {func(int) bool { return false }, 25},
+		"a backlog is being delivered":  {func(int) bool { return true }, lastSecond},
+		"its sender is in backoff":      {func(second int) bool { return second <= 185 }, lastSecond},
+		"its delivery is reported late": {func(second int) bool { return second == 187 }, lastSecond},
+		"it has been delivered":         {func(second int) bool { return second <= 100 }, 25},
+	} {
+		var tracker retryTracker
+		var ages []catalog.RefusalAge
+		for second := range lastSecond + 1 {
+			now := startTime.Add(time.Duration(second) * time.Second)
+			tracker.deliveries.addAges(now, catalog.RefusalAge{Key: key, Age: 5 * time.Second})
+			if testCase.isBacklogDelivered(second) {
+				tracker.deliveries.addAges(now, catalog.RefusalAge{Key: key, Age: now.Sub(startTime)})
+			}
+			if second%5 == 0 {
+				tracker.addBatches(now, []refusedBatch{{Key: key, Fingerprint: uint64(second + 1)}})
+			}
+			ages = tracker.listAges(now, &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}})
+		}
+		if actualAge := int(ages[0].Age / time.Second); actualAge < testCase.expectedAge || actualAge > testCase.expectedAge+5 {
+			t.Errorf("%s: age_seconds=%d, expected %d", name, actualAge, testCase.expectedAge)
+		}
+	}
+}
+
+func TestBatchBehindADroppedOneInheritsItsAge(t *testing.T) {
+	const dropSecond, lastSecond = 100, 200
+	key, startTime := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}, time.Unix(1_800_000_000, 0)
 	var tracker retryTracker
-	for fingerprint := range uint64(40) {
-		now = now.Add(5 * time.Second)
-		tracker.addBatches(now, []refusedBatch{{Key: key, Fingerprint: fingerprint + 1}})
+	var ages []catalog.RefusalAge
+	for second := 0; second <= lastSecond; second += 5 {
+		now, fingerprint := startTime.Add(time.Duration(second)*time.Second), uint64(1+min(second/dropSecond, 1))
+		tracker.addBatches(now, []refusedBatch{{Key: key, Fingerprint: fingerprint}})
+		ages = tracker.listAges(now, &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}})
 	}
-	var violation error
-	if ages := tracker.listAges(now, &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}}); ages[0].Age > time.Minute {
-		violation = fmt.Errorf("age=%s, although no batch has waited for over 5 s", ages[0].Age)
+	if ages[0].Age != lastSecond*time.Second {
+		t.Errorf("age=%s, expected %d s", ages[0].Age, lastSecond)
 	}
-	knownbugtest.ExpectFailure(t, "dense_refusals_delay_investigations", violation)
 }
 
 func TestRefusalsOfOneTenantDisplaceNoFingerprintOfAnother(t *testing.T) {

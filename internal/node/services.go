@@ -72,7 +72,8 @@ func (n *node) createServices() error {
 		IndexCacheBytes: n.getMemoryShare(batchIndexCachePercent),
 		IndexDirectory:  n.directory.getPath(batchIndexDirectoryName),
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
-		FlushBytes: max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
+		FlushBytes:     max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
+		ReportDelivery: n.control.ReportDelivery,
 		FindAwaitedOrigins: func(ctx context.Context, tenant string, beforeTime int64) (map[shard.OriginKey]bool, error) {
 			return n.coverage.FindAwaitedOrigins(ctx, tenant, beforeTime)
 		},
