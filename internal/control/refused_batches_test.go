@@ -119,11 +119,12 @@ func TestDenseRefusalsAreABacklogOnlyIfOldRecordsArrive(t *testing.T) {
 		isBacklogDelivered func(second int) bool
 		expectedAge        int
 	}{
-		"no backlog":                    {func(int) bool { return false }, 25},
-		"a backlog is being delivered":  {func(int) bool { return true }, lastSecond},
-		"its sender is in backoff":      {func(second int) bool { return second <= 185 }, lastSecond},
-		"its delivery is reported late": {func(second int) bool { return second == 187 }, lastSecond},
-		"it has been delivered":         {func(second int) bool { return second <= 100 }, 25},
+		"no backlog":                       {func(int) bool { return false }, 25},
+		"a backlog is being delivered":     {func(int) bool { return true }, lastSecond},
+		"its sender is in backoff":         {func(second int) bool { return second <= 185 }, lastSecond},
+		"its delivery is reported late":    {func(second int) bool { return second == 186 }, lastSecond},
+		"it is delivered between refusals": {func(second int) bool { return second == 199 }, lastSecond},
+		"it has been delivered":            {func(second int) bool { return second <= 100 }, 25},
 	} {
 		var tracker retryTracker
 		var ages []catalog.RefusalAge
@@ -141,6 +142,18 @@ func TestDenseRefusalsAreABacklogOnlyIfOldRecordsArrive(t *testing.T) {
 		if actualAge := int(ages[0].Age / time.Second); actualAge < testCase.expectedAge || actualAge > testCase.expectedAge+5 {
 			t.Errorf("%s: age_seconds=%d, expected %d", name, actualAge, testCase.expectedAge)
 		}
+	}
+}
+
+func TestAgesAreUnknownUntilTheRetriesOfAnOutageHaveEnded(t *testing.T) {
+	key, startTime := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}, time.Unix(1_800_000_000, 0)
+	epoch := &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}, Outage: catalog.Outage{End: 1}}
+	var tracker retryTracker
+	for _, second := range []time.Duration{0, 50, 51} {
+		if ages := tracker.listAges(startTime.Add(second*time.Second), epoch); (len(ages) > 0) != (second > 50) {
+			t.Errorf("second=%d after the recovery has ages=%+v", second, ages)
+		}
+		epoch.Outage = catalog.Outage{}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/progress"
@@ -154,5 +155,26 @@ func TestLeaderReportsTheAgeOfEachBatch(t *testing.T) {
 	cluster.mustSend(t, newTestBatch(Metadata{DeliveryID: 2}, "a", time.Hour))
 	if len(ages) != 2 || ages[0].Round(time.Second) != time.Minute || ages[1] < time.Hour {
 		t.Errorf("ages=%v, expected 1m and an unknown one for a record that does not precede its arrival", ages)
+	}
+}
+
+func TestBatchIsNotLateWhileTheStoreHasRefusedItsTenant(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		cluster := newTestCluster(t)
+		cluster.raiseVersion()
+		seal := catalog.SealCommand{WallTime: testStartTime + int64(58*time.Minute), Elapsed: time.Second}
+		cluster.applyCommand(catalog.Command{Seal: &seal})
+		if isRefused {
+			seal.Refusals = []catalog.RefusalKey{{Tenant: testTenant, Signal: model.Logs}}
+		}
+		cluster.applyCommand(catalog.Command{Seal: &seal})
+		cluster.leader.followCatalog()
+		cluster.leader.replica.manager.clock.update(time.Now(), time.Hour)
+		cluster.mustSend(t, newTestBatch(Metadata{DeliveryID: 1}, "a", 58*time.Minute))
+		headers := cluster.leader.replica.headers
+		origin := slices.Collect(headers[len(headers)-1].Origins.Origins())[0]
+		if (origin.LateDelivery == 0) != isRefused {
+			t.Errorf("is_refused=%t gives late_delivery=%d for records that are 2 minutes old", isRefused, origin.LateDelivery)
+		}
 	}
 }
