@@ -13,8 +13,7 @@ rule applies. A gap names the refusals.
 With a 429 every 10 s for 4 minutes, a healthy service kept `no_anomaly`, and a loss of throughput was named 15 s later
 than without refusals. Real Collectors under a rate limit added no record to a complete window in 354 snapshots.
 
-**What remains.** Refusals 10 s apart or less [count as one backlog](bug-windows-collector-queue-behind-429.md) again, so the result above now holds from 12 s.
-One batch that is refused for minutes holds its whole tenant and signal. Its services are unknown
+**What remains.** One batch that is refused for minutes holds its whole tenant and signal. Its services are unknown
 without decoding it, which is the work that the refusal avoids.
 
 **Cost.** A refusal waits up to 1 s for its prefix. A sender that builds other bytes for each retry has 50 s from its last
@@ -23,3 +22,8 @@ refusal, and then the usual lateness bounds. Heartbeats and seals have a new fie
 **Test.** `TestFrequentRefusalsOfOtherBatchesDelayCoverageOnlyBriefly`, `TestRefusalAgeIsThatOfTheOldestRetriedBatch`,
 `TestRetryHasTheFingerprintOfItsFirstRefusal`, `TestRefusedBodyHasOneFingerprintOverHTTPAndGRPC`,
 `TestGapNamesTheRefusalsOfAnIncompleteSignal`.
+
+Those tests could not be run without the fix, whose fields they need. So 52 conditions of the refusal tracking were later broken one at a time.
+22 made no test fail, among them the reports on the catalog's leader, the rules after an outage, and the exemption of a sender's own faults.
+Each now fails one, such as `TestPeriodOfRefusals`, `TestSealHasTheAgeOfARefusedBatch`, `TestOnlyTheRefusalsThatTheStoreCausesAreReported` or
+`TestBatchIsNotLateWhileTheStoreHasRefusedItsTenant`.

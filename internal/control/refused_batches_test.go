@@ -116,15 +116,15 @@ func TestDenseRefusalsAreABacklogOnlyIfOldRecordsArrive(t *testing.T) {
 	const lastSecond = 200
 	key, startTime := catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs}, time.Unix(1_800_000_000, 0)
 	for name, testCase := range map[string]struct {
-		isBacklogDelivered func(second int) bool
-		expectedAge        int
+		isBacklogDelivered             func(second int) bool
+		lastRefusalSecond, expectedAge int
 	}{
-		"no backlog":                       {func(int) bool { return false }, 25},
-		"a backlog is being delivered":     {func(int) bool { return true }, lastSecond},
-		"its sender is in backoff":         {func(second int) bool { return second <= 185 }, lastSecond},
-		"its delivery is reported late":    {func(second int) bool { return second == 186 }, lastSecond},
-		"it is delivered between refusals": {func(second int) bool { return second == 199 }, lastSecond},
-		"it has been delivered":            {func(second int) bool { return second <= 100 }, 25},
+		"no backlog":                       {func(int) bool { return false }, lastSecond, 25},
+		"a backlog is being delivered":     {func(int) bool { return true }, lastSecond, lastSecond},
+		"its sender is in backoff":         {func(second int) bool { return second <= 185 }, 185, lastSecond},
+		"its delivery is reported late":    {func(second int) bool { return second == 186 }, 185, lastSecond},
+		"it is delivered between refusals": {func(second int) bool { return second == 199 }, 185, lastSecond},
+		"it has been delivered":            {func(second int) bool { return second <= 100 }, lastSecond, 25},
 	} {
 		var tracker retryTracker
 		var ages []catalog.RefusalAge
@@ -134,7 +134,7 @@ func TestDenseRefusalsAreABacklogOnlyIfOldRecordsArrive(t *testing.T) {
 			if testCase.isBacklogDelivered(second) {
 				tracker.deliveries.addAges(now, catalog.RefusalAge{Key: key, Age: now.Sub(startTime)})
 			}
-			if second%5 == 0 {
+			if second%5 == 0 && second <= testCase.lastRefusalSecond {
 				tracker.addBatches(now, []refusedBatch{{Key: key, Fingerprint: uint64(second + 1)}})
 			}
 			ages = tracker.listAges(now, &catalog.Epoch{Refusals: []catalog.Refusals{{Key: key}}})
