@@ -74,12 +74,16 @@ func (h *runHistory) loadRun(path string) {
 	}
 }
 
-// selectStream gives header the stream that its request had in an earlier run, or else records the request.
-func (h *runHistory) selectStream(header *batchHeader, key model.StreamKey, hasRecordTime bool) {
+// selectStream gives header the stream that its request had in an earlier run, or else records the request. The
+// caller undoes that if it refuses the request, whose retry would reopen the stream of this run.
+func (h *runHistory) selectStream(header *batchHeader, key model.StreamKey, hasRecordTime bool) (undo func()) {
 	switch streams := h.formerStreams[header.digest]; {
 	case header.digest == digest{}:
 	case streams == nil:
-		h.addDigest(header.digest)
+		if offset := h.allocateSlot(); offset != 0 {
+			h.writeSlot(offset, header.digest)
+			return func() { h.writeSlot(offset, digest{}) }
+		}
 	case header.Source != "":
 		header.Source = formatDeclaredSource(streams.Source, key.Source)
 	default:
@@ -88,21 +92,27 @@ func (h *runHistory) selectStream(header *batchHeader, key model.StreamKey, hasR
 			header.watermark = earliestWatermark
 		}
 	}
+	return func() {}
 }
 
-func (h *runHistory) addDigest(requestDigest digest) {
+// allocateSlot returns the offset of the next digest, or zero if the file cannot be created.
+func (h *runHistory) allocateSlot() int64 {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.headerBytes == 0 {
 		line, _ := json.Marshal(h.streams) // It has only strings.
 		if os.MkdirAll(filepath.Dir(h.path), 0o700) != nil || os.WriteFile(h.path, append(line, '\n'), 0o600) != nil {
-			return
+			return 0
 		}
 		h.headerBytes = int64(len(line) + 1)
 	}
+	h.digestCount++
+	return h.headerBytes + (h.digestCount-1)%maxDigestsPerRun*int64(len(digest{}))
+}
+
+func (h *runHistory) writeSlot(offset int64, requestDigest digest) {
 	if file, err := os.OpenFile(h.path, os.O_WRONLY, 0); err == nil {
 		defer file.Close()
-		_, _ = file.WriteAt(requestDigest[:], h.headerBytes+h.digestCount%maxDigestsPerRun*int64(len(requestDigest)))
-		h.digestCount++
+		_, _ = file.WriteAt(requestDigest[:], offset)
 	}
 }

@@ -494,3 +494,16 @@ func TestWatermarkPassesABatchThatOnlyTheFormerAgentAcknowledged(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedRequestTakesTheSourceOfTheNextRun(t *testing.T) {
+	h, request := newHarness(t), newLogRequest(1e18+1, "")
+	h.spool.sizeBytes = testLimitBytes
+	if _, err := h.receiveRequests().Write(t.Context(), request); !model.HasCode(err, model.CodeRateLimited) {
+		t.Fatalf("error=%v, expected code=%s", err, model.CodeRateLimited)
+	}
+	h.source = "next"
+	h.reopen()
+	h.receiveRequests(request)
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Source-Id"}, "next")
+}
