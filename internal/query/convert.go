@@ -68,8 +68,8 @@ func validateRequest(request *Request) error {
 	case slices.ContainsFunc(request.Fields, kernel.IsWildcardField):
 		return model.Errorf(model.CodeInvalidArgument,
 			"fields=%q has a wildcard, which only group_by accepts: omit fields to get every attribute", request.Fields)
-	case usesResourceHashOutsideGroups(request):
-		return model.Errorf(model.CodeInvalidArgument, "only group_by accepts field=%q", kernel.FieldResourceHash)
+	case findUngroupedStreamField(request) != "":
+		return model.Errorf(model.CodeInvalidArgument, "only group_by accepts field=%q", findUngroupedStreamField(request))
 	case max(len(request.GroupBy), len(request.Aggregates), len(request.Fields)) > maxListLength:
 		return model.Errorf(model.CodeInvalidArgument,
 			"group_by, aggregates and fields have %d, %d and %d entries; the limit is %d each",
@@ -79,12 +79,21 @@ func validateRequest(request *Request) error {
 	}
 }
 
-func usesResourceHashOutsideGroups(request *Request) bool {
-	isOnHash := func(filter Filter) bool { return filter.Field == kernel.FieldResourceHash }
-	return slices.Contains(request.Fields, kernel.FieldResourceHash) || slices.ContainsFunc(request.Filter, isOnHash) ||
-		slices.ContainsFunc(request.Aggregates, func(aggregate Aggregate) bool {
-			return aggregate.Field == kernel.FieldResourceHash || slices.ContainsFunc(aggregate.Filter, isOnHash)
-		})
+// findUngroupedStreamField returns a key of kernel.StreamFieldSubstitutes that request has outside GroupBy, or "".
+func findUngroupedStreamField(request *Request) string {
+	names, filters := slices.Clone(request.Fields), slices.Clone(request.Filter)
+	for _, aggregate := range request.Aggregates {
+		names, filters = append(names, aggregate.Field), append(filters, aggregate.Filter...)
+	}
+	for _, filter := range filters {
+		names = append(names, filter.Field)
+	}
+	for _, name := range names {
+		if _, exists := kernel.StreamFieldSubstitutes[name]; exists {
+			return name
+		}
+	}
+	return ""
 }
 
 func newPage(request *Request) kernel.Page {

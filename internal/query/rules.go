@@ -25,8 +25,8 @@ func (e *Engine) compileShape(snapshot catalog.Snapshot, shape scan.Shape) (*sca
 		}
 		shape.Grouping.GroupBy = slices.Clone(shape.Grouping.GroupBy)
 		for index, name := range shape.Grouping.GroupBy {
-			if name == kernel.FieldResourceHash && shape.Signal == model.Metrics {
-				shape.Grouping.GroupBy[index] = "scope"
+			if substitute, exists := kernel.StreamFieldSubstitutes[name]; exists && shape.Signal == model.Metrics {
+				shape.Grouping.GroupBy[index] = substitute
 			}
 		}
 	}

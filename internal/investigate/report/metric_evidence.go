@@ -103,7 +103,7 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	request.Filter[1].Value = []string{symptom.Name, symptom.Name + "_sum", symptom.Name + "_count"}
 	request.Start -= model.Time(symptom.IntervalNanos) // The first increase needs the preceding point.
 	request.GroupBy = []string{
-		"process", groupName: "name", groupTemporality: "temporality", "labels", "start_time", "resource_hash",
+		"process", groupName: "name", groupTemporality: "temporality", "labels", "reset_time", "resource_hash",
 	}
 	for _, key := range symptom.OutcomeKeys {
 		request.GroupBy = append(request.GroupBy, "attr."+key)
@@ -274,6 +274,16 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		current:  addWindow(", during the anomaly.", queries[1].Times),
 		baseline: addWindow(", in the baseline.", queries[0].Times),
 	}
+	// The rows of the first processes can lack those of the cause.
+	streamCount := p.scope.SumRates(model.Metrics, symptom.Service) * time.Duration(symptom.IntervalNanos).Seconds()
+	if separator := p.diagnosis.Separator; streamCount >= maxStreamRows && separator != nil && !separator.IsIndirect &&
+		separator.IsResource && separator.Service == symptom.Service {
+		affected := addWindow(", with "+formatSeparator(separator)+", during the anomaly.", queries[1].Times)
+		if affected != nil {
+			affected.Request.Filter = append(affected.Request.Filter,
+				query.Filter{Field: separator.GetField(), Op: query.OpIn, Value: separator.Values})
+		}
+	}
 	name := measureNames[symptom.Measure] + " of "
 	switch symptom.Measure {
 	case detect.MeasureShare:
@@ -290,11 +300,24 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		if q == comparedMeasurement.baseline {
 			window = queries[0]
 		}
-		if len(q.Rows) == maxStreamRows && (symptom.Measure == detect.MeasureRate || symptom.IsOfBusiestInstance) {
-			return math.NaN() // A mean or a share of some processes is an estimate, but their total or maximum is not.
-		}
 		level, _ := window.ComputeLevel(q.Rows)
+		if len(q.Rows) == maxStreamRows && !isRepresentative(symptom, level, q == comparedMeasurement.baseline) {
+			return math.NaN()
+		}
 		return level
 	}
 	return comparedMeasurement
+}
+
+// isRepresentative reports whether the level of some processes agrees with that of all, which symptom has.
+func isRepresentative(symptom *detect.Symptom, level float64, isBaseline bool) bool {
+	const maxErrorShare = 0.1 // Of the change.
+	if symptom.Measure == detect.MeasureRate || symptom.IsOfBusiestInstance {
+		return false // A mean or a share of some processes is an estimate, but their total or maximum is not.
+	}
+	expected := symptom.Current
+	if isBaseline {
+		expected = symptom.Baseline
+	}
+	return math.Abs(level-expected) <= maxErrorShare*math.Abs(symptom.Current-symptom.Baseline)
 }

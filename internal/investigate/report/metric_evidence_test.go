@@ -20,13 +20,16 @@ func TestLevelsOfCountersFollowFromTheirRows(t *testing.T) {
 				rows = append(rows, blocktest.Row{
 					"time": (1_800_000_000 + seconds) * 1e9, "service": "web", "resource.process.pid": worker,
 					"name": "requests", "kind": block.Sum, "temporality": temporality, "attr.code": code,
-					"value": []int{5000 + rate*seconds, 10 * rate}[worker],
+					"value":      []int{5000 + rate*seconds, 10 * rate}[worker],
+					"start_time": (1_800_000_000 + worker*(seconds-10)) * 1e9,
 				})
 			}
 		}
 	}
 	engine := querytest.NewEngine([]*block.Block{blocktest.Build("default", model.Metrics, rows...)})
-	snapshot := catalog.Snapshot{Tenant: "default", Epoch: &catalog.Epoch{OldestUnflushed: []int64{0}}}
+	snapshot := catalog.Snapshot{
+		Tenant: "default", Epoch: &catalog.Epoch{OldestUnflushed: []int64{0}, ClusterVersion: model.Version040},
+	}
 	for measure, expected := range map[detect.Measure]float64{
 		detect.MeasureRate: 8, detect.MeasureStreamRate: 2, detect.MeasureShare: 0.25, detect.MeasureIncrease: 480,
 	} {

@@ -15,8 +15,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// FieldResourceHash identifies the resource and the scope of a metric point. It needs model.Version040.
-const FieldResourceHash = "resource_hash"
+// StreamFieldSubstitutes has the fields of metrics that need model.Version040, each with the closest one that does not.
+var StreamFieldSubstitutes = map[string]string{resourceHashField.name: "scope", resetTimeField.name: "start_time"}
 
 // The field names that other packages treat specially.
 const (
@@ -269,7 +269,7 @@ var (
 		}
 		return text[:max(len(text)-1, 0)]
 	})
-	resourceHashField = newTextField(FieldResourceHash, block.ColumnOrigin, func(data []byte) []byte {
+	resourceHashField = newTextField("resource_hash", block.ColumnOrigin, func(data []byte) []byte {
 		origin := block.ParseOrigin(data)
 		key := wire.AppendBytes(wire.AppendBytes(nil, []byte(origin.ScopeName)), []byte(origin.ScopeVersion))
 		for _, attributes := range [...][]block.Attribute{origin.Attributes, origin.ScopeAttributes} {
@@ -280,6 +280,14 @@ var (
 		}
 		return hex.AppendEncode(nil, binary.BigEndian.AppendUint64(nil, xxh3.Hash(key)))
 	})
+	// resetTimeField is the start time of a cumulative point, and 0 for a delta, which has its own.
+	resetTimeField = newField("reset_time", formatTime, layer{column: block.ColumnStartTime},
+		layer{block.ColumnSeries, func(series block.Value, _ *[]byte) block.Value {
+			if block.ParseSeries(series.Bytes).Temporality == block.Delta {
+				return block.NewInt(0)
+			}
+			return null
+		}})
 )
 
 func parseField(signal model.Signal, name string) (*field, error) {
@@ -288,7 +296,9 @@ func parseField(signal model.Signal, name string) (*field, error) {
 		return processField, nil
 	case name == labelsField.name && signal == model.Metrics:
 		return labelsField, nil
-	case name == FieldResourceHash && signal == model.Metrics:
+	case name == resetTimeField.name && signal == model.Metrics:
+		return resetTimeField, nil
+	case name == resourceHashField.name && signal == model.Metrics:
 		return resourceHashField, nil
 	}
 	for _, intrinsic := range intrinsicFields[signal] {
