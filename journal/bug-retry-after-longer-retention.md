@@ -11,6 +11,8 @@ row of their part. While the retention is constant, ingest rejects the records f
 leader [searches for its rows](bug-lost-index-beside-surviving-parts.md). Without any it stores the batch; with some it reports the others as
 rejected.
 
+The first version compared only the metric name, so a batch passed for stored once another part of the same scrape had been resent.
+
 **Cost.** An index stays up to a day longer. Only such a retry reads parts.
 
 **Test.** `TestRetryOfExpiredRowsIsStoredOrReportsThem`, `TestBatchIndexExpiresOnlyWithItsRows`.

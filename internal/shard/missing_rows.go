@@ -80,5 +80,6 @@ func (c *Counts) rejectExpiredRows(decoded Counts, storedCount int) {
 	missingCount := decoded.RecordCount - int64(storedCount)
 	if missingCount > 0 && decoded.RejectedCount+missingCount > c.RejectedCount {
 		c.RejectedCount, c.RejectedMessage = decoded.RejectedCount+missingCount, expiredRowsMessage
+		c.SampleCount, c.HistogramCount = min(c.SampleCount, int64(storedCount)), min(c.HistogramCount, int64(storedCount))
 	}
 }

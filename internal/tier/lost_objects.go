@@ -14,7 +14,16 @@ import (
 // An object is lost if the operator has accepted missing objects, and the bucket has lacked it for the retry timeout.
 // It then stays lost until the node restarts.
 
-const findLostObjectsMethod = "tier.find_lost_objects"
+const (
+	findLostObjectsMethod = "tier.find_lost_objects"
+	// maxBatchWait is the lossRequest.MaxWait of a request for a batch, whose sender retries.
+	maxBatchWait = 5 * time.Second
+)
+
+type lossRequest struct {
+	Copies  []model.CopyID
+	MaxWait time.Duration // The request fails if the retry timeout of a missing object ends later.
+}
 
 // isKnownLost reports whether removeLostParts has found the object of entry lost.
 func (s *Store) isKnownLost(entry *catalog.Part) bool {
@@ -26,7 +35,9 @@ func (s *Store) isKnownLost(entry *catalog.Part) bool {
 }
 
 // removeLostParts returns the parts whose object is not lost. A call after a failure continues its work.
-func (s *Store) removeLostParts(ctx context.Context, parts []*catalog.Part) ([]*catalog.Part, error) {
+func (s *Store) removeLostParts(
+	ctx context.Context, parts []*catalog.Part, maxWait time.Duration,
+) ([]*catalog.Part, error) {
 	var ids []model.CopyID
 	for _, entry := range parts {
 		if entry.GetTier() == model.Cold && !s.isKnownLost(entry) {
@@ -35,9 +46,10 @@ func (s *Store) removeLostParts(ctx context.Context, parts []*catalog.Part) ([]*
 	}
 	var err error
 	if len(ids) > 0 && s.objects != nil {
-		ids, err = s.findLostObjects(ctx, ids)
+		ids, err = s.findLostObjects(ctx, lossRequest{ids, maxWait})
 	} else if len(ids) > 0 {
-		ids, err = relayCall[[]model.CopyID](ctx, s, catalog.ReservationLifetime, findLostObjectsMethod, ids)
+		ids, err = relayCall[[]model.CopyID](ctx, s, catalog.ReservationLifetime, findLostObjectsMethod,
+			lossRequest{ids, maxWait})
 	}
 	if err != nil {
 		return nil, err
@@ -48,11 +60,11 @@ func (s *Store) removeLostParts(ctx context.Context, parts []*catalog.Part) ([]*
 	return slices.DeleteFunc(slices.Clone(parts), s.isKnownLost), nil
 }
 
-func (s *Store) findLostObjects(ctx context.Context, ids []model.CopyID) (lostIDs []model.CopyID, err error) {
+func (s *Store) findLostObjects(ctx context.Context, request lossRequest) (lostIDs []model.CopyID, err error) {
 	if s.objects == nil {
 		return nil, errNoObjectStore
 	}
-	isAccepted := false
+	ids, isAccepted := request.Copies, false
 	err = s.objects.List(ctx, s.formatClusterKey(acceptLossKeyFormat), func(objstore.Object) { isAccepted = true })
 	if err != nil || !isAccepted {
 		return nil, err
@@ -69,7 +81,7 @@ func (s *Store) findLostObjects(ctx context.Context, ids []model.CopyID) (lostID
 			if _, isMissing := s.missingObjects.Load(ids[index]); isMissing != mustWait {
 				return nil
 			}
-			return s.lookUpObject(ctx, ids[index])
+			return s.lookUpObject(ctx, ids[index], request.MaxWait)
 		})
 		if err != nil {
 			return nil, err
@@ -83,10 +95,15 @@ func (s *Store) findLostObjects(ctx context.Context, ids []model.CopyID) (lostID
 
 // lookUpObject records an object as missing or, if it was before and still is after the retry timeout, as lost. Until
 // then, it can be a new one that some requests do not see yet.
-func (s *Store) lookUpObject(ctx context.Context, id model.CopyID) error {
+func (s *Store) lookUpObject(ctx context.Context, id model.CopyID, maxWait time.Duration) error {
 	firstTime, wasMissing := s.missingObjects.Load(id)
 	if wasMissing {
-		if err := admission.Sleep(ctx, s.objects.GetRetryTimeout()-time.Since(firstTime.(time.Time))); err != nil {
+		wait := s.objects.GetRetryTimeout() - time.Since(firstTime.(time.Time))
+		if wait > maxWait {
+			return model.Errorf(model.CodeUnavailable, "the missing object with key=%s counts as lost after wait=%s",
+				GetObjectKey(id), wait.Round(time.Second))
+		}
+		if err := admission.Sleep(ctx, wait); err != nil {
 			return err
 		}
 	}
@@ -109,7 +126,7 @@ func (s *Store) lookUpObject(ctx context.Context, id model.CopyID) error {
 func (s *Store) listSurvivingParts(ctx context.Context, isSelected func(*catalog.Part) bool) ([]*catalog.Part, error) {
 	entries, err := s.removeLostParts(ctx, s.catalog.State().ListParts(func(entry *catalog.Part) bool {
 		return entry.IsLive() && isSelected(entry)
-	}))
+	}), maxBatchWait)
 	if err != nil {
 		return nil, err
 	}
@@ -129,13 +146,13 @@ func (s *Store) listSurvivingParts(ctx context.Context, isSelected func(*catalog
 			}
 		}
 	}
-	archivedParts, err = s.removeLostParts(ctx, archivedParts)
+	archivedParts, err = s.removeLostParts(ctx, archivedParts, maxBatchWait)
 	return append(parts, archivedParts...), err
 }
 
 // IsLost reports whether the object of entry is lost. The result is false if the bucket does not answer.
 func (s *Store) IsLost(ctx context.Context, entry *catalog.Part) bool {
-	parts, err := s.removeLostParts(ctx, []*catalog.Part{entry})
+	parts, err := s.removeLostParts(ctx, []*catalog.Part{entry}, maxBatchWait)
 	return err == nil && len(parts) == 0
 }
 

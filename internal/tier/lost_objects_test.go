@@ -93,7 +93,7 @@ func TestObjectThatBecomesVisibleIsNotLost(t *testing.T) {
 	c.expectObjectWrite(c.nodes[0])
 	c.acceptLoss()
 	store, entry := c.nodes[0].store, &catalog.Part{Locations: []catalog.Location{{Copy: 1, Tier: model.Cold}}}
-	requireSuccess(t, store.lookUpObject(t.Context(), 1))
+	requireSuccess(t, store.lookUpObject(t.Context(), 1, 0))
 	c.setObject(GetObjectKey(1), true)
 	if store.IsLost(t.Context(), entry) {
 		t.Error("one failed lookup makes an object lost")
@@ -117,7 +117,11 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 	}
 	blocks = append(blocks, c.buildBlock("a", 0, 8))
 	c.flush(0, blocks[3])
-	store, rows := c.nodes[0].store, block.Concatenate(append(blocks, c.buildBlock("a", 30*day+time.Hour, 16))...)
+	// It differs from a stored row only in an attribute.
+	otherRows := blocktest.Build("a", model.Logs, blocktest.Row{
+		"time": time.Unix(0, blocks[0].GetTimes()[0]), "service": "service-01", "attr.id": int64(0),
+	})
+	store, rows := c.nodes[0].store, block.Concatenate(append(blocks, otherRows)...)
 	expectCount := func(expected int) {
 		t.Helper()
 		var actual int
@@ -207,4 +211,17 @@ func TestBatchIndexExpiresOnlyWithItsRows(t *testing.T) {
 	}
 	c.advanceTime(2 * time.Hour)
 	c.waitUntil("everything has expired", func() bool { return len(c.listLiveParts()) == 0 })
+}
+
+func TestBatchDoesNotWaitForTheRetryTimeoutOfAMissingObject(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.expectObjectWrite(c.nodes[0])
+	c.acceptLoss()
+	store := c.nodes[0].store
+	store.missingObjects.Store(model.CopyID(1), time.Now().Add(time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	if store.IsLost(ctx, &catalog.Part{Locations: []catalog.Location{{Copy: 1, Tier: model.Cold}}}) || ctx.Err() != nil {
+		t.Errorf("context_error=%v, expected the answer that the object is not lost yet", ctx.Err())
+	}
 }

@@ -17,7 +17,8 @@ const maxParallelismSplit = 8
 // rewriteParts runs the merge tasks of inputs on several nodes, and commits all their outputs with one command.
 func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*catalog.Part, policy agePolicy) error {
 	// After an error, the merge itself shows whether the objects are readable.
-	if parts, err := p.store.removeLostParts(ctx, inputs); err == nil && len(parts) < len(inputs) {
+	parts, err := p.store.removeLostParts(ctx, inputs, catalog.ReservationLifetime)
+	if err == nil && len(parts) < len(inputs) {
 		return model.Errorf(model.CodeUnavailable, "some of parts=%v are lost, and are not merged again",
 			listPartIDs(inputs))
 	}

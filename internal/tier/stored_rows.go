@@ -10,26 +10,21 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// rowIdentityColumns are the columns that hashRowIdentity reads.
-var rowIdentityColumns = []string{
-	block.ColumnTime, block.ColumnOrigin, block.ColumnBody, block.ColumnSpanID, block.ColumnSeries,
-}
-
-// hashRowIdentity covers the time, the resource, and the body, span ID or metric name. It omits what the limits or the
-// decoder version can change between two attempts of a batch.
+// hashRowIdentity covers the time, origin, series, body, span ID and attributes. Other columns can be derived, or omit
+// a zero.
 func hashRowIdentity(rows *block.Block, row int) xxh3.Uint128 {
-	identity := wire.AppendBytes(wire.AppendUvarints(nil, uint64(rows.GetTimes()[row])),
-		block.GetOriginResource(rows.FindColumn(block.ColumnOrigin, block.Bytes).GetRowBytes(row)))
-	if series := rows.FindColumn(block.ColumnSeries, block.Bytes); series != nil {
-		identity = wire.AppendBytes(identity, block.GetSeriesName(series.GetRowBytes(row)))
-	}
-	for _, name := range []string{block.ColumnBody, block.ColumnSpanID} {
+	var identity []byte
+	for _, name := range []string{
+		block.ColumnTime, block.ColumnOrigin, block.ColumnSeries, block.ColumnBody, block.ColumnSpanID,
+	} {
 		if value, exists := rows.FindValue(name, row); exists {
 			identity = block.AppendKeyValue(identity, 1, name, value)
 		}
+	}
+	for _, attribute := range rows.ListAttributes(row) {
+		identity = block.AppendKeyValue(identity, 2, attribute.Key, attribute.Value)
 	}
 	return xxh3.Hash128(identity)
 }
@@ -123,11 +118,7 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 		if len(candidateRows) == 0 {
 			continue
 		}
-		columnNames := rowIdentityColumns
-		if r.isExact {
-			columnNames = nil
-		}
-		if rows, err = reader.ReadRows(ctx, index, columnNames, candidateRows); err != nil {
+		if rows, err = reader.ReadRows(ctx, index, nil, candidateRows); err != nil {
 			return err
 		}
 		for _, hash := range r.hashRows(rows) {
