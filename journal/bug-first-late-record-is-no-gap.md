@@ -10,10 +10,13 @@ last record behind one. For an hour, investigations of the service have a gap.
 Holding coverage back by the observed delay was rejected. A backlog after any outage looks the same, so each would make
 healthy services `inconclusive` for as long as the delay is remembered.
 
-**Open.** The first such record. Until it arrives, the store has received the same bytes as from an origin without it, so
-only a sender's watermark can tell them apart. That includes the retries of requests that failed before they named a
-tenant, as at the connection limit, and those that a node refused while it was cut off from the catalog: it reports them
-when it returns, after other nodes can have answered.
+**Open.** The first such record. No rule can find it: take two runs in which a live host sends the same records, except that in one a further
+log is held in a queue for a time D. Until D has passed, every node has received the same bytes at the same times, so a snapshot has the same
+coverage and gaps in both. D can be any time. So a rule either never completes the window of the healthy run without a gap, or does so in the
+other run for each D above its wait. The lateness bounds are that wait, and only a sender's watermark tells the runs apart.
+
+That includes the retries of requests that failed before they named a tenant, as at the connection limit. Waiting for all tenants then would let
+one tenant's connections delay the others. Those that a [dead or cut-off node](bug-history-cut-off-node-completes-windows.md) fails now have a gap.
 
 **Cost.** The gap also follows a backlog that arrived in order, and lost nothing. Origins, streams and headers have a new
 field from cluster version 4.

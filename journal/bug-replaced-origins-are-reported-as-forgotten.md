@@ -20,3 +20,7 @@ Reading the spill showed two more faults, which tests confirmed:
 
 **Test.** `TestSpillMarksOnlyTheOriginsThatWindowsAwait`, `TestWindowsAwaitNoReplacedOrIdleOrigin`,
 `TestOriginWithAFutureTimeIsForgottenFromVersion040`.
+
+**On a cluster.** With 210,000 origins in one shard, so that idle ones are forgotten after 2 minutes, a replaced instance and a restarted
+session left no gap. A host that was cut off, stalled logs, a stalled session, and logs that had been idle for under 17 minutes each left one. Once the host
+that was cut off was forgotten, its missing requests were reported as a cause, with that gap. One run.

@@ -137,7 +137,7 @@ type SealCommand struct {
 	Refusals []RefusalKey `cbor:",omitempty"`
 	// MaxRefusalKeys bounds the keys that Refusals can bring the epoch to. Zero selects defaultMaxRefusalKeys.
 	MaxRefusalKeys int `cbor:",omitempty"`
-	// RefusalAges moves the starts of periods of refusals forward.
+	// RefusalAges moves the starts of periods of refusals.
 	RefusalAges []RefusalAge `cbor:",omitempty"`
 	// LacksReports means that a shard can have acknowledged a spread batch beyond its cut.
 	LacksReports bool `cbor:",omitempty"`

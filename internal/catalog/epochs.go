@@ -43,7 +43,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	epoch.trackOutage(c.getNewestEpoch(), slices.Min(epoch.ReportedAt) != oldestReportTime)
 	epoch.trackNodeOutage(c.getNewestEpoch(), c.nodes)
 	epoch.trackRefusals(c.getNewestEpoch(), command)
-	epoch.shortenRefusals(command.RefusalAges)
+	epoch.applyRefusalAges(command)
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
 	c.updateHeldEpochs(command, c.getEpoch(epoch.Number-1))

@@ -131,8 +131,11 @@ func (c *contents) trimRefusals(previous *Epoch) {
 	}
 }
 
-// shortenRefusals removes from the periods of e the refusals of the batches that are no longer retried.
-func (e *Epoch) shortenRefusals(ages []RefusalAge) {
+// applyRefusalAges starts each period of e at the oldest batch that can still be retried. That precedes the period if a
+// retry has come later than expected.
+func (e *Epoch) applyRefusalAges(command *SealCommand) {
+	const maxKnownAge = 2 * MaxRetryAge
+	ages := command.RefusalAges
 	agesByKey := make(map[RefusalKey]time.Duration, len(ages))
 	for _, age := range ages {
 		agesByKey[age.Key] = age.Age
@@ -143,7 +146,8 @@ func (e *Epoch) shortenRefusals(ages []RefusalAge) {
 		if !exists || e.IsRecovering() {
 			continue
 		}
-		if start := min(e.LeaseTime-age, entry.Period.End); start > entry.Period.Start {
+		canExtend := command.MaxRefusalKeys != 0 && age <= maxKnownAge // Logged seals without that field only shorten.
+		if start := min(e.LeaseTime-age, entry.Period.End); start > entry.Period.Start || canExtend {
 			entry.Period.Start, entry.Period.StartTime = start, e.SealedAt-int64(e.LeaseTime-start)
 		}
 	}

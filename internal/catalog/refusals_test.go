@@ -94,18 +94,24 @@ func TestPeriodOfRefusals(t *testing.T) {
 	key := RefusalKey{"tenant", model.Logs}
 	getPeriod := func(start, end time.Duration) Outage { return Outage{Start: start * second, End: end * second} }
 	refusal, age := SealCommand{Refusals: []RefusalKey{key}}, SealCommand{RefusalAges: []RefusalAge{{key, second}}}
+	getRetry := func(age time.Duration, maxKeyCount int) SealCommand {
+		return SealCommand{Refusals: []RefusalKey{key}, MaxRefusalKeys: maxKeyCount, RefusalAges: []RefusalAge{{key, age}}}
+	}
 	for name, testCase := range map[string]struct {
 		entries          []Refusals
 		outage, expected Outage
 		seal             SealCommand
 	}{
-		"an outage extends it": {[]Refusals{{key, getPeriod(800, 900)}}, getPeriod(910, 990), getPeriod(800, 990), SealCommand{}},
-		"it follows an outage": {nil, getPeriod(910, 990), getPeriod(910, 1000), refusal},
-		"the longest backoff":  {[]Refusals{{key, getPeriod(935, 955)}}, Outage{}, getPeriod(935, 1000), refusal},
-		"too late for a retry": {[]Refusals{{key, getPeriod(935, 954)}}, Outage{}, getPeriod(1000, 1000), refusal},
-		"an age shortens it":   {[]Refusals{{key, getPeriod(800, 1000)}}, Outage{}, getPeriod(999, 1000), age},
-		"only up to its end":   {[]Refusals{{key, getPeriod(800, 980)}}, Outage{}, getPeriod(980, 980), age},
-		"not after an outage":  {[]Refusals{{key, getPeriod(800, 1000)}}, getPeriod(910, 990), getPeriod(800, 1000), age},
+		"an outage extends it":    {[]Refusals{{key, getPeriod(800, 900)}}, getPeriod(910, 990), getPeriod(800, 990), SealCommand{}},
+		"it follows an outage":    {nil, getPeriod(910, 990), getPeriod(910, 1000), refusal},
+		"the longest backoff":     {[]Refusals{{key, getPeriod(935, 955)}}, Outage{}, getPeriod(935, 1000), refusal},
+		"too late for a retry":    {[]Refusals{{key, getPeriod(935, 954)}}, Outage{}, getPeriod(1000, 1000), refusal},
+		"an age shortens it":      {[]Refusals{{key, getPeriod(800, 1000)}}, Outage{}, getPeriod(999, 1000), age},
+		"only up to its end":      {[]Refusals{{key, getPeriod(800, 980)}}, Outage{}, getPeriod(980, 980), age},
+		"not after an outage":     {[]Refusals{{key, getPeriod(800, 1000)}}, getPeriod(910, 990), getPeriod(800, 1000), age},
+		"a late retry extends it": {nil, Outage{}, getPeriod(960, 1000), getRetry(40*second, MaxRefusalKeys)},
+		"not with an unknown age": {nil, Outage{}, getPeriod(1000, 1000), getRetry(time.Hour, MaxRefusalKeys)},
+		"not in a former seal":    {nil, Outage{}, getPeriod(1000, 1000), getRetry(40*second, 0)},
 		"that of all tenants is longer": {
 			[]Refusals{{key, getPeriod(900, 1000)}, {RefusalKey{Signal: model.Logs}, getPeriod(800, 1000)}},
 			Outage{}, getPeriod(800, 1000), SealCommand{},
@@ -113,7 +119,7 @@ func TestPeriodOfRefusals(t *testing.T) {
 	} {
 		epoch := &Epoch{LeaseTime: now, Outage: testCase.outage}
 		epoch.trackRefusals(&Epoch{LeaseTime: now, Refusals: testCase.entries}, &testCase.seal)
-		epoch.shortenRefusals(testCase.seal.RefusalAges)
+		epoch.applyRefusalAges(&testCase.seal)
 		actual, _ := epoch.FindRefusals(key.Tenant, key.Signal)
 		if actual.StartTime = 0; actual != testCase.expected {
 			t.Errorf("%s: period=%+v, expected %+v", name, actual, testCase.expected)

@@ -119,7 +119,8 @@ func (t *retryTracker) addBatches(now time.Time, batches []refusedBatch) {
 // listAges returns an upper bound of the age of each period of refusals in epoch, or none. epoch can be nil.
 func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []catalog.RefusalAge) {
 	for batch, times := range t.batches {
-		if !times.canBeInBackoff(now) {
+		// Attempts that no node has seen can have lengthened its backoff, which only its retry shows.
+		if now.Sub(times.lastAt) > catalog.OutageRecoveryTime {
 			delete(t.batches, batch)
 			t.batchCounts.removeBatch(batch.Key)
 		} else if now.Sub(times.firstAt) <= livenessTimeout { // Another node can report the predecessor later.
@@ -139,6 +140,9 @@ func (t *retryTracker) listAges(now time.Time, epoch *catalog.Epoch) (ages []cat
 	}
 	maxAges := map[catalog.RefusalKey]time.Duration{}
 	for batch, times := range t.batches {
+		if !times.canBeInBackoff(now) {
+			continue
+		}
 		age := min(now.Sub(times.queuedAt), now.Sub(t.deliveries.getQueueTime(batch.Key, times.predecessorQueuedAt)))
 		maxAges[batch.Key] = max(maxAges[batch.Key], age)
 	}

@@ -22,6 +22,9 @@ func TestRefusalAgeIsThatOfTheOldestRetriedBatch(t *testing.T) {
 			batches:     map[int]refusedBatch{61: retried, 68: retried, 79: retried, 104: retried, 153: retried},
 			expectedAge: 140, // It can have been queued behind the batch of second 60.
 		},
+		"unseen attempts have lengthened its backoff": {
+			batches: map[int]refusedBatch{61: retried, 106: retried, 151: retried, 196: retried}, expectedAge: 140,
+		},
 		"its last retry has succeeded": {
 			batches: map[int]refusedBatch{61: retried, 68: retried, 79: retried, 104: retried}, expectedAge: 10,
 		},

@@ -81,6 +81,14 @@ func TestRatesTellAnEndFromAStall(t *testing.T) {
 	}
 }
 
+func TestScaleDownOfAThinlyUsedServiceIsRetired(t *testing.T) {
+	var violation error
+	if count := (stopScenario{2, 1, 1, false, false}).countSelected(); count < stopTrialCount/2 {
+		violation = fmt.Errorf("retired_count=%d of %d removed hosts", count, stopTrialCount)
+	}
+	knownbugtest.ExpectFailure(t, "scale_down_at_low_rate_is_inconclusive", violation)
+}
+
 func TestStallOfAThinlyUsedInstanceDuringAScaleOutIsFound(t *testing.T) {
 	var violation error
 	if count := (stopScenario{5, 1, 1, true, true}).countSelected(); count < stopTrialCount/2 {
