@@ -8,5 +8,6 @@
   The reference is the earlier cells or, for an outage that is older than the timeline, the present, if the outage's
   successful requests took as long as those of now.
 - **Test.** `TestAnalyzeTakesNoFastFailuresForTheBaselineOfLatency` and `...OfALatencyMetric`.
-- **Open.** For about 2 minutes after a partial outage the current window is mostly outage itself, so its cells stay the
-  baseline (`TestKnownBugServiceIsSlowJustAfterAPartialOutage`). The share of the last minute was not tried as the reference.
+- **Just after the recovery** the current window was mostly outage itself, so its cells stayed the baseline. If the share of
+  unsuccessful requests has clearly fallen in that window, the time since then is the reference
+  (`TestAnalyzeTakesNoRecoveryFromAPartialOutageForASlowdown`).

@@ -7,6 +7,6 @@
 // Invariants:
 //   - A result is a function of the snapshot and the request, on every node.
 //   - Every service is read on a coarse timeline, and those that have moved on a finer one. Raw records are read in
-//     bounded samples, and for an overflow series that has moved.
+//     bounded samples, and for the members of an overflow series.
 //   - No cause is reported without a symptom, and no_anomaly never spans time that is not covered.
 package investigate

@@ -108,7 +108,9 @@ type analysis struct {
 	absentCallees []string
 	// possiblyStalledServices have lost requests together with instances that count as replaced.
 	possiblyStalledServices []string
-	coverage                []coverage.Coverage
+	// refutedSymptoms are no harm, although they remain in scope.
+	refutedSymptoms []*detect.Symptom
+	coverage        []coverage.Coverage
 	// See report.Analysis.
 	notes, omissions []string
 	unexplained      []*detect.Symptom
@@ -162,7 +164,7 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
 		a.retireSilentOrigins, a.examineScope, a.verifyBusiestInstances, a.dateOnsets, a.examineDependencies,
-		a.examineNamedFilter, a.measureQueueDelays,
+		a.examineNamedFilter, a.measureQueueDelays, a.removeRecurringLoads,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -184,6 +186,7 @@ func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.
 		return nil, err
 	}
 	if a.request.Current.IsZero() {
+		a.endHarmOfStoppedInstances()
 		endedSymptoms = a.removeEndedSymptoms()
 	}
 	a.scope.ConnectLogMentions()
@@ -199,6 +202,9 @@ func (a *analysis) diagnoseCandidates(
 ) ([]*attribution.Diagnosis, error) {
 	candidates, err := a.removeUndeliveredCandidates(ctx, candidates)
 	if err != nil {
+		return nil, err
+	}
+	if candidates, err = a.removeInheritedLosses(ctx, candidates); err != nil {
 		return nil, err
 	}
 	// Most provisional candidates are noise, and each costs a sample, hence maxProvisionalCount.
@@ -240,6 +246,9 @@ func (a *analysis) diagnoseCandidates(
 // Whatever step has dropped it on the way, only its end or a measurement of the same records refutes it.
 func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
 	isExplained := map[*detect.Symptom]bool{}
+	for _, symptom := range a.refutedSymptoms {
+		isExplained[symptom] = true
+	}
 	for _, diagnosis := range diagnoses {
 		for _, link := range diagnosis.Links {
 			isExplained[link.Symptom] = true
@@ -271,7 +280,7 @@ func (a *analysis) collectEvidence(
 		}
 		rows, err := a.queryOwner(ctx, diagnoses[causeIndex].Service, requests...)
 		for index := range rows {
-			queries[index].Rows = rows[index]
+			queries[index].Request, queries[index].Rows = requests[index], rows[index]
 		}
 		return err
 	})

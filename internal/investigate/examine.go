@@ -101,14 +101,14 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 			return nil, err
 		}
 		for _, findings := range examinedFindings {
-			if len(findings.FoldedShifts) > 0 {
+			if len(findings.Folded) > 0 {
 				rollups, err := r.readUnfolded(ctx, task.buildRequest(tables), timeline, findings)
 				if err != nil {
 					return nil, err
 				}
 				findings = examineService(rollups)
 			}
-			findings.FoldedShifts, services = nil, append(services, findings)
+			findings.Folded, services = nil, append(services, findings)
 		}
 	}
 	return services, nil

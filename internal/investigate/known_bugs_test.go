@@ -2,7 +2,6 @@ package investigate
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -15,17 +14,6 @@ func compareFirstCause(result *report.Result, expected string) error {
 		return nil
 	}
 	return fmt.Errorf("summary=%q, expected the cause %q", result.Summary, expected)
-}
-
-func TestKnownBugOwnDelayIsHiddenByALargerInheritedOne(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	data.addFaultAfterRelease(-200, 220)
-	result, violation := data.analyze(t, Request{}), error(nil)
-	if expected := "fraud service map[]; payments release map[service.version:v2]"; formatCauses(result) != expected {
-		violation = fmt.Errorf("causes=%q, expected %q", formatCauses(result), expected)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_hidden_second_fault", violation)
 }
 
 func TestKnownBugFewBadRequestsAreMissed(t *testing.T) {
@@ -55,55 +43,6 @@ func TestKnownBugUnrecordedCallIsTheCallersOwnTime(t *testing.T) {
 		violation = fmt.Errorf("causes=%q, expected only currency", formatCauses(result))
 	}
 	knownbugtest.ExpectFailure(t, "investigation_recorded_misses", violation)
-}
-
-func TestKnownBugOldLossOfHalfOfTheRequestsIsMissed(t *testing.T) {
-	t.Parallel()
-	data := newVaryingTraffic(true, -8*3600, func(seconds float64) float64 { return selectValue(seconds > -7000, 0.4, 1) })
-	knownbugtest.ExpectFailure(t, "investigation_old_partial_loss",
-		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
-}
-
-func TestKnownBugGradualRiseOfDemandIsBlamedForAFault(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-2400, 0, 9) {
-		if payments := data.drawHop("payments", 2, 0); data.Float64() < max(0.28, 1+seconds/1600) {
-			payments.ownMillis = selectValue(seconds > -300, 320.0, 20)
-			data.addRequest(seconds, data.drawHop("gateway", 2, 0), payments)
-		}
-	}
-	knownbugtest.ExpectFailure(t, "investigation_fault_during_growth",
-		compareFirstCause(data.analyze(t, Request{}), "payments service"))
-}
-
-func TestKnownBugServiceIsSlowJustAfterAPartialOutage(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for seed := uint64(0); seed < 12 && violation == nil; seed++ {
-		data := &testTelemetry{Rand: rand.New(rand.NewPCG(seed, 0))}
-		for seconds := range data.generateTimes(-3600, 0, 3) {
-			hop := data.drawHop("payments", 6, selectValue(-1900 < seconds && seconds < -90, 0.4, 0))
-			hop.ownMillis = selectValue(hop.status == 200, 120.0, 1)
-			data.addRequest(seconds, hop)
-		}
-		if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
-			violation = fmt.Errorf("seed=%d has summary=%q, expected no cause", seed, result.Summary)
-		}
-	}
-	knownbugtest.ExpectFailure(t, "investigation_slow_after_recovery", violation)
-}
-
-func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {
-	t.Parallel()
-	data, instance := newTelemetry(), testInstance{service: "payments"}
-	for seconds := range data.generateTimes(-3600, 0, 3) {
-		if data.addLog(instance, seconds, "request received", false); seconds < -1200 || data.IntN(2) == 0 {
-			data.addLog(instance, seconds, "ledger entry written", false)
-		}
-	}
-	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
-		compareFirstCause(data.analyze(t, Request{}), "payments service"))
 }
 
 func TestKnownBugContentionOfAFewMillisecondsIsACause(t *testing.T) {

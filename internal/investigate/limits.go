@@ -28,7 +28,7 @@ func (a *analysis) addComparisonOmissions() {
 	isFolded := func(name string) bool { return a.scope.Services[name].IsFolded }
 	if index := slices.IndexFunc(a.scope.ListServices(), isFolded); index >= 0 {
 		a.notes = append(a.notes, fmt.Sprintf("The operations, error templates or hosts of %s exceed the series "+
-			"limit, and were examined one by one only if their sum had moved.", a.scope.ListServices()[index]))
+			"limit, so only the clearest changes among them were examined.", a.scope.ListServices()[index]))
 	}
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 		return len(a.scope.Services[name].OverflowMetrics) == 0

@@ -117,7 +117,7 @@ func TestAnalyzeIsInconclusiveIfOnlyTheCurrentWindowHasTraces(t *testing.T) {
 
 func TestHealthCellsCoverTheWholeCurrentWindow(t *testing.T) {
 	current := model.TimeRange{Start: day + 10*second, End: day + 10*minute + 20*second}
-	layout := healthPrecision.layOutCells(windowPair{current, model.TimeRange{Start: hour, End: 2 * hour}})
+	layout := healthPrecision.layOutCells(windowPair{current: current, baseline: model.TimeRange{Start: hour, End: 2 * hour}})
 	timeline := layout.buildTimeline()
 	if actual := timeline.GetTimes(timeline.GetCurrent()); actual != current {
 		t.Errorf("the cells cover times=%+v, expected %+v", actual, current)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -102,4 +103,74 @@ func TestAnalyzeTakesNoIdleConsumerForLostRequests(t *testing.T) {
 		}
 	}
 	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeFindsAnOldLossOfOverHalfOfTheRequests(t *testing.T) {
+	t.Parallel()
+	data := newVaryingTraffic(true, -8*3600, func(seconds float64) float64 { return selectValue(seconds > -7000, 0.4, 1) })
+	result := data.analyze(t, Request{})
+	checkCauses(t, result, "payments traffic map[]")
+	checkAlternative(t, result, "fall of the demand", true)
+}
+
+func TestAnalyzeFindsLostRequestsInStaggeredScrapes(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	// Every third cell has the points of only one instance.
+	for index, offset := range []float64{1, 1, 1, 1, 1, 1, 1, 7} {
+		for total, seconds := 0.0, offset-1800; seconds < 0; seconds += 15 {
+			total += math.Round(300 * min(1, max(0.06, (-120-seconds)/180)))
+			data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds, blocktest.Row{
+				"name": "http_requests_total", "value": total,
+				"kind": block.Sum, "temporality": block.Cumulative, "monotonic": true,
+			})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+}
+
+func TestAnalyzeBlamesNoCalleeForTheLostRequestsOfItsCaller(t *testing.T) {
+	for name, test := range map[string]struct {
+		gatewayDelay, gatewayShare float64
+		expected                   string
+	}{"late caller": {100, 0.06, ""}, "steady caller": {0, 1, "auth service map[]"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-900, 0, 5) {
+				if draw := data.Float64(); seconds < -110 || draw < 0.06 {
+					data.addRequest(seconds, data.drawHop("gateway", 2, 0), data.drawHop("auth", 2, 0))
+				} else if draw < test.gatewayShare {
+					data.addRequest(seconds, data.drawHop("gateway", 2, 0))
+				}
+			}
+			data.getDelay = func(_ model.Signal, _, host string) float64 {
+				return selectValue(host == "gateway-0", test.gatewayDelay, 0)
+			}
+			if result := data.analyze(t, Request{}); test.expected == "" {
+				checkInconclusive(t, result)
+			} else {
+				checkCauses(t, result, test.expected)
+			}
+		})
+	}
+}
+
+func TestAnalyzeBlamesGradualGrowthOnlyForGradualHarm(t *testing.T) {
+	for expected, getMillis := range map[string]func(seconds float64) float64{
+		paymentsCause:           func(seconds float64) float64 { return selectValue(seconds > -300, 320.0, 20) },
+		"gateway traffic map[]": func(seconds float64) float64 { return 20 * math.Pow(20, max(0, 1+seconds/900)) },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-2400, 0, 9) {
+				if payments := data.drawHop("payments", 2, 0); data.Float64() < max(0.28, 1+seconds/1600) {
+					payments.ownMillis = getMillis(seconds)
+					data.addRequest(seconds, data.drawHop("gateway", 2, 0), payments)
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{}), expected)
+		})
+	}
 }

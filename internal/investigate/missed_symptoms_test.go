@@ -2,10 +2,13 @@ package investigate
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // findMissedCause requires a cause in control, and returns an error if trigger has none.
@@ -54,6 +57,88 @@ func TestAnalyzeFindsHarmThatDoesNotMoveAnOverflowSeries(t *testing.T) {
 		}
 		return data
 	}
-	knownbugtest.ExpectFailure(t, "rollup_overflow_hides_neighbor",
-		findMissedCause(t, generateTelemetry(6), generateTelemetry(600)))
+	if err := findMissedCause(t, generateTelemetry(6), generateTelemetry(600)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnalyzeFindsANewErrorAmongTemplatesThatComeAndGo(t *testing.T) {
+	for _, expected := range []string{paymentsCause, ""} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			data, instance := newTelemetry(), testInstance{service: "payments"}
+			addError := func(seconds float64, number int) {
+				data.addLog(instance, seconds, strings.Repeat(formatWord(number)+" ", 2)+formatWord(number), true)
+			}
+			for seconds := range data.generateTimes(-900, 0, 25) {
+				addError(seconds, data.IntN(900))
+			}
+			for seconds := -890.0; seconds < 0; seconds += 3 { // Each of these templates lasts a minute.
+				addError(seconds, 1000+int(-seconds/60))
+			}
+			for seconds := -290.0; seconds < 0 && expected != ""; seconds += 3 {
+				data.addLog(instance, seconds, "cannot refund order", true)
+			}
+			checkCauses(t, data.analyze(t, Request{}), expected)
+		})
+	}
+}
+
+func TestAnalyzeFindsAnOldPartlySkippedStep(t *testing.T) {
+	for _, hasSpans := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasSpans), func(t *testing.T) {
+			t.Parallel()
+			data, instance := newTelemetry(), testInstance{service: "payments"}
+			for seconds := range data.generateTimes(-3600, 0, 3) {
+				if hasSpans {
+					data.addRequest(seconds, testHop{testInstance: instance})
+				}
+				if data.addLog(instance, seconds, "request received", false); seconds < -1200 || data.IntN(2) == 0 {
+					data.addLog(instance, seconds, "ledger entry written", false)
+				}
+			}
+			result := data.analyze(t, Request{})
+			checkCauses(t, result, paymentsCause)
+			checkAlternative(t, result, "A new cache", true)
+		})
+	}
+}
+
+func TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne(t *testing.T) {
+	t.Run("delay", func(t *testing.T) {
+		t.Parallel()
+		data := newTelemetry()
+		data.addFaultAfterRelease(-200, 220)
+		checkCauses(t, data.analyze(t, Request{}), "fraud service map[]; payments release map[service.version:v2]")
+	})
+	// A circuit breaker fails requests instead of the callee, and adds none.
+	for laterShare, expected := range map[float64]string{0.4: "; " + paymentsCause, 0.3: ""} {
+		t.Run(fmt.Sprint("failures ", laterShare), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-1200, 0, 4) {
+				data.addRequest(seconds, data.drawHop("payments", 2, selectValue(seconds > -240, 0.13, 0)),
+					data.drawHop("fraud", 2, selectValue(seconds > -240, laterShare, selectValue(seconds > -700, 0.4, 0))))
+			}
+			checkCauses(t, data.analyze(t, Request{}), "fraud service map[]"+expected)
+		})
+	}
+}
+
+func TestAnalyzeExaminesTheLastScrape(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for code, getIncrease := range map[int]func(isLast bool) float64{
+		200: func(isLast bool) float64 { return selectValue(isLast, 1440.0, 1796) },
+		500: func(isLast bool) float64 { return selectValue(isLast, 360.0, 4) },
+	} {
+		for total, seconds := 0.0, -1836.0; seconds < 0; seconds += 60 {
+			total += getIncrease(seconds > -60)
+			data.addRow(model.Metrics, testInstance{service: "payments"}, seconds, blocktest.Row{
+				"name": "http_requests_total", "attr.code": code, "value": total,
+				"kind": block.Sum, "temporality": block.Cumulative, "monotonic": true,
+			})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
 }

@@ -28,7 +28,7 @@ const (
 // screenScope chooses the windows, and reads the health of each service in scope.
 func (a *analysis) screenScope(ctx context.Context) error {
 	end := model.FloorTime(a.snapshot.Epoch.SealedAt-exportDelayNanos, summary.BucketNanos)
-	err := a.screenWindow(ctx, model.TimeRange{Start: end - defaultCurrentNanos, End: end})
+	err := a.screenWindow(ctx, end, 0)
 	if err != nil {
 		return err
 	} else if !a.request.Current.IsZero() {
@@ -43,7 +43,12 @@ func (a *analysis) screenScope(ctx context.Context) error {
 		if newest > 0 && newest < end-summary.BucketNanos {
 			silence := time.Duration(end - newest)
 			end = model.FloorTime(newest+second, summary.BucketNanos)
-			if err := a.screenWindow(ctx, model.TimeRange{Start: end - defaultCurrentNanos, End: end}); err != nil {
+			// The partial cell of the newest record would be a loss of spans, but it can hold all points of a scrape.
+			var searchEnd int64
+			if a.scope.SumRates(model.Traces, a.scope.ListServices()...) == 0 {
+				searchEnd = model.FloorTime(newest, summary.BucketNanos) + summary.BucketNanos
+			}
+			if err := a.screenWindow(ctx, end, searchEnd); err != nil {
 				return err
 			}
 			if silence > coverage.LatenessBound {
@@ -105,12 +110,14 @@ func (r reader) findRecordTime(ctx context.Context, times model.TimeRange, order
 	return timeNanos, nil
 }
 
-func (a *analysis) screenWindow(ctx context.Context, defaultCurrent model.TimeRange) (err error) {
+func (a *analysis) screenWindow(ctx context.Context, defaultEnd, searchEnd int64) (err error) {
 	a.omissions = nil
-	a.windows, a.notes, err = resolveWindows(a.request, defaultCurrent)
+	a.windows, a.notes, err = resolveWindows(a.request,
+		model.TimeRange{Start: defaultEnd - defaultCurrentNanos, End: defaultEnd})
 	if err != nil {
 		return err
 	}
+	a.windows.searchEnd = searchEnd
 	return a.screenHealth(ctx)
 }
 
@@ -275,6 +282,29 @@ func (a *analysis) findObservedStart() int64 {
 		}
 	}
 	return 0
+}
+
+// endHarmOfStoppedInstances ends the failures and error logs, of a service and of its callers, whose likely time is
+// that of its FailingStops. The requests since then can be too few to show the recovery by themselves.
+func (a *analysis) endHarmOfStoppedInstances() {
+	for name, service := range a.scope.Services {
+		stops := service.FailingStops
+		if stops.IsEmpty() || slices.Contains(a.possiblyStalledServices, name) {
+			continue
+		}
+		maxEnd := stops.End + (a.windows.current.End-stops.End)/2
+		for _, caller := range a.scope.Graph.ListUpstream(name) {
+			symptoms := cmp.Or(a.scope.Services[caller], &detect.Findings{}).Symptoms
+			for index := range symptoms {
+				symptom := &symptoms[index]
+				if symptom.LikelyEnd > stops.Start && symptom.LikelyEnd <= maxEnd && symptom.IsOngoing &&
+					(symptom.Kind == detect.Failures || symptom.Kind == detect.ErrorLogs) {
+					symptom.IsOngoing = false
+					symptom.Cells.End = a.scope.Timeline.FindCell(symptom.Cells, symptom.LikelyEnd)
+				}
+			}
+		}
+	}
 }
 
 // removeEndedSymptoms leaves only the harm that is going on, and returns the rest.

@@ -56,8 +56,11 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 		findings := r.findSymptoms(timeline, task, rollups)
 		screening := detailScreening{Service: rollups.Service, IsConsumer: findings.IsConsumer,
 			SuspectPeers: findings.SuspectPeers}
-		if !findings.MissingSpans.IsEmpty() || len(findings.FoldedShifts) > 0 {
+		if !findings.MissingSpans.IsEmpty() {
 			screening.Score = 1
+		}
+		for _, folded := range findings.Folded {
+			screening.Score = max(screening.Score, minDetailScore, min(folded.Shift.Strength, 1))
 		}
 		for _, symptom := range findings.Symptoms {
 			if symptom.NeedsOnset {

@@ -36,6 +36,10 @@ var telemetryEnd = time.Date(2027, time.January, 5, 10, 17, 40, 0, time.UTC).Uni
 
 func newTelemetry() *testTelemetry { return &testTelemetry{Rand: rand.New(rand.NewPCG(1, 2))} }
 
+func newSeededTelemetry(seed uint64) *testTelemetry {
+	return &testTelemetry{Rand: rand.New(rand.NewPCG(seed, 0))}
+}
+
 func convertSeconds(seconds float64) int64 { return telemetryEnd + int64(seconds*1e9) }
 
 func newTestWindow(start, end float64) report.Window {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -26,6 +27,8 @@ const (
 	unfoldedKeyCount = 16
 	// maxRankingNanos limits each window whose rows rank those members.
 	maxRankingNanos = 15 * minute
+	// maxOutlierRowCount limits the rows of each window of selectOutliers.
+	maxOutlierRowCount = 2_000_000
 	// rankingBucketCount bounds the memory of that ranking. Members that share a bucket are ranked together.
 	rankingBucketCount = 1 << 16
 )
@@ -51,10 +54,11 @@ type unfolding struct {
 	service  string
 	table    summary.Tables
 	timeline *changepoint.Timeline
+	rowRate  float64 // Per second, of the signal of table.
 }
 
 // readUnfolded returns the rollups of the service of findings, and adds the members that have changed most in each
-// overflow series that has moved.
+// overflow series.
 func (r reader) readUnfolded(
 	ctx context.Context, request rollup.Request, timeline *changepoint.Timeline, findings *detect.Findings,
 ) (*summary.Summary, error) {
@@ -63,12 +67,20 @@ func (r reader) readUnfolded(
 	if err != nil {
 		return nil, err
 	}
-	for _, table := range slices.Sorted(maps.Keys(findings.FoldedShifts)) {
-		u := unfolding{r, findings.Service, table, timeline}
-		keys, err := u.selectMembers(ctx, findings.FoldedShifts[table])
+	for _, table := range slices.Sorted(maps.Keys(findings.Folded)) {
+		u := unfolding{r, findings.Service, table, timeline, findings.Rates[model.Traces]}
+		if table == summary.Templates {
+			u.rowRate = findings.Rates[model.Logs]
+		}
+		keys, err := u.selectMembers(ctx, findings.Folded[table].Shift)
 		if err != nil {
 			return nil, err
 		}
+		outliers, err := u.selectOutliers(ctx, findings.Folded[table].EarlyCells)
+		if err != nil {
+			return nil, err
+		}
+		keys = slices.Compact(slices.SortedFunc(slices.Values(append(keys, outliers...)), compareMembers))
 		cellsByKey, err := u.readCells(ctx, keys)
 		if err != nil {
 			return nil, err
@@ -131,15 +143,14 @@ type memberBucket struct {
 	key    memberKey // The least one during the shift.
 }
 
-// selectMembers returns the sorted members whose failures, rejections and durations have risen most during shift.
-func (u *unfolding) selectMembers(ctx context.Context, shift changepoint.Shift) (keys []memberKey, _ error) {
-	var allTotals [2]memberTotals
-	var seconds [2]float64
-	buckets := map[uint64]*memberBucket{}
-	for window, cells := range [...]changepoint.Interval{shift.BaselineCells, shift.Cells} {
+// sumMembers returns the members, and their total, in the last lengthNanos of the two windows.
+func (u *unfolding) sumMembers(
+	ctx context.Context, windows [2]changepoint.Interval, lengthNanos int64,
+) (buckets map[uint64]*memberBucket, allTotals [2]memberTotals, _ error) {
+	buckets = map[uint64]*memberBucket{}
+	for window, cells := range windows {
 		times := u.timeline.GetTimes(cells)
-		times.Start = max(times.Start, times.End-maxRankingNanos)
-		seconds[window] = float64(times.End-times.Start) / float64(second)
+		times.Start = max(times.Start, times.End-lengthNanos)
 		err := u.scanMembers(ctx, times, nil, func(key memberKey, _ int64, record *summary.SpanCell) {
 			index := xxh3.HashString(key.name) % rankingBucketCount
 			if buckets[index] == nil {
@@ -153,8 +164,23 @@ func (u *unfolding) selectMembers(ctx context.Context, shift changepoint.Shift) 
 			allTotals[window].addRecord(record)
 		})
 		if err != nil {
-			return nil, err
+			return nil, allTotals, err
 		}
+	}
+	return buckets, allTotals, nil
+}
+
+// selectMembers returns the members whose failures, rejections and durations have risen most during shift.
+func (u *unfolding) selectMembers(ctx context.Context, shift changepoint.Shift) (keys []memberKey, _ error) {
+	if !shift.IsSignificant() {
+		return nil, nil
+	}
+	buckets, allTotals, err := u.sumMembers(ctx, [...]changepoint.Interval{shift.BaselineCells, shift.Cells}, maxRankingNanos)
+	if err != nil {
+		return nil, err
+	}
+	getSeconds := func(cells changepoint.Interval) float64 {
+		return min(u.timeline.GetDuration(cells), time.Duration(maxRankingNanos)).Seconds()
 	}
 	members := slices.DeleteFunc(slices.Collect(maps.Values(buckets)), func(bucket *memberBucket) bool {
 		return bucket.totals[1].count == 0
@@ -170,7 +196,7 @@ func (u *unfolding) selectMembers(ctx context.Context, shift changepoint.Shift) 
 			expectedSum := after.count * (getSum(before) + getSum(&allTotals[0])/max(allTotals[0].count, 1)) /
 				(before.count + 1)
 			if u.table == summary.Templates {
-				expectedSum = getSum(before) * seconds[1] / seconds[0]
+				expectedSum = getSum(before) * getSeconds(shift.Cells) / getSeconds(shift.BaselineCells)
 			}
 			return (getSum(after) - expectedSum) / math.Sqrt(after.count)
 		}
@@ -183,8 +209,57 @@ func (u *unfolding) selectMembers(ctx context.Context, shift changepoint.Shift) 
 			}
 		}
 	}
-	slices.SortFunc(keys, compareMembers)
-	return slices.Compact(keys), nil
+	return keys, nil
+}
+
+// selectOutliers returns the members that have got worse since earlyCells beyond chance, and by clearly more than any
+// has got better. Names that come and go, such as those of users, do both.
+func (u *unfolding) selectOutliers(ctx context.Context, earlyCells changepoint.Interval) (keys []memberKey, _ error) {
+	const minZ, minRatio = 4.5, 1.3
+	if earlyCells.First == earlyCells.End {
+		return nil, nil
+	}
+	current := u.timeline.GetCurrent()
+	lengthNanos := min(int64(u.timeline.GetDuration(earlyCells)), int64(u.timeline.GetDuration(current)),
+		maxRankingNanos, int64(maxOutlierRowCount/max(u.rowRate, 1))*second)
+	buckets, _, err := u.sumMembers(ctx, [...]changepoint.Interval{earlyCells, current}, lengthNanos)
+	for kind := range 3 {
+		scores, threshold := map[memberKey]float64{}, minZ
+		for _, bucket := range buckets {
+			score := u.scoreChanges(&bucket.totals)[kind]
+			scores[bucket.key], threshold = score, max(threshold, -minRatio*score)
+		}
+		maps.DeleteFunc(scores, func(key memberKey, score float64) bool { return score < threshold || key.name == "" })
+		outliers := slices.SortedFunc(maps.Keys(scores), func(left, right memberKey) int {
+			return cmp.Or(cmp.Compare(scores[right], scores[left]), compareMembers(left, right))
+		})
+		keys = append(keys, outliers[:min(len(outliers), unfoldedKeyCount)]...)
+	}
+	return keys, err
+}
+
+// scoreChanges returns the signed z-scores of the failures, rejections and durations of a member between two windows
+// of equal length.
+func (u *unfolding) scoreChanges(totals *[2]memberTotals) [3]float64 {
+	const levelDeviation = summary.LevelsPerOctave // A factor of 2.
+	before, after := &totals[0], &totals[1]
+	compareSums := func(test changepoint.Test, beforeSum, afterSum float64) float64 {
+		samples := [...]changepoint.Sample{{Sum: beforeSum, Weight: before.count}, {Sum: afterSum, Weight: after.count}}
+		if test.Distribution == changepoint.Poisson {
+			samples[0].Weight, samples[1].Weight = 1, 1
+		}
+		shift := changepoint.CompareSamples(samples[0], samples[1], test)
+		return math.Copysign(shift.Z, shift.Current-shift.Baseline)
+	}
+	if u.table == summary.Templates {
+		return [3]float64{compareSums(changepoint.Test{Distribution: changepoint.Poisson}, before.count, after.count)}
+	}
+	shareTest := changepoint.Test{Distribution: changepoint.Binomial}
+	return [...]float64{
+		compareSums(shareTest, before.failureCount, after.failureCount),
+		compareSums(shareTest, before.rejectionCount, after.rejectionCount),
+		compareSums(changepoint.Test{UnitVariance: levelDeviation * levelDeviation}, before.levelSum, after.levelSum),
+	}
 }
 
 func compareMembers(left, right memberKey) int {

@@ -31,6 +31,8 @@ const (
 type windowPair struct {
 	current  model.TimeRange
 	baseline model.TimeRange // Empty if the request names none.
+	// searchEnd, if later than current, is the end of the cells.
+	searchEnd int64
 }
 
 // resolveWindows returns the windows of a valid request, and a sentence for each that it shortened.
@@ -132,7 +134,7 @@ func (p precision) layOutCells(windows windowPair) cellLayout {
 		return model.FloorTime(timeNanos+summary.BucketNanos/2, summary.BucketNanos)
 	}
 	current := model.TimeRange{Start: model.FloorTime(windows.current.Start, summary.BucketNanos)}
-	current.End = max(round(windows.current.End), current.Start+summary.BucketNanos)
+	current.End = max(round(windows.current.End), current.Start+summary.BucketNanos, windows.searchEnd)
 	layout := cellLayout{IsOpen: windows.baseline.IsEmpty()}
 	if layout.IsOpen {
 		layout.Grids = p.layOutLookback(current)

@@ -153,6 +153,11 @@ func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin, 
 	} else if d.showsOverload() {
 		surge = traceSurge(scope, service, symptom)
 	}
+	// The time of sudden harm links it to no gradual growth, unless a resource has run out.
+	if surge != nil && surge.IsGradual && symptom.IsTraceable() && symptom.HasOnset && !symptom.IsGradual &&
+		d.Mechanism == nil {
+		surge = nil
+	}
 	if surge == nil && origin.Type != localize.OriginRepeats {
 		return false
 	}

@@ -68,3 +68,29 @@ func (t *Timeline) FindEarlierLevel(series Series, shift *Shift, quantile float6
 	}
 	return series[cells[0]].GetLevel()
 }
+
+// IsGradual reports whether the minutes around the onset of shift show only a small part of it, as on a long ramp.
+func (t *Timeline) IsGradual(series Series, shift *Shift) bool {
+	const maxShare, maxCellDuration = 0.6, 5 * time.Minute
+	onset := shift.Cells.First
+	if !shift.HasOnset || onset == 0 || t.GetDuration(Interval{onset - 1, onset}) > maxCellDuration {
+		return false
+	}
+	// Each side excludes the minute next to the onset, so that a rise over a few minutes is no ramp.
+	onsetNanos, earlier := t.Cells[onset].Start, Interval{shift.FirstAdjacentCell, onset}
+	const gapNanos, sideNanos = int64(time.Minute), int64(stepSideDuration)
+	before := Interval{t.FindCell(earlier, onsetNanos-gapNanos-sideNanos), t.FindCell(earlier, onsetNanos-gapNanos)}
+	before.First = max(min(before.First, before.End-1), earlier.First)
+	after := Interval{
+		min(t.FindCell(shift.Cells, onsetNanos+gapNanos), shift.Cells.End-1),
+		min(t.FindCell(shift.Cells, onsetNanos+gapNanos+sideNanos-1)+1, shift.Cells.End),
+	}
+	first, second := series.Sum(before), series.Sum(after)
+	rise := series.Sum(shift.Cells).GetLevel() - series.Sum(shift.BaselineCells).GetLevel()
+	return first.Weight > 0 && second.Weight > 0 && (second.GetLevel()-first.GetLevel())/rise < maxShare
+}
+
+// FindLikelyEnd returns the time up to which series is more likely to have the level of shift than its baseline.
+func (t *Timeline) FindLikelyEnd(series Series, test Test, shift *Shift) int64 {
+	return t.GetTimes(findMaxExcess(series, &test, shift.Cells, test.getBoundary(shift.Baseline, shift.Current))).End
+}

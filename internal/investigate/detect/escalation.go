@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 // shiftSearch finds the shift of a series of requests.
@@ -54,6 +55,43 @@ func (d *detector) examineEscalation(
 		d.findings.Escalations = append(d.findings.Escalations, symptom)
 	} else if isStronger(&shift, &d.findings.Escalations[index].Shift) {
 		d.findings.Escalations[index] = symptom
+	}
+}
+
+// examineOwnEscalations searches the harm of all requests for a later step in their part outside any call. A much
+// larger inherited harm hides such a step in the totals.
+func (d *detector) examineOwnEscalations() {
+	for _, first := range d.findings.Symptoms {
+		if first.Name != "" || first.IsOutbound || first.IsProvisional || first.Kind == Rejections ||
+			slices.ContainsFunc(d.findings.Escalations, func(other Symptom) bool { return other.Kind == first.Kind }) {
+			continue
+		}
+		test, getHarm := failureTest, func(cell *summary.SpanCell) float64 { return float64(cell.FailureCount) }
+		if first.Kind == Latency {
+			test = changepoint.Test{MinRatio: tailRatio, MinDifference: (latencyRatio-1)*first.Baseline + harmMarginMillis}
+			getHarm = func(cell *summary.SpanCell) float64 { return float64(cell.DurationMicros) / 1000 }
+		}
+		measureTotal := func(cells changepoint.Interval) float64 {
+			total := summary.SumSpanCells(d.Summary.Requests[cells.First:cells.End])
+			return getHarm(&total) / float64(total.Count)
+		}
+		own := d.fillSeries(func(cell int) (float64, float64) {
+			harm := getHarm(&d.Summary.Requests[cell]) - getHarm(&d.Summary.Calls[cell])
+			if first.Kind == Failures {
+				harm = max(harm, 0)
+			}
+			return harm, float64(d.Summary.Requests[cell].Count)
+		})
+		symptom := Symptom{Kind: first.Kind, Signal: first.Signal, Unit: first.Unit, IsInternal: first.IsInternal, IsOwn: true}
+		d.examineEscalation(symptom, own, &first.Shift,
+			func(timeline *changepoint.Timeline, series changepoint.Series) changepoint.Shift {
+				shift := timeline.FindShift(series, test)
+				// A circuit breaker or a queue only moves the inherited harm out of the calls.
+				if shift.Strength == 0 || 3*(measureTotal(shift.Cells)-measureTotal(shift.BaselineCells)) < shift.Current-shift.Baseline {
+					return changepoint.Shift{}
+				}
+				return shift
+			})
 	}
 }
 

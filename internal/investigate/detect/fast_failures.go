@@ -18,17 +18,16 @@ func newOutcomeCell(count, unsuccessfulCount, levelSum, durationSum int64) Outco
 	return OutcomeCell{float64(count), float64(unsuccessfulCount), float64(levelSum), float64(durationSum)}
 }
 
+// minAddedShare is the share of unsuccessful requests, beyond the latest one, from which they can make a cell faster.
+const minAddedShare = 0.05
+
 // ListFastFailureCells returns the cells that are faster than the earlier ones because more of their requests are
-// unsuccessful than in the current window. They are no baseline for latency, or a recovery would be a slowdown.
+// unsuccessful than at the end of timeline. They are no baseline for latency, or a recovery would be a slowdown.
 func ListFastFailureCells(timeline *changepoint.Timeline, getCell func(cell int) OutcomeCell) (cells []int) {
-	const minAddedShare, minUnsuccessfulCount = 0.05, 2
+	const minUnsuccessfulCount = 2
 	const minOutageShare = 0.8 // Without earlier cells, only an outage is known to have no usual latency.
-	var currentShare, otherLevel changepoint.Sample
-	for cell := timeline.CurrentStart; cell < len(timeline.Cells); cell++ {
-		spans := getCell(cell)
-		currentShare.Sum += spans.UnsuccessfulCount
-		currentShare.Weight += spans.Count
-	}
+	var otherLevel changepoint.Sample
+	currentShare := measureLatestShare(timeline, getCell)
 	exceedsCurrentShare := func(spans OutcomeCell) bool {
 		return spans.UnsuccessfulCount >= max(minUnsuccessfulCount, (currentShare.GetLevel()+minAddedShare)*spans.Count)
 	}
@@ -67,6 +66,28 @@ func ListFastFailureCells(timeline *changepoint.Timeline, getCell func(cell int)
 		}
 	}
 	return cells
+}
+
+// measureLatestShare returns the unsuccessful requests of the current window or, if their share has clearly fallen
+// in it, those after that recovery.
+func measureLatestShare(timeline *changepoint.Timeline, getCell func(cell int) OutcomeCell) changepoint.Sample {
+	const minRecoveryDeviance = 25
+	var all, later changepoint.Sample
+	for cell := timeline.CurrentStart; cell < len(timeline.Cells); cell++ {
+		spans := getCell(cell)
+		all.Sum, all.Weight = all.Sum+spans.UnsuccessfulCount, all.Weight+spans.Count
+	}
+	latest, maxDeviance := all, float64(minRecoveryDeviance)
+	for cell := len(timeline.Cells) - 1; cell > timeline.CurrentStart && all.GetLevel() >= minAddedShare; cell-- {
+		spans := getCell(cell)
+		later.Sum, later.Weight = later.Sum+spans.UnsuccessfulCount, later.Weight+spans.Count
+		earlier := changepoint.Sample{Sum: all.Sum - later.Sum, Weight: all.Weight - later.Weight}
+		if deviance := changepoint.ComputeBinomialDeviance(earlier, later); later.GetLevel() < earlier.GetLevel() &&
+			deviance > maxDeviance {
+			latest, maxDeviance = later, deviance
+		}
+	}
+	return latest
 }
 
 // findFastFailures sets d.fastFailureCells. A request also gets faster if it tolerates a call that fails fast.

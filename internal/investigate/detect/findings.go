@@ -47,12 +47,14 @@ type Findings struct {
 	HasDetails bool      `cbor:"17,keyasint,omitempty"`
 	// Escalations has the clearest Symptom with IsEscalation of each Kind.
 	Escalations []Symptom `cbor:"31,keyasint,omitempty"`
-	// FoldedShifts has a change of each table's overflow series. It stays on the node that read the rollups.
-	FoldedShifts map[summary.Tables]changepoint.Shift `cbor:"-"`
+	// Folded stays on the node that read the rollups.
+	Folded map[summary.Tables]FoldedTable `cbor:"-"`
 	// IsFolded means that a current operation, error template or host is only part of an overflow series.
 	IsFolded bool `cbor:"33,keyasint,omitempty"`
 	// SuspectPeers have more failed calls, which can be too few for a symptom.
 	SuspectPeers []string `cbor:"34,keyasint,omitempty"`
+	// FailingStops covers the last minutes of the instances that failed requests and then stopped for good.
+	FailingStops model.TimeRange `cbor:"35,keyasint,omitzero"`
 	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.
 	HasInternalRequests bool `cbor:"32,keyasint,omitempty"`
 }
@@ -311,6 +313,14 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	maxSeverity *= math.Cbrt(min(1, d.Timeline.GetDuration(shift.Cells).Seconds()/duration.Seconds()))
 	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, maxSeverity)
 	symptom.HasSamplingChange = symptom.IsTraceable() && d.hasSamplingChange(&shift)
+	symptom.HasFailedCalls = symptom.IsTraceable() && symptom.Kind == Failures && !symptom.IsOutbound &&
+		d.hasFailedCalls(shift.Cells)
 	d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	return shift.IsSignificant()
+}
+
+func (d *detector) hasFailedCalls(cells changepoint.Interval) bool {
+	const minShare = 0.8
+	return float64(summary.SumSpanCells(d.Summary.Calls[cells.First:cells.End]).FailureCount) >=
+		minShare*float64(summary.SumSpanCells(d.Summary.Requests[cells.First:cells.End]).FailureCount)
 }

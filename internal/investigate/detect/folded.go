@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"time"
+
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -12,7 +14,15 @@ var (
 	foldedRateTest  = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.02, MinZ: 3}
 )
 
-// examineFoldedGroups sets FoldedShifts and IsFolded.
+// FoldedTable has the cells in which to compare the members of the overflow series of one table.
+type FoldedTable struct {
+	// Shift is the clearest change of their sum, if that has any.
+	Shift changepoint.Shift
+	// EarlyCells, if not empty, are compared with the current window, for harm that does not move the sum.
+	EarlyCells changepoint.Interval
+}
+
+// examineFoldedGroups sets Folded and IsFolded.
 func (d *detector) examineFoldedGroups() {
 	for _, operation := range d.Summary.Operations {
 		if operation.IsOverflow && operation.Role == semconv.RoleEntry {
@@ -58,10 +68,39 @@ func (d *detector) examineFoldedSeries(
 	series := d.fillSeries(getSample)
 	d.findings.IsFolded = d.findings.IsFolded || series.Sum(d.Timeline.GetCurrent()).Sum > 0
 	shift := d.Timeline.FindShift(series, test)
-	if shift.IsSignificant() && shift.Z > d.findings.FoldedShifts[table].Z {
-		if d.findings.FoldedShifts == nil {
-			d.findings.FoldedShifts = map[summary.Tables]changepoint.Shift{}
-		}
-		d.findings.FoldedShifts[table] = shift
+	folded := d.findings.Folded[table]
+	if shift.IsSignificant() && shift.Z > folded.Shift.Z {
+		folded.Shift = shift
 	}
+	if table != summary.Instances && series.Sum(d.Timeline.GetCurrent()).Sum > 0 {
+		folded.EarlyCells = d.selectEarlyCells(series)
+	}
+	if folded != (FoldedTable{}) {
+		if d.findings.Folded == nil {
+			d.findings.Folded = map[summary.Tables]FoldedTable{}
+		}
+		d.findings.Folded[table] = folded
+	}
+}
+
+// selectEarlyCells returns the baseline or, on an open Timeline, the first minutes of series in the last hour. It is
+// empty if series has no data there.
+func (d *detector) selectEarlyCells(series changepoint.Series) changepoint.Interval {
+	const lookback, minDuration = int64(time.Hour), 5 * time.Minute
+	baseline := changepoint.Interval{End: d.Timeline.CurrentStart}
+	if d.Timeline.IsOpen {
+		baseline.First = d.Timeline.FindCell(baseline, d.Timeline.Cells[baseline.End].Start-lookback)
+		for baseline.First < baseline.End && series[baseline.First].Weight == 0 {
+			baseline.First++
+		}
+		// The first cell can be partial.
+		for baseline.End > baseline.First+2 &&
+			d.Timeline.GetDuration(changepoint.Interval{First: baseline.First + 1, End: baseline.End - 1}) >= minDuration {
+			baseline.End--
+		}
+	}
+	if series.Sum(baseline).Weight == 0 {
+		return changepoint.Interval{}
+	}
+	return baseline
 }

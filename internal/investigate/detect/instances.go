@@ -41,6 +41,7 @@ func (d *detector) examineInstances() {
 	if len(instances) < 2 || !d.hasRecords(model.Traces) {
 		return
 	}
+	d.findFailingStops()
 	if len(d.findings.Rollouts) > 0 {
 		d.examineGroups(groupInstances(instances, func(instance *summary.Instance) string {
 			instance.Host = ""
@@ -89,7 +90,9 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 			shift := d.findOwnShift(shares, firstCell, newShareSearch(failureTest))
 			if !d.isDueToMix(Failures, &shift, shares.Sum(shift.Cells).Weight) {
 				d.examineEscalation(failures.describeGroup(&group), shares, &shift, newShareSearch(failureTest))
-				d.addGroupShift(&failures, &group, shift)
+				if d.addGroupShift(&failures, &group, shift); failures.Shift == shift {
+					failures.LikelyEnd = d.Timeline.FindLikelyEnd(shares, failureTest, &shift)
+				}
 			}
 		}
 		if !canHaveLatencyShift(&group, minLevel) {
@@ -208,6 +211,9 @@ func (d *detector) addGroupShift(strongest *groupSymptom, group *summary.Instanc
 	if symptom := strongest.describeGroup(group); !d.verifyOngoing(&symptom, &shift) {
 		return
 	}
+	if shift.IsOngoing && shift.Effect >= 1 && d.hasEndedWithService(strongest.Kind, group, shift) {
+		return
+	}
 	isSustained := shift.IsSignificant() && shift.ShiftedCellCount >= minShiftedCellCount &&
 		d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(time.Minute) &&
 		(strongest.Kind != Latency || isHarmfulDelay(&shift))
@@ -217,22 +223,42 @@ func (d *detector) addGroupShift(strongest *groupSymptom, group *summary.Instanc
 	}
 	if isStronger(&shift, &strongest.Shift) {
 		strongest.Host, strongest.Version, strongest.Shift = group.Host, group.Version, shift
-		strongest.isSustained = isSustained
+		strongest.isSustained, strongest.LikelyEnd = isSustained, 0
 		strongest.IsConfined = isSustained && d.areOthersUnaffected(strongest.Kind, group, &shift)
 	}
 }
 
-// areOthersUnaffected reports whether the requests outside group have gained less harm during shift than half of that
-// of group, or than chance gives.
-func (d *detector) areOthersUnaffected(kind Kind, group *summary.Instance, shift *changepoint.Shift) bool {
-	const minRequestCount, chanceZ = 30, 2.5
-	var own, others [2]changepoint.Sample
+// hasEndedWithService reports whether harm of all requests has ended during shift, and group has been no worse than the
+// others since. The few requests of one group can fail to show that end.
+func (d *detector) hasEndedWithService(kind Kind, group *summary.Instance, shift changepoint.Shift) bool {
+	const minZ = 3
+	index := slices.IndexFunc(d.findings.Symptoms, func(other Symptom) bool {
+		return other.Kind == kind && other.Name == "" && !other.IsOutbound && !other.IsOngoing &&
+			shift.Cells.First < other.Cells.End && other.Cells.End < shift.Cells.End
+	})
+	if index < 0 {
+		return false
+	}
+	shift.Cells.First = d.findings.Symptoms[index].Cells.End
+	own, others := d.splitRequests(kind, group, &shift)
+	remainder := changepoint.CompareSamples(others[1], own[1], d.getGroupTest(kind))
+	return others[1].Weight > own[1].Weight/2 && (remainder.Effect < 1 || remainder.Z < minZ)
+}
+
+// getGroupTest returns the test of the samples of splitRequests.
+func (d *detector) getGroupTest(kind Kind) changepoint.Test {
+	if kind == Latency {
+		return changepoint.Test{UnitVariance: estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])}
+	}
+	return failureTest
+}
+
+// splitRequests returns the failure shares or the levels of group and of the others, in the baseline and during shift.
+func (d *detector) splitRequests(
+	kind Kind, group *summary.Instance, shift *changepoint.Shift,
+) (own, others [2]changepoint.Sample) {
 	for window, cells := range [...]changepoint.Interval{shift.BaselineCells, shift.Cells} {
-		var all summary.SpanCell
-		for cell := cells.First; cell < cells.End; cell++ {
-			all.Add(&d.Summary.Requests[cell])
-		}
-		total := sumInstanceCells(group, cells)
+		all, total := summary.SumSpanCells(d.Summary.Requests[cells.First:cells.End]), sumInstanceCells(group, cells)
 		if kind == Latency {
 			all.FailureCount, total.FailureCount = all.LevelSum, total.LevelSum
 		}
@@ -241,15 +267,22 @@ func (d *detector) areOthersUnaffected(kind Kind, group *summary.Instance, shift
 			Sum: float64(all.FailureCount) - own[window].Sum, Weight: float64(all.Count) - own[window].Weight,
 		}
 	}
-	test := failureTest
-	if kind == Latency {
-		test = changepoint.Test{UnitVariance: estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])}
+	return own, others
+}
+
+// areOthersUnaffected reports whether the requests outside group have gained less harm during shift than half of that
+// of group, or than chance gives.
+func (d *detector) areOthersUnaffected(kind Kind, group *summary.Instance, shift *changepoint.Shift) bool {
+	const minRequestCount, chanceZ = 30, 2.5
+	own, others := d.splitRequests(kind, group, shift)
+	usual, ownUsual := others[0].GetLevel(), others[0].GetLevel()
+	if own[0].Weight >= minRequestCount { // The others can include a host that has always been worse.
+		ownUsual = min(usual, own[0].GetLevel())
 	}
-	usual := others[0].GetLevel()
-	ownExcess, otherExcess := own[1].Sum-usual*own[1].Weight, others[1].Sum-usual*others[1].Weight
+	ownExcess, otherExcess := own[1].Sum-ownUsual*own[1].Weight, others[1].Sum-usual*others[1].Weight
 	return min(others[0].Weight, others[1].Weight) >= minRequestCount && 4*(others[1].GetLevel()-usual) <
-		own[1].GetLevel()-usual &&
-		(otherExcess < ownExcess/2 || changepoint.CompareSamples(others[0], others[1], test).Z < chanceZ)
+		own[1].GetLevel()-ownUsual &&
+		(otherExcess < ownExcess/2 || changepoint.CompareSamples(others[0], others[1], d.getGroupTest(kind)).Z < chanceZ)
 }
 
 // combineGroups reports whether the sustained shifts together are clear harm, which needs no sample to confirm it.

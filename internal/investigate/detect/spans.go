@@ -83,6 +83,9 @@ func (d *detector) examineSpans() {
 		d.examineCalls(calls, cells)
 		d.examineCallRatio(calls, cells)
 	}
+	if d.findings.HasCalls {
+		d.examineOwnEscalations()
+	}
 }
 
 func (d *detector) hasInternalRequests() bool {
@@ -211,7 +214,7 @@ func (d *detector) isDueToMix(kind Kind, shift *changepoint.Shift, requestCount 
 	if kind == Rejections {
 		test = rejectionTest
 	}
-	var expected changepoint.Sample
+	var usual, expected changepoint.Sample // Of the whole service, with its earlier and with its new mix.
 	for _, operation := range d.Summary.Operations {
 		if operation.Role != semconv.RoleEntry || shift.Effect < 1 {
 			continue
@@ -230,10 +233,11 @@ func (d *detector) isDueToMix(kind Kind, shift *changepoint.Shift, requestCount 
 			share = float64(before.FailureCount) / float64(before.Count)
 		}
 		expected.Sum, expected.Weight = expected.Sum+share*float64(after.Count), expected.Weight+float64(after.Count)
+		usual.Sum, usual.Weight = usual.Sum+share*float64(before.Count), usual.Weight+float64(before.Count)
 	}
 	remainder := changepoint.CompareSamples(expected,
 		changepoint.Sample{Sum: shift.Current * requestCount, Weight: requestCount}, test)
-	return expected.GetLevel()-shift.Baseline > (shift.Current-shift.Baseline)/3 &&
+	return expected.GetLevel()-max(usual.GetLevel(), shift.Baseline) > (shift.Current-shift.Baseline)/3 &&
 		(remainder.Effect < 1 || remainder.Z < minZ)
 }
 
@@ -250,6 +254,8 @@ func (d *detector) examineShare(
 		return // Each operation has a test of its own.
 	}
 	d.examineEscalation(symptom, shares, &shift, newShareSearch(test))
+	symptom.IsGradual = d.Timeline.IsGradual(shares, &shift)
+	symptom.LikelyEnd = d.Timeline.FindLikelyEnd(shares, test, &shift)
 	earlier := shares.Sum(changepoint.Interval{End: shift.BaselineCells.First})
 	symptom.CanBeChronic = shift.IsSignificant() && earlier.GetLevel() >= (shift.Baseline+shift.Current)/2 &&
 		earlier.Weight >= shares.Sum(shift.BaselineCells).Weight
@@ -320,7 +326,7 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	levels := d.fillLevels(cells, offsets)
 	shift := FindDurationShift(d.Timeline, levels, variance, latencyRatio, latencyMargin)
 	d.examineEscalation(symptom, levels, &shift, newDurationSearch(variance))
-	symptom.BadRate = d.getSpanRate(cells, &shift) / 3
+	symptom.BadRate, symptom.IsGradual = d.getSpanRate(cells, &shift)/3, d.Timeline.IsGradual(levels, &shift)
 	isCertain := shift.Z >= harmZ && d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(time.Minute)
 	symptom.IsProvisional = d.isPause(&shift) || !isCertain && !isHarmfulDelay(&shift)
 	symptom.IsTooRecent = symptom.IsProvisional && shift.Cells.End == len(cells) && isSlowAtEnd(cells, &shift)

@@ -97,6 +97,14 @@ type Symptom struct {
 	GradualVersion string `cbor:"49,keyasint,omitzero"`
 	// CanBeChronic marks failures that were about as frequent in all the data before their baseline.
 	CanBeChronic bool `cbor:"50,keyasint,omitzero"`
+	// IsGradual marks requests whose rate, failures or typical latency have risen over many minutes.
+	IsGradual bool `cbor:"51,keyasint,omitzero"`
+	// IsOwn marks an escalation of the failures or the time of the requests outside their calls.
+	IsOwn bool `cbor:"52,keyasint,omitzero"`
+	// LikelyEnd is the time at which failures or error logs have most likely ended. They can be too few to show that.
+	LikelyEnd int64 `cbor:"53,keyasint,omitzero"`
+	// HasFailedCalls marks failed requests during which Service has had about as many failed calls.
+	HasFailedCalls bool `cbor:"54,keyasint,omitzero"`
 	// IsConfirmedByBacklog marks a silent consumer that counts as Unavailable, but can be slow and have late records.
 	IsConfirmedByBacklog bool `cbor:"-"`
 	// Onset, if not empty, is the part of a long first cell in which the shift starts.

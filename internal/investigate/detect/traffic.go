@@ -35,7 +35,9 @@ func (d *detector) examineTraffic() {
 			rates[cell] = changepoint.Sample{}
 		}
 	}
-	d.addObservation(symptom, d.Timeline.FindShift(rates, surgeTest))
+	surge, observation := d.Timeline.FindShift(rates, surgeTest), symptom
+	observation.IsGradual = d.Timeline.IsGradual(rates, &surge)
+	d.addObservation(observation, surge)
 	if !drop.IsSignificant() || d.Timeline.GetDuration(drop.Cells) < d.Timeline.LimitDuration(minAbsence) ||
 		isPartial && d.isWaitingForMessages(drop.Cells) {
 		return
@@ -118,6 +120,10 @@ func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) 
 		return drop, false
 	}
 	partialDrop := timeline.FindShift(rates, partialDropTest)
+	if isDiluted(timeline, &partialDrop) {
+		partialDrop.Strength, partialDrop.Effect, partialDrop.HasOnset = 1, 1, false
+		return partialDrop, true
+	}
 	if !partialDrop.IsSignificant() || partialDrop.Current < partialDrop.Baseline/10 ||
 		timeline.GetDuration(partialDrop.Cells) < timeline.LimitDuration(time.Minute) {
 		return drop, false
@@ -126,6 +132,16 @@ func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) 
 	// Its severity is on the scale of any other loss.
 	partialDrop.Effect = min(partialDrop.Effect, 1)
 	return partialDrop, true
+}
+
+// isDiluted reports whether drop can be significant once the long cell at its onset is read in shorter ones.
+func isDiluted(timeline *changepoint.Timeline, drop *changepoint.Shift) bool {
+	const minEffect, maxAge = 0.6, 4 * time.Hour
+	if !timeline.IsOpen || drop.IsSignificant() || drop.Effect < minEffect || !drop.IsOngoing {
+		return false
+	}
+	onset := timeline.GetOnsetTimes(drop.Cells.First)
+	return time.Duration(onset.End-onset.Start) >= time.Hour && timeline.GetDuration(drop.Cells) <= maxAge
 }
 
 // fillRequestRates returns the requests per second before sampling, from the first record of the service.

@@ -25,15 +25,14 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail)
 	for symptomIndex := range r.Symptoms {
 		symptom := &r.Symptoms[symptomIndex]
 		before, baselineCount := r.collectTrails(usual, baseline[symptom.Service], symptom, sample.Windows.Baseline)
-		spans := current[symptom.Service]
-		if symptom.Host+symptom.Version != "" {
-			spans = slices.DeleteFunc(slices.Clone(spans), func(span *callgraph.Span) bool {
-				origin := span.GetOrigin()
-				return origin.Host != cmp.Or(symptom.Host, origin.Host) ||
-					origin.Version != cmp.Or(symptom.Version, origin.Version)
-			})
+		if symptom.Host != "" && symptom.Kind == detect.Failures { // Another host can always have been worse.
+			own, ownCount := r.collectTrails(usual, symptom.selectGroup(baseline[symptom.Service]), symptom,
+				sample.Windows.Baseline)
+			if isHealthier(own, ownCount, before, baselineCount) {
+				before, baselineCount = own, ownCount
+			}
 		}
-		after, currentCount := r.collectTrails(usual, spans, symptom, symptom.Times)
+		after, currentCount := r.collectTrails(usual, symptom.selectGroup(current[symptom.Service]), symptom, symptom.Times)
 		var totalExcess float64
 		var significant []*Trail
 		for _, trail := range after {
@@ -65,6 +64,29 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail)
 		}
 	}
 	return trails
+}
+
+// selectGroup returns those of spans that have the host and the version of s, if it has any.
+func (s *tracedSymptom) selectGroup(spans []*callgraph.Span) []*callgraph.Span {
+	if s.Host+s.Version == "" {
+		return spans
+	}
+	return slices.DeleteFunc(slices.Clone(spans), func(span *callgraph.Span) bool {
+		origin := span.GetOrigin()
+		return origin.Host != cmp.Or(s.Host, origin.Host) || origin.Version != cmp.Or(s.Version, origin.Version)
+	})
+}
+
+// isHealthier reports whether the bad share of ownCount spans is below that of allCount spans beyond chance.
+func isHealthier(own []*Trail, ownCount float64, all []*Trail, allCount float64) bool {
+	samples := [...]changepoint.Sample{{Weight: ownCount}, {Weight: allCount}}
+	for index, trails := range [...][]*Trail{own, all} {
+		for _, trail := range trails {
+			samples[index].Sum += float64(len(trail.spans))
+		}
+	}
+	return samples[0].GetLevel() < samples[1].GetLevel() &&
+		changepoint.ComputeBinomialDeviance(samples[0], samples[1]) >= minOriginDeviance
 }
 
 func groupByService(spans []*callgraph.Span) map[string][]*callgraph.Span {
@@ -101,6 +123,11 @@ func (r *TraceRequest) collectTrails(
 		spanCount++
 		var source contribution
 		switch {
+		case symptom.Kind == detect.Latency && symptom.IsOwn:
+			if span.OwnNanos <= getSlowThreshold(usual.findUsual(span).ownTimes) {
+				continue
+			}
+			source = newContribution(span, detect.Latency)
 		case symptom.Kind == detect.Latency && usual.isSlow(span):
 			source = usual.traceLatency(span)
 		case symptom.Kind != detect.Latency && span.Outcome == getOutcome(symptom.Kind):

@@ -103,6 +103,9 @@ func (l *localizer) assignHarm(symptom *detect.Symptom, isVisited map[*detect.Sy
 			responsibleService = candidate.Service
 		}
 	}
+	if symptom.HasFailedCalls && responsibleService == symptom.Service && l.findCandidate(symptom.Service) == nil {
+		return nil // Neither a trace nor a symptom shows where those calls fail.
+	}
 	return l.assignSymptom(symptom, responsibleService, l.estimateOwnShare(symptom))
 }
 

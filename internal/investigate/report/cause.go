@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
@@ -203,6 +204,12 @@ func (p *CausePlan) describeAlternative() string {
 	case d.RejectingService != "":
 		return fmt.Sprintf(" The data does not show whether those requests are wrong or %s has lost what they ask for.",
 			d.RejectingService)
+	case d.GetSymptom().IsTraceable() && d.GetSymptom().BaselineCells == changepoint.Interval{}:
+		return " No record shows a healthy time, so that can always have been so."
+	case d.GetSymptom().IsPartialLoss() && d.Kind == attribution.KindTraffic:
+		return " A sudden fall of the demand, or sampling that the records do not state, gives the same data."
+	case d.GetSymptom().Kind == detect.MissingLogs && 3*d.GetSymptom().Current > d.GetSymptom().Baseline:
+		return " A new cache or branch that needs the step less often gives the same data."
 	case d.GetSymptom().CanBeChronic:
 		return " That was as frequent before the baseline, so it is a relapse, or chronic with a pause."
 	default:

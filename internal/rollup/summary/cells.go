@@ -87,6 +87,14 @@ func (c *SpanCell) AddSpan(durationNanos int64, outcome semconv.Outcome) {
 	}
 }
 
+// SumSpanCells returns the sum of cells.
+func SumSpanCells(cells []SpanCell) (total SpanCell) {
+	for cell := range cells {
+		total.Add(&cells[cell])
+	}
+	return total
+}
+
 // GetAdjustedCount returns the number of spans before sampling.
 func (c *SpanCell) GetAdjustedCount() float64 {
 	return float64(c.Count) + float64(c.ExtraWeight)/WeightScale

@@ -190,7 +190,7 @@ func (d *detector) detectLostThroughput() {
 	if !d.timeline.IsLasting(&shift) || !shift.IsSignificant() ||
 		countShiftedCells(rates, &shift) < minCellCount ||
 		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
-		!isPartial && 2*shift.Current >= findLowLevel(rates[shift.BaselineCells.First:steadyEnd]) {
+		!isPartial && 2*shift.Current >= d.findLowLevel(rates[:steadyEnd], shift.BaselineCells.First) {
 		return
 	}
 	var symptom *detect.Symptom

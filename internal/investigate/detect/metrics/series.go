@@ -202,12 +202,13 @@ func (d *detector) isPersistent(series changepoint.Series, shift *changepoint.Sh
 		(shift.IsOngoing || d.timeline.GetDuration(shift.Cells) >= time.Minute)
 }
 
-// findLowLevel returns the second percentile of the levels of series.
-func findLowLevel(series changepoint.Series) float64 {
-	levels := []float64{findMaxLevel(series)}
-	for _, sample := range series {
-		if sample.Weight > 0 {
-			levels = append(levels, sample.GetLevel())
+// findLowLevel returns the second percentile of the levels of the minutes of series from firstCell. A shorter cell can
+// have the points of only some instances.
+func (d *detector) findLowLevel(series changepoint.Series, firstCell int) float64 {
+	levels := []float64{findMaxLevel(series[firstCell:])}
+	for cells := (changepoint.Interval{First: firstCell, End: firstCell + 1}); cells.End <= len(series); cells.End++ {
+		if total := series.Sum(cells); total.Weight > 0 && d.timeline.GetDuration(cells) >= time.Minute {
+			levels, cells.First = append(levels, total.GetLevel()), cells.End
 		}
 	}
 	slices.Sort(levels)

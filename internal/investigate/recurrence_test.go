@@ -1,0 +1,159 @@
+package investigate
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestAnalyzeTakesNoPeriodicBacklogForHarm(t *testing.T) {
+	for name, test := range map[string]struct {
+		period, start, lastFactor float64
+		isHarm                    bool
+	}{
+		"every 20 minutes": {1200, -9000, 1, false}, "hourly": {3600, -9000, 1, false},
+		"higher than before": {1200, -9000, 5, true}, "since 45 minutes": {1200, -2700, 1, true},
+	} {
+		getLevel := func(seconds float64) float64 { // Each backlog lasts 5 minutes, and the last began 200 s ago.
+			isHigh := seconds > test.start && math.Mod(seconds+200+36000, test.period) < 300
+			return selectValue(isHigh, selectValue(seconds > -300, test.lastFactor, 1), 0.001)
+		}
+		t.Run("spans "+name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			data.addDelayedMessages(-9000, 0, func(seconds float64) float64 { return 40 * getLevel(seconds) })
+			checkCauses(t, data.analyze(t, Request{}), selectValue(test.isHarm, "mailer service map[]", ""))
+		})
+		t.Run("metric "+name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := -9000.0; seconds < 0; seconds += 15 {
+				data.addRow(model.Metrics, testInstance{service: "kafka"}, seconds,
+					blocktest.Row{"name": "kafka_consumergroup_lag", "value": 3000 * getLevel(seconds)})
+			}
+			checkCauses(t, data.analyze(t, Request{}), selectValue(test.isHarm, "kafka service map[]", ""))
+		})
+	}
+}
+
+func TestAnalyzeTakesNoSawtoothOfMemoryForExhaustion(t *testing.T) {
+	for peak, expected := range map[float64]string{0.92: "", 1: "payments resource map[]"} {
+		t.Run(fmt.Sprint(peak), func(t *testing.T) {
+			t.Parallel()
+			data, instance := newTelemetry(), testInstance{service: "payments"}
+			for seconds := -7200.0; seconds < 0; seconds += 15 {
+				share := 0.3 + (peak-0.3)*math.Mod(seconds+8985, 1800)/1785
+				for name, value := range map[string]float64{
+					"container_memory_working_set_bytes": share, "container_spec_memory_limit_bytes": 1,
+				} {
+					data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": name, "value": 1e9 * value})
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{}), expected)
+		})
+	}
+}
+
+// newFlappingCallee returns requests whose callee fails for 70 s of every 180 s from start. The last burst began
+// burstAge seconds ago.
+func newFlappingCallee(seed uint64, start, burstAge float64) *testTelemetry {
+	data := newSeededTelemetry(seed)
+	for seconds := range data.generateTimes(-1500, 0, 3) {
+		isFailing := seconds > start && math.Mod(seconds+burstAge+3600, 180) < 70
+		data.addRequest(seconds, data.drawHop("payments", 6, 0.001), data.drawHop("fraud", 6, selectValue(isFailing, 0.7, 0)))
+	}
+	return data
+}
+
+func TestAnalyzeNamesAFlappingCalleeBetweenItsBursts(t *testing.T) {
+	for _, burstAge := range []float64{20, 110, 160} {
+		t.Run(fmt.Sprint(burstAge), func(t *testing.T) {
+			t.Parallel()
+			checkCauses(t, newFlappingCallee(1, -720-burstAge, burstAge).analyze(t, Request{}), "fraud service map[]")
+		})
+	}
+}
+
+func TestAnalyzeBlamesNoCallerOfACalleeThatHasAlwaysFlapped(t *testing.T) {
+	for _, test := range []struct {
+		seed     uint64
+		burstAge float64
+	}{{801, 10}, {914, 20}, {872, 60}, {978, 70}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			result := newFlappingCallee(test.seed, -1500, test.burstAge).analyze(t, Request{})
+			if causes := formatCauses(result); causes != "" && causes != "fraud service map[]" {
+				t.Errorf("causes=%q, expected fraud or none", causes)
+			}
+		})
+	}
+}
+
+func TestAnalyzeEndsTheFailuresOfDrainingInstancesWithTheirRollout(t *testing.T) {
+	for _, seed := range []uint64{0, 4, 5, 9} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			data := newSeededTelemetry(seed)
+			for seconds := range data.generateTimes(-1500, 0, 4) {
+				hop := data.drawHop("payments", 6, 0.002)
+				if stopTime := -400 + 50*float64(hop.index); seconds > stopTime {
+					hop.version, hop.index = "v2", hop.index+6
+				} else if seconds > stopTime-5 {
+					hop.status = 500
+				}
+				data.addRequest(seconds, data.drawHop("gateway", 2, 0.001), hop)
+			}
+			checkCauses(t, data.analyze(t, Request{}), "")
+		})
+	}
+}
+
+func TestAnalyzeTakesNoRecoveryFromAPartialOutageForASlowdown(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			data := newSeededTelemetry(seed)
+			for seconds := range data.generateTimes(-3600, 0, 3) {
+				hop := data.drawHop("payments", 6, selectValue(-1900 < seconds && seconds < -90, 0.4, 0))
+				hop.ownMillis = selectValue(hop.status == 200, 120.0, 1)
+				data.addRequest(seconds, hop)
+			}
+			checkCauses(t, data.analyze(t, Request{}), "")
+		})
+	}
+}
+
+func TestAnalyzeFindsANewlyFailingHostBesideOneThatHasAlwaysFailed(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 12) {
+		hop := data.drawHop("payments", 6, 0)
+		if hop.index == 3 && data.Float64() < 0.5 || hop.index == 5 && seconds > -400 && data.Float64() < 0.1 {
+			hop.status = 500
+		}
+		data.addRequest(seconds, hop)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "payments host map[host.name:payments-5]")
+}
+
+func TestAnalyzeStatesThatAHostCanAlwaysHaveFailed(t *testing.T) {
+	for name, expected := range map[string]string{"POST /webhooks": "", "": "payments host map[host.name:payments-0]"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-900, 0, 8) {
+				hop := data.drawHop("payments", 4, 0)
+				if hop.index == 0 {
+					hop.name, hop.status = name, selectValue(data.Float64() < 0.2, 500, 200)
+				}
+				data.addRequest(seconds, hop)
+			}
+			result := data.analyze(t, Request{})
+			checkCauses(t, result, expected)
+			checkAlternative(t, result, "can always have been so", expected != "")
+		})
+	}
+}
