@@ -38,8 +38,8 @@ func TestQueueDelayIsFoundAmongManyServices(t *testing.T) {
 }
 
 // addDelayedMessages adds a message every 4 s from start. mailer processes it after getDelay of the time of its processing.
-func (d *testTelemetry) addDelayedMessages(start, end float64, getDelay func(seconds float64) float64) {
-	for seconds := start; seconds < end; seconds += 4 {
+func (d *testTelemetry) addDelayedMessages(start float64, getDelay func(seconds float64) float64) {
+	for seconds := start; seconds < 0; seconds += 4 {
 		sent := seconds - getDelay(seconds)
 		producer := d.addSpan(testInstance{service: "orders"}, nil,
 			blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, sent-0.002, sent)
@@ -60,7 +60,7 @@ func TestAnalyzeFindsABacklogOfAnyAge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
-			data.addDelayedMessages(test.onset-1200, 0, func(seconds float64) float64 {
+			data.addDelayedMessages(test.onset-1200, func(seconds float64) float64 {
 				return selectValue(seconds > test.onset, 90, test.earlierDelay)
 			})
 			checkCauses(t, data.analyze(t, Request{Service: "mailer"}), test.expected)
@@ -73,7 +73,7 @@ func TestAnalyzeCallsNoLateConsumerUnavailable(t *testing.T) {
 		t.Run(fmt.Sprint(backlogStart), func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
-			data.addDelayedMessages(-1800, 0, func(float64) float64 { return 0.05 })
+			data.addDelayedMessages(-1800, func(float64) float64 { return 0.05 })
 			for seconds := -1800.0; seconds < 0; seconds += 15 {
 				data.addRow(model.Metrics, testInstance{service: "kafka"}, seconds, blocktest.Row{
 					"name": "kafka_consumergroup_lag", "value": 5 + 10*max(0, seconds-backlogStart),

@@ -24,7 +24,7 @@ func TestAnalyzeTakesNoPeriodicBacklogForHarm(t *testing.T) {
 		t.Run("spans "+name, func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
-			data.addDelayedMessages(-9000, 0, func(seconds float64) float64 { return 40 * getLevel(seconds) })
+			data.addDelayedMessages(-9000, func(seconds float64) float64 { return 40 * getLevel(seconds) })
 			checkCauses(t, data.analyze(t, Request{}), selectValue(test.isHarm, "mailer service map[]", ""))
 		})
 		t.Run("metric "+name, func(t *testing.T) {
