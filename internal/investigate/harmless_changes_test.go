@@ -37,6 +37,37 @@ func TestAnalyzeTakesNoScheduledConsumerForAStoppedOne(t *testing.T) {
 	}
 }
 
+func TestAnalyzeTakesNoQuietHostThatWasAlwaysSlowForACause(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 4 {
+		getCount := func(seconds float64) float64 { return selectValue(index == 0 && seconds < -400, 1.0, 20) }
+		instance := testInstance{service: "gateway", index: index}
+		data.addCounter(instance, -1800, blocktest.Row{"name": "http_request_duration_milliseconds_count"},
+			func(seconds float64) float64 { return getCount(seconds) * selectValue(index == 0, 1.0, 3) })
+		data.addCounter(instance, -1800, blocktest.Row{"name": "http_request_duration_milliseconds_sum"},
+			func(seconds float64) float64 { return getCount(seconds) * selectValue(index == 0, 300.0, 150) })
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeTakesNoHealthyTimeAfterASlowdownForFastFailures(t *testing.T) {
+	t.Parallel()
+	// A tail sampler keeps every slow request, so its failures are a small share of those during a slowdown.
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, 0, 3) {
+		isSlow := seconds > -320 || -2100 < seconds && seconds < -1800
+		hop := data.drawHop("payments", 1, selectValue(isSlow, 0.03, 0.33))
+		hop.ownMillis = selectValue(isSlow, 320.0, 20)
+		data.addRequest(seconds, hop)
+	}
+	result := data.analyze(t, Request{})
+	checkCauses(t, result, paymentsCause)
+	if len(result.Causes) > 0 && result.Causes[0].Onset.UnixNano() < convertSeconds(-340) {
+		t.Errorf("summary=%q, expected the onset of the second slowdown", result.Summary)
+	}
+}
+
 func TestAnalyzeTakesNoCacheOfACallerForLostRequests(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
@@ -73,8 +74,8 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 		return err
 	})
 	for index, name := range names {
-		if !a.scope.AddQueueDelay(name, slices.Concat(deliveries[index].Deliveries[:]...)) {
-			a.scope.AddStandingQueueDelay(name, earliestDeliveries[index].Deliveries)
+		if !a.scope.AddQueueDelay(name, slices.Concat(deliveries[index].Deliveries[:]...)) && err == nil {
+			err = a.addStandingQueueDelay(ctx, name, earliestDeliveries[index].Deliveries, windows.Current, isSmall)
 		}
 		if deliveries[index].HasLostProducers || earliestDeliveries[index].HasLostProducers {
 			a.omissions = append(a.omissions,
@@ -82,6 +83,32 @@ func (a *analysis) measureQueueDelays(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// addStandingQueueDelay compares the current deliveries with the earliest ones. If the rise is too small for an onset
+// of that age, it searches for a later time without the delay, which has a lower threshold.
+func (a *analysis) addStandingQueueDelay(
+	ctx context.Context, consumer string, earliest [2][]localize.Delivery, current model.TimeRange, isSmallTenant bool,
+) error {
+	const minAgeNanos, lengthNanos = 90 * minute, 5 * minute
+	if len(earliest[0]) == 0 {
+		return nil
+	}
+	maxAgeNanos := current.End - earliest[0][0].Consumer.EndNanos
+	if a.scope.AddStandingQueueDelay(consumer, earliest, time.Duration(maxAgeNanos)) ||
+		!localize.HasLongerDelay(earliest) {
+		return nil
+	}
+	for ageNanos := minAgeNanos; ageNanos < maxAgeNanos; ageNanos *= 2 {
+		end := model.FloorTime(current.End-ageNanos, minute)
+		result, err := a.readDeliveries(ctx, consumer,
+			callgraph.Windows{Baseline: model.TimeRange{Start: end - lengthNanos, End: end}, Current: current}, isSmallTenant)
+		// The delay was present at half of that age.
+		if err != nil || a.scope.AddStandingQueueDelay(consumer, result.Deliveries, time.Duration(ageNanos/2)) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *analysis) readDeliveries(

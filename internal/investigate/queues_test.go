@@ -90,3 +90,14 @@ func TestAnalyzeCallsNoLateConsumerUnavailable(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeRaisesTheThresholdOfABacklogOnlyWithItsAge(t *testing.T) {
+	for onset, expected := range map[float64]string{-4200: "mailer service map[]", -80_000: ""} {
+		t.Run(fmt.Sprint(onset), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			data.addDelayedMessages(-88_000, func(seconds float64) float64 { return selectValue(seconds > onset, 9.0, 1) })
+			checkCauses(t, data.analyze(t, Request{Service: "mailer"}), expected)
+		})
+	}
+}

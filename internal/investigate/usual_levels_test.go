@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -96,6 +97,25 @@ func TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt(t *testing.T)
 				}
 			}
 			checkCauses(t, data.analyze(t, Request{}), expected)
+		})
+	}
+}
+
+func TestAnalyzeFindsHeapsThatStayFull(t *testing.T) {
+	for _, hostCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(hostCount), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for index := range hostCount {
+				for seconds := -5400.0; seconds < 0; seconds += 15 {
+					share := selectValue(seconds > -420, 0.95, 0.3+0.68*math.Mod(seconds+5400+75*float64(index), 300)/285)
+					for name, value := range map[string]float64{"jvm.memory.used": share, "jvm.memory.limit": 1} {
+						data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds,
+							blocktest.Row{"name": name, "value": 1e9 * value})
+					}
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{}), "payments resource map[]")
 		})
 	}
 }

@@ -123,8 +123,7 @@ func (t *Timeline) findOngoingShift(series Series, test *Test, incidentCount int
 func (t *Timeline) compareWithEarlierCells(series Series, test *Test, onset int) Shift {
 	baseline := t.selectBaseline(series, onset)
 	shift := t.compareWindows(series, test, baseline, Interval{onset, len(series)})
-	// Normal levels drift, so the threshold rises by a quarter for each doubling of the age beyond minLookback.
-	shift.Effect /= 1 + math.Log2(max(t.GetDuration(shift.Cells).Seconds()/minLookback.Seconds(), 1))/4
+	shift.Effect /= GetAgeFactor(t.GetDuration(shift.Cells))
 	shift.Strength = min(shift.Strength, shift.Effect)
 	// One cell shows no variance, so it is a baseline only if it is long, and its records have a known one.
 	isMeasurable := series.CountCells(baseline) >= 2 ||
@@ -134,6 +133,12 @@ func (t *Timeline) compareWithEarlierCells(series Series, test *Test, onset int)
 		return Shift{}
 	}
 	return shift
+}
+
+// GetAgeFactor returns the factor of the threshold of a shift that began age ago. Normal levels drift, so it rises by a
+// quarter for each doubling of age beyond minLookback.
+func GetAgeFactor(age time.Duration) float64 {
+	return 1 + math.Log2(max(age.Seconds()/minLookback.Seconds(), 1))/4
 }
 
 // findEndedShift returns the shift from which series has recovered after the cell minEnd, wherever it began.

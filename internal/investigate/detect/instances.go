@@ -228,15 +228,15 @@ func (d *detector) addGroupShift(strongest *groupSymptom, group *summary.Instanc
 	}
 }
 
-// hasEndedWithService reports whether harm of all requests has ended during shift, and group has been no worse than the
-// others since. The few requests of one group can fail to show that end.
+// hasEndedWithService reports whether harm that the other groups shared has ended during shift, and group has been no
+// worse than they since. The few requests of one group can fail to show that end.
 func (d *detector) hasEndedWithService(kind Kind, group *summary.Instance, shift changepoint.Shift) bool {
 	const minZ = 3
 	index := slices.IndexFunc(d.findings.Symptoms, func(other Symptom) bool {
 		return other.Kind == kind && other.Name == "" && !other.IsOutbound && !other.IsOngoing &&
 			shift.Cells.First < other.Cells.End && other.Cells.End < shift.Cells.End
 	})
-	if index < 0 {
+	if index < 0 || d.areOthersUnaffected(kind, group, &shift) {
 		return false
 	}
 	shift.Cells.First = d.findings.Symptoms[index].Cells.End

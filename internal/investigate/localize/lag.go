@@ -50,6 +50,12 @@ func (d Delivery) IsDelayedBeyond(baseline Delivery) bool {
 	return d.GetDelay() >= minDelayRatio*baseline.GetDelay()+int64(delayMargin)
 }
 
+// HasLongerDelay reports whether the median delay of the later deliveries is harm, compared with that of the earlier.
+func HasLongerDelay(deliveries [2][]Delivery) bool {
+	return min(len(deliveries[0]), len(deliveries[1])) > 0 &&
+		findMedianDelivery(deliveries[1]).IsDelayedBeyond(findMedianDelivery(deliveries[0]))
+}
+
 // ComputeMedianDelay returns the nanoseconds for which most of deliveries have waited, or 0 without any.
 func ComputeMedianDelay(deliveries []Delivery) int64 {
 	if len(deliveries) == 0 {
@@ -75,26 +81,26 @@ func (s *Scope) AddQueueDelay(service string, deliveries []Delivery) bool {
 }
 
 // AddStandingQueueDelay is AddQueueDelay for the deliveries of a baseline that can precede s.Timeline, and those of the
-// current window. The symptom has no BaselineCells.
-func (s *Scope) AddStandingQueueDelay(service string, deliveries [2][]Delivery) {
-	const thresholdFactor = 2.5 // As for any onset of a day ago.
+// current window. Its threshold is that of an onset of the given age. The symptom has no BaselineCells.
+func (s *Scope) AddStandingQueueDelay(service string, deliveries [2][]Delivery, age time.Duration) bool {
 	var baseline model.TimeRange
 	for _, delivery := range deliveries[0] {
 		baseline = baseline.Union(model.TimeRange{Start: delivery.Consumer.EndNanos, End: delivery.Consumer.EndNanos + 1})
 	}
 	if baseline.IsEmpty() {
-		return
+		return false
 	}
 	timeline := &changepoint.Timeline{
 		Cells: append([]model.TimeRange{baseline}, s.Timeline.Cells[s.Timeline.CurrentStart:]...), CurrentStart: 1,
 	}
-	shift := s.findDelayShift(service, timeline, slices.Concat(deliveries[:]...), thresholdFactor)
+	shift := s.findDelayShift(service, timeline, slices.Concat(deliveries[:]...), changepoint.GetAgeFactor(age))
 	if shift.IsSignificant() {
 		offset := s.Timeline.CurrentStart - timeline.CurrentStart
 		shift.Cells = changepoint.Interval{First: shift.Cells.First + offset, End: shift.Cells.End + offset}
 		shift.BaselineCells, shift.HasOnset = changepoint.Interval{}, false
 		s.addDelaySymptom(service, shift).BeforeOnset = baseline
 	}
+	return shift.IsSignificant()
 }
 
 // findDelayShift tests the delays of deliveries on timeline. It sets s.Deliveries if the result is significant.

@@ -166,7 +166,12 @@ func (d *detector) detectSaturation(f *family) {
 	if f.Resource == semconv.ResourceCPU || isPool(f) {
 		selection = averageInstance
 	}
+	symptomCount := len(d.symptoms)
 	d.detectExhaustion(f, selection)
+	// One of several heaps is always about to be collected, so their maximum hardly rises when all stay full.
+	if f.Resource == semconv.ResourceMemory && f.Pool != "" && len(d.symptoms) == symptomCount {
+		d.detectExhaustion(f, averageInstance)
+	}
 	if f.Instrument != semconv.Distribution {
 		d.detectExhaustion(f, busiestInstance)
 	}
