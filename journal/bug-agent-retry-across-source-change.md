@@ -8,7 +8,10 @@ new pod on the same volume has another. The requests whose responses the restart
 **Fix.** Each run records the digests of its last 16,384 requests. A later run with another source delivers such a request
 under the source that it had, where the store recognizes it. Dropping it instead would lose it if the tenant or the cluster changed too.
 
+**Failed attempt.** The first version also recorded the requests that it refused. An independent model tester showed that their retries
+reopened the closed source, and windows then waited for it.
+
 **Cost.** One write without a sync for each request, and up to 4.3 MiB outside the spool's limit. An agent of 0.3.0 left no such
 record, and a new directory has none.
 
-**Test.** `TestRetryKeepsTheSourceOfItsFirstAttempt`.
+**Test.** `TestRetryKeepsTheSourceOfItsFirstAttempt`, `TestRefusedRequestTakesTheSourceOfTheNextRun`.

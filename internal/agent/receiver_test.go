@@ -507,3 +507,11 @@ func TestRefusedRequestTakesTheSourceOfTheNextRun(t *testing.T) {
 	h.deliver()
 	h.requireHeaderValues([]string{"X-Source-Id"}, "next")
 }
+
+func TestLogWithoutATimeKeepsTheReceiveTimeOfAnEarlierBuffer(t *testing.T) {
+	h, request := newHarness(t), newLogRequest(0, "")
+	request.ReceiveTime = time.Now().Add(-10 * time.Minute).UnixNano()
+	h.receiveRequests(request)
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Receive-Time"}, fmt.Sprint(request.ReceiveTime))
+}
