@@ -26,7 +26,12 @@ senders twice. A repeated start that continues the schedule is now one sender's,
 | A start within 1% of any sender's end was moved there, although its own sender's delta ends exactly at it. | Exact matches come first, each end once. Ties go to the nearest duration and value. |
 | A start in whole seconds could miss the previous end by over a quarter of the interval. | It matches an end that is truncated or rounded to it. |
 | The first sender of a round overlapped only later deltas, and was omitted once another had moved on. | An overlap with a later delta counts too. |
+| The first delta of a restarted process took another sender's last one for its predecessor. | A delta with an exact start is followed inexactly only later, and at its own interval. |
 
-No seed fails now. `rate` and `increase` are unchanged. Senders that all repeat their start times, or send none, cannot be told apart.
+`rate` and `increase` are unchanged. Only the last four intervals are matched, which takes 0.5 s for 720 steps of 100 senders.
+
+With 600 seeds, no sender with exact starts is miscounted. 4 seeds of senders whose starts are 3 ms late fail (3 before), and 1 of a sender with truncated starts.
+A point has no identity of its sender, so such starts can be nearer to another end than to their own. Senders that all repeat their start times, or send none,
+cannot be told apart either.
 
 **Tests.** `TestInstantRateOfRandomSenders`, `TestInstantRateCountsSendersThatEndInOneMillisecond`.

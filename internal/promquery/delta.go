@@ -344,6 +344,10 @@ func (d *deltaWindow) findPredecessor(index int, hasSuccessor []bool) (predecess
 		endError := d.getTime(candidate) - startMillis
 		durationError := d.getTime(candidate) - d.getStart(candidate) - durationMillis
 		distances := [2]int64{max(endError, -endError), max(durationError, -durationError)}
+		// A sender with exact starts is followed inexactly only by its next process, later and at the same interval.
+		if d.predecessors[candidate] >= 0 && (endError > 0 || 4*distances[1] > durationMillis) {
+			continue
+		}
 		if slices.Compare(distances[:], nearest) <= 0 {
 			predecessor = candidate
 			copy(nearest, distances[:])

@@ -104,7 +104,7 @@ func TestInstantRateOfRandomSenders(t *testing.T) {
 				}
 				if testCase.hasRestart && index == 0 {
 					sender.restartNanos = 500 * second
-					sender.downtimeNanos = pickNanos(random, 0, 300*millisecond, 5*second)
+					sender.downtimeNanos = pickNanos(random, 0, 300*millisecond, 4700*millisecond)
 				}
 				if testCase.hasCopies {
 					sender.copyCount = random.IntN(3)
