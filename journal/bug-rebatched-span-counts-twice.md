@@ -6,8 +6,23 @@
 
 **Cause.** The unit of deduplication is the batch. The two batches have different IDs, and can reach different shards.
 
-**Fix.** None. [Three designs](resent-spans.md) were rejected before. These were examined against the code, and none was built, because each
-breaks a promise that holds today.
+**Fix.** None. Two prototypes were built, and removed after these measurements. Three nodes of 1 GiB with 8 shards, on a busy machine, received batches of 5,000 spans of
+8 hosts from one gateway, which sent 4% of the spans again in other batches. The table has the median of three counts under a pin.
+
+| Distinct spans | Today | All identities on the coordinator | Identities in slices of 200,000 rows |
+|---|---|---|---|
+| 100,000 | 104,000 in 5 ms | Exact in 0.26 s | Exact in 0.12 s |
+| 400,000 | 416,000 in 7 ms | Exact in 1.6 s | Exact in 0.96 s |
+| 1 million | 1,040,000 in 6 ms | 400, for memory | Exact in 0.97 s |
+| 3 million | 3,120,000 in 13 ms | 400, for memory | Exact in 5.2 s |
+
+- Slices are exact and repeat under a pin, since the copies of a span share their end. But they read 0.6 million spans a second, and the target load is 0.4 million.
+  A count of the last 15 minutes would take 10 minutes, so ordinary queries would time out, whether or not any span was resent.
+- Rollups still had 3,120,000, so the services page and investigations disagreed with the queries that they cite as evidence.
+- Only 10 of 120 resent batches reached the shard of their first copy, as chance predicts. A gateway's large batches are spread by their content, so removing copies
+  within a shard, which is safe for pins, would leave about seven in eight.
+
+[Three designs](resent-spans.md) were rejected before. So were these, because each breaks a promise that holds today.
 
 | Design | What it breaks |
 |---|---|
