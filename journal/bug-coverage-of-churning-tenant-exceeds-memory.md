@@ -22,3 +22,4 @@ Up to 500,000 were answered before, at the edge of the budget. A merge of over 1
 
 **Test.** `TestViewsOfALargePartitionAreReserved`, `TestStepsOfALargePartitionGiveTheResultOfOneView`,
 `TestJoinRunsBuildsAFractionOfALargeInputAtATime`, `TestOnlyFullBuildsOfOneTenantAreSerialized`, `TestLockOfAStalledFullBuildExpires`.
+The last fails if the lock does not expire, and if an expired holder releases it.

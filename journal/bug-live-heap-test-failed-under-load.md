@@ -14,4 +14,6 @@ lists of rows.
 resident memory with the budget. They reached 945 of 1,024 MiB, also on one core. But that is the limit at work: with a
 pool four times as large the result was the same, so the test was dropped.
 
-**Remaining.** The allowance of 64 MiB is unchanged, so the test misses a smaller error.
+**Second fix.** The allowance of 64 MiB hid two omissions: the lists of rows of an export, and the compiled regular expressions of native filters, which take up to
+25 MiB a request. Both are reserved now (`TestRegularExpressionsAreReserved`). Each sample collects twice, so that pooled buffers do not count, and the allowance is 8 MiB a node.
+With the ratio of 1.25, a full pool then stays within the 12% of the budget that are uncounted.

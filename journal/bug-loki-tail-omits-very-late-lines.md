@@ -16,3 +16,4 @@ The first version planned all parts of the tenant, and so read every manifest fi
 was silent while the bucket was down. It now plans only the log ranges.
 
 **Tests.** `TestLokiTailSendsEachLineOnce`, `TestTailSendsOrReportsEveryLine`, `TestScanAfterAnEpochReturnsExactlyTheAddedRows`.
+The first two fail if the tail reads only 2 minutes back. The third fails if it plans old parts, or ignores the earlier cut in a log range or in a flushed part.

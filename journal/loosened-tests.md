@@ -10,7 +10,7 @@ the fixes, compared each with the code of 0.4.0.
 | F3 | Any 429 restarted the minute for which a write may fail. | [Fixed](bug-lenient-promise-checkers.md). A write that gets only 429 still passes, as the guarantee says. |
 | F4 | The benchmark excused a missed dependency with quiet callers. | Fixed: the exemption is gone. The published 0.3% of wrong answers was counted with it. |
 | F5 | The load generator ignored a release that timed out. | Fixed: that ends the run. |
-| F6 | `TestReservationsCoverTheLiveHeap` runs without Go's memory limit. | [Stricter, but partly open](bug-live-heap-test-failed-under-load.md): it misses an error below 64 MiB. |
+| F6 | `TestReservationsCoverTheLiveHeap` runs without Go's memory limit. | [Stricter](bug-live-heap-test-failed-under-load.md): its allowance fell from 64 to 24 MiB for three nodes. Go's limit stays off, because it delays the samples. |
 | F7 | `TestPinOnEveryEpoch` retried objects for 24 hours. | [Fixed](bug-cold-reads-hang-in-an-outage.md). The tolerance of `TestPinnedReadsOutlastMergedParts` is the two copies of the live and pinned parts, so it stays. |
 | F8 | `kill_all_and_lose_one` calls `declare-lost`. | The call stays: [no timeout can safely end that wait](restart-without-timeouts.md). New tests require recovery without it in both promised cases: `TestLostMachineAndALaterCrashNeedNoOperator` and `TestEmptyDiskEndsTheWaitAfterAllNodesRestart`. |
 | F9 | A fixture's snapshot could get its bytes or 410, and then only rows and streams were compared. | Fixed. Releases with other rules must get 410, and later ones their bytes. Under a new pin, all fields but a stream's `state` must equal the fixture's, and all bytes must outlast a compaction and `finalize-upgrade`. |

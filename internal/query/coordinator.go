@@ -49,6 +49,11 @@ func (c *coordinator) planUnits(
 // dispatch is Dispatcher.Dispatch for the tenant and program of the request, whose memory the responses count against.
 func (c *coordinator) dispatch(ctx context.Context, work dispatch.Task) ([]dispatch.Response, error) {
 	work.Tenant, work.Shape = c.tenant, c.program.Encoded
+	release, err := c.program.ReserveMemory(ctx)
+	defer release()
+	if err != nil {
+		return nil, err
+	}
 	responses, err := c.engine.dispatcher.Dispatch(ctx, work,
 		func(ctx context.Context, work *dispatch.Task) ([]byte, error) {
 			return c.engine.executor.RunTask(ctx, work, c.program)

@@ -234,3 +234,25 @@ func TestRefusalOfAWildcardDoesNotDependOnTheLayout(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "wildcard_memory_refusal_depends_on_layout", violation)
 }
+
+func TestRegularExpressionsAreReserved(t *testing.T) {
+	const limitBytes = 2 << 20
+	controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes, ProcessorCount: 1})
+	for index := range 15 { // Other tenants leave room only for a small read.
+		_, other := controller.Start(t.Context(), admission.Read, fmt.Sprint(index))
+		defer other.Finish()
+		if other.Reserve(limitBytes/8) != nil {
+			t.Fatalf("tenant=%d cannot reserve", index)
+		}
+	}
+	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, blocktest.Row{"time": 1, "body": "a"})})
+	for pattern, isRefused := range map[string]bool{"a.": false, ".{0,1000}.{0,1000}.{0,1000}a": true} {
+		ctx, read := controller.Start(t.Context(), admission.Read, "tenant")
+		request := countRequest
+		request.Filter = []Filter{{Field: "body", Op: OpRegex, Value: pattern}}
+		_, err := engine.Execute(ctx, memorySnapshot, request)
+		if read.Finish(); model.HasCode(err, model.CodeRateLimited) != isRefused || !isRefused && err != nil {
+			t.Errorf("pattern=%q gives err=%v, expected is_refused=%t", pattern, err, isRefused)
+		}
+	}
+}

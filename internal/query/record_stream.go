@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -35,6 +36,11 @@ type timeSlice struct {
 	isComplete bool          // Otherwise the slice is too large, and has no records.
 	records    []kernel.Record
 	buffer     []byte // The memory of records.
+}
+
+// measureLists returns the memory of the records of s and of their rows, apart from the buffer.
+func (s *timeSlice) measureLists() int64 {
+	return int64(cap(s.records))*int64(unsafe.Sizeof(kernel.Record{})) + int64(len(s.records))*int64(unsafe.Sizeof(Row{}))
 }
 
 // recordStream is the state of one StreamRows call for records.
@@ -182,8 +188,11 @@ func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []
 		slice.records, slice.isComplete, err = c.readSlice(ctx, slice.times, units, &slice.first, allocate)
 		return err
 	})
-	if reserveErr := s.bufferMemory.Reserve(int64(allocatedBytes)); reserveErr != nil {
-		slice.buffer, err = nil, cmp.Or(err, reserveErr)
+	if reserveErr := s.bufferMemory.Reserve(int64(allocatedBytes) + slice.measureLists()); reserveErr != nil {
+		if allocatedBytes == 0 {
+			s.bufferMemory.Release(int64(cap(slice.buffer))) // It is reused.
+		}
+		slice.records, slice.buffer, err = nil, nil, cmp.Or(err, reserveErr)
 	}
 	if mayLackMemory(err) {
 		s.discardSlice(slice)
@@ -199,7 +208,7 @@ func (s *recordStream) readSlice(ctx context.Context, slice *timeSlice, units []
 
 // discardSlice makes visitSlice read slice again, in pages.
 func (s *recordStream) discardSlice(slice *timeSlice) {
-	s.bufferMemory.Release(int64(cap(slice.buffer)))
+	s.bufferMemory.Release(int64(cap(slice.buffer)) + slice.measureLists())
 	slice.records, slice.buffer, slice.isComplete = nil, nil, false
 }
 
@@ -269,6 +278,8 @@ func (s *recordStream) visitSlice(ctx context.Context, slice *timeSlice) error {
 	}
 	rows, _, _ := selectPage(kernel.Page{Limit: s.remainingCount}, slice.records)
 	err := s.visitRows(rows)
+	s.bufferMemory.Release(slice.measureLists())
+	slice.records = nil
 	select {
 	case s.freeBuffers <- slice.buffer:
 	default:

@@ -97,7 +97,9 @@ func (n *testNode) measureMemory(ctx context.Context) (liveBytes, reservedBytes 
 	const reservations = "epochstore_admission_reserved_bytes"
 	for _, member := range n.members {
 		before := sumMetrics(ctx, member)
-		mustSucceed(member.Call(ctx, http.MethodGet, "/debug/pprof/heap?gc=1", nil, nil))
+		for range 2 { // A sync.Pool survives one collection.
+			mustSucceed(member.Call(ctx, http.MethodGet, "/debug/pprof/heap?gc=1", nil, nil))
+		}
 		after := sumMetrics(ctx, member)
 		liveBytes += after["go_gc_heap_live_bytes"] - after["epochstore_query_cache_bytes"]
 		reservedBytes += max(before[reservations], after[reservations])
@@ -136,8 +138,9 @@ func (n *testNode) repeatRequest(ctx context.Context, request string, isStalled 
 }
 
 func TestReservationsCoverTheLiveHeap(t *testing.T) {
-	// The allowance is for pooled buffers and part indexes.
-	const maxRatio, allowanceBytes, sampleCount = 1.25, budgetBytes / 16, 12
+	// At this ratio, a full pool and the allowance stay within a node's uncounted share, which is 12% of its budget.
+	// The allowance, 8 MiB for each node, is for connections, part indexes and the scratch space of matches.
+	const maxRatio, allowanceBytes, sampleCount = 1.25, 24 << 20, 12
 	n := startNode(t)
 	waittest.WaitForSuccess(t, drainTimeout, func() error { // Flushed rows would raise the first baseline.
 		for _, member := range n.members {
@@ -172,7 +175,6 @@ func TestReservationsCoverTheLiveHeap(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			n.measureMemory(t.Context()) // A sync.Pool survives one collection.
 			idleBytes, _ := n.measureMemory(t.Context())
 			ctx, disconnect := context.WithCancel(t.Context())
 			var clients sync.WaitGroup

@@ -122,8 +122,9 @@ func compileMeasure(signal model.Signal, measure Measure) (result compiledMeasur
 }
 
 // CheckConditions enforces the limits on all conditions of one request, whose compilation cannot be interrupted.
-func CheckConditions(conditions []Condition) error {
-	const maxConditionCount, maxRegexCount = 4096, 512
+// It returns the approximate memory of their regular expressions.
+func CheckConditions(conditions []Condition) (regexBytes int64, err error) {
+	const maxConditionCount, maxRegexCount, bytesPerInstruction = 4096, 512, 128
 	var patterns dfa.Budget
 	regexCount := 0
 	for _, condition := range conditions {
@@ -131,16 +132,16 @@ func CheckConditions(conditions []Condition) error {
 			continue
 		}
 		if err := patterns.Add(string(condition.Literals[0].Bytes)); err != nil {
-			return model.Errorf(model.CodeInvalidArgument, "filter on field=%.200q: %v", condition.Field, err)
+			return 0, model.Errorf(model.CodeInvalidArgument, "filter on field=%.200q: %v", condition.Field, err)
 		}
 		regexCount++
 	}
 	if len(conditions) > maxConditionCount || regexCount > maxRegexCount {
-		return model.Errorf(model.CodeInvalidArgument,
+		return 0, model.Errorf(model.CodeInvalidArgument,
 			"the filters have condition_count=%d and regex_count=%d in all; the limits are %d and %d",
 			len(conditions), regexCount, maxConditionCount, maxRegexCount)
 	}
-	return nil
+	return int64(patterns.GetSize()) * bytesPerInstruction, nil
 }
 
 // CompilePredicates calls CompilePredicate for each of conditions, which CheckConditions has accepted.

@@ -74,6 +74,11 @@ func (e *Executor) HandleTask(ctx context.Context, _ model.Peer, request []byte)
 	if err != nil {
 		return nil, err
 	}
+	release, err := program.ReserveMemory(ctx)
+	defer release()
+	if err != nil {
+		return nil, err
+	}
 	return e.RunTask(ctx, &work, program)
 }
 

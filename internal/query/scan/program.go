@@ -1,11 +1,13 @@
 package scan
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -43,6 +45,7 @@ type Program struct {
 	selector          Selector
 	Aggregation       *kernel.Aggregation
 	projection        *kernel.Projection
+	regexBytes        int64
 
 	filterColumns []string // What columnPredicates and selector read.
 	Services      []string // Sorted and distinct. If not empty, no other service matches.
@@ -56,7 +59,8 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 		return nil, model.Errorf(model.CodeInvalidArgument, "signal=%d is not one of metrics, traces, logs",
 			source.Signal)
 	}
-	if err := kernel.CheckConditions(source.listConditions()); err != nil {
+	var err error
+	if p.regexBytes, err = kernel.CheckConditions(source.listConditions()); err != nil {
 		return nil, err
 	}
 	predicates, err := kernel.CompilePredicates(source.Signal, source.Conditions)
@@ -91,6 +95,12 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+// ReserveMemory accounts for the regular expressions of p until release is called, which it must be after an error too.
+func (p *Program) ReserveMemory(ctx context.Context) (release func(), err error) {
+	memory := admission.NewWorkingAccount(ctx)
+	return memory.Close, memory.Reserve(min(p.regexBytes, admission.GetRequestLimit(ctx)/4))
 }
 
 // listConditions returns the conditions of the filter and of all measures.
@@ -130,7 +140,7 @@ func (p *Program) BuildSelector(tenant string, times model.TimeRange) catalog.Se
 
 // ListServices returns the sorted services to which conditions restrict a request, or nil if it can select any.
 func ListServices(signal model.Signal, conditions []kernel.Condition) ([]string, error) {
-	if err := kernel.CheckConditions(conditions); err != nil {
+	if _, err := kernel.CheckConditions(conditions); err != nil {
 		return nil, err
 	}
 	var p Program
