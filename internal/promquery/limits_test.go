@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -324,4 +325,39 @@ func TestRefusalOfRegularSamplesDoesNotDependOnTheLayout(t *testing.T) {
 		violation = fmt.Errorf("above the sample limit, the result is %q, and in parts %q", results[0], results[1])
 	}
 	knownbugtest.ExpectFailure(t, "promql_memory_refusal_depends_on_layout", violation)
+}
+
+// A read that lacks memory takes other paths: compaction, passes and divided scans.
+func TestRandomQueriesUnderAMemoryLimit(t *testing.T) {
+	for seed := range *differentialSeedCount {
+		random := rand.New(rand.NewPCG(seed, 14))
+		engines := newLayoutEngines(t, random, drawExports(t, random))
+		for index := range 100 {
+			text, steps := drawExpression(random, "VECTOR", index%3), drawSteps(random)
+			value, notes, err := newTestReader(engines[0]).Evaluate(t.Context(), text, steps, 0)
+			expected := formatResult(&promql.Result{Value: value, Warnings: notes, Err: err})
+			limitBytes := int64(2+random.IntN(2)) * reservationStepBytes
+			var outcomes []string
+			for _, engine := range engines {
+				controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes, ProcessorCount: 4})
+				ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
+				reader := newTestReader(engine)
+				reader.memory = admission.NewAccount(ctx)
+				var actual string
+				err := reader.Run(func() error {
+					value, notes, err := reader.Evaluate(ctx, text, steps, 0)
+					actual = formatResult(&promql.Result{Value: value, Warnings: notes, Err: err})
+					return err
+				})
+				request.Finish()
+				if model.HasCode(err, model.CodeTooLarge) {
+					actual = "refusal"
+				}
+				outcomes = append(outcomes, actual)
+			}
+			if outcomes = slices.Compact(outcomes); len(outcomes) > 1 || outcomes[0] != expected && outcomes[0] != "refusal" {
+				t.Errorf("seed=%d %s at %+v gives\n%.600q\nexpected:\n%.600s", seed, text, steps, outcomes, expected)
+			}
+		}
+	}
 }

@@ -27,13 +27,16 @@ func (s seriesSubset) excludes(source chunk) bool {
 	return bucket < s.first || bucket >= s.end
 }
 
-// runPasses calls pass with consecutive subsets of at most bucketCount buckets. It divides a subset that lacks memory,
-// if pass permits that.
-func runPasses(bucketCount uint64, pass func(seriesSubset) (canDivide bool, err error)) error {
-	for first := uint64(0); first < 1<<seriesBucketBits; {
+// runPasses calls pass with consecutive subsets of at most maxBucketCount buckets. It divides a subset that lacks
+// memory, if pass permits that.
+func runPasses(maxBucketCount uint64, pass func(seriesSubset) (canDivide bool, err error)) error {
+	for first, bucketCount := uint64(0), maxBucketCount; first < 1<<seriesBucketBits; {
 		switch canDivide, err := pass(seriesSubset{first, first + bucketCount}); {
 		case err == nil:
-			first += bucketCount
+			// One large series must not leave all later subsets small.
+			if first += bucketCount; bucketCount < maxBucketCount && first%(passDivisor*bucketCount) == 0 {
+				bucketCount *= passDivisor
+			}
 		case canDivide && bucketCount > 1 &&
 			(model.HasCode(err, model.CodeTooLarge) || model.HasCode(err, model.CodeRateLimited)):
 			bucketCount /= passDivisor
