@@ -27,11 +27,12 @@ senders twice. A repeated start that continues the schedule is now one sender's,
 | A start in whole seconds could miss the previous end by over a quarter of the interval. | It matches an end that is truncated or rounded to it. |
 | The first sender of a round overlapped only later deltas, and was omitted once another had moved on. | An overlap with a later delta counts too. |
 | The first delta of a restarted process took another sender's last one for its predecessor. | A delta with an exact start is followed inexactly only later, and at its own interval. |
+| Senders whose starts follow their own ends by 0.1 to 0.3 s were still moved to the end of any sender (found by a tester). | `irate` moves no start by that rule, and prefers a predecessor of about the same duration. |
 
 `rate` and `increase` are unchanged. Only the last four intervals are matched, which takes 0.5 s for 720 steps of 100 senders.
 
-With 600 seeds, no sender with exact starts is miscounted. 4 seeds of senders whose starts are 3 ms late fail (3 before), and 1 of a sender with truncated starts.
-A point has no identity of its sender, so such starts can be nearer to another end than to their own. Senders that all repeat their start times, or send none,
-cannot be told apart either.
+**Open** (`irate_of_inexact_starts`). No sender with exact starts is miscounted in 600 seeds. With inexact starts, up to 1% of the seeds have a wrong step.
+A point has no identity of its sender, so such a start can be nearer to another sender's end than to its own. Senders that all repeat their start times, or send none,
+cannot be told apart either. `TestInstantRateOfAnInexactStartAtAnotherEnd` is expected to fail.
 
 **Tests.** `TestInstantRateOfRandomSenders`, `TestInstantRateCountsSendersThatEndInOneMillisecond`.

@@ -192,7 +192,7 @@ func (d *deltaWindow) getTime(index int) int64 {
 }
 
 // getStart returns the start of a delta's interval, or its end if that is unknown. A delta that repeats the start time
-// of the previous one, or misses its end by 1% or less, starts at that end.
+// of the previous one starts at that one's end. Except in irate, so does one that misses that end by 1% or less.
 func (d *deltaWindow) getStart(index int) int64 {
 	startMillis, timeMillis := d.startTimes[index], d.getTime(index)
 	if startMillis == 0 || startMillis >= timeMillis {
@@ -204,7 +204,7 @@ func (d *deltaWindow) getStart(index int) int64 {
 	if index > 0 {
 		previousMillis := d.getTime(index - 1)
 		if difference := startMillis - previousMillis; d.repeatsStart(index) ||
-			100*max(difference, -difference) <= timeMillis-previousMillis {
+			d.predecessors == nil && 100*max(difference, -difference) <= timeMillis-previousMillis {
 			return previousMillis
 		}
 	}
@@ -271,10 +271,11 @@ func (d *deltaWindow) computeCoverageFactor(startMillis, endMillis int64) float6
 	return float64(endMillis-startMillis) / float64(lastMillis-firstMillis)
 }
 
-// matchStarts returns, for each delta, the earlier one that ends at its start, or -1. Each has at most one successor,
+// matchStarts sets d.predecessors to the earlier delta that ends at each start, or -1. Each has at most one successor,
 // which hasSuccessor marks. Without such an end, a start in whole seconds matches an end that is rounded to it.
-func (d *deltaWindow) matchStarts(hasSuccessor []bool) []int {
+func (d *deltaWindow) matchStarts(hasSuccessor []bool) {
 	predecessors := slices.Repeat([]int{-1}, len(d.startTimes))
+	d.predecessors = predecessors
 	for _, isRounded := range []bool{false, true} {
 		for index, startMillis := range d.startTimes {
 			if predecessors[index] >= 0 || startMillis == 0 || startMillis >= d.getTime(index) ||
@@ -286,7 +287,6 @@ func (d *deltaWindow) matchStarts(hasSuccessor []bool) []int {
 			}
 		}
 	}
-	return predecessors
 }
 
 // matchStart is matchStarts for one delta. Of several candidates, it takes that with the nearest duration and value.
@@ -305,6 +305,9 @@ func (d *deltaWindow) matchStart(index int, isRounded bool, hasSuccessor []bool)
 		}
 		distance := computeRelativeDistance(float64(d.getTime(index)-startMillis),
 			float64(d.getTime(candidate)-d.startTimes[candidate]))
+		if !isRounded && distance > maxDurationDistance && d.predecessors[candidate] < 0 {
+			continue // An inexact start can hit the end of another sender.
+		}
 		distance = durationWeight*distance + computeRelativeDistance(d.getCount(index), d.getCount(candidate))
 		if predecessor < 0 || distance < nearest {
 			predecessor, nearest = candidate, distance
@@ -313,8 +316,12 @@ func (d *deltaWindow) matchStart(index int, isRounded bool, hasSuccessor []bool)
 	return predecessor
 }
 
-// durationWeight lets another interval outweigh any difference of values, but not jitter.
-const durationWeight = 10
+const (
+	// durationWeight lets another interval outweigh any difference of values, but not jitter.
+	durationWeight = 10
+	// maxDurationDistance is the relative distance of durations that differ by about a quarter.
+	maxDurationDistance = 0.125
+)
 
 func computeRelativeDistance(a, b float64) float64 {
 	return math.Abs(a-b) / cmp.Or(math.Abs(a)+math.Abs(b), 1)
@@ -328,29 +335,31 @@ func (d *deltaWindow) getCount(index int) float64 {
 }
 
 // findPredecessor returns the previous delta of the same sender, or -1, and the start that follows from it. That is the
-// delta whose end is nearest to the start, within a quarter of the duration, because senders round start times. Of
-// those with equal ends, it is the one with the nearest duration. It skips those that hasSuccessor marks.
+// delta whose end is nearest to the start, within a quarter of the duration, because senders round start times. It
+// prefers those of about the same duration, and skips those that hasSuccessor marks.
 func (d *deltaWindow) findPredecessor(index int, hasSuccessor []bool) (predecessor int, startMillis int64) {
 	if startMillis, predecessor = d.getStart(index), d.predecessors[index]; predecessor >= 0 {
 		return predecessor, startMillis
 	}
 	durationMillis := d.getTime(index) - startMillis
-	nearest := []int64{durationMillis / 4, math.MaxInt64}
-	first := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis-nearest[0] })
-	for candidate := first; candidate < index && d.getTime(candidate) <= startMillis+nearest[0]; candidate++ {
+	toleranceMillis, nearest := durationMillis/4, [3]int64{math.MaxInt64}
+	first := sort.Search(index, func(earlier int) bool { return d.getTime(earlier) >= startMillis-toleranceMillis })
+	for candidate := first; candidate < index && d.getTime(candidate) <= startMillis+toleranceMillis; candidate++ {
 		if hasSuccessor[candidate] {
 			continue
 		}
 		endError := d.getTime(candidate) - startMillis
 		durationError := d.getTime(candidate) - d.getStart(candidate) - durationMillis
-		distances := [2]int64{max(endError, -endError), max(durationError, -durationError)}
+		distances := [3]int64{0, max(endError, -endError), max(durationError, -durationError)}
+		if distances[2] > toleranceMillis {
+			distances[0] = 1
+		}
 		// A sender with exact starts is followed inexactly only by its next process, later and at the same interval.
-		if d.predecessors[candidate] >= 0 && (endError > 0 || 4*distances[1] > durationMillis) {
+		if d.predecessors[candidate] >= 0 && (endError > 0 || distances[0] > 0) {
 			continue
 		}
-		if slices.Compare(distances[:], nearest) <= 0 {
-			predecessor = candidate
-			copy(nearest, distances[:])
+		if slices.Compare(distances[:], nearest[:]) <= 0 {
+			predecessor, nearest = candidate, distances
 		}
 	}
 	if predecessor >= 0 {
@@ -368,7 +377,7 @@ func (d *deltaWindow) listInstantWeights() []float64 {
 	if last == 0 {
 		return weights
 	}
-	d.predecessors = d.matchStarts(hasSuccessor)
+	d.matchStarts(hasSuccessor)
 	_, lastStart := d.findPredecessor(last, hasSuccessor)
 	lastMillis, hasSeveralSenders := d.getTime(last)-lastStart, lastStart < d.getTime(last-1)
 	var maxDurationMillis int64

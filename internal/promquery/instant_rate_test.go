@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 )
 
 const millisecond, second = int64(1e6), int64(1e9)
@@ -62,10 +63,11 @@ func TestInstantRateOfRandomSenders(t *testing.T) {
 	absent := func(_, _ int64) int64 { return 0 }
 	early := func(_, start int64) int64 { return start - 150*millisecond }
 	late := func(_, start int64) int64 { return start + 3*millisecond }
+	delayed := func(_, start int64) int64 { return start + 200*millisecond }
 	usual, short := []int64{10 * second, 15 * second, 30 * second, 60 * second}, []int64{second, 2 * second, 3 * second}
 	for name, testCase := range map[string]struct {
 		maxSenderCount               int
-		intervals                    []int64
+		intervals                    []int64 // Without any, each sender has another.
 		reportStart                  func(processStart, intervalStart int64) int64
 		maxPhaseNanos                int64
 		hasRestart, hasCopies, isOne bool // isOne gives all senders one interval.
@@ -81,6 +83,7 @@ func TestInstantRateOfRandomSenders(t *testing.T) {
 		"no start":               {maxSenderCount: 1, intervals: usual, reportStart: absent, hasCopies: true},
 		"early start":            {maxSenderCount: 1, intervals: usual, reportStart: early, hasCopies: true},
 		"late starts":            {maxSenderCount: 4, intervals: usual, reportStart: late, maxPhaseNanos: 60 * second},
+		"delayed starts":         {maxSenderCount: 4, reportStart: delayed, maxPhaseNanos: second / 2},
 		"truncated start":        {maxSenderCount: 1, intervals: short, reportStart: truncated, maxPhaseNanos: second},
 		"rounded start":          {maxSenderCount: 1, intervals: short, reportStart: rounded, maxPhaseNanos: second},
 		"truncated starts":       {maxSenderCount: 4, intervals: usual, reportStart: truncated, maxPhaseNanos: 60 * second},
@@ -89,8 +92,12 @@ func TestInstantRateOfRandomSenders(t *testing.T) {
 		wrongSeeds, example := []uint64(nil), ""
 		for seed := range 10 * *differentialSeedCount {
 			random := rand.New(rand.NewPCG(seed, 12))
+			intervals := testCase.intervals
+			if intervals == nil {
+				intervals = usual
+			}
 			template := deltaSender{
-				intervalNanos: pickNanos(random, testCase.intervals...), reportStart: testCase.reportStart,
+				intervalNanos: pickNanos(random, intervals...), reportStart: testCase.reportStart,
 				jitterNanos: pickNanos(random, 0, millisecond/2, 2*millisecond, 10*millisecond, 50*millisecond),
 				clockNanos:  pickNanos(random, 1, millisecond),
 			}
@@ -100,7 +107,10 @@ func TestInstantRateOfRandomSenders(t *testing.T) {
 			for index := range 1 + random.IntN(testCase.maxSenderCount) {
 				sender, rate := template, firstRate+3*float64(index)
 				if sender.phaseNanos = random.Int64N(testCase.maxPhaseNanos + 1); !testCase.isOne {
-					sender.intervalNanos = pickNanos(random, testCase.intervals...)
+					sender.intervalNanos = pickNanos(random, intervals...)
+				}
+				if testCase.intervals == nil {
+					sender.intervalNanos = usual[(int(seed)+index)%len(usual)]
 				}
 				if testCase.hasRestart && index == 0 {
 					sender.restartNanos = 500 * second
@@ -136,4 +146,25 @@ func TestInstantRateOfRandomSenders(t *testing.T) {
 			t.Errorf("%s: wrong_seeds=%v; the last gives %s", name, wrongSeeds, example)
 		}
 	}
+}
+
+// Each start of the first sender is 200 ms late, and so is exactly an end of the second.
+func TestInstantRateOfAnInexactStartAtAnotherEnd(t *testing.T) {
+	sender := deltaSender{
+		intervalNanos: 10 * second, clockNanos: 1, reportStart: func(_, start int64) int64 { return start + second/5 },
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	firstRows, _ := sender.buildRows(random, 1)
+	sender.phaseNanos = second / 5
+	secondRows, _ := sender.buildRows(random, 10)
+	value, _, err := newTestReader(newRowEngine(append(firstRows, secondRows...))).Evaluate(t.Context(),
+		"round(irate(calls_total[5m]))", Steps{Start: 1_000_100, End: 1_000_100}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if actual := value.(promql.Vector)[0].F; actual != 11 {
+		violation = fmt.Errorf("irate=%v, expected 11", actual)
+	}
+	knownbugtest.ExpectFailure(t, "irate_of_inexact_starts", violation)
 }
