@@ -75,7 +75,9 @@ func DetectFields(entries []Entry) []*Field {
 		if object, isJSON := parseObject(entry.Line); isJSON {
 			visitJSON(object, func(name, value string) { addField(name, value, "json") })
 		} else {
-			visitLogfmt(entry.Line, false, func(key, value string) { addField(normalizeName(key), value, "logfmt") })
+			visitLogfmt(entry.Line, false, false, func(key, value string) {
+				addField(normalizeName(key), value, "logfmt")
+			})
 		}
 	}
 	fields := slices.SortedFunc(maps.Values(byName), func(a, b *Field) int { return cmp.Compare(a.Name, b.Name) })

@@ -126,14 +126,15 @@ func cutAtSpace(text string) (token, remaining string) {
 }
 
 // cutQuoted returns the value of the double-quoted string that text starts with.
-func cutQuoted(text string) (value, remaining string, isValid bool) {
+func cutQuoted(text string, isVersion030 bool) (value, remaining string, isValid bool) {
 	for index := 1; index < len(text); index++ {
 		switch text[index] {
 		case '\\':
 			index++
 		case '"':
 			value, err := strconv.Unquote(text[:index+1])
-			if err != nil {
+			// Go's syntax lacks JSON's \/ and surrogate pairs.
+			if err != nil && (isVersion030 || json.Unmarshal([]byte(text[:index+1]), &value) != nil) {
 				value = text[1:index]
 			}
 			return value, text[index+1:], true
@@ -143,7 +144,7 @@ func cutQuoted(text string) (value, remaining string, isValid bool) {
 }
 
 // visitLogfmt calls visit with each key and value. It skips a malformed pair, or stops at it if isStrict.
-func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isValid bool) {
+func visitLogfmt(text string, isStrict, isVersion030 bool, visit func(key, value string)) (isValid bool) {
 	isValid = true
 	for fieldCount := 0; fieldCount < maxParsedFields && (isValid || !isStrict); fieldCount++ {
 		text = strings.TrimLeftFunc(text, isSpace)
@@ -154,7 +155,7 @@ func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isV
 		key, value, _ := strings.Cut(token, "=")
 		isPairValid := key != "" && !strings.Contains(key, `"`)
 		if isPairValid && strings.HasPrefix(value, `"`) {
-			value, remaining, isPairValid = cutQuoted(text[len(key)+1:])
+			value, remaining, isPairValid = cutQuoted(text[len(key)+1:], isVersion030)
 		}
 		text, isValid = remaining, isValid && isPairValid
 		if isPairValid {
@@ -166,7 +167,7 @@ func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isV
 
 func compileLogfmtParser(parser *syntax.LogfmtParser) stage {
 	return func(l *line) bool {
-		isValid := visitLogfmt(l.text, parser.IsStrict, func(key, value string) {
+		isValid := visitLogfmt(l.text, parser.IsStrict, l.demand.isVersion030, func(key, value string) {
 			if len(parser.Keys) == 0 && (value != "" || parser.KeepsEmpty) {
 				l.extractLabel(normalizeName(key), value)
 			}

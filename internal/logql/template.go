@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -51,6 +52,13 @@ func newFold[Number int64 | float64](
 		}
 		return result
 	}
+}
+
+func selectDefault(fallback, value any) any {
+	if value == nil || reflect.ValueOf(value).IsZero() {
+		return fallback
+	}
+	return value
 }
 
 // limitGrowth calls compute unless its result could exceed maxTemplateBytes.
@@ -177,6 +185,9 @@ func compileTemplate(text string, fieldDemand *demand) (*lineTemplate, error) {
 		"regexReplaceAllLiteral": t.newReplacer((*regexp.Regexp).ReplaceAllLiteralString),
 	}
 	maps.Copy(functions, templateFunctions)
+	if !fieldDemand.isVersion030 { // These have the types of Loki's, so that other functions accept their results.
+		functions["int"], functions["default"] = func(value any) int { return int(toInt(value)) }, selectDefault
+	}
 	var err error
 	t.template, err = template.New("").Option("missingkey=zero").Funcs(functions).Parse(text)
 	if err == nil {

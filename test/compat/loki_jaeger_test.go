@@ -2,7 +2,9 @@ package compat
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -156,4 +158,8 @@ func TestLokiTailSendsEachLineOnce(t *testing.T) {
 	checkMessage(`["late"]`)
 	sendLines(3*time.Hour, "very late")
 	checkMessage(`["very late"]`)
+	socket.SetPingHandler(func(string) error { return io.ErrNoProgress }) // It ends the read.
+	if _, message, err := socket.ReadMessage(); !errors.Is(err, io.ErrNoProgress) {
+		t.Errorf("an idle tail gives message=%s error=%v, expected a ping", message, err)
+	}
 }

@@ -32,6 +32,7 @@ const (
 	maxTailCount     = 64 // Per node.
 	maxTailDuration  = time.Hour
 	tailWriteTimeout = 10 * time.Second
+	tailPingInterval = 5 * time.Second // Proxies close an idle connection.
 )
 
 // entryReader is the part of logql.Engine that a tail uses.
@@ -189,6 +190,12 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 	}()
 	request, ticker := read.Request, time.NewTicker(tailInterval)
 	defer ticker.Stop()
+	go func() { // Apart from the reads, which can stall.
+		for admission.Sleep(ctx, tailPingInterval) == nil {
+			// The next read or write reports a broken connection.
+			_ = connection.WriteControl(websocket.PingMessage, nil, time.Now().Add(tailWriteTimeout))
+		}
+	}()
 	for droppedNanos := int64(0); ; {
 		for ; len(entries) > 0 || droppedNanos != 0; droppedNanos = 0 {
 			lineCount := min(len(entries), maxTailLines)

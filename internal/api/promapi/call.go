@@ -51,6 +51,12 @@ func (c *call) parseTime(name string, defaultMillis int64) int64 {
 	if text == "" {
 		return defaultMillis
 	}
+	switch text { // Prometheus's MinTime and MaxTime, which its clients send for an open range.
+	case "-292273086-05-16T16:47:06Z":
+		return -maxTimeMillis
+	case "292277025-08-18T07:12:54.999999999Z":
+		return maxTimeMillis
+	}
 	const maxNanos = maxTimeMillis * 1e6
 	parsedTime, err := model.ParseClampedTime(text, time.UnixMilli(c.nowMillis).UTC(), -maxNanos, maxNanos)
 	if err != nil {

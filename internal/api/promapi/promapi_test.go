@@ -211,6 +211,8 @@ func TestEndpoints(t *testing.T) {
 			`{"resultType":"matrix","result":[{"metric":{},"values":[[115,"20"],[135,"60"]]}]}`,
 		},
 		{"series", []string{"match[]", "up", "match[]", `{job="node"}`}, `[` + up + `]`},
+		{"series", []string{"match[]", "up", "start", "-292273086-05-16T16:47:06Z",
+			"end", "292277025-08-18T07:12:54.999999999Z"}, `[` + up + `]`},
 		{"labels", []string{"match[]", "pause"},
 			`["__name__","host_name","instance","job","process_pid","quantile","service_name","service_namespace"]`},
 		{"query_exemplars", []string{"query", "target_info"}, `[]`},
