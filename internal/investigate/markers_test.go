@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -41,5 +42,26 @@ func TestEvidenceOmitsStalenessMarkers(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestCachedEvidenceDoesNotCrossClusterVersions(t *testing.T) {
+	data := newTelemetry()
+	for code, rate := range map[int]float64{200: 0, 500: 50} {
+		data.addCounter(testInstance{service: "payments"}, -900, blocktest.Row{"name": "http_requests_total", "attr.code": code},
+			func(seconds float64) float64 { return selectValue(seconds > -300, rate, 50-rate) })
+	}
+	engine := data.newEngine()
+	for _, version := range []model.ClusterVersion{model.Version030, model.Version040} {
+		snapshot := getTelemetrySnapshot()
+		snapshot.Epoch.ClusterVersion = version
+		result, err := engine.Analyze(t.Context(), snapshot, Request{})
+		if err != nil || len(result.Causes) != 1 {
+			t.Fatalf("result=%+v error=%v, expected one cause", result, err)
+		}
+		row := string(result.Causes[0].Evidence[0].Rows[0])
+		if strings.Contains(row, "resource_hash") != (version == model.Version040) {
+			t.Errorf("cluster_version=%d has row=%s", version, row)
+		}
 	}
 }
