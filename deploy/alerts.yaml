@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its log, has a damaged one, or is reached by no other node."
           description: "epochstore admin status has the reason."
+      - alert: EpochstoreCredentialsFailing
+        expr: epochstore_credentials_failing == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its keys file, or its node certificate has expired."
+          description: "epochstore admin status has the reason."
       - alert: EpochstoreCatalogUnavailable
         expr: epochstore_catalog_up == 0 or absent(epochstore_catalog_up)
         for: 1m
@@ -45,7 +52,7 @@ groups:
           summary: "A shard has not reported for {{ $value | humanizeDuration }}."
           description: "Bring back two of its voters, which epochstore admin status --json lists."
       - alert: EpochstoreIngestRefused
-        expr: sum by (code) (rate(epochstore_ingest_refusals_total[5m])) > 0.01 * scalar(sum(rate(epochstore_ingest_batches_total[5m])))
+        expr: sum by (code) (rate(epochstore_ingest_refusals_total[5m])) > 0.01 * scalar(sum(rate(epochstore_ingest_batches_total[5m])) or vector(0))
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -79,7 +86,7 @@ groups:
           summary: "{{ $labels.instance }} found a damaged part file."
           description: "The copy is repaired from the other. Replace the disk if this recurs."
       - alert: EpochstoreDamagedObjects
-        expr: increase(epochstore_tier_damaged_objects_total[1h]) > 0
+        expr: epochstore_damaged_objects > 0 or increase(epochstore_tier_damaged_objects_total[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found a missing or corrupt object. Its log names the key."

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -40,6 +41,11 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	emitFlag("node_failing", "Whether this node's log is stalled or damaged, or no other node reaches it.",
 		n.checkFailure() != nil)
 	emitFlag("disk_full", "Whether this node's disk has less than its reserve free.", n.store.GetDiskUsage().IsFull())
+	emitFlag("credentials_failing", "Whether this node cannot load its keys file, or its node certificate has expired.",
+		n.keyring.Load().GetFailure() != nil || auth.CheckExpiry(n.mutualTLS, time.Now()) != nil)
+	storageFailures := n.mover.GetFailures()
+	emit("damaged_objects", "Objects that this node has found missing or corrupt, and not seen restored.",
+		float64(len(storageFailures.DamagedObjects)), nil)
 	state := n.control.State()
 	epoch := state.GetNewestEpoch()
 	if epoch == nil {
@@ -47,7 +53,7 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	}
 	observations := n.control.GetObservations()
 	observations.DamagedCopies = health.ListDamagedCopies(map[string]health.NodeFailures{
-		n.options.Name: {Storage: n.mover.GetFailures()},
+		n.options.Name: {Storage: storageFailures},
 	})
 	statistics := state.ComputeObservedStatistics(observations)
 	for tier, usage := range statistics.Tiers {

@@ -128,6 +128,8 @@ func TestEveryInterfaceNamesTheAwaitedVoter(t *testing.T) {
 	response, err := connection.Call(t.Context(), http.MethodGet, "/metrics", nil, nil)
 	requireSuccess(t, err)
 	if metrics := string(response.Body); !strings.Contains(metrics, "\nepochstore_catalog_up 0\n") ||
+		!strings.Contains(metrics, "\nepochstore_credentials_failing 0\n") ||
+		!strings.Contains(metrics, "\nepochstore_damaged_objects 0\n") ||
 		strings.Contains(metrics, "epochstore_under_replicated") ||
 		strings.Contains(metrics, "epochstore_oldest_shard_report_age_seconds") {
 		t.Errorf("the metrics of a node without the catalog report health:\n%s", metrics)
