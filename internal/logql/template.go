@@ -185,8 +185,12 @@ func compileTemplate(text string, fieldDemand *demand) (*lineTemplate, error) {
 		"regexReplaceAllLiteral": t.newReplacer((*regexp.Regexp).ReplaceAllLiteralString),
 	}
 	maps.Copy(functions, templateFunctions)
-	if !fieldDemand.isVersion030 { // These have the types of Loki's, so that other functions accept their results.
+	if !fieldDemand.isVersion030 { // These accept and return what Loki's do.
 		functions["int"], functions["default"] = func(value any) int { return int(toInt(value)) }, selectDefault
+		functions["b64dec"] = func(text string) (string, error) { // The padding is optional.
+			decodedBytes, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=\r\n"))
+			return string(decodedBytes), err
+		}
 	}
 	var err error
 	t.template, err = template.New("").Option("missingkey=zero").Funcs(functions).Parse(text)

@@ -157,6 +157,7 @@ func TestErrors(t *testing.T) {
 		{"traces?service=api&limit=1000000", http.StatusBadRequest, "limit="},
 		{"operations", http.StatusBadRequest, "service="},
 		{"dependencies?lookback=-1", http.StatusBadRequest, "lookback="},
+		{"v3/traces?query.service_name=db&query.attributes%5Bx%5D=absent", http.StatusNotFound, "No traces found"},
 		{"v3/traces?query.service_name=absent", http.StatusNotFound, "No traces found"},
 	} {
 		response := sendRequest(t, router, testCase.target, testCase.status)

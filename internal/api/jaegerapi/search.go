@@ -169,6 +169,11 @@ func parseTags(read *queryapi.Read, name string) map[string]string {
 		}
 		tags[key] = value
 	}
+	for parameter := range read.Form { // The form of a map in a gRPC gateway's URL.
+		if key, isMember := strings.CutPrefix(parameter, name+"["); isMember && strings.HasSuffix(key, "]") {
+			tags[strings.TrimSuffix(key, "]")] = read.Form.Get(parameter)
+		}
+	}
 	for _, pair := range read.Form["tag"] {
 		key, value, isPair := strings.Cut(pair, ":")
 		tags[key] = value
