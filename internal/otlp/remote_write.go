@@ -234,6 +234,7 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 	// Exemplars that no stored sample took get rows without a value.
 	exemplars := state.exemplars[state.storedExemplarCount:]
 	state.storedExemplarCount = len(state.exemplars)
+	hasSample, newestSentTime := state.hasSeries, d.batch.NewestSentTime
 	for _, exemplar := range exemplars {
 		d.isRejected, d.extra = isRejected, d.extra[:0]
 		if d.err == nil &&
@@ -243,6 +244,9 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 			d.counts.exemplarCount++
 			d.endRow()
 		}
+	}
+	if hasSample { // A retry is found by this time, and before decoder version 3 a sample carried these exemplars.
+		d.batch.NewestSentTime = newestSentTime
 	}
 	d.countMalformedContainer()
 }

@@ -242,3 +242,19 @@ func TestLogEntryWithRecordsOfAnotherSignalKeepsItsRows(t *testing.T) {
 		t.Errorf("row_count=%d, expected 1", batch.Records.RowCount())
 	}
 }
+
+func TestNewestSentTimeIsTheSameInEveryDecoderVersion(t *testing.T) {
+	for _, samples := range [][]prompb.Sample{nil, {{Timestamp: sampleMillis}}} {
+		payload := mustSucceed((&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+			Labels: newLabels("__name__", "calls_total"), Samples: samples,
+			Exemplars: []prompb.Exemplar{{Timestamp: sampleMillis + 1000}},
+		}}}).Marshal())
+		decodeTime := func(version int) int64 {
+			options := otlp.Options{Format: otlp.FormatRemoteWrite1, Version: version}
+			return mustSucceed(otlp.Decode(payload, options)).NewestSentTime
+		}
+		if actual, expected := decodeTime(otlp.Version), decodeTime(2); actual != expected {
+			t.Errorf("sample_count=%d: newest_sent_time=%d, expected %d", len(samples), actual, expected)
+		}
+	}
+}
