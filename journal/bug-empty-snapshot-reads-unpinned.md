@@ -7,10 +7,10 @@ snapshot did not. `--tenant ' '` selected the default tenant, because HTTP trims
 
 **Cause.** An empty value counted as an absent one.
 
-**Fix.** A request whose only snapshot IDs are empty gets 400, and a blank flag value is refused. Two callers send an empty ID on purpose and
-keep working: Grafana, by its `User-Agent`, and `ListOrigins` in the Go client of 0.3.0, which sends all of its parameters.
+**Fix.** The command line refuses a blank flag value.
 
-**Cost.** Any other program that sends an empty ID must omit it. curl omits an empty header, which no server can detect, so the
-documentation's example now uses the parameter.
+**Undone.** The HTTP APIs answered 400 to an empty ID. That broke the Go client of 0.3.0, the fault suite's senders, and Grafana with an
+unset variable, which all send one to mean the newest epoch. It also missed the usual slip, because curl omits an empty header. So an empty
+ID is an absent one, and each response names the snapshot that it used.
 
-**Tests.** `TestLoopbackRouter`, `TestEmptyValueSelectsNoDefault`, and the paths with an empty snapshot in `test/ingest/origins_test.go`.
+**Test.** `TestEmptyValueSelectsNoDefault`.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -238,25 +237,16 @@ func GetTenant(request *http.Request) string { return admission.GetTenant(reques
 // GetSnapshotID returns the snapshot ID from the header, the parameter or idFromBody, which must agree.
 // It is empty if the request names no snapshot.
 func GetSnapshotID(request *http.Request, idFromBody string) (string, error) {
-	return GetSnapshotIDWithField(request, idFromBody, idFromBody != "")
-}
-
-// GetSnapshotIDWithField is GetSnapshotID for a body that can have an empty field. It refuses a request whose only IDs
-// are empty, as after a failed id=$(...), unless Grafana sends it, which cannot omit a variable without a value.
-func GetSnapshotIDWithField(request *http.Request, idFromBody string, hasField bool) (string, error) {
-	id := idFromBody
-	candidates := slices.Concat(request.Header.Values(SnapshotHeader), request.URL.Query()["snapshot"],
-		request.PostForm["snapshot"])
-	for _, candidate := range candidates {
+	var id string
+	for _, candidate := range []string{
+		idFromBody, request.Header.Get(SnapshotHeader), request.URL.Query().Get("snapshot"),
+		request.PostForm.Get("snapshot"),
+	} {
 		id = cmp.Or(id, candidate)
 		if candidate != "" && candidate != id {
 			return "", model.Errorf(model.CodeInvalidArgument, "the request names two snapshots, %.80q and %.80q",
 				id, candidate)
 		}
-	}
-	if id == "" && (hasField || len(candidates) > 0) && !strings.HasPrefix(request.UserAgent(), "Grafana/") {
-		return "", model.Errorf(model.CodeInvalidArgument,
-			"snapshot or %s is empty; give it an ID, or omit it to read the newest epoch", SnapshotHeader)
 	}
 	return id, nil
 }

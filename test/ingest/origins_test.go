@@ -40,29 +40,10 @@ func TestOriginListingsNameTheirSnapshot(t *testing.T) {
 		t.Errorf("the second page is %+v with error=%v, expected only instance b", second, err)
 	}
 	// The function that sets this header also states the delay of a held epoch.
-	for _, path := range []string{
-		"/api/v1/origins", "/api/v1/services", "/api/v1/services/names",
-		"/api/v1/origins?cursor=&search=&service=&signal=&snapshot=", // As the Go client of 0.3.0 sends it.
-	} {
+	for _, path := range []string{"/api/v1/origins", "/api/v1/services", "/api/v1/services/names"} {
 		response, err := connection.Call(t.Context(), http.MethodGet, path, nil, nil)
 		if err != nil || response.Header.Get("X-Snapshot-Id") == "" {
 			t.Errorf("path=%s has header=%v and error=%v, expected X-Snapshot-Id", path, response.Header, err)
-		}
-	}
-	for path, body := range map[string]any{
-		"/api/v1/origins?snapshot=": nil, "/api/v1/services?snapshot=": nil, "/loki/api/v1/labels?snapshot=": nil,
-		"/prometheus/api/v1/labels?snapshot=": nil, "/jaeger/api/services?snapshot=": nil,
-		"/api/v1/query":          map[string]string{"signal": "logs", "snapshot": ""},
-		"/api/v1/export":         map[string]string{"signal": "logs", "snapshot": ""},
-		"/api/v1/investigations": map[string]string{"snapshot": ""},
-	} {
-		method := http.MethodPost
-		if body == nil {
-			method = http.MethodGet
-		}
-		if _, err := connection.Call(t.Context(), method, path, body, nil); err == nil ||
-			!strings.Contains(err.Error(), "HTTP 400") {
-			t.Errorf("path=%s with an empty snapshot has error=%v, expected a refusal", path, err)
 		}
 	}
 }

@@ -100,12 +100,6 @@ func (h handlers) listOrigins(writer http.ResponseWriter, request *http.Request)
 		}
 	}
 	cursor := cmp.Or(page.after, &originCursor{})
-	// The Go client of release 0.3.0 sends every parameter, also the empty ones.
-	if parameters.Get("snapshot") == "" && parameters.Has("service") && parameters.Has("signal") &&
-		parameters.Has("search") && parameters.Has("cursor") {
-		parameters.Del("snapshot")
-		request.URL.RawQuery = parameters.Encode()
-	}
 	snapshot, err := h.router.ResolveSnapshot(request, cursor.Snapshot)
 	if err != nil {
 		return err

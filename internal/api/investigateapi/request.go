@@ -1,7 +1,6 @@
 package investigateapi
 
 import (
-	"cmp"
 	"errors"
 	"net/http"
 	"strconv"
@@ -31,7 +30,6 @@ func (w *windowText) resolveTimes(now model.Time) (report.Window, error) {
 func (h handlers) decodeRequest(request *http.Request) (result investigate.Request, err error) {
 	var body struct {
 		investigate.Request
-		Snapshot *string     `json:"snapshot"`
 		Current  *windowText `json:"current"`
 		Baseline *windowText `json:"baseline"`
 	}
@@ -39,7 +37,7 @@ func (h handlers) decodeRequest(request *http.Request) (result investigate.Reque
 		return result, err
 	}
 	result = body.Request
-	result.Snapshot, err = api.GetSnapshotIDWithField(request, *cmp.Or(body.Snapshot, new("")), body.Snapshot != nil)
+	result.Snapshot, err = api.GetSnapshotID(request, body.Snapshot)
 	if err != nil {
 		return result, err
 	}

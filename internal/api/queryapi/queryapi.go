@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -42,10 +40,6 @@ func (h *handler) decodeRequest(
 		return request, snapshot, err
 	}
 	snapshotID, err := request.GetSnapshotID()
-	if err == nil {
-		hasField := gjson.GetBytes(body, "snapshot").Type == gjson.String
-		snapshotID, err = api.GetSnapshotIDWithField(httpRequest, snapshotID, hasField)
-	}
 	if err == nil {
 		snapshot, err = h.router.ResolveSnapshot(httpRequest, snapshotID)
 	}
