@@ -155,6 +155,9 @@ func TestStallTimeoutSparesAReadThatProgresses(t *testing.T) {
 		if elapsedTime := time.Since(startedAt); err == nil || elapsedTime != 12*time.Second {
 			t.Errorf("error=%v after elapsed=%s, expected a timeout 2s after the last read", err, elapsedTime)
 		}
+		if errors.Is(err, context.Canceled) {
+			t.Errorf("error=%v, expected it to name the timeout", err)
+		}
 	})
 }
 

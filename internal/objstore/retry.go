@@ -123,7 +123,11 @@ func runWithStallTimeout(ctx context.Context, timeout time.Duration, attempt fun
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress within timeout=%s", timeout)) })
 	defer timer.Stop()
-	return attempt(context.WithValue(ctx, restartTimeoutKey{}, func() { timer.Reset(timeout) }))
+	err := attempt(context.WithValue(ctx, restartTimeoutKey{}, func() { timer.Reset(timeout) }))
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // progressReader is a response body under runWithStallTimeout.

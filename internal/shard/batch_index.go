@@ -72,12 +72,11 @@ func (b *batchIndex) buildFiles(ctx context.Context, records []indexRecord) ([]t
 	}
 	records = slices.Clone(records)
 	retentionTime := b.catalog.State().GetRetentionTime()
-	streamExtension := max(minStreamLifetime-b.catalog.State().GetRetention().Current.GetPeriod(""), 0)
 	for index := range records {
 		if record := &records[index]; record.isID {
 			record.time = max(record.time, retentionTime)
 		} else if record.isStream {
-			record.time += int64(streamExtension)
+			record.time += int64(minStreamLifetime) // All of it, because the retention can be shortened later.
 		}
 	}
 	return buildIndexFiles(records), nil

@@ -9,9 +9,16 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-func TestSpilledStreamOutlastsAShortRetention(t *testing.T) {
+func TestSpilledStreamOutlastsAShortRetention(t *testing.T) { checkSpilledStreamLifetime(t, time.Hour) }
+
+func TestSpilledStreamOutlastsAShortenedRetention(t *testing.T) {
+	checkSpilledStreamLifetime(t, 396*model.Day)
+}
+
+// checkSpilledStreamLifetime spills a stream under initialRetention, and continues it after a short one has passed.
+func checkSpilledStreamLifetime(t *testing.T, initialRetention time.Duration) {
 	cluster := newTestCluster(t)
-	cluster.applyCommand(catalog.Command{SetRetention: &catalog.RetentionPolicy{Default: time.Hour}})
+	cluster.applyCommand(catalog.Command{SetRetention: &catalog.RetentionPolicy{Default: initialRetention}})
 	cluster.mustSend(t, newTestBatch(Metadata{Sequence: 1}, "a", 0))
 	spill := Spill{BeforeTime: testStartTime + int64(2*time.Hour), BeforeTick: math.MaxInt32}
 	if _, err := cluster.leader.replica.commitCommand(t.Context(), &Command{Spills: []Spill{spill}}); err != nil {
