@@ -14,12 +14,8 @@ import (
 func (s *serviceView) listInstances() []*instance {
 	var members []*instance
 	for index, member := range s.instances {
-		suffixIndex := strings.IndexByte(member.name[member.hostLength:], '@')
-		if suffixIndex < 0 || member.origins == nil {
-			continue
-		}
-		formerIndex, exists := s.indexes.values[member.name[:member.hostLength+suffixIndex]]
-		if !exists || formerIndex == index || s.instances[formerIndex].origins == nil {
+		formerIndex, exists := s.findScrapedInstance(member)
+		if !exists || member.origins == nil || s.instances[formerIndex].origins == nil {
 			continue
 		}
 		former, renamed := s.instances[formerIndex], member.origins[model.Metrics]
@@ -37,6 +33,30 @@ func (s *serviceView) listInstances() []*instance {
 		return s.instances
 	}
 	return members
+}
+
+// getSourceIndex returns the index of the @ in the name of an INSTANCE@SOURCE, and otherwise -1.
+func (i *instance) getSourceIndex() int {
+	if index := strings.IndexByte(i.name[i.hostLength:], '@'); index >= 0 {
+		return i.hostLength + index
+	}
+	return -1
+}
+
+// findScrapedInstance returns the index of INSTANCE, if member is INSTANCE@SOURCE.
+func (s *serviceView) findScrapedInstance(member *instance) (index int, exists bool) {
+	if sourceIndex := member.getSourceIndex(); sourceIndex >= 0 {
+		index, exists = s.indexes.values[member.name[:sourceIndex]]
+	}
+	return index, exists
+}
+
+// markScrapes sets isScrapeOfInstance. members has the order of s.instances.
+func (s *serviceView) markScrapes(members []judgedInstance) {
+	for index := range members {
+		scrapedIndex, exists := s.findScrapedInstance(members[index].instance)
+		members[index].isScrapeOfInstance = exists && members[scrapedIndex].signals != 0
+	}
 }
 
 // isRenamed reports whether the deliveries of former ended as those of renamed began, and can be of the same sender.

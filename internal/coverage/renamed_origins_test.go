@@ -36,3 +36,24 @@ func TestRenamedScrapeContinuesItsOrigin(t *testing.T) {
 		},
 	})
 }
+
+func TestScrapeOfAnInstanceSucceedsOnlyAnotherScrape(t *testing.T) {
+	newScrape := func(host, suffix string, first, last int) sender {
+		return newRelayed(host, model.Metrics, first, last).with(func(s *sender) { s.process, s.gateway = suffix, suffix })
+	}
+	stalled, running := newRelayed("a", model.Metrics, 0, 1900), newRelayed("b", model.Metrics, 0, endOfTests)
+	const silent = "metrics:silent@1900 silent(a@1900) logs:covered"
+	checkCompleteness(t, []completenessCase{
+		{
+			"its own instance stalls", []sender{stalled, newScrape("a", "@first", 1800, endOfTests)}, 2130,
+			"metrics:lagging@1900 lagging(a@1900) logs:covered",
+		},
+		{"another instance stalls", []sender{stalled, running, newScrape("b", "@first", 1800, endOfTests)}, 2130, silent},
+		{"a new target starts", []sender{stalled, newScrape("b", "@first", 1800, endOfTests)}, 2130, "metrics:covered logs:covered"},
+		{
+			"another server takes over",
+			[]sender{running, newScrape("b", "@first", 0, 1900), newScrape("b", "@second", 1905, endOfTests)}, 2130,
+			"metrics:covered logs:covered",
+		},
+	})
+}

@@ -27,8 +27,10 @@ type judgedInstance struct {
 	firstTime, newestTime int64
 	quietTime             time.Duration // The shortest of its origins.
 	isOpen                bool          // One of its origins has not ended.
-	host                  *hostState    // Points to the hostStorage of one instance of the host, or is nil.
-	hostStorage           hostState
+	// isScrapeOfInstance means that it is INSTANCE@SOURCE of an INSTANCE with signals of its own, and so no further process.
+	isScrapeOfInstance bool
+	host               *hostState // Points to the hostStorage of one instance of the host, or is nil.
+	hostStorage        hostState
 }
 
 // judgementBuffers is the memory that judgeService reuses.
@@ -94,6 +96,7 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	}
 	v.endSpreadOrigins(c, service, buffers.instances)
 	c.applyHosts(buffers)
+	service.markScrapes(buffers.instances)
 	applySuccessors(buffers.instances)
 }
 
@@ -349,7 +352,8 @@ func applySuccessors(judgedInstances []judgedInstance) {
 		if member.hasStopped() {
 			minFirstTime := member.newestTime - min(int64(maxOverlap), (member.newestTime-member.firstTime)/2)
 			for index := len(available) - 1; index >= 0 && available[index].firstTime > minFirstTime; index-- {
-				if available[index].signals&member.signals != 0 {
+				if available[index].signals&member.signals != 0 &&
+					(!available[index].isScrapeOfInstance || member.getSourceIndex() >= 0) {
 					member.end(member.isOpen)
 					available = slices.Delete(available, index, index+1)
 					break
