@@ -13,8 +13,8 @@ leader's 16,384, and then every refusal of another tenant counted as the retry o
 **Fix.** An epoch names 4,096 pairs. The limit was low because a pinned epoch lasts for hours; after 2 minutes it now keeps
 only the periods of the tenants that have pinned it, since no other can read it. Each pair has 8 fingerprints that no other can displace.
 
-The controls were then `inconclusive` in 2 to 4 of 22 and 3 of 16 cases, in two runs. In the run whose reports were read, none waited for a refusal: their
-histories were under 5 minutes old, or ended within the lateness bounds.
+The controls were then `inconclusive` in 2 to 4 of 22 and 3 of 16 cases, in three runs. In the two whose reports were read, none waited for another tenant's refusal:
+their histories were under 5 minutes old, or ended within the lateness bounds.
 
 A filter of the refused tenants was rejected: all of them would still share one period, and so each other's delay.
 
