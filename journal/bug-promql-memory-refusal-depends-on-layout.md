@@ -31,9 +31,9 @@ read its rows hundreds of times, until its timeout.
 
 Each pass repeats the scan, so a refusal takes several times as long. An instant rate over far more samples than fit can reach its timeout, and gets 503 instead of 422.
 
-**Open.**
+A wildcard grouping held the first 1,000 values of an attribute that turned out to have more, whatever their size. From `finalize-upgrade`, one that lacks memory reads
+its groups in steps, once to count each attribute's values and once for the rows (`TestRefusalOfAWildcardDoesNotDependOnTheLayout`,
+`TestWildcardStepsGiveTheRowsOfOneTable`). Each step scans the rows again.
 
-- Above 50 million samples, a selector gets no passes. Its packed size is known only after whole scans, so every hopeless query would run until its timeout.
-  The size of the samples so far then decides. The last case of `TestRefusalOfRegularSamplesDoesNotDependOnTheLayout` is expected to fail.
-- A wildcard grouping (`wildcard_memory_refusal_depends_on_layout`) holds the first 1,000 values of an attribute that turns out to have more, whatever their size. It has no steps,
-  because a page would have to know the number of values beyond its end. `TestRefusalOfAWildcardDoesNotDependOnTheLayout` is expected to fail.
+**Open.** Above 50 million samples, a selector gets no passes. Its packed size is known only after whole scans, so every hopeless query would run until its timeout.
+The size of the samples so far then decides. The last case of `TestRefusalOfRegularSamplesDoesNotDependOnTheLayout` is expected to fail.

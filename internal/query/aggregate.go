@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 // listGroups returns a page of an aggregate query. Each node keeps only its own first groups of the page, which include
@@ -18,36 +19,43 @@ func (c *coordinator) listGroups(
 	if c.distinctSpans != nil {
 		return c.listDistinctGroups(ctx, times, page)
 	}
-	units, release, err := c.planUnits(ctx, times)
-	defer release()
-	if err != nil {
-		return nil, nil, err
-	}
 	retainedPage := page
 	if c.program.Aggregation.IsWildcard() {
 		retainedPage = kernel.Page{}
 	}
+	err = c.aggregateRows(ctx, times, retainedPage, func(table *scan.Table) { rows, nextKey = table.ListRows(page) })
+	return rows, nextKey, err
+}
+
+// aggregateRows calls use with a table that has at least the groups of retainedPage, and is valid during the call.
+func (c *coordinator) aggregateRows(
+	ctx context.Context, times model.TimeRange, retainedPage kernel.Page, use func(*scan.Table),
+) error {
+	units, release, err := c.planUnits(ctx, times)
+	defer release()
+	if err != nil {
+		return err
+	}
 	table, ranges, err := c.aggregateCounts(ctx, units, times, retainedPage)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	partials, err := c.fetchPartials(ctx, dispatch.Task{
 		Kind: dispatch.KindAggregate, Units: dispatch.SelectUnits(units, ranges), Ranges: ranges, Page: retainedPage,
 	})
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	err = admission.Run(ctx, func(ctx context.Context) error {
+	return admission.Run(ctx, func(ctx context.Context) error {
 		for _, partial := range partials {
 			if err := cmp.Or(table.MergePartial(partial), admission.Yield(ctx)); err != nil {
 				return err
 			}
 		}
-		rows, nextKey = table.ListRows(page)
+		use(table)
 		table.Release()
 		return nil
 	})
-	return rows, nextKey, err
 }
 
 // fetchPartials returns the partial result of each node.

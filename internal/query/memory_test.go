@@ -14,7 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -206,18 +206,19 @@ func TestCachedFirstRowsUseTheEntriesOfTheCurrentPlan(t *testing.T) {
 
 // Until an attribute has too many values, a table holds those that arrive first, whatever their size.
 func TestRefusalOfAWildcardDoesNotDependOnTheLayout(t *testing.T) {
+	const limitBytes = 16 << 20
 	var blocks []*block.Block
-	for _, sizeBytes := range []int{1, 2000} {
+	for number, sizeBytes := range []int{1, 8000} {
 		rows := make([]blocktest.Row, kernel.MaxWildcardValues)
 		for index := range rows {
-			rows[index] = blocktest.Row{"time": 1, "attr.id": fmt.Sprint(index, strings.Repeat("x", sizeBytes))}
+			rows[index] = blocktest.Row{"time": 1, "attr.id": fmt.Sprint(index, strings.Repeat("x", sizeBytes)),
+				"attr.a": index % 3, "attr.z": number}
 		}
 		blocks = append(blocks, blocktest.Build("tenant", model.Logs, rows...))
 	}
 	request := countRequest
 	request.GroupBy = []string{"attr.*"}
-	var errs [2]error
-	for layout := range errs {
+	for layout := range 2 {
 		store := scantest.NewStore(nil)
 		for _, rows := range blocks {
 			if err := store.AddPart(false, rows); err != nil {
@@ -225,14 +226,50 @@ func TestRefusalOfAWildcardDoesNotDependOnTheLayout(t *testing.T) {
 			}
 		}
 		engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store})
-		_, errs[layout] = engine.Execute(startLimitedRead(t, 4<<20), memorySnapshot, request)
+		snapshot := catalog.Snapshot{Tenant: "tenant", Epoch: scantest.Epoch}
+		result, err := engine.Execute(startLimitedRead(t, limitBytes), snapshot, request)
+		if err != nil || len(result.Rows) != 5 {
+			t.Errorf("layout=%d gives result=%v err=%v, expected 5 rows", layout, result, err)
+		}
 		slices.Reverse(blocks)
 	}
-	var violation error
-	if (errs[0] == nil) != (errs[1] == nil) {
-		violation = fmt.Errorf("two orders of the parts give errs=%v", errs)
+}
+
+func TestWildcardStepsGiveTheRowsOfOneTable(t *testing.T) {
+	c, _ := newLoadedCluster(t, Options{}, 100, func(number int) blocktest.Row {
+		row := blocktest.Row{"time": 1 + number, "attr.a": number % 1000, "attr.b": number % 1001, "attr.c": number,
+			"attr.d": fmt.Sprint(number % 999), "attr.e": number%2 == 0, fmt.Sprint("attr.f", number%50): number % 70}
+		if number%2 == 0 {
+			row["attr.g"], row["resource.zone"] = number%2000, fmt.Sprint(number%3)
+		}
+		return row
+	})
+	for _, changeLayout := range []func(){func() {}, c.flushAll, c.rewrite, c.rewrite} {
+		changeLayout()
+		snapshot, engine := c.seal(), pickOne(c.random, c.nodes...).engine
+		request := countRequest
+		request.GroupBy = []string{"attr.*", "resource.*"}
+		shape, _ := convertRequest(&request)
+		program, err := engine.compileShape(snapshot, shape)
+		if err != nil {
+			t.Fatal(err)
+		}
+		subject := engine.newCoordinator(t.Context(), snapshot, program)
+		for _, first := range []kernel.Page{{Limit: 1000}, {Limit: 777, Descending: true}, {Limit: MaxLimit}} {
+			for page := first; ; {
+				expected, expectedKey, expectedErr := subject.listGroups(t.Context(), model.AllTime, page)
+				actual, nextKey, err := subject.assembleWildcardPage(t.Context(), model.AllTime, page, subject.memory)
+				if err != nil || expectedErr != nil || len(actual) == 0 || !reflect.DeepEqual(actual, expected) ||
+					!slices.Equal(nextKey, expectedKey) {
+					t.Fatalf("page=%+v has row_count=%d err=%v, expected %d err=%v",
+						page, len(actual), err, len(expected), expectedErr)
+				}
+				if page.AfterKey = nextKey; nextKey == nil {
+					break
+				}
+			}
+		}
 	}
-	knownbugtest.ExpectFailure(t, "wildcard_memory_refusal_depends_on_layout", violation)
 }
 
 func TestRegularExpressionsAreReserved(t *testing.T) {

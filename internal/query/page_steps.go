@@ -22,6 +22,10 @@ func (c *coordinator) assemblePage(
 	for step := page; ; {
 		var stepRows []Row
 		stepRows, nextKey, nextSkipCount, err = c.readStep(ctx, times, step)
+		if admission.IsOverRequestLimit(err) && c.canWalkWildcard() {
+			rows, nextKey, err = c.assembleWildcardPage(ctx, times, page, pageMemory)
+			return rows, nextKey, 0, err
+		}
 		lacksMemory := admission.IsOverRequestLimit(err) ||
 			step.Limit < page.Limit && model.HasCode(err, model.CodeRateLimited)
 		if minLimit := c.getMinStepLimit(page); lacksMemory && step.Limit > minLimit {
@@ -47,12 +51,16 @@ func (c *coordinator) assemblePage(
 		if nextKey == nil || len(rows) == page.Limit {
 			return rows, nextKey, nextSkipCount, nil
 		}
-		if stepBytes < admission.GetRequestLimit(ctx)/(4*stepDivisor*stepDivisor) {
+		if canGrowStep(ctx, stepBytes) {
 			step.Limit *= 2
 		}
 		step.AfterKey, step.SkipCount = bytes.Clone(nextKey), nextSkipCount
 		step.Limit = min(step.Limit, page.Limit-len(rows))
 	}
+}
+
+func canGrowStep(ctx context.Context, stepBytes int64) bool {
+	return stepBytes < admission.GetRequestLimit(ctx)/(4*stepDivisor*stepDivisor)
 }
 
 // readStep is assemblePage in one attempt.

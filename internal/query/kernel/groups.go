@@ -32,11 +32,25 @@ func (r *Row) UnmarshalJSON(data []byte) error {
 
 // ListRows returns the groups on page. If more groups follow, nextKey is the key of the last one returned.
 func (t *Table) ListRows(page Page) (rows []Row, nextKey []byte) {
+	groups, nextKey := t.listPageGroups(page)
+	return t.buildRows(groups), nextKey
+}
+
+// ListKeys returns the keys of the rows of ListRows.
+func (t *Table) ListKeys(page Page) (keys [][]byte) {
+	groups, _ := t.listPageGroups(page)
+	for _, group := range groups {
+		keys = append(keys, bytes.Clone(t.groups.keys.Get(group)))
+	}
+	return keys
+}
+
+func (t *Table) listPageGroups(page Page) (groups []uint32, nextKey []byte) {
 	if len(t.aggregation.GroupBy) == 0 && t.aggregation.StepNanos == 0 {
 		// As in SQL, an aggregate without groups has one row even if there are no records.
 		t.findOrAddGroup(nil)
 	}
-	groups := t.selectGroups(&page, page.Limit+1).List()
+	groups = t.selectGroups(&page, page.Limit+1).List()
 	sortKeys(&t.groups.keys, groups, make([]uint64, len(groups)), 0)
 	if page.Descending {
 		slices.Reverse(groups)
@@ -44,7 +58,7 @@ func (t *Table) ListRows(page Page) (rows []Row, nextKey []byte) {
 	if len(groups) > page.Limit {
 		groups, nextKey = groups[:page.Limit], bytes.Clone(t.groups.keys.Get(groups[page.Limit-1]))
 	}
-	return t.buildRows(groups), nextKey
+	return groups, nextKey
 }
 
 // sortKeys sorts numbers by their keys, which are equal before offset. It sorts integers that hold a few bytes of a key

@@ -38,7 +38,7 @@ var tablePool = sync.Pool{New: func() any { return new(Table) }}
 const maxPooledTableBytes = 8 << 20
 
 // NewTable returns an empty Table. It can omit the groups that are not on page, nor the first after it.
-// The page of a wildcard must be zero.
+// With a page, a wildcard omits no field, and a group for which SplitWildcardKey reports isOmitted is a result too.
 func NewTable(aggregation *Aggregation, page Page) *Table {
 	t := tablePool.Get().(*Table)
 	t.aggregation, t.page = aggregation, page
@@ -82,7 +82,8 @@ func (t *Table) findOrAddGroup(key []byte) uint32 {
 }
 
 func (t *Table) internKey(key []byte) uint32 {
-	if (t.boundKey != nil && t.page.CompareKeys(key, t.boundKey) > 0) || !t.page.isAfterCursor(key) {
+	if (t.boundKey != nil && t.page.CompareKeys(key, t.boundKey) > 0) || !t.page.isAfterCursor(key) ||
+		t.page.Limit > 0 && t.aggregation.IsWildcard() && hasNullValue(key) {
 		if t.discardedGroup == 0 {
 			t.discardedGroup = t.groups.findOrInsert(nil) + 1
 		}
@@ -92,7 +93,7 @@ func (t *Table) internKey(key []byte) uint32 {
 	if exists {
 		return group
 	}
-	if t.aggregation.IsWildcard() {
+	if t.countsValues() {
 		fieldIndex, value := t.findWildcardField(key)
 		switch {
 		case bytes.Equal(value, []byte{tagNull}):
@@ -106,6 +107,20 @@ func (t *Table) internKey(key []byte) uint32 {
 	return t.groups.insert(key, slot)
 }
 
+func (t *Table) countsValues() bool { return t.aggregation.IsWildcard() && t.page.Limit == 0 }
+
+func hasNullValue(wildcardKey []byte) bool {
+	_, value := splitKey(wildcardKey)
+	return bytes.Equal(value, []byte{tagNull})
+}
+
+// SplitWildcardKey returns the prefix that the keys of one field share. No key equals it, or follows it with 0xff.
+// isOmitted reports a group that stands for more than MaxWildcardValues values.
+func SplitWildcardKey(key []byte) (prefix []byte, isOmitted bool) {
+	prefix, value := splitKey(key)
+	return prefix, bytes.Equal(value, []byte{tagOmitted})
+}
+
 func (t *Table) findWildcardField(key []byte) (fieldIndex uint32, value []byte) {
 	_, value = splitKey(key)
 	fieldIndex = t.wildcardFields.findOrInsert(key[:len(key)-len(value)])
@@ -117,7 +132,7 @@ func (t *Table) findWildcardField(key []byte) (fieldIndex uint32, value []byte) 
 
 // classifyGroup reports whether a group belongs in a result, and whether it belongs in a partial result.
 func (t *Table) classifyGroup(key []byte) (isResult, isPartial bool) {
-	if !t.aggregation.IsWildcard() {
+	if !t.countsValues() {
 		isResult = len(key) > 0 || t.discardedGroup == 0
 		return isResult, isResult
 	}
