@@ -48,6 +48,10 @@ type tail struct {
 	unsentNanos int64
 	// futureLines are the sent lines from unsentNanos on, in ascending order. They were ahead of their epoch.
 	futureLines []sentLine
+	// writeDuration is the time that the client took for the last entries. It earns no backlog.
+	writeDuration time.Duration
+	// backlogMemory holds the entries above maxTailLines until they are sent.
+	backlogMemory *admission.Account
 }
 
 type sentLine struct {
@@ -107,8 +111,12 @@ func (t *tail) listNewEntries(
 	if snapshot.Epoch.Number <= t.epoch.Number {
 		return nil, 0, nil
 	}
-	intervalCount := min(max((snapshot.Epoch.SealedAt-t.epoch.SealedAt)/int64(tailInterval), 1), maxBacklogIntervals)
+	stallDuration := time.Duration(snapshot.Epoch.SealedAt-t.epoch.SealedAt) - t.writeDuration
+	intervalCount := min(max(stallDuration/tailInterval, 1), maxBacklogIntervals)
 	entries, droppedNanos, err = t.listUnsent(ctx, snapshot, int(intervalCount)*maxTailLines)
+	if len(entries) > maxTailLines {
+		err = t.backlogMemory.Reserve(logql.MeasureEntries(entries[maxTailLines:]))
+	}
 	if intervalCount > 1 && (admission.IsOverRequestLimit(err) || model.HasCode(err, model.CodeRateLimited)) {
 		entries, droppedNanos, err = t.listUnsent(ctx, snapshot, maxTailLines)
 	}
@@ -145,6 +153,8 @@ func (h *handler) serveTail(writer http.ResponseWriter, request *http.Request) e
 	}
 	startNanos := read.ParseTime("start", read.NowNanos-int64(defaultQueryRange))
 	t := &tail{engine: h.engine, query: read.GetRequired("query"), unsentNanos: startNanos}
+	t.backlogMemory = admission.NewAccount(request.Context())
+	defer t.backlogMemory.Close()
 	limit := read.ParseLimit("limit", defaultLimit, math.MaxInt32)
 	if read.Err != nil {
 		return read.Err
@@ -197,9 +207,11 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 		}
 	}()
 	for droppedNanos := int64(0); ; {
+		writeStart := time.Now()
 		for ; len(entries) > 0 || droppedNanos != 0; droppedNanos = 0 {
 			lineCount := min(len(entries), maxTailLines)
 			message := appendStreams([]byte{'{'}, "streams", entries[:lineCount], isCategorized(request))
+			clear(entries[:lineCount])
 			entries = entries[lineCount:]
 			if droppedNanos != 0 {
 				message = append(message,
@@ -210,6 +222,8 @@ func (h *handler) runTail(connection *websocket.Conn, t *tail, read *queryapi.Re
 				return err
 			}
 		}
+		t.writeDuration = time.Since(writeStart)
+		t.backlogMemory.ReleaseAll()
 		select {
 		case <-ctx.Done():
 			return api.GetRevocation(ctx)

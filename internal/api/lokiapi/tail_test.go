@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -36,9 +38,10 @@ func (e *epochLines) ListEntries(
 func TestTailSendsOrReportsEveryLine(t *testing.T) {
 	type batch struct{ second, lineCount int }
 	for name, test := range map[string]struct {
-		batches                 [2]batch
-		sentCount, stallSeconds int
-		isMerged, expectReport  bool
+		batches                    [2]batch
+		sentCount, stallSeconds    int
+		isMerged, expectReport     bool
+		isClientSlow, isMemoryFull bool
 	}{
 		"newer lines":          {batches: [2]batch{{10, 2500}, {20, 50}}, sentCount: 50},
 		"equal lines":          {batches: [2]batch{{10, 50}, {10, 50}}, sentCount: 50},
@@ -55,6 +58,12 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 			batches: [2]batch{{300, 2}, {300, 3}}, isMerged: true, sentCount: 3, expectReport: true,
 		},
 		"backlog of a stall": {batches: [2]batch{{10, 1}, {20, 3300}}, stallSeconds: 160, sentCount: 3300},
+		"backlog of a slow client": {
+			batches: [2]batch{{10, 1}, {20, 3300}}, stallSeconds: 160, isClientSlow: true, sentCount: 2000, expectReport: true,
+		},
+		"backlog without memory": {
+			batches: [2]batch{{10, 1}, {20, 3300}}, stallSeconds: 160, isMemoryFull: true, sentCount: 2000, expectReport: true,
+		},
 		"excessive backlog": {
 			batches: [2]batch{{10, 1}, {20, 20_001}}, stallSeconds: 160, sentCount: 20_000, expectReport: true,
 		},
@@ -70,7 +79,14 @@ func TestTailSendsOrReportsEveryLine(t *testing.T) {
 			lines.blocks = append(lines.blocks, blocktest.Build("default", model.Logs,
 				slices.Repeat([]blocktest.Row{newRow(current.second, "api", "line")}, current.lineCount)...))
 		}
-		subject := &tail{engine: lines, query: `{} | json`}
+		subject := &tail{engine: lines, query: `{} | json`, backlogMemory: admission.NewAccount(t.Context())}
+		if test.isClientSlow {
+			subject.writeDuration = time.Duration(test.stallSeconds) * time.Second
+		}
+		if test.isMemoryFull {
+			ctx, _ := admission.NewController(admission.Options{MemoryBytes: 1000}).Start(t.Context(), admission.Read, "")
+			subject.backlogMemory = admission.NewAccount(ctx)
+		}
 		entries, err := subject.listNewest(t.Context(), getSnapshot(0), logql.EntryRequest{Times: model.AllTime, Limit: 5})
 		if err != nil {
 			t.Fatal(err)
