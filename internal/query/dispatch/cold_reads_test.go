@@ -26,6 +26,8 @@ type coldCluster struct {
 	callCount atomic.Int64
 	callDelay time.Duration
 	message   string // Of the failures.
+	// If recoveryTime is not zero, calls end at reportTime or later, and fail only before recoveryTime.
+	reportTime, recoveryTime time.Time
 }
 
 func (c *coldCluster) State() *catalog.State { return c.state }
@@ -34,7 +36,8 @@ func (c *coldCluster) Self() model.Peer      { return model.Peer{} }
 func (c *coldCluster) Call(_ context.Context, to model.Peer, _ rpc.Lane, _ string, _ []byte) ([]byte, error) {
 	c.callCount.Add(1)
 	time.Sleep(c.callDelay)
-	if code := c.failures[to.ID-1]; code != "" {
+	time.Sleep(time.Until(c.reportTime))
+	if code := c.failures[to.ID-1]; code != "" && (c.recoveryTime.IsZero() || time.Now().Before(c.recoveryTime)) {
 		return nil, model.Errorf(code, "injected failure: %s", c.message)
 	}
 	return make([]byte, TrailerBytes), nil
@@ -129,6 +132,21 @@ func TestColdReadEndsAfterThreeSecondsOfAnOutage(t *testing.T) {
 			_, err := dispatcher.Dispatch(t.Context(), work, nil)
 			if elapsedTime := time.Since(startTime); !IsUnreadable(err) || elapsedTime.Truncate(time.Second) != 3*time.Second {
 				t.Errorf("call_delay=%s: error=%v after %s, expected it after 3 s", callDelay, err, elapsedTime)
+			}
+		})
+	}
+}
+
+// All nodes report an outage 1.5 s after its start, which can be at any age of the task.
+func TestRunningColdReadOutlastsAShortOutage(t *testing.T) {
+	for _, age := range []time.Duration{2500 * time.Millisecond, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c, dispatcher, work := newColdCluster(t, 5*time.Second, slices.Repeat([]model.Code{model.CodeUnavailable}, 3)...)
+			c.message = "all recent requests to the object store have failed"
+			c.reportTime = time.Now().Add(age + 1500*time.Millisecond)
+			c.recoveryTime = time.Now().Add(age + 2900*time.Millisecond)
+			if _, err := dispatcher.Dispatch(t.Context(), work, nil); err != nil {
+				t.Errorf("age=%s: error=%v, expected none for an outage of 2.9 s", age, err)
 			}
 		})
 	}

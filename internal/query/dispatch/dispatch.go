@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,17 +57,28 @@ type RunFunc func(ctx context.Context, work *Task) ([]byte, error)
 type fanOut struct {
 	*Dispatcher
 	runLocal RunFunc
+	// outageReportedAt is the time of the first error that passes objstore.IsOutage.
+	outageReportedAt *atomic.Pointer[time.Time]
 }
 
 // Dispatch runs work on the nodes that hold its units. Each unit belongs to exactly one of the responses.
 // After a failure of every copy, it retries until Options.RetryTimeout or objstore.OutageDelay has passed.
 func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) (responses []Response, err error) {
-	startTime := time.Now()
+	f, startTime := fanOut{d, runLocal, new(atomic.Pointer[time.Time])}, time.Now()
 	err = admission.Retry(ctx, d.options.RetryTimeout, func() (canRetry bool, err error) {
-		responses, err = fanOut{d, runLocal}.callNodes(ctx, work, nil)
+		responses, err = f.callNodes(ctx, work, nil)
 		hasWaitedForOutage := objstore.IsOutage(err) && time.Since(startTime) >= objstore.OutageDelay
 		return err != nil && shouldTryAgain(ctx, err) && !hasWaitedForOutage, err
 	})
+	// An outage can begin long after the task. A node reports it after half of the delay, and the rest passes here.
+	if reportedAt := f.outageReportedAt.Load(); reportedAt != nil && objstore.IsOutage(err) && shouldTryAgain(ctx, err) {
+		if remaining := objstore.OutageDelay/2 - time.Since(*reportedAt); remaining > 0 {
+			err = admission.Retry(ctx, remaining, func() (canRetry bool, err error) {
+				responses, err = f.callNodes(ctx, work, nil)
+				return objstore.IsOutage(err) && shouldTryAgain(ctx, err), err
+			})
+		}
+	}
 	if err != nil && shouldTryAgain(ctx, err) {
 		return nil, fmt.Errorf("%s: %w", unreadableMarker, err)
 	}
@@ -156,6 +168,9 @@ func (f fanOut) callWithFailover(
 			return f.callNodes(ctx, work, append(slices.Clip(excludedNodes), node.ID))
 		}
 		responses, err = f.callNode(ctx, node, work)
+		if objstore.IsOutage(err) {
+			f.outageReportedAt.CompareAndSwap(nil, new(time.Now()))
+		}
 		// An outage of the object store must not move all other work away from the nodes that report it.
 		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, f.isCold) {
 			f.placement.reportFailure(node.ID)
