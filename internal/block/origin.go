@@ -90,6 +90,17 @@ func GetOriginService(data []byte) []byte {
 	return reader.ReadBytes()
 }
 
+// SplitOriginAtSource returns the source of an encoded Origin, and the encodings before and after it. They alias data.
+func SplitOriginAtSource(data []byte) (identity, source, rest []byte) {
+	reader := wire.NewReader(data)
+	for range 3 {
+		reader.ReadBytes()
+	}
+	identity = data[:len(data)-len(reader.Remaining())]
+	source = reader.ReadBytes()
+	return identity, source, reader.Remaining()
+}
+
 // GetOriginIdentity returns the service, version and host of an encoded Origin. The result aliases data.
 func GetOriginIdentity(data []byte) semconv.Identity {
 	reader := wire.NewReader(data)

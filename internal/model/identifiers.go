@@ -106,3 +106,6 @@ type Segment struct {
 	RowCount     int64
 	RawBytes     int64 // Size of the decoded columns.
 }
+
+// SharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
+const SharedSourcePrefix = "@shared-"

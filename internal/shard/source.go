@@ -12,9 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/progress"
 )
 
-// sharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
-const sharedSourcePrefix = "@shared-"
-
 // selectShard maps a hash to the shard whose range contains it.
 func selectShard(hash uint64, shardCount int) model.ShardID {
 	index, _ := bits.Mul64(hash, uint64(shardCount))
@@ -23,12 +20,12 @@ func selectShard(hash uint64, shardCount int) model.ShardID {
 
 // SelectSharedSource returns the shared source for the hash of a batch ID.
 func SelectSharedSource(hash uint64, shardCount int) string {
-	return fmt.Sprint(sharedSourcePrefix, selectShard(hash, shardCount))
+	return fmt.Sprint(model.SharedSourcePrefix, selectShard(hash, shardCount))
 }
 
 // LocateSource returns the shard that has every stream of a source.
 func LocateSource(tenant, source string, shardCount int) model.ShardID {
-	if suffix, isShared := strings.CutPrefix(source, sharedSourcePrefix); isShared {
+	if suffix, isShared := strings.CutPrefix(source, model.SharedSourcePrefix); isShared {
 		if number, err := strconv.ParseUint(suffix, 10, 32); err == nil && number < uint64(shardCount) {
 			return model.ShardID(number)
 		}
@@ -38,12 +35,12 @@ func LocateSource(tenant, source string, shardCount int) model.ShardID {
 
 // IsSharedSource reports whether source is a result of SelectSharedSource. Such sources hold arbitrary batches of the
 // same senders, so they do not identify a time series.
-func IsSharedSource(source string) bool { return strings.HasPrefix(source, sharedSourcePrefix) }
+func IsSharedSource(source string) bool { return strings.HasPrefix(source, model.SharedSourcePrefix) }
 
 // SpreadStream returns the shard for the hash of a batch of a named source, and the session of its stream there.
 func SpreadStream(session string, hash uint64, shardCount int) (shard model.ShardID, spreadSession string) {
 	shard = selectShard(hash, shardCount)
-	return shard, fmt.Sprint(session, sharedSourcePrefix, shard)
+	return shard, fmt.Sprint(session, model.SharedSourcePrefix, shard)
 }
 
 // GetSender returns the identifier of the source and the signal of stream.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -45,6 +46,8 @@ type Store struct {
 	readers    *cache.Cache[model.PartID, *part.Reader]
 	coldRanges *rangeCache
 
+	rowSearchSlots *admission.Semaphore
+
 	verifications   singleflight.Group
 	copiesToVerify  sync.Map           // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
 	damagedCopies   sync.Map           // The CopyIDs of local copies that failed verification.
@@ -72,6 +75,7 @@ func OpenStore(options Options) (*Store, error) {
 		objects:         options.Objects,
 		bucket:          bucketGuard{slot: semaphore.NewWeighted(1)},
 		disk:            directory,
+		rowSearchSlots:  newRowSearchSlots(),
 		logger:          cmp.Or(options.Logger, slog.Default()),
 		readers:         cache.New[model.PartID, *part.Reader](cacheBytes / 2),
 		objectsToVerify: make(chan *catalog.Part, maxQueuedObjects),

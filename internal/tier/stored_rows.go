@@ -1,44 +1,75 @@
 package tier
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// hashRowIdentity covers the time, origin, series, body, span ID and attributes. Other columns can be derived, or omit
-// a zero.
-func hashRowIdentity(rows *block.Block, row int) xxh3.Uint128 {
-	var identity []byte
-	for _, name := range []string{
-		block.ColumnTime, block.ColumnOrigin, block.ColumnSeries, block.ColumnBody, block.ColumnSpanID,
-	} {
-		if value, exists := rows.FindValue(name, row); exists {
-			identity = block.AppendKeyValue(identity, 1, name, value)
+// A search holds the chunks of one block outside the memory pool, so a node runs few, and refuses a long queue.
+const (
+	maxRowSearchCount = 4
+	rowSearchTimeout  = 2 * time.Second
+)
+
+var (
+	// positionColumns say where a row is, not what it is.
+	positionColumns = []string{block.ColumnLogIndex, block.ColumnCommitEpoch, block.ColumnOrdinal}
+	// versionedColumns can differ between the decoder versions of two attempts.
+	versionedColumns = []string{block.ColumnExtra, block.ColumnTemplate, block.ColumnSeverityNumber}
+)
+
+func newRowSearchSlots() *admission.Semaphore {
+	limits := admission.QueueLimits{
+		Resource: "searches for stored rows", MaxStandingDelay: rowSearchTimeout / 2, Timeout: rowSearchTimeout,
+	}
+	return admission.NewSemaphore(admission.SemaphoreOptions{Capacity: maxRowSearchCount, QueueLimits: limits})
+}
+
+// hashOrigin omits a shared source, whose name depends on the shard count.
+func hashOrigin(origin []byte) xxh3.Uint128 {
+	identity, source, rest := block.SplitOriginAtSource(origin)
+	if bytes.HasPrefix(source, []byte(model.SharedSourcePrefix)) {
+		source = nil
+	}
+	return xxh3.Hash128(slices.Concat(identity, wire.AppendBytes(nil, source), rest))
+}
+
+// hashOrigins returns the hashOrigin of each row.
+func hashOrigins(rows *block.Block) []xxh3.Uint128 {
+	column := rows.FindColumn(block.ColumnOrigin, block.Bytes)
+	hashes, hashesByCode := make([]xxh3.Uint128, rows.RowCount), make([]xxh3.Uint128, column.Dictionary.Len())
+	for row, code := range column.Codes {
+		if hashesByCode[code] == (xxh3.Uint128{}) {
+			hashesByCode[code] = hashOrigin(column.Dictionary.Get(code))
 		}
+		hashes[row] = hashesByCode[code]
 	}
-	for _, attribute := range rows.ListAttributes(row) {
-		identity = block.AppendKeyValue(identity, 2, attribute.Key, attribute.Value)
-	}
-	return xxh3.Hash128(identity)
+	return hashes
 }
 
 // rowSearch is the state of CountStoredRows.
 type rowSearch struct {
 	selector     catalog.Selector
-	times        []int64              // Sorted.
-	missingCount map[xxh3.Uint128]int // By the identity of the rows that have not been found.
-	// isExact compares all columns, lets a stored row match only one, and searches only cold parts.
+	times        []int64               // Sorted.
+	missingCount map[xxh3.Uint128]int  // By the hash of the rows that have not been found.
+	origins      map[xxh3.Uint128]bool // By hashOrigin.
+	// isExact also compares versionedColumns, and searches only cold parts.
 	isExact bool
 }
 
-// CountStoredRows returns how many of rows have the hashRowIdentity of a row in a live part that is not lost.
+// CountStoredRows returns how many of rows equal a row of their own in a live part that is not lost.
 func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block) (int, error) {
 	return s.countStoredRows(ctx, rows, false)
 }
@@ -47,8 +78,13 @@ func (s *Store) countStoredRows(ctx context.Context, rows *block.Block, isExact 
 	if rows.RowCount == 0 {
 		return 0, nil
 	}
+	if err := s.rowSearchSlots.Acquire(ctx, rows.Tenant, 1); err != nil {
+		return 0, err
+	}
+	defer s.rowSearchSlots.Release(rows.Tenant, 1)
 	search := rowSearch{
-		times: slices.Sorted(slices.Values(rows.GetTimes())), missingCount: map[xxh3.Uint128]int{}, isExact: isExact,
+		origins: map[xxh3.Uint128]bool{},
+		times:   slices.Sorted(slices.Values(rows.GetTimes())), missingCount: map[xxh3.Uint128]int{}, isExact: isExact,
 	}
 	search.selector = catalog.Selector{
 		Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal},
@@ -59,6 +95,9 @@ func (s *Store) countStoredRows(ctx context.Context, rows *block.Block, isExact 
 		search.selector.Services = append(search.selector.Services, string(block.GetOriginService(origins.Get(code))))
 	}
 	slices.Sort(search.selector.Services)
+	for _, hash := range hashOrigins(rows) {
+		search.origins[hash] = true
+	}
 	for _, hash := range search.hashRows(rows) {
 		search.missingCount[hash]++
 	}
@@ -79,13 +118,26 @@ func (s *Store) countStoredRows(ctx context.Context, rows *block.Block, isExact 
 	return storedCount, err
 }
 
+// hashRows returns, for each row, the sum of the hashes of its values.
 func (r *rowSearch) hashRows(rows *block.Block) []xxh3.Uint128 {
-	if r.isExact {
-		return hashWholeRows(rows)
-	}
-	hashes := make([]xxh3.Uint128, rows.RowCount)
-	for row := range hashes {
-		hashes[row] = hashRowIdentity(rows, row)
+	hashes := hashOrigins(rows)
+	var buffer []byte
+	for index := range rows.Columns {
+		column := &rows.Columns[index]
+		if column.Name == block.ColumnOrigin || slices.Contains(positionColumns, column.Name) ||
+			!r.isExact && slices.Contains(versionedColumns, column.Name) {
+			continue
+		}
+		for valueIndex := range column.Len() {
+			value := column.GetValue(valueIndex)
+			buffer = binary.AppendVarint(append(wire.AppendBytes(buffer[:0], column.Name), byte(column.Type)), value.Int)
+			for _, element := range value.List {
+				buffer = binary.AppendVarint(buffer, element)
+			}
+			buffer = append(buffer, value.Bytes...)
+			valueHash, rowHash := xxh3.Hash128(buffer), &hashes[column.GetRow(valueIndex)]
+			rowHash.Hi, rowHash.Lo = rowHash.Hi+valueHash.Hi, rowHash.Lo+valueHash.Lo
+		}
 	}
 	return hashes
 }
@@ -105,13 +157,13 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 			!slices.ContainsFunc(info.Services, isSelected) {
 			continue
 		}
-		rows, err := reader.ReadBlock(ctx, index, []string{block.ColumnTime})
+		rows, err := reader.ReadBlock(ctx, index, []string{block.ColumnTime, block.ColumnOrigin})
 		if err != nil {
 			return err
 		}
 		var candidateRows []uint32
-		for row, time := range rows.GetTimes() {
-			if _, exists := slices.BinarySearch(r.times, time); exists {
+		for row, origin := range hashOrigins(rows) {
+			if _, exists := slices.BinarySearch(r.times, rows.GetTimes()[row]); exists && r.origins[origin] {
 				candidateRows = append(candidateRows, uint32(row))
 			}
 		}
@@ -122,7 +174,7 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 			return err
 		}
 		for _, hash := range r.hashRows(rows) {
-			if r.missingCount[hash]--; !r.isExact || r.missingCount[hash] <= 0 {
+			if r.missingCount[hash]--; r.missingCount[hash] <= 0 {
 				delete(r.missingCount, hash)
 			}
 		}

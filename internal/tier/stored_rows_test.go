@@ -1,0 +1,53 @@
+package tier
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+// decodePoints returns one point of the same series and time for each of values.
+func decodePoints(t *testing.T, source string, pointTime time.Time, values ...int) *block.Block {
+	builder := block.NewBuilder("a", model.Metrics)
+	for _, value := range values {
+		payload, err := otlp.ConvertJSON(model.Metrics, fmt.Appendf(nil, `{"resourceMetrics":[{"scopeMetrics":[{"metrics":`+
+			`[{"name":"a","gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":%d}]}}]}]}]}`, pointTime.UnixNano(), value))
+		requireSuccess(t, err)
+		batch, err := otlp.Decode(payload, otlp.Options{Tenant: "a", Signal: model.Metrics, Source: source})
+		requireSuccess(t, err)
+		builder.AppendBlock(batch.Records.ToBlock())
+	}
+	return builder.Snapshot()
+}
+
+func TestStoredRowStandsForOneEqualRow(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	store, pointTime := c.nodes[0].store, time.Unix(0, c.buildBlock("a", 0, 1).GetTimes()[0])
+	c.flush(0, decodePoints(t, "@shared-1", pointTime, 10))
+	for _, testCase := range []struct {
+		source        string
+		values        []int
+		expectedCount int
+	}{
+		{"@shared-1", []int{10}, 1}, {"@shared-5", []int{10}, 1}, {"host", []int{10}, 0},
+		{"@shared-1", []int{20}, 0}, {"@shared-1", []int{10, 10}, 1},
+	} {
+		count, err := store.CountStoredRows(t.Context(), decodePoints(t, testCase.source, pointTime, testCase.values...))
+		if err != nil || count != testCase.expectedCount {
+			t.Errorf("%+v: stored_count=%d error=%v", testCase, count, err)
+		}
+	}
+
+	requireSuccess(t, store.rowSearchSlots.Acquire(t.Context(), "b", maxRowSearchCount))
+	_, err := store.CountStoredRows(t.Context(), decodePoints(t, "host", pointTime, 10))
+	if err == nil || !model.AsError(err).IsRetryable() {
+		t.Errorf("a search beside %d others has error=%v, expected a retryable one", maxRowSearchCount, err)
+	}
+}

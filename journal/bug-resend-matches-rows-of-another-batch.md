@@ -1,0 +1,10 @@
+# A resend was dropped because of another batch's rows
+
+Found by an independent model tester. Three batches expired, the retention was raised, and they were resent. They differed only in a point's
+value or a log's trace ID. The first was stored, and the others got `duplicate`.
+
+**Cause.** The search for a batch's rows omitted those columns, and one stored row matched any number of the batch's.
+
+**Fix.** It compares every column but the three that depend on the decoder version, and a stored row stands for one.
+
+**Test.** `TestStoredRowStandsForOneEqualRow`.
