@@ -12,3 +12,6 @@
 - **A second cause.** The series of a new host starts with the records of its service, so failures before its first
   request were its own, and its few requests could not show their end. Those cells are now only a baseline
   (`TestAnalyzeTakesNoFailuresOfDrainedHostsForOngoingHarm`).
+- **Beside a later fault.** If another callee began to fail soon afterwards, the caller had one shift for both, whose sample named the ended
+  outage first. An origin that has no symptom now, and has recovered by its own requests, is removed if a later cause continues
+  the harm (`TestAnalyzeListsNoEndedOutageBesideALaterFault`).

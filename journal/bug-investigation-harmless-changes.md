@@ -1,7 +1,7 @@
 # Faults of the rules for partial losses, single processes and fast failures
 
-Found by an independent model tester. 0.3.0 had none of them. The tests are in `harmless_changes_test.go`; that of the
-scheduled consumer also passed before its fix, and the heap, the quiet host and the raised reference have none.
+Found by an independent model tester. 0.3.0 had none of them. The tests are in `harmless_changes_test.go`, and that of the
+heap is `TestAnalyzeFindsHeapsThatStayFull`.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -10,7 +10,7 @@ scheduled consumer also passed before its fix, and the heap, the quiet host and 
 | A callee was the cause when its caller added a cache. | A partial loss counted in any service. | Only where requests enter. |
 | A slow rollout was blamed for the evening's decline. | Any ramp fits a rollout. | A partial loss must be a step, also during a rollout. |
 | One busy process was a cause at its start, or during a periodic job. | 90 s passed the confirmation, and earlier runs were incidents. | It needs 85% of the points and of the shift, at a level that was rare before. |
-| A heap that stayed at 95% was usual. | The maxima of long cells are all peaks. | A heap is usual only while it grows, or for 5 minutes. |
+| A heap that stayed at 95% was usual. | The maxima of long cells are all peaks. | A heap is usual only while it grows, or for 5 minutes. If the maximum of several has no shift, their mean is tested. |
 | A quiet host that was always slow became a cause. | 2 minutes of baseline had too few of its requests. | 10 minutes are read, and must have a process with enough requests. |
 | Sampled logs were a skipped step, and a reduced statement hid a missing one. | Reduced templates were no references. | They are for missing ones, and need a steady one themselves. |
 | A callee was the cause in its own scope, or by its metrics. | Its callers were unknown. | Those of the root are read. With metrics, most services must have the loss. A note states it. |
@@ -23,6 +23,3 @@ scheduled consumer also passed before its fix, and the heap, the quiet host and 
 requests, and a new cache before a statement the same as a step that is partly skipped. So is the end of a surge that fills nearly
 all the data of a young tenant. All three are causes. The relapse of a long loss of up to five sixths is the same
 data as the end of a surge, and is no cause.
-
-**Open.** During a gradual rise of the demand, a slowdown is blamed on the traffic, as in 0.3.0, because a ramp has an onset
-wherever its baseline ends. No fix was tried (`TestKnownBugGradualRiseOfDemandIsBlamedForAFault`).

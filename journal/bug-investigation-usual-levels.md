@@ -8,5 +8,5 @@
   had stopped before the current window.
 - **Fix.** Memory and a request rate are also compared with their median over the 90 minutes before the onset, and a heap
   with its peak. The low level of a counter excludes the falling end of its baseline. Every silent service is searched for.
-- **Test.** `usual_levels_test.go`, of which the refill and the surge failed without the fix. The other cases were
-  checked on real processes, and the consumer has no test.
+- **Test.** `usual_levels_test.go` and `TestAnalyzeAddsAConsumerThatWentSilentInTheCurrentWindowToTheScope`. The refills with and
+  without a limit, the second collection, the surge, the gradual loss and the consumer each fail without their fix.

@@ -232,9 +232,11 @@ func (a *analysis) diagnoseCandidates(
 		diagnoses[index] = attribution.Diagnose(a.scope, candidates[index], contrast)
 		return a.findHostMechanism(ctx, diagnoses[index])
 	})
-	diagnoses = attribution.Rank(a.scope, slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool {
-		return d == nil
-	}))
+	diagnoses = slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool { return d == nil })
+	if err == nil {
+		diagnoses, err = a.removeEndedOrigins(ctx, diagnoses)
+	}
+	diagnoses = attribution.Rank(a.scope, diagnoses)
 	if len(diagnoses) > maxCauses || len(candidates) > maxCandidates && !candidates[maxCandidates].IsProvisional() {
 		a.omissions = append(a.omissions, "There are further, weaker causes, which are not listed.")
 	}

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -21,19 +22,24 @@ func TestAnalyzeFindsASlowdownThatEndsChronicFailures(t *testing.T) {
 }
 
 func TestAnalyzeTakesNoScheduledConsumerForAStoppedOne(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-3800, -1, 1) {
-		producer := data.addSpan(testInstance{service: "orders"}, data.addRequest(seconds, data.drawHop("orders", 1, 0)),
-			blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, seconds, seconds+0.002)
-		runStart := 900*math.Ceil((seconds+500)/900) - 500
-		if start := runStart + (seconds-runStart+900)/3; start < 0 {
-			data.addSpan(testInstance{service: "mailer"}, producer,
-				blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, start, start+0.02)
-		}
-	}
-	if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
-		t.Errorf("summary=%q, expected no cause", result.Summary)
+	// A run starts every 900 s, and processes the messages of that time at speed times their rate.
+	for _, test := range []struct{ runAge, speed float64 }{{500, 3}, {840, 2}, {880, 1.2}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-7200, -1, 1) {
+				producer := data.addSpan(testInstance{service: "orders"}, data.addRequest(seconds, data.drawHop("orders", 1, 0)),
+					blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, seconds, seconds+0.002)
+				runStart := 900*math.Ceil((seconds+test.runAge)/900) - test.runAge
+				if start := runStart + (seconds-runStart+900)/test.speed; start < 0 {
+					data.addSpan(testInstance{service: "mailer"}, producer,
+						blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, start, start+0.02)
+				}
+			}
+			if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
+				t.Errorf("summary=%q, expected no cause", result.Summary)
+			}
+		})
 	}
 }
 

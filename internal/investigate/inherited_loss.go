@@ -52,24 +52,25 @@ func describeLowerDemand(service string) string {
 func (a *analysis) measureRemainingRequests(
 	ctx context.Context, services []string, loss *detect.Symptom,
 ) (float64, error) {
-	windows := [...]changepoint.Interval{loss.BaselineCells, loss.Cells}
-	cellsByService, err := mapRollups(ctx, a.reader, servicesTask{Services: services, Layout: a.layout}, summary.Spans,
-		func(rollups *summary.Summary) (totals [2]summary.SpanCell) {
-			for window, cells := range windows {
-				totals[window] = summary.SumSpanCells(rollups.Requests[cells.First:cells.End])
-			}
-			return totals
-		})
-	var rates [2]float64
-	for window, cells := range windows {
-		var total summary.SpanCell
-		for _, totals := range cellsByService {
-			total.Add(&totals[window])
-		}
-		rates[window] = total.GetAdjustedCount() / a.scope.Timeline.GetDuration(cells).Seconds()
-	}
-	if rates[0] == 0 {
+	totals, err := a.sumRequests(ctx, services, loss.BaselineCells, loss.Cells)
+	if totals[0].Count == 0 {
 		return math.NaN(), err
 	}
-	return rates[1] / rates[0], err
+	return totals[1].GetAdjustedCount() / totals[0].GetAdjustedCount() *
+		a.scope.Timeline.GetDuration(loss.BaselineCells).Seconds() / a.scope.Timeline.GetDuration(loss.Cells).Seconds(), err
+}
+
+// sumRequests returns the requests of all services in each of windows.
+func (a *analysis) sumRequests(
+	ctx context.Context, services []string, windows ...changepoint.Interval,
+) ([]summary.SpanCell, error) {
+	cellsByService, err := mapRollups(ctx, a.reader, servicesTask{Services: services, Layout: a.layout}, summary.Spans,
+		func(rollups *summary.Summary) []summary.SpanCell { return slices.Clone(rollups.Requests) })
+	totals := make([]summary.SpanCell, len(windows))
+	for _, cells := range cellsByService {
+		for index, window := range windows {
+			totals[index].Add(new(summary.SumSpanCells(cells[window.First:window.End])))
+		}
+	}
+	return totals, err
 }

@@ -66,14 +66,20 @@ func TestAnalyzeTakesNoChangeOfDemandForLostRequests(t *testing.T) {
 }
 
 func TestAnalyzeTakesNoPendingRequestsForLostDemand(t *testing.T) {
-	for _, test := range []struct{ onset, delay, share float64 }{{-50, 30, 1}, {-100, 120, 0.55}} {
+	for _, test := range []struct {
+		onset, delay, share float64
+		peers               []string
+	}{
+		{-50, 30, 1, []string{"auth", "bank"}}, {-100, 120, 0.55, []string{"auth", "bank"}},
+		{-45, 40, 1, []string{"bank"}}, {-60, 30, 1, []string{"bank"}},
+	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			data, gateway := newTelemetry(), testInstance{service: "gateway"}
 			for seconds := range data.generateTimes(-1200, -1, 6) {
 				end := seconds + selectValue(seconds > test.onset && data.Float64() < test.share, test.delay, 0.05)
 				request := data.addSpan(gateway, nil, newHTTPSpan("POST /pay", semconv.KindServer, 200), seconds, end)
-				for _, peer := range []string{"auth", "bank"} {
+				for _, peer := range test.peers {
 					call := newHTTPSpan("POST", semconv.KindClient, 200)
 					call["attr.server.address"] = peer
 					data.addSpan(gateway, request, call, seconds+0.001, selectValue(peer == "auth", seconds+0.01, end-0.001))

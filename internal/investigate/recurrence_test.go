@@ -157,3 +157,17 @@ func TestAnalyzeStatesThatAHostCanAlwaysHaveFailed(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeListsNoEndedOutageBesideALaterFault(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1800, 0, 5) {
+		for _, callee := range []testHop{
+			data.drawHop("auth", 2, selectValue(-980 < seconds && seconds < -800, 0.8, 0)),
+			data.drawHop("payments", 2, selectValue(seconds > -760, 0.04, 0)),
+		} {
+			data.addRequest(seconds, data.drawHop("gateway", 2, 0.001), callee)
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+}

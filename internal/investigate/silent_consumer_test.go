@@ -1,9 +1,12 @@
 package investigate
 
 import (
+	"context"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -44,5 +47,34 @@ func TestAnalyzeNamesASilentConsumerOnlyIfItsMessagesRemainUnprocessed(t *testin
 				checkCauses(t, result, test.expected)
 			}
 		})
+	}
+}
+
+func TestAnalyzeAddsAConsumerThatWentSilentInTheCurrentWindowToTheScope(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-600, -1, 30) {
+		producer := data.addSpan(testInstance{service: "orders"}, data.addRequest(seconds, data.drawHop("orders", 1, 0)),
+			blocktest.Row{"name": "publish", "kind": semconv.KindProducer}, seconds, seconds+0.002)
+		if seconds > -200 { // Neither the sample of the baseline nor that of the current window has a message of it.
+			data.addSpan(testInstance{service: "mailer"}, producer,
+				blocktest.Row{"name": "process", "kind": semconv.KindConsumer}, seconds+0.05, seconds+0.07)
+		}
+	}
+	data.getDelay = func(_ model.Signal, service, _ string) float64 { return selectValue(service == "mailer", 130.0, 0) }
+	engine := data.newEngine()
+	getCoverage := engine.GetCoverage
+	engine.GetCoverage = func(
+		ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
+	) ([]coverage.Coverage, error) {
+		entries, err := getCoverage(ctx, snapshot, services, window)
+		for index := range entries {
+			entries[index].Status = selectValue(entries[index].Complete, entries[index].Status, coverage.StatusSilent)
+		}
+		return entries, err
+	}
+	result, err := engine.Analyze(t.Context(), getTelemetrySnapshot(), Request{Service: "orders"})
+	if err != nil || result.ScopeServiceCount != 2 {
+		t.Errorf("result=%+v error=%v, expected scope_service_count=2", result, err)
 	}
 }

@@ -22,6 +22,12 @@ func TestAnalyzeTakesNoUsualLevelOfMemoryForExhaustion(t *testing.T) {
 	}{
 		"refill":                 {"container_memory_working_set_bytes", "container_spec_memory_limit_bytes", refill(0.9, 0.9), ""},
 		"refill without a limit": {"process_resident_memory_bytes", "", refill(1, 1), ""},
+		"late refill without a limit": {"process_resident_memory_bytes", "", func(_ int, seconds float64) float64 {
+			return selectValue(seconds < -1900, 1, max(0.3, 0.95+seconds/600))
+		}, ""},
+		"second collection": {"jvm.memory.used", "jvm.memory.limit", func(_ int, seconds float64) float64 {
+			return 0.3 + 0.62*math.Mod(seconds+8990, 3000)/3000
+		}, ""},
 		"growth beyond the usual level": {
 			"container_memory_working_set_bytes", "container_spec_memory_limit_bytes", refill(0.5, 0.95),
 			"payments resource map[]",
@@ -60,11 +66,15 @@ func TestAnalyzeTakesNoEndOfALongSurgeForLostRequests(t *testing.T) {
 
 func TestAnalyzeFindsAGradualLossOfNearlyAllRequestsInACounter(t *testing.T) {
 	t.Parallel()
-	for _, duration := range []float64{400, 900} {
-		data := newVaryingTraffic(true, -2400, func(seconds float64) float64 {
-			return 10 * min(1, max(0.02, (-120-seconds)/duration))
+	for _, test := range []struct{ duration, end, share float64 }{
+		{400, -120, 0.02}, {900, -120, 0.02}, {1200, 0, 0.15}, {300, -60, 0.25},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			data := newVaryingTraffic(true, -2400, func(seconds float64) float64 {
+				return 10 * min(1, max(test.share, (test.end-seconds)/test.duration))
+			})
+			checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
 		})
-		checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
 	}
 }
 

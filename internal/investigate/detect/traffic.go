@@ -14,6 +14,8 @@ const (
 	throughputSeverity = 0.6
 	// minAbsence is the time for which records must be missing.
 	minAbsence = 30 * time.Second
+	// maxLossRampDuration is the age up to which a gradual fall of the requests is too fast for the time of day.
+	maxLossRampDuration = 10 * time.Minute
 )
 
 var (
@@ -110,28 +112,44 @@ func (d *detector) hasPendingRequests(drop *changepoint.Shift) bool {
 // a partial loss must last a minute, and has an onset only if it is a step.
 func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) (_ changepoint.Shift, isPartial bool) {
 	drop := timeline.FindShift(rates, dropTest)
-	if drop.IsSignificant() {
-		const maxSurgeRatio = 6 // A larger fall is more likely the relapse of a long outage.
-		usualRate := timeline.FindEarlierLevel(rates, &drop, 0.5)
-		if timeline.IsOpen && usualRate > 0 && partialDropTest.MinRatio*drop.Current > usualRate &&
-			maxSurgeRatio*drop.Current >= drop.Baseline {
-			return changepoint.Shift{}, false // A surge has ended.
+	if !drop.IsSignificant() {
+		partialDrop := findPartialLoss(timeline, rates)
+		if !partialDrop.IsSignificant() {
+			return drop, false
 		}
-		return drop, false
+		// The mean of a gradual loss can be above a third, although its end is far below.
+		end := partialDrop
+		end.Cells.First = timeline.FindCell(end.Cells, timeline.GetTimes(end.Cells).End-
+			int64(max(time.Minute, timeline.GetDuration(end.Cells)/2)))
+		if drop = timeline.MeasureShift(rates, dropTest, &end); partialDrop.HasOnset || !drop.IsSignificant() ||
+			!timeline.IsOpen || timeline.GetDuration(partialDrop.Cells) > maxLossRampDuration {
+			return partialDrop, true
+		}
+		drop.HasOnset, drop.MaxIdleDuration = timeline.HasDataBefore(rates, drop.Cells.First), partialDrop.MaxIdleDuration
 	}
-	partialDrop := timeline.FindShift(rates, partialDropTest)
-	if isDiluted(timeline, &partialDrop) {
-		partialDrop.Strength, partialDrop.Effect, partialDrop.HasOnset = 1, 1, false
-		return partialDrop, true
+	const maxSurgeRatio = 6 // A larger fall is more likely the relapse of a long outage.
+	usualRate := timeline.FindEarlierLevel(rates, &drop, 0.5)
+	if timeline.IsOpen && usualRate > 0 && partialDropTest.MinRatio*drop.Current > usualRate &&
+		maxSurgeRatio*drop.Current >= drop.Baseline {
+		return changepoint.Shift{}, false // A surge has ended.
 	}
-	if !partialDrop.IsSignificant() || partialDrop.Current < partialDrop.Baseline/10 ||
-		timeline.GetDuration(partialDrop.Cells) < timeline.LimitDuration(time.Minute) {
-		return drop, false
+	return drop, false
+}
+
+// findPartialLoss returns the fall of rates by a third, or a zero Shift.
+func findPartialLoss(timeline *changepoint.Timeline, rates changepoint.Series) changepoint.Shift {
+	drop := timeline.FindShift(rates, partialDropTest)
+	if isDiluted(timeline, &drop) {
+		drop.Strength, drop.Effect, drop.HasOnset = 1, 1, false
+		return drop
 	}
-	partialDrop.HasOnset = timeline.IsStep(rates, partialDropTest, &partialDrop)
-	// Its severity is on the scale of any other loss.
-	partialDrop.Effect = min(partialDrop.Effect, 1)
-	return partialDrop, true
+	if !drop.IsSignificant() || drop.Current < drop.Baseline/10 ||
+		timeline.GetDuration(drop.Cells) < timeline.LimitDuration(time.Minute) {
+		return changepoint.Shift{}
+	}
+	drop.HasOnset = timeline.IsStep(rates, partialDropTest, &drop)
+	drop.Effect = min(drop.Effect, 1) // Its severity is on the scale of any other loss.
+	return drop
 }
 
 // isDiluted reports whether drop can be significant once the long cell at its onset is read in shorter ones.

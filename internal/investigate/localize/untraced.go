@@ -1,6 +1,7 @@
 package localize
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -103,10 +104,29 @@ func (l *localizer) assignHarm(symptom *detect.Symptom, isVisited map[*detect.Sy
 			responsibleService = candidate.Service
 		}
 	}
-	if symptom.HasFailedCalls && responsibleService == symptom.Service && l.findCandidate(symptom.Service) == nil {
-		return nil // Neither a trace nor a symptom shows where those calls fail.
+	if responsibleService == symptom.Service && l.findCandidate(symptom.Service) == nil {
+		if callee := l.findHarmfulCallee(symptom); callee != "" && l.Services[callee] == nil {
+			responsibleService = callee
+		} else if callee != "" || symptom.HasFailedCalls {
+			return nil // Neither a trace nor a symptom shows where the harm of those calls comes from.
+		}
 	}
 	return l.assignSymptom(symptom, responsibleService, l.estimateOwnShare(symptom))
+}
+
+// findHarmfulCallee returns the callee or dependency whose calls have most of the harm of symptom, or "".
+func (s *Scope) findHarmfulCallee(symptom *detect.Symptom) string {
+	harm := s.findHarm(symptom.Service, symptom)
+	if harm == nil || !symptom.IsTraceable() || symptom.IsOutbound {
+		return ""
+	}
+	for _, peer := range slices.Sorted(maps.Keys(harm.Calls)) {
+		if excess := harm.Calls[peer]; peer != "" && excess >= minInheritedShare*harm.Requests &&
+			excess <= maxInheritedShare*harm.Requests {
+			return s.ResolvePeerName(symptom.Service, peer)
+		}
+	}
+	return ""
 }
 
 // isIsolated reports whether no span or label names a caller or a callee of service.

@@ -166,10 +166,8 @@ func (d *detector) detectSaturation(f *family) {
 	if f.Resource == semconv.ResourceCPU || isPool(f) {
 		selection = averageInstance
 	}
-	symptomCount := len(d.symptoms)
-	d.detectExhaustion(f, selection)
 	// One of several heaps is always about to be collected, so their maximum hardly rises when all stay full.
-	if f.Resource == semconv.ResourceMemory && f.Pool != "" && len(d.symptoms) == symptomCount {
+	if hasShift := d.detectExhaustion(f, selection); !hasShift && f.Resource == semconv.ResourceMemory && f.Pool != "" {
 		d.detectExhaustion(f, averageInstance)
 	}
 	if f.Instrument != semconv.Distribution {
@@ -177,14 +175,14 @@ func (d *detector) detectSaturation(f *family) {
 	}
 }
 
-// detectExhaustion is detectSaturation for one selection.
-func (d *detector) detectExhaustion(f *family, selection instanceSelection) {
+// detectExhaustion is detectSaturation for one selection. It reports whether that has a shift, harmful or not.
+func (d *detector) detectExhaustion(f *family, selection instanceSelection) (hasShift bool) {
 	current := d.measureLoad(f, selection)
 	series, test := current.shares, getShareTest(f)
 	if f.Measure == semconv.MeasureSaturation {
 		series, test = current.values, getWaitTest(f)
 	} else if findMaxLevel(series) < minProjectedShare {
-		return
+		return false
 	}
 	shift := d.timeline.FindShift(series, test)
 	if !shift.IsSignificant() && f.Measure != semconv.MeasureSaturation && findMaxLevel(series) >= exhaustedShare {
@@ -193,9 +191,10 @@ func (d *detector) detectExhaustion(f *family, selection instanceSelection) {
 	if !d.isSustained(f, selection, series, &shift) ||
 		current.shares != nil &&
 			(d.projectShare(f, series, &shift) < exhaustedShare || d.isUsualMemory(f, series, &shift)) {
-		return
+		return shift.IsSignificant()
 	}
 	d.addLoad(f, detect.Saturation, shift, &current)
+	return true
 }
 
 // isUsualMemory reports whether f is memory that returns to its usual level after a restart, or a heap that rises to

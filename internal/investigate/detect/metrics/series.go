@@ -202,11 +202,11 @@ func (d *detector) isPersistent(series changepoint.Series, shift *changepoint.Sh
 		(shift.IsOngoing || d.timeline.GetDuration(shift.Cells) >= time.Minute)
 }
 
-// findLowLevel returns the second percentile of the levels of the minutes of series from firstCell. A shorter cell can
-// have the points of only some instances.
+// findLowLevel returns the second percentile of the levels of the minutes of series after firstCell. That cell,
+// or one shorter than a minute, can have the points of only some instances.
 func (d *detector) findLowLevel(series changepoint.Series, firstCell int) float64 {
 	levels := []float64{findMaxLevel(series[firstCell:])}
-	for cells := (changepoint.Interval{First: firstCell, End: firstCell + 1}); cells.End <= len(series); cells.End++ {
+	for cells := (changepoint.Interval{First: firstCell + 1, End: firstCell + 2}); cells.End <= len(series); cells.End++ {
 		if total := series.Sum(cells); total.Weight > 0 && d.timeline.GetDuration(cells) >= time.Minute {
 			levels, cells.First = append(levels, total.GetLevel()), cells.End
 		}

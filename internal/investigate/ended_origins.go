@@ -1,0 +1,54 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// removeEndedOrigins removes a diagnosis that has started the harm of a caller and has recovered, if another one
+// continues that harm. The caller's series has one shift for both, which is sampled at its onset.
+func (a *analysis) removeEndedOrigins(
+	ctx context.Context, diagnoses []*attribution.Diagnosis,
+) (remaining []*attribution.Diagnosis, _ error) {
+	if !a.scope.Timeline.IsOpen {
+		return diagnoses, nil
+	}
+	for _, d := range diagnoses {
+		symptom := d.GetSymptom()
+		callees := a.scope.Graph.ListDownstream(symptom.Service)
+		isContinued := slices.ContainsFunc(diagnoses, func(other *attribution.Diagnosis) bool {
+			return slices.Contains(callees, other.Service) && other.GetSymptom().Cells.First > symptom.Cells.First
+		})
+		if isContinued && len(d.Trails) > 0 && symptom.Cells.First < a.scope.Timeline.CurrentStart &&
+			!slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Service == d.Trails[0].Service }) {
+			totals, err := a.sumRequests(ctx, []string{d.Trails[0].Service},
+				symptom.BaselineCells, symptom.Cells, a.scope.Timeline.GetCurrent())
+			if err != nil {
+				return nil, err
+			} else if hasRecovered(d.Trails[0].Kind, &totals[0], &totals[1], &totals[2]) {
+				continue
+			}
+		}
+		remaining = append(remaining, d)
+	}
+	return remaining, nil
+}
+
+// hasRecovered reports whether the current requests have little of the harm of kind that those since the onset have.
+func hasRecovered(kind detect.Kind, baseline, sinceOnset, current *summary.SpanCell) bool {
+	const minRequestCount, maxRemainingShare = 30, 0.2
+	measureHarm := func(requests *summary.SpanCell) float64 {
+		if kind == detect.Latency {
+			return float64(requests.DurationMicros) / float64(requests.Count)
+		}
+		return float64(requests.FailureCount+requests.RejectionCount) / float64(requests.Count)
+	}
+	usual := measureHarm(baseline)
+	return current.Count >= minRequestCount && measureHarm(sinceOnset) > 2*usual &&
+		measureHarm(current)-usual < maxRemainingShare*(measureHarm(sinceOnset)-usual)
+}
