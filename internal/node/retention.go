@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/auth"
@@ -26,6 +27,13 @@ func buildRetentionPolicy(configuration *config.Config) catalog.RetentionPolicy 
 func (n *node) getTenant(name string) config.Tenant {
 	tenant := n.options.Config.GetTenant(name)
 	if retention := n.control.State().GetRetention(); retention.Current.Default != 0 {
+		// After a restore, the unknown policy of the backup only suspends deletion.
+		retention.Replaced = slices.Clone(retention.Replaced)
+		for index := range retention.Replaced {
+			if oldPolicy := &retention.Replaced[index].Policy; oldPolicy.Default == 0 {
+				*oldPolicy = retention.Current
+			}
+		}
 		tenant.Retention = retention.GetPeriod(name)
 	}
 	return tenant

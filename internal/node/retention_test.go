@@ -27,3 +27,22 @@ func TestRecordsAreAdmittedByTheRetentionThatDeletesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreDoesNotLiftTheRetentionOfNewRecords(t *testing.T) {
+	const period = 30 * model.Day
+	n := &node{control: control.NewClient(control.Options{Transport: rpctest.NewTransport(t, 1)})}
+	state := n.control.State()
+	for _, command := range []catalog.Command{
+		{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1}, ClusterVersion: model.Version040}},
+		{SetRetention: &catalog.RetentionPolicy{Default: period, Grace: time.Hour}},
+		{Import: &catalog.ImportCommand{SourceCluster: 2}},
+	} {
+		if result := state.Apply(state.GetIndex()+1, catalog.EncodeCommand(command)); result.Error != nil {
+			t.Fatal(result.Error)
+		}
+	}
+	if actual, kept := n.getTenant("payments").Retention, state.GetRetention().GetPeriod("payments"); actual != period ||
+		kept <= period {
+		t.Errorf("admitted_age=%s deleted_age=%s, expected %s and more", actual, kept, period)
+	}
+}
