@@ -37,8 +37,8 @@ func TestOvertakingBatchOfAContainerStaysOutOfTheUnnamedStream(t *testing.T) {
 	if err := sendBatch("new", "container.id", 2, 0); !client.IsSequenceGap(err) {
 		t.Errorf("sequence=2 of another sender has error=%v before its first batch, expected a gap", err)
 	}
-	// A record from before the upgrade makes the stream look like one that release 0.2.0 began.
-	oldTime := time.Date(2026, time.December, 1, 0, 0, 0, 0, time.UTC)
+	// The last epoch of the fixture is from 07:22. A sender of release 0.2.0 whose clock was ahead can have had this time.
+	oldTime := time.Date(2027, time.January, 8, 7, 50, 0, 0, time.UTC)
 	requireSuccess(t, sendBatch("old", "service.name", 1, oldTime.UnixNano()))
 	var violation error
 	if err := sendBatch("old", "container.id", 2, 0); !client.IsSequenceGap(err) {
