@@ -5,6 +5,8 @@ value or a log's trace ID. The first was stored, and the others got `duplicate`.
 
 **Cause.** The search for a batch's rows omitted those columns, and one stored row matched any number of the batch's.
 
-**Fix.** It compares every column but the three that depend on the decoder version, and a stored row stands for one.
+**Fix.** It compares every column but the three that depend on the decoder version, and a stored row stands for one. Parts whose rows were all
+committed after the batch's index file do not count, so neither do the equal rows of another resent batch, until that file is merged with a later one.
+A batch with an invalid record is stored again too, unless its first attempt rejected more than the resend does.
 
-**Test.** `TestStoredRowStandsForOneEqualRow`.
+**Test.** `TestStoredRowStandsForOneEqualRow`, `TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords`.

@@ -82,9 +82,9 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 			a.runWait(func() { err = a.readAnswers(ctx, flushedIndex) })
 		case needsRowCount && a.rowCount.flushedIndex != r.base.Index:
 			err = a.countStoredRowsLocked(ctx)
-		case needsRowCount && a.rowCount.count == 0 && counts[0] == 0 && header.Sequence != 0:
+		case needsRowCount && a.hasNoStoredRow(counts) && header.Sequence != 0:
 			return a.appendAsResentLocked(ctx)
-		case needsRowCount && a.rowCount.count == 0 && counts[0] == 0:
+		case needsRowCount && a.hasNoStoredRow(counts):
 			a.rowCount.ignoresFiles = true
 		case needsRowCount && outcome.duplicateSequence == 0:
 			err = a.newUnknownBatchError()

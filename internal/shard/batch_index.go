@@ -87,6 +87,8 @@ type indexSearch struct {
 	sequence      uint64 // The highest of the key among the entries up to at least flushedIndex, or zero.
 	flushedIndex  uint64
 	searchedFiles map[model.PartID]bool
+	// keyEpoch is the newest of the files with the key. No row of their batches was committed later.
+	keyEpoch model.EpochNumber
 	// With canCountRows, a lost file only sets hasLostFile, and the caller looks for the rows of its batch instead.
 	canCountRows, hasLostFile bool
 }
@@ -107,7 +109,9 @@ func (b *batchIndex) continueSearch(
 	}
 	var uncachedEntries, lostEntries []*catalog.Part
 	findKey := func(entry *catalog.Part, file indexFile) {
-		search.sequence = max(search.sequence, file.findSequence(query.key))
+		if sequence := file.findSequence(query.key); sequence != 0 {
+			search.sequence, search.keyEpoch = max(search.sequence, sequence), max(search.keyEpoch, entry.BeginEpoch)
+		}
 		if int64(len(file)) != entry.SizeBytes {
 			lostEntries = append(lostEntries, entry)
 		}

@@ -69,7 +69,7 @@ func TestNewReplicaReadsTheBatchIndexFromAnother(t *testing.T) {
 func (n *fakeNode) IsLost(context.Context, *catalog.Part) bool         { return false }
 func (n *fakeNode) IsLostWithRows(context.Context, *catalog.Part) bool { return false }
 
-func (n *fakeNode) CountStoredRows(_ context.Context, rows *block.Block) (int, error) {
+func (n *fakeNode) CountStoredRows(_ context.Context, rows *block.Block, _ model.EpochNumber) (int, error) {
 	return rows.RowCount, nil
 }
 

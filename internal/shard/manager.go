@@ -45,7 +45,7 @@ type FileStore interface {
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
 	Abandon(ctx context.Context, locations []catalog.Location)
 	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
-	CountStoredRows(ctx context.Context, rows *block.Block) (int, error)
+	CountStoredRows(ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber) (int, error)
 	IsLost(ctx context.Context, entry *catalog.Part) bool
 	IsLostWithRows(ctx context.Context, index *catalog.Part) bool
 }

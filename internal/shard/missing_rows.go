@@ -49,9 +49,32 @@ func (a *attempt) needsRowCountLocked(outcome decision) bool {
 		a.header.Times.Start < a.manager.options.Catalog.State().GetExpiredThrough(a.header.Stream.Tenant)
 }
 
+// findLastEpoch returns the epoch by which the earlier attempts of the batch were committed, or zero if that is unknown.
+// Equal rows of a later epoch are those of another batch.
+func (a *attempt) findLastEpoch() (epoch model.EpochNumber) {
+	for query, search := range a.searches {
+		if search.hasLostFile {
+			return 0
+		}
+		if query.key == a.batch.entry.contentKey {
+			epoch = max(epoch, search.keyEpoch)
+		}
+	}
+	return epoch
+}
+
+// hasNoStoredRow reports whether the batch can be stored again. That must not store a record that the response to its
+// first attempt, which had counts, listed as rejected.
+func (a *attempt) hasNoStoredRow(counts storedCounts) bool {
+	return a.rowCount.count == 0 && int64(counts[0]) <= a.batch.Counts.RejectedCount
+}
+
 func (a *attempt) countStoredRowsLocked(ctx context.Context) (err error) {
 	a.rowCount = storedRowCount{flushedIndex: a.base.Index}
-	a.runWait(func() { a.rowCount.count, err = a.manager.options.Store.CountStoredRows(ctx, a.batch.GetBlock()) })
+	lastEpoch := a.findLastEpoch()
+	a.runWait(func() {
+		a.rowCount.count, err = a.manager.options.Store.CountStoredRows(ctx, a.batch.GetBlock(), lastEpoch)
+	})
 	if err != nil {
 		return model.Errorf(model.CodeUnavailable, "search the stored records of the batch: %v", err)
 	}

@@ -16,7 +16,7 @@ type storeWithRows struct {
 	storedCount int
 }
 
-func (s storeWithRows) CountStoredRows(context.Context, *block.Block) (int, error) {
+func (s storeWithRows) CountStoredRows(context.Context, *block.Block, model.EpochNumber) (int, error) {
 	return s.storedCount, nil
 }
 
@@ -89,4 +89,38 @@ func TestRetryOfExpiredRowsIsStoredOrReportsThem(t *testing.T) {
 		}
 		cluster.requireOneMoreCopy(t, batch)
 	})
+}
+
+// storeWithLaterRows has only rows that were committed after epoch.
+type storeWithLaterRows struct {
+	FileStore
+	epoch model.EpochNumber
+}
+
+func (s storeWithLaterRows) CountStoredRows(
+	_ context.Context, rows *block.Block, lastEpoch model.EpochNumber,
+) (int, error) {
+	if lastEpoch != 0 && lastEpoch <= s.epoch {
+		return 0, nil
+	}
+	return rows.RowCount, nil
+}
+
+func TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords(t *testing.T) {
+	for _, minTime := range []int64{0, testStartTime + int64(time.Second)} {
+		cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", 0, 2*time.Second)
+		batch.minTime = minTime
+		cluster.raiseVersion()
+		cluster.mustSend(t, batch)
+		cluster.flushAndRelease(t)
+		rows := cluster.catalog.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
+		if err := cluster.leader.CommitRewrite(t.Context(), []model.PartID{rows.ID}, nil); err != nil {
+			t.Fatal(err)
+		}
+		options := &cluster.leader.replica.manager.options
+		options.Store = storeWithLaterRows{options.Store, rows.BeginEpoch}
+		if cluster.mustSend(t, batch).IsDuplicate {
+			t.Errorf("min_time=%d: the resend is a duplicate, although none of its rows is stored", minTime)
+		}
+	}
 }

@@ -126,7 +126,7 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 		t.Helper()
 		var actual int
 		waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
-			actual, err = store.CountStoredRows(t.Context(), rows)
+			actual, err = store.CountStoredRows(t.Context(), rows, 0)
 			return err
 		})
 		if actual != expected {

@@ -29,7 +29,7 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	defer r.mutex.Unlock()
 	if importCount > r.importCount {
 		r.importCount = importCount
-		for _, entry := range state.ListParts(func(entry *catalog.Part) bool { return entry.GetTier() == model.Cold }) {
+		for _, entry := range state.ListParts(isColdPart) {
 			r.times = r.times.Union(entry.Times)
 		}
 	}
@@ -38,6 +38,8 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 
 // Includes reports whether each of rows equals a cold row of its own.
 func (r *RestoredRows) Includes(ctx context.Context, rows *block.Block) (bool, error) {
-	storedCount, err := r.Store.countStoredRows(ctx, rows, true)
+	storedCount, err := r.Store.countStoredRows(ctx, rows, true, isColdPart)
 	return err == nil && storedCount == rows.RowCount, err
 }
+
+func isColdPart(entry *catalog.Part) bool { return entry.GetTier() == model.Cold }

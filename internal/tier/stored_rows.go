@@ -65,16 +65,21 @@ type rowSearch struct {
 	times        []int64               // Sorted.
 	missingCount map[xxh3.Uint128]int  // By the hash of the rows that have not been found.
 	origins      map[xxh3.Uint128]bool // By hashOrigin.
-	// isExact also compares versionedColumns, and searches only cold parts.
+	// isExact also compares versionedColumns.
 	isExact bool
 }
 
-// CountStoredRows returns how many of rows equal a row of their own in a live part that is not lost.
-func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block) (int, error) {
-	return s.countStoredRows(ctx, rows, false)
+// CountStoredRows returns how many of rows equal a row of their own in a live part that is not lost. Unless lastEpoch
+// is zero, it skips the parts that have only rows of later epochs.
+func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber) (int, error) {
+	return s.countStoredRows(ctx, rows, false, func(entry *catalog.Part) bool {
+		return lastEpoch == 0 || entry.Kind == catalog.Manifest || entry.FirstRowEpoch <= lastEpoch
+	})
 }
 
-func (s *Store) countStoredRows(ctx context.Context, rows *block.Block, isExact bool) (int, error) {
+func (s *Store) countStoredRows(
+	ctx context.Context, rows *block.Block, isExact bool, isSelected func(*catalog.Part) bool,
+) (int, error) {
 	if rows.RowCount == 0 {
 		return 0, nil
 	}
@@ -102,8 +107,7 @@ func (s *Store) countStoredRows(ctx context.Context, rows *block.Block, isExact 
 		search.missingCount[hash]++
 	}
 	parts, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
-		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) &&
-			(!isExact || entry.GetTier() == model.Cold)
+		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) && isSelected(entry)
 	})
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
 		var reader *part.Reader

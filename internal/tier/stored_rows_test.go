@@ -39,14 +39,25 @@ func TestStoredRowStandsForOneEqualRow(t *testing.T) {
 		{"@shared-1", []int{10}, 1}, {"@shared-5", []int{10}, 1}, {"host", []int{10}, 0},
 		{"@shared-1", []int{20}, 0}, {"@shared-1", []int{10, 10}, 1},
 	} {
-		count, err := store.CountStoredRows(t.Context(), decodePoints(t, testCase.source, pointTime, testCase.values...))
+		count, err := store.CountStoredRows(t.Context(), decodePoints(t, testCase.source, pointTime, testCase.values...), 0)
 		if err != nil || count != testCase.expectedCount {
 			t.Errorf("%+v: stored_count=%d error=%v", testCase, count, err)
 		}
 	}
 
+	c.advanceTime(0)
+	laterRows := decodePoints(t, "host", pointTime, 30)
+	c.flush(0, laterRows)
+	parts := c.listLiveParts()
+	for position, expectedCount := range []int{0, 1} {
+		count, err := store.CountStoredRows(t.Context(), laterRows, parts[position].BeginEpoch)
+		if err != nil || count != expectedCount {
+			t.Errorf("the epoch of part=%d has stored_count=%d error=%v, expected %d", position, count, err, expectedCount)
+		}
+	}
+
 	requireSuccess(t, store.rowSearchSlots.Acquire(t.Context(), "b", maxRowSearchCount))
-	_, err := store.CountStoredRows(t.Context(), decodePoints(t, "host", pointTime, 10))
+	_, err := store.CountStoredRows(t.Context(), decodePoints(t, "host", pointTime, 10), 0)
 	if err == nil || !model.AsError(err).IsRetryable() {
 		t.Errorf("a search beside %d others has error=%v, expected a retryable one", maxRowSearchCount, err)
 	}
