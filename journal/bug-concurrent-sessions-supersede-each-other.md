@@ -10,6 +10,10 @@ counts only for its own services, and ends by the rule of instances: with a succ
 its end or later. Investigations then check the request rate, as after any replacement. Between such a session and one with a stated
 source, the newer ends the older only if it carries all its services, which covers a restart across the upgrade.
 
+**Regression.** The first fix judged each signal of a session alone, as an independent model tester showed. A stalled log stream did not count for
+a service that had only sent spans in its session, and it ended when another worker started although its spans went on. A session now counts in all
+its signals for all its services, and ends as a whole.
+
 **Rejected.** Never superseding a derived source leaves every restarted process silent for a day. Requiring a common service of all
 sources does that to an agent whose applications have changed.
 
@@ -18,4 +22,4 @@ A process that ends without a closure or a successor is `silent` until it is ret
 The listing of streams calls a replaced session `stale` instead of `closed`.
 
 **Test.** `TestAnonymousSessionEndsOnlyWithASuccessorOfItsOwn`, `TestStreamStaysAnonymousOnceItsSenderStatesTheDerivedSource`,
-`TestSpillMarksAnAnonymousStreamOnlyIfWindowsAwaitIt`.
+`TestSignalsOfAnAnonymousSessionAreOneProcess`, `TestSpillMarksAnAnonymousStreamOnlyIfWindowsAwaitIt`.

@@ -7,6 +7,8 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -26,9 +28,10 @@ const (
 // declaration is the state of a stream with declared watermarks, for one service of its source.
 type declaration struct {
 	firstIndex                                        uint64 // Identifies the stream within its source.
+	sessionHash                                       uint64 // Zero unless isAnonymous.
 	lastIndex                                         uint64
 	watermark                                         int64
-	firstTime                                         int64 // Of the service, in any stream of the source unless isAnonymous.
+	firstTime                                         int64 // Of the service, in the source, or if isAnonymous in the session.
 	delivery, lateDelivery                            progress.Tick
 	signal                                            model.Signal
 	carriesService, isClosed, isSuperseded, isDelayed bool
@@ -47,7 +50,8 @@ func (s source) getDeclaration(stream *shard.Stream) declaration {
 func (d *declaration) appendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, byte(d.signal),
 		wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed, d.isAnonymous))
-	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.lastIndex)
+	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.lastIndex,
+		d.sessionHash)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(d.firstTime))
 }
@@ -57,6 +61,7 @@ func (d *declaration) read(reader *wire.Reader) {
 	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed, &d.isAnonymous)
 	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
 	d.lateDelivery, d.lastIndex = progress.Tick(reader.ReadUvarint()), reader.ReadUvarint()
+	d.sessionHash = reader.ReadUvarint()
 	d.watermark, d.firstTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
 }
 
@@ -269,7 +274,7 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 		state := owner.streams.getDeclaration(stream)
 		for _, service := range owner.services {
 			partition := shard.GetPartition(service.Name)
-			l.changes[partition] = appendDeclaration(l.changes[partition], stream, state, service)
+			l.changes[partition] = owner.streams.appendDeclaration(l.changes[partition], stream, state, service)
 			owner.partitions[partition] = true
 		}
 	}
@@ -333,17 +338,34 @@ func appendGroup(changes []byte, signal model.Signal, group progress.Run) []byte
 	return wire.AppendBytes(append(changes, byte(signal)), []byte(group))
 }
 
-func appendDeclaration(changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress) []byte {
-	ownService := stream.FindService(service.Name)
-	state.firstTime, state.carriesService = service.FirstTime, ownService != nil
-	if stream.IsAnonymous { // The other services of its source can be those of other processes.
-		if ownService == nil {
+// appendDeclaration appends nothing for an anonymous stream whose session lacks service, which is then that of another
+// process.
+func (s source) appendDeclaration(
+	changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress,
+) []byte {
+	state.firstTime, state.carriesService = service.FirstTime, stream.FindService(service.Name) != nil
+	if stream.IsAnonymous {
+		var exists bool
+		state.sessionHash = xxh3.HashString(stream.Key.Session)
+		if state.firstTime, exists = s.findSessionFirstTime(stream.Key.Session, service.Name); !exists {
 			return changes
 		}
-		state.firstTime = ownService.FirstTime
 	}
 	changes = wire.AppendBytes(append(changes, changeDeclaration), service.Name)
 	return state.appendEncoded(wire.AppendBytes(changes, stream.Key.Source))
+}
+
+// findSessionFirstTime returns the oldest record time of service in any signal of session.
+func (s source) findSessionFirstTime(session, service string) (firstTime int64, exists bool) {
+	for _, stream := range s {
+		if stream.Key.Session != session {
+			continue
+		}
+		if found := stream.FindService(service); found != nil && (!exists || found.FirstTime < firstTime) {
+			firstTime, exists = found.FirstTime, true
+		}
+	}
+	return firstTime, exists
 }
 
 // appendUpdates appends to changes the declarations of a partition, for each stream that has a batch in logRange.
@@ -359,7 +381,8 @@ func (l *changeLog) appendUpdates(changes []byte, partition int, logRange model.
 		isAppended[update.state.firstIndex] = true
 		for _, service := range update.source.services {
 			if shard.GetPartition(service.Name) == partition {
-				changes = appendDeclaration(changes, update.source.streams[update.position], update.state, service)
+				streams := update.source.streams
+				changes = streams.appendDeclaration(changes, streams[update.position], update.state, service)
 			}
 		}
 	}

@@ -46,3 +46,22 @@ func TestAnonymousSessionEndsOnlyWithASuccessorOfItsOwn(t *testing.T) {
 		},
 	})
 }
+
+func TestSignalsOfAnAnonymousSessionAreOneProcess(t *testing.T) {
+	newStream := func(session, service string, signal model.Signal, first, last int) sender {
+		return newDeclaring("a", signal, first, last).with(func(s *sender) {
+			s.session, s.service, s.isAnonymous = session, service, true
+		})
+	}
+	traces, endedTraces := newStream("1", "ledger", model.Traces, 0, endOfTests), newStream("1", "ledger", model.Traces, 0, 1900)
+	logs, otherLogs := newStream("1", "ledger", model.Logs, 0, 1900), newStream("1", "mail", model.Logs, 0, 1900)
+	newTraces := newStream("2", "ledger", model.Traces, 1910, endOfTests)
+	newLogs := newStream("2", "ledger", model.Logs, 1910, endOfTests)
+	const stalled = "traces:covered logs:lagging@1900 lagging(a@1900)"
+	checkCompleteness(t, []completenessCase{
+		{"it has logged only for another service", []sender{traces, otherLogs}, 2130, stalled},
+		{"another worker starts", []sender{traces, logs, newTraces, newLogs}, 2130, stalled},
+		{"it restarts", []sender{endedTraces, logs, newTraces, newLogs}, 2130, "traces:covered logs:covered"},
+		{"it restarts without logs", []sender{endedTraces, otherLogs, newTraces}, 2130, "traces:covered"},
+	})
+}
