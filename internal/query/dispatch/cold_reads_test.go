@@ -151,3 +151,15 @@ func TestRunningColdReadOutlastsAShortOutage(t *testing.T) {
 		})
 	}
 }
+
+// A node that knows of its outage waits for one attempt of a second.
+func TestColdReadReachesAThirdNodeAfterTwoKnownOutages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dispatcher, work := newColdCluster(t, 5*time.Second, model.CodeUnavailable, model.CodeUnavailable, "")
+		c.callDelay, dispatcher.options.HedgeDelay = 1050*time.Millisecond, time.Second
+		c.message = "all recent requests to the object store have failed"
+		if _, err := dispatcher.Dispatch(t.Context(), work, nil); err != nil {
+			t.Errorf("error=%v, expected the answer of the third node", err)
+		}
+	})
+}

@@ -156,7 +156,7 @@ func (f fanOut) callWithFailover(
 		IsFinal: func(err error) bool {
 			return !shouldTryAnotherNode(ctx, err) ||
 				(isSecondColdRead && time.Since(startTime) > 2*f.options.HedgeDelay) ||
-				(isSecondColdRead && objstore.IsOutage(err) && time.Since(startTime) > f.options.HedgeDelay) ||
+				(isSecondColdRead && objstore.IsOutage(err) && time.Since(startTime) > objstore.OutageDelay/2) ||
 				(model.HasCode(err, model.CodeMisconfigured) && !f.hasOtherNode(node.ID, excludedNodes))
 		},
 	}
