@@ -10,9 +10,10 @@ resend of rows that the disaster destroyed. Their shards need not exist in the n
 [no other sender can produce](../docs/ingest.md#deduplication). If each of its rows equals a cold row of its own in every column, the batch is
 committed without rows, so that its stream advances, and is a `duplicate`.
 
-**Failed attempt.** An independent model tester broke the first version twice. It decoded every host's rows at a batch's times, in any number of
+**Failed attempt.** An independent model tester broke the first version in three ways. It decoded every host's rows at a batch's times, in any number of
 searches, so 600 resends took nodes of 1 GiB to 2.1 GiB. A search now selects by origin too, and a node runs four; the peak is 553 MiB. It also
-compared the name of a shared source, which depends on the shard count.
+compared the name of a shared source, which depends on the shard count. And a restarted leader without the catalog saw no restore, so a node now
+marks its directory, and then waits for the catalog before a batch that is over 15 minutes old.
 
 **Cost.** Such a batch reads cold blocks, and gets 503 while the bucket is down. Clusters without a restore, and current batches, pay nothing.
 
@@ -20,4 +21,5 @@ compared the name of a shared source, which depends on the shard count.
 Without its ID, the second kind is the same as a new batch with equal lines. Removing only the restored rows of the first would need a log entry
 that lists them without counting them as rejected.
 
-**Tests.** `TestColdTierOnSimulator`, `TestStoredRowStandsForOneEqualRow`, and `TestRestoredClusterLosesNoBatchThatResemblesARetry`, which ends in the expected failure.
+**Tests.** `TestColdTierOnSimulator`, `TestStoredRowStandsForOneEqualRow`,
+`TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch`, and `TestRestoredClusterLosesNoBatchThatResemblesARetry`, which ends in the expected failure.

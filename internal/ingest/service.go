@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -109,6 +110,9 @@ type Service struct {
 	rates         *rateLimiter
 	series        *seriesLimiter
 	metrics       *metrics
+
+	isRestored     atomic.Bool // restoredFileName exists.
+	waitForCatalog func(context.Context) error
 }
 
 // NewService registers the RPC handlers.
@@ -116,13 +120,14 @@ func NewService(options Options) *Service {
 	if options.GetTenant == nil {
 		options.GetTenant = new(config.Default()).GetTenant
 	}
-	s := &Service{options: options, sourceHints: newSourceHints()}
+	s := &Service{options: options, sourceHints: newSourceHints(), waitForCatalog: options.Shards.WaitForCatalog}
 	share := &partitionShare{listShards: options.Catalog.ListShards, listUnreachable: s.listUnreachableNodes}
 	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) },
 		share.getShare, s.broadcastUsage)
 	s.startSeriesLimiter()
 	if options.Directory != "" {
 		s.loadLimits()
+		s.loadRestoredMark()
 	}
 	s.metrics = newMetrics(s)
 	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)

@@ -45,6 +45,14 @@ func (m *Manager) waitForClock(ctx context.Context, batch *Batch) error {
 	return m.synchronizeClock(ctx)
 }
 
+// WaitForCatalog returns once this process has had a current copy of the catalog.
+func (m *Manager) WaitForCatalog(ctx context.Context) error {
+	if m.clock.isSynchronized.Load() {
+		return nil
+	}
+	return m.synchronizeClock(ctx)
+}
+
 func (m *Manager) synchronizeClock(ctx context.Context) error {
 	if err := m.options.Catalog.Sync(ctx); err != nil {
 		return err
