@@ -140,9 +140,12 @@ func (s *Store) listSurvivingParts(ctx context.Context, isSelected func(*catalog
 		if err != nil {
 			return nil, err
 		}
-		for index := range listedParts {
-			if isSelected(&listedParts[index]) {
-				archivedParts = append(archivedParts, &listedParts[index])
+		for _, listedPart := range listedParts {
+			if entry.Level == catalog.FinalLevel { // A restore marks only the manifest file.
+				listedPart.Level = catalog.FinalLevel
+			}
+			if isSelected(&listedPart) {
+				archivedParts = append(archivedParts, new(listedPart))
 			}
 		}
 	}

@@ -29,17 +29,20 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	defer r.mutex.Unlock()
 	if importCount > r.importCount {
 		r.importCount = importCount
-		for _, entry := range state.ListParts(isColdPart) {
+		for _, entry := range state.ListParts(canBeRestored) {
 			r.times = r.times.Union(entry.Times)
 		}
 	}
 	return r.times.Intersect(times) == times
 }
 
-// Includes reports whether each of rows equals a cold row of its own.
+// Includes reports whether each of rows equals a restored row of its own.
 func (r *RestoredRows) Includes(ctx context.Context, rows *block.Block) (bool, error) {
-	storedCount, err := r.Store.countStoredRows(ctx, rows, true, isColdPart)
+	storedCount, err := r.Store.countStoredRows(ctx, rows, true, canBeRestored)
 	return err == nil && storedCount == rows.RowCount, err
 }
 
-func isColdPart(entry *catalog.Part) bool { return entry.GetTier() == model.Cold }
+// canBeRestored includes each manifest file, because one of this cluster can list restored parts.
+func canBeRestored(entry *catalog.Part) bool {
+	return entry.GetTier() == model.Cold && (entry.Level == catalog.FinalLevel || entry.Kind == catalog.Manifest)
+}

@@ -58,6 +58,10 @@ func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
 			t.Errorf("the new batch with accounts=%s is a duplicate", accounts)
 		}
 	}
+	requireSuccess(t, connection.Compact(t.Context()))
+	if sendLogs(connection, "second c", "c", time.Nanosecond) {
+		t.Error("a new batch is a duplicate of cold rows that no backup had")
+	}
 	var violation error
 	if !sendLogs(connection, "2", "a", time.Second) {
 		violation = fmt.Errorf("the retry of batch_id=2 with time=%s is stored again", start.Add(time.Second))
