@@ -2,11 +2,14 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -123,4 +126,26 @@ func TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords(t *testing.T
 			t.Errorf("min_time=%d: the resend is a duplicate, although none of its rows is stored", minTime)
 		}
 	}
+}
+
+func TestExpiredBatchIsStoredAgainAfterItsIndexFileIsMerged(t *testing.T) {
+	cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
+	cluster.mustSend(t, batch)
+	cluster.flushAndRelease(t)
+	rows := cluster.catalog.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
+	if err := cluster.leader.CommitRewrite(t.Context(), []model.PartID{rows.ID}, nil); err != nil {
+		t.Fatal(err)
+	}
+	for index := range mergeFanIn {
+		cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{}})
+		cluster.mustSend(t, newTestBatch(Metadata{BatchID: fmt.Sprint(index)}, "body", time.Second))
+		cluster.flushAndRelease(t)
+	}
+	options := &cluster.leader.replica.manager.options
+	options.Store = storeWithLaterRows{options.Store, rows.BeginEpoch}
+	var violation error
+	if cluster.mustSend(t, batch).IsDuplicate {
+		violation = errors.New("the resend is a duplicate, although only other batches have its rows")
+	}
+	knownbugtest.ExpectFailure(t, "resend_shares_rows_with_another_resend", violation)
 }
