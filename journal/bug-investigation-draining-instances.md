@@ -7,4 +7,6 @@
 - **Fix.** If the instances that stopped had far more failures than those that run, failures whose likely end is near the last stop have ended, also
   in callers. The harm of a host ends with that of its service, unless it has been worse than the other hosts since.
 - **Test.** `TestAnalyzeEndsTheFailuresOfDrainingInstancesWithTheirRollout`.
+- **Failed attempt.** The first rule also ended the 4% of failures that went on after a restart, and missed a rollback that followed a rollout.
+  The rest must now be below the threshold, and earlier stops without failures are ignored (`TestAnalyzeEndsOnlyTheFailuresThatEndedWithTheirInstances`).
 - **Limit.** 1 of 56 simulations still names the old version. By chance, its later requests failed four times as often as usual.

@@ -8,3 +8,5 @@
   no trace, make no service a cause. On live processes, 6 of 6 runs named the callee throughout, where each had alternated.
 - **Test.** `TestAnalyzeNamesAFlappingCalleeBetweenItsBursts`, `TestAnalyzeBlamesNoCallerOfACalleeThatHasAlwaysFlapped`.
 - **Cost.** After the last burst, the cause stays for one and a half pauses.
+  That includes a rollout whose steps each failed requests for 30 s or more.
+- **Failed attempt.** At first, chance peaks of a later fault of one host passed for further bursts (`TestAnalyzeTakesNoFaultOfAHostForTheNextBurst`).

@@ -4,6 +4,8 @@
 - **Symptom.** A callee had been 1 s slower for 400 s when its caller's own time went from 20 to 220 ms. Only the callee was named.
 - **Cause.** The further step was searched in the totals, where it is below the threshold.
 - **Fix.** The time and the failures of the requests, less those of their calls, are searched too. The totals must rise by a third as much, which
-  they do not when a circuit breaker opens, and a sample of traces must show the service's own spans.
+  excludes harm that has only moved, and a sample must confine it to a release, a host or an attribute.
 - **Test.** `TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne`.
-- **Not decidable.** An own delay that starts with the inherited one is the same data as waiting for a thread that the slow calls hold.
+- **Failed attempt.** Without that last condition, a tester's healthy callers became second causes.
+- **Not decidable.** 200 ms more in all instances are a fault, or a wait for the workers that the slow calls hold. 13% more failures without
+  a call are a fault, or a circuit breaker. The spans are the same, so neither is a cause.

@@ -111,14 +111,24 @@ func TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne(t *testing.T) {
 		data.addFaultAfterRelease(-200, 220)
 		checkCauses(t, data.analyze(t, Request{}), "fraud service map[]; payments release map[service.version:v2]")
 	})
-	// A circuit breaker fails requests instead of the callee, and adds none.
-	for laterShare, expected := range map[float64]string{0.4: "; " + paymentsCause, 0.3: ""} {
-		t.Run(fmt.Sprint("failures ", laterShare), func(t *testing.T) {
+	t.Run("delay of all instances without a release", func(t *testing.T) {
+		t.Parallel()
+		data := newTelemetry()
+		data.addFaultAfterRelease(-200, 220)
+		for _, row := range data.rows[model.Traces] {
+			row["version"] = "v1"
+		}
+		checkCauses(t, data.analyze(t, Request{}), "fraud service map[]")
+	})
+	// Without a release, those failures can be a circuit breaker.
+	for version, expected := range map[string]string{"v2": "; payments release map[service.version:v2]", "v1": ""} {
+		t.Run("failures of "+version, func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
 			for seconds := range data.generateTimes(-1200, 0, 4) {
-				data.addRequest(seconds, data.drawHop("payments", 2, selectValue(seconds > -240, 0.13, 0)),
-					data.drawHop("fraud", 2, selectValue(seconds > -240, laterShare, selectValue(seconds > -700, 0.4, 0))))
+				payments := data.drawHop("payments", 2, selectValue(seconds > -240, 0.13, 0))
+				payments.version = selectValue(seconds > -240, version, "v1")
+				data.addRequest(seconds, payments, data.drawHop("fraud", 2, selectValue(seconds > -700, 0.4, 0)))
 			}
 			checkCauses(t, data.analyze(t, Request{}), "fraud service map[]"+expected)
 		})

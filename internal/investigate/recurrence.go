@@ -51,7 +51,14 @@ func (a *analysis) removeRecurringLoads(ctx context.Context) error {
 		times := a.scope.Timeline.GetTimes(symptom.Cells)
 		levels, err := readLevels(ctx, symptom, times)
 		slices.SortStableFunc(levels, func(left, right timedLevel) int { return cmp.Compare(left.timeNanos, right.timeNanos) })
-		counts[index] = countRecurrences(symptom, times, levels)
+		episodes := listRecurrences(symptom, times, levels)
+		isUsual := len(episodes) > 0
+		if isUsual && err == nil && symptom.Signal == model.Metrics {
+			isUsual, err = a.hasOnlyUsualSeries(ctx, symptom, times.End, episodes[len(episodes)-1].End+minute)
+		}
+		if isUsual {
+			counts[index] = len(episodes)
+		}
 		return err
 	})
 	var recurringSymptoms []detect.Symptom
@@ -79,7 +86,7 @@ func (a *analysis) readGaugeLevels(
 	series.IsOfBusiestInstance = false
 	if symptom.Kind == detect.Saturation {
 		series.Measure = detect.MeasureMax
-		lastTimes := model.TimeRange{Start: times.End - max(minute, 2*symptom.IntervalNanos), End: times.End}
+		lastTimes := getLastTimes(symptom, times.End)
 		rows, err := a.queryOwner(ctx, symptom.Service, report.MetricQuery{Symptom: &series, Times: lastTimes}.BuildRequest())
 		if err != nil || len(rows[0]) == 0 {
 			return nil, err
@@ -121,40 +128,92 @@ func (a *analysis) readQueueDelays(
 	return levels, err
 }
 
-// countRecurrences returns the number of earlier episodes in levels that are like the one of symptom during times. It
-// returns 0 unless those reach back to the first level, and are either regular or more than two.
-func countRecurrences(symptom *detect.Symptom, times model.TimeRange, levels []timedLevel) int {
-	const minPeakShare, maxLimitShare, maxIrregularity = 0.75, 0.98, 0.2
+// hasOnlyUsualSeries reports whether each host's memory, or each partition's backlog, was as high before earlierEnd as
+// it is at end. One that is stuck can be smaller than the periodic one.
+func (a *analysis) hasOnlyUsualSeries(
+	ctx context.Context, symptom *detect.Symptom, end, earlierEnd int64,
+) (bool, error) {
+	const minRiseShare = 0.05
+	series, peaks := *symptom, [2]map[any]float64{{}, {}}
+	series.IsOfBusiestInstance, series.Measure = false, detect.MeasureMax
+	for index, times := range [...]model.TimeRange{
+		{Start: end - recurrenceLookbackNanos, End: earlierEnd}, getLastTimes(symptom, end),
+	} {
+		request := report.MetricQuery{Symptom: &series, Times: times}.BuildRequest()
+		if request.Limit = query.MaxLimit; symptom.Kind == detect.Lag {
+			request.GroupBy = []string{"labels"}
+		}
+		rows, err := a.queryOwner(ctx, symptom.Service, request)
+		if err != nil || len(rows[0]) == query.MaxLimit {
+			return false, err
+		}
+		for _, row := range rows[0] {
+			peaks[index][row.Group[0]] = row.Values[0]
+		}
+	}
+	for key, peak := range peaks[1] {
+		if usualPeak := peaks[0][key]; !isAsHigh(symptom, usualPeak, peak) && peak > symptom.Baseline &&
+			peak-usualPeak > minRiseShare*(symptom.Current-symptom.Baseline) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// getLastTimes returns the time before end in which each series of symptom has a point.
+func getLastTimes(symptom *detect.Symptom, end int64) model.TimeRange {
+	return model.TimeRange{Start: end - max(minute, 2*symptom.IntervalNanos), End: end}
+}
+
+// isAsHigh reports whether earlierPeak makes peak usual. A little more memory can be too much.
+func isAsHigh(symptom *detect.Symptom, earlierPeak, peak float64) bool {
+	const minBacklogShare, minMemoryShare = 0.75, 0.98
+	if symptom.Kind == detect.Saturation {
+		return earlierPeak >= minMemoryShare*peak
+	}
+	return earlierPeak >= minBacklogShare*peak
+}
+
+// listRecurrences returns the earlier episodes in levels that are like the one of symptom during times. It returns nil
+// unless they are periodic, from the first level up to that one, and over at least an hour.
+func listRecurrences(symptom *detect.Symptom, times model.TimeRange, levels []timedLevel) []episode {
+	const maxLimitShare = 0.98
 	peak := symptom.Baseline
 	for _, point := range levels {
 		if point.timeNanos > times.Start-minute {
 			peak = max(peak, point.level)
 		}
 	}
-	episodes := listEpisodes(levels, (symptom.Baseline+peak)/2)
-	if len(episodes) < 3 {
-		return 0
+	threshold := (symptom.Baseline + peak) / 2
+	episodes := listEpisodes(levels, threshold)
+	if len(episodes) < 3 || times.End-levels[0].timeNanos < hour {
+		return nil
 	}
 	current := episodes[len(episodes)-1]
-	minPeak := symptom.Baseline + minPeakShare*(peak-symptom.Baseline)
-	// A process that reaches its limit has been killed, and not collected.
 	episodes = slices.DeleteFunc(episodes[:len(episodes)-1], func(earlier episode) bool {
-		return earlier.peak < minPeak || symptom.Limit > 0 && earlier.peak >= maxLimitShare*symptom.Limit ||
-			3*(earlier.End-earlier.Start+minute) < 2*(current.End-current.Start)
+		// A process that can have reached its limit in the next minute has been killed, and not collected.
+		lengthNanos := earlier.End - earlier.Start + minute
+		nextLevel := earlier.peak + (earlier.peak-threshold)*float64(minute)/float64(lengthNanos)
+		return !isAsHigh(symptom, earlier.peak, peak) || symptom.Limit > 0 && nextLevel >= maxLimitShare*symptom.Limit ||
+			3*lengthNanos < 2*(current.End-current.Start)
 	})
-	var minPeriod, maxPeriod int64 = math.MaxInt64, 0
-	for index, next := range append(episodes, current)[1:] {
-		period := next.End - episodes[index].End
-		if index == len(episodes)-1 { // The current episode has no end yet, and the first one can lack its start.
-			period = next.Start - episodes[index].Start
-		}
-		minPeriod, maxPeriod = min(minPeriod, period), max(maxPeriod, period)
+	if len(episodes) < 2 {
+		return nil
 	}
-	isRegular := float64(maxPeriod-minPeriod) <= maxIrregularity*float64(maxPeriod)
-	if len(episodes) < 2 || len(episodes) == 2 && !isRegular || episodes[0].Start-levels[0].timeNanos > maxPeriod*5/4 {
-		return 0
+	// The current episode has no end yet, and the first one can lack its start.
+	periods := []int64{current.Start - episodes[len(episodes)-1].Start}
+	for index := 1; index < len(episodes); index++ {
+		periods = append(periods, episodes[index].End-episodes[index-1].End)
 	}
-	return len(episodes)
+	slices.Sort(periods)
+	maxPeriod := periods[(len(periods)-1)/2] * 5 / 4
+	if len(episodes) > 3 {
+		maxPeriod *= 2 // A sample can miss an episode.
+	}
+	if max(slices.Max(periods), episodes[0].Start-levels[0].timeNanos) > maxPeriod {
+		return nil
+	}
+	return episodes
 }
 
 // listEpisodes returns the runs of levels above threshold. A pause of under a minute ends none.

@@ -171,3 +171,79 @@ func TestAnalyzeListsNoEndedOutageBesideALaterFault(t *testing.T) {
 	}
 	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
 }
+
+func TestAnalyzeEndsOnlyTheFailuresThatEndedWithTheirInstances(t *testing.T) {
+	for name, test := range map[string]struct {
+		getShare func(seconds float64) float64
+		expected string
+	}{
+		"restart that leaves some failures": {func(seconds float64) float64 {
+			return selectValue(seconds > -150, 0.04, selectValue(seconds > -700, 0.6, 0.002))
+		}, paymentsCause},
+		"rollback of bursts": {func(seconds float64) float64 {
+			return selectValue(seconds > -900 && seconds < -150 && math.Mod(-seconds-160, 220) < 50, 0.6, 0.002)
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-2100, 0, 6) {
+				hop := data.drawHop("payments", 3, test.getShare(seconds))
+				hop.index += selectValue(seconds > -150, 6, selectValue(seconds > -1000 && test.expected == "", 3, 0))
+				data.addRequest(seconds, hop)
+			}
+			checkCauses(t, data.analyze(t, Request{}), test.expected)
+		})
+	}
+}
+
+func TestAnalyzeFindsHarmThatIsUnlikeTheEarlierEpisodes(t *testing.T) {
+	isPeriodic := func(seconds float64) bool { return math.Mod(seconds+36200, 1800) < 300 }
+	const lag, lagCause = "kafka_consumergroup_lag", paymentsCause
+	for name, test := range map[string]struct {
+		metric, expected string
+		getValue         func(seconds float64, partition int) float64
+	}{
+		"stuck partition": {lag, lagCause, func(seconds float64, partition int) float64 {
+			return 5 + selectValue(partition == 0, selectValue(isPeriodic(seconds), 50_000.0, 0), 20*max(0, seconds+600))
+		}},
+		"relapse": {lag, lagCause, func(seconds float64, _ int) float64 {
+			isEarlierStall := -7500 < seconds && seconds < -5900 && math.Mod(seconds+7500, 600) < 360
+			return selectValue(seconds > -240 || isEarlierStall, 30_000.0, 5)
+		}},
+		"more memory": {"container_memory_working_set_bytes", "payments resource map[]", func(seconds float64, _ int) float64 {
+			return selectValue(isPeriodic(seconds), selectValue(seconds > -300, 0.97e9, 0.85e9), 0.4e9)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data, instance := newTelemetry(), testInstance{service: "payments"}
+			for seconds := -12_000.0; seconds < 0; seconds += 30 {
+				for partition := range selectValue(test.metric == lag, 2, 1) {
+					data.addRow(model.Metrics, instance, seconds,
+						blocktest.Row{"name": test.metric, "attr.partition": partition, "value": test.getValue(seconds, partition)})
+				}
+				data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "container_spec_memory_limit_bytes", "value": 1e9})
+			}
+			checkCauses(t, data.analyze(t, Request{}), test.expected)
+		})
+	}
+}
+
+func TestAnalyzeTakesNoFaultOfAHostForTheNextBurst(t *testing.T) {
+	for _, seed := range []uint64{3, 4, 6, 7} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			data := newSeededTelemetry(seed)
+			for seconds := range data.generateTimes(-1800, 0, 5) {
+				isBurst := -1000 < seconds && seconds < -400 && math.Mod(-400-seconds, 150) < 50
+				hop := data.drawHop("payments", 6, selectValue(isBurst, 0.3, 0))
+				if hop.index == 2 && seconds > -200 && data.IntN(2) == 0 {
+					hop.status = 500
+				}
+				data.addRequest(seconds, hop)
+			}
+			checkCauses(t, data.analyze(t, Request{}), "payments host map[host.name:payments-2]")
+		})
+	}
+}

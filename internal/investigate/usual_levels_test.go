@@ -129,3 +129,18 @@ func TestAnalyzeFindsHeapsThatStayFull(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeTakesNoScaleInForFullHeaps(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 6 {
+		for seconds := -5400.0; seconds < selectValue(index == 0, 0.0, -400); seconds += 30 {
+			share := 0.3 + 0.65*math.Mod(seconds+10_700+900*float64(index), 5400)/5400
+			for name, value := range map[string]float64{"jvm.memory.used": share, "jvm.memory.limit": 1} {
+				data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds,
+					blocktest.Row{"name": name, "value": 1e9 * value})
+			}
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}

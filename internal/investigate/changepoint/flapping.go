@@ -48,6 +48,12 @@ func (t *Timeline) findFlappingShift(series Series, test *Test) Shift {
 	if t.GetDuration(baseline) < max(2*maxPause, minSingleCellBaseline) {
 		return Shift{}
 	}
+	// The last burst can be a chance peak of another fault, which also fills the time around it.
+	lastPauses := series.Sum(Interval{bursts[len(bursts)-2].End, all.End}).subtract(series.Sum(last))
+	if steady := CompareSamples(series.Sum(baseline), lastPauses, *test); steady.IsSignificant() &&
+		series.Sum(last).GetLevel() < max(burstTotal.GetLevel()/2, 5*lastPauses.GetLevel()) {
+		return Shift{}
+	}
 	shift := t.measureCells(series, test, baseline, Interval{onset, all.End})
 	shift.IsOngoing, shift.HasOnset, shift.FirstAdjacentCell = true, t.HasDataBefore(series, onset), baseline.First
 	shift.ShiftedCellCount = countShiftedCells(series, test, shift.Cells, shift.Baseline)

@@ -90,7 +90,13 @@ func (t *Timeline) IsGradual(series Series, shift *Shift) bool {
 	return first.Weight > 0 && second.Weight > 0 && (second.GetLevel()-first.GetLevel())/rise < maxShare
 }
 
-// FindLikelyEnd returns the time up to which series is more likely to have the level of shift than its baseline.
+// FindLikelyEnd returns the time up to which series is more likely to have the level of shift than its baseline. That
+// is the end of shift if its rest is beyond the threshold too, even by chance.
 func (t *Timeline) FindLikelyEnd(series Series, test Test, shift *Shift) int64 {
-	return t.GetTimes(findMaxExcess(series, &test, shift.Cells, test.getBoundary(shift.Baseline, shift.Current))).End
+	cells := findMaxExcess(series, &test, shift.Cells, test.getBoundary(shift.Baseline, shift.Current))
+	if cells.First == cells.End ||
+		test.computeEffect(shift.Baseline, series.Sum(Interval{cells.End, shift.Cells.End}).GetLevel()) >= 1 {
+		cells = shift.Cells
+	}
+	return t.GetTimes(cells).End
 }

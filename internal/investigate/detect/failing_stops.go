@@ -1,50 +1,64 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// findFailingStops sets FailingStops if the instances that have recently stopped had far more failures at their end
-// than those that still run, and none has followed for clearly longer than the time between them.
+// findFailingStops sets FailingStops if the instances that have stopped last had far more failures at their end than
+// those that still run, and none has followed for clearly longer than the time between such stops.
 func (d *detector) findFailingStops() {
-	const maxAge, lastDuration, minIdleDuration = int64(20 * time.Minute), int64(2 * time.Minute), int64(time.Minute)
-	const minZ = 3.5
+	const maxAge, minIdleDuration, minZ = int64(20 * time.Minute), int64(time.Minute), 3.5
 	delivered := changepoint.Interval{End: len(d.series)}
-	for delivered.End > 0 && (!d.isDelivered(model.Traces, delivered.End-1) || d.Summary.Requests[delivered.End-1].Count == 0) {
+	for delivered.End > 0 &&
+		(!d.isDelivered(model.Traces, delivered.End-1) || d.Summary.Requests[delivered.End-1].Count == 0) {
 		delivered.End--
 	}
 	end := d.Timeline.GetTimes(delivered).End
 	recent := changepoint.Interval{First: d.Timeline.FindCell(delivered, end-maxAge), End: len(d.series)}
-	var stopped, running changepoint.Sample
-	var stopTimes []int64
+	getStopTime := func(instance summary.Instance) int64 { return d.Timeline.Cells[instance.EndCell-1].End }
+	var stopped, running []summary.Instance
 	for _, instance := range d.Summary.Instances {
-		if instance.EndCell <= recent.First {
-			continue
-		}
-		cells, sample, stopTime := recent, &running, d.Timeline.Cells[instance.EndCell-1].End
-		if stopTime+minIdleDuration <= end {
-			cells.First, sample = d.Timeline.FindCell(recent, stopTime-lastDuration), &stopped
-		}
-		total := sumInstanceCells(&instance, cells)
-		sample.Sum, sample.Weight = sample.Sum+float64(total.FailureCount), sample.Weight+float64(total.RequestCount)
-		if sample == &stopped && total.RequestCount > 0 {
-			stopTimes = append(stopTimes, stopTime)
+		switch {
+		case sumInstanceCells(&instance, recent).RequestCount == 0:
+		case getStopTime(instance)+minIdleDuration <= end:
+			stopped = append(stopped, instance)
+		default:
+			running = append(running, instance)
 		}
 	}
-	shift := changepoint.CompareSamples(running, stopped, failureTest)
-	if shift.Effect < 1 || shift.Z < minZ {
+	if len(stopped) == 0 {
 		return
 	}
-	slices.Sort(stopTimes)
-	lastStop := stopTimes[len(stopTimes)-1]
-	for index := 1; index < len(stopTimes); index++ {
-		if 2*(stopTimes[index]-stopTimes[index-1]) > end-lastStop {
+	slices.SortFunc(stopped, func(left, right summary.Instance) int { return cmp.Compare(left.EndCell, right.EndCell) })
+	first, lastStop := len(stopped)-1, getStopTime(stopped[len(stopped)-1])
+	for first > 0 && 2*(getStopTime(stopped[first])-getStopTime(stopped[first-1])) <= end-lastStop {
+		first--
+	}
+	sumFailures := func(instances []summary.Instance, lastDuration int64) (sum changepoint.Sample) {
+		for _, instance := range instances {
+			cells := changepoint.Interval{First: d.Timeline.FindCell(recent, getStopTime(instance)-lastDuration), End: recent.End}
+			total := sumInstanceCells(&instance, cells)
+			sum.Sum, sum.Weight = sum.Sum+float64(total.FailureCount), sum.Weight+float64(total.RequestCount)
+		}
+		return sum
+	}
+	// An instance fails just before its stop, or in bursts.
+	for _, lastDuration := range [...]int64{int64(2 * time.Minute), int64(6 * time.Minute)} {
+		hasFailed := func(instances []summary.Instance) bool {
+			shift := changepoint.CompareSamples(sumFailures(running, maxAge), sumFailures(instances, lastDuration), failureTest)
+			return shift.Effect >= 1 && shift.Z >= minZ
+		}
+		if hasFailed(stopped[:first]) {
+			return // The next stop can be due.
+		} else if hasFailed(stopped[first:]) {
+			d.findings.FailingStops = model.TimeRange{Start: getStopTime(stopped[first]) - lastDuration, End: lastStop}
 			return
 		}
 	}
-	d.findings.FailingStops = model.TimeRange{Start: stopTimes[0] - lastDuration, End: lastStop}
 }

@@ -168,10 +168,27 @@ func (d *detector) detectSaturation(f *family) {
 	}
 	// One of several heaps is always about to be collected, so their maximum hardly rises when all stay full.
 	if hasShift := d.detectExhaustion(f, selection); !hasShift && f.Resource == semconv.ResourceMemory && f.Pool != "" {
-		d.detectExhaustion(f, averageInstance)
+		d.detectFullHeaps(f)
 	}
 	if f.Instrument != semconv.Distribution {
 		d.detectExhaustion(f, busiestInstance)
+	}
+}
+
+// detectFullHeaps tests the mean of the heaps. It must stay high, and not have risen because instances have stopped.
+func (d *detector) detectFullHeaps(f *family) {
+	const minPointShare = 0.9
+	symptomCount := len(d.symptoms)
+	if d.detectExhaustion(f, averageInstance); len(d.symptoms) == symptomCount {
+		return
+	}
+	means, _ := d.buildMeans(f)
+	measurePointRate := func(cells changepoint.Interval) float64 {
+		return means.Sum(cells).Weight / d.timeline.GetDuration(cells).Seconds()
+	}
+	if symptom := &d.symptoms[symptomCount]; symptom.Current < exhaustedShare*symptom.Limit ||
+		measurePointRate(symptom.Cells) < minPointShare*measurePointRate(symptom.BaselineCells) {
+		d.symptoms = d.symptoms[:symptomCount]
 	}
 }
 
