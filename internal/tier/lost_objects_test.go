@@ -225,3 +225,24 @@ func TestBatchDoesNotWaitForTheRetryTimeoutOfAMissingObject(t *testing.T) {
 		t.Errorf("context_error=%v, expected the answer that the object is not lost yet", ctx.Err())
 	}
 }
+
+func TestEqualRowOfAnotherBatchDoesNotCountAsStored(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	buildRows := func(bodies ...string) *block.Block {
+		var rows []blocktest.Row
+		for _, body := range bodies {
+			rows = append(rows, blocktest.Row{"time": testStartTime, "service": "checkout", "body": body})
+		}
+		return blocktest.Build("a", model.Logs, rows...)
+	}
+	c.flush(0, buildRows("retrying", "a", "b"))
+	for expected, rows := range map[int]*block.Block{3: buildRows("retrying", "a", "b"), 0: buildRows("retrying", "c", "d")} {
+		waittest.WaitForSuccess(t, waitTimeout, func() error {
+			actual, err := c.nodes[0].store.CountStoredRows(t.Context(), rows, 0)
+			if err == nil && actual != expected {
+				t.Errorf("stored_count=%d, expected %d", actual, expected)
+			}
+			return err
+		})
+	}
+}

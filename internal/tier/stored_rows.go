@@ -103,7 +103,8 @@ func (s *Store) countStoredRows(
 	for _, hash := range hashOrigins(rows) {
 		search.origins[hash] = true
 	}
-	for _, hash := range search.hashRows(rows) {
+	hashes := search.hashRows(rows)
+	for _, hash := range hashes {
 		search.missingCount[hash]++
 	}
 	parts, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
@@ -115,11 +116,35 @@ func (s *Store) countStoredRows(
 			err = search.searchPart(ctx, reader)
 		}
 	}
-	storedCount := rows.RowCount
-	for _, count := range search.missingCount {
-		storedCount -= count
+	return search.countFoundRows(rows, hashes), err
+}
+
+// countFoundRows ends the search. Parts keep the rows of one batch, origin and shortest time window together, so if most
+// of those are missing, the others were matched by equal rows of another batch, and do not count.
+func (r *rowSearch) countFoundRows(rows *block.Block, hashes []xxh3.Uint128) (foundCount int) {
+	type groupKey struct {
+		origin      xxh3.Uint128
+		windowStart int64
 	}
-	return storedCount, err
+	type groupCounts struct{ found, missing int }
+	groups := map[groupKey]groupCounts{}
+	for row, origin := range hashOrigins(rows) {
+		key := groupKey{origin, model.FloorTime(rows.GetTimes()[row], int64(windowDurations[0]))}
+		counts := groups[key]
+		if r.missingCount[hashes[row]] > 0 {
+			r.missingCount[hashes[row]]--
+			counts.missing++
+		} else {
+			counts.found++
+		}
+		groups[key] = counts
+	}
+	for _, counts := range groups {
+		if counts.found >= counts.missing {
+			foundCount += counts.found
+		}
+	}
+	return foundCount
 }
 
 // hashRows returns, for each row, the sum of the hashes of its values.
