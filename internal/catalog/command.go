@@ -173,6 +173,8 @@ type RewriteCommand struct {
 	Horizon model.EpochNumber `cbor:",omitempty"`
 	// Histories has a StreamHistory part, with the same Log, for each part of MergePlan.Histories.
 	Histories []Part `cbor:",omitempty"`
+	// ExpiredTenants are the tenants whose rows Outputs lack. Horizon must then be zero, so that pins retain those rows.
+	ExpiredTenants []string `cbor:",omitempty"`
 }
 
 // RelocateCommand adds reserved copies to a part and removes others.

@@ -147,6 +147,17 @@ func (e Expiry) Includes(part *Part) bool {
 	return e.isPast(part, part.Times.End, e.retention.getPartPeriod(part))
 }
 
+// ListExpiredTenants returns the tenants all of whose rows in a flushed part are past retention.
+func (e Expiry) ListExpiredTenants(part *Part) (tenants []string) {
+	isRetained := map[string]bool{}
+	for _, segment := range part.Segments {
+		isRetained[segment.Tenant] = isRetained[segment.Tenant] ||
+			!e.isPast(part, segment.Times.End, e.retention.GetPeriod(segment.Tenant))
+	}
+	maps.DeleteFunc(isRetained, func(_ string, isRetained bool) bool { return isRetained })
+	return slices.Sorted(maps.Keys(isRetained))
+}
+
 // isPast reports whether the rows of part before endTime are older than period. A part that has been stored for that
 // long needs no retention clock, which can be far behind.
 func (e Expiry) isPast(part *Part, endTime int64, period time.Duration) bool {

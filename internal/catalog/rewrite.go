@@ -100,11 +100,29 @@ func countRows(parts ...Part) (rowCount int64) {
 	return rowCount
 }
 
+// selectTenants returns parts with only the segments of tenants.
+func selectTenants(parts []Part, tenants []string) (selectedParts []Part) {
+	if len(tenants) == 0 {
+		return nil
+	}
+	for _, part := range parts {
+		part.Segments = slices.DeleteFunc(slices.Clone(part.Segments), func(segment model.Segment) bool {
+			return !slices.Contains(tenants, segment.Tenant)
+		})
+		selectedParts = append(selectedParts, part)
+	}
+	return selectedParts
+}
+
 func (c *contents) validateRewrite(command *RewriteCommand, inputs []Part) error {
 	if err := c.validateOutputs(slices.Concat(command.Outputs, command.Histories)...); err != nil {
 		return err
 	}
-	inputRows, outputRows := countRows(inputs...), countRows(command.Outputs...)
+	if len(command.ExpiredTenants) > 0 && command.Horizon != 0 {
+		return model.Errorf(model.CodeInvalidArgument, "a rewrite with horizon=%d cannot expire rows", command.Horizon)
+	}
+	inputRows := countRows(inputs...) - countRows(selectTenants(inputs, command.ExpiredTenants)...)
+	outputRows := countRows(command.Outputs...)
 	if (len(command.Outputs) > 0 || command.Horizon != 0) && inputRows != outputRows {
 		return model.Errorf(model.CodeInvalidArgument, "the rewrite has %d input rows and %d output rows",
 			inputRows, outputRows)
@@ -141,6 +159,7 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 	if len(command.Outputs) == 0 {
 		c.recordExpiry(inputs)
 	}
+	c.recordExpiry(selectTenants(inputs, command.ExpiredTenants))
 	for _, input := range inputs {
 		if input.Kind == BatchIndex {
 			outputKind = BatchIndex

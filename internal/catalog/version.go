@@ -21,7 +21,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 		return 0
 	}
 	if c.CopyIDGap != 0 || c.Seal != nil && c.Seal.hasVersion040ReportFields() ||
-		c.Import != nil && c.Import.StagingID != 0 {
+		c.Import != nil && c.Import.StagingID != 0 || c.Rewrite != nil && len(c.Rewrite.ExpiredTenants) > 0 {
 		return model.Version040
 	}
 	return model.Version030

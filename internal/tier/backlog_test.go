@@ -167,3 +167,29 @@ func TestNearlyFullDisksMergeBeforeTheDelay(t *testing.T) {
 		return slices.ContainsFunc(c.listLiveParts(), func(entry *catalog.Part) bool { return entry.Kind != catalog.Flushed })
 	})
 }
+
+func TestPartThatIsTooLargeToMergeLosesItsExpiredTenants(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{},
+		repeatNode(2, nodeConfig{roles: hotAndWarm, capacityBytes: 128 << 10, lacksObjectStore: true})...)
+	c.setRetention(map[string]time.Duration{"b": time.Hour})
+	entry := c.flush(0, c.buildBlock("a", 0, 10), c.buildBlock("b", 0, 9000))
+	if entry.SizeBytes < 70<<10 {
+		t.Fatalf("size_bytes=%d leaves room for a merge", entry.SizeBytes)
+	}
+	pinnedEpoch := c.pin(day)
+	c.advanceTime(2 * time.Hour)
+	c.waitUntil("the part is rewritten", func() bool { return !c.state.GetPart(entry.ID).IsLive() })
+	c.advanceTime(time.Hour)
+	c.verifyRows(c.nodes[0], c.state.GetNewestEpoch(), c.expectedRows[:10])
+	c.verifyRows(c.nodes[1], pinnedEpoch, c.expectedRows)
+	if c.state.GetExpiredThrough("b") != entry.Times.End || c.state.GetExpiredThrough("a") > 0 {
+		t.Error("the catalog has not recorded the expiry of exactly the tenant b")
+	}
+	c.flush(0, c.buildBlock("a", 3*time.Hour, 10))
+	c.compact()
+	c.advanceTime(time.Hour)
+	c.verifyRows(c.nodes[1], pinnedEpoch, c.expectedRows[:9010])
+	c.advanceTime(day)
+	c.waitUntilOnlyLiveCopiesRemain()
+	c.verifyRows(c.nodes[0], c.state.GetNewestEpoch(), slices.Concat(c.expectedRows[:10], c.expectedRows[9010:]))
+}

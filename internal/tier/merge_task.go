@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,8 @@ type mergeTask struct {
 	Policy       agePolicy
 	Horizon      model.EpochNumber // See catalog.MergePlan, also for CommitEpochs.
 	CommitEpochs map[model.PartID]model.CommitEpochs
+	// ExpiredTenants are omitted. See catalog.RewriteCommand.
+	ExpiredTenants []string `cbor:",omitempty"`
 }
 
 func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
@@ -67,7 +70,8 @@ func (t *mergeTask) mergeRows(
 	for shortestAge := range shortestAges {
 		options := part.MergeOptions{
 			Select: func(tenant string, signal model.Signal, service string) bool {
-				return t.containsKey(tenant, signal, service) && t.Policy.getShortestAge(tenant) == shortestAge
+				return t.containsKey(tenant, signal, service) && t.Policy.getShortestAge(tenant) == shortestAge &&
+					!slices.Contains(t.ExpiredTenants, tenant)
 			},
 			GetPartition: func(timeNanos int64) model.TimeRange { return t.Policy.getWindow(shortestAge, timeNanos) },
 			TargetBytes:  targetBytes,

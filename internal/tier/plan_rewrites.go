@@ -158,6 +158,7 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 	for len(flushedParts) > 0 && p.hasCapacity(class) {
 		roomBytes := p.getMergeRoom()
 		if flushedParts[0].SizeBytes > roomBytes {
+			p.startPartialExpiry(class, flushedParts[0], roomBytes)
 			flushedParts = flushedParts[1:]
 			continue
 		}
@@ -173,6 +174,30 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 		p.startRewrite(class, inputs)
 		flushedParts = flushedParts[len(inputs):]
 	}
+}
+
+// startPartialExpiry rewrites a flushed part without its expired tenants, if the other rows fit in roomBytes. Otherwise
+// the part could neither merge nor expire.
+func (p *pass) startPartialExpiry(class jobClass, entry *catalog.Part, roomBytes int64) {
+	state := p.store.catalog.State()
+	tenants := state.GetExpiry(p.options.GetTime().UnixNano()).ListExpiredTenants(entry)
+	var totalBytes, retainedBytes float64
+	for _, segment := range entry.Segments {
+		totalBytes += float64(segment.RawBytes)
+		if !slices.Contains(tenants, segment.Tenant) {
+			retainedBytes += float64(segment.RawBytes)
+		}
+	}
+	if len(tenants) == 0 || retainedBytes == 0 || state.GetClusterVersion() < model.Version040 ||
+		float64(entry.SizeBytes)*retainedBytes/totalBytes > float64(roomBytes) {
+		return
+	}
+	owner, inputs := p.planner, []*catalog.Part{entry}
+	// Pins retain the input, so the outputs need no commit epochs.
+	task := mergeTask{Inputs: inputs, Policy: p.policy, Horizon: math.MaxUint64, ExpiredTenants: tenants}
+	p.startJob(&job{jobClass: class, inputs: inputs}, func(ctx context.Context) error {
+		return owner.expireTenants(ctx, task)
+	})
 }
 
 // getMergeRoom returns the size of the flushed parts whose merge can start. Without an object store, merges that

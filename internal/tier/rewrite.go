@@ -69,6 +69,23 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 	return nil
 }
 
+// expireTenants runs and commits a task with ExpiredTenants, and with rows of others.
+func (p *planner) expireTenants(ctx context.Context, task mergeTask) error {
+	outputs, err := p.dispatchTask(ctx, task, sumSizes(task.Inputs))
+	if err == nil && len(outputs) == 0 { // The catalog would expire all tenants.
+		err = model.Errorf(model.CodeCorrupt, "the merge of parts=%v has no output", listPartIDs(task.Inputs))
+	}
+	if err == nil {
+		err = p.store.catalog.CommitMerge(ctx, catalog.RewriteCommand{
+			Inputs: listPartIDs(task.Inputs), Outputs: outputs, ExpiredTenants: task.ExpiredTenants,
+		})
+	}
+	if err != nil {
+		p.abandonParts(ctx, outputs)
+	}
+	return err
+}
+
 // splitRewrite divides the keys of inputs into consecutive ranges of similar size. Inputs without rows need no task.
 func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]mergeTask, error) {
 	inputs = slices.DeleteFunc(slices.Clone(inputs), func(entry *catalog.Part) bool { return len(entry.Segments) == 0 })
