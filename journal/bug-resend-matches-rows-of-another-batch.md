@@ -15,3 +15,6 @@ Ignoring the parts that end before the expired rows was rejected on paper: a flu
 `TestExpiredBatchIsStoredAgainAfterItsIndexFileIsMerged` is an expected failure.
 
 **Test.** `TestStoredRowStandsForOneEqualRow`, `TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords`.
+
+**Narrowed.** Parts keep the rows of one batch, origin and 5 s together, so matches count only where at least half of such a group is found. One shared
+line among many no longer matters, also after a merge of the index (`TestEqualRowOfAnotherBatchDoesNotCountAsStored`).

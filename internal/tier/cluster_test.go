@@ -323,6 +323,20 @@ func (c *testCluster) compact() {
 	requireSuccess(c.t, c.nodes[len(c.nodes)-1].Compact(c.t.Context()))
 }
 
+// suspendPlanner returns once no job runs. None starts until the first call of resume.
+func (c *testCluster) suspendPlanner() (resume func()) {
+	planner := c.nodes[0].planner
+	c.waitUntil("no job runs", func() bool {
+		planner.mutex.Lock()
+		isIdle := len(planner.running) == 0
+		if !isIdle {
+			planner.mutex.Unlock()
+		}
+		return isIdle
+	})
+	return sync.OnceFunc(planner.mutex.Unlock)
+}
+
 // pin returns the newest epoch, which then stays readable for lease.
 func (c *testCluster) pin(lease time.Duration) *catalog.Epoch {
 	defer c.advanceTime(0) // A lease starts at the next seal, which must not be a jump in time.

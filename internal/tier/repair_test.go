@@ -65,6 +65,8 @@ func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
 func TestPartsThatAnEarlierReleaseMisplacedAreRepaired(t *testing.T) {
 	c := newTestClusterAtVersion(t, model.Version030, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(3)
+	resumePlanner := c.suspendPlanner() // Rebalancing would outdate the locations.
+	defer resumePlanner()
 	for index, entry := range c.listLiveParts() {
 		spareNode := c.getSpareNode(entry).store.nodeID
 		addedNodes := [][]model.NodeID{{spareNode, spareNode}, {entry.Locations[0].Node}, {spareNode}}[index]
@@ -74,6 +76,7 @@ func TestPartsThatAnEarlierReleaseMisplacedAreRepaired(t *testing.T) {
 		}
 		requireSuccess(t, c.Relocate(t.Context(), entry.ID, c.writeReservedCopies(entry, addedNodes...), removedCopies))
 	}
+	resumePlanner()
 	c.waitForAllParts("every part has one copy on each of two nodes", c.hasIntactCopiesOnTwoNodes)
 	c.waitUntilOnlyLiveCopiesRemain()
 	c.verifyNewestRows(c.nodes[0])
