@@ -108,9 +108,7 @@ type analysis struct {
 	absentCallees []string
 	// possiblyStalledServices have lost requests together with instances that count as replaced.
 	possiblyStalledServices []string
-	// refutedSymptoms are no harm, although they remain in scope.
-	refutedSymptoms []*detect.Symptom
-	coverage        []coverage.Coverage
+	coverage                []coverage.Coverage
 	// See report.Analysis.
 	notes, omissions []string
 	unexplained      []*detect.Symptom
@@ -248,9 +246,6 @@ func (a *analysis) diagnoseCandidates(
 // Whatever step has dropped it on the way, only its end or a measurement of the same records refutes it.
 func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
 	isExplained := map[*detect.Symptom]bool{}
-	for _, symptom := range a.refutedSymptoms {
-		isExplained[symptom] = true
-	}
 	for _, diagnosis := range diagnoses {
 		for _, link := range diagnosis.Links {
 			isExplained[link.Symptom] = true

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
@@ -12,39 +13,46 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// removeInheritedLosses removes the candidates that have only lost requests, and whose callers have lost theirs too.
-// The callers lack that symptom if their records are later, or if their loss is no more than a change of the demand.
+// removeInheritedLosses removes the candidates that have only lost requests, and whose callers seem to have lost theirs
+// too, but lack that symptom because their records are late. Their loss is then unexplained.
 func (a *analysis) removeInheritedLosses(
 	ctx context.Context, candidates []*localize.Candidate,
 ) (remaining []*localize.Candidate, _ error) {
-	const minDemandShare = 1.0 / 3
+	const maxRemainingShare = 1.0 / 3
 	for index, candidate := range candidates {
-		loss, callers := candidate.GetSymptom(), a.scope.Graph.ListCallers(candidate.Service)
-		if index >= maxCandidates || len(callers) == 0 || loss.Signal != model.Traces || loss.GradualVersion != "" ||
-			slices.ContainsFunc(candidate.Links, func(link localize.Link) bool {
-				return link.Kind != detect.Throughput && !link.IsProvisional
-			}) || loss.Kind != detect.Throughput {
-			remaining = append(remaining, candidate)
-			continue
-		}
-		share, err := a.measureRemainingRequests(ctx, callers[:min(len(callers), maxPooledCallers)], loss)
-		switch {
-		case err != nil:
-			return nil, err
-		case math.IsNaN(share) || share > max(minDemandShare, math.Sqrt(loss.Current/loss.Baseline)):
-			remaining = append(remaining, candidate)
-		case share > minDemandShare:
-			a.notes = append(a.notes, describeLowerDemand(candidate.Service))
-			for _, link := range candidate.Links {
-				a.refutedSymptoms = append(a.refutedSymptoms, link.Symptom)
+		loss, share := candidate.GetSymptom(), math.NaN()
+		if index < maxCandidates && loss.Kind == detect.Throughput && loss.Signal == model.Traces &&
+			loss.GradualVersion == "" && !slices.ContainsFunc(candidate.Links, func(link localize.Link) bool {
+			return link.Kind != detect.Throughput && !link.IsProvisional
+		}) {
+			callers := a.scope.Graph.ListCallers(candidate.Service)
+			callers = callers[:min(len(callers), maxPooledCallers)]
+			isLate, err := a.hasLateCaller(ctx, callers, loss)
+			if isLate && err == nil {
+				share, err = a.measureRemainingRequests(ctx, callers, loss)
 			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if math.IsNaN(share) || share > maxRemainingShare {
+			remaining = append(remaining, candidate)
 		}
 	}
 	return remaining, nil
 }
 
-func describeLowerDemand(service string) string {
-	return service + " gets fewer requests, which can be the demand of its callers."
+// hasLateCaller reports whether loss is recent, and one of callers has no such symptom, but has yet to deliver its time.
+func (a *analysis) hasLateCaller(ctx context.Context, callers []string, loss *detect.Symptom) (bool, error) {
+	if len(callers) == 0 || a.scope.Timeline.GetDuration(loss.Cells) > 2*coverage.LatenessBound {
+		return false, nil
+	}
+	progress, err := a.loadProgress(ctx, callers)
+	return slices.ContainsFunc(callers, func(caller string) bool {
+		return a.scope.Services[caller] != nil && a.scope.FindSymptom(caller, loss, detect.Throughput) == nil &&
+			progress[caller].IsIncomplete[model.Traces] &&
+			progress[caller].DeliveredThrough[model.Traces] < a.scope.Timeline.GetTimes(loss.Cells).End
+	}), err
 }
 
 // measureRemainingRequests returns the request rate of services during loss, as a share of that in its baseline. It

@@ -180,3 +180,27 @@ func TestAnalyzeBlamesGradualGrowthOnlyForGradualHarm(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeFindsALossBesideTheLossOfACaller(t *testing.T) {
+	for name, countHops := range map[string]func(seconds, draw float64) int{
+		"callback": func(seconds, draw float64) int {
+			return selectValue(seconds > -200 && draw > 0.1, 0, selectValue(int(draw*1000)%4 == 0, 3, 2))
+		},
+		"skipped calls during a decline": func(seconds, draw float64) int {
+			return selectValue(draw > 0.4-seconds/1200, 0, selectValue(seconds > -200 && int(draw*1000)%20 < 9, 1, 2))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-1500, 0, 8) {
+				hops := []testHop{data.drawHop("gateway", 2, 0), data.drawHop("payments", 2, 0), data.drawHop("gateway", 2, 0)}
+				hops[2].name = "POST /webhook"
+				data.addRequest(seconds, hops[:countHops(seconds, data.Float64())]...)
+			}
+			if result := data.analyze(t, Request{}); len(result.Causes) == 0 {
+				t.Errorf("verdict=%s summary=%q, expected a cause", result.Verdict, result.Summary)
+			}
+		})
+	}
+}

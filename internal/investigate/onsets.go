@@ -103,7 +103,7 @@ func (a *analysis) removeLossesOfCallees(ctx context.Context) (err error) {
 				symptom.Signal == model.Metrics && name != a.scope.Root && 2*len(losingServices) <= len(a.scope.Services)
 			isRemoved := isCallee && symptom.IsPartialLoss() && symptom.GradualVersion == ""
 			if isRemoved && symptom.IsOngoing {
-				a.notes = append(a.notes, describeLowerDemand(name))
+				a.notes = append(a.notes, name+" gets fewer requests, which can be the demand of its callers.")
 			}
 			return isRemoved
 		})

@@ -40,7 +40,8 @@ func TestAnalyzeTakesNoPeriodicBacklogForHarm(t *testing.T) {
 }
 
 func TestAnalyzeTakesNoSawtoothOfMemoryForExhaustion(t *testing.T) {
-	for peak, expected := range map[float64]string{0.92: "", 1: "payments resource map[]"} {
+	// The last point before a kill is below the limit.
+	for peak, expected := range map[float64]string{0.92: "", 0.97: "payments resource map[]", 1: "payments resource map[]"} {
 		t.Run(fmt.Sprint(peak), func(t *testing.T) {
 			t.Parallel()
 			data, instance := newTelemetry(), testInstance{service: "payments"}
