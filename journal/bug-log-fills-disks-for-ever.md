@@ -9,6 +9,10 @@ flush, until both followers had no free byte. Freeing space needs the catalog, w
 space that parts leave for the log then stays free for the catalog. The status reports such shards. A cluster whose
 disks are already completely full still needs an operator to free some space.
 
+If the log alone had passed the reserve, writes still never resumed (2 of 2 runs), because an idle log keeps its released
+segments for reuse. They now count toward the reserve.
+
 **Cost.** With one voter full and another full or down, a shard answers 503 even if it could flush to the bucket.
 
-**Test.** `TestLeaderRefusesBatchesThatWouldFillBothFollowers`, `TestAssess`.
+**Test.** `TestLeaderRefusesBatchesThatWouldFillBothFollowers`, `TestAssess`, `TestSpareLogSegmentsCountTowardTheReserve`,
+`TestSpareSegmentsAreReported`.

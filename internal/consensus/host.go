@@ -68,8 +68,9 @@ type Options struct {
 	IsNodeLost func(model.NodeID) bool
 	// IsNodeRetired reports whether the cluster has committed that a node is no member any more. Optional.
 	IsNodeRetired   func(model.NodeID) bool
-	ElectionTimeout time.Duration // Default 1 s. An election starts after 1 to 1.5 times this, or later under overload.
-	SegmentBytes    int64         // Size of a log segment. Default 64 MiB.
+	ElectionTimeout time.Duration         // Default 1 s. An election starts after 1 to 1.5 times this, or later under overload.
+	SegmentBytes    int64                 // Size of a log segment. Default 64 MiB.
+	OnSpareChange   func(sizeBytes int64) // See wal.Options.
 	Logger          *slog.Logger
 	Registerer      prometheus.Registerer
 }

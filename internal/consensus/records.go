@@ -153,7 +153,7 @@ func (h *Host) recoverFromDisk() (err error) {
 	replayState := replay{groups: map[GroupID]*replayedGroup{}}
 	h.log, err = wal.Open(wal.Options{
 		FileSystem: h.options.FileSystem, SegmentBytes: h.options.SegmentBytes,
-		Logger: h.options.Logger, OnFailure: h.fail,
+		Logger: h.options.Logger, OnFailure: h.fail, OnSpareChange: h.options.OnSpareChange,
 		OnBatchDurable: func(sizeBytes int, elapsedTime time.Duration) {
 			h.metrics.writtenBytes.Add(float64(sizeBytes))
 			h.metrics.syncSeconds.Observe(elapsedTime.Seconds())

@@ -203,7 +203,7 @@ func (n *node) openHost() error {
 			return n.shards.NewStateMachine(group)
 		},
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
-		IsNodeRetired: n.control.IsNodeRetired,
+		IsNodeRetired: n.control.IsNodeRetired, OnSpareChange: n.store.SetSpareLogBytes,
 	}
 	return retryRead(context.Background(), func() (err error) {
 		n.host, err = consensus.Open(options)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +31,8 @@ const (
 type disk struct {
 	directory  string
 	limitBytes int64
+	// spareLogBytes is the space that the log holds and can still fill.
+	spareLogBytes atomic.Int64
 
 	mutex     sync.Mutex
 	sizes     map[model.CopyID]int64 // Includes copies that are being written, at their full size.
@@ -73,8 +76,7 @@ func (d *disk) getUsage() (usedBytes, capacityBytes int64) {
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(d.directory, &fileSystem) == nil {
 		blockBytes := uint64(fileSystem.Bsize)
-		freeBytes = max(0,
-			int64(fileSystem.Bavail*blockBytes)-min(maxReservedBytes, int64(fileSystem.Blocks*blockBytes/10)))
+		freeBytes = d.subtractReserve(int64(fileSystem.Bavail*blockBytes), int64(fileSystem.Blocks*blockBytes))
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -84,6 +86,16 @@ func (d *disk) getUsage() (usedBytes, capacityBytes int64) {
 	}
 	return d.usedBytes, max(capacityBytes, 1)
 }
+
+// subtractReserve returns the free space for copies. Spare segments count toward half of the log's reserve, because an
+// idle log never deletes them.
+func (d *disk) subtractReserve(availableBytes, totalBytes int64) int64 {
+	reserveBytes := min(maxReservedBytes, totalBytes/10)
+	return max(0, availableBytes-reserveBytes+min(d.spareLogBytes.Load(), reserveBytes/2))
+}
+
+// SetSpareLogBytes states the size of the files that the write-ahead log overwrites before it grows.
+func (s *Store) SetSpareLogBytes(sizeBytes int64) { s.disk.spareLogBytes.Store(sizeBytes) }
 
 // allocate accounts for a copy that is about to be written, or fails if the disk would be full.
 func (d *disk) allocate(id model.CopyID, sizeBytes int64) error {

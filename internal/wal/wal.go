@@ -31,6 +31,8 @@ type Options struct {
 	SegmentBytes int64
 	// OnBatchDurable is called by the writer after the durable position advances. The next write waits for it.
 	OnBatchDurable func(sizeBytes int, elapsedTime time.Duration)
+	// OnSpareChange receives the size of the released files that the log will overwrite before it grows. Optional.
+	OnSpareChange func(sizeBytes int64)
 	// OnFailure is called once, after a failed fsync. Nothing becomes durable afterwards.
 	OnFailure func(error)
 	Logger    *slog.Logger

@@ -21,9 +21,10 @@ const segmentBytes = 8 << 10
 
 type testLog struct {
 	*wal.Log
-	t        *testing.T
-	records  [][]byte // Replayed, then appended.
-	failures chan error
+	t          *testing.T
+	records    [][]byte // Replayed, then appended.
+	failures   chan error
+	spareBytes atomic.Int64
 }
 
 func tryOpenLog(t *testing.T, fileSystem wal.FileSystem) (_ *testLog, err error) {
@@ -31,6 +32,7 @@ func tryOpenLog(t *testing.T, fileSystem wal.FileSystem) (_ *testLog, err error)
 	l.Log, err = wal.Open(wal.Options{
 		FileSystem: fileSystem, SegmentBytes: segmentBytes, Logger: slog.New(slog.DiscardHandler),
 		OnBatchDurable: func(int, time.Duration) {}, OnFailure: func(err error) { l.failures <- err },
+		OnSpareChange: l.spareBytes.Store,
 	}, func(_ wal.Location, record []byte) error {
 		l.records = append(l.records, bytes.Clone(record))
 		return nil
@@ -125,6 +127,22 @@ func TestReleasedSegmentsAreRecycledAndNotReplayed(t *testing.T) {
 		names, _ := disk.ListFiles()
 		return len(names) <= 4
 	})
+}
+
+func TestSpareSegmentsAreReported(t *testing.T) {
+	l := openLog(t, waltest.NewFileSystem())
+	for len(l.ListSegments()) < 2 {
+		l.writeBatches(1)
+	}
+	l.Release(l.ListSegments()[1])
+	l.Flush()
+	l.waitUntil(func(wal.Status) bool { return l.spareBytes.Load() == segmentBytes })
+	for len(l.ListSegments()) < 2 {
+		l.writeBatches(1)
+	}
+	if spareBytes := l.spareBytes.Load(); spareBytes != 0 {
+		t.Errorf("spare_bytes=%d after the reuse, expected 0", spareBytes)
+	}
 }
 
 func TestPowerLossKeepsEveryDurableRecord(t *testing.T) {

@@ -143,6 +143,7 @@ func (l *Log) startSegment(start Position) error {
 	if len(l.spareNames) > 0 && !l.hasRenamedSpare {
 		spareName := l.spareNames[0]
 		l.spareNames = l.spareNames[1:]
+		l.reportSpares()
 		if err := fileSystem.Rename(spareName, name); err != nil {
 			return err
 		}
@@ -159,7 +160,14 @@ func (l *Log) startSegment(start Position) error {
 	return wrapSyncError(fileSystem.SyncDirectory())
 }
 
+func (l *Log) reportSpares() {
+	if l.options.OnSpareChange != nil {
+		l.options.OnSpareChange(int64(len(l.spareNames)) * l.options.SegmentBytes)
+	}
+}
+
 func (l *Log) retireSegments(oldest Position) {
+	defer l.reportSpares()
 	for l.segments[0].start < oldest {
 		retiredSegment := l.segments[0]
 		l.segmentMutex.Lock()
