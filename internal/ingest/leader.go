@@ -254,7 +254,8 @@ func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskU
 			"tenant=%q writes faster than the shard leader flushes: unflushed_bytes=%d of limit_bytes=%d",
 			tenant, tenantBytes, backlog.LimitBytes)
 	case disk.CapacityBytes > 0 && freeDiskBytes < 2*reserveBytes &&
-		tenantBytes > max(backlog.TotalBytes/2, freeDiskBytes-reserveBytes):
+		tenantBytes > backlog.TotalBytes/2 &&
+		min(tenantBytes, backlog.TotalBytes-backlog.FlushedBytes) > freeDiskBytes-reserveBytes:
 		return model.Errorf(model.CodeRateLimited,
 			"tenant=%q has unflushed_bytes=%d, and the shard leader's disk has only free_bytes=%d",
 			tenant, tenantBytes, freeDiskBytes)

@@ -20,6 +20,7 @@ type Backlog struct {
 	LimitBytes    int64
 	TotalBytes    int64
 	BytesByTenant map[string]int64
+	FlushedBytes  int64 // The part of TotalBytes that awaits its release, and so needs no more disk space.
 
 	tableBytes   int64 // See tableUsage.
 	replicaCount int
@@ -86,7 +87,9 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 		usage, isNeeded := r.memtable.measure(flushedIndex, rowBytesByTenant), r.isFlushNeeded(now, flushedIndex)
 		for tenant, sizeBytes := range rowBytesByTenant {
 			backlog.BytesByTenant[tenant] += sizeBytes
+			backlog.FlushedBytes += sizeBytes
 		}
+		backlog.FlushedBytes -= usage.unflushedBytes
 		headerBytes := r.measureHistory(backlog, rowBytesByTenant)
 		r.schedule.buildIndex = 0
 		if isNeeded {
