@@ -36,3 +36,11 @@ func (q *queryTimeout) getTimeout() time.Duration {
 	defer q.mutex.Unlock()
 	return min(max(minQueryTimeout, latencyFactor*q.slowest), baseAttemptTimeout)
 }
+
+// getOutageTimeout lets the one attempt of a read during an outage succeed at the endpoint's recent latency.
+func (q *queryTimeout) getOutageTimeout() time.Duration {
+	const latencyFactor = 2
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return min(max(outageAttemptTimeout, latencyFactor*q.slowest), minQueryTimeout)
+}

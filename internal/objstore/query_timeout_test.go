@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 	"testing"
@@ -53,4 +54,20 @@ func TestQueryLeavesANodeEarlyOnlyAfterRepeatedFailures(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadsOfASlowStoreResumeRightAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, target := &Client{retryTimeout: time.Minute}, &endpoint{}
+		read := func(failure error) error {
+			time.Sleep(time.Millisecond)
+			return client.retry(t.Context(), target, readOperation, "key", 8, func(ctx context.Context) error {
+				return cmp.Or(failure, admission.Sleep(ctx, 1200*time.Millisecond))
+			})
+		}
+		if before, during, after := read(nil), read(syscall.ECONNREFUSED), read(nil); before != nil ||
+			!IsOutage(during) || after != nil {
+			t.Errorf("errors are %v before, %v during and %v after the outage", before, during, after)
+		}
+	})
 }

@@ -29,8 +29,8 @@ const (
 	baseAttemptTimeout = 10 * time.Second
 	minBytesPerSecond  = 2 << 20
 	initialLatency     = 50 * time.Millisecond
-	// A client waits for a read, so during an outage a read gets one attempt, of outageAttemptTimeout plus the transfer
-	// time.
+	// A client waits for a read, so during an outage a read gets one attempt, of at least outageAttemptTimeout plus the
+	// transfer time.
 	outageAttemptTimeout = time.Second
 	// An outage is forgotten after outageExpiry, so that reads also resume from a store that has become slow.
 	outageExpiry  = 30 * time.Second
@@ -66,7 +66,7 @@ func (c *Client) retry(
 	err := admission.Retry(ctx, retryTimeout, func() (canRetry bool, err error) {
 		attemptStart, timeout := time.Now(), attemptTimeout
 		if mustFailFast() {
-			timeout = outageAttemptTimeout
+			timeout = target.queryTimeout.getOutageTimeout()
 		}
 		err = runWithStallTimeout(ctx, timeout+time.Duration(sizeBytes)*(time.Second/minBytesPerSecond), attempt)
 		if ctx.Err() != nil {

@@ -137,7 +137,7 @@ const residentHost = "resident-1"
 
 // RunResidentProcess sends current records to the agent of options until ctx ends. It can precede Run.
 func RunResidentProcess(ctx context.Context, options Options) error {
-	w := &workload{Options: options, history: History{Start: time.Now().Truncate(time.Second)}}
+	w := &workload{Options: options, loadContext: ctx, history: History{Start: time.Now().Truncate(time.Second)}}
 	defer w.client.CloseIdleConnections()
 	for index := 0; admission.Sleep(ctx, time.Until(w.history.Start)+time.Duration(index+1)*time.Second) == nil; index++ {
 		for _, signal := range signals {
