@@ -13,5 +13,5 @@
   request were its own, and its few requests could not show their end. Those cells are now only a baseline
   (`TestAnalyzeTakesNoFailuresOfDrainedHostsForOngoingHarm`).
 - **Beside a later fault.** If another callee began to fail soon afterwards, the caller had one shift for both, whose sample named the ended
-  outage first. An origin that has no symptom now, and has recovered by its own requests, is removed if a later cause continues
+  outage first. An origin that has no symptom now, and whose requests are below its threshold, is removed if a later cause continues
   the harm (`TestAnalyzeListsNoEndedOutageBesideALaterFault`).

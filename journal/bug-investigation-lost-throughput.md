@@ -12,8 +12,9 @@
   By then the threshold has risen with the age to 60%. Cost: a decline of the demand makes an investigation read more rollups.
 - **Staggered scrapes.** The loss of 94% of a counter gave `no_anomaly` in 4 of 48 simulations, because a cell of 10 s with the points of one
   instance passed for a usual lull. Lulls are now measured in minutes (`TestAnalyzeFindsLostRequestsInStaggeredScrapes`).
-- **Ramps.** A fall to a quarter over 4 minutes had a mean above a third, and was no step. The second half of a fall of up to 10
-  minutes is now measured too. Slower falls to a quarter can still be missed, as the time of day.
+- **Open.** A fall to a quarter over 4 minutes has a mean above a third, and is no step
+  (`TestKnownBugGradualLossOfThreeQuartersOfTheRequestsIsMissed`). Measuring its second half found it, but made the callee of a cache that
+  warms a cause in 7 of 12 runs instead of 3, and was undone.
 - **Limit.** A sudden,
   lasting fall in demand is the same data as a loss, and has the kind `traffic`.
 - **Test.** `lost_throughput_test.go`. In `TestAnalyzeTakesNoBackoffForARecovery`, the removed operation now has a

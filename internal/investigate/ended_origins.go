@@ -39,9 +39,10 @@ func (a *analysis) removeEndedOrigins(
 	return remaining, nil
 }
 
-// hasRecovered reports whether the current requests have little of the harm of kind that those since the onset have.
+// hasRecovered reports whether the current requests have little of the harm of kind that those since the onset have,
+// and less than a symptom needs.
 func hasRecovered(kind detect.Kind, baseline, sinceOnset, current *summary.SpanCell) bool {
-	const minRequestCount, maxRemainingShare = 30, 0.2
+	const minRequestCount, maxRemainingShare, maxUsualLatencyRatio = 30, 0.2, 1.35
 	measureHarm := func(requests *summary.SpanCell) float64 {
 		if kind == detect.Latency {
 			return float64(requests.DurationMicros) / float64(requests.Count)
@@ -49,6 +50,10 @@ func hasRecovered(kind detect.Kind, baseline, sinceOnset, current *summary.SpanC
 		return float64(requests.FailureCount+requests.RejectionCount) / float64(requests.Count)
 	}
 	usual := measureHarm(baseline)
-	return current.Count >= minRequestCount && measureHarm(sinceOnset) > 2*usual &&
+	threshold := 2*usual + minHarmfulShare
+	if kind == detect.Latency {
+		threshold = maxUsualLatencyRatio * usual
+	}
+	return current.Count >= minRequestCount && measureHarm(sinceOnset) > 2*usual && measureHarm(current) < threshold &&
 		measureHarm(current)-usual < maxRemainingShare*(measureHarm(sinceOnset)-usual)
 }

@@ -61,3 +61,9 @@ func TestKnownBugContentionOfAFewMillisecondsIsACause(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_machine_contention", violation)
 }
+
+func TestKnownBugGradualLossOfThreeQuartersOfTheRequestsIsMissed(t *testing.T) {
+	t.Parallel()
+	data := newVaryingTraffic(true, -2400, func(seconds float64) float64 { return 10 * min(1, max(0.25, (-60-seconds)/300)) })
+	knownbugtest.ExpectFailure(t, "investigation_gradual_loss", compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
+}

@@ -187,13 +187,13 @@ func TestAnalyzeFindsALossBesideTheLossOfACaller(t *testing.T) {
 			return selectValue(seconds > -200 && draw > 0.1, 0, selectValue(int(draw*1000)%4 == 0, 3, 2))
 		},
 		"skipped calls during a decline": func(seconds, draw float64) int {
-			return selectValue(draw > 0.4-seconds/1200, 0, selectValue(seconds > -200 && int(draw*1000)%20 < 9, 1, 2))
+			return selectValue(draw > max(0.4, 0.4-(seconds+200)/700), 0, selectValue(seconds > -200 && int(draw*1000)%20 < 9, 1, 2))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
-			for seconds := range data.generateTimes(-1500, 0, 8) {
+			for seconds := range data.generateTimes(-1500, 0, 12) {
 				hops := []testHop{data.drawHop("gateway", 2, 0), data.drawHop("payments", 2, 0), data.drawHop("gateway", 2, 0)}
 				hops[2].name = "POST /webhook"
 				data.addRequest(seconds, hops[:countHops(seconds, data.Float64())]...)

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 func TestAnalyzeTakesNoPeriodicBacklogForHarm(t *testing.T) {
@@ -246,5 +248,20 @@ func TestAnalyzeTakesNoFaultOfAHostForTheNextBurst(t *testing.T) {
 			}
 			checkCauses(t, data.analyze(t, Request{}), "payments host map[host.name:payments-2]")
 		})
+	}
+}
+
+func TestAnalyzeTakesNoBurstBeforeTheCurrentWindowForHarm(t *testing.T) {
+	t.Parallel()
+	checkCauses(t, newFlappingCallee(1, -880, 160).analyze(t, Request{Current: newTestWindow(-70, 0)}), "")
+}
+
+func TestOriginHasRecoveredOnlyBelowTheThresholdOfASymptom(t *testing.T) {
+	baseline, sinceOnset := summary.SpanCell{Count: 1000, FailureCount: 1}, summary.SpanCell{Count: 1000, FailureCount: 600}
+	for failureCount, expected := range map[int64]bool{3: true, 100: false} {
+		current := summary.SpanCell{Count: 1000, FailureCount: failureCount}
+		if actual := hasRecovered(detect.Failures, &baseline, &sinceOnset, &current); actual != expected {
+			t.Errorf("failure_count=%d: has_recovered=%t, expected %t", failureCount, actual, expected)
+		}
 	}
 }

@@ -67,7 +67,7 @@ func TestAnalyzeTakesNoEndOfALongSurgeForLostRequests(t *testing.T) {
 func TestAnalyzeFindsAGradualLossOfNearlyAllRequestsInACounter(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ duration, end, share float64 }{
-		{400, -120, 0.02}, {900, -120, 0.02}, {1200, 0, 0.15}, {300, -60, 0.25},
+		{400, -120, 0.02}, {900, -120, 0.02}, {1200, 0, 0.15},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			data := newVaryingTraffic(true, -2400, func(seconds float64) float64 {

@@ -10,7 +10,7 @@ const (
 )
 
 // findFlappingShift returns the shift of a share of failures that was healthy, and has had a series of similar bursts
-// since. It is going on until a pause is clearly longer than the earlier ones.
+// since. It is going on until a pause is clearly longer than the earlier ones, or than the current window.
 func (t *Timeline) findFlappingShift(series Series, test *Test) Shift {
 	const recentDuration = 3 * maxBurstPause
 	all := series.trim(Interval{0, len(series)})
@@ -30,7 +30,7 @@ func (t *Timeline) findFlappingShift(series Series, test *Test) Shift {
 	}
 	last, flapping := bursts[len(bursts)-1], Interval{bursts[0].First, bursts[len(bursts)-1].End}
 	pauseTotal := series.Sum(flapping).subtract(burstTotal).subtract(series.Sum(last))
-	if maxPause > maxBurstPause || t.GetDuration(last) > 2*maxDuration ||
+	if last.End <= t.CurrentStart || maxPause > maxBurstPause || t.GetDuration(last) > 2*maxDuration ||
 		t.GetDuration(Interval{last.End, all.End}) > maxPause*3/2 ||
 		burstTotal.GetLevel()-pauseTotal.GetLevel() < minBurstShare ||
 		test.computeEffect(pauseTotal.GetLevel(), burstTotal.GetLevel()) < minBurstEffect {

@@ -14,8 +14,6 @@ const (
 	throughputSeverity = 0.6
 	// minAbsence is the time for which records must be missing.
 	minAbsence = 30 * time.Second
-	// maxLossRampDuration is the age up to which a gradual fall of the requests is too fast for the time of day.
-	maxLossRampDuration = 10 * time.Minute
 )
 
 var (
@@ -117,15 +115,7 @@ func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) 
 		if !partialDrop.IsSignificant() {
 			return drop, false
 		}
-		// The mean of a gradual loss can be above a third, although its end is far below.
-		end := partialDrop
-		end.Cells.First = timeline.FindCell(end.Cells, timeline.GetTimes(end.Cells).End-
-			int64(max(time.Minute, timeline.GetDuration(end.Cells)/2)))
-		if drop = timeline.MeasureShift(rates, dropTest, &end); partialDrop.HasOnset || !drop.IsSignificant() ||
-			!timeline.IsOpen || timeline.GetDuration(partialDrop.Cells) > maxLossRampDuration {
-			return partialDrop, true
-		}
-		drop.HasOnset, drop.MaxIdleDuration = timeline.HasDataBefore(rates, drop.Cells.First), partialDrop.MaxIdleDuration
+		return partialDrop, true
 	}
 	const maxSurgeRatio = 6 // A larger fall is more likely the relapse of a long outage.
 	usualRate := timeline.FindEarlierLevel(rates, &drop, 0.5)
