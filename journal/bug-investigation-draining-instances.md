@@ -9,4 +9,6 @@
 - **Test.** `TestAnalyzeEndsTheFailuresOfDrainingInstancesWithTheirRollout`.
 - **Failed attempt.** The first rule also ended the 4% of failures that went on after a restart, and missed a rollback that followed a rollout.
   The rest must now be below the threshold, and earlier stops without failures are ignored (`TestAnalyzeEndsOnlyTheFailuresThatEndedWithTheirInstances`).
+  It also ended a crash loop during its back-off, so it now needs a version that has stopped, without earlier pauses
+  (`TestAnalyzeTakesNoBackoffOfACrashLoopForItsEnd`).
 - **Limit.** 1 of 56 simulations still names the old version. By chance, its later requests failed four times as often as usual.

@@ -6,3 +6,4 @@
 - **Fix.** A rise is gradual if the 6 minutes around its onset show under 60% of it. Gradual growth explains only gradual harm, or harm with an
   exhausted resource. Otherwise the slow service is the cause, which is also true of one that has reached its capacity, and the growth is an observation.
 - **Test.** `TestAnalyzeBlamesGradualGrowthOnlyForGradualHarm`.
+- **Cost.** Failures that begin when gradual growth reaches the capacity can look sudden. In 2 of 6 runs the service was named instead of the traffic.

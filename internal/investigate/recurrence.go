@@ -44,15 +44,14 @@ func (a *analysis) removeRecurringLoads(ctx context.Context) error {
 	symptoms = symptoms[:min(len(symptoms), maxCandidates)]
 	counts := make([]int, len(symptoms))
 	err := admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
-		symptom, readLevels := symptoms[index], a.readGaugeLevels
-		if symptom.Signal == model.Traces {
-			readLevels = a.readQueueDelays
-		}
+		symptom := symptoms[index]
 		times := a.scope.Timeline.GetTimes(symptom.Cells)
-		levels, err := readLevels(ctx, symptom, times)
-		slices.SortStableFunc(levels, func(left, right timedLevel) int { return cmp.Compare(left.timeNanos, right.timeNanos) })
+		levels, err := a.readLevels(ctx, symptom, times)
 		episodes := listRecurrences(symptom, times, levels)
 		isUsual := len(episodes) > 0
+		if isUsual && err == nil {
+			isUsual, err = a.hadEpisodeFromTheStart(ctx, symptom, times.End, episodes)
+		}
 		if isUsual && err == nil && symptom.Signal == model.Metrics {
 			isUsual, err = a.hasOnlyUsualSeries(ctx, symptom, times.End, episodes[len(episodes)-1].End+minute)
 		}
@@ -76,6 +75,40 @@ func (a *analysis) removeRecurringLoads(ctx context.Context) error {
 		})
 	}
 	return err
+}
+
+// readLevels returns the levels of symptom in the recurrenceLookbackNanos up to the end of times, by ascending time.
+func (a *analysis) readLevels(
+	ctx context.Context, symptom *detect.Symptom, times model.TimeRange,
+) ([]timedLevel, error) {
+	read := a.readGaugeLevels
+	if symptom.Signal == model.Traces {
+		read = a.readQueueDelays
+	}
+	levels, err := read(ctx, symptom, times)
+	slices.SortStableFunc(levels, func(left, right timedLevel) int { return cmp.Compare(left.timeNanos, right.timeNanos) })
+	return levels, err
+}
+
+// hadEpisodeFromTheStart reports whether one like episodes also occurred in the first period of the service's records,
+// from a day before the lookback that ends at end. Otherwise they began at some time, as a fault does.
+func (a *analysis) hadEpisodeFromTheStart(
+	ctx context.Context, symptom *detect.Symptom, end int64, episodes []episode,
+) (bool, error) {
+	rows, err := a.queryRows(ctx, query.Request{
+		Signal: symptom.Signal, Fields: []string{"service"}, Order: query.OrderAscending, Limit: 1,
+		Filter: []query.Filter{report.FilterEqual("service", symptom.Service)},
+	}, model.TimeRange{Start: end - day - recurrenceLookbackNanos, End: end - recurrenceLookbackNanos})
+	if err != nil || len(rows) == 0 {
+		return err == nil, err
+	}
+	last, start := episodes[len(episodes)-1], int64(rows[0].Time)
+	periodNanos := (last.End - episodes[0].End) / int64(len(episodes)-1)
+	times := model.TimeRange{Start: start, End: start + periodNanos*5/4}
+	levels, err := a.readLevels(ctx, symptom, times)
+	return slices.ContainsFunc(levels, func(point timedLevel) bool {
+		return point.timeNanos >= start-minute && 2*point.level >= symptom.Baseline+last.peak
+	}), err
 }
 
 // readGaugeLevels returns a level for each minute up to the end of times. Memory is that of the fullest host.
@@ -207,10 +240,12 @@ func listRecurrences(symptom *detect.Symptom, times model.TimeRange, levels []ti
 	}
 	slices.Sort(periods)
 	maxPeriod := periods[(len(periods)-1)/2] * 5 / 4
-	if len(episodes) > 3 {
+	if episodes[0].Start-levels[0].timeNanos > maxPeriod {
+		return nil
+	} else if len(episodes) > 3 {
 		maxPeriod *= 2 // A sample can miss an episode.
 	}
-	if max(slices.Max(periods), episodes[0].Start-levels[0].timeNanos) > maxPeriod {
+	if slices.Max(periods) > maxPeriod {
 		return nil
 	}
 	return episodes

@@ -193,6 +193,9 @@ func TestAnalyzeEndsOnlyTheFailuresThatEndedWithTheirInstances(t *testing.T) {
 			for seconds := range data.generateTimes(-2100, 0, 6) {
 				hop := data.drawHop("payments", 3, test.getShare(seconds))
 				hop.index += selectValue(seconds > -150, 6, selectValue(seconds > -1000 && test.expected == "", 3, 0))
+				if hop.index >= 3 && (hop.index < 6 || test.expected != "") {
+					hop.version = "v2"
+				}
 				data.addRequest(seconds, hop)
 			}
 			checkCauses(t, data.analyze(t, Request{}), test.expected)
@@ -214,6 +217,15 @@ func TestAnalyzeFindsHarmThatIsUnlikeTheEarlierEpisodes(t *testing.T) {
 			isEarlierStall := -7500 < seconds && seconds < -5900 && math.Mod(seconds+7500, 600) < 360
 			return selectValue(seconds > -240 || isEarlierStall, 30_000.0, 5)
 		}},
+		"stalls since 2 hours": {lag, lagCause, func(seconds float64, _ int) float64 {
+			return selectValue(seconds > -7600 && isPeriodic(seconds), 30_000.0, 5)
+		}},
+		"stalls since 4 hours": {lag, lagCause, func(seconds float64, _ int) float64 {
+			return selectValue(seconds > -15_000 && isPeriodic(seconds), 30_000.0, 5)
+		}},
+		"usual for 8 hours": {lag, "", func(seconds float64, _ int) float64 {
+			return selectValue(isPeriodic(seconds), 30_000.0, 5)
+		}},
 		"more memory": {"container_memory_working_set_bytes", "payments resource map[]", func(seconds float64, _ int) float64 {
 			return selectValue(isPeriodic(seconds), selectValue(seconds > -300, 0.97e9, 0.85e9), 0.4e9)
 		}},
@@ -221,7 +233,7 @@ func TestAnalyzeFindsHarmThatIsUnlikeTheEarlierEpisodes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			data, instance := newTelemetry(), testInstance{service: "payments"}
-			for seconds := -12_000.0; seconds < 0; seconds += 30 {
+			for seconds := -30_000.0; seconds < 0; seconds += 30 {
 				for partition := range selectValue(test.metric == lag, 2, 1) {
 					data.addRow(model.Metrics, instance, seconds,
 						blocktest.Row{"name": test.metric, "attr.partition": partition, "value": test.getValue(seconds, partition)})
@@ -264,4 +276,48 @@ func TestOriginHasRecoveredOnlyBelowTheThresholdOfASymptom(t *testing.T) {
 			t.Errorf("failure_count=%d: has_recovered=%t, expected %t", failureCount, actual, expected)
 		}
 	}
+}
+
+func TestAnalyzeTakesNoBackoffOfACrashLoopForItsEnd(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2100, 0, 6) {
+		hop := data.drawHop("payments", 3, 0.002)
+		if hop.index == 0 && seconds > -900 {
+			if math.Mod(seconds+900, 340) > 90 { // The pod is down, and was last up 130 s ago.
+				hop.index = 1 + data.IntN(2)
+			} else if data.Float64() < 0.9 {
+				hop.status = 500
+			}
+		}
+		data.addRequest(seconds, hop)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "payments host map[host.name:payments-0]")
+}
+
+func TestAnalyzeTakesNoFailuresThatMoveBetweenHostsForAFault(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 12) {
+		hop := data.drawHop("payments", 6, 0.1)
+		if hop.status == 500 && seconds < -400 {
+			hop.index = 0
+		}
+		data.addRequest(seconds, hop)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeTakesNoColdStartOfACallerForASecondFault(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1800, 0, 6) {
+		payments, fraud := data.drawHop("payments", 4, 0), data.drawHop("fraud", 4, 0)
+		if start := -120 + 15*float64(payments.index); seconds > start {
+			payments.version, payments.ownMillis = "v2", 20+500*math.Exp((start-seconds)/30)
+		}
+		fraud.ownMillis = selectValue(seconds > -900, 600.0, 20)
+		data.addRequest(seconds, payments, fraud)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "fraud service map[]")
 }

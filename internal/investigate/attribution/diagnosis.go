@@ -88,9 +88,8 @@ func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Con
 		(d.Mechanism == nil || d.Mechanism.Limit == 0) {
 		return nil
 	}
-	// Own harm in all instances can be their reaction to the inherited one: a wait for workers, or a circuit breaker.
-	if candidate.IsSecondFault && d.Kind != KindRelease ||
-		symptom.IsOwn && d.Kind != KindRelease && d.Separator == nil {
+	// Own harm can be the reaction to the inherited one: a wait for workers, or a circuit breaker.
+	if (candidate.IsSecondFault || symptom.IsOwn) && d.Kind != KindRelease {
 		return nil
 	}
 	d.ClearedVersions = d.listClearedVersions(scope, contrast)

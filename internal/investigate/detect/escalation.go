@@ -87,12 +87,19 @@ func (d *detector) examineOwnEscalations() {
 			func(timeline *changepoint.Timeline, series changepoint.Series) changepoint.Shift {
 				shift := timeline.FindShift(series, test)
 				// A circuit breaker or a queue only moves the inherited harm out of the calls.
-				if shift.Strength == 0 || 3*(measureTotal(shift.Cells)-measureTotal(shift.BaselineCells)) < shift.Current-shift.Baseline {
+				if !outlastsWarmUp(timeline, series, &shift) || 3*(measureTotal(shift.Cells)-measureTotal(shift.BaselineCells)) < shift.Current-shift.Baseline {
 					return changepoint.Shift{}
 				}
 				return shift
 			})
 	}
+}
+
+// outlastsWarmUp reports whether shift has lasted for 3 minutes, and its last one still has half of it.
+func outlastsWarmUp(timeline *changepoint.Timeline, series changepoint.Series, shift *changepoint.Shift) bool {
+	last := shift.Cells
+	last.First = timeline.FindCell(last, timeline.GetTimes(last).End-int64(time.Minute))
+	return timeline.GetDuration(shift.Cells) >= 3*time.Minute && 2*series.Sum(last).GetLevel() >= shift.Baseline+shift.Current
 }
 
 // isStronger prefers a significant shift that is going on to any other, and otherwise the greater Strength.

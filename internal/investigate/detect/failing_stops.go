@@ -10,7 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// findFailingStops sets FailingStops if the instances that have stopped last had far more failures at their end than
+// findFailingStops sets FailingStops if the last instances of a version had far more failures at their end than
 // those that still run, and none has followed for clearly longer than the time between such stops.
 func (d *detector) findFailingStops() {
 	const maxAge, minIdleDuration, minZ = int64(20 * time.Minute), int64(time.Minute), 3.5
@@ -56,9 +56,25 @@ func (d *detector) findFailingStops() {
 		}
 		if hasFailed(stopped[:first]) {
 			return // The next stop can be due.
-		} else if hasFailed(stopped[first:]) {
+		} else if hasFailed(stopped[first:]) && !d.canRestart(stopped[first:], running) {
 			d.findings.FailingStops = model.TimeRange{Start: getStopTime(stopped[first]) - lastDuration, End: lastStop}
 			return
 		}
 	}
+}
+
+// canRestart reports whether one of stopped has a version that still runs, or has paused before, as in a crash loop.
+func (d *detector) canRestart(stopped, running []summary.Instance) bool {
+	const minPause = 20 * time.Second
+	return slices.ContainsFunc(stopped, func(instance summary.Instance) bool {
+		pause := changepoint.Interval{First: instance.FirstCell, End: instance.FirstCell}
+		for ; pause.End < instance.EndCell; pause.End++ {
+			if d.Timeline.GetDuration(pause) >= minPause {
+				return true
+			} else if instance.Cells[pause.End] != (summary.InstanceCell{}) {
+				pause.First = pause.End + 1
+			}
+		}
+		return slices.ContainsFunc(running, func(other summary.Instance) bool { return other.Version == instance.Version })
+	})
 }

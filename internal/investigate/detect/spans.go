@@ -214,6 +214,7 @@ func (d *detector) isDueToMix(kind Kind, shift *changepoint.Shift, requestCount 
 	if kind == Rejections {
 		test = rejectionTest
 	}
+	var actualCount float64
 	var usual, expected changepoint.Sample // Of the whole service, with its earlier and with its new mix.
 	for _, operation := range d.Summary.Operations {
 		if operation.Role != semconv.RoleEntry || shift.Effect < 1 {
@@ -234,10 +235,16 @@ func (d *detector) isDueToMix(kind Kind, shift *changepoint.Shift, requestCount 
 		}
 		expected.Sum, expected.Weight = expected.Sum+share*float64(after.Count), expected.Weight+float64(after.Count)
 		usual.Sum, usual.Weight = usual.Sum+share*float64(before.Count), usual.Weight+float64(before.Count)
+		actualCount += float64(after.FailureCount)
 	}
 	remainder := changepoint.CompareSamples(expected,
 		changepoint.Sample{Sum: shift.Current * requestCount, Weight: requestCount}, test)
-	return expected.GetLevel()-max(usual.GetLevel(), shift.Baseline) > (shift.Current-shift.Baseline)/3 &&
+	// A host that was healthier than its service has a fault only if its failures add to those of the service.
+	baseline := shift.Baseline
+	if kind == Failures && 2*(actualCount-expected.Sum) >= (shift.Current-shift.Baseline)*requestCount {
+		baseline = max(baseline, usual.GetLevel())
+	}
+	return expected.GetLevel()-baseline > (shift.Current-shift.Baseline)/3 &&
 		(remainder.Effect < 1 || remainder.Z < minZ)
 }
 
