@@ -14,4 +14,7 @@ rows of the last.
 **Cost.** Reads of that shard's unflushed rows get 503 until the flush. The rows of one entry must still fit in memory once, as they did
 in the node that acknowledged them.
 
+The earlier expected-failure test demanded that one record of 8 MiB be built within 2 MiB. No fix can do that, so it was replaced by a bound on
+the allocations, which a reviewer found weaker: nothing bounds the backlog of one entry.
+
 **Tests.** `TestOversizedEntryIsBuiltOnceAndOnlyByOneFlush`, `TestChunksHaveTheRowsOfTheWholeBatch`.

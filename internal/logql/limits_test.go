@@ -104,9 +104,9 @@ var limitSnapshot = catalog.Snapshot{Tenant: "tenant", Epoch: scantest.Epoch}
 func TestOnlyTheSizeOfTheEntriesDecidesOnTheirRefusal(t *testing.T) {
 	const rowCount, entryCount = 2000, 200
 	for name, buildRow := range map[string]func(index int) (timeNanos, sizeBytes int){
-		"every block offers a whole result": func(int) (int, int) { return 1, 5000 },
-		"distinct times":                    func(index int) (int, int) { return 1 + index*7919%rowCount, 5000 },
-		"larger lines arrive first":         func(index int) (int, int) { return rowCount - index, 12_000 - 5*index },
+		"equal times":               func(int) (int, int) { return 1, 5000 },
+		"distinct times":            func(index int) (int, int) { return 1 + index*7919%rowCount, 5000 },
+		"larger lines arrive first": func(index int) (int, int) { return rowCount - index, 12_000 - 5*index },
 	} {
 		rows := make([]blocktest.Row, rowCount)
 		for index := range rows {
@@ -130,6 +130,29 @@ func TestOnlyTheSizeOfTheEntriesDecidesOnTheirRefusal(t *testing.T) {
 						name, layout, percent, len(actual), err)
 				}
 			}
+		}
+	}
+}
+
+// Every block offers a whole result, so the responses of a scan fill the limit before the entries are trimmed.
+func TestEntriesOfManyPartsAreRefusedOnlyForTheirSize(t *testing.T) {
+	const partCount, entryCount = 40, 100
+	rows := make([]blocktest.Row, partCount*entryCount)
+	for index := range rows {
+		body := fmt.Sprint(index/entryCount, index%entryCount, strings.Repeat("x", 5000))
+		rows[index] = blocktest.Row{"time": 1, "service": "api", "body": body}
+	}
+	engine := buildLayouts(t, rows, entryCount)["parts"]
+	request := EntryRequest{Query: `{service_name="api"}`, Times: model.AllTime, Limit: entryCount}
+	expected, err := engine.ListEntries(t.Context(), limitSnapshot, request)
+	if err != nil || len(expected) != entryCount {
+		t.Fatalf("entry_count=%d err=%v, expected %d", len(expected), err, entryCount)
+	}
+	for _, percent := range []int64{90, 130, 200, 400} {
+		ctx := startLimitedRead(t, MeasureEntries(expected)*percent/100)
+		actual, err := buildLayouts(t, rows, entryCount)["parts"].ListEntries(ctx, limitSnapshot, request)
+		if percent < 100 && !admission.IsOverRequestLimit(err) || percent > 100 && !reflect.DeepEqual(actual, expected) {
+			t.Errorf("a limit of %d%% of the result gives entry_count=%d err=%v", percent, len(actual), err)
 		}
 	}
 }

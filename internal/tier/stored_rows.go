@@ -110,6 +110,9 @@ func (s *Store) countStoredRows(
 	parts, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
 		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) && isSelected(entry)
 	})
+	if err == nil && isExact {
+		parts, err = s.removeMissingParts(ctx, parts)
+	}
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
 		var reader *part.Reader
 		if reader, err = s.OpenPart(ctx, parts[index]); err == nil {
