@@ -79,7 +79,7 @@ func appendPart(buffer []byte, part *Part) []byte {
 	return appendVisibility(buffer, part)
 }
 
-const hasCommitEpochsFlag, isMergedFlag = 1, 2
+const hasCommitEpochsFlag, isMergedFlag, hasFirstCommitEpochFlag = 1, 2, 4
 
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
@@ -89,8 +89,15 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	if part.IsMerged {
 		flags |= isMergedFlag
 	}
-	return wire.AppendUvarints(buffer, flags, uint64(part.BeginEpoch-part.AllRowsEpoch),
+	if part.FirstCommitEpoch != 0 {
+		flags |= hasFirstCommitEpochFlag
+	}
+	buffer = wire.AppendUvarints(buffer, flags, uint64(part.BeginEpoch-part.AllRowsEpoch),
 		uint64(part.AllRowsEpoch-part.FirstRowEpoch))
+	if part.FirstCommitEpoch != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(part.FirstCommitEpoch))
+	}
+	return buffer
 }
 
 func readVisibility(reader *wire.Reader, part *Part) {
@@ -98,6 +105,9 @@ func readVisibility(reader *wire.Reader, part *Part) {
 	part.HasCommitEpochs, part.IsMerged = flags&hasCommitEpochsFlag != 0, flags&isMergedFlag != 0
 	part.AllRowsEpoch = part.BeginEpoch - model.EpochNumber(reader.ReadUvarint())
 	part.FirstRowEpoch = part.AllRowsEpoch - model.EpochNumber(reader.ReadUvarint())
+	if flags&hasFirstCommitEpochFlag != 0 {
+		part.FirstCommitEpoch = model.EpochNumber(reader.ReadUvarint())
+	}
 }
 
 func readPart(reader *wire.Reader, id model.PartID, names nameTable) *Part {

@@ -156,6 +156,9 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 	if command.Horizon != 0 {
 		visibility = mergeVisibility(inputs, command.Horizon)
 	}
+	if command.Horizon != 0 || len(command.ExpiredTenants) > 0 {
+		visibility.inheritFirstCommitEpoch(inputs)
+	}
 	if len(command.Outputs) == 0 {
 		c.recordExpiry(inputs)
 	}
@@ -187,6 +190,15 @@ func mergeVisibility(inputs []Part, horizon model.EpochNumber) Visibility {
 	}
 	mergedVisibility.HasCommitEpochs = mergedVisibility.AllRowsEpoch > horizon
 	return mergedVisibility
+}
+
+// inheritFirstCommitEpoch sets FirstCommitEpoch if inputs can have rows that were committed before FirstRowEpoch.
+func (v *Visibility) inheritFirstCommitEpoch(inputs []Part) {
+	for _, input := range inputs {
+		if epoch := max(input.GetFirstCommitEpoch(), 1); epoch < v.GetFirstCommitEpoch() { // Epochs start at 1.
+			v.FirstCommitEpoch = epoch
+		}
+	}
 }
 
 // recordExpiry copies ExpiredThrough at most once, because that takes time in proportion to the tenants.

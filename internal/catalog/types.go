@@ -130,6 +130,14 @@ type Visibility struct {
 	AllRowsEpoch  model.EpochNumber `cbor:",omitempty"` // This and all later epochs include every row.
 	// HasCommitEpochs is true if each row that a pinned epoch excludes has a commit epoch or a log index.
 	HasCommitEpochs bool `cbor:",omitempty"`
+	// FirstCommitEpoch is zero unless rows were committed before FirstRowEpoch. See GetFirstCommitEpoch.
+	FirstCommitEpoch model.EpochNumber `cbor:",omitempty"`
+}
+
+// GetFirstCommitEpoch returns an epoch before which no row was committed. It precedes FirstRowEpoch after a rewrite with
+// ExpiredTenants, because earlier epochs read the same rows from that rewrite's input.
+func (v Visibility) GetFirstCommitEpoch() model.EpochNumber {
+	return cmp.Or(v.FirstCommitEpoch, v.FirstRowEpoch)
 }
 
 // Location is one stored copy of a part.
@@ -169,7 +177,7 @@ func (p *Part) hasHistory() bool { return p.Kind == Flushed || p.Kind == StreamH
 // CanIndex reports whether other can have rows of the batches in the batch index file p. No such row is newer than the
 // file's range or was committed after the file, but it can be of any age.
 func (p *Part) CanIndex(other *Part) bool {
-	return len(other.Segments) > 0 && other.FirstRowEpoch <= p.BeginEpoch && other.Times.Start < p.Times.End
+	return len(other.Segments) > 0 && other.GetFirstCommitEpoch() <= p.BeginEpoch && other.Times.Start < p.Times.End
 }
 
 // IsLive reports whether the next epoch will include the part.

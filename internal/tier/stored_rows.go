@@ -73,7 +73,7 @@ type rowSearch struct {
 // is zero, it skips the parts that have only rows of later epochs.
 func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber) (int, error) {
 	return s.countStoredRows(ctx, rows, false, func(entry *catalog.Part) bool {
-		return lastEpoch == 0 || entry.Kind == catalog.Manifest || entry.FirstRowEpoch <= lastEpoch
+		return lastEpoch == 0 || entry.Kind == catalog.Manifest || entry.GetFirstCommitEpoch() <= lastEpoch
 	})
 }
 

@@ -2,10 +2,12 @@ package tier
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -61,4 +63,36 @@ func TestStoredRowStandsForOneEqualRow(t *testing.T) {
 	if err == nil || !model.AsError(err).IsRetryable() {
 		t.Errorf("a search beside %d others has error=%v, expected a retryable one", maxRowSearchCount, err)
 	}
+}
+
+func TestRowsKeepTheirCommitEpochAfterAnotherTenantExpires(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{},
+		repeatNode(2, nodeConfig{roles: hotAndWarm, capacityBytes: 128 << 10, lacksObjectStore: true})...)
+	c.setRetention(map[string]time.Duration{"b": time.Hour})
+	rows := c.buildBlock("a", 0, 10)
+	entry := c.flush(0, rows, c.buildBlock("b", 0, 9000))
+	batchIndex := catalog.Part{Kind: catalog.BatchIndex, BeginEpoch: entry.BeginEpoch, Times: entry.Times}
+	verifyStoredRows := func() {
+		t.Helper()
+		count, err := c.nodes[0].store.CountStoredRows(t.Context(), rows, batchIndex.BeginEpoch)
+		if err != nil || count != rows.RowCount {
+			t.Errorf("stored_count=%d error=%v, expected %d", count, err, rows.RowCount)
+		}
+		if !slices.ContainsFunc(c.listLiveParts(), batchIndex.CanIndex) {
+			t.Errorf("no part retains the batch index of epoch=%d", batchIndex.BeginEpoch)
+		}
+	}
+	c.advanceTime(2 * time.Hour)
+	c.waitUntil("the part is rewritten", func() bool { return !c.state.GetPart(entry.ID).IsLive() })
+	verifyStoredRows()
+
+	c.advanceTime(time.Hour)
+	c.waitUntilOnlyLiveCopiesRemain()
+	rewrittenID := c.listLiveParts()[0].ID
+	c.flush(0, c.buildBlock("a", c.getTime().Sub(time.Unix(0, rows.GetTimes()[0])), 10))
+	c.compact()
+	if c.listLiveParts()[0].ID == rewrittenID {
+		t.Fatalf("part=%d was not merged", rewrittenID)
+	}
+	verifyStoredRows()
 }
