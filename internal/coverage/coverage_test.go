@@ -37,6 +37,7 @@ type sender struct {
 	gateway                          string // The named source of its spread batches.
 	source                           string // Of its stream, if that is not its host.
 	isHeartbeat, isLate, isAnonymous bool
+	isRemoteWrite                    bool
 	sharedShardCount                 int // If set, the batches rotate over the shared sources of this many shards.
 }
 
@@ -60,6 +61,9 @@ func (s sender) getHeader(second int) *shard.Header {
 	builder, origin := progress.NewBuilder(), progress.Origin{
 		Service: []byte(service), Instance: []byte(s.host + s.process), HostLength: len(s.host),
 		Progress: progress.New(getTime(second), header.ReceiveTime, header.Delivery),
+	}
+	if s.isRemoteWrite {
+		origin.Progress = newRemoteWriteProgress(getTime(second), header)
 	}
 	origin.IsStale = s.isStale && isLast
 	if s.isLate {

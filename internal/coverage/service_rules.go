@@ -331,6 +331,17 @@ func (i *judgedInstance) hasStopped() bool {
 	return isOverdue || !i.isOpen
 }
 
+// canSucceed reports whether the instance has a signal of former. Metrics of remote write and of OTLP are not the same
+// signal here, because one process can have both, under names that cannot be matched.
+func (i *judgedInstance) canSucceed(former *judgedInstance) bool {
+	commonSignals := i.signals & former.signals
+	if i.judgements[model.Metrics] != nil && former.judgements[model.Metrics] != nil &&
+		i.origins[model.Metrics].IsRemoteWrite() != former.origins[model.Metrics].IsRemoteWrite() {
+		commonSignals &^= 1 << model.Metrics
+	}
+	return commonSignals != 0 && (!i.isScrapeOfInstance || former.getSourceIndex() >= 0)
+}
+
 // applySuccessors ends each stopped instance that has a successor of its own: one with a common signal that started
 // toward the end of the instance or later, and has outlived it.
 func applySuccessors(judgedInstances []judgedInstance) {
@@ -352,8 +363,7 @@ func applySuccessors(judgedInstances []judgedInstance) {
 		if member.hasStopped() {
 			minFirstTime := member.newestTime - min(int64(maxOverlap), (member.newestTime-member.firstTime)/2)
 			for index := len(available) - 1; index >= 0 && available[index].firstTime > minFirstTime; index-- {
-				if available[index].signals&member.signals != 0 &&
-					(!available[index].isScrapeOfInstance || member.getSourceIndex() >= 0) {
+				if available[index].canSucceed(member) {
 					member.end(member.isOpen)
 					available = slices.Delete(available, index, index+1)
 					break
