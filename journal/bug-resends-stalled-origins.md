@@ -15,4 +15,8 @@ of an instance and its successor, in either direction, and with or without `X-So
 uses the other protocol. The same holds for a target that so ends before `finalize-upgrade` while its replacement continues after it, because the protocol is
 recorded only from then. Until then the old rule applies.
 
+**Open.** A scrape that a Collector forwards by OTLP, or any before `finalize-upgrade`, has the origin of a new process, and still succeeds the host.
+Telling them apart needs a new field of an origin, which 0.3.0 cannot read; that was not attempted. `TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance`
+(`new_scrape_replaces_stalled_instance`) is an expected failure.
+
 **Test.** `TestRemoteWriteAndOTLPMetricsDoNotSucceedEachOther`.

@@ -44,3 +44,15 @@ func TestSpreadOriginOfDeclaringGatewaysEndsBesideAnAnonymousOne(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "spread_origins_of_several_gateways_stay_silent", violation)
 }
+
+// The scrape arrives by OTLP, or before cluster version 4, so its origin does not differ from that of a new process.
+func TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{
+		newRelayed("a", model.Metrics, 0, 1900), newRelayed("10.0.0.1:9100", model.Metrics, 1800, endOfTests),
+	})
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v does not wait for the stalled host", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "new_scrape_replaces_stalled_instance", violation)
+}
