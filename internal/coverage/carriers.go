@@ -121,6 +121,38 @@ func (v *partitionView) haveSendersDeclared(
 	return candidateCount > 0 && origin.LastDelivery != 0 && !service.anonymousSignals.contains(signal)
 }
 
+// markFormerCarriers sets isFormerCarrier on the members without origins of their own.
+func (v *partitionView) markFormerCarriers(members []judgedInstance) {
+	var senders map[progress.Sender]bool
+	for index := range members {
+		member := &members[index]
+		if member.origins != nil {
+			continue
+		}
+		if senders == nil {
+			senders = listOriginSenders(members)
+		}
+		member.isFormerCarrier = slices.ContainsFunc(member.declarations, func(current declaration) bool {
+			key := shard.GetSender(model.StreamKey{Source: member.name, Signal: current.signal})
+			_, hasSpread := v.spreadSenders[current.signal].values[key]
+			return hasSpread || senders[key]
+		})
+	}
+}
+
+func listOriginSenders(members []judgedInstance) map[progress.Sender]bool {
+	senders := map[progress.Sender]bool{}
+	for index := range members {
+		for signal := range members[index].origins {
+			senders[members[index].origins[signal].Sender] = true
+		}
+		for _, current := range members[index].carriers {
+			senders[current.sender] = true
+		}
+	}
+	return senders
+}
+
 func listDeclaringSenders(members []judgedInstance) map[progress.Sender]declaringSender {
 	senders := map[progress.Sender]declaringSender{}
 	for index := range members {

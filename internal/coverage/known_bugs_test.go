@@ -56,3 +56,15 @@ func TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "new_scrape_replaces_stalled_instance", violation)
 }
+
+// The gateway has never sent without watermarks, so it does not differ from the agent of a host's replacement.
+func TestNewDeclaringGatewaySucceedsNoStalledHost(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{
+		newRelayed("a", model.Logs, 0, 1900), newDeclaring("gateway", model.Logs, 1915, endOfTests),
+	})
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v does not wait for the stalled host", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "new_gateway_replaces_stalled_host", violation)
+}

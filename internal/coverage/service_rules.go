@@ -29,8 +29,10 @@ type judgedInstance struct {
 	isOpen                bool          // One of its origins has not ended.
 	// isScrapeOfInstance means that it is INSTANCE@SOURCE of an INSTANCE with signals of its own, and so no further process.
 	isScrapeOfInstance bool
-	host               *hostState // Points to the hostStorage of one instance of the host, or is nil.
-	hostStorage        hostState
+	// isFormerCarrier means that it declares watermarks, and has carried origins without them, so it is no further process.
+	isFormerCarrier bool
+	host            *hostState // Points to the hostStorage of one instance of the host, or is nil.
+	hostStorage     hostState
 }
 
 // judgementBuffers is the memory that judgeService reuses.
@@ -97,7 +99,10 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	v.endSpreadOrigins(c, service, buffers.instances)
 	c.applyHosts(buffers)
 	service.markScrapes(buffers.instances)
-	applySuccessors(buffers.instances)
+	if slices.ContainsFunc(buffers.instances, func(member judgedInstance) bool { return member.hasStopped() }) {
+		v.markFormerCarriers(buffers.instances)
+		applySuccessors(buffers.instances)
+	}
 }
 
 // markOverdueOrigins sets stateLagging on the origins that are timely only because a silence clock has stopped. They do
@@ -331,9 +336,12 @@ func (i *judgedInstance) hasStopped() bool {
 	return isOverdue || !i.isOpen
 }
 
-// canSucceed reports whether the instance has a signal of former. Metrics of remote write and of OTLP are not the same
-// signal here, because one process can have both, under names that cannot be matched.
+// canSucceed reports whether the instance can be a replacement of former, with one of its signals. Metrics of remote write
+// and of OTLP are not the same signal here, because one process can have both, under names that cannot be matched.
 func (i *judgedInstance) canSucceed(former *judgedInstance) bool {
+	if i.isFormerCarrier && former.isOpen && former.getHost() != i.name {
+		return false
+	}
 	commonSignals := i.signals & former.signals
 	if i.judgements[model.Metrics] != nil && former.judgements[model.Metrics] != nil &&
 		i.origins[model.Metrics].IsRemoteWrite() != former.origins[model.Metrics].IsRemoteWrite() {
@@ -345,9 +353,6 @@ func (i *judgedInstance) canSucceed(former *judgedInstance) bool {
 // applySuccessors ends each stopped instance that has a successor of its own: one with a common signal that started
 // toward the end of the instance or later, and has outlived it.
 func applySuccessors(judgedInstances []judgedInstance) {
-	if !slices.ContainsFunc(judgedInstances, func(member judgedInstance) bool { return member.hasStopped() }) {
-		return
-	}
 	members := make([]*judgedInstance, len(judgedInstances))
 	for index := range judgedInstances {
 		members[index] = &judgedInstances[index]
