@@ -67,3 +67,33 @@ func TestKnownBugGradualLossOfThreeQuartersOfTheRequestsIsMissed(t *testing.T) {
 	data := newVaryingTraffic(true, -2400, func(seconds float64) float64 { return 10 * min(1, max(0.25, (-60-seconds)/300)) })
 	knownbugtest.ExpectFailure(t, "investigation_gradual_loss", compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
 }
+
+func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	for seconds := range data.generateTimes(-3600, 0, 3) {
+		if data.addLog(instance, seconds, "request received", false); seconds < -1200 || data.IntN(2) == 0 {
+			data.addLog(instance, seconds, "ledger entry written", false)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
+		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+}
+
+func TestKnownBugFlappingCalleeIsNoCauseBetweenItsBursts(t *testing.T) {
+	t.Parallel()
+	knownbugtest.ExpectFailure(t, "investigation_flapping_fault",
+		compareFirstCause(newFlappingCallee(1, -830, 110).analyze(t, Request{}), "fraud service"))
+}
+
+func TestKnownBugGradualRiseOfDemandIsBlamedForFailures(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, 0, 9) {
+		if data.Float64() < max(0.28, 1+seconds/1600) {
+			data.addRequest(seconds, data.drawHop("gateway", 2, 0), data.drawHop("payments", 2, selectValue(seconds > -300, 0.1, 0)))
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_fault_during_growth",
+		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+}

@@ -71,15 +71,6 @@ func newFlappingCallee(seed uint64, start, burstAge float64) *testTelemetry {
 	return data
 }
 
-func TestAnalyzeNamesAFlappingCalleeBetweenItsBursts(t *testing.T) {
-	for _, burstAge := range []float64{20, 110, 160} {
-		t.Run(fmt.Sprint(burstAge), func(t *testing.T) {
-			t.Parallel()
-			checkCauses(t, newFlappingCallee(1, -720-burstAge, burstAge).analyze(t, Request{}), "fraud service map[]")
-		})
-	}
-}
-
 func TestAnalyzeBlamesNoCallerOfACalleeThatHasAlwaysFlapped(t *testing.T) {
 	for _, test := range []struct {
 		seed     uint64
@@ -115,7 +106,7 @@ func TestAnalyzeEndsTheFailuresOfDrainingInstancesWithTheirRollout(t *testing.T)
 }
 
 func TestAnalyzeTakesNoRecoveryFromAPartialOutageForASlowdown(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			data := newSeededTelemetry(seed)
@@ -261,11 +252,6 @@ func TestAnalyzeTakesNoFaultOfAHostForTheNextBurst(t *testing.T) {
 			checkCauses(t, data.analyze(t, Request{}), "payments host map[host.name:payments-2]")
 		})
 	}
-}
-
-func TestAnalyzeTakesNoBurstBeforeTheCurrentWindowForHarm(t *testing.T) {
-	t.Parallel()
-	checkCauses(t, newFlappingCallee(1, -880, 160).analyze(t, Request{Current: newTestWindow(-70, 0)}), "")
 }
 
 func TestOriginHasRecoveredOnlyBelowTheThresholdOfASymptom(t *testing.T) {

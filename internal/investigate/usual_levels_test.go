@@ -106,7 +106,9 @@ func TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt(t *testing.T)
 					data.addLog(instance, seconds, "ledger entry written", false)
 				}
 			}
-			checkCauses(t, data.analyze(t, Request{}), expected)
+			result := data.analyze(t, Request{})
+			checkCauses(t, result, expected)
+			checkAlternative(t, result, "A new cache", expected != "")
 		})
 	}
 }

@@ -154,8 +154,9 @@ func (d *Diagnosis) applyTraffic(scope *localize.Scope, origin localize.Origin, 
 	} else if d.showsOverload() {
 		surge = traceSurge(scope, service, symptom)
 	}
-	// The time of sudden harm links it to no gradual growth, unless a resource has run out.
-	if surge != nil && surge.IsGradual && symptom.IsTraceable() && symptom.HasOnset && !symptom.IsGradual &&
+	// The time of a sudden slowdown links it to no gradual growth, unless a resource has run out.
+	if surge != nil && surge.IsGradual && symptom.IsTraceable() && symptom.Kind == detect.Latency &&
+		symptom.HasOnset && !symptom.IsGradual &&
 		d.Mechanism == nil {
 		surge = nil
 	}

@@ -73,11 +73,6 @@ func (t *Timeline) FindShift(series Series, test Test) Shift {
 	if test.isSteady(series) {
 		return Shift{}
 	}
-	if test.IsFailureShare {
-		if flapping := t.findFlappingShift(series, &test); flapping.IsSignificant() {
-			return flapping
-		}
-	}
 	ongoing := t.findOngoingShift(series, &test, maxIncidents)
 	if ongoing.IsSignificant() {
 		return ongoing

@@ -261,7 +261,6 @@ func (d *detector) examineShare(
 		return // Each operation has a test of its own.
 	}
 	d.examineEscalation(symptom, shares, &shift, newShareSearch(test))
-	symptom.IsGradual = d.Timeline.IsGradual(shares, &shift)
 	symptom.LikelyEnd = d.Timeline.FindLikelyEnd(shares, test, &shift)
 	earlier := shares.Sum(changepoint.Interval{End: shift.BaselineCells.First})
 	symptom.CanBeChronic = shift.IsSignificant() && earlier.GetLevel() >= (shift.Baseline+shift.Current)/2 &&

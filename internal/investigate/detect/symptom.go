@@ -97,7 +97,7 @@ type Symptom struct {
 	GradualVersion string `cbor:"49,keyasint,omitzero"`
 	// CanBeChronic marks failures that were about as frequent in all the data before their baseline.
 	CanBeChronic bool `cbor:"50,keyasint,omitzero"`
-	// IsGradual marks requests whose rate, failures or typical latency have risen over many minutes.
+	// IsGradual marks requests whose rate or typical latency has risen over many minutes.
 	IsGradual bool `cbor:"51,keyasint,omitzero"`
 	// IsOwn marks an escalation of the failures or the time of the requests outside their calls.
 	IsOwn bool `cbor:"52,keyasint,omitzero"`
