@@ -7,7 +7,7 @@
 - **Fix.** A statement that always followed another one, which goes on, counts from a fall by a third. Others, such as that of a cache hit, vary
   that much without a fault, and would bring back the [false causes](bug-investigation-skipped-step-healthy-service.md). One more Nezha fault is right.
 - **Test.** `TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip`, `TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt`.
-- **Open.** After 10 minutes the baseline has too few equal cells to show that one statement follows another
-  (`TestKnownBugOldPartlySkippedStepIsMissed`). Accepting two statements whose counts are nearly equal in cells of any length found 14 of 16
-  such faults. It also made a new cache a cause in 24 of 24 runs instead of 8, and a lower log level on half of the hosts in 16 of 16 instead of 7.
-  Those are the same data as the fault, so the rule was undone.
+- **Older onsets.** After 10 minutes the baseline had too few equal cells for a correlation. There, two statements follow each
+  other if their counts vary, and differ by far less than independent ones would. Without spans a statement is now
+  counted against the other records, since its own fall lowered the total (`TestAnalyzeFindsAnOldPartlySkippedStep`).
+- **Cost.** A new cache that halves such a statement, or a lower log level on half of the hosts, is the same data, and is now a cause at any age. The summary says so.

@@ -9,5 +9,5 @@
   one, and for the relapse of one incident with three stalls. Memory must now have been within 2%, each series is compared with
   itself, and the time before the current episode counts as a period (`TestAnalyzeFindsHarmThatIsUnlikeTheEarlierEpisodes`).
 - **Test.** `TestAnalyzeTakesNoPeriodicBacklogForHarm`, `TestAnalyzeTakesNoSawtoothOfMemoryForExhaustion`.
-- **Cost.** Up to six more reads for each such symptom. Stalls that began hours ago were a note too, so the first period of the last
-  27 hours must also have an episode. A fault that has recurred alike for that long, or since the first record, remains a note.
+- **Cost.** Up to six more reads for each such symptom. Stalls that began hours ago were a note too, so the start of the last
+  27 hours must also have two episodes, and the data must span 110 minutes. A fault that has recurred alike for that long, or since the first record, remains a note.

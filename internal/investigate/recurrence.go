@@ -50,7 +50,7 @@ func (a *analysis) removeRecurringLoads(ctx context.Context) error {
 		episodes := listRecurrences(symptom, times, levels)
 		isUsual := len(episodes) > 0
 		if isUsual && err == nil {
-			isUsual, err = a.hadEpisodeFromTheStart(ctx, symptom, times.End, episodes)
+			isUsual, err = a.hadEpisodesFromTheStart(ctx, symptom, times.End, episodes)
 		}
 		if isUsual && err == nil && symptom.Signal == model.Metrics {
 			isUsual, err = a.hasOnlyUsualSeries(ctx, symptom, times.End, episodes[len(episodes)-1].End+minute)
@@ -90,9 +90,9 @@ func (a *analysis) readLevels(
 	return levels, err
 }
 
-// hadEpisodeFromTheStart reports whether one like episodes also occurred in the first period of the service's records,
+// hadEpisodesFromTheStart reports whether two like episodes also occurred in the first periods of the service's records,
 // from a day before the lookback that ends at end. Otherwise they began at some time, as a fault does.
-func (a *analysis) hadEpisodeFromTheStart(
+func (a *analysis) hadEpisodesFromTheStart(
 	ctx context.Context, symptom *detect.Symptom, end int64, episodes []episode,
 ) (bool, error) {
 	rows, err := a.queryRows(ctx, query.Request{
@@ -104,11 +104,10 @@ func (a *analysis) hadEpisodeFromTheStart(
 	}
 	last, start := episodes[len(episodes)-1], int64(rows[0].Time)
 	periodNanos := (last.End - episodes[0].End) / int64(len(episodes)-1)
-	times := model.TimeRange{Start: start, End: start + periodNanos*5/4}
+	times := model.TimeRange{Start: start, End: start + periodNanos*9/4}
 	levels, err := a.readLevels(ctx, symptom, times)
-	return slices.ContainsFunc(levels, func(point timedLevel) bool {
-		return point.timeNanos >= start-minute && 2*point.level >= symptom.Baseline+last.peak
-	}), err
+	levels = slices.DeleteFunc(levels, func(point timedLevel) bool { return point.timeNanos < start-minute })
+	return len(listEpisodes(levels, (symptom.Baseline+last.peak)/2)) >= 2, err
 }
 
 // readGaugeLevels returns a level for each minute up to the end of times. Memory is that of the fullest host.
@@ -208,9 +207,9 @@ func isAsHigh(symptom *detect.Symptom, earlierPeak, peak float64) bool {
 }
 
 // listRecurrences returns the earlier episodes in levels that are like the one of symptom during times. It returns nil
-// unless they are periodic, from the first level up to that one, and over at least an hour.
+// unless they are periodic, from the first level up to that one, and over about 2 hours or more.
 func listRecurrences(symptom *detect.Symptom, times model.TimeRange, levels []timedLevel) []episode {
-	const maxLimitShare = 0.98
+	const maxLimitShare, minHistoryNanos = 0.98, 110 * minute
 	peak := symptom.Baseline
 	for _, point := range levels {
 		if point.timeNanos > times.Start-minute {
@@ -219,7 +218,7 @@ func listRecurrences(symptom *detect.Symptom, times model.TimeRange, levels []ti
 	}
 	threshold := (symptom.Baseline + peak) / 2
 	episodes := listEpisodes(levels, threshold)
-	if len(episodes) < 3 || times.End-levels[0].timeNanos < hour {
+	if len(episodes) < 3 || times.End-levels[0].timeNanos < minHistoryNanos {
 		return nil
 	}
 	current := episodes[len(episodes)-1]

@@ -203,7 +203,7 @@ func (d *detector) findMissingTemplate() {
 		shift := d.Timeline.FindShift(d.fillPerRequest(template.Cells), missingLogTest)
 		maxRateShare := 0.5
 		if shift.Effect < 1 {
-			shift, maxRateShare = d.Timeline.FindShift(d.fillPerRequest(template.Cells), partialDropTest), 0.75
+			shift, maxRateShare = d.findPartialDrop(template.Cells), 0.75
 			isPartial[template.Text] = true
 			if shift.Effect >= 1 && shift.Strength >= minCandidateStrength {
 				reducedReferences = append(reducedReferences, template.Cells)
@@ -236,10 +236,16 @@ func (d *detector) findMissingTemplate() {
 	for index, candidate := range candidates {
 		counts := candidateCounts[index]
 		equalCells := d.selectEqualCells(candidate.BaselineCells)
-		reference, correlation := findCorrelatedSeries(counts, references, equalCells)
+		findReference := func(references [][]int64) ([]int64, float64) {
+			if equalCells.First == equalCells.End {
+				return d.findEqualSeries(counts, references, candidate.BaselineCells)
+			}
+			return findCorrelatedSeries(counts, references, equalCells)
+		}
+		reference, correlation := findReference(references)
 		if isPartial[candidate.Name] {
 			// Sampling, or the log level of some hosts, reduces all statements of a request alike.
-			if reference, correlation = findCorrelatedSeries(counts, steadyTemplates, equalCells); correlation < minCorrelation {
+			if reference, correlation = findReference(steadyTemplates); correlation < minCorrelation {
 				continue
 			}
 		}
@@ -276,6 +282,17 @@ func (d *detector) findMissingTemplate() {
 	}
 	clearest.Kind, clearest.Signal, clearest.Unit = MissingLogs, model.Logs, UnitPerRequest
 	d.addSymptom(clearest, clearest.Shift, missingLogSeverity)
+}
+
+// findPartialDrop returns the fall by a third of counts for each request or, without spans, for each other log record.
+func (d *detector) findPartialDrop(counts []int64) changepoint.Shift {
+	series := d.fillPerRequest(counts)
+	if !hasSpans(d.Summary.Requests) {
+		series = d.fillSeries(func(cell int) (float64, float64) {
+			return float64(counts[cell]), d.logExposures[cell].requestCount - float64(counts[cell])
+		})
+	}
+	return d.Timeline.FindShift(series, partialDropTest)
 }
 
 // computeBurstyZ returns the z-score of shift for a template that can be that of a background task. Its bursts span
@@ -384,6 +401,30 @@ func (d *detector) hasNearbyRecords(cell int) bool {
 		}
 	}
 	return false
+}
+
+// findEqualSeries is findCorrelatedSeries for a few cells of any lengths, which can correlate by chance. It returns a
+// reference whose counts vary, and equal counts far more closely than those of independent statements do.
+func (d *detector) findEqualSeries(counts []int64, references [][]int64, cells changepoint.Interval) ([]int64, float64) {
+	const minCellCount, maxPoissonShare, maxVarianceShare = 3, 0.02, 0.1
+	cells.End-- // The last cell can contain the onset.
+	for _, reference := range references {
+		var total, squaredDifferences, squaredDeviations, cellCount float64
+		rate := d.getRate(reference, cells)
+		for cell := cells.First; cell < cells.End; cell++ {
+			if count := float64(reference[cell]); count > 0 {
+				difference, deviation := float64(counts[cell])-count, count-rate*d.Timeline.GetSeconds(cell)
+				squaredDifferences, squaredDeviations = squaredDifferences+difference*difference,
+					squaredDeviations+deviation*deviation
+				total, cellCount = total+count, cellCount+1
+			}
+		}
+		if cellCount >= minCellCount && squaredDeviations > maxPoissonShare*total &&
+			squaredDifferences < min(maxPoissonShare*total, maxVarianceShare*squaredDeviations) {
+			return reference, 1
+		}
+	}
+	return nil, 0
 }
 
 // findCorrelatedSeries returns the one of references whose cells have the greatest Pearson correlation with counts.
