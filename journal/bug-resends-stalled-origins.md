@@ -19,4 +19,8 @@ recorded only from then. Until then the old rule applies.
 Telling them apart needs a new field of an origin, which 0.3.0 cannot read; that was not attempted. `TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance`
 (`new_scrape_replaces_stalled_instance`) is an expected failure.
 
+Another tester showed that `finalize-upgrade` also revives targets that were already replaced (`finalize_revives_replaced_targets`,
+`TestTargetThatWasReplacedBeforeTheUpgradeKeepsItsSuccessor`). An epoch lacks the time of that command, which would identify them; adding it was not
+attempted. The fix stays, because a false `no_anomaly` is worse than an `inconclusive` after one upgrade.
+
 **Test.** `TestRemoteWriteAndOTLPMetricsDoNotSucceedEachOther`.

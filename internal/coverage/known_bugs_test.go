@@ -68,3 +68,16 @@ func TestNewDeclaringGatewaySucceedsNoStalledHost(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "new_gateway_replaces_stalled_host", violation)
 }
+
+// The former target ended before cluster version 4, which records the protocol.
+func TestTargetThatWasReplacedBeforeTheUpgradeKeepsItsSuccessor(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{
+		newRelayed("a:9100", model.Metrics, 0, 1900),
+		newRelayed("b:9100", model.Metrics, 1890, endOfTests).with(func(s *sender) { s.isRemoteWrite = true }),
+	})
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; !coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v waits for the replaced target", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "finalize_revives_replaced_targets", violation)
+}

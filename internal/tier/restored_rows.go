@@ -36,30 +36,30 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	return r.times.Intersect(times) == times
 }
 
-// Includes reports whether each of rows equals a restored row of its own. A corrupt or missing object has no rows.
+// Includes reports whether each of rows equals a restored row of its own. A corrupt or lost object has no rows.
 func (r *RestoredRows) Includes(ctx context.Context, rows *block.Block) (bool, error) {
 	storedCount, err := r.Store.countStoredRows(ctx, rows, true, canBeRestored)
-	if model.HasCode(err, model.CodeCorrupt) {
+	if model.HasCode(err, model.CodeCorrupt) { // A manifest file is corrupt.
 		return false, nil
 	}
 	return err == nil && storedCount == rows.RowCount, err
 }
 
-// removeMissingParts needs no retry timeout, because the objects of a backup have long been visible.
-func (s *Store) removeMissingParts(ctx context.Context, restoredParts []*catalog.Part) ([]*catalog.Part, error) {
+// checkObjectsExist spares a batch the retry timeout of a missing object. The objects of a backup have long been visible.
+func (s *Store) checkObjectsExist(ctx context.Context, restoredParts []*catalog.Part) error {
 	if s.objects == nil {
-		return restoredParts, nil
+		return nil
 	}
-	var parts []*catalog.Part
 	for _, entry := range restoredParts {
-		exists, err := s.objects.HasKeyPerURL(ctx, []string{GetObjectKey(entry.Locations[0].Copy)})
-		if err != nil {
-			return nil, err
-		} else if exists {
-			parts = append(parts, entry)
+		key := GetObjectKey(entry.Locations[0].Copy)
+		if exists, err := s.objects.HasKeyPerURL(ctx, []string{key}); err != nil {
+			return err
+		} else if !exists {
+			return model.Errorf(model.CodeUnavailable, "the object with key=%s is missing; correct object_store.url, "+
+				"restore the object, or accept its loss by creating key=%s", key, s.formatClusterKey(acceptLossKeyFormat))
 		}
 	}
-	return parts, nil
+	return nil
 }
 
 // canBeRestored includes each manifest file, because one of this cluster can list restored parts.

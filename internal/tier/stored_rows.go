@@ -111,12 +111,15 @@ func (s *Store) countStoredRows(
 		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) && isSelected(entry)
 	})
 	if err == nil && isExact {
-		parts, err = s.removeMissingParts(ctx, parts)
+		err = s.checkObjectsExist(ctx, parts)
 	}
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
 		var reader *part.Reader
 		if reader, err = s.OpenPart(ctx, parts[index]); err == nil {
 			err = search.searchPart(ctx, reader)
+		}
+		if isExact && model.HasCode(err, model.CodeCorrupt) { // The rows can be in another part.
+			err = nil
 		}
 	}
 	return search.countFoundRows(rows, hashes), err
