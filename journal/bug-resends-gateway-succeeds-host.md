@@ -16,4 +16,7 @@ instance but those of the host with its name, which is how a host moves to its o
 hosts. Refusing every declaring successor was rejected on paper: a rollout that moves a service to agents would be `inconclusive`.
 `TestNewDeclaringGatewaySucceedsNoStalledHost` (`new_gateway_replaces_stalled_host`) is an expected failure.
 
+The fix also bars a new instance whose first batch lacked a watermark, as another tester showed (`late_first_watermark_is_no_successor`,
+`TestNewInstanceWithALateFirstWatermarkIsASuccessor`). Dating a carrier by the oldest origin that it has carried should tell the two apart, and was not attempted.
+
 **Test.** `TestFirstWatermarkOfAGatewaySucceedsNoOtherHost`.

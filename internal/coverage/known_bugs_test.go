@@ -81,3 +81,18 @@ func TestTargetThatWasReplacedBeforeTheUpgradeKeepsItsSuccessor(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "finalize_revives_replaced_targets", violation)
 }
+
+// The source has carried only its own new process without a watermark.
+func TestNewInstanceWithALateFirstWatermarkIsASuccessor(t *testing.T) {
+	carried := sender{
+		host: "b", process: "/7", signal: model.Logs, first: 1880, last: 1880, interval: 5, gateway: "new", source: "new",
+	}
+	declaring := newDeclaring("new", model.Logs, 1885, endOfTests).with(func(s *sender) { s.session = "declared" })
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, 1900), carried, declaring})
+	var violation error
+	coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")
+	if !coverages[0].Complete {
+		violation = fmt.Errorf("coverage=%+v waits for the replaced host", coverages[0])
+	}
+	knownbugtest.ExpectFailure(t, "late_first_watermark_is_no_successor", violation)
+}
