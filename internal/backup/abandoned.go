@@ -37,13 +37,11 @@ func (s *Service) hasAnyObject(ctx context.Context, ids map[model.CopyID]bool) (
 	return false, nil
 }
 
-// readListedParts returns the parts in a backup or a manifest file, or nil if that is missing or corrupt.
+// readListedParts returns the parts in a backup or a manifest file, or nil if that is corrupt, or still missing
+// at the retry timeout.
 func (s *Service) readListedParts(
 	ctx context.Context, key string, sizeBytes int64, checksum uint64,
 ) ([]catalog.Part, error) {
-	if exists, err := s.objects.HasKeyPerURL(ctx, []string{key}); err != nil || !exists {
-		return nil, err
-	}
 	contents, err := s.readFile(ctx, key, sizeBytes, checksum)
 	return contents.parts, err
 }

@@ -1,7 +1,11 @@
 package backup
 
 import (
+	"io"
+	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +28,36 @@ func startReliableObjectStore(t *testing.T) *objstore.Client {
 	objects, err := objstore.New(objstore.Options{URL: server.URL, RetryTimeout: 100 * time.Millisecond})
 	requireSuccess(t, err)
 	return objects
+}
+
+// startObjectStoreWithStaleRead also returns a function after which the next read of a key with suffix gets 404.
+func startObjectStoreWithStaleRead(t *testing.T) (objects *objstore.Client, hideKeyOnce func(suffix string)) {
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	requireSuccess(t, err)
+	var hiddenSuffix atomic.Pointer[string]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if suffix := hiddenSuffix.Load(); suffix != nil && r.Method == http.MethodGet &&
+			strings.HasSuffix(r.URL.Path, *suffix) && hiddenSuffix.CompareAndSwap(suffix, nil) {
+			w.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+			return
+		}
+		simulator.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	t.Cleanup(func() {
+		if suffix := hiddenSuffix.Load(); suffix != nil {
+			t.Errorf("no request has read key=%s", *suffix)
+		}
+	})
+	objects, err = objstore.New(objstore.Options{URL: server.URL, RetryTimeout: 3 * time.Second})
+	requireSuccess(t, err)
+	return objects, func(suffix string) { hiddenSuffix.Store(&suffix) }
+}
+
+func (c *testCluster) getManifestKey() string {
+	manifests := c.state.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Manifest })
+	return tier.GetObjectKey(getObjectID(manifests[0]))
 }
 
 // addObjects adds cold parts whose objects exist.
@@ -127,4 +161,47 @@ func TestReturnedDirectoriesBackUpAfterAnExpiry(t *testing.T) {
 	original.passRetention(t)
 	requireSuccess(t, original.commit(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{1}}}))
 	requireSuccess(t, original.Write(t.Context()))
+}
+
+func TestStaleReadReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
+	for _, staleFile := range []string{"copy", "manifest", "backup"} {
+		t.Run(staleFile, func(t *testing.T) {
+			t.Parallel()
+			objects, hideKeyOnce := startObjectStoreWithStaleRead(t)
+			original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+			original.addObjects(t, 1, 2, 3)
+			original.archivePart(t, 2)
+			requireSuccess(t, original.Write(t.Context()))
+			oldCopy.addObjects(t, 1, 2, 4)
+			if staleFile == "backup" {
+				oldCopy.advanceIndex(t, 10)
+				hideKeyOnce(original.lastWritten.getKey())
+			}
+			requireSuccess(t, oldCopy.Write(t.Context()))
+			switch staleFile {
+			case "copy":
+				hideKeyOnce(abandonedKeyPrefix + original.lastWritten.getKey())
+			case "manifest":
+				hideKeyOnce(original.getManifestKey())
+			}
+			nextPlanner := New(oldCopy, objects, oldCopy.checkBucket)
+			requireSuccess(t, nextPlanner.Write(t.Context()))
+			if !nextPlanner.IsObjectRetained(1) || !nextPlanner.IsObjectRetained(2) {
+				t.Error("an object of the abandoned backup can be deleted")
+			}
+		})
+	}
+}
+
+func TestStaleReadOfAManifestFileAbandonsNoBackup(t *testing.T) {
+	objects, hideKeyOnce := startObjectStoreWithStaleRead(t)
+	c := newTestCluster(t, objects, 1)
+	c.addObjects(t, 1, 2)
+	requireSuccess(t, c.Write(t.Context()))
+	c.archivePart(t, 2)
+	hideKeyOnce(c.getManifestKey())
+	requireSuccess(t, New(c, objects, c.checkBucket).Write(t.Context()))
+	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
+		t.Errorf("abandoned_files=%v, error=%v, expected none", files, err)
+	}
 }
