@@ -198,7 +198,7 @@ func TestStaleReadOfAManifestFileAbandonsNoBackup(t *testing.T) {
 	c := newTestCluster(t, objects, 1)
 	c.addObjects(t, 1, 2)
 	requireSuccess(t, c.Write(t.Context()))
-	c.archivePart(t, 2)
+	c.archivePart(t, 1)
 	hideKeyOnce(c.getManifestKey())
 	requireSuccess(t, New(c, objects, c.checkBucket).Write(t.Context()))
 	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
