@@ -14,7 +14,11 @@ rows of the last.
 **Cost.** Reads of that shard's unflushed rows get 503 until the flush. The rows of one entry must still fit in memory once, as they did
 in the node that acknowledged them.
 
-The earlier expected-failure test demanded that one record of 8 MiB be built within 2 MiB. No fix can do that, so it was replaced by a bound on
-the allocations, which a reviewer found weaker: nothing bounds the backlog of one entry.
+The earlier expected-failure test demanded a backlog of at most 2 MiB beside one record of 8 MiB. A leader accepts that batch on any node, so
+reads must build it. Its replacement first bounded only the allocations, which a reviewer found weaker. It now has that bound, twice the limit,
+for an entry that a leader would refuse: during the flush. Before the flush, the backlog must stay within the limit, and after it be zero.
+
+Only origins and series make an entry oversized. One of 7 million empty logs, near the most that 0.3.0 accepted, is still built at once, and
+takes 240 MiB.
 
 **Tests.** `TestOversizedEntryIsBuiltOnceAndOnlyByOneFlush`, `TestChunksHaveTheRowsOfTheWholeBatch`.

@@ -42,19 +42,27 @@ func (c *fakeCluster) sendLongSeries(t *testing.T, seriesCount, descriptionBytes
 }
 
 func TestOversizedEntryIsBuiltOnceAndOnlyByOneFlush(t *testing.T) {
-	const seriesCount, descriptionBytes = 160_000, 1500
+	const seriesCount, descriptionBytes, limitBytes = 160_000, 1500, 120 << 20
 	cluster := newTestCluster(t)
 	index := cluster.sendLongSeries(t, seriesCount, descriptionBytes)
 	cluster.elect(cluster.nodes[1], 0)
 	manager, rows := cluster.leader.replica.manager, &cluster.leader.replica.memtable
-	manager.options.MemtableBytes = 120 << 20
+	manager.options.MemtableBytes = limitBytes
+	checkBacklog := func(stage string, maxBytes int64) {
+		t.Helper()
+		if sizeBytes := cluster.leader.measureBacklog(); sizeBytes > maxBytes {
+			t.Errorf("%s: backlog_bytes=%d, expected at most %d", stage, sizeBytes, maxBytes)
+		}
+	}
 	key := builderKey{testStream.Tenant, model.Metrics}
 	if err := rows.build(t.Context(), 0, index); err != nil {
 		t.Fatal(err)
 	}
+	checkBacklog("after the periodic build", limitBytes)
 	if _, err := rows.read(t.Context(), 0, index, key); !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("a read before the flush has error=%v, expected code=%s", err, model.CodeUnavailable)
 	}
+	checkBacklog("after a read", limitBytes)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	endFlush, err := rows.buildForFlush(t.Context(), 0, index)
@@ -63,6 +71,7 @@ func TestOversizedEntryIsBuiltOnceAndOnlyByOneFlush(t *testing.T) {
 		actual > limit {
 		t.Errorf("allocated_bytes=%d error=%v, expected at most %d", actual, err, limit)
 	}
+	checkBacklog("during the flush", 2*limitBytes)
 	if manager.oversizedSlot.TryAcquire(1) {
 		t.Error("a second flush can build an oversized entry")
 	}
@@ -73,4 +82,6 @@ func TestOversizedEntryIsBuiltOnceAndOnlyByOneFlush(t *testing.T) {
 		built[0].EndRow != seriesCount {
 		t.Errorf("range_count=%d error=%v, expected one range of %d rows", len(built), err, seriesCount)
 	}
+	cluster.flushAndRelease(t)
+	checkBacklog("after the flush", 0)
 }

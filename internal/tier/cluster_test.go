@@ -73,6 +73,7 @@ type nodeConfig struct {
 	lacksObjectStore bool
 	capacityBytes    int64
 	diskTimeout      time.Duration // The default is waitTimeout.
+	prefersTmpfs     bool          // The node's directory is in /dev/shm if the system has that.
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -159,9 +160,19 @@ func (c *testCluster) advanceTime(elapsedTime time.Duration) {
 	c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{Seal: &seal}))
 }
 
+func (c *testCluster) createNodeDirectory(config nodeConfig) string {
+	if config.prefersTmpfs {
+		if parent, err := os.MkdirTemp("/dev/shm", "tier-test-"); err == nil {
+			c.t.Cleanup(func() { _ = os.RemoveAll(parent) })
+			return filepath.Join(parent, "parts") // ObjectScrubPath is beside it.
+		}
+	}
+	return c.t.TempDir()
+}
+
 func (c *testCluster) addNode(config nodeConfig) *testNode {
 	id := model.NodeID(len(c.nodes) + 1)
-	node := &testNode{directory: c.t.TempDir(), status: catalog.NodeStatus{ID: id}}
+	node := &testNode{directory: c.createNodeDirectory(config), status: catalog.NodeStatus{ID: id}}
 	c.startNode(node, config)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

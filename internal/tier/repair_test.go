@@ -70,15 +70,11 @@ func TestPartsThatAnEarlierReleaseMisplacedAreRepaired(t *testing.T) {
 	for index, entry := range c.listLiveParts() {
 		spareNode := c.getSpareNode(entry).store.nodeID
 		addedNodes := [][]model.NodeID{{spareNode, spareNode}, {entry.Locations[0].Node}, {spareNode}}[index]
-		addedCopies := c.writeReservedCopies(entry, addedNodes...)
-		// A move that the planner has given up on can still commit, and change the locations.
-		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			var removedCopies []model.CopyID
-			if len(addedNodes) == copyCount {
-				removedCopies = listCopyIDs(c.listLiveParts()[index].Locations)
-			}
-			return c.Relocate(t.Context(), entry.ID, addedCopies, removedCopies)
-		})
+		var removedCopies []model.CopyID
+		if len(addedNodes) == copyCount {
+			removedCopies = listCopyIDs(entry.Locations)
+		}
+		requireSuccess(t, c.Relocate(t.Context(), entry.ID, c.writeReservedCopies(entry, addedNodes...), removedCopies))
 	}
 	resumePlanner()
 	c.waitForAllParts("every part has one copy on each of two nodes", c.hasIntactCopiesOnTwoNodes)

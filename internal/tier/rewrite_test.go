@@ -126,7 +126,8 @@ func TestLargeRewriteIsSplitIntoDisjointServiceRanges(t *testing.T) {
 func TestRecentPartsAreMergedBeforeABacklog(t *testing.T) {
 	const backlogCount = 30
 	options := MoverOptions{TargetPartBytes: 4 << 10, MergeDelay: time.Hour, RewriteConcurrency: 1}
-	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	// The tasks sync hundreds of outputs of 4 KiB one after another, so a disk's latency would decide the duration.
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm, prefersTmpfs: true})...)
 	planner := c.nodes[0].planner
 	planner.mutex.Lock() // It suspends planning.
 	for range backlogCount {
@@ -144,13 +145,9 @@ func TestRecentPartsAreMergedBeforeABacklog(t *testing.T) {
 			"overlapping jobs for some of the other %d",
 			isRecentMerging, mergingCount, overdueJobCount, backlogCount)
 	}
-	// Each task syncs its outputs of 4 KiB one after another, so on a busy disk all jobs together exceed one timeout.
-	for _, entry := range c.state.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed }) {
-		c.waitUntil("the flushed part is merged", func() bool {
-			current := c.state.GetPart(entry.ID)
-			return current == nil || !current.IsLive()
-		})
-	}
+	c.waitForAllParts("every flushed part is merged", func(entry *catalog.Part) bool {
+		return entry.Kind != catalog.Flushed || !entry.IsLive()
+	})
 	c.advanceTime(0)
 	c.verifyNewestRows(c.nodes[1])
 }
