@@ -8,4 +8,5 @@
 - **Fix.** The maximum of the last minute is tested too. It also stays high during a rolling restart, so a query must
   confirm that one process has had that level for 2 minutes.
 - **Cost.** One query for each such shift.
-- **Test.** `busy_instances_test.go`. The rolling restart is a control.
+- **Test.** `TestAnalyzeFindsAResourceThatOnlySomeInstancesExhaust` and the others of `busy_instances_test.go`.
+  The rolling restart is a control.

@@ -10,6 +10,8 @@
 | The first errors of a quiet service were found only fleet-wide. | Its scope had no earlier record. | Any record of the tenant shows that it was observed. |
 | A release was ruled out although only its calls failed, or a callee's incident hid its delay. | Any service that inherited harm was cleared. | Only a release that had spread 30 s before the harm is. Others are observations. |
 
-**Open.** The hidden delay itself is not named (`TestKnownBugOwnDelayIsHiddenByALargerInheritedOne`). A lower threshold
-for the second step would not suffice: 200 ms on top of 1 s makes no span slow enough to be traced. It needs a series of
-own time, which the rollups lack.
+The hidden delay itself is [another bug](bug-investigation-hidden-second-fault.md).
+
+**Tests.** `TestAnalyzeTakesNoScaleOutForLostThroughputOfAGauge`, `TestAnalyzeTakesNoChangeOfTheOperationMixForFailures`,
+`TestAnalyzeFindsOneBadHostOfManyByItsMetrics`, `TestAnalyzeFindsTheFirstErrorsOfAQuietServiceInItsOwnScope`,
+`TestAnalyzeClearsTheReleaseOfACallerOnlyIfItServedBeforeTheFault`.

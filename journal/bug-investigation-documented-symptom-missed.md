@@ -8,4 +8,5 @@
   spans, and their ended shifts count from 3 minutes. A resource near its limit needs half of its headroom. Messages are
   sampled from the last hour of the window. A named filter falls back to all records of the service. The manual said "a
   third of the requests" for a fall *to* a third, and now says so.
-- **Test.** `thresholds_test.go`.
+- **Test.** `thresholds_test.go`, from `TestAnalyzeFindsLostThroughputAgainstADistantBaseline` to
+  `TestAnalyzeFindsANamedSymptomWhoseFieldNoOtherRecordHas`.

@@ -9,4 +9,5 @@
   confirm the silence of a callee only if recorded calls to it fail. The first attempt counted the last successful calls
   before a crash as responses, and lost 4 of 11 simulated crashes.
 - **Cost.** Such a cause is named once the spans arrive.
-- **Test.** `delivery_test.go`, which also covers the services list.
+- **Test.** `TestAnalyzeBlamesNoCalleeWhoseSpansAreLate` and the others of `delivery_test.go`,
+  which also covers the services list.

@@ -7,4 +7,5 @@
   only one of the rules for latency, and only at the first onset. The service's symptom had displaced the host's.
 - **Fix.** A doubled weighted share of spans beyond any duration confirms the symptom, at the onset or in the last 2
   minutes. A symptom that awaits this confirmation displaces no other.
-- **Test.** `sampling_test.go`. The case of later failures also passed before the fix.
+- **Test.** `TestAnalyzeFindsSlowRequestsThatATailSamplerKeeps`, `TestAnalyzeFindsFailuresLongAfterAChangeOfSampling`.
+  The case of later failures also passed before the fix.

@@ -17,6 +17,5 @@ digests exceed the memory limit, and no longer pays for them.
 translator, database and engine. Also `TestDigestsGiveTheResultsOfSamples` and
 `TestSamplesReplaceDigestsThatExceedTheMemoryLimit`.
 
-**Open.** A request is charged for each stored run that it loads, so near the memory limit a 422 depends on how many
-parts hold a series. A charge that ignores runs would undercount real memory; evaluating in slices of series was not
-tried. `TestMemoryRefusalDoesNotDependOnTheLayout` shows it.
+Near the memory limit, a 422 depended on how many parts hold a series. That is
+[another bug](bug-promql-memory-refusal-depends-on-layout.md).

@@ -35,4 +35,4 @@
 
 **Workaround.** Batch before the retry queue, as the Collector does, so that a retry has the same bytes.
 
-**Test.** The case "span in two batches" in `test/ingest/known_bugs_test.go` is expected to fail.
+**Test.** The case "span in two batches" of `TestKnownBugsOfDeduplication` is expected to fail.
