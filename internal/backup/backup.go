@@ -42,6 +42,9 @@ type Catalog interface {
 
 // Service writes and restores backups. It is safe for concurrent use.
 type Service struct {
+	// SyncShardLeaders, if set, is shard.Manager.SyncLeaders. Set it before the first Restore.
+	SyncShardLeaders func(context.Context) error
+
 	catalog      Catalog
 	objects      *objstore.Client
 	checkBucket  func(context.Context) error

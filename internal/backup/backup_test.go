@@ -357,3 +357,22 @@ func TestRestoredPartsAreNeverMerged(t *testing.T) {
 		t.Errorf("the adopted part has level=%d, expected %d", entry.Level, catalog.FinalLevel)
 	}
 }
+
+func TestRestoreSucceedsOnlyOnceTheShardLeadersHaveTheImport(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	newTestCluster(t, objects, 1).addPartAndBackUp(t, 1)
+	restoredCluster := newTestCluster(t, objects, 2)
+	restoredCluster.epochTimeout = time.Second
+	leaderError := model.Errorf(model.CodeUnavailable, "shard=0 has no reachable leader")
+	restoredCluster.SyncShardLeaders = func(context.Context) error {
+		if restoredCluster.state.CountImports() == 0 {
+			t.Error("the leaders are synchronized before the import")
+		}
+		return leaderError
+	}
+	restoredCluster.expectRestoreError(t, "", model.CodeUnavailable)
+	leaderError = nil
+	if summary, err := restoredCluster.Restore(t.Context(), ""); err != nil || summary.Files != 1 {
+		t.Errorf("the repeated restore has summary=%+v, error=%v, expected 1 file", summary, err)
+	}
+}

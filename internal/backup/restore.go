@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -71,6 +72,9 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 		return client.RestoreResult{}, err
 	}
 	s.catalog.Propagate(ctx, s.catalog.State().GetIndex())
+	if err := s.waitForShardLeaders(ctx); err != nil {
+		return client.RestoreResult{}, err
+	}
 	// This cluster now expires and deletes the objects, so the backups of its predecessors become invalid.
 	if err := s.Write(ctx); err != nil {
 		return client.RestoreResult{}, err
@@ -95,6 +99,19 @@ func (s *Service) waitForNextEpoch(ctx context.Context) error {
 			return model.Errorf(model.CodeUnavailable, "the cluster has sealed no epoch within timeout=%s; "+
 				"check with `epochstore admin status` that all its nodes have joined, and restore again", s.epochTimeout)
 		}
+	}
+	return nil
+}
+
+// waitForShardLeaders keeps a restore from succeeding while a leader that lacks the import would store resends again.
+func (s *Service) waitForShardLeaders(ctx context.Context) error {
+	if s.SyncShardLeaders == nil {
+		return nil
+	}
+	err := admission.Retry(ctx, s.epochTimeout, func() (bool, error) { return true, s.SyncShardLeaders(ctx) })
+	if err != nil {
+		return model.Errorf(model.CodeUnavailable, "the backup is imported, but a shard's leader has not confirmed that "+
+			"within timeout=%s; resend no batch until `epochstore admin restore` has succeeded: %v", s.epochTimeout, err)
 	}
 	return nil
 }

@@ -23,10 +23,10 @@ const (
 // RestoredRows is *tier.RestoredRows.
 type RestoredRows interface {
 	CanInclude(times model.TimeRange) bool
-	Includes(ctx context.Context, rows *block.Block) (bool, error)
+	Find(ctx context.Context, rows *block.Block) ([]uint32, error)
 }
 
-// removeRestoredRows empties a batch whose rows a restored backup has, all of them. After an error, it discards batch.
+// removeRestoredRows removes the rows of batch that a restored backup has. After an error, it discards batch.
 func (s *Service) removeRestoredRows(ctx context.Context, batch *shard.Batch) (isRestored bool, err error) {
 	restoredRows := s.options.RestoredRows
 	if restoredRows == nil {
@@ -41,12 +41,9 @@ func (s *Service) removeRestoredRows(ctx context.Context, batch *shard.Batch) (i
 		return false, nil
 	}
 	batch.BeforeWait()
-	if isRestored, err = restoredRows.Includes(ctx, batch.GetBlock()); err != nil {
+	if isRestored, err = batch.RemoveRestoredRows(ctx, restoredRows.Find); err != nil {
 		batch.Discard()
 		return false, model.Errorf(model.CodeUnavailable, "search the restored records for the batch: %v", err)
-	}
-	if isRestored {
-		batch.RemoveRows()
 	}
 	return isRestored, nil
 }

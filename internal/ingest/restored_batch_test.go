@@ -17,7 +17,7 @@ import (
 type noRestoredRows struct{}
 
 func (noRestoredRows) CanInclude(model.TimeRange) bool                      { return false }
-func (noRestoredRows) Includes(context.Context, *block.Block) (bool, error) { return false, nil }
+func (noRestoredRows) Find(context.Context, *block.Block) ([]uint32, error) { return nil, nil }
 
 func TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch(t *testing.T) {
 	directory := t.TempDir()

@@ -124,6 +124,7 @@ func (n *node) createStorage() (err error) {
 		}
 		n.objectMonitor.Client, n.objectMonitor.CheckLocation = objects, n.checkBucket
 		n.backups = backup.New(n.control, objects, n.checkBucket)
+		n.backups.SyncShardLeaders = func(ctx context.Context) error { return n.shards.SyncLeaders(ctx) }
 		writeBackup, isObjectRetained = n.backups.Write, n.backups.IsObjectRetained
 	}
 	n.store, err = tier.OpenStore(tier.Options{

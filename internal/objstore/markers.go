@@ -58,20 +58,8 @@ func (c *Client) HasKeyPerURL(ctx context.Context, keys []string) (bool, error) 
 		if hasKey[target] {
 			continue
 		}
-		err := c.retry(ctx, target, "lookup", key, 0, func(ctx context.Context) error {
-			body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, minio.GetObjectOptions{})
-			hasKey[target] = err == nil
-			if err == nil {
-				_ = body.Close()
-			} else if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
-				return err
-			}
-			return nil
-		})
-		if model.HasCode(err, model.CodeMisconfigured) {
-			err = c.confirmMissingKey(ctx, key, err)
-		}
-		if err != nil {
+		var err error
+		if hasKey[target], err = c.HasObject(ctx, key, 0); err != nil {
 			return false, err
 		}
 	}
@@ -81,6 +69,25 @@ func (c *Client) HasKeyPerURL(ctx context.Context, keys []string) (bool, error) 
 		}
 	}
 	return true, nil
+}
+
+// HasObject reports whether key shows an object now that is not known to be shorter than minSizeBytes.
+func (c *Client) HasObject(ctx context.Context, key string, minSizeBytes int64) (exists bool, err error) {
+	target := c.getEndpoint(key)
+	err = c.retry(ctx, target, "lookup", key, 0, func(ctx context.Context) error {
+		body, response, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, minio.GetObjectOptions{})
+		exists = err == nil && (response.Size < 0 || response.Size >= minSizeBytes)
+		if err == nil {
+			_ = body.Close()
+		} else if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+			return err
+		}
+		return nil
+	})
+	if model.HasCode(err, model.CodeMisconfigured) {
+		err = c.confirmMissingKey(ctx, key, err)
+	}
+	return exists, err
 }
 
 // confirmMissingKey returns nil if a listing lacks key, whose lookup has failed with refusal. S3 answers 403 for a

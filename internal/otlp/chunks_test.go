@@ -16,9 +16,6 @@ import (
 
 func checkChunks(t *rapid.T, payload []byte, options otlp.Options) {
 	options.RefusedRows = rapid.SampledFrom([][]uint32{nil, {0, 2}}).Draw(t, "refusedRows")
-	if options.Signal != model.Metrics { // Only series are refused.
-		options.RefusedRows = nil
-	}
 	whole, chunked := block.NewBuilder("", options.Signal), block.NewBuilder("", options.Signal)
 	whole.AppendRecords(mustSucceed(otlp.Decode(payload, options)).Records, 1)
 	options.ChunkBytes = rapid.IntRange(1, 500).Draw(t, "chunkBytes")

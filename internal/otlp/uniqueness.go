@@ -52,3 +52,12 @@ func (b *Batch) IsUnique(format Format) bool {
 	// The deltas of a host's processes add up. Its other series have one value at a time.
 	return hasHost && signal == model.Metrics && !b.Records.HasDeltaPoint()
 }
+
+// AreRowsUnique reports whether rows of b.Records would be a unique payload whatever their origins.
+func (b *Batch) AreRowsUnique(format Format, rows []uint32) bool {
+	var times timePrecision
+	for _, row := range rows {
+		times.add(b.Records.Times[row])
+	}
+	return len(rows) > 0 && (times.isUnique || format != FormatOTLP || b.Records.Signal == model.Traces)
+}

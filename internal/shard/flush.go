@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
@@ -196,16 +195,7 @@ func (r *replica) writePart(
 
 // FlushAll returns once every batch that the cluster acknowledged before the call is in a committed part.
 func (m *Manager) FlushAll(ctx context.Context) error {
-	shards := m.options.Catalog.State().ListShards()
-	err := admission.ForEach(ctx, len(shards), len(shards), func(ctx context.Context, index int) error {
-		id := shards[index].ID
-		return m.CallLeader(ctx, id, func(leader model.Peer) error {
-			_, err := rpc.Invoke[model.ShardID, struct{}](ctx, m.options.Transport, leader,
-				rpc.Control, flushMethod, id)
-			return AllowRetry(err)
-		})
-	})
-	if err != nil {
+	if err := m.callAllLeaders(ctx, flushMethod); err != nil {
 		return model.Errorf(model.CodeUnavailable, "flush all shards: %v", err)
 	}
 	if err := m.options.Catalog.Sync(ctx); err != nil {

@@ -119,6 +119,7 @@ func NewManager(options Options) *Manager {
 	m.backlog.Store(&Backlog{LimitBytes: options.MemtableBytes})
 	m.metrics = newMetrics(m)
 	rpc.Register(options.Transport, flushMethod, m.handleFlush)
+	rpc.Register(options.Transport, syncCatalogMethod, m.handleSyncCatalog)
 	rpc.Register(options.Transport, commandMethod, m.handleCommand)
 	rpc.Register(options.Transport, lookupMethod, m.handleLookup)
 	rpc.Register(options.Transport, readIndexCopyMethod, m.batchIndex.handleReadCopy)

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -73,7 +74,15 @@ func (a *attempt) countStoredRowsLocked(ctx context.Context) (err error) {
 	a.rowCount = storedRowCount{flushedIndex: a.base.Index}
 	lastEpoch := a.findLastEpoch()
 	a.runWait(func() {
-		a.rowCount.count, err = a.manager.options.Store.CountStoredRows(ctx, a.batch.GetBlock(), lastEpoch)
+		var areAllStored bool
+		areAllStored, err = a.batch.searchDecodings(ctx, func(rows *block.Block, _ bool) (bool, error) {
+			count, err := a.manager.options.Store.CountStoredRows(ctx, rows, lastEpoch)
+			a.rowCount.count = max(a.rowCount.count, count)
+			return count == rows.RowCount, err
+		})
+		if areAllStored {
+			a.rowCount.count = int(a.batch.Counts.RecordCount)
+		}
 	})
 	if err != nil {
 		return model.Errorf(model.CodeUnavailable, "search the stored records of the batch: %v", err)

@@ -28,6 +28,15 @@ func (c *fakeCluster) setStoredRowCount(count int) {
 	options.Store = storeWithRows{options.Store, count}
 }
 
+// expireFlushedPart removes the first flushed part as retention does, and returns it.
+func (c *fakeCluster) expireFlushedPart(t *testing.T) *catalog.Part {
+	rows := c.catalog.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
+	if err := c.leader.CommitRewrite(t.Context(), []model.PartID{rows.ID}, nil); err != nil {
+		t.Fatal(err)
+	}
+	return rows
+}
+
 // testResentBatches calls run for each kind of identity, with a flushed batch of two records.
 func testResentBatches(t *testing.T, run func(*testing.T, *fakeCluster, testBatch)) {
 	for name, metadata := range map[string]Metadata{"content": {}, "ID": {BatchID: "a"}, "number": {Sequence: 1}} {
@@ -78,10 +87,7 @@ func TestRetryOfExpiredRowsIsStoredOrReportsThem(t *testing.T) {
 		if !cluster.mustSend(t, batch).IsDuplicate {
 			t.Fatal("before any expiry, the batch index alone must decide")
 		}
-		rows := cluster.catalog.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
-		if err := cluster.leader.CommitRewrite(t.Context(), []model.PartID{rows.ID}, nil); err != nil {
-			t.Fatal(err)
-		}
+		cluster.expireFlushedPart(t)
 		cluster.setStoredRowCount(1)
 		decodedBatch := cluster.decodeBatch(batch)
 		receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0,
@@ -116,10 +122,7 @@ func TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords(t *testing.T
 		cluster.raiseVersion()
 		cluster.mustSend(t, batch)
 		cluster.flushAndRelease(t)
-		rows := cluster.catalog.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
-		if err := cluster.leader.CommitRewrite(t.Context(), []model.PartID{rows.ID}, nil); err != nil {
-			t.Fatal(err)
-		}
+		rows := cluster.expireFlushedPart(t)
 		options := &cluster.leader.replica.manager.options
 		options.Store = storeWithLaterRows{options.Store, rows.BeginEpoch}
 		if cluster.mustSend(t, batch).IsDuplicate {
@@ -132,10 +135,7 @@ func TestExpiredBatchIsStoredAgainAfterItsIndexFileIsMerged(t *testing.T) {
 	cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
 	cluster.mustSend(t, batch)
 	cluster.flushAndRelease(t)
-	rows := cluster.catalog.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
-	if err := cluster.leader.CommitRewrite(t.Context(), []model.PartID{rows.ID}, nil); err != nil {
-		t.Fatal(err)
-	}
+	rows := cluster.expireFlushedPart(t)
 	for index := range mergeFanIn {
 		cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{}})
 		cluster.mustSend(t, newTestBatch(Metadata{BatchID: fmt.Sprint(index)}, "body", time.Second))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
@@ -61,6 +62,18 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 			return err
 		}
 	}
+}
+
+// callAllLeaders invokes a method, whose request is a shard's ID, on the leader of each shard.
+func (m *Manager) callAllLeaders(ctx context.Context, method string) error {
+	shards := m.options.Catalog.State().ListShards()
+	return admission.ForEach(ctx, len(shards), len(shards), func(ctx context.Context, index int) error {
+		id := shards[index].ID
+		return m.CallLeader(ctx, id, func(leader model.Peer) error {
+			_, err := rpc.Invoke[model.ShardID, struct{}](ctx, m.options.Transport, leader, rpc.Control, method, id)
+			return AllowRetry(err)
+		})
+	})
 }
 
 func (m *Manager) setLeaderHint(shard model.ShardID, leader model.Peer) {

@@ -123,7 +123,10 @@ func (s *Store) lookUpObject(ctx context.Context, id model.CopyID, maxWait time.
 
 // listSurvivingParts returns the selected live parts, also those in manifest files, that are not lost. isSelected must
 // select a manifest file if it selects one of its parts.
-func (s *Store) listSurvivingParts(ctx context.Context, isSelected func(*catalog.Part) bool) ([]*catalog.Part, error) {
+func (s *Store) listSurvivingParts(
+	ctx context.Context, isSelected func(*catalog.Part) bool,
+	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error),
+) ([]*catalog.Part, error) {
 	entries, err := s.removeLostParts(ctx, s.catalog.State().ListParts(func(entry *catalog.Part) bool {
 		return entry.IsLive() && isSelected(entry)
 	}), maxBatchWait)
@@ -136,7 +139,7 @@ func (s *Store) listSurvivingParts(ctx context.Context, isSelected func(*catalog
 			parts = append(parts, entry)
 			continue
 		}
-		listedParts, err := s.listManifestParts(ctx, entry)
+		listedParts, err := listManifestParts(ctx, entry)
 		if err != nil {
 			return nil, err
 		}
@@ -165,6 +168,6 @@ func (s *Store) IsLostWithRows(ctx context.Context, index *catalog.Part) bool {
 	if !s.IsLost(ctx, index) {
 		return false
 	}
-	parts, err := s.listSurvivingParts(ctx, index.CanIndex)
+	parts, err := s.listSurvivingParts(ctx, index.CanIndex, s.listManifestParts)
 	return err == nil && len(parts) == 0
 }

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -18,7 +19,7 @@ type RestoredRows struct {
 	times       model.TimeRange // Includes the rows of importCount imports.
 }
 
-// CanInclude reports whether the restored rows span times. It is false in a cluster without a restore.
+// CanInclude reports whether the restored rows overlap times. It is false in a cluster without a restore.
 func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	state := r.Store.catalog.State()
 	importCount := state.CountImports()
@@ -33,33 +34,23 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 			r.times = r.times.Union(entry.Times)
 		}
 	}
-	return r.times.Intersect(times) == times
+	return r.times.Overlaps(times)
 }
 
-// Includes reports whether each of rows equals a restored row of its own. A corrupt or lost object has no rows.
-func (r *RestoredRows) Includes(ctx context.Context, rows *block.Block) (bool, error) {
-	storedCount, err := r.Store.countStoredRows(ctx, rows, true, canBeRestored)
-	if model.HasCode(err, model.CodeCorrupt) { // A manifest file is corrupt.
-		return false, nil
+// Find returns the ascending rows of each origin and shortest time window all of whose rows equal a restored row of
+// their own. A damaged object has no rows.
+func (r *RestoredRows) Find(ctx context.Context, rows *block.Block) (restoredRows []uint32, err error) {
+	groups, err := r.Store.findStoredRows(ctx, rows, true, canBeRestored)
+	if err != nil {
+		return nil, err
 	}
-	return err == nil && storedCount == rows.RowCount, err
-}
-
-// checkObjectsExist spares a batch the retry timeout of a missing object. The objects of a backup have long been visible.
-func (s *Store) checkObjectsExist(ctx context.Context, restoredParts []*catalog.Part) error {
-	if s.objects == nil {
-		return nil
-	}
-	for _, entry := range restoredParts {
-		key := GetObjectKey(entry.Locations[0].Copy)
-		if exists, err := s.objects.HasKeyPerURL(ctx, []string{key}); err != nil {
-			return err
-		} else if !exists {
-			return model.Errorf(model.CodeUnavailable, "the object with key=%s is missing; correct object_store.url, "+
-				"restore the object, or accept its loss by creating key=%s", key, s.formatClusterKey(acceptLossKeyFormat))
+	for _, group := range groups {
+		if group.missingCount == 0 {
+			restoredRows = append(restoredRows, group.foundRows...)
 		}
 	}
-	return nil
+	slices.Sort(restoredRows)
+	return restoredRows, nil
 }
 
 // canBeRestored includes each manifest file, because one of this cluster can list restored parts.

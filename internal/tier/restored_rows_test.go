@@ -8,46 +8,17 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
-func TestCorruptRestoredObjectHasNoRowsAndAMissingOneIsNamed(t *testing.T) {
-	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	c.simulator.SetFaults(objsim.Faults{}) // An object that is not yet visible would count as missing.
-	rows := decodePoints(t, "host", time.Unix(0, c.buildBlock("a", 20*day, 1).GetTimes()[0]), 10)
-	c.flush(0, rows)
-	c.compact()
-	c.waitUntilOnlyLiveCopiesRemain()
-	for _, node := range c.nodes {
-		node.stopMover()
-	}
-	entry := c.listLiveParts()[0]
-	entry.Level = catalog.FinalLevel // As after a restore.
-	path := c.getObjectPath(entry)
-	contents, err := os.ReadFile(path)
-	requireSuccess(t, err)
-	for index, damage := range []func() error{
-		func() error { return nil },
-		func() error { return os.WriteFile(path, make([]byte, len(contents)), 0o600) },
-		func() error { return os.Remove(path) },
-	} {
-		requireSuccess(t, damage())
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-		isIncluded, err := (&RestoredRows{Store: c.nodes[index].store}).Includes(ctx, rows) // Each node has its own cache.
-		cancel()
-		// A wrong URL hides an object too, so a missing one needs the operator's decision.
-		if isIncluded != (index == 0) || index < 2 && err != nil ||
-			index == 2 && (err == nil || !strings.Contains(err.Error(), "accept its loss")) {
-			t.Errorf("damage_index=%d: is_included=%t error=%v", index, isIncluded, err)
-		}
-	}
-}
-
-func TestCorruptRestoredObjectHidesNoRowsOfAnother(t *testing.T) {
-	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+// restorePoints returns a cluster with one restored part for each of hosts, and the time of their points.
+func restorePoints(t *testing.T, options MoverOptions, hosts ...string) (*testCluster, time.Time) {
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.simulator.SetFaults(objsim.Faults{})
 	pointTime := time.Unix(0, c.buildBlock("a", 20*day, 1).GetTimes()[0])
-	for _, host := range []string{"first", "second"} {
+	for _, host := range hosts {
 		c.flush(0, decodePoints(t, host, pointTime, 10))
 		c.compact()
 		c.waitUntilOnlyLiveCopiesRemain()
@@ -55,14 +26,98 @@ func TestCorruptRestoredObjectHidesNoRowsOfAnother(t *testing.T) {
 		c.listLiveParts()[len(c.listLiveParts())-1].Level = catalog.FinalLevel // As after a restore.
 		resumePlanner()
 	}
-	parts := c.listLiveParts()
-	contents, err := os.ReadFile(c.getObjectPath(parts[0]))
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(c.getObjectPath(parts[0]), make([]byte, len(contents)), 0o600))
 	for _, node := range c.nodes {
-		isIncluded, err := (&RestoredRows{Store: node.store}).Includes(t.Context(), decodePoints(t, "second", pointTime, 10))
-		if err != nil || !isIncluded || len(parts) != 2 {
-			t.Errorf("part_count=%d is_included=%t error=%v", len(parts), isIncluded, err)
+		node.stopMover()
+	}
+	if parts := c.listLiveParts(); len(parts) != len(hosts) {
+		t.Fatalf("parts=%v, expected %d", listPartIDs(parts), len(hosts))
+	}
+	return c, pointTime
+}
+
+// countRestoredRows searches on the first node for the point of host.
+func (c *testCluster) countRestoredRows(host string, pointTime time.Time) (int, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	rows, err := (&RestoredRows{Store: c.nodes[0].store}).Find(ctx, decodePoints(c.t, host, pointTime, 10))
+	return len(rows), err
+}
+
+func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
+	for name, damageObject := range map[string]func(path string, sizeBytes int64) error{
+		"corrupt":   func(path string, sizeBytes int64) error { return os.WriteFile(path, make([]byte, sizeBytes), 0o600) },
+		"truncated": func(path string, sizeBytes int64) error { return os.Truncate(path, sizeBytes-1) },
+		"missing":   func(path string, _ int64) error { return os.Remove(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, pointTime := restorePoints(t, MoverOptions{}, "first", "second")
+			path := c.getObjectPath(c.listLiveParts()[0])
+			info, err := os.Stat(path)
+			requireSuccess(t, err)
+			requireSuccess(t, damageObject(path, info.Size()))
+			if count, err := c.countRestoredRows("second", pointTime); err != nil || count != 1 {
+				t.Errorf("the intact object has row_count=%d error=%v, expected 1", count, err)
+			}
+			waittest.WaitForSuccess(t, waitTimeout, func() error {
+				count, err := c.countRestoredRows("new", pointTime)
+				if count != 0 {
+					t.Errorf("a new batch has row_count=%d, expected 0", count)
+				}
+				return err
+			})
+		})
+	}
+}
+
+func TestRestoredObjectThatAppearsHasItsRows(t *testing.T) {
+	c, pointTime := restorePoints(t, MoverOptions{}, "host")
+	path := c.getObjectPath(c.listLiveParts()[0])
+	for range 2 { // Each absence has its own timeout.
+		requireSuccess(t, os.Rename(path, path+".hidden"))
+		if _, err := c.countRestoredRows("host", pointTime); !model.HasCode(err, model.CodeUnavailable) {
+			t.Fatalf("the first search has error=%v, expected code=%s", err, model.CodeUnavailable)
 		}
+		time.Sleep(c.objects.GetRetryTimeout())
+		requireSuccess(t, os.Rename(path+".hidden", path))
+		if count, err := c.countRestoredRows("host", pointTime); err != nil || count != 1 {
+			t.Fatalf("row_count=%d error=%v, expected 1", count, err)
+		}
+	}
+}
+
+func TestLocationWithoutTheClustersMarkerLosesNoRestoredRows(t *testing.T) {
+	c, pointTime := restorePoints(t, MoverOptions{}, "host")
+	for _, key := range append(c.nodes[0].store.listMarkerKeys(), GetObjectKey(c.listLiveParts()[0].Locations[0].Copy)) {
+		c.setObject(key, false)
+	}
+	for _, delay := range []time.Duration{0, c.objects.GetRetryTimeout()} {
+		time.Sleep(delay)
+		if _, err := c.countRestoredRows("host", pointTime); err == nil || !strings.Contains(err.Error(), "object_store.url") {
+			t.Fatalf("error=%v after delay=%s, expected one that names object_store.url", err, delay)
+		}
+	}
+}
+
+func TestDamagedManifestFileHidesNoOtherRestoredRows(t *testing.T) {
+	options := MoverOptions{ListManifestParts: func(context.Context, *catalog.Part) ([]catalog.Part, error) {
+		return nil, model.Errorf(model.CodeCorrupt, "the manifest file is corrupt")
+	}}
+	c, pointTime := restorePoints(t, options, "first", "second")
+	archivedPart := *c.listLiveParts()[0]
+	c.advanceTime(2 * catalog.RecentEpochLifetime)
+	locations, err := c.nodes[0].store.Put(t.Context(), []byte("manifest"), model.Cold)
+	requireSuccess(t, err)
+	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{
+		Inputs: []catalog.Part{archivedPart}, Manifest: catalog.Part{Segments: archivedPart.Segments, Locations: locations},
+	}})
+	for _, isMissing := range []bool{false, true} {
+		c.setObject(GetObjectKey(locations[0].Copy), !isMissing)
+		if count, err := c.countRestoredRows("second", pointTime); err != nil || count != 1 {
+			t.Errorf("is_missing=%t: row_count=%d error=%v, expected 1", isMissing, count, err)
+		}
+		waittest.WaitForSuccess(t, waitTimeout, func() error {
+			_, err := c.countRestoredRows("new", pointTime)
+			return err
+		})
 	}
 }

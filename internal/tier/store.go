@@ -54,6 +54,7 @@ type Store struct {
 	objectsToVerify chan *catalog.Part // Cold parts whose read has found them missing or corrupt.
 	writeFailures   sync.Map           // By NodeID, the time.Time at which the write of a new part has last timed out.
 	missingObjects  sync.Map           // By CopyID, the time.Time at which lookUpObject has first missed an object.
+	absentObjects   sync.Map           // Like missingObjects, for lookUpSearchedObject.
 	lostObjects     sync.Map           // The CopyIDs of the objects that are known to be lost.
 
 	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error) // NewMover sets it.

@@ -2,8 +2,10 @@ package tier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,7 +61,7 @@ func hashOrigins(rows *block.Block) []xxh3.Uint128 {
 	return hashes
 }
 
-// rowSearch is the state of CountStoredRows.
+// rowSearch is the state of findStoredRows.
 type rowSearch struct {
 	selector     catalog.Selector
 	times        []int64               // Sorted.
@@ -69,22 +71,30 @@ type rowSearch struct {
 	isExact bool
 }
 
-// CountStoredRows returns how many of rows equal a row of their own in a live part that is not lost. Unless lastEpoch
-// is zero, it skips the parts that have only rows of later epochs.
-func (s *Store) CountStoredRows(ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber) (int, error) {
-	return s.countStoredRows(ctx, rows, false, func(entry *catalog.Part) bool {
+// CountStoredRows returns how many of rows equal a row of their own in a live part that is not damaged. Unless
+// lastEpoch is zero, it skips the parts that have only rows of later epochs.
+func (s *Store) CountStoredRows(
+	ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber,
+) (storedCount int, err error) {
+	groups, err := s.findStoredRows(ctx, rows, false, func(entry *catalog.Part) bool {
 		return lastEpoch == 0 || entry.Kind == catalog.Manifest || entry.GetFirstCommitEpoch() <= lastEpoch
 	})
+	for _, group := range groups {
+		if len(group.foundRows) >= group.missingCount { // Otherwise they are equal rows of another batch.
+			storedCount += len(group.foundRows)
+		}
+	}
+	return storedCount, err
 }
 
-func (s *Store) countStoredRows(
+func (s *Store) findStoredRows(
 	ctx context.Context, rows *block.Block, isExact bool, isSelected func(*catalog.Part) bool,
-) (int, error) {
+) ([]rowGroup, error) {
 	if rows.RowCount == 0 {
-		return 0, nil
+		return nil, nil
 	}
 	if err := s.rowSearchSlots.Acquire(ctx, rows.Tenant, 1); err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer s.rowSearchSlots.Release(rows.Tenant, 1)
 	search := rowSearch{
@@ -107,50 +117,104 @@ func (s *Store) countStoredRows(
 	for _, hash := range hashes {
 		search.missingCount[hash]++
 	}
-	parts, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
+	err := s.searchParts(ctx, &search, func(entry *catalog.Part) bool {
 		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) && isSelected(entry)
 	})
-	if err == nil && isExact {
-		err = s.checkObjectsExist(ctx, parts)
-	}
-	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
-		var reader *part.Reader
-		if reader, err = s.OpenPart(ctx, parts[index]); err == nil {
-			err = search.searchPart(ctx, reader)
-		}
-		if isExact && model.HasCode(err, model.CodeCorrupt) { // The rows can be in another part.
-			err = nil
-		}
-	}
-	return search.countFoundRows(rows, hashes), err
+	return search.groupRows(rows, hashes), err
 }
 
-// countFoundRows ends the search. Parts keep the rows of one batch, origin and shortest time window together, so if most
-// of those are missing, the others were matched by equal rows of another batch, and do not count.
-func (r *rowSearch) countFoundRows(rows *block.Block, hashes []xxh3.Uint128) (foundCount int) {
+// searchParts takes a part or a manifest file that is damaged for good for one without rows, because a refusal would
+// stop the batch's stream until an operator acts. One that can still appear fails only a search that lacks rows.
+func (s *Store) searchParts(ctx context.Context, search *rowSearch, isSelected func(*catalog.Part) bool) error {
+	var absenceError error
+	readUnlessDamaged := func(entry *catalog.Part, read func() error) error {
+		switch exists, remainingTime, err := s.lookUpSearchedObject(ctx, entry); {
+		case err != nil:
+			return err
+		case exists:
+			if err := read(); !model.HasCode(err, model.CodeCorrupt) {
+				return err
+			}
+		case remainingTime > 0:
+			absenceError = model.Errorf(model.CodeUnavailable, "the object with key=%s is missing or truncated, and is "+
+				"skipped after wait=%s", GetObjectKey(entry.Locations[0].Copy), remainingTime.Round(time.Second))
+		}
+		return nil
+	}
+	parts, err := s.listSurvivingParts(ctx, isSelected,
+		func(ctx context.Context, manifest *catalog.Part) (listedParts []catalog.Part, err error) {
+			err = readUnlessDamaged(manifest, func() (err error) {
+				listedParts, err = s.listManifestParts(ctx, manifest)
+				return err
+			})
+			return listedParts, err
+		})
+	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
+		err = readUnlessDamaged(parts[index], func() error {
+			reader, err := s.OpenPart(ctx, parts[index])
+			if err != nil {
+				return err
+			}
+			return search.searchPart(ctx, reader)
+		})
+	}
+	if err == nil && len(search.missingCount) > 0 {
+		return absenceError
+	}
+	return err
+}
+
+// lookUpSearchedObject spares a batch the retries of a read. For a missing or truncated object, it returns the rest of
+// the retry timeout since this node first found it so, or an error if its location is not the cluster's.
+func (s *Store) lookUpSearchedObject(
+	ctx context.Context, entry *catalog.Part,
+) (exists bool, remainingTime time.Duration, err error) {
+	if s.objects == nil || entry.GetTier() != model.Cold {
+		return true, 0, nil
+	}
+	id := entry.Locations[0].Copy
+	if exists, err = s.objects.HasObject(ctx, GetObjectKey(id), entry.SizeBytes); err != nil {
+		return false, 0, err
+	}
+	if exists {
+		s.absentObjects.Delete(id)
+		return true, 0, nil
+	}
+	if isMarked, err := s.objects.HasKeyPerURL(ctx, s.listMarkerKeys()); err != nil || !isMarked {
+		return false, 0, cmp.Or(err, model.Errorf(model.CodeUnavailable, "the object with key=%s is missing, and "+
+			"so is the cluster's marker; correct object_store.url, or accept the loss by creating key=%s",
+			GetObjectKey(id), s.formatClusterKey(acceptLossKeyFormat)))
+	}
+	s.queueObjectVerification(entry)
+	firstTime, _ := s.absentObjects.LoadOrStore(id, time.Now())
+	return false, s.objects.GetRetryTimeout() - time.Since(firstTime.(time.Time)), nil
+}
+
+// rowGroup has the rows of a batch with one origin and shortest time window, which parts keep together.
+type rowGroup struct {
+	foundRows    []uint32
+	missingCount int
+}
+
+// groupRows ends the search.
+func (r *rowSearch) groupRows(rows *block.Block, hashes []xxh3.Uint128) []rowGroup {
 	type groupKey struct {
 		origin      xxh3.Uint128
 		windowStart int64
 	}
-	type groupCounts struct{ found, missing int }
-	groups := map[groupKey]groupCounts{}
+	groups := map[groupKey]rowGroup{}
 	for row, origin := range hashOrigins(rows) {
 		key := groupKey{origin, model.FloorTime(rows.GetTimes()[row], int64(windowDurations[0]))}
-		counts := groups[key]
+		group := groups[key]
 		if r.missingCount[hashes[row]] > 0 {
 			r.missingCount[hashes[row]]--
-			counts.missing++
+			group.missingCount++
 		} else {
-			counts.found++
+			group.foundRows = append(group.foundRows, uint32(row))
 		}
-		groups[key] = counts
+		groups[key] = group
 	}
-	for _, counts := range groups {
-		if counts.found >= counts.missing {
-			foundCount += counts.found
-		}
-	}
-	return foundCount
+	return slices.Collect(maps.Values(groups))
 }
 
 // hashRows returns, for each row, the sum of the hashes of its values.

@@ -21,12 +21,15 @@ func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
 	server := httptest.NewServer(simulator)
 	t.Cleanup(server.Close)
 	start := time.Now().Add(-100 * model.Day).Truncate(time.Hour)
-	// Each character of accounts is the attribute of one log record.
-	sendLogs := func(connection *client.Client, id, accounts string, offset time.Duration) (isDuplicate bool) {
+	var commitTokens []string
+	// Each character of accounts is the attribute of one log record at each of offsets.
+	sendLogs := func(connection *client.Client, id, accounts string, offsets ...time.Duration) (isDuplicate bool) {
 		var records []string
-		for _, account := range accounts {
-			records = append(records, fmt.Sprintf(`{"timeUnixNano":"%d","body":{"stringValue":"paid"},`+
-				`"attributes":[{"key":"account","value":{"stringValue":"%c"}}]}`, start.Add(offset).UnixNano(), account))
+		for _, offset := range offsets {
+			for _, account := range accounts {
+				records = append(records, fmt.Sprintf(`{"timeUnixNano":"%d","body":{"stringValue":"paid"},`+
+					`"attributes":[{"key":"account","value":{"stringValue":"%c"}}]}`, start.Add(offset).UnixNano(), account))
+			}
 		}
 		body, err := otlp.ConvertJSON(model.Logs,
 			[]byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[`+strings.Join(records, ",")+`]}]}]}`))
@@ -35,11 +38,18 @@ func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
 			StreamKey: client.StreamKey{Signal: client.Logs, Source: "host"}, ID: id, Payload: client.Payload{Body: body},
 		})
 		requireSuccess(t, err)
+		if acknowledgement.RejectedCount != 0 {
+			t.Errorf("batch_id=%s has rejected_count=%d", id, acknowledgement.RejectedCount)
+		}
+		commitTokens = append(commitTokens, acknowledgement.CommitToken)
 		return acknowledgement.IsDuplicate
 	}
 	original, connection := startCluster(t, server.URL+"/telemetry")
 	sendLogs(connection, "1", "aab", time.Nanosecond)
 	sendLogs(connection, "2", "a", time.Second)
+	// Only the first rows of this batch become cold, so a backup lacks the others.
+	partlyColdOffsets := []time.Duration{time.Minute + 1, time.Since(start) - time.Minute}
+	sendLogs(connection, "3", "xy", partlyColdOffsets...)
 	requireSuccess(t, connection.Compact(t.Context()))
 	_, err = connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/backup", nil, nil)
 	requireSuccess(t, err)
@@ -50,6 +60,16 @@ func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
 	_, err = connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/restore", struct{}{}, nil)
 	requireSuccess(t, err)
 
+	commitTokens = nil
+	if sendLogs(connection, "3", "xy", partlyColdOffsets...) || !sendLogs(connection, "3", "xy", partlyColdOffsets...) {
+		t.Error("a partly restored batch is not stored once")
+	}
+	for _, rowTime := range []time.Time{start, start.Add(partlyColdOffsets[1])} {
+		rows := readRows(t, connection, rowTime, commitTokens...)
+		if count := strings.Count(strings.Join(rows, ""), `"x"`); count != 1 {
+			t.Errorf("the partly restored batch has row_count=%d for one record from time=%s", count, rowTime)
+		}
+	}
 	if !sendLogs(connection, "1", "aab", time.Nanosecond) {
 		t.Error("the retry of a restored batch is stored again")
 	}
