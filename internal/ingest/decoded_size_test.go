@@ -44,7 +44,12 @@ func TestLeaderRefusesABatchThatItsFlushCouldNotHold(t *testing.T) {
 		})
 		ctx, ticket := controller.Start(t.Context(), admission.Ingest, "tenant")
 		stream := model.StreamKey{Tenant: "tenant", Source: "host", Signal: model.Logs}
-		_, err := service.decode(ctx, ticket, &routedBatch{Metadata: shard.Metadata{Stream: stream}, Body: body})
+		batch, err := service.decode(ctx, ticket, &routedBatch{Metadata: shard.Metadata{Stream: stream}, Body: body})
+		if err == nil {
+			err = batch.RefusalIfNew
+		} else {
+			t.Errorf("%s: error=%v, expected a batch that can be a duplicate", name, err)
+		}
 		if ticket.Finish(); getCode(err) != testCase.expectedCode {
 			t.Errorf("%s: error=%v, expected code=%q", name, err, testCase.expectedCode)
 		}

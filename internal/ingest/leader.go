@@ -135,9 +135,12 @@ func (s *Service) decode(
 		}
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressedData)))
 		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, decompressedData)
+		if model.HasCode(err, model.CodeTooLarge) {
+			batch, err = shard.DecodeOversizedBatch(&incomingBatch.Metadata, payload, decompressedData, err)
+		}
 		if err == nil {
 			batch.FormerRoutes = s.listFormerRoutes(incomingBatch, decompressedData, batch.GetOldestTime())
-			batch.RefusalIfNew = incomingBatch.checkFirstBatch(decompressedData)
+			batch.RefusalIfNew = cmp.Or(batch.RefusalIfNew, incomingBatch.checkFirstBatch(decompressedData))
 			isMoved = incomingBatch.isMovedToUnnamedStream(decompressedData)
 		}
 		return err

@@ -97,7 +97,7 @@ func Decode(payload []byte, options Options) (*Batch, error) {
 	d.malformedCount, d.malformedName, d.foreignCount, d.itemCount = 0, "", 0, 0
 	d.start(block.NewRecords(options.Tenant, options.Signal, len(payload)))
 	d.remainingBytes = min(d.getMaxDecodedBytes(), minDecodedLimitBytes+maxExpansionRatio*len(payload))
-	if options.VisitChunk != nil { // A chunk repeats origins that counted once.
+	if options.VisitChunk != nil && !options.KeepsDecodedLimit { // A chunk repeats origins that counted once.
 		d.remainingBytes = math.MaxInt
 	}
 	d.reserveAtBytes = max(d.remainingBytes-max(len(payload), reservationStepBytes), 0)

@@ -80,9 +80,11 @@ type Options struct {
 	// ChecksSignal refuses a payload whose records all look like those of another signal.
 	ChecksSignal bool
 	// VisitChunk, if set, takes the rows whenever they have grown by ChunkBytes. They are valid during the call, and
-	// Batch has only the rest. It is for a payload that has been accepted, and lifts the limit on the decoded size.
-	VisitChunk func(*block.Records)
-	ChunkBytes int
+	// Batch has only the rest. It is for a payload that has been accepted, and lifts the limit on the decoded size
+	// unless KeepsDecodedLimit is set.
+	VisitChunk        func(*block.Records)
+	ChunkBytes        int
+	KeepsDecodedLimit bool
 }
 
 // Batch is a decoded request. It does not alias the payload.

@@ -30,8 +30,7 @@ func (b *Batch) RemoveRestoredRows(
 	case err != nil:
 		return false, err
 	case isEmptied:
-		b.records.Records.RemoveRows()
-		b.entry.header.Times, b.entry.payload.Body, b.sizeBytes = model.TimeRange{}, nil, 0
+		b.removeAllRows()
 	case b.records.AreRowsUnique(b.entry.payload.Options.Format, restoredRows):
 		err = b.removeRows(ctx, restoredRows)
 	}

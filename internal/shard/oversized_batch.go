@@ -1,0 +1,29 @@
+package shard
+
+import (
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const discardedChunkBytes = 4 << 20
+
+// DecodeOversizedBatch follows a DecodeBatch that has failed with refusal. A leader with a higher limit on the decoded
+// size can have stored the batch, so the result has no rows, and is a duplicate or gets refusal.
+func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData []byte, refusal error) (*Batch, error) {
+	options := &payload.Options
+	options.MaxDecodedBytes, options.Reserve, options.KeepsDecodedLimit = 0, nil, true
+	options.VisitChunk, options.ChunkBytes = func(*block.Records) {}, discardedChunkBytes
+	batch, err := DecodeBatch(metadata, payload, decompressedData)
+	if err != nil {
+		return nil, refusal
+	}
+	batch.removeAllRows()
+	batch.entry.contentKey = batch.hashContentKey(metadata.Stream) // No index has that of a batch that is not unique.
+	batch.RefusalIfNew = refusal
+	return batch, nil
+}
+
+func (b *Batch) removeAllRows() {
+	b.records.Records.RemoveRows()
+	b.entry.header.Times, b.entry.payload.Body, b.sizeBytes = model.TimeRange{}, nil, 0
+}
