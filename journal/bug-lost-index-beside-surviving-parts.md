@@ -19,7 +19,7 @@ A corrupt index was reported, but only at the scrub's next pass, within a minute
 such a batch still needs the loss of all older parts. That is part of `damaged_object_has_no_other_copy`.
 
 **Cost.** One listing for each merge of objects. After a loss, the first resends get 503 for up to three times `retry_timeout`, and each reads the
-time column of its services. A row that another release has decoded differently is not found.
+time column of its services.
 
 **Test.** `TestRowsDecideWhetherABatchOfALostIndexIsStored`, `TestStoredRowsAreCountedInAllSurvivingParts`, `TestCompactionOmitsALostPart`,
 `TestObjectThatBecomesVisibleIsNotLost`, `TestDamagedBatchIndexIsReportedAfterOneRead`.

@@ -235,6 +235,20 @@ func (s *State) GetExpiredThrough(tenant string) int64 {
 	return s.getScalars().getExpiredThrough(tenant)
 }
 
+// GetReacceptedTimes returns the range of the times at which retention has removed rows of a tenant, but would keep
+// new ones, as after its raise.
+func (s *State) GetReacceptedTimes() (times model.TimeRange) {
+	current := s.getScalars()
+	retention := current.getRetention()
+	for tenant, through := range current.ExpiredThrough {
+		start := max(current.RetentionTime, 0) - int64(retention.GetPeriod(tenant))
+		if start < through {
+			times = times.Union(model.TimeRange{Start: start, End: through})
+		}
+	}
+	return times
+}
+
 // CountImports returns the number of backups that have been imported.
 func (s *State) CountImports() int { return len(s.getScalars().ImportedClusters) }
 

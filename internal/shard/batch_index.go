@@ -21,6 +21,8 @@ const (
 	mergeFanIn          = 8
 	maxMergedIndexBytes = 8 << 20
 	mergePartition      = 24 * time.Hour // Files merge only if their newest times lie in one such partition.
+	// maxSmallFileCount exceeds the number of files that merges leave in a partition, without those of over 1 MiB.
+	maxSmallFileCount = 5 * mergeFanIn
 	// partitionIdleTime is the time without a new file after which the remaining files of a partition merge.
 	partitionIdleTime    = time.Hour
 	indexReadConcurrency = 8
@@ -192,7 +194,8 @@ func (b *batchIndex) writeFile(ctx context.Context, file timedIndexFile) (catalo
 // mergeFiles performs the merges that are due for shard.
 func (b *batchIndex) mergeFiles(ctx context.Context, shard model.ShardID) error {
 	state := b.catalog.State()
-	for _, inputs := range planIndexMerges(state.ListBatchIndexes(shard, model.AllTime), state.GetLeaseTime()) {
+	files := state.ListBatchIndexes(shard, model.AllTime)
+	for _, inputs := range planIndexMerges(files, state.GetLeaseTime(), state.GetReacceptedTimes()) {
 		if err := b.mergeGroup(ctx, inputs); err != nil {
 			return err
 		}
@@ -242,7 +245,7 @@ func (b *batchIndex) mergeGroup(ctx context.Context, inputs []*catalog.Part) err
 
 // planIndexMerges returns disjoint groups of files to merge: mergeFanIn files of one level in an active partition,
 // and the smallest files of any level in an idle one.
-func planIndexMerges(files []*catalog.Part, leaseTime time.Duration) [][]*catalog.Part {
+func planIndexMerges(files []*catalog.Part, leaseTime time.Duration, reacceptedTimes model.TimeRange) [][]*catalog.Part {
 	type partitionKey struct {
 		start     int64
 		isUntimed bool
@@ -257,6 +260,7 @@ func planIndexMerges(files []*catalog.Part, leaseTime time.Duration) [][]*catalo
 		isIdle := !slices.ContainsFunc(partition, func(file *catalog.Part) bool {
 			return leaseTime-file.CreatedAt < partitionIdleTime
 		})
+		partition = removeFilesOfExpiredRows(partition, reacceptedTimes)
 		if isIdle {
 			if inputs := selectSmallestFiles(partition); len(inputs) > 1 {
 				merges = append(merges, inputs)
@@ -274,6 +278,27 @@ func planIndexMerges(files []*catalog.Part, leaseTime time.Duration) [][]*catalo
 		}
 	}
 	return merges
+}
+
+// removeFilesOfExpiredRows removes the files of a partition that can predate a raise of the retention: its large and
+// its oldest ones. A merge would give their keys a later epoch, so that the rows of other resent batches would count as
+// those of their batches. See attempt.findLastEpoch.
+func removeFilesOfExpiredRows(partition []*catalog.Part, reacceptedTimes model.TimeRange) []*catalog.Part {
+	if reacceptedTimes.IsEmpty() {
+		return partition
+	}
+	slices.SortFunc(partition, func(a, b *catalog.Part) int { return cmp.Compare(a.ID, b.ID) })
+	smallFileCount := 0
+	return slices.DeleteFunc(partition, func(file *catalog.Part) bool {
+		if file.Times.Start == untimed || !file.Times.Overlaps(reacceptedTimes) {
+			return false
+		}
+		if file.SizeBytes > maxMergedIndexBytes/mergeFanIn {
+			return true
+		}
+		smallFileCount++
+		return smallFileCount <= maxSmallFileCount
+	})
 }
 
 // selectSmallestFiles sorts files by size and returns the longest prefix that fits in maxMergedIndexBytes.

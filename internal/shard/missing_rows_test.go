@@ -2,14 +2,12 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -131,21 +129,40 @@ func TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords(t *testing.T
 	}
 }
 
-func TestExpiredBatchIsStoredAgainAfterItsIndexFileIsMerged(t *testing.T) {
+func TestExpiredBatchIsStoredAgainAfterIndexFilesOfItsDayAreMerged(t *testing.T) {
 	cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
 	cluster.mustSend(t, batch)
 	cluster.flushAndRelease(t)
 	rows := cluster.expireFlushedPart(t)
-	for index := range mergeFanIn {
+	for index := range 2 * maxSmallFileCount {
 		cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{}})
 		cluster.mustSend(t, newTestBatch(Metadata{BatchID: fmt.Sprint(index)}, "body", time.Second))
 		cluster.flushAndRelease(t)
 	}
+	if fileCount := len(cluster.catalog.ListBatchIndexes(0, model.AllTime)); fileCount > maxSmallFileCount+mergeFanIn {
+		t.Errorf("file_count=%d, expected merges of the later files", fileCount)
+	}
 	options := &cluster.leader.replica.manager.options
 	options.Store = storeWithLaterRows{options.Store, rows.BeginEpoch}
-	var violation error
 	if cluster.mustSend(t, batch).IsDuplicate {
-		violation = errors.New("the resend is a duplicate, although only other batches have its rows")
+		t.Error("the resend is a duplicate, although only other batches have its rows")
 	}
-	knownbugtest.ExpectFailure(t, "resend_shares_rows_with_another_resend", violation)
+}
+
+func TestIndexFilesOfExpiredRowsAreMergedWhileTheRetentionRejectsResends(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.applyCommand(catalog.Command{SetRetention: &catalog.RetentionPolicy{Default: time.Hour}})
+	cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{
+		WallTime: testStartTime + int64(2*time.Hour), Elapsed: time.Duration(testStartTime),
+	}})
+	for index := range mergeFanIn {
+		cluster.mustSend(t, newTestBatch(Metadata{}, fmt.Sprint(index), time.Second))
+		cluster.flushAndRelease(t)
+		if index == 0 {
+			cluster.expireFlushedPart(t)
+		}
+	}
+	if fileCount := len(cluster.catalog.ListBatchIndexes(0, model.AllTime)); fileCount != 1 {
+		t.Errorf("file_count=%d, expected 1", fileCount)
+	}
 }

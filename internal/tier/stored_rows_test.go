@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -95,4 +96,20 @@ func TestRowsKeepTheirCommitEpochAfterAnotherTenantExpires(t *testing.T) {
 		t.Fatalf("part=%d was not merged", rewrittenID)
 	}
 	verifyStoredRows()
+}
+
+func TestResentRowsKeepTheirEpochInAMergeWithRetainedRows(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	pointTime := time.Unix(0, c.buildBlock("a", 0, 1).GetTimes()[0])
+	indexEpoch := c.flush(0, decodePoints(t, "retained", pointTime, 10)).BeginEpoch
+	c.advanceTime(0)
+	resentRows := decodePoints(t, "host", pointTime, 10)
+	c.flush(0, resentRows)
+	c.compact()
+	count, violation := c.nodes[0].store.CountStoredRows(t.Context(), resentRows, indexEpoch)
+	requireSuccess(t, violation)
+	if count != 0 {
+		violation = fmt.Errorf("stored_count=%d, although the row was committed after epoch=%d", count, indexEpoch)
+	}
+	knownbugtest.ExpectFailure(t, "resend_shares_rows_with_another_resend", violation)
 }
