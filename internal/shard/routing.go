@@ -110,10 +110,16 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, triedNo
 	if entry == nil {
 		return model.Peer{}
 	}
+	isUp := func(id model.NodeID) bool {
+		node := state.GetNode(id)
+		return node != nil && node.Up
+	}
+	// Replicas that are all cut off from the catalog still commit, and none is left to redirect to their leader.
+	isAnyUp := slices.ContainsFunc(entry.Voters, isUp) || slices.ContainsFunc(entry.DesiredNodes, isUp)
 	for _, ids := range [...][]model.NodeID{{hint.ID, entry.Leader}, entry.Voters, entry.DesiredNodes} {
 		for _, id := range ids {
 			// A node that the catalog marks as down is still called if another replica redirects to it.
-			if node := state.GetNode(id); node != nil && node.Up && id != avoidedNodeID && isCandidate(id) {
+			if node := state.GetNode(id); node != nil && (node.Up || !isAnyUp) && id != avoidedNodeID && isCandidate(id) {
 				return node.Peer
 			}
 		}

@@ -69,3 +69,25 @@ func TestCallLeaderWithoutALeaderIsUnavailable(t *testing.T) {
 		}
 	})
 }
+
+func TestCallLeaderTriesNodesThatAreDownOnlyIfAllReplicasAre(t *testing.T) {
+	for _, isFirstNodeUp := range []bool{true, false} {
+		cluster := newTestCluster(t)
+		cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{
+			Nodes: []catalog.NodeStatus{{ID: 1, Up: isFirstNodeUp}, {ID: 2}, {ID: 3}},
+		}})
+		cluster.leader.followCatalog()
+		manager := NewManager(Options{Transport: rpctest.NewTransport(t, 4), Catalog: cluster.leader})
+		synctest.Test(t, func(t *testing.T) {
+			err := manager.CallLeader(t.Context(), 0, func(target model.Peer) error {
+				if target.ID != 3 {
+					return model.Errorf(model.CodeNotLeader, "no leader")
+				}
+				return nil
+			})
+			if (err != nil) != isFirstNodeUp {
+				t.Errorf("is_first_node_up=%t: error=%v", isFirstNodeUp, err)
+			}
+		})
+	}
+}
