@@ -33,6 +33,10 @@ func TestUnambiguousJSONValueIsStored(t *testing.T) {
 		{model.Logs, `{"body":{"stringValue":7}}`, `{"body":{"stringValue":"7"}}`},
 		{model.Logs, `{"body":{"bytesValue":{"0":1}}}`, `{"body":{"stringValue":"{\"0\":1}"}}`},
 		{model.Logs, `{"severityNumber":"warn2","attributes":{},"body":[]},null`, `{"severityNumber":14}`},
+		{
+			model.Logs, `{"body":{"arrayValue":{"values":[null,[],{"intValue":1}]}}}`,
+			`{"body":{"arrayValue":{"values":[{},{},{"intValue":1}]}}}`,
+		},
 		{model.Traces, `{"kind":"SERVER","status":{"code":"Error"}}`, `{"kind":2,"status":{"code":2}}`},
 		{model.Metrics, `{"sum":{"dataPoints":[{"asInt":1.5}]}}`, `{"sum":{"dataPoints":[{"asDouble":1.5}]}}`},
 	} {
