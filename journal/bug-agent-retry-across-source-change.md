@@ -11,7 +11,9 @@ under the source that it had, where the store recognizes it. Dropping it instead
 **Failed attempt.** The first version also recorded the requests that it refused. An independent model tester showed that their retries
 reopened the closed source, and windows then waited for it.
 
-**Cost.** One write without a sync for each request, and up to 4.3 MiB outside the spool's limit. An agent of 0.3.0 left no such
-record, and a new directory has none.
+**Cost.** One write without a sync for each request, and up to 4.3 MiB outside the spool's limit. A new directory has no such record.
 
-**Test.** `TestRetryKeepsTheSourceOfItsFirstAttempt`, `TestRefusedRequestTakesTheSourceOfTheNextRun`.
+**Open** as `agent_upgrade_with_new_source_doubles_retries`: an agent of 0.3.0 left none either, so nothing tells its requests from new ones.
+
+**Test.** `TestRetryKeepsTheSourceOfItsFirstAttempt`, `TestRefusedRequestTakesTheSourceOfTheNextRun`, and the expected failure
+`TestRetryKeepsTheSourceThatItHadInAnAgentOfRelease030`.

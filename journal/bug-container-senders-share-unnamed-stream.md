@@ -12,4 +12,5 @@ The first version lacked that hour, and an independent model tester showed that 
 **Open** for a stream that can have begun under 0.2.0. That release recorded no container, so the batch is the same as the next one of that
 stream's own sender. Refusing it would block that sender for ever.
 
-**Test.** `TestOvertakingBatchOfAContainerStaysOutOfTheUnnamedStream`, whose second half is an expected failure.
+**Test.** `TestOvertakingBatchOfAContainerStaysOutOfTheUnnamedStream`, whose second half is an expected failure. The first half fails without the refusal,
+and the second without the hour.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -396,6 +399,22 @@ func TestRetryKeepsTheSourceOfItsFirstAttempt(t *testing.T) {
 		h.deliver()
 		h.requireHeaderValues([]string{"X-Source-Id"}, "pod-1", "pod-1/tailer", source)
 	}
+}
+
+func TestRetryKeepsTheSourceThatItHadInAnAgentOfRelease030(t *testing.T) {
+	h := newHarness(t)
+	h.receiveRequests(newLogRequest(1e18+1, ""))
+	h.deliver()
+	h.requireNoError(os.RemoveAll(filepath.Join(filepath.Dir(h.directory), runDirectoryName))) // 0.3.0 wrote none.
+	h.source = "other"
+	h.reopen()
+	h.receiveRequests(newLogRequest(1e18+1, ""))
+	h.deliver()
+	var violation error
+	if sources := h.listHeaderValues("X-Source-Id"); slices.Contains(sources, h.source) {
+		violation = fmt.Errorf("the attempts of one request have sources=%q", sources)
+	}
+	knownbugtest.ExpectFailure(t, "agent_upgrade_with_new_source_doubles_retries", violation)
 }
 
 func TestRetryAcrossTheUpgradeOfAnAgentIsRecognizedByRelease030(t *testing.T) {
