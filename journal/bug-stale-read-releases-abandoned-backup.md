@@ -1,14 +1,20 @@
-# One 404 released the objects of an abandoned backup
+# One stale answer of the bucket lost a backup or its objects
 
-Suspected by an independent model tester from the code, and reproduced in a test. A cluster on old copies of its directories took one 404 of a backup, of its
-copy or of a manifest file for an empty list. It then replaced the later backup, or cached that no object is retained, so that merges deleted the objects that
-the backup needs. One 404 of its own new manifest file made a new planner abandon its own cluster's backup.
+**Found by** independent model testers, one from the code and one with a proxy that gives exactly one stale answer.
 
-**Fix.** These files are read like all others: they are missing only if they still are at `retry_timeout`.
+| Stale answer | Effect | Fix |
+|---|---|---|
+| 404 of a backup, its copy or a manifest file | A cluster on old copies of its directories took it for an empty list. It replaced the later backup, or cached that no object is retained. A new planner abandoned its own cluster's backup. | These files are missing only if they still are at `retry_timeout`. |
+| 404 of the only object that the later backup adds | That backup was deleted without a copy. | An object is absent after two 404s. |
+| A listing without the marker of a restore | The old cluster deleted objects that the restored one had adopted. | Garbage is released only by two successful backups in a row. |
+| A listing without the copy under `abandoned-backups/` | Its objects were deleted. | The copies of the last two listings count. |
+| A listing without the newest backup | `admin restore` adopted an older one, and refused a repeat. | It takes the union of two listings. |
 
-**Cost.** A backup takes that long if a listing still has a deleted file that it needs to read.
+In `backup`, any other false 404 repeats a write or gives a refusal that the next attempt lacks. `archive` only makes reads that retry.
 
-**Other single lookups.** In `backup`, a false 404 repeats a write or gives a refusal that the next attempt lacks. The objects that `hasForeignObject` looks up
-were read back before the backup that lists them was written. `archive` only makes reads that retry.
+**Cost.** Objects are deleted 30 s later. A backup takes `retry_timeout` if a listing still has a deleted file that it needs to read.
 
-**Tests.** `TestStaleReadReleasesNoObjectOfAnAbandonedBackup` and `TestStaleReadOfAManifestFileAbandonsNoBackup`.
+**Limit.** A store that hides an old key from two requests in a row, which is beyond the visibility delay that `retry_timeout` bounds, still has these effects.
+
+**Tests.** `TestStaleReadReleasesNoObjectOfAnAbandonedBackup`, `TestStaleReadOfAManifestFileAbandonsNoBackup`, `TestOneBackupBetweenFailuresReleasesNoObject`,
+`TestStaleListingReleasesNoObjectOfAnAbandonedBackup` and `TestStaleListingHidesNoBackupFromARestore`.

@@ -16,6 +16,8 @@ const (
 	abandonedKeyPrefix = "abandoned-"
 	// listingTimeoutFactor multiplies the retry timeout, because listings can lag behind reads.
 	listingTimeoutFactor = 4
+	// confirmationDelay precedes the repeat of a request whose stale answer would lose data.
+	confirmationDelay = 200 * time.Millisecond
 )
 
 // objectOwners has, for each object of a backup, the entry with which it expires: its own or its manifest file's.
@@ -27,11 +29,16 @@ func (s *Service) getExpiry() catalog.Expiry {
 	return s.catalog.State().GetExpiry(time.Now().UnixNano())
 }
 
-// hasAnyObject reports whether the bucket has the object of one of ids.
+// hasAnyObject reports whether the bucket has the object of one of ids. It takes two 404s of each for their absence.
 func (s *Service) hasAnyObject(ctx context.Context, ids map[model.CopyID]bool) (bool, error) {
-	for id := range ids {
-		if exists, err := s.objects.HasKeyPerURL(ctx, []string{tier.GetObjectKey(id)}); err != nil || exists {
-			return exists, err
+	for _, delay := range []time.Duration{0, confirmationDelay} {
+		if err := admission.Sleep(ctx, delay); err != nil {
+			return false, err
+		}
+		for id := range ids {
+			if exists, err := s.objects.HasObject(ctx, tier.GetObjectKey(id), 0); err != nil || exists {
+				return exists, err
+			}
 		}
 	}
 	return false, nil
@@ -142,7 +149,8 @@ func (s *Service) copyAbandonedBackup(ctx context.Context, abandoned *source) er
 	})
 }
 
-// loadRetainedObjects sets s.retainedObjects. It reads each of retainedFiles once.
+// loadRetainedObjects sets s.retainedObjects. It reads each of retainedFiles once. One listing can be stale, so the
+// files of the previous call count too.
 func (s *Service) loadRetainedObjects(ctx context.Context, retainedFiles []file) (err error) {
 	previous, ownersByFile := s.getRetainedObjects(), map[file]objectOwners{}
 	for _, retainedFile := range retainedFiles {
@@ -152,6 +160,10 @@ func (s *Service) loadRetainedObjects(ctx context.Context, retainedFiles []file)
 			}
 		}
 	}
+	for _, retainedFile := range s.lastRetainedFiles {
+		ownersByFile[retainedFile] = previous[retainedFile]
+	}
+	s.lastRetainedFiles = retainedFiles
 	s.retainedObjects.Store(&ownersByFile)
 	return nil
 }
@@ -190,8 +202,8 @@ func (s *Service) getRetainedObjects() map[file]objectOwners {
 	return nil
 }
 
-// IsObjectRetained reports whether, as of the last successful Write, the copy of an abandoned backup needs an object.
-// It does so until the object's rows are past retention.
+// IsObjectRetained reports whether, as of the last two successful Writes, the copy of an abandoned backup needs an
+// object. It does so until the object's rows are past retention.
 func (s *Service) IsObjectRetained(id model.CopyID) bool {
 	for _, owners := range s.getRetainedObjects() {
 		if owner := owners[id]; owner != nil && !s.getExpiry().Includes(owner) {

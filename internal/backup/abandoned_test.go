@@ -30,14 +30,27 @@ func startReliableObjectStore(t *testing.T) *objstore.Client {
 	return objects
 }
 
-// startObjectStoreWithStaleRead also returns a function after which the next read of a key with suffix gets 404.
-func startObjectStoreWithStaleRead(t *testing.T) (objects *objstore.Client, hideKeyOnce func(suffix string)) {
+// startObjectStoreWithStaleAnswer also returns a function after which the next read of a key gets 404 or, with
+// isListing, the next listing that has the key omits it.
+func startObjectStoreWithStaleAnswer(
+	t *testing.T, isListing bool,
+) (objects *objstore.Client, hideKeyOnce func(key string)) {
 	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
 	requireSuccess(t, err)
-	var hiddenSuffix atomic.Pointer[string]
+	var hiddenKey atomic.Pointer[string]
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if suffix := hiddenSuffix.Load(); suffix != nil && r.Method == http.MethodGet &&
-			strings.HasSuffix(r.URL.Path, *suffix) && hiddenSuffix.CompareAndSwap(suffix, nil) {
+		switch key := hiddenKey.Load(); {
+		case key == nil || r.Method != http.MethodGet:
+		case isListing && r.URL.Query().Has("list-type"):
+			recorder := httptest.NewRecorder()
+			simulator.ServeHTTP(recorder, r)
+			listing := recorder.Body.String()
+			if strings.Contains(listing, ">"+*key+"<") && hiddenKey.CompareAndSwap(key, nil) {
+				listing = strings.ReplaceAll(listing, *key, "other")
+			}
+			_, _ = io.WriteString(w, listing)
+			return
+		case !isListing && strings.HasSuffix(r.URL.Path, "/"+*key) && hiddenKey.CompareAndSwap(key, nil):
 			w.WriteHeader(http.StatusNotFound)
 			_, _ = io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
 			return
@@ -46,13 +59,13 @@ func startObjectStoreWithStaleRead(t *testing.T) (objects *objstore.Client, hide
 	}))
 	t.Cleanup(server.Close)
 	t.Cleanup(func() {
-		if suffix := hiddenSuffix.Load(); suffix != nil {
-			t.Errorf("no request has read key=%s", *suffix)
+		if key := hiddenKey.Load(); key != nil {
+			t.Errorf("no answer has had key=%s", *key)
 		}
 	})
 	objects, err = objstore.New(objstore.Options{URL: server.URL, RetryTimeout: 3 * time.Second})
 	requireSuccess(t, err)
-	return objects, func(suffix string) { hiddenSuffix.Store(&suffix) }
+	return objects, func(key string) { hiddenKey.Store(&key) }
 }
 
 func (c *testCluster) getManifestKey() string {
@@ -112,7 +125,9 @@ func TestObjectsOfAnAbandonedBackupAreRetainedUntilTheyExpire(t *testing.T) {
 		}
 	}
 	requireSuccess(t, objects.Delete(t.Context(), abandonedKeyPrefix+original.lastWritten.getKey()))
-	requireSuccess(t, nextPlanner.Write(t.Context()))
+	for range 2 {
+		requireSuccess(t, nextPlanner.Write(t.Context()))
+	}
 	if nextPlanner.IsObjectRetained(1) {
 		t.Error("an object is retained after the deletion of the backup's copy")
 	}
@@ -164,18 +179,23 @@ func TestReturnedDirectoriesBackUpAfterAnExpiry(t *testing.T) {
 }
 
 func TestStaleReadReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
-	for _, staleFile := range []string{"copy", "manifest", "backup"} {
+	for _, staleFile := range []string{"copy", "manifest", "backup", "object"} {
 		t.Run(staleFile, func(t *testing.T) {
 			t.Parallel()
-			objects, hideKeyOnce := startObjectStoreWithStaleRead(t)
+			objects, hideKeyOnce := startObjectStoreWithStaleAnswer(t, false)
 			original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
 			original.addObjects(t, 1, 2, 3)
 			original.archivePart(t, 2)
 			requireSuccess(t, original.Write(t.Context()))
 			oldCopy.addObjects(t, 1, 2, 4)
-			if staleFile == "backup" {
+			switch staleFile {
+			case "backup":
 				oldCopy.advanceIndex(t, 10)
 				hideKeyOnce(original.lastWritten.getKey())
+			case "object":
+				requireSuccess(t, objects.Delete(t.Context(), original.getManifestKey())) // Only one object is foreign.
+				oldCopy.advanceIndex(t, 10)
+				hideKeyOnce(tier.GetObjectKey(3))
 			}
 			requireSuccess(t, oldCopy.Write(t.Context()))
 			switch staleFile {
@@ -186,7 +206,7 @@ func TestStaleReadReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
 			}
 			nextPlanner := New(oldCopy, objects, oldCopy.checkBucket)
 			requireSuccess(t, nextPlanner.Write(t.Context()))
-			if !nextPlanner.IsObjectRetained(1) || !nextPlanner.IsObjectRetained(2) {
+			if !nextPlanner.IsObjectRetained(1) || staleFile != "object" && !nextPlanner.IsObjectRetained(2) {
 				t.Error("an object of the abandoned backup can be deleted")
 			}
 		})
@@ -194,7 +214,7 @@ func TestStaleReadReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
 }
 
 func TestStaleReadOfAManifestFileAbandonsNoBackup(t *testing.T) {
-	objects, hideKeyOnce := startObjectStoreWithStaleRead(t)
+	objects, hideKeyOnce := startObjectStoreWithStaleAnswer(t, false)
 	c := newTestCluster(t, objects, 1)
 	c.addObjects(t, 1, 2)
 	requireSuccess(t, c.Write(t.Context()))
@@ -203,5 +223,32 @@ func TestStaleReadOfAManifestFileAbandonsNoBackup(t *testing.T) {
 	requireSuccess(t, New(c, objects, c.checkBucket).Write(t.Context()))
 	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
 		t.Errorf("abandoned_files=%v, error=%v, expected none", files, err)
+	}
+}
+
+func TestStaleListingReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
+	objects, hideKeyOnce := startObjectStoreWithStaleAnswer(t, true)
+	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+	original.addObjects(t, 1, 2, 3)
+	requireSuccess(t, original.Write(t.Context()))
+	oldCopy.addObjects(t, 1, 4)
+	requireSuccess(t, oldCopy.Write(t.Context()))
+	hideKeyOnce(abandonedKeyPrefix + original.lastWritten.getKey())
+	requireSuccess(t, oldCopy.Write(t.Context()))
+	if !oldCopy.IsObjectRetained(1) {
+		t.Error("an object of the abandoned backup can be deleted")
+	}
+}
+
+func TestStaleListingHidesNoBackupFromARestore(t *testing.T) {
+	objects, hideKeyOnce := startObjectStoreWithStaleAnswer(t, true)
+	original := newTestCluster(t, objects, 1)
+	for id := range model.PartID(2) {
+		original.addObjects(t, id+1)
+		requireSuccess(t, original.Write(t.Context()))
+	}
+	hideKeyOnce(original.lastWritten.getKey())
+	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the newest backup", summary, err)
 	}
 }

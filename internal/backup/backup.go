@@ -53,6 +53,8 @@ type Service struct {
 	mutex sync.Mutex // Serializes Write.
 	// lastWritten is the last backup that this node wrote, or zero.
 	lastWritten file
+	// lastRetainedFiles is the last argument of loadRetainedObjects.
+	lastRetainedFiles []file
 	// retainedObjects has the objects that each copy of an abandoned backup lists. Write replaces the map.
 	retainedObjects atomic.Pointer[map[file]objectOwners]
 }
@@ -89,10 +91,12 @@ func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, m
 			markerKeys = append(markerKeys, object.Key)
 		}
 	})
-	slices.SortFunc(files, func(left, right file) int {
-		return cmp.Or(cmp.Compare(left.clusterID, right.clusterID), cmp.Compare(left.catalogIndex, right.catalogIndex))
-	})
+	slices.SortFunc(files, compareFiles)
 	return files, markerKeys, err
+}
+
+func compareFiles(left, right file) int {
+	return cmp.Or(cmp.Compare(left.clusterID, right.clusterID), cmp.Compare(left.catalogIndex, right.catalogIndex))
 }
 
 func (s *Service) deleteFiles(ctx context.Context, files []file) error {

@@ -127,7 +127,7 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
 		return nil, err
 	}
-	files, markerKeys, err := s.listFiles(ctx, keyPrefix)
+	files, markerKeys, err := s.listFilesTwice(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -145,6 +145,20 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 		}
 	}
 	return sources, nil
+}
+
+// listFilesTwice returns the union of two listings of all backups, because a restore cannot be repeated with a newer one.
+func (s *Service) listFilesTwice(ctx context.Context) (files []file, markerKeys []string, err error) {
+	if files, markerKeys, err = s.listFiles(ctx, keyPrefix); err != nil {
+		return nil, nil, err
+	}
+	if err := admission.Sleep(ctx, confirmationDelay); err != nil {
+		return nil, nil, err
+	}
+	laterFiles, laterMarkerKeys, err := s.listFiles(ctx, keyPrefix)
+	files = append(files, laterFiles...)
+	slices.SortFunc(files, compareFiles)
+	return slices.Compact(files), append(markerKeys, laterMarkerKeys...), err
 }
 
 // readSource succeeds for a damaged backup, so that it does not prevent the restore of another cluster.

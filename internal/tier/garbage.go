@@ -96,7 +96,10 @@ func (m *Mover) runBackups(ctx context.Context) {
 	}
 }
 
+// writeBackup releases garbage only at the second success in a row. A backup learns from one listing whether another
+// cluster or backup needs the objects, and that can be stale.
 func (m *Mover) writeBackup(ctx context.Context) error {
+	previousLeaseTime := m.lastBackupLeaseTime.Swap(0)
 	if m.options.WriteBackup == nil || !m.isPlanner() {
 		m.setBackupFailure(nil)
 		return nil
@@ -107,7 +110,8 @@ func (m *Mover) writeBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.backupLeaseTime.Store(int64(leaseTime))
+	m.lastBackupLeaseTime.Store(int64(leaseTime))
+	m.backupLeaseTime.Store(max(m.backupLeaseTime.Load(), previousLeaseTime))
 	m.store.metrics.backups.Inc()
 	return nil
 }

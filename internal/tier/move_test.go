@@ -292,3 +292,24 @@ func TestObjectsAreDeletedOnlyAfterBackup(t *testing.T) {
 		t.Errorf("the planner still reports failure=%q", failure)
 	}
 }
+
+func TestOneBackupBetweenFailuresReleasesNoObject(t *testing.T) {
+	var callCount atomic.Int64
+	options := MoverOptions{BackupInterval: testPollInterval, WriteBackup: func(context.Context) error {
+		if callCount.Add(1)%2 == 0 { // As if a stale listing had omitted the marker of a restore.
+			return nil
+		}
+		return errors.New("another cluster has restored this one")
+	}}
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	locations, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold)
+	requireSuccess(t, err)
+	c.nodes[0].store.Abandon(t.Context(), locations)
+	c.advanceTime(time.Hour)
+	endCount := callCount.Load() + 4
+	c.waitUntil("two backups have succeeded", func() bool { return callCount.Load() > endCount })
+	requireSuccess(t, c.nodes[0].deleteGarbageObjects(t.Context()))
+	if c.countStoredCopies() != 1 || len(c.state.ListGarbage()) != 1 {
+		t.Errorf("the object was deleted; garbage=%+v", c.state.ListGarbage())
+	}
+}

@@ -38,8 +38,8 @@ type MoverOptions struct {
 	// ObjectScrubPath, if set, is the file that keeps this node's progress in the scrub of objects across restarts.
 	ObjectScrubPath string
 	// WriteBackup, if set, is called on the planner every BackupInterval (default 30 s). An object is then deleted only
-	// after a successful call that began after its Garbage.ObsoleteAt, so the newest backup never lists a deleted
-	// object.
+	// after two successful calls in a row that began after its Garbage.ObsoleteAt, so the newest backup never lists a
+	// deleted object.
 	WriteBackup    func(context.Context) error
 	BackupInterval time.Duration
 	// IsObjectRetained, if set, postpones the deletion of an object. It is called only after a successful WriteBackup.
@@ -65,7 +65,9 @@ type Mover struct {
 	refusedTenants  atomic.Pointer[[]string]  // The planner's last throttledTenants.
 	unverifiedBytes atomic.Int64              // Of the files that this node has not verified since its start.
 	backupFailure   atomic.Pointer[error]     // Of this node's last backup as the planner.
-	backupLeaseTime atomic.Int64              // The lease time at the start of this node's last backup.
+	backupLeaseTime atomic.Int64              // Earlier garbage is released. See writeBackup.
+	// lastBackupLeaseTime is the lease time at the start of this node's last backup, or zero if that has failed.
+	lastBackupLeaseTime atomic.Int64
 
 	// Reconcile and then the scrubber of files use these.
 	unverifiedCopies []localCopy
