@@ -30,7 +30,11 @@ leader without the catalog was rejected: it would stop backlogs in clusters that
 restore, and current batches, pay nothing. A restore gets 503 after 20 s while a shard has no reachable leader, and has to be repeated.
 
 **Open.** Rows are stored again if equal ones need not be a retry, such as logs with times in whole seconds. Without its ID, such a batch is the same as a new one
-with equal lines. A node that has not reached the catalog since the import, and then becomes a leader, still lacks it.
+with equal lines. A node that has not reached the catalog since the import, and then becomes a leader, still lacks it. A partly restored batch is compared only in the
+current decoder version, and a source that 0.2.0 derived differently is another origin.
+
+`restore_by_0_3_0_recognizes_no_resend` is open too. That release does not mark the parts that it imports, and merges them with its own. Searching all cold parts
+is the first version above, which dropped new batches. Its test is `TestRowsThatRelease030HasRestoredAreFound`.
 
 **Tests.** `TestColdTierOnSimulator`, `TestStoredRowStandsForOneEqualRow`, `TestReplicasRemoveOnlyTheUniqueRestoredRows`,
 `TestRestoredRowsOfAnOlderDecoderVersionAreFound`, `TestRetainedRowsOfAnOlderDecoderVersionAreFound`,

@@ -2,12 +2,14 @@ package tier
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -120,4 +122,15 @@ func TestDamagedManifestFileHidesNoOtherRestoredRows(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func TestRowsThatRelease030HasRestoredAreFound(t *testing.T) {
+	c, pointTime := restorePoints(t, MoverOptions{}, "host")
+	c.listLiveParts()[0].Level = 1 // That release keeps the level that the part had in the backup.
+	count, violation := c.countRestoredRows("host", pointTime)
+	requireSuccess(t, violation)
+	if count != 1 {
+		violation = fmt.Errorf("row_count=%d, expected 1", count)
+	}
+	knownbugtest.ExpectFailure(t, "restore_by_0_3_0_recognizes_no_resend", violation)
 }
