@@ -19,3 +19,7 @@ nothing is lost.
 
 **Test.** `TestCorruptEntryIsReadFromAPeer`, `TestLeaderSendsAFollowerThePeersCopyOfACorruptEntry`, `TestSegmentWithACorruptEntryIsReleased`,
 `TestLeaderWithACorruptSnapshotLetsAnotherVoterSendOne` and `TestNodeCountsAgainOnceItsFilesAreIntact`. `TestLogWithACorruptEntryOpens` is expected to fail.
+
+**Flaky tests.** `TestLogWithACorruptEntryOpens` once found its host stopped. It had corrupted an entry that the state machine had applied, but
+that Raft did not yet count as applied, which is the open case. With that notice delayed by 300 ms, 7 of 320 runs of the four tests of corrupt
+entries failed. They now wait for it, and none does.

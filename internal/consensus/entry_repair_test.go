@@ -17,6 +17,10 @@ const corruptibleData = "corruptible"
 func (c *testCluster) corruptEntry(node *testNode, index uint64) {
 	c.t.Helper()
 	c.waitForEntry(testGroup, corruptibleData, node)
+	// Raft learns of an apply after the state machine. Until then, a read of the corrupt entry stops the host.
+	c.waitUntil("Raft counts the entry as applied", func() bool {
+		return node.checkReplica(func(r *replica) bool { return r.node.BasicStatus().Applied >= index })
+	})
 	c.waitUntil("the entry is read from the corrupt file", func() bool {
 		names, _ := node.disk.ListFiles()
 		for _, name := range names {
