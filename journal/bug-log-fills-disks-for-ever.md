@@ -16,3 +16,5 @@ segments for reuse. They now count toward the reserve.
 
 **Test.** `TestLeaderRefusesBatchesThatWouldFillBothFollowers`, `TestAssess`, `TestSpareLogSegmentsCountTowardTheReserve`,
 `TestSpareSegmentsAreReported`.
+
+The last two fail without their fix. Neither noticed a Raft host that does not pass the report on; `TestStalledGroupDoesNotPinTheLog` now does.

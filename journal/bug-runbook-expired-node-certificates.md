@@ -10,3 +10,5 @@ healthy peer.
 **Fix.** The status has the problem `node_certificate` and is not safe. A node that is not registered names its last failed handshake first.
 
 **Test.** `TestExpiryOfANodeCertificateIsFound`, `TestReadinessNamesARefusedCertificate` and a case of the health assessment.
+
+Each fails without its fix. None had noticed a node that omits the expiry from its failures; `TestStatusNamesAnExpiredNodeCertificate` does.

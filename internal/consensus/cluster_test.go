@@ -89,6 +89,7 @@ type testNode struct {
 	listenAddress atomic.Value
 	host          atomic.Pointer[Host] // Nil while the node is stopped.
 	machines      sync.Map
+	spareBytesSum atomic.Int64 // Of all calls of Options.OnSpareChange.
 }
 
 type testCluster struct {
@@ -166,6 +167,7 @@ func (n *testNode) open() (*Host, error) {
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
 		ElectionTimeout: n.cluster.electionTimeout, StampPath: n.getStampPath(),
 		IsNodeLost: isLost, IsNodeRetired: isLost,
+		OnSpareChange: func(sizeBytes int64) { n.spareBytesSum.Add(sizeBytes) },
 		ListNodes: func() (peers []model.Peer) {
 			for peer := range n.cluster.witnessedPeers.Range {
 				peers = append(peers, peer.(model.Peer))

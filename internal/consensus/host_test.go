@@ -276,6 +276,7 @@ func TestStalledGroupDoesNotPinTheLog(t *testing.T) {
 		c.waitUntil("the log shrinks", func() bool {
 			return len(node.host.Load().log.ListSegments()) <= minRetainedSegments+1
 		})
+		c.waitUntil("the released segments are reported as spare", func() bool { return node.spareBytesSum.Load() > 0 })
 	}
 	for _, node := range c.nodes {
 		node.stop()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/node"
@@ -26,6 +27,35 @@ func TestExpiryOfANodeCertificateIsFound(t *testing.T) {
 			t.Errorf("ca_file=%s: a certificate of 1 hour is valid after 2", caFile)
 		}
 	}
+}
+
+// A node alone makes no connection, like one whose connections predate the expiry.
+func TestStatusNamesAnExpiredNodeCertificate(t *testing.T) {
+	pair := createKeyPairWithExpiry(t, time.Now().Add(-time.Hour))
+	options := node.Options{
+		Name: "alone", DataDirectory: t.TempDir(), Config: config.Default(), MemoryBytes: 2 << 30,
+		HTTPAddress: porttest.ReserveAddress(t), GRPCAddress: porttest.ReserveAddress(t),
+		RPCAddress: porttest.ReserveAddress(t), Logger: slog.New(slog.DiscardHandler),
+	}
+	options.Config.Security.NodeTLS = config.MutualTLS{KeyPair: pair, CAFile: pair.CertificateFile}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		if err := node.Run(t.Context(), options); err != nil {
+			t.Error(err)
+		}
+	})
+	connection, err := client.New(client.Options{URLs: []string{"http://" + options.HTTPAddress}})
+	requireSuccess(t, err)
+	defer connection.Close()
+	requireSuccess(t, connection.InitializeCluster(t.Context(), 3, 3))
+	waittest.WaitForSuccess(t, time.Minute, func() error {
+		status, err := connection.GetStatus(t.Context())
+		if err == nil && !strings.Contains(string(status.Body), `"node_certificate"`) {
+			return fmt.Errorf("status=%s, expected the problem node_certificate", status.Body)
+		}
+		return err
+	})
 }
 
 func TestReadinessNamesARefusedCertificate(t *testing.T) {

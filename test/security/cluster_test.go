@@ -47,10 +47,14 @@ func requireSuccess(t *testing.T, err error) {
 
 // createKeyPair writes a self-signed certificate for 127.0.0.1, which is also its own authority.
 func createKeyPair(t *testing.T) config.KeyPair {
+	return createKeyPairWithExpiry(t, time.Now().Add(time.Hour))
+}
+
+func createKeyPairWithExpiry(t *testing.T, expiryTime time.Time) config.KeyPair {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	requireSuccess(t, err)
 	template := &x509.Certificate{
-		NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true,
+		NotAfter: expiryTime, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true,
 		BasicConstraintsValid: true,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
