@@ -232,6 +232,37 @@ func TestStaleStampFileDoesNotAdmitAnOldDisk(t *testing.T) {
 	c.requireRecovery(intact, rolledBack)
 }
 
+// A virtual machine is reverted to a snapshot that includes its memory, and so the stamp file. The lagging node was
+// stopped throughout, so only the lack of a peer that has kept running prevents an election.
+func TestRevertedStampFileDoesNotAdmitAnOldDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes...)
+	intact, reverted, lagging := c.waitForRoles()
+	intact.waitForStamp(reverted)
+	lagging.stop()
+	reverted.stop()
+	oldDisk := reverted.disk.CloneAfterPowerLoss(c.random)
+	oldStampFile, err := os.ReadFile(reverted.getStampPath())
+	if err != nil {
+		t.Fatal(err)
+	}
+	reverted.start()
+	c.commit(testGroup, "acknowledged")
+	intact.stop()
+	reverted.stop()
+	reverted.disk = oldDisk
+	if err := os.WriteFile(reverted.getStampPath(), oldStampFile, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	lagging.start()
+	reverted.start()
+	reverted.waitForNextPoll(lagging)
+	lagging.waitForNextPoll(reverted)
+	c.expectNoCommit()
+	c.requireRecovery(intact, reverted)
+}
+
 // The lagging node has run since the first boot of the rolled-back node, but was cut off during the commit.
 func TestWitnessWithAnOldStampDoesNotAdmitAnOldDisk(t *testing.T) {
 	for _, testCase := range []struct {

@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+)
+
+// Both running nodes have intact disks and stamp files. They see what they see in
+// TestRevertedStampFileDoesNotAdmitAnOldDisk, where an election would lose an acknowledged entry.
+func TestMajorityThatRestartsTogetherNeedsNoOperator(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes...)
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	missingNode, restartedNodes := c.nodes[0], c.nodes[1:]
+	for _, node := range restartedNodes {
+		node.start()
+	}
+	restartedNodes[0].waitForNextPoll(restartedNodes[1])
+	restartedNodes[1].waitForNextPoll(restartedNodes[0])
+	var violation error
+	c.waitUntil("the group commits, or each replica has only the missing voter left to wait for", func() bool {
+		if c.tryCommit(testGroup, "after") != 0 {
+			violation = nil
+			return true
+		}
+		violation = fmt.Errorf("2 of 3 intact voters run, but wait for node=%s", missingNode.peer.ID)
+		return !slices.ContainsFunc(restartedNodes, func(node *testNode) bool {
+			return !node.checkReplica(func(r *replica) bool {
+				return r.hasVoterReport() && r.rejoin.isUnreachable[missingNode.peer.ID] && !r.isProvenIntact()
+			})
+		})
+	})
+	missingNode.declareLost()
+	c.commit(testGroup, "after the declaration")
+	c.waitForEntry(testGroup, "before", restartedNodes...)
+	knownbugtest.ExpectFailure(t, "restart_waits_for_missing_node", violation)
+}
+
+func TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry(t *testing.T) {
+	c := startCluster(t, 3)
+	intact, rolledBack := rollBackWithoutWitness(c)
+	c.mayDiverge.Store(true)
+	intact.declareLost()
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "after", rolledBack)
+	var violation error
+	if entries := rolledBack.getMachine(testGroup).listEntries(); !slices.Contains(entries, "acknowledged") {
+		violation = fmt.Errorf(`the group continues with entries=%q, which lack "acknowledged"`, entries)
+	}
+	knownbugtest.ExpectFailure(t, "declare_lost_beside_old_disk", violation)
+}
