@@ -13,4 +13,8 @@ snapshot did not. `--tenant ' '` selected the default tenant, because HTTP trims
 unset variable, which all send one to mean the newest epoch. It also missed the usual slip, because curl omits an empty header. So an empty
 ID is an absent one, and each response names the snapshot that it used.
 
-**Test.** `TestEmptyValueSelectsNoDefault`.
+**Conclusion: the HTTP behaviour is not a bug.** The API page of 0.3.0 names `go doc ./client` as a reference, which says of `OriginFilter.Snapshot` that
+"Empty selects the newest epoch", and that client sends `snapshot=` for it. The page promises identical bytes to a read with an ID, and 404 for an unknown ID; an empty
+value names none. A mistaken empty ID has the same bytes as that documented request, so no rule can refuse one and keep the other.
+
+**Tests.** `TestEmptyValueSelectsNoDefault`. `TestEmptySnapshotIDIsAbsent` keeps the documented behaviour.

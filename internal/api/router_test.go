@@ -106,3 +106,14 @@ func TestKeysRotateWithoutRestart(t *testing.T) {
 		expectStatus(oldSecret, 401)
 	})
 }
+
+// The Go client of release 0.3.0 sends an empty ID to select the newest epoch.
+func TestEmptySnapshotIDIsAbsent(t *testing.T) {
+	for _, expectedID := range []string{"", "pinned"} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/origins?snapshot=", nil)
+		request.Header.Set(SnapshotHeader, expectedID)
+		if id, err := GetSnapshotID(request, ""); id != expectedID || err != nil {
+			t.Errorf("id=%q err=%v, expected id=%q", id, err, expectedID)
+		}
+	}
+}

@@ -49,6 +49,12 @@ func (b *Budget) Add(pattern string) error {
 // GetSize returns the approximate number of instructions of the expressions.
 func (b *Budget) GetSize() int { return b.patternBytes + b.repeatedSize }
 
+// EstimateMemoryBytes returns the approximate memory of the compiled expressions.
+func (b *Budget) EstimateMemoryBytes() int64 {
+	const bytesPerInstruction = 128
+	return int64(b.GetSize()) * bytesPerInstruction
+}
+
 // addRepetitions returns the expanded size of node.
 func (b *Budget) addRepetitions(node *syntax.Regexp) int {
 	size := 1

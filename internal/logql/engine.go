@@ -153,7 +153,7 @@ func (p *program) buildScan(
 	}
 	return query.ScanRequest{
 		Signal: model.Logs, Times: times, Filter: logPipeline.filters, Columns: logPipeline.demand.listColumns(),
-		Selector: selectorName, SelectorArgument: wire.Marshal(p.task),
+		Selector: selectorName, SelectorArgument: wire.Marshal(p.task), SelectorRegexBytes: p.log.RegexBytes,
 	}, logPipeline.dropsLines, nil
 }
 

@@ -180,3 +180,30 @@ func TestOnlyTheSeriesDecideOnTheRefusalOfAMetricQuery(t *testing.T) {
 		}
 	}
 }
+
+func TestRegularExpressionsAreReserved(t *testing.T) {
+	controller := querytest.NewBusyController(t)
+	engine := buildLayouts(t, []blocktest.Row{{"time": 1, "service": "api", "body": "a"}}, 1)["log"]
+	for _, format := range []string{
+		`{service_name=~"api|%s"}`, `{service_name="api"} | regexp "(?P<x>%s)"`, `{service_name="api"} | json | x=~"%s"`,
+		`count_over_time({service_name="api"}[1m] | drop x=~"%s")`,
+	} {
+		for pattern, isRefused := range map[string]bool{"a.": false, querytest.LargePattern: true} {
+			ctx, read := controller.Start(t.Context(), admission.Read, "tenant")
+			text := fmt.Sprintf(format, pattern)
+			parsedQuery, err := syntax.Parse(text)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if parsedQuery.Log != nil {
+				_, err = engine.ListEntries(ctx, limitSnapshot, EntryRequest{Query: text, Times: model.AllTime, Limit: 1})
+			} else {
+				err = engine.Evaluate(ctx, limitSnapshot, parsedQuery, Steps{StartNanos: 2, IntervalNanos: 1, Count: 1},
+					true, func(parser.Value) {})
+			}
+			if read.Finish(); model.HasCode(err, model.CodeRateLimited) != isRefused || !isRefused && err != nil {
+				t.Errorf("%s gives err=%v, expected is_refused=%t", text, err, isRefused)
+			}
+		}
+	}
+}

@@ -11,6 +11,10 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
+// passMarginDivisor gives the fraction of the request's limit by which the series of all passes may exceed it while the
+// last is incomplete. Without a margin, the subsets near the limit would be ever smaller.
+const passMarginDivisor = 2 * pendingLimitDivisor
+
 // scanCompactedChunks is scanChunks with one chunk for each compactionKey. Some samples of a series can pack far worse
 // than all of them, so it reads subsets of the series if those so far exceed the limit. Only complete series then count.
 func (r *Reader) scanCompactedChunks(
@@ -50,7 +54,13 @@ func (s *compactingScan) readInPasses(ctx context.Context) (chunks []chunk, err 
 	defer memory.Close()
 	knownTimes := map[xxh3.Uint128]*timeList{}
 	err = runPasses(1<<seriesBucketBits/passDivisor, func(subset seriesSubset) (canDivide bool, err error) {
+		// Beyond roomBytes, the tasks of the scan would wait for memory that only this request can release.
+		roomBytes := s.limitBytes + s.limitBytes/passMarginDivisor - s.reader.chargedBytes
 		added, err := s.readSubset(ctx, subset, func(sizeBytes int) error {
+			if int64(sizeBytes) > roomBytes && subset.end-subset.first > 1 && s.canDivide() {
+				return model.Errorf(model.CodeTooLarge, "subset=%v of the series needs a further pass", subset)
+			}
+			roomBytes -= int64(sizeBytes)
 			return ClassifyRefusal(memory.Reserve(int64(sizeBytes)))
 		})
 		if memory.ReleaseAll(); err != nil {
@@ -86,6 +96,9 @@ func (s *compactingScan) readSubset(
 		return err
 	}
 	maxPendingBytes := s.limitBytes / pendingLimitDivisor
+	if subset != r.subset { // A pass of readInPasses.
+		maxPendingBytes -= s.limitBytes / passMarginDivisor
+	}
 	addPartial := func(partial []byte) error {
 		chunks := make([]chunk, countChunks(partial))
 		if err := parser.parseChunks(chunks, partial); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/dfa"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
 const (
@@ -32,24 +33,35 @@ const (
 type limitedParser struct{ parser.Parser }
 
 func (p limitedParser) ParseExpr(text string) (parser.Expr, error) {
-	if err := checkExpressionSize(text); err != nil {
+	if err := checkExpressionSize(text, new(dfa.Budget)); err != nil {
 		return nil, err
 	}
 	return p.Parser.ParseExpr(text)
 }
 
 func (p limitedParser) ParseMetricSelectors(texts []string) ([][]*labels.Matcher, error) {
-	if err := checkExpressionSize(strings.Join(texts, "\n")); err != nil {
+	if err := checkExpressionSize(strings.Join(texts, "\n"), new(dfa.Budget)); err != nil {
 		return nil, err
 	}
 	return p.Parser.ParseMetricSelectors(texts)
 }
 
-func checkExpressionSize(text string) error {
+// ReserveRegexMemory is kernel.ReserveRegexMemory for the expressions or selectors that a request is about to parse.
+func ReserveRegexMemory(ctx context.Context, texts []string) (release func(), err error) {
+	var patterns dfa.Budget
+	for _, text := range texts {
+		if checkExpressionSize(text, &patterns) != nil {
+			break // The parser reports the error.
+		}
+	}
+	return kernel.ReserveRegexMemory(ctx, patterns.EstimateMemoryBytes())
+}
+
+// checkExpressionSize adds the regular expressions of text to patterns.
+func checkExpressionSize(text string, patterns *dfa.Budget) error {
 	if len(text) > maxExpressionBytes {
 		return fmt.Errorf("the expression has size_bytes=%d, above limit_bytes=%d", len(text), maxExpressionBytes)
 	}
-	var patterns dfa.Budget
 	var item parser.Item
 	operationCount, isInSelector := 0, false
 	for lexer := parser.Lex(text); operationCount <= maxOperationCount; {

@@ -26,6 +26,9 @@ import (
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -359,5 +362,37 @@ func TestRandomQueriesUnderAMemoryLimit(t *testing.T) {
 				t.Errorf("seed=%d %s at %+v gives\n%.600q\nexpected:\n%.600s", seed, text, steps, outcomes, expected)
 			}
 		}
+	}
+}
+
+func TestScanReservesItsRegularExpressions(t *testing.T) {
+	controller, engine := querytest.NewBusyController(t), newRowEngine(buildScrapes(1, 1))
+	for pattern, isRefused := range map[string]bool{"a.": false, querytest.LargePattern: true} {
+		ctx, read := controller.Start(t.Context(), admission.Read, testTenant)
+		_, _, err := newTestReader(engine).Evaluate(ctx, fmt.Sprintf("m{code!~%q}", pattern), Steps{}, 0)
+		if read.Finish(); model.HasCode(err, model.CodeRateLimited) != isRefused || !isRefused && err != nil {
+			t.Errorf("pattern=%q gives err=%v, expected is_refused=%t", pattern, err, isRefused)
+		}
+	}
+}
+
+// A task that lacks memory waits 2 s for it, in vain if its own request holds that memory.
+func TestPassesWaitForNoMemoryOfTheirOwnRequest(t *testing.T) {
+	store := newTestStore()
+	for rows := range slices.Chunk(buildScrapes(4000, 100), 1500) {
+		if err := store.AddPart(false, blocktest.Build(testTenant, model.Metrics, rows...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx, request := scantest.NewControllerWithoutRefusals(t, 1<<20).Start(t.Context(), admission.Read, testTenant)
+	defer request.Finish()
+	uncached := query.NewEngine(query.Options{
+		Transport: store, Catalog: store, Logs: store, Parts: store, CacheBytes: 1,
+	})
+	reader := newTestReader(NewEngine(uncached, Options{}))
+	reader.memory, reader.compactsChunks = admission.NewAccount(ctx), true
+	_, _, err := reader.Evaluate(ctx, "sum(sum_over_time(m[2h]))", Steps{Start: 5e6, End: 5e6}, 0)
+	if !model.HasCode(err, model.CodeTooLarge) {
+		t.Errorf("err=%v, expected CodeTooLarge", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/dfa"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -58,13 +59,18 @@ func (r *Reader) newScanRequests(
 	requests := make([]query.ScanRequest, len(selectors))
 	for index, matchers := range selectors {
 		argument.Matchers = nil
+		var patterns dfa.Budget
 		for _, matcher := range matchers {
 			argument.Matchers = append(argument.Matchers, encodedMatcher{matcher.Type, matcher.Name, matcher.Value})
+			if matcher.Type == labels.MatchRegexp || matcher.Type == labels.MatchNotRegexp {
+				_ = patterns.Add(matcher.Value) // The parser has checked the size.
+			}
 		}
 		requests[index] = query.ScanRequest{
 			Signal: model.Metrics, Times: convertTimeRange(startMillis, endMillis),
 			Filter:   newServiceFilter(findRequiredValue(matchers, jobLabel)),
 			Selector: selectorName, SelectorArgument: wire.Marshal(argument),
+			SelectorRegexBytes: patterns.EstimateMemoryBytes(),
 		}
 	}
 	return requests

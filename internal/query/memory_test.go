@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -291,5 +292,52 @@ func TestRegularExpressionsAreReserved(t *testing.T) {
 		if read.Finish(); model.HasCode(err, model.CodeRateLimited) != isRefused || !isRefused && err != nil {
 			t.Errorf("pattern=%q gives err=%v, expected is_refused=%t", pattern, err, isRefused)
 		}
+	}
+}
+
+// The results that a task holds must leave room for its next chunk beside what the caller retains.
+func TestDividedScanWaitsForNoMemoryOfItsOwn(t *testing.T) {
+	const limitBytes, smallPartCount, partCount = 16 << 20, 63, 127
+	store := scantest.NewStore(nil)
+	for index := range partCount {
+		if err := store.AddPart(false, blocktest.Build("tenant", model.Logs, blocktest.Row{"time": 1 + index})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store})
+	engine.RegisterSelector("padded", func([]byte) (Selector, error) {
+		return Selector{Reduce: func(_ context.Context, rows *block.Block) ([]byte, error) {
+			if rows.GetTimes()[0] <= smallPartCount { // These let the batches grow.
+				return []byte{0}, nil
+			}
+			return make([]byte, limitBytes/64), nil
+		}}, nil
+	})
+	ctx, read := scantest.NewControllerWithoutRefusals(t, limitBytes).Start(t.Context(), admission.Read, "tenant")
+	defer read.Finish()
+	resultCount := 0
+	err := errors.Join(read.Reserve(limitBytes), engine.ScanReduced(ctx,
+		catalog.Snapshot{Tenant: "tenant", Epoch: scantest.Epoch},
+		ScanRequest{Signal: model.Logs, Times: model.AllTime, Selector: "padded", ResponseBytes: limitBytes / 16},
+		func([]byte) error { resultCount++; return nil }))
+	if err != nil || resultCount != partCount {
+		t.Errorf("result_count=%d err=%v, expected %d results", resultCount, err, partCount)
+	}
+}
+
+// The search for the times of a block must not count toward the limit of a request that is close to it.
+func TestBlockIsHalvedBesideWhatTheCallerRetains(t *testing.T) {
+	const limitBytes, rowCount = 1 << 20, 64
+	rows := make([]blocktest.Row, rowCount)
+	for index := range rows {
+		rows[index] = blocktest.Row{"time": 1 + index, "attr.text": fmt.Sprint(index, strings.Repeat("x", limitBytes/rowCount))}
+	}
+	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Logs, rows...)})
+	ctx, actualCount := startLimitedRead(t, limitBytes), 0
+	err := errors.Join(admission.Reserve(ctx, limitBytes), engine.Scan(ctx, memorySnapshot,
+		ScanRequest{Signal: model.Logs, Times: model.AllTime},
+		func(source *block.Block) error { actualCount += source.RowCount; return nil }))
+	if err != nil || actualCount != rowCount {
+		t.Errorf("row_count=%d err=%v, expected %d rows", actualCount, err, rowCount)
 	}
 }

@@ -161,6 +161,8 @@ type ScanRequest struct {
 	// AfterEpoch, unless it is nil, excludes the rows of that earlier epoch. The scan fails with CodeGone once merges
 	// have replaced the parts that were flushed since, which takes at least catalog.RecentEpochLifetime.
 	AfterEpoch *catalog.Epoch
+	// SelectorRegexBytes is the memory of the regular expressions in SelectorArgument, which each node reserves.
+	SelectorRegexBytes int64
 	// ResponseBytes, if positive, is about how much all nodes together should send at once. The scan is then slower.
 	ResponseBytes int64
 }

@@ -47,6 +47,7 @@ func (e *Engine) ScanReduced(
 	program, err := e.compileShape(snapshot, scan.Shape{
 		Signal: request.Signal, Conditions: conditions, Columns: columns, Distinct: request.Distinct,
 		Selector: request.Selector, SelectorArgument: request.SelectorArgument,
+		SelectorRegexBytes: request.SelectorRegexBytes,
 	})
 	if err != nil {
 		return err

@@ -15,8 +15,9 @@ import (
 // of a log range or of the times. Only what the caller retains counts against the limit of the request.
 
 const (
-	// serialResponseDivisor gives the fraction of the request's limit at which a serial task stops.
-	serialResponseDivisor = 16
+	// taskResponseDivisor gives the fraction of the request's limit at which the task of a divided step stops. A larger
+	// response would hold the memory for which the task's next chunk waits.
+	taskResponseDivisor = 32
 	// maxRefusalCount bounds the repetitions of a divided step after CodeRateLimited. Canceled tasks of the same scan
 	// can still hold memory.
 	maxRefusalCount = 6
@@ -30,7 +31,7 @@ type scanSteps struct {
 	responseBytes int64 // ScanRequest.ResponseBytes.
 
 	isDivided    bool // Memory is short, so each step has a limit of its own.
-	isSerial     bool // See dispatch.Task.ResponseBytes.
+	isSerial     bool // See dispatch.Task.IsSerial.
 	refusalCount int  // Since the last successful step.
 	backoff      admission.Backoff
 }
@@ -67,9 +68,10 @@ func (s *scanSteps) readUnits(ctx context.Context, units []dispatch.Unit, times 
 func (s *scanSteps) readHalves(ctx context.Context, unit dispatch.Unit, times model.TimeRange, refusal error) error {
 	whole := []dispatch.Unit{unit}
 	whole[0].Blocks = nil // The cache key of the times has no blocks.
-	oldest, _, oldestErr := s.findFirstRows(ctx, times, whole, kernel.Page{Limit: 1})
-	newest, _, newestErr := s.findFirstRows(ctx, times, whole, kernel.Page{Limit: 1, Descending: true})
-	s.memory.ReleaseAll()
+	stepContext, step, finish := s.startStep(ctx)
+	oldest, _, oldestErr := step.findFirstRows(stepContext, times, whole, kernel.Page{Limit: 1})
+	newest, _, newestErr := step.findFirstRows(stepContext, times, whole, kernel.Page{Limit: 1, Descending: true})
+	finish()
 	if err := cmp.Or(oldestErr, newestErr); err != nil {
 		return err
 	} else if oldest.IsEmpty() || oldest.Start >= newest.End-1 {
@@ -108,18 +110,25 @@ func (s *scanSteps) fetchStep(
 	ctx context.Context, units []dispatch.Unit, times model.TimeRange,
 ) ([]dispatch.Response, error) {
 	work := dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{times}}
-	if s.isSerial {
-		work.ResponseBytes = admission.GetRequestLimit(ctx) / serialResponseDivisor
-	}
 	if s.isDivided {
-		var request *admission.Request
-		ctx, request = admission.StartChild(ctx)
-		defer request.Finish()
+		work.ResponseBytes, work.IsSerial = admission.GetRequestLimit(ctx)/taskResponseDivisor, s.isSerial
 	}
-	step := *s.coordinator
-	step.memory = admission.NewAccount(ctx)
-	defer step.memory.Close()
+	ctx, step, finish := s.startStep(ctx)
+	defer finish()
 	return step.dispatch(ctx, work)
+}
+
+// startStep returns a coordinator whose memory finish releases. If s.isDivided, it has a limit of its own.
+func (s *scanSteps) startStep(ctx context.Context) (_ context.Context, step *coordinator, finish func()) {
+	finishChild := func() {}
+	if s.isDivided {
+		var child *admission.Request
+		ctx, child = admission.StartChild(ctx)
+		finishChild = child.Finish
+	}
+	step = new(*s.coordinator)
+	step.memory = admission.NewAccount(ctx)
+	return ctx, step, func() { step.memory.Close(); finishChild() }
 }
 
 // visitStep returns the units that the responses for unitCount units report as unread.
@@ -127,9 +136,6 @@ func (s *scanSteps) visitStep(
 	ctx context.Context, unitCount int, responses []dispatch.Response,
 ) (unread []dispatch.Unit, err error) {
 	s.refusalCount, s.backoff = 0, admission.Backoff{}
-	if s.responseBytes > 0 {
-		s.batchUnits = scaleBatch(unitCount, responses, s.responseBytes)
-	}
 	memory := admission.NewWorkingAccount(ctx)
 	defer memory.Close()
 	memory.AddAllocated(measureResponses(responses))
@@ -137,5 +143,8 @@ func (s *scanSteps) visitStep(
 		unread, err = visitPartials(ctx, responses, s.visit)
 		return err
 	})
+	if s.responseBytes > 0 {
+		s.batchUnits = scaleBatch(unitCount-len(unread), responses, s.responseBytes)
+	}
 	return unread, err
 }

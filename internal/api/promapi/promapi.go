@@ -87,6 +87,11 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	}
 	err = func() error {
 		defer c.reader.Close() // Before the write, which a slow client can delay.
+		release, err := promquery.ReserveRegexMemory(ctx, slices.Concat(request.Form["query"], request.Form["match[]"]))
+		defer release()
+		if err != nil {
+			return err
+		}
 		return c.reader.Run(func() error {
 			c.body, c.warnings, c.infos = []byte(successPrefix), nil, nil
 			return serve(c)

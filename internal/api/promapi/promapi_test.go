@@ -377,3 +377,13 @@ func TestHeldEpochIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestRegularExpressionsAreReservedBeforeParsing(t *testing.T) {
+	router := newRouter(querytest.NewBusyController(t))
+	for pattern, expectedStatus := range map[string]int{"a.": 200, querytest.LargePattern: 429} {
+		text := fmt.Sprintf(`label_replace(vector(1), "x", "y", "z", %q)`, pattern) // It needs no scan.
+		if response := sendRequest(router, "query", "query", text); response.Code != expectedStatus {
+			t.Errorf("%s gives status=%d body=%s, expected %d", text, response.Code, response.Body, expectedStatus)
+		}
+	}
+}

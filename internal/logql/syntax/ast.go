@@ -23,6 +23,8 @@ type Query struct {
 type LogQuery struct {
 	Matchers []*labels.Matcher
 	Stages   []Stage
+	// RegexBytes is the memory of the regular expressions of the parsed text, up to the end of this query.
+	RegexBytes int64
 }
 
 // Grouping selects the labels of result series.

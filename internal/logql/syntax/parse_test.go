@@ -60,6 +60,7 @@ func TestParseStages(t *testing.T) {
 			continue
 		}
 		expectedQuery := &LogQuery{Matchers: []*labels.Matcher{a.Matcher}, Stages: []Stage{expected}}
+		expectedQuery.RegexBytes = parsedQuery.Log.RegexBytes // An estimate, which is not part of the tree.
 		if difference := cmp.Diff(expectedQuery, parsedQuery.Log, treeComparers); difference != "" {
 			t.Errorf("%s (-expected +actual):\n%s", text, difference)
 		}

@@ -100,6 +100,7 @@ func (s *scanner) readLogQuery(depth int) (query LogQuery) {
 		query.Matchers = s.readSelector()
 	}
 	query.Stages = append(query.Stages, s.readStages()...)
+	query.RegexBytes = s.patterns.EstimateMemoryBytes()
 	return query
 }
 
@@ -175,6 +176,7 @@ func (s *scanner) readRangeAggregation() *RangeAggregation {
 		result.Offset = s.readDuration()
 	}
 	result.Log.Stages = append(result.Log.Stages, s.readStages()...)
+	result.Log.RegexBytes = s.patterns.EstimateMemoryBytes()
 	s.expect(")")
 	if isWithout := s.acceptKeyword("without"); isWithout || s.acceptKeyword("by") {
 		result.Grouping = &Grouping{IsWithout: isWithout}

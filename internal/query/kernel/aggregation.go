@@ -124,7 +124,7 @@ func compileMeasure(signal model.Signal, measure Measure) (result compiledMeasur
 // CheckConditions enforces the limits on all conditions of one request, whose compilation cannot be interrupted.
 // It returns the approximate memory of their regular expressions.
 func CheckConditions(conditions []Condition) (regexBytes int64, err error) {
-	const maxConditionCount, maxRegexCount, bytesPerInstruction = 4096, 512, 128
+	const maxConditionCount, maxRegexCount = 4096, 512
 	var patterns dfa.Budget
 	regexCount := 0
 	for _, condition := range conditions {
@@ -141,7 +141,7 @@ func CheckConditions(conditions []Condition) (regexBytes int64, err error) {
 			"the filters have condition_count=%d and regex_count=%d in all; the limits are %d and %d",
 			len(conditions), regexCount, maxConditionCount, maxRegexCount)
 	}
-	return int64(patterns.GetSize()) * bytesPerInstruction, nil
+	return patterns.EstimateMemoryBytes(), nil
 }
 
 // CompilePredicates calls CompilePredicate for each of conditions, which CheckConditions has accepted.

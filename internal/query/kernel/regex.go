@@ -39,6 +39,13 @@ func CompileRegex(pattern string) (*Regex, error) {
 	return r, err
 }
 
+// ReserveRegexMemory accounts for sizeBytes of compiled expressions until release is called, which it must be after an
+// error too. They do not count toward the limit of the request, so the only error is CodeRateLimited.
+func ReserveRegexMemory(ctx context.Context, sizeBytes int64) (release func(), err error) {
+	memory := admission.NewWorkingAccount(ctx)
+	return memory.Close, memory.Reserve(min(sizeBytes, admission.GetRequestLimit(ctx)/4))
+}
+
 // Match reports whether text contains a match. Without an automaton, it calls admission.YieldOrAbort.
 func (r *Regex) Match(ctx context.Context, text []byte) bool {
 	for _, requiredText := range r.requiredStrings {

@@ -55,7 +55,7 @@ func (w *worker) forEachChunk(
 	if slices.ContainsFunc(chunks, func(c chunk) bool { return c.openedPart != nil && c.isCold }) {
 		concurrency = max(2*concurrency, minColdConcurrency)
 	}
-	if w.ResponseBytes > 0 {
+	if w.IsSerial {
 		concurrency = 1
 	}
 	copyCount := int64(1)

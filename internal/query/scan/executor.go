@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -70,12 +71,13 @@ func (e *Executor) HandleTask(ctx context.Context, _ model.Peer, request []byte)
 	if err := wire.Unmarshal(work.Shape, &source); err != nil {
 		return nil, err
 	}
-	program, err := e.Compile(source)
+	regexBytes, _ := source.measureRegexes() // Compile reports the error.
+	release, err := kernel.ReserveRegexMemory(ctx, regexBytes)
+	defer release()
 	if err != nil {
 		return nil, err
 	}
-	release, err := program.ReserveMemory(ctx)
-	defer release()
+	program, err := e.Compile(source)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -28,6 +27,8 @@ type Shape struct {
 	// SelectsRecordedPoints gives staleness markers no values, and omits from an aggregate the rows that are no points.
 	// It needs model.Version040.
 	SelectsRecordedPoints bool `cbor:",omitempty"`
+	// SelectorRegexBytes is the memory of the regular expressions in SelectorArgument. Release 0.3.0 ignores it.
+	SelectorRegexBytes int64 `cbor:",omitempty"`
 }
 
 // Program is a compiled shape. It is immutable.
@@ -60,7 +61,7 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 			source.Signal)
 	}
 	var err error
-	if p.regexBytes, err = kernel.CheckConditions(source.listConditions()); err != nil {
+	if p.regexBytes, err = source.measureRegexes(); err != nil {
 		return nil, err
 	}
 	predicates, err := kernel.CompilePredicates(source.Signal, source.Conditions)
@@ -99,8 +100,13 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 
 // ReserveMemory accounts for the regular expressions of p until release is called, which it must be after an error too.
 func (p *Program) ReserveMemory(ctx context.Context) (release func(), err error) {
-	memory := admission.NewWorkingAccount(ctx)
-	return memory.Close, memory.Reserve(min(p.regexBytes, admission.GetRequestLimit(ctx)/4))
+	return kernel.ReserveRegexMemory(ctx, p.regexBytes)
+}
+
+// measureRegexes returns the memory of all regular expressions without compiling them, or the error of a limit.
+func (s *Shape) measureRegexes() (sizeBytes int64, err error) {
+	sizeBytes, err = kernel.CheckConditions(s.listConditions())
+	return sizeBytes + s.SelectorRegexBytes, err
 }
 
 // listConditions returns the conditions of the filter and of all measures.
