@@ -8,4 +8,4 @@
 
 **Fix.** The cells are summed once for each version.
 
-**Test.** None asserts it, because tests assert no speed. `TestStallOfAnUnhealthyInstanceDuringAScaleOutIsNoRecovery` covers the result.
+**Test.** `TestStallCheckAddsABoundedNumberOfCellsForEachInstance` counts the cells that the check adds.

@@ -160,7 +160,7 @@ func (a *analysis) verifyReplacements(ctx context.Context) error {
 	if len(task.Services) == 0 {
 		return nil
 	}
-	services, err := stopStep.runOnOwners(ctx, a.reader, task)
+	services, err := a.runStopStep(ctx, task)
 	a.possiblyStalledServices = services
 	if len(services) > 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("Instances of %s stopped delivering as new ones started, and "+
@@ -195,7 +195,7 @@ func (a *analysis) retireScaledDownServices(ctx context.Context, task servicesTa
 	if len(task.Services) == 0 {
 		return nil, nil
 	}
-	services, err := stopStep.runOnOwners(ctx, a.reader, task)
+	services, err := a.runStopStep(ctx, task)
 	for index := range a.coverage {
 		signalCoverage := &a.coverage[index]
 		if signalCoverage.SilentCount > 0 && slices.Contains(services, signalCoverage.Service) {

@@ -21,7 +21,15 @@ const (
 	minSilentCellCount = 2
 )
 
-var stopStep = remoteStep[string]{method: "investigate.stops.1", run: reader.selectServicesByStops}
+var stopStep = stopCheck{remoteStep[string]{method: "investigate.stops.2", run: reader.selectServicesByStops}}
+
+// stopCheck is a step that is registered together with the read of its instanceStops.CallCounts.
+type stopCheck struct{ remoteStep[string] }
+
+func (s stopCheck) register(e *Engine) {
+	s.remoteStep.register(e)
+	callCountRead.register(e)
+}
 
 // instanceStops describes the silent or the replaced origins of a service.
 type instanceStops struct {
@@ -34,6 +42,26 @@ type instanceStops struct {
 	HasUnlistedHosts bool `cbor:"5,keyasint,omitempty"`
 	// HasSuccessors reverses the burden of proof: the stops count as ends unless the rate has fallen evidently.
 	HasSuccessors bool `cbor:"6,keyasint,omitempty"`
+	// CallCounts has the calls of the service's callers in the first cells of getGrid, or is nil.
+	CallCounts []int64 `cbor:"7,keyasint,omitempty"`
+
+	addedCellCount int // Counts the work of addCells, for tests.
+}
+
+// getGrid returns the cells in which the rates are compared. It is zero if they are too few or too many.
+func (s *instanceStops) getGrid() summary.Grid {
+	stepNanos := minute
+	if s.EndTime-s.Times.Start <= 30*minute {
+		stepNanos = summary.BucketNanos
+	}
+	times := model.TimeRange{
+		Start: model.FloorTime(s.Times.Start-trendNanos, stepNanos),
+		End:   model.FloorTime(min(s.Times.End+stopComparisonNanos, s.EndTime-summary.BucketNanos), stepNanos),
+	}
+	if times.IsEmpty() || times.End-times.Start > 2*day {
+		return summary.Grid{}
+	}
+	return summary.NewGrid(times, stepNanos)
 }
 
 // limitToDelivered keeps the spans that have yet to arrive from counting as a fall of the rate.
@@ -58,28 +86,18 @@ func (s *instanceStops) addOrigins(signalCoverage *coverage.Coverage) {
 // with HasSuccessors those whose successors have not.
 func (r reader) selectServicesByStops(ctx context.Context, task servicesTask) (services []string, _ error) {
 	for _, service := range task.Services {
-		stops, stepNanos := task.Stops[service], minute
-		if stops.EndTime-stops.Times.Start <= 30*minute {
-			stepNanos = summary.BucketNanos
-		}
-		times := model.TimeRange{
-			Start: model.FloorTime(stops.Times.Start-trendNanos, stepNanos),
-			End: model.FloorTime(min(stops.Times.End+stopComparisonNanos, stops.EndTime-summary.BucketNanos),
-				stepNanos),
-		}
-		if times.IsEmpty() || times.End-times.Start > 2*day {
+		stops := task.Stops[service]
+		grid := stops.getGrid()
+		if grid.CellCount == 0 {
 			continue
 		}
-		request := rollup.Request{
-			Services: []string{service}, Grids: summary.Grids{summary.NewGrid(times, stepNanos)},
-			Tables: summary.Instances,
-		}
+		request := rollup.Request{Services: []string{service}, Grids: summary.Grids{grid}, Tables: summary.Instances}
 		err := r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
 			isSelected := stops.hasShiftedTraffic
 			if stops.HasSuccessors {
 				isSelected = stops.hasLostTraffic
 			}
-			if isSelected(rollups.Instances, times, stepNanos) {
+			if isSelected(rollups.Instances, grid.GetTimes(), grid.StepNanos) {
 				services = append(services, service)
 			}
 			return nil
@@ -138,7 +156,7 @@ func (s *instanceStops) listRateChanges(
 	if s.HasSuccessors { // A host with later records has only paused.
 		maxEndCell = min(maxEndCell, int((s.Times.End-times.Start)/stepNanos)+1)
 	}
-	cellsByVersion := sumCellsByVersion(instances, cellCount)
+	cellsByVersion := s.sumCellsByVersion(instances, cellCount)
 	stoppedInstances := slices.DeleteFunc(slices.Clone(instances), func(instance summary.Instance) bool {
 		return endCells[instance.Host] > maxEndCell || instance.EndCell < minEndCell ||
 			!s.HasUnlistedHosts && !slices.Contains(s.Hosts, instance.Host)
@@ -151,9 +169,9 @@ func (s *instanceStops) listRateChanges(
 		}
 	}
 	getCount := func(cell *summary.InstanceCell) int64 { return cell.RequestCount }
-	totals := sumInstanceCounts(instances, cellCount, getCount)
+	totals, callCounts := sumInstanceCounts(instances, cellCount, getCount), s.CallCounts
 	if slices.Max(totals) == 0 {
-		getCount = func(cell *summary.InstanceCell) int64 { return cell.LogCount }
+		getCount, callCounts = func(cell *summary.InstanceCell) int64 { return cell.LogCount }, nil
 		totals = sumInstanceCounts(instances, cellCount, getCount)
 	}
 	findActiveCell := func(cell int) int {
@@ -176,7 +194,7 @@ func (s *instanceStops) listRateChanges(
 		endCell := min(stopCell+1+comparedCount, cellCount)
 		beforeCounts, afterCounts := totals[startCell:stopCell], totals[stopCell+1:endCell]
 		endsHarm := s.HasSuccessors && slices.ContainsFunc(stoppedInstances[:count], func(instance summary.Instance) bool {
-			return hadHarmAtStop(&instance, cellsByVersion[instance.Version][stopCell+1:endCell])
+			return s.hadHarmAtStop(&instance, cellsByVersion[instance.Version][stopCell+1:endCell])
 		})
 		stoppedInstances = stoppedInstances[count:]
 		if s.HasSuccessors { // The time without any instance, as between the runs of a job, has no rate.
@@ -189,6 +207,7 @@ func (s *instanceStops) listRateChanges(
 		change := compareRates(totals[max(stopCell-int(trendNanos/stepNanos), firstTrendCell+1):stopCell],
 			beforeCounts, afterCounts)
 		change.stopTime, change.share, change.endsHarm = times.Start+int64(stopCell)*stepNanos, share, endsHarm
+		change.calls = compareCalls(callCounts, totals, startCell, stopCell, endCell)
 		change.laterShare = min(share, share*countRunningInstances(instances, startCell, stopCell)/
 			(countRunningInstances(instances, stopCell+1, endCell)+float64(count)))
 		changes = append(changes, change)
@@ -197,30 +216,33 @@ func (s *instanceStops) listRateChanges(
 }
 
 // sumCellsByVersion returns cellCount cells for each version.
-func sumCellsByVersion(instances []summary.Instance, cellCount int) map[string][]summary.InstanceCell {
+func (s *instanceStops) sumCellsByVersion(instances []summary.Instance, cellCount int) map[string][]summary.InstanceCell {
 	cellsByVersion := map[string][]summary.InstanceCell{}
 	for _, instance := range instances {
 		if cellsByVersion[instance.Version] == nil {
 			cellsByVersion[instance.Version] = make([]summary.InstanceCell, cellCount)
 		}
 		for cell := instance.FirstCell; cell < instance.EndCell; cell++ {
-			cellsByVersion[instance.Version][cell].Add(&instance.Cells[cell])
+			s.addCells(&cellsByVersion[instance.Version][cell], instance.Cells[cell:cell+1])
 		}
 	}
 	return cellsByVersion
 }
 
+func (s *instanceStops) addCells(total *summary.InstanceCell, cells []summary.InstanceCell) {
+	s.addedCellCount += len(cells)
+	for cell := range cells {
+		total.Add(&cells[cell])
+	}
+}
+
 // hadHarmAtStop reports whether the last requests of stopped were much worse than those of its version in laterCells.
 // If that version has none, a release has replaced it.
-func hadHarmAtStop(stopped *summary.Instance, laterCells []summary.InstanceCell) bool {
+func (s *instanceStops) hadHarmAtStop(stopped *summary.Instance, laterCells []summary.InstanceCell) bool {
 	const lastCellCount, minBadCount, minFailureShare, minRatio, minAddedNanos = 12, 10, 0.1, 3, 50e6
 	var last, later summary.InstanceCell
-	for cell := max(stopped.EndCell-lastCellCount, 0); cell < stopped.EndCell; cell++ {
-		last.Add(&stopped.Cells[cell])
-	}
-	for cell := range laterCells {
-		later.Add(&laterCells[cell])
-	}
+	s.addCells(&last, stopped.Cells[max(stopped.EndCell-lastCellCount, 0):stopped.EndCell])
+	s.addCells(&later, laterCells)
 	if last.RequestCount < minBadCount || later.RequestCount == 0 {
 		return false
 	}

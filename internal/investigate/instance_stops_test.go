@@ -130,3 +130,28 @@ func TestStallDuringAScaleOutIsNoReplacement(t *testing.T) {
 		}
 	}
 }
+
+// Each instance has only the cells up to its end, so a read of the later cells of all instances for each stop panics.
+func TestStallCheckAddsABoundedNumberOfCellsForEachInstance(t *testing.T) {
+	const instanceCount, cellCount, maxCellsPerInstance = 2000, 150, 64
+	instances := make([]summary.Instance, instanceCount)
+	for index := range instances {
+		firstCell := index * (cellCount - 10) / instanceCount
+		instances[index] = summary.Instance{
+			Host: fmt.Sprint(index), Cells: make([]summary.InstanceCell, firstCell+10), FirstCell: firstCell, EndCell: firstCell + 10,
+		}
+		for cell := firstCell; cell < firstCell+10; cell++ {
+			instances[index].Cells[cell].RequestCount = 5
+		}
+	}
+	times := model.TimeRange{End: cellCount * summary.BucketNanos}
+	stops := instanceStops{
+		Times: model.TimeRange{Start: times.End / 5, End: times.End * 4 / 5}, EndTime: times.End,
+		HasUnlistedHosts: true, HasSuccessors: true,
+	}
+	changes, _ := stops.listRateChanges(instances, times, summary.BucketNanos)
+	if len(changes) == 0 || stops.addedCellCount == 0 || stops.addedCellCount > maxCellsPerInstance*instanceCount {
+		t.Errorf("change_count=%d added_cell_count=%d, expected some changes and at most %d cells",
+			len(changes), stops.addedCellCount, maxCellsPerInstance*instanceCount)
+	}
+}

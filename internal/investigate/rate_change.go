@@ -22,6 +22,7 @@ type rateChange struct {
 	dispersion   float64 // See estimateDispersion.
 	// endsHarm means that a stopped instance was unhealthy, so that its stall would look like a recovery.
 	endsHarm bool
+	calls    unansweredCalls
 }
 
 // compareRates describes a stop by the counts of the cells before and after it. trendCounts ends as beforeCounts does.
@@ -47,6 +48,9 @@ func compareRates(trendCounts, beforeCounts, afterCounts []float64) (c rateChang
 
 // excludesLoss reports whether the requests of the stopped instances must have gone to the others.
 func (c rateChange) excludesLoss() bool {
+	if c.calls.excludesLoss(c.share) || c.calls.showsLoss(c.share) {
+		return c.calls.excludesLoss(c.share)
+	}
 	isExcluded := func(difference, toleratedRise, noise float64) bool {
 		if c.share < minEvidentShare*c.before { // A further rise shows varying demand, which can hide a loss.
 			difference = max(difference, -difference-toleratedRise, 0)
@@ -66,13 +70,14 @@ func (c rateChange) excludesLoss() bool {
 func (c rateChange) showsLoss() bool { return c.before-c.after > max(c.share/3, c.noise) }
 
 // showsStall reports whether the rate has fallen by more than the demand explains, or at the stop and by the share of
-// the stopped instances. With endsHarm, it is enough that the rate does not exclude such a fall.
+// the stopped instances, or whether that share of the calls is unanswered. With endsHarm, it is enough that the rate
+// does not exclude such a fall.
 func (c rateChange) showsStall() bool {
 	scaleOut := c
 	if scaleOut.share = c.laterShare; c.endsHarm && !scaleOut.excludesLoss() {
 		return true
 	}
-	if c.showsLoss() && c.after < (1-minEvidentShare)*c.before {
+	if c.showsLoss() && c.after < (1-minEvidentShare)*c.before || c.calls.showsLoss(c.laterShare) {
 		return true
 	}
 	isShare := func(fall, noise float64) bool { return fall > max(c.laterShare/2, noise) && fall < 1.5*c.share }

@@ -81,6 +81,7 @@ func TestRatesTellAnEndFromAStall(t *testing.T) {
 	}
 }
 
+// The service has no traced callers, as in the next test.
 func TestScaleDownOfAThinlyUsedServiceIsRetired(t *testing.T) {
 	var violation error
 	if count := (stopScenario{2, 1, 1, false, false}).countSelected(); count < stopTrialCount/2 {
