@@ -14,8 +14,7 @@ source, the newer ends the older only if it carries all its services, which cove
 a service that had only sent spans in its session, and it ended when another worker started although its spans went on. A session now counts in all
 its signals for all its services, and ends as a whole.
 
-**What remains.** If all signals of a session stall and another process of its service then starts on its host, even one that soon closes, that is
-the same data as a restart. The stalled session then ends, as an instance would, and its missing requests can be reported as a cause.
+**What remains.** If all signals of a session stall, [another process of its service](bug-new-process-replaces-stalled-session.md) can pass for its restart.
 
 **Rejected.** Never superseding a derived source leaves every restarted process silent for a day. Requiring a common service of all
 sources does that to an agent whose applications have changed.

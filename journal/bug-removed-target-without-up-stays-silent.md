@@ -12,7 +12,8 @@ a failed scrape also marks every series, and the host's logs can be stalled behi
 **Cost.** A hash for each remote write series, and 12 to 20 bytes for each of its origins in a log entry, from cluster version 4.
 A stall directly after the markers of a share q of the series is taken for an end with probability q^4. Series that end at
 different times, with the last marker for another series than the last sample, and targets that a Collector forwards as
-OTLP, still need `up`.
+OTLP, still need `up` (`forwarded_target_without_up_stays_silent`, `TestMarkersOfAllSeriesEndAnOTLPTargetWithoutUp`). Tracking the series of OTLP was
+not tried: it would add that cost to every OTLP metric, and the sketch is what marks an origin as remote write.
 
 **Test.** `TestMarkersOfAllSeriesEndATargetWithoutUp`, `TestJoinIsIndependentOfGrouping`,
 `TestOriginsHaveNoNewFieldBeforeVersion040`.

@@ -12,11 +12,7 @@ instance but those of the host with its name, which is how a host moves to its o
 
 **Cost.** If a host's replacement sends through such a gateway, the host needs a closure or the evidence of the request rate.
 
-**Open.** A gateway that declares from the first batch of its `X-Source-Id` looks like the agent of a replacement, because a declared batch records no
-hosts. Refusing every declaring successor was rejected on paper: a rollout that moves a service to agents would be `inconclusive`.
-`TestNewDeclaringGatewaySucceedsNoStalledHost` (`new_gateway_replaces_stalled_host`) is an expected failure.
-
-The fix also bars a new instance whose first batch lacked a watermark, as another tester showed (`late_first_watermark_is_no_successor`,
-`TestNewInstanceWithALateFirstWatermarkIsASuccessor`). Dating a carrier by the oldest origin that it has carried should tell the two apart, and was not attempted.
+**Later.** The fix [missed new gateways](bug-new-gateway-replaces-stalled-host.md), and
+[barred a new instance](bug-late-first-watermark-is-no-successor.md).
 
 **Test.** `TestFirstWatermarkOfAGatewaySucceedsNoOtherHost`.

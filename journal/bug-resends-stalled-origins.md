@@ -12,15 +12,10 @@ makes them differ.
 of an instance and its successor, in either direction, and with or without `X-Source-Id`. Only remote write tracks series, so no format changes.
 
 **Cost.** An instance with only metrics is `silent` until it is retired if it ends without a staleness marker or a closure, and its replacement
-uses the other protocol. The same holds for a target that so ends before `finalize-upgrade` while its replacement continues after it, because the protocol is
-recorded only from then. Until then the old rule applies.
+uses the other protocol. Its origins are those of the stall above, so no rule can end only one (`change_of_metrics_protocol_stays_silent`,
+`TestRolloutFromOTLPToRemoteWriteHasASuccessor`).
 
-**Open.** A scrape that a Collector forwards by OTLP, or any before `finalize-upgrade`, has the origin of a new process, and still succeeds the host.
-Telling them apart needs a new field of an origin, which 0.3.0 cannot read; that was not attempted. `TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance`
-(`new_scrape_replaces_stalled_instance`) is an expected failure.
-
-Another tester showed that `finalize-upgrade` also revives targets that were already replaced (`finalize_revives_replaced_targets`,
-`TestTargetThatWasReplacedBeforeTheUpgradeKeepsItsSuccessor`). An epoch lacks the time of that command, which would identify them; adding it was not
-attempted. The fix stays, because a false `no_anomaly` is worse than an `inconclusive` after one upgrade.
+**Later.** The fix [missed scrapes by OTLP](bug-new-scrape-replaces-stalled-instance.md), and
+[revived replaced targets](bug-finalize-revives-replaced-targets.md).
 
 **Test.** `TestRemoteWriteAndOTLPMetricsDoNotSucceedEachOther`.

@@ -10,6 +10,7 @@ of a scale-down: the rate must show that its requests went to the others. A vers
 release, so a rollback keeps its verdict.
 
 **Cost.** After a bad pod is really replaced, a service with few requests is `inconclusive` for 15 minutes. A stall that lasts
-longer than that counts as an end.
+longer than that counts as an end (`long_stall_during_scale_out_counts_as_end`, `TestStallBesideANewInstanceIsVerifiedAfter15Minutes`).
+At a low rate it has the records of that replacement, so any longer wait lengthens the other's `inconclusive` as much.
 
 **Test.** `TestStallOfAnUnhealthyInstanceDuringAScaleOutIsNoRecovery`.

@@ -15,10 +15,7 @@ Shards join the spread origins of several gateways every 10 s, and keep no list 
 for its spread batches, so a reader knows every sender that can have carried such an origin: those that spread a batch in its last 2 minutes,
 and any without a name that has spread its service. The origin ends once all of them have declared.
 
-**Open.** If one of those goes on without watermarks, the origin stays `silent`, even if that gateway never carried it
-(`spread_origins_of_several_gateways_stay_silent`). The stored origin is then the same as one that this gateway has stalled. A list of senders
-in each origin would multiply the tables by the number of gateways, and a filter of them would end origins by chance.
-`TestSpreadOriginOfDeclaringGatewaysEndsBesideAnAnonymousOne` is an expected failure.
+A [later fix](bug-spread-origins-of-several-gateways-stay-silent.md) excludes the gateways that never carried it.
 
 **Cost.** 24 bytes in a cached view for each of those senders.
 

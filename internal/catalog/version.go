@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -92,3 +93,6 @@ func (s *State) GetUpgradeTime() int64 { return s.getScalars().UpgradeTime }
 // GetVersion040Time returns when an upgrade reached model.Version040, in Unix nanoseconds. It is zero before that, and
 // in a cluster that started at that version or a later one.
 func (s *State) GetVersion040Time() int64 { return s.getScalars().Version040Time }
+
+// GetVersion040LeaseTime returns the reading of the lease clock at GetVersion040Time, or zero.
+func (s *State) GetVersion040LeaseTime() time.Duration { return s.getScalars().Version040LeaseTime }

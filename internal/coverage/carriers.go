@@ -77,6 +77,8 @@ func (v *partitionView) endSpreadOrigins(c *epochClock, service *serviceView, me
 			}
 			if v.haveSendersDeclared(service, member.instance, model.Signal(signal), senders) {
 				j.end(c.Silence[signal].getQuietTime(&member.origins[signal]))
+				member.isOpen = member.isOpen && (len(member.declarations) > 0 ||
+					slices.ContainsFunc(member.judgements[:], func(j *judgement) bool { return j != nil && j.isOpen() }))
 			}
 		}
 	}
@@ -109,48 +111,122 @@ func (v *partitionView) haveSendersDeclared(
 	if hasCarriers && !hasUnknownSender {
 		return true
 	}
-	// A shard has joined spread batches of several senders, which can be any that spread batches at that time.
+	// A shard has joined spread batches of several senders, which can be any in its filter that spread batches then.
 	candidateCount := 0
 	for key, delivery := range v.spreadSenders[signal].values {
-		if origin.LastDelivery.Sub(delivery) <= LatenessBound {
+		if origin.LastDelivery.Sub(delivery) <= LatenessBound && origin.CanHaveSender(key) {
 			if candidateCount++; !hasDeclared(key) {
 				return false
 			}
 		}
 	}
-	return candidateCount > 0 && origin.LastDelivery != 0 && !service.anonymousSignals.contains(signal)
+	return candidateCount > 0 && origin.LastDelivery != 0 &&
+		(!service.anonymousSignals.contains(signal) || !origin.CanHaveSender(0))
 }
 
-// markFormerCarriers sets isFormerCarrier on the members without origins of their own.
-func (v *partitionView) markFormerCarriers(members []judgedInstance) {
-	var senders map[progress.Sender]bool
+// setCarriedAges sets carriedAge on the members without origins of their own.
+func (v *partitionView) setCarriedAges(members []judgedInstance) {
+	var firstTimes map[carrierKey]int64
 	for index := range members {
 		member := &members[index]
 		if member.origins != nil {
 			continue
 		}
-		if senders == nil {
-			senders = listOriginSenders(members)
+		if firstTimes == nil {
+			firstTimes = listCarriedFirstTimes(members)
 		}
-		member.isFormerCarrier = slices.ContainsFunc(member.declarations, func(current declaration) bool {
-			key := shard.GetSender(model.StreamKey{Source: member.name, Signal: current.signal})
-			_, hasSpread := v.spreadSenders[current.signal].values[key]
-			return hasSpread || senders[key]
-		})
+		addCarrier := func(key carrierKey) {
+			if firstTime, exists := firstTimes[key]; exists {
+				member.carriedAge = max(member.carriedAge, member.firstTime-firstTime)
+			}
+		}
+		for _, current := range member.declarations {
+			sender := shard.GetSender(model.StreamKey{Source: member.name, Signal: current.signal})
+			addCarrier(carrierKey{sender, current.signal})
+			if _, hasSpread := v.spreadSenders[current.signal].values[sender]; hasSpread {
+				addCarrier(carrierKey{0, current.signal}) // It can be among the senders that a shard has joined.
+			}
+		}
 	}
 }
 
-func listOriginSenders(members []judgedInstance) map[progress.Sender]bool {
-	senders := map[progress.Sender]bool{}
+type carrierKey struct {
+	sender progress.Sender
+	signal model.Signal
+}
+
+// listCarriedFirstTimes returns the lowest firstTime of the members that each sender has carried without watermarks.
+// It is zero for a member that can be a successor by itself, so that one process does not count twice.
+func listCarriedFirstTimes(members []judgedInstance) map[carrierKey]int64 {
+	firstTimes := map[carrierKey]int64{}
 	for index := range members {
-		for signal := range members[index].origins {
-			senders[members[index].origins[signal].Sender] = true
+		member := &members[index]
+		firstTime := member.firstTime
+		if member.isRunning() || member.newestTime-member.firstTime >= int64(maxOverlap) {
+			firstTime = 0
 		}
-		for _, current := range members[index].carriers {
-			senders[current.sender] = true
+		addCarrier := func(key carrierKey) {
+			if lowestTime, exists := firstTimes[key]; !exists || firstTime < lowestTime {
+				firstTimes[key] = firstTime
+			}
+		}
+		for signal := range member.origins {
+			if origin := &member.origins[signal]; !origin.IsZero() {
+				addCarrier(carrierKey{origin.Sender, model.Signal(signal)})
+			}
+		}
+		for _, current := range member.carriers {
+			addCarrier(carrierKey{current.sender, current.signal})
 		}
 	}
-	return senders
+	return firstTimes
+}
+
+// isOlderCarrier reports whether the instance is a source that has carried an instance which started too early to succeed
+// former. It is then no further process, but it can be the agent of the host of former.
+func (i *judgedInstance) isOlderCarrier(former *judgedInstance) bool {
+	return former.getHost() != i.name && i.firstTime-i.carriedAge <= former.newestTime-former.getMaxOverlap()
+}
+
+// getFirstHost returns the host of the service in the first stream of the instance that has one, or zero.
+func (i *instance) getFirstHost() shard.HostHash {
+	for index := range i.declarations {
+		if host := i.declarations[index].firstHost; host != 0 {
+			return host
+		}
+	}
+	return 0
+}
+
+// setHostAges sets hostHash and hostAge, if a member is open and has stopped.
+func setHostAges(members []judgedInstance) {
+	if !slices.ContainsFunc(members, func(member judgedInstance) bool { return member.isOpen && member.hasStopped() }) ||
+		!slices.ContainsFunc(members, func(member judgedInstance) bool { return member.getFirstHost() != 0 }) {
+		return
+	}
+	firstTimes := make(map[shard.HostHash]int64, len(members))
+	firstTimes[shard.SeveralHosts] = 0
+	for index := range members {
+		member := &members[index]
+		if member.hostHash = member.getFirstHost(); member.hostHash == 0 || member.origins != nil {
+			member.hostHash = shard.HashHost(member.getHost())
+		}
+		if firstTime, exists := firstTimes[member.hostHash]; !exists || member.firstTime < firstTime {
+			firstTimes[member.hostHash] = member.firstTime
+		}
+	}
+	for index := range members {
+		if member := &members[index]; member.origins == nil && member.getFirstHost() != 0 {
+			member.hostAge = member.firstTime - firstTimes[member.hostHash]
+		}
+	}
+}
+
+// isGatewayOfOtherHosts reports whether the instance is a source that declares watermarks for several hosts, or for
+// another host than that of former which started too early to succeed it.
+func (i *judgedInstance) isGatewayOfOtherHosts(former *judgedInstance) bool {
+	return former.hostHash != i.hostHash && former.getHost() != i.name &&
+		i.firstTime-i.hostAge <= former.newestTime-former.getMaxOverlap()
 }
 
 func listDeclaringSenders(members []judgedInstance) map[progress.Sender]declaringSender {

@@ -33,6 +33,7 @@ type declaration struct {
 	watermark                                         int64
 	firstTime                                         int64 // Of the service, in the source, or if isAnonymous in the session.
 	delivery, lateDelivery                            progress.Tick
+	firstHost                                         shard.HostHash // Of the service, in the stream.
 	signal                                            model.Signal
 	carriesService, isClosed, isSuperseded, isDelayed bool
 	isAnonymous                                       bool
@@ -51,7 +52,7 @@ func (d *declaration) appendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, byte(d.signal),
 		wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed, d.isAnonymous))
 	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.lastIndex,
-		d.sessionHash)
+		d.sessionHash, uint64(d.firstHost))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(d.firstTime))
 }
@@ -61,7 +62,7 @@ func (d *declaration) read(reader *wire.Reader) {
 	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed, &d.isAnonymous)
 	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
 	d.lateDelivery, d.lastIndex = progress.Tick(reader.ReadUvarint()), reader.ReadUvarint()
-	d.sessionHash = reader.ReadUvarint()
+	d.sessionHash, d.firstHost = reader.ReadUvarint(), shard.HostHash(reader.ReadUvarint())
 	d.watermark, d.firstTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
 }
 
@@ -343,7 +344,10 @@ func appendGroup(changes []byte, signal model.Signal, group progress.Run) []byte
 func (s source) appendDeclaration(
 	changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress,
 ) []byte {
-	state.firstTime, state.carriesService = service.FirstTime, stream.FindService(service.Name) != nil
+	state.firstTime = service.FirstTime
+	if carried := stream.FindService(service.Name); carried != nil {
+		state.carriesService, state.firstHost = true, carried.FirstHost
+	}
 	if stream.IsAnonymous {
 		var exists bool
 		state.sessionHash = xxh3.HashString(stream.Key.Session)
@@ -432,7 +436,7 @@ func (l *changeLog) appendHeader(header *shard.Header) bool {
 	return true
 }
 
-// appendBatch returns false for a batch that closes its stream, or adds a stream or a service to a declaring source.
+// appendBatch returns false for a batch that closes its stream, or changes the streams or services of a declaring source.
 func (l *changeLog) appendBatch(header *shard.Header) bool {
 	owner := l.sources[header.Stream.Source]
 	if header.IsClosed || (owner == nil && header.DeclaresStream()) {
@@ -449,11 +453,7 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return false
 	}
 	stream := owner.streams[index]
-	isNewService := func(name string) bool {
-		service := stream.FindService(name)
-		return service == nil || header.Times.Start < service.FirstTime
-	}
-	if stream.IsDeclared != header.DeclaresStream() || slices.ContainsFunc(header.Services, isNewService) {
+	if stream.IsDeclared != header.DeclaresStream() || stream.IsDeclared && len(stream.ListChangedServices(header)) > 0 {
 		return false
 	}
 	if !stream.IsDeclared {

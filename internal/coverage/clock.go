@@ -30,6 +30,8 @@ type epochClock struct {
 	// Silence is the clock of each signal for all that is inferred from silence. It stays at the start of the store's
 	// own outage or refusals until senders have retried. Only declared watermarks hold beyond it.
 	Silence [model.SignalCount]clock `cbor:"2,keyasint"`
+	// Version040Tick is when an upgrade reached model.Version040, if that precedes the epoch, and otherwise zero.
+	Version040Tick progress.Tick `cbor:"3,keyasint,omitempty"`
 }
 
 func newClock(snapshot catalog.Snapshot) epochClock {

@@ -29,10 +29,15 @@ type testCluster struct {
 
 func newTestCluster(t testing.TB, nodeCount int, logs []shard.History) *testCluster {
 	t.Helper()
+	return newClusterAtVersion(t, nodeCount, logs, model.MaxClusterVersion)
+}
+
+func newClusterAtVersion(t testing.TB, nodeCount int, logs []shard.History, version model.ClusterVersion) *testCluster {
+	t.Helper()
 	c := &testCluster{t: t, state: catalog.NewState(), logs: logs}
 	c.apply(
 		catalog.Command{Initialize: &catalog.InitializeCommand{
-			Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}, ClusterVersion: model.MaxClusterVersion,
+			Cluster: catalog.Cluster{ID: 1, ShardCount: len(logs)}, ClusterVersion: version,
 		}},
 	)
 	for index := range nodeCount {

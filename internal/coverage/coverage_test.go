@@ -37,8 +37,10 @@ type sender struct {
 	gateway                          string // The named source of its spread batches.
 	source                           string // Of its stream, if that is not its host.
 	isHeartbeat, isLate, isAnonymous bool
-	isRemoteWrite                    bool
-	sharedShardCount                 int // If set, the batches rotate over the shared sources of this many shards.
+	isBeforeVersion040               bool // Its origins do not track their senders.
+	isRemoteWrite, isScrape          bool
+	carriedHost                      shard.HostHash // Of its batches with watermarks.
+	sharedShardCount                 int            // If set, the batches rotate over the shared sources of this many shards.
 }
 
 func (s sender) getHeader(second int) *shard.Header {
@@ -56,14 +58,15 @@ func (s sender) getHeader(second int) *shard.Header {
 	header.Times = model.TimeRange{Start: getTime(second), End: getTime(second) + 1}
 	if s.isDeclared {
 		header.Services, header.IsLate = []string{service}, s.isLate
+		header.ServiceHosts = []shard.HostHash{s.carriedHost}
 		return header
 	}
 	builder, origin := progress.NewBuilder(), progress.Origin{
 		Service: []byte(service), Instance: []byte(s.host + s.process), HostLength: len(s.host),
 		Progress: progress.New(getTime(second), header.ReceiveTime, header.Delivery),
 	}
-	if s.isRemoteWrite {
-		origin.Progress = newRemoteWriteProgress(getTime(second), header)
+	if s.isRemoteWrite || s.isScrape {
+		origin.Progress = s.collectSample(getTime(second), header)
 	}
 	origin.IsStale = s.isStale && isLast
 	if s.isLate {
@@ -71,6 +74,9 @@ func (s sender) getHeader(second int) *shard.Header {
 	}
 	if s.gateway != "" {
 		origin.Sender = shard.GetSender(model.StreamKey{Source: s.gateway, Signal: s.signal})
+	}
+	if !s.isBeforeVersion040 {
+		origin.TrackSender()
 	}
 	builder.Add(&origin)
 	header.Origins = builder.Finish()
@@ -80,6 +86,10 @@ func (s sender) getHeader(second int) *shard.Header {
 // newSenderCluster returns three nodes with the batches of senders in four shards.
 func newSenderCluster(t *testing.T, senders []sender) *testCluster {
 	t.Helper()
+	return newTestCluster(t, 3, buildLogs(senders))
+}
+
+func buildLogs(senders []sender) []shard.History {
 	logs := make([]shard.History, 4)
 	for _, s := range senders {
 		for number, second := 0, s.first; second <= s.last; number, second = number+1, second+s.interval {
@@ -103,7 +113,7 @@ func newSenderCluster(t *testing.T, senders []sender) *testCluster {
 			header.Index = uint64(position + 1)
 		}
 	}
-	return newTestCluster(t, 3, logs)
+	return logs
 }
 
 func listStreams(t *testing.T, service *Service, snapshot catalog.Snapshot, filter Filter) []Stream {

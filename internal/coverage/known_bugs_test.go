@@ -34,9 +34,12 @@ func TestWindowIsIncompleteWithoutAFirstLateRecord(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "first_late_record_is_no_gap", violation)
 }
 
-// A gateway without X-Source-Id goes on carrying another host of the service.
+// A gateway without X-Source-Id goes on carrying another host of the service. Host a was first carried before cluster
+// version 4.
 func TestSpreadOriginOfDeclaringGatewaysEndsBesideAnAnonymousOne(t *testing.T) {
-	cluster := newSenderCluster(t, append(newDeclaringGateways(), newRelayed("b", model.Logs, 0, endOfTests)))
+	senders := newDeclaringGateways()
+	senders[1].isBeforeVersion040 = true
+	cluster := newSenderCluster(t, append(senders, newRelayed("b", model.Logs, 0, endOfTests)))
 	cluster.transferOrigins(getTime(1950))
 	var violation error
 	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2100)), "ledger")[0]; !coverage.Complete {
@@ -45,7 +48,7 @@ func TestSpreadOriginOfDeclaringGatewaysEndsBesideAnAnonymousOne(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "spread_origins_of_several_gateways_stay_silent", violation)
 }
 
-// The scrape arrives by OTLP, or before cluster version 4, so its origin does not differ from that of a new process.
+// The scrape arrives before cluster version 4, so its origin does not differ from that of a new process.
 func TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance(t *testing.T) {
 	cluster := newSenderCluster(t, []sender{
 		newRelayed("a", model.Metrics, 0, 1900), newRelayed("10.0.0.1:9100", model.Metrics, 1800, endOfTests),
@@ -57,42 +60,38 @@ func TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "new_scrape_replaces_stalled_instance", violation)
 }
 
-// The gateway has never sent without watermarks, so it does not differ from the agent of a host's replacement.
-func TestNewDeclaringGatewaySucceedsNoStalledHost(t *testing.T) {
-	cluster := newSenderCluster(t, []sender{
-		newRelayed("a", model.Logs, 0, 1900), newDeclaring("gateway", model.Logs, 1915, endOfTests),
-	})
+// The batches are those of a restart.
+func TestNewProcessOfItsHostSucceedsNoStalledSession(t *testing.T) {
+	newSession := func(session string, first, last int) sender {
+		return newDeclaring("a", model.Logs, first, last).with(func(s *sender) { s.session, s.isAnonymous = session, true })
+	}
+	cluster := newSenderCluster(t, []sender{newSession("stalled", 0, 1900), newSession("new", 1910, endOfTests)})
 	var violation error
 	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; coverage.Complete {
-		violation = fmt.Errorf("coverage=%+v does not wait for the stalled host", coverage)
+		violation = fmt.Errorf("coverage=%+v does not wait for the stalled session", coverage)
 	}
-	knownbugtest.ExpectFailure(t, "new_gateway_replaces_stalled_host", violation)
+	knownbugtest.ExpectFailure(t, "new_process_replaces_stalled_session", violation)
 }
 
-// The former target ended before cluster version 4, which records the protocol.
-func TestTargetThatWasReplacedBeforeTheUpgradeKeepsItsSuccessor(t *testing.T) {
+// The origins are those of a host that stalls as the remote write of its metrics begins under another name.
+func TestRolloutFromOTLPToRemoteWriteHasASuccessor(t *testing.T) {
 	cluster := newSenderCluster(t, []sender{
-		newRelayed("a:9100", model.Metrics, 0, 1900),
-		newRelayed("b:9100", model.Metrics, 1890, endOfTests).with(func(s *sender) { s.isRemoteWrite = true }),
+		newRelayed("a", model.Metrics, 0, 1900),
+		newRelayed("b", model.Metrics, 1890, endOfTests).with(func(s *sender) { s.isRemoteWrite = true }),
 	})
 	var violation error
 	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; !coverage.Complete {
-		violation = fmt.Errorf("coverage=%+v waits for the replaced target", coverage)
+		violation = fmt.Errorf("coverage=%+v waits for the replaced host", coverage)
 	}
-	knownbugtest.ExpectFailure(t, "finalize_revives_replaced_targets", violation)
+	knownbugtest.ExpectFailure(t, "change_of_metrics_protocol_stays_silent", violation)
 }
 
-// The source has carried only its own new process without a watermark.
-func TestNewInstanceWithALateFirstWatermarkIsASuccessor(t *testing.T) {
-	carried := sender{
-		host: "b", process: "/7", signal: model.Logs, first: 1880, last: 1880, interval: 5, gateway: "new", source: "new",
-	}
-	declaring := newDeclaring("new", model.Logs, 1885, endOfTests).with(func(s *sender) { s.session = "declared" })
-	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, 1900), carried, declaring})
+func TestStallBesideANewInstanceIsVerifiedAfter15Minutes(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Traces, 0, 1900), newRelayed("b", model.Traces, 1890, endOfTests)})
 	var violation error
-	coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")
-	if !coverages[0].Complete {
-		violation = fmt.Errorf("coverage=%+v waits for the replaced host", coverages[0])
+	coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2900)), "ledger")[0]
+	if coverage.Complete && coverage.ReplacedTimes.IsEmpty() {
+		violation = fmt.Errorf("coverage=%+v has no stop for an investigation to verify", coverage)
 	}
-	knownbugtest.ExpectFailure(t, "late_first_watermark_is_no_successor", violation)
+	knownbugtest.ExpectFailure(t, "long_stall_during_scale_out_counts_as_end", violation)
 }

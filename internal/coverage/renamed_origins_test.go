@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/progress"
@@ -62,10 +63,14 @@ func TestScrapeOfAnInstanceSucceedsOnlyAnotherScrape(t *testing.T) {
 	})
 }
 
-// newRemoteWriteProgress returns the progress of one sample whose series is tracked, as for remote write.
-func newRemoteWriteProgress(recordTime int64, header *shard.Header) (result progress.Progress) {
+// collectSample returns the progress of one sample at cluster version 4.
+func (s sender) collectSample(recordTime int64, header *shard.Header) (result progress.Progress) {
+	name := "load"
+	if s.isScrape {
+		name = "up"
+	}
 	payload, err := otlp.ConvertJSON(model.Metrics, fmt.Appendf(nil, `{"resourceMetrics":[{"scopeMetrics":[{"metrics":`+
-		`[{"name":"load","gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":1}]}}]}]}]}`, recordTime))
+		`[{"name":%q,"gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":1}]}}]}]}]}`, name, recordTime))
 	if err != nil {
 		panic(err)
 	}
@@ -74,7 +79,8 @@ func newRemoteWriteProgress(recordTime int64, header *shard.Header) (result prog
 		panic(err)
 	}
 	for origin := range progress.Collect(batch.Records, progress.Delivery{
-		ReceiveTime: header.ReceiveTime, Tick: header.Delivery, MaxTime: header.ReceiveTime, TracksSeries: true,
+		ReceiveTime: header.ReceiveTime, Tick: header.Delivery, MaxTime: header.ReceiveTime,
+		TracksSeries: s.isRemoteWrite, TracksOTLPScrapes: !s.isRemoteWrite,
 	}).Origins() {
 		result = origin.Progress
 	}
@@ -112,4 +118,42 @@ func TestRemoteWriteAndOTLPMetricsDoNotSucceedEachOther(t *testing.T) {
 			}, 2130, covered,
 		},
 	})
+}
+
+func TestScrapesAndOtherMetricsDoNotSucceedEachOther(t *testing.T) {
+	asScrape := func(s *sender) { s.isScrape = true }
+	asRemoteWrite := func(s *sender) { s.isRemoteWrite = true }
+	stalled, started := newRelayed("a", model.Metrics, 0, 1900), newRelayed("10.0.0.1:9100", model.Metrics, 1800, endOfTests)
+	const covered, silent = "metrics:covered logs:covered", "metrics:silent@1900 silent(a@1900) logs:covered"
+	checkCompleteness(t, []completenessCase{
+		{"both by OTLP", []sender{stalled, started.with(asScrape)}, 2130, silent},
+		{"both by remote write", []sender{stalled.with(asRemoteWrite), started.with(asScrape).with(asRemoteWrite)}, 2130, silent},
+		{"the scrape stalls", []sender{stalled.with(asScrape), started}, 2130, silent},
+		{"scrapes of two protocols", []sender{stalled.with(asScrape), started.with(asScrape).with(asRemoteWrite)}, 2130, silent},
+		{"a rollout of a target", []sender{stalled.with(asScrape), started.with(asScrape)}, 2130, covered},
+	})
+}
+
+// The upgrade is finalized at second 1950. Origins record their protocol only from then.
+func TestFinalizationOfTheUpgradeKeepsEarlierSuccessors(t *testing.T) {
+	trackedTarget := newRelayed("b:9100", model.Metrics, 1955, endOfTests).with(func(s *sender) {
+		s.isRemoteWrite, s.isScrape = true, true
+	})
+	earlierTarget := newRelayed("b:9100", model.Metrics, 1890, 1950)
+	for name, testCase := range map[string]struct {
+		senders    []sender
+		isComplete bool
+	}{
+		"a target was replaced":   {[]sender{newRelayed("a", model.Metrics, 0, 1900), earlierTarget, trackedTarget}, true},
+		"a host stalls later":     {[]sender{newRelayed("a", model.Metrics, 0, 1960), earlierTarget, trackedTarget}, false},
+		"the scrape starts later": {[]sender{newRelayed("a", model.Metrics, 0, 1900), trackedTarget}, false},
+	} {
+		cluster := newClusterAtVersion(t, 3, buildLogs(testCase.senders), model.Version030)
+		cluster.sealEpoch(getTime(1950))
+		cluster.apply(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+		coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]
+		if coverage.Complete != testCase.isComplete {
+			t.Errorf("%s: coverage=%+v, expected complete=%t", name, coverage, testCase.isComplete)
+		}
+	}
 }

@@ -76,6 +76,8 @@ func (j *judgement) getDeliveredTime() int64 {
 	return math.MaxInt64
 }
 
+func (j *judgement) isOpen() bool { return j.state != stateRetired && j.state != stateEnding }
+
 func (j *judgement) retire() {
 	j.state, j.coveredTime, j.isOrderAssumed = stateRetired, math.MaxInt64, false
 }

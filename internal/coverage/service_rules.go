@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // maxOverlap is the longest time for which an instance runs beside its successor.
@@ -29,10 +30,15 @@ type judgedInstance struct {
 	isOpen                bool          // One of its origins has not ended.
 	// isScrapeOfInstance means that it is INSTANCE@SOURCE of an INSTANCE with signals of its own, and so no further process.
 	isScrapeOfInstance bool
-	// isFormerCarrier means that it declares watermarks, and has carried origins without them, so it is no further process.
-	isFormerCarrier bool
-	host            *hostState // Points to the hostStorage of one instance of the host, or is nil.
-	hostStorage     hostState
+	// carriedAge is the time by which the oldest instance that it has carried without watermarks precedes firstTime.
+	carriedAge int64
+	// hostAge is the same for the oldest instance of the host that it carries with watermarks, which is hostHash.
+	hostAge  int64
+	hostHash shard.HostHash
+	// runDuration is set by applySuccessors. It is math.MaxInt64 if the instance, or a chain of its successors, is running.
+	runDuration int64
+	host        *hostState // Points to the hostStorage of one instance of the host, or is nil.
+	hostStorage hostState
 }
 
 // judgementBuffers is the memory that judgeService reuses.
@@ -100,15 +106,16 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	c.applyHosts(buffers)
 	service.markScrapes(buffers.instances)
 	if slices.ContainsFunc(buffers.instances, func(member judgedInstance) bool { return member.hasStopped() }) {
-		v.markFormerCarriers(buffers.instances)
-		applySuccessors(buffers.instances)
+		v.setCarriedAges(buffers.instances)
+		setHostAges(buffers.instances)
+		c.applySuccessors(buffers.instances)
 	}
 }
 
 // markOverdueOrigins sets stateLagging on the origins that are timely only because a silence clock has stopped. They do
 // not become silent, because that permits their retirement while the store can be the cause.
 func (v *partitionView) markOverdueOrigins(service *serviceView, judgedInstances []judgedInstance) {
-	runningClock := epochClock{Reported: v.clock.Reported}
+	runningClock := v.clock
 	for signal := range runningClock.Silence {
 		runningClock.Silence[signal] = v.clock.Reported
 	}
@@ -160,7 +167,7 @@ func (v *partitionView) judgeInstance(
 		instanceJudgement.signals |= 1 << signal
 		instanceJudgement.firstTime, instanceJudgement.newestTime = min(instanceJudgement.firstTime,
 			firstTime), max(instanceJudgement.newestTime, j.newestTime)
-		instanceJudgement.isOpen = instanceJudgement.isOpen || (j.state != stateRetired && j.state != stateEnding)
+		instanceJudgement.isOpen = instanceJudgement.isOpen || j.isOpen()
 		j.instance = member
 		result[signal] = append(result[signal], j)
 		return &result[signal][len(result[signal])-1]
@@ -336,23 +343,43 @@ func (i *judgedInstance) hasStopped() bool {
 	return isOverdue || !i.isOpen
 }
 
-// canSucceed reports whether the instance can be a replacement of former, with one of its signals. Metrics of remote write
-// and of OTLP are not the same signal here, because one process can have both, under names that cannot be matched.
-func (i *judgedInstance) canSucceed(former *judgedInstance) bool {
-	if i.isFormerCarrier && former.isOpen && former.getHost() != i.name {
+// isRunning reports whether the instance is open, and is not a quiet process for which the agent of its host can stand.
+func (i *judgedInstance) isRunning() bool {
+	return i.isOpen && (len(i.declarations) > 0 || i.host == nil || !i.host.isDeclaring || i.quietTime < LatenessBound)
+}
+
+// getMaxOverlap returns the longest time for which the instance can have run beside its successor.
+func (i *judgedInstance) getMaxOverlap() int64 {
+	return min(int64(maxOverlap), (i.newestTime-i.firstTime)/2)
+}
+
+// canSucceed reports whether successor can be a replacement of former, with one of its signals.
+func (c *epochClock) canSucceed(successor, former *judgedInstance) bool {
+	if former.isOpen && (successor.runDuration < former.getMaxOverlap() ||
+		successor.isOlderCarrier(former) || successor.isGatewayOfOtherHosts(former)) {
 		return false
 	}
-	commonSignals := i.signals & former.signals
-	if i.judgements[model.Metrics] != nil && former.judgements[model.Metrics] != nil &&
-		i.origins[model.Metrics].IsRemoteWrite() != former.origins[model.Metrics].IsRemoteWrite() {
+	commonSignals := successor.signals & former.signals
+	if successor.judgements[model.Metrics] != nil && former.judgements[model.Metrics] != nil &&
+		c.haveDifferentTransports(&successor.origins[model.Metrics], &former.origins[model.Metrics]) {
 		commonSignals &^= 1 << model.Metrics
 	}
-	return commonSignals != 0 && (!i.isScrapeOfInstance || former.getSourceIndex() >= 0)
+	return commonSignals != 0 && (!successor.isScrapeOfInstance || former.getSourceIndex() >= 0)
+}
+
+// haveDifferentTransports reports whether two metrics origins differ in their protocol, or only one is a scrape. One
+// process can have both, under names that cannot be matched. Origins record neither before model.Version040, so the
+// successors of that time remain.
+func (c *epochClock) haveDifferentTransports(successor, former *progress.Progress) bool {
+	if c.Version040Tick != 0 && max(former.LastDelivery, successor.FirstDelivery).Sub(c.Version040Tick) <= maxTickSkew {
+		return false
+	}
+	return successor.IsRemoteWrite() != former.IsRemoteWrite() || successor.IsScrape() != former.IsScrape()
 }
 
 // applySuccessors ends each stopped instance that has a successor of its own: one with a common signal that started
-// toward the end of the instance or later, and has outlived it.
-func applySuccessors(judgedInstances []judgedInstance) {
+// toward the end of the instance or later, and has outlived it. A short-lived process that has ended succeeds no open one.
+func (c *epochClock) applySuccessors(judgedInstances []judgedInstance) {
 	members := make([]*judgedInstance, len(judgedInstances))
 	for index := range judgedInstances {
 		members[index] = &judgedInstances[index]
@@ -365,10 +392,16 @@ func applySuccessors(judgedInstances []judgedInstance) {
 	})
 	var available []*judgedInstance // The preceding members that succeed none, by firstTime.
 	for _, member := range members {
+		if member.runDuration = math.MaxInt64; !member.isRunning() {
+			member.runDuration = member.newestTime - member.firstTime
+		}
 		if member.hasStopped() {
-			minFirstTime := member.newestTime - min(int64(maxOverlap), (member.newestTime-member.firstTime)/2)
+			minFirstTime := member.newestTime - member.getMaxOverlap()
 			for index := len(available) - 1; index >= 0 && available[index].firstTime > minFirstTime; index-- {
-				if available[index].canSucceed(member) {
+				if successor := available[index]; c.canSucceed(successor, member) {
+					if successor.firstTime-member.newestTime < int64(LatenessBound) { // Otherwise both are runs of a job.
+						member.runDuration = max(member.runDuration, successor.runDuration)
+					}
 					member.end(member.isOpen)
 					available = slices.Delete(available, index, index+1)
 					break

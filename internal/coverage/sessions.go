@@ -31,11 +31,11 @@ func (c *epochClock) judgeAnonymousSessions(member *instance) (judgements []judg
 		session.judgements[current.signal], session.newestTime = j, max(session.newestTime, j.newestTime)
 		session.signals |= 1 << current.signal
 		session.quietTime = min(session.quietTime, c.Silence[current.signal].Tick.Sub(current.delivery))
-		session.isOpen = session.isOpen || j.state != stateRetired && j.state != stateEnding
+		session.isOpen = session.isOpen || j.isOpen()
 		indexes[position].last = max(indexes[position].last, current.lastIndex)
 	}
 	raiseFirstTimes(sessions, indexes)
-	applySuccessors(sessions)
+	c.applySuccessors(sessions)
 	return judgements
 }
 

@@ -29,8 +29,8 @@ type Delivery struct {
 	IsScraped bool
 	Sender    Sender
 	IsClosed  bool
-	// TracksLateness and TracksSeries add fields that need cluster version 4. TracksSeries is only for metrics.
-	TracksLateness, TracksSeries bool
+	// These add fields that need cluster version 4. TracksSeries is for remote write, and TracksOTLPScrapes for other metrics.
+	TracksLateness, TracksSeries, TracksOTLPScrapes, TracksSenders bool
 }
 
 // Collect returns the progress of each origin of one batch.
@@ -54,9 +54,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			continue
 		}
 		// The race detector makes bytes.Equal read all of two slices of the same memory.
-		isSameMemory := len(rows.Origin) == len(currentOrigin) &&
-			unsafe.SliceData(rows.Origin) == unsafe.SliceData(currentOrigin)
-		if !isSameMemory && !bytes.Equal(rows.Origin, currentOrigin) {
+		if !isSameMemory(rows.Origin, currentOrigin) && !bytes.Equal(rows.Origin, currentOrigin) {
 			current = b.findResource(rows.Origin, &delivery)
 		}
 		currentOrigin = rows.Origin
@@ -72,6 +70,9 @@ func Collect(records *block.Records, delivery Delivery) Run {
 				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)
 				current.IsStale, current.IsClosed, current.Sender = isStale, delivery.IsClosed, delivery.Sender
 				current.series = newSeriesRecord(recordTime, isStale, sketch).series
+				if delivery.TracksSenders {
+					current.TrackSender()
+				}
 			}
 			if isLate {
 				current.LateDelivery = delivery.Tick
@@ -86,7 +87,27 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			}
 		}
 	}
+	if delivery.TracksOTLPScrapes {
+		b.markOTLPScrapes(records, &delivery)
+	}
 	return b.Finish()
+}
+
+// markOTLPScrapes sets isOTLPScrape on the origins of records, all of which b has.
+func (b *Builder) markOTLPScrapes(records *block.Records, delivery *Delivery) {
+	var markedOrigin []byte
+	for rows := range records.SeriesRows() {
+		if isSameMemory(rows.Origin, markedOrigin) {
+			continue
+		}
+		if descriptor, _, _ := block.ParseDescriptor(rows.Series); isUpSeries(descriptor.Name) {
+			b.findResource(rows.Origin, delivery).isOTLPScrape, markedOrigin = true, rows.Origin
+		}
+	}
+}
+
+func isSameMemory(a, b []byte) bool {
+	return len(a) == len(b) && unsafe.SliceData(a) == unsafe.SliceData(b)
 }
 
 // canEndOrigin reports whether the staleness marker of series can end origin. For a host, only that of an isUpSeries

@@ -54,11 +54,14 @@ type Progress struct {
 	LateDelivery Tick
 	series       seriesProgress
 	up           upRecord // The newest. Zero without Delivery.TracksSeries.
-	IsStale      bool     // Every record at NewestTime is a staleness marker. See HaveAllSeriesEnded.
-	IsClosed     bool     // The sender or an operator has stated that no record follows NewestTime.
+	senders      senderFilter
+	IsStale      bool // Every record at NewestTime is a staleness marker. See HaveAllSeriesEnded.
+	IsClosed     bool // The sender or an operator has stated that no record follows NewestTime.
 	// IsTakenOver means that a sender of the record at NewestTime has since begun to declare watermarks. A Run does not
 	// store it. After a Join of different senders, the caller must decide it from what each has carried.
 	IsTakenOver bool
+	// isOTLPScrape means that OTLP has carried an isUpSeries. It is false without Delivery.TracksOTLPScrapes.
+	isOTLPScrape bool
 }
 
 // New returns the progress of one record.
@@ -158,11 +161,13 @@ func (p *Progress) Join(other *Progress) {
 		LastDelivery:       max(p.LastDelivery, other.LastDelivery),
 		LateDelivery:       max(p.LateDelivery, other.LateDelivery),
 		up:                 max(p.up, other.up),
+		senders:            p.senders.union(other.senders),
 		firstSecond:        min(p.firstSecond, other.firstSecond),
 		firstReceiveSecond: min(p.firstReceiveSecond, other.firstReceiveSecond),
 		IsStale:            (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),
 		IsTakenOver:        (p.IsTakenOver && isNewest) || (other.IsTakenOver && isOtherNewest),
 		IsClosed:           (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
+		isOTLPScrape:       p.isOTLPScrape || other.isOTLPScrape,
 	}
 	joinedProgress.series = joinSeries(p, other, joinedProgress.IsStale)
 	if p.Sender == other.Sender {

@@ -31,6 +31,11 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 			}
 			batch.LateDelivery = Tick(rapid.IntRange(0, 2).Draw(t, "lateDelivery"))
 			batch.IsClosed = rapid.Bool().Draw(t, "isClosed")
+			batch.isOTLPScrape = rapid.Bool().Draw(t, "isOTLPScrape")
+			batch.Sender = rapid.SampledFrom([]Sender{0, 0x01020301, 0x04050601}).Draw(t, "sender")
+			if rapid.Bool().Draw(t, "tracksSender") {
+				batch.TrackSender()
+			}
 			expected.Join(&batch)
 			builder := NewBuilder()
 			builder.Add(&Origin{Service: []byte("s"), Instance: []byte("host/1"), HostLength: 4, Progress: batch})
@@ -52,6 +57,9 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 		}
 		tick, upperBound, lowerBound := Tick(rapid.IntRange(0, 250).Draw(t, "queriedTick")), int64(0), int64(0)
 		for _, batch := range batches {
+			if !expected.CanHaveSender(batch.Sender) {
+				t.Fatalf("progress=%+v excludes its sender=%d", expected, batch.Sender)
+			}
 			if batch.LastDelivery < tick {
 				upperBound = max(upperBound, batch.NewestTime)
 			}

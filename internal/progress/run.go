@@ -36,6 +36,8 @@ const (
 	flagLate = 1 << (iota + 21)
 	flagSeries
 	flagUp
+	flagOTLPScrape
+	flagSenderFilter
 )
 
 // Groups iterates over the services and their groups.
@@ -83,7 +85,7 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	o.firstSecond -= uint32(reader.ReadUvarint())
 	o.slots |= reader.ReadUvarint()
 	o.seconds |= reader.ReadUvarint()
-	o.IsStale, o.IsClosed = flags&flagStale != 0, flags&flagClosed != 0
+	o.IsStale, o.IsClosed, o.isOTLPScrape = flags&flagStale != 0, flags&flagClosed != 0, flags&flagOTLPScrape != 0
 	if flags&flagLate != 0 {
 		o.LateDelivery = baseTick + Tick(reader.ReadVarint())
 	}
@@ -95,6 +97,11 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	}
 	if flags&flagUp != 0 {
 		o.up = newUpRecord(o.NewestTime, false) - upRecord(reader.ReadUvarint())
+	}
+	if flags&flagSenderFilter != 0 {
+		if o.TrackSender(); o.Sender == 0 {
+			o.senders = senderFilter(reader.ReadUvarint())
+		}
 	}
 	if flags&flagDeliveries == 0 {
 		return
@@ -131,6 +138,12 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	if o.up != 0 {
 		flags |= flagUp
 	}
+	if o.isOTLPScrape {
+		flags |= flagOTLPScrape
+	}
+	if o.senders != 0 {
+		flags |= flagSenderFilter
+	}
 	newestSecond := toSecond(o.NewestTime)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
 	if flags&flagSender != 0 {
@@ -150,6 +163,9 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	}
 	if flags&flagUp != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(newUpRecord(o.NewestTime, false)-o.up))
+	}
+	if flags&flagSenderFilter != 0 && o.Sender == 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(o.senders))
 	}
 	if flags&flagDeliveries == 0 {
 		return buffer

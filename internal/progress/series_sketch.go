@@ -83,6 +83,9 @@ func joinSeries(a, b *Progress, isStale bool) (result seriesProgress) {
 // IsRemoteWrite reports whether remote write has carried the newest samples, or any up series, at cluster version 4.
 func (p *Progress) IsRemoteWrite() bool { return p.series.samples != 0 || p.up != 0 }
 
+// IsScrape reports whether the origin has had an isUpSeries at cluster version 4, by either protocol.
+func (p *Progress) IsScrape() bool { return p.up != 0 || p.isOTLPScrape }
+
 // HasTargetEnded reports whether a staleness marker has ended the whole target, and so its host.
 func (p *Progress) HasTargetEnded() bool {
 	return p.IsStale && (p.series.markers == 0 || p.series.samples == emptySketch || p.up.isMarker())

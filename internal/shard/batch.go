@@ -159,6 +159,9 @@ func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 	header.IsAnonymous = b.isAnonymous && header.Sequence != 0 && version >= model.Version040
 	if header.DeclaresStream() {
 		header.Services = b.records.Services
+		if version >= model.Version040 && !header.Times.IsEmpty() {
+			header.ServiceHosts = listServiceHosts(b.records.Records, header.Services)
+		}
 		return
 	}
 	// Prometheus sends metadata in requests of its own, which describe no instance.
@@ -177,6 +180,9 @@ func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 		FaultDuration:  b.faultDuration,
 		TracksLateness: b.tracksLateness,
 		TracksSeries:   tracksSeries,
+
+		TracksSenders:     version >= model.Version040 && !b.isAnonymous,
+		TracksOTLPScrapes: version >= model.Version040 && !tracksSeries && header.Stream.Signal == model.Metrics,
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance = header.Stream.Session

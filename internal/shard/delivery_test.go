@@ -178,3 +178,25 @@ func TestBatchIsNotLateWhileTheStoreHasRefusedItsTenant(t *testing.T) {
 		}
 	}
 }
+
+func TestOTLPScrapeAndSenderAreTrackedFromVersion040(t *testing.T) {
+	body, err := otlp.ConvertJSON(model.Metrics, []byte(`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[
+		{"name":"load","gauge":{"dataPoints":[{"timeUnixNano":"1000000000000000000","asInt":1}]}},
+		{"name":"up","gauge":{"dataPoints":[{"timeUnixNano":"1000000000000000000","asInt":1}]}}]}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for version, expected := range map[model.ClusterVersion]bool{model.Version030: false, model.Version040: true} {
+		payload := Payload{Body: body, Options: otlp.Options{Version: otlp.Version, ReceiveTime: 1e18}}
+		batch, err := DecodeBatch(&Metadata{Stream: model.StreamKey{Source: "collector", Signal: model.Metrics}}, payload, body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		batch.setDelivery(1, version)
+		origin := slices.Collect(batch.entry.header.Origins.Origins())[0]
+		if origin.IsScrape() != expected || origin.CanHaveSender(0) == expected || origin.IsRemoteWrite() {
+			t.Errorf("version=%d has progress=%+v, expected new fields: %t", version, origin.Progress, expected)
+		}
+		batch.Discard()
+	}
+}

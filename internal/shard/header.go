@@ -34,6 +34,8 @@ type Header struct {
 	LateCount uint64
 	Services  []string     // Sorted. Set if the batch declares the watermark of its stream.
 	Origins   progress.Run // Set otherwise.
+	// ServiceHosts has an element for each of Services. It is nil without records, and before cluster version 4.
+	ServiceHosts []HostHash
 
 	BodyBytes int64 // Of the payload in the log entry. It is not encoded.
 }
@@ -41,7 +43,8 @@ type Header struct {
 // getSizeBytes returns the approximate memory of the header and its index records.
 func (h *Header) getSizeBytes() int64 {
 	const fixedBytes = 400
-	sizeBytes := fixedBytes + len(h.Stream.Tenant) + len(h.Stream.Source) + len(h.Stream.Session) + len(h.Origins)
+	sizeBytes := fixedBytes + len(h.Stream.Tenant) + len(h.Stream.Source) + len(h.Stream.Session) + len(h.Origins) +
+		4*len(h.ServiceHosts)
 	for _, service := range h.Services {
 		sizeBytes += len(service) + serviceOverheadBytes
 	}
@@ -77,7 +80,8 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
 	buffer = append(buffer,
-		wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate, header.IsAnonymous))
+		wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate, header.IsAnonymous,
+			len(header.ServiceHosts) > 0))
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -96,6 +100,9 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(header.Services)))
 	for _, service := range header.Services {
 		buffer = wire.AppendBytes(buffer, service)
+	}
+	for index := 0; len(header.ServiceHosts) > 0 && index < len(header.Services); index++ {
+		buffer = binary.AppendUvarint(buffer, uint64(header.ServiceHosts[index]))
 	}
 	return wire.AppendBytes(buffer, header.Origins)
 }
@@ -125,10 +132,14 @@ func readHeader(reader *wire.Reader) *Header {
 		}
 		return header
 	}
-	header := readHeaderPrefix(reader)
+	header, hasServiceHosts := readHeaderPrefix(reader)
 	header.Delivery = progress.Tick(reader.ReadUvarint())
 	readTimes(reader, &header.ReceiveTime, &header.Times.Start, &header.Times.End, &header.IndexTime, &header.Watermark)
-	header.Services, header.Origins = readStrings(reader), readRun(reader)
+	header.Services = readStrings(reader)
+	for hasServiceHosts && len(header.ServiceHosts) < len(header.Services) {
+		header.ServiceHosts = append(header.ServiceHosts, HostHash(reader.ReadUvarint()))
+	}
+	header.Origins = readRun(reader)
 	return header
 }
 
@@ -138,7 +149,8 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 		spill := Spill{BeforeTime: spillTime, BeforeTick: math.MaxInt32, IncludesDeclared: true}
 		return &Header{Command: &Command{Spills: []Spill{spill}}}
 	}
-	header, unusedTime := readHeaderPrefix(reader), new(int64)
+	header, _ := readHeaderPrefix(reader)
+	unusedTime := new(int64)
 	readTimes(reader,
 		&header.ReceiveTime, &header.Times.Start, &header.Times.End, &header.IndexTime, unusedTime, &header.Watermark)
 	header.Services = readStrings(reader)
@@ -155,12 +167,13 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 }
 
 // readHeaderPrefix reads the fields with which the header of a batch starts in every version.
-func readHeaderPrefix(reader *wire.Reader) *Header {
-	header := &Header{Stream: readStreamKey(reader)}
-	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate, &header.IsAnonymous)
+func readHeaderPrefix(reader *wire.Reader) (header *Header, hasServiceHosts bool) {
+	header = &Header{Stream: readStreamKey(reader)}
+	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate, &header.IsAnonymous,
+		&hasServiceHosts)
 	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
 	header.LateCount = reader.ReadUvarint()
-	return header
+	return header, hasServiceHosts
 }
 
 func readStrings(reader *wire.Reader) (values []string) {

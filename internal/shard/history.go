@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/klauspost/compress/s2"
@@ -145,8 +146,9 @@ func readRunList(reader *wire.Reader) (list *RunList) {
 
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
+	hasFirstHosts := slices.ContainsFunc(stream.Services, func(service ServiceProgress) bool { return service.FirstHost != 0 })
 	buffer = append(buffer, wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
-		stream.LateDelivery != 0, stream.IsAnonymous))
+		stream.LateDelivery != 0, stream.IsAnonymous, hasFirstHosts))
 	buffer = wire.AppendUvarints(buffer,
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
@@ -157,15 +159,18 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(stream.Services)))
 	for _, service := range stream.Services {
 		buffer = binary.AppendVarint(wire.AppendBytes(buffer, service.Name), service.FirstTime)
+		if hasFirstHosts {
+			buffer = binary.AppendUvarint(buffer, uint64(service.FirstHost))
+		}
 	}
 	return appendRunList(buffer, stream.Origins)
 }
 
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
-	var hasLateDelivery bool
+	var hasLateDelivery, hasFirstHosts bool
 	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery,
-		&stream.IsAnonymous)
+		&stream.IsAnonymous, &hasFirstHosts)
 	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
 	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {
@@ -179,10 +184,11 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 	}
 	readTimes(reader, &stream.Watermark, &stream.NewestRecordTime, &stream.maxIndexTime, &stream.ReceiveTime)
 	for range reader.ReadCount() {
-		stream.Services = append(
-			stream.Services,
-			ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint()},
-		)
+		service := ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint()}
+		if hasFirstHosts {
+			service.FirstHost = HostHash(reader.ReadUvarint())
+		}
+		stream.Services = append(stream.Services, service)
 	}
 	stream.Origins = readRunList(reader)
 	return stream
@@ -198,7 +204,7 @@ func (s *Stream) readWithoutOrigins(reader *wire.Reader, version byte) {
 	}
 	builder := progress.NewBuilder()
 	for range reader.ReadCount() {
-		service, watermark := ServiceProgress{reader.ReadString(), reader.ReadVarint()}, reader.ReadVarint()
+		service, watermark := ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint()}, reader.ReadVarint()
 		s.Services = append(s.Services, service)
 		if !s.IsShared {
 			watermark = s.Watermark

@@ -47,6 +47,8 @@ type Stream struct {
 type ServiceProgress struct {
 	Name      string
 	FirstTime int64 // The oldest record time of the batches that carried the service.
+	// FirstHost is that of the batches with a declared watermark that start within firstHostDuration of FirstTime.
+	FirstHost HostHash
 }
 
 // CompareServices orders by name, and then by first time.
@@ -183,31 +185,50 @@ func (s *Stream) advanceWatermark(header *Header) {
 	}
 }
 
+// ListChangedServices returns the elements of Services that header adds or changes, in any order.
+func (s *Stream) ListChangedServices(header *Header) (changedServices []ServiceProgress) {
+	addService := func(name string, host HostHash) {
+		service := s.FindService(name)
+		if service == nil {
+			changedServices = append(changedServices, ServiceProgress{strings.Clone(name), header.Times.Start, host})
+			return
+		}
+		updatedService := *service
+		updatedService.FirstTime = min(service.FirstTime, header.Times.Start)
+		if header.Times.Start-service.FirstTime < int64(firstHostDuration) {
+			updatedService.FirstHost = service.FirstHost.Join(host)
+		}
+		if updatedService != *service {
+			changedServices = append(changedServices, updatedService)
+		}
+	}
+	for index, name := range header.Services {
+		if header.ServiceHosts == nil {
+			addService(name, 0)
+		} else {
+			addService(name, header.ServiceHosts[index])
+		}
+	}
+	for name := range header.Origins.Groups() {
+		addService(string(name), 0)
+	}
+	return changedServices
+}
+
 func (s *Stream) addServices(header *Header) {
 	// Each gateway would otherwise add a list of all services to every shard.
 	if header.Times.IsEmpty() || (s.IsShared && !IsSharedSource(s.Key.Source)) {
 		return
 	}
-	var changedNames []string
-	addService := func(name string) {
-		if service := s.FindService(name); service == nil || service.FirstTime > header.Times.Start {
-			changedNames = append(changedNames, strings.Clone(name))
-		}
-	}
-	for _, name := range header.Services {
-		addService(name)
-	}
-	for name := range header.Origins.Groups() {
-		addService(string(name))
-	}
-	if len(changedNames) == 0 {
+	changedServices := s.ListChangedServices(header)
+	if len(changedServices) == 0 {
 		return
 	}
-	slices.Sort(changedNames)
-	remaining, merged := s.Services, make([]ServiceProgress, 0, len(s.Services)+len(changedNames))
-	for _, name := range slices.Compact(changedNames) {
-		index, exists := SearchService(remaining, name)
-		merged = append(append(merged, remaining[:index]...), ServiceProgress{name, header.Times.Start})
+	slices.SortFunc(changedServices, CompareServices)
+	remaining, merged := s.Services, make([]ServiceProgress, 0, len(s.Services)+len(changedServices))
+	for _, service := range slices.Compact(changedServices) {
+		index, exists := SearchService(remaining, service.Name)
+		merged = append(append(merged, remaining[:index]...), service)
 		if remaining = remaining[index:]; exists {
 			remaining = remaining[1:]
 		}
