@@ -10,9 +10,12 @@
 several hosts succeeds no other host, and one with a single host is as old as that host's oldest instance. Later hosts do not count, because they
 would revive an instance that the agent of a node had rightly succeeded.
 
-**Cost.** From cluster version 4, 5 bytes for each service in such a header and in its stream; earlier builds of 0.4.0 cannot read them. A stream that began
-before `finalize-upgrade` has no hosts. A host without a closure whose replacement arrives through a new source together with other hosts needs the
+**Cost.** From cluster version 4, 5 bytes for each service in such a header and in its stream; earlier builds of 0.4.0 cannot read them.
+A host without a closure whose replacement arrives through a new source together with other hosts needs the
 evidence of the request rate.
+
+**Open.** A stream that began before `finalize-upgrade` has no hosts, because 0.3.0 could not read them, and still counts as a new instance.
+`TestDeclaringGatewayWithoutTrackedHostsSucceedsNoStalledHost` is an expected failure.
 
 **Test.** `TestNewDeclaringGatewaySucceedsNoStalledHost`, `TestDeclaredStreamHasTheFirstHostsOfItsServicesFromVersion040`,
 `TestRepeatedServicesAreKeptForAnotherHost`.

@@ -95,3 +95,15 @@ func TestStallBesideANewInstanceIsVerifiedAfter15Minutes(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "long_stall_during_scale_out_counts_as_end", violation)
 }
+
+// The stream of the gateway began before cluster version 4, which records its hosts.
+func TestDeclaringGatewayWithoutTrackedHostsSucceedsNoStalledHost(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{
+		newRelayed("a", model.Logs, 0, 1900), newDeclaring("gateway", model.Logs, 1915, endOfTests),
+	})
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v does not wait for the stalled host", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "new_gateway_replaces_stalled_host", violation)
+}
