@@ -7,7 +7,10 @@
 - **Fix.** A statement that always followed another one, which goes on, counts from a fall by a third. Others, such as that of a cache hit, vary
   that much without a fault, and would bring back the [false causes](bug-investigation-skipped-step-healthy-service.md). One more Nezha fault is right.
 - **Test.** `TestAnalyzeFindsAStepThatHalfOfTheRequestsSkip`, `TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt`.
-- **Older onsets.** After 10 minutes the baseline had too few equal cells for a correlation. There, two statements follow each
-  other if their counts vary, and differ by far less than independent ones would. Without spans a statement is now
-  counted against the other records, since its own fall lowered the total (`TestAnalyzeFindsAnOldPartlySkippedStep`).
-- **Cost.** A new cache that halves such a statement, or a lower log level on half of the hosts, is the same data, and is now a cause at any age. The summary says so.
+- **Without spans** a statement is counted against the other records, since its own fall lowered the total.
+- **Cost.** For 10 minutes, a new cache that halves such a statement, or a lower level of one logger on half of the hosts, is the same data, and is a
+  cause. The summary says so.
+- **Older onsets are open** (`TestKnownBugOldPartlySkippedStepIsMissed`). After 10 minutes the baseline has too few equal cells for a correlation.
+  A rule for cells of any length found 23 of 26 such faults, but made a new cache a cause in 24 of 24 runs instead of 8, and a lower log level in
+  16 of 16 instead of 7, at any age. Those are ordinary and last for days, while such a fault harms no request, so it was undone
+  (`TestAnalyzeReportsNoCauseLongAfterACacheHalvedAStatement`).

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -21,13 +22,13 @@ func (a *analysis) removeEndedOrigins(
 	for _, d := range diagnoses {
 		symptom := d.GetSymptom()
 		callees := a.scope.Graph.ListDownstream(symptom.Service)
-		isContinued := slices.ContainsFunc(diagnoses, func(other *attribution.Diagnosis) bool {
+		laterIndex := slices.IndexFunc(diagnoses, func(other *attribution.Diagnosis) bool {
 			return slices.Contains(callees, other.Service) && other.GetSymptom().Cells.First > symptom.Cells.First
 		})
-		if isContinued && len(d.Trails) > 0 && symptom.Cells.First < a.scope.Timeline.CurrentStart &&
+		if laterIndex >= 0 && len(d.Trails) > 0 &&
 			!slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Service == d.Trails[0].Service }) {
 			totals, err := a.sumRequests(ctx, []string{d.Trails[0].Service},
-				symptom.BaselineCells, symptom.Cells, a.scope.Timeline.GetCurrent())
+				symptom.BaselineCells, symptom.Cells, a.selectRecoveryCells(diagnoses[laterIndex].GetSymptom()))
 			if err != nil {
 				return nil, err
 			} else if hasRecovered(d.Trails[0].Kind, &totals[0], &totals[1], &totals[2]) {
@@ -37,6 +38,16 @@ func (a *analysis) removeEndedOrigins(
 		remaining = append(remaining, d)
 	}
 	return remaining, nil
+}
+
+// selectRecoveryCells returns the part of the current window from 30 s after the onset of later, but at least its last
+// minute.
+func (a *analysis) selectRecoveryCells(later *detect.Symptom) changepoint.Interval {
+	timeline := a.scope.Timeline
+	cells := timeline.GetCurrent()
+	cells.First = timeline.FindCell(cells,
+		min(timeline.Cells[later.Cells.First].End+30*second, timeline.GetTimes(cells).End-minute))
+	return cells
 }
 
 // hasRecovered reports whether the current requests have little of the harm of kind that those since the onset have,

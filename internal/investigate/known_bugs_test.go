@@ -85,3 +85,15 @@ func TestKnownBugGradualRiseOfDemandIsBlamedForFailures(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_fault_during_growth",
 		compareFirstCause(data.analyze(t, Request{}), "payments service"))
 }
+
+func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	for seconds := range data.generateTimes(-3600, 0, 3) {
+		if data.addLog(instance, seconds, "request received", false); seconds < -1200 || data.IntN(2) == 0 {
+			data.addLog(instance, seconds, "ledger entry written", false)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
+		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+}

@@ -84,26 +84,6 @@ func TestAnalyzeFindsANewErrorAmongTemplatesThatComeAndGo(t *testing.T) {
 	}
 }
 
-func TestAnalyzeFindsAnOldPartlySkippedStep(t *testing.T) {
-	for _, hasSpans := range []bool{false, true} {
-		t.Run(fmt.Sprint(hasSpans), func(t *testing.T) {
-			t.Parallel()
-			data, instance := newTelemetry(), testInstance{service: "payments"}
-			for seconds := range data.generateTimes(-3600, 0, 3) {
-				if hasSpans {
-					data.addRequest(seconds, testHop{testInstance: instance})
-				}
-				if data.addLog(instance, seconds, "request received", false); seconds < -1200 || data.IntN(2) == 0 {
-					data.addLog(instance, seconds, "ledger entry written", false)
-				}
-			}
-			result := data.analyze(t, Request{})
-			checkCauses(t, result, paymentsCause)
-			checkAlternative(t, result, "A new cache", true)
-		})
-	}
-}
-
 func TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne(t *testing.T) {
 	t.Run("delay", func(t *testing.T) {
 		t.Parallel()

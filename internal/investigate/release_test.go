@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -218,4 +219,23 @@ func TestAnalyzeTracesRequestsThatHangForLongerThanASample(t *testing.T) {
 		}
 		checkCauses(t, data.analyze(t, Request{}), expected)
 	}
+}
+
+// The first point of a process dates the rollout, but only its second point has an increase.
+func TestAnalyzeBlamesAReleaseWhoseCountersHaveAPointEveryMinute(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 4 {
+		instance := testInstance{service: "payments", index: index, version: selectValue(index < 2, "v1", "v2")}
+		start, end := selectValue(index < 2, -3000.0, -395), selectValue(index < 2, -400.0, 0)
+		for status, increase := range map[string]float64{"200": 100, "500": selectValue(index < 2, 0.0, 25)} {
+			for total, seconds := 0.0, start+float64(index); seconds < end; total, seconds = total+increase, seconds+60 {
+				data.addRow(model.Metrics, instance, seconds, blocktest.Row{
+					"name": "http_requests_total", "attr.code": status, "value": total,
+					"kind": block.Sum, "temporality": block.Cumulative, "monotonic": true,
+				})
+			}
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "payments release map[service.version:v2]")
 }

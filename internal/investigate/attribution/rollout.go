@@ -95,12 +95,16 @@ func (d *Diagnosis) judgeRollout(scope *localize.Scope, contrast Contrast, rollo
 }
 
 // estimateDetectionDelay returns the time by which the start of the fault of d can precede the onset of its symptom.
-// Bad requests can be rare, and a span counts only when it ends.
+// Bad requests can be rare, a span counts only when it ends, and a new process's counter only from its second point.
 func (d *Diagnosis) estimateDetectionDelay() int64 {
 	const missedCount, maxSamplingSeconds = 3, 60
 	delay := maxDelay
 	if rate := d.GetSymptom().BadRate; rate > 0 {
 		delay = max(delay, int64(min(missedCount/rate, maxSamplingSeconds)*float64(time.Second)))
+	}
+	gaugeMeasures := []detect.Measure{detect.MeasureMean, detect.MeasureMax, detect.MeasureMin}
+	if symptom := d.GetSymptom(); !slices.Contains(gaugeMeasures, symptom.Measure) {
+		delay += symptom.IntervalNanos
 	}
 	if len(d.Trails) > 0 {
 		delay += d.Trails[0].Example.Duration

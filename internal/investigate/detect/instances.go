@@ -104,6 +104,9 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 			func(timeline *changepoint.Timeline, levels changepoint.Series) changepoint.Shift {
 				return FindDurationShift(timeline, levels, variance, hostLatencyRatio, latencyMargin)
 			})
+		if d.isGroupLatencyDueToMix(&shift) {
+			continue
+		}
 		// A new instance can have replaced the slowest one, on the same machine.
 		if shift.Effect < 1 || 2*firstCell < shift.BaselineCells.First+shift.BaselineCells.End ||
 			shift.Current >= latencyRatio*d.findSlowestMillis(shift.BaselineCells.First, firstCell) {
@@ -116,7 +119,7 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	}
 	failures.IsProvisional = !failures.combineGroups() &&
 		(failures.Version == "" || failures.ShiftedCellCount < minShiftedCellCount)
-	latency.IsProvisional = !latency.combineGroups()
+	latency.IsProvisional = !latency.combineGroups() || d.canBeDueToHealthChecks(&latency.Shift)
 	latency.IsTooRecent = latency.IsProvisional && latency.Version != "" && latency.IsOngoing &&
 		d.isPause(&latency.Shift) && latency.Current > tailRatio*latency.Baseline+harmMarginMillis
 	d.addGroupSymptom(failures.Symptom, failureSeverity)

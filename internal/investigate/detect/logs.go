@@ -236,16 +236,11 @@ func (d *detector) findMissingTemplate() {
 	for index, candidate := range candidates {
 		counts := candidateCounts[index]
 		equalCells := d.selectEqualCells(candidate.BaselineCells)
-		findReference := func(references [][]int64) ([]int64, float64) {
-			if equalCells.First == equalCells.End {
-				return d.findEqualSeries(counts, references, candidate.BaselineCells)
-			}
-			return findCorrelatedSeries(counts, references, equalCells)
-		}
-		reference, correlation := findReference(references)
+		reference, correlation := findCorrelatedSeries(counts, references, equalCells)
 		if isPartial[candidate.Name] {
 			// Sampling, or the log level of some hosts, reduces all statements of a request alike.
-			if reference, correlation = findReference(steadyTemplates); correlation < minCorrelation {
+			reference, correlation = findCorrelatedSeries(counts, steadyTemplates, equalCells)
+			if correlation < minCorrelation {
 				continue
 			}
 		}
@@ -401,30 +396,6 @@ func (d *detector) hasNearbyRecords(cell int) bool {
 		}
 	}
 	return false
-}
-
-// findEqualSeries is findCorrelatedSeries for a few cells of any lengths, which can correlate by chance. It returns a
-// reference whose counts vary, and equal counts far more closely than those of independent statements do.
-func (d *detector) findEqualSeries(counts []int64, references [][]int64, cells changepoint.Interval) ([]int64, float64) {
-	const minCellCount, maxPoissonShare, maxVarianceShare = 3, 0.02, 0.1
-	cells.End-- // The last cell can contain the onset.
-	for _, reference := range references {
-		var total, squaredDifferences, squaredDeviations, cellCount float64
-		rate := d.getRate(reference, cells)
-		for cell := cells.First; cell < cells.End; cell++ {
-			if count := float64(reference[cell]); count > 0 {
-				difference, deviation := float64(counts[cell])-count, count-rate*d.Timeline.GetSeconds(cell)
-				squaredDifferences, squaredDeviations = squaredDifferences+difference*difference,
-					squaredDeviations+deviation*deviation
-				total, cellCount = total+count, cellCount+1
-			}
-		}
-		if cellCount >= minCellCount && squaredDeviations > maxPoissonShare*total &&
-			squaredDifferences < min(maxPoissonShare*total, maxVarianceShare*squaredDeviations) {
-			return reference, 1
-		}
-	}
-	return nil, 0
 }
 
 // findCorrelatedSeries returns the one of references whose cells have the greatest Pearson correlation with counts.

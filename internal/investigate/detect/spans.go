@@ -349,6 +349,9 @@ func (d *detector) examineLatency(symptom Symptom, cells []summary.SpanCell, off
 	mean := d.Timeline.MeasureShift(d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].DurationMicros) / 1000, float64(cells[cell].Count)
 	}), meanTest, &shift)
+	if offsets != nil && d.isMeanDueToMix(&mean) {
+		return // Each operation has a test of its own.
+	}
 	slowShare := shift.Current - shift.Baseline
 	isCertain = shift.Z >= tailZ && slowShare >= tailShare &&
 		(mean.Current-mean.Baseline)/slowShare >= harmRatio*mean.Baseline+harmMarginMillis

@@ -29,6 +29,7 @@ func (d *detector) examineTraffic() {
 	symptom.IsInternal = d.findings.HasInternalRequests
 	rates := d.fillRequestRates()
 	drop, isPartial := FindLostRequests(d.Timeline, rates)
+	isHarm := drop.IsSignificant() && !d.isHarmlessLoss(rates, &drop)
 	// A time without records, and the partial cell after it, is no baseline for a rise.
 	for cell := range rates {
 		if !d.isActive(cell) || cell > 0 && !d.isActive(cell-1) {
@@ -37,8 +38,8 @@ func (d *detector) examineTraffic() {
 	}
 	surge, observation := d.Timeline.FindShift(rates, surgeTest), symptom
 	observation.IsGradual = d.Timeline.IsGradual(rates, &surge)
-	d.addObservation(observation, surge)
-	if !drop.IsSignificant() || d.Timeline.GetDuration(drop.Cells) < d.Timeline.LimitDuration(minAbsence) ||
+	d.addObservation(observation, rates, surge)
+	if !isHarm || d.Timeline.GetDuration(drop.Cells) < d.Timeline.LimitDuration(minAbsence) ||
 		isPartial && d.isWaitingForMessages(drop.Cells) {
 		return
 	}
@@ -199,16 +200,22 @@ func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare 
 // examineCallRatio tests the number of calls to one peer for each request.
 func (d *detector) examineCallRatio(symptom Symptom, cells []summary.SpanCell) {
 	symptom.Service, symptom.Kind, symptom.Unit = d.findings.Service, Traffic, UnitPerRequest
-	d.addObservation(symptom, d.Timeline.FindShift(d.fillSeries(func(cell int) (float64, float64) {
+	ratios := d.fillSeries(func(cell int) (float64, float64) {
 		return float64(cells[cell].Count), float64(d.Summary.Requests[cell].Count)
-	}), callRatioTest))
+	})
+	d.addObservation(symptom, ratios, d.Timeline.FindShift(ratios, callRatioTest))
 }
 
-func (d *detector) addObservation(observation Symptom, shift changepoint.Shift) {
-	if shift.IsSignificant() {
-		observation.Shift = shift
-		d.findings.Observations = append(d.findings.Observations, observation)
+// addObservation adds the significant rise shift of series, unless it only returns to the median of the time before
+// it, as at the end of an outage.
+func (d *detector) addObservation(observation Symptom, series changepoint.Series, shift changepoint.Shift) {
+	const maxUsualRatio = 1.25
+	if !shift.IsSignificant() ||
+		d.Timeline.IsOpen && shift.Current < maxUsualRatio*d.Timeline.FindEarlierLevel(series, &shift, 0.5) {
+		return
 	}
+	observation.Shift = shift
+	d.findings.Observations = append(d.findings.Observations, observation)
 }
 
 // examineSilence adds a provisional symptom if a service without spans has recently stopped its regular metric points.

@@ -209,7 +209,7 @@ func (p *CausePlan) describeAlternative() string {
 	case d.GetSymptom().IsPartialLoss() && d.Kind == attribution.KindTraffic:
 		return " A sudden fall of the demand, or sampling that the records do not state, gives the same data."
 	case d.GetSymptom().Kind == detect.MissingLogs && 3*d.GetSymptom().Current > d.GetSymptom().Baseline:
-		return " A new cache or branch that needs the step less often gives the same data."
+		return " A new cache or branch that needs the step less often, or a lower log level on some hosts, gives the same data."
 	case d.GetSymptom().CanBeChronic:
 		return " That was as frequent before the baseline, so it is a relapse, or chronic with a pause."
 	default:
