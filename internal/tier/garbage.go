@@ -18,6 +18,9 @@ const (
 	maxDeleteBatch     = 1024
 	deleteConcurrency  = 16
 	backupRetryDivisor = 10
+	// restoreNoticeFactor multiplies the retry timeout. A listing can lag by two, first that from which a restore takes a
+	// backup, and then that which shows this cluster the restore's marker.
+	restoreNoticeFactor = 4
 )
 
 // deleteGarbage calls remove for the selected garbage, and confirms the copies for which it succeeds.
@@ -76,8 +79,10 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 	if m.store.objects == nil || !m.isPlanner() {
 		return nil
 	}
+	// The inputs of a merge become garbage RecentEpochLifetime after they have left the backups.
+	delay := max(restoreNoticeFactor*m.store.objects.GetRetryTimeout()-catalog.RecentEpochLifetime, 0)
 	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
-		isBackedUp := m.options.WriteBackup == nil || int64(garbage.ObsoleteAt) < m.backupLeaseTime.Load()
+		isBackedUp := m.options.WriteBackup == nil || int64(garbage.ObsoleteAt+delay) < m.backupLeaseTime.Load()
 		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp &&
 			(m.options.IsObjectRetained == nil || !m.options.IsObjectRetained(garbage.Copy))
 	}, func(garbage catalog.Garbage) error {

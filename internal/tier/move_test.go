@@ -17,6 +17,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/objstore"
 )
 
 // createRewrittenParts leaves partCount live hot parts that never merge with each other, and no other copies.
@@ -311,5 +313,28 @@ func TestOneBackupBetweenFailuresReleasesNoObject(t *testing.T) {
 	requireSuccess(t, c.nodes[0].deleteGarbageObjects(t.Context()))
 	if c.countStoredCopies() != 1 || len(c.state.ListGarbage()) != 1 {
 		t.Errorf("the object was deleted; garbage=%+v", c.state.ListGarbage())
+	}
+}
+
+func TestObjectsOutlastTheListingsOfAStoreWithALongRetryTimeout(t *testing.T) {
+	options := MoverOptions{WriteBackup: func(context.Context) error { return nil }}
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.simulator.SetFaults(objsim.Faults{})
+	planner := c.nodes[0]
+	locations, err := planner.store.Put(t.Context(), []byte("data"), model.Cold)
+	requireSuccess(t, err)
+	planner.stopMover()
+	planner.store.objects, err = objstore.New(objstore.Options{URL: c.objectURL, RetryTimeout: time.Hour})
+	requireSuccess(t, err)
+	planner.store.Abandon(t.Context(), locations)
+	for _, expectedCount := range []int{1, 0} {
+		c.advanceTime(3 * time.Hour)
+		for range 2 {
+			requireSuccess(t, planner.writeBackup(t.Context()))
+		}
+		requireSuccess(t, planner.deleteGarbageObjects(t.Context()))
+		if count := len(c.state.ListGarbage()); count != expectedCount {
+			t.Fatalf("garbage_count=%d, expected %d", count, expectedCount)
+		}
 	}
 }
