@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot load its keys file, or its node certificate has expired."
           description: "epochstore admin status has the reason."
+      - alert: EpochstoreScrapeFailing
+        expr: up == 0 and on (job) epochstore_catalog_up
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped, so none of its own alerts can fire."
+          description: "If it runs, check its keys file and its TLS certificate. Prometheus's targets page has the error."
       - alert: EpochstoreCatalogUnavailable
         expr: epochstore_catalog_up == 0 or absent(epochstore_catalog_up)
         for: 1m
@@ -105,3 +112,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use the object store."
           description: "epochstore admin status has the error."
+      - alert: EpochstoreObjectStoreUnset
+        expr: >-
+          (epochstore_catalog_up unless on (job, instance) epochstore_object_store_up)
+          and on (job) (epochstore_object_store_up or epochstore_tier_files{tier="cold"} > 0)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no object_store.url, but its cluster uses a bucket."
+          description: "Set it and restart the node. Until then, moves to the cold tier and backups can stop."

@@ -22,6 +22,8 @@ func TestAlertsFireWhileTheirConditionsHold(t *testing.T) {
 	for _, rule := range file.Groups[0].Rules {
 		expressions[rule.Alert] = rule.Expr
 	}
+	const firstNode, secondNode = `{job="store",instance="a"}`, `{job="store",instance="b"}`
+	const catalogUp = "epochstore_catalog_up" + firstNode + " 1x120\n epochstore_catalog_up" + secondNode + " 1x120\n "
 	// Each case has the series of a faulty and of a healthy node, for 2 hours.
 	for alert, series := range map[string][2]string{
 		"EpochstoreIngestRefused": {
@@ -30,6 +32,14 @@ func TestAlertsFireWhileTheirConditionsHold(t *testing.T) {
 		},
 		"EpochstoreDamagedObjects":     {"epochstore_damaged_objects 1x120", "epochstore_damaged_objects 1 0x120"},
 		"EpochstoreCredentialsFailing": {"epochstore_credentials_failing 1x120", "epochstore_credentials_failing 0x120"},
+		"EpochstoreScrapeFailing": {
+			"epochstore_catalog_up" + firstNode + " 1x120\n up" + secondNode + " 0x120",
+			catalogUp + "up" + secondNode + " 1x120\n " + `up{job="other",instance="b"} 0x120`,
+		},
+		"EpochstoreObjectStoreUnset": {
+			catalogUp + "epochstore_object_store_up" + firstNode + " 1x120",
+			catalogUp + `epochstore_tier_files{job="store",instance="a",tier="cold"} 0x120`,
+		},
 	} {
 		for index, expected := range []string{"{} 1", ""} {
 			t.Run(fmt.Sprint(alert, index), func(t *testing.T) {
