@@ -11,3 +11,5 @@
 - **Test.** `TestAnalyzeTakesNoPeriodicBacklogForHarm`, `TestAnalyzeTakesNoSawtoothOfMemoryForExhaustion`.
 - **Cost.** Up to six more reads for each such symptom. Stalls that began hours ago were a note too, so the start of the last
   27 hours must also have two episodes, and the data must span 110 minutes. A fault that has recurred alike for that long, or since the first record, remains a note.
+- **A younger metric.** Those first episodes were searched at the service's first record, so a periodic backlog was a cause for a day after its
+  exporter was added. They are now searched at the metric's (`TestAnalyzeTakesNoPeriodicBacklogForHarmIfItsMetricIsYoungerThanTheService`).

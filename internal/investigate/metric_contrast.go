@@ -71,7 +71,9 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 	for _, key := range slices.Sorted(maps.Keys(rowsByInstance)) {
 		instance := &instanceLevels{levels: [2]float64{symptom.Baseline, symptom.Baseline}}
 		for window, rows := range rowsByInstance[key] {
-			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) {
+			// The rate of an instance that was replaced early in the current window is no fall.
+			isReplaced := window == 1 && symptom.Current < symptom.Baseline && queries[window].HasEnded(rows)
+			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) && !isReplaced {
 				group := rows[0].Group
 				instance.attributes = group[len(group)-len(fields) : len(group)-1]
 				instance.version, _ = group[len(group)-1].(string)

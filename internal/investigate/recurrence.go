@@ -95,9 +95,12 @@ func (a *analysis) readLevels(
 func (a *analysis) hadEpisodesFromTheStart(
 	ctx context.Context, symptom *detect.Symptom, end int64, episodes []episode,
 ) (bool, error) {
+	filters := []query.Filter{report.FilterEqual("service", symptom.Service)}
+	if symptom.Signal == model.Metrics { // The metric can be younger than the service.
+		filters = append(filters, report.FilterEqual("name", symptom.Name))
+	}
 	rows, err := a.queryRows(ctx, query.Request{
-		Signal: symptom.Signal, Fields: []string{"service"}, Order: query.OrderAscending, Limit: 1,
-		Filter: []query.Filter{report.FilterEqual("service", symptom.Service)},
+		Signal: symptom.Signal, Fields: []string{"service"}, Order: query.OrderAscending, Limit: 1, Filter: filters,
 	}, model.TimeRange{Start: end - day - recurrenceLookbackNanos, End: end - recurrenceLookbackNanos})
 	if err != nil || len(rows) == 0 {
 		return err == nil, err

@@ -321,3 +321,17 @@ func TestAnalyzeTakesNoBacklogForUsualWithAnHourOfData(t *testing.T) {
 	}
 	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
 }
+
+func TestAnalyzeTakesNoPeriodicBacklogForHarmIfItsMetricIsYoungerThanTheService(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "kafka"}
+	for seconds := -30000.0; seconds < 0; seconds += 30 {
+		data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "kafka_brokers", "value": 3.0})
+		if seconds > -15000 {
+			data.addRow(model.Metrics, instance, seconds, blocktest.Row{
+				"name": "kafka_consumergroup_lag", "value": selectValue(math.Mod(seconds+200+36000, 1200) < 300, 3000.0, 3),
+			})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}

@@ -131,6 +131,14 @@ func ListPeers(series []summary.Metric) (peers []string) {
 func (d *detector) addSymptom(
 	f *family, kind detect.Kind, shift changepoint.Shift, measure detect.Measure, reportedSeries changepoint.Series,
 ) *detect.Symptom {
+	var total summary.MetricCell
+	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
+		total.Add(f.sumCell(cell))
+	}
+	intervalNanos := total.ElapsedMillis / max(total.IntervalCount, 1) * 1e6
+	if measure == detect.MeasureShare || measure == detect.MeasureObservationMean {
+		d.verifyRecovery(&shift, intervalNanos)
+	}
 	shift.Baseline, shift.Current = reportedSeries.Sum(shift.BaselineCells).GetLevel(),
 		reportedSeries.Sum(shift.Cells).GetLevel()
 	symptom := detect.Symptom{
@@ -140,17 +148,22 @@ func (d *detector) addSymptom(
 		Severity: detect.ComputeSeverity(&shift, maxIndirectSeverity),
 	}
 	symptom.IsProvisional = symptom.IsOutbound && f.Peer == "" // These calls can be long polls or background work.
-	var total summary.MetricCell
-	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
-		total.Add(f.sumCell(cell))
-	}
-	symptom.IntervalNanos, symptom.OutcomeKeys = total.ElapsedMillis/max(total.IntervalCount, 1)*1e6, f.outcomeKeys
+	symptom.IntervalNanos, symptom.OutcomeKeys = intervalNanos, f.outcomeKeys
 	if f.Instrument == semconv.Gauge {
 		cells := shift.BaselineCells
 		symptom.IntervalNanos = int64(d.timeline.GetDuration(cells)) / int64(max(reportedSeries.CountCells(cells), 1))
 	}
 	d.symptoms = append(d.symptoms, symptom)
 	return &d.symptoms[len(d.symptoms)-1]
+}
+
+// verifyRecovery marks shift as ongoing if less than intervalNanos follow it. The process with the harm has then had no
+// further point, and the later cells have only those of the others.
+func (d *detector) verifyRecovery(shift *changepoint.Shift, intervalNanos int64) {
+	remainder := changepoint.Interval{First: shift.Cells.End, End: len(d.timeline.Cells)}
+	if !shift.IsOngoing && int64(d.timeline.GetDuration(remainder)) < intervalNanos-summary.BucketNanos/2 {
+		shift.IsOngoing, shift.Cells.End = true, remainder.End
+	}
 }
 
 func (d *detector) sortSymptoms() []detect.Symptom {

@@ -3,6 +3,7 @@ package metrics
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -79,8 +80,31 @@ func (d *detector) describeNamedSeries(
 		if hasWholeSums {
 			test.Distribution = changepoint.Poisson
 		}
+		levels = d.averageOverInterval(levels, time.Duration(symptom.IntervalNanos))
 	case semconv.Distribution:
 		symptom.Measure = detect.MeasureObservationMean
 	}
 	return symptom, levels, test
+}
+
+// averageOverInterval returns rates with the level of each cell replaced by that of the interval up to its end, in which
+// each stream has one point. The level of a shorter cell depends on the phases of the streams.
+func (d *detector) averageOverInterval(rates changepoint.Series, interval time.Duration) changepoint.Series {
+	const minInterval = 30 * time.Second
+	if interval = interval.Round(time.Duration(summary.BucketNanos)); interval < minInterval {
+		return rates
+	}
+	cells, firstCell := d.timeline.Cells, slices.IndexFunc(rates, func(rate changepoint.Sample) bool { return rate.Weight > 0 })
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		window := changepoint.Interval{First: cell, End: cell + 1}
+		for ; d.timeline.GetDuration(window) < interval; window.First-- {
+			if window.First <= firstCell || cells[window.First-1].End != cells[window.First].Start {
+				return 0, 0
+			}
+		}
+		if window.First == cell {
+			return rates[cell].Sum, rates[cell].Weight
+		}
+		return rates[cell].Weight * rates.Sum(window).Sum / d.timeline.GetDuration(window).Seconds(), rates[cell].Weight
+	})
 }

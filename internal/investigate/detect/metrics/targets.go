@@ -45,7 +45,9 @@ func (d *detector) detectUnavailableTargets(f *family) {
 func (d *detector) detectRestarts(f *family) {
 	rates := d.buildSparseRates(f)
 	test := changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 1e-4, MinZ: 1}
-	if shift := d.timeline.FindShift(rates, test); shift.IsSignificant() {
+	shift := d.timeline.FindShift(rates, test)
+	// One restart is too few events for the test to show its end.
+	if shift.IsSignificant() && (rates.Sum(shift.Cells).Sum > 1 || rates.Sum(d.timeline.GetCurrent()).Sum > 0) {
 		symptom := d.addSymptom(f, detect.Restarts, shift, detect.MeasureIncrease, rates)
 		symptom.Unit, symptom.Severity = "", detect.ComputeSeverity(&shift, maxRequestSeverity)
 	}
