@@ -14,3 +14,8 @@ scores, but a replay still had 4 causes, and a real slowdown from 3 to 9 ms woul
 names the shared machine, so the spans [cannot distinguish](bug-investigation-indistinguishable-causes.md) contention from a fault.
 
 `TestKnownBugContentionOfAFewMillisecondsIsACause` shows it.
+
+Second attempt: no cause if all causes are simultaneous slowdowns below 1.35 times plus 25 ms, without a mechanism. That made the test's
+answer `inconclusive`, and the public recordings kept 87 of 107 and their 3 controls with a cause. It was not kept: it covers only two or more
+causes, so one slowed series would still be named, and it gives up a slow configuration that is pushed to two services. A later live run of the
+healthy scenario had no cause in 120 checks without it.

@@ -11,3 +11,6 @@
   and the right service is second. The others have 7 and 10 affected requests, and one CPU point at 78%.
 - **Test.** `TestAnalyzeBlamesACallerThatIsSlowToReachAllItsCallees`,
   `TestAnalyzeAssignsRejectionsToTheCalleeWhoseMetricsCountThem`, `TestAnalyzeFindsAMemoryLeakAtAnyAge`.
+- **Failed attempts for the unrecorded call.** Ranking simultaneous slowdowns by their factor changed no recording. Halving the score of own time
+  beside a simultaneous callee that is slow to reach put the right service first in that one recording (2 of 4 instead of 1), and changed no other Nezha or
+  RCABench case. It was not kept: the caller stays a cause, and a starved caller has exactly that pattern, with the opposite answer.

@@ -18,3 +18,6 @@
   calls at twice the latency. One node used 124 CPU-s instead of 45 with own windows, and 7.5 instead of 6.7 with only a
   service, on a machine that was far more overloaded in the second run.
 - **Test.** `TestAnalyzeSumsTheCallsOfAllCallersOfADependency`, and `TestKnownBugFewBadRequestsAreMissed` for the rest.
+- **Failed attempt for few bad requests.** The baseline of a failure share was extended until it had 3,000 requests. With a request every 8 s and 4 hours
+  of data, 25 of 60 faults of 10% were noticed instead of 6, and 56 of 60 of 20% instead of 42. But so were 32 of 60 healthy services in which one client
+  retried a failing request five times, instead of 14. The recordings were unchanged. It does nothing for a given baseline, and was not kept.

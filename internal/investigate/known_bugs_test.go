@@ -2,10 +2,13 @@ package investigate
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // compareFirstCause returns an error unless the first cause of result is expected, which is a service and a kind.
@@ -14,6 +17,14 @@ func compareFirstCause(result *report.Result, expected string) error {
 		return nil
 	}
 	return fmt.Errorf("summary=%q, expected the cause %q", result.Summary, expected)
+}
+
+// compareCauses returns an error unless formatCauses returns expected for result.
+func compareCauses(result *report.Result, expected string) error {
+	if actual := formatCauses(result); actual != expected {
+		return fmt.Errorf("causes=%q, expected %q", actual, expected)
+	}
+	return nil
 }
 
 func TestKnownBugFewBadRequestsAreMissed(t *testing.T) {
@@ -38,11 +49,8 @@ func TestKnownBugUnrecordedCallIsTheCallersOwnTime(t *testing.T) {
 		data.addRequest(seconds, data.drawHop("web", 1, 0), currency)
 		data.addRequest(seconds, data.drawHop("web", 1, 0), checkout)
 	}
-	result, violation := data.analyze(t, Request{}), error(nil)
-	if formatCauses(result) != "currency service map[]" {
-		violation = fmt.Errorf("causes=%q, expected only currency", formatCauses(result))
-	}
-	knownbugtest.ExpectFailure(t, "investigation_recorded_misses", violation)
+	knownbugtest.ExpectFailure(t, "investigation_recorded_misses",
+		compareCauses(data.analyze(t, Request{}), "currency service map[]"))
 }
 
 func TestKnownBugContentionOfAFewMillisecondsIsACause(t *testing.T) {
@@ -96,4 +104,103 @@ func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
 		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+}
+
+func TestKnownBugOldLossOfHalfOfTheRequestsIsMissed(t *testing.T) {
+	t.Parallel()
+	data := newVaryingTraffic(true, -8*3600, func(seconds float64) float64 { return selectValue(seconds > -7000, 0.5, 1) })
+	knownbugtest.ExpectFailure(t, "investigation_old_partial_loss",
+		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
+}
+
+func TestKnownBugRelapseOfALongLossIsMissed(t *testing.T) {
+	t.Parallel()
+	data := newVaryingTraffic(true, -9000, func(seconds float64) float64 {
+		return selectValue(seconds < -6600 || -1200 < seconds && seconds < -300, 1, 0.2)
+	})
+	knownbugtest.ExpectFailure(t, "investigation_relapse_of_long_loss",
+		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
+}
+
+func TestKnownBugHealthChecksHideLostRequests(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1200, 0, 6) {
+		hop := data.drawHop("payments", 2, 0)
+		if hop.name = selectValue(data.IntN(4) > 0, "GET /healthz", ""); hop.name != "" || seconds < -300 {
+			data.addRequest(seconds, hop)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_loss_among_health_checks",
+		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
+}
+
+func TestKnownBugReadinessChecksOfStartingPodsAreACause(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1200, 0, 3) {
+		data.addRequest(seconds, data.drawHop("payments", 2, 0))
+	}
+	for index := range 8 { // From the third on, a pod starts every 30 s, and is ready 30 s later.
+		start := selectValue(index < 2, -1500, -240+30*float64(index))
+		for seconds := max(start, -1200); seconds < 0; seconds += 2 {
+			data.addRequest(seconds, testHop{
+				testInstance: testInstance{service: "payments", index: index}, name: "GET /readyz",
+				status: selectValue(seconds < start+30, 503, 200),
+			})
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_readiness_failures", compareCauses(data.analyze(t, Request{}), ""))
+}
+
+func TestKnownBugPeriodicBacklogWithAShortHistoryIsACause(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := -5400.0; seconds < 0; seconds += 15 {
+		data.addRow(model.Metrics, testInstance{service: "kafka"}, seconds, blocktest.Row{
+			"name": "kafka_consumergroup_lag", "value": selectValue(math.Mod(seconds+200+36000, 1200) < 300, 3000.0, 3),
+		})
+	}
+	knownbugtest.ExpectFailure(t, "investigation_periodic_load", compareCauses(data.analyze(t, Request{}), ""))
+}
+
+func TestKnownBugSlowHostOfACallerIsHiddenByAnInheritedDelay(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 4) {
+		gateway, payments := data.drawHop("gateway", 4, 0), data.drawHop("payments", 2, 0)
+		gateway.ownMillis = selectValue(seconds > -300 && gateway.index == 1, 300.0, 20)
+		payments.ownMillis = selectValue(seconds > -800, 1000.0, 20)
+		data.addRequest(seconds, gateway, payments)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_hidden_second_fault",
+		compareCauses(data.analyze(t, Request{}), paymentsCause+"; gateway host map[host.name:gateway-1]"))
+}
+
+func TestKnownBugEndedOutageIsACauseWhileItsCalleeFails(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-3600, 0, 4) {
+		data.addRequest(seconds, data.drawHop("auth", 2, selectValue(-1500 < seconds && seconds < -350, 0.8, 0)),
+			data.drawHop("payments", 2, selectValue(seconds > -300, 0.06, 0)))
+	}
+	knownbugtest.ExpectFailure(t, "investigation_ended_fault_is_cause",
+		compareCauses(data.analyze(t, Request{}), paymentsCause))
+}
+
+func TestKnownBugSlowReleaseIsMissedBesideFastRejections(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, 0, 8) {
+		hop := data.drawHop("payments", 2, 0)
+		hop.version, hop.ownMillis = selectValue(seconds > -500, "v2", "v1"), selectValue(seconds > -500, 160.0, 80)
+		if data.IntN(3) > 0 {
+			hop.status, hop.ownMillis = 401, 1
+		}
+		if hop.status == 200 || seconds < -150 {
+			data.addRequest(seconds, hop)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_bad_release_not_named",
+		compareFirstCause(data.analyze(t, Request{}), "payments release"))
 }

@@ -116,7 +116,7 @@ func TestAnalyzeFindsAnOldLossOfOverHalfOfTheRequests(t *testing.T) {
 	data := newVaryingTraffic(true, -8*3600, func(seconds float64) float64 { return selectValue(seconds > -7000, 0.4, 1) })
 	result := data.analyze(t, Request{})
 	checkCauses(t, result, "payments traffic map[]")
-	checkAlternative(t, result, "fall of the demand", true)
+	checkAlternative(t, result, "fall of the demand, or sampling", true)
 }
 
 func TestAnalyzeFindsLostRequestsInStaggeredScrapes(t *testing.T) {

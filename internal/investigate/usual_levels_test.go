@@ -109,6 +109,7 @@ func TestAnalyzeFindsAPartlySkippedStepOnlyIfEveryRequestReachedIt(t *testing.T)
 			result := data.analyze(t, Request{})
 			checkCauses(t, result, expected)
 			checkAlternative(t, result, "A new cache", expected != "")
+			checkAlternative(t, result, "a lower log level", expected != "")
 		})
 	}
 }
