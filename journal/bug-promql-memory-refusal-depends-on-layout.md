@@ -29,8 +29,8 @@ read its rows hundreds of times, until its timeout.
 | Exemplars were not compacted. | They are. | `TestRefusalOfExemplarsDoesNotDependOnTheLayout` |
 | A random half of a steady counter's samples packs many times worse than all of them, and the samples so far decided. | The second attempt completes one subset of the series at a time. Only complete series count. | `TestRefusalOfRegularSamplesDoesNotDependOnTheLayout` |
 
-Each pass repeats the scan, so a refusal takes longer. In one run each, an independent model tester measured 7.7 s instead of 2.3 s (1 GiB, 19 million samples).
-On 256 MiB it takes about 2 s instead of 0.8 s, without the [waits for its own memory](bug-promql-refusal-waits-for-its-own-memory.md). An instant rate over far more samples than fit can reach its timeout, and gets 503 instead of 422.
+Each pass repeats the scan, so a [refusal](bug-promql-refusal-waits-for-its-own-memory.md) needs one or two whole scans after the first attempt.
+An instant rate over far more samples than fit can reach its timeout, and gets 503 instead of 422.
 
 A wildcard grouping held the first 1,000 values of an attribute that turned out to have more, whatever their size. From `finalize-upgrade`, one that lacks memory reads
 its groups in steps, once to count each attribute's values and once for the rows (`TestRefusalOfAWildcardDoesNotDependOnTheLayout`,

@@ -10,12 +10,15 @@ the wait timed out, or 1 s until a hedge reached another copy.
 - A task collected up to 16 MiB of results, reserved twice, which is more than the limit of a read on such a node. Its next block then found no room.
 - Each pass over a subset of the series could hold a whole limit beside the series of earlier passes.
 
-**Fix.** The task of a divided step stops at a 32nd of the limit, and the next batch is scaled by the units that were read. A pass is divided
-once it and the earlier ones exceed the limit by a 16th. Only complete series decide on the refusal, as before.
+From the bucket it took 17 s for another reason: a pass that ran out of memory was discarded and repeated with fewer series, so a refusal took five or more scans.
 
-**Result.** About 2 s, with the same answers for the queries that fit.
+**Fix.** The task of a divided step stops at a 32nd of the limit, and the next batch is scaled by the units that were read. A pass that runs out of memory
+drops some of its series and goes on, and the next pass reads those. It thus ends with about as many complete series as fit, and a query that is too large is
+refused after one or two scans. Only complete series decide on the refusal, as before.
 
-**Cost.** A refusal scans about seven times instead of five, and a divided scan on a node below 5 GiB makes more calls. A concurrent step can still wait once
-for each division of its batch. Scan tasks have another optional field.
+**Result.** 2 s from disks. From the simulated bucket, 5.4 s instead of 18 s, where one scan of these rows takes 3.5 s. The queries that fit have the same answers.
 
-**Tests.** `TestDividedScanWaitsForNoMemoryOfItsOwn` and `TestPassesWaitForNoMemoryOfTheirOwnRequest`, which count refused reservations. Both were seen failing without their fix.
+**Cost.** A divided scan on a node below 5 GiB makes more calls. A concurrent step can still wait once for each division of its batch. Scan tasks have another optional field.
+
+**Tests.** `TestDividedScanWaitsForNoMemoryOfItsOwn` and `TestPassesWaitForNoMemoryOfTheirOwnRequest` count refused reservations and scanned rows; both were seen
+failing without the fix. `TestPassesGiveEachSeriesOnce` compares the answers of several passes and of one.

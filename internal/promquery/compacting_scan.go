@@ -1,6 +1,7 @@
 package promquery
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,93 +12,103 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// passMarginDivisor gives the fraction of the request's limit by which the series of all passes may exceed it while the
-// last is incomplete. Without a margin, the subsets near the limit would be ever smaller.
-const passMarginDivisor = 2 * pendingLimitDivisor
+const (
+	// passMarginDivisor gives the fraction of the request's limit by which the series of a pass may exceed it while they
+	// are incomplete. Without a margin, the passes near the limit would be ever smaller.
+	passMarginDivisor = 2 * pendingLimitDivisor
+	// narrowingDivisor gives the fraction of its buckets that a pass drops at a time.
+	narrowingDivisor = 16
+)
 
 // scanCompactedChunks is scanChunks with one chunk for each compactionKey. Some samples of a series can pack far worse
-// than all of them, so it reads subsets of the series if those so far exceed the limit. Only complete series then count.
+// than all of them, so a pass leaves series to the next if those so far exceed the limit. Only complete series count.
 func (r *Reader) scanCompactedChunks(
 	ctx context.Context, requests []query.ScanRequest, kind reduction,
 ) ([]chunk, []hashedChunk, error) {
-	scan := compactingScan{reader: r, requests: requests, kind: kind}
-	chunks, err := scan.readSubset(ctx, r.subset, r.reserveBytes)
-	if model.HasCode(err, model.CodeTooLarge) && scan.canDivide() && r.subset == (seriesSubset{}) {
-		chunks, err = scan.readInPasses(ctx)
+	var chunks []chunk
+	all, knownTimes := cmp.Or(r.subset, allSeries), map[xxh3.Uint128]*timeList{}
+	for remaining := all; remaining.first < all.end; {
+		pass := compactingPass{reader: r, kind: kind, subset: remaining, limitBytes: admission.GetRequestLimit(ctx)}
+		err := pass.readChunks(ctx, requests)
+		if err == nil {
+			err = r.reserveBytes(shareTimes(pass.compactor.chunks, knownTimes) - pass.chargedBytes)
+		}
+		if err != nil {
+			_ = r.reserveBytes(-pass.chargedBytes) // It only releases.
+			return nil, nil, ClassifyRefusal(err)
+		}
+		chunks, remaining.first = append(chunks, pass.compactor.chunks...), pass.subset.end
 	}
 	hashes := make([]hashedChunk, len(chunks))
 	for index, source := range chunks {
 		hashes[index] = hashedChunk{source.output.hashLabels(source.target), index}
 	}
-	return chunks, hashes, err
+	return chunks, hashes, nil
 }
 
-// compactingScan is the state of scanCompactedChunks.
-type compactingScan struct {
-	reader   *Reader
-	requests []query.ScanRequest
-	kind     reduction
-	// Of the last call of readSubset. Unlike the size of the chunks, they only grow as chunks arrive.
-	sampleCount int // Of all series.
-	seriesCount int
-	limitBytes  int64
+// compactingPass is the state of one scan of scanCompactedChunks.
+type compactingPass struct {
+	reader     *Reader
+	kind       reduction
+	subset     seriesSubset // Its end falls if memory is short.
+	limitBytes int64
+
+	compactor    chunkCompactor
+	chargedBytes int // The share of compactor.sizeBytes that reader has reserved.
+	sampleCount  int // Of all series.
 }
 
 // canDivide reports whether the request can fit, and is small enough to be read several times.
-func (s *compactingScan) canDivide() bool {
-	return s.kind == reduceToSamples && s.sampleCount <= s.reader.engine.maxDividedSampleCount &&
-		int64(s.seriesCount)*(bytesPerChunk+bytesPerSeries) <= s.limitBytes
+func (p *compactingPass) canDivide() bool {
+	return p.kind == reduceToSamples && p.reader.subset == (seriesSubset{}) &&
+		p.sampleCount <= p.reader.engine.maxDividedSampleCount &&
+		int64(len(p.compactor.chunks))*(bytesPerChunk+bytesPerSeries) <= p.limitBytes
 }
 
-func (s *compactingScan) readInPasses(ctx context.Context) (chunks []chunk, err error) {
-	memory := admission.NewWorkingAccount(ctx)
-	defer memory.Close()
-	knownTimes := map[xxh3.Uint128]*timeList{}
-	err = runPasses(1<<seriesBucketBits/passDivisor, func(subset seriesSubset) (canDivide bool, err error) {
-		// Beyond roomBytes, the tasks of the scan would wait for memory that only this request can release.
-		roomBytes := s.limitBytes + s.limitBytes/passMarginDivisor - s.reader.chargedBytes
-		added, err := s.readSubset(ctx, subset, func(sizeBytes int) error {
-			if int64(sizeBytes) > roomBytes && subset.end-subset.first > 1 && s.canDivide() {
-				return model.Errorf(model.CodeTooLarge, "subset=%v of the series needs a further pass", subset)
-			}
-			roomBytes -= int64(sizeBytes)
-			return ClassifyRefusal(memory.Reserve(int64(sizeBytes)))
-		})
-		if memory.ReleaseAll(); err != nil {
-			return s.canDivide(), err
-		}
-		chunks = append(chunks, added...)
-		return false, s.reader.reserveBytes(shareTimes(added, knownTimes))
-	})
-	return chunks, err
+// getMarginBytes returns how much of the incomplete series does not count toward the limit of the request.
+func (p *compactingPass) getMarginBytes() int64 {
+	switch {
+	case p.subset == allSeries || !p.canDivide():
+		return 0
+	case p.subset.end-p.subset.first == 1:
+		return p.limitBytes
+	default:
+		return p.limitBytes / passMarginDivisor
+	}
 }
 
-// readSubset returns the compacted chunks of subset. It reserves their size with reserve, unless it fails.
-func (s *compactingScan) readSubset(
-	ctx context.Context, subset seriesSubset, reserve func(sizeBytes int) error,
-) ([]chunk, error) {
-	r, memory := s.reader, admission.NewWorkingAccount(ctx)
-	defer memory.Close()
-	s.sampleCount, s.seriesCount, s.limitBytes = 0, 0, admission.GetRequestLimit(ctx)
-	compactor := chunkCompactor{hasExemplars: s.kind == reduceToExemplars, indexes: map[compactionKey]int{}}
-	parser := chunkParser{translation: getTranslation(r.isVersion040())}
-	var pending []chunk
-	var pendingBytes, chargedBytes int
-	compactPending := func() error {
-		if err := compactor.addChunks(ctx, pending); err != nil {
+// reserveChunks narrows p.subset until its chunks fit. It reserves the margin in memory, which it first empties.
+func (p *compactingPass) reserveChunks(memory *admission.Account) error {
+	memory.ReleaseAll()
+	for {
+		marginBytes := min(p.getMarginBytes(), int64(p.compactor.sizeBytes))
+		chargedBytes, bucketCount := p.compactor.sizeBytes-int(marginBytes), p.subset.end-p.subset.first
+		switch err := p.reader.reserveBytes(chargedBytes - p.chargedBytes); {
+		case err == nil:
+			p.chargedBytes = chargedBytes
+			return memory.Reserve(marginBytes)
+		case !model.HasCode(err, model.CodeTooLarge) || !p.canDivide() || bucketCount == 1:
 			return err
 		}
-		pending, pendingBytes, s.seriesCount = nil, 0, len(compactor.chunks)
-		memory.ReleaseAll()
-		err := reserve(compactor.sizeBytes - chargedBytes)
-		if err == nil {
-			chargedBytes = compactor.sizeBytes
-		}
-		return err
+		p.subset.end -= max(bucketCount/narrowingDivisor, 1)
+		p.compactor.removeChunks(p.subset.excludes)
 	}
-	maxPendingBytes := s.limitBytes / pendingLimitDivisor
-	if subset != r.subset { // A pass of readInPasses.
-		maxPendingBytes -= s.limitBytes / passMarginDivisor
+}
+
+// readChunks fills p.compactor with the series of p.subset.
+func (p *compactingPass) readChunks(ctx context.Context, requests []query.ScanRequest) error {
+	r, memory := p.reader, admission.NewWorkingAccount(ctx)
+	defer memory.Close()
+	p.compactor = chunkCompactor{hasExemplars: p.kind == reduceToExemplars, indexes: map[compactionKey]int{}}
+	parser := chunkParser{translation: getTranslation(r.isVersion040())}
+	var pending []chunk
+	var pendingBytes int
+	compactPending := func() error {
+		if err := p.compactor.addChunks(ctx, pending); err != nil {
+			return err
+		}
+		pending, pendingBytes = nil, 0
+		return p.reserveChunks(memory)
 	}
 	addPartial := func(partial []byte) error {
 		chunks := make([]chunk, countChunks(partial))
@@ -106,30 +117,24 @@ func (s *compactingScan) readSubset(
 		}
 		for index := range chunks {
 			if times := chunks[index].times; times != nil {
-				s.sampleCount += times.count
+				p.sampleCount += times.count
 			}
 		}
-		chunks = slices.DeleteFunc(chunks, subset.excludes)
+		chunks = slices.DeleteFunc(chunks, p.subset.excludes)
 		sizeBytes := len(partial) + len(chunks)*bytesPerChunk
 		memory.AddAllocated(int64(sizeBytes)) // Its size depends on the layout too.
 		pending, pendingBytes = append(pending, chunks...), pendingBytes+sizeBytes
-		if int64(pendingBytes) < maxPendingBytes {
+		// With the margin, more would leave no memory for the tasks of the scan.
+		if int64(pendingBytes) < p.limitBytes/pendingLimitDivisor-min(p.getMarginBytes(), p.limitBytes/passMarginDivisor) {
 			return nil
 		}
 		return compactPending()
 	}
-	var err error
-	for index := 0; index < len(s.requests) && err == nil; index++ {
-		request := s.requests[index]
-		request.ResponseBytes = maxPendingBytes / 2
-		err = r.engine.storage.ScanReduced(ctx, r.snapshot, request, addPartial)
+	for _, request := range requests {
+		request.ResponseBytes = p.limitBytes / pendingLimitDivisor / 2
+		if err := r.engine.storage.ScanReduced(ctx, r.snapshot, request, addPartial); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = compactPending()
-	}
-	if err != nil {
-		_ = reserve(-chargedBytes) // It only releases.
-		return nil, ClassifyRefusal(err)
-	}
-	return compactor.chunks, nil
+	return compactPending()
 }

@@ -110,6 +110,22 @@ func (c *chunkCompactor) addChunks(ctx context.Context, added []chunk) error {
 	return nil
 }
 
+// removeChunks removes the chunks for which isExcluded is true.
+func (c *chunkCompactor) removeChunks(isExcluded func(chunk) bool) {
+	if !slices.ContainsFunc(c.chunks, isExcluded) {
+		return
+	}
+	kept := make([]chunk, 0, len(c.chunks))
+	for key, index := range c.indexes {
+		if isExcluded(c.chunks[index]) {
+			delete(c.indexes, key)
+		} else {
+			c.indexes[key], kept = len(kept), append(kept, c.chunks[index])
+		}
+	}
+	c.chunks, c.sizeBytes = kept, shareTimes(kept, map[xxh3.Uint128]*timeList{})
+}
+
 func (c *chunkCompactor) mergeChunks(destination *chunk, sources []*chunk) error {
 	c.samples = c.samples[:0]
 	if destination.times != nil {

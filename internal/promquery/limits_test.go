@@ -27,6 +27,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -378,9 +379,9 @@ func TestScanReservesItsRegularExpressions(t *testing.T) {
 
 // A task that lacks memory waits 2 s for it, in vain if its own request holds that memory.
 func TestPassesWaitForNoMemoryOfTheirOwnRequest(t *testing.T) {
-	store := newTestStore()
-	for rows := range slices.Chunk(buildScrapes(4000, 100), 1500) {
-		if err := store.AddPart(false, blocktest.Build(testTenant, model.Metrics, rows...)); err != nil {
+	store, rows := newTestStore(), buildScrapes(4000, 100)
+	for partRows := range slices.Chunk(rows, 1500) {
+		if err := store.AddPart(false, blocktest.Build(testTenant, model.Metrics, partRows...)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -391,8 +392,57 @@ func TestPassesWaitForNoMemoryOfTheirOwnRequest(t *testing.T) {
 	})
 	reader := newTestReader(NewEngine(uncached, Options{}))
 	reader.memory, reader.compactsChunks = admission.NewAccount(ctx), true
-	_, _, err := reader.Evaluate(ctx, "sum(sum_over_time(m[2h]))", Steps{Start: 5e6, End: 5e6}, 0)
-	if !model.HasCode(err, model.CodeTooLarge) {
-		t.Errorf("err=%v, expected CodeTooLarge", err)
+	var statistics dispatch.Statistics
+	_, _, err := reader.Evaluate(dispatch.WithStatistics(ctx, &statistics), "sum(sum_over_time(m[2h]))",
+		Steps{Start: 5e6, End: 5e6}, 0)
+	if rowCount := statistics.Get(dispatch.CounterScannedRows); !model.HasCode(err, model.CodeTooLarge) ||
+		rowCount > 2*int64(len(rows)) {
+		t.Errorf("err=%v after row_count=%d, expected CodeTooLarge within two scans of %d rows", err, rowCount, len(rows))
+	}
+}
+
+// Interleaved parts of regular series need several passes, and merged ones one. Irregular series fill the rest.
+func TestPassesGiveEachSeriesOnce(t *testing.T) {
+	const text = "sum_over_time(m[2h])"
+	answerCount := 0
+	for seed := range *differentialSeedCount {
+		random := rand.New(rand.NewPCG(seed, 15))
+		var rows []blocktest.Row
+		for series, irregularCount := 0, random.IntN(15_000); len(rows) < 40_000; series++ {
+			isIrregular := len(rows) < irregularCount
+			for scrape := range 1 + random.IntN(2000) {
+				row := blocktest.Row{"time": (1 + scrape) * 1e9, "name": "m", "attr.code": series,
+					"value": float64(scrape * 1_234_567_890_123)}
+				if isIrregular {
+					row["value"] = random.Float64()
+				}
+				rows = append(rows, row)
+			}
+		}
+		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		store := newTestStore()
+		for partRows := range slices.Chunk(rows, 400) {
+			if err := store.AddPart(false, blocktest.Build(testTenant, model.Metrics, partRows...)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var results []string
+		for _, engine := range []*Engine{newRowEngine(rows), newTestEngine(store)} {
+			controller := admission.NewController(admission.Options{MemoryBytes: 4 * 2 * reservationStepBytes})
+			ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
+			reader := newTestReader(engine)
+			reader.memory, reader.compactsChunks = admission.NewAccount(ctx), true
+			value, _, err := reader.Evaluate(ctx, text, Steps{Start: 5e6, End: 5e6}, 0)
+			results = append(results, formatResult(&promql.Result{Value: value, Err: err}))
+			request.Finish()
+		}
+		if results[0] != results[1] {
+			t.Errorf("seed=%d gives %.200q, and in interleaved parts %.200q", seed, results[0], results[1])
+		} else if results[0] != "error" {
+			answerCount++
+		}
+	}
+	if answerCount == 0 {
+		t.Error("every seed gives an error")
 	}
 }

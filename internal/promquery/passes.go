@@ -15,30 +15,30 @@ const (
 	passDivisor      = 4
 )
 
-// seriesSubset is the series whose bucket is in [first, end). The zero value is all series.
+// seriesSubset is the series whose bucket is in [first, end).
 type seriesSubset struct{ first, end uint64 }
+
+var allSeries = seriesSubset{0, 1 << seriesBucketBits}
 
 func (s seriesSubset) excludes(source chunk) bool {
 	const multiplier = 0x9e3779b97f4a7c15 // Most labels affect only the low bits of the hash.
-	if s.end == 0 {
+	if s == allSeries {
 		return false
 	}
 	bucket := source.output.hashLabels(source.target) * multiplier >> (64 - seriesBucketBits)
 	return bucket < s.first || bucket >= s.end
 }
 
-// runPasses calls pass with consecutive subsets of at most maxBucketCount buckets. It divides a subset that lacks
-// memory, if pass permits that.
-func runPasses(maxBucketCount uint64, pass func(seriesSubset) (canDivide bool, err error)) error {
-	for first, bucketCount := uint64(0), maxBucketCount; first < 1<<seriesBucketBits; {
-		switch canDivide, err := pass(seriesSubset{first, first + bucketCount}); {
+// runPasses calls pass with consecutive subsets. It divides a subset that lacks memory.
+func runPasses(pass func(seriesSubset) error) error {
+	for first, bucketCount := uint64(0), allSeries.end; first < allSeries.end; {
+		switch err := pass(seriesSubset{first, first + bucketCount}); {
 		case err == nil:
 			// One large series must not leave all later subsets small.
-			if first += bucketCount; bucketCount < maxBucketCount && first%(passDivisor*bucketCount) == 0 {
+			if first += bucketCount; bucketCount < allSeries.end && first%(passDivisor*bucketCount) == 0 {
 				bucketCount *= passDivisor
 			}
-		case canDivide && bucketCount > 1 &&
-			(model.HasCode(err, model.CodeTooLarge) || model.HasCode(err, model.CodeRateLimited)):
+		case bucketCount > 1 && (model.HasCode(err, model.CodeTooLarge) || model.HasCode(err, model.CodeRateLimited)):
 			bucketCount /= passDivisor
 		default:
 			return err
@@ -78,7 +78,7 @@ func (e *evaluation) aggregateInPasses(
 ) (map[string]*group, error) {
 	defer func() { e.reader.subset = seriesSubset{} }()
 	groups, initialConflictCount := map[string]*group{}, e.reader.conflictCount.Load()
-	err := runPasses(1<<seriesBucketBits, func(subset seriesSubset) (canDivide bool, err error) {
+	err := runPasses(func(subset seriesSubset) error {
 		retainGroups(groups)
 		e.reader.subset = subset
 		conflictCount := e.reader.conflictCount.Load()
@@ -86,10 +86,10 @@ func (e *evaluation) aggregateInPasses(
 		delete(e.loaded, expression.selector.LabelMatchers[0])
 		if err != nil {
 			e.reader.conflictCount.Store(conflictCount)
-			return true, err
+			return err
 		}
 		a.mergePartitions(append([]map[string]*group{groups}, partitions...))
-		return false, nil
+		return nil
 	})
 	if err != nil {
 		e.reader.conflictCount.Store(initialConflictCount)

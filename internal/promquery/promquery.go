@@ -107,7 +107,7 @@ type Reader struct {
 	// See Run.
 	hasScanned     atomic.Bool
 	compactsChunks bool
-	subset         seriesSubset // That which a scan with compaction keeps.
+	subset         seriesSubset // That which a scan with compaction keeps. The zero value keeps all series.
 	// Of the expression under evaluation.
 	lookbackMillis  int64
 	builtLabelBytes int
