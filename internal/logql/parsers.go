@@ -125,6 +125,8 @@ func cutAtSpace(text string) (token, remaining string) {
 	return text, ""
 }
 
+var apostropheUnescaper = strings.NewReplacer(`\\`, `\\`, `\'`, `'`)
+
 // cutQuoted returns the value of the double-quoted string that text starts with.
 func cutQuoted(text string, isVersion030 bool) (value, remaining string, isValid bool) {
 	for index := 1; index < len(text); index++ {
@@ -133,8 +135,9 @@ func cutQuoted(text string, isVersion030 bool) (value, remaining string, isValid
 			index++
 		case '"':
 			value, err := strconv.Unquote(text[:index+1])
-			// Go's syntax lacks JSON's \/ and surrogate pairs.
-			if err != nil && (isVersion030 || json.Unmarshal([]byte(text[:index+1]), &value) != nil) {
+			// Go's syntax lacks JSON's \/ and surrogate pairs, and both lack \'.
+			if err != nil && (isVersion030 ||
+				json.Unmarshal([]byte(apostropheUnescaper.Replace(text[:index+1])), &value) != nil) {
 				value = text[1:index]
 			}
 			return value, text[index+1:], true

@@ -187,6 +187,14 @@ func compileTemplate(text string, fieldDemand *demand) (*lineTemplate, error) {
 	maps.Copy(functions, templateFunctions)
 	if !fieldDemand.isVersion030 { // These accept and return what Loki's do.
 		functions["int"], functions["default"] = func(value any) int { return int(toInt(value)) }, selectDefault
+		for name, isLeft := range map[string]bool{"alignLeft": true, "alignRight": false} {
+			functions[name] = func(width int, text string) (string, error) {
+				if width < 0 {
+					return text, nil
+				}
+				return alignText(width, text, isLeft)
+			}
+		}
 		functions["b64dec"] = func(text string) (string, error) { // The padding is optional.
 			decodedBytes, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=\r\n"))
 			return string(decodedBytes), err

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -340,4 +341,23 @@ func TestBlockIsHalvedBesideWhatTheCallerRetains(t *testing.T) {
 	if err != nil || actualCount != rowCount {
 		t.Errorf("row_count=%d err=%v, expected %d rows", actualCount, err, rowCount)
 	}
+}
+
+func TestRefusalOfRowsOfOneNanosecondDoesNotDependOnTheLayout(t *testing.T) {
+	const limitBytes, rowCount = 1 << 20, 64
+	var rows []blocktest.Row
+	var entries []*block.Block
+	for index := range rowCount {
+		row := blocktest.Row{"time": 1, "attr.text": fmt.Sprint(index, strings.Repeat("x", limitBytes/rowCount))}
+		rows, entries = append(rows, row), append(entries, blocktest.Build("tenant", model.Logs, row))
+	}
+	scanAll := func(blocks ...*block.Block) error {
+		return newMemoryEngine(blocks).Scan(startLimitedRead(t, limitBytes), memorySnapshot,
+			ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(*block.Block) error { return nil })
+	}
+	if err := scanAll(entries...); err != nil {
+		t.Fatalf("one row in each block gives err=%v", err)
+	}
+	knownbugtest.ExpectFailure(t, "rows_of_one_nanosecond_exceed_read_limit",
+		scanAll(blocktest.Build("tenant", model.Logs, rows...)))
 }

@@ -41,6 +41,9 @@ func TestSpanConventions(t *testing.T) {
 			newSpan(1, 1, 1, 0, "till", "kind", 4), newSpan(2, 2, 1, 0, "packer", "kind", 5, "extra", encodeLink(1, 1)),
 			newSpan(2, 1, 2, 1, "mailer", "kind", 5, "extra", encodeLink(1, 1)),
 		}, "dependencies", "data.#.[child,callCount]", `[["mailer",1],["packer",1]]`},
+		{"a link to the parent is no second reference", []blocktest.Row{
+			newSpan(1, 1, 2, 1, "web", "extra", append(encodeLink(1, 1), encodeLink(2, 1)...)),
+		}, "traces/1", "data.0.spans.0.references.#.[refType,traceID]", `[["CHILD_OF","01"],["FOLLOWS_FROM","02"]]`},
 		{"a tag matches an event attribute", []blocktest.Row{
 			newSpan(1, 0xa1, 1, 0, "web", "extra", wire.AppendDelimitedField(nil, 11, event)),
 			newSpan(1, 2, 1, 0, "web"),

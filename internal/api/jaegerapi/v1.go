@@ -224,6 +224,9 @@ func convertSpan(span ptrace.Span, scope pcommon.InstrumentationScope, processID
 			referenceV1{childOf, result.TraceID, span.ParentSpanID().String()})
 	}
 	for _, link := range span.Links().All() {
+		if !link.SpanID().IsEmpty() && link.SpanID() == span.ParentSpanID() && link.TraceID() == span.TraceID() {
+			continue // As in Jaeger, the parent has one reference.
+		}
 		result.References = append(result.References,
 			referenceV1{"FOLLOWS_FROM", link.TraceID().String(), link.SpanID().String()})
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -161,5 +162,39 @@ func TestColdReadReachesAThirdNodeAfterTwoKnownOutages(t *testing.T) {
 		if _, err := dispatcher.Dispatch(t.Context(), work, nil); err != nil {
 			t.Errorf("error=%v, expected the answer of the third node", err)
 		}
+	})
+}
+
+// One read has time for only three nodes that wait for the bucket.
+func TestRetryOfAColdReadAvoidsNodesWithoutTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		retryCount := 0
+		for index := range coldPartCount {
+			c, dispatcher, work := newColdCluster(t, 5*time.Second,
+				model.CodeUnavailable, model.CodeUnavailable, model.CodeUnavailable, "")
+			work.Units, c.callDelay, dispatcher.options.HedgeDelay = work.Units[index:][:1], 1050*time.Millisecond, time.Second
+			c.message = "all recent requests to the object store have failed"
+			if _, err := dispatcher.Dispatch(t.Context(), work, nil); err == nil {
+				continue
+			}
+			time.Sleep(2 * time.Second)
+			retryCount++
+			if _, err := dispatcher.Dispatch(t.Context(), work, nil); err != nil {
+				t.Errorf("%s: error=%v, expected the answer of the fourth node", &work.Units[0], err)
+			}
+		}
+		if retryCount == 0 {
+			t.Error("no unit has the only node with the bucket as its last choice")
+		}
+	})
+}
+
+// A node that does not know of its outage yet waits 4 s for the bucket.
+func TestColdReadReachesAThirdNodeAfterTwoTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dispatcher, work := newColdCluster(t, 5*time.Second, model.CodeUnavailable, model.CodeUnavailable, "")
+		c.callDelay, dispatcher.options.HedgeDelay = 3900*time.Millisecond, time.Second
+		_, err := dispatcher.Dispatch(t.Context(), work, nil)
+		knownbugtest.ExpectFailure(t, "cold_read_tries_only_nodes_without_bucket", err)
 	})
 }

@@ -170,6 +170,7 @@ func (f fanOut) callWithFailover(
 		responses, err = f.callNode(ctx, node, work)
 		if objstore.IsOutage(err) {
 			f.outageReportedAt.CompareAndSwap(nil, new(time.Now()))
+			f.placement.reportOutage(node.ID)
 		}
 		// An outage of the object store must not move all other work away from the nodes that report it.
 		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, f.isCold) {

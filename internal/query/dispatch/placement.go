@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,16 +13,21 @@ import (
 // avoidanceDuration is how long a node is avoided after a failed call. The catalog reports a dead node before it ends.
 const avoidanceDuration = 3 * time.Second
 
+// outageAvoidanceDuration is how long a node is the last choice for objects after it has reported a bucket outage. It
+// outlasts the read that has seen it, so that the client's retry tries other nodes.
+const outageAvoidanceDuration = 15 * time.Second
+
 // placement chooses the node for a unit. All nodes choose alike, so that each value is cached once.
 type placement struct {
 	catalog Catalog
 
 	mutex    sync.Mutex
 	failures map[model.NodeID]time.Time
+	outages  map[model.NodeID]time.Time // Of the object store.
 }
 
 func newPlacement(source Catalog) *placement {
-	return &placement{catalog: source, failures: map[model.NodeID]time.Time{}}
+	return &placement{catalog: source, failures: map[model.NodeID]time.Time{}, outages: map[model.NodeID]time.Time{}}
 }
 
 func (p *placement) reportFailure(node model.NodeID) {
@@ -30,10 +36,17 @@ func (p *placement) reportFailure(node model.NodeID) {
 	p.failures[node] = time.Now()
 }
 
+func (p *placement) reportOutage(node model.NodeID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.outages[node] = time.Now()
+}
+
 // candidate is a node that can execute tasks.
 type candidate struct {
 	model.Peer
 	isHealthy bool
+	hasOutage bool // It has recently failed to reach the object store.
 }
 
 // listCandidates returns the nodes that store data, except those in excludedNodes.
@@ -47,10 +60,14 @@ func (p *placement) listCandidates(excludedNodes []model.NodeID) []candidate {
 			delete(p.failures, node)
 		}
 	}
+	maps.DeleteFunc(p.outages, func(_ model.NodeID, reportedAt time.Time) bool {
+		return time.Since(reportedAt) > outageAvoidanceDuration
+	})
 	for _, node := range nodes {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excludedNodes, node.ID) {
 			_, hasFailed := p.failures[node.ID]
-			candidates = append(candidates, candidate{node.Peer, node.Up && !hasFailed})
+			_, hasOutage := p.outages[node.ID]
+			candidates = append(candidates, candidate{node.Peer, node.Up && !hasFailed, hasOutage})
 		}
 	}
 	return candidates
@@ -97,12 +114,14 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer mode
 		return chosenPeer, false
 	}
 	hasObject := slices.ContainsFunc(entry.Locations, IsCold)
+	isOnlyObject := entry.GetTier() == model.Cold
 	for _, node := range candidates {
 		hasCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
 			return location.Node == node.ID
 		})
 		if hasCopy || hasObject {
-			consider(node, uint64(u.Part), hasCopy)
+			// If disks have copies too, only those are preferred.
+			consider(node, uint64(u.Part), hasCopy || (isOnlyObject && !node.hasOutage))
 		}
 	}
 	return chosenPeer, exists
