@@ -9,3 +9,6 @@
 | A trace lacked a span 2 hours after its root. | A root within an hour ended the search. | The search covers 48 hours, as in the Jaeger API. Cost: it reads the trace filters of more parts. |
 
 **Test.** `TestPagesOmitNoRecords`.
+
+It was seen failing without the zeros between deltas, with a search radius of an hour, and with 15 digits as the limit of an integer. It missed an integer
+above 2^53 that is sent as a float, because that float equalled neither record. It now equals the other one, and the test fails for that too.

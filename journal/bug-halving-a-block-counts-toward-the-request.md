@@ -12,6 +12,7 @@ lookups counted toward the limit of the request, beside all that the caller reta
 **Test.** `TestBlockIsHalvedBesideWhatTheCallerRetains`, seen failing without the fix. Of the 150 seeds, 16, 69 and 140 still fail in some runs. Where that was traced (16 and 69), the cause is a 429 at the
 test's limit of 128 KiB, and [remains open](bug-rows-of-one-nanosecond-exceed-read-limit.md).
 
-**Other long runs.** 1,500 seeds of `TestResultsAreIndependentOfSchedule`, 300 of `TestIndexedAggregatesEqualScans` and 150 of `TestPassesGiveEachSeriesOnce` passed. Among 150 of
+**Other long runs.** 1,500 seeds of `TestResultsAreIndependentOfSchedule`, 300 of `TestIndexedAggregatesEqualScans` and 150 of `TestPassesGiveEachSeriesOnce` passed, and so did 50 further
+seeds of the LogQL comparison. Among 150 of
 `TestRandomQueriesAgreeWithPrometheus`, one query of seed 46 has equal values, but also the warning of conflicting counter resets, for which this engine reads a fixed
 5 minutes of history. That was not changed.

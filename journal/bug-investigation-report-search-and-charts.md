@@ -8,3 +8,5 @@
 - **Fix.** A term is a phrase, the key of an ID or a word. Baseline evidence shows its baseline, and an onset is drawn
   only inside the axis.
 - **Test.** `TestListFindsAnIDAndAPhrase`, `TestCauseAttributeValueIsComparedWithAllOthers`, `TestOnsetIsDrawnOnlyInsideTheAxis`.
+
+`TestOnsetIsDrawnOnlyInsideTheAxis` was seen failing without its fix.

@@ -12,3 +12,5 @@
 | Listings refused Prometheus's minimum and maximum times. | Their years are outside RFC 3339. As in Prometheus, the two texts are recognized. | `TestEndpoints` |
 
 The changes to LogQL agree with Loki's source. They apply from `finalize-upgrade`, because nodes of 0.3.0 run the same tasks until then.
+
+The test of pings was seen failing without them. A tail behind nginx got its next line after 65 idle seconds.

@@ -12,3 +12,5 @@ The first version counted a slow client's own time as missed, and held the backl
 a node of 1 GiB to 1,581 MiB. That time now earns no backlog, and a backlog stays reserved until it is sent.
 
 **Test.** `TestTailSendsOrReportsEveryLine`.
+
+Its cases of a slow client and of full memory were each seen failing without their rule.

@@ -10,3 +10,5 @@ also in the web UI.
 **Cost.** A cursor without a pin lasts 2 minutes, and those of 0.3.0 get 400.
 
 **Test.** `TestOriginListingsNameTheirSnapshot`, `TestCoveragePagesRestartOnceTheirSnapshotHasEnded`.
+
+The browser test was seen failing without the fallback to the newest epoch.

@@ -11,3 +11,5 @@ of an investigation had the same mistake.
 0.3.0, so there it stands for `scope`.
 
 **Test.** `TestChartsSeparateResourcesAndKeepBurstsInTheirStep` and `TestCountersOfDifferentResourcesAreSeparateStreams`.
+
+The browser test was seen failing without `resource_hash`.

@@ -9,3 +9,5 @@
 **Fix.** It does so only after a gap of at most 2 minutes, twice the default interval of the SDKs. Otherwise it counts in its own step.
 
 **Test.** `TestChartsSeparateResourcesAndKeepBurstsInTheirStep`.
+
+It was seen failing without the limit on the pause. It missed a delta that spills into the previous step, so it now reads every step, and fails for that too.

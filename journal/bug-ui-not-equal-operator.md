@@ -9,3 +9,5 @@
 **Fix.** It is read as `!=`.
 
 **Test.** `TestChartsSeparateResourcesAndKeepBurstsInTheirStep`.
+
+It was seen failing without the fix.

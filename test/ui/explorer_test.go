@@ -151,6 +151,17 @@ func TestChartsSeparateResourcesAndKeepBurstsInTheirStep(t *testing.T) {
 		b.waitUntil(`document.querySelector(".chart").dispatchEvent(new PointerEvent("pointermove", {clientX: 300}))`)
 		b.expectText(".tooltip", expected)
 	}
+	// Only the steps of the two deltas have a rate.
+	b.open("metrics?service=checkout&name=errors&" + encodeWindow(window))
+	b.expectText("figure:has(path)", "errors")
+	b.waitUntil(`(chart => {
+		const {x, width} = chart.getBoundingClientRect(), rates = new Set();
+		for (let offset = 0; offset < width; offset++) {
+			chart.dispatchEvent(new PointerEvent("pointermove", {clientX: x + offset}));
+			rates.add(/errors: (.*?)\/s/.exec(document.querySelector(".tooltip")?.textContent ?? "")?.[1] ?? "0");
+		}
+		return rates.size === 3;
+	})(document.querySelector(".chart"))`)
 	b.waitUntil(`import(new URL("static/filters.js", location)).then(({parseCondition}) =>
 		document.body.append(Object.assign(document.createElement("p"),
 			{id: "operator", textContent: parseCondition("service <> cart").op})))`)

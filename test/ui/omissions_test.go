@@ -79,7 +79,8 @@ func TestPagesOmitNoRecords(t *testing.T) {
 		b.expectText("main", "spans: 2")
 	})
 
-	for _, paymentID := range []int64{1876543210987654, 1876543210987654321} { // Below and above 2^53.
+	// Below and above 2^53. As a float, the successor of the second equals it.
+	for _, paymentID := range []int64{1876543210987654, 1876543210987654400} {
 		t.Run(fmt.Sprint("integer ", paymentID), func(t *testing.T) {
 			logs := plog.NewLogs()
 			for offset := range int64(2) {

@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/promquery"
@@ -386,4 +387,19 @@ func TestRegularExpressionsAreReservedBeforeParsing(t *testing.T) {
 			t.Errorf("%s gives status=%d body=%s, expected %d", text, response.Code, response.Body, expectedStatus)
 		}
 	}
+}
+
+func TestSeriesNamedLikeMetadataRowsIsVisible(t *testing.T) {
+	samples := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels:  []prompb.Label{{Name: "__name__", Value: otlp.MetadataSeriesName}},
+		Samples: []prompb.Sample{{Value: 1, Timestamp: 130_500}},
+	}}}
+	options := otlp.Options{Format: otlp.FormatRemoteWrite1, Tenant: "default", ReceiveTime: 130e9}
+	router := newRouter(admission.NewController(admission.Options{}),
+		mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Records.ToBlock())
+	var violation error
+	if result := evaluate(t, router, otlp.MetadataSeriesName); result != "=1" {
+		violation = fmt.Errorf("result=%q, expected the sample 1", result)
+	}
+	knownbugtest.ExpectFailure(t, "series_named_remote_write_metadata_is_invisible", violation)
 }
