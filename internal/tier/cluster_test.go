@@ -53,6 +53,8 @@ type testCluster struct {
 	elapsed         atomic.Int64 // The simulated time since testStartTime.
 	rowCount        int
 	expectedRows    []string
+	// The next reservationFailureCount calls of ReserveCopies fail.
+	reservationFailureCount atomic.Int64
 
 	mutex sync.Mutex
 	nodes []*testNode
@@ -259,6 +261,9 @@ func (c *testCluster) State() *catalog.State      { return c.state }
 func (c *testCluster) Sync(context.Context) error { return nil }
 
 func (c *testCluster) ReserveCopies(_ context.Context, locations []catalog.Location) ([]catalog.Location, error) {
+	if c.reservationFailureCount.Add(-1) >= 0 {
+		return nil, model.Errorf(model.CodeUnavailable, "the catalog has no leader")
+	}
 	result, err := c.apply(catalog.Command{Reserve: &catalog.ReserveCommand{Locations: locations}})
 	return result.Locations, err
 }

@@ -338,3 +338,16 @@ func TestObjectsOutlastTheListingsOfAStoreWithALongRetryTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedReservationMakesNoPartCold(t *testing.T) {
+	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	store, data := c.nodes[0].store, []byte("recent rows")
+	c.reservationFailureCount.Store(1)
+	if locations, err := store.Put(t.Context(), data, model.Hot); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("locations=%v error=%v, expected code=%s", locations, err, model.CodeUnavailable)
+	}
+	locations, err := store.Put(t.Context(), data, model.Hot)
+	if err != nil || len(locations) != copyCount || locations[0].Tier != model.Hot {
+		t.Errorf("the retry has locations=%v error=%v, expected %d hot copies", locations, err, copyCount)
+	}
+}

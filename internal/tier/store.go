@@ -132,7 +132,7 @@ func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalo
 func (s *Store) put(ctx context.Context, data []byte, checksum uint64, tier model.Tier) ([]catalog.Location, error) {
 	if tier != model.Cold {
 		locations, err := s.putOnDisks(ctx, data, checksum, tier, fullFraction)
-		if err == nil || s.objects == nil || ctx.Err() != nil {
+		if err == nil || s.objects == nil || ctx.Err() != nil || errors.Is(err, errReservationFailed) {
 			return locations, err
 		}
 		s.logger.Warn("storing a part in the cold tier instead", "tier", tier, "error", err)
@@ -143,6 +143,9 @@ func (s *Store) put(ctx context.Context, data []byte, checksum uint64, tier mode
 		})
 	return writtenCopies, err
 }
+
+// errReservationFailed is a failure of the catalog, which no other disk or tier avoids.
+var errReservationFailed = errors.New("reserve copies")
 
 // putOnDisks replaces each node that fails by another one.
 func (s *Store) putOnDisks(
@@ -181,6 +184,10 @@ func (s *Store) putOnDisks(
 			}
 			return err
 		})
+		if errors.Is(err, errReservationFailed) {
+			s.Abandon(ctx, request.kept)
+			return nil, err
+		}
 		request.kept, failures = append(request.kept, writtenCopies...), errors.Join(failures, err)
 		for _, location := range failedCopies {
 			request.excluded = append(request.excluded, location.Node)
@@ -195,7 +202,7 @@ func (s *Store) createCopies(
 ) (writtenCopies, failedCopies []catalog.Location, err error) {
 	reservedCopies, err := s.catalog.ReserveCopies(ctx, slices.Clone(targets))
 	if err != nil {
-		return nil, targets, fmt.Errorf("reserve copies: %w", err)
+		return nil, targets, fmt.Errorf("%w: %w", errReservationFailed, err)
 	}
 	failures := make([]error, len(reservedCopies))
 	var group sync.WaitGroup
