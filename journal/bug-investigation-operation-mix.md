@@ -10,4 +10,4 @@
   each route. A fall of the rate is refuted if the successful requests other than health checks keep three quarters of theirs.
   False causes in the testers' scenarios fell from 33 of 48 to none.
 - **Cost.** Two queries for each latency or lost rate in a metric. Health checks are recognized by name. Quantiles are not corrected.
-- **Test.** `operation_mix_test.go`.
+- **Test.** `TestAnalyzeDistinguishesFewerHealthChecksFromASlowdown` and the others of `operation_mix_test.go`.

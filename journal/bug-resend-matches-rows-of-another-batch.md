@@ -9,10 +9,7 @@ value or a log's trace ID. The first was stored, and the others got `duplicate`.
 committed after the batch's index file do not count, so neither do the equal rows of another resent batch, until that file is merged with a later one.
 A batch with an invalid record is stored again too, unless its first attempt rejected more than the resend does.
 
-**Open.** A merge of the index files gives their keys a later epoch, after about eight flushes. A row that is identical in every column then counts
-again, and the batch's other records are reported as rejected. A record of the index has no epoch of its own, so an exact fix needs a new format.
-Ignoring the parts that end before the expired rows was rejected on paper: a flushed part also has current rows.
-`TestExpiredBatchIsStoredAgainAfterItsIndexFileIsMerged` is an expected failure.
+A merge of the index files gave their keys a later epoch, which is [another bug](bug-resend-shares-rows-with-another-resend.md).
 
 **Test.** `TestStoredRowStandsForOneEqualRow`, `TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords`.
 
