@@ -95,6 +95,49 @@ func (s *Service) hasForeignObject(ctx context.Context, backupFile file) (bool, 
 	return s.hasAnyObject(ctx, isUnknown)
 }
 
+// separateForeignFile moves the newest of ownFiles that hasForeignObject to the end of abandonedFiles, if it follows
+// those. It need not be the last, because a listing can have omitted it while this cluster wrote another. The ownFiles
+// that remain after the last of abandonedFiles are all of this catalog's history.
+func (s *Service) separateForeignFile(
+	ctx context.Context, ownFiles, abandonedFiles []file, current file,
+) (_, _ []file, err error) {
+	isOwnKey := map[string]bool{s.lastWritten.getKey(): true}
+	for index, lastIndex := len(ownFiles)-1, len(ownFiles)-1; index >= 0; index-- {
+		listedFile, key := ownFiles[index], ownFiles[index].getKey()
+		if len(abandonedFiles) > 0 && listedFile.catalogIndex <= abandonedFiles[len(abandonedFiles)-1].catalogIndex {
+			break
+		}
+		exists, isForeign := true, false
+		if !s.isOwnKey[key] && listedFile.checksum != current.checksum {
+			if index < lastIndex || listedFile.catalogIndex <= s.lastWritten.catalogIndex {
+				// Listings keep a deleted file for a while, and its read would take the retry timeout.
+				exists, err = s.objects.HasObject(ctx, key, 0)
+			}
+			if exists {
+				isForeign, err = s.hasForeignObject(ctx, listedFile)
+			}
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if isOwnKey[key] = exists && !isForeign; !isOwnKey[key] {
+			ownFiles = slices.Delete(ownFiles, index, index+1)
+		}
+		if isForeign {
+			abandonedFiles = append(abandonedFiles, listedFile)
+		}
+	}
+	s.isOwnKey = isOwnKey
+	return ownFiles, abandonedFiles, nil
+}
+
+// deleteFilesAfter lets a restore take an abandoned backup that has all existing objects of ownFiles.
+func (s *Service) deleteFilesAfter(ctx context.Context, abandoned file, ownFiles []file) error {
+	return s.deleteFiles(ctx, slices.DeleteFunc(ownFiles, func(ownFile file) bool {
+		return ownFile.catalogIndex <= abandoned.catalogIndex
+	}))
+}
+
 // retainAbandonedBackup copies the newest of abandonedFiles, which can be the only list of some objects, and returns
 // retainedFiles with that copy. It fails while that backup is the better one to restore: it has other unexpired objects
 // than ownParts, and lacks none that still exist.

@@ -252,3 +252,41 @@ func TestStaleListingHidesNoBackupFromARestore(t *testing.T) {
 		t.Errorf("summary=%+v, error=%v, expected the 2 files of the newest backup", summary, err)
 	}
 }
+
+func TestLaterBackupThatOneListingOmitsIsStillRestored(t *testing.T) {
+	objects, hideKeyOnce := startObjectStoreWithStaleAnswer(t, true)
+	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+	original.addObjects(t, 1, 2)
+	requireSuccess(t, original.Write(t.Context()))
+	oldCopy.addObjects(t, 1)
+	oldCopy.advanceIndex(t, 20)
+	hideKeyOnce(original.lastWritten.getKey())
+	requireSuccess(t, oldCopy.Write(t.Context()))
+	if err := oldCopy.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+		t.Errorf("error=%v, expected code=%s", err, model.CodeConflict)
+	}
+	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the later backup", summary, err)
+	}
+}
+
+func TestLaterBackupThatOneListingOmitsOutlastsItsPredecessor(t *testing.T) {
+	objects, hideKeyOnce := startObjectStoreWithStaleAnswer(t, true)
+	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)
+	original.addObjects(t, 1)
+	for _, id := range []model.PartID{2, 3} {
+		original.addObjects(t, id)
+		requireSuccess(t, original.Write(t.Context()))
+	}
+	oldCopy.addObjects(t, 1)
+	oldCopy.advanceIndex(t, 20)
+	hideKeyOnce(original.lastWritten.getKey())
+	for range 3 {
+		if err := oldCopy.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+			t.Errorf("error=%v, expected code=%s", err, model.CodeConflict)
+		}
+	}
+	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 3 {
+		t.Errorf("summary=%+v, error=%v, expected the 3 files of the newest backup", summary, err)
+	}
+}

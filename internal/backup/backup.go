@@ -53,6 +53,8 @@ type Service struct {
 	mutex sync.Mutex // Serializes Write.
 	// lastWritten is the last backup that this node wrote, or zero.
 	lastWritten file
+	// isOwnKey has the keys of the listed backups that this node has written, or found to be of this catalog's history.
+	isOwnKey map[string]bool
 	// lastRetainedFiles is the last argument of loadRetainedObjects.
 	lastRetainedFiles []file
 	// retainedObjects has the objects that each copy of an abandoned backup lists. Write replaces the map.
@@ -75,7 +77,10 @@ func (f file) getMarkerKey(successorID uint64) string {
 
 // New returns a Service. checkBucket fails unless objects has the location of the cluster's objects.
 func New(catalog Catalog, objects *objstore.Client, checkBucket func(context.Context) error) *Service {
-	return &Service{catalog: catalog, objects: objects, checkBucket: checkBucket, epochTimeout: defaultEpochTimeout}
+	return &Service{
+		catalog: catalog, objects: objects, checkBucket: checkBucket, epochTimeout: defaultEpochTimeout,
+		isOwnKey: map[string]bool{},
+	}
 }
 
 // listFiles returns the backups with the given key prefix, from the oldest to the newest of each cluster, and the
@@ -152,15 +157,14 @@ func (s *Service) Write(ctx context.Context) error {
 		}
 		return isAbandoned
 	})
-	if last := len(ownFiles) - 1; len(abandonedFiles) == 0 && last >= 0 && ownFiles[last].checksum != current.checksum &&
-		ownFiles[last].catalogIndex > s.lastWritten.catalogIndex {
-		if isAbandoned, err := s.hasForeignObject(ctx, ownFiles[last]); err != nil {
-			return err
-		} else if isAbandoned {
-			ownFiles, abandonedFiles = ownFiles[:last], ownFiles[last:]
-		}
+	if ownFiles, abandonedFiles, err = s.separateForeignFile(ctx, ownFiles, abandonedFiles, current); err != nil {
+		return err
 	}
-	if retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, parts); err != nil {
+	retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, parts)
+	if model.HasCode(err, model.CodeConflict) {
+		err = cmp.Or(s.deleteFilesAfter(ctx, abandonedFiles[len(abandonedFiles)-1], ownFiles), err)
+	}
+	if err != nil {
 		return err
 	}
 	// A listing can omit the newest backup, and s.lastWritten is not the newest if another node wrote one
@@ -181,7 +185,7 @@ func (s *Service) Write(ctx context.Context) error {
 		if err := s.objects.Put(ctx, current.getKey(), data); err != nil {
 			return err
 		}
-		s.lastWritten = current
+		s.lastWritten, s.isOwnKey[current.getKey()] = current, true
 	}
 	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
 	err = s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))
