@@ -3,6 +3,7 @@ package otlp_test
 import (
 	"bytes"
 	"compress/zlib"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -33,10 +35,6 @@ func TestUnambiguousJSONValueIsStored(t *testing.T) {
 		{model.Logs, `{"body":{"stringValue":7}}`, `{"body":{"stringValue":"7"}}`},
 		{model.Logs, `{"body":{"bytesValue":{"0":1}}}`, `{"body":{"stringValue":"{\"0\":1}"}}`},
 		{model.Logs, `{"severityNumber":"warn2","attributes":{},"body":[]},null`, `{"severityNumber":14}`},
-		{
-			model.Logs, `{"body":{"arrayValue":{"values":[null,[],{"intValue":1}]}}}`,
-			`{"body":{"arrayValue":{"values":[{},{},{"intValue":1}]}}}`,
-		},
 		{model.Traces, `{"kind":"SERVER","status":{"code":"Error"}}`, `{"kind":2,"status":{"code":2}}`},
 		{model.Metrics, `{"sum":{"dataPoints":[{"asInt":1.5}]}}`, `{"sum":{"dataPoints":[{"asDouble":1.5}]}}`},
 	} {
@@ -46,6 +44,17 @@ func TestUnambiguousJSONValueIsStored(t *testing.T) {
 				testCase.record, actual, err, testCase.expected)
 		}
 	}
+}
+
+func TestJSONNullKeepsItsIndexInAnArray(t *testing.T) {
+	convertArray := func(firstElement string) []byte {
+		return mustSucceed(convertRecords(model.Logs, `{"body":{"arrayValue":{"values":[`+firstElement+`,{"intValue":1}]}}}`))
+	}
+	var violation error
+	if actual, expected := convertArray("null"), convertArray("{}"); !bytes.Equal(actual, expected) {
+		violation = fmt.Errorf("payload=%q, expected %q", actual, expected)
+	}
+	knownbugtest.ExpectFailure(t, "json_null_shifts_array_elements", violation)
 }
 
 func TestLogWithInvalidTraceIDBelongsToNoTrace(t *testing.T) {

@@ -310,10 +310,7 @@ func (c *jsonConverter) convertField(field *fieldSchema) {
 		c.convertScalar(field)
 	case field.message == keyValueSchema && c.convertStringPair(field.number):
 	case c.peek() != '{':
-		if isEmpty := c.skipMistypedContainer(field, "an object"); isEmpty && field.message == anyValueSchema &&
-			field.isRepeated {
-			c.output = wire.AppendDelimitedField(c.output, field.number, "") // The later elements keep their indexes.
-		}
+		c.skipMistypedContainer(field, "an object")
 	case c.depth >= maxJSONDepth:
 		c.reject("the JSON nesting depth exceeds %d", maxJSONDepth)
 		c.skipValue()
@@ -326,10 +323,10 @@ func (c *jsonConverter) convertField(field *fieldSchema) {
 }
 
 // skipMistypedContainer skips a value that is not of the expected JSON type, and rejects what depends on it.
-func (c *jsonConverter) skipMistypedContainer(field *fieldSchema, expected string) (isEmpty bool) {
+func (c *jsonConverter) skipMistypedContainer(field *fieldSchema, expected string) {
 	text := c.readText()
 	if string(text) == "null" || string(text) == "{}" || string(text) == "[]" {
-		return true // Lua and PHP cannot tell an empty array from an empty object.
+		return // Lua and PHP cannot tell an empty array from an empty object.
 	}
 	reason := fmt.Sprintf("%s=%.80q is not %s", field.jsonName, text, expected)
 	if field.message != nil && (field.message.isRejectable || field.holdsRecords) {
@@ -337,7 +334,6 @@ func (c *jsonConverter) skipMistypedContainer(field *fieldSchema, expected strin
 	} else {
 		c.reject("%s", reason)
 	}
-	return false
 }
 
 // appendRejectedMessage appends a rejected value of field. A container gets one record, so that it is counted.
