@@ -7,8 +7,11 @@ splits the batch doubles its rows. A leader with a smaller memory budget than it
 
 **Cause.** The limit on the decoded size ended the request before its deduplication.
 
-**Fix.** The leader decodes such a batch once more, discarding its rows in chunks of 4 MiB, to find its index time. It is then a duplicate, or gets 413.
+**Fix.** The leader decodes such a batch once more, discarding its rows in chunks of 1 MiB, to find its index time. It is then a duplicate, or gets 413.
+
+**Failed attempt.** The first version did not bound a chunk. An independent model tester took a node of 1 GiB to 2.5 GB with one series whose labels share a symbol
+of 8 MiB. A batch with a row that exceeds its payload by 16 MiB now gets 413.
 
 **Cost.** That decoding, up to the limit of 0.3.0: 512 MiB, or 64 times the payload.
 
-**Tests.** `TestOversizedBatchIsADuplicateOrRefused` and `TestLeaderRefusesABatchThatItsFlushCouldNotHold`.
+**Tests.** `TestOversizedBatchIsADuplicateOrRefused`, `TestOversizedBatchWithAHugeRowIsRefusedBeforeThatIsBuilt` and `TestLeaderRefusesABatchThatItsFlushCouldNotHold`.

@@ -5,14 +5,25 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-const discardedChunkBytes = 4 << 20
+const (
+	discardedChunkBytes = 1 << 20
+	// maxChunkExcessBytes is the decoded size by which a chunk, which ends only with a row, may exceed the payload.
+	maxChunkExcessBytes = 16 << 20
+)
 
 // DecodeOversizedBatch follows a DecodeBatch that has failed with refusal. A leader with a higher limit on the decoded
 // size can have stored the batch, so the result has no rows, and is a duplicate or gets refusal.
 func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData []byte, refusal error) (*Batch, error) {
 	options := &payload.Options
-	options.MaxDecodedBytes, options.Reserve, options.KeepsDecodedLimit = 0, nil, true
-	options.VisitChunk, options.ChunkBytes = func(*block.Records) {}, discardedChunkBytes
+	options.MaxDecodedBytes, options.KeepsDecodedLimit = 0, true
+	var chunkBytes int64
+	options.VisitChunk, options.ChunkBytes = func(*block.Records) { chunkBytes = 0 }, discardedChunkBytes
+	options.Reserve = func(sizeBytes int64) error {
+		if chunkBytes += sizeBytes; chunkBytes > int64(len(decompressedData))+maxChunkExcessBytes {
+			return refusal
+		}
+		return nil
+	}
 	batch, err := DecodeBatch(metadata, payload, decompressedData)
 	if err != nil {
 		return nil, refusal

@@ -1,11 +1,17 @@
 package shard
 
 import (
+	"errors"
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 )
 
 func TestOversizedBatchIsADuplicateOrRefused(t *testing.T) {
@@ -35,5 +41,33 @@ func TestOversizedBatchIsADuplicateOrRefused(t *testing.T) {
 		if _, err := sendOversized(source); !model.HasCode(err, model.CodeTooLarge) {
 			t.Errorf("%s: another payload has error=%v, expected code=%s", name, err, model.CodeTooLarge)
 		}
+	}
+}
+
+func TestOversizedBatchWithAHugeRowIsRefusedBeforeThatIsBuilt(t *testing.T) {
+	const symbolBytes, labelCount = 2 << 20, 120
+	request := writev2.Request{
+		Symbols:    []string{"", "__name__", strings.Repeat("a", symbolBytes)},
+		Timeseries: []writev2.TimeSeries{{LabelsRefs: []uint32{1, 1}, Samples: []writev2.Sample{{Timestamp: 1}}}},
+	}
+	for index := range labelCount {
+		series := &request.Timeseries[0]
+		series.LabelsRefs = append(series.LabelsRefs, uint32(len(request.Symbols)), 2)
+		request.Symbols = append(request.Symbols, fmt.Sprint("label_", index))
+	}
+	body, err := request.Marshal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	metadata, refusal := Metadata{Stream: testStream}, model.Errorf(model.CodeTooLarge, "the decoded batch is too large")
+	metadata.Stream.Signal = model.Metrics
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err = DecodeOversizedBatch(&metadata, Payload{Body: body, Options: otlp.Options{Format: otlp.FormatRemoteWrite2}},
+		body, refusal)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, refusal) ||
+		allocatedBytes > symbolBytes*labelCount/2 {
+		t.Errorf("allocated_bytes=%d error=%v, expected the refusal without the row", allocatedBytes, err)
 	}
 }
