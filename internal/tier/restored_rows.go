@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -17,9 +18,11 @@ type RestoredRows struct {
 	mutex       sync.Mutex
 	importCount int
 	times       model.TimeRange // Includes the rows of importCount imports.
+	importedAt  time.Duration   // Reading of the lease clock at or after the last of them.
 }
 
-// CanInclude reports whether the restored rows overlap times. It is false in a cluster without a restore.
+// CanInclude reports whether the restored rows span times, or overlap times that end before their import. It is false
+// in a cluster without a restore.
 func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	state := r.Store.catalog.State()
 	importCount := state.CountImports()
@@ -31,8 +34,11 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	if importCount > r.importCount {
 		r.importCount = importCount
 		for _, entry := range state.ListParts(canBeRestored) {
-			r.times = r.times.Union(entry.Times)
+			r.times, r.importedAt = r.times.Union(entry.Times), max(r.importedAt, entry.CreatedAt)
 		}
+	}
+	if epoch := state.GetNewestEpoch(); epoch != nil && times.End > epoch.SealedAt-int64(epoch.LeaseTime-r.importedAt) {
+		return r.times.Intersect(times) == times
 	}
 	return r.times.Overlaps(times)
 }
