@@ -9,5 +9,6 @@
   host that is no slower than the requests other than health checks needs a sample to confirm it. For a histogram, `isRouteMixChange` reads the mean of
   each route. A fall of the rate is refuted if the successful requests other than health checks keep three quarters of theirs.
   False causes in the testers' scenarios fell from 33 of 48 to none.
-- **Cost.** Two queries for each latency or lost rate in a metric. Health checks are recognized by name. Quantiles are not corrected.
+- **Cost.** Two queries for each latency or lost rate in a metric. Health checks are recognized by their whole path, so not under
+  a prefix such as `/orders`; a first pattern took `POST /orders/{id}/ready` for one. Quantiles are not corrected.
 - **Test.** `TestAnalyzeDistinguishesFewerHealthChecksFromASlowdown` and the others of `operation_mix_test.go`.

@@ -10,11 +10,11 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// isLogLevelChange reports whether the template of symptom has the severity debug or trace, and all records of that
-// severity have fallen by nearly the same share, relative to the other records of the service. The rollups count
-// both as informational.
+// isLogLevelChange reports whether the template of symptom has the severity debug or trace, and the other records of
+// that severity, if there are any, have fallen alike, relative to those of higher severities. The rollups count both as
+// informational.
 func (a *analysis) isLogLevelChange(ctx context.Context, symptom *detect.Symptom) (bool, error) {
-	const recordCount, minRelativeFall = 20_000, 0.75
+	const recordCount, maxShareRatio, maxShareDifference = 20_000, 1.25, 0.03
 	if symptom.Kind != detect.MissingLogs {
 		return false, nil
 	}
@@ -33,13 +33,15 @@ func (a *analysis) isLogLevelChange(ctx context.Context, symptom *detect.Symptom
 	for window := range rows {
 		for _, row := range rows[window] {
 			if row.Group[0] == severity {
-				templateCounts[window], severityCounts[window] = row.Values[0], row.Values[1]
+				templateCounts[window], severityCounts[window] = row.Values[0], row.Values[1]-row.Values[0]
 			} else if row.Group[0] != "debug" && row.Group[0] != "trace" {
 				otherCounts[window] += row.Values[1]
 			}
 		}
 	}
-	computeFall := func(counts [2]float64) float64 { return 1 - counts[1]/otherCounts[1]/(counts[0]/otherCounts[0]) }
+	computeRemainingShare := func(counts [2]float64) float64 {
+		return counts[1] / otherCounts[1] / (max(counts[0], 1) / otherCounts[0])
+	}
 	return (severity == "debug" || severity == "trace") &&
-		computeFall(severityCounts) >= minRelativeFall*computeFall(templateCounts), nil
+		computeRemainingShare(severityCounts) <= maxShareRatio*computeRemainingShare(templateCounts)+maxShareDifference, nil
 }

@@ -39,6 +39,21 @@ func TestAnalyzeDistinguishesALogLevelChangeFromASkippedStep(t *testing.T) {
 	}
 }
 
+func TestAnalyzeFindsASkippedLoopThatWroteMostDebugRecords(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	for seconds := range data.generateTimes(-1200, 0, 3) {
+		data.addRequest(seconds, testHop{testInstance: instance})
+		data.addLog(instance, seconds, "request received", false)
+		for index := range selectValue(seconds < -240, 6, 1) {
+			data.addRow(model.Logs, instance, seconds, blocktest.Row{
+				"body": selectValue(index == 0, "token parsed", "ledger entry written"), "severity_text": "DEBUG",
+			})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+}
+
 func TestAnalyzeReportsNoCauseLongAfterACacheHalvedAStatement(t *testing.T) {
 	t.Parallel()
 	data, instance := newTelemetry(), testInstance{service: "payments"}

@@ -67,18 +67,27 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 			rowsByInstance[key] = instanceRows
 		}
 	}
+	hasNewInstance := false
+	for _, rows := range rowsByInstance {
+		hasNewInstance = hasNewInstance || len(rows[0]) == 0
+	}
 	var instances []*instanceLevels
 	for _, key := range slices.Sorted(maps.Keys(rowsByInstance)) {
 		instance := &instanceLevels{levels: [2]float64{symptom.Baseline, symptom.Baseline}}
 		for window, rows := range rowsByInstance[key] {
 			// The rate of an instance that was replaced early in the current window is no fall.
-			isReplaced := window == 1 && symptom.Current < symptom.Baseline && queries[window].HasEnded(rows)
+			isReplaced := window == 1 && hasNewInstance && symptom.Current < symptom.Baseline && queries[window].HasEnded(rows)
 			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) && !isReplaced {
 				group := rows[0].Group
 				instance.attributes = group[len(group)-len(fields) : len(group)-1]
 				instance.version, _ = group[len(group)-1].(string)
 				instance.levels[window], instance.weights[window] = level, weight
 			}
+		}
+		// A counter that has stopped without a successor has the rate 0.
+		if rows := rowsByInstance[key]; symptom.Measure == detect.MeasureRate && symptom.Current < symptom.Baseline &&
+			!hasNewInstance && len(rows[1]) == 0 && !queries[0].HasEnded(rows[0]) {
+			instance.levels[1], instance.weights[1] = 0, instance.weights[0]
 		}
 		instances = append(instances, instance)
 	}

@@ -82,3 +82,18 @@ func TestAnalyzeReportsASingleRestartOnlyInTheCurrentWindow(t *testing.T) {
 		checkCauses(t, data.analyze(t, Request{}), expected)
 	}
 }
+
+// The last point of payments-1 is before the onset, or just after it.
+func TestAnalyzeBlamesTheHostThatStopsANamedCounterWithoutASuccessor(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []float64{5, 15, 60} {
+		for _, end := range []float64{-305, -298, -293, -280} {
+			data := newTelemetry()
+			for index := range 3 {
+				data.addSparseCounter(testInstance{service: "payments", index: index}, blocktest.Row{"name": "orders_settled"},
+					float64(index)-3000, selectValue(index == 1, end, 0), interval, func(float64) float64 { return 10 })
+			}
+			checkCauses(t, data.analyze(t, newNamedCounterRequest()), "payments host map[host.name:payments-1]")
+		}
+	}
+}

@@ -52,9 +52,9 @@ func (d *detector) isGroupLatencyDueToMix(shift *changepoint.Shift) bool {
 }
 
 // healthCheckPattern matches the usual span names of liveness and readiness checks, and of metric scrapes.
-var healthCheckPattern = regexp.MustCompile(
-	`(?i)(^|[ /_.-])(health(z|y|[_-]?check)?|live(z|ness)|read(y|yz|iness)|ping)(/(check|live|liveness|ready|readiness))?/?$` +
-		`|^(GET )?(/actuator)?/(metrics|prometheus)$`)
+var healthCheckPattern = regexp.MustCompile(`(?i)^/?grpc\.health\.v1\.Health/Check$|^((GET|HEAD) )?` +
+	`(/(api|v\d+|actuator|internal|management|q|-|_|health))*` +
+	`/_{0,2}(health(z|y|[_-]?check)?|live(z|ness)?|read(y|yz|iness)|ping|metrics|prometheus)/?$`)
 
 // IsHealthCheckName reports whether a span name or a route is that of a health check.
 func IsHealthCheckName(name string) bool { return healthCheckPattern.MatchString(name) }
