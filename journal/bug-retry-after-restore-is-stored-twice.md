@@ -20,6 +20,7 @@ marks its directory, and then waits for the catalog before a batch that is over 
 removes each such group that is restored whole, if the removed rows are unique by themselves. The log entry lists them like those of the series limit, which
 needs no new format, and the response does not count them as rejected. A batch with a record from after the import is no resend. Searching for those too stopped live
 streams with one old record while the bucket was down, as an independent model tester showed (`TestBatchWithARecordFromAfterTheRestoreNeedsNoSearch`).
+That rule first counted the receive time of a record without a time too, which doubled the other rows of its batch (`TestRecordWithoutATimeHidesNoRestoredRowsOfItsBatch`).
 
 **Other decoder versions.** 0.3.0 attached an exemplar to another row, so its rows differed from the resend's. Both searches for stored rows now also try the
 rows of each older decoder version, if they differ.
