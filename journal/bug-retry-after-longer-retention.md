@@ -13,6 +13,18 @@ rejected.
 
 The first version compared only the metric name, so a batch passed for stored once another part of the same scrape had been resent.
 
+A review of the code found three more paths that answered `duplicate` without that search:
+
+| Batch | Now |
+|---|---|
+| Stored on a former route, as a gateway's by 0.3.0 | The lookup returns the epoch of the index file in an optional field, and the same search decides. It uses that route's source, without which it found no row. |
+| [Oversized](bug-retry-of-oversized-batch-is-refused.md) | It gets 413, because its rows cannot be counted. A sender that splits it doubles any that remain. |
+| With a record without a time | Its other records are searched for, and reported as rejected. |
+
+**Open.** A record without a time has that of its first attempt, which the index lacks. Storing it again would double it whenever it outlasts the older records
+of its batch, so it counts as stored: `TestExpiredUntimedRecordIsStoredAgainOrReported` is an expected failure.
+
 **Cost.** An index stays up to a day longer. Only such a retry reads parts.
 
-**Test.** `TestRetryOfExpiredRowsIsStoredOrReportsThem`, `TestBatchIndexExpiresOnlyWithItsRows`.
+**Test.** `TestRetryOfExpiredRowsIsStoredOrReportsThem`, `TestBatchIndexExpiresOnlyWithItsRows`, `TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows`,
+`TestOversizedBatchWhoseRowsCanHaveExpiredIsNoDuplicate`, `TestDuplicateWithAnUntimedRecordReportsItsOtherExpiredRecords`.

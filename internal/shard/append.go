@@ -88,7 +88,8 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 			a.rowCount.ignoresFiles = true
 		case needsRowCount && outcome.duplicateSequence == 0:
 			err = a.newUnknownBatchError()
-		case batch.RefusalIfNew != nil && outcome.duplicateSequence == 0:
+		case batch.RefusalIfNew != nil &&
+			(outcome.duplicateSequence == 0 || r.manager.canHaveExpired(header.Stream, batch.oversizedTimes)):
 			err = batch.RefusalIfNew
 		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
 			err = a.waitLocked(ctx, outcome.err != nil)

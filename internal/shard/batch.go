@@ -72,6 +72,8 @@ type Batch struct {
 	batchID   string
 	digest    xxh3.Uint128 // Of the payload.
 	entry     entry
+	// oversizedTimes is the range of the rows that DecodeOversizedBatch has discarded.
+	oversizedTimes model.TimeRange
 	// claimHolder, if set, is the only leader that may propose the batch. See appendUnlessAtFormerRoute.
 	claimHolder *leaderState
 	// See limitAnonymousClaims.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -46,8 +47,12 @@ func (a *attempt) needsRowCountLocked(outcome decision) bool {
 			return true
 		}
 	}
-	return (isDuplicate || isConflict) && !a.header.Times.IsEmpty() && a.canCountRows() &&
-		a.header.Times.Start < a.manager.options.Catalog.State().GetExpiredThrough(a.header.Stream.Tenant)
+	return (isDuplicate || isConflict && a.canCountRows()) && a.manager.canHaveExpired(a.header.Stream, a.header.Times)
+}
+
+// canHaveExpired reports whether retention can have deleted rows of stream within times.
+func (m *Manager) canHaveExpired(stream model.StreamKey, times model.TimeRange) bool {
+	return !times.IsEmpty() && times.Start < m.options.Catalog.State().GetExpiredThrough(stream.Tenant)
 }
 
 // findLastEpoch returns the epoch by which the earlier attempts of the batch were committed, or zero if that is unknown.
@@ -73,21 +78,39 @@ func (a *attempt) hasNoStoredRow(counts storedCounts) bool {
 func (a *attempt) countStoredRowsLocked(ctx context.Context) (err error) {
 	a.rowCount = storedRowCount{flushedIndex: a.base.Index}
 	lastEpoch := a.findLastEpoch()
-	a.runWait(func() {
-		var areAllStored bool
-		areAllStored, err = a.batch.searchDecodings(ctx, func(rows *block.Block, _ bool) (bool, error) {
-			count, err := a.manager.options.Store.CountStoredRows(ctx, rows, lastEpoch)
-			a.rowCount.count = max(a.rowCount.count, count)
-			return count == rows.RowCount, err
-		})
-		if areAllStored {
-			a.rowCount.count = int(a.batch.Counts.RecordCount)
-		}
+	a.runWait(func() { a.rowCount.count, err = a.manager.countStoredRows(ctx, a.batch, lastEpoch) })
+	return err
+}
+
+// countStoredRows includes the records without a time, which can be stored at that of their first attempt.
+func (m *Manager) countStoredRows(ctx context.Context, batch *Batch, lastEpoch model.EpochNumber) (int, error) {
+	storedCount := 0
+	areAllStored, err := batch.searchDecodings(ctx, func(rows *block.Block, _ bool) (bool, error) {
+		timedRows := removeRowsAtTime(rows, batch.entry.header.ReceiveTime)
+		count, err := m.options.Store.CountStoredRows(ctx, timedRows, lastEpoch)
+		storedCount = max(storedCount, count+rows.RowCount-timedRows.RowCount)
+		return count == timedRows.RowCount, err
 	})
 	if err != nil {
-		return model.Errorf(model.CodeUnavailable, "search the stored records of the batch: %v", err)
+		return 0, model.Errorf(model.CodeUnavailable, "search the stored records of the batch: %v", err)
 	}
-	return nil
+	if areAllStored {
+		return int(batch.Counts.RecordCount), nil
+	}
+	return storedCount, nil
+}
+
+func removeRowsAtTime(rows *block.Block, timeNanos int64) *block.Block {
+	if !slices.Contains(rows.GetTimes(), timeNanos) {
+		return rows
+	}
+	keptRows := make([]uint32, 0, rows.RowCount)
+	for row, rowTime := range rows.GetTimes() {
+		if rowTime != timeNanos {
+			keptRows = append(keptRows, uint32(row))
+		}
+	}
+	return rows.Take(keptRows)
 }
 
 // appendAsResentLocked stores a numbered batch without its number and its claims. A retry finds it by its content key.

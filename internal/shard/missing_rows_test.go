@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -96,6 +97,43 @@ func TestRetryOfExpiredRowsIsStoredOrReportsThem(t *testing.T) {
 		}
 		cluster.requireOneMoreCopy(t, batch)
 	})
+}
+
+// resendWithUntimedRecord expires and resends a batch with one record without a time, and others at offsets. It returns
+// how many records the response stores or rejects.
+func resendWithUntimedRecord(t *testing.T, storedCount int, offsets ...time.Duration) int64 {
+	cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", offsets...)
+	source.recordTimes = append(source.recordTimes, 0)
+	cluster.mustSend(t, source)
+	cluster.flushAndRelease(t)
+	cluster.expireFlushedPart(t)
+	cluster.setStoredRowCount(storedCount)
+	source.receiveTime += int64(model.Day)
+	batch := cluster.decodeBatch(source)
+	receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if receipt.IsDuplicate {
+		return batch.Counts.RejectedCount
+	}
+	return batch.Counts.RecordCount
+}
+
+func TestDuplicateWithAnUntimedRecordReportsItsOtherExpiredRecords(t *testing.T) {
+	for storedCount, expected := range []int64{2, 1, 0} {
+		if actual := resendWithUntimedRecord(t, storedCount, time.Second, 2*time.Second); actual != expected {
+			t.Errorf("stored_count=%d: rejected_count=%d, expected %d", storedCount, actual, expected)
+		}
+	}
+}
+
+func TestExpiredUntimedRecordIsStoredAgainOrReported(t *testing.T) {
+	var violation error
+	if count := resendWithUntimedRecord(t, 0); count != 1 {
+		violation = fmt.Errorf("the resend stores or rejects record_count=%d, expected 1", count)
+	}
+	knownbugtest.ExpectFailure(t, "expired_untimed_record_is_duplicate", violation)
 }
 
 // storeWithLaterRows has only rows that were committed after epoch.

@@ -12,12 +12,20 @@ const (
 )
 
 // DecodeOversizedBatch follows a DecodeBatch that has failed with refusal. A leader with a higher limit on the decoded
-// size can have stored the batch, so the result has no rows, and is a duplicate or gets refusal.
+// size can have stored the batch, so the result has no rows, and is a duplicate or gets refusal. It also gets
+// that if its stored rows can have expired, because they cannot be counted.
 func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData []byte, refusal error) (*Batch, error) {
 	options := &payload.Options
 	options.MaxDecodedBytes, options.KeepsDecodedLimit = 0, true
 	var chunkBytes int64
-	options.VisitChunk, options.ChunkBytes = func(*block.Records) { chunkBytes = 0 }, discardedChunkBytes
+	var times model.TimeRange
+	options.ChunkBytes = discardedChunkBytes
+	options.VisitChunk = func(chunk *block.Records) {
+		chunkBytes = 0
+		for _, rowTime := range chunk.Times {
+			times = times.Union(getInstant(rowTime))
+		}
+	}
 	options.Reserve = func(sizeBytes int64) error {
 		if chunkBytes += sizeBytes; chunkBytes > int64(len(decompressedData))+maxChunkExcessBytes {
 			return refusal
@@ -28,6 +36,7 @@ func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData 
 	if err != nil {
 		return nil, refusal
 	}
+	batch.oversizedTimes = times.Union(batch.GetTimes())
 	batch.removeAllRows()
 	batch.entry.contentKey = batch.hashContentKey(metadata.Stream) // No index has that of a batch that is not unique.
 	batch.RefusalIfNew = refusal

@@ -71,3 +71,21 @@ func TestOversizedBatchWithAHugeRowIsRefusedBeforeThatIsBuilt(t *testing.T) {
 		t.Errorf("allocated_bytes=%d error=%v, expected the refusal without the row", allocatedBytes, err)
 	}
 }
+
+func TestOversizedBatchWhoseRowsCanHaveExpiredIsNoDuplicate(t *testing.T) {
+	refusal := model.Errorf(model.CodeTooLarge, "the decoded batch is too large")
+	for _, bodyBytes := range []int{1, discardedChunkBytes} { // The row is in the last chunk, or in an earlier one.
+		cluster := newTestCluster(t)
+		source := newTestBatch(Metadata{BatchID: "a"}, strings.Repeat("a", bodyBytes), time.Second)
+		cluster.mustSend(t, source)
+		cluster.flushAndRelease(t)
+		cluster.expireFlushedPart(t)
+		payload := cluster.decodeBatch(source).entry.payload
+		receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) {
+			return DecodeOversizedBatch(&source.Metadata, payload, payload.Body, refusal)
+		})
+		if !errors.Is(err, refusal) {
+			t.Errorf("body_bytes=%d: is_duplicate=%t error=%v, expected the refusal", bodyBytes, receipt.IsDuplicate, err)
+		}
+	}
+}

@@ -28,6 +28,8 @@ type lookupResponse struct {
 	Receipt // Zero unless the shard has the batch.
 	// IsClaimed reports that another attempt can still store the batch.
 	IsClaimed bool `cbor:",omitempty"`
+	// KeyEpoch is indexSearch.keyEpoch. It is zero for an unflushed batch, and from release 0.3.0.
+	KeyEpoch model.EpochNumber `cbor:",omitempty"`
 }
 
 func newLookupRequest(batch *Batch, route Route) lookupRequest {
@@ -80,7 +82,7 @@ func (r *replica) releaseKey(leader *leaderState, key recordKey) {
 	}
 }
 
-// findAtRoute returns the receipt of an earlier attempt at route, or zero.
+// findAtRoute returns the receipt of an earlier attempt at route, or one without IsDuplicate.
 func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (Receipt, error) {
 	request := newLookupRequest(batch, route)
 	var response lookupResponse
@@ -89,10 +91,39 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 			ctx, m.options.Transport, leader, rpc.Bulk, lookupMethod, request)
 		return AllowRetry(err)
 	})
+	if err == nil && response.KeyEpoch != 0 {
+		response.IsDuplicate, err = m.hasRetainedRows(ctx, batch, route, response.KeyEpoch)
+	}
 	if err == nil && response.IsClaimed && !response.IsDuplicate {
 		err = model.Errorf(model.CodeUnavailable, "another attempt of this batch is in progress in shard=%d", route.Shard)
 	}
 	return response.Receipt, err
+}
+
+// hasRetainedRows reports whether retention has left a row of a batch that route had committed by lastEpoch. If so,
+// it rejects the others in batch.Counts.
+func (m *Manager) hasRetainedRows(
+	ctx context.Context, batch *Batch, route Route, lastEpoch model.EpochNumber,
+) (bool, error) {
+	if !m.canHaveExpired(batch.entry.header.Stream, batch.GetTimes()) {
+		return !m.canHaveExpired(batch.entry.header.Stream, batch.oversizedTimes), nil
+	}
+	if err := m.options.Catalog.Sync(ctx); err != nil { // This node can lack the other shard's last flush.
+		return false, err
+	}
+	formerBatch := *batch
+	formerBatch.entry.payload.Options.Source = route.Source // The origin of each row includes it.
+	records, err := formerBatch.entry.payload.decodeAgain(ctx)
+	if err != nil {
+		return false, err
+	}
+	formerBatch.records = records
+	defer formerBatch.Discard()
+	storedCount, err := m.countStoredRows(ctx, &formerBatch, lastEpoch)
+	if storedCount > 0 {
+		batch.Counts.rejectExpiredRows(batch.Counts, storedCount)
+	}
+	return storedCount > 0, err
 }
 
 func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (lookupResponse, error) {
@@ -123,7 +154,7 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		query := indexQuery{request.Key, times}
 		var search indexSearch
 		r.runUnlocked(func() { err = m.batchIndex.continueSearch(ctx, r.shard, baseIndex, query, &search) })
-		response.Sequence = search.sequence
+		response.Sequence, response.KeyEpoch = search.sequence, search.keyEpoch
 	}
 	response.IsDuplicate = response.Sequence != 0
 	return response, err

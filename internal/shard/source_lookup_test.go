@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -88,6 +89,53 @@ func TestConcurrentAttemptsOnTwoRoutesAreStoredOnce(t *testing.T) {
 		}
 		if storedCount != 1 {
 			t.Errorf("has_election=%t: stored_count=%d, expected 1", hasElection, storedCount)
+		}
+	}
+}
+
+// storeWithRowsOfSource has no rows whose origin has another source.
+type storeWithRowsOfSource struct {
+	storeWithRows
+	source string
+}
+
+func (s storeWithRowsOfSource) CountStoredRows(_ context.Context, rows *block.Block, _ model.EpochNumber) (int, error) {
+	if rows.GetOrigin(0).Source != s.source {
+		return 0, nil
+	}
+	return s.storedCount, nil
+}
+
+func TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows(t *testing.T) {
+	for storedCount, expectedRejectedCount := range []int64{0, 1, 0} {
+		cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", 0, 1)
+		manager := cluster.leader.replica.manager
+		manager.setLeaderHint(0, cluster.transport.Self())
+		rpc.Register(cluster.transport, lookupMethod, manager.handleLookup)
+		resend := func(source testBatch) (isDuplicate bool, rejectedCount int64) {
+			source.Stream.Source = "renamed"
+			batch := cluster.decodeBatch(source)
+			batch.FormerRoutes = []Route{{Source: testStream.Source}}
+			receipt, err := manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+			if err != nil {
+				t.Fatal(err)
+			}
+			return receipt.IsDuplicate, batch.Counts.RejectedCount
+		}
+		cluster.mustSend(t, source)
+		cluster.flushAndRelease(t)
+		cluster.expireFlushedPart(t)
+		manager.options.Store = storeWithRowsOfSource{storeWithRows{manager.options.Store, storedCount}, testStream.Source}
+		for _, expected := range []bool{storedCount > 0, true} {
+			if isDuplicate, rejectedCount := resend(source); isDuplicate != expected || rejectedCount != expectedRejectedCount {
+				t.Errorf("stored_count=%d: is_duplicate=%t rejected_count=%d, expected %t and %d",
+					storedCount, isDuplicate, rejectedCount, expected, expectedRejectedCount)
+			}
+		}
+		source.BatchID = "unflushed"
+		cluster.mustSend(t, source)
+		if isDuplicate, rejectedCount := resend(source); !isDuplicate || rejectedCount != 0 {
+			t.Errorf("the retry of an unflushed batch has is_duplicate=%t rejected_count=%d", isDuplicate, rejectedCount)
 		}
 	}
 }
