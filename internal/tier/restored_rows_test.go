@@ -57,16 +57,21 @@ func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
 			info, err := os.Stat(path)
 			requireSuccess(t, err)
 			requireSuccess(t, damageObject(path, info.Size()))
-			if count, err := c.countRestoredRows("second", pointTime); err != nil || count != 1 {
-				t.Errorf("the intact object has row_count=%d error=%v, expected 1", count, err)
-			}
-			waittest.WaitForSuccess(t, waitTimeout, func() error {
-				count, err := c.countRestoredRows("new", pointTime)
-				if count != 0 {
-					t.Errorf("a new batch has row_count=%d, expected 0", count)
+			for _, node := range c.nodes { // Each node has its own cache.
+				rows, err := (&RestoredRows{Store: node.store}).Find(t.Context(), decodePoints(t, "second", pointTime, 10))
+				if err != nil || len(rows) != 1 {
+					t.Errorf("the intact object has row_count=%d error=%v, expected 1", len(rows), err)
 				}
-				return err
-			})
+			}
+			for _, host := range []string{"first", "new"} {
+				waittest.WaitForSuccess(t, waitTimeout, func() error {
+					count, err := c.countRestoredRows(host, pointTime)
+					if count != 0 || (err != nil && name == "corrupt") { // Only the other kinds of damage can be stale reads.
+						t.Errorf("host=%s has row_count=%d error=%v, expected 0", host, count, err)
+					}
+					return err
+				})
+			}
 		})
 	}
 }
