@@ -50,6 +50,7 @@ type family struct {
 
 	canHaveMetadataLabels bool // Other than the name of an output.
 	hasUnsortedBounds     bool // Several outputs can then be one series.
+	isMetadata            bool // Its rows describe another family, and have no samples.
 }
 
 var targetInfoFamily = func() *family {
@@ -113,14 +114,14 @@ func (f *family) listExportedLabels(origin *target) (result []labels.Label) {
 
 func (t *translation) newFamily(series *block.Series) *family {
 	result := &family{series: series, name: translateMetricName(series),
-		labels: t.translateAttributes(series.Attributes, series.RemoteWrite)}
+		labels: t.translateAttributes(series.Attributes, series.RemoteWrite), isMetadata: t.isMetadata(series)}
 	addOutput := func(newOutput output, suffix string) {
 		newOutput.family, newOutput.name, newOutput.index = result, result.name+suffix, len(result.outputs)
 		result.outputs = append(result.outputs, newOutput)
 	}
 	switch series.Kind {
 	case block.Gauge, block.Sum:
-		if !result.isMetadata() {
+		if !result.isMetadata {
 			addOutput(output{component: componentValue}, "")
 		}
 		return result
@@ -150,7 +151,11 @@ func (t *translation) newFamily(series *block.Series) *family {
 	return result
 }
 
-func (f *family) isMetadata() bool { return f.series.RemoteWrite && f.name == otlp.MetadataSeriesName }
+// isMetadata reports whether series has the schema in which the decoder stores remote write's metadata.
+func (t *translation) isMetadata(series *block.Series) bool {
+	return series.RemoteWrite && series.Name == otlp.MetadataSeriesName && (t.isVersion030 ||
+		series.Kind == block.Gauge && len(series.Attributes) == 1 && series.Attributes[0].Key == otlp.MetadataFamilyLabel)
+}
 
 // usesStartTimes is false for cumulative OTLP points, as in Prometheus's default configuration.
 func (f *family) usesStartTimes() bool {

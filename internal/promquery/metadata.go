@@ -71,7 +71,7 @@ func (f *family) describe() (familyName string, metadata Metadata) {
 	familyName, metadata = f.name, Metadata{Type: otlp.GetPrometheusType(series), Help: series.Description,
 		Unit: series.Unit}
 	switch {
-	case f.isMetadata():
+	case f.isMetadata:
 		familyName = findLabel(f.labels, otlp.MetadataFamilyLabel)
 	case series.RemoteWrite && metadata == Metadata{}:
 		return familyName, metadata

@@ -179,7 +179,7 @@ func (s *selector) getDetail(encodedSeries []byte) part.Detail {
 	switch {
 	case slices.ContainsFunc(s.matchedNames, variesInSchema):
 		return part.DetailSeries
-	case s.reduction == reduceToMetadata && example.isMetadata():
+	case s.reduction == reduceToMetadata && example.isMetadata:
 		return part.DetailSeries
 	case len(example.matching) == 0, s.reduction == reduceToExemplars && example.family == targetInfoFamily:
 		return part.DetailNone

@@ -389,17 +389,34 @@ func TestRegularExpressionsAreReservedBeforeParsing(t *testing.T) {
 	}
 }
 
-func TestSeriesNamedLikeMetadataRowsIsVisible(t *testing.T) {
-	samples := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+// checkSeriesNamedLikeMetadataRows returns an error unless PromQL has the sample of such a series with labelNames.
+func checkSeriesNamedLikeMetadataRows(t *testing.T, labelNames ...string) error {
+	series := prompb.TimeSeries{
 		Labels:  []prompb.Label{{Name: "__name__", Value: otlp.MetadataSeriesName}},
 		Samples: []prompb.Sample{{Value: 1, Timestamp: 130_500}},
-	}}}
+	}
+	for _, name := range labelNames {
+		series.Labels = append(series.Labels, prompb.Label{Name: name, Value: "a"})
+	}
+	samples := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{series}}
 	options := otlp.Options{Format: otlp.FormatRemoteWrite1, Tenant: "default", ReceiveTime: 130e9}
 	router := newRouter(admission.NewController(admission.Options{}),
 		mustSucceed(otlp.Decode(mustSucceed(samples.Marshal()), options)).Records.ToBlock())
-	var violation error
-	if result := evaluate(t, router, otlp.MetadataSeriesName); result != "=1" {
-		violation = fmt.Errorf("result=%q, expected the sample 1", result)
+	if result := evaluate(t, router, "sum("+otlp.MetadataSeriesName+")"); result != "=1" {
+		return fmt.Errorf("label_names=%q give result=%q, expected the sample 1", labelNames, result)
 	}
-	knownbugtest.ExpectFailure(t, "series_named_remote_write_metadata_is_invisible", violation)
+	return nil
+}
+
+func TestSeriesNamedLikeMetadataRowsIsVisible(t *testing.T) {
+	for _, labelNames := range [][]string{nil, {"queue"}, {otlp.MetadataFamilyLabel, "queue"}} {
+		if err := checkSeriesNamedLikeMetadataRows(t, labelNames...); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestSeriesWithTheSchemaOfMetadataRowsIsVisible(t *testing.T) {
+	knownbugtest.ExpectFailure(t, "series_named_remote_write_metadata_is_invisible",
+		checkSeriesNamedLikeMetadataRows(t, otlp.MetadataFamilyLabel))
 }
