@@ -1,4 +1,4 @@
-# A bucket that is slower after an outage stays unreadable (open)
+# A bucket that was slower after an outage stayed unreadable
 
 Found by an independent model tester.
 
@@ -7,7 +7,10 @@ Found by an independent model tester.
 **Cause.** During an outage, a read has [one attempt](bug-buckets-slow-bucket-after-outage.md) of 1 s, or twice the latency from before it.
 Its timeout counts as a further failure, until another operation succeeds or the outage is 30 s old.
 
-**Fix.** None was tried. Doubling the timeout after each attempt that exceeds it would also lengthen every read of a bucket that hangs, whose
-[prompt 503](bug-cold-reads-hang-in-an-outage.md) is a guarantee. A probe in the background, started by such a timeout, would avoid that.
+**Fix.** A read during an outage also starts a probe of its object in the background, with a query's usual timeout. Its success ends the outage and
+records the new latency. Doubling the timeout of the reads instead would lengthen every read of a bucket that hangs, whose
+[prompt 503](bug-cold-reads-hang-in-an-outage.md) is a guarantee.
 
-**Test.** `TestReadsResumeFromAStoreThatIsSlowerAfterAnOutage`, expected to fail.
+**Cost.** During an outage, each node has one more request for one byte in flight. A probe that hangs delays the next by its timeout, usually 4 s.
+
+**Test.** `TestReadsResumeFromAStoreThatIsSlowerAfterAnOutage`, seen failing without the fix.

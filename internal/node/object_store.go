@@ -3,6 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // checkObjectStore refuses the first start of a node whose bucket or credentials are wrong. A member starts anyway,
@@ -23,6 +26,14 @@ func (n *node) monitorObjectStore(ctx context.Context) {
 			n.options.Logger.Error("the object store probe failed", "error", err)
 		})
 	}
+}
+
+// probeObject handles dispatch.ProbeMethod.
+func (n *node) probeObject(ctx context.Context, object model.CopyID) (struct{}, error) {
+	if n.objectMonitor.Client == nil {
+		return struct{}{}, model.Errorf(model.CodeMisconfigured, "the node has no object_store.url")
+	}
+	return struct{}{}, n.objectMonitor.Client.ProbeObject(ctx, tier.GetObjectKey(object))
 }
 
 func (n *node) checkBucket(ctx context.Context) error { return n.store.CheckBucket(ctx) }

@@ -27,6 +27,7 @@ import (
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -87,6 +88,7 @@ func (n *node) createServices() error {
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)
+	rpc.Register(n.transport, dispatch.ProbeMethod, n.probeObject)
 	n.coverage = coverage.NewService(coverage.Options{
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store,
 		CacheBytes: n.getMemoryShare(coverageCachePercent),

@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -37,6 +38,7 @@ type endpoint struct {
 	core         *minio.Core
 	outage       outageDetector
 	queryTimeout queryTimeout
+	isProbing    atomic.Bool // See probeDuringOutage.
 }
 
 // redactURL hides the credentials and the query of a URL, also of one that cannot be parsed.

@@ -192,6 +192,7 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 		_, err = io.ReadFull(newProgressReader(ctx, body), buffer)
 		return buffer, err
 	}
+	c.probeDuringOutage(ctx, target, key)
 	err = c.retry(ctx, target, readOperation, key, length, func(ctx context.Context) (err error) {
 		data, err = admission.Hedge(ctx, admission.HedgeOptions{
 			AttemptCount: maxHedgedRequests, Delay: c.latency.getHedgeDelay(),

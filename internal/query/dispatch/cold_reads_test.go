@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -29,12 +28,19 @@ type coldCluster struct {
 	message   string // Of the failures.
 	// If recoveryTime is not zero, calls end at reportTime or later, and fail only before recoveryTime.
 	reportTime, recoveryTime time.Time
+	isRelease030             bool // The nodes lack ProbeMethod.
 }
 
 func (c *coldCluster) State() *catalog.State { return c.state }
 func (c *coldCluster) Self() model.Peer      { return model.Peer{} }
 
-func (c *coldCluster) Call(_ context.Context, to model.Peer, _ rpc.Lane, _ string, _ []byte) ([]byte, error) {
+func (c *coldCluster) Call(_ context.Context, to model.Peer, _ rpc.Lane, method string, _ []byte) ([]byte, error) {
+	if method == ProbeMethod {
+		if c.failures[to.ID-1] != "" || c.isRelease030 {
+			return nil, model.Errorf(model.CodeUnavailable, "injected failure of a probe")
+		}
+		return nil, nil
+	}
 	c.callCount.Add(1)
 	time.Sleep(c.callDelay)
 	time.Sleep(time.Until(c.reportTime))
@@ -73,14 +79,17 @@ func newColdCluster(t *testing.T, retryTimeout time.Duration, failures ...model.
 	}), work
 }
 
-func TestColdReadAvoidsANodeThatTheBucketRefuses(t *testing.T) {
-	_, dispatcher, work := newColdCluster(t, time.Minute, "", "", model.CodeMisconfigured)
-	responses, err := dispatcher.Dispatch(t.Context(), work, nil)
-	unitCount := 0
+func countUnits(responses []Response) (unitCount int) {
 	for _, response := range responses {
 		unitCount += len(response.Units)
 	}
-	if err != nil || unitCount != coldPartCount {
+	return unitCount
+}
+
+func TestColdReadAvoidsANodeThatTheBucketRefuses(t *testing.T) {
+	_, dispatcher, work := newColdCluster(t, time.Minute, "", "", model.CodeMisconfigured)
+	responses, err := dispatcher.Dispatch(t.Context(), work, nil)
+	if unitCount := countUnits(responses); err != nil || unitCount != coldPartCount {
 		t.Errorf("unit_count=%d, error=%v, expected %d", unitCount, err, coldPartCount)
 	}
 }
@@ -174,6 +183,7 @@ func TestRetryOfAColdReadAvoidsNodesWithoutTheBucket(t *testing.T) {
 				model.CodeUnavailable, model.CodeUnavailable, model.CodeUnavailable, "")
 			work.Units, c.callDelay, dispatcher.options.HedgeDelay = work.Units[index:][:1], 1050*time.Millisecond, time.Second
 			c.message = "all recent requests to the object store have failed"
+			c.isRelease030 = true
 			if _, err := dispatcher.Dispatch(t.Context(), work, nil); err == nil {
 				continue
 			}
@@ -191,10 +201,31 @@ func TestRetryOfAColdReadAvoidsNodesWithoutTheBucket(t *testing.T) {
 
 // A node that does not know of its outage yet waits 4 s for the bucket.
 func TestColdReadReachesAThirdNodeAfterTwoTimeouts(t *testing.T) {
+	for _, failingCount := range []int{2, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			c, dispatcher, work := newColdCluster(t, 5*time.Second,
+				append(slices.Repeat([]model.Code{model.CodeUnavailable}, failingCount), "")...)
+			c.callDelay, dispatcher.options.HedgeDelay = 3900*time.Millisecond, time.Second
+			c.message = "all recent requests to the object store have failed"
+			responses, err := dispatcher.Dispatch(t.Context(), work, nil)
+			if unitCount := countUnits(responses); err != nil || unitCount != coldPartCount {
+				t.Errorf("failing_count=%d: unit_count=%d error=%v, expected %d", failingCount, unitCount, err, coldPartCount)
+			}
+			time.Sleep(c.callDelay) // The transport ignores cancellations.
+		})
+	}
+}
+
+func TestProbeFromBeforeAnOutageProlongsNoColdRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, dispatcher, work := newColdCluster(t, 5*time.Second, model.CodeUnavailable, model.CodeUnavailable, "")
-		c.callDelay, dispatcher.options.HedgeDelay = 3900*time.Millisecond, time.Second
-		_, err := dispatcher.Dispatch(t.Context(), work, nil)
-		knownbugtest.ExpectFailure(t, "cold_read_tries_only_nodes_without_bucket", err)
+		c, dispatcher, work := newColdCluster(t, 5*time.Second, slices.Repeat([]model.Code{model.CodeUnavailable}, 5)...)
+		work.Units, c.callDelay, dispatcher.options.HedgeDelay = work.Units[:1], 3900*time.Millisecond, time.Second
+		c.message = "all recent requests to the object store have failed"
+		for _, node := range c.state.ListNodes() {
+			dispatcher.placement.reportAccess(node.ID)
+		}
+		if _, err := dispatcher.Dispatch(t.Context(), work, nil); !IsUnreadable(err) || c.callCount.Load() != 2 {
+			t.Errorf("error=%v after call_count=%d, expected 2 calls", err, c.callCount.Load())
+		}
 	})
 }

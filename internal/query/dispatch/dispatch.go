@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
@@ -41,13 +42,16 @@ type Options struct {
 
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
-	options   Options
-	placement *placement
+	options      Options
+	placement    *placement
+	probeLimiter rate.Sometimes
 }
 
 // NewDispatcher returns a Dispatcher.
 func NewDispatcher(options Options) *Dispatcher {
-	return &Dispatcher{options: options, placement: newPlacement(options.Catalog)}
+	return &Dispatcher{
+		options: options, placement: newPlacement(options.Catalog), probeLimiter: rate.Sometimes{Interval: probeInterval},
+	}
 }
 
 // RunFunc executes a task on this node, and returns its payload followed by its statistics.
@@ -62,7 +66,8 @@ type fanOut struct {
 }
 
 // Dispatch runs work on the nodes that hold its units. Each unit belongs to exactly one of the responses.
-// After a failure of every copy, it retries until Options.RetryTimeout or objstore.OutageDelay has passed.
+// After a failure of every copy, it retries until Options.RetryTimeout or objstore.OutageDelay has passed, and once
+// more if a probe has found a node that reaches the object store.
 func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) (responses []Response, err error) {
 	f, startTime := fanOut{d, runLocal, new(atomic.Pointer[time.Time])}, time.Now()
 	err = admission.Retry(ctx, d.options.RetryTimeout, func() (canRetry bool, err error) {
@@ -78,6 +83,9 @@ func (d *Dispatcher) Dispatch(ctx context.Context, work Task, runLocal RunFunc) 
 				return objstore.IsOutage(err) && shouldTryAgain(ctx, err), err
 			})
 		}
+	}
+	if objstore.IsOutage(err) && shouldTryAgain(ctx, err) && d.placement.hasNodeWithAccess() {
+		responses, err = f.callNodes(ctx, work, nil)
 	}
 	if err != nil && shouldTryAgain(ctx, err) {
 		return nil, fmt.Errorf("%s: %w", unreadableMarker, err)
@@ -171,6 +179,7 @@ func (f fanOut) callWithFailover(
 		if objstore.IsOutage(err) {
 			f.outageReportedAt.CompareAndSwap(nil, new(time.Now()))
 			f.placement.reportOutage(node.ID)
+			f.probeNodes(work.Units)
 		}
 		// An outage of the object store must not move all other work away from the nodes that report it.
 		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, f.isCold) {

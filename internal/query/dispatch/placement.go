@@ -24,10 +24,14 @@ type placement struct {
 	mutex    sync.Mutex
 	failures map[model.NodeID]time.Time
 	outages  map[model.NodeID]time.Time // Of the object store.
+	accesses map[model.NodeID]time.Time // The successful probes of nodes that are not in outages.
 }
 
 func newPlacement(source Catalog) *placement {
-	return &placement{catalog: source, failures: map[model.NodeID]time.Time{}, outages: map[model.NodeID]time.Time{}}
+	return &placement{
+		catalog: source, failures: map[model.NodeID]time.Time{}, outages: map[model.NodeID]time.Time{},
+		accesses: map[model.NodeID]time.Time{},
+	}
 }
 
 func (p *placement) reportFailure(node model.NodeID) {
@@ -40,6 +44,27 @@ func (p *placement) reportOutage(node model.NodeID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.outages[node] = time.Now()
+	delete(p.accesses, node)
+}
+
+// reportAccess ends no outage, because a node can read the one byte of a probe and still fail its tasks.
+func (p *placement) reportAccess(node model.NodeID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, hasOutage := p.outages[node]; !hasOutage {
+		p.accesses[node] = time.Now()
+	}
+}
+
+func (p *placement) hasNodeWithAccess() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	deleteExpiredReports(p.accesses, probeLifetime)
+	return len(p.accesses) > 0
+}
+
+func deleteExpiredReports(reports map[model.NodeID]time.Time, lifetime time.Duration) {
+	maps.DeleteFunc(reports, func(_ model.NodeID, reportedAt time.Time) bool { return time.Since(reportedAt) > lifetime })
 }
 
 // candidate is a node that can execute tasks.
@@ -47,6 +72,7 @@ type candidate struct {
 	model.Peer
 	isHealthy bool
 	hasOutage bool // It has recently failed to reach the object store.
+	hasAccess bool // It has recently reached the object store in a probe.
 }
 
 // listCandidates returns the nodes that store data, except those in excludedNodes.
@@ -55,19 +81,15 @@ func (p *placement) listCandidates(excludedNodes []model.NodeID) []candidate {
 	candidates := make([]candidate, 0, len(nodes))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for node, failedAt := range p.failures {
-		if time.Since(failedAt) > avoidanceDuration {
-			delete(p.failures, node)
-		}
-	}
-	maps.DeleteFunc(p.outages, func(_ model.NodeID, reportedAt time.Time) bool {
-		return time.Since(reportedAt) > outageAvoidanceDuration
-	})
+	deleteExpiredReports(p.failures, avoidanceDuration)
+	deleteExpiredReports(p.outages, outageAvoidanceDuration)
+	deleteExpiredReports(p.accesses, probeLifetime)
 	for _, node := range nodes {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excludedNodes, node.ID) {
 			_, hasFailed := p.failures[node.ID]
 			_, hasOutage := p.outages[node.ID]
-			candidates = append(candidates, candidate{node.Peer, node.Up && !hasFailed, hasOutage})
+			_, hasAccess := p.accesses[node.ID]
+			candidates = append(candidates, candidate{node.Peer, node.Up && !hasFailed, hasOutage, hasAccess})
 		}
 	}
 	return candidates
@@ -115,13 +137,15 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer mode
 	}
 	hasObject := slices.ContainsFunc(entry.Locations, IsCold)
 	isOnlyObject := entry.GetTier() == model.Cold
+	hasProbedNode := slices.ContainsFunc(candidates, func(node candidate) bool { return node.hasAccess })
 	for _, node := range candidates {
 		hasCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
 			return location.Node == node.ID
 		})
 		if hasCopy || hasObject {
+			canReachBucket := node.hasAccess || (!hasProbedNode && !node.hasOutage)
 			// If disks have copies too, only those are preferred.
-			consider(node, uint64(u.Part), hasCopy || (isOnlyObject && !node.hasOutage))
+			consider(node, uint64(u.Part), hasCopy || (isOnlyObject && canReachBucket))
 		}
 	}
 	return chosenPeer, exists
