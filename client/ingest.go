@@ -52,7 +52,7 @@ type Batch struct {
 	Payload
 	Sequence uint64 // 1, 2, 3, ... within the stream.
 	ID       string // An opaque alternative to Sequence.
-	// FormerSource, if set, is the part of Source before a slash. The batch is a duplicate if that source has it too.
+	// FormerSource, if set, is the Source that an earlier attempt can have had. If it has the batch, that is a duplicate.
 	FormerSource string
 }
 

@@ -13,7 +13,12 @@ reopened the closed source, and windows then waited for it.
 
 **Cost.** One write without a sync for each request, and up to 4.3 MiB outside the spool's limit. A new directory has no such record.
 
-**Open** as `agent_upgrade_with_new_source_doubles_retries`: an agent of 0.3.0 left none either, so nothing tells its requests from new ones.
+**After an agent of 0.3.0**, which left no record either, only the store can tell a retry from a new request. The session file has that agent's source.
+For an hour, batches name it in `X-Former-Source-Id`, which was limited to a prefix of the source, and cost a lookup in its shard. Considered, not built:
+an empty batch with the same ID under the old source, whose 409 would tell the same with any release, but which reopens that source if it was closed.
 
-**Test.** `TestRetryKeepsTheSourceOfItsFirstAttempt`, `TestRefusedRequestTakesTheSourceOfTheNextRun`, and the expected failure
-`TestRetryKeepsTheSourceThatItHadInAnAgentOfRelease030`.
+**Open** as `agent_upgrade_with_new_source_doubles_retries`: before `finalize-upgrade`, a leader can be unable to read that field. A payload that another sender
+could have sent does not name the old source, because a cloned directory would lose it as the duplicate of the original agent's.
+
+**Tests.** `TestRetryKeepsTheSourceOfItsFirstAttempt`, `TestRefusedRequestTakesTheSourceOfTheNextRun`, `TestUniqueRequestsNameTheSourceOfAnAgentOfRelease030`,
+`TestRetriesOfBatchesThatRelease030Stored`, and the expected failure `TestRetryKeepsTheSourceThatItHadInAnAgentOfRelease030`.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -17,6 +19,9 @@ const (
 	runDirectoryName = "runs"
 	maxRunCount      = 16
 	maxDigestsPerRun = 1 << 14
+	// unrecordedSourceFileName has runHistory.unrecordedSource, which counts for unrecordedSourceLifetime after its write.
+	unrecordedSourceFileName = "unrecorded-source"
+	unrecordedSourceLifetime = time.Hour
 )
 
 // runStreams is the first line of the file of a run.
@@ -33,6 +38,9 @@ type runHistory struct {
 	streams runStreams
 	// formerStreams is read-only. It has the requests of the runs with another source.
 	formerStreams map[digest]*runStreams
+	// unrecordedSource is read-only. It is the other source of an agent of release 0.3.0, which recorded no requests.
+	unrecordedSource       string
+	unrecordedSourceExpiry time.Time
 
 	mutex       sync.Mutex
 	headerBytes int64 // Zero until the file exists.
@@ -45,6 +53,7 @@ func loadRunHistory(directory string, spools [model.SignalCount]*spool) *runHist
 		h.streams.Source, h.streams.Sessions[signal] = queue.stream.Source, queue.stream.Name
 	}
 	entries, _ := os.ReadDir(directory)
+	h.loadUnrecordedSource(filepath.Join(directory, unrecordedSourceFileName), spools[0].savedSource, len(entries) > 0)
 	var lastNumber uint64
 	for position, entry := range slices.Backward(entries) {
 		number, err := strconv.ParseUint(entry.Name(), 10, 64)
@@ -60,6 +69,26 @@ func loadRunHistory(directory string, spools [model.SignalCount]*spool) *runHist
 	}
 	h.path = filepath.Join(directory, fmt.Sprintf("%020d", lastNumber+1))
 	return h
+}
+
+// loadUnrecordedSource first writes savedSource to path if the source has changed and the directory has no history.
+func (h *runHistory) loadUnrecordedSource(path, savedSource string, hasHistory bool) {
+	if !hasHistory && savedSource != "" && savedSource != h.streams.Source && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+		_ = os.WriteFile(path, []byte(savedSource), 0o600)
+	}
+	data, _ := os.ReadFile(path)
+	if info, err := os.Stat(path); err == nil && isValidSource(string(data)) {
+		h.unrecordedSource, h.unrecordedSourceExpiry = string(data), info.ModTime().Add(unrecordedSourceLifetime)
+	}
+}
+
+// getUnrecordedSource returns the other source that the store can have a request under, or "". An empty batchSource is
+// that of this run.
+func (h *runHistory) getUnrecordedSource(batchSource string) string {
+	if time.Now().After(h.unrecordedSourceExpiry) || h.unrecordedSource == cmp.Or(batchSource, h.streams.Source) {
+		return ""
+	}
+	return h.unrecordedSource
 }
 
 func (h *runHistory) loadRun(path string) {

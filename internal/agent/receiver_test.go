@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -401,8 +402,29 @@ func TestRetryKeepsTheSourceOfItsFirstAttempt(t *testing.T) {
 	}
 }
 
+func TestUniqueRequestsNameTheSourceOfAnAgentOfRelease030(t *testing.T) {
+	h := newHarness(t)
+	declared, ambiguous := newLogRequest(1e18+2, ""), newLogRequest(1e18, "1")
+	declared.Source, declared.Watermark, declared.HasWatermark = "tailer", 7, true
+	h.source = "other"
+	for _, expected := range []string{"host", "host", ""} {
+		if expected == "" {
+			path := filepath.Join(filepath.Dir(h.directory), runDirectoryName, unrecordedSourceFileName)
+			h.requireNoError(os.Chtimes(path, time.Time{}, time.Now().Add(-unrecordedSourceLifetime)))
+		}
+		h.reopen()
+		h.receiveRequests(newLogRequest(1e18+1, ""), declared, ambiguous)
+		h.reopen()
+		h.store.headers = nil
+		h.deliver()
+		h.requireHeaderValues([]string{"X-Former-Source-Id"}, expected, cmp.Or(expected, "other"), "")
+	}
+}
+
+// Before cluster version 4, the store ignores a former source that is no prefix of the source.
 func TestRetryKeepsTheSourceThatItHadInAnAgentOfRelease030(t *testing.T) {
 	h := newHarness(t)
+	h.store.isRelease030 = true
 	h.receiveRequests(newLogRequest(1e18+1, ""))
 	h.deliver()
 	h.requireNoError(os.RemoveAll(filepath.Join(filepath.Dir(h.directory), runDirectoryName))) // 0.3.0 wrote none.

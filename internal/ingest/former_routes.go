@@ -24,12 +24,12 @@ func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTim
 	if route := s.findFormerRoute(batch, payload, oldestTime); route != nil {
 		routes = append(routes, *route)
 	}
-	if batch.FormerSourceBytes == 0 {
+	if batch.FormerSource == "" {
 		return routes
 	}
 	former := *batch
 	stream := &former.Metadata.Stream
-	stream.Source, former.FormerSourceBytes, former.Metadata.IsShared = stream.Source[:batch.FormerSourceBytes], 0, false
+	stream.Source, former.FormerSource, former.Metadata.IsShared = batch.FormerSource, "", false
 	former.Shard = shard.LocateSource(stream.Tenant, stream.Source, s.options.Catalog.GetShardCount())
 	routes = append(routes, shard.Route{Shard: former.Shard, Source: stream.Source})
 	return append(routes, s.listFormerRoutes(&former, payload, oldestTime)...)

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"encoding/binary"
+	"strings"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -16,7 +17,8 @@ const (
 	// appendMethod includes the version of its encodings, which docs/formats/log-entry.md describes.
 	appendMethod          = "ingest.append.v1"
 	maxPooledRequestBytes = 4 << 20
-	// formerSourceShift puts routedBatch.FormerSourceBytes above the flags, where release 0.3.0 ignores it.
+	// formerSourceShift puts the length of a routedBatch.FormerSource that is a prefix of the source above the flags,
+	// where release 0.3.0 ignores it.
 	formerSourceShift = 7
 )
 
@@ -81,10 +83,16 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding),
 		uint64(batch.JSONBytes))
-	flags := uint64(batch.FormerSourceBytes)<<formerSourceShift |
-		uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0))
+	isPrefix := strings.HasPrefix(batch.Metadata.Stream.Source, batch.FormerSource)
+	flags := uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0, !isPrefix))
+	if isPrefix {
+		flags |= uint64(len(batch.FormerSource)) << formerSourceShift
+	}
 	if buffer = binary.AppendUvarint(buffer, flags); batch.ReceiveTime != 0 {
 		buffer = binary.AppendVarint(buffer, batch.ReceiveTime)
+	}
+	if !isPrefix {
+		buffer = wire.AppendBytes(buffer, batch.FormerSource)
 	}
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
 }
@@ -101,10 +109,14 @@ func decodeRoutedBatch(data []byte) (*routedBatch, error) {
 	if batch.IsPredicted = flags&1 != 0; flags&2 != 0 {
 		batch.ReceiveTime = reader.ReadVarint()
 	}
+	if flags&4 != 0 {
+		batch.FormerSource = string(reader.ReadBytes())
+	}
 	batch.Metadata = shard.ReadMetadata(&reader)
-	batch.FormerSourceBytes = int(flags >> formerSourceShift)
-	if batch.FormerSourceBytes > len(batch.Metadata.Stream.Source) {
+	if source, prefixBytes := batch.Metadata.Stream.Source, flags>>formerSourceShift; prefixBytes > uint64(len(source)) {
 		reader.Fail()
+	} else if prefixBytes > 0 {
+		batch.FormerSource = source[:prefixBytes]
 	}
 	batch.Body = reader.Remaining()
 	return batch, reader.Err()

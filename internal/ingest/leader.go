@@ -126,7 +126,7 @@ func (s *Service) decode(
 			return err
 		}
 		if incomingBatch.Metadata.IsDeclared && s.options.Catalog.GetShardCount() == 0 &&
-			(incomingBatch.FormerSourceBytes != 0 || incomingBatch.canHaveBeenSpread(decompressedData)) {
+			(incomingBatch.FormerSource != "" || incomingBatch.canHaveBeenSpread(decompressedData)) {
 			return errNoCatalog // waitForClock did not wait, and listFormerRoutes needs the shard count.
 		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal,

@@ -42,8 +42,8 @@ type routedBatch struct {
 	ReceiveTime int64
 	// IsPredicted reports that the route was chosen without the whole payload, so that the leader must verify it.
 	IsPredicted bool
-	// FormerSourceBytes is the length of Request.FormerSource.
-	FormerSourceBytes int
+	// FormerSource is Request.FormerSource. Before cluster version 4, it is empty or a prefix of the source.
+	FormerSource string
 
 	unreadRecords otlp.UnreadRecords // Known only to the receiving node.
 }
@@ -51,15 +51,15 @@ type routedBatch struct {
 func validateRequest(request *Request) error {
 	for _, identifier := range [...]struct{ name, value string }{
 		{"X-Source-Id", request.Source}, {"X-Source-Session", request.Session}, {"X-Batch-Id", request.BatchID},
+		{"X-Former-Source-Id", request.FormerSource},
 	} {
 		if len(identifier.value) > maxIdentifierBytes {
 			return model.Errorf(model.CodeInvalidArgument, "%s has size_bytes=%d, above limit_bytes=%d",
 				identifier.name, len(identifier.value), maxIdentifierBytes)
 		}
 	}
-	if former := request.FormerSource; former != "" && !strings.HasPrefix(request.Source, former+"/") {
-		return model.Errorf(model.CodeInvalidArgument, "X-Source-Id=%q does not begin with X-Former-Source-Id=%.200q and /",
-			request.Source, former)
+	if former := request.FormerSource; former != "" && (request.Source == "" || request.Source == former) {
+		return model.Errorf(model.CodeInvalidArgument, "X-Former-Source-Id=%q needs a different X-Source-Id", former)
 	}
 	if request.Sequence > shard.MaxSequence {
 		return model.Errorf(
@@ -104,7 +104,10 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 			DeliveryID:  rand.Uint64(),
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
-		FormerSourceBytes: len(request.FormerSource),
+	}
+	if strings.HasPrefix(request.Source, request.FormerSource) ||
+		s.options.Catalog.GetClusterVersion() >= model.Version040 {
+		batch.FormerSource = request.FormerSource
 	}
 	if request.ReceiveTime != 0 && s.options.Catalog.GetClusterVersion() >= model.Version040 {
 		batch.ReceiveTime = request.ReceiveTime

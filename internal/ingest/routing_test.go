@@ -266,3 +266,12 @@ func TestRetryIsLookedUpOnEveryRouteOfItsFormerSource(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderOfRelease030GetsNoFormerSourceField(t *testing.T) {
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version030, false)})
+	payload := encodeLargeLogs("a")
+	batch := findFinalRoute(t, service, Request{Source: "new", FormerSource: "old", BatchID: "id", Body: payload}, payload)
+	if batch.FormerSource != "" {
+		t.Errorf("former_source=%q is forwarded before cluster version 4", batch.FormerSource)
+	}
+}

@@ -48,7 +48,7 @@ type Request struct {
 	RemoteAddress string // Identifies the connection. It affects only speed.
 
 	Source       string // Empty derives it from the payload.
-	FormerSource string // The part of Source before a slash, if an earlier attempt can have had that source.
+	FormerSource string // Another source that an earlier attempt can have had.
 	Session      string
 	Sequence     uint64 // Zero if the sender has no counter.
 	BatchID      string

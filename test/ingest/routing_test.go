@@ -150,6 +150,9 @@ func TestRetriesOfBatchesThatRelease030Stored(t *testing.T) {
 				"X-Source-Id", "dc/agent/tailer", "X-Former-Source-Id", "dc/agent", "X-Batch-Id", "digest",
 				"X-Watermark", watermark,
 			}},
+		{"agent with a new source", formatLogs("paid", "b"),
+			[]string{"X-Source-Id", "old-pod", "X-Batch-Id", "digest"},
+			[]string{"X-Source-Id", "new-pod", "X-Former-Source-Id", "old-pod", "X-Batch-Id", "digest"}},
 	} {
 		sendLogs(t, cluster.Nodes[0], testCase.payload, testCase.originalHeaders...)
 		for _, node := range cluster.Nodes {
