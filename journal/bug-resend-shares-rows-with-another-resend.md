@@ -9,13 +9,18 @@ the output has the epoch of the merge, so their rows counted as those of the oth
 
 **Fix.** While a tenant's retention covers times that have expired, the files that can predate the raise are not merged. The catalog does not record when that
 was, so those are the files of over 1 MiB and the 40 oldest others of each day. Rows of an origin and 5 s also count only if at least half of them are found.
+Small parts that end by the tenant's newest expired row are not merged with later ones, because a part has one first epoch.
 
 **Rejected.** An epoch in each index record, or a mark on each resend together with the epoch of each tenant's last expiry, would be exact. Both change a stored
 format. Storing every batch that lacks some rows would double the retained rows of a partly expired one.
 
-**Cost.** A day that gets a backfill in that state keeps up to 40 small index files for each shard, and its others reach only 1 MiB.
+**Failed attempts.** Skipping each part with any later row fixes the open case, but misses retained rows, whose batches would be stored twice
+(`TestRowsKeepTheirCommitEpochAfterAnotherTenantExpires`). Counting only whole groups of an origin and 5 s misses stored rows too, and leaves the open case.
 
-**Open.** A part has one first epoch. If resent rows are merged with rows that had survived, in the hour or day at which the expiry stopped, they count as old.
+**Cost.** One more part for each signal of a tenant. A day that gets a backfill in that state keeps up to 40 small index files for each shard, and its others reach only 1 MiB.
+
+**Open.** Resent rows still count as old after a merge with a part that had survived although it ends as early, such as a recent backfill, or if their first merge
+includes new rows from later in the hour or day at which the expiry stopped.
 
 **Tests.** `TestExpiredBatchIsStoredAgainAfterIndexFilesOfItsDayAreMerged`, `TestIndexFilesOfExpiredRowsAreMergedWhileTheRetentionRejectsResends`,
-`TestEqualRowOfAnotherBatchDoesNotCountAsStored`, and the expected failure `TestResentRowsKeepTheirEpochInAMergeWithRetainedRows`.
+`TestEqualRowOfAnotherBatchDoesNotCountAsStored`, `TestResentRowsAreNotMergedWithLaterRetainedRows`, and the expected failure `TestResentRowsKeepTheirEpochInAMergeWithRetainedRows`.

@@ -41,6 +41,9 @@ type mergeGroup struct {
 	signal model.Signal
 	window model.TimeRange
 	tier   model.Tier // Rows of a lower tier would return to a higher one, or take the others with them.
+	// precedesExpiry separates rows that were resent after a raise of the retention from those that had not expired.
+	// A part has one first epoch, by which CountStoredRows tells them apart.
+	precedesExpiry bool
 }
 
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
@@ -54,6 +57,7 @@ func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 			segment.Tenant, segment.Signal,
 			p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start),
 			p.getRequiredTier(entry, p.policy),
+			entry.Times.End <= p.store.catalog.State().GetExpiredThrough(segment.Tenant),
 		}
 		groups[group] = append(groups[group], entry)
 	}

@@ -98,18 +98,36 @@ func TestRowsKeepTheirCommitEpochAfterAnotherTenantExpires(t *testing.T) {
 	verifyStoredRows()
 }
 
-func TestResentRowsKeepTheirEpochInAMergeWithRetainedRows(t *testing.T) {
+// countResentRowsAsOld expires a row, stores it again and compacts. It returns how many such rows then count as those of
+// an earlier epoch. The rows that have not expired are at retainedOffsets from it.
+func countResentRowsAsOld(t *testing.T, retainedOffsets ...time.Duration) int {
 	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	pointTime := time.Unix(0, c.buildBlock("a", 0, 1).GetTimes()[0])
-	indexEpoch := c.flush(0, decodePoints(t, "retained", pointTime, 10)).BeginEpoch
-	c.advanceTime(0)
+	pointTime := time.Unix(0, c.buildBlock("a", 0, 1).GetTimes()[0]).Truncate(time.Second).Add(time.Second / 2)
 	resentRows := decodePoints(t, "host", pointTime, 10)
+	c.mustCommit(catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{c.flush(0, resentRows).ID}}})
+	var indexEpoch model.EpochNumber
+	for _, offset := range retainedOffsets {
+		indexEpoch = c.flush(0, decodePoints(t, "retained", pointTime.Add(offset), 10)).BeginEpoch
+	}
+	c.compact()
+	c.advanceTime(0)
 	c.flush(0, resentRows)
 	c.compact()
-	count, violation := c.nodes[0].store.CountStoredRows(t.Context(), resentRows, indexEpoch)
-	requireSuccess(t, violation)
-	if count != 0 {
-		violation = fmt.Errorf("stored_count=%d, although the row was committed after epoch=%d", count, indexEpoch)
+	count, err := c.nodes[0].store.CountStoredRows(t.Context(), resentRows, indexEpoch)
+	requireSuccess(t, err)
+	return count
+}
+
+func TestResentRowsAreNotMergedWithLaterRetainedRows(t *testing.T) {
+	if count := countResentRowsAsOld(t, -time.Millisecond, time.Millisecond); count != 0 {
+		t.Errorf("stored_count=%d, although the row was committed after the epoch of the search", count)
+	}
+}
+
+func TestResentRowsKeepTheirEpochInAMergeWithRetainedRows(t *testing.T) {
+	var violation error
+	if count := countResentRowsAsOld(t, 0); count != 0 {
+		violation = fmt.Errorf("stored_count=%d, although the row was committed after the epoch of the search", count)
 	}
 	knownbugtest.ExpectFailure(t, "resend_shares_rows_with_another_resend", violation)
 }
