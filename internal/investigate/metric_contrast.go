@@ -37,6 +37,7 @@ func (a *analysis) contrastCandidate(
 type instanceLevels struct {
 	attributes      []any // Indexed like semconv.PlacementKeys.
 	version         string
+	rows            [2][]query.Row
 	levels, weights [2]float64
 	// change is that of the level, as a share of the greatest change on any instance.
 	change float64
@@ -53,7 +54,7 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 	var requests [len(queries)]query.Request
 	for window := range queries {
 		if !queries[window].Times.IsEmpty() {
-			requests[window] = queries[window].BuildRequest(fields...)
+			requests[window] = queries[window].BuildInstanceRequest(fields...)
 			requests[window].Limit = query.MaxLimit
 		}
 	}
@@ -67,45 +68,40 @@ func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Sympt
 			rowsByInstance[key] = instanceRows
 		}
 	}
-	hasNewInstance := false
-	for _, rows := range rowsByInstance {
-		hasNewInstance = hasNewInstance || len(rows[0]) == 0
-	}
 	var instances []*instanceLevels
 	for _, key := range slices.Sorted(maps.Keys(rowsByInstance)) {
-		instance := &instanceLevels{levels: [2]float64{symptom.Baseline, symptom.Baseline}}
-		for window, rows := range rowsByInstance[key] {
-			// The rate of an instance that was replaced early in the current window is no fall.
-			isReplaced := window == 1 && hasNewInstance && symptom.Current < symptom.Baseline && queries[window].HasEnded(rows)
-			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) && !isReplaced {
+		instance := &instanceLevels{rows: rowsByInstance[key], levels: [2]float64{symptom.Baseline, symptom.Baseline}}
+		for window, rows := range instance.rows {
+			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) {
 				group := rows[0].Group
 				instance.attributes = group[len(group)-len(fields) : len(group)-1]
 				instance.version, _ = group[len(group)-1].(string)
 				instance.levels[window], instance.weights[window] = level, weight
 			}
 		}
-		// A counter that has stopped without a successor has the rate 0.
-		if rows := rowsByInstance[key]; symptom.Measure == detect.MeasureRate && symptom.Current < symptom.Baseline &&
-			!hasNewInstance && len(rows[1]) == 0 && !queries[0].HasEnded(rows[0]) {
-			instance.levels[1], instance.weights[1] = 0, instance.weights[0]
-		}
 		instances = append(instances, instance)
 	}
-	normalizeChanges(instances, math.Copysign(1, symptom.Current-symptom.Baseline))
+	if symptom.Measure == detect.MeasureRate {
+		setInstanceRates(instances, queries)
+	} else {
+		normalizeChanges(instances, math.Copysign(1, symptom.Current-symptom.Baseline))
+	}
 	return instances, err
 }
 
-func normalizeChanges(instances []*instanceLevels, sign float64) {
+// normalizeChanges sets the change of each of instances in the direction sign, and returns their sum before scaling.
+func normalizeChanges(instances []*instanceLevels, sign float64) (totalChange float64) {
 	maxChange := math.SmallestNonzeroFloat64
 	for _, instance := range instances {
 		if instance.weights[1] > 0 {
 			instance.change = max(sign*(instance.levels[1]-instance.levels[0]), 0)
-			maxChange = max(maxChange, instance.change)
+			maxChange, totalChange = max(maxChange, instance.change), totalChange+instance.change
 		}
 	}
 	for _, instance := range instances {
 		instance.change /= maxChange
 	}
+	return totalChange
 }
 
 // minAffectedChange is the instanceLevels.change from which an instance has the symptom.

@@ -154,13 +154,6 @@ func getIncrease(row *query.Row, fieldIndex int) float64 {
 	return 0
 }
 
-// HasEnded reports whether rows are those of a counter's rate without a point in the second half of m.Times.
-func (m MetricQuery) HasEnded(rows []query.Row) bool {
-	return m.Symptom.Measure == detect.MeasureRate && !slices.ContainsFunc(rows, func(row query.Row) bool {
-		return !math.IsNaN(row.Values[offsetLateMax]) || !math.IsNaN(row.Values[aggregatesPerField+offsetLateMax])
-	})
-}
-
 // ComputeLevel returns the level of the symptom in rows, and the number of requests or points that it is based on.
 // The level is NaN if rows do not determine it.
 func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
