@@ -8,6 +8,6 @@
   is named in 34 of 36 runs instead of 3, and the fall is found in 12 of 12 instead of 9.
 - **Failed attempt.** The first rule also left out a host that died without a successor, and the noise of the others then named a healthy one.
   Such a host now has the rate 0.
-- **Open.** New processes lose their first increase. At 60 s that dip can become the baseline of a "rise", in 1 of 12 runs.
+- **Since then,** [the rates of instances](bug-investigation-instance-rates.md) have replaced the first rule, and [the dip of a rollout](bug-investigation-rollout-lowers-counter.md) is corrected.
 - **Test.** `TestAnalyzeBlamesAReleaseThatLowersANamedCounter`, `TestAnalyzeFindsTheFallOfANamedCounterWithUnevenPhases`,
   `TestAnalyzeBlamesTheHostThatStopsANamedCounterWithoutASuccessor`.

@@ -56,3 +56,25 @@ func TestAnalyzeBlamesNewPodsForACounterOnlyIfTheOthersKeepTheirRate(t *testing.
 		}
 	}
 }
+
+func TestAnalyzeBlamesAStoppedHostBesideAReplacedOne(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index, times := range [][2]float64{{-3000, -240}, {-2995, -200}, {-2990, 0}, {-200, 0}} {
+		data.addSparseCounter(testInstance{service: "payments", index: index}, blocktest.Row{"name": "orders_settled"},
+			times[0], times[1], 15, func(float64) float64 { return selectValue(index == 0, 15.0, 10) })
+	}
+	checkCauses(t, data.analyze(t, newNamedCounterRequest()), "payments host map[host.name:payments-0]")
+}
+
+func TestAnalyzeBlamesNoHostForThePhaseOfItsPoints(t *testing.T) {
+	t.Parallel()
+	for offset := 0.0; offset < 60; offset += 10 {
+		data := newTelemetry()
+		for index, phase := range []float64{1, 4, 9, 13, 22, 45} {
+			data.addSparseCounter(testInstance{service: "payments", index: index}, blocktest.Row{"name": "orders_settled"},
+				offset+phase-1800, 0, 60, func(seconds float64) float64 { return selectValue(seconds > -100, 4.0, 10) })
+		}
+		checkCauses(t, data.analyze(t, newNamedCounterRequest()), paymentsCause)
+	}
+}

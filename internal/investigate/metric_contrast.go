@@ -38,6 +38,7 @@ type instanceLevels struct {
 	attributes      []any // Indexed like semconv.PlacementKeys.
 	version         string
 	rows            [2][]query.Row
+	times           model.TimeRange // Of the points in rows, for a total rate.
 	levels, weights [2]float64
 	// change is that of the level, as a share of the greatest change on any instance.
 	change float64

@@ -97,3 +97,57 @@ func TestAnalyzeBlamesTheHostThatStopsANamedCounterWithoutASuccessor(t *testing.
 		}
 	}
 }
+
+func TestAnalyzeTakesNoUnknownIncreasesOfARolloutForAFall(t *testing.T) {
+	t.Parallel()
+	for interval, rolloutSeconds := range map[float64]float64{30: -70, 60: -100} {
+		data, labels := newTelemetry(), blocktest.Row{"name": "orders_settled"}
+		for index := range 4 {
+			end, getRate := rolloutSeconds+5*float64(index), func(float64) float64 { return 10 }
+			data.addSparseCounter(testInstance{service: "payments", index: index}, labels, data.Float64()*interval-2400, end,
+				interval, getRate)
+			data.addSparseCounter(testInstance{service: "payments", index: 4 + index, version: "v2"}, labels,
+				end+data.Float64()*interval, 0, interval, getRate)
+		}
+		checkCauses(t, data.analyze(t, newNamedCounterRequest()), "")
+	}
+}
+
+func TestAnalyzeFindsTheFailureCounterOfOneProcess(t *testing.T) {
+	const hostCause = "payments host map[host.name:payments-0]"
+	for name, test := range map[string]struct {
+		interval, start, duration float64
+		hostCount                 int // Each starts to fail a minute after the preceding one.
+		expected                  string
+	}{
+		"points every 30 s": {30, -400, 500, 1, hostCause},
+		"points every 60 s": {60, -400, 500, 1, hostCause},
+		"ended":             {60, -600, 470, 1, ""},
+		"burst on each":     {60, -250, 8, 4, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for index, phase := range []float64{5, 17, 28, 51} {
+				data.addSparseCounter(testInstance{service: "payments", index: index},
+					blocktest.Row{"name": "payment_errors_total"}, phase-3000, 0, test.interval, func(seconds float64) float64 {
+						age := seconds - test.start - 60*float64(index)
+						return selectValue(index < test.hostCount && 0 < age && age < test.duration, 2, 0.02)
+					})
+			}
+			checkCauses(t, data.analyze(t, Request{}), test.expected)
+		})
+	}
+}
+
+// The only point of the new series in the baseline is its first, whose increase is unknown.
+func TestAnalyzeFindsANewSeriesOfANamedCounter(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for _, start := range []float64{-2400, -300} {
+		labels := blocktest.Row{"name": "orders_settled", "attr.method": selectValue(start < -300, "card", "fallback")}
+		data.addSparseCounter(testInstance{service: "payments"}, labels, start, 0, 15,
+			func(float64) float64 { return selectValue(start < -300, 20.0, 1) })
+	}
+	checkCauses(t, data.analyze(t, newNamedCounterRequest()), paymentsCause)
+}

@@ -77,6 +77,7 @@ func TestAnalyzeDistinguishesANewMixOfRoutesFromHarmInMetrics(t *testing.T) {
 		"no health checks":       {map[string]routeLoad{"/healthz": {}}, ""},
 		"slow route":             {map[string]routeLoad{"/pay": {200, 0.25}}, paymentsCause},
 		"slow route and reports": {map[string]routeLoad{"/pay": {200, 0.25}, "/report": {30, 1}}, paymentsCause},
+		"slow route in a surge":  {map[string]routeLoad{"/pay": {200, 0.15}, "/report": {100, 1}}, paymentsCause},
 		"lost route":             {map[string]routeLoad{"/pay": {10, 0.05}}, "payments traffic map[]"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -63,9 +64,10 @@ func isLossOfHealthChecks(queries [2]report.MetricQuery, rows [][]query.Row) boo
 	return hasHealthChecks && otherRates[0] > 0 && otherRates[1] >= detect.MinRemainingShare*otherRates[0]
 }
 
-// isMeanDueToRoutes reports whether slow routes have a larger share of the requests, and take about as long as before.
+// isMeanDueToRoutes reports whether slow routes have a larger share of the requests, and each route takes about as
+// long as before.
 func isMeanDueToRoutes(queries [2]report.MetricQuery, rows [][]query.Row) bool {
-	const minMixRatio, maxRemainingRatio = 1.3, 1.25
+	const minMixRatio, maxRemainingRatio, maxRouteRatio, minZ = 1.3, 1.25, 1.35, 4
 	rowsByRoute := [len(queries)]map[string][]query.Row{{}, {}}
 	for window := range rows {
 		for _, row := range rows[window] {
@@ -77,10 +79,12 @@ func isMeanDueToRoutes(queries [2]report.MetricQuery, rows [][]query.Row) bool {
 	currentMean, currentCount := queries[1].ComputeLevel(rows[1])
 	var expectedMean float64
 	for _, route := range slices.Sorted(maps.Keys(rowsByRoute[1])) {
-		_, count := queries[1].ComputeLevel(rowsByRoute[1][route])
+		currentRouteMean, count := queries[1].ComputeLevel(rowsByRoute[1][route])
 		routeMean, baselineCount := queries[0].ComputeLevel(rowsByRoute[0][route])
 		if baselineCount == 0 {
 			routeMean = usualMean
+		} else if currentRouteMean > routeMean*(maxRouteRatio+minZ*math.Sqrt(1/count+1/baselineCount)) {
+			return false // The deviation of a duration is taken to be its mean.
 		}
 		expectedMean += routeMean * count / currentCount
 	}

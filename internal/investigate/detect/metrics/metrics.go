@@ -131,11 +131,7 @@ func ListPeers(series []summary.Metric) (peers []string) {
 func (d *detector) addSymptom(
 	f *family, kind detect.Kind, shift changepoint.Shift, measure detect.Measure, reportedSeries changepoint.Series,
 ) *detect.Symptom {
-	var total summary.MetricCell
-	for cell := shift.Cells.First; cell < shift.Cells.End; cell++ {
-		total.Add(f.sumCell(cell))
-	}
-	intervalNanos := total.ElapsedMillis / max(total.IntervalCount, 1) * 1e6
+	intervalNanos := f.measureInterval(shift.Cells)
 	if measure == detect.MeasureShare || measure == detect.MeasureObservationMean {
 		d.verifyRecovery(&shift, intervalNanos)
 	}
@@ -155,6 +151,15 @@ func (d *detector) addSymptom(
 	}
 	d.symptoms = append(d.symptoms, symptom)
 	return &d.symptoms[len(d.symptoms)-1]
+}
+
+// measureInterval returns the mean nanoseconds between two points of a stream in cells.
+func (f *family) measureInterval(cells changepoint.Interval) int64 {
+	var total summary.MetricCell
+	for cell := cells.First; cell < cells.End; cell++ {
+		total.Add(f.sumCell(cell))
+	}
+	return total.ElapsedMillis / max(total.IntervalCount, 1) * 1e6
 }
 
 // verifyRecovery marks shift as ongoing if less than intervalNanos follow it. The process with the harm has then had no

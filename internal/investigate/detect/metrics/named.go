@@ -37,13 +37,43 @@ func FindNamedSymptoms(timeline *changepoint.Timeline, service string, series []
 		for direction := range strongest {
 			test.IsDecrease = direction == 1
 			symptom.Shift = timeline.FindShift(levels, test)
-			if symptom.Strength > strongest[direction].Strength {
+			if symptom.Strength > strongest[direction].Strength && !d.isDueToRestarts(&series[index], &symptom, test.MinRatio) {
 				symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
 				strongest[direction] = symptom
 			}
 		}
 	}
 	return slices.DeleteFunc(strongest, func(symptom detect.Symptom) bool { return !symptom.IsSignificant() })
+}
+
+// isDueToRestarts reports whether symptom is a change of the counter metric that is below minRatio once the unknown
+// increases of replaced streams are added to its lower level. Each first point stands for one or two intervals of those.
+func (d *detector) isDueToRestarts(metric *summary.Metric, symptom *detect.Symptom, minRatio float64) bool {
+	if symptom.Measure != detect.MeasureRate {
+		return false
+	}
+	var totals [2]summary.MetricCell
+	for window, cells := range [...]changepoint.Interval{symptom.BaselineCells, symptom.Cells} {
+		// The level of a cell includes the interval that precedes its end.
+		start := d.timeline.GetTimes(cells).Start + summary.BucketNanos - symptom.IntervalNanos
+		for cell := cells.End - 1; cell >= cells.First || cell >= 0 && d.timeline.Cells[cell].Start >= start; cell-- {
+			totals[window].Add(&metric.Cells[cell])
+		}
+	}
+	high, low, ratio := &totals[0], &totals[1], symptom.Current/symptom.Baseline
+	if ratio > 1 {
+		high, low, ratio = low, high, 1/ratio
+	}
+	if low.Count == low.IntervalCount || high.ElapsedMillis == 0 {
+		return false
+	} else if low.ElapsedMillis == 0 { // The streams of a new series replace none.
+		return slices.ContainsFunc(metric.Cells[:symptom.Cells.First], func(cell summary.MetricCell) bool {
+			return cell.GetSum() > 0
+		})
+	}
+	unknownRatio := ratio * float64(low.Count-low.IntervalCount) / float64(low.IntervalCount)
+	streamRatio := low.GetSum() / float64(low.ElapsedMillis) / (high.GetSum() / float64(high.ElapsedMillis))
+	return minRatio*min(max(streamRatio, ratio+unknownRatio), ratio+2*unknownRatio) > 1
 }
 
 // describeNamedSeries returns the symptom of metric without a shift, its levels and their test.

@@ -3,9 +3,12 @@ package metrics
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -139,10 +142,37 @@ func (d *detector) detectFailures(f *family) {
 	}
 	shift := d.timeline.FindShift(rates, test)
 	// A burst, such as that of clients that reconnect, is not an incident.
-	if d.isPersistent(rates, &shift) && 3*countShiftedCells(rates, &shift) >= 2*rates.CountCells(shift.Cells) &&
-		rates.Sum(shift.Cells).Sum >= minFailureCount {
+	isSustained := 3*countShiftedCells(rates, &shift) >= 2*rates.CountCells(shift.Cells)
+	if intervalNanos := f.measureInterval(shift.Cells); !isSustained && d.isShiftedInEachInterval(rates, &shift, intervalNanos) {
+		isSustained = true
+		d.verifyRecovery(&shift, intervalNanos)
+	}
+	if isSustained && d.isPersistent(rates, &shift) && rates.Sum(shift.Cells).Sum >= minFailureCount {
 		d.addSymptom(f, detect.Failures, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
 	}
+}
+
+// isShiftedInEachInterval reports whether the last shifted cell of shift recurs at the same phase of the preceding two
+// intervals, and for at least a minute. The failures of one process are only in the cells of its own points.
+func (d *detector) isShiftedInEachInterval(rates changepoint.Series, shift *changepoint.Shift, intervalNanos int64) bool {
+	const marginNanos = int64(time.Second)
+	var shiftedTimes []model.TimeRange
+	for cell, part := shift.Cells.First, *shift; cell < shift.Cells.End; cell++ {
+		if part.Cells = (changepoint.Interval{First: cell, End: cell + 1}); countShiftedCells(rates, &part) > 0 {
+			shiftedTimes = append(shiftedTimes, d.timeline.Cells[cell])
+		}
+	}
+	if len(shiftedTimes) < 3 || intervalNanos <= summary.BucketNanos {
+		return false
+	}
+	last := shiftedTimes[len(shiftedTimes)-1]
+	for offset := intervalNanos; offset <= max(2*intervalNanos, int64(time.Minute)); offset += intervalNanos {
+		earlier := model.TimeRange{Start: last.Start - offset + marginNanos, End: last.End - offset - marginNanos}
+		if !slices.ContainsFunc(shiftedTimes, earlier.Overlaps) {
+			return false
+		}
+	}
+	return true
 }
 
 // detectFailureGauge tests a gauge with the share of requests that succeed, or that fail.
