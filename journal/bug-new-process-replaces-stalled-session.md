@@ -8,7 +8,7 @@ was retired, and its missing requests were a cause. A job on another host retire
 **Cause.** Any later instance was a successor for good, however soon it ended.
 
 **Fix.** An instance that has ended succeeds an open one only if it ran for 5 minutes, or for half of that one's life, or if it has such a successor within
-2 minutes itself.
+2 minutes itself. That [missed jobs without a closure](bug-process-of-older-host-replaces-stalled-host.md).
 
 **Cost.** If a process crashes and its replacement is shut down within 5 minutes, the crashed one is `silent` until it is retired.
 

@@ -200,7 +200,7 @@ func (i *instance) getFirstHost() shard.HostHash {
 
 // setHostAges sets hostHash and hostAge, if a member is open and has stopped.
 func setHostAges(members []judgedInstance) {
-	if !slices.ContainsFunc(members, func(member judgedInstance) bool { return member.isOpen && member.hasStopped() }) ||
+	if !hasOpenStoppedInstance(members) ||
 		!slices.ContainsFunc(members, func(member judgedInstance) bool { return member.getFirstHost() != 0 }) {
 		return
 	}

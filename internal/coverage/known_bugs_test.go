@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 func TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests(t *testing.T) {
@@ -106,4 +107,18 @@ func TestDeclaringGatewayWithoutTrackedHostsSucceedsNoStalledHost(t *testing.T) 
 		violation = fmt.Errorf("coverage=%+v does not wait for the stalled host", coverage)
 	}
 	knownbugtest.ExpectFailure(t, "new_gateway_replaces_stalled_host", violation)
+}
+
+// The gateway has carried host b, but its stream records only that it had several.
+func TestHostThatLeavesADeclaringGatewaySucceedsNoStalledHost(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{
+		newRelayed("a", model.Logs, 0, 1900),
+		newDeclaring("gateway", model.Logs, 0, endOfTests).with(func(s *sender) { s.carriedHost = shard.SeveralHosts }),
+		newDeclaring("b", model.Logs, 1915, endOfTests).with(func(s *sender) { s.carriedHost = shard.HashHost("b") }),
+	})
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v does not wait for the stalled host", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "host_leaving_gateway_replaces_stalled_host", violation)
 }

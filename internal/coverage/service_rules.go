@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -35,8 +36,13 @@ type judgedInstance struct {
 	// hostAge is the same for the oldest instance of the host that it carries with watermarks, which is hostHash.
 	hostAge  int64
 	hostHash shard.HostHash
-	// runDuration is set by applySuccessors. It is math.MaxInt64 if the instance, or a chain of its successors, is running.
-	runDuration int64
+	// hostFirstTime is the lowest firstTime of the instances with origins on its host. It is zero without origins.
+	hostFirstTime int64
+	restart       *judgedInstance // See matchRestarts.
+	isRestart     bool
+	// isContinued means that the instance is running, or a chain of successors without a pause leads to one that is.
+	isContinued bool
+	runDuration int64      // The longest in the chain of the instance and its successors.
 	host        *hostState // Points to the hostStorage of one instance of the host, or is nil.
 	hostStorage hostState
 }
@@ -108,6 +114,7 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	if slices.ContainsFunc(buffers.instances, func(member judgedInstance) bool { return member.hasStopped() }) {
 		v.setCarriedAges(buffers.instances)
 		setHostAges(buffers.instances)
+		compareHostProcesses(buffers.instances)
 		c.applySuccessors(buffers.instances)
 	}
 }
@@ -343,9 +350,22 @@ func (i *judgedInstance) hasStopped() bool {
 	return isOverdue || !i.isOpen
 }
 
-// isRunning reports whether the instance is open, and is not a quiet process for which the agent of its host can stand.
+func hasOpenStoppedInstance(members []judgedInstance) bool {
+	return slices.ContainsFunc(members, func(member judgedInstance) bool { return member.isOpen && member.hasStopped() })
+}
+
+func (i *judgedInstance) hasOriginInState(states ...originState) bool {
+	return slices.ContainsFunc(i.judgements[:], func(j *judgement) bool { return j != nil && slices.Contains(states, j.state) })
+}
+
+// isRunning reports whether the instance is open, and is neither a silent process nor a quiet one for which the agent of
+// its host can stand.
 func (i *judgedInstance) isRunning() bool {
-	return i.isOpen && (len(i.declarations) > 0 || i.host == nil || !i.host.isDeclaring || i.quietTime < LatenessBound)
+	if !i.isOpen || len(i.declarations) > 0 {
+		return i.isOpen
+	}
+	return i.hasOriginInState(stateCurrent, stateLagging, stateIdle) &&
+		(i.host == nil || !i.host.isDeclaring || i.quietTime < LatenessBound)
 }
 
 // getMaxOverlap returns the longest time for which the instance can have run beside its successor.
@@ -355,8 +375,8 @@ func (i *judgedInstance) getMaxOverlap() int64 {
 
 // canSucceed reports whether successor can be a replacement of former, with one of its signals.
 func (c *epochClock) canSucceed(successor, former *judgedInstance) bool {
-	if former.isOpen && (successor.runDuration < former.getMaxOverlap() ||
-		successor.isOlderCarrier(former) || successor.isGatewayOfOtherHosts(former)) {
+	if former.isOpen && (!successor.isContinued && successor.runDuration < former.getMaxOverlap() ||
+		successor.isOlderCarrier(former) || successor.isGatewayOfOtherHosts(former) || successor.continuesOlderHost(former)) {
 		return false
 	}
 	commonSignals := successor.signals & former.signals
@@ -377,6 +397,27 @@ func (c *epochClock) haveDifferentTransports(successor, former *progress.Progres
 	return successor.IsRemoteWrite() != former.IsRemoteWrite() || successor.IsScrape() != former.IsScrape()
 }
 
+// findSuccessor returns the index in candidates, which are sorted by firstTime, of the restart of former, or else of its
+// latest successor. It returns -1 if former has not stopped, or has neither.
+func (c *epochClock) findSuccessor(candidates []*judgedInstance, former *judgedInstance) int {
+	if !former.hasStopped() {
+		return -1
+	}
+	if former.restart != nil && c.canSucceed(former.restart, former) {
+		start := sort.Search(len(candidates), func(index int) bool { return candidates[index].firstTime >= former.restart.firstTime })
+		if index := slices.Index(candidates[start:], former.restart); index >= 0 {
+			return start + index
+		}
+	}
+	minFirstTime := former.newestTime - former.getMaxOverlap()
+	for index := len(candidates) - 1; index >= 0 && candidates[index].firstTime > minFirstTime; index-- {
+		if c.canSucceed(candidates[index], former) {
+			return index
+		}
+	}
+	return -1
+}
+
 // applySuccessors ends each stopped instance that has a successor of its own: one with a common signal that started
 // toward the end of the instance or later, and has outlived it. A short-lived process that has ended succeeds no open one.
 func (c *epochClock) applySuccessors(judgedInstances []judgedInstance) {
@@ -392,21 +433,15 @@ func (c *epochClock) applySuccessors(judgedInstances []judgedInstance) {
 	})
 	var available []*judgedInstance // The preceding members that succeed none, by firstTime.
 	for _, member := range members {
-		if member.runDuration = math.MaxInt64; !member.isRunning() {
-			member.runDuration = member.newestTime - member.firstTime
-		}
-		if member.hasStopped() {
-			minFirstTime := member.newestTime - member.getMaxOverlap()
-			for index := len(available) - 1; index >= 0 && available[index].firstTime > minFirstTime; index-- {
-				if successor := available[index]; c.canSucceed(successor, member) {
-					if successor.firstTime-member.newestTime < int64(LatenessBound) { // Otherwise both are runs of a job.
-						member.runDuration = max(member.runDuration, successor.runDuration)
-					}
-					member.end(member.isOpen)
-					available = slices.Delete(available, index, index+1)
-					break
-				}
-			}
+		member.isContinued, member.runDuration = member.isRunning(), member.newestTime-member.firstTime
+		if index := c.findSuccessor(available, member); index >= 0 {
+			successor := available[index]
+			// After a longer pause, both can be runs of a job.
+			member.isContinued = member.isContinued ||
+				successor.isContinued && successor.firstTime-member.newestTime < int64(LatenessBound)
+			member.runDuration = max(member.runDuration, successor.runDuration)
+			member.end(member.isOpen)
+			available = slices.Delete(available, index, index+1)
 		}
 		index, _ := slices.BinarySearchFunc(
 			available,

@@ -82,3 +82,42 @@ func TestNewDeclaringGatewaySucceedsNoStalledHost(t *testing.T) {
 		{"it carries the host itself", []sender{stalled, newGateway(a)}, 2130, covered},
 	})
 }
+
+func TestProcessesOfAnOlderHostSucceedNoStalledHost(t *testing.T) {
+	newProcess := func(host, process string, first, last int) sender {
+		return newRelayed(host, model.Logs, first, last).with(func(s *sender) { s.process = process })
+	}
+	stalled, running := newProcess("a", "/1", 0, 1900), newProcess("b", "/1", 0, endOfTests)
+	crashed, restarted := newProcess("b", "/1", 0, 1880), newProcess("b", "/2", 1885, endOfTests)
+	replacement := newProcess("c", "/1", 1890, endOfTests)
+	const covered, silent = "logs:covered", "logs:silent@1900 silent(a/1@1900)"
+	checkCompleteness(t, []completenessCase{
+		{"a job on a live host", []sender{stalled, running, newProcess("b", "/2", 1910, 1920)}, 2200, silent},
+		{"a job on its own host", []sender{stalled, running, newProcess("c", "/2", 2010, 2020)}, 2200, silent},
+		{"a restart", []sender{stalled, crashed, restarted}, 2200, silent},
+		{"the restart of a sparse logger", []sender{stalled, crashed.withInterval(40), restarted}, 2200, silent},
+		{"a restart 15 minutes ago", []sender{stalled, crashed, restarted}, 2900, silent},
+		{"the first log without a process", []sender{stalled, running, newProcess("b", "", 1910, endOfTests)}, 2200, silent},
+		{"a further process of a live host", []sender{stalled, running, restarted}, 2200, covered},
+		{
+			"a restart beside a replacement",
+			[]sender{stalled, newProcess("b", "/1", 0, 1905), restarted, replacement}, 2200, covered,
+		},
+		{
+			"one restart and one further process",
+			[]sender{stalled, crashed, restarted, newProcess("b", "/3", 1890, endOfTests)}, 2200, covered,
+		},
+		{
+			"a host that was vacated earlier",
+			[]sender{stalled, newProcess("b", "/1", 0, 1200), newProcess("c", "/1", 1190, endOfTests), restarted}, 2200, covered,
+		},
+		{
+			"a process of the replacement logs only at its start",
+			[]sender{stalled, newProcess("a", "/2", 0, 1900), replacement, newProcess("c", "/2", 1900, 1905)}, 2200, covered,
+		},
+		{
+			"a replacement crashes, and the next starts after 3 minutes",
+			[]sender{stalled, newProcess("b", "/1", 1900, 1940), newProcess("c", "/1", 2120, endOfTests)}, 2450, covered,
+		},
+	})
+}

@@ -196,6 +196,7 @@ func (s *instanceStops) listRateChanges(
 		endsHarm := s.HasSuccessors && slices.ContainsFunc(stoppedInstances[:count], func(instance summary.Instance) bool {
 			return s.hadHarmAtStop(&instance, cellsByVersion[instance.Version][stopCell+1:endCell])
 		})
+		comparedInstances := stoppedInstances[:count]
 		stoppedInstances = stoppedInstances[count:]
 		if s.HasSuccessors { // The time without any instance, as between the runs of a job, has no rate.
 			beforeCounts = selectRunningCells(instances, totals, startCell, stopCell)
@@ -207,9 +208,14 @@ func (s *instanceStops) listRateChanges(
 		change := compareRates(totals[max(stopCell-int(trendNanos/stepNanos), firstTrendCell+1):stopCell],
 			beforeCounts, afterCounts)
 		change.stopTime, change.share, change.endsHarm = times.Start+int64(stopCell)*stepNanos, share, endsHarm
-		change.calls = compareCalls(callCounts, totals, startCell, stopCell, endCell)
-		change.laterShare = min(share, share*countRunningInstances(instances, startCell, stopCell)/
-			(countRunningInstances(instances, stopCell+1, endCell)+float64(count)))
+		earlierCount := countRunningInstances(instances, startCell, stopCell)
+		laterCount := countRunningInstances(instances, stopCell+1, endCell)
+		dilution := min(1, earlierCount/(laterCount+float64(count)))
+		change.laterShare, change.singleShare = share*dilution, share/float64(count)*earlierCount/(laterCount+1)
+		change.calls = compareCalls(callCounts, totals, comparedInstances, cellRange{startCell, endCell}, dilution)
+		if afterCount := change.calls.afterCount; afterCount > 0 {
+			change.calls.exitRise = estimateUnexportedCount(stoppedInstances, endCell, stepNanos) / afterCount
+		}
 		changes = append(changes, change)
 	}
 	return changes, true

@@ -12,8 +12,10 @@ type rateChange struct {
 	share         float64 // The part of before that the stopped instances had.
 	// laterShare is the part of before that they would have among the instances that run after the stop.
 	laterShare float64
-	noise      float64 // The largest difference between before and after that chance explains.
-	growth     float64 // The rise from before to after that the earlier trend predicts. It is negative for a fall.
+	// singleShare is the part of before that one of them would have if the others had ended.
+	singleShare float64
+	noise       float64 // The largest difference between before and after that chance explains.
+	growth      float64 // The rise from before to after that the earlier trend predicts. It is negative for a fall.
 	// drop is the fall at the stop between a line through the earlier cells and one through the later cells. It needs no
 	// steady trend, but dropNoise is about twice as large as noise.
 	drop, dropNoise float64
@@ -48,8 +50,11 @@ func compareRates(trendCounts, beforeCounts, afterCounts []float64) (c rateChang
 
 // excludesLoss reports whether the requests of the stopped instances must have gone to the others.
 func (c rateChange) excludesLoss() bool {
-	if c.calls.excludesLoss(c.share) || c.calls.showsLoss(c.share) {
-		return c.calls.excludesLoss(c.share)
+	if c.calls.excludesLoss() || c.calls.showsLoss(c.share) {
+		return c.calls.excludesLoss()
+	}
+	if c.showsFall(c.singleShare / 2) {
+		return false
 	}
 	isExcluded := func(difference, toleratedRise, noise float64) bool {
 		if c.share < minEvidentShare*c.before { // A further rise shows varying demand, which can hide a loss.
@@ -70,7 +75,7 @@ func (c rateChange) excludesLoss() bool {
 func (c rateChange) showsLoss() bool { return c.before-c.after > max(c.share/3, c.noise) }
 
 // showsStall reports whether the rate has fallen by more than the demand explains, or at the stop and by the share of
-// the stopped instances, or whether that share of the calls is unanswered. With endsHarm, it is enough that the rate
+// the stopped instances, or whether the calls to one of them are unanswered. With endsHarm, it is enough that the rate
 // does not exclude such a fall.
 func (c rateChange) showsStall() bool {
 	scaleOut := c
@@ -80,7 +85,13 @@ func (c rateChange) showsStall() bool {
 	if c.showsLoss() && c.after < (1-minEvidentShare)*c.before || c.calls.showsLoss(c.laterShare) {
 		return true
 	}
-	isShare := func(fall, noise float64) bool { return fall > max(c.laterShare/2, noise) && fall < 1.5*c.share }
+	return c.showsFall(c.laterShare / 2)
+}
+
+// showsFall reports whether the rate has fallen beyond chance, against its trend and at the stop, by at least minFall and
+// at most about share.
+func (c rateChange) showsFall(minFall float64) bool {
+	isShare := func(fall, noise float64) bool { return fall > max(minFall, noise) && fall < 1.5*c.share }
 	return isShare(c.before+c.growth-c.after, c.noise*c.dispersion) && isShare(c.drop, c.dropNoise*2/3)
 }
 

@@ -25,16 +25,19 @@ type stopScenario struct {
 const stopTrialCount = 400
 
 // countSelected returns the number of trials in which the host is retired, or with a successor is found to be stalled.
-func (s stopScenario) countSelected() (count int) {
+func (s stopScenario) countSelected() int { return s.countSelectedWithRemovals(0) }
+
+// countSelectedWithRemovals is countSelected if removedCount further hosts are removed at the stop.
+func (s stopScenario) countSelectedWithRemovals(removedCount int) (count int) {
 	const stopCell, cellCount = 120, 151
 	random, times := rand.New(rand.NewPCG(1, 2)), model.TimeRange{End: cellCount * summary.BucketNanos}
 	for range stopTrialCount {
 		instances := make([]summary.Instance, selectValue(s.hasSuccessor, 11, 10))
-		laterHostCount := float64(len(instances) - selectValue(s.isStalled, 0, 1))
+		laterHostCount := float64(len(instances) - removedCount - selectValue(s.isStalled, 0, 1))
 		for host := range instances {
 			instance := &instances[host]
 			instance.Host, instance.Cells = fmt.Sprint(host), make([]summary.InstanceCell, cellCount)
-			for cell := selectValue(host == 10, stopCell+1, 0); cell < selectValue(host == 0, stopCell+1, cellCount); cell++ {
+			for cell := selectValue(host == 10, stopCell+1, 0); cell < selectValue(host <= removedCount, stopCell+1, cellCount); cell++ {
 				growth := selectValue(cell > stopCell, s.laterGrowth, s.earlierGrowth)
 				mean := 10 * s.rate * math.Pow(growth, float64(cell-stopCell)/30) / selectValue(cell > stopCell, laterHostCount, 10)
 				for total := random.ExpFloat64(); total < mean; total += random.ExpFloat64() {
@@ -46,7 +49,7 @@ func (s stopScenario) countSelected() (count int) {
 		stopTime := int64(instances[0].EndCell-1) * summary.BucketNanos
 		stops := instanceStops{
 			Times: model.TimeRange{Start: stopTime, End: stopTime + 1}, EndTime: times.End, Hosts: []string{"0"},
-			IsStrict: true, HasSuccessors: s.hasSuccessor, HasUnlistedHosts: s.hasSuccessor,
+			IsStrict: true, HasSuccessors: s.hasSuccessor, HasUnlistedHosts: s.hasSuccessor || removedCount > 0,
 		}
 		if selectValue(s.hasSuccessor, stops.hasLostTraffic, stops.hasShiftedTraffic)(instances, times, summary.BucketNanos) {
 			count++
@@ -96,6 +99,24 @@ func TestStallOfAThinlyUsedInstanceDuringAScaleOutIsFound(t *testing.T) {
 		violation = fmt.Errorf("found_count=%d of %d stalls", count, stopTrialCount)
 	}
 	knownbugtest.ExpectFailure(t, "small_stall_during_scale_out_is_missed", violation)
+}
+
+func TestRatesShowOneStallDuringAScaleDown(t *testing.T) {
+	t.Parallel()
+	for _, isStalled := range []bool{false, true} {
+		count := stopScenario{30, 1, 1, false, isStalled}.countSelectedWithRemovals(4)
+		if wrongCount := selectValue(isStalled, count, stopTrialCount-count); wrongCount > stopTrialCount/50 {
+			t.Errorf("is_stalled=%t has retired_count=%d of %d", isStalled, count, stopTrialCount)
+		}
+	}
+}
+
+func TestStallOfAThinlyUsedInstanceDuringAScaleDownIsFound(t *testing.T) {
+	var violation error
+	if count := (stopScenario{3, 1, 1, false, true}).countSelectedWithRemovals(4); count > stopTrialCount/10 {
+		violation = fmt.Errorf("retired_count=%d of %d stalled hosts", count, stopTrialCount)
+	}
+	knownbugtest.ExpectFailure(t, "stall_among_other_stops_is_missed", violation)
 }
 
 // Tail sampling holds the spans of the last 30 s, except those of one host.

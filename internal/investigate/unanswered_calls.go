@@ -16,8 +16,12 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// maxCallCountReads bounds the callers whose calls are read for one task of the stopStep.
-const maxCallCountReads = 16
+const (
+	// maxCallCountReads bounds the callers whose calls are read for one task of the stopStep.
+	maxCallCountReads = 16
+	// exportIntervalNanos is the default of the OpenTelemetry SDKs. A process can exit without the spans of that time.
+	exportIntervalNanos = 5e9
+)
 
 var callCountRead = ownedRead[callCountTask, []int64]{"investigate.call_counts.1", reader.countCalls}
 
@@ -111,32 +115,79 @@ func (a *analysis) listPeersOfCallee(caller, callee string) []summary.Peer {
 	})
 }
 
-// unansweredCalls is the number of calls to a service in a cell, less its requests. Unlike the rate of requests, it does
+// unansweredCalls is the number of calls to a service in a cell, less its requests. Unless an instance has stalled, it does
 // not vary with the demand. The zero value is no evidence.
 type unansweredCalls struct {
-	isKnown      bool
-	before, rise float64 // The mean before a stop, and its change after that.
+	before, rise float64 // The mean before some stops, and its change after them.
 	variance     float64 // Of rise.
-	afterCount   float64 // Of the cells after the stop.
+	afterCount   float64 // Of the cells after the stops.
+	minStallRise float64 // The rise if only the least used of the stopped instances has stalled.
+	exitRise     float64 // The part of rise that later exits can explain. See estimateUnexportedCount.
 }
 
-// compareCalls describes a stop in stopCell by the cells in [startCell, endCell). callCounts can lack the last ones.
-func compareCalls(callCounts []int64, requestCounts []float64, startCell, stopCell, endCell int) unansweredCalls {
-	if endCell = min(endCell, len(callCounts)); min(stopCell-startCell, endCell-stopCell-1) < minSilentCellCount {
+// cellRange is the cells in [start, end).
+type cellRange struct{ start, end int }
+
+// compareCalls describes the stops of instances, which are sorted by EndCell, by cells. callCounts can lack the last ones.
+// dilution is the factor by which added instances have lowered the share of each.
+func compareCalls(
+	callCounts []int64, requestCounts []float64, instances []summary.Instance, cells cellRange, dilution float64,
+) unansweredCalls {
+	beforeCells := cellRange{cells.start, instances[0].EndCell - 1}
+	afterCells := cellRange{instances[len(instances)-1].EndCell, min(cells.end, len(callCounts))}
+	if min(beforeCells.end-beforeCells.start, afterCells.end-afterCells.start) < minSilentCellCount {
 		return unansweredCalls{}
 	}
-	differences := make([]float64, endCell)
-	for cell := range differences {
-		differences[cell] = float64(callCounts[cell]) - requestCounts[cell]
+	estimateMeans := func(cells cellRange) (callCount, difference, variance float64) {
+		var differences []float64
+		for cell := cells.start; cell < cells.end; cell++ {
+			callCount += float64(callCounts[cell])
+			differences = append(differences, float64(callCounts[cell])-requestCounts[cell])
+		}
+		difference, variance = estimateMean(differences)
+		return callCount / float64(len(differences)), difference, variance
 	}
-	before, beforeVariance := estimateMean(differences[startCell:stopCell])
-	after, afterVariance := estimateMean(differences[stopCell+1:])
-	return unansweredCalls{true, before, after - before, beforeVariance + afterVariance, float64(endCell - stopCell - 1)}
+	callsBefore, before, beforeVariance := estimateMeans(beforeCells)
+	callsAfter, after, afterVariance := estimateMeans(afterCells)
+	if callsBefore == 0 {
+		return unansweredCalls{}
+	}
+	return unansweredCalls{
+		before: before, rise: after - before, variance: beforeVariance + afterVariance,
+		afterCount:   float64(afterCells.end - afterCells.start),
+		minStallRise: findLowestRequestRate(instances, beforeCells) * dilution * min(callsAfter/callsBefore, 1),
+	}
+}
+
+// findLowestRequestRate returns the lowest positive mean of the requests of one of instances in cells, or zero.
+func findLowestRequestRate(instances []summary.Instance, cells cellRange) float64 {
+	var lowestCount int64
+	for _, instance := range instances {
+		var count int64
+		for cell := cells.start; cell < cells.end; cell++ {
+			count += instance.Cells[cell].RequestCount
+		}
+		if count > 0 && (lowestCount == 0 || count < lowestCount) {
+			lowestCount = count
+		}
+	}
+	return float64(lowestCount) / float64(cells.end-cells.start)
+}
+
+// estimateUnexportedCount returns the requests in one exportIntervalNanos of those instances that end before endCell.
+func estimateUnexportedCount(instances []summary.Instance, endCell int, stepNanos int64) (count float64) {
+	for _, instance := range instances {
+		lifeNanos := float64(int64(instance.EndCell-instance.FirstCell) * stepNanos)
+		for cell := instance.FirstCell; cell < instance.EndCell && instance.EndCell <= endCell; cell++ {
+			count += float64(instance.Cells[cell].RequestCount) * exportIntervalNanos / lifeNanos
+		}
+	}
+	return count
 }
 
 // canMeasure reports whether the calls matched the requests so closely that other clients cannot hide a loss of share.
 func (u unansweredCalls) canMeasure(share float64) bool {
-	return u.isKnown && math.Abs(u.before) < share/2
+	return u.minStallRise > 0 && math.Abs(u.before) < share/2
 }
 
 // getNoise includes the chance that instances with share get few requests after the stop.
@@ -144,12 +195,14 @@ func (u unansweredCalls) getNoise(share float64) float64 {
 	return 3 * math.Sqrt(u.variance+share/u.afterCount)
 }
 
-// excludesLoss reports whether the calls that instances with share would get have been answered by others.
-func (u unansweredCalls) excludesLoss(share float64) bool {
+// excludesLoss reports whether the calls that each stopped instance would get have been answered by others.
+func (u unansweredCalls) excludesLoss() bool {
+	share := u.minStallRise
 	return u.canMeasure(share) && math.Abs(u.rise) < share/3 && share-math.Abs(u.rise) > u.getNoise(share)
 }
 
-// showsLoss reports whether at least half of share has had no record of a request since the stop, beyond chance.
+// showsLoss reports whether one of the stopped instances, which together had share, can still get calls: the rise is
+// more than chance, later exits or the loss of all other clients explain.
 func (u unansweredCalls) showsLoss(share float64) bool {
-	return u.canMeasure(share) && u.rise > max(share/2, u.getNoise(0))
+	return u.canMeasure(share) && u.rise > max(u.minStallRise/2+u.exitRise, math.Abs(u.before), u.getNoise(0))
 }

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 // callerScenario has a gateway that calls 10 hosts of tax twice a second, of which tax-0 stops delivering.
@@ -89,5 +91,81 @@ func TestCallsOfCallersTellAnEndFromAStall(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each of 30 hosts has 4 calls in a cell. The first stoppedCount stop delivering, and host-0 can still get its share.
+func TestCallsShowTheStallOfOneInstance(t *testing.T) {
+	const hostCount, cellCount, stopCell = 30, 140, 120
+	for name, testCase := range map[string]struct {
+		stoppedCount, addedCount, earlyCellCount int
+		laterCount                               int64 // Of the calls to a host in a cell after the stop.
+	}{
+		"the demand falls":           {stoppedCount: 1, laterCount: 1},
+		"others are scaled down":     {stoppedCount: 7, laterCount: 5},
+		"those follow 2 minutes on":  {stoppedCount: 7, laterCount: 5, earlyCellCount: 12},
+		"the demand falls with them": {stoppedCount: 10, laterCount: 4},
+		"others are replaced":        {stoppedCount: 4, addedCount: 4, laterCount: 4},
+	} {
+		for _, isStalled := range []bool{false, true} {
+			times := model.TimeRange{End: cellCount * summary.BucketNanos}
+			stops := instanceStops{
+				Times: model.TimeRange{
+					Start: int64(stopCell-testCase.earlyCellCount)*summary.BucketNanos - 1, End: stopCell * summary.BucketNanos,
+				},
+				EndTime: times.End, IsStrict: true, HasUnlistedHosts: true, HasSuccessors: testCase.addedCount > 0,
+				CallCounts: make([]int64, cellCount),
+			}
+			var instances []summary.Instance
+			for index := range hostCount + testCase.addedCount {
+				instance := summary.Instance{
+					Host: fmt.Sprint("host-", index), Cells: make([]summary.InstanceCell, cellCount),
+					FirstCell: selectValue(index < hostCount, 0, stopCell),
+					EndCell:   selectValue(index < testCase.stoppedCount, stopCell, cellCount),
+				}
+				instance.EndCell -= selectValue(index == 0, testCase.earlyCellCount, 0)
+				for cell := instance.FirstCell; cell < selectValue(isStalled && index == 0, cellCount, instance.EndCell); cell++ {
+					count := selectValue(cell < stopCell, 4, testCase.laterCount)
+					stops.CallCounts[cell] += count
+					instance.Cells[cell].RequestCount = selectValue(cell < instance.EndCell, count, 0)
+				}
+				instances = append(instances, instance)
+			}
+			hasEnded := stops.hasShiftedTraffic(instances, times, summary.BucketNanos)
+			if stops.HasSuccessors {
+				hasEnded = !stops.hasLostTraffic(instances, times, summary.BucketNanos)
+			}
+			if hasEnded == isStalled {
+				t.Errorf("%s: is_stalled=%t has has_ended=%t", name, isStalled, hasEnded)
+			}
+		}
+	}
+}
+
+// One of 30 hosts is replaced every 10 s, and exits without the spans of its last 5 s.
+func TestUnexportedSpansOfARolloutAreNoStall(t *testing.T) {
+	const hostCount, cellCount, firstStopCell, requestCount = 30, 160, 120, 20
+	times := model.TimeRange{End: cellCount * summary.BucketNanos}
+	stops := instanceStops{
+		Times:   model.TimeRange{Start: firstStopCell * summary.BucketNanos, End: (firstStopCell + hostCount) * summary.BucketNanos},
+		EndTime: times.End, HasUnlistedHosts: true, HasSuccessors: true, CallCounts: make([]int64, cellCount),
+	}
+	var instances []summary.Instance
+	for index := range hostCount {
+		stopCell := firstStopCell + index
+		for _, cells := range []cellRange{{0, stopCell + 1}, {stopCell + 1, cellCount}} {
+			instance := summary.Instance{
+				Host: fmt.Sprint(len(instances)), Cells: make([]summary.InstanceCell, cellCount), FirstCell: cells.start, EndCell: cells.end,
+			}
+			count := selectValue[int64](index == 0, requestCount/2, requestCount)
+			for cell := cells.start; cell < cells.end; cell++ {
+				stops.CallCounts[cell] += count
+				instance.Cells[cell].RequestCount = selectValue(cell == stopCell, count/2, count)
+			}
+			instances = append(instances, instance)
+		}
+	}
+	if stops.hasLostTraffic(instances, times, summary.BucketNanos) {
+		t.Error("hasLostTraffic() = true, expected false")
 	}
 }
