@@ -18,9 +18,11 @@ marks its directory, and then waits for the catalog before a batch that is over 
 
 **Partly restored batches.** Each sender has a batch that spans the end of the cold tier. Parts keep the rows of one origin and 5 s together, so the leader
 removes each such group that is restored whole, if the removed rows are unique by themselves. The log entry lists them like those of the series limit, which
-needs no new format, and the response does not count them as rejected. A batch with a record from after the import is no resend. Searching for those too stopped live
-streams with one old record while the bucket was down, as an independent model tester showed (`TestBatchWithARecordFromAfterTheRestoreNeedsNoSearch`).
-That rule first counted the receive time of a record without a time too, which doubled the other rows of its batch (`TestRecordWithoutATimeHidesNoRestoredRowsOfItsBatch`).
+needs no new format, and the response does not count them as rejected.
+
+**Failed attempt.** A live stream with one old record in each batch stops while the bucket is down, so a batch with a record from after the import was taken for a new one.
+An independent model tester showed that this doubled the restored rows of a resend with a record without a time, or from a fast clock. That is worse than a 503, so it was
+undone (`TestBatchWithARecordFromAfterTheRestoreCanBeAResend`).
 
 **Other decoder versions.** 0.3.0 attached an exemplar to another row, so its rows differed from the resend's. Both searches for stored rows now also try the
 rows of each older decoder version, if they differ.
@@ -28,8 +30,8 @@ rows of each older decoder version, if they differ.
 **A leader that is cut off.** It could not know of the import. `admin restore` now succeeds only once each shard's leader has it. Refusing old batches on every
 leader without the catalog was rejected: it would stop backlogs in clusters that no one restores.
 
-**Cost.** An older batch with a record within the restored times reads cold blocks, is decoded up to four times, and gets 503 while the bucket is down. Clusters without a
-restore, and current batches, pay nothing. A restore gets 503 after 20 s while a shard has no reachable leader, and has to be repeated.
+**Cost.** A batch with a record within the restored times reads cold blocks, is decoded up to four times, and gets 503 while the bucket is down. Clusters without a
+restore, and batches with only current records, pay nothing. A restore gets 503 after 20 s while a shard has no reachable leader, and has to be repeated.
 
 **Open.** Rows are stored again if equal ones need not be a retry, such as logs with times in whole seconds. Without its ID, such a batch is the same as a new one
 with equal lines. A node that has not reached the catalog since the import, and then becomes a leader, still lacks it. A partly restored batch is compared only in the

@@ -37,7 +37,7 @@ func (s *Service) removeRestoredRows(ctx context.Context, batch *shard.Batch) (i
 		batch.Discard()
 		return false, err
 	}
-	if !restoredRows.CanInclude(batch.GetSentTimes()) || !batch.HasUniqueRows() {
+	if !restoredRows.CanInclude(batch.GetTimes()) || !batch.HasUniqueRows() {
 		return false, nil
 	}
 	batch.BeforeWait()
@@ -51,7 +51,7 @@ func (s *Service) removeRestoredRows(ctx context.Context, batch *shard.Batch) (i
 // waitForImports keeps a restarted leader from taking its empty copy of the catalog for a cluster without a restore.
 // Current batches, and those of other clusters, need no catalog.
 func (s *Service) waitForImports(ctx context.Context, batch *shard.Batch) error {
-	times := batch.GetSentTimes()
+	times := batch.GetTimes()
 	if !s.isRestored.Load() || s.options.Catalog.CountImports() > 0 || times.IsEmpty() ||
 		time.Since(time.Unix(0, times.End)) < minRestoredAge {
 		return nil

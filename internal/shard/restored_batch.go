@@ -13,15 +13,6 @@ const syncCatalogMethod = "shard.sync_catalog"
 // HasUniqueRows reports whether equal rows can only be from another attempt. See otlp.Batch.IsUnique.
 func (b *Batch) HasUniqueRows() bool { return b.records.IsUnique(b.entry.payload.Options.Format) }
 
-// GetSentTimes is GetTimes up to the newest record with a time of its own. Others get a later one in each attempt.
-func (b *Batch) GetSentTimes() model.TimeRange {
-	times := b.GetTimes()
-	if newestTime := b.records.NewestSentTime; times.Start <= newestTime && newestTime < times.End {
-		times.End = newestTime + 1
-	}
-	return times
-}
-
 // RemoveRestoredRows removes the ascending rows that findRows returns, if those are all, or are unique by themselves.
 // The batch keeps its identity, so that it advances its stream and its retries are duplicates.
 func (b *Batch) RemoveRestoredRows(

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -18,11 +17,9 @@ type RestoredRows struct {
 	mutex       sync.Mutex
 	importCount int
 	times       model.TimeRange // Includes the rows of importCount imports.
-	importedAt  time.Duration   // Reading of the lease clock at or after the last of them.
 }
 
-// CanInclude reports whether the restored rows span times, or overlap times that end before their import. It is false
-// in a cluster without a restore.
+// CanInclude reports whether the restored rows overlap times. It is false in a cluster without a restore.
 func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	state := r.Store.catalog.State()
 	importCount := state.CountImports()
@@ -34,11 +31,8 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	if importCount > r.importCount {
 		r.importCount = importCount
 		for _, entry := range state.ListParts(canBeRestored) {
-			r.times, r.importedAt = r.times.Union(entry.Times), max(r.importedAt, entry.CreatedAt)
+			r.times = r.times.Union(entry.Times)
 		}
-	}
-	if epoch := state.GetNewestEpoch(); epoch != nil && times.End > epoch.SealedAt-int64(epoch.LeaseTime-r.importedAt) {
-		return r.times.Intersect(times) == times
 	}
 	return r.times.Overlaps(times)
 }

@@ -140,16 +140,15 @@ func TestRowsThatRelease030HasRestoredAreFound(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "restore_by_0_3_0_recognizes_no_resend", violation)
 }
 
-func TestBatchWithARecordFromAfterTheRestoreNeedsNoSearch(t *testing.T) {
+// Such a record can be from a fast clock, or have no time of its own.
+func TestBatchWithARecordFromAfterTheRestoreCanBeAResend(t *testing.T) {
 	c, pointTime := restorePoints(t, MoverOptions{}, "host")
 	c.mustCommit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2}})
 	restoreTime := c.getTime()
 	c.advanceTime(time.Hour)
 	restoredRows := &RestoredRows{Store: c.nodes[0].store}
-	for offset, expected := range map[time.Duration]bool{-10 * time.Minute: true, 10 * time.Minute: false} {
-		times := model.TimeRange{Start: pointTime.UnixNano(), End: restoreTime.Add(offset).UnixNano()}
-		if actual := restoredRows.CanInclude(times); actual != expected {
-			t.Errorf("offset=%s: can_include=%t, expected %t", offset, actual, expected)
-		}
+	times := model.TimeRange{Start: pointTime.UnixNano(), End: restoreTime.Add(10 * time.Minute).UnixNano()}
+	if !restoredRows.CanInclude(times) {
+		t.Errorf("a batch with times=%v is not searched for, although its first row is restored", times)
 	}
 }
