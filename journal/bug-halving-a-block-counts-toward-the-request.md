@@ -9,8 +9,8 @@ lookups counted toward the limit of the request, beside all that the caller reta
 
 **Fix.** They are a step with a limit of its own.
 
-**Test.** `TestBlockIsHalvedBesideWhatTheCallerRetains`, seen failing without the fix. Of the 150 seeds, 16, 69 and 140 still fail in some runs. Where that was traced (16 and 69), the cause is a 429 at the
-test's limit of 128 KiB, and [remains open](bug-rows-of-one-nanosecond-exceed-read-limit.md).
+**Test.** `TestBlockIsHalvedBesideWhatTheCallerRetains`, seen failing without the fix. Of the 150 seeds, 16, 69 and 140 still fail in some runs. In each, a query with `info` gets a 429 at the
+test's limit of 128 KiB, which [remains open](bug-rows-of-one-nanosecond-exceed-read-limit.md).
 
 **Other long runs.** 1,500 seeds of `TestResultsAreIndependentOfSchedule`, 300 of `TestIndexedAggregatesEqualScans` and 150 of `TestPassesGiveEachSeriesOnce` passed, and so did 50 further
 seeds of the LogQL comparison. Among 150 of
