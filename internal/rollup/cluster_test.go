@@ -35,6 +35,8 @@ type testCluster struct {
 	mutex sync.Mutex
 	logs  [testShardCount][]*block.Block // The entry with index i is at i-1.
 	files map[model.CopyID][]byte
+	// openError, if set, is the result of OpenPart.
+	openError error
 }
 
 func newTestCluster(t testing.TB, nodeCount int) *testCluster {
@@ -209,6 +211,9 @@ func (c *testCluster) BuildPlan(_ context.Context, epoch *catalog.Epoch, rows ca
 func (c *testCluster) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.openError != nil {
+		return nil, c.openError
+	}
 	return part.Open(ctx, part.MemorySource(c.files[entry.Locations[0].Copy]), entry.SizeBytes, 0)
 }
 

@@ -3,6 +3,7 @@ package rollup
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -51,26 +52,47 @@ func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan)
 // fillNewestCells rebuilds the newest cells of planner.demand that are still gaps, and removes them from it. It plans
 // only once it holds s.rebuildTurn, because the preceding holder has usually rebuilt the same cells.
 func (s *Store) fillNewestCells(ctx context.Context, planner *rebuildPlanner) error {
+	startTime, tenant := time.Now(), planner.demand.tenant
 	s.fillingCount.Add(1)
 	defer s.fillingCount.Add(-1)
 	if cancel := s.cancelSlowStep.Load(); cancel != nil {
 		(*cancel)()
 	}
-	if err := s.rebuildTurn.Acquire(ctx, planner.demand.tenant, 1); err != nil {
+	if err := s.rebuildTurn.Acquire(ctx, tenant, 1); err != nil {
 		return err
 	}
-	defer s.rebuildTurn.Release(planner.demand.tenant, 1)
+	defer s.rebuildTurn.Release(tenant, 1)
 	jobs := planner.planJobs(segment.FinestLayers)
 	if len(jobs) == 0 {
 		return nil
+	}
+	if failure := s.fillFailures[tenant]; failure.time.After(startTime) && slices.ContainsFunc(jobs, failure.appliesTo) {
+		return failure.err
 	}
 	s.metrics.rowScans.Inc()
 	times, err := s.selectNewestTimes(ctx, jobs[0])
 	planner.demand.times = planner.demand.times.Subtract(segment.TimeSet{times})
 	for _, job := range jobs {
 		for job.times = job.times.Intersect(segment.TimeSet{times}); len(job.times) > 0 && err == nil; {
-			err = s.runNextStep(ctx, job, true)
+			attemptedJob := *job
+			if err = s.runNextStep(ctx, job, true); query.IsUnreadable(err) {
+				s.fillFailures[tenant] = fillFailure{job: attemptedJob, time: time.Now(), err: err}
+			}
 		}
 	}
 	return err
+}
+
+// fillFailure is a job whose rows were unreadable. The reads that waited for it share its error, because each repeat
+// would take a retry timeout, for which all later reads wait too.
+type fillFailure struct {
+	job  rebuildJob
+	time time.Time
+	err  error
+}
+
+// appliesTo reports whether job needs all rows of the failed one.
+func (f *fillFailure) appliesTo(job *rebuildJob) bool {
+	return job.rebuildSource == f.job.rebuildSource && len(f.job.times.Subtract(job.times)) == 0 &&
+		!slices.ContainsFunc(f.job.scopes, func(failedScope scope) bool { return !slices.Contains(job.scopes, failedScope) })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestConcurrentReadsDeriveAGapOnce(t *testing.T) {
@@ -34,6 +35,45 @@ func TestConcurrentReadsDeriveAGapOnce(t *testing.T) {
 	if scanCount := c.countRowScans(); scanCount != 1 {
 		t.Errorf("row_scans=%v, expected 1", scanCount)
 	}
+}
+
+func TestWaitingReadsShareTheFailureToReadTheRowsOfAGap(t *testing.T) {
+	const readCount = 3
+	c := newTestCluster(t, 1)
+	c.ingestInOrder(60)
+	c.flushAndMerge()
+	c.restartAll()
+	store, snapshot := c.stores[0], catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	c.runOnAll((*Store).updateReplicas)
+	c.runOnAll((*Store).followEpochs)
+	times := model.TimeRange{Start: c.nowNanos - 20*summary.MinuteNanos, End: c.nowNanos}
+	request := Request{
+		Partitions: ListPartitions(), Grids: summary.Grids{summary.NewGrid(times, summary.MinuteNanos)},
+		Tables: summary.Health,
+	}
+	setOpenError := func(err error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.openError = err
+	}
+	setOpenError(model.Errorf(model.CodeUnavailable, "no copy is reachable"))
+	c.requireSuccess(store.rebuildTurn.Acquire(t.Context(), "", 1))
+	var reads sync.WaitGroup
+	for range readCount {
+		reads.Go(func() {
+			if _, err := store.Read(t.Context(), snapshot, request); !dispatch.IsUnreadable(err) {
+				t.Errorf("error=%v, expected unreadable rows", err)
+			}
+		})
+	}
+	waittest.WaitUntil(t, time.Minute, "all reads wait", func() bool { return store.fillingCount.Load() == readCount })
+	store.rebuildTurn.Release("", 1)
+	reads.Wait()
+	if scanCount := c.countRowScans(); scanCount != 1 {
+		t.Errorf("row_scans=%v, expected 1", scanCount)
+	}
+	setOpenError(nil)
+	c.verifyRead(store, snapshot, request)
 }
 
 func TestUnorderedBackfillIsRebuiltWithoutARead(t *testing.T) {

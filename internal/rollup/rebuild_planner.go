@@ -39,6 +39,8 @@ type rebuildState struct {
 	// cancelSlowStep cancels the last step below admission.Investigation, for which no read may wait.
 	cancelSlowStep atomic.Pointer[context.CancelFunc]
 	fillingCount   atomic.Int64 // Of the reads that hold or await rebuildTurn.
+	// fillFailures has the last one of each tenant. rebuildTurn guards it.
+	fillFailures map[string]fillFailure
 
 	demandMutex sync.Mutex
 	demands     map[string]segment.TimeSet // By tenant: the times whose gaps are rebuilt at any age.

@@ -103,6 +103,7 @@ func NewStore(options Options) *Store {
 	s.floors.Store(newLayerFloors())
 	s.followRequests, s.demands = make(chan struct{}, 1), map[string]segment.TimeSet{}
 	s.rebuildTurn = admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1})
+	s.fillFailures = map[string]fillFailure{}
 	s.progress.Store(new(make(chan struct{})))
 	s.registerMetrics()
 	options.Transport.Handle(partialsMethod, s.handlePartials)
