@@ -12,8 +12,11 @@ a failed scrape also marks every series, and the host's logs can be stalled behi
 **Cost.** A hash for each remote write series, and 12 to 20 bytes for each of its origins in a log entry, from cluster version 4.
 A stall directly after the markers of a share q of the series is taken for an end with probability q^4. Series that end at
 different times, with the last marker for another series than the last sample, and targets that a Collector forwards as
-OTLP, still need `up` (`forwarded_target_without_up_stays_silent`, `TestMarkersOfAllSeriesEndAnOTLPTargetWithoutUp`). Tracking the series of OTLP was
-not tried: it would add that cost to every OTLP metric, and the sketch is what marks an origin as remote write.
+OTLP, still need `up` (`forwarded_target_without_up_stays_silent`, `TestMarkersOfAllSeriesEndAnOTLPTargetWithoutUp`).
+
+**Failed attempt.** Tracking the series of OTLP metrics ended the forwarded target. But the sketch is what marks an origin as remote write, so the two protocols
+no longer differed, which was [a wrong answer](bug-resends-stalled-origins.md). A further stored flag would avoid that, at the above cost for every OTLP metric,
+and was not tried.
 
 **Test.** `TestMarkersOfAllSeriesEndATargetWithoutUp`, `TestJoinIsIndependentOfGrouping`,
 `TestOriginsHaveNoNewFieldBeforeVersion040`.

@@ -13,4 +13,7 @@ release, so a rollback keeps its verdict.
 longer than that counts as an end (`long_stall_during_scale_out_counts_as_end`, `TestStallBesideANewInstanceIsVerifiedAfter15Minutes`).
 At a low rate it has the records of that replacement, so any longer wait lengthens the other's `inconclusive` as much.
 
+**Failed attempt.** With stops verified for an hour, the real replacement of a failing pod was still `inconclusive` after 40 minutes at 2 and 4 requests a second.
+The stall of a failing host was then found, but that of a slow one was not, and the limit had only moved.
+
 **Test.** `TestStallOfAnUnhealthyInstanceDuringAScaleOutIsNoRecovery`.

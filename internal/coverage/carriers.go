@@ -198,10 +198,9 @@ func (i *instance) getFirstHost() shard.HostHash {
 	return 0
 }
 
-// setHostAges sets hostHash and hostAge, if a member is open and has stopped.
+// setHostAges sets hostHash and hostAge.
 func setHostAges(members []judgedInstance) {
-	if !hasOpenStoppedInstance(members) ||
-		!slices.ContainsFunc(members, func(member judgedInstance) bool { return member.getFirstHost() != 0 }) {
+	if !slices.ContainsFunc(members, func(member judgedInstance) bool { return member.getFirstHost() != 0 }) {
 		return
 	}
 	firstTimes := make(map[shard.HostHash]int64, len(members))

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -120,5 +121,22 @@ func TestHostThatLeavesADeclaringGatewaySucceedsNoStalledHost(t *testing.T) {
 	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2130)), "ledger")[0]; coverage.Complete {
 		violation = fmt.Errorf("coverage=%+v does not wait for the stalled host", coverage)
 	}
-	knownbugtest.ExpectFailure(t, "host_leaving_gateway_replaces_stalled_host", violation)
+	knownbugtest.ExpectFailure(t, "new_instance_is_no_further_process", violation)
+}
+
+func TestStallOfOneOfTwoServersLongBeforeTheUpgradeIsAwaited(t *testing.T) {
+	var violation error
+	if areMetricsComplete(t,
+		newFormerTarget("east", 1700), newFormerTarget("west", 1900), newTarget("a", "west", 1910, endOfTests)) {
+		violation = errors.New("the coverage does not wait for the stalled server")
+	}
+	knownbugtest.ExpectFailure(t, "prometheus_pair_before_finalize_is_one_origin", violation)
+}
+
+func TestServerThatIsRenamedDuringTheUpgradeContinuesItsTargets(t *testing.T) {
+	var violation error
+	if !areMetricsComplete(t, newFormerTarget("east", 1900), newTarget("a", "west", 1910, endOfTests)) {
+		violation = errors.New("the coverage waits for the former name of the target")
+	}
+	knownbugtest.ExpectFailure(t, "target_lags_after_finalize", violation)
 }

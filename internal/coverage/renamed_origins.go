@@ -13,6 +13,7 @@ import (
 // stalled under its old name, nor started under the new one.
 func (s *serviceView) listInstances() []*instance {
 	var members []*instance
+	var scrapes map[scrapeKey]bool
 	for index, member := range s.instances {
 		formerIndex, exists := s.findScrapedInstance(member)
 		if !exists || member.origins == nil || s.instances[formerIndex].origins == nil {
@@ -20,6 +21,15 @@ func (s *serviceView) listInstances() []*instance {
 		}
 		former, renamed := s.instances[formerIndex], member.origins[model.Metrics]
 		if !isRenamed(&former.origins[model.Metrics], &renamed) {
+			continue
+		}
+		if len(former.carriers) > 0 && scrapes == nil {
+			scrapes = s.listScrapes()
+		}
+		// One of several named senders can have stalled before its first batch under the new name.
+		if slices.ContainsFunc(former.carriers, func(c carrier) bool {
+			return c.signal == model.Metrics && c.sender != 0 && !scrapes[scrapeKey{formerIndex, c.sender}]
+		}) {
 			continue
 		}
 		if members == nil {
@@ -35,12 +45,33 @@ func (s *serviceView) listInstances() []*instance {
 	return members
 }
 
+// scrapeKey identifies an INSTANCE@SOURCE by the index of INSTANCE.
+type scrapeKey struct {
+	index  int
+	sender progress.Sender
+}
+
+func (s *serviceView) listScrapes() map[scrapeKey]bool {
+	scrapes := map[scrapeKey]bool{}
+	for _, member := range s.instances {
+		if index, exists := s.findScrapedInstance(member); exists && member.origins != nil {
+			scrapes[scrapeKey{index, member.origins[model.Metrics].Sender}] = true
+		}
+	}
+	return scrapes
+}
+
 // getSourceIndex returns the index of the @ in the name of an INSTANCE@SOURCE, and otherwise -1.
 func (i *instance) getSourceIndex() int {
 	if index := strings.IndexByte(i.name[i.hostLength:], '@'); index >= 0 {
 		return i.hostLength + index
 	}
 	return -1
+}
+
+// isNamedScrape reports whether the instance is an INSTANCE@SOURCE. The ID of another process can contain an @ too.
+func (i *instance) isNamedScrape() bool {
+	return i.origins != nil && i.origins[model.Metrics].IsRemoteWrite() && i.getSourceIndex() >= 0
 }
 
 // findScrapedInstance returns the index of INSTANCE, if member is INSTANCE@SOURCE.

@@ -37,9 +37,9 @@ type judgedInstance struct {
 	hostAge  int64
 	hostHash shard.HostHash
 	// hostFirstTime is the lowest firstTime of the instances with origins on its host. It is zero without origins.
-	hostFirstTime int64
-	restart       *judgedInstance // See matchRestarts.
-	isRestart     bool
+	hostFirstTime                    int64
+	replacement                      *judgedInstance // See matchRestarts and matchEndedInstances.
+	isRestart, replacesEndedInstance bool
 	// isContinued means that the instance is running, or a chain of successors without a pause leads to one that is.
 	isContinued bool
 	runDuration int64      // The longest in the chain of the instance and its successors.
@@ -111,10 +111,13 @@ func (v *partitionView) judgeInstances(c *epochClock, service *serviceView, buff
 	v.endSpreadOrigins(c, service, buffers.instances)
 	c.applyHosts(buffers)
 	service.markScrapes(buffers.instances)
-	if slices.ContainsFunc(buffers.instances, func(member judgedInstance) bool { return member.hasStopped() }) {
+	if slices.ContainsFunc(buffers.instances, func(member judgedInstance) bool { return member.isOpen && member.hasStopped() }) {
 		v.setCarriedAges(buffers.instances)
 		setHostAges(buffers.instances)
 		compareHostProcesses(buffers.instances)
+		c.matchEndedInstances(buffers.instances)
+	}
+	if slices.ContainsFunc(buffers.instances, func(member judgedInstance) bool { return member.hasStopped() }) {
 		c.applySuccessors(buffers.instances)
 	}
 }
@@ -305,7 +308,9 @@ func (c *epochClock) applyHosts(buffers *judgementBuffers) {
 }
 
 func (c *epochClock) applyHost(member *judgedInstance, host *hostState) {
-	if host.staleTime > host.newestTime {
+	// Another Prometheus can have the marker, so an INSTANCE@SOURCE ends with its host only if it was idle by then.
+	if host.staleTime > host.newestTime &&
+		(!member.isNamedScrape() || host.staleTime-member.newestTime >= int64(continuousLatenessBound)) {
 		member.end(false)
 		return
 	}
@@ -350,10 +355,6 @@ func (i *judgedInstance) hasStopped() bool {
 	return isOverdue || !i.isOpen
 }
 
-func hasOpenStoppedInstance(members []judgedInstance) bool {
-	return slices.ContainsFunc(members, func(member judgedInstance) bool { return member.isOpen && member.hasStopped() })
-}
-
 func (i *judgedInstance) hasOriginInState(states ...originState) bool {
 	return slices.ContainsFunc(i.judgements[:], func(j *judgement) bool { return j != nil && slices.Contains(states, j.state) })
 }
@@ -376,7 +377,8 @@ func (i *judgedInstance) getMaxOverlap() int64 {
 // canSucceed reports whether successor can be a replacement of former, with one of its signals.
 func (c *epochClock) canSucceed(successor, former *judgedInstance) bool {
 	if former.isOpen && (!successor.isContinued && successor.runDuration < former.getMaxOverlap() ||
-		successor.isOlderCarrier(former) || successor.isGatewayOfOtherHosts(former) || successor.continuesOlderHost(former)) {
+		successor.replacesEndedInstance || successor.continuesOlderHost(former) ||
+		successor.isOlderCarrier(former) || successor.isGatewayOfOtherHosts(former)) {
 		return false
 	}
 	commonSignals := successor.signals & former.signals
@@ -397,15 +399,15 @@ func (c *epochClock) haveDifferentTransports(successor, former *progress.Progres
 	return successor.IsRemoteWrite() != former.IsRemoteWrite() || successor.IsScrape() != former.IsScrape()
 }
 
-// findSuccessor returns the index in candidates, which are sorted by firstTime, of the restart of former, or else of its
+// findSuccessor returns the index in candidates, which are sorted by firstTime, of the replacement of former, or else of its
 // latest successor. It returns -1 if former has not stopped, or has neither.
 func (c *epochClock) findSuccessor(candidates []*judgedInstance, former *judgedInstance) int {
 	if !former.hasStopped() {
 		return -1
 	}
-	if former.restart != nil && c.canSucceed(former.restart, former) {
-		start := sort.Search(len(candidates), func(index int) bool { return candidates[index].firstTime >= former.restart.firstTime })
-		if index := slices.Index(candidates[start:], former.restart); index >= 0 {
+	if former.replacement != nil && c.canSucceed(former.replacement, former) {
+		start := sort.Search(len(candidates), func(index int) bool { return candidates[index].firstTime >= former.replacement.firstTime })
+		if index := slices.Index(candidates[start:], former.replacement); index >= 0 {
 			return start + index
 		}
 	}

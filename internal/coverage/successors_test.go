@@ -121,3 +121,19 @@ func TestProcessesOfAnOlderHostSucceedNoStalledHost(t *testing.T) {
 		},
 	})
 }
+
+func TestReplacementOfAClosedInstanceSucceedsNoOther(t *testing.T) {
+	newClosed := func(first, last int) sender {
+		return sender{host: "b", signal: model.Logs, first: first, last: last, interval: 5, isClosed: true}
+	}
+	stopped, replacement := newRelayed("a", model.Logs, 0, 1900), newRelayed("c", model.Logs, 1830, endOfTests)
+	checkCompleteness(t, []completenessCase{
+		{"one replacement", []sender{stopped, newClosed(0, 1840), replacement}, 2200, "logs:silent@1900 silent(a@1900)"},
+		{
+			"two replacements", []sender{stopped, newClosed(0, 1840), replacement, newRelayed("d", model.Logs, 1835, endOfTests)},
+			2200, "logs:covered",
+		},
+		{"a job has closed", []sender{stopped, newClosed(1800, 1820), replacement}, 2200, "logs:covered"},
+		{"an earlier scale-down", []sender{stopped, newClosed(0, 1600), replacement}, 2200, "logs:covered"},
+	})
+}
