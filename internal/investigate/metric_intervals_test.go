@@ -1,7 +1,9 @@
 package investigate
 
 import (
+	"fmt"
 	"maps"
+	"math"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -150,4 +152,32 @@ func TestAnalyzeFindsANewSeriesOfANamedCounter(t *testing.T) {
 			func(float64) float64 { return selectValue(start < -300, 20.0, 1) })
 	}
 	checkCauses(t, data.analyze(t, newNamedCounterRequest()), paymentsCause)
+}
+
+func TestAnalyzeFindsLostRequestsWithUnevenPhases(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.5, 0.2} {
+		data := newTelemetry()
+		for index, phase := range []float64{5, 15, 16} {
+			data.addSparseCounter(testInstance{service: "payments", index: index}, requestCounter, phase-2400, 0, 60,
+				func(seconds float64) float64 { return 10 * selectValue(seconds > -236, share, 1) })
+		}
+		checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+	}
+}
+
+// The 70 s from the first lower point to the request contain two increases of 60 s each.
+func TestAnalyzeMeasuresTheRateOfACounterOverWholeIntervals(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 3 {
+		data.addSparseCounter(testInstance{service: "payments", index: index}, blocktest.Row{"name": "orders_settled"},
+			float64(index)-2405, 0, 60, func(seconds float64) float64 { return selectValue(seconds > -126, 4.0, 10) })
+	}
+	result := data.analyze(t, newNamedCounterRequest())
+	var baseline, current float64
+	_, err := fmt.Sscanf(result.Summary, "The rate of payments orders_settled fell from %g/s to %g/s", &baseline, &current)
+	if err != nil || math.Abs(baseline-30) > 1 || math.Abs(current-12) > 1 {
+		t.Errorf("summary=%q, expected a fall from 30/s to 12/s", result.Summary)
+	}
 }

@@ -25,3 +25,15 @@ func TestAnalyzeListsNoRolledBackReleaseBesideAFaultThatStartsAtTheRollback(t *t
 	}
 	checkCauses(t, data.analyze(t, Request{}), "auth service map[]")
 }
+
+func TestAnalyzeBlamesTrafficForASecondOverload(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-3000, -1, 8) {
+		hop, isOverloaded := data.drawHop("payments", 1, 0), -2400 < seconds && seconds < -700 || seconds > -200
+		if hop.ownMillis = selectValue(isOverloaded, 160.0, 40); isOverloaded || data.IntN(4) == 0 {
+			data.addRequest(seconds, hop)
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+}

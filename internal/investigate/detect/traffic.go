@@ -207,15 +207,34 @@ func (d *detector) examineCallRatio(symptom Symptom, cells []summary.SpanCell) {
 }
 
 // addObservation adds the significant rise shift of series, unless it only returns to the median of the time before
-// it, as at the end of an outage.
+// it, as at the end of an outage, and that level did no harm.
 func (d *detector) addObservation(observation Symptom, series changepoint.Series, shift changepoint.Shift) {
 	const maxUsualRatio = 1.25
 	if !shift.IsSignificant() ||
-		d.Timeline.IsOpen && shift.Current < maxUsualRatio*d.Timeline.FindEarlierLevel(series, &shift, 0.5) {
+		d.Timeline.IsOpen && shift.Current < maxUsualRatio*d.Timeline.FindEarlierLevel(series, &shift, 0.5) &&
+			!d.wasOverloaded(series, &shift) {
 		return
 	}
 	observation.Shift = shift
 	d.findings.Observations = append(d.findings.Observations, observation)
+}
+
+// wasOverloaded reports whether, before the rise shift of series, the requests were worse at its level than below it.
+func (d *detector) wasOverloaded(series changepoint.Series, shift *changepoint.Shift) bool {
+	var levels, failures [2]changepoint.Sample // Below the level of shift, and at it.
+	for cell, requests := range d.Summary.Requests[:shift.Cells.First] {
+		index := 0
+		if 2*series[cell].GetLevel() > shift.Baseline+shift.Current {
+			index = 1
+		}
+		levels[index].Sum += float64(requests.LevelSum)
+		failures[index].Sum += float64(requests.FailureCount + requests.RejectionCount)
+		levels[index].Weight += float64(requests.Count)
+		failures[index].Weight = levels[index].Weight
+	}
+	getMillis := func(index int) float64 { return summary.GetLevelNanos(levels[index].GetLevel()) / 1e6 }
+	return HasMoreFailures(failures[0], failures[1]) || !HasMoreFailures(failures[1], failures[0]) &&
+		isHarmfulDelay(&changepoint.Shift{Baseline: getMillis(0), Current: getMillis(1)})
 }
 
 // examineSilence adds a provisional symptom if a service without spans has recently stopped its regular metric points.

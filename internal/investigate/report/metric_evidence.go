@@ -48,6 +48,15 @@ func PlanMetricQueries(scope *localize.Scope, symptom *detect.Symptom) [2]Metric
 	return [2]MetricQuery{{symptom, windows.Baseline}, {symptom, windows.Current}}
 }
 
+// fitWholeIntervals moves the start of the window of a total rate, so that the increases of each stream cover its length.
+func (m *MetricQuery) fitWholeIntervals() {
+	const minInterval = 15 * time.Second
+	interval := time.Duration(m.Symptom.IntervalNanos).Round(time.Second)
+	if m.Symptom.Measure == detect.MeasureRate && interval >= minInterval && !m.Times.IsEmpty() {
+		m.Times.Start = m.Times.End - int64(max(interval, time.Duration(m.Times.End-m.Times.Start).Truncate(interval)))
+	}
+}
+
 // maxStreamRows limits the rows of a MetricQuery. They are sorted by process, so a truncated result has whole
 // processes.
 const maxStreamRows = 1000
@@ -255,6 +264,9 @@ var measureNames = map[detect.Measure]string{
 
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	queries := PlanMetricQueries(p.scope, symptom)
+	for window := range queries {
+		queries[window].fitWholeIntervals()
+	}
 	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by " +
 		getGaugeGroup(symptom)
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {

@@ -153,12 +153,16 @@ func (d *detector) addSymptom(
 	return &d.symptoms[len(d.symptoms)-1]
 }
 
-// measureInterval returns the mean nanoseconds between two points of a stream in cells.
-func (f *family) measureInterval(cells changepoint.Interval) int64 {
-	var total summary.MetricCell
+func (f *family) sumCells(cells changepoint.Interval) (total summary.MetricCell) {
 	for cell := cells.First; cell < cells.End; cell++ {
 		total.Add(f.sumCell(cell))
 	}
+	return total
+}
+
+// measureInterval returns the mean nanoseconds between two points of a stream in cells.
+func (f *family) measureInterval(cells changepoint.Interval) int64 {
+	total := f.sumCells(cells)
 	return total.ElapsedMillis / max(total.IntervalCount, 1) * 1e6
 }
 

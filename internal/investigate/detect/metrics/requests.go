@@ -207,20 +207,17 @@ func guessShareScale(maxValue, maxFraction float64) float64 {
 
 // detectLostThroughput tests whether a third or more of the requests have stopped.
 func (d *detector) detectLostThroughput() {
-	const minLostRequests, minCellCount = 100, 3
 	f, rates := d.trafficFamily, d.traffic
 	if f == nil {
 		return
 	}
-	shift, isPartial := detect.FindLostRequests(d.timeline, rates)
-	steadyEnd := shift.BaselineCells.End // The baseline of a gradual loss ends with its beginning.
-	for steadyEnd > shift.BaselineCells.First+1 && rates[steadyEnd-1].GetLevel() < shift.Baseline {
-		steadyEnd--
+	shift, isPartial := d.findLoss(rates)
+	if !shift.IsSignificant() || !shift.HasOnset {
+		if streamShift, isStreamPartial := d.findStreamLoss(f, rates); streamShift.IsSignificant() {
+			shift, isPartial = streamShift, isStreamPartial
+		}
 	}
-	if !d.timeline.IsLasting(&shift) || !shift.IsSignificant() ||
-		countShiftedCells(rates, &shift) < minCellCount ||
-		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
-		!isPartial && 2*shift.Current >= d.findLowLevel(rates[:steadyEnd], shift.BaselineCells.First) {
+	if !shift.IsSignificant() {
 		return
 	}
 	var symptom *detect.Symptom
@@ -241,6 +238,48 @@ func (d *detector) detectLostThroughput() {
 	}
 	// Against a distant baseline, a lower rate that is not zero can be the time of day.
 	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && (isPartial || !d.timeline.IsSameTimeOfDay())
+}
+
+// findLoss returns the lasting fall of rates, or a zero Shift. See detect.FindLostRequests.
+func (d *detector) findLoss(rates changepoint.Series) (shift changepoint.Shift, isPartial bool) {
+	const minLostRequests, minCellCount = 100, 3
+	shift, isPartial = detect.FindLostRequests(d.timeline, rates)
+	steadyEnd := shift.BaselineCells.End // The baseline of a gradual loss ends with its beginning.
+	for steadyEnd > shift.BaselineCells.First+1 && rates[steadyEnd-1].GetLevel() < shift.Baseline {
+		steadyEnd--
+	}
+	if !d.timeline.IsLasting(&shift) || !shift.IsSignificant() ||
+		countShiftedCells(rates, &shift) < minCellCount ||
+		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
+		!isPartial && 2*shift.Current >= d.findLowLevel(rates[:steadyEnd], shift.BaselineCells.First) {
+		return changepoint.Shift{}, false
+	}
+	return shift, isPartial
+}
+
+// findStreamLoss is findLoss for the rate of the mean stream of the counter f, whose cells do not depend on the phases of
+// the streams. That rate also falls with more streams, so the total rates must confirm it, from known increases.
+func (d *detector) findStreamLoss(f *family, rates changepoint.Series) (shift changepoint.Shift, isPartial bool) {
+	const maxRemainingShare, minKnownShare = 0.75, 0.95
+	if f.Instrument == semconv.Gauge || f.measureInterval(d.timeline.GetCurrent()) < 2*summary.BucketNanos {
+		return shift, false
+	}
+	streamRates := d.buildSeries(func(cell int) (sum, weight float64) {
+		return rates[cell].Sum, float64(f.sumCell(cell).ElapsedMillis)
+	})
+	all := changepoint.Interval{End: len(rates)}
+	scale := rates.Sum(all).Weight / streamRates.Sum(all).Weight
+	for cell := range streamRates {
+		streamRates[cell].Weight *= scale
+	}
+	shift, isPartial = d.findLoss(streamRates)
+	total := f.sumCells(shift.Cells)
+	if !shift.HasOnset || float64(total.IntervalCount) < minKnownShare*float64(total.Count) ||
+		int64(d.timeline.GetDuration(shift.Cells)) < 2*f.measureInterval(shift.Cells) ||
+		rates.Sum(shift.Cells).GetLevel() > maxRemainingShare*rates.Sum(shift.BaselineCells).GetLevel() {
+		return changepoint.Shift{}, false
+	}
+	return shift, isPartial
 }
 
 func (d *detector) detectLag(f *family) {
