@@ -13,7 +13,8 @@ only if that was already beyond the lateness bound, so that a removed replica st
 
 **Cost.** If one server of a pair misses a target's marker, as during its restart, its instance needs a successor.
 
-**Open.** Before `finalize-upgrade`, a pair has one origin, as in 0.3.0. That keeps only the senders of its last 2 minutes, and none of spread batches, so an
+**Open.** Before `finalize-upgrade`, a pair has one origin, as in 0.3.0, so the time until then is covered by either server.
+That origin keeps only the senders of its last 2 minutes, and none of spread batches, so an
 earlier stall leaves no trace. Conversely, a server whose name changes at the finalization has the origins of one that stalls as another starts, and an origin of
 unknown senders that pauses for over 2 minutes can have stalled. Their old names count until they are `idle`, after 15 minutes. No code was tried for those.
 
