@@ -51,7 +51,13 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 		}
 	}
 	whole, err := a.traceGroups(ctx, append(inconclusive, a.scope.GroupEscalations(traceSampleSize/2)...))
-	return a.scope.RemoveUnreachedNamespaces(append(trails, whole...)), err
+	if err != nil {
+		return nil, err
+	}
+	trails = append(trails, whole...)
+	untracedGroups := a.scope.GroupUntracedSymptoms(groups[:min(len(groups), maxSampleCount)], trails, traceSampleSize)
+	ownTrails, err := a.traceGroups(ctx, untracedGroups[:min(len(untracedGroups), maxSampleCount)])
+	return a.scope.RemoveUnreachedNamespaces(append(trails, ownTrails...)), err
 }
 
 // traceGroups reads one sample for each of groups, and adds the calls in them to the graph.

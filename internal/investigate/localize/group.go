@@ -63,6 +63,34 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 	return groups
 }
 
+// GroupUntracedSymptoms returns a group for each service whose provisional delay is beyond chance, and has no trail
+// from the sample that another service's symptom has selected. Without a trail, nothing can confirm that delay.
+func (s *Scope) GroupUntracedSymptoms(sampledGroups []Group, trails []*Trail, maxSpanCount float64) (groups []Group) {
+	isTraced := map[string]bool{}
+	for _, trail := range trails {
+		isTraced[trail.Symptom.Service], isTraced[trail.Origin.Service] = true, true
+	}
+	for _, sampledGroup := range sampledGroups {
+		isTraced[sampledGroup.Symptoms[0].Service] = true
+	}
+	for _, sampledGroup := range sampledGroups {
+		for _, symptom := range sampledGroup.Symptoms {
+			if isTraced[symptom.Service] || symptom.Kind != detect.Latency || !symptom.IsProvisional ||
+				!s.IsClear(symptom) {
+				continue
+			}
+			group := Group{
+				Symptoms: []*detect.Symptom{symptom}, Services: s.listSampledServices([]string{symptom.Service}),
+			}
+			if s.IsWorthSampling(&group) {
+				s.sizeSample(&group, maxSpanCount)
+				groups, isTraced[symptom.Service] = append(groups, group), true
+			}
+		}
+	}
+	return groups
+}
+
 // IsWorthSampling is false if each symptom of group is provisional, and is either a burst that has ended, or coincides
 // with clear harm of its kind in a service that it calls.
 func (s *Scope) IsWorthSampling(group *Group) bool {
