@@ -7,4 +7,6 @@
 - **Fix.** `findStreamLoss` also tests the increases divided by the time that they cover, and the total must confirm that. Of 240 generated losses none is missed instead
   of 36, and of 880 rollouts, scalings and changes of demand the same one has a cause. The window of a figure is a whole number of intervals.
 - **Rejected.** Averaging over the interval, as for named counters, [makes a rollout a fall](bug-investigation-rollout-lowers-counter.md).
+- **Open.** The mean stream still varies if streams with very different rates have different phases. In the tester's scenario, where each route has its own, losses of
+  80% and 95% are now found in 16 of 16 runs, but one of 50% in 0 of 8 after 4 minutes (`investigation_recent_loss_in_sparse_points`).
 - **Test.** `TestAnalyzeFindsLostRequestsWithUnevenPhases`, `TestAnalyzeMeasuresTheRateOfACounterOverWholeIntervals`.

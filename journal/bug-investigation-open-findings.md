@@ -21,6 +21,6 @@ Independent model testers found these on real clusters. Each has a test in `know
 - **A daily peak of a queue with 11 hours of data** (2 of 10), and **a consumer that is stuck for less than one batch** (2 of 18), are the same data as a new delay
   and as that batch.
 - **`bench/holdout` seemed to fall from 205 to 204.** Started in the same second, 6461a7f and b556e34 missed the same cases. The case in question,
-  `harmless_release-20003`, has a window of 35 s, and either build finds or misses its attribute with the time of the run.
+  `harmless_release-20003`, has a window of 35 s, and either build finds or misses its attribute with the time of the run. A later run had 205 again.
 - **Its `inconclusive` controls** send no watermarks, and are investigated before coverage has reached the end of their windows, so a faster run has more. Started in the
   same second, 0.3.0 had 4 of 22 and 4 of 16, and b556e34 had the same ones and one more, whose last seconds were not yet due.

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -203,4 +204,41 @@ func TestKnownBugSlowReleaseIsMissedBesideFastRejections(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_bad_release_not_named",
 		compareFirstCause(data.analyze(t, Request{}), "payments release"))
+}
+
+func TestKnownBugRecentLossInUnequalStreamsIsMissed(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index, rate := range []float64{20, 0.2, 20, 0.2, 0.2} {
+		data.addSparseCounter(testInstance{service: "payments", index: index}, requestCounter, 11*float64(index)-2395, 0, 60,
+			func(seconds float64) float64 { return selectValue(seconds > -240, rate/2, rate) })
+	}
+	knownbugtest.ExpectFailure(t, "investigation_recent_loss_in_sparse_points",
+		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
+}
+
+func TestKnownBugRolloutShortlyBeforeTheFallOfACounterIsBlamed(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for _, rolloutSeconds := range []float64{-370, -390, -420} {
+		data, labels := newTelemetry(), blocktest.Row{"name": "orders_settled"}
+		getRate := func(seconds float64) float64 { return selectValue(seconds > -240, 4.0, 10) }
+		for index := range 4 {
+			end := rolloutSeconds + 5*float64(index)
+			data.addSparseCounter(testInstance{service: "payments", index: index}, labels, 60*data.Float64()-2400, end, 60, getRate)
+			data.addSparseCounter(testInstance{service: "payments", index: 4 + index, version: "v2"}, labels, end+60, 0, 60, getRate)
+		}
+		violation = errors.Join(violation, compareFirstCause(data.analyze(t, newNamedCounterRequest()), "payments service"))
+	}
+	knownbugtest.ExpectFailure(t, "investigation_rollout_before_counter_fall", violation)
+}
+
+func TestKnownBugBurstInAFailureCounterIsACause(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 4 {
+		data.addSparseCounter(testInstance{service: "payments", index: index}, blocktest.Row{"name": "payment_errors_total"},
+			12*float64(index)-2395, 0, 60, func(seconds float64) float64 { return selectValue(-80 < seconds && seconds < -70, 2, 0.02) })
+	}
+	knownbugtest.ExpectFailure(t, "investigation_burst_in_sparse_points", compareCauses(data.analyze(t, Request{}), ""))
 }
