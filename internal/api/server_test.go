@@ -158,6 +158,10 @@ func TestDisconnectCancelsTheHandler(t *testing.T) {
 			isCanceled = true
 			return nil
 		})
+		synctest.Wait() // The client can receive the headers before Flush returns.
+		if isCanceled {
+			t.Error("the handler was canceled before the disconnect")
+		}
 		body.Close()
 		synctest.Wait()
 		if !isCanceled {
