@@ -68,7 +68,7 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 func (s *Scope) GroupUntracedSymptoms(sampledGroups []Group, trails []*Trail, maxSpanCount float64) (groups []Group) {
 	isTraced := map[string]bool{}
 	for _, trail := range trails {
-		isTraced[trail.Symptom.Service], isTraced[trail.Origin.Service] = true, true
+		isTraced[trail.Symptom.Service], isTraced[trail.Service] = true, true
 	}
 	for _, sampledGroup := range sampledGroups {
 		isTraced[sampledGroup.Symptoms[0].Service] = true
