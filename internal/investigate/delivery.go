@@ -57,13 +57,13 @@ func (a *analysis) removeUndeliveredCandidates(
 
 // hasLateHandler reports whether candidate is blamed for calls that it has handled, because their spans are late.
 func hasLateHandler(candidate *localize.Candidate, incomplete []coverage.Coverage) bool {
-	if len(candidate.Trails) == 0 || !candidate.Trails[0].IsHandlerMissing {
+	if len(candidate.CallPaths) == 0 || !candidate.CallPaths[0].IsHandlerMissing {
 		return false
 	}
-	trail := candidate.Trails[0]
+	callPath := candidate.CallPaths[0]
 	return slices.ContainsFunc(incomplete, func(entry coverage.Coverage) bool {
-		return entry.Service == trail.Peer && entry.Signal == model.Traces &&
-			entry.DeliveredThrough <= trail.Example.EndNanos
+		return entry.Service == callPath.Peer && entry.Signal == model.Traces &&
+			entry.DeliveredThrough <= callPath.Example.EndNanos
 	})
 }
 
@@ -71,7 +71,7 @@ func hasLateHandler(candidate *localize.Candidate, incomplete []coverage.Coverag
 // A missing span can be that of the failed call. Other signals show the callee's health unless most origins lack them.
 func (a *analysis) hasUnseenCallee(candidate *localize.Candidate, incomplete []coverage.Coverage) bool {
 	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
-	if service == nil || len(candidate.Trails) > 0 && !candidate.Trails[0].HasUnrecordedCalls() ||
+	if service == nil || len(candidate.CallPaths) > 0 && !candidate.CallPaths[0].HasUnrecordedCalls() ||
 		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable ||
 		symptom.Service != candidate.Service {
 		return false

@@ -25,13 +25,13 @@ func (a *analysis) removeEndedOrigins(
 		laterIndex := slices.IndexFunc(diagnoses, func(other *attribution.Diagnosis) bool {
 			return slices.Contains(callees, other.Service) && other.GetSymptom().Cells.First > symptom.Cells.First
 		})
-		if laterIndex >= 0 && len(d.Trails) > 0 &&
-			!slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Service == d.Trails[0].Service }) {
-			totals, err := a.sumRequests(ctx, []string{d.Trails[0].Service},
+		if laterIndex >= 0 && len(d.CallPaths) > 0 &&
+			!slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Service == d.CallPaths[0].Service }) {
+			totals, err := a.sumRequests(ctx, []string{d.CallPaths[0].Service},
 				symptom.BaselineCells, symptom.Cells, a.selectRecoveryCells(diagnoses[laterIndex].GetSymptom()))
 			if err != nil {
 				return nil, err
-			} else if hasRecovered(d.Trails[0].Kind, &totals[0], &totals[1], &totals[2]) {
+			} else if hasRecovered(d.CallPaths[0].Kind, &totals[0], &totals[1], &totals[2]) {
 				continue
 			}
 		}

@@ -36,14 +36,14 @@ func (a *analysis) contrastRecords(
 	if symptom.Signal == model.Traces && symptom.Kind == detect.Lag {
 		return a.contrastDeliveries(ctx, symptom)
 	}
-	if len(candidate.Trails) == 0 {
+	if len(candidate.CallPaths) == 0 {
 		return contrast, nil
 	}
-	trail := candidate.Trails[0]
-	contrast, err := a.contrastSpans(ctx, candidate, trail.ListServices(), 1)
-	if service := a.scope.Services[trail.Service]; err == nil && trail.Type == localize.OriginRepeats &&
+	callPath := candidate.CallPaths[0]
+	contrast, err := a.contrastSpans(ctx, candidate, callPath.ListServices(), 1)
+	if service := a.scope.Services[callPath.Service]; err == nil && callPath.Type == localize.OriginRepeats &&
 		service != nil && len(service.Rollouts) > 0 {
-		contrast.VersionCounts, err = a.countRepeatingVersions(ctx, candidate.GetSymptom(), trail)
+		contrast.VersionCounts, err = a.countRepeatingVersions(ctx, candidate.GetSymptom(), callPath)
 	}
 	if err != nil || len(contrast.Separators) > 0 || candidate.IsProvisional() {
 		return contrast, err
@@ -53,10 +53,10 @@ func (a *analysis) contrastRecords(
 		return contrast, nil
 	}
 	var wider attribution.Contrast
-	if trail.Type == localize.OriginCall && trail.Kind == detect.Failures {
+	if callPath.Type == localize.OriginCall && callPath.Kind == detect.Failures {
 		wider, err = a.contrastReceivers(ctx, candidate)
-	} else if callers := a.scope.SelectCallers(candidate); trail.Type == localize.OriginOwn {
-		wider, err = a.contrastSpans(ctx, candidate, append(trail.ListServices(), callers...), 4)
+	} else if callers := a.scope.SelectCallers(candidate); callPath.Type == localize.OriginOwn {
+		wider, err = a.contrastSpans(ctx, candidate, append(callPath.ListServices(), callers...), 4)
 	}
 	contrast.Separators = wider.Separators
 	if separator := attribution.FindConfinedGroup(candidate); separator != nil && len(wider.Separators) == 0 {
@@ -101,7 +101,7 @@ func (a *analysis) contrastSpans(
 	}
 	windows := a.scope.SelectSampleWindows(symptom, rate, spanCount, services...)
 	task := contrastTask{
-		selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.Trails),
+		selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.CallPaths),
 	}
 	for index := range task.Sample {
 		task.Sample[index].HasAttributes = true
@@ -153,15 +153,15 @@ func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) 
 	return contrast, nil
 }
 
-// countRepeatingVersions compares the calls per request of each version of the service of trail.
+// countRepeatingVersions compares the calls per request of each version of the service of callPath.
 func (a *analysis) countRepeatingVersions(
-	ctx context.Context, symptom *detect.Symptom, trail *localize.Trail,
+	ctx context.Context, symptom *detect.Symptom, callPath *localize.CallPath,
 ) (map[string]attribution.Counts, error) {
-	request := report.BuildCallRatioRequest(a.scope, trail.Service, trail.Example)
+	request := report.BuildCallRatioRequest(a.scope, callPath.Service, callPath.Example)
 	request.GroupBy = []string{"version"}
-	rate := a.scope.SumRates(model.Traces, trail.Service)
-	windows := a.scope.SelectSampleWindows(symptom, rate, contrastSampleSize, trail.Service)
-	rows, err := a.queryOwner(ctx, trail.Service, setTimes(request, windows.Baseline),
+	rate := a.scope.SumRates(model.Traces, callPath.Service)
+	windows := a.scope.SelectSampleWindows(symptom, rate, contrastSampleSize, callPath.Service)
+	rows, err := a.queryOwner(ctx, callPath.Service, setTimes(request, windows.Baseline),
 		setTimes(request, windows.Current))
 	if err != nil {
 		return nil, err

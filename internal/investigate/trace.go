@@ -15,7 +15,7 @@ import (
 
 // traceSymptoms follows the symptoms of requests to their origins. For each group of related symptoms it samples the
 // services at which the harm enters and, only if that is inconclusive, whole traces.
-func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error) {
+func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.CallPath, error) {
 	groups := a.scope.GroupSymptoms(traceSampleSize)
 	if len(groups) > maxSampleCount {
 		a.notes = append(a.notes,
@@ -35,17 +35,17 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 			isSplit[symptom] = true
 		}
 	}
-	sampledTrails, err := a.traceGroups(ctx, parts)
+	sampledCallPaths, err := a.traceGroups(ctx, parts)
 	if err != nil {
 		return nil, err
 	}
-	trails := slices.DeleteFunc(slices.Clone(sampledTrails), func(trail *localize.Trail) bool {
-		return isSplit[trail.Symptom]
+	callPaths := slices.DeleteFunc(slices.Clone(sampledCallPaths), func(callPath *localize.CallPath) bool {
+		return isSplit[callPath.Symptom]
 	})
 	var inconclusive []localize.Group
 	for _, split := range splits {
-		joinedTrails, isConclusive := split.JoinTrails(splits, sampledTrails)
-		trails = append(trails, joinedTrails...)
+		joinedCallPaths, isConclusive := split.JoinCallPaths(splits, sampledCallPaths)
+		callPaths = append(callPaths, joinedCallPaths...)
 		if !isConclusive {
 			inconclusive = append(inconclusive, split.GetGroup())
 		}
@@ -54,18 +54,18 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.Trail, error)
 	if err != nil {
 		return nil, err
 	}
-	trails = append(trails, whole...)
-	untracedGroups := a.scope.GroupUntracedSymptoms(groups[:min(len(groups), maxSampleCount)], trails, traceSampleSize)
-	ownTrails, err := a.traceGroups(ctx, untracedGroups[:min(len(untracedGroups), maxSampleCount)])
-	return a.scope.RemoveUnreachedNamespaces(append(trails, ownTrails...)), err
+	callPaths = append(callPaths, whole...)
+	untracedGroups := a.scope.GroupUntracedSymptoms(groups[:min(len(groups), maxSampleCount)], callPaths, traceSampleSize)
+	ownCallPaths, err := a.traceGroups(ctx, untracedGroups[:min(len(untracedGroups), maxSampleCount)])
+	return a.scope.RemoveUnreachedNamespaces(append(callPaths, ownCallPaths...)), err
 }
 
 // traceGroups reads one sample for each of groups, and adds the calls in them to the graph.
-func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (trails []*localize.Trail, _ error) {
+func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (callPaths []*localize.CallPath, _ error) {
 	results := make([]traceResult, len(groups))
 	err := admission.ForEach(ctx, len(groups), maxSampleCount, func(ctx context.Context, index int) (err error) {
 		results[index], err = a.traceGroup(ctx, &groups[index])
-		enlargedGroup, isNeeded := a.scope.EnlargeSample(groups[index], results[index].Trails)
+		enlargedGroup, isNeeded := a.scope.EnlargeSample(groups[index], results[index].CallPaths)
 		if isNeeded && err == nil {
 			results[index], err = a.traceGroup(ctx, &enlargedGroup)
 		}
@@ -73,12 +73,12 @@ func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (tr
 	})
 	for _, result := range results {
 		a.scope.Graph.AddCalls(result.Calls)
-		trails = append(trails, result.Trails...)
+		callPaths = append(callPaths, result.CallPaths...)
 	}
-	return trails, err
+	return callPaths, err
 }
 
-// traceGroup returns trails in the order of the symptoms of group.
+// traceGroup returns callPaths in the order of the symptoms of group.
 func (a *analysis) traceGroup(ctx context.Context, group *localize.Group) (traceResult, error) {
 	if len(group.Services) == 0 || !a.scope.IsWorthSampling(group) {
 		return traceResult{}, nil
@@ -86,11 +86,11 @@ func (a *analysis) traceGroup(ctx context.Context, group *localize.Group) (trace
 	request, symptoms := a.scope.BuildTraceRequest(group)
 	task := traceTask{a.selectTraces(group.Services, group.Windows, group.SpanCount), request}
 	result, err := traceRead.runOnOwner(ctx, a.reader, slices.Min(group.Services), task)
-	for _, trail := range result.Trails {
-		trail.Symptom = symptoms[trail.SymptomIndex]
-		trail.IsTruncated = trail.Type == localize.OriginCall && !slices.Contains(group.Services, trail.Peer)
+	for _, callPath := range result.CallPaths {
+		callPath.Symptom = symptoms[callPath.SymptomIndex]
+		callPath.IsTruncated = callPath.Type == localize.OriginCall && !slices.Contains(group.Services, callPath.Peer)
 	}
-	slices.SortStableFunc(result.Trails, func(left, right *localize.Trail) int {
+	slices.SortStableFunc(result.CallPaths, func(left, right *localize.CallPath) int {
 		return slices.Index(group.Symptoms, left.Symptom) - slices.Index(group.Symptoms, right.Symptom)
 	})
 	return result, err
@@ -102,8 +102,8 @@ type traceTask struct {
 }
 
 type traceResult struct {
-	Trails []*localize.Trail `cbor:"1,keyasint"`
-	Calls  []callgraph.Call  `cbor:"2,keyasint"`
+	CallPaths []*localize.CallPath `cbor:"1,keyasint"`
+	Calls     []callgraph.Call     `cbor:"2,keyasint"`
 }
 
 func (r reader) traceSample(ctx context.Context, task traceTask) (cbor.RawMessage, error) {

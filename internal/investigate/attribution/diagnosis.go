@@ -53,12 +53,12 @@ type Diagnosis struct {
 func Diagnose(scope *localize.Scope, candidate *localize.Candidate, contrast Contrast) *Diagnosis {
 	d := &Diagnosis{Candidate: candidate, Service: candidate.Service, Kind: KindService, isClear: contrast.IsHarmful}
 	symptom, origin := candidate.GetSymptom(), localize.Origin{Service: candidate.Service}
-	if len(candidate.Trails) > 0 {
-		origin = candidate.Trails[0].Origin
+	if len(candidate.CallPaths) > 0 {
+		origin = candidate.CallPaths[0].Origin
 	}
 	service := scope.Services[d.Service]
 	isDependency := service == nil && origin.Service != d.Service && origin.Type != localize.OriginCall ||
-		service == nil && len(candidate.Trails) == 0 || origin.Type == localize.OriginDependency && origin.Peer != ""
+		service == nil && len(candidate.CallPaths) == 0 || origin.Type == localize.OriginDependency && origin.Peer != ""
 	d.Mechanism = findSaturation(scope, d.Service, symptom)
 	switch {
 	case len(contrast.Separators) > 0 &&
@@ -104,8 +104,8 @@ func (d *Diagnosis) applySeparators(scope *localize.Scope, separators []*Separat
 	}
 	// The attribute of a caller only selects the requests that a service handles badly, unless they are invalid.
 	d.Kind = KindAttribute
-	if d.Separator.IsResource || len(d.Trails) == 0 || d.Trails[0].Kind == detect.Rejections ||
-		d.Separator.Service == d.Trails[0].Service {
+	if d.Separator.IsResource || len(d.CallPaths) == 0 || d.CallPaths[0].Kind == detect.Rejections ||
+		d.Separator.Service == d.CallPaths[0].Service {
 		d.Service = d.Separator.Service
 	}
 	switch {
@@ -182,12 +182,12 @@ func (d *Diagnosis) showsOverload() bool {
 	const grpcResourceExhausted, grpcUnavailable = 8, 14
 	isSlow := slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Kind == detect.Latency })
 	isRare := d.GetSymptom().Unit == detect.UnitRatio && d.GetSymptom().Current < minRetriedShare
-	if isSlow || isRare || len(d.Trails) == 0 || d.Mechanism != nil {
+	if isSlow || isRare || len(d.CallPaths) == 0 || d.Mechanism != nil {
 		return true
 	}
-	return slices.ContainsFunc(d.Trails, func(trail *localize.Trail) bool {
-		httpStatus, grpcCode := trail.Example.GetStatusCodes()
-		return trail.Kind == detect.Latency || grpcCode == grpcResourceExhausted || grpcCode == grpcUnavailable ||
+	return slices.ContainsFunc(d.CallPaths, func(callPath *localize.CallPath) bool {
+		httpStatus, grpcCode := callPath.Example.GetStatusCodes()
+		return callPath.Kind == detect.Latency || grpcCode == grpcResourceExhausted || grpcCode == grpcUnavailable ||
 			httpStatus == http.StatusTooManyRequests || httpStatus == http.StatusServiceUnavailable
 	})
 }
@@ -252,10 +252,10 @@ func findSurge(scope *localize.Scope, service, callee string, symptom *detect.Sy
 // and is not known to have existed.
 func (d *Diagnosis) applyBadRequests(scope *localize.Scope, contrast Contrast) {
 	const grpcNotFound = 5
-	if len(d.Trails) == 0 || d.Trails[0].Kind != detect.Rejections {
+	if len(d.CallPaths) == 0 || d.CallPaths[0].Kind != detect.Rejections {
 		return
 	}
-	request, server := d.Trails[0].Example, d.Service
+	request, server := d.CallPaths[0].Example, d.Service
 	httpStatus, grpcCode := request.GetStatusCodes()
 	isAbsent := grpcCode == grpcNotFound ||
 		slices.Contains([]int64{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusGone}, httpStatus)

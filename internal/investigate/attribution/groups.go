@@ -134,14 +134,14 @@ func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
 // FindConfinedGroup returns the host or version to which the rollups confine the own harm of candidate, or nil. A
 // sample can have too few of its requests to separate them from the usual bad ones.
 func FindConfinedGroup(candidate *localize.Candidate) *Separator {
-	trail := candidate.Trails[0]
+	callPath := candidate.CallPaths[0]
 	index := slices.IndexFunc(candidate.Links, func(link localize.Link) bool {
-		return link.IsConfined && !link.IsProvisional && link.Service == trail.Service && link.Kind == trail.Kind
+		return link.IsConfined && !link.IsProvisional && link.Service == callPath.Service && link.Kind == callPath.Kind
 	})
 	if index < 0 {
 		return nil
 	}
-	symptom, origin := candidate.Links[index], trail.Example.GetOrigin()
+	symptom, origin := candidate.Links[index], callPath.Example.GetOrigin()
 	class, value, exampleValue := semconv.KeyInstance, symptom.Host, origin.Host
 	if symptom.Version != "" {
 		class, value, exampleValue = semconv.KeyVersion, symptom.Version, origin.Version

@@ -47,7 +47,7 @@ func (d *Diagnosis) isMechanismOf(other *Diagnosis) bool {
 
 // isDeadlineOf reports whether the failures of d are requests that other has delayed.
 func (d *Diagnosis) isDeadlineOf(other *Diagnosis) bool {
-	return d != other && d.Separator == nil && len(d.Trails) > 0 && d.Trails[0].IsDeadline &&
+	return d != other && d.Separator == nil && len(d.CallPaths) > 0 && d.CallPaths[0].IsDeadline &&
 		slices.ContainsFunc(other.Links, func(link localize.Link) bool {
 			return link.Service == d.Service && link.Kind == detect.Latency && !link.IsProvisional
 		})
@@ -69,12 +69,12 @@ func (d *Diagnosis) isSameCause(scope *localize.Scope, other *Diagnosis) bool {
 // relaysRejections reports whether d rejects requests only after its calls, while the metrics of other, which it
 // calls, count rejections. A callee can state those in a response whose status is a success.
 func (d *Diagnosis) relaysRejections(scope *localize.Scope, other *Diagnosis) bool {
-	if len(d.Trails) == 0 || len(other.Trails) > 0 || d.Kind == KindRelease || d.Kind == KindHost {
+	if len(d.CallPaths) == 0 || len(other.CallPaths) > 0 || d.Kind == KindRelease || d.Kind == KindHost {
 		return false
 	}
-	trail, symptom := d.Trails[0], other.GetSymptom()
-	return trail.Type == localize.OriginOwn && trail.Kind == detect.Rejections && symptom.Kind == detect.Rejections &&
-		2*trail.Example.OwnNanos < trail.Example.Duration && scope.HaveSameOnset(trail.Symptom, symptom) &&
+	callPath, symptom := d.CallPaths[0], other.GetSymptom()
+	return callPath.Type == localize.OriginOwn && callPath.Kind == detect.Rejections && symptom.Kind == detect.Rejections &&
+		2*callPath.Example.OwnNanos < callPath.Example.Duration && scope.HaveSameOnset(callPath.Symptom, symptom) &&
 		len(scope.Graph.FindPath(d.Service, other.Service)) > 1
 }
 
@@ -108,7 +108,7 @@ func mergeDiagnoses(scope *localize.Scope, stronger, weaker *Diagnosis) *Diagnos
 		mergedDiagnosis.Kind, mergedDiagnosis.Separator, mergedDiagnosis.Zone = KindAttribute, mergedDiagnosis.Zone, nil
 	}
 	mergedDiagnosis.Candidate = &localize.Candidate{
-		Service: mergedDiagnosis.Candidate.Service, Trails: mergedDiagnosis.Trails,
+		Service: mergedDiagnosis.Candidate.Service, CallPaths: mergedDiagnosis.CallPaths,
 		Links: slices.Concat(stronger.Links, weaker.Links),
 		Score: stronger.Score,
 	}

@@ -106,8 +106,8 @@ func (d *Diagnosis) estimateDetectionDelay() int64 {
 	if symptom := d.GetSymptom(); !slices.Contains(gaugeMeasures, symptom.Measure) {
 		delay += symptom.IntervalNanos
 	}
-	if len(d.Trails) > 0 {
-		delay += d.Trails[0].Example.Duration
+	if len(d.CallPaths) > 0 {
+		delay += d.CallPaths[0].Example.Duration
 	} else if symptom := d.GetSymptom(); symptom.IsTraceable() && symptom.Kind == detect.Latency {
 		delay += int64(symptom.Current * float64(time.Millisecond))
 	}

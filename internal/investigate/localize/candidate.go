@@ -22,9 +22,9 @@ type Candidate struct {
 	Service string
 	// Links is sorted by descending weight. It includes the symptoms that other services inherit.
 	Links []Link
-	// Trails share the Origin that accounts for the most harm. They are empty if no trace leads to Service.
-	Trails []*Trail
-	Score  float64 // In (0, 1).
+	// CallPaths share the Origin that accounts for the most harm. They are empty if no trace leads to Service.
+	CallPaths []*CallPath
+	Score     float64 // In (0, 1).
 	// IsSecondFault means that Service has another Candidate for its earlier harm, which can merely have grown.
 	IsSecondFault bool
 }
@@ -46,13 +46,13 @@ func (c *Candidate) FindHost() string {
 
 // GetSymptom returns the symptom that shows the fault most directly.
 func (c *Candidate) GetSymptom() *detect.Symptom {
-	for _, trail := range c.Trails {
-		if trail.Symptom.Service == trail.Service {
-			return trail.Symptom
+	for _, callPath := range c.CallPaths {
+		if callPath.Symptom.Service == callPath.Service {
+			return callPath.Symptom
 		}
 	}
-	if len(c.Trails) > 0 {
-		return c.Trails[0].Symptom
+	if len(c.CallPaths) > 0 {
+		return c.CallPaths[0].Symptom
 	}
 	return c.Links[max(0, slices.IndexFunc(c.Links, func(link Link) bool { return link.Service == c.Service }))].Symptom
 }
@@ -67,18 +67,18 @@ type localizer struct {
 	isolatedSymptoms []*detect.Symptom
 }
 
-// FindCandidates returns the origins of all symptoms, by descending score. trails is the results of TraceSymptoms.
-func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
+// FindCandidates returns the origins of all symptoms, by descending score. callPaths is the results of TraceSymptoms.
+func (s *Scope) FindCandidates(callPaths []*CallPath) []*Candidate {
 	l := &localizer{Scope: s, assignments: map[*detect.Symptom]*Candidate{}}
-	escalations := slices.DeleteFunc(slices.Clone(trails), func(trail *Trail) bool {
-		return !trail.Symptom.IsEscalation
+	escalations := slices.DeleteFunc(slices.Clone(callPaths), func(callPath *CallPath) bool {
+		return !callPath.Symptom.IsEscalation
 	})
-	trails = slices.DeleteFunc(slices.Clone(trails), func(trail *Trail) bool { return trail.Symptom.IsEscalation })
-	for _, trail := range trails {
-		candidate := l.assignSymptom(trail.Symptom, l.findResponsibleService(trail, trails), trail.Share)
-		candidate.Trails = append(candidate.Trails, trail)
+	callPaths = slices.DeleteFunc(slices.Clone(callPaths), func(callPath *CallPath) bool { return callPath.Symptom.IsEscalation })
+	for _, callPath := range callPaths {
+		candidate := l.assignSymptom(callPath.Symptom, l.findResponsibleService(callPath, callPaths), callPath.Share)
+		candidate.CallPaths = append(candidate.CallPaths, callPath)
 	}
-	l.assignUnsampled(trails)
+	l.assignUnsampled(callPaths)
 	l.confirmSilence()
 	l.assignUntraced(slices.DeleteFunc(s.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return l.assignments[symptom] != nil
@@ -107,22 +107,22 @@ func (s *Scope) FindCandidates(trails []*Trail) []*Candidate {
 
 // assignUnsampled assigns a symptom that had too few bad requests in its sample like a traced one: of the same
 // requests, or of another caller of the same dependency.
-func (l *localizer) assignUnsampled(trails []*Trail) {
+func (l *localizer) assignUnsampled(callPaths []*CallPath) {
 	for _, symptom := range l.ListSymptoms() {
 		if l.assignments[symptom] != nil {
 			continue
 		}
-		index := slices.IndexFunc(trails, func(trail *Trail) bool { return isSameHarm(trail.Symptom, symptom) })
+		index := slices.IndexFunc(callPaths, func(callPath *CallPath) bool { return isSameHarm(callPath.Symptom, symptom) })
 		if index < 0 {
-			index = slices.IndexFunc(trails, func(trail *Trail) bool {
-				return trail.Type == OriginDependency && trail.Symptom.Kind == symptom.Kind &&
-					!trail.Symptom.IsProvisional &&
-					Coincide(trail.Symptom, symptom) &&
-					slices.Contains(l.Graph.ListCallees(symptom.Service), trail.Peer)
+			index = slices.IndexFunc(callPaths, func(callPath *CallPath) bool {
+				return callPath.Type == OriginDependency && callPath.Symptom.Kind == symptom.Kind &&
+					!callPath.Symptom.IsProvisional &&
+					Coincide(callPath.Symptom, symptom) &&
+					slices.Contains(l.Graph.ListCallees(symptom.Service), callPath.Peer)
 			})
 		}
 		if index >= 0 {
-			l.assignSymptom(symptom, l.findResponsibleService(trails[index], trails), trails[index].Share)
+			l.assignSymptom(symptom, l.findResponsibleService(callPaths[index], callPaths), callPaths[index].Share)
 		}
 	}
 }
@@ -150,10 +150,10 @@ func (l *localizer) mergeLogOnlyCallers() {
 
 // canInheritUnseen reports whether candidate is slow only by its metrics, and coincides with a traced delay.
 func (l *localizer) canInheritUnseen(candidate *Candidate) bool {
-	return len(candidate.Trails) == 0 && candidate.GetSymptom().Signal == model.Metrics &&
+	return len(candidate.CallPaths) == 0 && candidate.GetSymptom().Signal == model.Metrics &&
 		candidate.hasOnly(detect.Latency) &&
 		slices.ContainsFunc(l.candidates, func(other *Candidate) bool {
-			return len(other.Trails) > 0 && !other.IsProvisional() &&
+			return len(other.CallPaths) > 0 && !other.IsProvisional() &&
 				l.Timeline.GetTimes(other.GetSymptom().Cells).Overlaps(
 					l.Timeline.GetTimes(candidate.GetSymptom().Cells))
 		})
@@ -179,30 +179,30 @@ func (l *localizer) assignSymptom(symptom *detect.Symptom, service string, share
 	return candidate
 }
 
-// findResponsibleService returns the service or dependency that is responsible for the origin of trail.
-func (l *localizer) findResponsibleService(trail *Trail, trails []*Trail) string {
+// findResponsibleService returns the service or dependency that is responsible for the origin of callPath.
+func (l *localizer) findResponsibleService(callPath *CallPath, callPaths []*CallPath) string {
 	switch {
-	case trail.StoppedCallee != "":
-		return trail.StoppedCallee
-	case trail.IsCallerSlow && countPartners(trails, trail.Kind, trail.Peer) <= 1, trail.Type == OriginCall &&
-		countPartners(trails, trail.Kind, trail.Service) > countPartners(trails, trail.Kind, trail.Peer):
-		return trail.Service // The network of the end that several affected calls have in common.
-	case trail.Type == OriginCall, trail.Type == OriginDependency && trail.Peer != "":
-		return trail.Peer
+	case callPath.StoppedCallee != "":
+		return callPath.StoppedCallee
+	case callPath.IsCallerSlow && countPartners(callPaths, callPath.Kind, callPath.Peer) <= 1, callPath.Type == OriginCall &&
+		countPartners(callPaths, callPath.Kind, callPath.Service) > countPartners(callPaths, callPath.Kind, callPath.Peer):
+		return callPath.Service // The network of the end that several affected calls have in common.
+	case callPath.Type == OriginCall, callPath.Type == OriginDependency && callPath.Peer != "":
+		return callPath.Peer
 	}
-	return trail.Service
+	return callPath.Service
 }
 
 // countPartners returns the number of services with which service has calls with harm of kind, in either direction.
-func countPartners(trails []*Trail, kind detect.Kind, service string) int {
+func countPartners(callPaths []*CallPath, kind detect.Kind, service string) int {
 	partners := map[string]bool{}
-	for _, trail := range trails {
+	for _, callPath := range callPaths {
 		switch {
-		case trail.Type != OriginCall || trail.Kind != kind || !trail.Symptom.IsSignificant():
-		case trail.Service == service:
-			partners[trail.Peer] = true
-		case trail.Peer == service:
-			partners[trail.Service] = true
+		case callPath.Type != OriginCall || callPath.Kind != kind || !callPath.Symptom.IsSignificant():
+		case callPath.Service == service:
+			partners[callPath.Peer] = true
+		case callPath.Peer == service:
+			partners[callPath.Service] = true
 		}
 	}
 	return len(partners)
@@ -231,25 +231,25 @@ func (c *Candidate) computeScore() float64 {
 	return 1 - math.Exp(-2*(worst.getWeight()+supportWeight*math.Log1p(support)+reachWeight*math.Log1p(reach)))
 }
 
-// keepMainOrigin removes the trails of all but the origin and kind with the most weight, and sorts the rest by weight.
+// keepMainOrigin removes the call paths of all but the origin and kind with the most weight, and sorts the rest by weight.
 func (c *Candidate) keepMainOrigin() {
-	getTrailWeight := func(trail *Trail) float64 { return getWeight(trail.Symptom) * trail.Share }
+	getCallPathWeight := func(callPath *CallPath) float64 { return getWeight(callPath.Symptom) * callPath.Share }
 	var main Origin
 	weights := map[Origin]float64{}
-	for _, trail := range c.Trails {
-		weights[trail.Origin] += getTrailWeight(trail)
-		if weights[trail.Origin] > weights[main] {
-			main = trail.Origin
+	for _, callPath := range c.CallPaths {
+		weights[callPath.Origin] += getCallPathWeight(callPath)
+		if weights[callPath.Origin] > weights[main] {
+			main = callPath.Origin
 		}
 	}
-	c.Trails = slices.DeleteFunc(c.Trails, func(trail *Trail) bool { return trail.Origin != main })
-	slices.SortStableFunc(c.Trails, func(left, right *Trail) int {
-		return cmp.Compare(getTrailWeight(right), getTrailWeight(left))
+	c.CallPaths = slices.DeleteFunc(c.CallPaths, func(callPath *CallPath) bool { return callPath.Origin != main })
+	slices.SortStableFunc(c.CallPaths, func(left, right *CallPath) int {
+		return cmp.Compare(getCallPathWeight(right), getCallPathWeight(left))
 	})
 	// Slow spans that are only noise would hide what the failed ones have in common, and the reverse.
-	if len(c.Trails) > 0 {
-		kind := c.Trails[0].Kind
-		c.Trails = slices.DeleteFunc(c.Trails, func(trail *Trail) bool { return trail.Kind != kind })
+	if len(c.CallPaths) > 0 {
+		kind := c.CallPaths[0].Kind
+		c.CallPaths = slices.DeleteFunc(c.CallPaths, func(callPath *CallPath) bool { return callPath.Kind != kind })
 	}
 }
 

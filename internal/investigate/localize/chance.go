@@ -114,7 +114,7 @@ func (s *Scope) removeWeakLinks(candidate *Candidate) {
 				!s.HaveSameOnset(symptom, worst))
 	}
 	candidate.Links = slices.DeleteFunc(candidate.Links, func(link Link) bool { return isChance(link.Symptom) })
-	candidate.Trails = slices.DeleteFunc(candidate.Trails, func(trail *Trail) bool { return isChance(trail.Symptom) })
+	candidate.CallPaths = slices.DeleteFunc(candidate.CallPaths, func(callPath *CallPath) bool { return isChance(callPath.Symptom) })
 }
 
 // IsBeyondChance reports whether candidate has enough evidence, given the deviance by which an attribute separates its

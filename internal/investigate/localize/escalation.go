@@ -48,16 +48,16 @@ func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
 }
 
 // assignEscalations adds the origins of the second incidents. It follows the assignment of all other symptoms.
-func (l *localizer) assignEscalations(trails []*Trail) {
-	for _, trail := range trails {
-		service := l.findResponsibleService(trail, trails)
+func (l *localizer) assignEscalations(callPaths []*CallPath) {
+	for _, callPath := range callPaths {
+		service := l.findResponsibleService(callPath, callPaths)
 		candidate := l.findCandidate(service)
-		if candidate != nil && len(candidate.Trails) > 0 && !candidate.IsProvisional() {
-			candidate = &Candidate{Service: service, Links: []Link{{trail.Symptom, trail.Share}}, IsSecondFault: true}
+		if candidate != nil && len(candidate.CallPaths) > 0 && !candidate.IsProvisional() {
+			candidate = &Candidate{Service: service, Links: []Link{{callPath.Symptom, callPath.Share}}, IsSecondFault: true}
 			l.candidates = append(l.candidates, candidate)
 		} else {
-			candidate = l.assignSymptom(trail.Symptom, service, trail.Share)
+			candidate = l.assignSymptom(callPath.Symptom, service, callPath.Share)
 		}
-		candidate.Trails = append(candidate.Trails, trail)
+		candidate.CallPaths = append(candidate.CallPaths, callPath)
 	}
 }

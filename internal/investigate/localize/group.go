@@ -63,12 +63,12 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 	return groups
 }
 
-// GroupUntracedSymptoms returns a group for each service whose provisional delay is beyond chance, and has no trail
-// from the sample that another service's symptom has selected. Without a trail, nothing can confirm that delay.
-func (s *Scope) GroupUntracedSymptoms(sampledGroups []Group, trails []*Trail, maxSpanCount float64) (groups []Group) {
+// GroupUntracedSymptoms returns a group for each service whose provisional delay is beyond chance, and has no call path
+// from the sample that another service's symptom has selected. Without a call path, nothing can confirm that delay.
+func (s *Scope) GroupUntracedSymptoms(sampledGroups []Group, callPaths []*CallPath, maxSpanCount float64) (groups []Group) {
 	isTraced := map[string]bool{}
-	for _, trail := range trails {
-		isTraced[trail.Symptom.Service], isTraced[trail.Service] = true, true
+	for _, callPath := range callPaths {
+		isTraced[callPath.Symptom.Service], isTraced[callPath.Service] = true, true
 	}
 	for _, sampledGroup := range sampledGroups {
 		isTraced[sampledGroup.Symptoms[0].Service] = true
@@ -149,14 +149,14 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 	group.Windows.Current = delayToMinute(group.Windows.Current, s.Timeline.GetTimes(lead.Cells).End)
 }
 
-// EnlargeSample returns group with a larger sample if trails, which are of its present sample, omit its lead symptom.
+// EnlargeSample returns group with a larger sample if callPaths, which are of its present sample, omit its lead symptom.
 // That sample is compared with the baseline of the detection, because a gradual fault also affects the time before its
 // onset.
-func (s *Scope) EnlargeSample(group Group, trails []*Trail) (_ Group, isNeeded bool) {
+func (s *Scope) EnlargeSample(group Group, callPaths []*CallPath) (_ Group, isNeeded bool) {
 	const growthFactor = 4
 	lead := group.Symptoms[0]
-	if lead.IsProvisional || slices.ContainsFunc(trails, func(trail *Trail) bool {
-		return isSameHarm(trail.Symptom, lead)
+	if lead.IsProvisional || slices.ContainsFunc(callPaths, func(callPath *CallPath) bool {
+		return isSameHarm(callPath.Symptom, lead)
 	}) {
 		return group, false
 	}

@@ -23,17 +23,17 @@ type Fault struct {
 	SlowNanos int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// DescribeFault combines trails, which share one Origin.
-func DescribeFault(trails []*Trail) Fault {
-	fault := Fault{Origin: trails[0].Origin, Kinds: map[detect.Kind]bool{}, Operations: map[callgraph.Operation]bool{}}
+// DescribeFault combines callPaths, which share one Origin.
+func DescribeFault(callPaths []*CallPath) Fault {
+	fault := Fault{Origin: callPaths[0].Origin, Kinds: map[detect.Kind]bool{}, Operations: map[callgraph.Operation]bool{}}
 	slowCount := 0
-	for _, trail := range trails {
-		fault.Kinds[trail.Kind] = true
-		for _, operation := range trail.Operations {
+	for _, callPath := range callPaths {
+		fault.Kinds[callPath.Kind] = true
+		for _, operation := range callPath.Operations {
 			fault.Operations[*operation] = true
 		}
-		if trail.Kind == detect.Latency && trail.SpanCount > slowCount {
-			fault.SlowNanos, slowCount = int64(RoundToPowerOfTwo(float64(trail.MedianOwnNanos))), trail.SpanCount
+		if callPath.Kind == detect.Latency && callPath.SpanCount > slowCount {
+			fault.SlowNanos, slowCount = int64(RoundToPowerOfTwo(float64(callPath.MedianOwnNanos))), callPath.SpanCount
 		}
 	}
 	return fault

@@ -10,13 +10,13 @@ import (
 )
 
 // RemoveUnreachedNamespaces removes the symptoms of a callee that only shares its name with the one that Root calls,
-// and returns the remaining trails. Logs and metrics belong to that namespace only if they start with its harm.
-func (s *Scope) RemoveUnreachedNamespaces(trails []*Trail) []*Trail {
+// and returns the remaining callPaths. Logs and metrics belong to that namespace only if they start with its harm.
+func (s *Scope) RemoveUnreachedNamespaces(callPaths []*CallPath) []*CallPath {
 	isReached, tracedSymptoms := map[string]bool{}, map[string][]*detect.Symptom{}
-	for _, trail := range trails {
-		if name := trail.Symptom.Service; s.Root != "" && name != s.Root && s.Services[name].IsShared {
-			isReached[name] = isReached[name] || trail.IsNamespaceCalled
-			tracedSymptoms[name] = append(tracedSymptoms[name], trail.Symptom)
+	for _, callPath := range callPaths {
+		if name := callPath.Symptom.Service; s.Root != "" && name != s.Root && s.Services[name].IsShared {
+			isReached[name] = isReached[name] || callPath.IsNamespaceCalled
+			tracedSymptoms[name] = append(tracedSymptoms[name], callPath.Symptom)
 		}
 	}
 	maps.DeleteFunc(tracedSymptoms, func(name string, _ []*detect.Symptom) bool { return isReached[name] })
@@ -28,7 +28,7 @@ func (s *Scope) RemoveUnreachedNamespaces(trails []*Trail) []*Trail {
 				})
 			})
 	}
-	return slices.DeleteFunc(trails, func(trail *Trail) bool { return tracedSymptoms[trail.Symptom.Service] != nil })
+	return slices.DeleteFunc(callPaths, func(callPath *CallPath) bool { return tracedSymptoms[callPath.Symptom.Service] != nil })
 }
 
 // isNamespaceCalled reports whether a sampled service calls the namespace of request, or none calls its service.

@@ -171,51 +171,51 @@ func (s *Scope) InheritsAllHarm(service *detect.Findings) (hasHarm bool) {
 	return hasHarm
 }
 
-// JoinTrails returns the trails of the group, given those of the parts of all splits and of the groups without one. It
+// JoinCallPaths returns the call paths of the group, given those of the parts of all splits and of the groups without one. It
 // returns false if they contradict the rollups, or depend on spans outside their samples.
-func (s *Split) JoinTrails(splits []*Split, sampledTrails []*Trail) (trails []*Trail, isConclusive bool) {
+func (s *Split) JoinCallPaths(splits []*Split, sampledCallPaths []*CallPath) (callPaths []*CallPath, isConclusive bool) {
 	for _, symptom := range s.group.Symptoms {
 		if source := s.sources[symptom]; source != "" {
-			if origin := findOrigin(splits, sampledTrails, source, symptom); origin != nil {
-				trails = append(trails, origin.extendTo(symptom, nil, origin.Share))
+			if origin := findOrigin(splits, sampledCallPaths, source, symptom); origin != nil {
+				callPaths = append(callPaths, origin.extendTo(symptom, nil, origin.Share))
 			}
 		}
-		for _, trail := range sampledTrails {
+		for _, callPath := range sampledCallPaths {
 			switch {
-			case trail.Symptom != symptom:
-			case !trail.IsTruncated:
-				trails = append(trails, trail)
+			case callPath.Symptom != symptom:
+			case !callPath.IsTruncated:
+				callPaths = append(callPaths, callPath)
 			default:
-				origin := findOrigin(splits, sampledTrails, trail.Peer, symptom)
+				origin := findOrigin(splits, sampledCallPaths, callPath.Peer, symptom)
 				if origin == nil {
 					return nil, false
 				}
-				trails = append(trails, origin.extendTo(symptom, trail.Request, trail.Share))
+				callPaths = append(callPaths, origin.extendTo(symptom, callPath.Request, callPath.Share))
 			}
 		}
-		if symptom == s.group.Symptoms[0] && len(trails) == 0 && s.sources[symptom] != "" {
+		if symptom == s.group.Symptoms[0] && len(callPaths) == 0 && s.sources[symptom] != "" {
 			return nil, false
 		}
 	}
-	return trails, true
+	return callPaths, true
 }
 
-// findOrigin follows the harm of symptom from the callee or dependency source to a sampled trail, or returns nil.
-func findOrigin(splits []*Split, sampledTrails []*Trail, source string, symptom *detect.Symptom) *Trail {
+// findOrigin follows the harm of symptom from the callee or dependency source to a sampled callPath, or returns nil.
+func findOrigin(splits []*Split, sampledCallPaths []*CallPath, source string, symptom *detect.Symptom) *CallPath {
 	const maxDepth = 16
 	isAlike := func(other *detect.Symptom) bool { return other.Kind == symptom.Kind && Coincide(other, symptom) }
 	for depth := 0; depth < maxDepth && source != ""; depth++ {
-		index := slices.IndexFunc(sampledTrails, func(trail *Trail) bool {
-			return isAlike(trail.Symptom) &&
-				(trail.Symptom.Service == source || trail.Type == OriginDependency && trail.Peer == source)
+		index := slices.IndexFunc(sampledCallPaths, func(callPath *CallPath) bool {
+			return isAlike(callPath.Symptom) &&
+				(callPath.Symptom.Service == source || callPath.Type == OriginDependency && callPath.Peer == source)
 		})
 		switch {
 		case index < 0:
 			source = findNextSource(splits, source, isAlike)
-		case sampledTrails[index].IsTruncated:
-			source = sampledTrails[index].Peer
+		case sampledCallPaths[index].IsTruncated:
+			source = sampledCallPaths[index].Peer
 		default:
-			return sampledTrails[index]
+			return sampledCallPaths[index]
 		}
 	}
 	return nil
@@ -236,9 +236,9 @@ func findNextSource(splits []*Split, service string, isAlike func(*detect.Sympto
 // GetGroup returns the group that s divides.
 func (s *Split) GetGroup() Group { return *s.group }
 
-// extendTo returns a trail from symptom, which inherits the symptom of t, to the origin of t.
-func (t *Trail) extendTo(symptom *detect.Symptom, request *callgraph.Span, share float64) *Trail {
-	extendedTrail := *t
-	extendedTrail.Symptom, extendedTrail.Request, extendedTrail.Share = symptom, request, share
-	return &extendedTrail
+// extendTo returns a call path from symptom, which inherits the symptom of t, to the origin of t.
+func (t *CallPath) extendTo(symptom *detect.Symptom, request *callgraph.Span, share float64) *CallPath {
+	extendedCallPath := *t
+	extendedCallPath.Symptom, extendedCallPath.Request, extendedCallPath.Share = symptom, request, share
+	return &extendedCallPath
 }

@@ -19,51 +19,51 @@ const (
 )
 
 // TraceSymptoms returns the origins of r.Symptoms in sample. One with too few bad requests in it gets none.
-func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (trails []*Trail) {
+func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*CallPath) {
 	usual, unrecordedCallees := buildProfile(sample.Baseline), listUnrecordedCallees(sample)
 	baseline, current := groupByService(sample.Baseline), groupByService(sample.Current)
 	for symptomIndex := range r.Symptoms {
 		symptom := &r.Symptoms[symptomIndex]
-		before, baselineCount := r.collectTrails(usual, baseline[symptom.Service], symptom, sample.Windows.Baseline)
+		before, baselineCount := r.collectCallPaths(usual, baseline[symptom.Service], symptom, sample.Windows.Baseline)
 		if symptom.Host != "" && symptom.Kind == detect.Failures { // Another host can always have been worse.
-			own, ownCount := r.collectTrails(usual, symptom.selectGroup(baseline[symptom.Service]), symptom,
+			own, ownCount := r.collectCallPaths(usual, symptom.selectGroup(baseline[symptom.Service]), symptom,
 				sample.Windows.Baseline)
 			if isHealthier(own, ownCount, before, baselineCount) {
 				before, baselineCount = own, ownCount
 			}
 		}
-		after, currentCount := r.collectTrails(usual, symptom.selectGroup(current[symptom.Service]), symptom, symptom.Times)
+		after, currentCount := r.collectCallPaths(usual, symptom.selectGroup(current[symptom.Service]), symptom, symptom.Times)
 		var totalExcess float64
-		var significant []*Trail
-		for _, trail := range after {
+		var significant []*CallPath
+		for _, callPath := range after {
 			expected := changepoint.Sample{Weight: baselineCount}
-			if earlier := findTrail(before, trail.Origin, trail.Kind); earlier != nil {
+			if earlier := findCallPath(before, callPath.Origin, callPath.Kind); earlier != nil {
 				expected.Sum = float64(len(earlier.spans))
 			} else if baselineCount == 0 {
 				expected.Weight = currentCount
 			}
-			observedSample := changepoint.Sample{Sum: float64(len(trail.spans)), Weight: currentCount}
-			trail.Share = max(0, observedSample.GetLevel()-expected.GetLevel())
-			totalExcess += trail.Share
-			if trail.Share > 0 && changepoint.ComputeBinomialDeviance(expected, observedSample) >= minOriginDeviance {
-				significant = append(significant, trail)
+			observedSample := changepoint.Sample{Sum: float64(len(callPath.spans)), Weight: currentCount}
+			callPath.Share = max(0, observedSample.GetLevel()-expected.GetLevel())
+			totalExcess += callPath.Share
+			if callPath.Share > 0 && changepoint.ComputeBinomialDeviance(expected, observedSample) >= minOriginDeviance {
+				significant = append(significant, callPath)
 			}
 		}
-		slices.SortStableFunc(significant, func(left, right *Trail) int { return cmp.Compare(right.Share, left.Share) })
-		for index, trail := range significant {
-			trail.SymptomIndex, trail.Share = symptomIndex, trail.Share/totalExcess
-			if index == 0 || trail.Share >= minShare {
-				trail.summarizeSpans()
-				trail.UnrecordedCallees = unrecordedCallees[trail.Service]
-				trail.setStoppedCallee(baseline[trail.Service], symptom.StoppedServices)
-				trail.setIsHandlerMissing(baseline[trail.Service], current[trail.Service])
-				trail.setIsCallerSlow(baseline[trail.Service], current[trail.Service])
-				trail.IsNamespaceCalled = symptom.IsShared && isNamespaceCalled(current[symptom.Service], trail.Request)
-				trails = append(trails, trail)
+		slices.SortStableFunc(significant, func(left, right *CallPath) int { return cmp.Compare(right.Share, left.Share) })
+		for index, callPath := range significant {
+			callPath.SymptomIndex, callPath.Share = symptomIndex, callPath.Share/totalExcess
+			if index == 0 || callPath.Share >= minShare {
+				callPath.summarizeSpans()
+				callPath.UnrecordedCallees = unrecordedCallees[callPath.Service]
+				callPath.setStoppedCallee(baseline[callPath.Service], symptom.StoppedServices)
+				callPath.setIsHandlerMissing(baseline[callPath.Service], current[callPath.Service])
+				callPath.setIsCallerSlow(baseline[callPath.Service], current[callPath.Service])
+				callPath.IsNamespaceCalled = symptom.IsShared && isNamespaceCalled(current[symptom.Service], callPath.Request)
+				callPaths = append(callPaths, callPath)
 			}
 		}
 	}
-	return trails
+	return callPaths
 }
 
 // selectGroup returns those of spans that have the host and the version of s, if it has any.
@@ -78,11 +78,11 @@ func (s *tracedSymptom) selectGroup(spans []*callgraph.Span) []*callgraph.Span {
 }
 
 // isHealthier reports whether the bad share of ownCount spans is below that of allCount spans beyond chance.
-func isHealthier(own []*Trail, ownCount float64, all []*Trail, allCount float64) bool {
+func isHealthier(own []*CallPath, ownCount float64, all []*CallPath, allCount float64) bool {
 	samples := [...]changepoint.Sample{{Weight: ownCount}, {Weight: allCount}}
-	for index, trails := range [...][]*Trail{own, all} {
-		for _, trail := range trails {
-			samples[index].Sum += float64(len(trail.spans))
+	for index, callPaths := range [...][]*CallPath{own, all} {
+		for _, callPath := range callPaths {
+			samples[index].Sum += float64(len(callPath.spans))
 		}
 	}
 	return samples[0].GetLevel() < samples[1].GetLevel() &&
@@ -97,19 +97,19 @@ func groupByService(spans []*callgraph.Span) map[string][]*callgraph.Span {
 	return groups
 }
 
-func findTrail(trails []*Trail, origin Origin, kind detect.Kind) *Trail {
-	for _, trail := range trails {
-		if trail.Origin == origin && trail.Kind == kind {
-			return trail
+func findCallPath(callPaths []*CallPath, origin Origin, kind detect.Kind) *CallPath {
+	for _, callPath := range callPaths {
+		if callPath.Origin == origin && callPath.Kind == kind {
+			return callPath
 		}
 	}
 	return nil
 }
 
-// collectTrails traces each bad one of the spans in times that symptom measures. It also counts all of those spans.
-func (r *TraceRequest) collectTrails(
+// collectCallPaths traces each bad one of the spans in times that symptom measures. It also counts all of those spans.
+func (r *TraceRequest) collectCallPaths(
 	usual profile, spans []*callgraph.Span, symptom *tracedSymptom, times model.TimeRange,
-) (trails []*Trail, spanCount float64) {
+) (callPaths []*CallPath, spanCount float64) {
 	for _, span := range spans {
 		isMeasured := span.IsEntry && (symptom.Name == "" || span.Name == symptom.Name)
 		if symptom.IsOutbound {
@@ -136,18 +136,18 @@ func (r *TraceRequest) collectTrails(
 			continue
 		}
 		origin := r.resolveOrigin(usual, source)
-		trail := findTrail(trails, origin, source.kind)
-		if trail == nil {
-			trail = &Trail{Origin: origin, Kind: source.kind, Request: span}
-			trails = append(trails, trail)
+		callPath := findCallPath(callPaths, origin, source.kind)
+		if callPath == nil {
+			callPath = &CallPath{Origin: origin, Kind: source.kind, Request: span}
+			callPaths = append(callPaths, callPath)
 		}
-		trail.spans = append(trail.spans, source.span)
+		callPath.spans = append(callPath.spans, source.span)
 		if source.kind == detect.Failures && usual.isSlow(source.span) &&
 			usual.traceLatency(source.span).span != source.span {
-			trail.delayedCount++
+			callPath.delayedCount++
 		}
 	}
-	return trails, spanCount
+	return callPaths, spanCount
 }
 
 func getOutcome(kind detect.Kind) semconv.Outcome {

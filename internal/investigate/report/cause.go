@@ -46,8 +46,8 @@ func PlanCause(
 		}
 		return measurementsBySymptom[symptom]
 	}
-	if len(diagnosis.Trails) > 0 {
-		p.planOrigin(diagnosis.Trails[0])
+	if len(diagnosis.CallPaths) > 0 {
+		p.planOrigin(diagnosis.CallPaths[0])
 	} else {
 		p.fault = []measurement{planOnce(diagnosis.GetSymptom())}
 	}
@@ -77,20 +77,20 @@ func PlanCause(
 
 // getObserver returns the service whose records show the fault.
 func (p *CausePlan) getObserver() string {
-	if len(p.diagnosis.Trails) > 0 {
-		return p.diagnosis.Trails[0].Service
+	if len(p.diagnosis.CallPaths) > 0 {
+		return p.diagnosis.CallPaths[0].Service
 	}
 	return p.diagnosis.GetSymptom().Service
 }
 
 // planOrigin measures the spans at which the harm enters the traces.
-func (p *CausePlan) planOrigin(trail *localize.Trail) {
-	p.example = trail.Example
-	spans := spanSelection{trail.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example, false}
-	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), trail.Service), p.diagnosis.Separator
-	p.fault = p.planSpans(spans, trail.Kind, windows, separator)
+func (p *CausePlan) planOrigin(callPath *localize.CallPath) {
+	p.example = callPath.Example
+	spans := spanSelection{callPath.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example, false}
+	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), callPath.Service), p.diagnosis.Separator
+	p.fault = p.planSpans(spans, callPath.Kind, windows, separator)
 	// No query joins spans, so the attribute of another service is shown by the requests of that service.
-	if separator != nil && separator.Service != trail.Service {
+	if separator != nil && separator.Service != callPath.Service {
 		direct, kind, requests := *separator, detect.Throughput, selectRequests(p.scope, separator.Service)
 		direct.IsIndirect = false
 		for _, link := range slices.Backward(p.diagnosis.Links) {
@@ -103,7 +103,7 @@ func (p *CausePlan) planOrigin(trail *localize.Trail) {
 	adjectives := map[detect.Kind]string{
 		detect.Failures: "failed", detect.Rejections: "rejected", detect.Latency: "slow", detect.Traffic: "repeated",
 	}
-	p.exampleQuery = p.addSpanQuery("One of the "+adjectives[trail.Kind]+" spans.", p.example)
+	p.exampleQuery = p.addSpanQuery("One of the "+adjectives[callPath.Kind]+" spans.", p.example)
 }
 
 // selectImpact returns the worst symptom of the investigated service, or else of the service furthest from the cause.
@@ -220,7 +220,7 @@ func (p *CausePlan) describeAlternative() string {
 // isRefuted reports whether only a sample supports the cause, and all records together are no worse than before.
 func (p *CausePlan) isRefuted() bool {
 	figure, clause := p.fault[0].evaluate()
-	return p.diagnosis.IsProvisional() && len(p.diagnosis.Trails) > 0 && clause != "" &&
+	return p.diagnosis.IsProvisional() && len(p.diagnosis.CallPaths) > 0 && clause != "" &&
 		figure.Current <= figure.Baseline
 }
 
@@ -309,8 +309,8 @@ func describeSymptom(symptom *detect.Symptom) string {
 func (p *CausePlan) describeFault() string {
 	d := p.diagnosis
 	phrase, origin := getHarmPhrase(d.GetSymptom()), localize.Origin{}
-	if len(d.Trails) > 0 {
-		phrase, origin = harmPhrases[d.Trails[0].Kind], d.Trails[0].Origin
+	if len(d.CallPaths) > 0 {
+		phrase, origin = harmPhrases[d.CallPaths[0].Kind], d.CallPaths[0].Origin
 	}
 	peer := cmp.Or(origin.Peer, "a callee")
 	switch {
@@ -328,15 +328,15 @@ func (p *CausePlan) describeFault() string {
 		phrase = "exhausts a resource (" + d.Mechanism.Name + ")"
 	case origin.Type != localize.OriginOwn && origin.Service == d.Service:
 		phrase += " in its calls to " + peer
-	case origin.Type == localize.OriginCall && d.Trails[0].Kind == detect.Latency:
+	case origin.Type == localize.OriginCall && d.CallPaths[0].Kind == detect.Latency:
 		phrase = "is slow to reach from " + origin.Service
 	case origin.Type == localize.OriginOwn && origin.Service != "" && origin.Service != d.Service &&
-		d.Separator != nil && d.Trails[0].Kind != detect.Rejections:
+		d.Separator != nil && d.CallPaths[0].Kind != detect.Rejections:
 		phrase = "sends requests for which " + origin.Service + " " + strings.TrimSuffix(phrase, " requests")
 	case origin.Type == localize.OriginCall:
 		phrase = "gives no valid response to " + origin.Service
 	case origin.Type == localize.OriginOwn && origin.Service != "" && origin.Service != d.Service &&
-		d.Trails[0].Kind == detect.Rejections:
+		d.CallPaths[0].Kind == detect.Rejections:
 		phrase = "sends requests that " + origin.Service + " rejects"
 	}
 	switch {

@@ -113,9 +113,9 @@ func (p *CausePlan) planSymptom(symptom *detect.Symptom) measurement {
 			spans.peer = peer
 		}
 	}
-	for _, trail := range p.diagnosis.Trails {
-		if trail.Symptom == symptom {
-			spans.example = trail.Request
+	for _, callPath := range p.diagnosis.CallPaths {
+		if callPath.Symptom == symptom {
+			spans.example = callPath.Request
 		}
 	}
 	if symptom.Unit == detect.UnitPerRequest {

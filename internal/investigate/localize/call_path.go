@@ -11,9 +11,9 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// Trail is the sampled evidence that a symptom comes from one Origin. It does not refer to its sample, which stays on
+// CallPath is the sampled evidence that a symptom comes from one Origin. It does not refer to its sample, which stays on
 // another node.
-type Trail struct {
+type CallPath struct {
 	Origin `cbor:"1,keyasint"`
 	// SymptomIndex is that of Symptom in the TraceRequest. The sender of the request sets Symptom.
 	SymptomIndex int             `cbor:"2,keyasint"`
@@ -49,7 +49,7 @@ type Trail struct {
 }
 
 // summarizeSpans sets the fields that describe t.spans.
-func (t *Trail) summarizeSpans() {
+func (t *CallPath) summarizeSpans() {
 	slices.SortStableFunc(t.spans, func(left, right *callgraph.Span) int {
 		return cmp.Compare(left.OwnNanos, right.OwnNanos)
 	})
@@ -74,7 +74,7 @@ func (t *Trail) summarizeSpans() {
 
 // setIsHandlerMissing sets that field from the spans of the origin's service. A callee that is down neither has
 // successful calls nor returns a status of its own, so the absence of its spans is evidence even if they are not due.
-func (t *Trail) setIsHandlerMissing(baseline, current []*callgraph.Span) {
+func (t *CallPath) setIsHandlerMissing(baseline, current []*callgraph.Span) {
 	const minAddedShare, grpcDeadlineExceeded, grpcUnavailable = 0.2, 4, 14
 	if t.Type != OriginCall && t.Type != OriginDependency || t.Example.GetHandler() != nil {
 		return
@@ -107,7 +107,7 @@ func (t *Trail) setIsHandlerMissing(baseline, current []*callgraph.Span) {
 
 // setIsCallerSlow sets that field from the spans of the origin's service. A bad request leads only to the callee with
 // the most calls, although a starved caller delays all of them alike.
-func (t *Trail) setIsCallerSlow(baseline, current []*callgraph.Span) {
+func (t *CallPath) setIsCallerSlow(baseline, current []*callgraph.Span) {
 	const minCallCount, minSlowCount = 5, 2
 	if t.Type != OriginCall || t.Kind != detect.Latency {
 		return
@@ -146,7 +146,7 @@ func (t *Trail) setIsCallerSlow(baseline, current []*callgraph.Span) {
 }
 
 // ListServices returns the services whose spans determine the own time and the own failures of the origin's spans.
-func (t *Trail) ListServices() []string {
+func (t *CallPath) ListServices() []string {
 	services := append([]string{t.Service}, t.UnrecordedCallees...)
 	if (t.Type == OriginCall || t.Type == OriginTimeout) && !slices.Contains(services, t.Peer) {
 		services = append(services, t.Peer)
@@ -155,11 +155,11 @@ func (t *Trail) ListServices() []string {
 }
 
 // HasUnrecordedCalls reports whether harm counts as the service's own only because no callee's span shows it.
-func (t *Trail) HasUnrecordedCalls() bool {
+func (t *CallPath) HasUnrecordedCalls() bool {
 	return t.Type == OriginOwn && len(t.UnrecordedCallees) > 0 || t.Type == OriginDependency && t.Peer == ""
 }
 
-// listUnrecordedCallees returns the Trail.UnrecordedCallees of each service.
+// listUnrecordedCallees returns the CallPath.UnrecordedCallees of each service.
 func listUnrecordedCallees(sample *callgraph.Sample) map[string][]string {
 	callees := map[string][]string{}
 	for _, spans := range [...][]*callgraph.Span{sample.Baseline, sample.Current} {
@@ -177,7 +177,7 @@ func listUnrecordedCallees(sample *callgraph.Sample) map[string][]string {
 }
 
 // setStoppedCallee sets t.StoppedCallee if the failures of t can be calls whose target no span names.
-func (t *Trail) setStoppedCallee(baseline []*callgraph.Span, stoppedServices []string) {
+func (t *CallPath) setStoppedCallee(baseline []*callgraph.Span, stoppedServices []string) {
 	if t.Kind != detect.Failures || len(stoppedServices) == 0 || slices.Contains(stoppedServices, t.Peer) {
 		return
 	}
