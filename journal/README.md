@@ -115,4 +115,4 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Tests that had been loosened](loosened-tests.md)
 - [Where the documents promised less than the brief](promises-and-documents.md)
 
-Each file `bug-*.md` in this directory has one bug of 0.3.0 or of its fixes: its finder, symptom, cause, fix and test.
+[The bug index](bugs/README.md) lists one file for each bug, with its status, symptom, cause, fix and test.

@@ -5,17 +5,17 @@ the fixes, compared each with the code of 0.4.0.
 
 | | In 0.3.0 | Outcome |
 |---|---|---|
-| F1 | The test of spread senders took a read's timeout for a 503, and then stopped reading. | [Fixed](bug-read-hangs-with-both-copies-cut-off.md). A timeout fails. After a 503 it pins 20 snapshots, which it checks later, and reads again. |
-| F2 | The checker of completeness excused backfills, instances without a record, and retries after an outage. | [Fixed](bug-lenient-promise-checkers.md). |
-| F3 | Any 429 restarted the minute for which a write may fail. | [Fixed](bug-lenient-promise-checkers.md). A write that gets only 429 still passes, as the guarantee says. |
+| F1 | The test of spread senders took a read's timeout for a 503, and then stopped reading. | [Fixed](bugs/read-hangs-with-both-copies-cut-off.md). A timeout fails. After a 503 it pins 20 snapshots, which it checks later, and reads again. |
+| F2 | The checker of completeness excused backfills, instances without a record, and retries after an outage. | [Fixed](bugs/lenient-promise-checkers.md). |
+| F3 | Any 429 restarted the minute for which a write may fail. | [Fixed](bugs/lenient-promise-checkers.md). A write that gets only 429 still passes, as the guarantee says. |
 | F4 | The benchmark excused a missed dependency with quiet callers. | Fixed: the exemption is gone. The published 0.3% of wrong answers was counted with it. |
 | F5 | The load generator ignored a release that timed out. | Fixed: that ends the run. |
-| F6 | `TestReservationsCoverTheLiveHeap` runs without Go's memory limit. | [Stricter](bug-live-heap-test-failed-under-load.md): its allowance fell from 64 to 24 MiB for three nodes. Go's limit stays off, because it delays the samples. |
-| F7 | `TestPinOnEveryEpoch` retried objects for 24 hours. | [Fixed](bug-cold-reads-hang-in-an-outage.md). The tolerance of `TestPinnedReadsOutlastMergedParts` is the two copies of the live and pinned parts, so it stays. |
+| F6 | `TestReservationsCoverTheLiveHeap` runs without Go's memory limit. | [Stricter](bugs/live-heap-test-failed-under-load.md): its allowance fell from 64 to 24 MiB for three nodes. Go's limit stays off, because it delays the samples. |
+| F7 | `TestPinOnEveryEpoch` retried objects for 24 hours. | [Fixed](bugs/cold-reads-hang-in-an-outage.md). The tolerance of `TestPinnedReadsOutlastMergedParts` is the two copies of the live and pinned parts, so it stays. |
 | F8 | `kill_all_and_lose_one` calls `declare-lost`. | The call stays: [no timeout can safely end that wait](restart-without-timeouts.md). New tests require recovery without it in both promised cases: `TestLostMachineAndALaterCrashNeedNoOperator` and `TestEmptyDiskEndsTheWaitAfterAllNodesRestart`. |
 | F9 | A fixture's snapshot could get its bytes or 410, and then only rows and streams were compared. | Fixed. Releases with other rules must get 410, and later ones their bytes. Under a new pin, all fields but a stream's `state` must equal the fixture's, and all bytes must outlast a compaction and `finalize-upgrade`. |
 | F10 | The holdout scorer accepted any lagging source of a closed fleet. | Fixed: it needs the name of a late host. |
-| F11 | Fault runs began in the agent's first 2 minutes. | [Fixed](bug-late-process-behind-agent.md) in `inject_faults.py`. The fault suite has no time for that wait, so CI relies on `TestDefaultWatermarkPassesNoLateRecord`. |
+| F11 | Fault runs began in the agent's first 2 minutes. | [Fixed](bugs/late-process-behind-agent.md) in `inject_faults.py`. The fault suite has no time for that wait, so CI relies on `TestDefaultWatermarkPassesNoLateRecord`. |
 | F12 | No counts were verified at saturation above three nodes. | Measured below, on one machine. The 8 elections of one earlier cluster remain unexplained. |
 | F13 | CI skipped the lease, DuckDB and the long shard model. Any 503 excused a stale read. | CI runs a lease of 3 minutes, DuckDB, the browser and 3,000 cases of the model. A sequence gap no longer excuses staleness, and a run with 12 faults and 57,942 batches had no violation. Open: `TestFailoverTime` and a lease of 2 hours run only by hand, and any other 503 still counts as a fault. |
 | F14 | Six repairs of flaky tests | A replay again fails on any status but 429 and 503. `TestListOrigins` has the order that `TestNamedGatewaySpansShards` ignores. The others are waits, a test's clock and ports. |
@@ -48,4 +48,4 @@ Five had lost an assertion, which is back:
 
 Fourteen parts of fixes were undone one at a time, with `go test -overlay`: the panic of an investigation and its pin,
 the storage and search of results, Markdown, an alert's job, and the charts of evidence. The tests noticed twelve. The timeout for storing a result
-and the onset outside a chart's axis got tests that notice them, as did [the demo](bug-demo-exits-in-an-outage.md).
+and the onset outside a chart's axis got tests that notice them, as did [the demo](bugs/demo-exits-in-an-outage.md).

@@ -73,7 +73,7 @@ func TestImportsFollowTheLayers(t *testing.T) {
 }
 
 func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	_, section, _ := strings.Cut(readFile(t, rootDirectory+"/README.md"), "## Known issues")
+	section := readFile(t, rootDirectory+"/docs/known-issues.md")
 	var tests strings.Builder
 	err := filepath.WalkDir(rootDirectory, func(path string, _ fs.DirEntry, err error) error {
 		if err == nil && strings.HasSuffix(path, "_test.go") && strings.Contains(readFile(t, path), "knownbugtest.") {
@@ -86,12 +86,12 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	}
 	for _, match := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\|").FindAllStringSubmatch(section, -1) {
 		if !strings.Contains(tests.String(), `"`+match[1]+`"`) {
-			t.Errorf("bug=%s of the README has no test", match[1])
+			t.Errorf("bug=%s of docs/known-issues.md has no test", match[1])
 		}
 	}
 	for _, match := range regexp.MustCompile(`ExpectFailure\(t,\s+"(\w+)"`).FindAllStringSubmatch(tests.String(), -1) {
 		if !strings.Contains(section, "| `"+match[1]+"` |") {
-			t.Errorf("bug=%s is missing from the README's known issues", match[1])
+			t.Errorf("bug=%s is missing from docs/known-issues.md", match[1])
 		}
 	}
 }

@@ -1,9 +1,0 @@
-# Three small cases of a cluster's set-up
-
-Found by an independent model tester. Each case has its own cause and fix.
-
-| Symptom | Entry | Test |
-|---|---|---|
-| An empty `keys_file:` or `url:` disabled keys or the cold tier. | [Empty settings](bug-empty-settings-disable-keys.md) | `TestInvalidFileNamesTheCause` |
-| Concurrent `admin create-key` commands lost keys. | [Keys file](bug-keys-file-update-faults.md) | `TestConcurrentlyCreatedKeysAreAllStored` |
-| Concurrent `admin init` commands left no node ready. | [Concurrent init](bug-concurrent-init.md) | `TestConcurrentInitializeCreatesOneCatalog` |

@@ -1,16 +1,0 @@
-# A damaged cold object cannot be repaired (open)
-
-**Found by** a model, in a review of the documents.
-
-**Symptom.** An object that the bucket has corrupted or lost makes the reads of its part fail.
-
-**Cause.** The object is the only copy of its rows.
-
-**Why no fix is possible in the cluster.** A move to the cold tier deletes the files, the log is long truncated, and rollups and backups have no rows.
-The bytes thus exist nowhere else. A second object in the same bucket doubles the cost of 13 months, and shares the usual causes: a lifecycle
-rule, a deleted prefix or bucket. An independent copy is what the bucket's versioning and replication provide.
-
-**What is done.** Reads fail instead of omitting rows, the status names the object, and
-[ingest and merges go on](bug-lost-index-beside-surviving-parts.md) once the loss is accepted.
-
-**Test.** `TestDamagedObjectIsRepaired`, expected to fail.

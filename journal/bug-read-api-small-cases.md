@@ -1,22 +1,0 @@
-# Small cases of the read APIs
-
-**Found by** independent model testers and reviews of the code. Each was compared with the source of Prometheus or Loki.
-
-| Symptom | Cause and fix | Test |
-|---|---|---|
-| The Prometheus API accepted `limit=-1`, `match[]={}` and a reversed exemplar range. | No validation. They get 400, as in Prometheus. | promapi's `TestErrors` |
-| Four busy tenants made a fifth wait for a PromQL slot. | All slots were shared. Each of up to 64 tenants now runs one request without one. | `TestOneTenantLeavesSlotsToOthers` |
-| `sum(count_over_time({} \| level="x" \| json [1h]))` got 400 for a line that is not JSON. | A filter before the parser counted as a use of parsed labels. Loki skips the parser. | logql's `TestScripts` |
-| `fields: ["attr.*"]` gave an empty column. | It named the key `*`. It gets 400. | `TestWildcardInFieldsIsRefused` |
-| A CSV row whose only column is null was an empty line, which readers skip. | It is now `""`. | `TestCSVRowWithOnlyANullIsNoEmptyLine` |
-| `POST /api/v1/investigations` lacked `X-Snapshot-Id`. | It is now set. The body states a delay. | `TestInvestigationsOnACluster` |
-| Without a quorum of the catalog, a read got its 503 after 10.1 s. | It waited as long as a command. It now waits 8 s, so a longer failover also gives 503. | `TestReadWithoutACatalogFailsBeforeTheTimeoutOfAClient` |
-
-Left as they are:
-
-- If a rollup's primary replica cannot reach any copy of the rows that fill a gap, the standby is not asked, although an asymmetric partition
-  may let it reach them. The read gets 503 within 9 s, and a second attempt elsewhere would double that for every real outage. Counts then use
-  the rows.
-- In 300 seeds of `TestRandomQueriesAgreeWithPrometheus`, 4 of 180,000 queries differ. Two are a warning of conflicting resets for a reset at the
-  first sample of the range, which Prometheus sees only if its chunks include the sample before. Two have `@` in a subquery that starts when
-  its parent does, where Prometheus's `runSubquery` does not adjust the offset.

@@ -1,0 +1,481 @@
+# Bugs
+
+Generated by `go test ./test/project -update` from the title and the status line of each file.
+
+## Open
+
+- [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
+- [Log bodies that a merge of 0.2.0 replaced (open)](bodies-replaced-by-0-2-0.md)
+- [Concurrent sessions of one source superseded each other](concurrent-sessions-supersede-each-other.md)
+- [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
+- [A damaged cold object cannot be repaired (open)](damaged-object-has-no-other-copy.md)
+- [`declare-lost` beside an old disk loses batches (open)](declare-lost-beside-old-disk.md)
+- [Frequent refusals kept a whole tenant minutes behind](frequent-refusals-delay-investigations.md)
+- [A finished rollout was the cause](investigation-draining-instances.md)
+- [The failure counter of one process was missed](investigation-failure-counter-of-one-process.md)
+- [Growing demand was blamed for an unrelated fault](investigation-fault-during-growth.md)
+- [An inherited fault hid a later one of the service itself](investigation-hidden-second-fault.md)
+- [A new pod or a harmless release was blamed for the change of a counter](investigation-instance-rates.md)
+- [Lost requests were missed, and rates misstated, with a point every minute](investigation-loss-with-uneven-phases.md)
+- [CPU contention is reported as a service's fault (open)](investigation-machine-contention.md)
+- [Wrong answers of investigations that remain](investigation-open-findings.md)
+- [Periodic backlogs and memory were causes](investigation-periodic-load.md)
+- [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
+- [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
+- [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
+- [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
+- [A large batch never committed on a slow link](large-entry-never-commits-on-a-slow-link.md)
+- [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
+- [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
+- [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
+- [A new scrape succeeded a stalled instance of the same protocol](new-scrape-replaces-stalled-instance.md)
+- [Open: dense refusals beside old records count as a backlog](old-records-make-refusals-a-backlog.md)
+- [One Prometheus hid the stall of another](one-prometheus-hides-stall-of-another.md)
+- [A stall was missed among other stops, or as the demand fell](one-stall-is-missed-among-stops.md)
+- [A job or a restart on another host retired a stalled host](process-of-older-host-replaces-stalled-host.md)
+- [A PromQL graph outlasted its client, and held all slots](promql-long-window-outlasts-disconnect.md)
+- [A memory refusal depended on the layout of parts (partly open)](promql-memory-refusal-depends-on-layout.md)
+- [Small cases of the read APIs](read-api-small-cases.md)
+- [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
+- [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
+- [A resend was dropped because another resend had the same rows](resend-shares-rows-with-another-resend.md)
+- [The scrape of a host succeeded its stalled OTLP metrics under another name](resends-stalled-origins.md)
+- [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
+- [After a raise of the retention, resends were dropped or stored twice](retry-after-longer-retention.md)
+- [A retry after a restore was stored twice](retry-after-restore-is-stored-twice.md)
+- [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
+- [Rows of one nanosecond must fit the limit of one read (open)](rows-of-one-nanosecond-exceed-read-limit.md)
+- [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
+- [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
+- [A series named `remote_write_metadata` was invisible in PromQL (partly open)](series-named-remote-write-metadata-is-invisible.md)
+- [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
+- [A small stall during a scale-out counted as a replacement](small-stall-during-scale-out-is-missed.md)
+- [A host stayed silent because of a gateway that had never carried it](spread-origins-of-several-gateways-stay-silent.md)
+- [Instances that stalled as others started counted as replaced](stall-during-scale-out.md)
+- [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
+- [Unnoticed corruption and a lost machine lose rows (open)](undetected-corruption-and-lost-node.md)
+- [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
+
+## Limits
+
+- [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
+- [Open: an anonymous closure does not end a stream that 0.3.0 let declare watermarks](closure-without-watermark-misses-upgraded-stream.md)
+- [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
+- [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
+- [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
+- [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
+- [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
+- [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
+- [Each side of a partition admitted a tenant's whole rate](partition-multiplies-tenant-rate.md)
+- [Open: a recording is complete at once](recording-is-complete-at-once.md)
+- [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
+- [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
+- [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
+
+## Fixed
+
+- [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
+- [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
+- [Nodes never found the catalog through a seed without it](address-change-with-non-catalog-seed.md)
+- [Three small cases of a cluster's set-up](admin-setup-guards.md)
+- [Admitted scans timed out instead of being refused](admitted-scans-time-out.md)
+- [One batch blocked an agent's signal for ever](agent-blocked-by-one-batch.md)
+- [The agent returned a commit token that guaranteed nothing](agent-commit-token-is-void.md)
+- [The streams of applications behind the agent had five faults](agent-declared-streams.md)
+- [The agent deleted batches when a proxy redirected to a page](agent-deletes-batch-after-redirect.md)
+- [An agent delivered to itself](agent-delivers-to-itself.md)
+- [Four outcomes changed through the agent](agent-differs-from-node.md)
+- [The agent deleted quarantined batches to make room](agent-evicts-quarantined-batches.md)
+- [The agent ignored `X-Receive-Time`](agent-ignores-receive-time.md)
+- [A pending closing batch ended a running agent's source](agent-pending-close-retires-running-source.md)
+- [The agent acknowledged and then quarantined batches of an unusual source](agent-quarantines-unusual-source.md)
+- [One of the agent's rejections could hide one of the store's](agent-rejection-hides-another.md)
+- [The documented resend stored a corrupt batch](agent-resends-corrupt-file.md)
+- [An agent's signals retired each other](agent-signals-retire-each-other.md)
+- [One disk fault stopped the agent's delivery](agent-spool-disk-faults.md)
+- [A stalled application behind an agent got its caller blamed](agent-stalled-application-not-lagging.md)
+- [The agent stored one tenant's records under another](agent-stores-under-another-tenant.md)
+- [An agent that was upgraded before the nodes doubled retries](agent-upgraded-before-nodes.md)
+- [The agent's watermark passed a long-running process](agent-watermark-hides-lagging-process.md)
+- [The agent's watermark passed requests in backoff](agent-watermark-passes-collector-backoff.md)
+- [One bad URL made the agent quarantine valid batches, or stop](agent-with-one-bad-url.md)
+- [No alert fired for two failures that remove a node's metrics](alerts-miss-absent-metrics.md)
+- [Three failures had no firing alert](alerts-miss-lasting-failures.md)
+- [No alert fired without the catalog](alerts-silent-without-catalog.md)
+- [Expired archived parts were deleted before the backup](archive-deletes-before-backup.md)
+- [A merge with 14,040 cold outputs never committed](backfill-merge-never-commits.md)
+- [The first node that got a bucket moved all old parts there](bucket-added-by-rolling-restart.md)
+- [A bucket outage made queries avoid healthy nodes](bucket-outage-marks-nodes-failed.md)
+- [The bucket survey hid the node's own error](bucket-survey-hides-error.md)
+- [A slow bucket stayed unreadable after a short outage](buckets-slow-bucket-after-outage.md)
+- [A burst at a leader's restart was not limited](burst-at-restart-is-not-limited.md)
+- [A repeated listing could fail after its part was archived](cached-first-rows-lack-archived-entry.md)
+- [An outage of the catalog counted as the senders' silence](catalog-outage-completes-windows.md)
+- [An outage of the catalog put current rows into the cold tier](catalog-outage-makes-rows-cold.md)
+- [Changed rules would have changed pinned results during an upgrade](changed-rules-under-old-snapshots.md)
+- [An application's watermark stayed in 1973](changes-agent-watermark-stays-in-1973.md)
+- [A lone aggregate got 429 on every attempt](changes-lone-query-always-gets-429.md)
+- [A pinned log query got 200 or 400 by attempt](changes-pinned-logql-refusal-varies.md)
+- [Refused uploads were reset](changes-refused-uploads-are-reset.md)
+- [The client hung on a paused node](client-hangs-on-paused-node.md)
+- [The agent accepted another tenant's key for ever](clients-agent-unknown-key-is-cached.md)
+- [The agent forwarded a watermark past a missing batch](clients-agent-watermark-passes-missing-batch.md)
+- [Idle connections made a node reset uploads](clients-idle-connections-reset-uploads.md)
+- [Misnested OTLP JSON got a plain 200](clients-misnested-json-is-dropped.md)
+- [The web UI omitted sparse deltas, large integers and delayed spans](clients-ui-omissions.md)
+- [An upload that was cut in its header or trailer got 400](clients-upload-cut-in-header-gets-400.md)
+- [A clock that had been ahead hid a later stall](clock-ahead-hides-later-stall.md)
+- [A closure or a second Prometheus hid a lagging host](closed-or-shared-source-hides-lag.md)
+- [A new node, or a lost bucket, left a shard without its batch index](cold-batch-index-blocks-ingest.md)
+- [A cold read tried only nodes without a route to the bucket](cold-read-tries-only-nodes-without-bucket.md)
+- [Reads waited a minute where a 503 was promised](cold-reads-hang-in-an-outage.md)
+- [Two small faults of the command line](command-line-output.md)
+- [Three small faults of the command line, and an idle keyring](command-line-small-cases.md)
+- [The command line's window moved under a snapshot](command-line-times-under-snapshot.md)
+- [`admin compact` always failed for small parts with large indexes](compact-never-finishes.md)
+- [A compaction neither finished nor failed under load](compact-under-load.md)
+- [`admin compact` did not wait for the move of a late output](compaction-omits-late-output.md)
+- [Two attempts in flight on different routes were both stored](concurrent-attempts-on-two-routes.md)
+- [Concurrent exports waited for each other's memory, until one was aborted](concurrent-exports-deadlock.md)
+- [Concurrent `admin init` commands left no node ready](concurrent-init.md)
+- [Unfinished headers took a node past its budget, without a key](connections-exceed-memory-budget.md)
+- [Exemplars were missed, and exports lost unknown fields](connector-small-cases-otlp.md)
+- [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
+- [An origin that had never paused became idle after 2 minutes](continuous-origin-becomes-idle.md)
+- [The wait for a voter with a full disk named two remedies that did not apply](core-reboot-beside-full-disk.md)
+- [A failed open of a segment lost all later batches](core-wal-segment-open-failure.md)
+- [One flipped bit made a node exit at every start](corrupt-directory-stops-node.md)
+- [A count failed once it could use rollups](count-query-rollup-memory.md)
+- [Logs counted as covered beyond their watermark, or by another sender's](coverage-exceeds-declared-watermark.md)
+- [The coverage of a churning tenant exceeded the memory budget](coverage-of-churning-tenant-exceeds-memory.md)
+- [A resolved alert made its service inconclusive](coverage-prometheus-stale-series.md)
+- [One 429 hid every stall of its tenant and signal](coverage-refusal-hides-lag.md)
+- [CSV exports had spreadsheet formulas](csv-export-has-formulas.md)
+- [A cut-off host was retired by chance](cut-off-host-is-retired-by-noise.md)
+- [A node with a damaged log reported safe under a catalog leader of 0.3.0](damage-unreported-under-old-leader.md)
+- [The status counted copies that the scrub had found damaged](damaged-copies-small-cases-status.md)
+- [One damaged manifest file stopped the deletion of all archived parts](damaged-manifest-stops-expiry.md)
+- [`declare-lost` retired a running node with the last copies](declare-lost-accepts-running-node.md)
+- [A node that was declared lost deleted the only copy of batches](declared-lost-node-deletes-only-copy.md)
+- [One coverage read took twice a node's memory](declared-services-exhaust-memory.md)
+- [A deleted or corrupt backup was not written again](deleted-backup-not-rewritten.md)
+- [The demo exited in an outage](demo-exits-in-an-outage.md)
+- [Backups stopped silently without `s3:ListBucket`](denied-listing-stops-backups-silently.md)
+- [Dense refusals kept a healthy tenant minutes behind](dense-refusals-delay-investigations.md)
+- [A deposed leader's report ended a held epoch](deposed-leader-ends-held-epoch.md)
+- [A deposed leader made a stored report get 404](deposed-leader-hides-stored-report.md)
+- [A resumed development cluster forgot its configuration](dev-resume-forgets-config.md)
+- [A mistyped prefix on one node committed unreadable objects](differing-bucket-prefix.md)
+- [One node's shorter tier ages were not reported](differing-tier-ages-not-reported.md)
+- [After a rollback of all directories, new backups were deleted](directory-rollback-keeps-abandoned-backup.md)
+- [Attribute keys that contain IDs exhausted each leader](distinct-attribute-keys-kill-each-leader.md)
+- [Two machines with one host name destroyed the catalog](duplicate-host-name-destroys-quorum.md)
+- [Duplicates that the store cannot recognize](duplicates-without-identity.md)
+- [Without a bucket, early merges filled half-empty disks](early-merges-fill-disks.md)
+- [A node whose files were deleted still counted as a replica](emptied-directory-counts-as-replica.md)
+- [`--snapshot ''` read without a pin](empty-flag-selects-default.md)
+- [An empty setting disabled keys or the cold tier](empty-settings-disable-keys.md)
+- [An empty snapshot ID read without a pin](empty-snapshot-reads-unpinned.md)
+- [Errors did not name the wait for a voter](errors-hide-the-awaited-voter.md)
+- [An exact retry from before retention got 409](exact-retry-gets-conflict.md)
+- [A retry with a late exemplar could be stored twice across `finalize-upgrade`](exemplar-retry-across-finalize.md)
+- [The expiry of 25,000 tenants stalled the catalog](expiry-of-many-tenants-stalls-catalog.md)
+- [An export went on after the release of its snapshot](export-outlasts-release.md)
+- [A truncated export looked complete over HTTP/1.0](export-truncated-over-http10.md)
+- [Clocks that were ahead deleted data early, and moved it to the bucket](fast-clocks-delete-early.md)
+- [A leader with a fast clock accepted records over an hour ahead](fast-leader-accepts-future-records.md)
+- [The fault suite could not see a watermark that passes a late process](fault-suite-lacks-an-old-agent.md)
+- [`finalize-upgrade` revived targets that had been replaced](finalize-revives-replaced-targets.md)
+- [`finalize-upgrade` succeeded directly after a member had stopped](finalize-upgrade-after-a-stop.md)
+- [The retry of a stored first heartbeat got 400](first-heartbeat-retry-is-refused.md)
+- [A known instance's first logs were not awaited](first-logs-of-known-instance.md)
+- [A tenant's first spread batches were not a prefix](first-spread-batches-lose-prefix.md)
+- [A gateway's first watermark closed origins that a second gateway carried](first-watermark-closes-shared-origins.md)
+- [A flush committed a part that no node could open](flush-commits-unreadable-page.md)
+- [A flush that exceeded the free space was repeated unchanged](flush-larger-than-free-space.md)
+- [A flush took the whole backlog as one part](flush-of-a-whole-backlog.md)
+- [A flush of many small tenants exhausted each leader](flush-of-many-tenants-kills-each-leader.md)
+- [A full disk without parts counted as healthy](full-disk-without-parts-is-not-reported.md)
+- [Disks that were full of flushed parts never emptied](full-disks-of-flushed-parts-never-expire.md)
+- [Small disks without a bucket stayed full when flushed parts mixed two retentions](full-disks-with-two-retentions.md)
+- [The gap for late records was missing in two cases, and needless in one](gap-for-late-records-is-missing-or-needless.md)
+- [A grouping by log body reserved too little memory](grouping-by-body-reserves-too-little.md)
+- [With half of the members down, cold moves stopped silently and deletions went on](half-of-members-down.md)
+- [Halving a block counted toward the limit of the request](halving-a-block-counts-toward-the-request.md)
+- [A hanging bucket was reported as "context canceled"](hanging-bucket-reported-as-canceled.md)
+- [The status and `/ready` reported health while reads failed](health-reported-while-reads-fail.md)
+- [Service lists of heartbeats exhausted all replicas](heartbeat-services-exceed-memory-budget.md)
+- [Listings did not state a held epoch](held-epoch-is-not-stated.md)
+- [Cached evidence crossed finalize-upgrade](history-evidence-cache-crosses-finalize.md)
+- [The upgrade silenced the targets of a named Prometheus](history-upgrade-silences-prometheus.md)
+- [One hung disk blocked the reads of healthy nodes](hung-disk-blocks-reads-of-healthy-nodes.md)
+- [A shortened retention forgot idle streams early](idle-stream-after-shorter-retention.md)
+- [Ingest needed the bucket once a batch index was cold](ingest-needs-bucket-for-cold-batch-index.md)
+- [Instance churn exhausted all replicas](instance-churn-exceeds-memory-budget.md)
+- [A summary gave the share of failures of the first hosts only](interfaces-delta-figures.md)
+- [An interrupted restore left the old backup for ever](interrupted-restore-keeps-stale-backup.md)
+- [An interrupted upload got a permanent 400](interrupted-upload-gets-400.md)
+- [A backoff of clients counted as a recovery](investigation-backoff-is-recovery.md)
+- [An outage in the baseline counted as normal](investigation-baseline-contains-outage.md)
+- [A resource that only some instances exhausted was missed](investigation-busy-instances.md)
+- [Callees were blamed when the demand fell](investigation-callee-of-lost-demand.md)
+- [A steady counter, or a change of sampling, was a cause](investigation-cause-on-healthy-service.md)
+- [Four chance failures described a cause](investigation-chance-failures-describe-cause.md)
+- [A pause of chronic failures became their baseline](investigation-chronic-failures-with-pause.md)
+- [A host that had always failed hid a new one](investigation-chronic-host.md)
+- [no_anomaly for a tenant that had stopped](investigation-default-window-in-the-past.md)
+- [404 responses for deleted data were blamed on the caller](investigation-deleted-data.md)
+- [Sums that hid harm, or showed harm that was not there](investigation-diluted-harm.md)
+- [Undocumented conditions hid documented symptoms](investigation-documented-symptom-missed.md)
+- [Harm that had ended was a cause](investigation-ended-harm-is-cause.md)
+- [A rolled-back release stayed a cause beside a new fault](investigation-ended-origin-in-current-window.md)
+- [An outage that had ended was the cause now](investigation-ended-outage-is-ongoing.md)
+- [Error logs that followed the traffic were a cause](investigation-error-logs-follow-traffic.md)
+- [The caller of a flapping service was blamed](investigation-flapping-callee.md)
+- [The fault of one process "ended" between its exports](investigation-harm-ends-between-points.md)
+- [Another incident hid ongoing harm](investigation-harm-hidden-by-other-incident.md)
+- [Faults of the rules for partial losses, single processes and fast failures](investigation-harmless-changes.md)
+- [A harmless release was blamed](investigation-harmless-release-blamed.md)
+- [Requests that hung lost their cause](investigation-hung-requests-lose-cause.md)
+- [A stalled callee left the scope](investigation-lagging-callee-leaves-scope.md)
+- [Queue delay and missing spans vanished above 64 services](investigation-large-fleet-no-anomaly.md)
+- [The last scrape was not examined](investigation-last-scrape-ignored.md)
+- [Late records became a cause](investigation-late-signal-false-cause.md)
+- [Two limits gave no_anomaly without a gap](investigation-limits-without-gap.md)
+- [Turning debug logs off was a cause](investigation-log-level-change.md)
+- [The loss of a third of the requests was missed](investigation-lost-throughput.md)
+- [A canary was missed above 64 services](investigation-missed-canary-large-fleet.md)
+- [The fall of a named counter was missed, or its release ruled out](investigation-named-counter.md)
+- [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
+- [One restart, 42 minutes ago, was a cause](investigation-old-single-restart.md)
+- [Harm to one operation vanished after an hour](investigation-onset-over-an-hour-ago.md)
+- [Fewer health checks, or more slow requests of one kind, were a cause](investigation-operation-mix.md)
+- [A panic when a database host was alone in its zone](investigation-panic-database-exporter.md)
+- [A step that half of the requests skip was missed](investigation-partly-skipped-step.md)
+- [The pause between the runs of a job counted as lost requests](investigation-pause-between-job-runs.md)
+- [Requests that had not ended were lost demand](investigation-pending-requests.md)
+- [An error flood of a quiet service gave no_anomaly](investigation-quiet-service-error-flood.md)
+- [A service was slow after an outage that failed fast](investigation-recovered-service-is-slow.md)
+- [The end of an outage was blamed as traffic](investigation-recovery-is-traffic.md)
+- [The relapse of a skipped step was missed](investigation-relapse-of-skipped-step.md)
+- [A misdated onset blamed or cleared a release](investigation-release-onset-misdated.md)
+- [A bad release was ruled out if its counters had a point every minute](investigation-release-with-minute-counters.md)
+- [Reports expired by the retention of `tenants.default`](investigation-report-expires-early.md)
+- [Report search and baseline charts](investigation-report-search-and-charts.md)
+- [Different causes under one snapshot after spans were resent](investigation-resent-span-order.md)
+- [A rolling release was not named](investigation-rolling-release-missed.md)
+- [A scale-down during rising demand stayed inconclusive](investigation-scale-down-during-growth.md)
+- [A bad release was ruled out](investigation-second-incident-ruled-out.md)
+- [The second wave of an overload was not blamed on the traffic](investigation-second-overload.md)
+- [Bad hosts gave no_anomaly](investigation-several-bad-hosts-no-anomaly.md)
+- [A consumer that stopped was inconclusive](investigation-silent-consumer.md)
+- [A pause of a bursty template was a skipped step](investigation-skipped-step-healthy-service.md)
+- [A surge of a slow route hid the slowdown of another](investigation-slow-route-in-surge.md)
+- [Staleness markers entered the figures of evidence](investigation-staleness-markers.md)
+- [Harm that a tail sampler kept was removed as an artifact](investigation-tail-sampling-hides-harm.md)
+- [Wrong answers with 4,000 thin services](investigation-thin-services.md)
+- [A return to the usual level was harm](investigation-usual-levels.md)
+- [Windows beyond the data](investigation-window-beyond-data.md)
+- [Figures contradicted the data](investigation-wrong-figures.md)
+- [Jaeger's dependencies omitted a parent outside the range](jaeger-dependencies-omit-distant-parents.md)
+- [Sampled Jaeger dependencies differed between requests](jaeger-dependencies-vary-under-pin.md)
+- [One link with a short ID failed every Jaeger search of its service](jaeger-invalid-link-fails-search.md)
+- [Long spans filled a Jaeger search](jaeger-long-spans-displace-later-ones.md)
+- [Jaeger omitted long spans in a search, and delayed spans in a lookup](jaeger-omits-long-and-delayed-spans.md)
+- [Jaeger reads took a node to 2.7 times its budget](jaeger-reads-exceed-memory-budget.md)
+- [A Jaeger search omitted a root or a delayed consumer](jaeger-search-omits-delayed-spans.md)
+- [A keys file that was empty and then invalid refused every request](keys-file-empty-then-invalid.md)
+- [A deleted key kept working, and an empty keys file lost batches](keys-file-update-faults.md)
+- [A large batch got 429 for ever](large-batch-never-admitted.md)
+- [Replaying one large batch of 0.3.0 exceeded the budget](large-batch-of-0-3-0-exceeds-memory.md)
+- [A large pinned page gets 400 during the upgrade](large-page-during-upgrade.md)
+- [A large resource was stored once for each day of its records](large-resource-is-stored-once-per-day.md)
+- [Healthy peers counted as silent during large responses](large-rpc-payload-counts-as-silence.md)
+- [A new instance whose first batch lacked a watermark was no successor](late-first-watermark-is-no-successor.md)
+- [The agent's watermark passed a new process that was 40 s late](late-process-behind-agent.md)
+- [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
+- [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
+- [The test of reservations failed once under load](live-heap-test-failed-under-load.md)
+- [A lagging host was retired by one marker, or with another gateway](live-origin-is-retired.md)
+- [The load generator leaked a pin at its end](loadgen-leaks-a-pin.md)
+- [A query's read of its own node's file had no timeout](local-read-has-no-deadline.md)
+- [The log filled the followers' disks, and the cluster stayed down](log-fills-disks-for-ever.md)
+- [Parts of the log were outside the backlog](log-is-outside-the-backlog.md)
+- [Log lines with number lists exhausted each merge worker](log-number-lists-kill-each-merge-worker.md)
+- [LogQL's division by zero differed from Loki's](logql-division-by-zero.md)
+- [LogQL differed from Loki in seven small cases](logql-small-cases.md)
+- [Small cases of the Loki and Prometheus APIs](loki-and-prometheus-small-cases.md)
+- [LogQL grouped by a log attribute that it had not read](loki-grouping-ignores-log-attribute.md)
+- [LogQL label collisions hid lines](loki-label-collisions-hide-lines.md)
+- [One log line exhausted a node in LogQL](loki-one-line-exhausts-node.md)
+- [A Loki tail omitted punctual lines after a pause](loki-tail-omits-lines-after-a-pause.md)
+- [A Loki tail omitted lines without `dropped_entries`](loki-tail-omits-lines-silently.md)
+- [A Loki tail omitted lines that were over 2 minutes late](loki-tail-omits-very-late-lines.md)
+- [A long attribute key exhausted each leader](long-attribute-key-kills-each-leader.md)
+- [Long words in log lines stopped the flushes of a shard](long-log-words-block-flushes.md)
+- [Long series exceeded the budget in flushes and merges](long-series-exceed-memory-budget.md)
+- [A long service name stalled the catalog](long-service-name-stalls-catalog.md)
+- [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
+- [Thousands of tenants exhausted a replacement node](many-tenants-kill-replacement-node.md)
+- [An unreachable copy of a directory and its node registered in turn](members-unreachable-copy.md)
+- [The merge backlog grew without refusals](merge-backlog-grows-without-refusals.md)
+- [A merge of large records exceeded the budget](merge-of-large-records-exceeds-memory.md)
+- [A merge of over 4 GiB of distinct series panicked](merge-overflows-series-index.md)
+- [A large merge and a rollup rebuild could wait for each other](merge-waits-for-rollup-rebuild.md)
+- [A 403 for a missing marker stopped cold writes with an unclear error](missing-marker-gets-403.md)
+- [A mistyped data directory discarded intact parts](mistyped-data-directory-discards-intact-parts.md)
+- [A node that missed the move of the cold tier wrote to the old location](moved-bucket-with-forgotten-node.md)
+- [A new data directory was not durable](new-data-directory-not-durable.md)
+- [A new or steadily late instance got its caller blamed](new-instance-is-not-lagging.md)
+- [A default `no_anomaly` had a false gap about further signals](no-anomaly-counts-unlisted-signals.md)
+- [A node forwarded nothing to replicas that were cut off from the catalog](no-forwarding-to-replicas-without-catalog.md)
+- [A node without the bucket stopped moves silently, and failed reads of manifest files](node-without-bucket.md)
+- [The scrub skipped objects, and reported damage only in the log](object-scrub-skips-objects.md)
+- [An old clone of a running node made it delete intact files](old-clone-deletes-last-copies.md)
+- [Copies of a cluster made the running nodes discard their state](old-copies-discard-running-nodes.md)
+- [An old copy of a directory took the running node's address](old-copy-takes-node-address.md)
+- [Booting old copies of all directories deleted the newest backup](old-directories-delete-newest-backup.md)
+- [After a rollback of all directories, old snapshot IDs read other data](old-directories-reuse-snapshot-ids.md)
+- [One node's file deleted the history without a grace period](one-node-config-bypasses-retention-grace.md)
+- [One node that the bucket refused failed all cold reads](one-refused-node-fails-cold-reads.md)
+- [A shard without a quorum failed other tenants' investigations](one-shard-outage-blocks-other-tenants.md)
+- [Cold rows returned to the warm tier, and an early restore hung](operator-small-cases-tiers.md)
+- [Pages of origins repeated without end](origin-pages-repeat.md)
+- [The original of a copied directory could lose batches](original-of-copied-directory.md)
+- [Concurrent OTLP exports exceeded the memory budget](otlp-export-exceeds-memory-budget.md)
+- [An OTLP export turned an exemplar into a counter reset](otlp-export-invents-counter-reset.md)
+- [An OTLP export lost the buckets of native histograms, and the order of ties](otlp-export-loses-native-buckets.md)
+- [The exported buckets of a float histogram did not add up to its count](otlp-export-rounds-buckets-apart.md)
+- [Log text became Markdown structure](output-small-cases-markdown.md)
+- [A secret in a start error, and the simulator's `Host` check](output-small-cases-object-store.md)
+- [A partly copied keys file gave 401](partly-copied-keys-file-gives-401.md)
+- [A paused catalog leader completed windows and set the time back](paused-catalog-leader-clocks.md)
+- [A paused planner left both copies of a part on one node](paused-planner-leaves-both-copies-on-one-node.md)
+- [A pinned read alternated between 200 and 400](pinned-count-depends-on-pooled-buffer.md)
+- [One late record made a pinned investigation fail](pinned-investigation-late-record.md)
+- [A pinned listing changed between 200 and 400 with a merge](pinned-listing-fails-after-merge.md)
+- [A pipelined malformed request got no answer after a half-close](pipelined-malformed-request-gets-no-answer.md)
+- [Two planners put both copies of a part on one node](planner-change-during-eviction-loses-parts.md)
+- [One node's shorter tier ages moved data for good](planner-tier-ages.md)
+- [A derived `instance` or `job` hid series](promql-derived-instance-hides-series.md)
+- [`info()` ignored `offset` and `@` below a function](promql-info-ignores-offset.md)
+- [An instant query with `smoothed` or `anchored` got 422](promql-instant-smoothed-gets-422.md)
+- [A resource with only an identity had a `target_info`](promql-invented-target-info.md)
+- [`irate` of two senders with equal schedules was 30,000 instead of 2](promql-irate-of-aligned-deltas.md)
+- [`irate` of deltas counted one sender several times](promql-irate-of-overlapping-starts.md)
+- [PromQL missed a warning of conflicting counter resets](promql-missing-reset-warning.md)
+- [A zero threshold of NaN made PromQL loop for ever](promql-nan-zero-threshold-hangs-node.md)
+- [PromQL counted later samples at a single step](promql-one-step-reads-later-samples.md)
+- [Overlapping deltas of two workers gave a wrong rate](promql-overlapping-deltas.md)
+- [A pinned PromQL result of a summary changed after a merge](promql-pinned-summary-changes-after-merge.md)
+- [A PromQL refusal waited for its own memory](promql-refusal-waits-for-its-own-memory.md)
+- [PromQL differed from Prometheus in small cases](promql-small-cases.md)
+- [Sparse deltas vanished from graphs, or were extrapolated](promql-sparse-deltas-vanish.md)
+- [An instant query over a subquery varied under one snapshot](promql-subquery-order-varies.md)
+- [Regular expressions of PromQL and LogQL exceeded the memory budget](query-language-regexes-exceed-memory.md)
+- [One query took every node to 2.7 times its memory budget](query-memory-large-resource.md)
+- [`not in` on arrays, and enum numbers in filters](query-small-cases.md)
+- [Raft files were never scrubbed](raft-snapshots-are-never-scrubbed.md)
+- [Two fixes of reads misbehaved during an upgrade](read-fixes-during-an-upgrade.md)
+- [A read got no answer while both copies were cut off](read-hangs-with-both-copies-cut-off.md)
+- [A node with a read-only or stalled disk counted as a replica](read-only-disk-counts-as-replica.md)
+- [A replacement was ready without replicas](ready-before-replacement-has-replicas.md)
+- [Rebalancing left some parts in one zone](rebalancing-skips-second-zone.md)
+- [Protobuf records of another signal got a plain 200](records-of-another-signal-get-200.md)
+- [The refusals of many tenants delayed all](refusals-of-many-tenants-delay-all.md)
+- [A 429 during an upload did not hold coverage back](refused-upload-completes-windows.md)
+- [The limits on regular expressions restarted for each aggregate](regex-budget-per-aggregate.md)
+- [One cut link failed every release after 10 s](release-blocked-by-one-cut-link.md)
+- [Repeated remote write metadata was a duplicate](remote-write-metadata-expires.md)
+- [`admin remove` accepted a voter of the catalog](remove-accepts-catalog-voter.md)
+- [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
+- [A replaced agent waits for a batch that its predecessor acknowledged](replaced-agent-awaits-acknowledged-batch.md)
+- [Replaced origins were reported as forgotten](replaced-origins-are-reported-as-forgotten.md)
+- [A replacement counted on a node that had stopped too](replacement-beside-silent-node.md)
+- [The replacement of a closed pod retired a stalled host](replacement-of-closed-instance-replaces-stalled-host.md)
+- [A report that was dated before retention was deleted](report-dated-before-retention.md)
+- [A fleet-wide request waits for the rebuild of a rollup gap (open)](request-waits-for-rollup-gap.md)
+- [A resend was dropped because of another batch's rows](resend-matches-rows-of-another-batch.md)
+- [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
+- [A gateway's first watermark made it the successor of a host that it never carried](resends-gateway-succeeds-host.md)
+- [A retry was stored twice after its part had lost another tenant's expired rows](resends-retry-after-partial-expiry.md)
+- [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
+- [A restarted agent's retry was stored again by a leader of 0.3.0](restarted-agent-spreads-retries.md)
+- [A replacement that restarted was ready before its repair](restarted-replacement-is-ready.md)
+- [A restore imported all parts in one catalog entry](restore-is-one-catalog-entry.md)
+- [After a restore, points without a time were stored in 1970](restore-lifts-the-retention-of-new-records.md)
+- [An old cluster deleted the objects of its successor](restored-cluster-deletes-objects.md)
+- [Clusters with a common ancestor overwrote each other's objects](restored-clusters-overwrite-objects.md)
+- [A rolling restart to a longer retention deleted acknowledged records](retention-settings-misapplied.md)
+- [`retired/` held the space that the repair needed](retired-files-block-repair.md)
+- [A node that was declared lost made a survivor discard its state](retired-witness-destroys-quorum.md)
+- [A retry hid the rejections of its first attempt](retry-hides-rejected-records.md)
+- [The retry of an oversized batch got 413 although it was stored](retry-of-oversized-batch-is-refused.md)
+- [An exact retry went to another shard](retry-routed-to-another-shard.md)
+- [An application's retry was stored again after its agent's upgrade](retry-with-watermark-across-agent-upgrade.md)
+- [A returned machine retired the last copies of its replacement](returned-machine-retires-its-replacement.md)
+- [A returned machine ended the wait for a healthy voter](returned-node-ends-wait-for-voter.md)
+- [A returned machine took its name back during a pause](returned-node-takes-name-back.md)
+- [Evicted rollups were rebuilt and evicted again](rollup-eviction-cycle.md)
+- [The end of a rollup eviction lost unflushed rows](rollup-eviction-loses-unflushed.md)
+- [A large rollup gap was never rebuilt](rollup-gap-never-rebuilt.md)
+- [The rollup journal and manifest were outside the disk limit](rollup-journal-outside-disk-limit.md)
+- [An overflow series hid the fault of a neighbor](rollup-overflow-hides-neighbor.md)
+- [Large responses between nodes were outside the memory budget](rpc-buffers-are-unreserved.md)
+- [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
+- [One disk that was emptied twice stopped a group for ever](same-disk-emptied-twice.md)
+- [A scale-down hid later harm](scale-down-hides-later-harm.md)
+- [The scrub verified the page cache](scrub-reads-page-cache.md)
+- [A spread batch was stored again when its retry had a watermark](senders-agent-retry-of-spread-batch.md)
+- [A JSON retry across the upgrade was stored twice or got 409](senders-json-retry-across-upgrade.md)
+- [A numbered batch was stored in another sender's stream](senders-unnamed-stream-takes-other-sender.md)
+- [The services list lost an ongoing incident](services-list-loses-ongoing-incident.md)
+- [Two rules took a shard's outage for silence](shard-outage-completes-idle-origins.md)
+- [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)
+- [A slow but working bucket failed cold queries](slow-bucket-fails-cold-reads.md)
+- [One stopped clock became the cluster time after downtime](slow-clock-sets-time-after-downtime.md)
+- [A leader with a slow clock rejected current records after downtime](slow-leader-rejects-after-downtime.md)
+- [A shutdown could take over 8 s](slow-shutdown.md)
+- [A bucket that was slower after an outage stayed unreadable](slower-bucket-prolongs-outage.md)
+- [Small differences from Loki and Jaeger](small-differences-from-loki-and-jaeger.md)
+- [Three small cases of reads under a snapshot](snapshot-read-small-cases.md)
+- [One 429 every 40 s made a healthy tenant inconclusive](sporadic-refusals-stop-coverage.md)
+- [A spread batch overtook earlier acknowledged ones](spread-batch-overtakes-earlier-batch.md)
+- [A spread batch overtook single-host and numbered ones](spread-batch-overtakes-single-host-batch.md)
+- [A staleness marker made native aggregates NaN](staleness-marker-makes-aggregates-nan.md)
+- [One request with staleness markers blocked a node's ingest](staleness-markers-block-node-ingest.md)
+- [The check for stalled instances refused investigations of churning fleets](stall-check-is-quadratic.md)
+- [One stalled disk blocked the flushes of all nodes](stalled-disk-blocks-all-flushes.md)
+- [A live host's stalled logs counted as a scale-down](stalled-logs-count-as-scale-down.md)
+- [The status was safe one failure before all reads stopped](status-ignores-catalog-quorum.md)
+- [The status ignored expired parts that a pin reads](status-ignores-pinned-parts.md)
+- [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
+- [Suspected losses that did not occur](suspected-storage-losses.md)
+- [The store's own refusals counted as the senders' silence](throttled-collector-completes-windows.md)
+- [Lost objects stopped all cold writes and backups](tiers-lost-objects-block-cold-tier.md)
+- [The first upgraded node could commit an object under a mistyped prefix](tiers-mistyped-prefix-during-upgrade.md)
+- [A restore refused, and then deleted, the only current backup](tiers-restore-discards-resumed-cluster.md)
+- [A header that TLS ended got 400](tls-close-within-a-header-gets-400.md)
+- [Three seconds of EIO made intact nodes discard their state](transient-read-error-discards-node.md)
+- [A trial restore could delete the objects of a running cluster](trial-restore-deletes-production-objects.md)
+- [A trial restore deleted the objects of a cluster that was only down](trial-restore-of-unresponsive-cluster.md)
+- [A truncated object was reported as an outage of the bucket](truncated-object-unreported.md)
+- [Two late counter points made a gap of days](two-late-points-block-investigations.md)
+- [Two nodes without a route to the bucket failed half of all cold reads](two-nodes-without-a-bucket-fail-cold-reads.md)
+- [Charts and evidence merged counters that differ only in their resource or scope](ui-counter-streams-of-one-process.md)
+- [A chart spread a burst over the idle time before it](ui-delta-without-interval.md)
+- [The web UI showed 0/s for a busy service](ui-long-ranges-omit-newest-step.md)
+- [The explorer read `<>` as `<`](ui-not-equal-operator.md)
+- [The web UI repeated rows after a cursor had expired](ui-pages-repeat-rows.md)
+- [Copies from before `finalize-upgrade` overwrote the original's objects](unfinalized-copies-overwrite-objects.md)
+- [An export without a snapshot was aborted after 2 minutes](unpinned-export-aborts-after-two-minutes.md)
+- [Files that a restarted node had not verified were not reported](unverified-files-not-reported.md)
+- [The upgrade to 0.3.0 changed the derived source](upgrade-changes-derived-source.md)
+- [Replicas converted the state of 0.2.0 differently](upgrade-changes-pinned-coverage.md)
+- [The upgrade from 0.3.0 deleted reports without a grace period](upgrade-deletes-reports.md)
+- [The upgrade from 0.2.0 made a lagging source idle](upgrade-forgets-lagging-source.md)
+- [Hosts stayed silent after both of their gateways began to declare watermarks](windows-balanced-gateways-and-late-gaps.md)
+- [A window was complete while its errors waited in a Collector's queue](windows-collector-queue-behind-429.md)
+- [The heartbeats of idle agents chained separate refusals](windows-idle-agents-chain-refusals.md)
+- [The series of rules hid whether a target had ended](windows-prometheus-cases.md)
+- [Wrong clocks at `admin init` deleted all data, or stopped retention](wrong-clocks-at-creation.md)

@@ -1,0 +1,20 @@
+# A shard with a quorum refused writes for lack of its batch index
+
+Status: open
+
+Found by an independent model tester. New batches got 503 while the two nodes with an index file were down, or while the
+file was in an unreachable bucket.
+
+**Cause.** A new batch is checked against the recent and the untimed index files, which are placed like parts.
+
+**Fix.** Every replica keeps a copy of those files in `batch-index/`. A lookup reads files concurrently, and after a
+flush continues with only the new ones.
+
+**Rejected.** Storing a batch unchecked would duplicate retries. Keeping all files on the replicas takes 50 GB a day at
+full load. **Remaining.** A batch that is over 15 minutes old and not its source's newest can be a retry, and needs the
+file of its time.
+
+**Cost.** Up to 1 GiB of disk outside `disk_capacity_bytes`; 16 to 32 bytes for each batch of the last 15 minutes, and
+each untimed one.
+
+**Test.** `TestRestartedReplicaTakesNewBatchesWithoutTheFileStore`, `TestSearchContinuesAfterAFlushWithOnlyTheNewFiles`.

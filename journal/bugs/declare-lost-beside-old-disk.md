@@ -1,0 +1,16 @@
+# `declare-lost` beside an old disk loses batches (open)
+
+Status: open
+
+Found by a model, in a review of the documented limits.
+
+**Symptom.** A and B acknowledge batches while C lags. B is then restored from an older copy, and A is declared lost. The group continues
+without those batches.
+
+**Cause.** These are two disk faults, and the batches are only on A.
+
+**Why no fix is possible.** B and C cannot tell B's old copy from an intact disk after a reboot, which is
+[why they wait](restart-waits-for-missing-node.md). The command exists to end that wait, and no reachable disk has the batches. If A
+returns, it [exits with its log unchanged](declared-lost-node-deletes-only-copy.md).
+
+**Test.** `TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry`, expected to fail.

@@ -1,0 +1,21 @@
+# Restarted replicas wait for a missing node (open)
+
+Status: open
+
+Found by a model, in a review of the documented limits, and by an independent model tester's record of clients under faults.
+
+**Symptom.** All five nodes are killed and restarted, and one is then cut off. The others answer 503 until it returns, or until
+`admin declare-lost`. So does a group in which one machine reboots while another is gone. The [error names that node](errors-hide-the-awaited-voter.md).
+
+**Cause.** A restarted replica [waives a voter's report](../restart-after-a-slow-exit.md) only if its stamp in `/dev/shm` matches its disk, and
+some peer has kept running.
+
+**Failed attempt.** The second condition looked redundant, since [voters save the boot of a copy](../remaining-limits.md#a-copied-directory).
+Without it, two of three restarted nodes commit at once. But they also committed over an acknowledged entry, in 5 of 5 runs of this history:
+C stops; B is stopped, saved with its memory, and started; A and B commit and stop; B is reverted; B and C start. Two older tests of old disks
+failed too. It was not kept, and `TestRevertedStampFileDoesNotAdmitAnOldDisk` now has that history.
+
+**Why no rule has both.** B and C have the same disks, stamps and messages there as after a harmless restart without A. After a reboot, the
+same holds for an old disk alone. An election in one case is thus a loss in the other.
+
+**Test.** `TestMajorityThatRestartsTogetherNeedsNoOperator`, expected to fail.
