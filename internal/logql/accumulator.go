@@ -19,7 +19,6 @@ type sample struct {
 // reduction is what an accumulator keeps besides the count.
 type reduction struct {
 	hasSum, hasSquares, hasHistogram bool
-	roundsSquares                    bool // The rule of model.Version030.
 	// compare, if set, orders samples so that the least one is the result.
 	compare func(a, b sample) int
 }
@@ -82,9 +81,7 @@ func (a *accumulator) add(r *reduction, newSample sample) {
 	if r.hasSum {
 		a.sum.AddFloat(newSample.value)
 	}
-	if r.hasSquares && r.roundsSquares {
-		a.squares.AddFloat(newSample.value * newSample.value)
-	} else if r.hasSquares {
+	if r.hasSquares {
 		a.squares.AddSquare(newSample.value)
 	}
 	if r.hasHistogram {

@@ -42,13 +42,13 @@ type task struct {
 	Text    string // A log query, or a range aggregation if Samples is set.
 	Entries *entryTask
 	Samples *sampleTask
-	// IsVersion040 is false for an epoch of model.Version030, whose tasks nodes of release 0.3.0 can execute too. All
-	// nodes then use that release's rules, so that a result does not depend on the replica.
+	// IsVersion040 is always true in a request, because a node of release 0.4.0 otherwise applies older rules.
 	IsVersion040 bool `cbor:",omitempty"`
 }
 
-func isVersion040(snapshot catalog.Snapshot) bool {
-	return snapshot.Epoch.ClusterVersion != model.Version030
+func (t task) encodeTask() []byte {
+	t.IsVersion040 = true
+	return wire.Marshal(t)
 }
 
 // program is a parsed task.
@@ -60,16 +60,15 @@ type program struct {
 
 func parseTask(work task) (p *program, err error) {
 	p = &program{task: work}
-	grammar := syntax.Grammar{IsVersion030: !work.IsVersion040}
 	if work.Samples != nil {
-		p.aggregation, err = grammar.ParseRangeAggregation(work.Text)
+		p.aggregation, err = syntax.ParseRangeAggregation(work.Text)
 		if err != nil {
 			return nil, err
 		}
 		p.log = &p.aggregation.Log
 		return p, nil
 	}
-	parsedQuery, err := grammar.Parse(work.Text)
+	parsedQuery, err := syntax.Parse(work.Text)
 	if err != nil {
 		return nil, err
 	}
@@ -86,13 +85,13 @@ func parseTask(work task) (p *program, err error) {
 
 // newPipeline returns a pipeline for one goroutine.
 func (p *program) newPipeline(ctx context.Context) (*pipeline, error) {
-	logPipeline, err := compilePipeline(ctx, p.log, !p.IsVersion040)
+	logPipeline, err := compilePipeline(ctx, p.log)
 	switch {
 	case err != nil:
 		return nil, err
 	case p.Entries != nil:
 		logPipeline.demand = demand{
-			needsText: true, needsStream: true, needsMetadata: true, needsParsed: true, isVersion030: !p.IsVersion040,
+			needsText: true, needsStream: true, needsMetadata: true, needsParsed: true,
 		}
 	case p.Samples != nil:
 		p.addSampleDemand(logPipeline)
@@ -117,15 +116,15 @@ func compileTask(argument []byte) (query.Selector, error) {
 	if err != nil {
 		return query.Selector{}, err
 	}
-	logPipeline, err := compilePipeline(context.Background(), p.log, !p.IsVersion040)
+	logPipeline, err := compilePipeline(context.Background(), p.log)
 	if err != nil {
 		return query.Selector{}, err
 	}
-	filterRows, filterColumns := newRowFilter(logPipeline.rowFilters, !p.IsVersion040)
+	filterRows, filterColumns := newRowFilter(logPipeline.rowFilters)
 	return query.Selector{
 		FilterRows: filterRows, FilterColumns: filterColumns,
 		MatchOrigin: func(origin []byte) bool {
-			return matchStream(p.log.Matchers, getStreamLabels(origin, !p.IsVersion040))
+			return matchStream(p.log.Matchers, getStreamLabels(origin))
 		},
 		Reduce: func(ctx context.Context, source *block.Block) ([]byte, error) {
 			logPipeline, err := p.newPipeline(ctx)
@@ -153,7 +152,7 @@ func (p *program) buildScan(
 	}
 	return query.ScanRequest{
 		Signal: model.Logs, Times: times, Filter: logPipeline.filters, Columns: logPipeline.demand.listColumns(),
-		Selector: selectorName, SelectorArgument: wire.Marshal(p.task), SelectorRegexBytes: p.log.RegexBytes,
+		Selector: selectorName, SelectorArgument: p.encodeTask(), SelectorRegexBytes: p.log.RegexBytes,
 	}, logPipeline.dropsLines, nil
 }
 
@@ -176,7 +175,7 @@ func (p *program) encodeStreams(source *block.Block) []byte {
 	var partial, set []byte
 	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	for row := range source.RowCount {
-		set = appendLabelSet(set[:0], getStreamLabels(origins.GetBytes(row), !p.IsVersion040))
+		set = appendLabelSet(set[:0], getStreamLabels(origins.GetBytes(row)))
 		partial = wire.AppendBytes(partial, set)
 	}
 	return partial
@@ -191,7 +190,7 @@ func (e *Engine) ListStreams(
 	defer memory.Close()
 	encodedSets, sizeBytes := map[string]bool{}, 0
 	for _, selector := range selectors {
-		p, err := parseTask(task{Text: selector, IsVersion040: isVersion040(snapshot)})
+		p, err := parseTask(task{Text: selector})
 		if err != nil {
 			return nil, err
 		}

@@ -179,25 +179,15 @@ func bindLevel(source *block.Block) func(row int) string {
 
 const streamCacheBytes = 32 << 20
 
-var (
-	streamLabels = block.NewParseCache(streamCacheBytes, func(data []byte) []Label {
-		return buildStreamLabels(data, false)
-	})
-	streamLabelsVersion030 = block.NewParseCache(streamCacheBytes, func(data []byte) []Label {
-		return buildStreamLabels(data, true)
-	})
-)
+var streamLabels = block.NewParseCache(streamCacheBytes, buildStreamLabels)
 
 // getStreamLabels returns the labels of an encoded origin, sorted by name.
-func getStreamLabels(origin []byte, isVersion030 bool) []Label {
-	if isVersion030 {
-		return streamLabelsVersion030.Get(origin)
-	}
+func getStreamLabels(origin []byte) []Label {
 	return streamLabels.Get(origin)
 }
 
-// buildStreamLabels omits an attribute whose label an earlier one has, if the value is the same or isVersion030.
-func buildStreamLabels(data []byte, isVersion030 bool) []Label {
+// buildStreamLabels omits an attribute whose label an earlier one has, if the value is the same.
+func buildStreamLabels(data []byte) []Label {
 	origin := block.ParseOrigin(data)
 	values := map[string]string{labelService: origin.Service}
 	for _, attribute := range origin.Attributes {
@@ -207,7 +197,7 @@ func buildStreamLabels(data []byte, isVersion030 bool) []Label {
 		visitAttribute(normalizeName(attribute.Key), attribute.Value, func(name, value string) {
 			name = findUnusedName(name, func(name string) bool {
 				otherValue, exists := values[name]
-				return isRecordField(name) || exists && otherValue != value && !isVersion030
+				return isRecordField(name) || exists && otherValue != value
 			})
 			if _, exists := values[name]; !exists && name != "" {
 				values[name] = value

@@ -18,7 +18,6 @@ type demand struct {
 	hasLaterNames bool
 	// The other labels that it needs, by category.
 	needsStream, needsMetadata, needsParsed bool
-	isVersion030                            bool // See task.IsVersion040.
 }
 
 func (d *demand) isNamed(name string) bool { return d.names[name] }
@@ -88,24 +87,18 @@ func (l *line) deleteLabel(name string) {
 
 // findParsedName returns the label for a name that a parser found, or "" if the query does not need it.
 func (l *line) findParsedName(name string) string {
-	switch {
-	case !l.demand.needsParsed && !l.demand.isNamed(name):
+	if !l.demand.needsParsed && !l.demand.isNamed(name) {
 		return ""
-	case !l.demand.isVersion030:
-		return findUnusedName(name, func(name string) bool {
-			index := findLabel(l.labels, name)
-			return index >= 0 && l.labels[index].Category != CategoryParsed || hasSortedLabel(l.stream, name)
-		})
-	case hasSortedLabel(l.stream, name):
-		return name + collisionSuffix
-	default:
-		return name
 	}
+	return findUnusedName(name, func(name string) bool {
+		index := findLabel(l.labels, name)
+		return index >= 0 && l.labels[index].Category != CategoryParsed || hasSortedLabel(l.stream, name)
+	})
 }
 
 // extractLabel sets a label that a parser found. Of several values the first stays, as in Loki.
 func (l *line) extractLabel(name, value string) {
-	if name = l.findParsedName(name); name != "" && (l.demand.isVersion030 || l.getLabel(name) == "") {
+	if name = l.findParsedName(name); name != "" && l.getLabel(name) == "" {
 		l.setLabel(name, value)
 	}
 }
@@ -182,7 +175,7 @@ func (r *lineReader) close() { r.memory.Close() }
 // readLine returns a line that is valid until the next call.
 func (r *lineReader) readLine(row int) *line {
 	if code := r.origins.Codes[row]; int(code) != r.originCode {
-		r.originCode, r.stream = int(code), getStreamLabels(r.origins.Dictionary.Get(code), r.demand.isVersion030)
+		r.originCode, r.stream = int(code), getStreamLabels(r.origins.Dictionary.Get(code))
 		r.neededStream = slices.DeleteFunc(append(r.neededStream[:0], r.stream...), func(label Label) bool {
 			return !r.demand.needsStream && !r.demand.isNamed(label.Name)
 		})
@@ -217,16 +210,7 @@ func (r *lineReader) addAttribute(name, value string) {
 		return
 	}
 	isReserved := func(name string) bool { return name == labelError || hasSortedLabel(r.stream, name) }
-	if !r.demand.isVersion030 {
-		name = findUnusedName(name, func(name string) bool { return isReserved(name) || r.hasLabel(name) })
-	} else {
-		if isRecordField(name) || isReserved(name) {
-			name += collisionSuffix
-		}
-		if r.hasLabel(name) {
-			return
-		}
-	}
+	name = findUnusedName(name, func(name string) bool { return isReserved(name) || r.hasLabel(name) })
 	if name != "" {
 		r.labels = append(r.labels, Label{Name: name, Value: value, Category: CategoryMetadata})
 	}

@@ -101,7 +101,7 @@ func (e *Engine) CountEntries(
 	ctx context.Context, snapshot catalog.Snapshot, logQuery string, times model.TimeRange,
 ) (entryCount int, err error) {
 	length := time.Duration(min(uint64(times.End-times.Start), uint64(syntax.MaxRange)))
-	aggregation, err := syntax.Grammar{}.ParseRangeAggregation(
+	aggregation, err := syntax.ParseRangeAggregation(
 		fmt.Sprintf("count_over_time((%s\n) | drop %s [%s])", logQuery, labelError, length))
 	if err != nil {
 		return 0, err

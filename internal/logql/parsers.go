@@ -128,7 +128,7 @@ func cutAtSpace(text string) (token, remaining string) {
 var apostropheUnescaper = strings.NewReplacer(`\\`, `\\`, `\'`, `'`)
 
 // cutQuoted returns the value of the double-quoted string that text starts with.
-func cutQuoted(text string, isVersion030 bool) (value, remaining string, isValid bool) {
+func cutQuoted(text string) (value, remaining string, isValid bool) {
 	for index := 1; index < len(text); index++ {
 		switch text[index] {
 		case '\\':
@@ -136,8 +136,7 @@ func cutQuoted(text string, isVersion030 bool) (value, remaining string, isValid
 		case '"':
 			value, err := strconv.Unquote(text[:index+1])
 			// Go's syntax lacks JSON's \/ and surrogate pairs, and both lack \'.
-			if err != nil && (isVersion030 ||
-				json.Unmarshal([]byte(apostropheUnescaper.Replace(text[:index+1])), &value) != nil) {
+			if err != nil && json.Unmarshal([]byte(apostropheUnescaper.Replace(text[:index+1])), &value) != nil {
 				value = text[1:index]
 			}
 			return value, text[index+1:], true
@@ -147,7 +146,7 @@ func cutQuoted(text string, isVersion030 bool) (value, remaining string, isValid
 }
 
 // visitLogfmt calls visit with each key and value. It skips a malformed pair, or stops at it if isStrict.
-func visitLogfmt(text string, isStrict, isVersion030 bool, visit func(key, value string)) (isValid bool) {
+func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isValid bool) {
 	isValid = true
 	for fieldCount := 0; fieldCount < maxParsedFields && (isValid || !isStrict); fieldCount++ {
 		text = strings.TrimLeftFunc(text, isSpace)
@@ -158,7 +157,7 @@ func visitLogfmt(text string, isStrict, isVersion030 bool, visit func(key, value
 		key, value, _ := strings.Cut(token, "=")
 		isPairValid := key != "" && !strings.Contains(key, `"`)
 		if isPairValid && strings.HasPrefix(value, `"`) {
-			value, remaining, isPairValid = cutQuoted(text[len(key)+1:], isVersion030)
+			value, remaining, isPairValid = cutQuoted(text[len(key)+1:])
 		}
 		text, isValid = remaining, isValid && isPairValid
 		if isPairValid {
@@ -170,7 +169,7 @@ func visitLogfmt(text string, isStrict, isVersion030 bool, visit func(key, value
 
 func compileLogfmtParser(parser *syntax.LogfmtParser) stage {
 	return func(l *line) bool {
-		isValid := visitLogfmt(l.text, parser.IsStrict, l.demand.isVersion030, func(key, value string) {
+		isValid := visitLogfmt(l.text, parser.IsStrict, func(key, value string) {
 			if len(parser.Keys) == 0 && (value != "" || parser.KeepsEmpty) {
 				l.extractLabel(normalizeName(key), value)
 			}

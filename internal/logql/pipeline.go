@@ -33,8 +33,8 @@ type pipeline struct {
 	hasParser  bool
 }
 
-func compilePipeline(ctx context.Context, source *syntax.LogQuery, isVersion030 bool) (*pipeline, error) {
-	p := &pipeline{ctx: ctx, demand: demand{names: map[string]bool{}, isVersion030: isVersion030}}
+func compilePipeline(ctx context.Context, source *syntax.LogQuery) (*pipeline, error) {
+	p := &pipeline{ctx: ctx, demand: demand{names: map[string]bool{}}}
 	for _, matcher := range source.Matchers {
 		if values := listAcceptedValues(matcher); matcher.Name == labelService && len(values) > 0 {
 			p.filters = append(p.filters, query.Filter{Field: kernel.FieldService, Op: query.OpIn, Value: values})
@@ -146,9 +146,6 @@ func (p *pipeline) addLineFilter(filter *syntax.LineFilter, hasStoredText bool) 
 
 func (p *pipeline) addBodyFilter(operator, pattern string) {
 	filter := query.Filter{Field: kernel.FieldBody, Op: operator, Value: query.TextFormPattern(pattern)}
-	if p.demand.isVersion030 {
-		filter.Value = pattern
-	}
 	p.filters = append(p.filters, filter)
 }
 
@@ -278,7 +275,7 @@ func (p *pipeline) compileLabelFormat(format *syntax.LabelFormat) (stage, error)
 		hasValues := false // As in Loki, a template does not see the results of the stage's other templates.
 		for index, assignment := range format.Assignments {
 			if !assignment.IsName {
-				if !hasValues || p.demand.isVersion030 {
+				if !hasValues {
 					values, hasValues = collectValues(values, l), true
 				}
 				if value, isValid := templates[index].render(l, values); isValid {

@@ -39,7 +39,7 @@ func (s Steps) GetTime(step int64) int64 { return s.StartNanos + step*s.Interval
 type sampleTask struct {
 	Steps    Steps            // Shifted by the offset.
 	Grouping *syntax.Grouping // Nil keeps all labels.
-	// OuterNames are the labels that the enclosing expressions read. It needs model.Version040.
+	// OuterNames are the labels that the enclosing expressions read.
 	OuterNames []string `cbor:",omitempty"`
 }
 
@@ -67,14 +67,14 @@ func (p *program) addSampleDemand(logPipeline *pipeline) {
 		fieldDemand.addNames(labelLevel)
 		fieldDemand.addNames(p.Samples.OuterNames...)
 		// A parsed name can collide with any structured metadata.
-		fieldDemand.needsMetadata = logPipeline.hasParser && p.IsVersion040
+		fieldDemand.needsMetadata = logPipeline.hasParser
 	}
 }
 
 // toleratesError reports whether a metric query counts a line with an error of errorKind. As in Loki, it does if a
 // parser failed, and the query either examines the error or reads no label that a parser can set.
 func (p *program) toleratesError(fieldDemand *demand, errorKind string) bool {
-	return p.IsVersion040 && strings.HasSuffix(errorKind, "ParserErr") && !p.aggregation.HasUnwrap() &&
+	return strings.HasSuffix(errorKind, "ParserErr") && !p.aggregation.HasUnwrap() &&
 		(fieldDemand.isNamed(labelError) || !fieldDemand.hasLaterNames)
 }
 
@@ -128,7 +128,7 @@ func (p *program) selectSeriesLabels(l *line, unwrapLabel string) []Label {
 	grouping := p.Samples.Grouping
 	set := slices.DeleteFunc(l.labels, func(label Label) bool {
 		return label.Value == "" || label.Name == unwrapLabel ||
-			p.IsVersion040 && label.Category == CategoryMetadata && !l.demand.isNamed(label.Name) ||
+			label.Category == CategoryMetadata && !l.demand.isNamed(label.Name) ||
 			grouping != nil && slices.Contains(grouping.Names, label.Name) == grouping.IsWithout
 	})
 	slices.SortFunc(set, compareLabels)
@@ -153,7 +153,6 @@ func (p *program) aggregateSamples(ctx context.Context, logPipeline *pipeline, s
 	}
 	t, reader := newTable(p.aggregation), newLineReader(ctx, source, &logPipeline.demand)
 	defer reader.close()
-	t.reduction.roundsSquares = !p.IsVersion040
 	var labelSet []byte
 	memory := newGrowingReservation(ctx)
 	defer memory.Close()
@@ -233,11 +232,8 @@ func (e *Engine) evaluateRange(
 	ctx context.Context, snapshot catalog.Snapshot, aggregation *syntax.RangeAggregation, work sampleTask,
 ) (promql.Matrix, error) {
 	work.Steps.StartNanos -= int64(aggregation.Offset)
-	if !isVersion040(snapshot) {
-		work.OuterNames = nil
-	}
 	p := &program{
-		task: task{Text: aggregation.Text, Samples: &work, IsVersion040: isVersion040(snapshot)},
+		task: task{Text: aggregation.Text, Samples: &work},
 		log:  &aggregation.Log, aggregation: aggregation,
 	}
 	request, _, err := p.buildScan(ctx, model.TimeRange{

@@ -31,7 +31,7 @@ var scriptSteps = Steps{StartNanos: 10e9, IntervalNanos: 10e9, Count: 3}
 
 // TestScripts runs testdata/*.txt on a memtable, on a part and on one part per line. The first paragraph of a script
 // has its log lines, as "SECONDS FIELD=VALUE... | BODY". Each other one is a query and the lines of its result. A BODY
-// of "json:VALUE" is not a string. version030.txt runs under an epoch of model.Version030.
+// of "json:VALUE" is not a string.
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
@@ -46,9 +46,6 @@ func TestScripts(t *testing.T) {
 			text := regexp.MustCompile(`(?m)^#.*\n`).ReplaceAllString(string(content), "")
 			paragraphs := strings.Split(strings.TrimSpace(text), "\n\n")
 			epoch := *scantest.Epoch
-			if filepath.Base(path) == "version030.txt" {
-				epoch.ClusterVersion = model.Version030
-			}
 			for layout, store := range storeLines(t, paragraphs[0]) {
 				queries := querytest.NewStoreEngine(store)
 				engine := NewEngine(queries, promquery.NewEngine(queries, promquery.Options{}))

@@ -1,7 +1,6 @@
 package logql
 
 import (
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -93,10 +92,13 @@ func sliceText(start, end int, text string) string {
 }
 
 func alignText(width int, text string, isLeft bool) (string, error) {
+	if width < 0 {
+		return text, nil
+	}
 	return limitGrowth(width, func() string {
 		characters := []rune(text)
-		count := min(max(width, 0), len(characters))
-		padding := strings.Repeat(" ", max(width, 0)-count)
+		count := min(width, len(characters))
+		padding := strings.Repeat(" ", width-count)
 		if isLeft {
 			return string(characters[:count]) + padding
 		}
@@ -121,7 +123,7 @@ var templateFunctions = template.FuncMap{
 	"contains":   func(part, text string) bool { return strings.Contains(text, part) },
 	"hasPrefix":  func(prefix, text string) bool { return strings.HasPrefix(text, prefix) },
 	"hasSuffix":  func(suffix, text string) bool { return strings.HasSuffix(text, suffix) },
-	"default":    func(fallback, text string) string { return cmp.Or(text, fallback) },
+	"default":    selectDefault,
 	"alignLeft":  func(width int, text string) (string, error) { return alignText(width, text, true) },
 	"alignRight": func(width int, text string) (string, error) { return alignText(width, text, false) },
 	"trunc": func(length int, text string) string {
@@ -136,12 +138,12 @@ var templateFunctions = template.FuncMap{
 	"b64enc": func(text string) (string, error) {
 		return limitGrowth(len(text), func() string { return base64.StdEncoding.EncodeToString([]byte(text)) })
 	},
-	"b64dec": func(text string) (string, error) {
-		decodedBytes, err := base64.StdEncoding.DecodeString(text)
+	"b64dec": func(text string) (string, error) { // The padding is optional.
+		decodedBytes, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=\r\n"))
 		return string(decodedBytes), err
 	},
 
-	"int": toInt, "float64": toFloat,
+	"int": func(value any) int { return int(toInt(value)) }, "float64": toFloat,
 	"duration": syntax.UnitSeconds.Parse, "duration_seconds": syntax.UnitSeconds.Parse, "bytes": syntax.UnitBytes.Parse,
 	"add":  newFold(toInt, func(a, b int64) int64 { return a + b }),
 	"addf": newFold(toFloat, func(a, b float64) float64 { return a + b }),
@@ -185,21 +187,6 @@ func compileTemplate(text string, fieldDemand *demand) (*lineTemplate, error) {
 		"regexReplaceAllLiteral": t.newReplacer((*regexp.Regexp).ReplaceAllLiteralString),
 	}
 	maps.Copy(functions, templateFunctions)
-	if !fieldDemand.isVersion030 { // These accept and return what Loki's do.
-		functions["int"], functions["default"] = func(value any) int { return int(toInt(value)) }, selectDefault
-		for name, isLeft := range map[string]bool{"alignLeft": true, "alignRight": false} {
-			functions[name] = func(width int, text string) (string, error) {
-				if width < 0 {
-					return text, nil
-				}
-				return alignText(width, text, isLeft)
-			}
-		}
-		functions["b64dec"] = func(text string) (string, error) { // The padding is optional.
-			decodedBytes, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=\r\n"))
-			return string(decodedBytes), err
-		}
-	}
 	var err error
 	t.template, err = template.New("").Option("missingkey=zero").Funcs(functions).Parse(text)
 	if err == nil {

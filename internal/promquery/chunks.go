@@ -124,9 +124,8 @@ func countChunks(partial []byte) int {
 
 // chunkParser reverses chunkWriter. It reuses its buffers.
 type chunkParser struct {
-	translation *translation
-	targets     []*target
-	families    []*family
+	targets  []*target
+	families []*family
 }
 
 // parseChunks fills chunks, whose length is countChunks(partial). They alias partial.
@@ -136,8 +135,8 @@ func (p *chunkParser) parseChunks(chunks []chunk, partial []byte) error {
 	p.targets, p.families = p.targets[:0], p.families[:0]
 	var times *timeList
 	for index := range chunks {
-		origin, source := readEntry(&reader, &p.targets, p.translation.targets),
-			readEntry(&reader, &p.families, p.translation.families)
+		origin, source := readEntry(&reader, &p.targets, targetCache),
+			readEntry(&reader, &p.families, familyCache)
 		outputNumber := reader.ReadUvarint()
 		if reader.Err() != nil || outputNumber > uint64(len(source.outputs)) {
 			reader.Fail()

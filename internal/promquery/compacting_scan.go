@@ -100,7 +100,7 @@ func (p *compactingPass) readChunks(ctx context.Context, requests []query.ScanRe
 	r, memory := p.reader, admission.NewWorkingAccount(ctx)
 	defer memory.Close()
 	p.compactor = chunkCompactor{hasExemplars: p.kind == reduceToExemplars, indexes: map[compactionKey]int{}}
-	parser := chunkParser{translation: getTranslation(r.isVersion040())}
+	var parser chunkParser
 	var pending []chunk
 	var pendingBytes int
 	compactPending := func() error {

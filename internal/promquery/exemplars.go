@@ -115,7 +115,7 @@ func (f *family) findExemplarOutput(value float64) *output {
 func convertExemplar(data []byte) exemplar.Exemplar {
 	result := exemplar.Exemplar{HasTs: true}
 	// Unlike the keys of a point, Prometheus does not translate those of an exemplar.
-	attributes := currentTranslation.translateAttributes(block.ParseAttributes(data, 7), true)
+	attributes := translateAttributes(block.ParseAttributes(data, 7), true)
 	builder := labels.NewBuilder(labels.New(attributes...))
 	for message := wire.NewMessage(data); message.Next(); {
 		switch message.Tag {

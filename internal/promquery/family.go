@@ -59,13 +59,13 @@ var targetInfoFamily = func() *family {
 	return result
 }()
 
-func (t *translation) translateSeries(data []byte) *family {
-	result := t.newFamily(block.ParseSeries(data))
+func translateSeries(data []byte) *family {
+	result := newFamily(block.ParseSeries(data))
 	result.canHaveMetadataLabels = slices.ContainsFunc(result.labels, func(label labels.Label) bool {
 		return slices.Contains(metadataLabels, label.Name)
 	})
 	for _, label := range result.labels {
-		if (label.Name == instanceLabel || label.Name == jobLabel) && !result.series.RemoteWrite && !t.isVersion030 {
+		if (label.Name == instanceLabel || label.Name == jobLabel) && !result.series.RemoteWrite {
 			result.exportedLabels = append(result.exportedLabels,
 				labels.Label{Name: exportedPrefix + label.Name, Value: label.Value})
 		}
@@ -112,9 +112,9 @@ func (f *family) listExportedLabels(origin *target) (result []labels.Label) {
 	return result
 }
 
-func (t *translation) newFamily(series *block.Series) *family {
+func newFamily(series *block.Series) *family {
 	result := &family{series: series, name: translateMetricName(series),
-		labels: t.translateAttributes(series.Attributes, series.RemoteWrite), isMetadata: t.isMetadata(series)}
+		labels: translateAttributes(series.Attributes, series.RemoteWrite), isMetadata: isMetadata(series)}
 	addOutput := func(newOutput output, suffix string) {
 		newOutput.family, newOutput.name, newOutput.index = result, result.name+suffix, len(result.outputs)
 		result.outputs = append(result.outputs, newOutput)
@@ -152,9 +152,9 @@ func (t *translation) newFamily(series *block.Series) *family {
 }
 
 // isMetadata reports whether series has the schema in which the decoder stores remote write's metadata.
-func (t *translation) isMetadata(series *block.Series) bool {
-	return series.RemoteWrite && series.Name == otlp.MetadataSeriesName && (t.isVersion030 ||
-		series.Kind == block.Gauge && len(series.Attributes) == 1 && series.Attributes[0].Key == otlp.MetadataFamilyLabel)
+func isMetadata(series *block.Series) bool {
+	return series.RemoteWrite && series.Name == otlp.MetadataSeriesName &&
+		series.Kind == block.Gauge && len(series.Attributes) == 1 && series.Attributes[0].Key == otlp.MetadataFamilyLabel
 }
 
 // usesStartTimes is false for cumulative OTLP points, as in Prometheus's default configuration.

@@ -65,12 +65,9 @@ func isEmptyLabel(label labels.Label) bool { return label.Value == "" }
 func compareLabelNames(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) }
 
 // formatValue returns the label value of an attribute value, whose bytes it can alias.
-func (t *translation) formatValue(value block.Value) string {
+func formatValue(value block.Value) string {
 	if value.Type == block.String {
 		return toValidUTF8(aliasString(value.Bytes))
-	}
-	if t.isVersion030 {
-		return toValidUTF8(value.String())
 	}
 	converted := pcommon.NewValueEmpty()
 	_ = converted.FromRaw(convertToRaw(value)) // It accepts each of these types.
@@ -108,9 +105,9 @@ func convertToRaw(value block.Value) any {
 // aliasString returns bytes, which must never change, without a copy.
 func aliasString(bytes []byte) string { return unsafe.String(unsafe.SliceData(bytes), len(bytes)) }
 
-func (t *translation) translateKey(key string) string {
+func translateKey(key string) string {
 	//nolint:staticcheck // The deprecated option is Prometheus's default.
-	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true, UnderscoreLabelSanitization: !t.isVersion030}
+	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true, UnderscoreLabelSanitization: true}
 	name, err := namer.Build(key)
 	if err != nil { // The key has no letter or digit.
 		return "key" + strings.Repeat("_", len(key))
@@ -119,15 +116,15 @@ func (t *translation) translateKey(key string) string {
 }
 
 // translateAttributes returns normalized labels, which can alias the values of attributes.
-func (t *translation) translateAttributes(attributes []block.Attribute, keepsKeys bool) []labels.Label {
+func translateAttributes(attributes []block.Attribute, keepsKeys bool) []labels.Label {
 	labelList := make([]labels.Label, 0, len(attributes))
 	for _, attribute := range attributes {
-		labelList = append(labelList, labels.Label{Name: attribute.Key, Value: t.formatValue(attribute.Value)})
+		labelList = append(labelList, labels.Label{Name: attribute.Key, Value: formatValue(attribute.Value)})
 	}
 	if !keepsKeys {
 		slices.SortStableFunc(labelList, compareLabelNames) // The order in which normalizeLabels joins values.
 		for index := range labelList {
-			labelList[index].Name = t.translateKey(labelList[index].Name)
+			labelList[index].Name = translateKey(labelList[index].Name)
 		}
 	}
 	return normalizeLabels(labelList)

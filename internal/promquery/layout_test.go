@@ -68,7 +68,7 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 			continue
 		}
 		var outputs []*output
-		storedFamily := currentTranslation.families.Get(
+		storedFamily := familyCache.Get(
 			source.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
 		for _, o := range storedFamily.outputs {
 			if o.component != componentQuantile {
@@ -83,7 +83,7 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 			outputs = append(outputs, &targetInfoFamily.outputs[0])
 		}
 		for _, o := range outputs {
-			set := o.buildLabels(currentTranslation.targets.Get(source.GetOrigin(row).Resource))
+			set := o.buildLabels(targetCache.Get(source.GetOrigin(row).Resource))
 			if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
 				return !matcher.Matches(set.Get(matcher.Name))
 			}) {

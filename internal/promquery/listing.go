@@ -200,7 +200,7 @@ func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) 
 	}
 	var names stringSet
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget {
-		return &listedTarget{target: s.translateResource(resource, targetLabels)}
+		return &listedTarget{target: translateResource(resource, targetLabels)}
 	})
 	s.visitListedRuns(table, points, func(o *output) {
 		names.add(nameLabel)
@@ -218,7 +218,7 @@ func (s *selector) encodeLabelNames(table *block.RunTable, points *block.Block) 
 			for _, list := range source.listLabelSources(origin.target) {
 				names.addNames(list)
 			}
-			if s.listsTargetInfo(source.family) && !s.isVersion030 {
+			if s.listsTargetInfo(source.family) {
 				for _, list := range targetInfoFamily.listLabelSources(origin.target) {
 					names.addNames(list)
 				}
@@ -237,7 +237,7 @@ func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block)
 	}
 	var values stringSet
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget {
-		return &listedTarget{target: s.translateResource(resource, []string{s.labelName})}
+		return &listedTarget{target: translateResource(resource, []string{s.labelName})}
 	})
 	s.visitListedRuns(table, points, func(o *output) {
 		if !o.family.canTargetHave(s.labelName) {
@@ -247,7 +247,7 @@ func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block)
 			values.add(targetInfo)
 		}
 	}, func(run block.SeriesRun, source *selectedFamily) {
-		listsTargetInfo := s.labelName != nameLabel && s.listsTargetInfo(source.family) && !s.isVersion030
+		listsTargetInfo := s.labelName != nameLabel && s.listsTargetInfo(source.family)
 		if !source.listsTargetLabel && !listsTargetInfo {
 			return
 		}

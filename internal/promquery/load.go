@@ -135,7 +135,7 @@ func (r *Reader) parsePartials(ctx context.Context, partials [][]byte, offsets [
 	chunks, hashes := make([]chunk, offsets[len(partials)]), make([]hashedChunk, offsets[len(partials)])
 	errs := make([]error, r.engine.countChunkPartitions(len(chunks)))
 	runPartitions(ctx, len(partials), len(errs), func(ctx context.Context, partition, first, end int) {
-		parser := chunkParser{translation: getTranslation(r.isVersion040())}
+		var parser chunkParser
 		for partialIndex := first; partialIndex < end; partialIndex++ {
 			admission.YieldOrAbort(ctx)
 			firstIndex, endIndex := offsets[partialIndex], offsets[partialIndex+1]

@@ -90,8 +90,7 @@ func (c *cursor) countValues(run block.SeriesRun) int {
 
 // sampleExtractor converts points to the samples of outputs. Its results are valid until its next call.
 type sampleExtractor struct {
-	points       *pointColumns
-	isVersion030 bool // See translation.
+	points *pointColumns
 
 	times, values, startTimes []int64  // Values are IEEE 754 bits. startTimes is empty if all are zero.
 	rows                      []uint32 // Of each sample of a componentNativeHistogram.
@@ -139,8 +138,6 @@ func (e *sampleExtractor) extractSamples(o *output, run block.SeriesRun) {
 		switch {
 		case o.component == componentTargetInfo:
 			value = 1
-		case e.isVersion030 && flags.getInt(row)&block.FlagNoRecordedValue != 0:
-			value = staleMarker
 		case o.component == componentQuantile: // As in Prometheus, a marker ends only the quantiles that it lists.
 			value, hasValue = findQuantile(e.points.extra.GetRowBytes(int(row)), o.quantile)
 			if flags.getInt(row)&block.FlagNoRecordedValue != 0 {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -59,18 +58,15 @@ func markBucketDecreases(points *block.Block) *block.Block {
 type digestEncoder struct {
 	extractor sampleExtractor
 	decreases *block.Column
-	// rejectsMarkers is set if the coordinator can be of release 0.3.0, which knows no segment without samples.
-	rejectsMarkers bool
-	times          []int64
-	samples        floatBits // By output, then by time.
-	segments       []byte
+	times     []int64
+	samples   floatBits // By output, then by time.
+	segments  []byte
 }
 
 // encodeDigests returns a chunk for each run that has a sample. That of a run without a digest has no segments.
 func (s *selector) encodeDigests(table *block.RunTable, points *block.Block) []byte {
 	writer, e := newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
 	e.decreases = markBucketDecreases(points).FindColumn(columnBucketDecrease, block.Int)
-	e.rejectsMarkers, e.extractor.isVersion030 = s.isVersion030, s.isVersion030
 	var payload, outputIndexes []byte
 	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		e.segments, outputIndexes = slices.Grow(e.segments[:0], 32*len(metricFamily.matching)), outputIndexes[:0]
@@ -99,7 +95,7 @@ func (e *digestEncoder) appendSegments(run block.SeriesRun, metricFamily *select
 	if e.appendWholeHistogram(run, outputs) {
 		return true
 	}
-	if !e.extractOutputs(run, outputs) || (e.rejectsMarkers && slices.Contains(e.samples, int64(otlp.StaleNaN))) {
+	if !e.extractOutputs(run, outputs) {
 		return false
 	}
 	count, isSplit := len(e.times), mayBeInterleaved(e.times)

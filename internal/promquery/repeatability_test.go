@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -37,21 +36,14 @@ func TestTiesOverASubqueryAreRepeatable(t *testing.T) {
 	}
 }
 
-func TestSummaryMarkerFollowsTheRuleOfItsEpoch(t *testing.T) {
+func TestSummaryMarkerEndsOnlyItsQuantiles(t *testing.T) {
 	quantiles := wire.AppendDelimitedField(nil, 6, wire.AppendFixed64Field(nil, 1, 0))
 	engine := newRowEngine([]blocktest.Row{
 		{"time": int(1e9), "name": "m", "kind": block.Summary, "count": 1, block.ColumnExtra: quantiles},
 		{"time": int(2e9), "name": "m", "kind": block.Summary, block.ColumnFlags: block.FlagNoRecordedValue},
 	})
-	for version, expected := range map[model.ClusterVersion]string{
-		model.Version030: "", model.Version040: "{} => 1 @[2000]",
-	} {
-		reader := newTestReader(engine)
-		epoch := *reader.snapshot.Epoch
-		epoch.ClusterVersion, reader.snapshot.Epoch = version, &epoch
-		actual, _, err := reader.Evaluate(t.Context(), "count(m)", Steps{Start: 2000, End: 2000}, 0)
-		if err != nil || actual.String() != expected {
-			t.Errorf("cluster_version=%d: result=%v, error=%v; expected %q", version, actual, err, expected)
-		}
+	actual, _, err := newTestReader(engine).Evaluate(t.Context(), "count(m)", Steps{Start: 2000, End: 2000}, 0)
+	if expected := "{} => 1 @[2000]"; err != nil || actual.String() != expected {
+		t.Errorf("result=%v, error=%v; expected %q", actual, err, expected)
 	}
 }

@@ -43,7 +43,7 @@ type selectorArgument struct {
 	Matchers     []encodedMatcher
 	Reduction    reduction
 	LabelName    string // With reduceToLabelValues.
-	IsVersion040 bool   `cbor:",omitempty"` // See translation.isVersion030.
+	IsVersion040 bool   `cbor:",omitempty"` // Always true. A node of release 0.4.0 otherwise uses older rules.
 }
 
 type encodedMatcher struct {
@@ -55,7 +55,7 @@ type encodedMatcher struct {
 func (r *Reader) newScanRequests(
 	selectors [][]*labels.Matcher, startMillis, endMillis int64, argument selectorArgument,
 ) []query.ScanRequest {
-	selectors, argument.IsVersion040 = splitTargetInfo(selectors, argument.Reduction), r.isVersion040()
+	selectors, argument.IsVersion040 = splitTargetInfo(selectors, argument.Reduction), true
 	requests := make([]query.ScanRequest, len(selectors))
 	for index, matchers := range selectors {
 		argument.Matchers = nil

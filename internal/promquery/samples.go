@@ -21,7 +21,7 @@ const (
 // start times, and then the result of appendHistograms for a native histogram.
 func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []byte {
 	writer := newChunkWriter(table)
-	extractor := sampleExtractor{points: newPointColumns(points), isVersion030: s.isVersion030}
+	extractor := sampleExtractor{points: newPointColumns(points)}
 	var frames pack.FrameWriter
 	var payload []byte
 	var previous block.SeriesRun

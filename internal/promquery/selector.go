@@ -19,8 +19,6 @@ import (
 
 // selector is what the nodes with the data execute for a series selector. It is safe for concurrent use.
 type selector struct {
-	*translation
-
 	reduction    reduction
 	labelName    string // With reduceToLabelValues.
 	matchers     []*labels.Matcher
@@ -40,7 +38,7 @@ func compileSelector(data []byte) (query.Selector, error) {
 	if err := wire.Unmarshal(data, &argument); err != nil {
 		return query.Selector{}, err
 	}
-	s := &selector{translation: getTranslation(argument.IsVersion040), reduction: argument.Reduction,
+	s := &selector{reduction: argument.Reduction,
 		labelName: argument.LabelName, matchers: make([]*labels.Matcher, len(argument.Matchers))}
 	for index, matcher := range argument.Matchers {
 		var err error
@@ -82,7 +80,7 @@ func findRequiredValue(matchers []*labels.Matcher, name string) string {
 
 // getFamily returns the family that s reads for an encoded series.
 func (s *selector) getFamily(encodedSeries []byte) *family {
-	result := s.families.Get(encodedSeries)
+	result := familyCache.Get(encodedSeries)
 	if s.isTargetInfo && !result.series.RemoteWrite && result.name != targetInfo {
 		return targetInfoFamily
 	}
@@ -198,10 +196,10 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 		return
 	}
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *target {
-		return s.translateResource(resource, s.matchedNames)
+		return translateResource(resource, s.matchedNames)
 	})
 	hasRequiredValue := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) bool {
-		return s.findFirstValue(resource, s.required.Name) == s.required.Value
+		return findFirstValue(resource, s.required.Name) == s.required.Value
 	})
 	const runsPerYield = 128
 	keptRuns, runCount := table.Runs[:0], 0
@@ -213,7 +211,7 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 		}
 		switch {
 		case len(metricFamily.matching) == 0:
-		case metricFamily.family == targetInfoFamily && !s.isVersion030 && !hasInformation.get(run.Resource):
+		case metricFamily.family == targetInfoFamily && !hasInformation.get(run.Resource):
 		case metricFamily.needsRequiredValue && !hasRequiredValue.get(run.Resource):
 		case len(metricFamily.targetMatchers) == 0 || metricFamily.matchTarget(targets.get(run.Resource)):
 			keptRuns = append(keptRuns, run)

@@ -30,8 +30,6 @@ var targetLabels = append([]string{jobLabel, instanceLabel}, promotedLabels...)
 // target is the Prometheus form of an OTLP Resource. Each list of labels is sorted by name. The source and the scope
 // of a point have no labels, so a series stays one series when they change.
 type target struct {
-	*translation
-
 	identity []labels.Label // job and instance, which override point attributes.
 	promoted []labels.Label // Point attributes override these.
 	// defaultInstance is the instance if that is among promoted, because it only repeats another of them.
@@ -56,7 +54,7 @@ const (
 
 // translateResource returns a target without hashes, which has those of targetLabels that are in names. It aliases
 // resource. It allocates little, because a selector can call it for every host of a part.
-func (t *translation) translateResource(resource []byte, names []string) *target {
+func translateResource(resource []byte, names []string) *target {
 	const expectedCount = 16
 	attributes, foundLabels := make([]block.Attribute, 0, expectedCount), make([]labels.Label, 0, expectedCount)
 	for message := wire.NewMessage(resource); message.Next(); {
@@ -65,7 +63,7 @@ func (t *translation) translateResource(resource []byte, names []string) *target
 			attributes = append(attributes, block.Attribute{Key: aliasString(key), Value: value})
 		}
 	}
-	result := &target{translation: t, resource: resource}
+	result := &target{resource: resource}
 	if slices.ContainsFunc(names, func(name string) bool {
 		name = strings.TrimPrefix(name, exportedPrefix)
 		return name == instanceLabel || name == jobLabel
@@ -78,7 +76,7 @@ func (t *translation) translateResource(resource []byte, names []string) *target
 		for position := 0; index >= 0 && position < len(attributes); position++ {
 			if attributes[position].Key == promotedKeys[index] {
 				foundLabels = append(foundLabels,
-					labels.Label{Name: name, Value: t.formatValue(attributes[position].Value)})
+					labels.Label{Name: name, Value: formatValue(attributes[position].Value)})
 			}
 		}
 	}
@@ -102,14 +100,14 @@ func hasTargetInfo(resource []byte) bool {
 }
 
 // findFirstValue returns the first of the values that are joined in one of promotedLabels, or "".
-func (t *translation) findFirstValue(resource []byte, name string) string {
+func findFirstValue(resource []byte, name string) string {
 	promotedKey := promotedKeys[slices.Index(promotedLabels, name)]
 	for message := wire.NewMessage(resource); message.Next(); {
 		if message.Tag != resourceAttributesField<<3|wire.Delimited {
 			continue
 		}
 		if key, value := block.ParseKeyValue(message.Bytes()); string(key) == promotedKey {
-			if text := t.formatValue(value); text != "" {
+			if text := formatValue(value); text != "" {
 				return text
 			}
 		}
@@ -121,7 +119,7 @@ func (t *translation) findFirstValue(resource []byte, name string) string {
 func (t *target) setIdentity(attributes []block.Attribute) {
 	getText := func(key string) string {
 		if value, exists := block.FindAttribute(attributes, key); exists {
-			return t.formatValue(value)
+			return formatValue(value)
 		}
 		return ""
 	}
@@ -134,8 +132,6 @@ func (t *target) setIdentity(attributes []block.Attribute) {
 		host := toValidUTF8(aliasString(identity.Host))
 		switch { // Without an instance, the series of different hosts could have equal labels.
 		case instance != "" || host == "":
-		case t.isVersion030:
-			instance = host
 		case slices.ContainsFunc(promotedKeys, func(key string) bool { return getText(key) == host }):
 			t.defaultInstance = []labels.Label{{Name: instanceLabel, Value: host}}
 		default:
@@ -152,7 +148,7 @@ func (t *target) setIdentity(attributes []block.Attribute) {
 // listResourceLabels returns the labels of all resource attributes.
 func (t *target) listResourceLabels() []labels.Label {
 	t.translateOnce.Do(func() {
-		t.resourceLabels = t.translateAttributes(block.ParseAttributes(t.resource, resourceAttributesField), false)
+		t.resourceLabels = translateAttributes(block.ParseAttributes(t.resource, resourceAttributesField), false)
 	})
 	return t.resourceLabels
 }

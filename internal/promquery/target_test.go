@@ -51,24 +51,6 @@ func TestDerivedLabelsHideNoPointAttribute(t *testing.T) {
 	}
 }
 
-// A node of release 0.3.0 can execute the scans of such an epoch, and must select the same series.
-func TestEpochOfVersion030HasTheLabelsOfThatRelease(t *testing.T) {
-	reader := newTestReader(newRowEngine([]blocktest.Row{{
-		"time": int(1e9), "name": "m", "value": 1, "host": "a", "resource.k8s.deployment.name": "web",
-		"resource.team": "b", "attr._a": 1e-7, "attr.instance": "C:", "attr.job": "mail",
-	}}))
-	epoch := *reader.snapshot.Epoch
-	epoch.ClusterVersion, reader.snapshot.Epoch = model.Version030, &epoch
-	const expected = `{__name__="m", _a="1e-07", host_name="a", instance="a", job="web", k8s_deployment_name="web"}`
-	actual, _, err := reader.Evaluate(t.Context(), expected, Steps{Start: 1000, End: 1000}, 0)
-	if err != nil || actual.String() != expected+" => 1 @[1000]" {
-		t.Errorf("result=%v, error=%v; expected %s", actual, err, expected)
-	}
-	if values, err := reader.ListLabelValues(t.Context(), Selection{End: 1000}, "team"); err != nil || len(values) > 0 {
-		t.Errorf("values of team=%q, error=%v; expected none", values, err)
-	}
-}
-
 func TestResourceWithOnlyAnIdentityHasNoTargetInfo(t *testing.T) {
 	engine := newRowEngine([]blocktest.Row{
 		{"time": int(1e9), "name": "m", "value": 5, "service": "bare", "resource.service.instance.id": "1"},

@@ -79,7 +79,7 @@ func validateRequest(request *Request) error {
 	}
 }
 
-// findUngroupedStreamField returns a key of kernel.StreamFieldSubstitutes that request has outside GroupBy, or "".
+// findUngroupedStreamField returns one of kernel.StreamFields that request has outside GroupBy, or "".
 func findUngroupedStreamField(request *Request) string {
 	names, filters := slices.Clone(request.Fields), slices.Clone(request.Filter)
 	for _, aggregate := range request.Aggregates {
@@ -89,7 +89,7 @@ func findUngroupedStreamField(request *Request) string {
 		names = append(names, filter.Field)
 	}
 	for _, name := range names {
-		if _, exists := kernel.StreamFieldSubstitutes[name]; exists {
+		if slices.Contains(kernel.StreamFields, name) {
 			return name
 		}
 	}

@@ -99,7 +99,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	if err != nil {
 		return nil, err
 	}
-	program, err := e.compileShape(snapshot, requestShape)
+	program, err := e.compileShape(requestShape)
 	if err != nil {
 		return nil, err
 	}
@@ -143,4 +143,10 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 // RegisterSelector makes compile available as ScanRequest.Selector. Every node registers the same names at startup.
 func (e *Engine) RegisterSelector(name string, compile func(argument []byte) (Selector, error)) {
 	e.executor.RegisterSelector(name, compile)
+}
+
+// compileShape compiles shape so that staleness markers and rows of exemplars are no metric points.
+func (e *Engine) compileShape(shape scan.Shape) (*scan.Program, error) {
+	shape.SelectsRecordedPoints = shape.Signal == model.Metrics
+	return e.executor.Compile(shape)
 }

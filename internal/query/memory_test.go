@@ -65,26 +65,6 @@ func TestOnlyTheSizeOfAPageDecidesOnItsRefusal(t *testing.T) {
 	}
 }
 
-// A coordinator of release 0.3.0 does not read a page in steps, so it would get 400 where this one needs them.
-func TestPageWithinTheLimitNeedsNoSteps(t *testing.T) {
-	const rowCount, rowBytes = 1000, 8000
-	rows := make([]blocktest.Row, rowCount)
-	for number := range rows {
-		rows[number] = blocktest.Row{"time": 1 + number, "attr.id": fmt.Sprint(number, strings.Repeat("x", rowBytes))}
-	}
-	store := scantest.NewStoreAtVersion(model.Version030, []*block.Block{blocktest.Build("tenant", model.Logs, rows...)})
-	engine := NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store})
-	var statistics dispatch.Statistics
-	ctx := dispatch.WithStatistics(startLimitedRead(t, rowCount*rowBytes*3/2), &statistics)
-	_, err := engine.Execute(ctx, memorySnapshot, Request{Signal: model.Logs, End: math.MaxInt64, Limit: rowCount})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if scannedCount := statistics.Get(dispatch.CounterScannedRows); scannedCount > 2*rowCount {
-		t.Errorf("scanned_row_count=%d, expected at most %d", scannedCount, 2*rowCount)
-	}
-}
-
 // The sketches of a page are far larger than its JSON.
 func TestAggregateIsReadInAsManyStepsAsItNeeds(t *testing.T) {
 	const groupCount, rowsPerGroup, limitBytes = 600, 100, 8 << 20
@@ -187,7 +167,7 @@ func TestCachedFirstRowsUseTheEntriesOfTheCurrentPlan(t *testing.T) {
 	c, _ := newLoadedCluster(t, Options{}, 1, newNumberedRow)
 	c.flushAll()
 	engine, snapshot := c.nodes[0].engine, c.seal()
-	program, err := engine.compileShape(snapshot, scan.Shape{Signal: model.Logs})
+	program, err := engine.compileShape(scan.Shape{Signal: model.Logs})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -252,7 +232,7 @@ func TestWildcardStepsGiveTheRowsOfOneTable(t *testing.T) {
 		request := countRequest
 		request.GroupBy = []string{"attr.*", "resource.*"}
 		shape, _ := convertRequest(&request)
-		program, err := engine.compileShape(snapshot, shape)
+		program, err := engine.compileShape(shape)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -96,7 +96,7 @@ func (e *Engine) StreamRows(
 		remainingCount: remainingCount, visit: visit}
 	s.freeBuffers, s.bufferMemory = make(chan []byte, maxSlicesInFlight), admission.NewAccount(ctx)
 	defer s.bufferMemory.Close()
-	s.program, err = e.compileShape(snapshot, requestShape)
+	s.program, err = e.compileShape(requestShape)
 	if err != nil {
 		return err
 	}

@@ -27,25 +27,6 @@ func TestMarkersAndExemplarsAreNoSamples(t *testing.T) {
 	}
 }
 
-func TestOldClusterVersionGetsOnlyShapesOfItsRelease(t *testing.T) {
-	filter := []Filter{{Field: "attr.n", Op: OpNotIn, Value: []any{1, 2}}}
-	shape, err := convertRequest(&Request{
-		Signal: model.Metrics, Filter: filter, Aggregates: []Aggregate{{Op: OpCount, Filter: filter}},
-		GroupBy: []string{"resource_hash"},
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	snapshot := memorySnapshot
-	snapshot.Epoch = new(*snapshot.Epoch)
-	snapshot.Epoch.ClusterVersion = model.Version030
-	program, err := newExampleEngine().compileShape(snapshot, shape)
-	if err != nil || program.SelectsRecordedPoints || len(program.Conditions) != 2 ||
-		len(program.Grouping.Measures[0].Conditions) != 2 || program.Grouping.GroupBy[0] != "scope" {
-		t.Errorf("program=%+v err=%v, expected one condition for each value, and a group by scope", program, err)
-	}
-}
-
 func TestFilterLimitsApplyToAllAggregatesTogether(t *testing.T) {
 	for expected, filter := range map[string][]Filter{
 		"Unicode classes": {{Field: "body", Op: OpRegex, Value: strings.Repeat(`\pL`, 60)}},

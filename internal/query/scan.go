@@ -44,7 +44,7 @@ func (e *Engine) ScanReduced(
 	if request.Columns != nil {
 		columns = slices.Concat(request.Columns, []string{block.ColumnTime, block.ColumnOrigin, block.ColumnSeries})
 	}
-	program, err := e.compileShape(snapshot, scan.Shape{
+	program, err := e.compileShape(scan.Shape{
 		Signal: request.Signal, Conditions: conditions, Columns: columns, Distinct: request.Distinct,
 		Selector: request.Selector, SelectorArgument: request.SelectorArgument,
 		SelectorRegexBytes: request.SelectorRegexBytes,

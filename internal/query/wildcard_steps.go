@@ -18,10 +18,8 @@ import (
 // firstWildcardStepLimit lets one step show that a field has too many values.
 const firstWildcardStepLimit = 2 * kernel.MaxWildcardValues
 
-// canWalkWildcard is false while a node of release 0.3.0, which has no pages of a wildcard, can get a task.
 func (c *coordinator) canWalkWildcard() bool {
-	return c.program.Aggregation != nil && c.program.Aggregation.IsWildcard() && c.distinctSpans == nil &&
-		c.epoch.ClusterVersion >= model.Version040
+	return c.program.Aggregation != nil && c.program.Aggregation.IsWildcard() && c.distinctSpans == nil
 }
 
 // assembleWildcardPage is assemblePage for a wildcard. It reserves the rows in pageMemory.

@@ -195,7 +195,7 @@ func (s *scanner) readDisjunction(depth int) *LabelFilter {
 			if !isKeyword && !s.acceptImplicitConjunction() {
 				break
 			}
-			if isKeyword || s.IsVersion030 {
+			if isKeyword {
 				conditions = append(conditions, s.readComparison(depth))
 			} else { // As in Loki, "a, b or c" is "a and (b or c)".
 				conditions = append(conditions, s.readDisjunction(depth))

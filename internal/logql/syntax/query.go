@@ -35,15 +35,9 @@ var (
 		by without on ignoring group_left group_right bool and or unless`)
 )
 
-// Grammar selects the rules of a release. The zero value has the current ones.
-type Grammar struct {
-	// IsVersion030 gives a comma or a space between label filters the precedence of "and".
-	IsVersion030 bool
-}
-
 // parseAll calls read, which must consume all of text.
-func parseAll[Result any](grammar Grammar, text string, read func(*scanner) Result) (Result, error) {
-	s := &scanner{Grammar: grammar, text: text}
+func parseAll[Result any](text string, read func(*scanner) Result) (Result, error) {
+	s := &scanner{text: text}
 	if len(text) > maxQueryBytes {
 		s.fail("the query has %d bytes; the limit is %d", len(text), maxQueryBytes)
 	}
@@ -56,20 +50,17 @@ func parseAll[Result any](grammar Grammar, text string, read func(*scanner) Resu
 
 // ParseSelector parses a stream selector without a pipeline.
 func ParseSelector(text string) ([]*labels.Matcher, error) {
-	return parseAll(Grammar{}, text, (*scanner).readSelector)
+	return parseAll(text, (*scanner).readSelector)
 }
 
 // ParseRangeAggregation parses RangeAggregation.Text.
-func (g Grammar) ParseRangeAggregation(text string) (*RangeAggregation, error) {
-	return parseAll(g, text, (*scanner).readRangeAggregation)
+func ParseRangeAggregation(text string) (*RangeAggregation, error) {
+	return parseAll(text, (*scanner).readRangeAggregation)
 }
 
 // Parse parses a log query or a metric query. Errors are CodeInvalidArgument.
-func Parse(text string) (*Query, error) { return Grammar{}.Parse(text) }
-
-// Parse is the function Parse with the rules of g.
-func (g Grammar) Parse(text string) (*Query, error) {
-	return parseAll(g, text, func(s *scanner) *Query {
+func Parse(text string) (*Query, error) {
+	return parseAll(text, func(s *scanner) *Query {
 		if !s.isLogQueryNext() {
 			return s.readMetricQuery()
 		}

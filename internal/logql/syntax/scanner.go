@@ -23,7 +23,6 @@ var (
 
 // scanner reads tokens. After the first error it is at the end of the text, so every loop ends.
 type scanner struct {
-	Grammar
 	text     string
 	position int
 	err      error

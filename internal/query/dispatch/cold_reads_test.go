@@ -28,7 +28,7 @@ type coldCluster struct {
 	message   string // Of the failures.
 	// If recoveryTime is not zero, calls end at reportTime or later, and fail only before recoveryTime.
 	reportTime, recoveryTime time.Time
-	isRelease030             bool // The nodes lack ProbeMethod.
+	failsProbes              bool
 }
 
 func (c *coldCluster) State() *catalog.State { return c.state }
@@ -36,7 +36,7 @@ func (c *coldCluster) Self() model.Peer      { return model.Peer{} }
 
 func (c *coldCluster) Call(_ context.Context, to model.Peer, _ rpc.Lane, method string, _ []byte) ([]byte, error) {
 	if method == ProbeMethod {
-		if c.failures[to.ID-1] != "" || c.isRelease030 {
+		if c.failures[to.ID-1] != "" || c.failsProbes {
 			return nil, model.Errorf(model.CodeUnavailable, "injected failure of a probe")
 		}
 		return nil, nil
@@ -183,7 +183,7 @@ func TestRetryOfAColdReadAvoidsNodesWithoutTheBucket(t *testing.T) {
 				model.CodeUnavailable, model.CodeUnavailable, model.CodeUnavailable, "")
 			work.Units, c.callDelay, dispatcher.options.HedgeDelay = work.Units[index:][:1], 1050*time.Millisecond, time.Second
 			c.message = "all recent requests to the object store have failed"
-			c.isRelease030 = true
+			c.failsProbes = true
 			if _, err := dispatcher.Dispatch(t.Context(), work, nil); err == nil {
 				continue
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// ProbeMethod takes the model.CopyID of an object, and succeeds if the node can read it. Release 0.3.0 lacks it.
+// ProbeMethod takes the model.CopyID of an object, and succeeds if the node can read it.
 const ProbeMethod = "query.probe_object.v1"
 
 const (

@@ -29,7 +29,7 @@ type Task struct {
 	Ranges []model.TimeRange `cbor:"4,keyasint"` // Sorted and disjoint. Only KindAggregate has more than one.
 	Shape  []byte            `cbor:"5,keyasint"`
 	Page   kernel.Page       `cbor:"6,keyasint"`
-	// Release 0.3.0 ignores these two options of a scan.
+	// The options of a scan.
 	ResponseBytes int64 `cbor:"7,keyasint,omitempty"` // If positive, the size at which it starts no further chunk.
 	IsSerial      bool  `cbor:"8,keyasint,omitempty"` // It reads one chunk at a time.
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// StreamFieldSubstitutes has the fields of metrics that need model.Version040, each with the closest one that does not.
-var StreamFieldSubstitutes = map[string]string{resourceHashField.name: "scope", resetTimeField.name: "start_time"}
+// StreamFields are the fields of metrics that only group_by accepts.
+var StreamFields = []string{resourceHashField.name, resetTimeField.name}
 
 // The field names that other packages treat specially.
 const (

@@ -32,13 +32,13 @@ const (
 )
 
 // Condition is a filter with typed literals: any number of them for OpIn, and one for the other operators.
-// From model.Version040, OpNotEqual can have several, and matches a value that equals none.
+// OpNotEqual can have several, and matches a value that equals none.
 type Condition struct {
 	Field    string
 	Op       string
 	Literals []block.Value
 	// MatchesTextForm applies OpContains or OpRegex to a boolean, an array or a map as a whole, in the form of
-	// block.Value.AppendText. It needs model.Version040.
+	// block.Value.AppendText.
 	MatchesTextForm bool `cbor:",omitempty"`
 }
 

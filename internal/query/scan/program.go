@@ -25,9 +25,8 @@ type Shape struct {
 	Columns          []string           `cbor:",omitempty"`
 	Distinct         bool               `cbor:",omitempty"`
 	// SelectsRecordedPoints gives staleness markers no values, and omits from an aggregate the rows that are no points.
-	// It needs model.Version040.
 	SelectsRecordedPoints bool `cbor:",omitempty"`
-	// SelectorRegexBytes is the memory of the regular expressions in SelectorArgument. Release 0.3.0 ignores it.
+	// SelectorRegexBytes is the memory of the regular expressions in SelectorArgument.
 	SelectorRegexBytes int64 `cbor:",omitempty"`
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -70,14 +69,7 @@ func (w *worker) computeRecords(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	collector := recordCollector{
-		selection: w.Page.NewRecordSelection(), memory: w.memory, overheadBytes: int64(unsafe.Sizeof(kernel.Record{})),
-	}
-	// A coordinator of release 0.3.0 reads no page in steps, so the limit must apply only to what that release counts.
-	isVersion030 := w.executor.options.Catalog.State().GetClusterVersion() < model.Version040
-	if isVersion030 {
-		collector.overheadBytes = 0
-	}
+	collector := recordCollector{selection: w.Page.NewRecordSelection(), memory: w.memory}
 	err = w.forEachChunk(ctx, chunks, func(ctx context.Context, evaluator *kernel.Evaluator, c *chunk) error {
 		return w.collectRecords(ctx, evaluator, c, &collector)
 	})
@@ -85,9 +77,7 @@ func (w *worker) computeRecords(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	collector.releaseEvicted()
-	if isVersion030 { // The payload is a copy.
-		w.memory.AddAllocated(collector.reservedBytes)
-	} else if err := w.memory.Reserve(collector.reservedBytes); err != nil {
+	if err := w.memory.Reserve(collector.reservedBytes); err != nil { // The payload is a copy.
 		return nil, err
 	}
 	return EncodeRecords(collector.selection.List()), nil
@@ -101,13 +91,12 @@ type recordCollector struct {
 	mutex         sync.Mutex
 	selection     *kernel.Selection[kernel.Record]
 	memory        *admission.Account
-	overheadBytes int64 // Per record.
 	reservedBytes int64
 	selectedBytes int64 // At the last releaseEvicted.
 }
 
 func (c *recordCollector) measureRecord(r kernel.Record) int64 {
-	return c.overheadBytes + int64(len(r.Key)+len(r.Encoded))
+	return int64(unsafe.Sizeof(kernel.Record{})) + int64(len(r.Key)+len(r.Encoded))
 }
 
 func (c *recordCollector) addRecords(records []kernel.Record) error {

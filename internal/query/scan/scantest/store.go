@@ -31,14 +31,11 @@ type Store struct {
 
 // NewStore returns a Store without parts.
 func NewStore(memtables []*block.Block) *Store {
-	return NewStoreAtVersion(model.MaxClusterVersion, memtables)
-}
-
-// NewStoreAtVersion is NewStore for a cluster of the given version.
-func NewStoreAtVersion(version model.ClusterVersion, memtables []*block.Block) *Store {
 	s := &Store{state: catalog.NewState()}
 	for _, command := range []catalog.Command{
-		{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, ClusterVersion: version}},
+		{Initialize: &catalog.InitializeCommand{
+			Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, ClusterVersion: model.MaxClusterVersion,
+		}},
 		{RegisterNode: &catalog.Node{
 			Peer: s.Self(), Name: "memory", Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
 		}},
