@@ -25,7 +25,7 @@ func TestSteadySeriesHaveNoWorseInterval(t *testing.T) {
 			onset := 1 + random.IntN(len(series)-1)
 			before := series.Sum(Interval{random.IntN(onset), onset})
 			after := series.Sum(Interval{onset, onset + 1 + random.IntN(len(series)-onset)})
-			effect := test.computeEffect(before.GetLevel(), after.GetLevel())
+			effect := test.ComputeEffect(before.GetLevel(), after.GetLevel())
 			if before.Weight > 0 && after.Weight > 0 && effect > minEffect {
 				t.Fatalf("test=%+v: the steady series=%v has effect=%v at onset=%d", test, series, effect, onset)
 			}

@@ -21,6 +21,8 @@ const (
 	minOpenBaseline, minSingleCellBaseline = time.Minute, 5 * time.Minute
 	// minEffect is the effect below which a change is not examined.
 	minEffect = 0.4
+	// minExaminedZ is the z-score under sampling noise below which a change is not examined.
+	minExaminedZ = 2.3
 	// minIncidentEffect is that of an earlier incident, and maxIncidents the number that a baseline excludes.
 	minIncidentEffect, maxIncidents = 2, 3
 	// maxCyclicFailureShare is the rise of a share of failures from which no daily cycle accounts for it.
@@ -50,6 +52,14 @@ type Shift struct {
 	HasOnset bool `cbor:"10,keyasint,omitzero"`
 	// FirstAdjacentCell starts the data that precedes Cells without a gap.
 	FirstAdjacentCell int `cbor:"11,keyasint,omitzero"`
+	// Evidence is the natural logarithm of the Bayes factor of a fault over all harmless hypotheses.
+	Evidence float64 `cbor:"12,keyasint,omitzero"`
+	// OnsetCells has the onset with a probability of about 90%. For a ramp, they reach from its start to Cells.First.
+	OnsetCells Interval `cbor:"13,keyasint,omitzero"`
+	// IsGradual means that the level has changed over many minutes.
+	IsGradual bool `cbor:"14,keyasint,omitzero"`
+	// CanBeBurst means that the most likely harmless hypothesis is a burst, so that Evidence grows if the shift lasts.
+	CanBeBurst bool `cbor:"15,keyasint,omitzero"`
 	// MaxIdleDuration is set if the data ends with an ongoing shift. After a longer time without data, the series has
 	// stopped, unless its records are late.
 	MaxIdleDuration time.Duration `cbor:"-"`
@@ -130,12 +140,6 @@ func (t *Timeline) compareWithEarlierCells(series Series, test *Test, onset int)
 	return shift
 }
 
-// GetAgeFactor returns the factor of the threshold of a shift that began age ago. Normal levels drift, so it rises by a
-// quarter for each doubling of age beyond minLookback.
-func GetAgeFactor(age time.Duration) float64 {
-	return 1 + math.Log2(max(age.Seconds()/minLookback.Seconds(), 1))/4
-}
-
 // findEndedShift returns the shift from which series has recovered after the cell minEnd, wherever it began.
 func (t *Timeline) findEndedShift(series Series, test *Test, minEnd, incidentCount int) Shift {
 	recovery := findLastStep(series, test.invert())
@@ -201,7 +205,7 @@ func findLastStep(series Series, test *Test) (onset int) {
 				before, beforeCount = before.add(getSample(first)), beforeCount+1
 			}
 		}
-		if beforeCount == 0 || test.computeEffect(before.GetLevel(), after.GetLevel()) < minEffect {
+		if beforeCount == 0 || test.ComputeEffect(before.GetLevel(), after.GetLevel()) < minEffect {
 			continue
 		}
 		difference := after.GetLevel() - before.GetLevel()
@@ -227,7 +231,7 @@ func (t *Timeline) skipRecoveries(series Series, test *Test, onset int) int {
 	for {
 		pause := findMaxExcess(series, inverse, Interval{onset, len(series)}, threshold)
 		healthy, relapse := series.Sum(pause), series.Sum(Interval{pause.End, len(series)})
-		if t.GetDuration(pause) < minPauseDuration || test.computeEffect(healthy.GetLevel(), relapse.GetLevel()) < 1 ||
+		if t.GetDuration(pause) < minPauseDuration || test.ComputeEffect(healthy.GetLevel(), relapse.GetLevel()) < 1 ||
 			test.computeDeviance(healthy, relapse) < DefaultMinZ*DefaultMinZ {
 			return onset
 		}
@@ -243,7 +247,7 @@ func (t *Timeline) isDailyPattern(series Series, test *Test, shift *Shift) bool 
 	dayBefore := t.GetTimes(shift.Cells).End - int64(24*time.Hour)
 	cell := t.FindCell(Interval{0, shift.Cells.First}, dayBefore)
 	return t.GetDuration(shift.Cells) > minLookback && cell < shift.Cells.First && t.Cells[cell].Contains(dayBefore) &&
-		series[cell].Weight > 0 && test.computeEffect(series[cell].GetLevel(), shift.Current) < 1
+		series[cell].Weight > 0 && test.ComputeEffect(series[cell].GetLevel(), shift.Current) < 1
 }
 
 func (t *Timeline) compareWindows(series Series, test *Test, baseline, current Interval) Shift {
@@ -304,9 +308,9 @@ func (t *Timeline) findRecovery(series Series, test *Test, baseline Sample, cell
 	const minCoreEffect, minRemainderZ = 5, 4
 	core := findMaxExcess(series, test, cells, test.getBoundary(baseline.GetLevel(), series.Sum(cells).GetLevel()))
 	remainder := series.Sum(Interval{core.End, end})
-	if core.First == core.End || test.computeEffect(baseline.GetLevel(), series.Sum(core).GetLevel()) < minCoreEffect ||
+	if core.First == core.End || test.ComputeEffect(baseline.GetLevel(), series.Sum(core).GetLevel()) < minCoreEffect ||
 		!t.hasRecovered(series, test, core, end) ||
-		test.computeEffect(baseline.GetLevel(), remainder.GetLevel()) >= 1 && test.hasZ(baseline, remainder, minRemainderZ) {
+		test.ComputeEffect(baseline.GetLevel(), remainder.GetLevel()) >= 1 && test.hasZ(baseline, remainder, minRemainderZ) {
 		return cells.End
 	}
 	return core.End
@@ -327,7 +331,7 @@ func (t *Timeline) findHealthyCells(
 	outage := total.subtract(healthy)
 	if t.GetDuration(cells) < minHealthyDuration || outage.Weight < minOutageShare*total.Weight ||
 		outage.GetLevel() < current.GetLevel()/4 || !test.hasZ(healthy, outage, DefaultMinZ) ||
-		test.computeEffect(healthy.GetLevel(), outage.GetLevel()) < 1 {
+		test.ComputeEffect(healthy.GetLevel(), outage.GetLevel()) < 1 {
 		return Interval{}, false
 	}
 	// The cells are a pause of chronic failures if those have also filled the time before them, unless their share
@@ -391,14 +395,16 @@ func (t *Timeline) HasDataBefore(series Series, cell int) bool {
 func (t *Timeline) measureCells(series Series, test *Test, baseline, cells Interval) Shift {
 	before, after := series.Sum(baseline), series.Sum(cells)
 	shift := Shift{Cells: cells, BaselineCells: baseline, Baseline: before.GetLevel(), Current: after.GetLevel()}
-	effect := test.computeEffect(shift.Baseline, shift.Current)
+	effect := test.ComputeEffect(shift.Baseline, shift.Current)
 	if before.Weight == 0 || after.Weight == 0 || effect <= 0 {
 		return shift
 	}
 	// A shift must also exceed burstLevel, the baseline's worst burst of the same length, by half of the margin.
 	burstLevel := t.findWorstLevel(series, test, baseline, t.GetDuration(cells), after.Weight/2)
-	shift.Effect = max(0, min(effect, 2*test.computeEffect(burstLevel, shift.Current)))
+	shift.Effect = max(0, min(effect, 2*test.ComputeEffect(burstLevel, shift.Current)))
 	shift.Z = test.computeZ(series, baseline, cells)
+	shift.Evidence = 15*math.Log1p(shift.Z*shift.Z/30) - math.Log1p(shift.Z) - 1
+	shift.OnsetCells = Interval{cells.First, cells.First + 1}
 	shift.Strength = min(shift.Effect, shift.Z/cmp.Or(test.MinZ, DefaultMinZ))
 	return shift
 }
@@ -470,7 +476,7 @@ func (t *Timeline) removeIncidents(series Series, test *Test, baseline Interval)
 		incident := series.Sum(cells)
 		remainder := total.subtract(incident)
 		if t.GetDuration(cells) < minIncidentDuration || t.GetDuration(baseline)-t.GetDuration(cells) < 2*time.Minute ||
-			test.computeEffect(remainder.GetLevel(), incident.GetLevel()) < minIncidentEffect ||
+			test.ComputeEffect(remainder.GetLevel(), incident.GetLevel()) < minIncidentEffect ||
 			!test.hasZ(remainder, incident, DefaultMinZ) ||
 			// A periodic job shifts only a part of the cells.
 			4*countShiftedCells(series, test, cells, remainder.GetLevel()) <= 3*series.CountCells(cells) {

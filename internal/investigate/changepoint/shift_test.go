@@ -32,7 +32,7 @@ func generateFailures(phases []phase) (timeline Timeline, series Series) {
 	return timeline, series
 }
 
-func TestFindShift(t *testing.T) {
+func TestScan(t *testing.T) {
 	const healthy, faulty = 0.002, 0.3
 	for _, testCase := range []struct {
 		name              string
@@ -61,7 +61,7 @@ func TestFindShift(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			timeline, series := generateFailures(testCase.phases)
 			timeline.CurrentStart, timeline.IsOpen = testCase.currentStart, testCase.isOpen
-			shift := timeline.FindShift(series, Test{Distribution: Binomial, MinRatio: 2, MinDifference: 0.005})
+			shift := timeline.Scan(series, Test{Distribution: Binomial, MinRatio: 2, MinDifference: 0.005})
 			if !shift.IsSignificant() {
 				shift = Shift{}
 			}

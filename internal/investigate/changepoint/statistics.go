@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 )
 
 // Distribution is the sampling noise of a series.
@@ -33,6 +35,16 @@ type Test struct {
 	MinZ          float64 // Zero selects DefaultMinZ.
 	// IsFailureShare means that any sustained lower level is the healthy one, however long a higher one has lasted.
 	IsFailureShare bool
+	// Interval is the time that one observation covers, such as the export interval of a metric. It can be zero.
+	Interval time.Duration
+	// BurstFactor multiplies the usual duration of a harmless burst. Zero selects 1.
+	BurstFactor float64
+	// BurstWeight, if positive, is the least weight of such a burst, however long its records take to arrive.
+	BurstWeight float64
+	// RecurrenceEvidence is the prior log odds of a fault, given that the series has had the same level before.
+	RecurrenceEvidence float64
+	// GradualFactor multiplies the margin of a gradual shift. Zero selects 1.
+	GradualFactor float64
 }
 
 // invert returns the test of a change for the better.
@@ -64,8 +76,8 @@ func (t *Test) getMargin(baseline float64) float64 {
 	return max(margin, minMargin)
 }
 
-// computeEffect returns the change from baseline to level in units of the margin.
-func (t *Test) computeEffect(baseline, level float64) float64 {
+// ComputeEffect returns the change from baseline to level in units of the margin.
+func (t *Test) ComputeEffect(baseline, level float64) float64 {
 	return t.getSign() * (level - baseline) / t.getMargin(baseline)
 }
 
@@ -89,7 +101,7 @@ func (t *Test) getBoundary(first, second float64) float64 {
 		return (first + second) / 2
 	}
 	low = max(low, minRatio*high)
-	return (high - low) / math.Log(high/low)
+	return (high - low) / portable.Log(high/low)
 }
 
 // computeDeviance returns the squared z-score of the difference of two samples, under sampling noise alone.
@@ -117,7 +129,7 @@ func computePoissonDeviance(first, second Sample) (deviance float64) {
 	pooledLevel := first.add(second).GetLevel()
 	for _, sample := range [...]Sample{first, second} {
 		if sample.Sum > 0 {
-			deviance += 2 * sample.Sum * math.Log(sample.GetLevel()/pooledLevel)
+			deviance += float64(2 * sample.Sum * portable.Log(sample.GetLevel()/pooledLevel))
 		}
 	}
 	return max(deviance, 0)
@@ -166,7 +178,7 @@ func (t *Test) computeZ(series Series, baseline, cells Interval) float64 {
 // CompareSamples compares two groups under sampling noise alone. The result has no cells.
 func CompareSamples(baseline, current Sample, test Test) Shift {
 	shift := Shift{Baseline: baseline.GetLevel(), Current: current.GetLevel()}
-	shift.Effect = max(0, test.computeEffect(shift.Baseline, shift.Current))
+	shift.Effect = max(0, test.ComputeEffect(shift.Baseline, shift.Current))
 	shift.Z = math.Sqrt(test.computeDeviance(baseline, current))
 	shift.Strength = min(shift.Effect, shift.Z/cmp.Or(test.MinZ, DefaultMinZ))
 	return shift
@@ -187,4 +199,13 @@ func (t *Timeline) EstimateDispersion(series Series, cells Interval, maxDuration
 		}
 	}
 	return pearsonSum / max(blockCount-1, 1)
+}
+
+// computeScore is computeDeviance, but up to a constant factor for Normal, whose variance can be unknown.
+func (t *Test) computeScore(first, second Sample) float64 {
+	if t.Distribution != Normal {
+		return t.computeDeviance(first, second)
+	}
+	difference := first.GetLevel() - second.GetLevel()
+	return difference * difference / (1/first.Weight + 1/second.Weight)
 }

@@ -23,7 +23,7 @@ func (t *Timeline) IsStep(series Series, test Test, shift *Shift) bool {
 	earlier.First = min(earlier.First+1, earlier.End) // The first cell of a series is partial.
 	earlierLevel := t.findWorstLevel(series, &test, earlier, min(t.GetDuration(shift.Cells), stepSideDuration), 0)
 	if t.GetDuration(earlier) < minEarlierDuration ||
-		test.computeEffect(earlierLevel, shift.Current) < minEffectOverEarlier {
+		test.ComputeEffect(earlierLevel, shift.Current) < minEffectOverEarlier {
 		return false
 	}
 	// Either cell can contain the onset, and then has a level between both.
@@ -42,7 +42,7 @@ func (t *Timeline) hasStepAcross(series Series, test *Test, shift *Shift, cell i
 	}
 	first, second := series.Sum(before), series.Sum(after)
 	share := (second.GetLevel() - first.GetLevel()) / (shift.Current - shift.Baseline)
-	return minShare <= share && share <= maxShare && test.computeEffect(first.GetLevel(), second.GetLevel()) >= minShare &&
+	return minShare <= share && share <= maxShare && test.ComputeEffect(first.GetLevel(), second.GetLevel()) >= minShare &&
 		test.hasZ(first, second, minZ)
 }
 
@@ -95,7 +95,7 @@ func (t *Timeline) IsGradual(series Series, shift *Shift) bool {
 func (t *Timeline) FindLikelyEnd(series Series, test Test, shift *Shift) int64 {
 	cells := findMaxExcess(series, &test, shift.Cells, test.getBoundary(shift.Baseline, shift.Current))
 	if cells.First == cells.End ||
-		test.computeEffect(shift.Baseline, series.Sum(Interval{cells.End, shift.Cells.End}).GetLevel()) >= 1 {
+		test.ComputeEffect(shift.Baseline, series.Sum(Interval{cells.End, shift.Cells.End}).GetLevel()) >= 1 {
 		cells = shift.Cells
 	}
 	return t.GetTimes(cells).End

@@ -26,6 +26,12 @@ type Interval struct {
 	End   int `cbor:"2,keyasint"`
 }
 
+// IsEmpty reports whether i has no cell.
+func (i Interval) IsEmpty() bool { return i.First >= i.End }
+
+// Contains reports whether cell is one of i.
+func (i Interval) Contains(cell int) bool { return i.First <= cell && cell < i.End }
+
 // GetCurrent returns the cells of the current window.
 func (t *Timeline) GetCurrent() Interval { return Interval{t.CurrentStart, len(t.Cells)} }
 

@@ -32,7 +32,8 @@ type Findings struct {
 	Extent   model.TimeRange `cbor:"9,keyasint,omitzero"`
 	HasCalls bool            `cbor:"10,keyasint,omitempty"`
 	// MissingSpans is the time in which spans have stopped although other signals show the usual requests.
-	MissingSpans model.TimeRange `cbor:"11,keyasint,omitzero"`
+	MissingSpans  model.TimeRange `cbor:"11,keyasint,omitzero"`
+	MinDetectable DetectionLimits `cbor:"36,keyasint,omitzero"`
 	// OverflowMetrics has the Name of each health metric with summary.Metric.IsOverflow and a current point.
 	OverflowMetrics []string `cbor:"30,keyasint,omitempty"`
 
@@ -57,6 +58,13 @@ type Findings struct {
 	FailingStops model.TimeRange `cbor:"35,keyasint,omitzero"`
 	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.
 	HasInternalRequests bool `cbor:"32,keyasint,omitempty"`
+}
+
+// DetectionLimits is about the least degradation of all requests that is a symptom if it fills the current window.
+// A limit is zero if either window has no requests.
+type DetectionLimits struct {
+	FailureShare float64 `cbor:"1,keyasint"` // Beyond that of the baseline.
+	LatencyRatio float64 `cbor:"2,keyasint"`
 }
 
 // Input is the rollups of one service on the cells of a Timeline.
@@ -156,6 +164,7 @@ func FindSymptoms(input Input) *Findings {
 	if d.hasRecords(model.Traces) {
 		d.findFastFailures()
 		d.examineSpans()
+		d.measureDetectionLimits()
 		d.measureHarm()
 		d.examineTraffic()
 	} else if d.hasRecords(model.Metrics) {

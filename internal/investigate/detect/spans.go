@@ -453,3 +453,15 @@ func (d *detector) findSlowShareShift(cells []summary.SpanCell) (strongest chang
 	}
 	return strongest
 }
+
+func (d *detector) measureDetectionLimits() {
+	cells, limits := d.Summary.Requests, &d.findings.MinDetectable
+	limits.FailureShare = min(1, d.Timeline.FindDetectionLimit(d.fillSeries(func(cell int) (float64, float64) {
+		return float64(cells[cell].FailureCount), float64(cells[cell].Count)
+	}), failureTest))
+	if limits.FailureShare > 0 {
+		limits.LatencyRatio = math.Exp2(d.Timeline.FindDetectionLimit(d.fillLevels(cells, nil), changepoint.Test{
+			UnitVariance: estimateLevelVariance(cells), MinDifference: summary.LevelsPerOctave * math.Log2(latencyRatio),
+		}) / summary.LevelsPerOctave)
+	}
+}

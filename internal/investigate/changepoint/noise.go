@@ -1,0 +1,113 @@
+package changepoint
+
+import (
+	"math"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/portable"
+)
+
+// noise is the variance of the level of a healthy series that sampling does not account for.
+type noise struct {
+	variance float64 // Of the level of a window of windowSeconds.
+	// windowSeconds is the length at which the history has enough windows. At other lengths the variance is taken to
+	// fall with the square root of the time, which is halfway between independent bursts and a wandering level.
+	windowSeconds float64
+	level         float64 // At which variance was measured.
+	degrees       float64 // Of freedom. They are few if a few windows have most of the variance.
+}
+
+// measureNoise compares the adjacent windows of history, which last up to length. That is the Allan variance, to which
+// neither an earlier step nor a trend adds much.
+func (s *scanner) measureNoise(history Interval, length time.Duration) noise {
+	const minWindowCount = 5
+	length = max(min(length, s.GetDuration(history)/minWindowCount), s.test.Interval, time.Second)
+	result := noise{windowSeconds: length.Seconds()}
+	var later Sample
+	var laterScale, excessSum, scaleSum, levelSum, squareSum, fourthPowerSum float64
+	for window := (Interval{history.End - 1, history.End}); window.First >= history.First; window.First-- {
+		sample, duration := s.sumCells(window), s.GetDuration(window)
+		if duration < length || sample.Weight <= 0 {
+			continue
+		}
+		scale := math.Sqrt(float64(length) / float64(duration))
+		if later.Weight > 0 {
+			inverseWeight, level := 1/sample.Weight+1/later.Weight, sample.add(later).GetLevel()
+			difference, pairScale := sample.GetLevel()-later.GetLevel(), float64(scale*laterScale)
+			// A pair counts by its records per second, and less the more its windows exceed length.
+			weight := pairScale * pairScale / inverseWeight
+			square := float64(weight * difference * difference)
+			excessSum += square - float64(weight*s.test.getUnitVariance(level)*inverseWeight)
+			scaleSum += float64(weight * (scale + laterScale))
+			levelSum += float64(weight * (scale + laterScale) * level)
+			squareSum, fourthPowerSum = squareSum+square, fourthPowerSum+float64(square*square)
+		}
+		later, laterScale, window.End = sample, scale, window.First
+	}
+	if fourthPowerSum > 0 {
+		const normalKurtosis = 3
+		result.variance, result.level = max(excessSum, 0)/scaleSum, levelSum/scaleSum
+		result.degrees = normalKurtosis * squareSum * squareSum / fourthPowerSum / 2 // Adjacent pairs share a window.
+	}
+	return result
+}
+
+// getExcessVariance returns the variance that n adds to the difference between the levels of two windows.
+func (s *scanner) getExcessVariance(n noise, first, second Interval, level float64) float64 {
+	getScale := func(cells Interval) float64 {
+		return math.Sqrt(n.windowSeconds / max(s.GetDuration(cells), s.test.Interval).Seconds())
+	}
+	variance := float64(n.variance * (getScale(first) + getScale(second)))
+	if s.test.Distribution != Normal && variance > 0 { // Events come in clusters, whose number grows with the level.
+		variance = variance * s.test.getUnitVariance(level) / s.test.getUnitVariance(n.level)
+	}
+	return variance
+}
+
+// measureEvidence sets the Z of shift, and its Evidence over the hypothesis that the level has only varied as usual.
+func (s *scanner) measureEvidence(shift *Shift) {
+	before, after := s.sumCells(shift.BaselineCells), s.sumCells(shift.Cells)
+	difference, deviance := after.GetLevel()-before.GetLevel(), s.test.computeDeviance(before, after)
+	if deviance == 0 {
+		return
+	}
+	n := s.measureNoise(s.getHistory(shift.BaselineCells.End), s.GetDuration(shift.Cells))
+	drift := driftShare * s.test.getMargin(shift.Baseline)
+	excess := s.getExcessVariance(n, shift.BaselineCells, shift.Cells, before.add(after).GetLevel()) + float64(drift*drift)
+	variance := difference*difference/deviance + excess
+	squaredZ := difference * difference / variance
+	// Only the excess is estimated, so by Satterthwaite's rule the tails are lighter the more sampling contributes.
+	const maxDegrees = 1e6
+	degrees := min((priorDegrees+n.degrees)*(variance/excess)*(variance/excess), maxDegrees)
+	// The first term is the Student density without a change. The second is that of a change of any size, whose prior
+	// is uniform in the logarithm.
+	shift.Z = math.Sqrt(squaredZ)
+	shift.Evidence = float64((degrees+1)/2*portable.Log(1+squaredZ/degrees)) - portable.Log(1+shift.Z)
+}
+
+// FindDetectionLimit returns about the least change of level that Scan finds if it lasts for the whole current window.
+// It returns 0 if either window has no data.
+func (t *Timeline) FindDetectionLimit(series Series, test Test) float64 {
+	const z = 6 // With the search, that gives the evidence that a scope of about 50 services needs.
+	s := t.acquireScanner(series, test)
+	defer s.release()
+	current := series.trim(t.GetCurrent())
+	history := s.getHistory(t.CurrentStart)
+	if current.IsEmpty() || history.IsEmpty() {
+		return 0
+	}
+	baseline := s.selectRecentCells(history, current)
+	before, after, n := s.sumCells(baseline), s.sumCells(current), s.measureNoise(history, t.GetDuration(current))
+	margin := test.getMargin(before.GetLevel())
+	limit, drift := margin, driftShare*margin
+	for range 6 { // The variance of counts depends on the level that is sought.
+		level := before.GetLevel() + test.getSign()*limit/2
+		if test.Distribution == Binomial {
+			level = min(level, 0.5)
+		}
+		variance := float64(test.getUnitVariance(level)*(1/before.Weight+1/after.Weight)) +
+			s.getExcessVariance(n, baseline, current, level) + float64(drift*drift)
+		limit = max(margin, z*math.Sqrt(max(variance, 0)))
+	}
+	return limit
+}

@@ -1,0 +1,17 @@
+package changepoint
+
+// The decision parameters of the scan.
+const (
+	// driftShare is the standard deviation of the level of a healthy series, however busy, as a share of the margin.
+	driftShare = 0.1
+	// priorDegrees is the weight, in windows, of the assumption that the history shows the usual variance.
+	priorDegrees = 10.0
+	// burstSeconds is the mean duration of a harmless burst that reaches the margin.
+	burstSeconds = 10.0
+	// likeMassShare is the share of the excess of a shift from which another episode is like it.
+	likeMassShare = 0.4
+	// ageGrowth is the growth of the margin of a gradual shift for each doubling of its age.
+	ageGrowth = 0.25
+	// MinEvidence is the Shift.Evidence from which a single series has changed.
+	MinEvidence = 3.0
+)
