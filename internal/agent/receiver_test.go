@@ -439,23 +439,6 @@ func TestRetryKeepsTheSourceThatItHadInAnAgentOfRelease030(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "agent_upgrade_with_new_source_doubles_retries", violation)
 }
 
-func TestRetryAcrossTheUpgradeOfAnAgentIsRecognizedByRelease030(t *testing.T) {
-	h := newHarness(t)
-	h.store.isRelease030 = true
-	retried, next := newLogRequest(1e18+1, ""), newLogRequest(1e18+2, "")
-	retried.Source, next.Source = "tailer", "tailer"
-	h.receiveRequests(retried) // Without a watermark, it takes the route that it had in release 0.3.0.
-	h.deliver()
-	h.reopen()
-	retried.Watermark, retried.HasWatermark, next.Watermark, next.HasWatermark = 7, true, 8, true
-	h.receiveRequests(retried, next)
-	h.deliver()
-	rows := h.listHeaderValues("X-Source-Id", "X-Watermark")
-	if count := len(h.store.listStored()); count != 2 || !slices.Contains(rows, "host/tailer 7") {
-		t.Errorf("stored_count=%d requests=%q, expected 2 and the watermark of the retry", count, rows)
-	}
-}
-
 func TestRejectionByTheAgentHidesNoneByTheStore(t *testing.T) {
 	for _, isLimitRaised := range []bool{false, true} {
 		h := newHarness(t)

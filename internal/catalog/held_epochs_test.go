@@ -25,7 +25,7 @@ func TestFirstSpreadBatchHoldsTheEpochUntilAllLeadersFenceItsTenant(t *testing.T
 }
 
 func TestPlanOmitsTheLogOfAShardWithoutRowsOfTheTenant(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureAtVersion(t, testShardCount, model.Version030)
 	reports := []ShardReport{
 		{Shard: 0, AppliedIndex: 5, UnflushedTenants: NewTenantFilter(testTenant) | NewTenantFilter("other")},
 		{Shard: 1, AppliedIndex: 5, UnflushedTenants: NewTenantFilter("other")},

@@ -17,8 +17,8 @@ type stagedImport struct {
 }
 
 // SplitImport returns the commands that import parts. They must be committed in order, and only the last has an effect.
-func SplitImport(sourceCluster uint64, parts []Part, version model.ClusterVersion) (commands []ImportCommand) {
-	if len(parts) <= maxImportPartCount || version < model.Version040 {
+func SplitImport(sourceCluster uint64, parts []Part) (commands []ImportCommand) {
+	if len(parts) <= maxImportPartCount {
 		return []ImportCommand{{SourceCluster: sourceCluster, Parts: parts}}
 	}
 	stagingID := rand.Uint64() | 1

@@ -9,7 +9,7 @@ import (
 )
 
 func TestEpochHasBoundedRefusalsUntilSendersHaveRetried(t *testing.T) {
-	f, seal := newFixture(t), SealCommand{Elapsed: time.Second}
+	f, seal := newFixtureAtVersion(t, testShardCount, model.Version030), SealCommand{Elapsed: time.Second}
 	for index := range 10 * defaultMaxRefusalKeys {
 		seal.Refusals = append(seal.Refusals, RefusalKey{fmt.Sprint("tenant-", index), model.Logs})
 	}
@@ -32,7 +32,7 @@ func TestEpochHasBoundedRefusalsUntilSendersHaveRetried(t *testing.T) {
 
 func TestGapBetweenSealsIsAnOutageFromVersion040(t *testing.T) {
 	for _, expected := range []bool{false, true} {
-		f := newFixture(t)
+		f := newFixtureAtVersion(t, testShardCount, model.Version030)
 		if expected {
 			f.mustApply(Command{RaiseVersion: &RaiseVersionCommand{}})
 		}

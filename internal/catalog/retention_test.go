@@ -118,7 +118,7 @@ func TestReportsFollowTheRetentionOfTheirTenant(t *testing.T) {
 }
 
 func TestUpgradeExpiresReportsOnlyAfterAGracePeriod(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureAtVersion(t, testShardCount, model.Version030)
 	f.mustApply(Command{SetRetention: &RetentionPolicy{
 		Default: 90 * day, Grace: 7 * day, Tenants: map[string]time.Duration{testTenant: day, "long": 200 * day},
 	}})

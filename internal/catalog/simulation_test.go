@@ -81,7 +81,7 @@ func (s *simulation) sealWithStaleReports(t *rapid.T) {
 	elapsedTime := rapid.SampledFrom([]time.Duration{time.Second, time.Minute, 3 * time.Minute}).Draw(t, "elapsed")
 	command := SealCommand{
 		WallTime: s.getTrueTime() + int64(elapsedTime), Elapsed: elapsedTime, Shards: reports,
-		LacksReports: rapid.Bool().Draw(t, "lacks_reports"),
+		LacksReports: rapid.Bool().Draw(t, "lacks_reports"), ReportedIndex: s.state.GetIndex() + 1,
 	}
 	if rapid.Bool().Draw(t, "has_spread_batch") {
 		command.SpreadTenants = []string{testTenant}

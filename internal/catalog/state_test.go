@@ -31,9 +31,14 @@ func newFixture(reporter failureReporter) *fixture {
 }
 
 func newFixtureWithShards(reporter failureReporter, shardCount int) *fixture {
+	return newFixtureAtVersion(reporter, shardCount, model.MaxClusterVersion)
+}
+
+func newFixtureAtVersion(reporter failureReporter, shardCount int, version model.ClusterVersion) *fixture {
 	f := &fixture{reporter: reporter, state: NewState()}
 	f.mustApply(Command{Initialize: &InitializeCommand{
 		Cluster: Cluster{ID: 1, Secret: []byte("secret"), ShardCount: shardCount}, WallTime: testStartTime,
+		ClusterVersion: version,
 	}})
 	for id := model.NodeID(1); id <= 3; id++ {
 		f.mustApply(Command{RegisterNode: newTestNode(id, fmt.Sprint("node-", uint64(id)))})
@@ -155,8 +160,8 @@ func TestWallClockJumpDoesNotExpireLeasesOrData(t *testing.T) {
 			Seal: &SealCommand{WallTime: testStartTime + int64(10_000*time.Hour), Elapsed: time.Second},
 		})
 	}
-	if advance := time.Duration(f.state.GetRetentionTime() - testStartTime); advance != 11*time.Second {
-		t.Errorf("the retention clock advanced by %s, expected 11s", advance)
+	if advance := time.Duration(f.state.GetRetentionTime() - testStartTime); advance != 10100*time.Millisecond {
+		t.Errorf("the retention clock advanced by %s, expected 10.1s", advance)
 	}
 	if _, err := f.state.GetSnapshot(testTenant, reference); err != nil {
 		t.Error(err)
@@ -184,7 +189,7 @@ func TestInvalidOutputsAreRefused(t *testing.T) {
 }
 
 func TestReplacementTakesOverTheNameAndDropsCopies(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureAtVersion(t, testShardCount, model.Version030)
 	part := f.flushPart()
 	duplicateNode := newTestNode(9, "node-1")
 	duplicateNode.Address = "elsewhere"

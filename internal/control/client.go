@@ -121,7 +121,7 @@ func (c *Client) IsRegistered() bool { return c.registration.Load() != 0 }
 // isFollowing reports whether State has what the leader had at most livenessTimeout ago.
 func (c *Client) isFollowing() bool { return time.Since(*c.feedTime.Load()) < livenessTimeout }
 
-// GetObservations returns those of the leader at the last heartbeat. An older release sends none.
+// GetObservations returns those of the leader at the last heartbeat.
 func (c *Client) GetObservations() catalog.Observations {
 	observations := *c.observations.Load()
 	if local := c.replica.Load(); local != nil && (len(observations.CatalogVoters) == 0 || !c.HasReadLease()) {

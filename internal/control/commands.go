@@ -4,8 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -73,7 +71,7 @@ func (c *Client) CommitArchive(ctx context.Context, inputs []catalog.Part, manif
 
 // ImportParts adds cold parts of an earlier cluster. It returns CodeConflict if sourceCluster was imported before.
 func (c *Client) ImportParts(ctx context.Context, sourceCluster uint64, parts []catalog.Part) error {
-	for _, command := range catalog.SplitImport(sourceCluster, parts, c.state.GetClusterVersion()) {
+	for _, command := range catalog.SplitImport(sourceCluster, parts) {
 		if err := c.commit(ctx, catalog.Command{Import: &command}); err != nil {
 			return err
 		}
@@ -94,44 +92,4 @@ func (c *Client) SetDraining(ctx context.Context, name string, isDraining bool) 
 // RemoveNode removes a drained or lost node from the cluster.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.commit(ctx, catalog.Command{RemoveNode: &catalog.RemoveNodeCommand{Name: name}})
-}
-
-// RaiseVersion finalizes an upgrade: it raises the cluster version to the one that every member supports.
-func (c *Client) RaiseVersion(ctx context.Context) error {
-	if err := c.confirmUpgradedNodes(ctx); err != nil {
-		return err
-	}
-	command, previousVersion := catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}}, c.state.GetClusterVersion()
-	result, err := c.submit(ctx, command)
-	if err == nil && previousVersion < model.Version040 { // Only a command of the new version can have a CopyIDGap.
-		result, err = c.submit(ctx, command)
-	}
-	if err == nil {
-		c.Propagate(ctx, result.Index)
-	}
-	return err
-}
-
-// confirmUpgradedNodes returns CodeConflict unless each upgraded member answers with its registered version. The
-// catalog learns only seconds later that one has stopped for a rollback.
-func (c *Client) confirmUpgradedNodes(ctx context.Context) error {
-	if err := c.Sync(ctx); err != nil {
-		return err
-	}
-	var calls errgroup.Group
-	for _, node := range c.state.ListNodes() {
-		if node.MaxVersion <= c.state.GetClusterVersion() {
-			continue
-		}
-		calls.Go(func() error {
-			version, err := rpc.Invoke[struct{}, model.ClusterVersion](
-				ctx, c.options.Transport, node.Peer, rpc.Control, methodGetMaxVersion, struct{}{})
-			if err != nil || version < node.MaxVersion {
-				return model.Errorf(model.CodeConflict, "node name=%q is down or unreachable, and may have been "+
-					"rolled back; start or remove it", node.Name)
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
 }

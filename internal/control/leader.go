@@ -201,7 +201,6 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 		seal.Shards = append(seal.Shards, report)
 	}
 	l.fenced.completeSeal(seal, l.replica.state.GetShardCount(), now)
-	l.fenced.holdForRegistrations(seal, l.replica.state)
 	seal.RemoveReportFieldsAfter(l.replica.state.GetClusterVersion())
 	l.sealedAt = now
 	clear(l.reports)

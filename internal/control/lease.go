@@ -107,7 +107,7 @@ type nodeIndex struct {
 	Index uint64
 }
 
-// waitThroughLeader asks the leader once whether a node has applied an index. An older release cannot answer.
+// waitThroughLeader asks the leader once whether a node has applied an index.
 func (c *Client) waitThroughLeader(ctx context.Context, request nodeIndex) error {
 	_, err := rpc.Invoke[nodeIndex, struct{}](
 		ctx, c.options.Transport, c.chooseTarget(model.Peer{}), rpc.Control, methodWaitForNode, request)

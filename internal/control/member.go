@@ -58,6 +58,7 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			c.restoreRegistration(ctx, host.GetIncomingPollTime)
 			return nil
 		})
+		c.raiseUnsupportedVersion(ctx)
 		c.completeRegistration(ctx, index)
 		reconciler := reconciler{client: c, host: host, transferableSince: map[model.ShardID]time.Time{}}
 		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
@@ -156,7 +157,7 @@ func (c *Client) explainRetirement(ctx context.Context, host *consensus.Host) er
 func (c *Client) adoptClusterVersion() error {
 	version := c.state.GetClusterVersion()
 	if c.options.SaveClusterVersion != nil {
-		if err := c.options.SaveClusterVersion(version); err != nil {
+		if err := c.options.SaveClusterVersion(max(version, model.MinClusterVersion)); err != nil {
 			c.options.Logger.Warn("the cluster version could not be saved", "cluster_version", version, "error", err)
 		}
 	}
@@ -267,6 +268,8 @@ func (c *Client) describeRegistrationWait() string {
 		return awaited
 	case refusal != nil:
 		return fmt.Sprintf("this node cannot register: %v", *refusal)
+	case c.state.GetCluster().ID != 0 && c.state.GetClusterVersion() < model.MinClusterVersion:
+		return c.describeUnsupportedVersion()
 	case c.getClusterID() != 0:
 		return "this node has not reached a leader of the catalog since its start; that needs two of the catalog's " +
 			"three replicas, and a current address in --join"

@@ -145,10 +145,6 @@ func (c *Client) sendHeartbeats(ctx context.Context, host *consensus.Host) {
 type fencedReports struct {
 	shards        map[model.ShardID]fencedReport
 	spreadTenants map[string]bool // Since the last seal.
-	// The remaining fields are for holdForRegistrations.
-	isRegistering   bool   // The last seal has added a tenant.
-	registeredIndex uint64 // At or after the last such seal, or zero.
-	holdCount       int    // Of the consecutive seals that were held.
 }
 
 type fencedReport struct {
@@ -187,28 +183,5 @@ func (r *fencedReports) completeSeal(seal *catalog.SealCommand, shardCount int, 
 		if index := r.shards[id].catalogIndex; id == 0 || index < seal.ReportedIndex {
 			seal.ReportedIndex = index
 		}
-	}
-}
-
-// holdForRegistrations must follow completeSeal. Before cluster version 4, the catalog does not wait until every leader
-// knows of a new spread sender, so the seals state that reports are lacking. That holds all tenants with a spread
-// sender, and therefore ends after maxHoldCount seals even if new ones keep appearing.
-func (r *fencedReports) holdForRegistrations(seal *catalog.SealCommand, state *catalog.State) {
-	const maxHoldCount = 10
-	if state.GetClusterVersion() >= model.Version040 {
-		return
-	}
-	if r.isRegistering || r.registeredIndex == 0 && state.HasHeldEpochs() { // The previous leader can have held them.
-		r.registeredIndex = state.GetIndex()
-	}
-	isNew := func(tenant string) bool { return !state.HasSpreadSender(tenant) }
-	r.isRegistering = slices.ContainsFunc(seal.SpreadTenants, isNew)
-	// A node of release 0.3.0 reports no catalog index.
-	isPending := r.isRegistering || seal.ReportedIndex != 0 && seal.ReportedIndex < r.registeredIndex
-	if isPending && r.holdCount < maxHoldCount {
-		seal.LacksReports = true
-		r.holdCount++
-	} else {
-		r.holdCount = 0
 	}
 }

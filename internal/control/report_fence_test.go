@@ -3,8 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -142,40 +140,5 @@ func TestCatalogLeaderWithoutFollowersConfirmsNoReport(t *testing.T) {
 	fence.finishHeartbeat(&message, newLeader(source, nil).receiveHeartbeat(message), nil)
 	if index := fence.getShard(0).confirmedIndex; index != 0 {
 		t.Errorf("confirmed_index=%d, expected 0", index)
-	}
-}
-
-func TestFirstSpreadBatchHoldsTheEpochBeforeTheUpgradeIsFinalized(t *testing.T) {
-	state := catalog.NewState()
-	apply := func(command catalog.Command) {
-		if result := state.Apply(state.GetIndex()+1, catalog.EncodeCommand(command)); result.Error != nil {
-			t.Fatal(result.Error)
-		}
-	}
-	apply(catalog.Command{Initialize: &catalog.InitializeCommand{
-		Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, ClusterVersion: model.Version030,
-	}})
-	apply(catalog.Command{RegisterNode: &catalog.Node{Peer: model.Peer{ID: 1}, Name: "a", MaxVersion: model.Version040}})
-	apply(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: {1}}}})
-	apply(catalog.Command{Seal: &catalog.SealCommand{}})
-	var reports fencedReports
-	sealEpoch := func(reportedIndex uint64, tenants ...string) (isHeld bool) {
-		seal := &catalog.SealCommand{SpreadTenants: tenants, ReportedIndex: reportedIndex}
-		reports.holdForRegistrations(seal, state)
-		seal.RemoveReportFieldsAfter(state.GetClusterVersion())
-		apply(catalog.Command{Seal: seal})
-		return state.HasHeldEpochs()
-	}
-	staleIndex := state.GetIndex()
-	actual := []bool{sealEpoch(staleIndex, "a"), sealEpoch(staleIndex)}
-	reports = fencedReports{} // Another node leads.
-	actual = append(actual, sealEpoch(staleIndex), sealEpoch(state.GetIndex(), "a"), sealEpoch(0, "b"), sealEpoch(0))
-	if expected := []bool{true, true, true, false, true, false}; !slices.Equal(actual, expected) {
-		t.Errorf("is_held=%v, expected %v", actual, expected)
-	}
-	for index := 0; sealEpoch(state.GetIndex(), fmt.Sprint("tenant-", index)); index++ {
-		if index > 20 {
-			t.Fatalf("seal_count=%d with new tenants are all held, expected a pause", index)
-		}
 	}
 }

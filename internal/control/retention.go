@@ -23,7 +23,7 @@ func (l *leader) updateRetention(ctx context.Context) {
 	}
 }
 
-// combineRetentions counts a member that has not reported another policy, such as one of 0.3.0, for current.
+// combineRetentions counts a member that has not reported another policy for current.
 func (l *leader) combineRetentions(current catalog.RetentionPolicy) catalog.RetentionPolicy {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -10,8 +10,7 @@ import (
 )
 
 // proposeChecked refuses a command that retires a node which runs or is needed, and proposes any other. The state
-// machine cannot do that alone: it knows neither the catalog's voters nor the newest heartbeats, and has fewer checks
-// before model.Version040.
+// machine cannot do that alone: it knows neither the catalog's voters nor the newest heartbeats.
 func (l *leader) proposeChecked(ctx context.Context, entry []byte) (catalog.Result, error) {
 	state := l.replica.state
 	node, reason := state.FindRetirement(entry)

@@ -20,7 +20,7 @@ type StorageFailures struct {
 	Backup           string         `cbor:"5,keyasint,omitempty"` // The error of the planner's last backup.
 	// HasOtherRetention means that the node's configuration differs from the cluster's retention policy.
 	HasOtherRetention bool             `cbor:"6,keyasint,omitempty"`
-	TierAges          [2]time.Duration `cbor:"7,keyasint"` // The node's tiers.hot and tiers.warm. Zero on a node of 0.3.0.
+	TierAges          [2]time.Duration `cbor:"7,keyasint"` // The node's tiers.hot and tiers.warm.
 	// LacksBucketMajority means that too few nodes were up at the node's last check of its object_store.url.
 	LacksBucketMajority bool `cbor:"8,keyasint,omitempty"`
 }

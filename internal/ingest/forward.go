@@ -17,8 +17,7 @@ const (
 	// appendMethod includes the version of its encodings, which docs/formats/log-entry.md describes.
 	appendMethod          = "ingest.append.v1"
 	maxPooledRequestBytes = 4 << 20
-	// formerSourceShift puts the length of a routedBatch.FormerSource that is a prefix of the source above the flags,
-	// where release 0.3.0 ignores it.
+	// formerSourceShift puts the length of a routedBatch.FormerSource that is a prefix of the source above the flags.
 	formerSourceShift = 7
 )
 

@@ -71,12 +71,8 @@ func (s *Service) listUnreachableNodes() (ids []model.NodeID) {
 	var pings sync.WaitGroup
 	for _, node := range s.options.Catalog.ListNodes() {
 		pings.Go(func() {
-			isReachable := node.Up
-			if node.MaxVersion >= model.Version040 {
-				_, err := s.options.Transport.Call(ctx, node.Peer, rpc.Control, pingMethod, nil)
-				isReachable = err == nil
-			}
-			if mutex.Lock(); !isReachable {
+			_, err := s.options.Transport.Call(ctx, node.Peer, rpc.Control, pingMethod, nil)
+			if mutex.Lock(); err != nil {
 				ids = append(ids, node.ID)
 			}
 			mutex.Unlock()

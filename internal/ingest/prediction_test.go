@@ -33,7 +33,7 @@ func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
 		if err != nil || !batch.IsPredicted {
 			t.Fatalf("source=%q has no predicted route: error=%v", source, err)
 		}
-		if err := batch.verifyRoute(payload, model.Version040); !errors.Is(err, expected) {
+		if err := batch.verifyRoute(payload); !errors.Is(err, expected) {
 			t.Errorf("source=%q: verifyRoute returned error=%v, expected %v", source, err, expected)
 		}
 	}

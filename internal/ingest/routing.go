@@ -3,7 +3,6 @@ package ingest
 import (
 	"context"
 	"math/rand/v2"
-	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -104,19 +103,11 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 			DeliveryID:  rand.Uint64(),
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
-	}
-	if strings.HasPrefix(request.Source, request.FormerSource) ||
-		s.options.Catalog.GetClusterVersion() >= model.Version040 {
-		batch.FormerSource = request.FormerSource
-	}
-	if request.ReceiveTime != 0 && s.options.Catalog.GetClusterVersion() >= model.Version040 {
-		batch.ReceiveTime = request.ReceiveTime
+		FormerSource: request.FormerSource, ReceiveTime: request.ReceiveTime,
 	}
 	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
 	isPredictable := request.Source == "" && !request.IsJSON && batch.Encoding != otlp.EncodingIdentity
-	version := s.options.Catalog.GetClusterVersion()
-	// A leader of release 0.3.0 accepts some wrong predictions.
-	trustsDeclaredSize := canPredict && !needsPayload && batch.canSpread(version) && version >= model.Version040
+	trustsDeclaredSize := canPredict && !needsPayload && batch.canSpread()
 	switch {
 	case isPredictable && canPredict && s.sourceHints.predictSource(request, batch):
 		batch.IsPredicted = true
@@ -125,7 +116,7 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		batch.inspectGzip(shardCount)
 	case trustsDeclaredSize && (batch.isDeclaredSmall() || !s.options.Catalog.HasSpreadSender(request.Tenant)):
 		batch.IsPredicted = true
-	case needsPayload || (batch.canSpread(version) && batch.Encoding != otlp.EncodingIdentity):
+	case needsPayload || (batch.canSpread() && batch.Encoding != otlp.EncodingIdentity):
 		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
 			return nil, err
 		}
@@ -146,9 +137,9 @@ func (b *routedBatch) isUnordered() bool {
 }
 
 // canSpread reports whether the payload of a named source selects its shard. All uses of a batch ID must meet in one
-// shard, so that a reuse is noticed. Release 0.3.0 spreads batches with IDs too.
-func (b *routedBatch) canSpread(version model.ClusterVersion) bool {
-	return !b.Metadata.IsAnonymous && b.isUnordered() && (b.Metadata.BatchID == "" || version < model.Version040)
+// shard, so that a reuse is noticed.
+func (b *routedBatch) canSpread() bool {
+	return !b.Metadata.IsAnonymous && b.isUnordered() && b.Metadata.BatchID == ""
 }
 
 // isLargeRelay reports whether a payload of payloadBytes that starts with prefix is a large batch of a gateway.
@@ -164,17 +155,15 @@ func (b *routedBatch) isDeclaredSmall() bool {
 }
 
 // verifyRoute returns an error if payload has another route than b. It is errMispredictedRoute for a predicted one.
-func (b *routedBatch) verifyRoute(payload []byte, version model.ClusterVersion) error {
+func (b *routedBatch) verifyRoute(payload []byte) error {
 	metadata := &b.Metadata
 	switch {
 	case metadata.IsAnonymous:
 		if b.IsPredicted && otlp.DeriveSource(b.Format, payload) != metadata.Stream.Source {
 			return errMispredictedRoute
 		}
-	case b.IsPredicted && metadata.IsShared != (b.canSpread(version) && b.isLargeRelay(payload, len(payload))):
+	case b.IsPredicted && metadata.IsShared != (b.canSpread() && b.isLargeRelay(payload, len(payload))):
 		return errMispredictedRoute
-	case metadata.IsShared && !b.canSpread(version):
-		return model.Errorf(model.CodeUnavailable, "the receiving node has not reached cluster_version=%d yet", version)
 	}
 	return nil
 }
@@ -233,19 +222,19 @@ func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON
 			}
 			batch.Encoding, batch.Body = otlp.EncodingIdentity, payload
 		}
-		batch.inspect(payload, shardCount, s.options.Catalog.GetClusterVersion())
+		batch.inspect(payload, shardCount)
 		return nil
 	})
 }
 
 // inspect compresses a plain payload, and derives a missing source.
-func (b *routedBatch) inspect(payload []byte, shardCount int, version model.ClusterVersion) {
+func (b *routedBatch) inspect(payload []byte, shardCount int) {
 	stream := &b.Metadata.Stream
 	if b.isCompressible() {
 		b.Encoding, b.Body = otlp.EncodingSnappy, s2.EncodeSnappy(nil, payload)
 	}
 	if stream.Source != "" {
-		if b.canSpread(version) {
+		if b.canSpread() {
 			b.spreadIfRelayed(payload, len(payload), shardCount)
 		}
 		return

@@ -117,7 +117,7 @@ func findFinalRoute(t *testing.T, service *Service, request Request, payload []b
 		if err != nil {
 			t.Fatal(err)
 		}
-		if batch.verifyRoute(payload, service.options.Catalog.GetClusterVersion()) == nil {
+		if batch.verifyRoute(payload) == nil {
 			return batch
 		}
 	}
@@ -126,32 +126,37 @@ func findFinalRoute(t *testing.T, service *Service, request Request, payload []b
 }
 
 func TestNamedBatchHasOneRouteInEveryEncoding(t *testing.T) {
-	for _, version := range []model.ClusterVersion{model.Version030, model.Version040} {
-		service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, version, false)})
-		for _, hosts := range [][]string{{"a"}, {"source", "source"}, {"a", "b"}} {
-			payload := encodeLargeLogs(hosts...)
-			var storedGzip bytes.Buffer
-			writer, _ := gzip.NewWriterLevel(&storedGzip, gzip.NoCompression) // The level is valid.
-			_, _ = writer.Write(payload)                                      // A bytes.Buffer returns no error.
-			_ = writer.Close()
-			for _, batchID := range []string{"", "id"} {
-				isSpread := len(hosts) > 1 && (batchID == "" || version == model.Version030)
-				request := Request{Source: "source", BatchID: batchID, Body: payload}
-				expected := findFinalRoute(t, service, request, payload)
-				for encoding, body := range map[otlp.Encoding][]byte{
-					otlp.EncodingGzip: storedGzip.Bytes(), otlp.EncodingZstd: zstd.EncodeTo(nil, payload),
-				} {
-					request.Encoding, request.Body = encoding, body
-					actual := findFinalRoute(t, service, request, payload)
-					if actual.Shard != expected.Shard || actual.Metadata.IsShared != isSpread {
-						t.Errorf("version=%d hosts=%q batch_id=%q encoding=%s: shard=%d is_shared=%t, expected %d and %t",
-							version, hosts, batchID, encoding, actual.Shard, actual.Metadata.IsShared, expected.Shard,
-							isSpread)
-					}
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version050, false)})
+	for _, hosts := range [][]string{{"a"}, {"source", "source"}, {"a", "b"}} {
+		payload := encodeLargeLogs(hosts...)
+		var storedGzip bytes.Buffer
+		writer, _ := gzip.NewWriterLevel(&storedGzip, gzip.NoCompression) // The level is valid.
+		_, _ = writer.Write(payload)                                      // A bytes.Buffer returns no error.
+		_ = writer.Close()
+		for _, batchID := range []string{"", "id"} {
+			isSpread := len(hosts) > 1 && batchID == ""
+			request := Request{Source: "source", BatchID: batchID, Body: payload}
+			expected := findFinalRoute(t, service, request, payload)
+			for encoding, body := range map[otlp.Encoding][]byte{
+				otlp.EncodingGzip: storedGzip.Bytes(), otlp.EncodingZstd: zstd.EncodeTo(nil, payload),
+			} {
+				request.Encoding, request.Body = encoding, body
+				actual := findFinalRoute(t, service, request, payload)
+				if actual.Shard != expected.Shard || actual.Metadata.IsShared != isSpread {
+					t.Errorf("hosts=%q batch_id=%q encoding=%s: shard=%d is_shared=%t, expected %d and %t",
+						hosts, batchID, encoding, actual.Shard, actual.Metadata.IsShared, expected.Shard,
+						isSpread)
 				}
 			}
 		}
 	}
+}
+
+// findRouteOfRelease030 also spreads a batch with an ID.
+func findRouteOfRelease030(t *testing.T, service *Service, request Request, payload []byte) *routedBatch {
+	batch := findFinalRoute(t, service, request, payload)
+	batch.spreadIfRelayed(payload, len(payload), service.options.Catalog.GetShardCount())
+	return batch
 }
 
 func TestRetryIsLookedUpWhereRelease030StoredIt(t *testing.T) {
@@ -160,7 +165,7 @@ func TestRetryIsLookedUpWhereRelease030StoredIt(t *testing.T) {
 	}
 	payload, upgradedService := encodeLargeLogs("a", "b"), newService(model.Version030, true)
 	request := Request{Source: "gateway", BatchID: "id", Body: payload}
-	original := findFinalRoute(t, newService(model.Version030, false), request, payload)
+	original := findRouteOfRelease030(t, upgradedService, request, payload)
 	retry := findFinalRoute(t, upgradedService, request, payload)
 	if route := upgradedService.findFormerRoute(retry, payload, 1); route == nil || route.Shard != original.Shard {
 		t.Errorf("former_route=%v, expected shard=%d", route, original.Shard)
@@ -182,7 +187,7 @@ func TestRetryWithAWatermarkIsLookedUpWhereItWasSpread(t *testing.T) {
 	}
 	payload := encodeLargeLogs("a", "b")
 	request := Request{Source: "agent", BatchID: "id", Body: payload}
-	original := findFinalRoute(t, newService(newCatalog(t, model.Version030, false)), request, payload)
+	original := findRouteOfRelease030(t, newService(newCatalog(t, model.Version030, false)), request, payload)
 	request.HasWatermark, request.Watermark = true, 1
 	var retry *routedBatch
 	for _, isFinalized := range []bool{false, true} {
@@ -234,19 +239,6 @@ func TestRetryIsLookedUpUnderTheSourceOfRelease020(t *testing.T) {
 			t.Errorf("former_route=%v, expected source=%q", route, expected)
 		}
 	}
-	newClusterService := NewService(Options{
-		Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false),
-	})
-	for index, testCase := range []struct {
-		service  *Service
-		payload  []byte
-		expected bool
-	}{{service, payload, true}, {service, encodeLargeLogs("a"), false}, {newClusterService, payload, false}} {
-		batch := findFinalRoute(t, testCase.service, Request{Sequence: 2, Body: testCase.payload}, testCase.payload)
-		if actual, err := testCase.service.hasFormerUnnamedStream(t.Context(), batch); actual != testCase.expected {
-			t.Errorf("case_index=%d: has_former_stream=%t error=%v, expected %t", index, actual, err, testCase.expected)
-		}
-	}
 }
 
 func TestRetryIsLookedUpOnEveryRouteOfItsFormerSource(t *testing.T) {
@@ -258,20 +250,12 @@ func TestRetryIsLookedUpOnEveryRouteOfItsFormerSource(t *testing.T) {
 		t.Fatal(err)
 	}
 	routes := service.listFormerRoutes(retry, payload, 1)
-	for _, hasWatermark := range []bool{false, true} {
-		request := Request{Source: "agent", BatchID: "id", HasWatermark: hasWatermark, Body: payload}
-		expected := shard.Route{Shard: findFinalRoute(t, service, request, payload).Shard, Source: "agent"}
-		if !slices.Contains(routes, expected) {
-			t.Errorf("has_watermark=%t: former_routes=%v, expected one to be %v", hasWatermark, routes, expected)
+	request := Request{Source: "agent", BatchID: "id", Body: payload}
+	for _, original := range []*routedBatch{
+		findFinalRoute(t, service, request, payload), findRouteOfRelease030(t, service, request, payload),
+	} {
+		if expected := (shard.Route{Shard: original.Shard, Source: "agent"}); !slices.Contains(routes, expected) {
+			t.Errorf("former_routes=%v, expected one to be %v", routes, expected)
 		}
-	}
-}
-
-func TestLeaderOfRelease030GetsNoFormerSourceField(t *testing.T) {
-	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version030, false)})
-	payload := encodeLargeLogs("a")
-	batch := findFinalRoute(t, service, Request{Source: "new", FormerSource: "old", BatchID: "id", Body: payload}, payload)
-	if batch.FormerSource != "" {
-		t.Errorf("former_source=%q is forwarded before cluster version 4", batch.FormerSource)
 	}
 }

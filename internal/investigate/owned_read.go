@@ -70,8 +70,6 @@ type rowsID struct {
 	tenant   string
 	rowCount int64        // Unlike stored, it outlasts flushes and merges.
 	stored   query.RowsID // Set instead of tenant and rowCount if the rollups lack the count.
-	// clusterVersion selects the rules by which a query reads the rows.
-	clusterVersion model.ClusterVersion
 }
 
 func (r reader) identifyRows(
@@ -88,7 +86,6 @@ func (r reader) identifyRows(
 	if err == nil && id == (rowsID{}) {
 		id.stored, err = r.Queries.IdentifyRows(ctx, r.snapshot, signal, services, times)
 	}
-	id.clusterVersion = r.snapshot.Epoch.ClusterVersion
 	return id, err
 }
 

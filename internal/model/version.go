@@ -14,7 +14,7 @@ const (
 
 // The range of versions at which this build can run.
 const (
-	MinClusterVersion = Version030
+	MinClusterVersion = Version040
 	MaxClusterVersion = Version050
 )
 

@@ -55,12 +55,11 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	}
 	r.limitAnonymousClaims(batch)
 	state, header := r.manager.options.Catalog.State(), batch.entry.header
-	version := state.GetClusterVersion()
 	batch.faultDuration = time.Duration(header.ReceiveTime -
 		state.GetNewestEpoch().GetFaultStartTime(header.Stream.Tenant, header.Stream.Signal, header.ReceiveTime))
-	batch.setDelivery(r.manager.clock.getTick(), version)
+	batch.setDelivery(r.manager.clock.getTick())
 	defer r.manager.reportDelivery(header)
-	if batch.Counts.RejectedCount > 0 && version >= model.Version040 {
+	if batch.Counts.RejectedCount > 0 {
 		batch.entry.counts = batch.Counts.getStored()
 	}
 	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: entryBuffers.Get().(*[]byte)}
@@ -323,7 +322,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	leader := a.leader
 	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index,
 		a.countLateRecordsLocked()
-	a.header.IsLate = a.batch.tracksLateness && a.header.LateCount > 0
+	a.header.IsLate = a.header.LateCount > 0
 	proposedAt := time.Now()
 	var delay time.Duration
 	stream := a.table.Streams[a.header.Stream]

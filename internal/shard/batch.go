@@ -78,7 +78,6 @@ type Batch struct {
 	claimHolder *leaderState
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
-	tracksLateness                           bool          // The cluster version has Header.IsLate.
 	faultDuration                            time.Duration // See progress.Delivery.
 }
 
@@ -155,13 +154,13 @@ func (b *Batch) HasRecordAtReceiveTime() bool {
 func (b *Batch) Discard() { b.records.Release() }
 
 // setDelivery completes the header with the delivery time, and with the services or the origins.
-func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
+func (b *Batch) setDelivery(tick progress.Tick) {
 	header := b.entry.header
-	header.Delivery, b.tracksLateness = tick, version >= model.Version040
-	header.IsAnonymous = b.isAnonymous && header.Sequence != 0 && version >= model.Version040
+	header.Delivery = tick
+	header.IsAnonymous = b.isAnonymous && header.Sequence != 0
 	if header.DeclaresStream() {
 		header.Services = b.records.Services
-		if version >= model.Version040 && !header.Times.IsEmpty() {
+		if !header.Times.IsEmpty() {
 			header.ServiceHosts = listServiceHosts(b.records.Records, header.Services)
 		}
 		return
@@ -170,7 +169,7 @@ func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 	if b.entry.payload.Options.Format != otlp.FormatOTLP && b.Counts.SampleCount+b.Counts.HistogramCount == 0 {
 		return
 	}
-	tracksSeries := version >= model.Version040 && b.entry.payload.Options.Format != otlp.FormatOTLP
+	tracksSeries := b.entry.payload.Options.Format != otlp.FormatOTLP
 	delivery := progress.Delivery{
 		ReceiveTime: header.ReceiveTime,
 		Tick:        tick,
@@ -180,11 +179,11 @@ func (b *Batch) setDelivery(tick progress.Tick, version model.ClusterVersion) {
 		IsClosed:    b.closesOrigins,
 
 		FaultDuration:  b.faultDuration,
-		TracksLateness: b.tracksLateness,
+		TracksLateness: true,
 		TracksSeries:   tracksSeries,
 
-		TracksSenders:     version >= model.Version040 && !b.isAnonymous,
-		TracksOTLPScrapes: version >= model.Version040 && !tracksSeries && header.Stream.Signal == model.Metrics,
+		TracksSenders:     !b.isAnonymous,
+		TracksOTLPScrapes: !tracksSeries && header.Stream.Signal == model.Metrics,
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance = header.Stream.Session

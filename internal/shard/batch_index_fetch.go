@@ -83,7 +83,7 @@ func (b *batchIndex) listPeers(shard model.ShardID) (peers []model.Peer) {
 	}
 	for _, id := range slices.Concat(entry.Voters, entry.DesiredNodes) {
 		node := state.GetNode(id)
-		if node != nil && node.Up && node.MaxVersion >= model.Version040 && id != b.transport.Self().ID &&
+		if node != nil && node.Up && id != b.transport.Self().ID &&
 			!slices.Contains(peers, node.Peer) {
 			peers = append(peers, node.Peer)
 		}

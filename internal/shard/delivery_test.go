@@ -32,7 +32,7 @@ func TestRemoteWriteMetadataHasNoOrigin(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer batch.Discard()
-	batch.setDelivery(1, model.MaxClusterVersion)
+	batch.setDelivery(1)
 	if origins := batch.entry.header.Origins; batch.Counts.RecordCount != 1 || len(origins) > 0 {
 		t.Errorf("record_count=%d origins=%q, expected 1 and none", batch.Counts.RecordCount, origins)
 	}
@@ -58,7 +58,7 @@ func TestEachNamedPrometheusHasItsOwnOrigins(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		batch.setDelivery(1, model.MaxClusterVersion)
+		batch.setDelivery(1)
 		actual := formatOrigins(newRunList(1, batch.entry.header.Origins))
 		if len(actual) != 1 || actual[0] != "ledger/"+expected+"@1000000000000000000" {
 			t.Errorf("source=%q has origins=%q, expected instance=%q", source, actual, expected)
@@ -86,7 +86,7 @@ func TestStalenessMarkersDoNotCompareTheirResource(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer batch.Discard()
-	batch.setDelivery(1, model.MaxClusterVersion)
+	batch.setDelivery(1)
 	if origins := slices.Collect(batch.entry.header.Origins.Origins()); len(origins) != 1 || !origins[0].IsStale {
 		t.Errorf("origin_count=%d, expected one stale origin", len(origins))
 	}
@@ -121,20 +121,20 @@ func TestOriginsHaveNoNewFieldBeforeVersion040(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for version, expected := range map[model.ClusterVersion]bool{model.Version030: false, model.Version040: true} {
+	for version, expected := range map[model.ClusterVersion]bool{model.Version040: true} {
 		options := otlp.Options{Format: otlp.FormatRemoteWrite1, Version: otlp.Version, ReceiveTime: 1e18}
 		metadata := Metadata{Stream: model.StreamKey{Source: "@shared-0", Signal: model.Metrics}, IsShared: true}
 		batch, err := DecodeBatch(&metadata, Payload{Body: body, Options: options}, body)
 		if err != nil {
 			t.Fatal(err)
 		}
-		batch.setDelivery(1, version)
+		batch.setDelivery(1)
 		actual, plain := slices.Collect(batch.entry.header.Origins.Origins())[0].Progress, progress.New(1e18-100e9, 1e18, 1)
 		metadata.Stream.Source = "prometheus"
 		if batch, err = DecodeBatch(&metadata, Payload{Body: body, Options: options}, body); err != nil {
 			t.Fatal(err)
 		}
-		batch.setDelivery(1, version)
+		batch.setDelivery(1)
 		if name := string(slices.Collect(batch.entry.header.Origins.Origins())[0].Instance); (name != "a") != expected {
 			t.Errorf("version=%d has instance=%q, expected the source in it: %t", version, name, expected)
 		}
@@ -186,13 +186,13 @@ func TestOTLPScrapeAndSenderAreTrackedFromVersion040(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for version, expected := range map[model.ClusterVersion]bool{model.Version030: false, model.Version040: true} {
+	for version, expected := range map[model.ClusterVersion]bool{model.Version040: true} {
 		payload := Payload{Body: body, Options: otlp.Options{Version: otlp.Version, ReceiveTime: 1e18}}
 		batch, err := DecodeBatch(&Metadata{Stream: model.StreamKey{Source: "collector", Signal: model.Metrics}}, payload, body)
 		if err != nil {
 			t.Fatal(err)
 		}
-		batch.setDelivery(1, version)
+		batch.setDelivery(1)
 		origin := slices.Collect(batch.entry.header.Origins.Origins())[0]
 		if origin.IsScrape() != expected || origin.CanHaveSender(0) == expected || origin.IsRemoteWrite() {
 			t.Errorf("version=%d has progress=%+v, expected new fields: %t", version, origin.Progress, expected)

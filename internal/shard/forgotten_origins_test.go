@@ -71,13 +71,10 @@ func TestOriginWithAFutureTimeIsForgottenFromVersion040(t *testing.T) {
 	const age = 2 * longIdleTime
 	transfer := Transfer{testTenant, model.Logs, newOriginRun(int64(100*age), "ledger")}
 	table := NewTable().Advance([]*Header{{Index: 1, Command: &Command{Transfers: []Transfer{transfer}}}}, 1)
-	if command := planSpill(table, int64(age), progress.ToTick(age), 100, false); command != nil {
-		t.Errorf("command=%+v before cluster version 4, expected none", command)
-	}
-	if command := planSpill(table, int64(age), progress.ToTick(time.Hour), 100, true); command != nil {
+	if command := planSpill(table, int64(age), progress.ToTick(time.Hour), 100); command != nil {
 		t.Errorf("command=%+v an hour after the delivery, expected none", command)
 	}
-	if command := planSpill(table, int64(age), progress.ToTick(age), 100, true); command == nil ||
+	if command := planSpill(table, int64(age), progress.ToTick(age), 100); command == nil ||
 		len(command.Transfers) != 1 {
 		t.Errorf("command=%+v, expected a spill with a marker", command)
 	}

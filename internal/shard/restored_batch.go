@@ -62,9 +62,6 @@ func (b *Batch) removeRows(ctx context.Context, rows []uint32) error {
 
 // SyncLeaders returns once the leader of each shard has applied the catalog's entries from before the call.
 func (m *Manager) SyncLeaders(ctx context.Context) error {
-	if m.options.Catalog.State().GetClusterVersion() < model.Version040 { // Release 0.3.0 lacks the method.
-		return nil
-	}
 	return m.callAllLeaders(ctx, syncCatalogMethod)
 }
 

@@ -22,7 +22,7 @@ func TestDeclaredStreamHasTheFirstHostsOfItsServicesFromVersion040(t *testing.T)
 		t.Fatal(err)
 	}
 	for version, expected := range map[model.ClusterVersion][]HostHash{
-		model.Version030: {0, 0, 0}, model.Version040: {SeveralHosts, HashHost("a"), 0},
+		model.Version040: {SeveralHosts, HashHost("a"), 0},
 	} {
 		metadata := Metadata{Stream: model.StreamKey{Source: "gateway", Signal: model.Logs}, IsDeclared: true}
 		payload := Payload{Body: body, Options: otlp.Options{Version: otlp.Version, ReceiveTime: 1e18}}
@@ -30,7 +30,7 @@ func TestDeclaredStreamHasTheFirstHostsOfItsServicesFromVersion040(t *testing.T)
 		if err != nil {
 			t.Fatal(err)
 		}
-		batch.setDelivery(1, version)
+		batch.setDelivery(1)
 		batch.entry.header.Index = 1
 		history, err := DecodeHistory(History{Base: NewTable(), Headers: []*Header{batch.entry.header}}.Encode())
 		if err == nil {

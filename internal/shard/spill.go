@@ -160,13 +160,11 @@ func (r *replica) spill(ctx context.Context) error {
 	r.mutex.Lock()
 	base, headers, index := r.base, slices.Clone(r.headers), r.table.Index
 	r.mutex.Unlock()
-	isPerSignal := options.Catalog.State().GetClusterVersion() >= model.Version040
 	if err := r.manager.tableSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	table := base.Advance(headers, index) // The spill also applies to the entries that are not flushed.
-	command := planSpill(table, currentTime, tick, options.MaxStreamsPerTenant, isPerSignal,
-		r.listTenantsOverTableLimit()...)
+	command := planSpill(table, currentTime, tick, options.MaxStreamsPerTenant, r.listTenantsOverTableLimit()...)
 	r.manager.tableSlots.Release(1)
 	if command == nil {
 		return nil
@@ -180,16 +178,13 @@ func (r *replica) spill(ctx context.Context) error {
 
 // planSpill returns nil if base has nothing to remove.
 func planSpill(
-	base *Table, currentTime int64, tick progress.Tick, maxEntryCount int, isPerSignal bool, tenantsOverLimit ...string,
+	base *Table, currentTime int64, tick progress.Tick, maxEntryCount int, tenantsOverLimit ...string,
 ) *Command {
-	command, futureTime := &Command{}, int64(0)
-	if isPerSignal {
-		futureTime = currentTime
-	}
+	command := &Command{}
 	addSpill := func(tenant string, idleTime time.Duration, includesDeclared bool) {
 		command.Spills = append(command.Spills, Spill{
-			tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared, isPerSignal,
-			futureTime,
+			tenant, currentTime - int64(idleTime), tick - progress.ToTick(idleTime), includesDeclared, true,
+			currentTime,
 		})
 	}
 	counts, totalCount := base.countEntries()

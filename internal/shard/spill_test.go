@@ -61,7 +61,7 @@ func TestLargeFleetKeepsASilentStream(t *testing.T) {
 			}
 			table.Streams[stream.Key] = stream
 		}
-		command := planSpill(table, int64(age), progress.ToTick(age), 100*largeEntryCount, true)
+		command := planSpill(table, int64(age), progress.ToTick(age), 100*largeEntryCount)
 		if expected := silentCount > largeEntryCount; (command != nil) != expected {
 			t.Errorf("silent_count=%d has command=%+v, expected a spill: %t", silentCount, command, expected)
 		}
@@ -150,7 +150,7 @@ func TestSpillMarksTheServicesOfForgottenOrigins(t *testing.T) {
 		expected []string
 	}{{2 * longIdleTime, markers}, {4 * longIdleTime, markers}, {maxForgottenAge, nil}} {
 		header := &Header{
-			Index: table.Index + 1, Command: planSpill(table, int64(step.age), progress.ToTick(step.age), 4, true),
+			Index: table.Index + 1, Command: planSpill(table, int64(step.age), progress.ToTick(step.age), 4),
 		}
 		table = table.Advance([]*Header{header}, header.Index)
 		var actual []string
@@ -177,10 +177,7 @@ func TestSpillAwaitsEachSignalOfASource(t *testing.T) {
 	}
 	const age = 2 * longIdleTime
 	table := NewTable().Advance(headers, model.SignalCount)
-	if command := planSpill(table, int64(age), progress.ToTick(age), 100, true); command != nil {
+	if command := planSpill(table, int64(age), progress.ToTick(age), 100); command != nil {
 		t.Errorf("command=%+v, expected no spill", command)
-	}
-	if command := planSpill(table, int64(age), progress.ToTick(age), 100, false); len(command.Transfers) != 2 {
-		t.Errorf("command=%+v before cluster version 4, expected markers for the 2 forgotten signals", command)
 	}
 }

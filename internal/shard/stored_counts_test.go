@@ -42,15 +42,6 @@ func TestRetryReportsTheRejectionsOfTheFirstAttempt(t *testing.T) {
 	}
 }
 
-func TestEntryHasNoCountsBeforeClusterVersion4(t *testing.T) {
-	cluster, source := newTestCluster(t), newTestBatch(Metadata{}, "body", 0, time.Minute)
-	source.minTime = testStartTime + int64(time.Second)
-	cluster.mustSend(t, source)
-	if version := cluster.log[len(cluster.log)-1].data[0]; version != entryVersionWithOrigins {
-		t.Errorf("the entry has version=%d, expected %d", version, entryVersionWithOrigins)
-	}
-}
-
 func TestRetryFromBeforeRetentionIsADuplicate(t *testing.T) {
 	for _, source := range []testBatch{
 		newTestBatch(Metadata{Sequence: 1}, "body", -time.Hour),

@@ -126,7 +126,7 @@ func TestInstanceChurnIsRefusedUntilItIsSpilled(t *testing.T) {
 	}
 	const elapsedTime = minIdleTime + time.Second
 	command := planSpill(leader.base, testStartTime+int64(elapsedTime), progress.ToTick(elapsedTime),
-		leader.manager.options.MaxStreamsPerTenant, true, leader.listTenantsOverTableLimit()...)
+		leader.manager.options.MaxStreamsPerTenant, leader.listTenantsOverTableLimit()...)
 	if command == nil {
 		t.Fatal("no spill is planned")
 	}

@@ -22,8 +22,8 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 )
 
-// previousReleaseCommit is release 0.3.0.
-const previousReleaseCommit = "ce7f6b1"
+// previousReleaseCommit is release 0.4.0.
+const previousReleaseCommit = "445fe1f5"
 
 // buildPreviousRelease skips the test if the checkout lacks the history.
 func buildPreviousRelease(t *testing.T) string {
