@@ -36,6 +36,8 @@ type InvestigationRequest struct {
 	MaxWait        string `json:"max_wait,omitempty"`        // How long to wait for the sources to cover Current.
 
 	Symptom NamedSymptom `json:"symptom,omitzero"`
+	// Alerts names the firing alerts. Their conditions are not evaluated, so they exclude the verdict no_anomaly.
+	Alerts []string `json:"alerts,omitempty"`
 }
 
 // NamedSymptom is harm to explain: a rise in the share of the records that match Filter, or a change of Metric.

@@ -530,6 +530,7 @@ components:
         baseline_offset: {type: string, description: "A duration by which the baseline precedes the current window."}
         snapshot: {type: string}
         max_wait: {type: string, description: "A duration for which to wait for the sources to cover the current window."}
+        alerts: {type: array, items: {type: string}, description: "Names of firing alerts. Their conditions are not evaluated, so they exclude no_anomaly."}
     Coverage:
       type: object
       additionalProperties: false

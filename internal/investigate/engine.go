@@ -144,14 +144,17 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 		return nil, err
 	}
 	timer.endStep("explain")
-	plans, err := a.collectEvidence(ctx, diagnoses)
+	windows := a.getReportedWindows(diagnoses)
+	plans, err := a.collectEvidence(ctx, diagnoses, windows)
 	if err != nil {
 		return nil, err
 	}
 	timer.endStep("evidence")
-	windows := a.getReportedWindows(diagnoses)
+	if len(request.Alerts) > 0 {
+		a.omissions = append(a.omissions, report.DescribeAlerts(request.Alerts))
+	}
 	return (&report.Analysis{
-		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.current, Baseline: windows.baseline,
+		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.Current, Baseline: windows.Baseline,
 		IsCurrentChosen: request.Current.IsZero(), Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
 		Ended: endedSymptoms,
 		Notes: a.notes, Omissions: a.omissions,
@@ -192,7 +195,7 @@ func (a *analysis) diagnoseCandidates(
 			return err
 		}
 		diagnoses[index] = attribution.Diagnose(a.scope, candidates[index], contrast)
-		return a.findHostMechanism(ctx, diagnoses[index])
+		return cmp.Or(a.findHostMechanism(ctx, diagnoses[index]), a.findReleaseStart(ctx, diagnoses[index]))
 	})
 	diagnoses = slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool { return d == nil })
 	if err == nil {
@@ -227,11 +230,11 @@ func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
 
 // collectEvidence runs the evidence queries of diagnoses.
 func (a *analysis) collectEvidence(
-	ctx context.Context, diagnoses []*attribution.Diagnosis,
+	ctx context.Context, diagnoses []*attribution.Diagnosis, windows callgraph.Windows,
 ) ([]*report.CausePlan, error) {
 	plans := make([]*report.CausePlan, len(diagnoses))
 	for index, diagnosis := range diagnoses {
-		plans[index] = report.PlanCause(a.scope, diagnosis, a.getNamedFilter(), index < detailedCauseCount)
+		plans[index] = report.PlanCause(a.scope, diagnosis, windows, a.getNamedFilter(), index < detailedCauseCount)
 	}
 	return plans, admission.ForEach(ctx, len(plans), maxCauses, func(ctx context.Context, causeIndex int) error {
 		queries := plans[causeIndex].Queries
@@ -248,18 +251,14 @@ func (a *analysis) collectEvidence(
 }
 
 // getReportedWindows returns the windows of the request, with those of the first cause in place of any that it omits.
-func (a *analysis) getReportedWindows(diagnoses []*attribution.Diagnosis) windowPair {
-	windows := a.windows
-	if len(diagnoses) > 0 && windows.baseline.IsEmpty() {
-		symptom := diagnoses[0].GetSymptom()
-		windows.baseline = a.scope.GetBaselineTimes(symptom)
-		if a.request.Current.IsZero() {
-			windows.current.Start = a.scope.GetOnset(symptom).Start
-		}
+func (a *analysis) getReportedWindows(diagnoses []*attribution.Diagnosis) callgraph.Windows {
+	windows := callgraph.Windows{Baseline: a.windows.baseline, Current: a.windows.current}
+	if len(diagnoses) > 0 && windows.Baseline.IsEmpty() {
+		windows = report.ChooseWindows(a.scope, diagnoses[0], windows.Current, !a.request.Current.IsZero())
 	}
-	if windows.baseline.IsEmpty() {
-		windows.baseline = model.TimeRange{
-			Start: windows.current.Start - defaultBaselineNanos, End: windows.current.Start,
+	if windows.Baseline.IsEmpty() {
+		windows.Baseline = model.TimeRange{
+			Start: windows.Current.Start - defaultBaselineNanos, End: windows.Current.Start,
 		}
 	}
 	return windows

@@ -1,6 +1,7 @@
 package investigateapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -29,24 +30,26 @@ type notification struct {
 	} `json:"alerts"`
 }
 
-// listFiringServices returns the sorted services of the firing alerts. "" stands for the whole tenant.
-func (n *notification) listFiringServices(labels []string) (services []string) {
+// listFiringAlerts returns the name and the service of each firing alert. The service "" stands for the whole tenant.
+func (n *notification) listFiringAlerts(labels []string) (names, services []string) {
 	for _, alert := range n.Alerts {
 		if alert.Status == "resolved" {
 			continue
 		}
-		name := ""
+		service := ""
 		if index := slices.IndexFunc(labels, func(label string) bool { return alert.Labels[label] != "" }); index >= 0 {
-			name = alert.Labels[labels[index]]
+			service = alert.Labels[labels[index]]
 		}
-		services = append(services, name)
+		names, services = append(names, cmp.Or(alert.Labels["alertname"], "unnamed")), append(services, service)
 	}
-	slices.Sort(services)
-	services = slices.Compact(services)
-	if len(services) > maxAlertServices {
-		return []string{""}
+	if len(listDistinct(services)) > maxAlertServices {
+		clear(services)
 	}
-	return services
+	return names, services
+}
+
+func listDistinct(names []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // receiveAlerts investigates the service of each firing alert. It answers once the results are stored, so that
@@ -65,16 +68,21 @@ func (h handlers) receiveAlerts(writer http.ResponseWriter, request *http.Reques
 	if label := request.URL.Query().Get("service_label"); label != "" {
 		labels = []string{label}
 	}
-	services := webhook.listFiringServices(labels)
-	if err := h.removeNamespaces(request, services); err != nil {
+	alertNames, alertServices := webhook.listFiringAlerts(labels)
+	if err := h.removeNamespaces(request, alertServices); err != nil {
 		return err
 	}
-	slices.Sort(services)
-	services = slices.Compact(services)
+	alertsByService := map[string][]string{}
+	for index, service := range alertServices {
+		alertsByService[service] = append(alertsByService[service], alertNames[index])
+	}
+	services := listDistinct(alertServices)
 	results := make([]json.RawMessage, len(services))
 	investigateService := func(ctx context.Context, index int) (err error) {
-		results[index], err = h.service.Investigate(ctx, api.GetTenant(request),
-			investigate.Request{Service: services[index], BaselineOffset: request.URL.Query().Get("baseline_offset")})
+		results[index], err = h.service.Investigate(ctx, api.GetTenant(request), investigate.Request{
+			Service: services[index], Alerts: listDistinct(alertsByService[services[index]]),
+			BaselineOffset: request.URL.Query().Get("baseline_offset"),
+		})
 		return err
 	}
 	if err := admission.ForEach(request.Context(), len(services), len(services), investigateService); err != nil {

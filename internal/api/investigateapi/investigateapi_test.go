@@ -199,6 +199,14 @@ func TestInvestigationsOnACluster(t *testing.T) {
 		requireCause(t, response.Investigations[0])
 	})
 
+	t.Run("an alert without a cause is stated as not evaluated", func(t *testing.T) {
+		payload := json.RawMessage(`{"alerts": [{"labels": {"alertname": "ApprovalRateLow", "service": "other"}}]}`)
+		response, err := store.Call(t.Context(), http.MethodPost, "/api/v1/alertmanager", payload, nil)
+		if requireSuccess(t, err); !bytes.Contains(response.Body, []byte("ApprovalRateLow")) {
+			t.Errorf("response=%s, expected a gap with the name of the alert", response.Body)
+		}
+	})
+
 	t.Run("the overview counts every request", func(t *testing.T) {
 		var overview investigate.Overview
 		path := "/api/v1/services?step=2m&start=" + start.UTC().Format(time.RFC3339) + "&end=" +

@@ -24,6 +24,7 @@ type CausePlan struct {
 	scope     *localize.Scope
 	diagnosis *attribution.Diagnosis
 	named     []query.Filter
+	windows   callgraph.Windows // Those of the result.
 	// impactSymptom is measured by impact, the fault itself by fault, and other signs of it by support.
 	impactSymptom  *detect.Symptom
 	impact         measurement
@@ -36,9 +37,12 @@ type CausePlan struct {
 // PlanCause returns the queries for diagnosis. namedFilters is the filter of the request's symptom. Unless isDetailed,
 // the queries show only the fault itself.
 func PlanCause(
-	scope *localize.Scope, diagnosis *attribution.Diagnosis, namedFilters []query.Filter, isDetailed bool,
+	scope *localize.Scope, diagnosis *attribution.Diagnosis, windows callgraph.Windows, namedFilters []query.Filter,
+	isDetailed bool,
 ) *CausePlan {
-	p := &CausePlan{scope: scope, diagnosis: diagnosis, named: namedFilters, impactSymptom: diagnosis.GetSymptom()}
+	p := &CausePlan{
+		scope: scope, diagnosis: diagnosis, named: namedFilters, windows: windows, impactSymptom: diagnosis.GetSymptom(),
+	}
 	measurementsBySymptom := map[*detect.Symptom]measurement{}
 	planOnce := func(symptom *detect.Symptom) measurement {
 		if _, isPlanned := measurementsBySymptom[symptom]; !isPlanned {

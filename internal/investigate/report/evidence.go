@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -31,7 +32,8 @@ type Query struct {
 func (q *Query) getSeconds() float64 { return time.Duration(q.Request.End - q.Request.Start).Seconds() }
 
 func (q *Query) formatTimes() string {
-	return "from " + formatClock(int64(q.Request.Start)) + " to " + formatClock(int64(q.Request.End))
+	start, end := formatClock(int64(q.Request.Start)), formatClock(int64(q.Request.End))
+	return "from " + start + " to " + strings.TrimPrefix(end, start[:len(time.DateOnly)+1])
 }
 
 // measurement is a Figure before its queries have run.
@@ -84,10 +86,10 @@ func (p *CausePlan) addComparison(subject string, windows callgraph.Windows, req
 
 func (p *CausePlan) selectWindows(symptom *detect.Symptom, service string) callgraph.Windows {
 	rate := p.scope.SumRates(symptom.Signal, service)
-	return callgraph.Windows{
+	return p.fitWindows(symptom, callgraph.Windows{
 		Baseline: p.scope.SelectWindows(symptom, rate, baselineRecordCount).Baseline,
 		Current:  p.scope.SelectWindows(symptom, rate, anomalyRecordCount).Current,
-	}
+	})
 }
 
 // planSymptom returns the measurement of symptom.

@@ -37,7 +37,16 @@ func formatQuantity(value float64, unit string) string {
 	}
 }
 
-func formatClock(timeNanos int64) string { return time.Unix(0, timeNanos).UTC().Format("15:04:05 UTC") }
+// formatClock includes the date, because a baseline or an onset can be weeks old, and results are stored.
+func formatClock(timeNanos int64) string {
+	return time.Unix(0, timeNanos).UTC().Format(time.DateTime + " UTC")
+}
+
+// DescribeAlerts returns the gap of an investigation that the firing alerts with the given names have started.
+func DescribeAlerts(names []string) string {
+	return "The condition of the firing alert " + formatList(names) +
+		" was not evaluated. Name its metric or its records as the symptom to examine them."
+}
 
 // formatList joins the first three of names.
 func formatList(names []string) string {
@@ -63,6 +72,8 @@ func formatChange(figure Figure) string {
 	switch {
 	case figure.IsBaselineUnknown || figure.Current == figure.Baseline:
 		return fmt.Sprintf("the %s is %s", figure.Name, current)
+	case figure.Unit != detect.UnitRatio && math.Abs(figure.Current-figure.Baseline) < 0.03*math.Abs(figure.Baseline):
+		return fmt.Sprintf("the %s is %s, after %s in the baseline", figure.Name, current, baseline)
 	case figure.Current < figure.Baseline:
 		return fmt.Sprintf("the %s fell from %s to %s", figure.Name, baseline, current)
 	default:

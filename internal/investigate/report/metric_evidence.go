@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
@@ -264,6 +265,8 @@ var measureNames = map[detect.Measure]string{
 
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	queries := PlanMetricQueries(p.scope, symptom)
+	windows := p.fitWindows(symptom, callgraph.Windows{Baseline: queries[0].Times, Current: queries[1].Times})
+	queries[0].Times, queries[1].Times = windows.Baseline, windows.Current
 	for window := range queries {
 		queries[window].fitWholeIntervals()
 	}

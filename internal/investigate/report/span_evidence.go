@@ -79,6 +79,25 @@ func (s spanSelection) listFilters() []query.Filter {
 	return filters
 }
 
+// listPeerFields returns the fields that can hold the peer of s, if no example tells listFilters which one does.
+func (s spanSelection) listPeerFields() (fields []string) {
+	if s.example == nil && s.peer.Name != "" {
+		for _, key := range semconv.SpanKeys[s.peer.Field] {
+			fields = append(fields, "attr."+key)
+		}
+	}
+	return fields
+}
+
+// selectPeerRows returns q without the rows of other peers. The last group fields of q are listPeerFields.
+func (s spanSelection) selectPeerRows(q *Query) *Query {
+	selected, fieldCount := *q, len(s.listPeerFields())
+	selected.Rows = slices.DeleteFunc(slices.Clone(q.Rows), func(row query.Row) bool {
+		return fieldCount > 0 && !slices.Contains(row.Group[len(row.Group)-fieldCount:], any(s.peer.Name))
+	})
+	return &selected
+}
+
 // listStatusFields returns the fields that decide the outcome: the status, the HTTP status and the gRPC code.
 func listStatusFields() []string {
 	fields := []string{"status"}
@@ -92,7 +111,7 @@ func listStatusFields() []string {
 
 func getRowOutcome(fields []string, row query.Row) semconv.Outcome {
 	var status, httpStatus, grpcCode int64
-	for index, value := range row.Group {
+	for index, value := range row.Group[:len(fields)] {
 		switch text, key := fmt.Sprint(value), strings.TrimPrefix(fields[index], "attr."); {
 		case index == 0:
 			status, _ = semconv.ParseStatusCode(text)
@@ -138,13 +157,21 @@ func sumColumn(q *Query, column int) (total float64) {
 	return total
 }
 
+// computeMean returns the mean of all records of q, whose rows each have a count and a mean. It is NaN without records.
+func computeMean(q *Query, countColumn, meanColumn int) float64 {
+	var total float64
+	for _, row := range q.Rows {
+		if row.Values[countColumn] > 0 {
+			total += row.Values[countColumn] * row.Values[meanColumn]
+		}
+	}
+	return total / sumColumn(q, countColumn)
+}
+
 // planSpans returns one measurement for each of listGroups(separator).
 func (p *CausePlan) planSpans(
 	spans spanSelection, kind detect.Kind, windows callgraph.Windows, separator *attribution.Separator,
 ) (measurements []measurement) {
-	if spans.example == nil {
-		spans.peer = summary.Peer{} // Its attribute key is unknown.
-	}
 	request, groups := query.Request{Signal: model.Traces, Filter: spans.listFilters()}, listGroups(separator)
 	for _, group := range groups {
 		request.Aggregates = append(request.Aggregates, query.Aggregate{Op: query.OpCount, Filter: group.filters},
@@ -159,23 +186,25 @@ func (p *CausePlan) planSpans(
 	case detect.Latency:
 		name, unit = "mean duration of ", detect.UnitMillis
 	}
+	var statusFields []string
 	if outcome != semconv.OutcomeOK {
-		request.GroupBy = listStatusFields()
+		statusFields = listStatusFields()
 	}
+	request.GroupBy = slices.Concat(statusFields, spans.listPeerFields())
 	comparedMeasurement := p.addComparison("Count and mean duration of "+spans.String()+describeGroups(groups),
 		windows, request)
 	for index, group := range groups {
 		comparedMeasurement.figure.Name, comparedMeasurement.figure.Unit = name+spans.String()+group.suffix, unit
 		comparedMeasurement.computeLevel = func(q *Query) float64 {
-			switch unit {
+			switch q = spans.selectPeerRows(q); unit {
 			case detect.UnitMillis:
-				return sumColumn(q, 2*index+1) / float64(time.Millisecond)
+				return computeMean(q, 2*index, 2*index+1) / float64(time.Millisecond)
 			case detect.UnitPerSecond:
 				return sumColumn(q, 2*index) / q.getSeconds()
 			}
 			var badCount float64
 			for _, row := range q.Rows {
-				if getRowOutcome(request.GroupBy, row) == outcome {
+				if getRowOutcome(statusFields, row) == outcome {
 					badCount += row.Values[2*index]
 				}
 			}
@@ -200,13 +229,15 @@ func BuildCallRatioRequest(scope *localize.Scope, service string, example *callg
 	}
 }
 
-// planCallRatio counts all calls of the service, because the attribute key of the peer is unknown.
+// planCallRatio measures the number of calls for each request of their service.
 func (p *CausePlan) planCallRatio(calls spanSelection, windows callgraph.Windows) measurement {
-	comparedMeasurement := p.addComparison("Count of the calls and of the requests of "+calls.service,
-		windows, BuildCallRatioRequest(p.scope, calls.service, nil))
-	comparedMeasurement.figure.Name, comparedMeasurement.figure.Unit = "number of "+calls.service+
-		" calls", detect.UnitPerRequest
-	comparedMeasurement.computeLevel = func(q *Query) float64 { return sumColumn(q, 0) / sumColumn(q, 1) }
+	request := BuildCallRatioRequest(p.scope, calls.service, nil)
+	request.GroupBy, calls.name = calls.listPeerFields(), ""
+	comparedMeasurement := p.addComparison("Count of the calls and of the requests of "+calls.service, windows, request)
+	comparedMeasurement.figure.Name, comparedMeasurement.figure.Unit = "number of "+calls.String(), detect.UnitPerRequest
+	comparedMeasurement.computeLevel = func(q *Query) float64 {
+		return sumColumn(calls.selectPeerRows(q), 0) / sumColumn(q, 1)
+	}
 	return comparedMeasurement
 }
 

@@ -22,7 +22,7 @@ function getChartedService(report, cause) {
 /** @param {ReportEvent[] | undefined} events @returns {Child[]} */
 function createTimeline(events) {
   return (events ?? []).map(({ time, summary }) => createBox("event",
-    createElement("time", { className: "muted", title: formatTime(time) }, formatTime(time).slice(11)), summary));
+    createElement("time", { className: "muted" }, formatTime(time)), summary));
 }
 
 /** @param {Investigation} report @param {Cause} cause @returns {HTMLElement} */
