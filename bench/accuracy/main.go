@@ -1,147 +1,125 @@
 // Command accuracy measures how often investigations name the right cause, and replays every evidence query.
-// docs/investigations.md has its results.
+// docs/accuracy.md describes its suites and measures.
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
+	"path"
 	"runtime"
+	"runtime/debug"
 	"slices"
+	"strconv"
+	"strings"
+	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/bench/accuracy/score"
+	"github.com/epochstore/epochstore/bench/accuracy/suite"
 )
 
 type options struct {
-	suite, size, scenario        string
-	recordings, url              string
-	labelsPath                   string
-	isScoped                     bool
-	caseCount                    int
-	firstSeed                    uint64
-	workerCount                  int
-	day                          time.Time
-	window, history, baselineGap time.Duration
+	suite.Options
+	caseID, url                         string
+	inputPath, outputPath, baselinePath string
+	workerCount                         int
+	isByFamily, listsFailures           bool
 }
-
-// fixedDay makes in-process runs reproducible. A cluster needs recent data, which is within its retention.
-var fixedDay = time.Date(2027, time.January, 7, 0, 0, 0, 0, time.UTC)
-
-// caseRunner runs one case on an empty tenant.
-type caseRunner func(ctx context.Context, target store) (outcome, error)
 
 func main() {
 	var o options
-	flag.StringVar(&o.suite, "suite", "incidents",
-		"incidents, controls, skew, onset (no windows given), recorded or replay")
-	flag.StringVar(&o.size, "size", "standard", "size of the generated fleets: small, standard or large")
-	flag.StringVar(&o.scenario, "scenario", "", "run only this scenario, or the recordings that match this pattern")
-	flag.StringVar(&o.recordings, "recordings", "", "pattern of the data directories of -suite recorded or replay")
-	flag.StringVar(&o.labelsPath, "labels", "", "JSON file with the expected answers of -suite replay")
-	flag.BoolVar(&o.isScoped, "scoped", false, "investigate the entry service of a recording, not the whole tenant")
+	suites := flag.String("suite", "families,triggers,null", "comma-separated suites, of "+strings.Join(suite.Names, ", "))
+	flag.StringVar(&o.Family, "family", "", "run only the families that match this regular expression")
+	flag.Uint64Var(&o.FirstSeed, "seed", 1, "first seed")
+	flag.Uint64Var(&o.SeedCount, "seeds", 3, "number of cases of each generated family")
+	flag.StringVar(&o.DataDirectory, "data", "", "directory of the recordings")
+	flag.StringVar(&o.caseID, "case", "", "print the label and the report of the case with this ID")
 	flag.StringVar(&o.url, "url", "", "URL of a cluster without API keys; default: run the engine in this process")
-	flag.IntVar(&o.caseCount, "cases", 209, "number of generated cases")
-	flag.Uint64Var(&o.firstSeed, "seed", 1, "seed of the first case; each case has its own seed and topology")
+	flag.StringVar(&o.outputPath, "output", "", "write the labels, grades and reports to this result file")
+	flag.StringVar(&o.inputPath, "input", "", "summarize this result file instead of running cases")
+	flag.StringVar(&o.baselinePath, "baseline", "", "compare in pairs with this result file")
 	flag.IntVar(&o.workerCount, "workers", min(runtime.GOMAXPROCS(0), 8), "cases that run at once")
-	flag.DurationVar(&o.window, "window", 0, "length of the windows; default: drawn by -size")
-	flag.DurationVar(&o.history, "history", 0, "time with data before the baseline")
-	flag.DurationVar(&o.baselineGap, "baseline-gap", 0, "time without data between the windows")
-	isVerbose := flag.Bool("verbose", false, "print every result")
+	flag.BoolVar(&o.isByFamily, "by-family", false, "print a row for each family instead of each suite")
+	flag.BoolVar(&o.listsFailures, "failures", false, "list the wrong answers")
 	flag.Parse()
-	o.day = fixedDay
-	if o.url != "" {
-		o.day = time.Now().Truncate(24 * time.Hour)
-	}
-	outcomes, err := runSuite(context.Background(), o)
-	if err == nil {
-		err = writeFailures(os.Stdout, outcomes, *isVerbose)
-	}
-	if err != nil {
+	o.Suites, o.IsLive = strings.Split(*suites, ","), o.url != ""
+	debug.SetGCPercent(300) // Nearly all memory is garbage at the end of a case.
+	if err := run(context.Background(), o); err != nil {
 		fmt.Fprintln(os.Stderr, "accuracy:", err)
 		os.Exit(1)
 	}
-	writeTable(os.Stdout, outcomes)
-	fmt.Println("\nEvery evidence query replayed exactly.")
 }
 
-func runSuite(ctx context.Context, o options) ([]outcome, error) {
-	listCases := listGeneratedCases
-	switch o.suite {
-	case "recorded":
-		listCases = listRecordedCases
-	case "replay":
-		listCases = listReplayCases
+func run(ctx context.Context, o options) (err error) {
+	var baseline []score.Result
+	if o.baselinePath != "" {
+		if baseline, err = score.ReadResults(o.baselinePath); err != nil {
+			return err
+		}
 	}
-	runners, err := listCases(o)
+	results, err := collectResults(ctx, o)
+	if err != nil {
+		return err
+	}
+	if o.caseID != "" {
+		encoder := json.NewEncoder(os.Stdout)
+		encoder.SetIndent("", " ")
+		return encoder.Encode(results[0])
+	}
+	var errs []error
+	if o.outputPath != "" {
+		errs = append(errs, score.WriteResults(o.outputPath, results))
+	}
+	if o.listsFailures {
+		errs = append(errs, score.WriteFailures(os.Stdout, results))
+	}
+	errs = append(errs, score.WriteRates(os.Stdout, results, o.isByFamily), score.WriteReliability(os.Stdout, results))
+	if baseline != nil {
+		errs = append(errs, score.WriteComparison(os.Stdout, results, baseline, o.isByFamily))
+	}
+	for _, result := range results {
+		if result.EvidenceError != "" {
+			errs = append(errs, fmt.Errorf("evidence of case=%s: %s", result.ID, result.EvidenceError))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func collectResults(ctx context.Context, o options) ([]score.Result, error) {
+	if o.inputPath != "" && o.caseID == "" {
+		return score.ReadResults(o.inputPath)
+	}
+	cases, err := selectCases(o)
 	if err != nil {
 		return nil, err
 	}
-	outcomes := make([]outcome, len(runners))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(o.workerCount, 1))
-	for index, run := range runners {
-		group.Go(func() (err error) {
-			var target store = newMemoryStore()
-			if o.url != "" {
-				cluster, err := client.New(client.Options{
-					URLs: []string{o.url}, Tenant: "accuracy-" + client.NewSession(),
-				})
-				if err != nil {
-					return err
-				}
-				defer cluster.Close()
-				target = &clusterStore{cluster, map[streamKey][]client.Batch{}}
-			}
-			outcomes[index], err = run(ctx, target)
-			if err != nil {
-				return fmt.Errorf("case index=%d: %w", index, err)
-			}
-			return nil
-		})
+	start := time.Now()
+	results, err := runCases(ctx, cases, o.url, o.workerCount)
+	var usage syscall.Rusage
+	if err := cmp.Or(err, syscall.Getrusage(syscall.RUSAGE_SELF, &usage)); err != nil {
+		return nil, err
 	}
-	return outcomes, group.Wait()
+	fmt.Fprintf(os.Stderr, "%d cases took %.0f s, and %.0f CPU-s in this process.\n", len(cases),
+		time.Since(start).Seconds(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano()).Seconds())
+	return results, nil
 }
 
-func listGeneratedCases(o options) (runners []caseRunner, err error) {
-	size, isKnown := fleetSizes[o.size]
-	if !isKnown {
-		return nil, fmt.Errorf("-size=%q is not small, standard or large", o.size)
-	}
-	size.history, size.baselineGap = o.history, o.baselineGap
-	if o.window > 0 {
-		size.windows = []time.Duration{o.window}
-	}
-	scenarios, run := loadgen.FaultScenarios, (*generatedCase).runComplete
-	switch o.suite {
-	case "incidents":
-	case "controls":
-		scenarios = loadgen.ControlScenarios
-	case "skew":
-		run, size.hasLateOnset = (*generatedCase).runSkewed, true
-	case "onset":
-		run = (*generatedCase).runWithoutWindows
-	default:
-		return nil, fmt.Errorf("-suite=%q is not incidents, controls, skew, onset, recorded or replay", o.suite)
-	}
-	if o.scenario != "" {
-		if !slices.Contains(scenarios, loadgen.Scenario(o.scenario)) {
-			return nil, fmt.Errorf("-scenario=%q is not one of %v", o.scenario, scenarios)
+func selectCases(o options) ([]suite.Case, error) {
+	if o.caseID != "" {
+		o.Suites = strings.Split(o.caseID, "/")[:1]
+		if seed, err := strconv.ParseUint(path.Base(o.caseID), 10, 64); err == nil {
+			o.FirstSeed = seed
 		}
-		scenarios = []loadgen.Scenario{loadgen.Scenario(o.scenario)}
 	}
-	for index := range o.caseCount {
-		runners = append(runners, func(ctx context.Context, target store) (outcome, error) {
-			plannedCase, err := planCase(scenarios[index%len(scenarios)], o.firstSeed+uint64(index), size, o.day)
-			if err != nil {
-				return outcome{}, err
-			}
-			return run(plannedCase, ctx, target)
-		})
+	cases, err := suite.List(o.Options)
+	cases = slices.DeleteFunc(cases, func(c suite.Case) bool { return o.caseID != "" && c.ID != o.caseID })
+	if err == nil && len(cases) == 0 {
+		err = fmt.Errorf("no case of suites=%v matches -family=%q and -case=%q", o.Suites, o.Family, o.caseID)
 	}
-	return runners, nil
+	return cases, err
 }

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/bench/accuracy/score"
+	"github.com/epochstore/epochstore/bench/accuracy/store"
+	"github.com/epochstore/epochstore/bench/accuracy/suite"
+	"github.com/epochstore/epochstore/client"
+)
+
+// tenant is a store.Memory or a store.Cluster.
+type tenant interface {
+	Investigate(ctx context.Context, request client.InvestigationRequest) (json.RawMessage, error)
+	VerifyEvidence(ctx context.Context, evidence client.Evidence) error
+}
+
+// runCases scores cases on the cluster at url or, if that is empty, in this process.
+func runCases(ctx context.Context, cases []suite.Case, url string, workerCount int) ([]score.Result, error) {
+	results := make([]score.Result, len(cases))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(workerCount, 1))
+	for index, c := range cases {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() (err error) {
+			if results[index], err = runCase(ctx, c, url); err != nil {
+				return fmt.Errorf("case=%s: %w", c.ID, err)
+			}
+			return nil
+		})
+	}
+	return results, group.Wait()
+}
+
+func runCase(ctx context.Context, c suite.Case, url string) (score.Result, error) {
+	result, err := runInvestigation(ctx, c.Load, url)
+	result.ID, result.Suite, result.Family = c.ID, c.Suite, c.Family
+	if err != nil || c.LoadOriginal == nil {
+		return result, err
+	}
+	original, err := runInvestigation(ctx, c.LoadOriginal, url)
+	before, after := original.Grade, result.Grade
+	result.Grade = score.Grade{Checks: map[score.Measure]bool{
+		score.Changed: before.HasCause != after.HasCause || before.HasLocation != after.HasLocation ||
+			before.HasMechanism != after.HasMechanism,
+	}}
+	return result, err
+}
+
+func runInvestigation(ctx context.Context, load suite.Loader, url string) (result score.Result, _ error) {
+	input, label, err := load()
+	if err != nil {
+		return result, err
+	}
+	var target tenant
+	if url == "" {
+		target, err = store.LoadMemory(input)
+	} else {
+		var tenantClient *client.Client
+		if tenantClient, err = client.New(client.Options{URLs: []string{url}, Tenant: "accuracy-" + client.NewSession()}); err == nil {
+			defer tenantClient.Close()
+			target, err = store.LoadCluster(ctx, tenantClient, input)
+		}
+	}
+	if err != nil {
+		return result, err
+	}
+	start := time.Now()
+	if result.Report, err = target.Investigate(ctx, input.Request); err != nil {
+		return result, err
+	}
+	result.Seconds = time.Since(start).Seconds()
+	var answer score.Answer
+	if err := json.Unmarshal(result.Report, &answer); err != nil {
+		return result, err
+	}
+	result.Label, result.Grade = label, label.GradeAnswer(answer)
+	if err := verifyEvidence(ctx, target, result.Report); err != nil {
+		result.EvidenceError = err.Error()
+	}
+	return result, nil
+}
+
+func verifyEvidence(ctx context.Context, target tenant, report json.RawMessage) error {
+	var content struct {
+		Causes []struct{ Evidence []client.Evidence }
+	}
+	if err := json.Unmarshal(report, &content); err != nil {
+		return err
+	}
+	for index, cause := range content.Causes {
+		if len(cause.Evidence) == 0 {
+			return fmt.Errorf("cause rank=%d has no evidence", index+1)
+		}
+		for _, evidence := range cause.Evidence {
+			if err := target.VerifyEvidence(ctx, evidence); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

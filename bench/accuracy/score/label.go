@@ -1,0 +1,86 @@
+// Package score compares reports with their labels, and summarizes the results with confidence intervals.
+package score
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Label is the right answer of a case. Without Causes, the case is healthy.
+type Label struct {
+	Causes []Expected `json:"causes,omitempty"`
+	// IsAmbiguous means that the data cannot decide between Causes or, if there is one, between it and no fault.
+	IsAmbiguous bool `json:"ambiguous,omitempty"`
+	// IsLate means that the records of the fault have not arrived, so that an abstention is also right.
+	IsLate      bool   `json:"late,omitempty"`
+	Description string `json:"description,omitempty"` // The drawn parameters.
+}
+
+// Expected is one true cause. In each list, any element suffices, and an empty list accepts everything.
+type Expected struct {
+	Locations []string `json:"locations"` // The service of the cause, or the value of one of its attributes.
+	Kinds     []string `json:"kinds,omitempty"`
+	Values    []string `json:"values,omitempty"`   // The value of an attribute.
+	Triggers  []string `json:"triggers,omitempty"` // A part of Cause.Text.
+	// IsServiceOnly means that no attribute counts as a location, as in the public data sets.
+	IsServiceOnly bool `json:"service_only,omitempty"`
+}
+
+// Cause is what the scorer reads of a cause or of an alternative, in the report of any release.
+type Cause struct {
+	Service, Kind, Summary string
+	Attributes             map[string]any
+	Probability            float64 // In a release without probabilities, the score.
+	Alternatives           []Cause
+	Text                   string `json:"-"` // The JSON of all fields except the evidence and the alternatives.
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *Cause) UnmarshalJSON(data []byte) error {
+	type plainCause Cause
+	var fields map[string]json.RawMessage
+	decodedCause := struct {
+		*plainCause
+		Score float64
+	}{plainCause: (*plainCause)(c)}
+	if err := cmp.Or(json.Unmarshal(data, &decodedCause), json.Unmarshal(data, &fields)); err != nil {
+		return err
+	}
+	if fields["probability"] == nil {
+		c.Probability = decodedCause.Score
+	}
+	delete(fields, "evidence")
+	delete(fields, "alternatives")
+	text, err := json.Marshal(fields)
+	c.Text = string(text)
+	return err
+}
+
+func (c Cause) hasValue(values []string) bool {
+	for _, value := range c.Attributes {
+		if slices.Contains(values, fmt.Sprint(value)) {
+			return true
+		}
+	}
+	return false
+}
+
+// MatchesLocation reports whether cause names the faulty component.
+func (e Expected) MatchesLocation(cause Cause) bool {
+	return slices.Contains(e.Locations, cause.Service) || !e.IsServiceOnly && cause.hasValue(e.Locations)
+}
+
+// MatchesMechanism reports whether cause has the location, the kind and the attribute.
+func (e Expected) MatchesMechanism(cause Cause) bool {
+	return e.MatchesLocation(cause) && (len(e.Kinds) == 0 || slices.Contains(e.Kinds, cause.Kind)) &&
+		(len(e.Values) == 0 || cause.hasValue(e.Values))
+}
+
+// MatchesTrigger reports whether cause has the mechanism, and also mentions the trigger.
+func (e Expected) MatchesTrigger(cause Cause) bool {
+	return e.MatchesMechanism(cause) && (len(e.Triggers) == 0 ||
+		slices.ContainsFunc(e.Triggers, func(trigger string) bool { return strings.Contains(cause.Text, trigger) }))
+}

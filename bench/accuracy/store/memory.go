@@ -1,0 +1,113 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
+	"github.com/epochstore/epochstore/internal/rollup"
+)
+
+const memoryTenant = "accuracy"
+
+// Memory is an engine in this process, and the snapshot of all its records.
+type Memory struct {
+	Engine   *investigate.Engine
+	Snapshot catalog.Snapshot
+}
+
+// LoadMemory decodes the batches of input.
+func LoadMemory(input *Input) (*Memory, error) {
+	var blocks []*block.Block
+	for _, signal := range model.Signals {
+		builder := block.NewBuilder(memoryTenant, signal)
+		for index, batch := range input.Batches {
+			if batch.Signal != signal {
+				continue
+			}
+			decodedBatch, err := otlp.Decode(batch.Payload,
+				otlp.Options{Format: batch.Format, Signal: signal, Tenant: memoryTenant})
+			if err != nil {
+				return nil, fmt.Errorf("decode batch index=%d: %w", index, err)
+			}
+			builder.AppendRecords(decodedBatch.Records, 0)
+			decodedBatch.Release()
+		}
+		if builder.RowCount() > 0 {
+			blocks = append(blocks, builder.Snapshot().Sort())
+		}
+	}
+	queries := querytest.NewEngine(blocks)
+	return &Memory{
+		Engine: investigate.NewEngine(investigate.EngineOptions{
+			Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: input.getCoverage,
+		}),
+		Snapshot: catalog.Snapshot{
+			ID: "memory", Tenant: memoryTenant,
+			Epoch: &catalog.Epoch{Number: 1, SealedAt: input.Now.UnixNano(), OldestUnflushed: []int64{0}},
+		},
+	}, nil
+}
+
+func (i *Input) getCoverage(
+	_ context.Context, _ catalog.Snapshot, services []string, window model.TimeRange,
+) (entries []coverage.Coverage, _ error) {
+	for stream, watermark := range i.Watermarks {
+		if len(services) > 0 && !slices.Contains(services, stream.Service) {
+			continue
+		}
+		end := min(watermark.UnixNano(), window.End)
+		entry := coverage.Coverage{
+			Service: stream.Service, Signal: stream.Signal, Complete: end == window.End, Status: coverage.StatusCovered,
+			CoveredThrough: end, DeliveredThrough: end,
+		}
+		if !entry.Complete {
+			entry.Status, entry.LaggingCount = coverage.StatusLagging, 1
+			entry.Lagging = []coverage.SourceProgress{{Source: stream.Service, Watermark: end}}
+		}
+		entries = append(entries, entry)
+	}
+	slices.SortFunc(entries, func(left, right coverage.Coverage) int {
+		return cmp.Or(cmp.Compare(left.Service, right.Service), cmp.Compare(left.Signal, right.Signal))
+	})
+	return entries, nil
+}
+
+// Investigate returns the report for request as JSON.
+func (m *Memory) Investigate(ctx context.Context, request client.InvestigationRequest) (json.RawMessage, error) {
+	result, err := m.Engine.Analyze(ctx, m.Snapshot, request)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(result)
+}
+
+// VerifyEvidence returns an error unless the query of evidence returns exactly its rows.
+func (m *Memory) VerifyEvidence(ctx context.Context, evidence client.Evidence) error {
+	var request query.Request
+	if err := json.Unmarshal(evidence.Query, &request); err != nil {
+		return err
+	}
+	result, err := m.Engine.Queries.Execute(ctx, m.Snapshot, request)
+	if err != nil {
+		return fmt.Errorf("replay query=%s: %w", evidence.Query, err)
+	}
+	actual, actualErr := json.Marshal(result.Rows)
+	expected, expectedErr := json.Marshal(evidence.Rows)
+	if actualErr != nil || expectedErr != nil || !bytes.Equal(actual, expected) {
+		return fmt.Errorf("query=%s returned rows=%.500s, expected %.500s", evidence.Query, actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+// Package store runs one investigation on one tenant, either with the engine in this process or on a cluster.
+package store
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+// Batch is an uncompressed ingest request.
+type Batch struct {
+	Stream
+	Format  otlp.Format
+	Payload []byte
+}
+
+// Stream is the records of one service and signal. Batches that mix services have no Service.
+type Stream struct {
+	Service string
+	Signal  model.Signal
+}
+
+// Input is the records of a tenant, and the request that investigates them.
+type Input struct {
+	Batches []Batch
+	// Watermarks has the time before which each stream is complete. Other streams declare none.
+	Watermarks map[Stream]time.Time
+	Now        time.Time // Of the snapshot.
+	Request    client.InvestigationRequest
+}

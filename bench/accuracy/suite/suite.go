@@ -1,0 +1,133 @@
+// Package suite lists the labelled cases on which investigations are scored and fitted.
+package suite
+
+import (
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/bench/accuracy/family"
+	"github.com/epochstore/epochstore/bench/accuracy/score"
+	"github.com/epochstore/epochstore/bench/accuracy/store"
+)
+
+// Options selects cases.
+type Options struct {
+	Suites []string
+	Family string // A regular expression. Empty selects all families.
+	// Each generated family has a case for SeedCount seeds from FirstSeed on.
+	FirstSeed, SeedCount uint64
+	DataDirectory        string // Of the suites that use recordings.
+	// IsLive makes generated data end when it is loaded, as a cluster needs, instead of at a fixed time.
+	IsLive bool
+}
+
+// Loader returns the input and the label of a case. Every call returns the same.
+type Loader func() (*store.Input, score.Label, error)
+
+// Case is one investigation.
+type Case struct {
+	Suite, Family string
+	ID            string // SUITE/FAMILY/SEED, or SUITE/FAMILY/RECORDING.
+	Load          Loader
+	// LoadOriginal, if set, loads a case that must get the same answer.
+	LoadOriginal Loader
+}
+
+var fixedTime = time.Date(2027, time.January, 7, 11, 0, 0, 0, time.UTC)
+
+// List returns the selected cases.
+func List(options Options) (cases []Case, _ error) {
+	pattern, err := regexp.Compile(options.Family)
+	if err != nil {
+		return nil, fmt.Errorf("family=%q: %w", options.Family, err)
+	}
+	for _, name := range options.Suites {
+		suiteCases, err := options.listSuite(name)
+		if err != nil {
+			return nil, fmt.Errorf("suite=%q: %w", name, err)
+		}
+		for _, c := range suiteCases {
+			if c.Suite, c.ID = name, path.Join(name, c.Family, c.ID); pattern.MatchString(c.Family) {
+				cases = append(cases, c)
+			}
+		}
+	}
+	return cases, nil
+}
+
+// Names has the name of each suite.
+var Names = []string{
+	"families", "triggers", "null", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
+}
+
+func (o Options) listSuite(name string) ([]Case, error) {
+	switch name {
+	case "families":
+		return o.listGenerated(slices.Concat(family.Faults, family.Obscured)), nil
+	case "triggers":
+		return o.listGenerated(family.Triggers), nil
+	case "null":
+		return o.listGenerated(family.ListHealthy()), nil
+	case "large":
+		return o.listGenerated(family.Large), nil
+	case "ambiguous":
+		return o.listGenerated(family.Ambiguous), nil
+	case "late":
+		return o.listGenerated(family.Late), nil
+	case "invariance":
+		return o.listVariants(), nil
+	case "recorded", "scoped":
+		return o.listRecorded(name == "scoped")
+	case "fleet":
+		return o.listReplays()
+	default:
+		return nil, fmt.Errorf("expected one of %v", Names)
+	}
+}
+
+func (o Options) newLoader(f family.Family, seed uint64, variant family.Variant) Loader {
+	return func() (*store.Input, score.Label, error) {
+		// The multiplier spreads the seeds over the phases of minutes, hours and days.
+		now := fixedTime.Add(-time.Duration(seed*7919%86400) * time.Second)
+		if o.IsLive {
+			now = time.Now()
+		} else if variant.IsShifted {
+			now = now.Add(-5*time.Hour - 7*time.Minute - 23*time.Second)
+		}
+		return f.Generate(seed, now, variant)
+	}
+}
+
+func (o Options) listGenerated(families []family.Family) (cases []Case) {
+	for _, f := range families {
+		for seed := o.FirstSeed; seed < o.FirstSeed+o.SeedCount; seed++ {
+			cases = append(cases, Case{Family: f.Name, ID: fmt.Sprint(seed), Load: o.newLoader(f, seed, family.Variant{})})
+		}
+	}
+	return cases
+}
+
+func (o Options) listVariants() (cases []Case) {
+	const casesPerSeed = 4
+	families := slices.Concat(family.Faults, family.Triggers)
+	for _, change := range []struct {
+		name    string
+		variant family.Variant
+	}{
+		{"renamed", family.Variant{IsRenamed: true}},
+		{"shifted", family.Variant{IsShifted: true}},
+		{"added_services", family.Variant{AddedServiceCount: 20}},
+	} {
+		for seed := casesPerSeed * o.FirstSeed; seed < casesPerSeed*(o.FirstSeed+o.SeedCount); seed++ {
+			f := families[seed%uint64(len(families))]
+			cases = append(cases, Case{
+				Family: change.name, ID: fmt.Sprintf("%s/%d", f.Name, seed/casesPerSeed),
+				Load: o.newLoader(f, seed, change.variant), LoadOriginal: o.newLoader(f, seed, family.Variant{}),
+			})
+		}
+	}
+	return cases
+}
