@@ -51,7 +51,7 @@ type replica struct {
 	desiredVoters     []model.Peer
 	firstFollower     uint64 // See deferral.
 	transferStartTick int
-	progressTick      int       // The last tick at which entries were applied or no proposal was pending.
+	progress          commitProgress
 	recentCommits     [2]uint64 // The commit index at the last two samples, older first.
 }
 
@@ -225,6 +225,7 @@ func (r *replica) updateRole() {
 	}
 	if isLeader && r.leaderTerm == 0 {
 		r.leaderTerm, r.timer = status.GetTerm(), electionTimer{}
+		r.progress = commitProgress{tick: r.host.tickCount}
 		r.recentCommits = [2]uint64{status.GetCommit(), status.GetCommit()}
 		r.electedAt = time.Now() // The first commit of the term, which precedes IsLeader, confirms this time.
 		r.group.updateStatus(func(groupStatus *Status) {
@@ -304,7 +305,7 @@ func (r *replica) applyEntries(message *pb.Message) {
 	r.group.commitIndex.Store(max(r.group.commitIndex.Load(), lastIndex))
 	r.store.evictCachedEntries(lastIndex)
 	r.group.applier.queueEntries(message, slices.Clone(r.proposals[:proposalCount]), r.leaderTerm)
-	r.proposals, r.progressTick = slices.Delete(r.proposals, 0, proposalCount), r.host.tickCount
+	r.proposals, r.progress = slices.Delete(r.proposals, 0, proposalCount), commitProgress{tick: r.host.tickCount}
 	r.host.metrics.appliedEntries.Add(float64(len(entries)))
 	switch {
 	case r.membership.hasRemoved(r.store.state.ReplicaID):

@@ -2,10 +2,13 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 // startLeaderlessCluster returns a cluster before its first election, in which only the test runs ticks.
@@ -128,24 +131,39 @@ func TestCampaignBeforeTheFirstFsyncIsNotLost(t *testing.T) {
 	c.waitForRoles()
 }
 
-func TestCommitTimeoutGrowsWithTheSizeOfAnEntry(t *testing.T) {
+func TestLeaderStepsDownOnlyOnceATransferMakesNoProgress(t *testing.T) {
 	c := startTicklessCluster(t)
 	leader := c.nodes[0]
+	for _, follower := range c.nodes[1:] {
+		follower.host.Load().isDiskStalled.Store(true) // It answers heartbeats and drops appends.
+	}
 	c.partitionNode(leader, c.nodes[1:]...)
-	if _, err := leader.getGroup(testGroup).Propose(make([]byte, 8<<20), nil); err != nil {
+	if _, err := leader.getGroup(testGroup).Propose(make([]byte, 48<<20), nil); err != nil {
 		t.Fatal(err)
 	}
-	c.waitUntil("the proposal is pending", func() bool {
-		return leader.checkReplica(func(r *replica) bool { return len(r.proposals) > 0 })
+	c.waitUntil("the entry is queued for both followers", func() bool {
+		return leader.checkReplica(func(r *replica) bool { return len(r.proposals) > 0 && !r.isDirty })
 	})
-	for _, pendingTicks := range []int{15 * electionTicks, 20 * electionTicks} {
-		isLeader := leader.checkReplica(func(r *replica) bool {
-			r.progressTick = r.host.tickCount - pendingTicks
+	isLeaderAfter := func(pendingTicks int) bool {
+		return leader.checkReplica(func(r *replica) bool {
+			r.progress.tick = r.host.tickCount - pendingTicks
 			r.checkLeaderTimeouts()
 			return r.node.BasicStatus().RaftState == raft.StateLeader
 		})
-		if expected := pendingTicks < 18*electionTicks; isLeader != expected {
-			t.Errorf("pending_ticks=%d: is_leader=%t, expected %t", pendingTicks, isLeader, expected)
-		}
+	}
+	if !isLeaderAfter(maxElectionTicks) {
+		t.Fatal("the leader stepped down before its timeout")
+	}
+	c.network.Heal()
+	c.waitUntil("the entry is sent", func() bool {
+		return leader.checkReplica(func(r *replica) bool {
+			return !slices.ContainsFunc(r.progress.backlogs, func(b rpc.Backlog) bool { return b.GetUnsentBytes() > 0 })
+		})
+	})
+	if !isLeaderAfter(100 * maxElectionTicks) {
+		t.Fatal("the leader stepped down during a slow transfer")
+	}
+	if isLeaderAfter(maxElectionTicks + 1) {
+		t.Error("the leader remains although nothing is sent or committed")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 // This file replaces the fixed timeouts of Raft. An overloaded node sends and receives late, and an election adds to
@@ -21,8 +22,6 @@ const (
 	// timeoutGapFactor is the timeout as a multiple of the recent gaps between the envelopes of a peer.
 	timeoutGapFactor = 3
 	gapMemoryTicks   = 20 * electionTicks
-	// minEntryBytesPerTick is the slowest replication, 1 MiB per election timeout, at which any entry commits.
-	minEntryBytesPerTick = 1 << 20 / electionTicks
 	// maxTicksPerSchedulerRound makes a timeout outlast the run queue waits of one heartbeat and its response.
 	maxTicksPerSchedulerRound = 3
 )
@@ -164,19 +163,44 @@ func (r *replica) checkLeaderTimeouts() {
 		}
 	}
 	if len(r.proposals) == 0 {
-		r.progressTick = h.tickCount
+		r.progress = commitProgress{tick: h.tickCount}
+	} else if r.hasSentPendingBytes() {
+		r.progress.tick = h.tickCount
 	}
 	commitTimeoutTicks := maxElectionTicks
 	if h.logStatus.WriteError != nil {
 		commitTimeoutTicks = electionTicks
-	} else { // A step-down would only restart the transfer of a large entry.
-		for _, proposal := range r.proposals {
-			commitTimeoutTicks = max(commitTimeoutTicks, maxElectionTicks+len(proposal.data)/minEntryBytesPerTick)
-		}
 	}
-	if activeSurplus <= 0 || h.tickCount-r.progressTick > commitTimeoutTicks {
+	if activeSurplus <= 0 || h.tickCount-r.progress.tick > commitTimeoutTicks {
 		for range 2 { // The first check marks every follower inactive, and the second steps down.
 			r.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 		}
 	}
+}
+
+// commitProgress measures the progress of a leader toward its next commit.
+type commitProgress struct {
+	tick int // The last at which entries were applied, backlogs shrank or no proposal was pending.
+	// backlogs has what was queued for each follower once the commit was late. It excludes later frames, so that
+	// appends which a follower keeps dropping are no progress.
+	backlogs     []rpc.Backlog
+	pendingBytes int64 // Of backlogs, at the last tick.
+}
+
+// hasSentPendingBytes reports whether the entries of a late commit are still being transferred, which a step-down would
+// only restart.
+func (r *replica) hasSentPendingBytes() bool {
+	h, progress := r.host, &r.progress
+	if progress.backlogs == nil && h.tickCount-progress.tick > electionTicks {
+		for _, remote := range r.remotes {
+			backlog := h.options.Transport.GetBacklog(h.resolvePeer(remote.peer), rpc.Log)
+			progress.backlogs = append(progress.backlogs, backlog)
+		}
+	}
+	previousBytes := progress.pendingBytes
+	progress.pendingBytes = 0
+	for _, backlog := range progress.backlogs {
+		progress.pendingBytes += backlog.GetUnsentBytes()
+	}
+	return progress.pendingBytes < previousBytes
 }

@@ -19,6 +19,8 @@ const (
 	maxDirectWriteBytes = 256 << 10
 	largePayloadBytes   = 1 << 20
 	readBufferBytes     = 32 << 10
+	// maxWriteBytes is the resolution of Backlog.
+	maxWriteBytes = 256 << 10
 )
 
 // connection is the state that both ends share: a write queue, and the cause of failure in ctx.
@@ -32,6 +34,8 @@ type connection struct {
 	// isReaderBusy is set between reads, such as during the allocation or the checksum of a large payload.
 	isReaderBusy atomic.Bool
 	framesQueued chan struct{}
+	// The bytes that the queue and the socket have accepted since the connection was created.
+	totalQueuedBytes, totalWrittenBytes atomic.Int64
 
 	queueMutex   sync.Mutex
 	chunks       []chunk         // They precede queue.
@@ -89,6 +93,7 @@ func (c *connection) queueFrame(frame outgoingFrame) (<-chan struct{}, error) {
 		return c.queueDrained, nil
 	}
 	c.queuedBytes += frame.sizeBytes
+	c.totalQueuedBytes.Add(int64(frame.sizeBytes))
 	if frame.encoding != nil {
 		c.sealQueueLocked()
 		c.chunks = append(c.chunks, *frame.encoding)
@@ -127,6 +132,7 @@ func (c *connection) writeDirectlyLocked() {
 		writtenBytes, _ = syscall.Write(int(descriptor), *buffer)
 		return true
 	})
+	c.totalWrittenBytes.Add(int64(max(writtenBytes, 0)))
 	c.queueMutex.Lock()
 	if writtenBytes == len(*buffer) {
 		releaseBuffer(buffer)
@@ -208,7 +214,7 @@ func (c *connection) flushQueue(stream net.Conn) error {
 		}
 		for chunks := c.takeQueueOrEndWriting(); chunks != nil; chunks = c.takeQueueOrEndWriting() {
 			for index := range chunks {
-				if err := chunks[index].writeAndRelease(stream); err != nil {
+				if err := chunks[index].writeAndRelease(stream, &c.totalWrittenBytes); err != nil {
 					return err
 				}
 			}
@@ -216,10 +222,20 @@ func (c *connection) flushQueue(stream net.Conn) error {
 	}
 }
 
-func (c *chunk) writeAndRelease(stream net.Conn) error {
-	_, err := stream.Write(*c.buffer)
-	if err == nil && c.payload != nil {
-		_, err = stream.Write(c.payload)
+func writeCounted(stream net.Conn, data []byte, writtenBytes *atomic.Int64) error {
+	for piece := range slices.Chunk(data, maxWriteBytes) {
+		if _, err := stream.Write(piece); err != nil {
+			return err
+		}
+		writtenBytes.Add(int64(len(piece)))
+	}
+	return nil
+}
+
+func (c *chunk) writeAndRelease(stream net.Conn, writtenBytes *atomic.Int64) error {
+	err := writeCounted(stream, *c.buffer, writtenBytes)
+	if err == nil {
+		err = writeCounted(stream, c.payload, writtenBytes)
 	}
 	if c.written != nil {
 		close(c.written)
