@@ -7,9 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// ReplicaCount is the number of voters of each Raft group.
-const ReplicaCount = 3
-
 // TierUsage counts one copy of each part.
 type TierUsage struct {
 	Bytes int64 `json:"bytes"`
