@@ -37,6 +37,7 @@ type Status struct {
 	CaughtUp []model.NodeID
 	// AwaitedVoters lists the unreachable voters that keep the replica from rejoining.
 	AwaitedVoters []model.Peer
+	IsRejoining   bool // The replica has restarted, and cannot yet support every candidate.
 	IsDiskStalled bool // See Host.IsDiskStalled.
 }
 

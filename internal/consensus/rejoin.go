@@ -189,7 +189,10 @@ func (r *replica) tickRejoin() {
 	if state.isWaiting && r.host.tickCount%rejoinQueryTicks == 0 {
 		r.advanceRejoin()
 	}
-	if r.timer.tickCount > 0 && r.timer.tickCount%electionTicks == 0 {
+	// A voter that was added during the rejoin must report while it runs: after its failure, no election could end.
+	isReportDue := state.reports != nil && r.host.tickCount%electionTicks == 0
+	isLeaderSilent := r.timer.tickCount > 0 && r.timer.tickCount%electionTicks == 0
+	if isReportDue || isLeaderSilent {
 		r.sendQueries()
 	}
 	r.completeRejoinIfPossible()
@@ -204,7 +207,9 @@ func (r *replica) publishRejoinStatus() {
 		return state.reports == nil || !state.isUnreachable[peer.ID] ||
 			!state.mayBeAhead(peer.ID, r.store.getLastEntryID())
 	})
-	r.group.updateStatus(func(status *Status) { status.AwaitedVoters = awaitedVoters })
+	r.group.updateStatus(func(status *Status) {
+		status.AwaitedVoters, status.IsRejoining = awaitedVoters, state.reports != nil
+	})
 }
 
 // advanceRejoin ends the wait if the reports suffice, and otherwise queries the voters.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -84,23 +85,41 @@ func (c *Client) receiveLossDeclaration(_ context.Context, id model.NodeID) (str
 
 // listLocallyAwaitedNodes returns one element for each local replica and voter that it waits for.
 func (c *Client) listLocallyAwaitedNodes(context.Context, struct{}) (nodes []AwaitedNode, _ error) {
-	host := c.host.Load()
-	if host == nil {
-		return nil, nil
-	}
-	for _, group := range host.ListGroups() {
+	for _, group := range c.listGroups() {
 		for _, voter := range group.Status().AwaitedVoters {
 			awaitedNode := AwaitedNode{ID: voter.ID, BlocksCatalog: group.ID() == CatalogGroup}
 			if node := c.getNewestState().GetNode(voter.ID); node != nil {
 				awaitedNode.Name = node.Name
 			}
 			if !awaitedNode.BlocksCatalog {
-				awaitedNode.BlockedShards = []model.ShardID{model.ShardID(group.ID() - GetShardGroup(0))}
+				awaitedNode.BlockedShards = []model.ShardID{getGroupShard(group.ID())}
 			}
 			nodes = append(nodes, awaitedNode)
 		}
 	}
 	return nodes, nil
+}
+
+// ListRejoiningReplicas returns the local replicas that have restarted and cannot vote yet.
+func (c *Client) ListRejoiningReplicas() (hasCatalog bool, shards []model.ShardID) {
+	for _, group := range c.listGroups() {
+		switch {
+		case !group.Status().IsRejoining:
+		case group.ID() == CatalogGroup:
+			hasCatalog = true
+		default:
+			shards = append(shards, getGroupShard(group.ID()))
+		}
+	}
+	return hasCatalog, shards
+}
+
+// listGroups returns the local replicas, or none before Run.
+func (c *Client) listGroups() []*consensus.Group {
+	if host := c.host.Load(); host != nil {
+		return host.ListGroups()
+	}
+	return nil
 }
 
 // findAwaitedName returns a voter that the local replica of the catalog waits for, or "".

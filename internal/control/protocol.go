@@ -19,6 +19,10 @@ const CatalogGroup consensus.GroupID = 0
 // GetShardGroup returns the Raft group of a shard.
 func GetShardGroup(shard model.ShardID) consensus.GroupID { return consensus.GroupID(shard) + 1 }
 
+func getGroupShard(group consensus.GroupID) model.ShardID {
+	return model.ShardID(group - GetShardGroup(0))
+}
+
 const (
 	methodPropose         = "catalog.propose"
 	methodFollow          = "catalog.follow"

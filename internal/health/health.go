@@ -36,21 +36,29 @@ type Inputs struct {
 
 // NodeFailures has the error messages that only a node itself knows. Each is empty if there is no failure.
 type NodeFailures struct {
-	ObjectStore      string          `cbor:"1,keyasint,omitempty"`  // Of the probe.
-	Backlog          string          `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
-	LacksObjectStore bool            `cbor:"10,keyasint,omitempty"` // None is configured.
-	Keys             string          `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
-	Replicas         string          `cbor:"12,keyasint,omitempty"` // Why they do not count, which a leader of 0.3.0 does not relay.
-	Certificate      string          `cbor:"19,keyasint,omitempty"` // The expiry of node_tls.
-	Storage          StorageFailures `cbor:"20,keyasint,omitempty"`
-	Unreachable      string          `cbor:"-"` // Of the call for this value.
+	ObjectStore      string            `cbor:"1,keyasint,omitempty"`  // Of the probe.
+	Backlog          string            `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
+	LacksObjectStore bool              `cbor:"10,keyasint,omitempty"` // None is configured.
+	Keys             string            `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
+	Replicas         string            `cbor:"12,keyasint,omitempty"` // Why they do not count, which a leader of 0.3.0 does not relay.
+	Certificate      string            `cbor:"19,keyasint,omitempty"` // The expiry of node_tls.
+	Storage          StorageFailures   `cbor:"20,keyasint,omitempty"`
+	Rejoining        RejoiningReplicas `cbor:"30,keyasint,omitzero"`
+	Unreachable      string            `cbor:"-"` // Of the call for this value.
+}
+
+// RejoiningReplicas names the replicas of a node that have restarted and cannot vote yet.
+type RejoiningReplicas struct {
+	HasCatalog bool            `cbor:"1,keyasint,omitempty"`
+	Shards     []model.ShardID `cbor:"2,keyasint,omitempty"`
 }
 
 type assessment struct {
 	client.Health
 
-	nodes   map[model.NodeID]*catalog.Node // Those that are up and reachable.
-	isSound map[model.NodeID]bool          // The nodes whose replicas and copies count.
+	nodes     map[model.NodeID]*catalog.Node // Those that are up and reachable.
+	isSound   map[model.NodeID]bool          // The nodes whose replicas and copies count.
+	rejoining map[model.NodeID]RejoiningReplicas
 }
 
 // Assess returns the health of a cluster, with its critical problems first.
@@ -58,6 +66,7 @@ func Assess(inputs Inputs) client.Health {
 	a := assessment{
 		Health: client.Health{Safe: true, Readable: true, Writable: true, Problems: []client.Problem{}},
 		nodes:  map[model.NodeID]*catalog.Node{}, isSound: map[model.NodeID]bool{},
+		rejoining: map[model.NodeID]RejoiningReplicas{},
 	}
 	a.assessNodes(inputs)
 	a.assessCatalog(inputs.Observations.CatalogVoters)
@@ -109,6 +118,7 @@ func (a *assessment) assessNodes(inputs Inputs) {
 			continue
 		}
 		a.nodes[node.ID], a.isSound[node.ID] = node, inputs.Observations.IsSound(node) && replicaFailure == ""
+		a.rejoining[node.ID] = inputs.Failures[node.Name].Rejoining
 		if node.Disk.IsFull() {
 			fullNames = append(fullNames, node.Name)
 		} else if node.Disk.Pressure {
@@ -134,8 +144,16 @@ func (a *assessment) countSoundNodes(ids []model.NodeID) int {
 	return len(slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !a.isSound[id] }))
 }
 
+// countUsableVoters returns the number of voters that are sound and can vote.
+func (a *assessment) countUsableVoters(voters []model.NodeID, isRejoining func(RejoiningReplicas) bool) int {
+	return a.countSoundNodes(slices.DeleteFunc(slices.Clone(voters), func(id model.NodeID) bool {
+		return isRejoining(a.rejoining[id])
+	}))
+}
+
 func (a *assessment) assessCatalog(voters []model.NodeID) {
-	if count := a.countSoundNodes(voters); len(voters) > 0 && count < catalog.ReplicaCount {
+	count := a.countUsableVoters(voters, func(replicas RejoiningReplicas) bool { return replicas.HasCatalog })
+	if len(voters) > 0 && count < catalog.ReplicaCount {
 		a.addProblem(client.SeverityWarning, "catalog_under_replicated",
 			[]string{fmt.Sprint(count, " of ", catalog.ReplicaCount)},
 			"The catalog, and so every read, stops if one more node fails. Sound replicas: %s.",
@@ -174,7 +192,8 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 			withoutQuorum = append(withoutQuorum, name)
 			continue
 		}
-		if a.countSoundNodes(shard.Voters) < catalog.ReplicaCount {
+		isRejoining := func(replicas RejoiningReplicas) bool { return slices.Contains(replicas.Shards, shard.ID) }
+		if a.countUsableVoters(shard.Voters, isRejoining) < catalog.ReplicaCount {
 			underReplicated = append(underReplicated, name)
 		}
 		if leader := a.nodes[shard.Leader]; (leader != nil && leader.Disk.IsFull()) ||

@@ -73,6 +73,15 @@ func TestAssess(t *testing.T) {
 			[3]bool{false, true, true}, []string{"catalog_under_replicated"},
 		},
 		{
+			"replicas that cannot vote", func(inputs *Inputs) {
+				inputs.Observations.CatalogVoters = []model.NodeID{1, 2, 3}
+				inputs.Failures = map[string]NodeFailures{
+					"a": {Rejoining: RejoiningReplicas{HasCatalog: true, Shards: []model.ShardID{0}}},
+				}
+			},
+			[3]bool{false, true, true}, []string{"catalog_under_replicated", "shard_under_replicated"},
+		},
+		{
 			"failing node", func(inputs *Inputs) { inputs.Observations.Failures = map[model.NodeID]string{1: "EROFS"} },
 			[3]bool{false, true, true}, []string{"node_failing", "shard_under_replicated", "part_under_replicated"},
 		},

@@ -28,6 +28,7 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	if damage := n.damage.Load(); damage != nil { // Not checkFailure: this call can arrive before the host is open.
 		failures.Replicas = (*damage).Error()
 	}
+	failures.Rejoining.HasCatalog, failures.Rejoining.Shards = n.control.ListRejoiningReplicas()
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()
 	}

@@ -24,7 +24,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
 - [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
-- [A large batch never committed on a slow link](large-entry-never-commits-on-a-slow-link.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
@@ -288,6 +287,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A deleted key kept working, and an empty keys file lost batches](keys-file-update-faults.md)
 - [A large batch got 429 for ever](large-batch-never-admitted.md)
 - [Replaying one large batch of 0.3.0 exceeded the budget](large-batch-of-0-3-0-exceeds-memory.md)
+- [A large batch never committed on a slow link](large-entry-never-commits-on-a-slow-link.md)
 - [A large pinned page gets 400 during the upgrade](large-page-during-upgrade.md)
 - [A large resource was stored once for each day of its records](large-resource-is-stored-once-per-day.md)
 - [Healthy peers counted as silent during large responses](large-rpc-payload-counts-as-silence.md)
@@ -381,6 +381,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A node with a read-only or stalled disk counted as a replica](read-only-disk-counts-as-replica.md)
 - [A replacement was ready without replicas](ready-before-replacement-has-replicas.md)
 - [Rebalancing left some parts in one zone](rebalancing-skips-second-zone.md)
+- [A reboot during a drain left groups without fault tolerance](reboot-during-drain-loses-fault-tolerance.md)
 - [Protobuf records of another signal got a plain 200](records-of-another-signal-get-200.md)
 - [The refusals of many tenants delayed all](refusals-of-many-tenants-delay-all.md)
 - [A 429 during an upload did not hold coverage back](refused-upload-completes-windows.md)
