@@ -98,7 +98,7 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 			decodedCounts := batch.Counts
 			batch.Counts.setStored(counts)
 			if needsRowCount {
-				batch.Counts.rejectExpiredRows(decodedCounts, a.rowCount.count)
+				r.manager.rejectExpiredRows(batch, decodedCounts, a.rowCount.count)
 			}
 			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
 			isRetry := batch.entry.contentKey != recordKey{} // Otherwise only the forwarding was repeated.

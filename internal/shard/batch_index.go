@@ -90,7 +90,8 @@ type indexSearch struct {
 	flushedIndex  uint64
 	searchedFiles map[model.PartID]bool
 	// keyEpoch is the newest of the files with the key. No row of their batches was committed later.
-	keyEpoch model.EpochNumber
+	keyEpoch       model.EpochNumber
+	keyFileEndTime int64 // The latest end of the time ranges of those files.
 	// With canCountRows, a lost file only sets hasLostFile, and the caller looks for the rows of its batch instead.
 	canCountRows, hasLostFile bool
 }
@@ -113,6 +114,7 @@ func (b *batchIndex) continueSearch(
 	findKey := func(entry *catalog.Part, file indexFile) {
 		if sequence := file.findSequence(query.key); sequence != 0 {
 			search.sequence, search.keyEpoch = max(search.sequence, sequence), max(search.keyEpoch, entry.BeginEpoch)
+			search.keyFileEndTime = max(search.keyFileEndTime, entry.Times.End)
 		}
 		if int64(len(file)) != entry.SizeBytes {
 			lostEntries = append(lostEntries, entry)

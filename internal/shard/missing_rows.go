@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -15,8 +17,8 @@ const (
 	// resentSessionSuffix ends the session that stores a numbered batch again, since its own has passed that number.
 	resentSessionSuffix = "@resent"
 
-	expiredRowsMessage = "an earlier attempt of this batch was stored, but retention has deleted its oldest records; " +
-		"send those in a new batch"
+	expiredRowsFormat = "an earlier attempt of this batch was stored, but retention has since deleted records whose " +
+		"time, or else whose arrival, precedes time=%s; send those in a new batch"
 )
 
 // storedRowCount is the result of FileStore.CountStoredRows for a batch. It is void after another flush.
@@ -24,6 +26,7 @@ type storedRowCount struct {
 	flushedIndex uint64
 	count        int
 	ignoresFiles bool // No row is stored, so the batch is new whatever the index files say.
+	receiveTime  firstReceiveTime
 }
 
 // canCountRows is false if the rows of an earlier attempt can have other times.
@@ -44,6 +47,12 @@ func (a *attempt) needsRowCountLocked(outcome decision) bool {
 	}
 	for _, search := range a.searches {
 		if search.hasLostFile && !isDuplicate {
+			return true
+		}
+	}
+	if isDuplicate && !a.canCountRows() && a.batch.entry.contentKey != (recordKey{}) {
+		a.rowCount.receiveTime = a.findFirstReceiveTimeLocked()
+		if a.manager.canHaveExpired(a.header.Stream, getInstant(a.rowCount.receiveTime.lowerBound)) {
 			return true
 		}
 	}
@@ -72,24 +81,45 @@ func (a *attempt) findLastEpoch() (epoch model.EpochNumber) {
 // hasNoStoredRow reports whether the batch can be stored again. That must not store a record that the response to its
 // first attempt, which had counts, listed as rejected.
 func (a *attempt) hasNoStoredRow(counts storedCounts) bool {
-	return a.rowCount.count == 0 && int64(counts[0]) <= a.batch.Counts.RejectedCount
+	return a.rowCount.count == 0 && (a.canCountRows() || a.rowCount.receiveTime.exact != 0) &&
+		int64(counts[0]) <= a.batch.Counts.RejectedCount
 }
 
 func (a *attempt) countStoredRowsLocked(ctx context.Context) (err error) {
-	a.rowCount = storedRowCount{flushedIndex: a.base.Index}
-	lastEpoch := a.findLastEpoch()
-	a.runWait(func() { a.rowCount.count, err = a.manager.countStoredRows(ctx, a.batch, lastEpoch) })
+	a.rowCount = storedRowCount{flushedIndex: a.base.Index, receiveTime: a.rowCount.receiveTime}
+	earlier := earlierAttempt{a.header.Stream.Source, a.findLastEpoch(), a.rowCount.receiveTime}
+	a.runWait(func() { a.rowCount.count, err = a.manager.countStoredRows(ctx, a.batch, earlier) })
 	return err
 }
 
-// countStoredRows includes the records without a time, which can be stored at that of their first attempt.
-func (m *Manager) countStoredRows(ctx context.Context, batch *Batch, lastEpoch model.EpochNumber) (int, error) {
+// earlierAttempt is what the batch index tells about the stored attempts of a batch.
+type earlierAttempt struct {
+	source      string            // The origin of each row includes it.
+	lastEpoch   model.EpochNumber // See findLastEpoch.
+	receiveTime firstReceiveTime
+}
+
+// countStoredRows cannot search for the records without a time unless earlier has their exact time. They then count as
+// stored if they cannot have expired.
+func (m *Manager) countStoredRows(ctx context.Context, batch *Batch, earlier earlierAttempt) (int, error) {
+	header := batch.entry.header
+	storedBatch, err := batch.decodeAsAttempt(ctx, earlier.source, cmp.Or(earlier.receiveTime.exact, header.ReceiveTime))
+	if err != nil {
+		return 0, err
+	}
+	defer storedBatch.Discard()
 	storedCount := 0
-	areAllStored, err := batch.searchDecodings(ctx, func(rows *block.Block, _ bool) (bool, error) {
-		timedRows := removeRowsAtTime(rows, batch.entry.header.ReceiveTime)
-		count, err := m.options.Store.CountStoredRows(ctx, timedRows, lastEpoch)
-		storedCount = max(storedCount, count+rows.RowCount-timedRows.RowCount)
-		return count == timedRows.RowCount, err
+	areAllStored, err := storedBatch.searchDecodings(ctx, func(rows *block.Block, _ bool) (bool, error) {
+		searchedRows := rows
+		if earlier.receiveTime.exact == 0 {
+			searchedRows = removeRowsAtTime(rows, header.ReceiveTime)
+		}
+		count, err := m.options.Store.CountStoredRows(ctx, searchedRows, earlier.lastEpoch)
+		if !m.canHaveExpired(header.Stream, getInstant(earlier.receiveTime.lowerBound)) {
+			count += rows.RowCount - searchedRows.RowCount
+		}
+		storedCount = max(storedCount, count)
+		return count == rows.RowCount, err
 	})
 	if err != nil {
 		return 0, model.Errorf(model.CodeUnavailable, "search the stored records of the batch: %v", err)
@@ -130,11 +160,22 @@ func (a *attempt) newUnknownBatchError() error {
 		a.rowCount.count, a.batch.Counts.RecordCount)
 }
 
-// rejectExpiredRows reports the records of a duplicate that are valid, but no longer stored.
-func (c *Counts) rejectExpiredRows(decoded Counts, storedCount int) {
-	missingCount := decoded.RecordCount - int64(storedCount)
-	if missingCount > 0 && decoded.RejectedCount+missingCount > c.RejectedCount {
-		c.RejectedCount, c.RejectedMessage = decoded.RejectedCount+missingCount, expiredRowsMessage
-		c.SampleCount, c.HistogramCount = min(c.SampleCount, int64(storedCount)), min(c.HistogramCount, int64(storedCount))
+// rejectExpiredRows reports the valid records of a duplicate that can have expired, unless all are stored. Those are
+// all of an expired time: once some rows of the batch are gone, an equal row that remains can be another batch's.
+// decoded is the Counts of this attempt.
+func (m *Manager) rejectExpiredRows(batch *Batch, decoded Counts, storedCount int) {
+	if int64(storedCount) >= decoded.RecordCount {
+		return
+	}
+	expiredThrough, laterCount := m.options.Catalog.State().GetExpiredThrough(batch.entry.header.Stream.Tenant), 0
+	for _, recordTime := range batch.records.Records.Times {
+		if recordTime >= expiredThrough {
+			laterCount++
+		}
+	}
+	counts, retainedCount := &batch.Counts, int64(min(storedCount, laterCount))
+	if rejectedCount := decoded.RejectedCount + decoded.RecordCount - retainedCount; rejectedCount > counts.RejectedCount {
+		counts.RejectedCount, counts.RejectedMessage = rejectedCount, fmt.Sprintf(expiredRowsFormat, model.Time(expiredThrough))
+		counts.SampleCount, counts.HistogramCount = min(counts.SampleCount, retainedCount), min(counts.HistogramCount, retainedCount)
 	}
 }

@@ -3,12 +3,12 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -91,49 +91,71 @@ func TestRetryOfExpiredRowsIsStoredOrReportsThem(t *testing.T) {
 		decodedBatch := cluster.decodeBatch(batch)
 		receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0,
 			func() (*Batch, error) { return decodedBatch, nil })
-		if err != nil || !receipt.IsDuplicate || decodedBatch.Counts.RejectedCount != 1 {
-			t.Fatalf("receipt=%+v, counts=%+v, error=%v, expected a duplicate with 1 rejected record",
+		if err != nil || !receipt.IsDuplicate || decodedBatch.Counts.RejectedCount != 2 {
+			t.Fatalf("receipt=%+v, counts=%+v, error=%v, expected 2 rejected records, since the row can be another batch's",
 				receipt, decodedBatch.Counts, err)
 		}
 		cluster.requireOneMoreCopy(t, batch)
 	})
 }
 
-// resendWithUntimedRecord expires and resends a batch with one record without a time, and others at offsets. It returns
-// how many records the response stores or rejects.
-func resendWithUntimedRecord(t *testing.T, storedCount int, offsets ...time.Duration) int64 {
-	cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", offsets...)
-	source.recordTimes = append(source.recordTimes, 0)
-	cluster.mustSend(t, source)
-	cluster.flushAndRelease(t)
-	cluster.expireFlushedPart(t)
-	cluster.setStoredRowCount(storedCount)
-	source.receiveTime += int64(model.Day)
-	batch := cluster.decodeBatch(source)
-	receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
-	if err != nil {
-		t.Fatal(err)
-	}
-	if receipt.IsDuplicate {
-		return batch.Counts.RejectedCount
-	}
-	return batch.Counts.RecordCount
+// storeWithTimes has each row whose time is in times.
+type storeWithTimes struct {
+	FileStore
+	times []int64
 }
 
-func TestDuplicateWithAnUntimedRecordReportsItsOtherExpiredRecords(t *testing.T) {
-	for storedCount, expected := range []int64{2, 1, 0} {
-		if actual := resendWithUntimedRecord(t, storedCount, time.Second, 2*time.Second); actual != expected {
-			t.Errorf("stored_count=%d: rejected_count=%d, expected %d", storedCount, actual, expected)
+func (s storeWithTimes) CountStoredRows(_ context.Context, rows *block.Block, _ model.EpochNumber) (count int, _ error) {
+	for _, rowTime := range rows.GetTimes() {
+		if slices.Contains(s.times, rowTime) {
+			count++
 		}
 	}
+	return count, nil
 }
 
 func TestExpiredUntimedRecordIsStoredAgainOrReported(t *testing.T) {
-	var violation error
-	if count := resendWithUntimedRecord(t, 0); count != 1 {
-		violation = fmt.Errorf("the resend stores or rejects record_count=%d, expected 1", count)
+	for _, testCase := range []struct {
+		name                             string
+		offsets                          []time.Duration // Of the records with a time.
+		isUntimedRowStored, isOldRelease bool
+		expectsDuplicate                 bool
+		expectedRejectedCount            int64
+	}{
+		{name: "expired"},
+		{name: "expired beside a timed record", offsets: []time.Duration{time.Second}},
+		{name: "retained", isUntimedRowStored: true, expectsDuplicate: true},
+		{
+			name: "retained beside an expired record", offsets: []time.Duration{time.Second}, isUntimedRowStored: true,
+			expectsDuplicate: true, expectedRejectedCount: 1,
+		},
+		{name: "flushed by 0.4.0", isOldRelease: true, expectsDuplicate: true, expectedRejectedCount: 1},
+	} {
+		for _, metadata := range []Metadata{{BatchID: "a"}, {Sequence: 1}} {
+			cluster, source := newTestCluster(t), newTestBatch(metadata, "body", testCase.offsets...)
+			source.recordTimes = append(source.recordTimes, 0)
+			source.receiveTime += 12345
+			cluster.mustSend(t, source)
+			leader := cluster.leader.replica
+			if testCase.isOldRelease {
+				leader.records = leader.records[:len(leader.records)-2]
+			}
+			cluster.flushAndRelease(t)
+			cluster.expireFlushedPart(t)
+			store := storeWithTimes{FileStore: leader.manager.options.Store}
+			if testCase.isUntimedRowStored {
+				store.times = []int64{source.receiveTime}
+			}
+			leader.manager.options.Store = store
+			source.receiveTime += int64(model.Day)
+			batch := cluster.decodeBatch(source)
+			receipt, err := leader.manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+			if err != nil || receipt.IsDuplicate != testCase.expectsDuplicate ||
+				batch.Counts.RejectedCount != testCase.expectedRejectedCount {
+				t.Errorf("%+v, %+v: receipt=%+v, counts=%+v, error=%v", testCase, metadata, receipt, batch.Counts, err)
+			}
+		}
 	}
-	knownbugtest.ExpectFailure(t, "expired_untimed_record_is_duplicate", violation)
 }
 
 // storeWithLaterRows has only rows that were committed after epoch.

@@ -241,6 +241,7 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 			record.time = header.IndexTime
 		}
 		r.addRecordLocked(record)
+		r.addReceiveTimeRecordsLocked(logEntry, record)
 	}
 	if logEntry.getIdentityKey() != (recordKey{}) {
 		r.addCountRecordsLocked(logEntry, record)

@@ -28,7 +28,8 @@ type lookupResponse struct {
 	// IsClaimed reports that another attempt can still store the batch.
 	IsClaimed bool `cbor:",omitempty"`
 	// KeyEpoch is indexSearch.keyEpoch. It is zero for an unflushed batch, and from release 0.3.0.
-	KeyEpoch model.EpochNumber `cbor:",omitempty"`
+	KeyEpoch       model.EpochNumber `cbor:",omitempty"`
+	KeyFileEndTime int64             `cbor:",omitempty"` // See indexSearch. It is zero from release 0.4.0.
 }
 
 func newLookupRequest(batch *Batch, route Route) lookupRequest {
@@ -91,7 +92,7 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 		return AllowRetry(err)
 	})
 	if err == nil && response.KeyEpoch != 0 {
-		response.IsDuplicate, err = m.hasRetainedRows(ctx, batch, route, response.KeyEpoch)
+		response.IsDuplicate, err = m.hasRetainedRows(ctx, batch, route, response)
 	}
 	if err == nil && response.IsClaimed && !response.IsDuplicate {
 		err = model.Errorf(model.CodeUnavailable, "another attempt of this batch is in progress in shard=%d", route.Shard)
@@ -99,30 +100,26 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 	return response.Receipt, err
 }
 
-// hasRetainedRows reports whether retention has left a row of a batch that route had committed by lastEpoch. If so,
+// hasRetainedRows reports whether retention can have left a row of a batch that the lookup at route has found. If so,
 // it rejects the others in batch.Counts.
-func (m *Manager) hasRetainedRows(
-	ctx context.Context, batch *Batch, route Route, lastEpoch model.EpochNumber,
-) (bool, error) {
-	if !m.canHaveExpired(batch.entry.header.Stream, batch.GetTimes()) {
-		return !m.canHaveExpired(batch.entry.header.Stream, batch.oversizedTimes), nil
+func (m *Manager) hasRetainedRows(ctx context.Context, batch *Batch, route Route, found lookupResponse) (bool, error) {
+	stream, times, isUntimed := batch.entry.header.Stream, batch.GetTimes(), batch.HasRecordAtReceiveTime()
+	receiveTime := firstReceiveTime{lowerBound: boundReceiveTime(found.KeyFileEndTime)}
+	if isUntimed {
+		times = times.Union(getInstant(receiveTime.lowerBound))
+	}
+	if !m.canHaveExpired(stream, times) {
+		return !m.canHaveExpired(stream, batch.oversizedTimes), nil
 	}
 	if err := m.options.Catalog.Sync(ctx); err != nil { // This node can lack the other shard's last flush.
 		return false, err
 	}
-	formerBatch := *batch
-	formerBatch.entry.payload.Options.Source = route.Source // The origin of each row includes it.
-	records, err := formerBatch.entry.payload.decodeAgain(ctx)
-	if err != nil {
+	storedCount, err := m.countStoredRows(ctx, batch, earlierAttempt{route.Source, found.KeyEpoch, receiveTime})
+	if err != nil || storedCount == 0 && !isUntimed {
 		return false, err
 	}
-	formerBatch.records = records
-	defer formerBatch.Discard()
-	storedCount, err := m.countStoredRows(ctx, &formerBatch, lastEpoch)
-	if storedCount > 0 {
-		batch.Counts.rejectExpiredRows(batch.Counts, storedCount)
-	}
-	return storedCount > 0, err
+	m.rejectExpiredRows(batch, batch.Counts, storedCount)
+	return true, nil
 }
 
 func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (lookupResponse, error) {
@@ -154,6 +151,7 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		var search indexSearch
 		r.runUnlocked(func() { err = m.batchIndex.continueSearch(ctx, r.shard, baseIndex, query, &search) })
 		response.Sequence, response.KeyEpoch = search.sequence, search.keyEpoch
+		response.KeyFileEndTime = search.keyFileEndTime
 	}
 	response.IsDuplicate = response.Sequence != 0
 	return response, err

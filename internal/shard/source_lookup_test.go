@@ -107,7 +107,7 @@ func (s storeWithRowsOfSource) CountStoredRows(_ context.Context, rows *block.Bl
 }
 
 func TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows(t *testing.T) {
-	for storedCount, expectedRejectedCount := range []int64{0, 1, 0} {
+	for storedCount, expectedRejectedCount := range []int64{0, 2, 0} {
 		cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", 0, 1)
 		manager := cluster.leader.replica.manager
 		manager.setLeaderHint(0, cluster.transport.Self())

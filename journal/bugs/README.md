@@ -40,7 +40,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A resend was dropped because another resend had the same rows](resend-shares-rows-with-another-resend.md)
 - [The scrape of a host succeeded its stalled OTLP metrics under another name](resends-stalled-origins.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
-- [After a raise of the retention, resends were dropped or stored twice](retry-after-longer-retention.md)
 - [A retry after a restore was stored twice](retry-after-restore-is-stored-twice.md)
 - [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
 - [Rows of one nanosecond must fit the limit of one read (open)](rows-of-one-nanosecond-exceed-read-limit.md)
@@ -410,6 +409,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rolling restart to a longer retention deleted acknowledged records](retention-settings-misapplied.md)
 - [`retired/` held the space that the repair needed](retired-files-block-repair.md)
 - [A node that was declared lost made a survivor discard its state](retired-witness-destroys-quorum.md)
+- [After a raise of the retention, resends were dropped or stored twice](retry-after-longer-retention.md)
 - [A retry hid the rejections of its first attempt](retry-hides-rejected-records.md)
 - [The retry of an oversized batch got 413 although it was stored](retry-of-oversized-batch-is-refused.md)
 - [An exact retry went to another shard](retry-routed-to-another-shard.md)

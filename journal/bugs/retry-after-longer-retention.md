@@ -1,6 +1,6 @@
 # After a raise of the retention, resends were dropped or stored twice
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -23,10 +23,14 @@ A review of the code found three more paths that answered `duplicate` without th
 | [Oversized](retry-of-oversized-batch-is-refused.md) | It gets 413, because its rows cannot be counted. A sender that splits it doubles any that remain. |
 | With a record without a time | Its other records are searched for, and reported as rejected. |
 
-**Open.** A record without a time has that of its first attempt, which the index lacks. Storing it again would double it whenever it outlasts the older records
-of its batch, so it counts as stored: `TestExpiredUntimedRecordIsStoredAgainOrReported` is an expected failure.
+**A record without a time** has that of its first attempt, which the index of 0.4.0 lacked, so it counted as stored. Storing it again would have doubled it whenever it
+outlasts the older records of its batch. The index now has the receive time of such a batch in two more records, and the search decodes the batch at that time. One record
+with seconds would have told whether the row can have expired, but not found it. For a key without those records, the day of its file bounds the time, and the record is
+reported as rejected.
+
+**Rejected.** Rejecting every record before the tenant's newest expired row needs no search. It forbids the backfill for which an operator raises a retention that was too short.
 
 **Cost.** An index stays up to a day longer. Only such a retry reads parts.
 
 **Test.** `TestRetryOfExpiredRowsIsStoredOrReportsThem`, `TestBatchIndexExpiresOnlyWithItsRows`, `TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows`,
-`TestOversizedBatchWhoseRowsCanHaveExpiredIsNoDuplicate`, `TestDuplicateWithAnUntimedRecordReportsItsOtherExpiredRecords`.
+`TestOversizedBatchWhoseRowsCanHaveExpiredIsNoDuplicate`, `TestExpiredUntimedRecordIsStoredAgainOrReported`.

@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// A record without a time is stored at the receive time of its batch, which a retry does not repeat. Such a batch has
+// two more index records, with the halves of that time, so that a retry can tell whether retention has deleted its rows.
+
+const (
+	// The positions of these records follow those of storedCounts. The values affect the keys stored on disk.
+	receiveTimeHighPosition = 4
+	receiveTimeLowPosition  = 5
+	receiveTimeLowBits      = 32
+)
+
+// addReceiveTimeRecordsLocked files the receive time of logEntry like record, which has its content key.
+func (r *replica) addReceiveTimeRecordsLocked(logEntry *entry, record indexRecord) {
+	header := logEntry.header
+	if !header.Times.Contains(header.ReceiveTime) { // A follower cannot look at the rows.
+		return
+	}
+	// Each half is raised by 1, because a sequence of zero means that a key is absent.
+	record.key = hashCountKey(logEntry.contentKey, receiveTimeHighPosition)
+	record.sequence = uint64(header.ReceiveTime)>>receiveTimeLowBits + 1
+	r.addRecordLocked(record)
+	record.key = hashLowHalfKey(logEntry.contentKey, record.sequence)
+	record.sequence = uint64(uint32(header.ReceiveTime)) + 1
+	r.addRecordLocked(record)
+}
+
+// hashLowHalfKey includes the record of the high half, so that the halves of two attempts are not combined.
+func hashLowHalfKey(contentKey recordKey, highSequence uint64) recordKey {
+	identity := append([]byte{domainCount, receiveTimeLowPosition}, contentKey[:]...)
+	return hashRecordKey(binary.AppendUvarint(identity, highSequence))
+}
+
+// firstReceiveTime is when an earlier attempt of a batch was received, in Unix nanoseconds.
+type firstReceiveTime struct {
+	exact      int64 // Zero if a release before 0.5.0 flushed the attempt.
+	lowerBound int64
+}
+
+// boundReceiveTime returns a time before the receive time of each batch that has a record without a time and a key in
+// an index file whose range ends at fileEndTime. It allows one mergePartition for the delay of the flush.
+func boundReceiveTime(fileEndTime int64) int64 {
+	return model.FloorTime(fileEndTime, int64(mergePartition)) - int64(mergePartition)
+}
+
+// findFirstReceiveTimeLocked looks up the last flushed attempt of a duplicate, like findLocked.
+func (a *attempt) findFirstReceiveTimeLocked() firstReceiveTime {
+	contentKey := a.batch.entry.contentKey
+	if high := a.findContentLocked(hashCountKey(contentKey, receiveTimeHighPosition)); high != 0 {
+		if low := a.findContentLocked(hashLowHalfKey(contentKey, high)); low != 0 {
+			receiveTime := int64((high-1)<<receiveTimeLowBits | (low - 1))
+			return firstReceiveTime{exact: receiveTime, lowerBound: receiveTime}
+		}
+	}
+	var fileEndTime int64
+	for query, search := range a.searches {
+		if query.key == contentKey {
+			fileEndTime = max(fileEndTime, search.keyFileEndTime)
+		}
+	}
+	return firstReceiveTime{lowerBound: boundReceiveTime(fileEndTime)}
+}
+
+// decodeAsAttempt returns a copy of b with the rows of an attempt that had source and receiveTime. The caller must
+// discard it.
+func (b *Batch) decodeAsAttempt(ctx context.Context, source string, receiveTime int64) (_ *Batch, err error) {
+	attemptBatch := *b
+	payload := &attemptBatch.entry.payload
+	payload.Options.Source, payload.Options.ReceiveTime = source, receiveTime
+	attemptBatch.records, err = payload.decodeAgain(ctx)
+	return &attemptBatch, err
+}
