@@ -45,6 +45,7 @@ type Series struct {
 	Temporality Temporality
 	Monotonic   bool
 	RemoteWrite bool        // The name and attribute keys are Prometheus names, which PromQL does not translate.
+	HasSamples  bool        // Marks a remote write series whose name is that of the rows of metadata, but is none.
 	Extra       []byte      // The other fields of the OTLP Metric message, such as metadata.
 	Bounds      []float64   // The explicit bounds of a Histogram.
 	Attributes  []Attribute // Sorted by key.
@@ -58,11 +59,13 @@ type Descriptor struct {
 	Temporality Temporality
 	Monotonic   bool
 	RemoteWrite bool
+	HasSamples  bool
 }
 
 const (
 	seriesFlagMonotonic = 1 << iota
 	seriesFlagRemoteWrite
+	seriesFlagHasSamples
 )
 
 // AppendEncoded appends the first part of an encoded Series. The remainder is the length-prefixed bounds as
@@ -75,6 +78,9 @@ func (d *Descriptor) AppendEncoded(buffer []byte) []byte {
 	if d.RemoteWrite {
 		flags |= seriesFlagRemoteWrite
 	}
+	if d.HasSamples {
+		flags |= seriesFlagHasSamples
+	}
 	buffer = append(wire.AppendBytes(buffer, d.Name), byte(d.Kind), byte(d.Temporality), flags)
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, d.Unit), d.Description), d.Extra)
 }
@@ -84,6 +90,7 @@ func (s *Series) Encode() []byte {
 	descriptor := Descriptor{
 		Name: []byte(s.Name), Unit: []byte(s.Unit), Description: []byte(s.Description), Extra: s.Extra,
 		Kind: s.Kind, Temporality: s.Temporality, Monotonic: s.Monotonic, RemoteWrite: s.RemoteWrite,
+		HasSamples: s.HasSamples,
 	}
 	buffer := binary.AppendUvarint(descriptor.AppendEncoded(nil), uint64(8*len(s.Bounds)))
 	for _, bound := range s.Bounds {
@@ -118,6 +125,7 @@ func ParseDescriptor(data []byte) (descriptor Descriptor, bounds, attributes []b
 		descriptor.Kind, descriptor.Temporality = min(MetricKind(header[0]), Summary), Temporality(header[1])
 		descriptor.Monotonic, descriptor.RemoteWrite = header[2]&seriesFlagMonotonic != 0,
 			header[2]&seriesFlagRemoteWrite != 0
+		descriptor.HasSamples = header[2]&seriesFlagHasSamples != 0
 	}
 	descriptor.Unit, descriptor.Description, descriptor.Extra = reader.ReadBytes(),
 		reader.ReadBytes(), reader.ReadBytes()
@@ -131,8 +139,8 @@ func parseSeries(data []byte) *Series {
 		Name: string(descriptor.Name), Unit: string(descriptor.Unit), Description: string(descriptor.Description),
 		Extra: descriptor.Extra,
 		Kind:  descriptor.Kind, Temporality: descriptor.Temporality, Monotonic: descriptor.Monotonic,
-		RemoteWrite: descriptor.RemoteWrite,
-		Attributes:  ParseAttributes(attributes, SeriesAttributeField),
+		RemoteWrite: descriptor.RemoteWrite, HasSamples: descriptor.HasSamples,
+		Attributes: ParseAttributes(attributes, SeriesAttributeField),
 	}
 	for ; len(bounds) >= 8; bounds = bounds[8:] {
 		series.Bounds = append(series.Bounds, math.Float64frombits(binary.LittleEndian.Uint64(bounds)))

@@ -8,13 +8,15 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// The tags of the fields of OTLP's Span and Span.Link that are read from ColumnExtra.
+// The tags of the fields of OTLP's Span, Span.Event, Span.Link and LogRecord that are read from ColumnExtra.
 const (
-	tagTraceState  = 3<<3 | wire.Delimited
-	tagEvent       = 11<<3 | wire.Delimited
-	tagLink        = 13<<3 | wire.Delimited
-	tagLinkTraceID = 1<<3 | wire.Delimited
-	tagLinkSpanID  = 2<<3 | wire.Delimited
+	tagTraceState   = 3<<3 | wire.Delimited
+	tagEvent        = 11<<3 | wire.Delimited
+	tagLink         = 13<<3 | wire.Delimited
+	tagEventName    = 2<<3 | wire.Delimited
+	tagLogEventName = 12<<3 | wire.Delimited
+	tagLinkTraceID  = 1<<3 | wire.Delimited
+	tagLinkSpanID   = 2<<3 | wire.Delimited
 )
 
 // GetTraceState returns the W3C trace state in the ColumnExtra value of a span, which it aliases.
@@ -42,6 +44,21 @@ func VisitEvents(extra []byte, visit func(attributes []Attribute)) {
 		}
 	}
 }
+
+// VisitEventNames calls visit with the name of each named event in the ColumnExtra value of a span.
+func VisitEventNames(extra []byte, visit func(name []byte)) {
+	for message := wire.NewMessage(extra); message.Next(); {
+		if message.Tag != tagEvent {
+			continue
+		}
+		if name := findField(message.Bytes(), tagEventName); len(name) > 0 {
+			visit(name)
+		}
+	}
+}
+
+// GetEventName returns the event name in the ColumnExtra value of a log record, which it aliases.
+func GetEventName(extra []byte) []byte { return findField(extra, tagLogEventName) }
 
 // GetExceptionMessage returns the message, or else the type, of the last exception event of a span, or "".
 func GetExceptionMessage(extra []byte) (message string) {

@@ -44,6 +44,12 @@ type task struct {
 	Samples *sampleTask
 	// IsVersion040 is always true in a request, because a node of release 0.4.0 otherwise applies older rules.
 	IsVersion040 bool `cbor:",omitempty"`
+	// HasEventNames makes the event name of a record a label, which a node of release 0.4.0 cannot do.
+	HasEventNames bool `cbor:",omitempty"`
+}
+
+func hasEventNames(snapshot catalog.Snapshot) bool {
+	return snapshot.Epoch.ClusterVersion >= model.Version050
 }
 
 func (t task) encodeTask() []byte {
@@ -85,13 +91,13 @@ func parseTask(work task) (p *program, err error) {
 
 // newPipeline returns a pipeline for one goroutine.
 func (p *program) newPipeline(ctx context.Context) (*pipeline, error) {
-	logPipeline, err := compilePipeline(ctx, p.log)
+	logPipeline, err := compilePipeline(ctx, p.log, p.HasEventNames)
 	switch {
 	case err != nil:
 		return nil, err
 	case p.Entries != nil:
 		logPipeline.demand = demand{
-			needsText: true, needsStream: true, needsMetadata: true, needsParsed: true,
+			needsText: true, needsStream: true, needsMetadata: true, needsParsed: true, hasEventNames: p.HasEventNames,
 		}
 	case p.Samples != nil:
 		p.addSampleDemand(logPipeline)
@@ -116,11 +122,11 @@ func compileTask(argument []byte) (query.Selector, error) {
 	if err != nil {
 		return query.Selector{}, err
 	}
-	logPipeline, err := compilePipeline(context.Background(), p.log)
+	logPipeline, err := compilePipeline(context.Background(), p.log, p.HasEventNames)
 	if err != nil {
 		return query.Selector{}, err
 	}
-	filterRows, filterColumns := newRowFilter(logPipeline.rowFilters)
+	filterRows, filterColumns := newRowFilter(logPipeline.rowFilters, p.HasEventNames)
 	return query.Selector{
 		FilterRows: filterRows, FilterColumns: filterColumns,
 		MatchOrigin: func(origin []byte) bool {

@@ -16,6 +16,7 @@ const (
 	labelService      = "service_name"
 	labelLevel        = "detected_level"
 	labelTraceID      = "trace_id"
+	labelEventName    = "event_name"
 	labelError        = "__error__"
 	labelErrorDetails = "__error_details__"
 

@@ -18,6 +18,7 @@ type demand struct {
 	hasLaterNames bool
 	// The other labels that it needs, by category.
 	needsStream, needsMetadata, needsParsed bool
+	hasEventNames                           bool // See task.HasEventNames.
 }
 
 func (d *demand) isNamed(name string) bool { return d.names[name] }
@@ -45,6 +46,9 @@ func (d *demand) listColumns() []string {
 		if d.isNamed(field.name) {
 			columns = append(columns, field.columns...)
 		}
+	}
+	if d.hasEventNames && d.isNamed(labelEventName) {
+		columns = append(columns, block.ColumnExtra)
 	}
 	for name := range d.names {
 		// Any character of a key can have become an underscore in name.
@@ -135,6 +139,7 @@ type lineReader struct {
 	source     *block.Block
 	times      []int64
 	origins    *block.Column
+	extras     *block.Column // Nil unless event names are needed.
 	fields     []boundField
 	attributes []attributeColumn
 
@@ -159,6 +164,9 @@ func newLineReader(ctx context.Context, source *block.Block, fieldDemand *demand
 		if fieldDemand.needsMetadata || fieldDemand.isNamed(field.name) {
 			r.fields = append(r.fields, boundField{field.name, field.bind(source)})
 		}
+	}
+	if fieldDemand.hasEventNames && (fieldDemand.needsMetadata || fieldDemand.isNamed(labelEventName)) {
+		r.extras = source.FindColumn(block.ColumnExtra, block.Bytes)
 	}
 	columns := source.GetAttributeColumns()
 	for index := range columns {
@@ -201,6 +209,10 @@ func (r *lineReader) readLine(row int) *line {
 		if valueIndex, exists := column.FindValueIndex(row); exists {
 			visitAttribute(column.name, column.GetValue(valueIndex), r.addAttribute)
 		}
+	}
+	// The attribute event.name, which preceded this field in OTLP, keeps the label.
+	if name := block.GetEventName(r.extras.GetRowBytes(row)); len(name) > 0 && r.getLabel(labelEventName) != string(name) {
+		r.addAttribute(labelEventName, string(name))
 	}
 	return &r.line
 }

@@ -33,8 +33,8 @@ type pipeline struct {
 	hasParser  bool
 }
 
-func compilePipeline(ctx context.Context, source *syntax.LogQuery) (*pipeline, error) {
-	p := &pipeline{ctx: ctx, demand: demand{names: map[string]bool{}}}
+func compilePipeline(ctx context.Context, source *syntax.LogQuery, hasEventNames bool) (*pipeline, error) {
+	p := &pipeline{ctx: ctx, demand: demand{names: map[string]bool{}, hasEventNames: hasEventNames}}
 	for _, matcher := range source.Matchers {
 		if values := listAcceptedValues(matcher); matcher.Name == labelService && len(values) > 0 {
 			p.filters = append(p.filters, query.Filter{Field: kernel.FieldService, Op: query.OpIn, Value: values})

@@ -32,12 +32,14 @@ func (m *rowMemo[Value]) getValue(row int) *Value { return &m.values[m.numbers[r
 func (m *rowMemo[Value]) release() { m.evaluator.Release() }
 
 // newRowFilter returns query.Selector's FilterRows and FilterColumns for filters.
-func newRowFilter(filters []*syntax.LabelFilter) (func(context.Context, *block.Block, []uint32) []uint32, []string) {
+func newRowFilter(
+	filters []*syntax.LabelFilter, hasEventNames bool,
+) (func(context.Context, *block.Block, []uint32) []uint32, []string) {
 	if len(filters) == 0 {
 		return nil, nil
 	}
 	// Label filters are safe for concurrent use.
-	logPipeline := &pipeline{demand: demand{names: map[string]bool{}}}
+	logPipeline := &pipeline{demand: demand{names: map[string]bool{}, hasEventNames: hasEventNames}}
 	for _, filter := range filters {
 		logPipeline.stages = append(logPipeline.stages, logPipeline.compileLabelFilter(filter))
 	}

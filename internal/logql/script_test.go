@@ -24,6 +24,7 @@ import (
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/query/scan/scantest"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // scriptSteps are the times of a metric query in a script: 10, 20 and 30 s.
@@ -79,8 +80,12 @@ func storeLines(t *testing.T, paragraph string) map[string]*scantest.Store {
 		for _, field := range fields[1:] {
 			name, value, _ := strings.Cut(field, "=")
 			row[name] = value
-			if name == "trace_id" {
+			switch name {
+			case "trace_id":
 				row[name] = []byte(value)
+			case "event_name":
+				delete(row, name)
+				row[block.ColumnExtra] = wire.AppendDelimitedField(nil, 12, value)
 			}
 		}
 		if encodedBody, isJSON := strings.CutPrefix(body, "json:"); isJSON {

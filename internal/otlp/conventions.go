@@ -65,9 +65,14 @@ func (d *decoder) beginMetricRow(timeNanos int64) bool {
 	return isValid
 }
 
-// deriveSeverityNumber returns the severity that the attributes or the body of a log record state, or 0.
-func (d *decoder) deriveSeverityNumber(body *scalar) int64 {
-	level := d.findLevel(body)
+// deriveSeverityNumber returns the severity that a log record states elsewhere than in a plain severityText, or 0.
+func (d *decoder) deriveSeverityNumber(severityText []byte, body *scalar) int64 {
+	var level semconv.Level
+	if len(severityText) == 0 {
+		level = d.findLevel(body)
+	} else if plainText := d.removeColors(severityText); len(plainText) < len(severityText) {
+		level = semconv.ParseLevel(plainText)
+	}
 	if level != semconv.LevelUnknown {
 		// This logSeverityNumber of 0 overrides the column when the record is encoded.
 		d.extra = wire.AppendVarintField(d.extra, logSeverityNumber, 0)
@@ -78,18 +83,26 @@ func (d *decoder) deriveSeverityNumber(body *scalar) int64 {
 func (d *decoder) findLevel(body *scalar) semconv.Level {
 	for index := range d.attributes {
 		if field := &d.attributes[index]; field.value.valueType == block.String && semconv.IsLevelKey(field.key) {
-			if level := semconv.ParseLevel(field.value.bytes); level != semconv.LevelUnknown {
+			if level := semconv.ParseLevel(d.removeColors(field.value.bytes)); level != semconv.LevelUnknown {
 				return level
 			}
 		}
 	}
 	if body.valueType == block.String {
-		return semconv.FindBodyLevel(body.bytes)
+		return semconv.FindBodyLevel(d.removeColors(body.bytes))
 	}
 	for key, value := range body.toValue().Fields() {
 		if semconv.IsLevelKey(key) {
-			return semconv.ParseLevel(value.Bytes)
+			return semconv.ParseLevel(d.removeColors(value.Bytes))
 		}
 	}
 	return semconv.LevelUnknown
+}
+
+// removeColors is semconv.RemoveColors from decoder version 4. It overwrites d.scratch.
+func (d *decoder) removeColors(text []byte) []byte {
+	if d.options.Version < 4 {
+		return text
+	}
+	return semconv.RemoveColors(text, &d.scratch)
 }

@@ -64,8 +64,8 @@ func (d *decoder) decodeLogRecord(record []byte) {
 	if observedTime != 0 {
 		d.writeInt(block.FieldObservedDelay, observedTime-timeNanos)
 	}
-	if severityNumber == 0 && len(severityText) == 0 && d.derivesFields() {
-		severityNumber = d.deriveSeverityNumber(&body)
+	if severityNumber == 0 && d.derivesFields() {
+		severityNumber = d.deriveSeverityNumber(severityText, &body)
 	}
 	d.writeNonzeroInt(block.FieldSeverityNumber, severityNumber)
 	d.writeNonemptyBytes(block.FieldSeverityText, block.String, severityText)

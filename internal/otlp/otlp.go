@@ -11,12 +11,12 @@ import (
 )
 
 // Version is the newest decoder version. It changes whenever a payload would decode to different rows.
-const Version = 3
+const Version = 4
 
 // SelectVersion returns the newest decoder version that every node of a cluster has.
 func SelectVersion(clusterVersion model.ClusterVersion) int {
-	if clusterVersion < model.Version040 {
-		return 2
+	if clusterVersion < model.Version050 {
+		return 3
 	}
 	return Version
 }

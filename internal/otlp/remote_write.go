@@ -67,12 +67,13 @@ type familyMetadata struct {
 }
 
 type remoteWriteState struct {
-	symbols       [][]byte
-	families      map[string]familyMetadata
-	originRanges  map[string]block.Range // By encoded job and instance.
-	originKey     []byte                 // Of job and instance.
-	job, instance []byte                 // Of the current origin.
-	references    []uint64
+	symbols         [][]byte
+	families        map[string]familyMetadata
+	originRanges    map[string]block.Range // By encoded job and instance.
+	originKey       []byte                 // Of job and instance.
+	job, instance   []byte                 // Of the current origin.
+	references      []uint64
+	hasOnlyMetadata bool
 
 	// Of the current TimeSeries.
 	metadata            familyMetadata
@@ -96,7 +97,7 @@ func (s *remoteWriteState) reset() {
 	clear(s.originRanges)
 	clear(s.families)
 	clear(s.symbols)
-	s.symbols, s.job, s.instance = s.symbols[:0], nil, nil
+	s.symbols, s.job, s.instance, s.hasOnlyMetadata = s.symbols[:0], nil, nil, false
 }
 
 func (d *decoder) decodeRemoteWrite1(payload []byte) {
@@ -377,6 +378,7 @@ func (d *decoder) beginSeriesRow(kind block.MetricKind, timeNanos int64) bool {
 		*descriptor = block.Descriptor{
 			Name: descriptor.Name, Unit: state.metadata.unit, Description: state.metadata.help,
 			Kind: kind, Monotonic: kind == block.Sum, RemoteWrite: true,
+			HasSamples: string(descriptor.Name) == MetadataSeriesName && !state.hasOnlyMetadata && d.options.Version >= 4,
 		}
 		if kind != block.Gauge {
 			descriptor.Temporality = block.Cumulative
@@ -412,7 +414,7 @@ func (d *decoder) writeMetadataRow(familyName []byte, metadata familyMetadata) {
 		return
 	}
 	d.isRejected, d.attributes, d.extra = false, d.attributes[:0], d.extra[:0]
-	d.remoteWrite.metadata, d.remoteWrite.hasSeries = metadata, false
+	d.remoteWrite.metadata, d.remoteWrite.hasSeries, d.remoteWrite.hasOnlyMetadata = metadata, false, true
 	d.metric.descriptor = block.Descriptor{Name: []byte(MetadataSeriesName)}
 	d.addLabel([]byte(MetadataFamilyLabel), familyName)
 	d.selectOrigin(nil, nil)

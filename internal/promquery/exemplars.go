@@ -17,13 +17,18 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// exemplarDelayMillis is how long after an exemplar the point that carries it is looked for.
-const exemplarDelayMillis = 5 * 60 * 1000
+// The point that carries an exemplar is looked for until exemplarDelayMillis after it, which covers an hourly export,
+// and from exemplarSkewMillis before it, because a scraper's clock gives the time of the point.
+const (
+	exemplarSkewMillis  = 5 * 60 * 1000
+	exemplarDelayMillis = 60*60*1000 + exemplarSkewMillis
+)
 
 // ListExemplars returns the exemplars of the selected series in the selection's range, sorted by labels and time.
 func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exemplar.QueryResult, error) {
+	startMillis := max(selection.Start, math.MinInt64+exemplarSkewMillis) - exemplarSkewMillis
 	endMillis := min(selection.End, math.MaxInt64-exemplarDelayMillis) + exemplarDelayMillis
-	series, err := r.scanSeries(ctx, r.newScanRequests(selection.Selectors, selection.Start, endMillis,
+	series, err := r.scanSeries(ctx, r.newScanRequests(selection.Selectors, startMillis, endMillis,
 		selectorArgument{Reduction: reduceToExemplars}), reduceToExemplars, true)
 	if err != nil {
 		return nil, err

@@ -153,7 +153,7 @@ func newFamily(series *block.Series) *family {
 
 // isMetadata reports whether series has the schema in which the decoder stores remote write's metadata.
 func isMetadata(series *block.Series) bool {
-	return series.RemoteWrite && series.Name == otlp.MetadataSeriesName &&
+	return series.RemoteWrite && series.Name == otlp.MetadataSeriesName && !series.HasSamples &&
 		series.Kind == block.Gauge && len(series.Attributes) == 1 && series.Attributes[0].Key == otlp.MetadataFamilyLabel
 }
 

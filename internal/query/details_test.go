@@ -1,6 +1,8 @@
 package query
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 func TestRecordsShowEventsBucketsAndExemplars(t *testing.T) {
@@ -65,5 +68,57 @@ func TestRecordsShowEventsBucketsAndExemplars(t *testing.T) {
 				t.Errorf("record=%s, expected the suffix %s", actual, testCase.expectedSuffix)
 			}
 		})
+	}
+}
+
+func TestEventsAreFields(t *testing.T) {
+	newEvent := func(name string, keysAndValues ...string) *tracepb.Span_Event {
+		event := &tracepb.Span_Event{Name: name}
+		for pair := range slices.Chunk(keysAndValues, 2) {
+			event.Attributes = append(event.Attributes, &commonpb.KeyValue{Key: pair[0],
+				Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: pair[1]}}})
+		}
+		return event
+	}
+	newEvaluation := func(flag, variant string) *tracepb.Span_Event {
+		return newEvent("flag", "feature_flag.key", flag, "feature_flag.result.variant", variant)
+	}
+	var spans []blocktest.Row
+	for _, events := range [][]*tracepb.Span_Event{
+		{newEvaluation("cart", "on"), newEvaluation("theme", "off")},
+		{newEvaluation("cart", "off"), newEvaluation("theme", "on"), newEvent("exception", "exception.type", "Timeout")},
+		{newEvaluation("cart", "on"), newEvaluation("cart", "on")},
+		nil,
+	} {
+		extra, err := proto.Marshal(&tracepb.Span{Events: events})
+		if err != nil {
+			t.Fatal(err)
+		}
+		spans = append(spans, blocktest.Row{"extra": extra})
+	}
+	engine := newMemoryEngine([]*block.Block{
+		blocktest.Build("tenant", model.Traces, spans...),
+		blocktest.Build("tenant", model.Logs, blocktest.Row{},
+			blocktest.Row{"extra": wire.AppendDelimitedField(nil, 12, "app.crash")}),
+	})
+	for _, testCase := range []struct {
+		signal, field, value string
+		expectedCount        float64
+	}{
+		{"logs", "event_name", `"app.crash"`, 1},
+		{"traces", "event_name", `"flag"`, 3},
+		{"traces", "event_name", `"exception"`, 1},
+		{"traces", "event_name", "null", 1},
+		{"traces", "event.exception.type", `"Timeout"`, 1},
+		{"traces", "event.feature_flag.key", `"theme"`, 2},
+		{"traces", "feature_flag.cart", `"on"`, 2},
+		{"traces", "feature_flag.theme", `"on"`, 1},
+	} {
+		result, err := executeJSON(t, engine, fmt.Sprintf(
+			`{"signal":%q,"filter":[{"field":%q,"op":"=","value":%s}],"aggregates":[{"op":"count"}]}`,
+			testCase.signal, testCase.field, testCase.value))
+		if err != nil || result.Rows[0].Values[0] != testCase.expectedCount {
+			t.Errorf("%+v: result=%+v, error=%v", testCase, result, err)
+		}
 	}
 }

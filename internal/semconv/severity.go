@@ -54,10 +54,12 @@ func ParseLevel(text []byte) Level {
 	}
 }
 
+// maxSearchedBytes is the length of the prefix of a body in which a level is found.
+const maxSearchedBytes = 2048
+
 // FindBodyLevel reads a klog header, a level in the header of a text line, or a JSON or logfmt field. A level name in
 // the message itself, as in "no error found", is not a level.
 func FindBodyLevel(body []byte) Level {
-	const maxSearchedBytes = 2048
 	body = body[:min(len(body), maxSearchedBytes)]
 	if len(body) > 0 && body[0] != '{' {
 		hasFields := bytes.IndexByte(body, '=') >= 0 || bytes.IndexByte(body, '{') >= 0

@@ -45,7 +45,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Rows of one nanosecond must fit the limit of one read (open)](rows-of-one-nanosecond-exceed-read-limit.md)
 - [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
-- [A series named `remote_write_metadata` was invisible in PromQL (partly open)](series-named-remote-write-metadata-is-invisible.md)
 - [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
 - [A small stall during a scale-out counted as a replacement](small-stall-during-scale-out-is-missed.md)
 - [A host stayed silent because of a gateway that had never carried it](spread-origins-of-several-gateways-stay-silent.md)
@@ -430,6 +429,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A spread batch was stored again when its retry had a watermark](senders-agent-retry-of-spread-batch.md)
 - [A JSON retry across the upgrade was stored twice or got 409](senders-json-retry-across-upgrade.md)
 - [A numbered batch was stored in another sender's stream](senders-unnamed-stream-takes-other-sender.md)
+- [A series named `remote_write_metadata` was invisible in PromQL](series-named-remote-write-metadata-is-invisible.md)
 - [The services list lost an ongoing incident](services-list-loses-ongoing-incident.md)
 - [Two rules took a shard's outage for silence](shard-outage-completes-idle-origins.md)
 - [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)

@@ -1,6 +1,6 @@
-# A series named `remote_write_metadata` was invisible in PromQL (partly open)
+# A series named `remote_write_metadata` was invisible in PromQL
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -12,6 +12,9 @@ Status: open
 
 **Cost.** Metadata with an empty family name has no attribute, so listings name it `remote_write_metadata`.
 
-**Open.** A sender's series with exactly that schema. Only the value of a row tells it apart, and listings read the series index without values.
+**Open after that fix.** A sender's series with exactly that schema. Only the value of a row tells it apart, and listings read the series index without values.
 
-**Tests.** `TestSeriesNamedLikeMetadataRowsIsVisible`, seen failing without the fix. `TestSeriesWithTheSchemaOfMetadataRowsIsVisible` is expected to fail.
+**Tests.** `TestSeriesNamedLikeMetadataRowsIsVisible`, seen failing without the fix. `TestSeriesWithTheSchemaOfMetadataRowsIsVisible` was expected to fail.
+
+**Second fix.** Decoder version 4 sets the flag `HasSamples` on a sender's series of that name. A flag on the metadata instead would have turned
+all stored metadata into series. Points with that schema that an earlier release stored remain visible only to native queries.

@@ -20,7 +20,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/promquery"
@@ -409,14 +408,11 @@ func checkSeriesNamedLikeMetadataRows(t *testing.T, labelNames ...string) error 
 }
 
 func TestSeriesNamedLikeMetadataRowsIsVisible(t *testing.T) {
-	for _, labelNames := range [][]string{nil, {"queue"}, {otlp.MetadataFamilyLabel, "queue"}} {
+	for _, labelNames := range [][]string{
+		nil, {"queue"}, {otlp.MetadataFamilyLabel}, {otlp.MetadataFamilyLabel, "queue"},
+	} {
 		if err := checkSeriesNamedLikeMetadataRows(t, labelNames...); err != nil {
 			t.Error(err)
 		}
 	}
-}
-
-func TestSeriesWithTheSchemaOfMetadataRowsIsVisible(t *testing.T) {
-	knownbugtest.ExpectFailure(t, "series_named_remote_write_metadata_is_invisible",
-		checkSeriesNamedLikeMetadataRows(t, otlp.MetadataFamilyLabel))
 }

@@ -314,9 +314,12 @@ func parseField(signal model.Signal, name string) (*field, error) {
 	if path, exists := strings.CutPrefix(name, FieldBody+"."); exists && signal == model.Logs {
 		return newField(name, formatAny, newPathLayer(block.ColumnBody, path)), nil
 	}
+	if eventField := findEventField(signal, name); eventField != nil {
+		return eventField, nil
+	}
 	return nil, model.Errorf(model.CodeInvalidArgument,
 		"field=%q is not a field of signal=%s: expected %s, resource.<key> or attr.<key>",
-		name, signal, strings.Join(ListIntrinsicFields(signal), ", "))
+		name, signal, strings.Join(append(ListIntrinsicFields(signal), eventFieldNames[signal]...), ", "))
 }
 
 // listAttributeFields returns a field for each attribute key with the given prefix that rows can have.
