@@ -292,7 +292,9 @@ func TestEveryReadableEpochReadsEachRowOnce(t *testing.T) {
 			})
 		}
 		for range 2 * collectionPeriod {
-			s.seal(time.Hour)
+			s.mustApply(Command{Seal: &SealCommand{
+				WallTime: s.getTrueTime() + int64(time.Hour), Elapsed: time.Hour, ReportedIndex: s.state.GetIndex(),
+			}})
 		}
 		s.deleteGarbage(t)
 		for _, part := range s.state.ListParts((*Part).IsLive) {
