@@ -123,7 +123,11 @@ func (l *launcher) withCluster(ctx context.Context, directory string, use func(*
 		return err
 	}
 	defer connection.Close()
-	return use(&localCluster{cluster, connection})
+	err = use(&localCluster{cluster, connection})
+	for _, node := range cluster.Nodes {
+		err = errors.Join(err, node.CheckLog())
+	}
+	return err
 }
 
 // getCPUSeconds returns the user and system time of the running nodes, or 0 for a nil cluster.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -116,4 +117,15 @@ func (p *Process) ReadLogTail() string {
 		return err.Error()
 	}
 	return string(tail)
+}
+
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |.*(a request panicked|panic serving)).{0,1000}`)
+
+// CheckLog returns an error if the process has logged a panic, also a recovered one.
+func (p *Process) CheckLog() error {
+	content, _ := os.ReadFile(p.LogFile) // A process that has never started has no log.
+	if line := panicPattern.Find(content); line != nil {
+		return fmt.Errorf("%s has logged a panic: %s", p.Name, line)
+	}
+	return nil
 }

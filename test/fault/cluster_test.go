@@ -110,6 +110,9 @@ func startIdleCluster(t *testing.T, seed uint64) *cluster {
 	t.Cleanup(func() {
 		for _, member := range c.nodes {
 			member.Kill()
+			if err := member.CheckLog(); err != nil {
+				t.Error(err)
+			}
 		}
 		startedCluster.Stop()
 	})

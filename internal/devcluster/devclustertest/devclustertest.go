@@ -32,7 +32,7 @@ func RunTests(m *testing.M) int {
 func GetExecutable() string { return executable }
 
 // Start starts a cluster with the given YAML configuration on free ports, and returns it with a client of all nodes.
-// options.Directory defaults to a temporary directory. An unrequested exit of a process fails the test. The cluster
+// options.Directory defaults to a temporary directory. An unrequested exit or a logged panic fails the test. The cluster
 // is killed when the test ends, and a failed test prints the end of each log.
 func Start(t testing.TB, options devcluster.Options, configuration string) (*devcluster.Cluster, *client.Client) {
 	t.Helper()
@@ -51,6 +51,9 @@ func Start(t testing.TB, options devcluster.Options, configuration string) (*dev
 	}
 	t.Cleanup(func() {
 		for _, node := range cluster.Nodes {
+			if err := node.CheckLog(); err != nil {
+				t.Error(err)
+			}
 			if t.Failed() {
 				t.Logf("the end of the log of %s:\n%s", node.Name, node.ReadLogTail())
 			}
