@@ -60,6 +60,7 @@ type Router struct {
 	crossOrigin *http.CrossOriginProtection
 	durations   *prometheus.HistogramVec
 	failures    *prometheus.CounterVec
+	readKind    catalog.ReadKind
 }
 
 // NewRouter returns a Router that serves only /ready.
@@ -78,6 +79,13 @@ func NewRouter(options Options) *Router {
 		router.HandleProbe(pattern, WriteError, router.serveReadiness)
 	}
 	return router
+}
+
+// WithReadKind returns a view of r, with the same routes, whose ResolveSnapshot checks the rules of kind.
+func (r *Router) WithReadKind(kind catalog.ReadKind) *Router {
+	view := *r
+	view.readKind = kind
+	return &view
 }
 
 // GetTime returns the cluster time, which is "now" in a request without a snapshot.
@@ -139,7 +147,7 @@ func (r *Router) HandleInClass(
 		if isRevocable {
 			var cancel context.CancelFunc
 			authorization := request.Header.Get("Authorization")
-			ctx, cancel = CancelOnRevocation(ctx, func() error {
+			ctx, cancel = CancelOnRevocation(auth.WithSecret(ctx, ParseSecret(authorization)), func() error {
 				_, err := r.Authenticate(authorization, tenant, scope)
 				return err
 			})
@@ -207,6 +215,12 @@ func (r *Router) Authenticate(authorization, requestedTenant string, scope auth.
 	return r.options.Keyring.Authenticate(ParseSecret(authorization), requestedTenant, scope)
 }
 
+// HasScope reports whether the API key of request has scope. Without keys, every request has.
+func (r *Router) HasScope(request *http.Request, scope auth.Scope) bool {
+	_, err := r.Authenticate(request.Header.Get("Authorization"), "", scope)
+	return err == nil
+}
+
 // ParseSecret returns the API key of an Authorization header: a bearer token or, for clients that offer only basic
 // authentication, the password.
 func ParseSecret(authorization string) (secret string) {
@@ -258,7 +272,8 @@ func (r *Router) ResolveSnapshot(request *http.Request, idFromBody string) (cata
 	if err != nil {
 		return catalog.Snapshot{}, err
 	}
-	return r.options.ResolveSnapshot(request.Context(), GetTenant(request), id)
+	snapshot, err := r.options.ResolveSnapshot(request.Context(), GetTenant(request), id)
+	return snapshot, cmp.Or(err, snapshot.CheckRules(r.readKind))
 }
 
 // SetSnapshotHeaders describes the snapshot of a read in its response.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -214,6 +215,8 @@ type PinCommand struct {
 	Lease    time.Duration
 	MaxPins  int
 	Count    int `cbor:",omitempty"` // At most MaxPinBatchSize. Zero selects 1.
+	// Creators has the API key of each pin, or is empty.
+	Creators []auth.KeyID `cbor:",omitempty"`
 }
 
 // ReleaseCommand releases a pin.

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -41,6 +42,8 @@ type pinGroup struct {
 type tenantPins struct {
 	Count  int
 	Groups []pinGroup
+	// Creators has PinCommand.Creators by pinBatch.Index, for the batches that have any.
+	Creators map[uint64][]auth.KeyID `cbor:",omitempty"`
 }
 
 // findPin returns the indexes of the group and the batch of a live pin.
@@ -83,6 +86,13 @@ func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
 		Index: c.Index, ExpiresAt: command.WallTime + int64(command.Lease), Live: 1<<pinCount - 1,
 		Delay: epoch.getAge(c.getNewestEpoch()),
 	})
+	if pins := c.pins[command.Tenant]; len(command.Creators) > 0 {
+		if pins.Creators == nil {
+			pins.Creators = map[uint64][]auth.KeyID{}
+		}
+		pins.Creators[c.Index] = command.Creators
+		c.pins[command.Tenant] = pins
+	}
 	return pinCount, nil
 }
 
@@ -110,6 +120,9 @@ func (c *contents) releasePin(command *ReleaseCommand) error {
 		group := &pins.Groups[groupIndex]
 		group.Batches = slices.Clone(group.Batches)
 		group.Batches[batchIndex].Live &^= 1 << command.Ordinal
+		if group.Batches[batchIndex].Live == 0 {
+			delete(pins.Creators, command.Pin)
+		}
 		group.Batches = slices.DeleteFunc(group.Batches, func(batch pinBatch) bool { return batch.Live == 0 })
 		if len(group.Batches) == 0 {
 			c.unpinEpoch(group.Epoch)
@@ -151,6 +164,7 @@ func (c *contents) expirePins() {
 			}
 			for _, batch := range group.Batches {
 				pins.Count -= bits.OnesCount64(batch.Live)
+				delete(pins.Creators, batch.Index)
 			}
 			c.unpinEpoch(group.Epoch)
 			return true
@@ -167,9 +181,22 @@ func (c *contents) predatesUpgrade(number model.EpochNumber) bool {
 func clonePins(pinsByTenant map[string]tenantPins) map[string]tenantPins {
 	clone := make(map[string]tenantPins, len(pinsByTenant))
 	for tenant, pins := range pinsByTenant {
-		clone[tenant] = tenantPins{pins.Count, slices.Clone(pins.Groups)}
+		clone[tenant] = tenantPins{pins.Count, slices.Clone(pins.Groups), maps.Clone(pins.Creators)}
 	}
 	return clone
+}
+
+// GetPinCreator returns the API key that created a live pin of tenant. It is zero in a cluster without keys, and for a
+// pin from before model.Version050.
+func (s *State) GetPinCreator(tenant string, reference SnapshotReference) auth.KeyID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	pins := s.pins[tenant]
+	creators := pins.Creators[reference.CatalogIndex]
+	if _, _, isLive := pins.findPin(reference.CatalogIndex, reference.Ordinal); !isLive || len(creators) == 0 {
+		return 0
+	}
+	return creators[reference.Ordinal]
 }
 
 // HasPins reports whether any tenant has pinned epoch.
@@ -206,8 +233,9 @@ func (s *State) ListSnapshots(tenant string, after SnapshotReference, limit int)
 					CatalogIndex: batch.Index, Ordinal: uint8(bits.TrailingZeros64(batch.Live)),
 				}
 				id := formatSnapshotID(s.Cluster.Secret, tenant, reference, s.getEpoch(group.Epoch))
-				snapshots = append(snapshots,
-					Snapshot{id, tenant, s.getEpoch(group.Epoch), batch.ExpiresAt, batch.Delay})
+				snapshots = append(snapshots, Snapshot{
+					ID: id, Tenant: tenant, Epoch: s.getEpoch(group.Epoch), ExpiresAt: batch.ExpiresAt, Delay: batch.Delay,
+				})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,9 +17,6 @@ const (
 	snapshotIDVersion    = 0
 	snapshotIDVersion030 = 2
 	snapshotIDMACBytes   = 10
-	// rulesVersion identifies the query, coverage and investigation rules of this build. A snapshot ID carries that of
-	// the node that issued it, and only nodes with the same rules read under it.
-	rulesVersion = model.Version040
 )
 
 var (
@@ -37,8 +35,8 @@ type SnapshotReference struct {
 	Ordinal       uint8 // Of a pin within its command.
 	// Delay is Snapshot.Delay of an unpinned epoch. The catalog stores that of a pin.
 	Delay time.Duration
-	// hasOtherRules is set for the ID of another release. Its pin can be released, but not read.
-	hasOtherRules bool
+	// foreignIssuer is the release that issued the ID, or zero for issuerVersion.
+	foreignIssuer model.ClusterVersion
 	// sealCheck, if nonzero, is that of the snapshot's epoch. Old copies of all directories issue CatalogIndex again.
 	sealCheck uint32
 }
@@ -48,7 +46,7 @@ func (e *Epoch) getSealCheck() uint32 { return uint32(e.SealedAt/int64(time.Micr
 // formatSnapshotID signs the ID for one tenant. The signature tells an expired ID from an unknown one
 // without any record of expired pins.
 func formatSnapshotID(secret []byte, tenant string, reference SnapshotReference, epoch *Epoch) string {
-	payload := wire.AppendUvarints([]byte{snapshotIDVersion}, uint64(rulesVersion),
+	payload := wire.AppendUvarints([]byte{snapshotIDVersion}, uint64(cmp.Or(reference.foreignIssuer, issuerVersion)),
 		reference.CatalogIndex, uint64(reference.UnpinnedEpoch), uint64(reference.Ordinal), uint64(reference.Delay),
 		uint64(epoch.getSealCheck()))
 	return hex.EncodeToString(append(payload, signSnapshotID(secret, tenant, payload)...))
@@ -73,18 +71,21 @@ func (s *State) ParseSnapshotID(tenant, id string) (SnapshotReference, error) {
 		return SnapshotReference{}, model.Errorf(model.CodeNotFound, "snapshot=%.80q does not exist", id)
 	}
 	reader := wire.NewReader(payload)
-	issuerRulesVersion := model.Version030
+	issuer := model.Version030
 	switch reader.ReadUvarint() {
 	case snapshotIDVersion:
-		issuerRulesVersion = model.ClusterVersion(reader.ReadUvarint())
+		issuer = model.ClusterVersion(reader.ReadUvarint())
 	case snapshotIDVersion030:
 	default:
 		return SnapshotReference{}, errOtherRules
 	}
+	if issuer == issuerVersion {
+		issuer = 0
+	}
 	return SnapshotReference{
 		CatalogIndex: reader.ReadUvarint(), UnpinnedEpoch: model.EpochNumber(reader.ReadUvarint()),
 		Ordinal: uint8(reader.ReadUvarint()), Delay: time.Duration(reader.ReadUvarint()),
-		hasOtherRules: issuerRulesVersion != rulesVersion, sealCheck: uint32(reader.ReadUvarint()),
+		foreignIssuer: issuer, sealCheck: uint32(reader.ReadUvarint()),
 	}, nil
 }
 
@@ -94,7 +95,8 @@ func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapsho
 	if snapshot.Epoch == nil || reference.isOfOtherHistory(snapshot.Epoch) {
 		return Snapshot{}, errSnapshotGone
 	}
-	if reference.hasOtherRules {
+	snapshot.foreignIssuer = reference.foreignIssuer
+	if snapshot.IsIssuedBefore(minIssuerVersion) || snapshot.foreignIssuer > issuerVersion {
 		return Snapshot{}, errOtherRules
 	}
 	if err := checkEpochVersion(snapshot.Epoch); err != nil {

@@ -11,7 +11,7 @@ import (
 
 func TestSnapshotIDOfAnotherReleaseIsReleasableButNotReadable(t *testing.T) {
 	for name, prefix := range map[string][]byte{
-		"0.3.0": {snapshotIDVersion030}, "next release": {snapshotIDVersion, byte(rulesVersion + 1)},
+		"0.3.0": {snapshotIDVersion030}, "next release": {snapshotIDVersion, byte(issuerVersion + 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -199,6 +199,8 @@ type Snapshot struct {
 	ExpiresAt int64 // Wall time, Unix nanoseconds.
 	// Delay is the age of Epoch at the pin or at GetNewestSnapshot. It is zero unless the epoch was held.
 	Delay time.Duration
+
+	foreignIssuer model.ClusterVersion // See SnapshotReference.
 }
 
 // Selector restricts a Plan to the parts that can hold matching rows.

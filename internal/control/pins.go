@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -89,6 +90,11 @@ func (c *Client) submitPins(tenant string, batch []*pinRequest) {
 	}
 	if c.options.GetMaxPins != nil {
 		command.MaxPins = c.options.GetMaxPins(tenant)
+	}
+	if auth.GetKeyID(batch[0].ctx) != 0 && c.state.GetClusterVersion() >= model.Version050 {
+		for _, request := range batch {
+			command.Creators = append(command.Creators, auth.GetKeyID(request.ctx))
+		}
 	}
 	result, err := c.submit(context.Background(), catalog.Command{Pin: &command})
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -42,6 +43,22 @@ func (c *Client) waitForEpoch(
 func (c *Client) waitForRegistration(ctx context.Context) error {
 	if c.waitUntil(ctx, "this node has not registered", c.IsRegistered) != nil {
 		return c.CheckRegistration()
+	}
+	return nil
+}
+
+// CheckCreator returns CodePermissionDenied if an API key other than that of ctx has created the pin id.
+func (c *Client) CheckCreator(ctx context.Context, tenant, id string) error {
+	reference, err := c.parseSnapshotID(ctx, tenant, id)
+	if err == nil {
+		err = c.WaitForIndex(ctx, reference.CatalogIndex)
+	}
+	if err != nil {
+		return err
+	}
+	if creator := c.state.GetPinCreator(tenant, reference); creator != 0 && creator != auth.GetKeyID(ctx) {
+		return model.Errorf(model.CodePermissionDenied,
+			"another API key has created snapshot=%s; only that key or one with scope=admin can release it", id)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -59,7 +61,7 @@ func (s remoteStep[Element]) register(e *Engine) {
 	rpc.Register(e.Transport, s.method, func(ctx context.Context, task servicesTask) (_ []Element, err error) {
 		defer admission.RecoverPanic(&err)
 		snapshot, err := e.ResolveSnapshot(ctx, task.Tenant, task.Snapshot)
-		if err != nil {
+		if err := cmp.Or(err, snapshot.CheckRules(catalog.ReadInvestigation)); err != nil {
 			return nil, err
 		}
 		return s.runAsReplica(ctx, reader{e, snapshot}, task)

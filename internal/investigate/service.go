@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -136,7 +137,8 @@ func (s *Service) analyzeInTurn(
 
 func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {
 	if request.Snapshot != "" {
-		return s.snapshots.ResolveSnapshot(ctx, tenant, request.Snapshot)
+		snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, request.Snapshot)
+		return snapshot, cmp.Or(err, snapshot.CheckRules(catalog.ReadInvestigation))
 	}
 	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 {
 		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))

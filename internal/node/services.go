@@ -160,15 +160,15 @@ func (n *node) createStorage() (err error) {
 
 func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
-	coverageapi.Register(router, n.coverage)
-	queryapi.Register(router, n.queries)
+	coverageapi.Register(router.WithReadKind(catalog.ReadCoverage), n.coverage)
+	queryapi.Register(router.WithReadKind(catalog.ReadQuery), n.queries)
 	promQL := promquery.NewEngine(n.queries, promquery.Options{
 		MaxRequestBytes: n.admission.GetRequestLimit(admission.Read), Registerer: n.registry,
 	})
-	promapi.Register(router, promQL)
-	lokiapi.Register(router, logql.NewEngine(n.queries, promQL))
-	jaegerapi.Register(router, n.queries)
-	investigateapi.Register(router, n.investigations)
+	promapi.Register(router.WithReadKind(catalog.ReadPromQL), promQL)
+	lokiapi.Register(router.WithReadKind(catalog.ReadLogQL), logql.NewEngine(n.queries, promQL))
+	jaegerapi.Register(router.WithReadKind(catalog.ReadJaeger), n.queries)
+	investigateapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.investigations)
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
 	}

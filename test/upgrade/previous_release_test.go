@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -91,7 +93,7 @@ type mixedCluster struct {
 	batches      [][]client.Batch // By senderKinds.
 	commitTokens []string
 	// pinnedReads has the responses under each snapshot, and issuers the executable of the node that created it.
-	pinnedReads map[string][]byte
+	pinnedReads map[string][]read
 	issuers     map[string]string
 }
 
@@ -130,49 +132,57 @@ func (c *mixedCluster) runUnderLoad(step func()) {
 	step()
 }
 
-// readPinned returns the counts of each service, followed by its coverage and its first rows.
-func (c *mixedCluster) readPinned(connection *client.Client, snapshot string) ([]byte, error) {
-	var content []byte
-	for _, pinnedRead := range []read{
+// changedReadPattern matches the paths whose results differ between the two releases.
+var changedReadPattern = regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)
+
+// listPinnedReads starts with the counts of each service.
+func listPinnedReads(snapshot string) []read {
+	return []read{
 		{Method: http.MethodPost, Path: "/api/v1/query", Request: fmt.Appendf(nil,
 			`{"snapshot": %q, "signal": "logs", "group_by": ["service"], "aggregates": [{"op": "count"}]}`, snapshot)},
 		{Method: http.MethodGet, Path: "/api/v1/origins?snapshot=" + snapshot},
 		{Method: http.MethodPost, Path: "/api/v1/query",
 			Request: fmt.Appendf(nil, `{"snapshot": %q, "signal": "logs", "limit": 5}`, snapshot)},
-	} {
-		body, err := pinnedRead.send(c.t, connection)
-		if err != nil {
-			return nil, err
-		}
-		content = append(content, body...)
+		{Method: http.MethodGet, Path: "/loki/api/v1/query_range?limit=5&snapshot=" + snapshot + "&query=" +
+			url.QueryEscape(`{service_name="sender-0"}`)},
 	}
-	return content, nil
 }
 
 // checkSnapshots pins a snapshot on one node and expects exact counts in it. Every node must return the first bytes of
-// each snapshot that its release issued, and 410 for the others.
+// each snapshot that its release issued. This release must also return those of the reads that it has not changed.
+// The other reads get 410.
 func (c *mixedCluster) checkSnapshots(nodeIndex int) {
 	snapshot, err := c.clients[nodeIndex].CreateSnapshot(c.t.Context(), c.commitTokens...)
 	requireSuccess(c.t, err)
-	content, err := c.readPinned(c.clients[nodeIndex], snapshot.ID)
-	requireSuccess(c.t, err)
-	c.pinnedReads[snapshot.ID], c.issuers[snapshot.ID], c.commitTokens = content, c.Nodes[nodeIndex].Argv[0], nil
+	for _, pinnedRead := range listPinnedReads(snapshot.ID) {
+		pinnedRead.Response, err = pinnedRead.send(c.t, c.clients[nodeIndex])
+		requireSuccess(c.t, err)
+		c.pinnedReads[snapshot.ID] = append(c.pinnedReads[snapshot.ID], pinnedRead)
+	}
+	c.issuers[snapshot.ID], c.commitTokens = c.Nodes[nodeIndex].Argv[0], nil
 	var counts struct{ Rows []struct{ Values []int } }
-	requireSuccess(c.t, json.NewDecoder(bytes.NewReader(content)).Decode(&counts))
+	requireSuccess(c.t, json.Unmarshal(c.pinnedReads[snapshot.ID][0].Response, &counts))
 	for index, kind := range senderKinds {
 		if expected := kind.hostCount * len(c.batches[index]); index >= len(counts.Rows) ||
 			counts.Rows[index].Values[0] != expected {
 			c.t.Fatalf("%+v: counts=%v, expected %d at index=%d", kind, counts.Rows, expected, index)
 		}
 	}
-	for id, expected := range c.pinnedReads {
-		for index, node := range c.Nodes {
-			actual, err := c.readPinned(c.clients[index], id)
-			if isIssuer := node.Argv[0] == c.issuers[id]; (isIssuer && !bytes.Equal(actual, expected)) ||
-				(!isIssuer && !client.HasStatus(err, http.StatusGone)) {
-				c.t.Fatalf("%s with is_issuer=%t returned error=%v and %.1000s under snapshot=%s, first %.1000s",
-					node.Name, isIssuer, err, actual, id, expected)
-			}
+	for id, reads := range c.pinnedReads {
+		for _, pinnedRead := range reads {
+			c.checkPinnedRead(pinnedRead, c.issuers[id])
+		}
+	}
+}
+
+func (c *mixedCluster) checkPinnedRead(pinnedRead read, issuer string) {
+	for index, node := range c.Nodes {
+		actual, err := pinnedRead.send(c.t, c.clients[index])
+		isReadable := node.Argv[0] == issuer ||
+			node.Argv[0] == devclustertest.GetExecutable() && !changedReadPattern.MatchString(pinnedRead.Path)
+		if isReadable && !bytes.Equal(actual, pinnedRead.Response) || !isReadable && !client.HasStatus(err, http.StatusGone) {
+			c.t.Fatalf("%s with is_readable=%t returned error=%v and %.1000s for %s %s, first %.1000s",
+				node.Name, isReadable, err, actual, pinnedRead.Path, pinnedRead.Request, pinnedRead.Response)
 		}
 	}
 }
@@ -184,7 +194,7 @@ func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
 	c := &mixedCluster{
 		rollingCluster: rollingCluster{Cluster: processes, t: t, clients: connectToEachNode(t, processes)},
 		store:          store, batches: make([][]client.Batch, len(senderKinds)),
-		pinnedReads: map[string][]byte{}, issuers: map[string]string{},
+		pinnedReads: map[string][]read{}, issuers: map[string]string{},
 	}
 	c.runUnderLoad(func() { time.Sleep(loadTimePerStep) })
 	c.checkSnapshots(0)

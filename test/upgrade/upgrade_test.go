@@ -174,16 +174,17 @@ func checkFixture(t *testing.T, path string) {
 		commitTokens = append(commitTokens, acknowledgement.CommitToken)
 	}
 	pinSnapshot := func() string {
-		if !releasesWithOtherRules.MatchString(filepath.Base(path)) {
-			return ""
-		}
 		snapshot, err := store.CreateSnapshot(t.Context(), commitTokens...)
 		requireSuccess(t, err)
 		return snapshot.ID
 	}
 	checkReads := func(newID string) (responses [][]byte) {
 		for _, storedRead := range expected.Reads {
-			responses = append(responses, storedRead.check(t, store, newID))
+			var replacementID string
+			if releasesWithOtherRules.MatchString(filepath.Base(path)) || changedReadPattern.MatchString(storedRead.Path) {
+				replacementID = newID
+			}
+			responses = append(responses, storedRead.check(t, store, replacementID))
 		}
 		return responses
 	}

@@ -26,11 +26,14 @@ type Dependencies struct {
 	Epochs       *health.EpochMonitor
 }
 
-type handlers struct{ Dependencies }
+type handlers struct {
+	Dependencies
+	router *api.Router
+}
 
 // Register adds the endpoints to router.
 func Register(router *api.Router, dependencies Dependencies) {
-	h := handlers{dependencies}
+	h := handlers{dependencies, router}
 	router.Handle("POST /api/v1/snapshots", api.ScopeRead, api.WriteError, h.createSnapshot)
 	router.Handle("GET /api/v1/snapshots", api.ScopeRead, api.WriteError, h.listSnapshots)
 	router.Handle("GET /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.getSnapshot)
@@ -86,8 +89,13 @@ func (h handlers) getSnapshot(writer http.ResponseWriter, request *http.Request)
 }
 
 func (h handlers) releaseSnapshot(writer http.ResponseWriter, request *http.Request) error {
-	return writeEmptyResult(writer,
-		h.Control.Release(request.Context(), api.GetTenant(request), request.PathValue("id")))
+	ctx, tenant, id := request.Context(), api.GetTenant(request), request.PathValue("id")
+	if !h.router.HasScope(request, api.ScopeAdmin) {
+		if err := h.Control.CheckCreator(ctx, tenant, id); err != nil {
+			return err
+		}
+	}
+	return writeEmptyResult(writer, h.Control.Release(ctx, tenant, id))
 }
 
 func writeEmptyResult(writer http.ResponseWriter, err error) error {
