@@ -37,7 +37,7 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 	WaitForIndex(ctx context.Context, index uint64) error
 	Propagate(ctx context.Context, index uint64)
-	ImportParts(ctx context.Context, sourceCluster uint64, parts []catalog.Part) error
+	ImportParts(ctx context.Context, command catalog.ImportCommand) error
 }
 
 // Service writes and restores backups. It is safe for concurrent use.

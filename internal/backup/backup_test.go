@@ -73,20 +73,21 @@ func (c *testCluster) WaitForIndex(ctx context.Context, _ uint64) error {
 	return c.commit(catalog.Command{Seal: &catalog.SealCommand{}})
 }
 
-func (c *testCluster) ImportParts(_ context.Context, sourceCluster uint64, parts []catalog.Part) error {
+func (c *testCluster) ImportParts(_ context.Context, command catalog.ImportCommand) error {
 	if c.afterImport != nil {
 		defer c.afterImport()
 	}
-	return c.commit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: sourceCluster, Parts: parts}})
+	return c.commit(catalog.Command{Import: &command})
 }
 
 func (c *testCluster) addPart(ctx context.Context, id model.PartID) error {
 	times := model.TimeRange{Start: 1, End: 2}
-	return c.ImportParts(ctx, 1000*c.state.GetCluster().ID+uint64(id), []catalog.Part{{
+	sourceID := 1000*c.state.GetCluster().ID + uint64(id)
+	return c.ImportParts(ctx, catalog.ImportCommand{SourceCluster: sourceID, Parts: []catalog.Part{{
 		ID: id, Kind: catalog.Rewritten, SizeBytes: 100, Times: times,
 		Segments:  []model.Segment{{Tenant: "tenant", Times: times}},
 		Locations: []catalog.Location{{Copy: model.CopyID(id), Tier: model.Cold}},
-	}})
+	}}})
 }
 
 // addPartAndBackUp adds a cold part, and writes a backup twice.
@@ -323,7 +324,7 @@ func TestSuccessorOfARunningClusterBacksUpButDeletesNoObject(t *testing.T) {
 		t.Fatalf("the backup of the running cluster returned error=%v, expected a conflict", err)
 	}
 	previousFile := trial.lastWritten
-	requireSuccess(t, trial.ImportParts(t.Context(), 1000, nil))
+	requireSuccess(t, trial.ImportParts(t.Context(), catalog.ImportCommand{SourceCluster: 1000}))
 	err = trial.Write(t.Context())
 	if !model.HasCode(err, model.CodeConflict) || trial.lastWritten == previousFile {
 		t.Fatalf("error=%v, last_written=%+v, expected a conflict and a new backup", err, trial.lastWritten)

@@ -252,7 +252,7 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 	for index := range cluster.parts {
 		cluster.parts[index].Level = catalog.FinalLevel
 	}
-	return s.catalog.ImportParts(ctx, newest.clusterID, cluster.parts)
+	return s.catalog.ImportParts(ctx, catalog.ImportCommand{SourceCluster: newest.clusterID, Parts: cluster.parts})
 }
 
 // recordPredecessors marks the clusters that cluster has imported as imported here too. The backups of one that has
@@ -260,7 +260,7 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 func (s *Service) recordPredecessors(ctx context.Context, cluster *source) error {
 	for _, id := range cluster.importedClusters {
 		if !slices.Contains(s.catalog.State().ListImportedClusters(), id) {
-			if err := s.catalog.ImportParts(ctx, id, nil); err != nil {
+			if err := s.catalog.ImportParts(ctx, catalog.ImportCommand{SourceCluster: id}); err != nil {
 				return err
 			}
 		}

@@ -39,6 +39,7 @@ type Command struct {
 	Relocate       *RelocateCommand       `cbor:",omitempty"`
 	Archive        *ArchiveCommand        `cbor:",omitempty"`
 	Import         *ImportCommand         `cbor:",omitempty"`
+	RestorePoint   *RestorePointCommand   `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`
 	Release        *ReleaseCommand        `cbor:",omitempty"`
@@ -191,11 +192,14 @@ type ArchiveCommand struct {
 	Manifest Part
 }
 
-// ImportCommand adds cold parts of a backup, which keep their part and copy IDs.
+// ImportCommand adds the parts of a backup, which keep their part IDs and their objects.
 type ImportCommand struct {
 	// SourceCluster is imported at most once, because a repeat after a merge would duplicate rows.
 	SourceCluster uint64
 	Parts         []Part
+	// Metadata and File are set in the last command for the backup of a RestorePoint. File has its streams.
+	Metadata *BackupMetadata `cbor:",omitempty"`
+	File     *BackupFile     `cbor:",omitempty"`
 	// The remaining fields are those of SplitImport. A ChunkIndex of zero discards the chunks of any earlier import.
 	StagingID  uint64 `cbor:",omitempty"`
 	ChunkIndex int    `cbor:",omitempty"`

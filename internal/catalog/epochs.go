@@ -47,6 +47,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
 	c.expirePins()
 	c.updateHeldEpochs(command, c.getEpoch(epoch.Number-1))
+	c.beginRestorePoint(epoch)
 	c.expireHolds()
 	c.trimRefusals(c.getEpoch(epoch.Number - 1))
 	c.expireEpochs()

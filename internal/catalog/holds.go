@@ -55,7 +55,7 @@ func isHeld(heldEpochs map[string][]*Epoch, part *Part) bool {
 		hasRows := slices.ContainsFunc(part.Segments, func(segment model.Segment) bool {
 			return segment.Tenant == tenant
 		})
-		if (hasRows || (part.Kind == Flushed && part.BeginEpoch > epochs[0].Number)) && listsFile(epochs, part) {
+		if (hasRows || (part.IsOwnFlush() && part.BeginEpoch > epochs[0].Number)) && listsFile(epochs, part) {
 			return true
 		}
 	}

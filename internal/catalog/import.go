@@ -16,18 +16,20 @@ type stagedImport struct {
 	Chunks [][]byte // The packed parts of each command.
 }
 
-// SplitImport returns the commands that import parts. They must be committed in order, and only the last has an effect.
-func SplitImport(sourceCluster uint64, parts []Part) (commands []ImportCommand) {
-	if len(parts) <= maxImportPartCount {
-		return []ImportCommand{{SourceCluster: sourceCluster, Parts: parts}}
+// SplitImport divides command by its parts. The results must be committed in order, and only the last has an effect.
+func SplitImport(command ImportCommand) (commands []ImportCommand) {
+	if len(command.Parts) <= maxImportPartCount {
+		return []ImportCommand{command}
 	}
 	stagingID := rand.Uint64() | 1
-	for chunk := range slices.Chunk(parts, maxImportPartCount) {
+	for chunk := range slices.Chunk(command.Parts, maxImportPartCount) {
 		commands = append(commands, ImportCommand{
-			SourceCluster: sourceCluster, Parts: chunk, StagingID: stagingID, ChunkIndex: len(commands), IsPartial: true,
+			SourceCluster: command.SourceCluster, Parts: chunk, StagingID: stagingID, ChunkIndex: len(commands),
+			IsPartial: true,
 		})
 	}
-	commands[len(commands)-1].IsPartial = false
+	last := &commands[len(commands)-1]
+	last.IsPartial, last.Metadata, last.File = false, command.Metadata, command.File
 	return commands
 }
 
@@ -36,11 +38,14 @@ func (c *contents) validateImport(command *ImportCommand) error {
 		return model.Errorf(model.CodeConflict, "this cluster already has the data of cluster id=%016x",
 			command.SourceCluster)
 	}
+	if file := c.Backups.UnfinishedImport; file != nil && command.File != nil {
+		return model.Errorf(model.CodeUnavailable, "the restore of the backup with key=%s has not finished", file.Key)
+	}
 	for _, part := range command.Parts {
 		isAhead := part.ID >= c.NextPartID && c.ClusterVersion < model.Version030
-		if part.GetTier() != model.Cold || (part.Kind != Rewritten && part.Kind != Manifest) || isAhead {
+		if !c.isImportable(&part) || isAhead {
 			return model.Errorf(model.CodeInvalidArgument,
-				"part=%d is not a cold, rewritten part of an earlier cluster", part.ID)
+				"part=%d is not an object of an earlier cluster that can be imported", part.ID)
 		}
 	}
 	if staged := c.StagedImport; command.ChunkIndex != 0 &&
@@ -49,6 +54,13 @@ func (c *contents) validateImport(command *ImportCommand) error {
 			command.ChunkIndex)
 	}
 	return nil
+}
+
+func (c *contents) isImportable(part *Part) bool {
+	if c.ClusterVersion < model.Version050 {
+		return part.GetTier() == model.Cold && (part.Kind == Rewritten || part.Kind == Manifest)
+	}
+	return len(part.ListFiles()) == 0 && part.Kind != StreamHistory
 }
 
 func (c *contents) importParts(command *ImportCommand) error {
@@ -67,6 +79,16 @@ func (c *contents) importParts(command *ImportCommand) error {
 		c.startGracePeriod(RetentionPolicy{}) // The retention of the source cluster is unknown.
 	}
 	c.ImportedClusters, c.StagedImport = append(slices.Clip(c.ImportedClusters), command.SourceCluster), nil
+	c.cancelRestorePoint() // Its backup would name the source cluster without having its parts.
+	isIndexed := len(chunks)+len(command.Parts) == 0 && c.ClusterVersion >= model.Version050
+	if command.Metadata != nil {
+		c.importMetadata(command.Metadata)
+		c.Backups.RequiresPoint, c.Backups.UnfinishedImport = true, command.File
+		isIndexed = !command.Metadata.HasUnindexedRows
+	}
+	if isIndexed {
+		c.IndexedImportCount++
+	}
 	for _, chunk := range chunks {
 		_ = unpackParts(chunk, checkpointVersion, c.importPart) // packPartList has written it.
 	}
@@ -89,6 +111,10 @@ func (c *contents) importPart(part *Part) {
 		part.BeginEpoch, part.EndEpoch, part.CreatedAt = c.getNextEpochNumber(), 0, c.LeaseTime
 		// The commit epochs in the file, if any, are those of the source cluster.
 		part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
+		part.Log.After, part.Log.Through = 0, 0
+		if part.ShardCount == c.Cluster.ShardCount {
+			part.ShardCount = 0
+		}
 		c.insertPart(part)
 	}
 }

@@ -23,7 +23,7 @@ func TestLargeImportHasBoundedEntriesAndTakesEffectAtOnce(t *testing.T) {
 	const maxEntryBytes = 2 << 20
 	parts, split, whole := buildBackupParts(20_000), newFixture(t), newFixture(t)
 	split.state.ClusterVersion, whole.state.ClusterVersion = model.Version040, model.Version040
-	for _, command := range SplitImport(2, parts) {
+	for _, command := range SplitImport(ImportCommand{SourceCluster: 2, Parts: parts}) {
 		if count := len(split.state.ListParts((*Part).IsLive)); count > 0 || split.state.CountImports() > 0 {
 			t.Fatalf("part_count=%d are visible before chunk_index=%d", count, command.ChunkIndex)
 		}
@@ -44,7 +44,7 @@ func TestLargeImportHasBoundedEntriesAndTakesEffectAtOnce(t *testing.T) {
 
 func TestRepeatedImportReplacesAnInterruptedOne(t *testing.T) {
 	f, parts := newFixture(t), buildBackupParts(2*maxImportPartCount+1)
-	first, second := SplitImport(2, parts), SplitImport(2, parts)
+	first, second := SplitImport(ImportCommand{SourceCluster: 2, Parts: parts}), SplitImport(ImportCommand{SourceCluster: 2, Parts: parts})
 	f.state.ClusterVersion = model.Version030
 	f.expectError(Command{Import: &first[0]}, model.CodeInvalidArgument)
 	f.state.ClusterVersion = model.Version040

@@ -34,14 +34,16 @@ func findCut(parts partList, cut uint64) *Part {
 	return parts[index]
 }
 
-// ListBatchIndexes returns the batch index files of shard that overlap times, sorted by ID.
+// ListBatchIndexes returns the batch index files that overlap times, and can have batches that are routed to shard.
 func (s *State) ListBatchIndexes(shard model.ShardID, times model.TimeRange) []*Part {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	var result []*Part
-	for _, part := range s.parts.batchIndexes[shard] {
-		if part.Times.Overlaps(times) {
-			result = append(result, part)
+	for _, key := range s.listOverlappingShards(shard) {
+		for _, part := range s.parts.batchIndexes[key] {
+			if part.Times.Overlaps(times) {
+				result = append(result, part)
+			}
 		}
 	}
 	return result

@@ -79,7 +79,7 @@ func appendPart(buffer []byte, part *Part) []byte {
 	return appendVisibility(buffer, part)
 }
 
-const hasCommitEpochsFlag, isMergedFlag, hasFirstCommitEpochFlag = 1, 2, 4
+const hasCommitEpochsFlag, isMergedFlag, hasFirstCommitEpochFlag, hasShardCountFlag = 1, 2, 4, 8
 
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
@@ -92,10 +92,16 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	if part.FirstCommitEpoch != 0 {
 		flags |= hasFirstCommitEpochFlag
 	}
+	if part.ShardCount != 0 {
+		flags |= hasShardCountFlag
+	}
 	buffer = wire.AppendUvarints(buffer, flags, uint64(part.BeginEpoch-part.AllRowsEpoch),
 		uint64(part.AllRowsEpoch-part.FirstRowEpoch))
 	if part.FirstCommitEpoch != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(part.FirstCommitEpoch))
+	}
+	if part.ShardCount != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(part.ShardCount))
 	}
 	return buffer
 }
@@ -107,6 +113,9 @@ func readVisibility(reader *wire.Reader, part *Part) {
 	part.FirstRowEpoch = part.AllRowsEpoch - model.EpochNumber(reader.ReadUvarint())
 	if flags&hasFirstCommitEpochFlag != 0 {
 		part.FirstCommitEpoch = model.EpochNumber(reader.ReadUvarint())
+	}
+	if flags&hasShardCountFlag != 0 {
+		part.ShardCount = int(reader.ReadUvarint())
 	}
 }
 

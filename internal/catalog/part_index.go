@@ -28,7 +28,7 @@ type partIndex struct {
 	copies       map[model.CopyID]struct{}
 	byDay        map[int64]*dayBucket // Parts with rows, by the time of their oldest record.
 	flushed      map[model.ShardID]partList
-	batchIndexes map[model.ShardID]partList
+	batchIndexes map[shardKey]partList
 	histories    map[model.ShardID]partList
 }
 
@@ -73,7 +73,7 @@ func newPartIndex() partIndex {
 		byID: &partTree{}, local: &partTree{},
 		ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
 		byDay: map[int64]*dayBucket{}, flushed: map[model.ShardID]partList{},
-		batchIndexes: map[model.ShardID]partList{},
+		batchIndexes: map[shardKey]partList{},
 		histories:    map[model.ShardID]partList{},
 	}
 }
@@ -135,14 +135,15 @@ func (x *partIndex) unindexCopies(part *Part) {
 
 func (x *partIndex) updateLists(part *Part, update func(partList, *Part) partList) {
 	if part.Kind == BatchIndex {
-		x.batchIndexes[part.Log.Shard] = update(x.batchIndexes[part.Log.Shard], part)
+		key := shardKey{part.Log.Shard, part.ShardCount}
+		x.batchIndexes[key] = update(x.batchIndexes[key], part)
 		return
 	}
 	if part.Kind == StreamHistory {
 		x.histories[part.Log.Shard] = update(x.histories[part.Log.Shard], part)
 		return
 	}
-	if part.Kind == Flushed {
+	if part.IsOwnFlush() {
 		x.flushed[part.Log.Shard] = update(x.flushed[part.Log.Shard], part)
 	}
 	dayKey, key := part.Times.Start/dayNanos, part.Times.Start/timeBucketNanos

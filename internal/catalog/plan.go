@@ -40,7 +40,7 @@ func isVisible(part *Part, epoch *Epoch, layoutEpoch model.EpochNumber) bool {
 	if !part.IsLive() && (part.EndEpoch <= epoch.Number || (part.IsMerged && part.EndEpoch <= layoutEpoch)) {
 		return false
 	}
-	if part.Kind == Flushed {
+	if part.IsOwnFlush() {
 		return part.Log.After < epoch.Cuts[part.Log.Shard]
 	}
 	return part.BeginEpoch <= layoutEpoch && part.FirstRowEpoch <= epoch.Number

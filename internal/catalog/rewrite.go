@@ -38,7 +38,7 @@ func (c *contents) planMerge(inputs []*Part) MergePlan {
 				plan.Horizon = min(plan.Horizon, groups[0].Epoch)
 			}
 		}
-		if input.Kind != Flushed {
+		if !input.IsOwnFlush() {
 			continue
 		}
 		epochs := c.listPinnableEpochs(input.Log)
@@ -55,12 +55,17 @@ func (c *contents) searchCuts(shard model.ShardID, logIndex uint64) int {
 	return sort.Search(len(c.epochs), func(index int) bool { return c.epochs[index].Cuts[shard] >= logIndex })
 }
 
-// findFirstEpoch returns the first readable or future epoch that includes a flushed log entry.
+// findFirstEpoch returns the first epoch that includes a flushed log entry, among the readable and future ones and that
+// of the RestorePoint.
 func (c *contents) findFirstEpoch(shard model.ShardID, logIndex uint64) model.EpochNumber {
+	epoch := c.getNextEpochNumber()
 	if index := c.searchCuts(shard, logIndex); index < len(c.epochs) {
-		return c.epochs[index].Number
+		epoch = c.epochs[index].Number
 	}
-	return c.getNextEpochNumber()
+	if point := c.Backups.Point; point != nil && logIndex <= point.GetCut(shard) {
+		return min(epoch, point.Epoch)
+	}
+	return epoch
 }
 
 // listPinnableEpochs returns the pinned epochs, and the newest one, whose cut is in [log.After, log.Through).
@@ -163,7 +168,9 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 		c.recordExpiry(inputs)
 	}
 	c.recordExpiry(selectTenants(inputs, command.ExpiredTenants))
+	hasRestorePointInput := false
 	for _, input := range inputs {
+		hasRestorePointInput = hasRestorePointInput || c.Backups.Point.Includes(&input)
 		if input.Kind == BatchIndex {
 			outputKind = BatchIndex
 			c.deletePart(&input)
@@ -173,7 +180,10 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 		c.parts.replace(&input)
 	}
 	for _, output := range command.Outputs {
-		output.Visibility = visibility
+		output.Kind, output.Visibility = outputKind, visibility
+		if hasRestorePointInput && !c.Backups.Point.Includes(&output) {
+			c.cancelRestorePoint()
+		}
 		c.addPart(output, outputKind, nextEpoch)
 	}
 	for _, history := range command.Histories {

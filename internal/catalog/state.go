@@ -63,6 +63,10 @@ type scalars struct {
 
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 	StagedImport  *stagedImport           `cbor:",omitempty"`
+
+	Backups            BackupState `cbor:",omitzero"`
+	FormerShardings    []Sharding  `cbor:",omitempty"` // An update replaces the slice.
+	IndexedImportCount int         `cbor:",omitempty"` // Of the ImportedClusters that added no unindexed rows.
 }
 
 // NewState returns the state before the first command.
@@ -135,6 +139,9 @@ func (s *State) Apply(index uint64, entry []byte) Result {
 }
 
 func (c *contents) applyCommand(command *Command, result *Result) (err error) {
+	if err := c.checkRestorePoint(command); err != nil {
+		return err
+	}
 	switch {
 	case command.Barrier != nil:
 	case command.Initialize != nil:
@@ -175,6 +182,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.archiveParts(command.Archive)
 	case command.Import != nil:
 		err = c.importParts(command.Import)
+	case command.RestorePoint != nil:
+		c.updateRestorePoint(command.RestorePoint)
 	case command.ConfirmDeleted != nil:
 		c.confirmDeleted(command.ConfirmDeleted.Copies)
 	case command.Pin != nil:

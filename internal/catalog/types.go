@@ -160,6 +160,8 @@ type Part struct {
 	Checksum  uint64 // XXH3 of the file.
 	Locations []Location
 	Listed    TierUsage `cbor:",omitzero"` // Manifest: the totals of the listed parts.
+	// ShardCount is that of the restored cluster that wrote a BatchIndex, unless this cluster has the same.
+	ShardCount int `cbor:",omitempty"`
 
 	BeginEpoch model.EpochNumber // Assigned at commit.
 	EndEpoch   model.EpochNumber // Exclusive. Zero while the part is live.
@@ -172,7 +174,11 @@ type Part struct {
 // cluster that wrote its object may still list that.
 const FinalLevel = math.MaxUint8
 
-func (p *Part) hasHistory() bool { return p.Kind == Flushed || p.Kind == StreamHistory }
+// IsOwnFlush reports whether p holds a range of this cluster's logs. An imported flush has an empty Log, and is visible
+// like a rewritten part.
+func (p *Part) IsOwnFlush() bool { return p.Kind == Flushed && p.Log.Through != 0 }
+
+func (p *Part) hasHistory() bool { return p.IsOwnFlush() || p.Kind == StreamHistory }
 
 // CanIndex reports whether other can have rows of the batches in the batch index file p. No such row is newer than the
 // file's range or was committed after the file, but it can be of any age.

@@ -24,6 +24,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Pin != nil && len(c.Pin.Creators) > 0 {
 		return model.Version050
 	}
+	if c.RestorePoint != nil || c.Import != nil && (c.Import.Metadata != nil || c.Import.File != nil) {
+		return model.Version050
+	}
 	if c.CopyIDGap != 0 || c.Seal != nil && c.Seal.hasVersion040ReportFields() ||
 		c.Import != nil && c.Import.StagingID != 0 || c.Rewrite != nil && len(c.Rewrite.ExpiredTenants) > 0 {
 		return model.Version040

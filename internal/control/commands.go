@@ -69,14 +69,19 @@ func (c *Client) CommitArchive(ctx context.Context, inputs []catalog.Part, manif
 	return c.commit(ctx, catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
 }
 
-// ImportParts adds cold parts of an earlier cluster. It returns CodeConflict if sourceCluster was imported before.
-func (c *Client) ImportParts(ctx context.Context, sourceCluster uint64, parts []catalog.Part) error {
-	for _, command := range catalog.SplitImport(sourceCluster, parts) {
+// ImportParts adds the parts of an earlier cluster. It returns CodeConflict if that cluster was imported before.
+func (c *Client) ImportParts(ctx context.Context, whole catalog.ImportCommand) error {
+	for _, command := range catalog.SplitImport(whole) {
 		if err := c.commit(ctx, catalog.Command{Import: &command}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// UpdateRestorePoint commits command.
+func (c *Client) UpdateRestorePoint(ctx context.Context, command catalog.RestorePointCommand) error {
+	return c.commit(ctx, catalog.Command{RestorePoint: &command})
 }
 
 // ConfirmDeleted removes deleted copies from the garbage list.

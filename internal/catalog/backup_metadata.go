@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// BackupMetadata is what a cluster needs, beside the batch index files of a backup, to recognize its batches.
+type BackupMetadata struct {
+	// Sharding is that of the cluster that wrote the backup. Its EndTime is RestorePoint.Time.
+	Sharding        Sharding
+	FormerShardings []Sharding       `cbor:",omitempty"`
+	ExpiredThrough  map[string]int64 `cbor:",omitempty"`
+	UpgradeTime     int64            `cbor:",omitempty"`
+	Version040Time  int64            `cbor:",omitempty"`
+	// HasUnindexedRows is State.HasUnindexedRows.
+	HasUnindexedRows bool `cbor:",omitempty"`
+}
+
+// Sharding is the shard count with which batches were routed until about EndTime, in Unix nanoseconds.
+type Sharding struct {
+	ShardCount int
+	EndTime    int64
+}
+
+// getBackupMetadata needs a RestorePoint.
+func (s *scalars) getBackupMetadata() BackupMetadata {
+	return BackupMetadata{
+		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
+		ExpiredThrough: s.ExpiredThrough, UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
+		HasUnindexedRows: s.hasUnindexedRows(),
+	}
+}
+
+func (c *contents) importMetadata(metadata *BackupMetadata) {
+	shardings := slices.Concat(c.FormerShardings, metadata.FormerShardings)
+	// A shard that had not reported can have made RestorePoint.Time much older than the batches of the others.
+	shardings = append(shardings, Sharding{metadata.Sharding.ShardCount, max(metadata.Sharding.EndTime, c.RetentionTime)})
+	c.FormerShardings = nil
+	for _, sharding := range shardings {
+		index := slices.IndexFunc(c.FormerShardings, func(other Sharding) bool {
+			return other.ShardCount == sharding.ShardCount
+		})
+		if index >= 0 {
+			c.FormerShardings[index].EndTime = max(c.FormerShardings[index].EndTime, sharding.EndTime)
+		} else if sharding.ShardCount != c.Cluster.ShardCount {
+			c.FormerShardings = append(c.FormerShardings, sharding)
+		}
+	}
+	if len(metadata.ExpiredThrough) > 0 {
+		expiredThrough := maps.Clone(metadata.ExpiredThrough)
+		for tenant, through := range c.ExpiredThrough {
+			expiredThrough[tenant] = max(expiredThrough[tenant], through)
+		}
+		c.ExpiredThrough = expiredThrough
+	}
+	c.UpgradeTime = max(c.UpgradeTime, metadata.UpgradeTime)
+	c.Version040Time = max(c.Version040Time, metadata.Version040Time)
+}
+
+func (s *scalars) hasUnindexedRows() bool { return len(s.ImportedClusters) > s.IndexedImportCount }
+
+// HasUnindexedRows reports whether the cluster has rows from a backup without batch index files.
+func (s *State) HasUnindexedRows() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.hasUnindexedRows()
+}
+
+// ListFormerShardings returns the other shard counts of the restored clusters. The result is immutable.
+func (s *State) ListFormerShardings() []Sharding {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.FormerShardings
+}
+
+// shardKey is a shard of this cluster if shardCount is zero, and else one of a former Sharding.
+type shardKey struct {
+	shard      model.ShardID
+	shardCount int
+}
+
+// listOverlappingShards returns shard, and the shards of the former Shardings that had some of its hash range.
+func (s *scalars) listOverlappingShards(shard model.ShardID) []shardKey {
+	keys, ownCount := []shardKey{{shard: shard}}, s.Cluster.ShardCount
+	for _, former := range s.FormerShardings {
+		count := former.ShardCount
+		for index := int(shard) * count / ownCount; index*ownCount < (int(shard)+1)*count; index++ {
+			keys = append(keys, shardKey{model.ShardID(index), count})
+		}
+	}
+	return keys
+}

@@ -1,0 +1,205 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// FlushUploadDelay is the age of a RestorePoint from which its flushed parts get objects instead of awaiting a merge.
+const FlushUploadDelay = 90 * time.Second
+
+// RestorePoint is an epoch whose rows and batch index records are kept in other parts than later ones, so that a backup
+// can list exactly them. The catalog has at most one. It is immutable, and its methods accept nil.
+type RestorePoint struct {
+	Epoch model.EpochNumber // No tenant's epoch was held at it, so it has a prefix of each spread sender too.
+	Cuts  []uint64          // No flush crosses them.
+	// Time is that of the oldest shard report in the epoch, which has every batch that was acknowledged earlier.
+	Time      int64
+	LeaseTime time.Duration
+	IsUrgent  bool `cbor:",omitempty"` // Its flushes and uploads start at once.
+}
+
+// RestorePointCommand changes the state of backups. Any of its fields can be set.
+type RestorePointCommand struct {
+	// Begins replaces the RestorePoint at the next seal that holds no tenant's epoch.
+	Begins bool `cbor:",omitempty"`
+	// IsUrgent applies to the RestorePoint that is about to begin, or else to the current one.
+	IsUrgent bool `cbor:",omitempty"`
+	// ConfirmsBackup precedes the first backup of a RestorePoint. See BackupState.RequiresPoint.
+	ConfirmsBackup bool `cbor:",omitempty"`
+	// FinishedImportKey clears the BackupState.UnfinishedImport with that key. The newest epoch must have its streams.
+	FinishedImportKey string `cbor:",omitempty"`
+}
+
+// BackupState is what the writers of backups share.
+type BackupState struct {
+	Point     *RestorePoint        `cbor:",omitempty"`
+	Requested *RestorePointCommand `cbor:",omitempty"` // The RestorePoint that is about to begin.
+	// RequiresPoint forbids a backup of just the parts that have an object, which would replace one of a RestorePoint.
+	RequiresPoint bool `cbor:",omitempty"`
+	// UnfinishedImport is the imported backup whose streams some shards can still lack, or nil.
+	UnfinishedImport *BackupFile `cbor:",omitempty"`
+}
+
+// BackupFile is a backup in the object store.
+type BackupFile struct {
+	Key       string
+	SizeBytes int64
+	Checksum  uint64
+}
+
+// Includes reports whether part has only rows, or batch index records, up to the cuts of p. Any other part has only
+// later ones.
+func (p *RestorePoint) Includes(part *Part) bool {
+	switch {
+	case p == nil:
+		return false
+	case part.Kind == BatchIndex:
+		return part.Log.Through == 0 || part.Log.Through <= p.Cuts[part.Log.Shard] // Zero after an import.
+	default:
+		return part.AllRowsEpoch <= p.Epoch
+	}
+}
+
+// GetCut returns the log index of shard at which a flush must end, or zero.
+func (p *RestorePoint) GetCut(shard model.ShardID) uint64 {
+	if p == nil {
+		return 0
+	}
+	return p.Cuts[shard]
+}
+
+// IsCrossedBy reports whether log has entries on both sides of its shard's cut.
+func (p *RestorePoint) IsCrossedBy(log model.LogRange) bool {
+	return log.After < p.GetCut(log.Shard) && p.GetCut(log.Shard) < log.Through
+}
+
+// HasWaited reports whether p is urgent, or has the age delay at leaseTime.
+func (p *RestorePoint) HasWaited(delay, leaseTime time.Duration) bool {
+	return p != nil && (p.IsUrgent || leaseTime-p.LeaseTime >= delay)
+}
+
+// IsFlushed reports whether shards are flushed through the cuts of p.
+func (p *RestorePoint) IsFlushed(shards []*Shard) bool {
+	return !slices.ContainsFunc(shards, p.awaitsFlush)
+}
+
+func (p *RestorePoint) awaitsFlush(shard *Shard) bool { return shard.FlushedIndex < p.GetCut(shard.ID) }
+
+func (c *contents) updateRestorePoint(command *RestorePointCommand) {
+	backups := &c.Backups
+	backups.RequiresPoint = backups.RequiresPoint || command.ConfirmsBackup
+	if file := backups.UnfinishedImport; file != nil && file.Key == command.FinishedImportKey {
+		backups.UnfinishedImport = nil
+		c.cancelRestorePoint() // One that began since the import can lack its streams.
+	}
+	switch {
+	case command.Begins || backups.Requested != nil:
+		isUrgent := command.IsUrgent || backups.Requested != nil && backups.Requested.IsUrgent
+		backups.Requested = &RestorePointCommand{Begins: true, IsUrgent: isUrgent}
+	case command.IsUrgent && backups.Point != nil:
+		point := *backups.Point
+		point.IsUrgent, backups.Point = true, &point
+	}
+}
+
+// beginRestorePoint must follow updateHeldEpochs. The cuts of epoch are not below any flushed index.
+func (c *contents) beginRestorePoint(epoch *Epoch) {
+	if c.Backups.Requested == nil {
+		return
+	}
+	for _, tenant := range c.SpreadTenants {
+		if tenant.HeldEpoch != 0 {
+			return
+		}
+	}
+	point := &RestorePoint{
+		Epoch: epoch.Number, Cuts: epoch.Cuts, Time: epoch.SealedAt, LeaseTime: epoch.LeaseTime,
+		IsUrgent: c.Backups.Requested.IsUrgent,
+	}
+	for _, reportedAt := range epoch.ReportedAt {
+		if reportedAt != 0 {
+			point.Time = min(point.Time, reportedAt)
+		}
+	}
+	c.Backups.Point, c.Backups.Requested = point, nil
+}
+
+// cancelRestorePoint follows a command after which the parts that the RestorePoint includes are no longer its epoch.
+func (c *contents) cancelRestorePoint() { c.Backups.Point = nil }
+
+// checkRestorePoint refuses a flush or a manifest file with rows from both sides of the RestorePoint.
+func (c *contents) checkRestorePoint(command *Command) error {
+	point := c.Backups.Point
+	isLater := func(part Part) bool { return !point.Includes(&part) }
+	if command.Flush != nil && int(command.Flush.Log.Shard) < len(c.shards) && point.IsCrossedBy(command.Flush.Log) ||
+		command.Archive != nil && point != nil && slices.ContainsFunc(command.Archive.Inputs, isLater) {
+		return model.Errorf(model.CodeConflict, "the new part would cross the restore point at epoch=%d", point.Epoch)
+	}
+	return nil
+}
+
+// BackupListing is the parts of a backup at one catalog index.
+type BackupListing struct {
+	BackupState
+	Index            uint64
+	ImportedClusters []uint64
+	Metadata         BackupMetadata
+	// Parts are the live parts that Point includes. A lost one stays, so that its reads fail after a restore too.
+	Parts []*Part
+	// UnflushedShards and PendingPartCount, of the Parts that await an object, are what keeps Point from a backup.
+	UnflushedShards  []model.ShardID
+	PendingPartCount int
+}
+
+// IsComplete reports whether the objects of l.Parts have all that remains of the epoch of l.Point.
+func (l *BackupListing) IsComplete() bool {
+	return l.Point != nil && len(l.UnflushedShards) == 0 && l.PendingPartCount == 0
+}
+
+// ListBackup returns the BackupListing of the current RestorePoint.
+func (s *State) ListBackup() BackupListing {
+	s.mutex.Lock()
+	parts, shards, current := s.parts.byID.Copy(), slices.Clone(s.shards), s.scalars
+	s.mutex.Unlock()
+	listing := BackupListing{
+		BackupState: current.Backups, Index: current.Index, ImportedClusters: current.ImportedClusters,
+	}
+	if listing.Point == nil {
+		return listing
+	}
+	listing.Metadata = current.getBackupMetadata()
+	for _, shard := range shards {
+		if listing.Point.awaitsFlush(shard) {
+			listing.UnflushedShards = append(listing.UnflushedShards, shard.ID)
+		}
+	}
+	for _, part := range parts.Scan {
+		if part.IsLive() && listing.Point.Includes(part) && (part.Kind == BatchIndex || len(part.Segments) > 0) {
+			listing.Parts = append(listing.Parts, part)
+			if !part.HasObject() && len(part.Locations) > 0 {
+				listing.PendingPartCount++
+			}
+		}
+	}
+	return listing
+}
+
+// GetBackupState returns the current BackupState.
+func (s *State) GetBackupState() BackupState { return s.getScalars().Backups }
+
+// GetRestorePoint returns the current RestorePoint, or nil.
+func (s *State) GetRestorePoint() *RestorePoint {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.Backups.Point
+}
+
+// HasRecords reports whether the cluster has a part, or records in the logs of its newest epoch.
+func (s *State) HasRecords() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.epochs) > 0 && s.hasRecords()
+}
