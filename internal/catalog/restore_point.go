@@ -154,6 +154,9 @@ type BackupListing struct {
 	PendingPartCount int
 }
 
+// AwaitsObject reports whether p has no object, but a copy from which to upload one.
+func (p *Part) AwaitsObject() bool { return !p.HasObject() && len(p.Locations) > 0 }
+
 // IsComplete reports whether the objects of l.Parts have all that remains of the epoch of l.Point.
 func (l *BackupListing) IsComplete() bool {
 	return l.Point != nil && len(l.UnflushedShards) == 0 && l.PendingPartCount == 0
@@ -179,7 +182,7 @@ func (s *State) ListBackup() BackupListing {
 	for _, part := range parts.Scan {
 		if part.IsLive() && listing.Point.Includes(part) && (part.Kind == BatchIndex || len(part.Segments) > 0) {
 			listing.Parts = append(listing.Parts, part)
-			if !part.HasObject() && len(part.Locations) > 0 {
+			if part.AwaitsObject() {
 				listing.PendingPartCount++
 			}
 		}

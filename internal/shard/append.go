@@ -77,9 +77,9 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		var err error
 		switch {
 		case len(a.unanswered) > 0:
-			flushedIndex := r.base.Index
-			a.runWait(func() { err = a.readAnswers(ctx, flushedIndex) })
-		case needsRowCount && a.rowCount.flushedIndex != r.base.Index:
+			filesVersion := r.getIndexVersionLocked()
+			a.runWait(func() { err = a.readAnswers(ctx, filesVersion) })
+		case needsRowCount && a.rowCount.version != r.getIndexVersionLocked():
 			err = a.countStoredRowsLocked(ctx)
 		case needsRowCount && a.hasNoStoredRow(counts) && header.Sequence != 0:
 			return a.appendAsResentLocked(ctx)
@@ -257,7 +257,7 @@ func (a *attempt) findContentLocked(key recordKey) uint64 {
 
 // findLocked returns the sequence number of key, or zero. If that takes the index files, it adds an unanswered query.
 func (a *attempt) findLocked(key recordKey, times model.TimeRange) uint64 {
-	if sequence, exists := a.leader.sequences[key]; exists || a.base.Index == 0 {
+	if sequence, exists := a.leader.sequences[key]; exists || a.getIndexVersionLocked() == (indexVersion{}) {
 		return sequence
 	}
 	if a.ignoresFilesLocked() && (key == a.batch.entry.contentKey || key == a.batch.entry.idKey) {
@@ -265,21 +265,21 @@ func (a *attempt) findLocked(key recordKey, times model.TimeRange) uint64 {
 	}
 	query := indexQuery{key, times}
 	search := a.searches[query]
-	if search.flushedIndex != a.base.Index {
+	if search.version != a.getIndexVersionLocked() {
 		a.unanswered = append(a.unanswered, query)
 		return 0
 	}
 	return search.sequence
 }
 
-func (a *attempt) readAnswers(ctx context.Context, flushedIndex uint64) error {
+func (a *attempt) readAnswers(ctx context.Context, version indexVersion) error {
 	if a.searches == nil {
 		a.searches = map[indexQuery]indexSearch{}
 	}
 	for _, query := range a.unanswered {
 		search := a.searches[query]
 		search.canCountRows = query.times.Start != untimed && a.canCountRows()
-		if err := a.manager.batchIndex.continueSearch(ctx, a.shard, flushedIndex, query, &search); err != nil {
+		if err := a.manager.batchIndex.continueSearch(ctx, a.shard, version, query, &search); err != nil {
 			return err
 		}
 		a.searches[query] = search

@@ -84,10 +84,17 @@ func (b *batchIndex) buildFiles(ctx context.Context, records []indexRecord) ([]t
 	return buildIndexFiles(records), nil
 }
 
+// indexVersion is what the local catalog must have applied to list the files with all records that a replica has not in
+// memory. With the zero value, there are no such files.
+type indexVersion struct {
+	flushedIndex uint64
+	catalogIndex uint64 // Of an import. It is zero once flushedIndex implies it.
+}
+
 // indexSearch is the progress of an indexQuery. After another flush, the search continues with only the new files.
 type indexSearch struct {
-	sequence      uint64 // The highest of the key among the entries up to at least flushedIndex, or zero.
-	flushedIndex  uint64
+	sequence      uint64 // The highest of the key among the entries up to at least version, or zero.
+	version       indexVersion
 	searchedFiles map[model.PartID]bool
 	// keyEpoch is the newest of the files with the key. No row of their batches was committed later.
 	keyEpoch       model.EpochNumber
@@ -96,18 +103,18 @@ type indexSearch struct {
 	canCountRows, hasLostFile bool
 }
 
-// continueSearch advances search to flushedIndex.
+// continueSearch advances search to version.
 func (b *batchIndex) continueSearch(
-	ctx context.Context, shard model.ShardID, flushedIndex uint64, query indexQuery, search *indexSearch,
+	ctx context.Context, shard model.ShardID, version indexVersion, query indexQuery, search *indexSearch,
 ) error {
 	// A replica that was restored from a Raft snapshot can be ahead of this node's copy of the catalog.
-	if getFlushedIndex(b.catalog, shard) < flushedIndex {
+	if getFlushedIndex(b.catalog, shard) < version.flushedIndex || b.catalog.State().GetIndex() < version.catalogIndex {
 		if err := b.catalog.Sync(ctx); err != nil {
 			return err
 		}
-		if catalogFlushedIndex := getFlushedIndex(b.catalog, shard); catalogFlushedIndex < flushedIndex {
+		if catalogFlushedIndex := getFlushedIndex(b.catalog, shard); catalogFlushedIndex < version.flushedIndex {
 			return model.Errorf(model.CodeUnavailable, "the catalog has flushed_index=%d for shard=%d, expected %d",
-				catalogFlushedIndex, shard, flushedIndex)
+				catalogFlushedIndex, shard, version.flushedIndex)
 		}
 	}
 	var uncachedEntries, lostEntries []*catalog.Part
@@ -152,7 +159,7 @@ func (b *batchIndex) continueSearch(
 			return err
 		}
 	}
-	search.flushedIndex = flushedIndex
+	search.version = version
 	return nil
 }
 
@@ -196,10 +203,18 @@ func (b *batchIndex) writeFile(ctx context.Context, file timedIndexFile) (catalo
 // mergeFiles performs the merges that are due for shard.
 func (b *batchIndex) mergeFiles(ctx context.Context, shard model.ShardID) error {
 	state := b.catalog.State()
-	files := state.ListBatchIndexes(shard, model.AllTime)
-	for _, inputs := range planIndexMerges(files, state.GetLeaseTime(), state.GetReacceptedTimes()) {
-		if err := b.mergeGroup(ctx, inputs); err != nil {
-			return err
+	point, filesBySide := state.GetRestorePoint(), map[bool][]*catalog.Part{}
+	for _, file := range state.ListBatchIndexes(shard, model.AllTime) {
+		if file.Level != catalog.FinalLevel {
+			// A backup with the key of a later batch, but without its rows, would drop that batch's resend.
+			filesBySide[point.Includes(file)] = append(filesBySide[point.Includes(file)], file)
+		}
+	}
+	for _, files := range filesBySide {
+		for _, inputs := range planIndexMerges(files, state.GetLeaseTime(), state.GetReacceptedTimes()) {
+			if err := b.mergeGroup(ctx, inputs); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -21,12 +21,16 @@ type Command struct {
 	Tenant        string `cbor:"5,keyasint,omitempty"`
 	// RetiredDelivery is the time of the retirement. It leaves the origins that RetiredSource has relayed to the reader,
 	// which knows whether another sender carries them too. It is zero before cluster version 4.
-	RetiredDelivery progress.Tick `cbor:"6,keyasint,omitempty"`
+	RetiredDelivery progress.Tick    `cbor:"6,keyasint,omitempty"`
+	RestoredStreams *RestoredStreams `cbor:"20,keyasint,omitempty"` // Nil before cluster version 5.
 }
 
 // updateStreams applies the part of a command that concerns streams, and returns those that it spilled.
 func (t *Table) updateStreams(header *Header) (spilledStreams []*Stream) {
 	command := header.Command
+	if command.RestoredStreams != nil {
+		t.addRestoredStreams(header)
+	}
 	if command.RetiredSource != "" {
 		for key, stream := range t.Streams {
 			if key.Source == command.RetiredSource && key.Tenant == command.Tenant {

@@ -64,7 +64,12 @@ func (r *replica) flushPrefix(ctx context.Context, through *uint64) (isComplete 
 		*through = r.memtable.seal()
 	}
 	logRange := model.LogRange{Shard: r.shard, After: getFlushedIndex(r.manager.options.Catalog, r.shard)}
-	endFlush, err := r.memtable.buildForFlush(ctx, logRange.After, *through)
+	state := r.manager.options.Catalog.State()
+	logRange.Through = *through
+	if point := state.GetRestorePoint(); point.IsCrossedBy(logRange) {
+		logRange.Through = point.GetCut(r.shard)
+	}
+	endFlush, err := r.memtable.buildForFlush(ctx, logRange.After, logRange.Through)
 	defer endFlush()
 	if err != nil {
 		return false, err
@@ -72,13 +77,15 @@ func (r *replica) flushPrefix(ctx context.Context, through *uint64) (isComplete 
 	usualLimitBytes := r.manager.getPartLimit()
 	limitBytes := cmp.Or(r.flushLimitBytes, usualLimitBytes)
 	var leadingBytes, maxFileBytes int64
-	logRange.Through, leadingBytes = r.memtable.findPrefixEnd(logRange.After, *through, limitBytes)
+	logRange.Through, leadingBytes = r.memtable.findPrefixEnd(logRange.After, logRange.Through, limitBytes)
 	if leadingBytes > 0 { // One entry cannot be divided.
 		maxFileBytes = max(usualLimitBytes*3/2, minFileLimitBytes)
 	}
 	switch err = r.flushRange(ctx, logRange, maxFileBytes); {
 	case err == nil:
 		r.flushLimitBytes = min(2*limitBytes, usualLimitBytes)
+	case model.HasCode(err, model.CodeConflict) && state.GetRestorePoint().IsCrossedBy(logRange):
+		return false, nil // The restore point began during the flush.
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded) ||
 		errors.Is(err, errPartNotStored):
 		r.flushLimitBytes = max(leadingBytes/2, 1) // The same rows would time out, or exceed the free space, again.
@@ -92,7 +99,7 @@ func (r *replica) flushPrefix(ctx context.Context, through *uint64) (isComplete 
 func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFileBytes int64) error {
 	startedAt := time.Now()
 	history, records, err := r.getFlushInput(ctx, logRange)
-	if err != nil || len(history.Headers) == 0 {
+	if err != nil || len(history.Headers) == 0 && !r.isAwaitedByRestorePoint(logRange.After) || history.Base == nil {
 		return err
 	}
 	command := catalog.FlushCommand{Log: logRange, Part: &catalog.Part{}}
@@ -133,6 +140,12 @@ func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFi
 	r.manager.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
 	r.manager.metrics.flushedBytes.Add(float64(command.Part.SizeBytes))
 	return nil
+}
+
+// isAwaitedByRestorePoint reports whether a backup needs the flush of some entries after flushedIndex, even if they
+// had no effect.
+func (r *replica) isAwaitedByRestorePoint(flushedIndex uint64) bool {
+	return flushedIndex < r.manager.options.Catalog.State().GetRestorePoint().GetCut(r.shard)
 }
 
 // getFlushInput returns the history and the index records of logRange.

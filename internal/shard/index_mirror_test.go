@@ -54,7 +54,7 @@ func TestSearchContinuesAfterAFlushWithOnlyTheNewFiles(t *testing.T) {
 		cluster.mustSend(t, newTestBatch(Metadata{Sequence: uint64(number + 1)}, "body", 0))
 		cluster.flushAndRelease(t)
 		query := indexQuery{times: getInstant(testStartTime + 1)}
-		if err := index.continueSearch(t.Context(), 0, cluster.leader.replica.base.Index, query, &search); err != nil {
+		if err := index.continueSearch(t.Context(), 0, cluster.leader.replica.getIndexVersionLocked(), query, &search); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -13,6 +13,9 @@ const (
 	flushRetryDelay     = time.Second
 	// releaseDelay keeps flushed rows in memory for the queries that were planned before the flush committed.
 	releaseDelay = 2 * time.Second
+	// restorePointFlushDelay is the longest wait of a restore point for a flush. The default FlushInterval is shorter, so
+	// the shards stay staggered.
+	restorePointFlushDelay = 45 * time.Second
 )
 
 // Backlog is the memory that the unflushed batches of a node occupy. It is immutable.
@@ -161,8 +164,16 @@ func (m *Manager) runFlush(ctx context.Context, r *replica) {
 // isFlushNeeded reports whether the replica leads and has unflushed batches. It sets the deadline of their flush,
 // with jitter that staggers the shards. A follower keeps a deadline too, so that elections cannot postpone it.
 func (r *replica) isFlushNeeded(now time.Time, flushedIndex uint64) bool {
+	state := r.manager.options.Catalog.State()
+	point, leaseTime := state.GetRestorePoint(), state.GetLeaseTime()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if cut := point.GetCut(r.shard); flushedIndex < cut && cut <= r.table.Index &&
+		point.HasWaited(restorePointFlushDelay, leaseTime) {
+		r.schedule.flushAt = now
+		// Otherwise a shard without a quorum would stop the backups of all.
+		return r.leader != nil || r.log.Status().Leader.ID == 0
+	}
 	if len(r.headers) == 0 || r.headers[len(r.headers)-1].Index <= flushedIndex {
 		r.schedule.flushAt = time.Time{}
 		return false

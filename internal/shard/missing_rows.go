@@ -23,7 +23,7 @@ const (
 
 // storedRowCount is the result of FileStore.CountStoredRows for a batch. It is void after another flush.
 type storedRowCount struct {
-	flushedIndex uint64
+	version      indexVersion
 	count        int
 	ignoresFiles bool // No row is stored, so the batch is new whatever the index files say.
 	receiveTime  firstReceiveTime
@@ -33,7 +33,7 @@ type storedRowCount struct {
 func (a *attempt) canCountRows() bool { return !a.batch.HasRecordAtReceiveTime() }
 
 func (a *attempt) ignoresFilesLocked() bool {
-	return a.rowCount.ignoresFiles && a.rowCount.flushedIndex == a.base.Index
+	return a.rowCount.ignoresFiles && a.rowCount.version == a.getIndexVersionLocked()
 }
 
 // needsRowCountLocked reports whether outcome depends on a lost file, or on records whose rows can have expired.
@@ -86,7 +86,7 @@ func (a *attempt) hasNoStoredRow(counts storedCounts) bool {
 }
 
 func (a *attempt) countStoredRowsLocked(ctx context.Context) (err error) {
-	a.rowCount = storedRowCount{flushedIndex: a.base.Index, receiveTime: a.rowCount.receiveTime}
+	a.rowCount = storedRowCount{version: a.getIndexVersionLocked(), receiveTime: a.rowCount.receiveTime}
 	earlier := earlierAttempt{a.header.Stream.Source, a.findLastEpoch(), a.rowCount.receiveTime}
 	a.runWait(func() { a.rowCount.count, err = a.manager.countStoredRows(ctx, a.batch, earlier) })
 	return err

@@ -58,6 +58,7 @@ type replica struct {
 	records    []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
 	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
 	oldestRecordTime    int64
+	importCatalogIndex  uint64                      // The highest RestoredStreams.CatalogIndex of headers, or zero.
 	unflushedTenants    catalog.TenantFilter        // Of the headers with records.
 	spreadIndexes       map[string]uint64           // By tenant, of its last spread batch. See ListSpreadTenants.
 	lastDeclarations    map[model.StreamKey]*Header // See removeKnownServicesLocked.
@@ -92,6 +93,7 @@ func (r *replica) reset(base *Table) {
 
 // summarizeHeadersLocked recomputes the fields that addToSummaryLocked maintains.
 func (r *replica) summarizeHeadersLocked() {
+	r.importCatalogIndex = 0
 	r.oldestRecordTime, r.unflushedTenants, r.headerBytes = math.MaxInt64, 0, 0
 	r.headerBytesByTenant, r.bodyBytesByTenant = map[string]int64{}, map[string]int64{}
 	for _, header := range r.headers {
@@ -105,6 +107,8 @@ func (r *replica) addToSummaryLocked(header *Header) {
 	if header.Command == nil {
 		r.headerBytesByTenant[header.Stream.Tenant] += sizeBytes
 		r.bodyBytesByTenant[header.Stream.Tenant] += header.BodyBytes
+	} else if restored := header.Command.RestoredStreams; restored != nil {
+		r.importCatalogIndex = max(r.importCatalogIndex, restored.CatalogIndex)
 	}
 	if !header.Times.IsEmpty() {
 		r.oldestRecordTime = min(r.oldestRecordTime, header.Times.Start)
@@ -262,7 +266,7 @@ func (r *replica) applyCommandLocked(header *Header) {
 			newestRowTime: stream.NewestRecordTime, isUntimed: true, isStream: true,
 		})
 	}
-	if r.leader != nil && len(spilledStreams) > 0 {
+	if r.leader != nil && r.table.SpillIndex == header.Index {
 		r.leader.indexStreams(r.table)
 	}
 }
@@ -272,6 +276,10 @@ func (r *replica) addRecordLocked(record indexRecord) {
 	if r.leader != nil {
 		r.leader.sequences[record.key] = record.sequence
 	}
+}
+
+func (r *replica) getIndexVersionLocked() indexVersion {
+	return indexVersion{flushedIndex: r.base.Index, catalogIndex: r.importCatalogIndex}
 }
 
 func countRecordsThrough(records []indexRecord, through uint64) int {

@@ -139,17 +139,17 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		Sequence: r.leader.sequences[request.Key],
 		Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
 	}}
-	baseIndex, indexTimes := r.base.Index, []model.TimeRange{getInstant(request.IndexTime)}
+	version, indexTimes := r.getIndexVersionLocked(), []model.TimeRange{getInstant(request.IndexTime)}
 	if request.IsUntimed { // As in findContentLocked.
 		indexTimes = append(indexTimes, recentlyFlushed, getInstant(untimed))
 	}
 	for _, times := range indexTimes {
-		if response.Sequence != 0 || baseIndex == 0 || err != nil {
+		if response.Sequence != 0 || version == (indexVersion{}) || err != nil {
 			break
 		}
 		query := indexQuery{request.Key, times}
 		var search indexSearch
-		r.runUnlocked(func() { err = m.batchIndex.continueSearch(ctx, r.shard, baseIndex, query, &search) })
+		r.runUnlocked(func() { err = m.batchIndex.continueSearch(ctx, r.shard, version, query, &search) })
 		response.Sequence, response.KeyEpoch = search.sequence, search.keyEpoch
 		response.KeyFileEndTime = search.keyFileEndTime
 	}
