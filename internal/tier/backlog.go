@@ -61,7 +61,7 @@ func (p *planner) getThrottledTenants(context.Context, struct{}) ([]string, erro
 	return nil, nil
 }
 
-// fetchThrottledTenants throttles no tenant while the planner is unreachable or runs 0.3.0.
+// fetchThrottledTenants throttles no tenant while the planner is unreachable.
 func (m *Mover) fetchThrottledTenants(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
 	defer cancel()

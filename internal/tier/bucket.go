@@ -23,9 +23,6 @@ const (
 	backupPrefixFormat  = "backups/%016x/"
 )
 
-var errOldReleaseMajority = model.Errorf(model.CodeUnavailable,
-	"at least half of the nodes run 0.3.0 and cannot confirm the bucket and prefix for the cluster's first object")
-
 // bucketGuard keeps a node from changing objects until it knows that its object_store.url is the cluster's.
 type bucketGuard struct {
 	isConfirmed   atomic.Bool
@@ -115,11 +112,7 @@ func (s *Store) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry b
 	if !mustMark {
 		return false, nil
 	}
-	nodeCount := survey.agreeingCount + len(survey.otherAddresses) + survey.unansweredCount + survey.oldReleaseCount +
-		survey.unconfiguredCount
-	if 2*survey.oldReleaseCount >= nodeCount {
-		return false, errOldReleaseMajority
-	}
+	nodeCount := survey.agreeingCount + len(survey.otherAddresses) + survey.unansweredCount + survey.unconfiguredCount
 	if 2*survey.agreeingCount <= nodeCount {
 		return true, model.Errorf(model.CodeUnavailable, "only %d of node_count=%d confirm the bucket and prefix %q "+
 			"for the cluster's first object", survey.agreeingCount, nodeCount, address.Paths)

@@ -31,7 +31,6 @@ type bucketSurvey struct {
 	lastError         error // Of an unanswered node.
 	downCount         int
 	unconfiguredCount int  // The hot and warm nodes without an object store.
-	oldReleaseCount   int  // The nodes of 0.3.0 that are up. They cannot report their address.
 	hasConfirmedPeer  bool // An agreeing node has confirmed the location since its start.
 }
 
@@ -44,7 +43,7 @@ func (s bucketSurvey) checkMajority(address objstore.Address) error {
 			"only node_count=%d, and another has host=%q and path=%q; this node changes no object", address.Hosts,
 			address.Paths, s.agreeingCount, s.otherAddresses[0].Hosts, s.otherAddresses[0].Paths)
 	}
-	if s.agreeingCount+s.oldReleaseCount <= s.unansweredCount {
+	if s.agreeingCount <= s.unansweredCount {
 		return model.Errorf(model.CodeUnavailable, "node_count=%d have not confirmed the location of the objects: %v",
 			s.unansweredCount, s.lastError)
 	}
@@ -54,7 +53,7 @@ func (s bucketSurvey) checkMajority(address objstore.Address) error {
 // checkDownNodes fails if the nodes that are down could have moved the cold tier without the running ones. A move
 // stops all nodes, so there has been none since the start of a confirmed peer.
 func (s bucketSurvey) checkDownNodes() error {
-	if !s.hasConfirmedPeer && s.agreeingCount+s.oldReleaseCount <= s.unansweredCount+s.downCount {
+	if !s.hasConfirmedPeer && s.agreeingCount <= s.unansweredCount+s.downCount {
 		return model.Errorf(model.CodeUnavailable, "a node's first object needs a majority that confirms the bucket, "+
 			"but node_count=%d are down; start or remove them", s.downCount)
 	}
@@ -72,8 +71,6 @@ func (s *Store) surveyBuckets(ctx context.Context) bucketSurvey {
 		case node.ID == s.nodeID:
 		case !node.Up:
 			survey.downCount++
-		case node.MaxVersion < model.Version040:
-			survey.oldReleaseCount++
 		default:
 			group.Go(func() {
 				report, isShared, err := s.compareLocation(ctx, node.ID, writeNodeMarkers)

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
@@ -117,44 +115,6 @@ func TestBackupConfirmsALocationWithoutMarkerAndObjects(t *testing.T) {
 	requireSuccess(t, c.newObjectClient(url).Put(t.Context(), "backups/0000000000000001/1-1", []byte("backup")))
 	c.restartWithObjectURL(url, c.nodes...)
 	c.expectObjectWrite(c.nodes[0])
-}
-
-func TestOneUpgradedNodeOfThreeStoresNoFirstObject(t *testing.T) {
-	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	c.restartWithObjectURL(c.objectURL+"/epochstore/mistyped", c.nodes[0])
-	c.registerOldRelease(c.state.ListNodes()[1:])
-	if _, err := c.nodes[0].store.Put(t.Context(), []byte("data"), model.Cold); err == nil {
-		t.Fatal("the only upgraded node has stored the first object under its own prefix")
-	}
-	c.restartWithObjectURL(c.objectURL, c.nodes[0], c.nodes[1])
-	c.expectObjectWrite(c.nodes[0])
-}
-
-func TestNodeOfTheOldReleaseExecutesTheFirstColdMove(t *testing.T) {
-	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	for _, node := range c.nodes {
-		node.stopMover()
-	}
-	c.flush(0, c.buildBlock("a", 20*day, 10))
-	c.registerOldRelease(c.state.ListNodes()[1:])
-	entry := c.state.ListParts((*catalog.Part).IsLive)[0]
-	// The peers run this release's code, so the test replaces their survey by its result.
-	for _, node := range c.nodes[1:] {
-		node.store.bucket.isConfirmed.Store(true)
-	}
-	_, err := c.nodes[0].runMove(t.Context(), move{Part: entry, Targets: coldTargets})
-	requireSuccess(t, err)
-	if tier := c.state.GetPart(entry.ID).GetTier(); tier != model.Cold {
-		t.Errorf("tier=%s, expected %s", tier, model.Cold)
-	}
-}
-
-func (c *testCluster) registerOldRelease(nodes []*catalog.Node) {
-	for _, node := range nodes {
-		oldNode := *node
-		oldNode.MaxVersion = model.Version030
-		c.mustCommit(catalog.Command{RegisterNode: &oldNode})
-	}
 }
 
 func TestNodeThatMissesTheMoveOfTheColdTierStoresNoObject(t *testing.T) {
@@ -276,30 +236,6 @@ func TestSurveyNamesTheErrorOfTheNodesOwnBucket(t *testing.T) {
 		err := c.nodes[0].store.CheckBucket(t.Context())
 		return err != nil && strings.Contains(err.Error(), "the object store refused the put")
 	})
-}
-
-func TestCopyOfAnUnfinalizedClusterKeepsTheObjectsOfTheOriginal(t *testing.T) {
-	c := newTestClusterAtVersion(t, model.Version030, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	c.simulator.SetFaults(objsim.Faults{})
-	c.expectObjectWrite(c.nodes[0])
-	for _, node := range c.nodes {
-		node.stopMover()
-	}
-	locations, err := c.ReserveCopies(t.Context(), []catalog.Location{{Tier: model.Cold}})
-	requireSuccess(t, err)
-	// The original has used the next keys of this catalog.
-	const objectCount, contents = 8, "original"
-	for offset := range model.CopyID(objectCount) {
-		requireSuccess(t, c.objects.Put(t.Context(), GetObjectKey(locations[0].Copy+1+offset), []byte(contents)))
-	}
-	c.expectObjectWrite(c.nodes[0])
-	for offset := range model.CopyID(objectCount) {
-		id := locations[0].Copy + 1 + offset
-		requireSuccess(t, c.objects.Verify(t.Context(), GetObjectKey(id), int64(len(contents)), xxh3.HashString(contents)))
-		if c.state.IsCopyKnown(id) {
-			t.Errorf("copy=%d is garbage, so the original's object will be deleted", id)
-		}
-	}
 }
 
 func TestRetainedObjectIsDeletedOnlyAfterItsRelease(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -259,16 +258,7 @@ func (s *Store) writeObject(ctx context.Context, key string, data []byte) error 
 	if err := s.confirmBucket(ctx, true); err != nil {
 		return err
 	}
-	if s.catalog.State().GetClusterVersion() >= model.Version040 {
-		return s.objects.Put(ctx, key, data)
-	}
-	// Without catalog.Command.CopyIDGap, a copy of all data directories issues the keys that the original has used.
-	err := s.objects.PutIfAbsent(ctx, key, data)
-	if errors.Is(err, objstore.ErrKeyExists) {
-		err = fmt.Errorf("%w: %w", model.Errorf(model.CodeUnavailable, "another copy of the data directories has used "+
-			"key=%s; `epochstore admin finalize-upgrade` skips all such keys", key), err)
-	}
-	return err
+	return s.objects.Put(ctx, key, data)
 }
 
 // verifyCopy has the node that holds a hot or warm copy read all of it and compare its checksum.

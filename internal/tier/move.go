@@ -2,7 +2,6 @@ package tier
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -46,22 +45,7 @@ func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
 	err := admission.UseMemory(ctx, request.Part.SizeBytes, func(ctx context.Context) error {
 		return m.movePart(ctx, request)
 	})
-	if errors.Is(err, errOldReleaseMajority) {
-		err = m.forwardToOldRelease(ctx, request)
-	}
 	return struct{}{}, err
-}
-
-// forwardToOldRelease has a node of 0.3.0 execute a cold move. Its object then confirms the location to this node.
-func (m *Mover) forwardToOldRelease(ctx context.Context, request move) error {
-	for _, node := range m.store.catalog.State().ListNodes() {
-		isStorageNode := node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0
-		if node.Up && isStorageNode && node.ID != m.store.nodeID && node.MaxVersion < model.Version040 {
-			_, err := invokeNode[*move, struct{}](ctx, m.store, node.ID, moveMethod, &request)
-			return err
-		}
-	}
-	return errOldReleaseMajority
 }
 
 // movePart verifies the kept copies, writes the new ones, and swaps the locations with one catalog command.
@@ -99,15 +83,10 @@ func (m *Mover) movePart(ctx context.Context, request move) error {
 	return err
 }
 
-// checkLocations returns CodeConflict if the part has moved since plannedPart was read. From model.Version040 on, the
-// catalog refuses the harmful results of such a plan itself.
+// checkLocations returns CodeConflict if the part has moved since plannedPart was read. The catalog
+// refuses the harmful results of such a plan itself.
 func (m *Mover) checkLocations(ctx context.Context, plannedPart *catalog.Part) error {
 	state := m.store.catalog.State()
-	if state.GetClusterVersion() < model.Version040 {
-		if err := m.store.catalog.Sync(ctx); err != nil {
-			return err
-		}
-	}
 	if current := state.GetPart(plannedPart.ID); current == nil ||
 		!slices.Equal(current.Locations, plannedPart.Locations) {
 		return model.Errorf(model.CodeConflict, "part=%d no longer has locations=%v",

@@ -103,7 +103,7 @@ func (s *objectScrubber) updateProgress(update func()) {
 
 func (s *objectScrubber) listMembers() (members []model.NodeID) {
 	for _, node := range s.store.catalog.State().ListNodes() {
-		if !node.Lost && node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && node.MaxVersion >= model.Version040 {
+		if !node.Lost && node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 {
 			members = append(members, node.ID)
 		}
 	}

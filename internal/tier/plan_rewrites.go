@@ -192,7 +192,7 @@ func (p *pass) startPartialExpiry(class jobClass, entry *catalog.Part, roomBytes
 			retainedBytes += float64(segment.RawBytes)
 		}
 	}
-	if len(tenants) == 0 || retainedBytes == 0 || state.GetClusterVersion() < model.Version040 ||
+	if len(tenants) == 0 || retainedBytes == 0 ||
 		float64(entry.SizeBytes)*retainedBytes/totalBytes > float64(roomBytes) {
 		return
 	}

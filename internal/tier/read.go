@@ -114,7 +114,7 @@ func relayCall[Response, Request any](
 ) (response Response, err error) {
 	err = errNoObjectStore
 	nodes := slices.DeleteFunc(slices.Clone(s.catalog.State().ListNodes()), func(node *catalog.Node) bool {
-		return node.ID == s.nodeID || !node.Up || node.MaxVersion < model.Version040
+		return node.ID == s.nodeID || !node.Up
 	})
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxRelayNodes)] {
 		callContext, cancel := context.WithTimeout(ctx, timeout)

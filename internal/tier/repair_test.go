@@ -21,29 +21,8 @@ func (c *testCluster) getSpareNode(entry *catalog.Part) *testNode {
 	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return isAbsentFrom(node)(entry) })]
 }
 
-func (c *testCluster) hasIntactCopiesOnTwoNodes(entry *catalog.Part) bool {
-	return len(entry.Locations) == copyCount && entry.Locations[0].Node != entry.Locations[1].Node &&
-		c.hasIntactCopies(entry.ID)
-}
-
-// writeReservedCopies writes one uncommitted hot copy of entry to each of nodes.
-func (c *testCluster) writeReservedCopies(entry *catalog.Part, nodes ...model.NodeID) []catalog.Location {
-	store := c.nodes[0].store
-	data, err := store.ReadFile(c.t.Context(), entry)
-	requireSuccess(c.t, err)
-	var targets []catalog.Location
-	for _, node := range nodes {
-		targets = append(targets, catalog.Location{Node: node})
-	}
-	locations, _, err := store.createCopies(c.t.Context(), targets, func(location catalog.Location) error {
-		return store.writeCopy(c.t.Context(), location, data, entry.Checksum)
-	})
-	requireSuccess(c.t, err)
-	return locations
-}
-
 func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
-	for _, version := range []model.ClusterVersion{model.Version030, model.Version040} {
+	for _, version := range []model.ClusterVersion{model.Version040, model.Version050} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			c := newTestClusterAtVersion(t, version, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 			c.createRewrittenParts(1)
@@ -60,26 +39,6 @@ func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestPartsThatAnEarlierReleaseMisplacedAreRepaired(t *testing.T) {
-	c := newTestClusterAtVersion(t, model.Version030, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
-	c.createRewrittenParts(3)
-	resumePlanner := c.suspendPlanner() // Rebalancing would outdate the locations.
-	defer resumePlanner()
-	for index, entry := range c.listLiveParts() {
-		spareNode := c.getSpareNode(entry).store.nodeID
-		addedNodes := [][]model.NodeID{{spareNode, spareNode}, {entry.Locations[0].Node}, {spareNode}}[index]
-		var removedCopies []model.CopyID
-		if len(addedNodes) == copyCount {
-			removedCopies = listCopyIDs(entry.Locations)
-		}
-		requireSuccess(t, c.Relocate(t.Context(), entry.ID, c.writeReservedCopies(entry, addedNodes...), removedCopies))
-	}
-	resumePlanner()
-	c.waitForAllParts("every part has one copy on each of two nodes", c.hasIntactCopiesOnTwoNodes)
-	c.waitUntilOnlyLiveCopiesRemain()
-	c.verifyNewestRows(c.nodes[0])
 }
 
 func TestRepairAvoidsADiskThatRefusesCopies(t *testing.T) {

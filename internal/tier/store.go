@@ -174,7 +174,7 @@ func (s *Store) putOnDisks(
 		writtenCopies, failedCopies, err := s.createCopies(ctx, targets, func(location catalog.Location) error {
 			start := time.Now()
 			if maxLoad > fullFraction {
-				// After a failure, as on a node of 0.3.0, the write has the usual limit.
+				// After a failure, the write has the usual limit.
 				_, _ = invokeNode[copyIdentity, struct{}](ctx, s, location.Node, reserveMethod,
 					copyIdentity{Copy: location.Copy, SizeBytes: int64(len(data))})
 			}
@@ -210,21 +210,14 @@ func (s *Store) createCopies(
 		group.Go(func() { failures[index] = write(location) })
 	}
 	group.Wait()
-	var foreignIDs []model.CopyID
 	for index, location := range reservedCopies {
 		if failures[index] == nil {
 			writtenCopies = append(writtenCopies, location)
 		} else {
 			failedCopies = append(failedCopies, location)
 		}
-		if errors.Is(failures[index], objstore.ErrKeyExists) {
-			foreignIDs = append(foreignIDs, location.Copy)
-		}
 	}
 	s.Abandon(ctx, failedCopies)
-	if len(foreignIDs) > 0 { // As garbage, they would have the objects of another catalog deleted.
-		failures = append(failures, s.catalog.ConfirmDeleted(context.WithoutCancel(ctx), foreignIDs))
-	}
 	return writtenCopies, failedCopies, errors.Join(failures...)
 }
 

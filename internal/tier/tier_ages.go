@@ -22,7 +22,7 @@ func (m *Mover) getOwnAges() tierAges { return tierAges{m.options.HotAge, m.opti
 // listAgeReporters returns the other nodes that serve tierAgesMethod when they are up.
 func (m *Mover) listAgeReporters() (nodes []*catalog.Node) {
 	for _, node := range m.store.catalog.State().ListNodes() {
-		if node.ID != m.store.nodeID && !node.Lost && node.MaxVersion >= model.Version040 {
+		if node.ID != m.store.nodeID && !node.Lost {
 			nodes = append(nodes, node)
 		}
 	}
