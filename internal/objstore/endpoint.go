@@ -38,7 +38,8 @@ type endpoint struct {
 	core         *minio.Core
 	outage       outageDetector
 	queryTimeout queryTimeout
-	isProbing    atomic.Bool // See probeDuringOutage.
+	lastError    atomic.Pointer[error] // Of the last request that has counted toward an outage.
+	isProbing    atomic.Bool           // See probeDuringOutage.
 }
 
 // redactURL hides the credentials and the query of a URL, also of one that cannot be parsed.
@@ -92,7 +93,8 @@ func (o *Options) newEndpoint(rawURL string) (*endpoint, error) {
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	options := minio.Options{
-		Creds: o.getCredentials(), Secure: parsedURL.isSecure, Transport: transport, Region: parsedURL.region,
+		Creds: o.getCredentials(), Secure: parsedURL.isSecure, Transport: notFoundFilter{transport},
+		Region: parsedURL.region,
 		// One attempt: this package retries, because it must also retry 404 and truncated bodies.
 		MaxRetries: 1,
 	}

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -71,15 +72,18 @@ func (c *Client) HasKeyPerURL(ctx context.Context, keys []string) (bool, error) 
 	return true, nil
 }
 
-// HasObject reports whether key shows an object now that is not known to be shorter than minSizeBytes.
+// HasObject reports whether key shows an object now that is not known to be shorter than minSizeBytes. It reads
+// one byte.
 func (c *Client) HasObject(ctx context.Context, key string, minSizeBytes int64) (exists bool, err error) {
 	target := c.getEndpoint(key)
 	err = c.retry(ctx, target, "lookup", key, 0, func(ctx context.Context) error {
-		body, response, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, minio.GetObjectOptions{})
-		exists = err == nil && (response.Size < 0 || response.Size >= minSizeBytes)
+		body, err := target.openRange(ctx, key, max(minSizeBytes-1, 0), 1)
+		isTruncated := errors.Is(err, errTruncated)
+		exists = err == nil || (isTruncated && minSizeBytes == 0)
 		if err == nil {
+			_, _ = body.Read(make([]byte, 1)) // The connection is reused only after the end of the body.
 			_ = body.Close()
-		} else if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		} else if !isTruncated && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
 			return err
 		}
 		return nil

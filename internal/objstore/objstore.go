@@ -25,7 +25,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -56,9 +56,6 @@ type Options struct {
 	// RetryTimeout is the time after which a failing operation is not attempted again. The default is 30 s.
 	RetryTimeout time.Duration `yaml:"retry_timeout"`
 }
-
-// ErrKeyExists is the refusal of PutIfAbsent.
-var ErrKeyExists = errors.New("the key already has an object")
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -94,7 +91,7 @@ func (c *Client) getEndpoint(key string) *endpoint {
 	return c.endpoints[xxh3.HashString(key)%uint64(len(c.endpoints))]
 }
 
-// Put writes an object, and returns once it has been read back with the same contents.
+// Put writes an object, and returns once it has been read back with the same contents. It does not retain data.
 func (c *Client) Put(ctx context.Context, key string, data []byte) error {
 	if err := c.upload(ctx, key, data); err != nil {
 		return err
@@ -102,44 +99,16 @@ func (c *Client) Put(ctx context.Context, key string, data []byte) error {
 	return c.Verify(ctx, key, int64(len(data)), xxh3.Hash(data))
 }
 
-// PutIfAbsent is Put, but returns ErrKeyExists instead of replacing an object. Only a store with conditional writes
-// also protects an object that is not visible yet.
-func (c *Client) PutIfAbsent(ctx context.Context, key string, data []byte) error {
-	if exists, err := c.HasKeyPerURL(ctx, []string{key}); err != nil || exists {
-		return cmp.Or(err, ErrKeyExists)
-	}
-	if err := c.uploadWithCondition(ctx, key, data, true); err != nil {
-		return err
-	}
-	return c.Verify(ctx, key, int64(len(data)), xxh3.Hash(data))
-}
-
+// upload sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
 func (c *Client) upload(ctx context.Context, key string, data []byte) error {
-	return c.uploadWithCondition(ctx, key, data, false)
-}
-
-// uploadWithCondition sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
-// mustBeAbsent applies only to the first attempt: that can have succeeded, and some stores refuse every condition.
-func (c *Client) uploadWithCondition(ctx context.Context, key string, data []byte, mustBeAbsent bool) error {
 	target, size, digest := c.getEndpoint(key), int64(len(data)), md5.Sum(data)
-	var conflict error
-	err := c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
-		options, isConditional := minio.PutObjectOptions{DisableContentSha256: true}, mustBeAbsent
-		if isConditional {
-			options.SetMatchETagExcept("*")
-			mustBeAbsent = false
-		}
-		_, err := target.core.PutObject(ctx, target.bucket, target.prefix+key, bytes.NewReader(data), size,
-			base64.StdEncoding.EncodeToString(digest[:]), "", options)
-		response := minio.ToErrorResponse(err)
-		if isConditional &&
-			(response.StatusCode == http.StatusPreconditionFailed || response.Code == "ConditionalRequestConflict") {
-			conflict = ErrKeyExists
-			return nil
-		}
+	return c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
+		body := &requestBody{reader: bytes.NewReader(data)}
+		defer body.detach()
+		_, err := target.core.PutObject(ctx, target.bucket, target.prefix+key, body, size,
+			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
 		return err
 	})
-	return cmp.Or(conflict, err)
 }
 
 // Verify reads a whole object, and returns CodeCorrupt if its XXH3 checksum differs from expectedChecksum.
@@ -168,24 +137,17 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 		return nil, nil
 	}
 	target := c.getEndpoint(key)
-	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, model.Errorf(model.CodeInvalidArgument, "read key=%s offset=%d length=%d: %v",
-			key, offset, length, err)
+	if offset < 0 || length < 0 {
+		return nil, model.Errorf(model.CodeInvalidArgument, "the read of key=%s has a negative offset=%d or length=%d",
+			key, offset, length)
 	}
 	read := func(ctx context.Context, attempt admission.Attempt) ([]byte, error) {
 		start := time.Now()
-		body, response, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, options)
-		if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-			err = errTruncated
-		}
+		body, err := target.openRange(ctx, key, offset, length)
 		if err != nil {
 			return nil, err
 		}
 		defer func() { _ = body.Close() }()
-		if response.Size >= 0 && response.Size < length {
-			return nil, errTruncated
-		}
 		attempt.ReportProgress()
 		c.latency.observe(time.Since(start))
 		buffer := make([]byte, length)
@@ -201,6 +163,38 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset, length int64
 		return err
 	})
 	return data, err
+}
+
+// openRange returns a body that starts at offset of an object. ctx must come from runWithStallTimeout, offset must not
+// be negative, and length must be positive.
+func (e *endpoint) openRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	_ = options.SetRange(offset, offset+length-1) // The range is valid.
+	body, response, header, err := e.core.GetObject(ctx, e.bucket, e.prefix+key, options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		err = errTruncated
+	}
+	if err != nil {
+		return nil, err
+	}
+	// RFC 9110 permits a server to ignore Range. It then sends the whole object, without Content-Range.
+	var bodyOffset int64
+	if contentRange := header.Get("Content-Range"); contentRange != "" {
+		_, err = fmt.Sscanf(contentRange, "bytes %d-", &bodyOffset)
+	}
+	switch {
+	case err != nil || bodyOffset > offset:
+		err = fmt.Errorf("the response for offset=%d has Content-Range=%q", offset, header.Get("Content-Range"))
+	case response.Size >= 0 && bodyOffset+response.Size < offset+length:
+		err = errTruncated
+	default:
+		_, err = io.CopyN(io.Discard, newProgressReader(ctx, body), offset-bodyOffset)
+	}
+	if err != nil {
+		_ = body.Close()
+		return nil, err
+	}
+	return body, nil
 }
 
 // Delete removes an object. Deleting an absent object succeeds.

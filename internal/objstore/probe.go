@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,17 +65,25 @@ type Monitor struct {
 	// CheckLocation is optional. Its error, that Client has another location than the cluster, fails a probe.
 	CheckLocation func(context.Context) error
 	failure       atomic.Pointer[error]
+	versioning    atomic.Pointer[Versioning]
 }
 
 // Run probes until ctx ends, and calls reportFailure when the probes start to fail.
 func (m *Monitor) Run(ctx context.Context, reportFailure func(error)) {
 	for ctx.Err() == nil {
+		var group sync.WaitGroup
+		group.Go(func() {
+			if versioning := m.Client.fetchVersioning(ctx); versioning != VersioningUnknown {
+				m.versioning.Store(&versioning)
+			}
+		})
 		err := m.probe(ctx)
 		if err == nil {
 			m.failure.Store(nil)
 		} else if ctx.Err() == nil && m.failure.Swap(&err) == nil {
 			reportFailure(err)
 		}
+		group.Wait()
 		_ = admission.Sleep(ctx, probeInterval) // The loop's condition handles the end of ctx.
 	}
 }
@@ -94,8 +103,8 @@ func (m *Monitor) GetFailure() error {
 		return *failure
 	}
 	for _, target := range m.Client.endpoints {
-		if target.outage.isActive(time.Now()) {
-			return model.Errorf(model.CodeUnavailable, "all requests to object store host=%s fail", target.host)
+		if cause := target.lastError.Load(); cause != nil && target.outage.isActive(time.Now()) {
+			return model.Errorf(model.CodeUnavailable, "all requests to object store host=%s fail: %v", target.host, *cause)
 		}
 	}
 	return nil

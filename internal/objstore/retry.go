@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -80,6 +81,7 @@ func (c *Client) retry(
 		isWorking := err == nil || status == http.StatusNotFound || errors.Is(err, errTruncated)
 		target.outage.observe(attemptStart, time.Now(), isWorking)
 		if !isWorking {
+			target.lastError.Store(&err)
 			failureCount++
 		}
 		isOutage = mustFailFast() ||
@@ -91,6 +93,9 @@ func (c *Client) retry(
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case isCertificateError(err):
+		return model.Errorf(model.CodeMisconfigured, "the TLS certificate of object store host=%s is not trusted; "+
+			"for a private certificate authority, set SSL_CERT_FILE to its PEM file: %v", target.host, err)
 	case isMisconfigured(err):
 		return model.Errorf(model.CodeMisconfigured,
 			"the object store refused the %s of bucket=%s key=%s with code=%s: %v",
@@ -105,14 +110,22 @@ func (c *Client) retry(
 	}
 }
 
-// isMisconfigured reports whether err is due to the credentials, the permissions, the bucket's name or its region.
+func isCertificateError(err error) bool {
+	return errors.As(err, new(*tls.CertificateVerificationError))
+}
+
+// isMisconfigured reports whether err is due to the credentials, the permissions, the trusted certificates, the
+// bucket's name or its region.
 func isMisconfigured(err error) bool {
 	response := minio.ToErrorResponse(err)
 	return response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusUnauthorized ||
-		slices.Contains([]string{
-			minio.NoSuchBucket, minio.InvalidBucketName, "PermanentRedirect", "AuthorizationHeaderMalformed",
-			"InvalidToken",
-		}, response.Code)
+		isCertificateError(err) || slices.Contains(misconfigurationCodes, response.Code)
+}
+
+// misconfigurationCodes are the S3 error codes for such causes whose status is neither 401 nor 403.
+var misconfigurationCodes = []string{
+	minio.NoSuchBucket, minio.InvalidBucketName, "PermanentRedirect", "AuthorizationHeaderMalformed",
+	"IllegalLocationConstraintException", "InvalidToken", "ExpiredToken", "TokenRefreshRequired",
 }
 
 type restartTimeoutKey struct{}

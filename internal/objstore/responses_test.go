@@ -1,0 +1,125 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+func createClientOfHandler(t *testing.T, handler http.HandlerFunc) *Client {
+	t.Helper()
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return createClient(t, Options{URL: server.URL, RetryTimeout: 200 * time.Millisecond})
+}
+
+func TestRangesOfAServerThatIgnoresTheRangeHeader(t *testing.T) {
+	simulator, _ := startSimulator(t, objsim.Faults{})
+	client := createClientOfHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Del("Range")
+		simulator.ServeHTTP(writer, request)
+	})
+	if err := client.Put(t.Context(), "key", []byte("0123456789")); err != nil {
+		t.Fatal(err)
+	}
+	if data, err := client.ReadRange(t.Context(), "key", 4, 3); err != nil || string(data) != "456" {
+		t.Errorf("data=%q and error=%v, expected 456", data, err)
+	}
+	if data, err := client.ReadRange(t.Context(), "key", 8, 3); !errors.Is(err, ErrMissing) {
+		t.Errorf("a range beyond the end has data=%q and error=%v, expected ErrMissing", data, err)
+	}
+}
+
+func TestHasObjectComparesTheSize(t *testing.T) {
+	_, url := startSimulator(t, objsim.Faults{})
+	client := createClient(t, Options{URL: url})
+	for _, sizeBytes := range []int64{0, 1, 10} {
+		key := fmt.Sprint("size-", sizeBytes)
+		if err := client.Put(t.Context(), key, make([]byte, sizeBytes)); err != nil {
+			t.Fatal(err)
+		}
+		for _, minSizeBytes := range []int64{0, sizeBytes, sizeBytes + 1} {
+			exists, err := client.HasObject(t.Context(), key, minSizeBytes)
+			if err != nil || exists != (minSizeBytes <= sizeBytes) {
+				t.Errorf("key=%s with min_size_bytes=%d: exists=%t, error=%v", key, minSizeBytes, exists, err)
+			}
+		}
+	}
+}
+
+func TestStatus404OfAGatewayIsNoMissingObject(t *testing.T) {
+	client := createClientOfHandler(t, http.NotFound)
+	_, readError := client.ReadRange(t.Context(), "key", 0, 1)
+	_, lookupError := client.HasObject(t.Context(), "key", 0)
+	for operation, err := range map[string]error{
+		"read": readError, "lookup": lookupError, "delete": client.Delete(t.Context(), "key"),
+	} {
+		if !model.HasCode(err, model.CodeUnavailable) || errors.Is(err, ErrMissing) {
+			t.Errorf("operation=%s has error=%v, expected an unavailable store", operation, err)
+		}
+	}
+}
+
+func TestExpiredTokenIsAMisconfiguration(t *testing.T) {
+	client := createClientOfHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, "<Error><Code>ExpiredToken</Code></Error>", http.StatusBadRequest)
+	})
+	if err := client.Put(t.Context(), "key", []byte("data")); !model.HasCode(err, model.CodeMisconfigured) {
+		t.Errorf("error=%v, expected CodeMisconfigured", err)
+	}
+}
+
+func TestUnknownCertificateAuthorityIsNamed(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	err := createClient(t, Options{URL: server.URL, RetryTimeout: time.Second}).Put(t.Context(), "key", []byte("data"))
+	if !model.HasCode(err, model.CodeMisconfigured) || !strings.Contains(err.Error(), "SSL_CERT_FILE") {
+		t.Errorf("error=%v, expected CodeMisconfigured with the remedy SSL_CERT_FILE", err)
+	}
+}
+
+func TestMonitorReportsVersioning(t *testing.T) {
+	const format = "<VersioningConfiguration>%s</VersioningConfiguration>"
+	for _, testCase := range []struct {
+		name     string
+		status   int
+		body     string
+		expected Versioning
+	}{
+		{"enabled", http.StatusOK, fmt.Sprintf(format, "<Status>Enabled</Status>"), VersioningEnabled},
+		{"suspended", http.StatusOK, fmt.Sprintf(format, "<Status>Suspended</Status>"), VersioningDisabled},
+		{"never enabled", http.StatusOK, fmt.Sprintf(format, ""), VersioningDisabled},
+		{"not implemented", http.StatusNotImplemented, "", VersioningDisabled},
+		{"not permitted", http.StatusForbidden, "", VersioningUnknown},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			monitor := Monitor{Client: createClientOfHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+				http.Error(writer, testCase.body, testCase.status)
+			})}
+			if actual := monitor.Client.fetchVersioning(t.Context()); actual != testCase.expected {
+				t.Fatalf("versioning=%s, expected %s", actual, testCase.expected)
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer cancel()
+			group.Go(func() { monitor.Run(ctx, func(error) {}) })
+			waittest.WaitForSuccess(t, time.Minute, func() error {
+				if actual := monitor.GetVersioning(); actual != testCase.expected {
+					return fmt.Errorf("the monitor has versioning=%s, expected %s", actual, testCase.expected)
+				}
+				return nil
+			})
+		})
+	}
+}
