@@ -46,7 +46,9 @@ type Options struct {
 	// WriteBackup, if set, precedes each deletion, so that the newest backup lists no manifest with deleted parts.
 	WriteBackup func(context.Context) error
 	CacheBytes  int64 // Limit on decoded manifest files. Default 64 MiB.
-	Logger      *slog.Logger
+	// WarmAge is the age below which a cold part can return to the disks, and so stays in the catalog.
+	WarmAge time.Duration
+	Logger  *slog.Logger
 }
 
 // Archive writes, reads and deletes manifest files.
@@ -79,7 +81,7 @@ func (a *Archive) Run(ctx context.Context) {
 func (a *Archive) archiveParts(ctx context.Context) error {
 	state := a.options.Catalog.State()
 	oldestEpoch, leaseTime := state.GetOldestEpoch(), state.GetLeaseTime()
-	newestDay := model.FloorTime(state.GetRetentionTime()-int64(settleDelay), dayNanos)
+	newestDay := model.FloorTime(state.GetRetentionTime()-int64(max(settleDelay, a.options.WarmAge)), dayNanos)
 	candidates := state.ListParts(func(part *catalog.Part) bool {
 		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay &&
 			leaseTime-part.CreatedAt > settleDelay

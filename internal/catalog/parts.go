@@ -166,8 +166,9 @@ func (c *contents) getLiveParts(ids []model.PartID) ([]Part, error) {
 }
 
 // validateRelocation refuses the result of a plan that another command has outdated. A command that adds copies must
-// leave one object or one file on each of two nodes, unless it adds the only copy. One that only removes may leave one
-// copy on a node that is not lost, because a corrupt copy must be removable before its replacement exists.
+// leave an object or a file on each of two nodes, unless it adds the only copy. Before model.Version050, it must leave
+// nothing else. One that only removes may leave one copy on a node that is not lost, because a corrupt copy must be
+// removable before its replacement exists.
 func (c *contents) validateRelocation(command *RelocateCommand, updatedPart *Part) error {
 	locations := updatedPart.Locations
 	isValid := slices.ContainsFunc(locations, func(location Location) bool {
@@ -176,9 +177,11 @@ func (c *contents) validateRelocation(command *RelocateCommand, updatedPart *Par
 	if len(command.Add) > 0 && len(locations)+len(command.Remove) == 1 {
 		return nil
 	}
-	if len(command.Add) > 0 {
+	if len(command.Add) > 0 && c.ClusterVersion >= model.Version050 {
+		isValid = updatedPart.hasConsistentLocations() && isReplicated(updatedPart, c.isMember)
+	} else if len(command.Add) > 0 {
 		expectedCount := 2
-		if slices.ContainsFunc(locations, func(location Location) bool { return location.Tier == model.Cold }) {
+		if updatedPart.HasObject() {
 			expectedCount = 1
 		}
 		isValid = len(locations) == expectedCount && isReplicated(updatedPart, c.isMember)

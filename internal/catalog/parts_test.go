@@ -12,19 +12,25 @@ func TestRelocationKeepsOneCopyOnEachOfTwoNodes(t *testing.T) {
 		added      []Location
 		removed    []int // Indexes of the copies, which are on nodes 1 and 2.
 		lostNode   model.NodeID
-		isAccepted bool
+		minVersion model.ClusterVersion // From which it is accepted. Zero is never.
 	}{
-		{name: "move of one copy", added: []Location{{Node: 3}}, removed: []int{0}, isAccepted: true},
-		{name: "move to the bucket", added: []Location{{Tier: model.Cold}}, removed: []int{0, 1}, isAccepted: true},
-		{name: "removal of a damaged copy", removed: []int{0}, isAccepted: true},
+		{name: "move of one copy", added: []Location{{Node: 3}}, removed: []int{0}, minVersion: model.Version040},
+		{name: "move to the bucket", added: []Location{{Tier: model.Cold}}, removed: []int{0, 1}, minVersion: model.Version040},
+		{name: "removal of a damaged copy", removed: []int{0}, minVersion: model.Version040},
 		{name: "both copies on one node", added: []Location{{Node: 2}}, removed: []int{0}},
 		{name: "one copy remains", added: []Location{{Node: 3}}, removed: []int{0, 1}},
 		{name: "repeated repair", added: []Location{{Node: 2}}},
-		{name: "third copy", added: []Location{{Node: 3}}},
-		{name: "a file beside an object", added: []Location{{Tier: model.Cold}}, removed: []int{0}},
+		{name: "third copy", added: []Location{{Node: 3}}, minVersion: model.Version050},
+		{name: "two objects", added: []Location{{Tier: model.Cold}, {Tier: model.Cold}}},
+		{name: "an object and two files on one node", added: []Location{{Tier: model.Cold}, {Node: 2}}},
+		{name: "an object and files in two tiers", added: []Location{{Tier: model.Cold}, {Tier: model.Warm, Node: 3}}},
+		{
+			name: "a file beside an object", added: []Location{{Tier: model.Cold}}, removed: []int{0},
+			minVersion: model.Version050,
+		},
 		{name: "only a lost node's copy remains", removed: []int{0}, lostNode: 2},
 	} {
-		for _, version := range []model.ClusterVersion{model.Version030, model.Version040} {
+		for _, version := range []model.ClusterVersion{model.Version030, model.Version040, model.Version050} {
 			f := newFixture(t)
 			f.state.ClusterVersion = version
 			part := f.flushPart()
@@ -36,7 +42,7 @@ func TestRelocationKeepsOneCopyOnEachOfTwoNodes(t *testing.T) {
 				command.Remove = append(command.Remove, part.Locations[index].Copy)
 			}
 			// A log of 0.3.0 must replay with its original results.
-			isExpected := testCase.isAccepted || version == model.Version030
+			isExpected := (testCase.minVersion != 0 && version >= testCase.minVersion) || version == model.Version030
 			if err := f.apply(Command{Relocate: &command}).Error; (err == nil) != isExpected {
 				t.Errorf("%s at version=%d: error=%v, expected is_accepted=%t", testCase.name, version, err, isExpected)
 			}

@@ -153,7 +153,7 @@ func (n *node) createStorage() (err error) {
 	})
 	n.archive = archive.New(archive.Options{
 		Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent),
-		WriteBackup: writeBackup, Logger: n.options.Logger,
+		WriteBackup: writeBackup, WarmAge: tiers.Warm, Logger: n.options.Logger,
 	})
 	return nil
 }

@@ -80,29 +80,6 @@ func TestFlushedPartsExpireWithoutAMerge(t *testing.T) {
 	c.waitUntilOnlyLiveCopiesRemain()
 }
 
-func TestRowsNeverReturnToAHigherTier(t *testing.T) {
-	for tier, age := range map[model.Tier]time.Duration{model.Warm: 10 * day, model.Cold: 20 * day} {
-		t.Run(tier.String(), func(t *testing.T) {
-			c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-			for range 2 {
-				c.flush(0, c.buildBlock("a", age, 10))
-				c.compact()
-			}
-			c.moverOptions.HotAge, c.moverOptions.WarmAge = longHotAge.HotAge, longHotAge.WarmAge
-			c.restartWithObjectURL("", c.nodes...)
-			c.flush(0, c.buildBlock("a", age, 10))
-			c.compact()
-			var rowCounts [model.TierCount]int64
-			for _, entry := range c.listLiveParts() {
-				rowCounts[entry.GetTier()] += entry.Segments[0].RowCount
-			}
-			if rowCounts[tier] != 20 || rowCounts[model.Hot] != 10 {
-				t.Errorf("row_counts=%v by tier, expected 20 in tier=%s and 10 hot ones", rowCounts, tier)
-			}
-		})
-	}
-}
-
 func TestClocksThatJumpAheadMoveNoPartAtOnce(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(1)

@@ -142,9 +142,9 @@ func (s *Store) listMarkerKeys() []string {
 }
 
 func (s *Store) sampleObjectKeys() (keys []string) {
-	parts := s.catalog.State().ListParts(func(entry *catalog.Part) bool { return entry.GetTier() == model.Cold })
+	parts := s.catalog.State().ListParts((*catalog.Part).HasObject)
 	for _, index := range rand.Perm(len(parts))[:min(len(parts), sampledObjectCount)] {
-		keys = append(keys, GetObjectKey(parts[index].Locations[0].Copy))
+		keys = append(keys, GetObjectKey(getObjectID(parts[index])))
 	}
 	return keys
 }

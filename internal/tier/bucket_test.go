@@ -242,7 +242,7 @@ func TestRetainedObjectIsDeletedOnlyAfterItsRelease(t *testing.T) {
 	var retainedID atomic.Uint64
 	options := MoverOptions{IsObjectRetained: func(id model.CopyID) bool { return uint64(id) == retainedID.Load() }}
 	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	locations, err := c.ReserveCopies(t.Context(), slices.Repeat(coldTargets, 2))
+	locations, err := c.ReserveCopies(t.Context(), slices.Repeat(objectTargets, 2))
 	requireSuccess(t, err)
 	retainedID.Store(uint64(locations[0].Copy))
 	requireSuccess(t, c.AbandonCopies(t.Context(), listCopyIDs(locations)))

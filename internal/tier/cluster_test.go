@@ -459,9 +459,28 @@ func (c *testCluster) countStoredCopies() (count int) {
 	return count
 }
 
+// waitForUploads must precede a jump in time that ends reservations, because a late upload leaves an object behind.
+func (c *testCluster) waitForUploads() {
+	c.t.Helper()
+	if c.getPlanner().store.isWriteThrough() {
+		c.waitForAllParts("no part awaits its upload", func(entry *catalog.Part) bool { return !entry.AwaitsUpload() })
+	}
+	c.waitUntilNoJobRuns()
+}
+
+func (c *testCluster) waitUntilNoJobRuns() {
+	planner := c.getPlanner().planner
+	c.waitUntil("no job runs", func() bool {
+		planner.mutex.Lock()
+		defer planner.mutex.Unlock()
+		return len(planner.running) == 0
+	})
+}
+
 // waitUntilOnlyLiveCopiesRemain lets unpinned epochs expire, and waits for the deletion of everything else.
 func (c *testCluster) waitUntilOnlyLiveCopiesRemain() {
 	c.t.Helper()
+	c.waitForUploads()
 	c.waitUntil("only the copies of live parts are stored", func() bool {
 		c.advanceTime(catalog.RecentEpochLifetime / 8)
 		liveCount := 0
@@ -486,11 +505,11 @@ func (c *testCluster) corruptCopy(location catalog.Location) {
 	requireSuccess(c.t, os.WriteFile(c.getCopyPath(location), data, fs.ModePerm))
 }
 
-// hasIntactCopies reports whether the part now has two copies on disk with the expected contents.
+// hasIntactCopies reports whether the part now has two files with the expected contents.
 func (c *testCluster) hasIntactCopies(id model.PartID) bool {
 	entry := c.state.GetPart(id)
-	return len(entry.Locations) == copyCount &&
-		!slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
+	return len(entry.ListFiles()) == copyCount &&
+		!slices.ContainsFunc(entry.ListFiles(), func(location catalog.Location) bool {
 			return verifyFile(c.getCopyPath(location), identifyCopy(entry, location)) != nil
 		})
 }

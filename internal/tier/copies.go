@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -82,13 +80,6 @@ func decodeChunk(request []byte) (header chunkHeader, chunk []byte, err error) {
 type linkRequest struct {
 	Source model.CopyID
 	Target copyIdentity
-}
-
-// GetObjectKey returns the key of a cold copy. The hash spreads consecutive IDs over 256 prefixes, because S3 limits
-// the request rate per prefix.
-func GetObjectKey(id model.CopyID) string {
-	name := fmt.Sprintf("%016x", uint64(id))
-	return fmt.Sprintf("parts/%02x/%s%s", byte(xxh3.HashString(name)), name, copySuffix)
 }
 
 func (s *Store) registerHandlers() {
@@ -252,13 +243,6 @@ func (s *Store) writeCopy(ctx context.Context, location catalog.Location, data [
 		}
 	}
 	return nil
-}
-
-func (s *Store) writeObject(ctx context.Context, key string, data []byte) error {
-	if err := s.confirmBucket(ctx, true); err != nil {
-		return err
-	}
-	return s.objects.Put(ctx, key, data)
 }
 
 // verifyCopy has the node that holds a hot or warm copy read all of it and compare its checksum.

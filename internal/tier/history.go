@@ -30,7 +30,7 @@ func (m *Mover) extractHistory(ctx context.Context, flushedPart *catalog.Part) (
 	if err != nil {
 		return catalog.Part{}, err
 	}
-	history, err := m.store.putMergeOutput(ctx, file, model.Hot)
+	history, err := m.store.putMergeOutput(ctx, file, model.Hot, false)
 	history.Log = flushedPart.Log
 	return history, err
 }

@@ -163,7 +163,8 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 }
 
 func TestDamagedBatchIndexIsReportedAfterOneRead(t *testing.T) {
-	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval, HotAge: 1, WarmAge: 1},
+		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	store := c.nodes[0].store
 	for index, mustExist := range []bool{true, false} {
 		entry := c.flushBatchIndex(model.Cold, c.buildBlock("a", 0, 1))

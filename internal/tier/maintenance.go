@@ -83,10 +83,12 @@ func (m *Mover) removeDamagedCopy(ctx context.Context, damagedCopy localCopy, da
 		"part", entry.ID, "copy", damagedCopy.location.Copy, "damage", damage)
 	m.store.metrics.damagedCopies.Inc()
 	m.hasFoundDamage = true
-	if !slices.ContainsFunc(listOtherLocations(entry, m.store.nodeID), func(other catalog.Location) bool {
+	hasOtherFile := slices.ContainsFunc(entry.Locations, func(other catalog.Location) bool {
 		node := state.GetNode(other.Node)
-		return node != nil && !node.Lost
-	}) {
+		return node != nil && !node.Lost && !m.store.isLocal(other)
+	})
+	// A missing file has no intact bytes, and a refill replaces it at a limited rate.
+	if isRefilled := entry.HasObject() && errors.Is(damage, fs.ErrNotExist); !hasOtherFile && !isRefilled {
 		return nil
 	}
 	// CodeConflict means that entry has changed since it was read.

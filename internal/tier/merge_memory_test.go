@@ -72,7 +72,7 @@ func TestSmallPartsThatCannotBeCombinedAreNotMergedAgain(t *testing.T) {
 	}
 	for _, cause := range []reason{reasonFlushed, reasonSmall} {
 		planner := c.nodes[0].planner
-		requireSuccess(t, planner.rewriteParts(t.Context(), cause, c.listLiveParts(), planner.getAgePolicy()))
+		requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: cause}, c.listLiveParts(), planner.getAgePolicy()))
 	}
 	parts := c.listLiveParts()
 	for _, entry := range parts {

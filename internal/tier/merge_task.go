@@ -18,8 +18,6 @@ import (
 const (
 	mergeMethod     = "tier.merge"
 	openConcurrency = 16
-	// coldRetryDelay is how long rewrites write to disks after the object store has failed.
-	coldRetryDelay = time.Minute
 )
 
 // rowKey is the prefix of the row order by which a rewrite is split into tasks.
@@ -44,6 +42,8 @@ type mergeTask struct {
 	CommitEpochs map[model.PartID]model.CommitEpochs
 	// ExpiredTenants are omitted. See catalog.RewriteCommand.
 	ExpiredTenants []string `cbor:",omitempty"`
+	// DefersUploads commits hot and warm outputs without their objects, so that a slow bucket cannot sustain a backlog.
+	DefersUploads bool `cbor:",omitempty"`
 }
 
 func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
@@ -126,7 +126,7 @@ func (m *Mover) mergeAndStore(
 		return nil, err
 	}
 	var inputLevel uint8
-	limits := outputLimits{coldDeadline: time.Now().Add(m.options.ColdWriteDuration)}
+	limits := outputLimits{uploadDeadline: time.Now().Add(m.options.ColdWriteDuration), defersUploads: task.DefersUploads}
 	for _, entry := range task.Inputs {
 		inputLevel = max(inputLevel, entry.Level)
 		if entry.Kind == catalog.Rewritten {
@@ -165,36 +165,35 @@ func (m *Mover) mergeAndStore(
 
 // outputLimits restricts the tiers of the outputs of a task.
 type outputLimits struct {
-	minTier model.Tier // The tier that rows of the inputs have reached. They never return.
-	// coldDeadline ends the writes to the object store, because all outputs must commit within their reservations. Each
-	// later one moves there by itself.
-	coldDeadline time.Time
+	minTier model.Tier // The tier that rows of the inputs have reached. Only a refill raises it.
+	// uploadDeadline ends the writes to the object store, because all outputs must commit within their reservations.
+	// Each later one is uploaded by itself.
+	uploadDeadline time.Time
+	defersUploads  bool // See mergeTask.
 }
 
-// storeOutput writes a part to the tier for its age. During an object store outage, and after limits.coldDeadline, it
-// writes to the warm tier instead.
+// storeOutput writes a part to the tier for its age, with its object. During an object store outage, and after
+// limits.uploadDeadline, it writes only files.
 func (m *Mover) storeOutput(
 	ctx context.Context, file part.File, tier model.Tier, limits outputLimits,
-) (catalog.Part, error) {
+) (output catalog.Part, err error) {
+	defer func() {
+		if err == nil {
+			file.Release()
+		}
+	}()
 	if limits.minTier == model.Cold {
 		return m.store.PutPart(ctx, file, model.Cold)
 	}
 	tier = max(tier, limits.minTier)
-	now, retryTime := time.Now(), m.coldRetryTime.Load()
-	if tier == model.Cold && now.Before(limits.coldDeadline) && (retryTime == nil || now.After(*retryTime)) {
-		output, err := m.store.PutPart(ctx, file, tier)
-		if err == nil || ctx.Err() != nil {
+	mayUpload := time.Now().Before(limits.uploadDeadline) && !m.store.hasUploadFailed()
+	if tier == model.Cold && mayUpload {
+		if output, err = m.store.PutPart(ctx, file, tier); err == nil || ctx.Err() != nil {
 			return output, err
 		}
 		m.store.logger.Warn("storing rewritten parts in the warm tier instead", "error", err)
-		m.coldRetryTime.Store(new(time.Now().Add(coldRetryDelay)))
 	}
-	output, err := m.store.putMergeOutput(ctx, file, min(tier, model.Warm))
-	// The HTTP client of model.Cold can still read a request body after the response.
-	if err == nil && max(tier, output.GetTier()) != model.Cold {
-		file.Release()
-	}
-	return output, err
+	return m.store.putMergeOutput(ctx, file, min(tier, model.Warm), mayUpload && !limits.defersUploads)
 }
 
 func (m *Mover) abandonParts(ctx context.Context, parts []catalog.Part) {

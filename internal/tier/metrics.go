@@ -16,6 +16,7 @@ type metrics struct {
 	failedJobs        *prometheus.CounterVec
 	damagedCopies     prometheus.Counter
 	restoredCopies    prometheus.Counter
+	restoredObjects   prometheus.Counter
 	deletedCopies     prometheus.Counter
 	scrubbedBytes     prometheus.Counter
 	damagedObjects    prometheus.Counter
@@ -55,13 +56,15 @@ func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
 		damagedCopies: newCounters("damaged_copies_total",
 			"Copies found missing, unreadable or corrupt.").WithLabelValues(),
 		damagedObjects: newCounters("damaged_objects_total",
-			"Objects found missing or corrupt. They have no other copy.").WithLabelValues(),
+			"Objects found missing or corrupt that no file could restore.").WithLabelValues(),
 		unverifiedBytes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "unverified_bytes",
 			Help: "Size of the files that this node has not verified since its start.",
 		}),
 		restoredCopies: newCounters("restored_copies_total",
 			"Damaged copies rewritten from another copy.").WithLabelValues(),
+		restoredObjects: newCounters("restored_objects_total",
+			"Missing or corrupt objects rewritten from a file.").WithLabelValues(),
 		deletedCopies: newCounters("deleted_copies_total", "Garbage and orphan copies deleted.").WithLabelValues(),
 		backups: newCounters("backups_total",
 			"Times that the catalog backup was brought up to date.").WithLabelValues(),

@@ -12,7 +12,7 @@ import (
 
 const moveMethod = "tier.move"
 
-// move replaces the locations of Part by Kept and new copies at Targets. A node that holds a copy executes it.
+// move replaces the locations of Part by Kept and new copies at Targets.
 type move struct {
 	Part    *catalog.Part
 	Kept    []catalog.Location
@@ -25,16 +25,32 @@ func (m *move) listRemoved() []catalog.Location {
 	})
 }
 
-// getClass returns the priority of a move. One to the object store never waits with those between disks.
-func (m *move) getClass(cause reason) admission.Class {
-	switch {
-	case m.Targets[0].Tier == model.Cold:
-		return admission.ColdMove
-	case cause == reasonRepair:
-		return admission.Repair
-	default:
-		return admission.Merge
+// newMove returns the move after which entry has keptFiles, copies at targets, and its object if it has one.
+func newMove(entry *catalog.Part, keptFiles, targets []catalog.Location) *move {
+	kept := slices.Clone(keptFiles)
+	if object, exists := entry.GetObject(); exists {
+		kept = append(kept, object)
 	}
+	return &move{Part: entry, Kept: kept, Targets: targets}
+}
+
+// newMoveToObject returns the move after which entry has keptFiles and an object.
+func newMoveToObject(entry *catalog.Part, keptFiles []catalog.Location) *move {
+	if entry.HasObject() {
+		return newMove(entry, keptFiles, nil)
+	}
+	return newMove(entry, keptFiles, objectTargets)
+}
+
+func (m *move) removesCopies() bool { return len(m.Kept) < len(m.Part.Locations) }
+
+// reliesOnObject reports whether an existing object takes the place of a file.
+func (m *move) reliesOnObject() bool {
+	return m.Part.HasObject() && len(m.Kept)+len(m.Targets) < len(m.Part.Locations)
+}
+
+func (m *move) usesBucket() bool {
+	return m.reliesOnObject() || slices.ContainsFunc(m.Targets, catalog.Location.IsObject)
 }
 
 func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
@@ -51,10 +67,11 @@ func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
 // movePart verifies the kept copies, writes the new ones, and swaps the locations with one catalog command.
 func (m *Mover) movePart(ctx context.Context, request move) error {
 	entry := request.Part
-	for _, location := range request.Kept {
-		if err := m.store.verifyCopy(ctx, entry, location); err != nil {
-			return err
-		}
+	if err := m.checkLocations(entry); err != nil { // The move can have waited for its memory.
+		return err
+	}
+	if err := m.verifyKeptCopies(ctx, request); err != nil {
+		return err
 	}
 	readFile := sync.OnceValues(func() ([]byte, error) { return m.store.ReadFile(ctx, entry) })
 	writtenCopies, _, err := m.store.createCopies(ctx, request.Targets, func(target catalog.Location) error {
@@ -72,7 +89,7 @@ func (m *Mover) movePart(ctx context.Context, request move) error {
 		return m.store.writeCopy(ctx, target, data, entry.Checksum)
 	})
 	if err == nil {
-		err = m.checkLocations(ctx, entry)
+		err = m.checkLocations(entry)
 	}
 	if err == nil {
 		err = m.store.catalog.Relocate(ctx, entry.ID, writtenCopies, listCopyIDs(request.listRemoved()))
@@ -83,9 +100,25 @@ func (m *Mover) movePart(ctx context.Context, request move) error {
 	return err
 }
 
+// verifyKeptCopies reads the copies that take the place of those that a move removes.
+func (m *Mover) verifyKeptCopies(ctx context.Context, request move) (err error) {
+	for _, location := range request.Kept {
+		switch {
+		case location.IsObject() && request.reliesOnObject():
+			err = m.store.verifyOrRestoreObject(ctx, request.Part)
+		case !location.IsObject() && request.removesCopies():
+			err = m.store.verifyCopy(ctx, request.Part, location)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkLocations returns CodeConflict if the part has moved since plannedPart was read. The catalog
 // refuses the harmful results of such a plan itself.
-func (m *Mover) checkLocations(ctx context.Context, plannedPart *catalog.Part) error {
+func (m *Mover) checkLocations(plannedPart *catalog.Part) error {
 	state := m.store.catalog.State()
 	if current := state.GetPart(plannedPart.ID); current == nil ||
 		!slices.Equal(current.Locations, plannedPart.Locations) {

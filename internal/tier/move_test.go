@@ -36,7 +36,7 @@ var longHotAge = MoverOptions{HotAge: 100 * day, WarmAge: 200 * day}
 func isAbsentFrom(node *testNode) func(*catalog.Part) bool {
 	return func(entry *catalog.Part) bool {
 		_, exists := findLocation(entry.Locations, node.store.nodeID)
-		return !exists && len(entry.Locations) == copyCount
+		return !exists && len(entry.ListFiles()) == copyCount
 	}
 }
 
@@ -68,7 +68,7 @@ func TestOpenReaderFollowsPartThroughAllTiers(t *testing.T) {
 }
 
 func TestCopiesOfLostNodeAreReplacedAndDeletedWhenItReturns(t *testing.T) {
-	c := newTestCluster(t, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
 	c.createRewrittenParts(20)
 	planner := c.nodes[0]
 	planner.stop()
@@ -81,7 +81,7 @@ func TestCopiesOfLostNodeAreReplacedAndDeletedWhenItReturns(t *testing.T) {
 	c.setLiveness(planner, false, true)
 	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(planner))
 	c.waitUntil("the garbage of the lost node is confirmed", func() bool { return len(c.state.ListGarbage()) == 0 })
-	c.startNode(planner, nodeConfig{roles: hotAndWarm})
+	c.startNode(planner, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})
 	c.waitUntilOnlyLiveCopiesRemain()
 	c.verifyNewestRows(planner)
 }
@@ -107,7 +107,7 @@ func TestReconcileReportsMissingAndCorruptCopies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 			c.createRewrittenParts(10)
-			restartedNode := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+			restartedNode := c.getNode(c.listLiveParts()[0].ListFiles()[0].Node)
 			restartedNode.stop()
 			damagedCopies := restartedNode.listLocalCopies()
 			for _, local := range damagedCopies {
@@ -144,7 +144,7 @@ func TestDamagedCopyIsRestored(t *testing.T) {
 					repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 				c.createRewrittenParts(1)
 				entry := c.listLiveParts()[0]
-				for _, location := range entry.Locations {
+				for _, location := range entry.ListFiles() {
 					damage(c, location)
 					for _, node := range c.nodes {
 						if node.store.ClearCaches(); detector == "read" {
@@ -227,9 +227,11 @@ func TestPinsRetainNoMergedRows(t *testing.T) {
 			t.Errorf("the history of cut=%d is %q, error=%v", epoch.Cuts[1], history, err)
 		}
 	}
+	c.waitForUploads()
 	c.advanceTime(time.Hour)
 	c.flush(0, c.buildBlock("a", 0, 1), c.buildBlock("b", 0, 1))
 	c.compact()
+	c.waitForUploads()
 	c.advanceTime(time.Hour)
 	c.waitUntilOnlyLiveCopiesRemain()
 	c.verifyNewestRows(c.nodes[0])

@@ -26,13 +26,17 @@ type MoverOptions struct {
 	TargetPartBytes          int64         // Size at which a rewrite ends an output. Default 128 MiB.
 	RewriteConcurrency       int           // Merges at once on this node. Default: see getMergeSlotCount.
 	MemoryBytes              int64         // The memory budget of this node.
-	RebalanceBytesPerSecond  int64         // Cluster-wide limit on draining and rebalancing. Default 64 MiB/s.
+	RebalanceBytesPerSecond  int64         // Cluster-wide, for drains, refills and rebalancing. Default 64 MiB/s.
 	ScrubBytesPerSecond      int64         // Per node. Default 8 MiB/s.
 	MaxScrubDuration         time.Duration // Of one pass over a node's copies. Default 3 days.
 	ScrubInterval            time.Duration // Pause between passes over a node's copies. Default 1 min.
-	ObjectScrubInterval      time.Duration // Period in which each object is verified once. Default 30 days.
+	ObjectScrubInterval      time.Duration // Period in which each object is looked up once. Default 30 days.
 	StartVerificationTimeout time.Duration // Limit on the time that Reconcile spends on checksums. Default 2 s.
 	PollInterval             time.Duration // Period of planning and of garbage deletion. Default 500 ms.
+	// RefillDelay is how long a node is down before the files of its parts with an object are replaced. Default 30 min.
+	RefillDelay time.Duration
+	// ObjectScrubBytesPerSecond limits the mean rate at which a node reads whole objects to verify them. Default 2 MiB/s.
+	ObjectScrubBytesPerSecond int64
 	// ColdWriteDuration is how long a merge task writes its outputs directly to the object store. Default 1 min.
 	ColdWriteDuration time.Duration
 	// ObjectScrubPath, if set, is the file that keeps this node's progress in the scrub of objects across restarts.
@@ -59,13 +63,12 @@ type Mover struct {
 	objectScrubber *objectScrubber
 
 	mergeSlots      *semaphore.Weighted
-	movingParts     sync.Map                  // The PartIDs of the moves that this node is executing.
-	peerAges        sync.Map                  // By NodeID, the tierAges of the other nodes. Only the planner has them.
-	coldRetryTime   atomic.Pointer[time.Time] // Until then, rewrites do not write objects.
-	refusedTenants  atomic.Pointer[[]string]  // The planner's last throttledTenants.
-	unverifiedBytes atomic.Int64              // Of the files that this node has not verified since its start.
-	backupFailure   atomic.Pointer[error]     // Of this node's last backup as the planner.
-	backupLeaseTime atomic.Int64              // Earlier garbage is released. See writeBackup.
+	movingParts     sync.Map                 // The PartIDs of the moves that this node is executing.
+	peerAges        sync.Map                 // By NodeID, the tierAges of the other nodes. Only the planner has them.
+	refusedTenants  atomic.Pointer[[]string] // The planner's last throttledTenants.
+	unverifiedBytes atomic.Int64             // Of the files that this node has not verified since its start.
+	backupFailure   atomic.Pointer[error]    // Of this node's last backup as the planner.
+	backupLeaseTime atomic.Int64             // Earlier garbage is released. See writeBackup.
 	// lastBackupLeaseTime is the lease time at the start of this node's last backup, or zero if that has failed.
 	lastBackupLeaseTime atomic.Int64
 
@@ -98,6 +101,8 @@ func NewMover(store *Store, options MoverOptions) *Mover {
 	options.PollInterval = cmp.Or(options.PollInterval, 500*time.Millisecond)
 	options.BackupInterval = cmp.Or(options.BackupInterval, 30*time.Second)
 	options.ColdWriteDuration = cmp.Or(options.ColdWriteDuration, time.Minute)
+	options.RefillDelay = cmp.Or(options.RefillDelay, 30*time.Minute)
+	options.ObjectScrubBytesPerSecond = cmp.Or(options.ObjectScrubBytesPerSecond, 2<<20)
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}

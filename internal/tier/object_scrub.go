@@ -5,12 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,7 +27,9 @@ const (
 	// maxScrubOverlap is how far a node goes back when its share changes, so that it covers what another has left.
 	maxScrubOverlap = time.Hour
 	// scrubCatchUpFactor is the ratio of the scrub's highest rate to the one that it needs on average.
-	scrubCatchUpFactor   = 4
+	scrubCatchUpFactor = 4
+	// lookupSampleCount is the number of objects of its own files that a node looks up in each round.
+	lookupSampleCount    = 8
 	maxQueuedObjects     = 64
 	maxDamagedObjects    = 1024
 	scrubProgressVersion = 1
@@ -46,19 +48,20 @@ type scrubProgress struct {
 	Damaged map[model.CopyID]scrubbedObject
 }
 
-// objectScrubber verifies each object once per ObjectScrubInterval. A hash gives each catalog entry its node and its
-// time on the lease clock. A node resumes after a restart or an outage where it stopped.
+// objectScrubber looks up each object once per ObjectScrubInterval, and reads a random sample of them completely. A hash
+// gives each catalog entry its node and its time on the lease clock. A node resumes after a restart or an outage where it
+// stopped.
 type objectScrubber struct {
 	*Mover
-	members        []model.NodeID // Those that share the objects.
-	bytesPerSecond float64
+	members         []model.NodeID // Those that share the objects.
+	sampledFraction float64        // The probability that a due object is read.
 
 	mutex    sync.Mutex // Guards the changes of progress, and its reads by other goroutines.
 	progress scrubProgress
 }
 
 func (s *Store) queueObjectVerification(entry *catalog.Part) {
-	if entry.GetTier() == model.Cold {
+	if entry.HasObject() {
 		select {
 		case s.objectsToVerify <- entry:
 		default: // The scrub reaches it later.
@@ -132,28 +135,31 @@ func (s *objectScrubber) scrub(ctx context.Context) error {
 	start, s.members = max(start, end-period, 0), members
 	s.updateProgress(func() { s.progress.Cursor = start })
 	getDueTime := func(entry *catalog.Part) time.Duration {
-		offset := time.Duration(hashCopyID(entry.Locations[0].Copy, 0) % uint64(period))
+		offset := time.Duration(hashCopyID(getObjectID(entry), 0) % uint64(period))
 		return start + period - (start%period+offset)%period
 	}
-	var coldBytes int64
+	var totalBytes int64
 	dueParts := state.ListParts(func(entry *catalog.Part) bool {
-		if entry.GetTier() != model.Cold {
+		if !entry.HasObject() {
 			return false
 		}
-		coldBytes += entry.SizeBytes + entry.Listed.Bytes
-		return getDueTime(entry) <= end && s.isAssigned(entry.Locations[0].Copy)
+		totalBytes += entry.SizeBytes + entry.Listed.Bytes
+		return getDueTime(entry) <= end && s.isAssigned(getObjectID(entry))
 	})
 	slices.SortFunc(dueParts, func(left, right *catalog.Part) int {
 		return cmp.Compare(getDueTime(left), getDueTime(right))
 	})
-	s.bytesPerSecond = max(float64(s.options.ScrubBytesPerSecond),
-		scrubCatchUpFactor*float64(coldBytes)/float64(max(len(members), 1))/period.Seconds())
+	s.sampledFraction = float64(s.options.ObjectScrubBytesPerSecond) * float64(len(members)) * period.Seconds() /
+		float64(max(totalBytes, 1))
+	if err := s.restoreMissingObjects(ctx); err != nil {
+		return err
+	}
 	if err := s.scrubSuspects(ctx); err != nil {
 		return err
 	}
 	for _, entry := range dueParts {
 		s.updateProgress(func() { s.progress.Cursor = getDueTime(entry) - 1 })
-		if err := s.scrubColdPart(ctx, entry); err != nil {
+		if err := s.scrubEntry(ctx, entry); err != nil {
 			return err
 		}
 	}
@@ -165,7 +171,7 @@ func (s *objectScrubber) scrub(ctx context.Context) error {
 func (s *objectScrubber) scrubSuspects(ctx context.Context) error {
 	for range len(s.store.objectsToVerify) {
 		entry := <-s.store.objectsToVerify
-		if _, isKnown := s.progress.Damaged[entry.Locations[0].Copy]; isKnown {
+		if _, isKnown := s.progress.Damaged[getObjectID(entry)]; isKnown {
 			continue
 		}
 		if err := s.scrubObject(ctx, identifyObject(entry, s.findOwner(ctx, entry))); err != nil {
@@ -184,7 +190,7 @@ func (s *objectScrubber) scrubSuspects(ctx context.Context) error {
 }
 
 func identifyObject(entry *catalog.Part, owner model.PartID) scrubbedObject {
-	return scrubbedObject{identifyCopy(entry, entry.Locations[0]), owner}
+	return scrubbedObject{copyIdentity{getObjectID(entry), entry.SizeBytes, entry.Checksum}, owner}
 }
 
 // findOwner returns the ID of the manifest file that lists entry, or else that of entry.
@@ -204,21 +210,78 @@ func (s *objectScrubber) findOwner(ctx context.Context, entry *catalog.Part) mod
 	return entry.ID
 }
 
-// scrubColdPart verifies the object of a catalog entry and, for a manifest file, those of the parts that it lists.
-func (s *objectScrubber) scrubColdPart(ctx context.Context, entry *catalog.Part) error {
-	err := s.scrubObject(ctx, identifyObject(entry, entry.ID))
-	_, isDamaged := s.progress.Damaged[entry.Locations[0].Copy]
+// scrubEntry checks the object of a catalog entry and, for a manifest file, those of the parts that it lists.
+func (s *objectScrubber) scrubEntry(ctx context.Context, entry *catalog.Part) error {
+	err := s.checkDueObject(ctx, identifyObject(entry, entry.ID))
+	_, isDamaged := s.progress.Damaged[getObjectID(entry)]
 	if err != nil || isDamaged || entry.Kind != catalog.Manifest || s.store.catalog.State().GetPart(entry.ID) == nil {
 		return err
 	}
 	listedParts, err := s.options.ListManifestParts(ctx, entry)
 	for index := 0; index < len(listedParts) && err == nil; index++ {
-		err = s.scrubObject(ctx, identifyObject(&listedParts[index], entry.ID))
+		err = s.checkDueObject(ctx, identifyObject(&listedParts[index], entry.ID))
 	}
 	return err
 }
 
-// scrubObject records whether an object is damaged. It fails only if the object store does.
+// checkDueObject calls scrubObject if object is in the sample, or if a lookup does not find it with its size.
+func (s *objectScrubber) checkDueObject(ctx context.Context, object scrubbedObject) error {
+	if rand.Float64() >= s.sampledFraction {
+		if exists, err := s.store.objects.HasObject(ctx, GetObjectKey(object.Copy), object.SizeBytes); err == nil && exists {
+			return nil
+		}
+	}
+	return s.scrubObject(ctx, object)
+}
+
+// restoreMissingObjects looks up the objects of a few of this node's files. If one is missing, many can be, as after the
+// loss of the bucket, so it then looks up all of them while the files still exist.
+func (s *objectScrubber) restoreMissingObjects(ctx context.Context) error {
+	parts := slices.DeleteFunc(s.store.catalog.State().ListPartsOnNode(s.store.nodeID), func(entry *catalog.Part) bool {
+		return !entry.IsLive() || !entry.HasObject()
+	})
+	rand.Shuffle(len(parts), func(left, right int) { parts[left], parts[right] = parts[right], parts[left] })
+	var hasMissingObject atomic.Bool
+	for batch := range slices.Chunk(parts, lookupSampleCount) {
+		err := admission.ForEach(ctx, len(batch), len(batch), func(ctx context.Context, index int) error {
+			exists, err := s.store.objects.HasObject(ctx, GetObjectKey(getObjectID(batch[index])), batch[index].SizeBytes)
+			if err != nil || exists {
+				return err
+			}
+			hasMissingObject.Store(true)
+			if !s.restoreFromFile(ctx, identifyObject(batch[index], batch[index].ID), objstore.ErrMissing) {
+				s.store.queueObjectVerification(batch[index])
+				return s.store.CheckBucket(ctx)
+			}
+			return nil
+		})
+		if err != nil || !hasMissingObject.Load() {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreFromFile reports whether a file of the same part has replaced a damaged object.
+func (s *objectScrubber) restoreFromFile(ctx context.Context, object scrubbedObject, damage error) bool {
+	state := s.store.catalog.State()
+	entry := state.GetPart(object.Owner)
+	if entry == nil || state.IsReadFromObject(entry) {
+		return false
+	}
+	ctx, request := admission.Start(ctx, admission.ColdMove, "")
+	defer request.Finish()
+	err := admission.UseMemory(ctx, entry.SizeBytes, func(ctx context.Context) error {
+		return s.store.restoreObject(ctx, entry, damage)
+	})
+	if err != nil && ctx.Err() == nil {
+		s.store.logger.Warn("cannot restore an object from a file", "part", entry.ID, "error", err)
+	}
+	return err == nil
+}
+
+// scrubObject reads an object, restores it if necessary and possible, and records whether it remains damaged. It fails
+// only if the object store does.
 func (s *objectScrubber) scrubObject(ctx context.Context, object scrubbedObject) error {
 	isReferenced := func() bool { return s.store.catalog.State().GetPart(object.Owner) != nil }
 	var damage error
@@ -227,12 +290,16 @@ func (s *objectScrubber) scrubObject(ctx context.Context, object scrubbedObject)
 		if err := s.store.CheckBucket(ctx); err != nil {
 			return err
 		}
-		deadline = deadline.Add(time.Duration(float64(object.SizeBytes) / s.bytesPerSecond * float64(time.Second)))
+		bytesPerSecond := float64(scrubCatchUpFactor * s.options.ObjectScrubBytesPerSecond)
+		deadline = deadline.Add(time.Duration(float64(object.SizeBytes) / bytesPerSecond * float64(time.Second)))
 		var err error
 		if damage, err = s.findDamage(ctx, object); err != nil {
 			return err
 		}
 		s.store.metrics.scrubbedBytes.Add(float64(object.SizeBytes))
+		if damage != nil && s.restoreFromFile(ctx, object, damage) {
+			damage = nil
+		}
 	}
 	_, wasDamaged := s.progress.Damaged[object.Copy]
 	switch isDamaged := damage != nil && isReferenced(); {
@@ -254,7 +321,7 @@ func (s *objectScrubber) scrubObject(ctx context.Context, object scrubbedObject)
 func (s *objectScrubber) findDamage(ctx context.Context, object scrubbedObject) (damage, err error) {
 	for range 2 {
 		damage = s.store.objects.Verify(ctx, GetObjectKey(object.Copy), object.SizeBytes, object.Checksum)
-		if damage == nil || model.HasCode(damage, model.CodeCorrupt) || errors.Is(damage, objstore.ErrMissing) {
+		if damage == nil || isObjectDamage(damage) {
 			break
 		}
 		if err := s.store.objects.VerifyMarkers(ctx, s.store.listMarkerKeys()); err != nil {

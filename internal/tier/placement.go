@@ -10,14 +10,15 @@ import (
 
 // Thresholds, as fractions of a disk's capacity.
 const (
-	spareFraction       = 0.50 // A disk takes copies from fuller disks only up to this load.
-	evictionEndFraction = 0.55
-	// A disk takes copies that gain its role or zone up to this load. It is below evictionFraction, so that no eviction
-	// moves them back.
-	fitnessFraction  = 0.60
-	evictionFraction = 0.65 // Above it, copies move elsewhere until the load is evictionEndFraction.
-	pressureFraction = 0.85 // Above it, the node reports disk pressure.
-	fullFraction     = 0.95 // A disk refuses writes beyond it.
+	spareFraction = 0.50 // A disk takes copies from fuller disks only up to this load.
+	// A disk takes refills, and copies that gain its role or zone, up to this load. An eviction ends at the same load,
+	// so that neither undoes the other.
+	refillFraction   = 0.60
+	evictionFraction = 0.65 // Above it, copies move elsewhere until the load is refillFraction.
+	// outageMarginFraction is added to both thresholds of an eviction while a node is expected to return.
+	outageMarginFraction = 0.15
+	pressureFraction     = 0.85 // Above it, the node reports disk pressure.
+	fullFraction         = 0.95 // A disk refuses writes beyond it.
 	// reserveFraction is the limit for a merge that has no other place, because its inputs are deleted only after it.
 	reserveFraction = 1.00
 )
@@ -29,13 +30,16 @@ type placement struct {
 	usedBytes map[model.NodeID]int64
 }
 
-// placementRequest describes a part that needs copyCount copies in a tier.
+// placementRequest describes a part that needs files in a tier.
 type placementRequest struct {
 	tier      model.Tier
 	sizeBytes int64
-	kept      []catalog.Location // The copies that it has already.
-	preferred []model.NodeID
-	excluded  []model.NodeID
+	count     int // The number of files that it needs, including kept.
+	// optionalCount is the number of further files that it gets if nodes qualify.
+	optionalCount int
+	kept          []catalog.Location // The files that it has already.
+	preferred     []model.NodeID
+	excluded      []model.NodeID
 	// failureCounts has the nodes on which earlier attempts have failed. Those with the fewest failures are chosen.
 	failureCounts map[model.NodeID]int
 	maxLoad       float64 // The load that a chosen node may reach.
@@ -105,10 +109,13 @@ func (p *placement) scoreNode(node *catalog.Node, tier model.Tier, others []cata
 // chooseLocations returns the locations that complete request.kept, or nil if too few nodes qualify.
 func (p *placement) chooseLocations(request placementRequest) []catalog.Location {
 	locations := slices.Clone(request.kept)
-	for len(locations) < copyCount {
+	for len(locations) < request.count+request.optionalCount {
 		node := p.chooseNode(request, locations)
-		if node == nil {
+		if node == nil && len(locations) < request.count {
 			return nil
+		}
+		if node == nil {
+			break
 		}
 		locations = append(locations, catalog.Location{Tier: request.tier, Node: node.ID})
 	}

@@ -15,18 +15,15 @@ import (
 const (
 	// A batch index stays in its tier for batchIndexResidency, because ingest reads it and its shard soon merges it.
 	batchIndexResidency = 10 * time.Minute
-	// Rebalancing fills a node whose load in a tier is below this fraction of the mean.
-	underloadedFraction = 0.75
-	// A part is not rebalanced if it leaves its tier within minRebalancedResidency.
-	minRebalancedResidency = 10 * time.Minute
 	// maxAgeJitter is about the interval between two merges, whose outputs all reach a tier's age at once.
 	maxAgeJitter = time.Minute
 )
 
-var coldTargets = []catalog.Location{{Tier: model.Cold}}
-
-// planMoves starts moves in the order of urgency: repair, age and draining, eviction, and then rebalancing.
+// planMoves starts moves in the order of urgency: repair, age and draining, eviction, upload, refill, and then
+// rebalancing.
 func (p *pass) planMoves() {
+	p.rebalanceBudget.replenish(p.startTime, p.options.RebalanceBytesPerSecond)
+	p.uploadBudget.replenish(p.startTime, uploadBytesPerNodeSecond*int64(len(p.placement.nodes)))
 	var diskParts []*catalog.Part
 	// The manifest is more current than the usedBytes that nodes report, and omits the garbage that is about to be
 	// deleted.
@@ -43,11 +40,9 @@ func (p *pass) planMoves() {
 	for _, entry := range diskParts {
 		p.planRequiredMove(entry)
 	}
-	for _, node := range p.placement.nodes {
-		if node.Up && p.placement.getLoad(node, 0) > evictionFraction {
-			p.planEviction(node, diskParts)
-		}
-	}
+	p.planEvictions(diskParts)
+	p.planUploads(diskParts)
+	p.planRefills()
 	p.planRebalancing(model.Hot, diskParts)
 	p.planRebalancing(model.Warm, diskParts)
 }
@@ -60,8 +55,8 @@ func (p *pass) getFutureLocations(entry *catalog.Part) []catalog.Location {
 	return entry.Locations
 }
 
-// getRequiredTier returns the tier for a part's age. Parts never move up, and those that a rewrite will replace or
-// has replaced do not move by age.
+// getRequiredTier returns the tier for a part's age. It is never above the current one, which is left to refills.
+// Parts that a rewrite will replace or has replaced do not move by age.
 func (p *pass) getRequiredTier(entry *catalog.Part, policy agePolicy) model.Tier {
 	if !entry.IsLive() || entry.Kind == catalog.Flushed ||
 		(entry.Kind == catalog.BatchIndex && p.leaseTime-entry.CreatedAt < batchIndexResidency) {
@@ -80,205 +75,205 @@ func (p *pass) getAgeJitter(entry *catalog.Part) time.Duration {
 	return time.Duration(fraction * float64(min(maxAgeJitter, p.policy.ShortestAge/windowsPerAge)))
 }
 
-// planRequiredMove restores the copies of a part that are on lost or draining nodes, on one node, too many, or in the
-// wrong tier.
-func (p *pass) planRequiredMove(entry *catalog.Part) {
-	var keptArray [copyCount]catalog.Location
-	keptLocations, durableCount := keptArray[:0], 0
+// fileInventory classifies the files of a part by the state of their nodes.
+type fileInventory struct {
+	retainedArray [catalog.MaxFileCount]catalog.Location // A slice would cost an allocation per part and pass.
+	retainedCount int                                    // Of the files on distinct nodes that are neither lost nor draining.
+	durableCount  int                                    // Also counts those on draining nodes.
+	drainingCount int
+	awaitedCount  int // Of the files on lost nodes that are expected to return.
+}
+
+func (p *pass) classifyFiles(entry *catalog.Part) (files fileInventory) {
 	for index, location := range entry.Locations {
-		_, sharesNode := findLocation(entry.Locations[:index], location.Node)
-		if node := p.placement.nodesByID[location.Node]; node != nil && !node.Lost && !sharesNode {
-			durableCount++
-			if !node.Draining {
-				keptLocations = append(keptLocations, location)
-			}
+		node := p.placement.nodesByID[location.Node]
+		if _, sharesNode := findLocation(entry.Locations[:index], location.Node); node == nil || sharesNode {
+			continue
+		}
+		if !node.Lost {
+			files.durableCount++
+		}
+		switch {
+		case node.Draining:
+			files.drainingCount++
+		case node.Lost && p.isAwaited(node):
+			files.awaitedCount++
+		case !node.Lost && files.retainedCount < len(files.retainedArray):
+			files.retainedArray[files.retainedCount] = location
+			files.retainedCount++
 		}
 	}
+	return files
+}
+
+func (f *fileInventory) listRetained() []catalog.Location {
+	return append([]catalog.Location(nil), f.retainedArray[:f.retainedCount]...)
+}
+
+// getFileCount returns the number of files that entry should have in a disk tier.
+func getFileCount(entry *catalog.Part, tier model.Tier) int {
+	if entry.HasObject() {
+		return getFileCountWithObject(entry.Kind, tier)
+	}
+	return copyCount
+}
+
+// newRequest returns the request for all files of entry in tier.
+func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64) placementRequest {
 	request := placementRequest{
-		tier: entry.GetTier(), sizeBytes: entry.SizeBytes, maxLoad: fullFraction,
+		tier: tier, count: getFileCount(entry, tier), sizeBytes: entry.SizeBytes, maxLoad: maxLoad,
 		failureCounts: p.getFailureCounts(entry),
 	}
-	var cause reason
+	// A move to fewer files needs the bucket. One that keeps their number frees the hot disks during an outage too.
+	if tier > entry.GetTier() && len(request.failureCounts) > 0 {
+		request.count = max(request.count, min(len(entry.ListFiles()), copyCount))
+	}
+	return request
+}
+
+// planRequiredMove replaces the files of a part that are on draining nodes, too many, or in the wrong tier. It replaces
+// those on lost nodes only if the part has no object.
+func (p *pass) planRequiredMove(entry *catalog.Part) {
+	files, tier, hasObject := p.classifyFiles(entry), entry.GetTier(), entry.HasObject()
 	policy := p.policy
 	policy.NowNanos -= int64(p.getAgeJitter(entry))
+	var cause reason
 	switch requiredTier := p.getRequiredTier(entry, policy); {
-	case durableCount < copyCount:
-		cause, request.kept = reasonRepair, slices.Clone(keptLocations)
-	case len(keptLocations) < copyCount:
-		cause, request.kept = reasonDrain, slices.Clone(keptLocations)
-	case len(entry.Locations) > copyCount:
-		// The second copy is linked under a new ID, because the catalog checks the result only of an addition.
-		cause, request.kept = reasonRebalance, slices.Clone(keptLocations[:1])
-		request.preferred = []model.NodeID{keptLocations[1].Node}
-	case requiredTier != entry.GetTier() && p.running[partKey{id: entry.ID}] == nil:
-		cause, request.tier = reasonAge, requiredTier
-		for _, location := range keptLocations {
-			request.preferred = append(request.preferred, location.Node)
-		}
+	case !hasObject && files.durableCount < copyCount:
+		cause = reasonRepair
+	case files.drainingCount > 0:
+		cause = reasonDrain
+	case requiredTier != tier && p.running[partKey{id: entry.ID}] == nil:
+		cause, tier = reasonAge, requiredTier
+	case hasObject && entry.IsLive() && files.retainedCount > getFileCount(entry, tier):
+		cause = reasonAge
 	default:
 		return
 	}
 	p.backlogBytes[cause] += entry.SizeBytes
-	if !p.isAvailable(partKey{entry.ID, true}) {
+	if !p.isAvailable(partKey{entry.ID, true}) || p.isBudgetExhausted(cause) {
 		return
 	}
-	if request.tier == model.Cold {
-		p.startMove(cause, &move{Part: entry, Targets: coldTargets})
-	} else if !p.hasCapacity(jobClass{reason: cause}) {
-		return
-	} else if targets := p.placement.chooseLocations(request); targets != nil {
-		p.startMove(cause, &move{Part: entry, Kept: request.kept, Targets: targets})
-	} else if p.policy.LastTier == model.Cold && cause != reasonRebalance {
-		request.maxLoad = 2
-		if p.placement.chooseLocations(request) != nil {
-			// Enough nodes are up, but their disks are full, so entry moves to coldTargets.
-			p.startMove(cause, &move{Part: entry, Targets: coldTargets})
-		}
+	if plannedMove := p.chooseRequiredMove(cause, entry, tier, files.listRetained()); plannedMove != nil {
+		p.startMove(cause, plannedMove)
 	}
 }
 
-// planEviction moves copies off a nearly full node: superseded parts first, and then live parts from the oldest.
-func (p *pass) planEviction(node *catalog.Node, diskParts []*catalog.Part) {
-	p.backlogBytes[reasonEviction] += p.placement.usedBytes[node.ID] - int64(
-		evictionEndFraction*float64(node.Disk.CapacityBytes))
-	var candidates []*catalog.Part
-	for _, entry := range diskParts {
-		if _, exists := findLocation(entry.Locations, node.ID); exists && p.isAvailable(partKey{entry.ID, true}) {
-			candidates = append(candidates, entry)
-		}
+// chooseRequiredMove returns the move after which entry has its files in tier, or nil.
+func (p *pass) chooseRequiredMove(
+	cause reason, entry *catalog.Part, tier model.Tier, retainedFiles []catalog.Location,
+) *move {
+	if tier == model.Cold {
+		return newMoveToObject(entry, nil)
 	}
-	slices.SortFunc(candidates, func(left, right *catalog.Part) int {
-		// The subtraction wraps the zero EndEpoch of a live part around to the maximum.
-		return cmp.Or(cmp.Compare(left.EndEpoch-1, right.EndEpoch-1), cmp.Compare(left.Times.End, right.Times.End))
-	})
-	for _, entry := range candidates {
-		if p.placement.getLoad(node, 0) <= evictionEndFraction {
-			return
-		}
-		if eviction := p.chooseEviction(node, entry); eviction != nil {
-			p.startMove(reasonEviction, eviction)
-		}
+	if !entry.HasObject() && !p.hasCapacity(jobClass{reason: cause}) {
+		return nil
 	}
+	request := p.newRequest(entry, tier, fullFraction)
+	if tier == entry.GetTier() {
+		request.kept = p.selectBestFiles(retainedFiles, request.count)
+	} else {
+		request.preferred = listNodeIDs(retainedFiles)
+	}
+	if plannedMove := p.completeRequest(entry, request); plannedMove != nil {
+		return plannedMove
+	}
+	if entry.HasObject() {
+		return newMoveToObject(entry, request.kept)
+	}
+	request.maxLoad = math.Inf(1)
+	if p.policy.LastTier == model.Cold && p.placement.chooseLocations(request) != nil {
+		return newMoveToObject(entry, nil) // Enough nodes are up, but their disks are full.
+	}
+	return nil
 }
 
-// chooseEviction prefers spare space in the part's own tier, then in the warm tier, and then the object store.
-func (p *pass) chooseEviction(node *catalog.Node, entry *catalog.Part) *move {
-	request := placementRequest{
-		tier: entry.GetTier(), sizeBytes: entry.SizeBytes, kept: listOtherLocations(entry, node.ID),
-		excluded: []model.NodeID{node.ID}, maxLoad: spareFraction, requiresRole: true,
-		failureCounts: p.getFailureCounts(entry),
-	}
+// completeRequest returns the move that satisfies request, or nil if too few nodes qualify.
+func (p *pass) completeRequest(entry *catalog.Part, request placementRequest) *move {
 	targets := p.placement.chooseLocations(request)
-	if len(targets) == 0 && request.tier == model.Hot {
-		request.tier, request.kept = model.Warm, nil
-		targets = p.placement.chooseLocations(request)
+	if len(request.kept)+len(targets) < request.count {
+		return nil
 	}
-	switch {
-	case len(targets) > 0:
-		return &move{Part: entry, Kept: request.kept, Targets: targets}
-	case p.policy.LastTier == model.Cold:
-		return &move{Part: entry, Targets: coldTargets}
+	return newMove(entry, request.kept, targets)
+}
+
+// selectBestFiles returns up to count of files, chosen like the nodes of new ones, or else the first ones.
+func (p *pass) selectBestFiles(files []catalog.Location, count int) []catalog.Location {
+	if len(files) <= count {
+		return files
+	}
+	holders := *p.placement
+	holders.nodes = nil
+	for _, location := range files {
+		holders.nodes = append(holders.nodes, holders.nodesByID[location.Node])
+	}
+	bestFiles := holders.chooseLocations(placementRequest{tier: files[0].Tier, count: count, maxLoad: math.Inf(1)})
+	if bestFiles == nil {
+		return files[:count]
+	}
+	for index := range bestFiles {
+		bestFiles[index], _ = findLocation(files, bestFiles[index].Node)
+	}
+	return bestFiles
+}
+
+func listNodeIDs(locations []catalog.Location) []model.NodeID {
+	ids := make([]model.NodeID, len(locations))
+	for index, location := range locations {
+		ids[index] = location.Node
+	}
+	return ids
+}
+
+// getBudget returns the limit on the rate of the moves for cause, or nil.
+func (p *pass) getBudget(cause reason) *transferBudget {
+	switch cause {
+	case reasonDrain, reasonRefill, reasonRebalance:
+		return &p.rebalanceBudget
+	case reasonUpload:
+		return &p.uploadBudget
 	default:
 		return nil
 	}
 }
 
-// planRebalancing moves copies to nodes with a better role or zone, and to nodes far below their share of a tier.
-func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
-	tierPlacement := &placement{nodesByID: p.placement.nodesByID, usedBytes: map[model.NodeID]int64{}}
-	futurePolicy := p.policy
-	futurePolicy.NowNanos += int64(minRebalancedResidency)
-	var candidates []*catalog.Part
-	for _, entry := range diskParts {
-		if entry.GetTier() == tier && entry.IsLive() && entry.Kind != catalog.Flushed {
-			for _, location := range p.getFutureLocations(entry) {
-				tierPlacement.usedBytes[location.Node] += entry.SizeBytes
-			}
-			// A part younger than 2*MergeDelay is likely to be merged soon.
-			if len(entry.Locations) == copyCount && entry.Locations[0].Node != entry.Locations[1].Node &&
-				p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && p.getRequiredTier(entry, futurePolicy) == tier {
-				candidates = append(candidates, entry)
-			}
-		}
-	}
-	var totalBytes, totalCapacityBytes int64
-	for _, node := range p.placement.nodes {
-		totalBytes += tierPlacement.usedBytes[node.ID]
-		if node.IsEligible(getRole(tier)) {
-			tierPlacement.nodes = append(tierPlacement.nodes, node)
-			totalCapacityBytes += node.Disk.CapacityBytes
-		}
-	}
-	meanLoad := float64(totalBytes) / float64(max(totalCapacityBytes, 1))
-	// Only the emptiest node of each zone can be the best target.
-	slices.SortFunc(tierPlacement.nodes, func(left, right *catalog.Node) int {
-		return cmp.Or(cmp.Compare(left.Zone, right.Zone),
-			cmp.Compare(tierPlacement.getLoad(left, 0), tierPlacement.getLoad(right, 0)))
-	})
-	targets := slices.CompactFunc(tierPlacement.nodes, func(left, right *catalog.Node) bool {
-		return left.Zone == right.Zone
-	})
-	for _, entry := range candidates {
-		if !p.hasCapacity(jobClass{reason: reasonRebalance}) || p.rebalanceLimiter.TokensAt(p.startTime) <= 0 {
-			return
-		}
-		rebalancing := p.chooseRebalancing(entry, tierPlacement, targets, meanLoad)
-		if rebalancing != nil && p.startMove(reasonRebalance, rebalancing) {
-			tierPlacement.usedBytes[rebalancing.Targets[0].Node] += entry.SizeBytes
-			tierPlacement.usedBytes[rebalancing.listRemoved()[0].Node] -= entry.SizeBytes
-		}
-	}
+func (p *pass) isBudgetExhausted(cause reason) bool {
+	budget := p.getBudget(cause)
+	return budget != nil && budget.isExhausted()
 }
 
-// chooseRebalancing returns a move that raises the fitness of a copy, or keeps it and evens out the loads, or nil.
-// Every such move is a strict improvement, so rebalancing terminates.
-func (p *pass) chooseRebalancing(
-	entry *catalog.Part, tierPlacement *placement, targets []*catalog.Node, meanLoad float64,
-) *move {
-	for index, location := range entry.Locations {
-		source, others := p.placement.nodesByID[location.Node], entry.Locations[1-index:][:1]
-		if source == nil || !source.Up {
-			return nil
-		}
-		for _, target := range targets {
-			gain := p.placement.scoreNode(target, location.Tier, others) - p.placement.scoreNode(source,
-				location.Tier, others)
-			evensLoads := tierPlacement.getLoad(target, 0) < underloadedFraction*meanLoad &&
-				tierPlacement.getLoad(source, 0) > meanLoad &&
-				tierPlacement.getLoad(target, entry.SizeBytes) <= tierPlacement.getLoad(source, -entry.SizeBytes)
-			_, holdsCopy := findLocation(entry.Locations, target.ID)
-			targetLoad := p.placement.getTargetLoad(target, entry.SizeBytes)
-			isImprovement := (gain > 0 && targetLoad <= fitnessFraction) ||
-				(gain == 0 && evensLoads && targetLoad <= spareFraction)
-			if !holdsCopy && isImprovement && p.running[partKey{id: entry.ID}] == nil {
-				return &move{
-					Part: entry, Kept: others, Targets: []catalog.Location{{Tier: location.Tier, Node: target.ID}},
-				}
-			}
-		}
+// isFileDown reports whether location is a file on a node that is not up.
+func (p *pass) isFileDown(location catalog.Location) bool {
+	node := p.placement.nodesByID[location.Node]
+	return !location.IsObject() && (node == nil || !node.Up)
+}
+
+// chooseExecutor prefers a node with a file of the part, and then a target. Any node can execute the move of a part with
+// an object, so that one without access to the bucket blocks none.
+func (p *pass) chooseExecutor(plannedMove *move) *catalog.Node {
+	executor, failureCounts := p.findReadableNode(plannedMove.Part), p.getFailureCounts(plannedMove.Part)
+	if !plannedMove.Part.HasObject() || (executor != nil && failureCounts[executor.ID] == 0) {
+		return executor
 	}
-	return nil
+	return cmp.Or(p.placement.chooseNode(placementRequest{
+		tier: plannedMove.Part.GetTier(), preferred: listNodeIDs(plannedMove.Targets), failureCounts: failureCounts,
+		maxLoad: math.Inf(1),
+	}, nil), executor)
 }
 
-func listOtherLocations(entry *catalog.Part, node model.NodeID) []catalog.Location {
-	return slices.DeleteFunc(slices.Clone(entry.Locations), func(location catalog.Location) bool {
-		return location.Node == node
-	})
-}
-
-// startMove reports whether the move has started. It does not start if a kept copy cannot be verified now.
+// startMove reports whether the move has started. It does not start if a kept file must be verified, but cannot be now.
 func (p *pass) startMove(cause reason, plannedMove *move) bool {
-	entry, class := plannedMove.Part, jobClass{reason: cause, isCold: plannedMove.Targets[0].Tier == model.Cold}
-	executor := p.findReadableNode(entry)
-	isKeptCopyDown := slices.ContainsFunc(plannedMove.Kept, func(location catalog.Location) bool {
-		node := p.placement.nodesByID[location.Node]
-		return node == nil || !node.Up
-	})
-	if executor == nil || isKeptCopyDown || !p.isAvailable(partKey{entry.ID, true}) || !p.hasCapacity(class) {
+	entry := plannedMove.Part
+	class := jobClass{reason: cause, usesBucket: plannedMove.usesBucket() || p.findReadableNode(entry) == nil}
+	if !p.isAvailable(partKey{entry.ID, true}) || !p.hasCapacity(class) || p.isBudgetExhausted(cause) {
 		return false
 	}
-	if (cause == reasonDrain || cause == reasonRebalance) && !p.consumeRebalanceBudget(entry.SizeBytes) {
+	executor := p.chooseExecutor(plannedMove)
+	if executor == nil || (plannedMove.removesCopies() && slices.ContainsFunc(plannedMove.Kept, p.isFileDown)) {
 		return false
+	}
+	if budget := p.getBudget(cause); budget != nil {
+		budget.consume(entry.SizeBytes)
 	}
 	for _, location := range entry.Locations {
 		p.placement.usedBytes[location.Node] -= entry.SizeBytes
@@ -289,7 +284,7 @@ func (p *pass) startMove(cause reason, plannedMove *move) bool {
 	store := p.store
 	p.startJob(&job{jobClass: class, inputs: []*catalog.Part{entry}, move: plannedMove, executor: executor.ID},
 		func(ctx context.Context) error {
-			ctx, request := admission.Start(ctx, plannedMove.getClass(cause), "")
+			ctx, request := admission.Start(ctx, class.getMovePriority(), "")
 			defer request.Finish()
 			if _, err := invokeNode[*move, struct{}](ctx, store, executor.ID, moveMethod, plannedMove); err != nil {
 				return err
@@ -300,13 +295,14 @@ func (p *pass) startMove(cause reason, plannedMove *move) bool {
 	return true
 }
 
-// consumeRebalanceBudget admits a move unless the rate limiter is in debt, so a part may exceed the limiter's burst.
-func (p *pass) consumeRebalanceBudget(sizeBytes int64) bool {
-	if p.rebalanceLimiter.TokensAt(p.startTime) <= 0 {
-		return false
+// getMovePriority keeps the moves that wait for the bucket apart from those between disks.
+func (c jobClass) getMovePriority() admission.Class {
+	switch {
+	case c.usesBucket:
+		return admission.ColdMove
+	case c.reason == reasonRepair:
+		return admission.Repair
+	default:
+		return admission.Merge
 	}
-	for burst := int64(p.rebalanceLimiter.Burst()); sizeBytes > 0; sizeBytes -= burst {
-		p.rebalanceLimiter.ReserveN(p.startTime, int(min(sizeBytes, burst)))
-	}
-	return true
 }

@@ -97,7 +97,7 @@ func (p *pass) selectRewritable(parts []*catalog.Part) []*catalog.Part {
 }
 
 func (p *pass) isReadable(entry *catalog.Part) bool {
-	return entry.GetTier() == model.Cold || p.findReadableNode(entry) != nil
+	return entry.HasObject() || p.findReadableNode(entry) != nil
 }
 
 // listExpiredParts keeps a batch index while a part can have its rows. Rows expire with the newest of their part, and
@@ -258,6 +258,6 @@ func (p *pass) mergeSmallParts(inputs []*catalog.Part) {
 func (p *pass) startRewrite(class jobClass, inputs []*catalog.Part) {
 	owner, policy := p.planner, p.policy
 	p.startJob(&job{jobClass: class, inputs: inputs}, func(ctx context.Context) error {
-		return owner.rewriteParts(ctx, class.reason, inputs, policy)
+		return owner.rewriteParts(ctx, class, inputs, policy)
 	})
 }

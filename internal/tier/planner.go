@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -35,17 +33,20 @@ const (
 	reasonEviction  reason = "eviction"
 	reasonDrain     reason = "drain"
 	reasonRebalance reason = "rebalance"
+	reasonUpload    reason = "upload" // Add the object of a hot or warm part.
+	reasonRefill    reason = "refill" // Add a file to a part that has an object.
 )
 
 var reasons = []reason{
 	reasonFlushed, reasonSmall, reasonRetention, reasonAge, reasonRepair, reasonEviction, reasonDrain, reasonRebalance,
+	reasonUpload, reasonRefill,
 }
 
 // jobClass groups the jobs that share a concurrency limit.
 type jobClass struct {
-	reason    reason
-	isCold    bool // It writes objects.
-	isOverdue bool // It merges a backlog of flushed parts.
+	reason     reason
+	usesBucket bool
+	isOverdue  bool // It merges a backlog of flushed parts.
 }
 
 // job is a rewrite or a move. A part is in at most one of each at a time.
@@ -89,7 +90,6 @@ func (f failure) countNodes(failedJob *job, err error) map[model.NodeID]int {
 // planner derives jobs from the catalog. Its state is only an optimization: a new planner starts without any.
 type planner struct {
 	*Mover
-	rebalanceLimiter *rate.Limiter
 	wakeups          chan struct{}
 	jobGroup         sync.WaitGroup
 	throttledTenants atomic.Pointer[[]string] // The last result of listThrottledTenants.
@@ -102,20 +102,24 @@ type planner struct {
 	failures     map[partKey]failure
 	compactions  map[*compaction]struct{}
 	lastError    error
+
+	rebalanceBudget, uploadBudget transferBudget
+	uploadFailure                 failure // Counts the consecutive failures of all uploads.
+	// downSince has the lease time at which this node has first seen each node down or lost.
+	downSince map[model.NodeID]time.Duration
 }
 
 func newPlanner(mover *Mover) *planner {
-	bytesPerSecond := mover.options.RebalanceBytesPerSecond
 	return &planner{
-		Mover:            mover,
-		rebalanceLimiter: rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond)),
-		wakeups:          make(chan struct{}, 1),
-		running:          map[partKey]*job{},
-		runningJobs:      map[jobClass]int{},
-		runningBytes:     map[jobClass]int64{},
-		workerLoads:      map[model.NodeID]workerLoad{},
-		failures:         map[partKey]failure{},
-		compactions:      map[*compaction]struct{}{},
+		Mover:        mover,
+		downSince:    map[model.NodeID]time.Duration{},
+		wakeups:      make(chan struct{}, 1),
+		running:      map[partKey]*job{},
+		runningJobs:  map[jobClass]int{},
+		runningBytes: map[jobClass]int64{},
+		workerLoads:  map[model.NodeID]workerLoad{},
+		failures:     map[partKey]failure{},
+		compactions:  map[*compaction]struct{}{},
 	}
 }
 
@@ -136,6 +140,7 @@ func (p *planner) run(ctx context.Context) {
 	var nextCompleteTime time.Time
 	for {
 		start := time.Now()
+		p.recordDownNodes()
 		if !p.isPlanner() {
 			p.store.metrics.backlogBytes.Reset()
 			p.throttledTenants.Store(nil)
@@ -292,6 +297,9 @@ func (p *planner) finishJob(finishedJob *job, sizeBytes int64, err error) {
 				countsByNode: p.failures[key].countNodes(finishedJob, err),
 			}
 		}
+	}
+	if finishedJob.reason == reasonUpload {
+		p.recordUploadLocked(err)
 	}
 	p.lastError = cmp.Or(err, p.lastError)
 	p.wakeUp()

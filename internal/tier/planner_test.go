@@ -123,7 +123,7 @@ func TestAwaitedPartStartsNoMergeWithOnlyNewerParts(t *testing.T) {
 	requireSuccess(t, planner.fetchTierAges(t.Context()))
 	for range 3 {
 		inputs := []*catalog.Part{c.flush(0, c.buildBlock("a", day, 10))}
-		requireSuccess(t, planner.rewriteParts(t.Context(), reasonFlushed, inputs, planner.getAgePolicy()))
+		requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed}, inputs, planner.getAgePolicy()))
 	}
 	parts := c.listLiveParts()
 	c.advanceTime(3 * time.Hour) // The window is idle, so its merge is due without the compaction too.

@@ -27,6 +27,8 @@ type agePolicy struct {
 	ShortestAge        time.Duration
 	TenantShortestAges map[string]time.Duration
 	LastTier           model.Tier // Warm without an object store.
+	// hasExtendedAges means that HotAge and WarmAge can exceed the cluster's, so that they justify no higher tier.
+	hasExtendedAges bool
 }
 
 // getTier returns the tier for the newest timestamp in times.
@@ -93,11 +95,12 @@ func (m *Mover) getAgePolicy() agePolicy {
 		LastTier:    model.Cold,
 		ShortestAge: min(shortestTierAge, retention.GetPeriod("")), TenantShortestAges: map[string]time.Duration{},
 	}
-	// Rows never return to a higher tier, so clocks that are ahead for a while must not move them.
+	// Rows return to a higher tier only slowly, so clocks that are ahead for a while must not move them.
 	jump := m.store.catalog.State().GetUnconfirmedClockJump(policy.NowNanos)
 	if !isKnown { // Nor must this node's ages, which can be shorter than the cluster's.
 		jump = math.MaxInt64
 	}
+	policy.hasExtendedAges = jump > 0
 	policy.HotAge += min(jump, math.MaxInt64-policy.HotAge)
 	policy.WarmAge += min(jump, math.MaxInt64-policy.WarmAge)
 	for tenant, period := range retention.Tenants {

@@ -98,7 +98,7 @@ func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reade
 // bucket refuses, or that has none, reads an object through other nodes.
 func (s *Store) ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
 	data, err := s.readFileDirectly(ctx, entry)
-	if err == nil || entry.GetTier() != model.Cold || (s.objects != nil && !model.HasCode(err, model.CodeMisconfigured)) {
+	if err == nil || !entry.HasObject() || (s.objects != nil && !model.HasCode(err, model.CodeMisconfigured)) {
 		return data, err
 	}
 	timeout := computeDiskTimeout(defaultDiskTimeout, entry.SizeBytes)
@@ -154,7 +154,11 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data 
 	}
 	current := p.getCurrentEntry()
 	_, isLocal := findLocation(current.Locations, p.store.nodeID)
-	if p.ranges != nil && !isLocal && (p.cachesRemoteFiles || current.GetTier() == model.Cold) {
+	tier := current.GetTier()
+	if !isLocal && p.store.catalog.State().IsReadFromObject(current) {
+		tier = model.Cold
+	}
+	if p.ranges != nil && !isLocal && (p.cachesRemoteFiles || tier == model.Cold) {
 		key := p.getCachedRange(offset, length)
 		data, err = p.ranges.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
 			data, err := p.fetchRange(ctx, current.Locations, key.offset, key.length)
@@ -167,7 +171,7 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data 
 		data, err = p.fetchRange(ctx, current.Locations, offset, length)
 	}
 	if statistics := GetReadStatistics(ctx); statistics != nil {
-		statistics.Bytes[current.GetTier()].Add(int64(len(data)))
+		statistics.Bytes[tier].Add(int64(len(data)))
 	}
 	return data, err
 }
@@ -268,13 +272,15 @@ func (p *partSource) readAnyCopy(
 	})
 }
 
-// getReadCost orders the copies: this node's zone, other zones, and last the nodes that are down.
+// getReadCost orders the copies: this node's zone, other zones, the object, and last the nodes that are down.
 func (p *partSource) getReadCost(location catalog.Location) int {
 	state := p.store.catalog.State()
 	holder, self := state.GetNode(location.Node), state.GetNode(p.store.nodeID)
 	switch {
-	case holder == nil || !holder.Up:
+	case location.IsObject():
 		return 2
+	case holder == nil || !holder.Up:
+		return 3
 	case self == nil || holder.Zone != self.Zone:
 		return 1
 	default:
@@ -310,7 +316,7 @@ func (p *partSource) ReportCorruption(ctx context.Context, offset, length int64)
 	p.store.queueObjectVerification(p.getCurrentEntry())
 	var group sync.WaitGroup
 	for _, location := range p.getCurrentEntry().Locations {
-		if location.Tier != model.Cold {
+		if holder := p.store.catalog.State().GetNode(location.Node); holder != nil && (holder.Up || p.store.isLocal(location)) {
 			group.Go(func() { _ = p.store.verifyCopy(ctx, p.entry, location) })
 		}
 	}

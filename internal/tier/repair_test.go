@@ -42,14 +42,14 @@ func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
 }
 
 func TestRepairAvoidsADiskThatRefusesCopies(t *testing.T) {
-	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm, zone: "first"})...)
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true, zone: "first"})...)
 	c.createRewrittenParts(5)
 	// The catalog prefers this node for its zone, but no write to it succeeds.
 	c.mustCommit(catalog.Command{RegisterNode: &catalog.Node{
 		Peer: rpctest.NewTransport(t, 4).Self(), Name: "failing", Zone: "second", Roles: hotAndWarm,
 		MaxVersion: model.MaxClusterVersion,
 	}})
-	lostNode := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+	lostNode := c.getNode(c.listLiveParts()[0].ListFiles()[0].Node)
 	lostNode.stop()
 	c.setLiveness(lostNode, false, true)
 	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(lostNode))
@@ -82,7 +82,7 @@ func TestBatchIndexGetsASecondZoneOnAHalfFullDisk(t *testing.T) {
 }
 
 func TestRunningNodeThatIsLostGetsNoCopyAndPlansNothing(t *testing.T) {
-	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
 	c.createRewrittenParts(5)
 	c.setLiveness(c.nodes[0], true, true)
 	if entry := c.flush(0, c.buildBlock("a", 0, 1)); !isAbsentFrom(c.nodes[0])(entry) || c.nodes[0].isPlanner() {

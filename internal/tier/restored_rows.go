@@ -55,5 +55,5 @@ func (r *RestoredRows) Find(ctx context.Context, rows *block.Block) (restoredRow
 
 // canBeRestored includes each manifest file, because one of this cluster can list restored parts.
 func canBeRestored(entry *catalog.Part) bool {
-	return entry.GetTier() == model.Cold && (entry.Level == catalog.FinalLevel || entry.Kind == catalog.Manifest)
+	return entry.HasObject() && (entry.Level == catalog.FinalLevel || entry.Kind == catalog.Manifest)
 }

@@ -47,9 +47,9 @@ func (s *Store) AdoptRetiredFiles(ctx context.Context, paths []string, observati
 	return failures
 }
 
-// lacksLocalCopy reports whether entry has room for another location, and has none on this node.
+// lacksLocalCopy reports whether entry needs another file, and has none on this node.
 func (s *Store) lacksLocalCopy(entry *catalog.Part) bool {
-	return len(entry.Locations) < copyCount && !slices.ContainsFunc(entry.Locations, s.isLocal)
+	return len(entry.ListFiles()) < copyCount && !slices.ContainsFunc(entry.Locations, s.isLocal)
 }
 
 func (s *Store) adoptFile(ctx context.Context, path string, entry *catalog.Part) error {

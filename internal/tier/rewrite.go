@@ -15,7 +15,7 @@ import (
 const maxParallelismSplit = 8
 
 // rewriteParts runs the merge tasks of inputs on several nodes, and commits all their outputs with one command.
-func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*catalog.Part, policy agePolicy) error {
+func (p *planner) rewriteParts(ctx context.Context, class jobClass, inputs []*catalog.Part, policy agePolicy) error {
 	// After an error, the merge itself shows whether the objects are readable.
 	parts, err := p.store.removeLostParts(ctx, inputs, catalog.ReservationLifetime)
 	if err == nil && len(parts) < len(inputs) {
@@ -38,7 +38,7 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 			})
 	})
 	for index, task := range tasks {
-		task.Horizon, task.CommitEpochs = plan.Horizon, plan.CommitEpochs
+		task.Horizon, task.CommitEpochs, task.DefersUploads = plan.Horizon, plan.CommitEpochs, class.isOverdue
 		group.Go(func() (err error) {
 			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)))
 			return err
@@ -61,9 +61,9 @@ func (p *planner) rewriteParts(ctx context.Context, cause reason, inputs []*cata
 		return err
 	}
 	for _, output := range outputs {
-		p.store.metrics.rewrittenBytes.WithLabelValues(string(cause)).Add(float64(output.SizeBytes))
+		p.store.metrics.rewrittenBytes.WithLabelValues(string(class.reason)).Add(float64(output.SizeBytes))
 		for _, segment := range output.Segments {
-			p.store.metrics.rewrittenRawBytes.WithLabelValues(string(cause)).Add(float64(segment.RawBytes))
+			p.store.metrics.rewrittenRawBytes.WithLabelValues(string(class.reason)).Add(float64(segment.RawBytes))
 		}
 	}
 	return nil

@@ -26,7 +26,7 @@ func TestRestartedNodeVerifiesTheFilesThatReconcileLeft(t *testing.T) {
 	options.StartVerificationTimeout, options.ScrubBytesPerSecond, options.ScrubInterval = time.Nanosecond, 1, time.Hour
 	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(20)
-	restartedNode := c.getNode(c.listLiveParts()[0].Locations[0].Node)
+	restartedNode := c.getNode(c.listLiveParts()[0].ListFiles()[0].Node)
 	restartedNode.stop()
 	damagedCopies := restartedNode.listLocalCopies()
 	for _, local := range damagedCopies {
@@ -133,7 +133,7 @@ func (c *testCluster) sumCounters(getCounter func(*metrics) prometheus.Counter) 
 }
 
 func (c *testCluster) getObjectPath(entry *catalog.Part) string {
-	key := GetObjectKey(entry.Locations[0].Copy)
+	key := GetObjectKey(getObjectID(entry))
 	return filepath.Join(c.objectDirectory, "epochstore", "live", "_"+url.PathEscape(key))
 }
 
@@ -225,7 +225,7 @@ func TestObjectThatFailsAReadIsReported(t *testing.T) {
 
 func TestCopiesThatCannotBeRestoredAreReported(t *testing.T) {
 	c := newTestCluster(t, MoverOptions{ScrubInterval: testPollInterval},
-		repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+		repeatNode(2, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
 	c.createRewrittenParts(1)
 	entry := c.listLiveParts()[0]
 	for _, node := range c.nodes {

@@ -82,7 +82,8 @@ func TestMergeWithoutTheTierAgesKeepsTheTier(t *testing.T) {
 	planner.peerAges.Clear()
 	for _, entry := range c.listLiveParts() {
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			return planner.planner.rewriteParts(t.Context(), reasonSmall, []*catalog.Part{entry}, planner.getAgePolicy())
+			return planner.planner.rewriteParts(t.Context(), jobClass{reason: reasonSmall}, []*catalog.Part{entry},
+				planner.getAgePolicy())
 		})
 	}
 	c.advanceTime(0)

@@ -13,8 +13,17 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// copyCount is the number of copies of a hot or warm part.
+// copyCount is the number of files that a part without an object needs.
 const copyCount = 2
+
+// getFileCountWithObject returns the number of files that a part keeps beside its object in a disk tier. A batch index
+// keeps two, so that ingest survives a node's failure during a bucket outage.
+func getFileCountWithObject(kind catalog.PartKind, tier model.Tier) int {
+	if tier == model.Warm && kind != catalog.BatchIndex {
+		return 1
+	}
+	return copyCount
+}
 
 // Catalog is the subset of *control.Client that this package uses. Commands return once they are applied to State.
 type Catalog interface {

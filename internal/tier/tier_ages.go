@@ -63,7 +63,7 @@ func (m *Mover) fetchTierAges(ctx context.Context) error {
 	return nil
 }
 
-// getClusterAges returns the longest ages of any node, because a move cannot be undone. isKnown is false until half of
+// getClusterAges returns the longest ages of any node, because a move is slow to undo. isKnown is false until half of
 // the other running nodes have answered.
 func (m *Mover) getClusterAges() (ages tierAges, isKnown bool) {
 	ages = m.getOwnAges()

@@ -50,7 +50,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A host stayed silent because of a gateway that had never carried it](spread-origins-of-several-gateways-stay-silent.md)
 - [Instances that stalled as others started counted as replaced](stall-during-scale-out.md)
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
-- [Unnoticed corruption and a lost machine lose rows (open)](undetected-corruption-and-lost-node.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 
 ## Limits
@@ -468,6 +467,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The web UI showed 0/s for a busy service](ui-long-ranges-omit-newest-step.md)
 - [The explorer read `<>` as `<`](ui-not-equal-operator.md)
 - [The web UI repeated rows after a cursor had expired](ui-pages-repeat-rows.md)
+- [Unnoticed corruption and a lost machine lose rows](undetected-corruption-and-lost-node.md)
 - [Copies from before `finalize-upgrade` overwrote the original's objects](unfinalized-copies-overwrite-objects.md)
 - [An export without a snapshot was aborted after 2 minutes](unpinned-export-aborts-after-two-minutes.md)
 - [Files that a restarted node had not verified were not reported](unverified-files-not-reported.md)

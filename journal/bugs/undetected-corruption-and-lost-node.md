@@ -1,6 +1,6 @@
-# Unnoticed corruption and a lost machine lose rows (open)
+# Unnoticed corruption and a lost machine lose rows
 
-Status: open
+Status: fixed
 
 **Found by** a model, in a review of the documents.
 
@@ -12,8 +12,11 @@ Status: open
 query now reads the damaged one, and the checksums of its ranges decide. Only reads of a corrupt range fail, with 503
 (`TestIntactRangesOfTheLastCopyStayReadable`).
 
-**Why the rest stays.** Bytes that one disk has overwritten, and whose only other copy is gone, exist nowhere. A faster scrub only shortens the
+**Why that was not enough.** Bytes that one disk has overwritten, and whose only other copy is gone, exist nowhere. A faster scrub only shortens the
 interval: no check finds corruption before it reads the bytes, and the node can be lost right after the damage. Parity within a file does not help
 if all of it is damaged. It takes a third copy, which is half as many disks again.
 
-**Test.** `TestUndetectedCorruptionAndALostNodeLoseNoPart`, expected to fail.
+**Fix.** The third copy is the object that write-through gives every merged part. Reads fall back to it, and the file is restored from it. A cluster
+without a bucket still has two copies, as has a flush of a shard with three voters until its merge.
+
+**Test.** `TestUndetectedCorruptionAndALostNodeLoseNoPart`.

@@ -209,7 +209,7 @@ func (f fanOut) hasOtherNode(node model.NodeID, excludedNodes []model.NodeID) bo
 
 func (f fanOut) isCold(u Unit) bool {
 	entry := u.FindEntry(f.options.Catalog.State())
-	return entry != nil && entry.GetTier() == model.Cold
+	return entry != nil && f.options.Catalog.State().IsReadFromObject(entry)
 }
 
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.

@@ -136,7 +136,7 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer mode
 		return chosenPeer, false
 	}
 	hasObject := slices.ContainsFunc(entry.Locations, IsCold)
-	isOnlyObject := entry.GetTier() == model.Cold
+	isReadFromObject := state.IsReadFromObject(entry)
 	hasProbedNode := slices.ContainsFunc(candidates, func(node candidate) bool { return node.hasAccess })
 	for _, node := range candidates {
 		hasCopy := slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
@@ -144,8 +144,8 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer mode
 		})
 		if hasCopy || hasObject {
 			canReachBucket := node.hasAccess || (!hasProbedNode && !node.hasOutage)
-			// If disks have copies too, only those are preferred.
-			consider(node, uint64(u.Part), hasCopy || (isOnlyObject && canReachBucket))
+			// If running nodes have copies too, only those are preferred.
+			consider(node, uint64(u.Part), hasCopy || (isReadFromObject && canReachBucket))
 		}
 	}
 	return chosenPeer, exists

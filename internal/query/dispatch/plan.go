@@ -72,7 +72,7 @@ func (d *Dispatcher) PlanLayout(
 			unit.LastEpoch = epoch.Number
 		}
 		// Any cold part can move to a manifest file while the query runs.
-		if slices.ContainsFunc(plannedPart.Locations, IsCold) || state.GetPart(plannedPart.ID) == nil {
+		if plannedPart.GetTier() == model.Cold || state.GetPart(plannedPart.ID) == nil {
 			unit.Archived = plannedPart.Part
 		}
 		units = append(units, unit)
