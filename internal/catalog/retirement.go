@@ -13,7 +13,8 @@ type Observations struct {
 	CatalogVoters   []model.NodeID `cbor:"1,keyasint,omitempty"` // Empty if unknown.
 	CatalogLearners []model.NodeID `cbor:"2,keyasint,omitempty"`
 	// Failures has the reason of each node that sends heartbeats, but whose replicas and copies must not count.
-	Failures map[model.NodeID]string `cbor:"3,keyasint,omitempty"`
+	Failures          map[model.NodeID]string `cbor:"3,keyasint,omitempty"`
+	CatalogVoterCount int                     `cbor:"4,keyasint,omitempty"` // See GetCatalogVoterCount.
 	// DamagedCopies have failed their verification, as far as this node has been told by their holders.
 	DamagedCopies map[model.CopyID]bool `cbor:"-"`
 }
@@ -187,16 +188,17 @@ func (s *State) DescribePendingRepair(roles Roles, observations Observations) st
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	// A leader of release 0.3.0 adds the new voter before it removes the retired one, which still counts for a quorum.
-	needsRepair := func(voters []model.NodeID) bool {
-		return countNodes(voters, s.isMember) < max(len(voters), ReplicaCount)
+	needsRepair := func(voters []model.NodeID, voterCount int) bool {
+		return countNodes(voters, s.isMember) < max(len(voters), voterCount)
 	}
 	// The voters are unknown to a node without a replica whose leader runs release 0.3.0.
-	if voters := observations.CatalogVoters; roles&RoleCatalog != 0 && needsRepair(voters) &&
-		(len(voters) > 0 || s.countCatalogCandidates() <= ReplicaCount) {
+	if voters := observations.CatalogVoters; roles&RoleCatalog != 0 &&
+		needsRepair(voters, observations.GetCatalogVoterCount()) &&
+		(len(voters) > 0 || s.countCatalogCandidates() <= MinVoterCount) {
 		return "the catalog lacks a voter"
 	}
 	for _, shard := range s.shards {
-		if roles&RoleHot != 0 && needsRepair(shard.Voters) {
+		if roles&RoleHot != 0 && needsRepair(shard.Voters, shard.GetVoterCount()) {
 			return fmt.Sprintf("shard=%d lacks a voter", shard.ID)
 		}
 	}

@@ -54,11 +54,12 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 		}
 	}
 	for _, shard := range shards {
-		if countNodes(shard.Voters, isSound) < ReplicaCount {
+		if countNodes(shard.Voters, isSound) < shard.GetVoterCount() {
 			statistics.UnderReplicated++
 		}
 	}
-	if voters := observations.CatalogVoters; len(voters) > 0 && countNodes(voters, isSound) < ReplicaCount {
+	if voters := observations.CatalogVoters; len(voters) > 0 &&
+		countNodes(voters, isSound) < observations.GetCatalogVoterCount() {
 		statistics.UnderReplicated++
 	}
 	return statistics

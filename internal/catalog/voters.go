@@ -1,10 +1,16 @@
 package catalog
 
-// ReplicaCount is the number of voters of each Raft group.
-const ReplicaCount = 3
+// A Raft group has MaxVoterCount voters if the cluster can hold them, and otherwise MinVoterCount.
+const (
+	MinVoterCount = 3
+	MaxVoterCount = 5
+)
+
+// GetCatalogVoterCount returns the number of voters that the catalog should have.
+func (o Observations) GetCatalogVoterCount() int { return max(o.CatalogVoterCount, MinVoterCount) }
 
 // GetVoterCount returns the number of voters that the shard should have.
-func (s *Shard) GetVoterCount() int { return max(len(s.DesiredNodes), ReplicaCount) }
+func (s *Shard) GetVoterCount() int { return max(len(s.DesiredNodes), MinVoterCount) }
 
 // GetQuorumSize returns the number of machines that have a batch of the shard when it is acknowledged.
 func (s *Shard) GetQuorumSize() int { return s.GetVoterCount()/2 + 1 }
@@ -18,7 +24,7 @@ func (s *State) GetQuorumSize() int {
 }
 
 func (c *contents) getQuorumSize() int {
-	size := ReplicaCount/2 + 1
+	size := MinVoterCount/2 + 1
 	for _, shard := range c.shards {
 		size = max(size, shard.GetQuorumSize())
 	}

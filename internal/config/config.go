@@ -66,10 +66,13 @@ type Node struct {
 	DiskCapacityBytes ByteCount `yaml:"disk_capacity_bytes"`
 }
 
-// Cluster holds the timing of flushes and repairs.
+// Cluster configures replication, flushes and repairs.
 type Cluster struct {
 	FlushInterval    time.Duration `yaml:"flush_interval"`
 	ReplacementDelay time.Duration `yaml:"replacement_delay"`
+	// ShardVoters is 5 or 3. Three need less CPU and network, but two lost machines can then lose acknowledged batches.
+	// See journal/five-voters.md.
+	ShardVoters int `yaml:"shard_voters"`
 }
 
 // Security configures API keys and TLS.
@@ -101,7 +104,7 @@ func Default() Config {
 			Hot: 6 * time.Hour, Warm: 14 * model.Day, Retention: 396 * model.Day, RetentionGrace: model.Week,
 		},
 		Snapshots:      Snapshots{Lease: 2 * time.Hour},
-		Cluster:        Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second},
+		Cluster:        Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second, ShardVoters: 5},
 		ObjectStoreSim: objsim.DefaultFaults,
 	}
 }

@@ -34,6 +34,8 @@ func (c *Config) validate() error {
 	require(c.Snapshots.Lease >= time.Second, "snapshots.lease=%s must be at least 1s", c.Snapshots.Lease)
 	require(c.Cluster.FlushInterval > 0, "cluster.flush_interval=%s must be positive", c.Cluster.FlushInterval)
 	require(c.Cluster.ReplacementDelay > 0, "cluster.replacement_delay=%s must be positive", c.Cluster.ReplacementDelay)
+	require(c.Cluster.ShardVoters == 3 || c.Cluster.ShardVoters == 5, "cluster.shard_voters=%d must be 3 or 5",
+		c.Cluster.ShardVoters)
 	for _, name := range slices.Sorted(maps.Keys(c.Tenants)) {
 		tenant := c.Tenants[name]
 		problems = append(problems, auth.ValidateTenant(name))

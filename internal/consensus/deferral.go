@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	// stallCheckInterval is half the latency that a stalled first follower can add to a commit.
+	// stallCheckInterval is half the latency that a stalled prompt follower can add to a commit.
 	stallCheckInterval = 5 * time.Millisecond
 	maxDeferredBytes   = 512 << 10
 	// undeferredGroup is the catalog's group, whose followers serve the change feed and must not lag.
@@ -17,9 +18,10 @@ const (
 
 // deferral is the appends that a leader holds back from one follower. To Raft, that is network delay.
 //
-// A commit needs one of two followers. The leader sends entries at once to the one that last acknowledged first. The
-// other gets them as one append per tick, or sooner if the first one stalls. An append without entries only announces
-// the commit index, so it waits for the next append or tick. journal/replication-cost.md has the measurements.
+// A commit needs half of the followers. The leader sends entries at once to the prompt followers: the half that last
+// acknowledged first. The others get them as one append per tick, or sooner if a prompt one stalls. An append without
+// entries only announces the commit index, so it waits for the next append or tick. journal/replication-cost.md has the
+// measurements.
 type deferral struct {
 	message   *pb.Message // Consecutive appends, merged. Nil if there is none.
 	sizeBytes int
@@ -55,7 +57,7 @@ func (r *replica) sendAppend(message *pb.Message) {
 	case r.group.id == undeferredGroup || deferralState.matchIndex == 0:
 		r.sendDeferred(deferralState)
 	case deferralState.sizeBytes == 0:
-	case message.GetTo() == r.firstFollower || len(r.membership.Members) != 3 ||
+	case slices.Contains(r.promptFollowers, message.GetTo()) || r.promptFollowers == nil ||
 		deferralState.sizeBytes > maxDeferredBytes:
 		r.sendDeferred(deferralState)
 	case len(message.GetEntries()) > 0:
@@ -83,7 +85,7 @@ func (h *Host) scheduleStallCheck() {
 	}
 }
 
-// checkStalledFollowers sends the deferred entries that the first follower has not acknowledged since the previous
+// checkStalledFollowers sends the deferred entries that a prompt follower has not acknowledged since the previous
 // check.
 func (h *Host) checkStalledFollowers() {
 	h.isStallCheckScheduled = false
@@ -91,7 +93,7 @@ func (h *Host) checkStalledFollowers() {
 		if r.leaderTerm == 0 {
 			continue
 		}
-		acknowledgedIndex := r.getFirstFollowerMatch()
+		_, acknowledgedIndex := r.findSlowestPromptFollower()
 		for _, remote := range r.remotes {
 			switch deferralState := &remote.deferral; {
 			case deferralState.sizeBytes == 0 || getLastAppendedIndex(deferralState.message) <= acknowledgedIndex:
@@ -105,14 +107,31 @@ func (h *Host) checkStalledFollowers() {
 	}
 }
 
-func (r *replica) getFirstFollowerMatch() uint64 {
-	if first := r.remotes[r.firstFollower]; first != nil {
-		return first.deferral.matchIndex
+// resetPromptFollowers defers nothing while the group has a learner, which must catch up and counts for no commit.
+func (r *replica) resetPromptFollowers() {
+	r.promptFollowers = nil
+	if len(r.membership.listReplicaIDs(true)) == 0 {
+		r.promptFollowers = make([]uint64, len(r.membership.Members)/2)
 	}
-	return 0
 }
 
-// recordAppendResponse makes a follower the first one when it acknowledges more than the current one.
+// findSlowestPromptFollower returns an index of promptFollowers and that follower's matchIndex, which is
+// math.MaxUint64 if there is none.
+func (r *replica) findSlowestPromptFollower() (slowestIndex int, slowestMatch uint64) {
+	slowestMatch = math.MaxUint64
+	for index, replicaID := range r.promptFollowers {
+		var matchIndex uint64
+		if remote := r.remotes[replicaID]; remote != nil {
+			matchIndex = remote.deferral.matchIndex
+		}
+		if matchIndex < slowestMatch {
+			slowestIndex, slowestMatch = index, matchIndex
+		}
+	}
+	return slowestIndex, slowestMatch
+}
+
+// recordAppendResponse lets a follower replace a prompt one that has acknowledged less.
 func (r *replica) recordAppendResponse(message *pb.Message) {
 	deferralState := &r.remotes[message.GetFrom()].deferral
 	deferralState.matchIndex = 0
@@ -120,8 +139,9 @@ func (r *replica) recordAppendResponse(message *pb.Message) {
 		return
 	}
 	deferralState.matchIndex = message.GetIndex()
-	if r.getFirstFollowerMatch() < deferralState.matchIndex {
-		r.firstFollower = message.GetFrom()
+	if index, matchIndex := r.findSlowestPromptFollower(); matchIndex < deferralState.matchIndex &&
+		!slices.Contains(r.promptFollowers, message.GetFrom()) {
+		r.promptFollowers[index] = message.GetFrom()
 		if deferralState.sizeBytes > 0 {
 			r.sendDeferred(deferralState)
 		}

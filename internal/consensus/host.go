@@ -7,7 +7,7 @@
 //   - An entry is applied only when it is committed and durable on this node.
 //   - A vote or an append is acknowledged only when it is durable.
 //   - A restarted replica acknowledges nothing until it has a report from every quorum, or proof that it has
-//     forgotten nothing (rejoin.go).
+//     forgotten nothing (rejoin.go, suspension.go).
 //   - A node whose log is behind what a peer has seen stops with ErrStaleDisk (rollback_detection.go).
 package consensus
 
@@ -150,6 +150,7 @@ func (h *Host) Start() {
 	rpc.Register(transport, methodPoll, h.handlePoll)
 	rpc.Register(transport, methodCompare, h.handleCompare)
 	rpc.Register(transport, methodEntry, h.handleEntry)
+	rpc.Register(transport, methodSuspend, h.handleSuspend)
 	h.goroutines.Go(h.runLoop)
 	h.goroutines.Go(h.runPollers)
 	for _, group := range groups {

@@ -33,6 +33,25 @@ func callOnLoop[Result any](ctx context.Context, h *Host, task func() Result) (r
 	return result, err
 }
 
+// callDurably runs task on the loop, and returns once the records so far are durable, or the disk counts as stalled.
+func (h *Host) callDurably(ctx context.Context, task func()) error {
+	ctx, cancel := context.WithTimeout(ctx, diskStallTicks*h.getTickInterval())
+	defer cancel()
+	durable := make(chan struct{})
+	h.inbox.post(func() {
+		task()
+		h.runWhenDurable(func() { close(durable) })
+	})
+	select {
+	case <-durable:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-h.ctx.Done():
+		return context.Cause(h.ctx)
+	}
+}
+
 // pendingWrite is what must wait until the log is durable through position.
 type pendingWrite struct {
 	position  wal.Position
@@ -60,7 +79,8 @@ type loopState struct {
 	isCopyingForward bool
 	isShuttingDown   bool
 
-	firstWitnessedBoot uint64 // The minimum of pollResponse.FirstWitnessedBoot over all peers.
+	firstWitnessedBoot   uint64                        // The minimum of pollResponse.FirstWitnessedBoot over all peers.
+	witnessedSuspensions map[replicaKey]suspendRequest // The newest of each replica of a peer.
 
 	stallTimer            *time.Timer
 	isStallCheckScheduled bool
@@ -72,6 +92,7 @@ func newLoopState() loopState {
 		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{},
 		stallTimer:     time.NewTimer(stallCheckInterval),
 		schedulerProbe: &schedulerProbe{}, firstWitnessedBoot: math.MaxUint64,
+		witnessedSuspensions: map[replicaKey]suspendRequest{},
 	}
 }
 

@@ -109,6 +109,7 @@ func containsNode(peers []model.Peer, id model.NodeID) bool {
 
 func (r *replica) setMembership(newMembership membership) {
 	r.membership = newMembership
+	r.resetPromptFollowers()
 	for _, member := range newMembership.Members {
 		if remote := r.getRemote(member.ReplicaID); remote.peer.ID == 0 {
 			remote.peer = member.Peer

@@ -23,10 +23,14 @@ type acknowledgement struct {
 	data  string
 }
 
-func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) {
+func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) { runRandomFaults(t, 5, 3) }
+
+func TestRandomFaultsOfFiveVotersLoseNoAcknowledgedEntry(t *testing.T) { runRandomFaults(t, 7, 5) }
+
+func runRandomFaults(t *testing.T, nodeCount, voterCount int) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			c := startCluster(t, 5)
+			c := startCluster(t, nodeCount)
 			groups := []GroupID{testGroup, testGroup + 1, testGroup + 2}
 			c.createGroup(groups[1], c.nodes[1:4]...)
 			c.createGroup(groups[2], c.nodes[2:5]...)
@@ -47,7 +51,7 @@ func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) {
 			}
 			random := rand.New(rand.NewPCG(seed, 0))
 			for range 20 {
-				injectRandomFault(c, random, groups)
+				injectRandomFault(c, random, groups, voterCount)
 			}
 			stopWriters()
 			writers.Wait()
@@ -75,14 +79,18 @@ func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) {
 }
 
 // injectRandomFault compacts and reconfigures the groups during one fault, and then ends the fault.
-func injectRandomFault(c *testCluster, random *rand.Rand, groups []GroupID) {
+func injectRandomFault(c *testCluster, random *rand.Rand, groups []GroupID, voterCount int) {
 	order := random.Perm(len(c.nodes))
 	node := c.nodes[order[0]]
 	runUnderFault := func() {
 		for _, group := range groups {
 			voters := random.Perm(len(c.nodes))
 			if _, leader := c.findLeader(group); leader != nil {
-				leader.Reconfigure(listPeers(c.nodes[voters[0]], c.nodes[voters[1]], c.nodes[voters[2]]))
+				var desiredVoters []*testNode
+				for _, index := range voters[:voterCount] {
+					desiredVoters = append(desiredVoters, c.nodes[index])
+				}
+				leader.Reconfigure(listPeers(desiredVoters...))
 			}
 			if machine := c.nodes[voters[3]].getMachine(group); machine != nil {
 				machine.compact()

@@ -36,6 +36,7 @@ type replicaState struct {
 	IsRemoved bool
 	// RejoinedBoot is the number of the last boot in which the replica completed its rejoin, or zero.
 	RejoinedBoot uint64
+	Suspension   *suspension `cbor:",omitempty"`
 }
 
 type entryRecord struct {

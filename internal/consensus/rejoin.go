@@ -1,21 +1,16 @@
 package consensus
 
 import (
-	"context"
-	"errors"
 	"math"
 	"slices"
-	"syscall"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
-	methodQuery = "consensus.query"
 	// rejoinQueryTicks is the retry interval of a restarted replica's queries.
 	rejoinQueryTicks = 4
 	// syntheticReplicaID is the sender of the messages that this file steps. No replica has it.
@@ -28,29 +23,11 @@ const (
 // maxEntryID is behind no entry.
 var maxEntryID = entryID{Term: math.MaxUint64}
 
-type queryRequest struct {
-	From  model.Peer
-	Stamp stamp
-	Group GroupID
-}
-
-// report is the state of a replica. It is zero if the node never had a replica of the group.
-type report struct {
-	Term             uint64
-	LastEntry        entryID
-	Membership       membership // Committed.
-	LatestMembership membership
-	// IsCallerLost means that the group may have continued without entries that only the caller has.
-	IsCallerLost bool `cbor:",omitempty"`
-
-	isOfLostDisk bool // The report is empty for that reason.
-}
-
 // rejoin protects a group from a replica whose disk was rolled back unnoticed. Such a replica may have forgotten a vote
 // or an acknowledged entry, which the other members of that quorum have. So it collects the reports of enough voters to
 // include one of every quorum, adopts the highest term as already voted, and supports no candidate that may lack a
-// committed entry. No timeout replaces a report: only isProvenIntact does, or the loss of the voter's disk,
-// which is then the one tolerated disk fault.
+// committed entry. No timeout replaces a report: only isProvenIntact or a suspension does, or the loss of the
+// disks of all other members of that quorum.
 type rejoin struct {
 	isWaiting        bool // The replica neither sends nor steps messages.
 	highestTerm      uint64
@@ -59,6 +36,9 @@ type rejoin struct {
 	isQueryInFlight  map[model.NodeID]bool
 	isUnreachable    map[model.NodeID]bool
 	reports          map[model.NodeID]report // Nil once the replica has everything that it may have forgotten.
+	suspendedVoters  []model.Peer            // See confirmSuspension.
+	startTick        int
+	fenceTerm        uint64 // See fenceMissingVoters.
 }
 
 func (r *replica) startRejoin() {
@@ -69,7 +49,7 @@ func (r *replica) startRejoin() {
 	}
 	// A new replica waits too, because an old disk may have forgotten that it existed.
 	r.rejoin.isWaiting, r.rejoin.reports = true, map[model.NodeID]report{}
-	r.rejoin.votersOnDisk = r.listKnownVoters()
+	r.rejoin.votersOnDisk, r.rejoin.startTick = r.listKnownVoters(), r.host.tickCount
 	r.advanceRejoin()
 	r.publishRejoinStatus()
 }
@@ -166,21 +146,24 @@ func (s *rejoin) mayBeAhead(node model.NodeID, lastEntry entryID) bool {
 	return !exists || lastEntry.isBehind(peerReport.LastEntry)
 }
 
-// mayHaveCommittedAfter reports whether this replica and the voters that may be ahead of lastEntry form a quorum.
+// mayHaveCommittedAfter reports whether this replica can have formed a quorum for an entry after lastEntry that only
+// other voters still have. The quorum can include lost disks, if it also has a voter that may be ahead of lastEntry.
 func (r *replica) mayHaveCommittedAfter(lastEntry entryID) bool {
-	if r.rejoin.reports == nil {
-		return false
-	}
-	self := r.host.options.Transport.Self().ID
-	return slices.ContainsFunc(r.listPossibleMemberships(), func(possible membership) bool {
-		voters, aheadCount := possible.listPeers(false), 0
+	state, self := &r.rejoin, r.host.options.Transport.Self().ID
+	return state.reports != nil && slices.ContainsFunc(r.listPossibleMemberships(), func(possible membership) bool {
+		var aheadVoters []model.Peer
+		voters, forgetfulCount := possible.listPeers(false), 0
 		for _, voter := range voters {
-			if voter.ID == self || r.rejoin.mayBeAhead(voter.ID, lastEntry) {
-				aheadCount++
+			if voter.ID == self || state.reports[voter.ID].isOfLostDisk {
+				forgetfulCount++
+			} else if state.mayBeAhead(voter.ID, lastEntry) {
+				aheadVoters = append(aheadVoters, voter)
 			}
 		}
-		isSoleVoter := len(voters) == 1 && voters[0].ID == self
-		return aheadCount > len(voters)/2 && !isSoleVoter
+		if !containsNode(voters, self) {
+			forgetfulCount = 0
+		}
+		return forgetfulCount+len(aheadVoters) > len(voters)/2 && !containsAllNodes(state.suspendedVoters, aheadVoters)
 	})
 }
 
@@ -224,6 +207,10 @@ func (r *replica) endWaitIfPossible() {
 	if !r.rejoin.isWaiting || !r.knowsCurrentVoters() || r.mayHaveCommittedAfter(maxEntryID) {
 		return
 	}
+	if missingVoters := r.listMissingVoters(); len(missingVoters) > 0 && r.rejoin.fenceTerm == 0 {
+		r.fenceMissingVoters(missingVoters)
+		return
+	}
 	r.rejoin.isWaiting = false
 	r.scheduleEarlyCampaign()
 	// Raft grants this request unless it has already voted in the term. Either way it cannot vote in it again.
@@ -235,68 +222,33 @@ func (r *replica) endWaitIfPossible() {
 	}
 }
 
-func (r *replica) sendQueries() {
-	h := r.host
-	for _, peer := range r.listOtherVoters() {
-		if r.rejoin.isQueryInFlight[peer.ID] {
-			continue
+// listMissingVoters returns the voters without a report that can hold a forgotten vote or acknowledgement of this
+// replica.
+func (r *replica) listMissingVoters() (missingVoters []model.Peer) {
+	self := r.host.options.Transport.Self().ID
+	for _, possible := range r.listPossibleMemberships() {
+		if voters := possible.listPeers(false); containsNode(voters, self) {
+			missingVoters = append(missingVoters, slices.DeleteFunc(voters, func(voter model.Peer) bool {
+				_, hasReport := r.rejoin.reports[voter.ID]
+				return hasReport || voter.ID == self || containsNode(r.rejoin.suspendedVoters, voter.ID)
+			})...)
 		}
-		r.rejoin.isQueryInFlight[peer.ID] = true
-		h.goroutines.Go(func() {
-			peerReport, err := h.fetchReport(peer, r.group.id)
-			h.inbox.post(func() { r.receiveReport(peer.ID, peerReport, err) })
-		})
 	}
+	return missingVoters
 }
 
-// fetchReport returns the report of peer, or an empty one if its disk is lost.
-func (h *Host) fetchReport(peer model.Peer, group GroupID) (report, error) {
-	request := queryRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp(), Group: group}
-	peerReport, err := rpc.Invoke[queryRequest, report](
-		h.ctx, h.options.Transport, h.resolvePeer(peer), rpc.Control, methodQuery, request)
-	if err == nil {
-		return peerReport, nil
+// fenceMissingVoters collects the reports again, in a term beyond those of missingVoters. One of them can be a leader or
+// a candidate that has a forgotten response of this replica, and completes its quorum with a voter that has already
+// reported. The new term costs an election, so isProvenIntact first gets electionTicks to make it unnecessary.
+func (r *replica) fenceMissingVoters(missingVoters []model.Peer) {
+	state := &r.rejoin
+	if r.host.tickCount-state.startTick < electionTicks ||
+		slices.ContainsFunc(missingVoters, func(voter model.Peer) bool { return !state.isUnreachable[voter.ID] }) {
+		return
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
-		h.inbox.post(func() { delete(h.peerTimings, peer.ID) }) // The process is gone, not slow.
-	}
-	if h.isNodeLost(peer.ID) {
-		return report{isOfLostDisk: true}, nil
-	}
-	return report{}, err
-}
-
-func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, error) {
-	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
-		return report{}, err
-	}
-	if err := h.persistPeerBoot(ctx, request.From.ID, request.Stamp); err != nil {
-		return report{}, err
-	}
-	return callOnLoop(ctx, h, func() report {
-		// The caller may have just started, and can now respond to methodQuery too.
-		replica := h.replicas[request.Group]
-		if replica != nil && replica.rejoin.mayBeAhead(request.From.ID, maxEntryID) {
-			replica.advanceRejoin()
-		}
-		localReport := h.createReport(request.Group)
-		localReport.IsCallerLost = h.isNodeLost(request.From.ID)
-		return localReport
-	})
-}
-
-func (h *Host) createReport(group GroupID) report {
-	if replica := h.replicas[group]; replica != nil {
-		replica.processReady()
-	}
-	store := h.stores[group]
-	if store == nil {
-		return report{}
-	}
-	return report{
-		Term: store.state.Term, LastEntry: store.getLastEntryID(),
-		Membership: store.getMembership(store.state.Commit), LatestMembership: store.getLatestMembership(),
-	}
+	state.fenceTerm = max(state.highestTerm, r.store.state.Term) + lostVoterTermGap
+	clear(state.reports)
+	r.sendQueries()
 }
 
 func (r *replica) receiveReport(from model.NodeID, peerReport report, err error) {
@@ -327,6 +279,7 @@ func (r *replica) receiveReport(from model.NodeID, peerReport report, err error)
 			peerReport.LastEntry = earlier.LastEntry
 		}
 		state.reports[from], state.highestTerm = peerReport, max(state.highestTerm, peerReport.Term)
+		r.confirmSuspension()
 	}
 	if state.isWaiting {
 		r.endWaitIfPossible()
@@ -343,12 +296,16 @@ func (r *replica) commitReportedMembership() {
 	reportedMembership, status := r.rejoin.newestMembership, r.node.BasicStatus()
 	if term, _ := r.store.Term(reportedMembership.Index); !r.isStopped && term == reportedMembership.Term &&
 		reportedMembership.Index > status.GetCommit() && status.Lead == raft.None {
-		r.step(&pb.Message{
-			Type: pb.MsgHeartbeat.Enum(), From: new(uint64(syntheticReplicaID)),
-			Term: status.Term, Commit: &reportedMembership.Index,
-		})
-		_ = r.node.ForgetLeader() // It cannot fail.
+		r.stepSyntheticHeartbeat(status.GetTerm(), reportedMembership.Index)
 	}
+}
+
+// stepSyntheticHeartbeat makes the replica a follower without a leader in term.
+func (r *replica) stepSyntheticHeartbeat(term, commitIndex uint64) {
+	r.step(&pb.Message{
+		Type: pb.MsgHeartbeat.Enum(), From: new(uint64(syntheticReplicaID)), Term: &term, Commit: &commitIndex,
+	})
+	_ = r.node.ForgetLeader() // It cannot fail.
 }
 
 // admitDuringRejoin reports whether Raft may step a message.

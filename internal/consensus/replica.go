@@ -38,6 +38,10 @@ type replica struct {
 	remotes    map[uint64]*remoteReplica
 	rejoin     rejoin
 
+	// promptFollowers has a replica ID, or zero, for each follower that a commit needs. See deferral.
+	promptFollowers []uint64
+	suspensionPhase suspensionPhase
+
 	isDirty          bool
 	isStopped        bool
 	timer            electionTimer
@@ -49,7 +53,6 @@ type replica struct {
 	// One for each entry of leaderTerm with user data that is not yet given to the applier.
 	proposals         []*Proposal
 	desiredVoters     []model.Peer
-	firstFollower     uint64 // See deferral.
 	transferStartTick int
 	progress          commitProgress
 	recentCommits     [2]uint64 // The commit index at the last two samples, older first.
@@ -111,6 +114,9 @@ func (r *replica) getRemote(replicaID uint64) *remoteReplica {
 }
 
 func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
+	if r.isSuspended(from.ID) {
+		return
+	}
 	h := r.host
 	remote := r.getRemote(message.GetFrom())
 	remote.peer, remote.lastContactTick = from, h.tickCount+1
@@ -155,6 +161,9 @@ func (r *replica) canCampaign() bool {
 func (r *replica) tick() {
 	r.tickRejoin()
 	if r.isStopped {
+		return
+	}
+	if r.tickSuspension(); r.isStopped {
 		return
 	}
 	if r.leaderTerm == 0 {
@@ -246,7 +255,8 @@ func (r *replica) endLeadership() {
 	group.leaderTerm, group.queuedProposals, group.status.IsLeader, group.status.CaughtUp = 0, nil, false, nil
 	group.mutex.Unlock()
 	group.applier.queueLeadershipEnd(r.leaderTerm, proposals, err)
-	r.leaderTerm, r.proposals, r.desiredVoters, r.firstFollower = 0, nil, nil, 0
+	r.leaderTerm, r.proposals, r.desiredVoters = 0, nil, nil
+	clear(r.promptFollowers)
 	for _, remote := range r.remotes {
 		remote.deferral = deferral{}
 	}

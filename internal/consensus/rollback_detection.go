@@ -194,24 +194,11 @@ func (h *Host) persistPeerBoot(ctx context.Context, node model.NodeID, receivedS
 		return model.Errorf(model.CodeUnavailable, "boot_number=%d of node=%s is not durable on both nodes",
 			receivedStamp.BootNumber, node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, diskStallTicks*h.getTickInterval())
-	defer cancel()
-	durable := make(chan struct{})
-	h.inbox.post(func() {
-		h.saveHostRecord()
-		h.runWhenDurable(func() {
-			h.witness.durableBootIDs.Store(node, receivedStamp.BootID)
-			close(durable)
-		})
-	})
-	select {
-	case <-durable:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-h.ctx.Done():
-		return context.Cause(h.ctx)
+	err := h.callDurably(ctx, h.saveHostRecord)
+	if err == nil {
+		h.witness.durableBootIDs.Store(node, receivedStamp.BootID)
 	}
+	return err
 }
 
 // handleVerify ignores the stamp of a retired witness. The groups have continued without that node and can depend on

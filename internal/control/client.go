@@ -53,6 +53,7 @@ type Options struct {
 	ExpandManifests  func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error
 	Lease            time.Duration // Default 2 h.
 	ReplacementDelay time.Duration // Silence after which a node's replicas and copies are replaced. Default 30 s.
+	MaxShardVoters   int           // Applies while this node leads the catalog. Default catalog.MaxVoterCount.
 	Logger           *slog.Logger
 }
 
@@ -92,6 +93,7 @@ func NewClient(options Options) *Client {
 	options.Node.Peer, options.Node.MaxVersion = options.Transport.Self(), model.MaxClusterVersion
 	options.Lease = cmp.Or(options.Lease, 2*time.Hour)
 	options.ReplacementDelay = cmp.Or(options.ReplacementDelay, 30*time.Second)
+	options.MaxShardVoters = cmp.Or(options.MaxShardVoters, catalog.MaxVoterCount)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	client := &Client{options: options, state: catalog.NewState(), duplicateTimeout: defaultDuplicateTimeout}
 	client.addresses.entries = map[model.NodeID]announcement{}

@@ -73,7 +73,7 @@ func startNodes(t *testing.T, configure func(index int, client *Client)) (nodes 
 	var seeds []string
 	network := rpctest.NewNetwork()
 	t.Cleanup(network.Close)
-	for index := range catalog.ReplicaCount {
+	for index := range catalog.MinVoterCount {
 		transport, logger := newProxiedTransport(t, network, model.NodeID(index+1)), slog.New(slog.DiscardHandler)
 		isDiskFull := new(atomic.Bool)
 		client := NewClient(Options{

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// rebalanceMoveLimit is the number of healthy shard replicas that move at a time.
-	rebalanceMoveLimit = 2
 	// diskReportDivisor suppresses changes of disk usage below 1/200 of the capacity.
 	diskReportDivisor = 200
 )
@@ -29,7 +27,9 @@ type leader struct {
 	electedAt time.Time
 	sealedAt  time.Time
 	// catalogMembers is the membership toward which the catalog's own group is being reconfigured.
-	catalogMembers []model.NodeID
+	catalogMembers    []model.NodeID
+	catalogVoterCount atomic.Int64 // The length that catalogMembers should have.
+	zones             placement.ZoneMonitor
 
 	// barrierSlot is held while a barrier commits. It guards confirmedBarrier, the number of the last that did.
 	barrierSlot      *semaphore.Weighted
@@ -81,11 +81,7 @@ func (l *leader) run(ctx context.Context) {
 		}
 		l.sealEpoch(ctx)
 		l.updateRetention(ctx)
-		nodes := l.replica.state.ListNodes()
-		catalogVoterCount := l.placeCatalog(nodes)
-		if catalogVoterCount >= catalog.ReplicaCount || l.replica.state.GetShardCount() > 0 {
-			l.placeShards(ctx, nodes)
-		}
+		l.placeGroups(ctx)
 	})
 }
 
@@ -163,7 +159,7 @@ func (l *leader) observeLocked() catalog.Observations {
 	status := l.replica.group.Status()
 	observations := catalog.Observations{
 		CatalogVoters: listPeerIDs(status.Voters), CatalogLearners: listPeerIDs(status.Learners),
-		Failures: map[model.NodeID]string{},
+		Failures: map[model.NodeID]string{}, CatalogVoterCount: int(l.catalogVoterCount.Load()),
 	}
 	for id, last := range l.heartbeats {
 		if last.failure != "" && time.Since(last.receivedAt) < 2*livenessTimeout { // Later the node is down.
@@ -234,56 +230,6 @@ func (l *leader) computeStatus(node *catalog.Node, now time.Time) catalog.NodeSt
 	return catalog.NodeStatus{
 		ID: node.ID, Up: node.Up, Lost: node.Lost || (!node.Up && now.Sub(l.electedAt) > replacementDelay),
 		Disk: node.Disk,
-	}
-}
-
-// placeCatalog reconfigures the catalog's own group and returns its number of voters.
-func (l *leader) placeCatalog(nodes []*catalog.Node) int {
-	status := l.replica.group.Status()
-	if l.replica.state.GetNode(status.Leader.ID) == nil {
-		return 0 // The first node has not registered yet.
-	}
-	if l.catalogMembers == nil {
-		// An interrupted reconfiguration can leave one voter too many, so eligible voters sort first.
-		voters := listPeerIDs(status.Voters)
-		isEligible := func(id model.NodeID) bool {
-			node := l.replica.state.GetNode(id)
-			return node != nil && node.IsEligible(catalog.RoleCatalog)
-		}
-		eligible := slices.DeleteFunc(slices.Clone(voters), func(id model.NodeID) bool { return !isEligible(id) })
-		l.catalogMembers = slices.Concat(eligible, slices.DeleteFunc(voters, isEligible))[:min(len(voters),
-			catalog.ReplicaCount)]
-	}
-	moveLimit := 0
-	if haveSameNodes(listPeerIDs(status.Voters), l.catalogMembers) {
-		moveLimit = 1
-	}
-	l.catalogMembers = placement.PlaceGroups(nodes, catalog.RoleCatalog,
-		[][]model.NodeID{l.catalogMembers}, moveLimit)[0]
-	l.replica.group.Reconfigure(listPeers(l.replica.state, l.catalogMembers))
-	return len(status.Voters)
-}
-
-func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node) {
-	cluster, shards := l.replica.state.GetCluster(), l.replica.state.ListShards()
-	current, moveLimit := make([][]model.NodeID, cluster.ShardCount), rebalanceMoveLimit
-	for index, shard := range shards {
-		current[index] = shard.DesiredNodes
-		if !haveSameNodes(shard.Voters, shard.DesiredNodes) {
-			moveLimit--
-		}
-	}
-	changes := map[model.ShardID][]model.NodeID{}
-	for index, desiredNodes := range placement.PlaceGroups(nodes, catalog.RoleHot, current, moveLimit) {
-		if len(shards) == 0 && (len(nodes) < cluster.InitialNodeCount || len(desiredNodes) < catalog.ReplicaCount) {
-			return
-		}
-		if !slices.Equal(desiredNodes, current[index]) {
-			changes[model.ShardID(index)] = desiredNodes
-		}
-	}
-	if len(changes) > 0 {
-		l.propose(ctx, catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: changes}})
 	}
 }
 

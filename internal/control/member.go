@@ -70,10 +70,10 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 // Initialize creates a new cluster with this node as its first member, or replaces shardCount and nodeCount if its
 // cluster has no shards yet. Otherwise it fails if this node or a reachable seed already belongs to a cluster.
 func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCount, nodeCount int) error {
-	if shardCount < 1 || shardCount > maxShardCount || nodeCount < catalog.ReplicaCount {
+	if shardCount < 1 || shardCount > maxShardCount || nodeCount < catalog.MinVoterCount {
 		return model.Errorf(model.CodeInvalidArgument,
 			"shard_count=%d must be 1 to %d, and node_count=%d must be at least %d",
-			shardCount, maxShardCount, nodeCount, catalog.ReplicaCount)
+			shardCount, maxShardCount, nodeCount, catalog.MinVoterCount)
 	}
 	if c.state.GetCluster().ID != 0 && c.state.GetShardCount() == 0 {
 		return c.commit(ctx, catalog.Command{
@@ -271,8 +271,8 @@ func (c *Client) describeRegistrationWait() string {
 	case c.state.GetCluster().ID != 0 && c.state.GetClusterVersion() < model.MinClusterVersion:
 		return c.describeUnsupportedVersion()
 	case c.getClusterID() != 0:
-		return "this node has not reached a leader of the catalog since its start; that needs two of the catalog's " +
-			"three replicas, and a current address in --join"
+		return "this node has not reached a leader of the catalog since its start; that needs a majority of the " +
+			"catalog's voters, and a current address in --join"
 	}
 	return "the node has not joined a cluster; check --join, or create one with `epochstore admin init`"
 }

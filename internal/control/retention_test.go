@@ -13,7 +13,7 @@ func TestCatalogRetainsWhatAnyNodeDoes(t *testing.T) {
 	longPolicy := catalog.RetentionPolicy{Default: 396 * model.Day, Grace: model.Week}
 	nodes := startConfiguredCatalog(t, func(index int, client *Client) {
 		client.options.Retention, client.options.ReplacementDelay = shortPolicy, time.Hour
-		if index == catalog.ReplicaCount-1 {
+		if index == catalog.MinVoterCount-1 {
 			client.options.Retention = longPolicy
 		}
 	})

@@ -17,6 +17,7 @@ const (
 	// maxReportAge is the freshness promise: a shard that reports less often delays acknowledged data beyond it.
 	maxReportAge       = 10 * time.Second
 	maxListedNameCount = 8
+	failedZoneAction   = " One of five voters stays in a zone that is down, until its nodes are drained or declared lost."
 )
 
 // Inputs is the state that Assess examines.
@@ -69,7 +70,7 @@ func Assess(inputs Inputs) client.Health {
 		rejoining: map[model.NodeID]RejoiningReplicas{},
 	}
 	a.assessNodes(inputs)
-	a.assessCatalog(inputs.Observations.CatalogVoters)
+	a.assessCatalog(inputs.Observations.CatalogVoters, inputs.Observations.GetCatalogVoterCount())
 	a.assessInitialization(inputs)
 	a.assessEpochs(inputs)
 	a.assessShards(inputs.Shards, inputs.Epoch)
@@ -151,13 +152,14 @@ func (a *assessment) countUsableVoters(voters []model.NodeID, isRejoining func(R
 	}))
 }
 
-func (a *assessment) assessCatalog(voters []model.NodeID) {
+func (a *assessment) assessCatalog(voters []model.NodeID, expectedCount int) {
 	count := a.countUsableVoters(voters, func(replicas RejoiningReplicas) bool { return replicas.HasCatalog })
-	if len(voters) > 0 && count < catalog.ReplicaCount {
+	if len(voters) > 0 && count < expectedCount {
 		a.addProblem(client.SeverityWarning, "catalog_under_replicated",
-			[]string{fmt.Sprint(count, " of ", catalog.ReplicaCount)},
-			"The catalog, and so every read, stops if one more node fails. Sound replicas: %s.",
-			"It gets a new replica after cluster.replacement_delay if a catalog node is free; otherwise add one.",
+			[]string{fmt.Sprint(count, " of ", expectedCount)},
+			"Usable voters of the catalog: %s. Without a majority, every read stops.",
+			"It gets a new replica after cluster.replacement_delay if a catalog node is free; otherwise add one."+
+				failedZoneAction,
 			&a.Safe)
 	}
 }
@@ -193,8 +195,8 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 			continue
 		}
 		isRejoining := func(replicas RejoiningReplicas) bool { return slices.Contains(replicas.Shards, shard.ID) }
-		if a.countUsableVoters(shard.Voters, isRejoining) < catalog.ReplicaCount {
-			underReplicated = append(underReplicated, name)
+		if count := a.countUsableVoters(shard.Voters, isRejoining); count < shard.GetVoterCount() {
+			underReplicated = append(underReplicated, fmt.Sprintf("%s (%d of %d)", name, count, shard.GetVoterCount()))
 		}
 		if leader := a.nodes[shard.Leader]; (leader != nil && leader.Disk.IsFull()) ||
 			shard.LacksDiskSpace(func(id model.NodeID) *catalog.Node { return a.nodes[id] }) {
@@ -213,8 +215,9 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 		"Shards without a working leader for over 10 s: %s.",
 		"Check the network between their nodes, and those nodes' logs.", &a.Writable)
 	a.addProblem(client.SeverityWarning, "shard_under_replicated", underReplicated,
-		"Shards that stop if one more node fails: %s.",
-		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one.", &a.Safe)
+		"Shards with too few usable voters: %s. Without a majority, a shard stops.",
+		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one."+
+			failedZoneAction, &a.Safe)
 }
 
 func (a *assessment) assessBacklogs(inputs Inputs) {

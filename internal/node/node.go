@@ -186,7 +186,7 @@ func (n *node) createControl() error {
 		Retention:  buildRetentionPolicy(configuration),
 		GetMaxPins: func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },
 		Lease:      configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay,
-		Logger: n.options.Logger,
+		MaxShardVoters: configuration.Cluster.ShardVoters, Logger: n.options.Logger,
 	})
 	return nil
 }

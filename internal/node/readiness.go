@@ -117,7 +117,7 @@ func (n *node) checkCaughtUp() error {
 	if epoch == nil || member == nil {
 		return fmt.Errorf(
 			"the cluster needs %d nodes, of which %d with the catalog role and %d with the hot role, and has %d nodes",
-			state.GetCluster().InitialNodeCount, catalog.ReplicaCount, catalog.ReplicaCount, len(state.ListNodes()))
+			state.GetCluster().InitialNodeCount, catalog.MinVoterCount, catalog.MinVoterCount, len(state.ListNodes()))
 	}
 	if n.host.GetIncomingPollTime().IsZero() {
 		return errUnreachable

@@ -29,10 +29,10 @@ func ListDrainBlockers(
 	shards = slices.DeleteFunc(slices.Clone(shards), func(shard *catalog.Shard) bool {
 		return !slices.Contains(shard.Voters, drainingNode.ID)
 	})
-	addIf(len(shards) > 0 && countEligible(catalog.RoleHot) < catalog.ReplicaCount,
-		tooFewNodes, "its shard replicas need", catalog.ReplicaCount, "hot", countEligible(catalog.RoleHot))
-	addIf(drainingNode.Roles&catalog.RoleCatalog != 0 && countEligible(catalog.RoleCatalog) < catalog.ReplicaCount,
-		tooFewNodes, "its catalog replica needs", catalog.ReplicaCount, "catalog", countEligible(catalog.RoleCatalog))
+	addIf(len(shards) > 0 && countEligible(catalog.RoleHot) < catalog.MinVoterCount,
+		tooFewNodes, "its shard replicas need", catalog.MinVoterCount, "hot", countEligible(catalog.RoleHot))
+	addIf(drainingNode.Roles&catalog.RoleCatalog != 0 && countEligible(catalog.RoleCatalog) < catalog.MinVoterCount,
+		tooFewNodes, "its catalog replica needs", catalog.MinVoterCount, "catalog", countEligible(catalog.RoleCatalog))
 	stalledCount := countMatches(shards, func(shard *catalog.Shard) bool {
 		return 2*countMatches(shard.Voters, isUp) <= len(shard.Voters)
 	})

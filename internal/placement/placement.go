@@ -1,4 +1,4 @@
-// Package placement chooses the nodes of Raft groups. Its functions are pure.
+// Package placement chooses the nodes of Raft groups. It performs no I/O and reads no clock.
 package placement
 
 import (
@@ -9,146 +9,178 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// nodesPerZoneRepair paces the replacement of a failed zone: each call repairs one group per this many candidates.
+const nodesPerZoneRepair = 4
+
+// Options configures PlaceGroups.
+type Options struct {
+	Role       catalog.Roles
+	VoterCount int // See ComputeVoterCount.
+	// MoveLimit is the number of healthy replicas that may move to improve zone diversity or balance.
+	MoveLimit   int
+	FailedZones []string // See ZoneMonitor.
+}
+
+type plannedNode struct {
+	*catalog.Node
+	zoneIndex    int
+	replicaCount int
+	isEligible   bool
+	mustLeave    bool
+	// isInFailedZone is set if the node must leave only because it is lost together with its zone.
+	isInFailedZone bool
+}
+
+// group is the members of a Raft group, preferred leader first.
+type group []*plannedNode
+
 type planner struct {
-	nodes         map[model.NodeID]*catalog.Node
-	candidates    []model.NodeID
-	role          catalog.Roles
-	groups        [][]model.NodeID
-	replicaCounts map[model.NodeID]int
+	options         Options
+	candidates      []*plannedNode
+	groups          []group
+	zoneRepairLimit int
 }
 
-// PlaceGroups returns the desired members of each group, preferred leader first, given the current ones.
-// It replaces every lost, draining or removed member for which a candidate exists, and moves at most
-// moveLimit healthy replicas to improve zone diversity or balance. A balanced input is returned unchanged.
-func PlaceGroups(nodes []*catalog.Node, role catalog.Roles, groups [][]model.NodeID, moveLimit int) [][]model.NodeID {
-	p := planner{nodes: map[model.NodeID]*catalog.Node{}, role: role, replicaCounts: map[model.NodeID]int{}}
+// PlaceGroups returns the desired members of each group, preferred leader first, given the current ones. It replaces
+// every lost, draining or removed member for which a candidate exists, except as repairGroup says for a failed zone. A
+// balanced input is returned unchanged.
+func PlaceGroups(nodes []*catalog.Node, groups [][]model.NodeID, options Options) [][]model.NodeID {
+	p := newPlanner(nodes, groups, options)
+	for index, members := range p.groups {
+		p.setGroup(index, p.repairGroup(members))
+	}
+	// Leaders move last, because each later change of the members could move them again.
+	isCreation := len(groups) > 0 && len(groups[0]) == 0
+	if isFinal := p.zoneRepairLimit > 0 && p.moveReplicas(); isFinal || isCreation {
+		p.balanceLeaders()
+	}
+	desiredGroups := make([][]model.NodeID, len(groups))
+	for index, members := range p.groups {
+		for _, member := range members {
+			desiredGroups[index] = append(desiredGroups[index], member.ID)
+		}
+	}
+	return desiredGroups
+}
+
+func newPlanner(nodes []*catalog.Node, groups [][]model.NodeID, options Options) *planner {
+	p, nodesByID := &planner{options: options, groups: make([]group, len(groups))}, map[model.NodeID]*plannedNode{}
 	for _, node := range nodes {
-		p.nodes[node.ID] = node
-		if node.IsEligible(role) {
-			p.candidates = append(p.candidates, node.ID)
+		nodesByID[node.ID] = &plannedNode{
+			Node: node, isEligible: node.IsEligible(options.Role), mustLeave: !canStay(node, options.Role),
+			zoneIndex:      slices.IndexFunc(nodes, func(other *catalog.Node) bool { return other.Zone == node.Zone }),
+			isInFailedZone: node.Lost && !node.Draining && slices.Contains(options.FailedZones, node.Zone),
+		}
+		if node.IsEligible(options.Role) {
+			p.candidates = append(p.candidates, nodesByID[node.ID])
 		}
 	}
-	for _, members := range groups {
-		p.groups = append(p.groups,
-			slices.DeleteFunc(slices.Clone(members), func(id model.NodeID) bool { return p.nodes[id] == nil }))
-		for _, id := range members {
-			p.replicaCounts[id]++
+	p.zoneRepairLimit = 1 + len(p.candidates)/nodesPerZoneRepair
+	for index, ids := range groups {
+		var members group
+		for _, id := range ids {
+			if node := nodesByID[id]; node != nil {
+				members = append(members, node)
+			}
 		}
+		p.setGroup(index, members)
 	}
-	for index := range p.groups {
-		p.repairGroup(index)
-	}
-	for index := 0; index < len(p.groups) && moveLimit > 0; index++ {
-		if p.improveGroup(index) {
-			moveLimit--
-		}
-	}
-	p.balanceLeaders()
-	return p.groups
+	return p
 }
 
-func (p *planner) mustLeave(id model.NodeID) bool {
-	node := p.nodes[id]
-	return node.Lost || node.Draining || node.Roles&p.role == 0
+func canStay(node *catalog.Node, role catalog.Roles) bool {
+	return !node.Lost && !node.Draining && node.Roles&role != 0
 }
 
-func (p *planner) countInZone(members []model.NodeID, id model.NodeID) (count int) {
+func (p *planner) setGroup(index int, members group) {
+	for _, member := range p.groups[index] {
+		member.replicaCount--
+	}
 	for _, member := range members {
-		if member != id && p.nodes[member].Zone == p.nodes[id].Zone {
+		member.replicaCount++
+	}
+	p.groups[index] = members
+}
+
+// countZonePeers returns the number of other members in the zone of node.
+func (g group) countZonePeers(node *plannedNode) (count int) {
+	for _, member := range g {
+		if member != node && member.zoneIndex == node.zoneIndex {
 			count++
 		}
 	}
 	return count
 }
 
-// chooseCandidate returns the best node that is not in excludedNodes to join peers, or zero.
-func (p *planner) chooseCandidate(peers, excludedNodes []model.NodeID) (best model.NodeID) {
-	for _, id := range p.candidates {
-		if !slices.Contains(excludedNodes, id) && (best == 0 || cmp.Or(
-			cmp.Compare(p.countInZone(peers, id), p.countInZone(peers, best)),
-			cmp.Compare(p.replicaCounts[id], p.replicaCounts[best])) < 0) {
-			best = id
+// compareCosts orders nodes by their suitability as a member of g, best first.
+func (g group) compareCosts(a, b *plannedNode) int {
+	return cmp.Or(g.countZonePeers(a)-g.countZonePeers(b), a.replicaCount-b.replicaCount)
+}
+
+func (g group) omitMembers(isOmitted func(*plannedNode) bool) group {
+	return slices.DeleteFunc(slices.Clone(g), isOmitted)
+}
+
+func (g group) omitMember(node *plannedNode) group {
+	return g.omitMembers(func(member *plannedNode) bool { return member == node })
+}
+
+// chooseCandidate returns the best node that is not in excludedNodes to join peers, or nil.
+func (p *planner) chooseCandidate(peers, excludedNodes group) (best *plannedNode) {
+	for _, node := range p.candidates {
+		if !slices.Contains(excludedNodes, node) && (best == nil || peers.compareCosts(node, best) < 0) {
+			best = node
 		}
 	}
 	return best
 }
 
-func (p *planner) repairGroup(index int) {
-	members := p.groups[index]
-	newMembers := slices.DeleteFunc(slices.Clone(members), p.mustLeave)
-	for len(newMembers) < catalog.ReplicaCount {
+// repairGroup returns members with options.VoterCount usable nodes, as far as they exist.
+//
+// A group of five keeps one member in a failed zone. Its four other voters tolerate another failure, no zone gets a
+// majority, and the zone's return needs no urgent move.
+func (p *planner) repairGroup(members group) group {
+	voterCount := p.options.VoterCount
+	newMembers := members.omitMembers(func(member *plannedNode) bool { return member.mustLeave })
+	for len(newMembers) > voterCount {
+		newMembers = newMembers.omitMember(newMembers.chooseSurplusMember())
+	}
+	failedMembers := members.omitMembers(func(member *plannedNode) bool { return !member.isInFailedZone })
+	usableCount := voterCount
+	if len(failedMembers) > 0 && voterCount == catalog.MaxVoterCount {
+		usableCount--
+	}
+	if len(newMembers) < usableCount && len(newMembers)+len(failedMembers) == voterCount && len(members) == voterCount {
+		if p.zoneRepairLimit == 0 {
+			return members
+		}
+		p.zoneRepairLimit--
+	}
+	for len(newMembers) < usableCount {
 		candidate := p.chooseCandidate(newMembers, newMembers)
-		if candidate == 0 {
+		if candidate == nil {
 			break
 		}
 		newMembers = append(newMembers, candidate)
-		p.replicaCounts[candidate]++
 	}
-	// An element of members without a replacement stays, because its node can restart.
-	for _, id := range members {
-		if len(newMembers) < catalog.ReplicaCount && p.mustLeave(id) {
-			newMembers = append(newMembers, id)
+	// A member without a replacement stays, because its node can restart.
+	for _, member := range slices.Concat(slices.SortedFunc(slices.Values(failedMembers), members.compareCosts), members) {
+		if len(newMembers) < voterCount && !slices.Contains(newMembers, member) {
+			newMembers = append(newMembers, member)
 		}
 	}
-	p.groups[index] = newMembers
+	return newMembers
 }
 
-func (p *planner) improveGroup(index int) bool {
-	members := p.groups[index]
-	if slices.ContainsFunc(members, func(id model.NodeID) bool { return !p.nodes[id].IsEligible(p.role) }) {
-		return false
-	}
-	for position, member := range slices.Backward(members) {
-		peers := slices.Delete(slices.Clone(members), position, position+1)
-		candidate := p.chooseCandidate(peers, members)
-		if candidate != 0 && cmp.Or(
-			cmp.Compare(p.countInZone(peers, candidate), p.countInZone(peers, member)),
-			cmp.Compare(p.replicaCounts[candidate]+1, p.replicaCounts[member])) < 0 {
-			members[position] = candidate
-			p.replicaCounts[member]--
-			p.replicaCounts[candidate]++
-			return true
+// chooseSurplusMember returns a member that is down, or else the least suitable one.
+func (g group) chooseSurplusMember() (worst *plannedNode) {
+	for _, member := range slices.Backward(g) {
+		if !member.isEligible {
+			return member
+		}
+		if worst == nil || g.compareCosts(member, worst) > 0 {
+			worst = member
 		}
 	}
-	return false
-}
-
-// balanceLeaders moves leaderships along chains of groups from a node to one that leads at least two fewer.
-func (p *planner) balanceLeaders() {
-	for isChanged := true; isChanged; {
-		isChanged = false
-		ledGroups := map[model.NodeID][]int{}
-		for index, members := range p.groups {
-			if len(members) > 0 {
-				ledGroups[members[0]] = append(ledGroups[members[0]], index)
-			}
-		}
-		for _, id := range p.candidates {
-			isChanged = p.shiftLeadership(ledGroups, id, len(ledGroups[id])-2, map[model.NodeID]bool{id: true})
-			if isChanged {
-				break
-			}
-		}
-	}
-}
-
-// shiftLeadership moves one leadership of from, directly or through other nodes, to a node that leads at most maxCount
-// groups.
-func (p *planner) shiftLeadership(
-	ledGroups map[model.NodeID][]int, from model.NodeID, maxCount int, visitedNodes map[model.NodeID]bool,
-) bool {
-	for _, index := range ledGroups[from] {
-		members := p.groups[index]
-		for position, member := range members {
-			if visitedNodes[member] || !p.nodes[member].IsEligible(p.role) {
-				continue
-			}
-			visitedNodes[member] = true
-			if len(ledGroups[member]) <= maxCount || p.shiftLeadership(ledGroups, member, maxCount, visitedNodes) {
-				members[0], members[position] = member, members[0]
-				return true
-			}
-		}
-	}
-	return false
+	return worst
 }

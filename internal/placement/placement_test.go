@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -27,35 +28,79 @@ func computeSpread(counts map[model.NodeID]int) int {
 	return slices.Max(values) - slices.Min(values)
 }
 
+type simulation struct {
+	nodes         []*catalog.Node
+	groups        [][]model.NodeID
+	maxVoterCount int
+	zones         ZoneMonitor
+	now           time.Time
+}
+
+type changeCounts struct{ roundCount, moveCount, electionCount int }
+
+// converge calls PlaceGroups until nothing changes.
+func (s *simulation) converge(t rapid.TB) (changes changeCounts) {
+	for ; changes.roundCount < 1000; changes.roundCount++ {
+		next := PlaceGroups(s.nodes, s.groups, Options{
+			Role: catalog.RoleHot, VoterCount: min(ComputeVoterCount(s.nodes, catalog.RoleHot), s.maxVoterCount),
+			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now),
+		})
+		if reflect.DeepEqual(next, s.groups) {
+			return changes
+		}
+		for index, previous := range s.groups {
+			for _, id := range next[index] {
+				if !slices.Contains(previous, id) {
+					changes.moveCount++
+				}
+			}
+			if len(previous) == 0 || previous[0] != next[index][0] {
+				changes.electionCount++
+			}
+		}
+		s.groups = next
+	}
+	t.Fatal("the placement does not converge")
+	return changes
+}
+
+func (s *simulation) checkZones(t rapid.TB, maxMembersPerZone int) {
+	for _, members := range s.groups {
+		counts := map[string]int{}
+		for _, id := range members {
+			if counts[s.nodes[id-1].Zone]++; counts[s.nodes[id-1].Zone] > maxMembersPerZone {
+				t.Fatalf("members=%v have over %d in one zone", members, maxMembersPerZone)
+			}
+		}
+	}
+}
+
 func TestGrowthConvergesToBalanceAcrossZones(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		nodes := newNodes(3*rapid.IntRange(1, 8).Draw(t, "nodes_per_zone"),
-			rapid.SampledFrom([]int{1, 3}).Draw(t, "zone_count"))
-		groups := PlaceGroups(nodes[:3], catalog.RoleHot, make([][]model.NodeID, 4*len(nodes)), 0)
-		for round := 0; ; round++ {
-			next := PlaceGroups(nodes, catalog.RoleHot, groups, 2)
-			if reflect.DeepEqual(next, groups) {
-				break
-			}
-			groups = next
-			if round > 1000 {
-				t.Fatal("the placement does not converge")
-			}
+		zoneCount := rapid.SampledFrom([]int{1, 3}).Draw(t, "zone_count")
+		nodes := newNodes(3*rapid.IntRange(1, 8).Draw(t, "nodes_per_zone"), zoneCount)
+		s := simulation{
+			nodes: nodes[:3], groups: make([][]model.NodeID, 4*len(nodes)),
+			maxVoterCount: rapid.SampledFrom([]int{3, 5}).Draw(t, "max_voter_count"),
+		}
+		s.converge(t)
+		s.nodes = nodes
+		s.converge(t)
+		expectedVoterCount := min(len(nodes), s.maxVoterCount)
+		if zoneCount == 3 {
+			s.checkZones(t, expectedVoterCount/2)
 		}
 		replicaCounts, leaderCounts := map[model.NodeID]int{}, map[model.NodeID]int{}
 		for _, node := range nodes {
 			replicaCounts[node.ID], leaderCounts[node.ID] = 0, 0
 		}
-		for _, members := range groups {
-			zones := map[string]bool{}
+		for _, members := range s.groups {
 			for _, id := range members {
 				replicaCounts[id]++
-				zones[nodes[id-1].Zone] = true
 			}
 			leaderCounts[members[0]]++
-			if len(slices.Compact(slices.Sorted(slices.Values(members)))) != 3 ||
-				(nodes[0].Zone != nodes[1].Zone && len(zones) != 3) {
-				t.Fatalf("members=%v repeat a node or a zone", members)
+			if len(slices.Compact(slices.Sorted(slices.Values(members)))) != expectedVoterCount {
+				t.Fatalf("members=%v, expected %d distinct nodes", members, expectedVoterCount)
 			}
 		}
 		if computeSpread(replicaCounts) > 1 || computeSpread(leaderCounts) > 1 {
@@ -78,9 +123,35 @@ func TestMemberIsReplacedOnlyIfLostAndACandidateExists(t *testing.T) {
 	for _, testCase := range testCases {
 		nodes := newNodes(testCase.nodeCount, 1)
 		nodes[0].Up, nodes[0].Lost = false, testCase.isLost
-		actual := PlaceGroups(nodes, catalog.RoleHot, [][]model.NodeID{{1, 2, 3}}, 2)[0]
+		actual := PlaceGroups(nodes, [][]model.NodeID{{1, 2, 3}},
+			Options{Role: catalog.RoleHot, VoterCount: 3, MoveLimit: 2})[0]
 		if slices.Sort(actual); !slices.Equal(actual, testCase.expected) {
 			t.Errorf("%s: members=%v, expected %v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func BenchmarkPlaceGroups(b *testing.B) {
+	for _, nodeCount := range []int{9, 99} {
+		b.Run(fmt.Sprint("node_count=", nodeCount), func(b *testing.B) {
+			s := simulation{nodes: newNodes(nodeCount, 3), groups: make([][]model.NodeID, 4*nodeCount), maxVoterCount: 5}
+			s.converge(b)
+			for b.Loop() {
+				s.converge(b)
+			}
+		})
+	}
+}
+
+func TestFirstPlacementBalancesLeaders(t *testing.T) {
+	for nodeCount := 3; nodeCount <= 30; nodeCount++ {
+		nodes, leaderCounts := newNodes(nodeCount, 3), map[model.NodeID]int{}
+		options := Options{Role: catalog.RoleHot, VoterCount: ComputeVoterCount(nodes, catalog.RoleHot)}
+		for _, members := range PlaceGroups(nodes, make([][]model.NodeID, 2*nodeCount), options) {
+			leaderCounts[members[0]]++
+		}
+		if len(leaderCounts) != nodeCount || computeSpread(leaderCounts) != 0 {
+			t.Errorf("node_count=%d: leaders=%v, expected 2 on each node", nodeCount, leaderCounts)
 		}
 	}
 }

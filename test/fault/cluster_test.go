@@ -39,7 +39,7 @@ const (
 // configuration makes every row pass through a flush, a merge and all three tiers within a minute.
 const configuration = `
 tiers: {hot: 10s, warm: 25s, merge_delay: 3s, scrub_interval: 5s}
-cluster: {flush_interval: 3s, replacement_delay: 5s}
+cluster: {flush_interval: 3s, replacement_delay: 5s, shard_voters: %d}
 node: {memory_bytes: 1GiB}
 object_store_sim: {latency: 10ms, tail_latency: 200ms, visibility_delay: 1s, error_rate: 0.01}
 `
@@ -67,16 +67,28 @@ type cluster struct {
 	stockReport    stocksenders.Report // Set by stopLoad.
 }
 
-func startCluster(t *testing.T, options workload.Options) *cluster {
-	c := startIdleCluster(t, options.Seed)
+// layout is the shape of a cluster.
+type layout struct {
+	nodeCount   int
+	zoneCount   int // Zero gives the nodes no zone.
+	shardVoters int
+}
+
+var (
+	defaultLayout    = layout{nodeCount: nodeCount, shardVoters: 5}
+	threeVoterLayout = layout{nodeCount: nodeCount, shardVoters: 3}
+)
+
+func startCluster(t *testing.T, options workload.Options, shape layout) *cluster {
+	c := startIdleCluster(t, options.Seed, shape)
 	c.hasAgentFaults = true
 	c.startLoad(options, c.startAgent())
 	return c
 }
 
-func startIdleCluster(t *testing.T, seed uint64) *cluster {
+func startIdleCluster(t *testing.T, seed uint64, shape layout) *cluster {
 	c := &cluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: rpctest.NewNetwork(), nodeNumber: nodeCount,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: rpctest.NewNetwork(), nodeNumber: shape.nodeCount,
 	}
 	t.Cleanup(c.network.Close)
 	var err error
@@ -90,13 +102,16 @@ func startIdleCluster(t *testing.T, seed uint64) *cluster {
 		}
 	})
 	configFile := filepath.Join(c.directory, "config.yaml")
-	c.require(os.WriteFile(configFile, []byte(configuration), 0o600))
+	c.require(os.WriteFile(configFile, fmt.Appendf(nil, configuration, shape.shardVoters), 0o600))
 	startedCluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Directory: c.directory, Executable: executable, NodeCount: nodeCount, ShardCount: shardCount,
+		Directory: c.directory, Executable: executable, NodeCount: shape.nodeCount, ShardCount: shardCount,
 		ConfigFile:  configFile,
 		Environment: []string{"GOMAXPROCS=4"},
 		BeforeStart: func(definedCluster *devcluster.Cluster) error {
-			for _, process := range definedCluster.Nodes {
+			for index, process := range definedCluster.Nodes {
+				if shape.zoneCount > 0 {
+					setFlag(process, "--zone", fmt.Sprint("zone-", index%shape.zoneCount))
+				}
 				c.nodes = append(c.nodes, c.prepareNode(process))
 			}
 			for _, member := range c.nodes {

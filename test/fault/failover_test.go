@@ -28,7 +28,7 @@ func TestFailoverTime(t *testing.T) {
 
 func checkFailoverTime(t *testing.T, signal syscall.Signal) {
 	t.Parallel()
-	c := startCluster(t, workload.Options{SourceCount: 30})
+	c := startCluster(t, workload.Options{SourceCount: 30}, defaultLayout)
 	c.startFleet(cmp.Or(*fleetScale, 0.01))
 	time.Sleep(20 * time.Second)
 	var deathTimes []time.Duration

@@ -28,7 +28,8 @@ var (
 	onlyFaults = flag.String("only", "", "comma-separated names of the faults to use (default: all)")
 	fleetScale = flag.Float64("scale", 0,
 		"scale of an unchecked `epochstore loadgen` beside the workload (default: none, or 0.01 with -failover)")
-	savedPath = flag.String("save-executable", "", "path for a copy of the binary that obeys "+faultFileVariable)
+	shardVoters = flag.Int("shard-voters", 5, "cluster.shard_voters of TestRandomFaults")
+	savedPath   = flag.String("save-executable", "", "path for a copy of the binary that obeys "+faultFileVariable)
 
 	executable string
 )
@@ -74,7 +75,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, workload.Options{Seed: seed})
+			c := startCluster(t, workload.Options{Seed: seed}, layout{nodeCount: nodeCount, shardVoters: *shardVoters})
 			if *fleetScale > 0 {
 				c.startFleet(*fleetScale)
 			}

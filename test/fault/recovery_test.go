@@ -19,9 +19,9 @@ import (
 	"github.com/epochstore/epochstore/test/fault/workload"
 )
 
-func runSingleFault(t *testing.T, inject func(*cluster, []*node)) {
+func runSingleFault(t *testing.T, shape layout, inject func(*cluster, []*node)) {
 	t.Parallel()
-	c := startCluster(t, workload.Options{})
+	c := startCluster(t, workload.Options{}, shape)
 	c.runFault(fault{t.Name(), inject}, slices.Clone(c.nodes))
 	c.checkHistory()
 }
@@ -55,7 +55,7 @@ func (c *cluster) waitUntilAwaited(missing, observer *node) {
 }
 
 func TestOldDiskAndTwoCrashesLoseNothing(t *testing.T) {
-	runSingleFault(t, func(c *cluster, _ []*node) {
+	runSingleFault(t, threeVoterLayout, func(c *cluster, _ []*node) {
 		voters := c.listVotersOfFirstShard()
 		intact, rolledBack, lagging := voters[0], voters[1], voters[2]
 		oldCopy := rolledBack.DataDirectory + ".copy"
@@ -74,7 +74,7 @@ func TestOldDiskAndTwoCrashesLoseNothing(t *testing.T) {
 }
 
 func TestNodeDeclaredLostIsReplacedAndReturnsAsNew(t *testing.T) {
-	runSingleFault(t, func(c *cluster, nodes []*node) {
+	runSingleFault(t, threeVoterLayout, func(c *cluster, nodes []*node) {
 		missing := c.listVotersOfFirstShard()[0]
 		others := slices.DeleteFunc(nodes, func(member *node) bool { return member == missing })
 		declareLost := func(ctx context.Context, member *node) error {
@@ -96,7 +96,7 @@ func TestNodeDeclaredLostIsReplacedAndReturnsAsNew(t *testing.T) {
 }
 
 func TestEmptyDiskEndsTheWaitAfterAllNodesRestart(t *testing.T) {
-	runSingleFault(t, func(c *cluster, nodes []*node) {
+	runSingleFault(t, threeVoterLayout, func(c *cluster, nodes []*node) {
 		missing := c.listVotersOfFirstShard()[0]
 		others := slices.DeleteFunc(nodes, func(member *node) bool { return member == missing })
 		missing.SendSignal(syscall.SIGSTOP)
@@ -108,7 +108,7 @@ func TestEmptyDiskEndsTheWaitAfterAllNodesRestart(t *testing.T) {
 }
 
 func TestLostMachineAndALaterCrashNeedNoOperator(t *testing.T) {
-	runSingleFault(t, func(c *cluster, _ []*node) {
+	runSingleFault(t, threeVoterLayout, func(c *cluster, _ []*node) {
 		voters := c.listVotersOfFirstShard()
 		missing, crashed := voters[0], voters[1]
 		missing.Kill()
@@ -126,7 +126,7 @@ func TestLostMachineAndALaterCrashNeedNoOperator(t *testing.T) {
 }
 
 func TestAllDisksFullIsReportedOnEveryInterface(t *testing.T) {
-	runSingleFault(t, func(c *cluster, nodes []*node) {
+	runSingleFault(t, defaultLayout, func(c *cluster, nodes []*node) {
 		for _, member := range nodes {
 			c.setSystemFaults(member, systemFaults{writeError: syscall.ENOSPC})
 			defer c.setSystemFaults(member, systemFaults{})

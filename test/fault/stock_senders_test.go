@@ -86,7 +86,7 @@ func injectAgentFaults(ctx context.Context, agent *node, random *rand.Rand) (err
 // The other shards keep accepting a gateway's newer batches, while the refused ones are in backoff beyond the outage.
 func TestShardOutageCompletesNoWindowEarly(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, workload.Options{SourceCount: 1})
+	c := startCluster(t, workload.Options{SourceCount: 1}, defaultLayout)
 	isolatedNodes := c.selectShardMajority()
 	c.runFault(fault{t.Name(), func(c *cluster, nodes []*node) {
 		time.Sleep(10 * time.Second) // Every origin has delivered.
@@ -114,7 +114,7 @@ func TestShardOutageCompletesNoWindowEarly(t *testing.T) {
 func TestOldAgentCompletesNoWindowEarly(t *testing.T) {
 	t.Parallel()
 	const agentAge = 4 * time.Minute
-	c := startIdleCluster(t, 0)
+	c := startIdleCluster(t, 0, defaultLayout)
 	agent := c.startAgent()
 	var resident sync.WaitGroup
 	t.Cleanup(resident.Wait)

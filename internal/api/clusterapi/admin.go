@@ -143,7 +143,7 @@ func (h handlers) initializeCluster(writer http.ResponseWriter, request *http.Re
 	if err := api.DecodeJSON(request, &body); err != nil {
 		return err
 	}
-	nodeCount := cmp.Or(body.NodeCount, catalog.ReplicaCount)
+	nodeCount := cmp.Or(body.NodeCount, catalog.MinVoterCount)
 	return writeEmptyResult(writer,
 		h.Initialize(request.Context(), cmp.Or(body.ShardCount, defaultShardsPerNode*nodeCount), nodeCount))
 }

@@ -1,0 +1,204 @@
+package consensus
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+)
+
+// startFiveVoters returns a cluster whose five nodes are voters of testGroup, and have the entry "before".
+func startFiveVoters(t *testing.T) *testCluster {
+	c := startCluster(t, 5)
+	c.reconfigure(testGroup, c.nodes...)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes...)
+	return c
+}
+
+func stopNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.stop()
+	}
+}
+
+func startNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.start()
+	}
+}
+
+// reboot restarts the node without its stamp file.
+func (n *testNode) reboot() {
+	n.stop()
+	if err := os.RemoveAll(n.getStampPath()); err != nil {
+		n.cluster.t.Fatal(err)
+	}
+	n.start()
+}
+
+// waitForSuspension returns once witnesses hold a suspension of the current boot of n.
+func (n *testNode) waitForSuspension(witnesses ...*testNode) {
+	n.cluster.t.Helper()
+	n.cluster.waitUntil("the witnesses hold the suspension", func() bool {
+		var id suspensionID
+		return n.checkReplica(func(r *replica) bool {
+			if current := r.store.state.Suspension; current != nil {
+				id = current.ID
+			}
+			return id.BootNumber != 0 && r.suspensionPhase == suspensionAnnounced
+		}) && !slices.ContainsFunc(witnesses, func(witness *testNode) bool {
+			return witness.checkReplica(func(r *replica) bool {
+				return r.host.getHeldSuspension(replicaKey{n.peer.ID, testGroup}) != id
+			})
+		})
+	})
+}
+
+// rollBackOneOfThree commits "acknowledged" on the first three nodes only, and stops the first two. It restarts the third
+// from a disk without that entry, whose age the last two nodes cannot tell.
+func (c *testCluster) rollBackOneOfThree() {
+	rolledBack := c.nodes[2]
+	stopNodes(c.nodes[3:]...)
+	oldDisk := rolledBack.disk.CloneAfterPowerLoss(c.random)
+	c.commit(testGroup, "acknowledged")
+	stopNodes(c.nodes[:3]...)
+	rolledBack.disk = oldDisk
+	startNodes(c.nodes[3:]...)
+	rolledBack.reboot()
+}
+
+func TestRebootsBesideTwoSilentVotersNeedNoOperator(t *testing.T) {
+	c := startFiveVoters(t)
+	silent, survivors := c.nodes[:2], c.nodes[2:]
+	stopNodes(silent...)
+	for _, index := range []int{0, 0, 1} {
+		c.commit(testGroup, "during the outage")
+		survivors[index].waitForSuspension(slices.Delete(slices.Clone(survivors), index, index+1)...)
+		survivors[index].reboot()
+	}
+	c.commit(testGroup, "after")
+	startNodes(silent...)
+	c.waitForEntry(testGroup, "after", c.nodes...)
+	c.waitUntil("the suspension is released", func() bool {
+		return survivors[0].checkReplica(func(r *replica) bool { return r.store.state.Suspension == nil })
+	})
+	for _, node := range c.nodes {
+		node.waitForRejoin()
+	}
+	stopNodes(survivors[1:]...)
+	c.commit(testGroup, "with the returned voters")
+}
+
+func TestOldDiskWithAReleasedSuspensionLosesNoEntry(t *testing.T) {
+	c := startFiveVoters(t)
+	silent, rolledBack, witnesses := c.nodes[:2], c.nodes[2], c.nodes[3:]
+	stopNodes(silent...)
+	c.commit(testGroup, "during the outage")
+	rolledBack.waitForSuspension(witnesses...)
+	oldDisk := rolledBack.disk.CloneAfterPowerLoss(c.random)
+	startNodes(silent...)
+	for _, node := range silent {
+		node.waitForRejoin()
+	}
+	c.waitUntil("the suspension is released", func() bool {
+		return rolledBack.checkReplica(func(r *replica) bool { return r.store.state.Suspension == nil })
+	})
+	for _, witness := range witnesses {
+		c.partitionNode(witness, c.nodes[:3]...)
+	}
+	c.commit(testGroup, "acknowledged")
+	stopNodes(c.nodes[:3]...)
+
+	// A new address keeps the stalled messages of the previous boot from arriving.
+	rolledBack.peer.Address = c.network.AddProxy(t, func() string { return rolledBack.listenAddress.Load().(string) })
+	for _, witness := range witnesses {
+		c.waitUntil("the old address is unreachable", func() bool {
+			return witness.checkReplica(func(r *replica) bool { return r.host.isPeerSilent(rolledBack.peer.ID) })
+		})
+	}
+	clearStamps(witnesses...)
+	rolledBack.disk = oldDisk
+	rolledBack.reboot()
+	c.waitUntil("both witnesses have reported", func() bool {
+		return rolledBack.checkReplica(func(r *replica) bool { return len(r.rejoin.reports) == 2 || !r.rejoin.isWaiting })
+	})
+	c.expectNoCommit()
+	if !rolledBack.checkReplica(func(r *replica) bool { return r.rejoin.isWaiting }) {
+		t.Error("the old disk has rejoined on the strength of a released suspension")
+	}
+}
+
+func TestSuspendedVotersFormNoQuorumBeforeTheRelease(t *testing.T) {
+	c := startFiveVoters(t)
+	silent, suspending, witnesses := c.nodes[:2], c.nodes[2], c.nodes[3:]
+	for _, node := range silent {
+		c.partitionNode(node, c.nodes[2:]...)
+	}
+	suspending.waitForSuspension(witnesses...)
+	stopNodes(witnesses...)
+	c.network.Heal()
+	c.expectNoCommit()
+	witnesses[0].start()
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "after", c.nodes[:4]...)
+}
+
+func TestFourOfFiveVotersThatRebootTogetherNeedNoOperator(t *testing.T) {
+	c := startFiveVoters(t)
+	stopNodes(c.nodes...)
+	for _, node := range c.nodes[1:] {
+		node.reboot()
+	}
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "before", c.nodes[1:]...)
+}
+
+// The missing voter can be a leader that has an acknowledgement which the rebooted one has forgotten. It must not complete
+// that quorum with a voter that has already reported.
+func TestRejoinWithoutOneVoterEndsThatVotersTerm(t *testing.T) {
+	c := startFiveVoters(t)
+	missing, rebooted, reporters := c.nodes[0], c.nodes[1], c.nodes[2:]
+	missingTerm := missing.getGroup(testGroup).Status().Term
+	missing.stop()
+	rebooted.reboot()
+	rebooted.waitForRejoin()
+	for _, reporter := range reporters {
+		if term := reporter.getGroup(testGroup).Status().Term; term < missingTerm+lostVoterTermGap {
+			t.Errorf("node=%s has term=%d, expected at least %d", reporter.peer.ID, term, missingTerm+lostVoterTermGap)
+		}
+	}
+	c.commit(testGroup, "after")
+}
+
+func TestDeclaringOneOfFiveVotersLostBesideAnOldDiskLosesNoEntry(t *testing.T) {
+	c := startFiveVoters(t)
+	c.rollBackOneOfThree()
+	c.nodes[0].declareLost()
+	c.expectNoCommit()
+	c.nodes[1].start()
+	c.waitUntil("the group commits", func() bool {
+		if rolledBack := c.nodes[2]; rolledBack.host.Load().ctx.Err() != nil { // The intact node had saved a newer stamp.
+			rolledBack.replaceDisk()
+		}
+		return c.tryCommit(testGroup, "after") != 0
+	})
+	c.waitForEntry(testGroup, "acknowledged", c.nodes[3:]...)
+}
+
+func TestCorruptLogBesideADownVoterStopsNoGroupOfFive(t *testing.T) {
+	c := startFiveVoters(t)
+	corrupt, down := c.nodes[0], c.nodes[1]
+	c.corruptEntry(corrupt, c.commit(testGroup, corruptibleData))
+	c.commit(testGroup, "later") // A corrupt last batch would count as torn.
+	c.waitForEntry(testGroup, "later", corrupt)
+	stopNodes(corrupt, down)
+	if _, err := corrupt.open(); !errors.Is(err, ErrStaleDisk) {
+		t.Fatalf("error=%v, expected %v", err, ErrStaleDisk)
+	}
+	_ = corrupt.transport.Close()
+	corrupt.replaceDisk()
+	c.commit(testGroup, "after")
+	c.reconfigure(testGroup, c.nodes...)
+	c.waitForEntry(testGroup, corruptibleData, corrupt)
+}

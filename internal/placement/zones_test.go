@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestComputeVoterCount(t *testing.T) {
+	for zones, expected := range map[string]int{
+		"aaa": 3, "abca": 3, "aaaaa": 5, "aaabb": 5, "aabbc": 5, "abcde": 5, "aaabc": 3, "aaaaaabc": 3, "aaaabbc": 5,
+	} {
+		nodes := newNodes(len(zones), 1)
+		for index, node := range nodes {
+			node.Zone = zones[index : index+1]
+		}
+		if actual := ComputeVoterCount(nodes, catalog.RoleHot); actual != expected {
+			t.Errorf("zones=%s: voter_count=%d, expected %d", zones, actual, expected)
+		}
+	}
+}
+
+func TestShrinkingKeepsOneRunningVoterInEachZone(t *testing.T) {
+	s := &simulation{nodes: newNodes(5, 3), groups: make([][]model.NodeID, 10), maxVoterCount: 5}
+	s.converge(t)
+	s.nodes[0].Draining, s.nodes[1].Up = true, false
+	s.converge(t)
+	for _, members := range s.groups {
+		if actual, expected := slices.Sorted(slices.Values(members)), []model.NodeID{3, 4, 5}; !slices.Equal(actual, expected) {
+			t.Errorf("members=%v, expected %v", actual, expected)
+		}
+	}
+}
+
+func TestZoneOutageMovesAboutOneReplicaOfAGroupEachWay(t *testing.T) {
+	for voterCount, maxMoveCount := range map[int]int{3: 105, 5: 64} {
+		t.Run(fmt.Sprint("voter_count=", voterCount), func(t *testing.T) {
+			s := &simulation{nodes: newNodes(24, 3), groups: make([][]model.NodeID, 96), maxVoterCount: voterCount}
+			s.converge(t)
+			for _, isDown := range []bool{true, false} {
+				for index := 0; index < len(s.nodes); index += 3 {
+					s.nodes[index].Up, s.nodes[index].Lost = !isDown, isDown
+				}
+				changes := s.converge(t)
+				if changes.moveCount > maxMoveCount || changes.electionCount > 64 || changes.roundCount < 10 {
+					t.Errorf("is_down=%t: changes=%+v, expected at most %d moves and 64 elections in 10 rounds or more",
+						isDown, changes, maxMoveCount)
+				}
+			}
+		})
+	}
+}
+
+func TestFirstNodeOfAReturningZoneReceivesReplicasOnlyAfterATimeout(t *testing.T) {
+	s := &simulation{nodes: newNodes(9, 3), groups: make([][]model.NodeID, 18), maxVoterCount: 5, now: time.Unix(1, 0)}
+	s.converge(t)
+	for index := 0; index < len(s.nodes); index += 3 {
+		s.nodes[index].Up, s.nodes[index].Lost = false, true
+	}
+	s.converge(t)
+	s.checkZones(t, 2)
+	s.nodes[0].Up, s.nodes[0].Lost = true, false
+	hasLostMember := func(members []model.NodeID) bool { return slices.Contains(members, 4) }
+	if s.converge(t); !slices.ContainsFunc(s.groups, hasLostMember) {
+		t.Error("node=4 was replaced as soon as another node of its zone returned")
+	}
+	s.now = s.now.Add(zoneReturnTimeout)
+	if s.converge(t); slices.ContainsFunc(s.groups, hasLostMember) {
+		t.Error("node=4 was not replaced after zoneReturnTimeout")
+	}
+	s.checkZones(t, 2)
+}
