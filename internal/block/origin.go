@@ -74,10 +74,10 @@ func AppendOriginScope(buffer, scope, schemaURL []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(buffer, scope), schemaURL)
 }
 
-// AppendOriginWithService appends an encoded Origin with another service and host, and without a version.
-func AppendOriginWithService(buffer, data, service, host []byte) []byte {
+// AppendOriginWithIdentity appends the encoded Origin data with the service, version and host of identity.
+func AppendOriginWithIdentity(buffer, data []byte, identity *semconv.Identity) []byte {
 	reader := wire.NewReader(data)
-	for _, field := range [...][]byte{service, nil, host} {
+	for _, field := range [...][]byte{identity.Service, identity.Version, identity.Host} {
 		reader.ReadBytes()
 		buffer = wire.AppendBytes(buffer, field)
 	}

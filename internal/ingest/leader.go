@@ -121,11 +121,12 @@ func (s *Service) decode(
 	}
 	payload.Options.Reserve, payload.Options.MaxDecodedBytes = ticket.Reserve, s.getMaxDecodedBytes()
 	err = s.decompress(ctx, ticket, incomingBatch, nil, func(decompressedData []byte) error {
-		if err := incomingBatch.verifyRoute(decompressedData); err != nil {
+		identifyingBytes := otlp.GetIdentifyingBytes(decompressedData)
+		if err := incomingBatch.verifyRoute(identifyingBytes); err != nil {
 			return err
 		}
 		if incomingBatch.Metadata.IsDeclared && s.options.Catalog.GetShardCount() == 0 &&
-			(incomingBatch.FormerSource != "" || incomingBatch.canHaveBeenSpread(decompressedData)) {
+			(incomingBatch.FormerSource != "" || incomingBatch.canHaveBeenSpread(identifyingBytes)) {
 			return errNoCatalog // waitForClock did not wait, and listFormerRoutes needs the shard count.
 		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal,
@@ -138,7 +139,7 @@ func (s *Service) decode(
 			batch, err = shard.DecodeOversizedBatch(&incomingBatch.Metadata, payload, decompressedData, err)
 		}
 		if err == nil {
-			batch.FormerRoutes = s.listFormerRoutes(incomingBatch, decompressedData, batch.GetOldestTime())
+			batch.FormerRoutes = s.listFormerRoutes(incomingBatch, identifyingBytes, batch.GetOldestTime())
 			batch.RefusalIfNew = cmp.Or(batch.RefusalIfNew, incomingBatch.checkFirstBatch(decompressedData))
 		}
 		return err

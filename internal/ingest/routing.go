@@ -220,6 +220,9 @@ func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON
 			if err != nil {
 				return err
 			}
+			if s.options.Catalog.GetClusterVersion() < model.Version050 { // A leader of 0.4.0 digests all bytes.
+				payload = otlp.GetIdentifyingBytes(payload)
+			}
 			batch.Encoding, batch.Body = otlp.EncodingIdentity, payload
 		}
 		batch.inspect(payload, shardCount)
@@ -233,6 +236,7 @@ func (b *routedBatch) inspect(payload []byte, shardCount int) {
 	if b.isCompressible() {
 		b.Encoding, b.Body = otlp.EncodingSnappy, s2.EncodeSnappy(nil, payload)
 	}
+	payload = otlp.GetIdentifyingBytes(payload)
 	if stream.Source != "" {
 		if b.canSpread() {
 			b.spreadIfRelayed(payload, len(payload), shardCount)

@@ -3,7 +3,7 @@ package otlp_test
 import (
 	"bytes"
 	"compress/zlib"
-	"fmt"
+	"encoding/base64"
 	"io"
 	"slices"
 	"strings"
@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -50,11 +49,39 @@ func TestJSONNullKeepsItsIndexInAnArray(t *testing.T) {
 	convertArray := func(firstElement string) []byte {
 		return mustSucceed(convertRecords(model.Logs, `{"body":{"arrayValue":{"values":[`+firstElement+`,{"intValue":1}]}}}`))
 	}
-	var violation error
-	if actual, expected := convertArray("null"), convertArray("{}"); !bytes.Equal(actual, expected) {
-		violation = fmt.Errorf("payload=%q, expected %q", actual, expected)
+	decodeRows := func(payload []byte) []byte {
+		rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs, ReceiveTime: 1})).Records.ToBlock()
+		return otlp.AppendRows(nil, rows, 0, rows.RowCount)
 	}
-	knownbugtest.ExpectFailure(t, "json_null_shifts_array_elements", violation)
+	formerPayload := mustSucceed(convertRecords(model.Logs, `{"body":{"arrayValue":{"values":[{"intValue":1}]}}}`))
+	for _, element := range []string{"null", "[]"} {
+		payload := convertArray(element)
+		if actual, expected := decodeRows(payload), decodeRows(convertArray("{}")); !bytes.Equal(actual, expected) {
+			t.Errorf("element=%s has rows=%q, expected %q", element, actual, expected)
+		}
+		if actual := otlp.GetIdentifyingBytes(payload); !bytes.Equal(actual, formerPayload) {
+			t.Errorf("element=%s has identifying_bytes=%q, expected those of 0.4.0, %q", element, actual, formerPayload)
+		}
+		quotingPayload := mustSucceed(convertRecords(model.Logs,
+			`{"body":{"bytesValue":"`+base64.StdEncoding.EncodeToString(payload)+`"}}`))
+		if !bytes.Equal(otlp.GetIdentifyingBytes(quotingPayload), quotingPayload) {
+			t.Errorf("a body with the payload of element=%s counts as an amendment", element)
+		}
+	}
+}
+
+func TestDeprecatedScopeKeyIsIgnoredOnlyBesideScopes(t *testing.T) {
+	const scopes = `[{"logRecords":[{}]}]`
+	for group, isValid := range map[string]bool{
+		`"instrumentationLibraryLogs":` + scopes + `,"scopeLogs":` + scopes: true,
+		`"scope_logs":` + scopes + `,"instrumentation_library_logs":[]`:     true,
+		`"scopeLogs":[],"instrumentationLibraryLogs":` + scopes:             false,
+	} {
+		payload, err := otlp.ConvertJSON(model.Logs, []byte(`{"resourceLogs":[{`+group+`}]}`))
+		if isValid != (err == nil) || isValid && !bytes.Equal(payload, mustSucceed(convertRecords(model.Logs, "{}"))) {
+			t.Errorf("group=%s has payload=%q and error=%v, expected is_valid=%t", group, payload, err, isValid)
+		}
+	}
 }
 
 func TestLogWithInvalidTraceIDBelongsToNoTrace(t *testing.T) {

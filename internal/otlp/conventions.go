@@ -17,6 +17,7 @@ func (d *decoder) setOriginResource(resource, schemaURL []byte) {
 		attributes = selectVersion1Identity(resource)
 	}
 	identity := block.ParseIdentity(attributes)
+	d.lacksService = string(identity.Service) == semconv.UnknownService && d.options.Version >= 4
 	d.origin = block.AppendOriginIdentity(d.origin[:0], &identity, d.options.Source, resource, schemaURL)
 }
 
@@ -58,7 +59,7 @@ func (d *decoder) beginMetricRow(timeNanos int64) bool {
 	if hasOrigin {
 		senderOrigin = d.records.GetBytes(originRange)
 	}
-	d.scratch = block.AppendOriginWithService(d.scratch[:0], senderOrigin, service, host)
+	d.scratch = block.AppendOriginWithIdentity(d.scratch[:0], senderOrigin, &semconv.Identity{Service: service, Host: host})
 	d.origin, d.hasOrigin = d.scratch, false
 	isValid := d.beginRow(timeNanos)
 	d.origin, d.originRange, d.hasOrigin = origin, originRange, hasOrigin

@@ -1,11 +1,13 @@
 package otlp_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/prompb"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -76,5 +78,55 @@ func TestDerivedSeverityIsStoredButNotExported(t *testing.T) {
 		if !slices.Equal(exportedRecords, sentRecords) {
 			t.Errorf("version=%d: exported records=%q, expected %q", version, exportedRecords, sentRecords)
 		}
+	}
+}
+
+func TestForwardedLogsBelongToTheirEmitters(t *testing.T) {
+	formatPairs := func(text string) string {
+		var pairs []string
+		for pair := range strings.FieldsSeq(text) {
+			key, value, _ := strings.Cut(pair, "=")
+			pairs = append(pairs, fmt.Sprintf(`{"key":%q,"value":{"stringValue":%q}}`, key, value))
+		}
+		return "[" + strings.Join(pairs, ",") + "]"
+	}
+	formatRecord := func(text string) string { return `{"attributes":` + formatPairs(text) + `}` }
+	formatMap := func(text string) string { return `{"kvlistValue":{"values":` + formatPairs(text) + `}}` }
+	records := strings.Join([]string{
+		formatRecord("appname=ledger hostname=a"), formatRecord("ident=sshd host=b"), formatRecord("host=10.0.0.1"),
+		formatRecord("appname=- hostname=c"), formatRecord("kubernetes.pod_name=cart-7d9f8b6c5d-x2k4q"),
+		`{"attributes":[{"key":"kubernetes","value":` + formatMap("pod_name=db-0 host=node") + `}]}`,
+		`{"body":` + formatMap("_SYSTEMD_UNIT=cron.service _HOSTNAME=d") + `}`,
+		formatRecord("container_name=/web"), formatRecord("appname=ledger hostname=a"),
+	}, ",")
+	for resource, expected := range map[string]map[int]string{
+		"": {
+			3: strings.TrimSpace(strings.Repeat("unknown_service@ ", 9)),
+			4: "ledger@a sshd@b unknown_service@ unknown_service@c cart@cart-7d9f8b6c5d-x2k4q db@db-0 cron@d web@ ledger@a",
+		},
+		"host.name=r": {
+			4: "ledger@a sshd@b unknown_service@r unknown_service@r cart@cart-7d9f8b6c5d-x2k4q db@db-0 cron@d web@r ledger@a",
+		},
+		"service.name=s": {4: strings.TrimSpace(strings.Repeat("s@ ", 9))},
+	} {
+		payload := mustSucceed(otlp.ConvertJSON(model.Logs, []byte(`{"resourceLogs":[{"resource":`+formatRecord(resource)+
+			`,"scopeLogs":[{"logRecords":[`+records+`]}]}]}`)))
+		expectInstances(t, payload, otlp.Options{Signal: model.Logs, ReceiveTime: 1}, expected)
+	}
+}
+
+func TestExemplarLabelsWithValidIDsBecomeFields(t *testing.T) {
+	const traceID = "5b8efff798038103d269b633813fc60c"
+	payload := mustSucceed((&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels: newLabels("__name__", "refunds"), Samples: []prompb.Sample{{Value: 1, Timestamp: sampleMillis}},
+		Exemplars: []prompb.Exemplar{{Labels: newLabels("span_id", "17", "trace_id", traceID), Timestamp: sampleMillis}},
+	}}}).Marshal())
+	rows := mustSucceed(otlp.Decode(payload, otlp.Options{Format: otlp.FormatRemoteWrite1})).Records.ToBlock()
+	metrics := mustSucceed(new(pmetric.ProtoUnmarshaler).UnmarshalMetrics(otlp.AppendRows(nil, rows, 0, 1)))
+	exemplar := metrics.ResourceMetrics().At(0).ScopeMetrics().At(0).Metrics().At(0).Gauge().DataPoints().At(0).
+		Exemplars().At(0)
+	if attributes := exemplar.FilteredAttributes().AsRaw(); exemplar.TraceID().String() != traceID || len(attributes) != 1 ||
+		attributes["span_id"] != "17" {
+		t.Errorf("trace_id=%s attributes=%v, expected %s and only the invalid span_id", exemplar.TraceID(), attributes, traceID)
 	}
 }

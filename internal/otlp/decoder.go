@@ -268,6 +268,9 @@ const (
 )
 
 func (d *decoder) decodeRequest(payload []byte) {
+	if d.options.Version >= 4 {
+		_, payload = splitAmendment(payload)
+	}
 	request, hasGroup := wire.NewMessage(payload), false
 	for d.err == nil && request.Next() {
 		switch {

@@ -36,27 +36,50 @@ type UnreadRecords struct {
 func ConvertJSONWithin(
 	signal model.Signal, json []byte, reserve func(sizeBytes int64) error, unread *UnreadRecords,
 ) ([]byte, error) {
-	buffer := jsonOutputs.Get().(*[]byte)
-	defer jsonOutputs.Put(buffer)
 	converter := jsonConverter{
 		jsonScanner:   jsonScanner{input: bytes.TrimPrefix(json, []byte("\ufeff"))},
-		output:        (*buffer)[:0],
 		signal:        signal,
 		reserve:       reserve,
 		unread:        unread,
 		reservedBytes: len(json),
 	}
-	for converter.peek(); converter.offset < len(converter.input); converter.peek() {
-		converter.convertMessage(requestSchemas[signal])
+	exactConverter := converter
+	payload, err := converter.convertRequests()
+	if err != nil || !converter.hasEmptyElement {
+		return payload, err
 	}
-	if converter.err != nil {
-		return nil, converter.err
+	if exactConverter.keepsEmptyElements = true; unread != nil {
+		exactConverter.unread = new(UnreadRecords)
 	}
-	if cap(converter.output) > maxPooledPayloadBytes {
-		return converter.output, nil
+	exactConverter.reservedBytes = 0
+	exactPayload, err := exactConverter.convertRequests()
+	if err == nil && reserve != nil {
+		err = reserve(int64(len(payload) + 2*len(exactPayload)))
 	}
-	*buffer = converter.output
-	return bytes.Clone(converter.output), nil
+	if payload = appendAmendment(payload, exactPayload); len(payload) > MaxPayloadBytes {
+		return nil, errConversionTooLarge
+	}
+	return payload, err
+}
+
+var errConversionTooLarge = model.Errorf(model.CodeTooLarge, "the protobuf form of the body exceeds limit_bytes=%d",
+	MaxPayloadBytes)
+
+func (c *jsonConverter) convertRequests() ([]byte, error) {
+	buffer := jsonOutputs.Get().(*[]byte)
+	defer jsonOutputs.Put(buffer)
+	c.output = (*buffer)[:0]
+	for c.peek(); c.offset < len(c.input); c.peek() {
+		c.convertMessage(requestSchemas[c.signal])
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	if cap(c.output) > maxPooledPayloadBytes {
+		return c.output, nil
+	}
+	*buffer = c.output
+	return bytes.Clone(c.output), nil
 }
 
 // jsonOutputs holds buffers, because the size of a result is between a fifth and all of its input.
@@ -73,6 +96,8 @@ type jsonConverter struct {
 	rejection     string                      // Why the innermost open message that isRejectable is invalid.
 	reasonBytes   int                         // Of all rejections in output.
 	misplacedKey  string                      // An unknown key with records in the last resource or scope.
+	// hasEmptyElement is set once an ArrayValue has had the element null or []. See amendmentField.
+	hasEmptyElement, keepsEmptyElements bool
 }
 
 func (c *jsonConverter) reject(format string, arguments ...any) {
@@ -112,7 +137,7 @@ func (c *jsonConverter) appendRejection(reason string) {
 }
 
 func (c *jsonConverter) convertFields(schema *messageSchema) {
-	unknownKey, hasRecordField := "", false
+	unknownKey, deprecatedKey, hasRecordField, hasChild := "", "", false, false
 	var metricType *fieldSchema
 	var metricData []byte // The JSON of metricType.
 	for more := c.beginContainer('}'); more; more = c.continueContainer('}') {
@@ -122,6 +147,9 @@ func (c *jsonConverter) convertFields(schema *messageSchema) {
 			field = schema.findField(key)
 			if field == nil {
 				unknownKey = cmp.Or(c.skipUnknownField(schema, key), unknownKey)
+				if isDeprecatedScopeKey(unknownKey) {
+					deprecatedKey = unknownKey
+				}
 				continue
 			}
 		}
@@ -145,14 +173,23 @@ func (c *jsonConverter) convertFields(schema *messageSchema) {
 		case field.message != nil || field.kind == protoreflect.StringKind:
 			for more := c.beginContainer(']'); more; more = c.continueContainer(']') {
 				c.convertField(field)
+				hasChild = hasChild || field.holdsRecords
 			}
 		default:
 			c.convertPackedNumbers(field)
 		}
 	}
-	if unknownKey != "" && !hasRecordField {
+	if deprecatedKey != "" && !hasChild {
+		c.fail("key=%.80q is from OTLP before version 0.15; expected scopeSpans, scopeLogs or scopeMetrics", deprecatedKey)
+	} else if unknownKey != "" && !hasRecordField {
 		c.rejectUnknownRecords(schema, unknownKey)
 	}
+}
+
+// isDeprecatedScopeKey recognizes the former names of scopeSpans and its equivalents. OTLP 0.15 to 0.18 let a sender
+// repeat its scopes under them.
+func isDeprecatedScopeKey(key string) bool {
+	return strings.HasPrefix(key, "instrumentationLibrary") || strings.HasPrefix(key, "instrumentation_library")
 }
 
 // rejectUnknownRecords reports a message that has key where its records are expected.
@@ -197,7 +234,7 @@ func (c *jsonConverter) extendReservation() {
 	c.reservedBytes += reservationStepBytes
 	var err error
 	if len(c.output) > MaxPayloadBytes {
-		err = model.Errorf(model.CodeTooLarge, "the protobuf form of the body exceeds limit_bytes=%d", MaxPayloadBytes)
+		err = errConversionTooLarge
 	} else if c.reserve != nil {
 		err = c.reserve(copyCount * reservationStepBytes)
 	}
@@ -274,11 +311,6 @@ func (c *jsonConverter) skipUnknownField(schema *messageSchema, key []byte) (rec
 		}
 		return ""
 	}
-	// OTLP renamed instrumentationLibrarySpans and its equivalents to scopeSpans in version 0.15.
-	if first == '[' && (strings.HasPrefix(recordKey, "instrumentationLibrary") ||
-		strings.HasPrefix(recordKey, "instrumentation_library")) {
-		c.fail("key=%.80q is from OTLP before version 0.15; expected scopeSpans, scopeLogs or scopeMetrics", key)
-	}
 	c.skipValue()
 	isRoot := schema == requestSchemas[c.signal]
 	canHoldRecords := isRoot || first == '[' || first == '{' && schema == metricSchema ||
@@ -310,7 +342,7 @@ func (c *jsonConverter) convertField(field *fieldSchema) {
 		c.convertScalar(field)
 	case field.message == keyValueSchema && c.convertStringPair(field.number):
 	case c.peek() != '{':
-		c.skipMistypedContainer(field, "an object")
+		c.skipMistypedContainer(field, expectedObject)
 	case c.depth >= maxJSONDepth:
 		c.reject("the JSON nesting depth exceeds %d", maxJSONDepth)
 		c.skipValue()
@@ -322,10 +354,17 @@ func (c *jsonConverter) convertField(field *fieldSchema) {
 	}
 }
 
+const expectedObject = "an object"
+
 // skipMistypedContainer skips a value that is not of the expected JSON type, and rejects what depends on it.
 func (c *jsonConverter) skipMistypedContainer(field *fieldSchema, expected string) {
 	text := c.readText()
 	if string(text) == "null" || string(text) == "{}" || string(text) == "[]" {
+		if field.parent == arraySchema && expected == expectedObject {
+			if c.hasEmptyElement = true; c.keepsEmptyElements {
+				c.output = wire.AppendDelimitedField(c.output, field.number, "")
+			}
+		}
 		return // Lua and PHP cannot tell an empty array from an empty object.
 	}
 	reason := fmt.Sprintf("%s=%.80q is not %s", field.jsonName, text, expected)

@@ -57,7 +57,7 @@ func (d *decoder) decodeLogRecord(record []byte) {
 	d.checkSyntax(&message, "LogRecord")
 	d.checkAttributeCount("LogRecord", len(d.attributes))
 	timeNanos := d.selectLogTime(sentTime, observedTime)
-	if !d.beginRow(timeNanos) {
+	if !d.beginLogRow(timeNanos, &body) {
 		return
 	}
 	d.writeOrdinal(timeNanos)

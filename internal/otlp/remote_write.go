@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"encoding/hex"
 	"math"
 	"time"
 
@@ -427,10 +428,12 @@ func (d *decoder) writeMetadataRow(familyName []byte, metadata familyMetadata) {
 const (
 	exemplarTime       = 2
 	exemplarDouble     = 3
+	exemplarSpanID     = 4
+	exemplarTraceID    = 5
 	exemplarAttributes = 7
 )
 
-// parseExemplar converts a remote write Exemplar to OTLP. Its labels, trace_id included, become attributes.
+// parseExemplar converts a remote write Exemplar to OTLP. Its labels become attributes, except for valid IDs.
 func (d *decoder) parseExemplar(exemplarMessage []byte) {
 	state := &d.remoteWrite
 	var timeNanos int64
@@ -451,9 +454,28 @@ func (d *decoder) parseExemplar(exemplarMessage []byte) {
 	for index := 0; index < len(d.attributes) && d.err == nil; index++ {
 		label := &d.attributes[index]
 		d.chargeBytes(len(label.key) + len(label.value.bytes))
-		data = block.AppendKeyValue(data, exemplarAttributes, label.key, label.value.toValue())
+		if number, id := parseExemplarID(label); id != nil && d.options.Version >= 4 {
+			data = wire.AppendDelimitedField(data, number, id)
+		} else {
+			data = block.AppendKeyValue(data, exemplarAttributes, label.key, label.value.toValue())
+		}
 	}
 	d.chargeBytes(rowOverheadBytes)
 	state.exemplars = append(state.exemplars, exemplar{len(state.exemplarData), len(data), timeNanos})
 	state.exemplarData = data
+}
+
+// parseExemplarID returns the field of an OTLP Exemplar from which label can be restored exactly, or a nil id.
+func parseExemplarID(label *attribute) (number int, id []byte) {
+	number, sizeBytes := exemplarTraceID, traceIDSize
+	if string(label.key) == "span_id" {
+		number, sizeBytes = exemplarSpanID, spanIDSize
+	} else if string(label.key) != "trace_id" {
+		return 0, nil
+	}
+	id, err := hex.AppendDecode(nil, label.value.bytes)
+	if err != nil || len(id) != sizeBytes || bytes.ContainsAny(label.value.bytes, "ABCDEF") {
+		return 0, nil
+	}
+	return number, id
 }

@@ -20,6 +20,9 @@ type rowState struct {
 	hasOrigin   bool                           // originRange is valid.
 	originDays  map[block.Range]map[int64]bool // See chargeOriginCopies.
 
+	lacksService   bool                   // Of the current resource.
+	emitterOrigins map[string]block.Range // See beginLogRow.
+
 	keptBytes int // The size of records after the last chunk.
 
 	keys    block.InternTable
@@ -33,6 +36,7 @@ func (s *rowState) start(records *block.Records) {
 	s.records, s.validCount, s.refusedCount, s.counts = records, 0, 0, remoteWriteCounts{}
 	s.hasOrigin, s.keyRows = false, s.keyRows[:0]
 	s.hasUncountedRejection, s.originDays, s.keptBytes = false, nil, 0
+	s.emitterOrigins = nil
 	s.keys.Reset(usualKeyCount)
 }
 
@@ -111,6 +115,7 @@ func (d *decoder) endChunk() {
 			keptRanges = append(keptRanges, &state.seriesRange)
 		}
 	}
+	clear(d.emitterOrigins)
 	d.records.RemoveRows(keptRanges...)
 	d.keptBytes = d.records.SizeBytes()
 }

@@ -119,7 +119,7 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 		records:   records,
 		sizeBytes: int64(records.Records.SizeBytes()),
 		batchID:   metadata.BatchID,
-		digest:    xxh3.Hash128(decompressedData),
+		digest:    xxh3.Hash128(otlp.GetIdentifyingBytes(decompressedData)),
 		entry:     entry{header: header, payload: payload},
 
 		isAnonymous: metadata.IsAnonymous, hasWatermark: metadata.IsDeclared,

@@ -1,6 +1,6 @@
 # A JSON `null` shifts the later elements of an array
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester. `{"arrayValue":{"values":[null,{"intValue":1}]}}` is stored as `[1]`, without a rejection, as in 0.3.0. The protobuf JSON
 mapping allows no `null` in a list; OTLP's null is `{}`, which is kept.
@@ -11,4 +11,7 @@ mapping allows no `null` in a list; OTLP's null is `{}`, which is kept.
 such a batch across the upgrade from 0.3.0 was then stored twice or got 409, in 12 of 12 cases. That is worse, so it was undone. A gate on the cluster version would only
 move the break to `finalize-upgrade`.
 
-**Test.** `TestJSONNullKeepsItsIndexInAnArray`, an expected failure.
+**Fix.** Such a request is converted twice. Its payload is the former conversion, which alone is digested and routed, followed by a private field with the
+exact one, which decoder version 4 reads. Other requests cost one comparison of a suffix.
+
+**Test.** `TestJSONNullKeepsItsIndexInAnArray`.

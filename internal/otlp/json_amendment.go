@@ -1,0 +1,55 @@
+package otlp
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// The digest of a converted payload identifies its batch, so the conversion of a request must never change. It omits
+// the elements null and [] of an array. The payload of such a request therefore ends with an amendment: a private field
+// with the exact conversion, the length of the bytes before the field, and amendmentSuffix.
+const (
+	amendmentField  = rejectionField - 1
+	amendmentSuffix = "\xff\x00epochstore amendment\x00\xff"
+)
+
+func appendAmendment(identifyingBytes, exactPayload []byte) []byte {
+	payload, start := wire.BeginDelimitedField(identifyingBytes, amendmentField)
+	payload = binary.LittleEndian.AppendUint32(append(payload, exactPayload...), uint32(len(identifyingBytes)))
+	return wire.EndDelimitedField(append(payload, amendmentSuffix...), start)
+}
+
+// splitAmendment returns payload twice unless it ends with an amendment.
+func splitAmendment(payload []byte) (identifyingBytes, exactPayload []byte) {
+	const lengthBytes = 4
+	rest, hasSuffix := bytes.CutSuffix(payload, []byte(amendmentSuffix))
+	if !hasSuffix || len(rest) < lengthBytes {
+		return payload, payload
+	}
+	length := min(int(binary.LittleEndian.Uint32(rest[len(rest)-lengthBytes:])), len(payload))
+	message := wire.NewMessage(payload[length:])
+	if !message.Next() || message.Tag != amendmentField<<3|wire.Delimited {
+		return payload, payload
+	}
+	amendment := message.Bytes()
+	exactBytes := len(amendment) - lengthBytes - len(amendmentSuffix)
+	if exactBytes < 0 || message.Next() || message.IsMalformed() || !isWholeMessage(payload[:length]) {
+		return payload, payload // A record's value ends like an amendment.
+	}
+	return payload[:length], amendment[:exactBytes]
+}
+
+func isWholeMessage(data []byte) bool {
+	message := wire.NewMessage(data)
+	for message.Next() {
+	}
+	return !message.IsMalformed()
+}
+
+// GetIdentifyingBytes returns the prefix of payload that determines the digest and the route of its batch.
+func GetIdentifyingBytes(payload []byte) []byte {
+	identifyingBytes, _ := splitAmendment(payload)
+	return identifyingBytes
+}
