@@ -120,6 +120,7 @@ func (s *Service) decode(
 		payload.Options.ReceiveTime = min(payload.Options.ReceiveTime, agentTime)
 	}
 	payload.Options.Reserve, payload.Options.MaxDecodedBytes = ticket.Reserve, s.getMaxDecodedBytes()
+	var isMoved bool
 	err = s.decompress(ctx, ticket, incomingBatch, nil, func(decompressedData []byte) error {
 		identifyingBytes := otlp.GetIdentifyingBytes(decompressedData)
 		if err := incomingBatch.verifyRoute(identifyingBytes); err != nil {
@@ -141,9 +142,16 @@ func (s *Service) decode(
 		if err == nil {
 			batch.FormerRoutes = s.listFormerRoutes(incomingBatch, identifyingBytes, batch.GetOldestTime())
 			batch.RefusalIfNew = cmp.Or(batch.RefusalIfNew, incomingBatch.checkFirstBatch(decompressedData))
+			isMoved = incomingBatch.isMovedToUnnamedStream(decompressedData)
 		}
 		return err
 	})
+	if isMoved {
+		if err := s.checkUnnamedStream(ctx, incomingBatch, batch); err != nil {
+			batch.Discard()
+			return nil, err
+		}
+	}
 	if err == nil && (!canReject && batch.Counts.RejectedCount > 0 || s.hasExpired(stream.Tenant, batch, replicatedTime)) {
 		batch.Discard()
 		return nil, errNoReplicatedClock

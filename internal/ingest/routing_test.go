@@ -239,6 +239,19 @@ func TestRetryIsLookedUpUnderTheSourceOfRelease020(t *testing.T) {
 			t.Errorf("former_route=%v, expected source=%q", route, expected)
 		}
 	}
+	newClusterService := NewService(Options{
+		Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false),
+	})
+	for index, testCase := range []struct {
+		service  *Service
+		payload  []byte
+		expected bool
+	}{{service, payload, true}, {service, encodeLargeLogs("a"), false}, {newClusterService, payload, false}} {
+		batch := findFinalRoute(t, testCase.service, Request{Sequence: 2, Body: testCase.payload}, testCase.payload)
+		if actual, err := testCase.service.hasFormerUnnamedStream(t.Context(), batch); actual != testCase.expected {
+			t.Errorf("case_index=%d: has_former_stream=%t error=%v, expected %t", index, actual, err, testCase.expected)
+		}
+	}
 }
 
 func TestRetryIsLookedUpOnEveryRouteOfItsFormerSource(t *testing.T) {

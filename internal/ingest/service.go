@@ -214,7 +214,7 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPred
 		return s.routeAndDeliver(ctx, request, false)
 	}
 	if lacksFirstBatch(batch, err) {
-		err = explainMissingFirstBatch(batch, err)
+		result, err = s.continueUnnamedStream(ctx, batch, err)
 	}
 	if err == nil {
 		s.addUnreadRecords(&result, batch)

@@ -34,6 +34,9 @@ var IdentifyingKeys = []string{
 	ServiceNamespace, ServiceVersion,
 }
 
+// PrimaryHostKeys lists the attributes from which every release has taken Identity.Host.
+var PrimaryHostKeys = []string{HostName, "host.id", "k8s.pod.name", ServiceInstanceID}
+
 // PlacementKeys lists the resource attributes that say which release a process is, and where it runs.
 var PlacementKeys = []string{
 	ServiceVersion, "container.image.tag", HostName, "k8s.pod.name", "k8s.node.name", ServiceInstanceID,

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -155,4 +156,26 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 	}
 	response.IsDuplicate = response.Sequence != 0
 	return response, err
+}
+
+// CanStreamPrecede reports whether a stream of a shard that this node leads can have begun by timeNanos. The oldest
+// record shows that, unless the stream has left the table since.
+func (m *Manager) CanStreamPrecede(
+	ctx context.Context, shard model.ShardID, key model.StreamKey, timeNanos int64,
+) (bool, error) {
+	r, err := m.getLeadingReplica(shard)
+	if err != nil {
+		return false, err
+	}
+	r.mutex.Lock()
+	stream, flushedStream, headers := r.table.Streams[key], r.base.Streams[key], r.headers
+	r.mutex.Unlock()
+	isOldService := func(service ServiceProgress) bool { return service.FirstTime <= timeNanos }
+	isOldHeader := func(header *Header) bool { return header.Stream == key && header.getOldestRecordTime() <= timeNanos }
+	if stream != nil && stream.NewestRecordTime == 0 || slices.ContainsFunc(headers, isOldHeader) ||
+		flushedStream != nil && slices.ContainsFunc(flushedStream.Services, isOldService) {
+		return true, nil
+	}
+	spill, err := m.handleLookup(ctx, lookupRequest{Shard: shard, Key: hashStreamKey(key), IndexTime: untimed})
+	return spill.Sequence != 0, err
 }

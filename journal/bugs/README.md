@@ -23,6 +23,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
+- [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
@@ -279,7 +280,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Jaeger omitted long spans in a search, and delayed spans in a lookup](jaeger-omits-long-and-delayed-spans.md)
 - [Jaeger reads took a node to 2.7 times its budget](jaeger-reads-exceed-memory-budget.md)
 - [A Jaeger search omitted a root or a delayed consumer](jaeger-search-omits-delayed-spans.md)
-- [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
 - [A keys file that was empty and then invalid refused every request](keys-file-empty-then-invalid.md)
 - [A deleted key kept working, and an empty keys file lost batches](keys-file-update-faults.md)
 - [A large batch got 429 for ever](large-batch-never-admitted.md)

@@ -1,6 +1,6 @@
 # Container-only senders can share `@unnamed` in a cluster that ran 0.2.0
 
-Status: fixed
+Status: limit
 
 A model developer found it while fixing
 [the general case](senders-unnamed-stream-takes-other-sender.md). A numbered batch without `X-Source-Id` that names only
@@ -17,4 +17,4 @@ stream's own sender. Refusing it would block that sender for ever.
 **Test.** `TestOvertakingBatchOfAContainerStaysOutOfTheUnnamedStream`, whose second half is an expected failure. The first half fails without the refusal,
 and the second without the hour.
 
-**Second fix.** 0.5.0 deleted `continueUnnamedStream`, so no batch moves to the unnamed stream. A sender that still continues a numbered stream of 0.2.0 that way gets 503 with the advice to set `X-Source-Id`.
+**Failed attempt.** Deleting `continueUnnamedStream` removed the bug, but a numbered stream that began under 0.2.0 then got 503 for good.
