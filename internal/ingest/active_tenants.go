@@ -18,9 +18,9 @@ type activeTenants struct {
 	}
 }
 
-// add records a batch of tenant. It reports whether that is news to the other nodes, and whether another tenant is
+// add records a batch of tenant. It reports whether the other nodes must learn of it, and whether another tenant is
 // active.
-func (a *activeTenants) add(tenant string) (isNews, isShared bool) {
+func (a *activeTenants) add(tenant string) (isNewTenant, isShared bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	entry, other := &a.entries[0], &a.entries[1]
@@ -28,9 +28,9 @@ func (a *activeTenants) add(tenant string) (isNews, isShared bool) {
 		entry, other = other, entry
 	}
 	now := time.Now()
-	isNews = now.Sub(entry.seenAt) > activityTimeout/2
-	if isNews {
+	isNewTenant = now.Sub(entry.seenAt) > activityTimeout/2
+	if isNewTenant {
 		entry.name, entry.seenAt = tenant, now
 	}
-	return isNews, now.Sub(other.seenAt) < activityTimeout
+	return isNewTenant, now.Sub(other.seenAt) < activityTimeout
 }

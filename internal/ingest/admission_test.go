@@ -176,7 +176,7 @@ func TestCongestionWindow(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				window := newCongestionWindow()
+				window := newCongestionWindow(new(delayedTenants))
 				window.isProcessorBound = func() bool { return testCase.isProcessorBound }
 				run := func(duration time.Duration, rateFactor int, latency time.Duration) {
 					for range duration / (10 * time.Millisecond) {
@@ -206,15 +206,15 @@ func TestActiveTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var active activeTenants
 		for _, step := range []struct {
-			delay                            time.Duration
-			tenant                           string
-			expectedIsNews, expectedIsShared bool
+			delay                                 time.Duration
+			tenant                                string
+			expectedIsNewTenant, expectedIsShared bool
 		}{{0, "a", true, false}, {0, "a", false, false}, {0, "b", true, true}, {0, "c", false, true},
 			{0, "a", false, true}, {activityTimeout, "a", true, false}} {
 			time.Sleep(step.delay)
-			isNews, isShared := active.add(step.tenant)
-			if isNews != step.expectedIsNews || isShared != step.expectedIsShared {
-				t.Fatalf("step %+v returned is_news=%t is_shared=%t", step, isNews, isShared)
+			isNewTenant, isShared := active.add(step.tenant)
+			if isNewTenant != step.expectedIsNewTenant || isShared != step.expectedIsShared {
+				t.Fatalf("step %+v returned is_new_tenant=%t is_shared=%t", step, isNewTenant, isShared)
 			}
 		}
 	})

@@ -12,12 +12,16 @@ import (
 const (
 	// A tenant is guaranteed guaranteedRateFactor times its established rate, and at least minGuaranteedRate bytes of
 	// decoding memory per second. Above that, it bursts.
-	guaranteedRateFactor   = 2
-	minGuaranteedRate      = 2 << 20
-	recentRateSeconds      = 1
-	establishedRateSeconds = 120
-	// minEstablishedRate is the rate below which an idle tenant is forgotten.
-	minEstablishedRate = 16
+	guaranteedRateFactor = 2
+	minGuaranteedRate    = 2 << 20
+	recentRateSeconds    = 1
+	averageRateSeconds   = 120
+	// The established rate is the highest average, which decays in establishedDecaySeconds. An outage or a period of
+	// refusals therefore hardly lowers it. Before minAverageAge, it equals the average.
+	establishedDecaySeconds = 3600
+	minAverageAge           = 10 * time.Second
+	// minAverageRate is the rate below which a tenant is forgotten, if its guaranteed rate is the minimum.
+	minAverageRate = 16
 
 	// An interval ends after minSampleInterval and minIntervalSamples, or after maxSampleInterval.
 	minSampleInterval  = 100 * time.Millisecond
@@ -32,8 +36,11 @@ const (
 	baselineGenerationSamples = 8192
 	// A shard is contended while the p90 of an interval exceeds contentionFactor times the p95 of the baseline.
 	contentionFactor = 1.25
+	// A commit above that latency adds 1 to its tenant's slowScore, and any other subtracts fastCommitWeight. From
+	// minDelayedScore the tenant is delayed, which takes a slow share of about twice the baseline's 5%.
+	fastCommitWeight, minDelayedScore, maxSlowScore = 0.1, 3, 4
 
-	// maxLastingDelay is the most by which a burst can keep the p90 above the baseline, and still become the normal load.
+	// maxLastingDelay is the most by which a burst can keep delaying other tenants, and still become the normal load.
 	maxLastingDelay = 25 * time.Millisecond
 
 	limitGrowthPerSecond = 0.2
@@ -42,22 +49,28 @@ const (
 	limitTimeout = 10 * time.Second
 )
 
-// burstLimiter limits the rate of a tenant that bursts in one shard, while that raises the commit latency and another
-// tenant is active. The latency is the signal because it crosses the processors, connections and disks of two nodes.
+// burstLimiter limits the rate of a tenant that bursts in one shard, while the shard is contended and the commits of
+// another tenant are delayed. The latency is the signal because it crosses the processors, connections and disks of
+// two nodes.
 //
-// The limit drops to the guaranteed rate at once, and grows while the latency is normal. The established rate follows
-// what is stored, so a lasting burst becomes the normal load, unless it costs more than maxLastingDelay.
-// journal/admission.md has the measurements.
+// The limit drops at once to the larger of the guaranteed rate and the fair share, and grows while nobody is delayed.
+// The established rate follows what is stored, so a lasting burst becomes the normal load, unless it costs more than
+// maxLastingDelay. journal/admission.md and journal/catch-up.md have the measurements.
 type burstLimiter struct {
+	delays *delayedTenants
+
 	mutex                    sync.Mutex
 	term                     uint64
 	termStart, intervalStart time.Time
 	tenants                  map[string]*tenantRate
 	interval                 latencySamples
+	// capacity is the highest rate of all tenants since the shard last had no burst and no limit.
+	capacity float64
 	// baselines has the current and the previous generation of the latencies of intervals without a burst.
-	baselines   [2]latencySamples
-	history     *loadHistory // The newest of any leader of the shard, or nil.
-	historyTime time.Time
+	baselines       [2]latencySamples
+	baselineSeconds float64      // Their p95, or zero while the term is too young.
+	history         *loadHistory // The newest of any leader of the shard, or nil.
+	historyTime     time.Time
 }
 
 type latencySamples struct {
@@ -72,10 +85,13 @@ func (s *latencySamples) merge(other *latencySamples) {
 
 // tenantRate has rates in bytes per second.
 type tenantRate struct {
-	intervalBytes       float64
-	recent, established float64
-	beforeBurst         float64 // The established rate at the start of the limit.
-	limit               float64 // Zero if there is none.
+	intervalBytes                float64
+	recent, average, established float64
+	slowScore                    float64
+	isBursting                   bool
+	// frozenUntil is the time before which average does not rise, because the burst has exceeded maxLastingDelay.
+	frozenUntil time.Time
+	limit       float64 // Zero if there is none.
 	// tokens can be negative: a batch of any size is admitted while it is not, and charged when it commits.
 	tokens                float64
 	refilledAt, refusedAt time.Time
@@ -107,7 +123,8 @@ func (l *burstLimiter) check(tenant string) error {
 	return refusal
 }
 
-func (l *burstLimiter) observeCommit(tenant string, commit commitSample) {
+// observeCommit returns the delay of commit if the other nodes must learn of it, and otherwise zero.
+func (l *burstLimiter) observeCommit(tenant string, commit commitSample) (reportedDelay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
@@ -116,9 +133,11 @@ func (l *burstLimiter) observeCommit(tenant string, commit commitSample) {
 		l.term, l.termStart, l.intervalStart, l.tenants = commit.term, now, now, map[string]*tenantRate{}
 		l.interval, l.baselines = latencySamples{}, [2]latencySamples{}
 		l.resumeHistoryLocked(now)
+		l.capacity = 0
+		l.updateBaselineLocked(now)
 	} else if elapsedTime >= maxSampleInterval ||
 		(elapsedTime >= minSampleInterval && l.interval.count >= minIntervalSamples) {
-		l.endIntervalLocked(now, commit.isShared)
+		l.endIntervalLocked(now)
 	}
 	rate := l.tenants[tenant]
 	if rate == nil {
@@ -127,75 +146,116 @@ func (l *burstLimiter) observeCommit(tenant string, commit commitSample) {
 	}
 	rate.intervalBytes += float64(commit.sizeBytes)
 	rate.tokens -= float64(commit.sizeBytes)
-	if commit.sizeBytes <= maxSampledBytes {
-		l.interval.seconds.Add(commit.latency.Seconds())
-		l.interval.count++
+	if commit.sizeBytes > maxSampledBytes {
+		return 0
+	}
+	l.interval.seconds.Add(commit.latency.Seconds())
+	l.interval.count++
+	if delay := rate.measureDelay(commit.latency, l.baselineSeconds); delay > 0 && commit.isShared &&
+		l.delays.add(tenant, delay) {
+		return delay
+	}
+	return 0
+}
+
+// measureDelay returns by how much latency exceeds the baseline, if the tenant is delayed without bursting itself.
+func (r *tenantRate) measureDelay(latency time.Duration, baselineSeconds float64) time.Duration {
+	if baselineSeconds == 0 || r.isBursting || r.limit != 0 || latency.Seconds() <= contentionFactor*baselineSeconds {
+		r.slowScore = max(r.slowScore-fastCommitWeight, 0)
+		return 0
+	}
+	if r.slowScore = min(r.slowScore+1, maxSlowScore); r.slowScore < minDelayedScore {
+		return 0
+	}
+	return latency - time.Duration(baselineSeconds*float64(time.Second))
+}
+
+// updateRates ends an interval of elapsedSeconds at now.
+func (r *tenantRate) updateRates(now time.Time, elapsedSeconds float64, termAge time.Duration, canBurst bool) {
+	intervalRate := r.intervalBytes / elapsedSeconds
+	r.intervalBytes = 0
+	r.recent += (intervalRate - r.recent) * -math.Expm1(-elapsedSeconds/recentRateSeconds)
+	r.isBursting = canBurst && r.recent > r.getGuaranteedRate()
+	gain := -math.Expm1(-elapsedSeconds / averageRateSeconds)
+	if now.Before(r.frozenUntil) {
+		gain = 0
+	} else if !r.isBursting && r.limit == 0 {
+		gain = max(gain, elapsedSeconds/termAge.Seconds()) // The mean of a young term.
+	}
+	r.average += (intervalRate - r.average) * gain
+	r.established = max(r.average, r.established*math.Exp(-elapsedSeconds/establishedDecaySeconds))
+	if termAge < minAverageAge {
+		r.established = r.average
+	}
+	if now.Sub(r.refusedAt) > limitTimeout {
+		r.limit = 0
 	}
 }
 
-func (l *burstLimiter) endIntervalLocked(now time.Time, isShared bool) {
-	elapsedSeconds, termAge := now.Sub(l.intervalStart).Seconds(), now.Sub(l.termStart)
-	isLearning := termAge < learningTime || l.baselines[0].count+l.baselines[1].count < minBaselineSamples
+func (l *burstLimiter) endIntervalLocked(now time.Time) {
 	var largestBurst *tenantRate
-	hasLimit := false
+	totalRate, burstCount := 0.0, 0
 	for name, rate := range l.tenants {
-		intervalRate := rate.intervalBytes / elapsedSeconds
-		rate.intervalBytes = 0
-		rate.recent += (intervalRate - rate.recent) * -math.Expm1(-elapsedSeconds/recentRateSeconds)
-		isBursting := !isLearning && rate.recent > rate.getGuaranteedRate()
-		gain := -math.Expm1(-elapsedSeconds / establishedRateSeconds)
-		if !isBursting && rate.limit == 0 {
-			gain = max(gain, elapsedSeconds/termAge.Seconds()) // The mean of a young term.
-		}
-		rate.established += (intervalRate - rate.established) * gain
-		if !isShared || now.Sub(rate.refusedAt) > limitTimeout {
-			rate.limit = 0
-		}
+		rate.updateRates(now, now.Sub(l.intervalStart).Seconds(), now.Sub(l.termStart), l.baselineSeconds > 0)
+		totalRate += rate.recent
 		switch {
 		case rate.limit != 0:
-			hasLimit = true
-		case isBursting &&
-			(largestBurst == nil || rate.recent-rate.established > largestBurst.recent-largestBurst.established):
-			largestBurst = rate
-		case rate.established < minEstablishedRate:
+			burstCount++
+		case rate.isBursting:
+			burstCount++
+			if largestBurst == nil || rate.recent-rate.established > largestBurst.recent-largestBurst.established {
+				largestBurst = rate
+			}
+		case rate.average < minAverageRate && rate.getGuaranteedRate() == minGuaranteedRate:
 			delete(l.tenants, name)
 		}
 	}
-	if !hasLimit && largestBurst == nil {
+	if burstCount == 0 {
 		if l.baselines[0].merge(&l.interval); l.baselines[0].count >= baselineGenerationSamples {
 			l.baselines = [2]latencySamples{{}, l.baselines[0]}
 		}
-	} else if isShared {
-		l.adjustLimitsLocked(now, largestBurst)
+		l.capacity = 0
+		l.updateBaselineLocked(now)
+	} else {
+		l.capacity = max(l.capacity, totalRate)
+		// The tenants within their usual rates have one share together.
+		l.adjustLimitsLocked(now, largestBurst, l.capacity/float64(burstCount+1))
 	}
 	l.interval, l.intervalStart = latencySamples{}, now
 }
 
-// getBaselineLocked returns the normal p95 of the commit latency, in seconds.
-func (l *burstLimiter) getBaselineLocked() float64 {
+func (l *burstLimiter) updateBaselineLocked(now time.Time) {
 	var baseline latencySamples
 	baseline.merge(&l.baselines[0])
 	baseline.merge(&l.baselines[1])
-	return baseline.seconds.GetQuantile(0.95)
+	l.baselineSeconds = 0
+	if now.Sub(l.termStart) >= learningTime && baseline.count >= minBaselineSamples {
+		l.baselineSeconds = baseline.seconds.GetQuantile(0.95)
+	}
 }
 
 // adjustLimitsLocked halves the limits and adds one for largestBurst, if any, or raises them.
-func (l *burstLimiter) adjustLimitsLocked(now time.Time, largestBurst *tenantRate) {
-	baseline, latency := l.getBaselineLocked(), l.interval.seconds.GetQuantile(0.9)
-	isContended := l.interval.count > 0 && latency > contentionFactor*baseline
-	factor := 1 + limitGrowthPerSecond*min(now.Sub(l.intervalStart), maxSampleInterval).Seconds()
-	if isContended {
-		factor = 0.5
-	}
-	for _, rate := range l.tenants {
-		if rate.limit != 0 {
-			if isContended && latency > baseline+maxLastingDelay.Seconds() {
-				rate.established = min(rate.established, max(rate.established*factor, rate.beforeBurst))
+func (l *burstLimiter) adjustLimitsLocked(now time.Time, largestBurst *tenantRate, fairRate float64) {
+	isContended := l.interval.count > 0 && l.interval.seconds.GetQuantile(0.9) > contentionFactor*l.baselineSeconds
+	for name, rate := range l.tenants {
+		if rate.limit == 0 && rate != largestBurst {
+			continue
+		}
+		delay, minLimit := l.delays.getMaxDelayExcept(name), max(rate.getGuaranteedRate(), fairRate)
+		switch {
+		case !isContended || delay == 0:
+			if rate.limit != 0 {
+				growth := limitGrowthPerSecond * min(now.Sub(l.intervalStart), maxSampleInterval).Seconds()
+				rate.limit = max(rate.limit*(1+growth), minLimit)
 			}
-			rate.limit = max(rate.limit*factor, rate.getGuaranteedRate())
-		} else if rate == largestBurst && isContended {
-			rate.limit, rate.beforeBurst = rate.getGuaranteedRate(), rate.established
-			rate.tokens, rate.refilledAt, rate.refusedAt = limitBucketSeconds*rate.limit, now, now
+			continue
+		case rate.limit != 0:
+			rate.limit = max(rate.limit/2, minLimit)
+		default:
+			rate.limit, rate.tokens, rate.refilledAt, rate.refusedAt = minLimit, limitBucketSeconds*minLimit, now, now
+		}
+		if delay > maxLastingDelay {
+			rate.frozenUntil = now.Add(limitTimeout)
 		}
 	}
 }

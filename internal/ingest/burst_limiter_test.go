@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,11 +24,14 @@ type simulatedShard struct {
 	capacityFactor float64
 	admittedFactor float64       // Smoothed.
 	extraLatency   time.Duration // Above capacityFactor.
+
+	isQuietTenantUnaffected bool
 }
 
 // sendLoad sends the normal rate of a quiet tenant and factor times that of another, and returns the factor admitted.
 func (s *simulatedShard) sendLoad(seconds, factor int) float64 {
 	totalCount := 0
+	s.delays = cmp.Or(s.delays, new(delayedTenants))
 	for range seconds * normalBatchesPerSecond {
 		commit := commitSample{sizeBytes: normalBatchBytes, latency: normalLatency, term: 1, isShared: s.isShared}
 		if s.admittedFactor > s.capacityFactor {
@@ -36,7 +40,11 @@ func (s *simulatedShard) sendLoad(seconds, factor int) float64 {
 		if err := s.check("quiet"); err != nil {
 			s.t.Fatalf("the quiet tenant got error=%v", err)
 		}
-		s.observeCommit("quiet", commit)
+		quietCommit := commit
+		if s.isQuietTenantUnaffected {
+			quietCommit.latency = normalLatency
+		}
+		s.observeCommit("quiet", quietCommit)
 		admittedCount := 0
 		for range factor {
 			if err := s.check("bursting"); err == nil {
@@ -64,7 +72,7 @@ func TestBurstLimiter(t *testing.T) {
 		{"burst without contention", 20, 30, true, 20, 20},
 		{"burst of the only tenant", 20, 0, false, 20, 20},
 		{"steady load with contention", 1, 0, true, 1, 1},
-		{"burst with constant contention", 20, 0, true, 2, 3},
+		{"burst with constant contention", 20, 0, true, 2, 3.5},
 		{"burst above the capacity", 20, 8, true, 4, 8},
 	}
 	for _, testCase := range testCases {
@@ -129,6 +137,41 @@ func TestLastingBurstStaysLimitedWhileItDelaysOtherTenants(t *testing.T) {
 		shard.sendLoad(10*60, 20)
 		if actual := shard.sendLoad(60, 20); actual < 2 || actual > 8 {
 			t.Errorf("after 10 minutes, admitted_factor=%.1f, expected 2 to 8", actual)
+		}
+	})
+}
+
+func TestBurstThatDelaysOnlyItselfIsNotLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := &simulatedShard{t: t, isShared: true, capacityFactor: 2, extraLatency: time.Second,
+			isQuietTenantUnaffected: true}
+		shard.sendLoad(10, 1)
+		if actual := shard.sendLoad(20, 20); actual != 20 {
+			t.Errorf("admitted_factor=%.1f, expected 20", actual)
+		}
+	})
+}
+
+func TestCatchUpExceedsTheRateBeforeTheOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := &simulatedShard{t: t, isShared: true, capacityFactor: 2, extraLatency: 2 * maxLastingDelay}
+		shard.sendLoad(60, 1)
+		shard.sendLoad(5*60, 0)
+		shard.capacityFactor = 0
+		if actual := shard.sendLoad(60, 3); actual < 1.8 {
+			t.Errorf("admitted_factor=%.1f, expected at least 1.8", actual)
+		}
+	})
+}
+
+func TestLimitIsAtLeastTheFairShareOfWhatTheShardHasStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := &simulatedShard{t: t, isShared: true, capacityFactor: 30, extraLatency: 2 * maxLastingDelay}
+		shard.sendLoad(60, 1)
+		shard.sendLoad(5, 20)
+		shard.capacityFactor = 0
+		if actual := shard.sendLoad(60, 20); actual < 10 || actual > 11.5 {
+			t.Errorf("admitted_factor=%.1f, expected half of 21", actual)
 		}
 	})
 }

@@ -62,8 +62,8 @@ type commitSample struct {
 	isShared  bool // Another tenant is active.
 }
 
-func newCongestionWindow() *congestionWindow {
-	w := &congestionWindow{isProcessorBound: hasRunnableBacklog}
+func newCongestionWindow(delays *delayedTenants) *congestionWindow {
+	w := &congestionWindow{bursts: burstLimiter{delays: delays}, isProcessorBound: hasRunnableBacklog}
 	w.queue = admission.NewSemaphore(admission.SemaphoreOptions{
 		QueueLimits: admission.IngestQueueLimits, Capacity: math.MaxInt64, GetTenantLimit: w.getTenantWindow,
 	})
@@ -95,9 +95,6 @@ func (w *congestionWindow) acquire(ctx context.Context, tenant string) error {
 
 // observeCommit records a committed batch of sizeBytes. isShared reports whether another tenant is active.
 func (w *congestionWindow) observeCommit(tenant string, sizeBytes int64, receipt shard.Receipt, isShared bool) {
-	w.bursts.observeCommit(tenant, commitSample{
-		sizeBytes: sizeBytes, latency: receipt.CommitLatency, term: receipt.Term, isShared: isShared,
-	})
 	runningCount := int(w.queue.GetHeldWeight(tenant))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -149,10 +146,24 @@ func (w *congestionWindow) adjustLocked(now time.Time, isShared bool) {
 	}
 }
 
+// observeCommit updates the limits of shardID after a commit, and tells the other nodes what their limits depend on.
+func (s *Service) observeCommit(shardID model.ShardID, tenant string, sizeBytes int64, receipt shard.Receipt) {
+	window := s.getWindow(shardID)
+	isNewTenant, isShared := s.activeTenants.add(tenant)
+	window.observeCommit(tenant, sizeBytes, receipt, isShared)
+	delay := window.bursts.observeCommit(tenant, commitSample{
+		sizeBytes: sizeBytes, latency: receipt.CommitLatency, term: receipt.Term, isShared: isShared,
+	})
+	if isNewTenant || delay > 0 {
+		s.broadcastUsage(usageReport{Tenant: tenant, Delay: delay})
+	}
+	s.shareHistoryIfDue(shardID, window)
+}
+
 func (s *Service) getWindow(id model.ShardID) *congestionWindow {
 	window, exists := s.windows.Load(id)
 	if !exists {
-		window, _ = s.windows.LoadOrStore(id, newCongestionWindow())
+		window, _ = s.windows.LoadOrStore(id, newCongestionWindow(&s.delayedTenants))
 	}
 	return window.(*congestionWindow)
 }

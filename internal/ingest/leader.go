@@ -54,12 +54,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		return Result{}, err
 	}
 	if receipt.CommitLatency > 0 && !isInternal(stream.Tenant) {
-		isNews, isShared := s.activeTenants.add(stream.Tenant)
-		if isNews {
-			s.broadcastUsage(usageReport{Tenant: stream.Tenant})
-		}
-		window.observeCommit(stream.Tenant, ticket.GetReservedBytes(), receipt, isShared)
-		s.shareHistoryIfDue(incomingBatch.Shard, window)
+		s.observeCommit(incomingBatch.Shard, stream.Tenant, ticket.GetReservedBytes(), receipt)
 	}
 	records := &batch.Counts
 	receipt.IsDuplicate = receipt.IsDuplicate || isRestored

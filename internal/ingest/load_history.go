@@ -34,11 +34,10 @@ func (l *burstLimiter) takeHistory(shard model.ShardID) *loadHistory {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, baselineCount := time.Now(), l.baselines[0].count+l.baselines[1].count
-	if now.Sub(l.historyTime) < historyInterval || now.Sub(l.termStart) < learningTime ||
-		baselineCount < minBaselineSamples {
+	if now.Sub(l.historyTime) < historyInterval || l.baselineSeconds == 0 {
 		return nil
 	}
-	history := &loadHistory{shard, l.term, now.Sub(l.termStart), l.getBaselineLocked(), baselineCount, map[string]float64{}}
+	history := &loadHistory{shard, l.term, now.Sub(l.termStart), l.baselineSeconds, baselineCount, map[string]float64{}}
 	for tenant, rate := range l.tenants {
 		if rate.established >= minSharedRate {
 			history.EstablishedRates[tenant] = rate.established
@@ -72,7 +71,7 @@ func (l *burstLimiter) resumeHistoryLocked(now time.Time) {
 	}
 	l.termStart = now.Add(-l.history.Age)
 	for tenant, rate := range l.history.EstablishedRates {
-		l.tenants[tenant] = &tenantRate{recent: rate, established: rate}
+		l.tenants[tenant] = &tenantRate{recent: rate, average: rate, established: rate}
 	}
 	baseline := &l.baselines[1]
 	for baseline.count < min(l.history.BaselineCount, baselineGenerationSamples) {
@@ -84,7 +83,7 @@ func (l *burstLimiter) resumeHistoryLocked(now time.Time) {
 // shareHistoryIfDue follows a commit in shard.
 func (s *Service) shareHistoryIfDue(shard model.ShardID, window *congestionWindow) {
 	history, state := window.bursts.takeHistory(shard), s.options.Catalog
-	if history == nil || state.GetClusterVersion() < model.Version040 || state.GetShard(shard) == nil {
+	if history == nil || state.GetShard(shard) == nil {
 		return
 	}
 	message := wire.Marshal(history)

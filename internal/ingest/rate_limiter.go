@@ -32,6 +32,7 @@ const (
 type usageReport struct {
 	Tenant string
 	Bytes  signalBytes
+	Delay  time.Duration `cbor:",omitempty"` // See delayedTenants.
 }
 
 type signalBytes [model.SignalCount]int64
@@ -206,6 +207,9 @@ func (s *Service) handleUsage(_ model.Peer, message []byte) {
 	var report usageReport
 	if wire.Unmarshal(message, &report) == nil {
 		s.activeTenants.add(report.Tenant)
+		if report.Delay > 0 {
+			s.delayedTenants.add(report.Tenant, report.Delay)
+		}
 		s.rates.addReport(report)
 	}
 }

@@ -102,14 +102,15 @@ type Options struct {
 
 // Service is the ingest path of one node. It is safe for concurrent use.
 type Service struct {
-	options       Options
-	windows       sync.Map // Of *congestionWindow by model.ShardID.
-	activeTenants activeTenants
-	sourceHints   sourceHints
-	jitters       retryJitters
-	rates         *rateLimiter
-	series        *seriesLimiter
-	metrics       *metrics
+	options        Options
+	windows        sync.Map // Of *congestionWindow by model.ShardID.
+	activeTenants  activeTenants
+	delayedTenants delayedTenants
+	sourceHints    sourceHints
+	jitters        retryJitters
+	rates          *rateLimiter
+	series         *seriesLimiter
+	metrics        *metrics
 
 	isRestored     atomic.Bool // restoredFileName exists.
 	waitForCatalog func(context.Context) error
