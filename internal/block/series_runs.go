@@ -4,17 +4,18 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// SeriesRun is consecutive rows of metrics with one resource and series.
+// SeriesRun is consecutive rows of metrics with one resource, scope and series.
 type SeriesRun struct {
-	Resource, Series   uint32 // Codes in the dictionaries of a RunTable.
-	BlockIndex         uint32 // Within a part.
-	FirstRow, RowCount uint32
+	Resource, Scope, Series uint32 // Codes in the dictionaries of a RunTable.
+	BlockIndex              uint32 // Within a part.
+	FirstRow, RowCount      uint32
 }
 
 // RunTable describes rows of metrics by run instead of by row. Its dictionaries can have repeated and unreferenced
 // entries.
 type RunTable struct {
 	Resources Dictionary // OTLP Resource messages.
+	Scopes    Dictionary // OTLP InstrumentationScope messages. Empty while the scopes are unknown.
 	Series    Dictionary // ColumnSeries values.
 	Runs      []SeriesRun
 }
@@ -27,6 +28,15 @@ func GetOriginResource(data []byte) []byte {
 	for range precedingFieldCount {
 		reader.ReadBytes()
 	}
+	return reader.ReadBytes()
+}
+
+// GetOriginScope is GetOriginResource for the InstrumentationScope message.
+func GetOriginScope(data []byte) []byte {
+	_, _, rest := SplitOriginAtSource(data)
+	reader := wire.NewReader(rest)
+	reader.ReadBytes() // The resource.
+	reader.ReadBytes() // Its schema URL.
 	return reader.ReadBytes()
 }
 

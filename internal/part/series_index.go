@@ -27,7 +27,7 @@ const (
 )
 
 // originRows is the start of the rows of one origin in one block.
-type originRows struct{ resource, blockIndex, firstRow uint32 }
+type originRows struct{ resource, scope, blockIndex, firstRow uint32 }
 
 // Protocols is a set of the protocols that have sent series.
 type Protocols uint8
@@ -143,7 +143,8 @@ func (x *SeriesIndex) ListSeries(getDetail func(series []byte) Detail) (block.Di
 	return series, err
 }
 
-// ListRuns returns the runs that getDetail selects, in no particular order.
+// ListRuns returns the runs that getDetail selects, in no particular order. If the result has no scopes, ReadScopes
+// adds them.
 func (x *SeriesIndex) ListRuns(getDetail func(series []byte) Detail) (block.RunTable, error) {
 	series, schemas, err := x.selectSchemas(getDetail)
 	if err != nil || len(schemas) == 0 {
@@ -159,6 +160,26 @@ func (x *SeriesIndex) ListRuns(getDetail func(series []byte) Detail) (block.RunT
 		err = decoder.appendRuns(&schemas[index])
 	}
 	return decoder.RunTable, err
+}
+
+// ReadScopes sets the scopes of the runs of table, which an index before release 0.5.0 lacks, from their blocks.
+func (r *Reader) ReadScopes(ctx context.Context, table *block.RunTable) error {
+	slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.BlockIndex, b.BlockIndex) })
+	var scopes pack.Interner
+	var origins *block.Column
+	for index := range table.Runs {
+		run := &table.Runs[index]
+		if index == 0 || run.BlockIndex != table.Runs[index-1].BlockIndex {
+			source, err := r.ReadBlock(ctx, int(run.BlockIndex), []string{block.ColumnOrigin})
+			if err != nil {
+				return err
+			}
+			origins = source.FindColumn(block.ColumnOrigin, block.Bytes)
+		}
+		run.Scope = scopes.Intern(block.GetOriginScope(origins.GetBytes(int(run.FirstRow))))
+	}
+	table.Scopes = scopes.Dictionary
+	return nil
 }
 
 type runListDecoder struct {
@@ -198,6 +219,15 @@ func (d *runListDecoder) readOrigins(reader wire.Reader) error {
 			reader.Fail()
 		}
 	}
+	if len(reader.Remaining()) == 0 { // The index predates release 0.5.0.
+		return reader.Err()
+	}
+	d.Scopes = readEntries(&reader)
+	for index := range d.origins {
+		if d.origins[index].scope = uint32(reader.ReadUvarint()); int(d.origins[index].scope) >= d.Scopes.Len() {
+			reader.Fail()
+		}
+	}
 	return reader.Err()
 }
 
@@ -211,8 +241,8 @@ func (d *runListDecoder) appendRuns(schema *selectedSchema) error {
 			break
 		}
 		origin := d.origins[originIndex]
-		span := block.SeriesRun{Resource: origin.resource, Series: firstCode, BlockIndex: origin.blockIndex,
-			FirstRow: origin.firstRow + uint32(spans.ReadUvarint())}
+		span := block.SeriesRun{Resource: origin.resource, Scope: origin.scope, Series: firstCode,
+			BlockIndex: origin.blockIndex, FirstRow: origin.firstRow + uint32(spans.ReadUvarint())}
 		span.RowCount = uint32(spans.ReadUvarint())
 		switch {
 		case span.RowCount == 0 || int(span.FirstRow)+int(span.RowCount) > d.blocks[span.BlockIndex].RowCount:

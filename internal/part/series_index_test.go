@@ -32,7 +32,11 @@ func checkSeriesIndex(t failer, reader *Reader, blocks []*block.Block) {
 			})
 			slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
 			checkRunKeys(t, decodedBlock, &table, detail)
-			checkRunValues(t, reader, decodedBlock, table.Runs)
+			checkRunValues(t, reader, decodedBlock, slices.Clone(table.Runs))
+			table.Scopes = block.Dictionary{}
+			checkNoError(t, reader.ReadScopes(t.Context(), &table))
+			slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
+			checkRunKeys(t, decodedBlock, &table, detail)
 		}
 	}
 }
@@ -51,6 +55,7 @@ func checkRunKeys(t failer, decodedBlock *block.Block, table *block.RunTable, de
 		for endRow := int(run.FirstRow + run.RowCount); row < endRow; row++ {
 			if row < int(run.FirstRow) ||
 				!bytes.Equal(table.Resources.Get(run.Resource), block.GetOriginResource(origins.GetBytes(row))) ||
+				!bytes.Equal(table.Scopes.Get(run.Scope), block.GetOriginScope(origins.GetBytes(row))) ||
 				!bytes.Equal(getKey(table.Series.Get(run.Series)), getKey(series.GetBytes(row))) {
 				t.Fatalf("run=%+v with detail=%d does not describe row=%d", run, detail, row)
 			}
@@ -83,6 +88,7 @@ func encodeLongSeries(t testing.TB, hostCount, deviceCount, pointCount int) File
 		for point := range pointCount + host {
 			add := func(row blocktest.Row) {
 				row["host"], row["time"] = fmt.Sprint(host), startNanos+int64(point)*1e10
+				row["scope"] = row["name"]
 				rows = append(rows, row)
 			}
 			for device := range deviceCount {

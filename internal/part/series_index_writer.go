@@ -41,13 +41,14 @@ func (s seriesIndexWriters) addSections(sections map[string][]byte) map[string][
 }
 
 type seriesIndexWriter struct {
-	resources, series, schemaKeys pack.Interner
+	resources, scopes, series, schemaKeys pack.Interner
 
-	members   []schemaMember  // By code in series.
-	schemas   []*schemaWriter // By code in schemaKeys.
-	origins   []byte          // The encoded entries.
-	protocols []Protocols     // By code in resources.
-	keyBuffer []byte
+	members      []schemaMember  // By code in series.
+	schemas      []*schemaWriter // By code in schemaKeys.
+	origins      []byte          // The encoded entries.
+	originScopes []byte          // The encoded code in scopes of each entry of origins.
+	protocols    []Protocols     // By code in resources.
+	keyBuffer    []byte
 
 	originCount int
 	lastOrigin  originRows
@@ -58,7 +59,8 @@ type seriesIndexWriter struct {
 func (w *seriesIndexWriter) getSizeBytes() int {
 	const entryBytes, schemaBytes, runBytes = 48, 192, 3
 	return len(w.resources.Dictionary.Data) + len(w.series.Dictionary.Data) + len(w.schemaKeys.Dictionary.Data) +
-		entryBytes*(len(w.protocols)+len(w.members)) + schemaBytes*len(w.schemas) + len(w.origins) + runBytes*w.runCount
+		entryBytes*(len(w.protocols)+len(w.members)) + schemaBytes*len(w.schemas) + len(w.origins) +
+		runBytes*w.runCount + len(w.scopes.Dictionary.Data) + entryBytes*w.scopes.Dictionary.Len() + len(w.originScopes)
 }
 
 // schemaMember is the position of a series among those of its schema.
@@ -89,7 +91,9 @@ func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, series
 		member := w.internSeries(series.GetBytes(int(firstRow)))
 		schema, startsOrigin := member.schema, firstRow == 0 || origins.Codes[firstRow] != origins.Codes[firstRow-1]
 		if startsOrigin {
-			resource := w.resources.Intern(block.GetOriginResource(origins.GetBytes(int(firstRow))))
+			origin := origins.GetBytes(int(firstRow))
+			resource := w.resources.Intern(block.GetOriginResource(origin))
+			w.originScopes = binary.AppendUvarint(w.originScopes, uint64(w.scopes.Intern(block.GetOriginScope(origin))))
 			w.addOrigin(originRows{resource: resource, blockIndex: uint32(blockIndex), firstRow: firstRow})
 		}
 		w.protocols[w.lastOrigin.resource] |= schema.protocol
@@ -149,12 +153,13 @@ func appendEntries(buffer []byte, dictionary *block.Dictionary, codes []uint32) 
 }
 
 func (w *seriesIndexWriter) encode() []byte {
-	resources, series := &w.resources.Dictionary, &w.series.Dictionary
+	resources, scopes, series := &w.resources.Dictionary, &w.scopes.Dictionary, &w.series.Dictionary
 	value := appendEntries(nil, resources, block.GetRowSequence(resources.Len()))
 	for _, protocols := range w.protocols {
 		value = append(value, byte(protocols))
 	}
 	value = append(binary.AppendUvarint(value, uint64(w.originCount)), w.origins...)
+	value = append(appendEntries(value, scopes, block.GetRowSequence(scopes.Len())), w.originScopes...)
 	data := pack.AppendCompressed(nil, value)
 	firstCodes := make([]uint32, len(w.schemas))
 	for index, schema := range w.schemas {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/part/pack"
+	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -15,6 +16,7 @@ import (
 // series is evaluated. docs/formats/query-tasks.md describes the encoding.
 type chunk struct {
 	target *target
+	scope  *scope
 	output *output
 	times  *timeList // Nil without samples.
 	// payload extends to the end of the partial result, because frames decode faster with bytes after them.
@@ -39,12 +41,13 @@ func openFrames(data []byte) pack.FrameReader {
 
 // chunkWriter encodes the chunks of one partial result.
 type chunkWriter struct {
-	encoded           []byte
-	chunkCount        uint32
-	resources, series entryWriter
-	previousTimes     []int64
-	frames            pack.FrameWriter
-	scratch           []byte
+	encoded                   []byte
+	chunkCount                uint32
+	resources, scopes, series entryWriter
+	hasScopes                 bool
+	previousTimes             []int64
+	frames                    pack.FrameWriter
+	scratch                   []byte
 }
 
 // entryWriter writes an entry of a dictionary as 0 and its bytes at its first use, and as its number afterwards.
@@ -70,10 +73,13 @@ const chunkCountBytes = 4
 
 var chunkWriters = sync.Pool{New: func() any { return new(chunkWriter) }}
 
-func newChunkWriter(table *block.RunTable) *chunkWriter {
+func (s *selector) newChunkWriter(table *block.RunTable) *chunkWriter {
 	w := chunkWriters.Get().(*chunkWriter)
 	w.encoded, w.chunkCount, w.previousTimes = block.Resize(w.encoded, chunkCountBytes), 0, w.previousTimes[:0]
 	w.resources.initialize(&table.Resources, len(table.Runs))
+	if w.hasScopes = s.hasOptionalLabels; w.hasScopes {
+		w.scopes.initialize(&table.Scopes, len(table.Runs))
+	}
 	w.series.initialize(&table.Series, len(table.Runs))
 	return w
 }
@@ -81,6 +87,9 @@ func newChunkWriter(table *block.RunTable) *chunkWriter {
 // addChunk appends a chunk of the output o of run. The times of a result's chunks are all empty, or none is.
 func (w *chunkWriter) addChunk(run block.SeriesRun, o *output, times []int64, payload []byte) {
 	data := w.series.appendEntry(w.resources.appendEntry(w.encoded, run.Resource), run.Series)
+	if w.hasScopes {
+		data = w.scopes.appendEntry(data, run.Scope)
+	}
 	switch o.component { //nolint:exhaustive // Only these two have more than an index.
 	case componentTargetInfo:
 		data = append(data, 0)
@@ -106,7 +115,7 @@ func (w *chunkWriter) addChunk(run block.SeriesRun, o *output, times []int64, pa
 // finish invalidates w. It returns nil if there is no chunk.
 func (w *chunkWriter) finish() []byte {
 	defer chunkWriters.Put(w)
-	w.resources, w.series = entryWriter{}, entryWriter{}
+	w.resources, w.scopes, w.series = entryWriter{}, entryWriter{}, entryWriter{}
 	if w.chunkCount == 0 {
 		return nil
 	}
@@ -124,23 +133,46 @@ func countChunks(partial []byte) int {
 
 // chunkParser reverses chunkWriter. It reuses its buffers.
 type chunkParser struct {
+	hasScopes, mergesReplicas bool
+	adder                     labelAdder
+
 	targets  []*target
+	scopes   []*scope
 	families []*family
+}
+
+func (r *Reader) newChunkParser() *chunkParser {
+	p := &chunkParser{
+		hasScopes: r.hasOptionalLabels(), mergesReplicas: !slices.ContainsFunc(r.namedLabels, semconv.IsReplicaLabel),
+	}
+	if p.hasScopes {
+		p.adder.names = slices.DeleteFunc(slices.Clone(r.namedLabels), func(name string) bool {
+			return name == nameLabel || slices.Contains(targetLabels, name)
+		})
+	}
+	return p
 }
 
 // parseChunks fills chunks, whose length is countChunks(partial). They alias partial.
 func (p *chunkParser) parseChunks(chunks []chunk, partial []byte) error {
 	reader := wire.NewReader(partial)
 	reader.ReadFixed(chunkCountBytes)
-	p.targets, p.families = p.targets[:0], p.families[:0]
+	p.targets, p.scopes, p.families = p.targets[:0], p.scopes[:0], p.families[:0]
 	var times *timeList
 	for index := range chunks {
 		origin, source := readEntry(&reader, &p.targets, targetCache),
 			readEntry(&reader, &p.families, familyCache)
+		chunkScope := emptyScope
+		if p.hasScopes {
+			chunkScope = readEntry(&reader, &p.scopes, scopeCache)
+		}
 		outputNumber := reader.ReadUvarint()
 		if reader.Err() != nil || outputNumber > uint64(len(source.outputs)) {
 			reader.Fail()
 			break
+		}
+		if source.withoutReplica != nil && p.mergesReplicas {
+			source = source.withoutReplica
 		}
 		o := &targetInfoFamily.outputs[0]
 		if outputNumber > 0 {
@@ -152,7 +184,8 @@ func (p *chunkParser) parseChunks(chunks []chunk, partial []byte) error {
 		if count := reader.ReadUvarint(); count > 0 {
 			times = &timeList{count: int(uint32(count)), first: reader.ReadVarint(), frames: readUnclipped(&reader)}
 		}
-		chunks[index] = chunk{target: origin, output: o, times: times, payload: readUnclipped(&reader)}
+		chunks[index] = chunk{target: origin, scope: chunkScope, output: o, times: times, payload: readUnclipped(&reader)}
+		p.adder.addLabels(&chunks[index])
 	}
 	return reader.Err()
 }

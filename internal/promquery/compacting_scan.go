@@ -58,10 +58,9 @@ type compactingPass struct {
 	sampleCount  int // Of all series.
 }
 
-// canDivide reports whether the request can fit, and is small enough to be read several times.
+// canDivide reports whether the request can fit.
 func (p *compactingPass) canDivide() bool {
 	return p.kind == reduceToSamples && p.reader.subset == (seriesSubset{}) &&
-		p.sampleCount <= p.reader.engine.maxDividedSampleCount &&
 		int64(len(p.compactor.chunks))*(bytesPerChunk+bytesPerSeries) <= p.limitBytes
 }
 
@@ -100,7 +99,7 @@ func (p *compactingPass) readChunks(ctx context.Context, requests []query.ScanRe
 	r, memory := p.reader, admission.NewWorkingAccount(ctx)
 	defer memory.Close()
 	p.compactor = chunkCompactor{hasExemplars: p.kind == reduceToExemplars, indexes: map[compactionKey]int{}}
-	var parser chunkParser
+	parser := r.newChunkParser()
 	var pending []chunk
 	var pendingBytes int
 	compactPending := func() error {
@@ -115,10 +114,9 @@ func (p *compactingPass) readChunks(ctx context.Context, requests []query.ScanRe
 		if err := parser.parseChunks(chunks, partial); err != nil {
 			return err
 		}
-		for index := range chunks {
-			if times := chunks[index].times; times != nil {
-				p.sampleCount += times.count
-			}
+		p.sampleCount += countSamples(chunks)
+		if err := r.checkSampleCount(p.sampleCount); err != nil {
+			return err
 		}
 		chunks = slices.DeleteFunc(chunks, p.subset.excludes)
 		sizeBytes := len(partial) + len(chunks)*bytesPerChunk

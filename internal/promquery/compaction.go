@@ -41,12 +41,13 @@ func (r *Reader) Run(serve func() error) error {
 	return serve()
 }
 
-// compactionKey is equal for chunks with the same labels whose samples are decoded in the same way.
+// compactionKey is equal for chunks of one stream whose samples are decoded in the same way.
 type compactionKey struct {
-	labelsHash    xxh3.Uint128
-	component     component
-	temporality   block.Temporality
-	isRemoteWrite bool
+	labelsHash, optionalLabelsHash xxh3.Uint128
+	replica                        string
+	component                      component
+	temporality                    block.Temporality
+	isRemoteWrite                  bool
 }
 
 // encodedSample is a sample as a chunk stores it.
@@ -85,11 +86,16 @@ func (c *chunkCompactor) addChunks(ctx context.Context, added []chunk) error {
 		source := &added[position]
 		labelBytes = source.buildLabels().Bytes(labelBytes)
 		series := source.output.family.series
-		key := compactionKey{xxh3.Hash128(labelBytes), source.output.component, series.Temporality, series.RemoteWrite}
+		labelsHash := xxh3.Hash128(labelBytes)
+		labelBytes = source.listOptionalLabels().Bytes(labelBytes)
+		key := compactionKey{
+			labelsHash, xxh3.Hash128(labelBytes), source.output.family.replica,
+			source.output.component, series.Temporality, series.RemoteWrite,
+		}
 		index, exists := c.indexes[key]
 		if !exists {
 			index, c.indexes[key] = len(c.chunks), len(c.chunks)
-			c.chunks = append(c.chunks, chunk{target: source.target, output: source.output})
+			c.chunks = append(c.chunks, chunk{target: source.target, scope: source.scope, output: source.output})
 		}
 		if c.hasExemplars {
 			c.chunks[index].payload = appendExemplars(c.chunks[index].payload, source.payload)

@@ -78,7 +78,11 @@ func (p *digestPartition) addChunks(chunks []chunk, order []hashedChunk) error {
 			if len(data) == 0 || !bytes.Equal(sourceIndexes, outputIndexes) || !haveSameSeries(source, first) {
 				return errUnsupported
 			}
+			start := len(p.segments)
 			p.segments, err = appendDecodedSegments(p.segments, data, len(groups))
+			for ; start < len(p.segments); start++ {
+				p.segments[start].source = source
+			}
 		}
 		if err != nil {
 			return storageError{err}
@@ -95,8 +99,11 @@ func splitDigest(source *chunk) (outputIndexes, segments []byte) {
 	return reader.ReadBytes(), reader.ReadBytes()
 }
 
-// haveSameSeries reports whether the outputs of two chunks that have the same index have the same labels.
+// haveSameSeries reports whether the corresponding outputs of two chunks have the same labels and replica.
 func haveSameSeries(a, b *chunk) bool {
+	if a.output.family.replica != b.output.family.replica {
+		return false
+	}
 	return a.target == b.target && a.output == b.output || labels.Equal(a.buildLabels(), b.buildLabels()) &&
 		slices.EqualFunc(a.output.family.outputs, b.output.family.outputs, func(a, b output) bool {
 			return a.label == b.label
@@ -112,6 +119,9 @@ func (p *digestPartition) addRates(groups []*group) error {
 		if index > 0 && segments[index].firstMillis <= segments[index-1].lastMillis {
 			return errUnsupported
 		}
+	}
+	if hasConcurrentStreams(segments) {
+		return errUnsupported
 	}
 	if sampleCount < 2 {
 		return nil

@@ -67,6 +67,7 @@ func (r *Reader) Evaluate(
 	if err != nil {
 		return nil, nil, model.Errorf(model.CodeInvalidArgument, "invalid parameter \"query\": %v", err)
 	}
+	r.namedLabels = listNamedLabels(statement.Expr)
 	value, err := e.finishQuery(ctx, preparedQuery, statement, steps)
 	return value, e.annotations, err
 }

@@ -26,6 +26,7 @@ const (
 
 // ListExemplars returns the exemplars of the selected series in the selection's range, sorted by labels and time.
 func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exemplar.QueryResult, error) {
+	r.namedLabels = listMatchedLabels(selection.Selectors...)
 	startMillis := max(selection.Start, math.MinInt64+exemplarSkewMillis) - exemplarSkewMillis
 	endMillis := min(selection.End, math.MaxInt64-exemplarDelayMillis) + exemplarDelayMillis
 	series, err := r.scanSeries(ctx, r.newScanRequests(selection.Selectors, startMillis, endMillis,
@@ -64,7 +65,7 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 
 // encodeExemplars returns chunks whose payload is a count and that many Exemplar messages.
 func (s *selector) encodeExemplars(table *block.RunTable, points *block.Block) []byte {
-	writer, extra := newChunkWriter(table), points.FindColumn(block.ColumnExtra, block.Bytes)
+	writer, extra := s.newChunkWriter(table), points.FindColumn(block.ColumnExtra, block.Bytes)
 	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		byOutput := map[*output][][]byte{}
 		for row := run.FirstRow; row < run.FirstRow+run.RowCount; row++ {

@@ -47,6 +47,9 @@ type family struct {
 	outputs []output
 	// exportedLabels has the attributes instance and job of an OTLP series, with exportedPrefix.
 	exportedLabels []labels.Label
+	// withoutReplica is nil unless labels has a replica label. It is the family without that, and only it has replica.
+	withoutReplica *family
+	replica        string
 
 	canHaveMetadataLabels bool // Other than the name of an output.
 	hasUnsortedBounds     bool // Several outputs can then be one series.
@@ -60,7 +63,20 @@ var targetInfoFamily = func() *family {
 }()
 
 func translateSeries(data []byte) *family {
-	result := newFamily(block.ParseSeries(data))
+	series := block.ParseSeries(data)
+	result := newHashedFamily(series)
+	if replica, attributes := series.SplitReplica(); replica != "" {
+		sharedSeries := *series
+		sharedSeries.Attributes, sharedSeries.HasSamples = attributes, true
+		result.withoutReplica = newHashedFamily(&sharedSeries)
+		result.withoutReplica.replica = replica
+	}
+	return result
+}
+
+// newHashedFamily is newFamily with the fields that derive from the labels.
+func newHashedFamily(series *block.Series) *family {
+	result := newFamily(series)
 	result.canHaveMetadataLabels = slices.ContainsFunc(result.labels, func(label labels.Label) bool {
 		return slices.Contains(metadataLabels, label.Name)
 	})

@@ -28,7 +28,7 @@ type floatSamples struct {
 // decodeSeries sets millis and values. It returns false at a native histogram, a malformed chunk, or, if
 // rejectsStartTimes is true, a start time or a delta.
 func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool) bool {
-	if f.concatenateValues(series.chunks) && f.concatenateTimes(series.chunks) {
+	if !series.hasReplicas() && f.concatenateValues(series.chunks) && f.concatenateTimes(series.chunks) {
 		return true
 	}
 	series.Iterator(&f.iterator)

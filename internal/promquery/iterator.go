@@ -20,16 +20,22 @@ type sample struct {
 	value           float64
 	histogram       *histogram.FloatHistogram // Nil for a float sample.
 	isDelta         bool
+	replicaIndex    uint16 // Only in mergeReplicas.
 }
 
 // Iterator implements storage.Series.
 func (s *storedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
 	iterator := resetIterator(buffer)
-	samples, hasHistograms := iterator.samples, false
+	samples, hasHistograms, hasReplicas := iterator.samples, false, s.hasReplicas()
+	if hasReplicas {
+		samples, iterator.err = s.mergeReplicas(&iterator.decoder)
+	}
 	for _, source := range s.chunks {
 		iterator.hasDeltas = iterator.hasDeltas || source.output.family.series.Temporality == block.Delta
 		hasHistograms = hasHistograms || source.output.component == componentNativeHistogram
-		samples, iterator.err = iterator.decoder.appendSamples(samples, source)
+		if !hasReplicas {
+			samples, iterator.err = iterator.decoder.appendSamples(samples, source)
+		}
 		if iterator.err != nil {
 			return iterator
 		}

@@ -114,6 +114,18 @@ func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSe
 	}
 	for _, name := range []string{nameLabel, "code", "service_name", "host_name", "job", "instance", "le", "quantile",
 		"pid", "release", "exported_job", "exported_instance"} {
+		if len(selection.Selectors) > 0 && (name == "pid" || name == "release") { // A listing names its optional label.
+			namingSelection := selection
+			namingSelection.Selectors = [][]*labels.Matcher{
+				append(slices.Concat(selection.Selectors...), labels.MustNewMatcher(labels.MatchNotEqual, name, "")),
+			}
+			if series, err = reader.ListSeries(t.Context(), namingSelection); err != nil {
+				t.Fatal(err)
+			}
+			for _, set := range series {
+				expectedValues[name] = append(expectedValues[name], set.Get(name))
+			}
+		}
 		values, err := reader.ListLabelValues(t.Context(), selection, name)
 		if expected := slices.Compact(slices.Sorted(slices.Values(expectedValues[name]))); err != nil ||
 			!slices.Equal(values, expected) {

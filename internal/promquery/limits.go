@@ -176,3 +176,12 @@ func (s *engineSelector) estimateResultBytes(samples []sample) int {
 	}
 	return pointCount*pointBytes + s.reader.builtLabelBytes
 }
+
+// checkSampleCount applies the limit of one selector, unless r reads a subset of its series.
+func (r *Reader) checkSampleCount(sampleCount int) error {
+	if limit := r.engine.maxSelectedSampleCount; sampleCount > limit && r.subset == (seriesSubset{}) {
+		return model.Errorf(model.CodeTooLarge,
+			"a selector has more than max_samples=%d; select fewer series or a shorter range", limit)
+	}
+	return nil
+}

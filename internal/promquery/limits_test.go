@@ -23,7 +23,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/query"
@@ -313,22 +312,20 @@ func TestRefusalOfRegularSamplesDoesNotDependOnTheLayout(t *testing.T) {
 	for index, row := range rows {
 		row["value"] = index / seriesCount * 1_234_567_890_123
 	}
-	evaluate := func(maxDividedSampleCount int) [2]string {
+	evaluate := func(maxSelectedSampleCount int) [2]string {
 		return readInLayouts(t, rows, func(row int) int { return partIndexes[row/seriesCount] },
 			func(ctx context.Context, reader *Reader) (string, error) {
-				reader.engine.maxDividedSampleCount = maxDividedSampleCount
+				reader.engine.maxSelectedSampleCount = maxSelectedSampleCount
 				value, _, err := reader.Evaluate(ctx, "sum(sum_over_time(m[1h]))", Steps{Start: 3e6, End: 3e6}, 0)
 				return formatResult(&promql.Result{Value: value, Err: err}), err
 			})
 	}
-	if results := evaluate(maxSampleCount); results[0] == "error" || results[0] != results[1] {
+	if results := evaluate(len(rows)); results[0] == "error" || results[0] != results[1] {
 		t.Errorf("the result is %q, and in interleaved parts %q", results[0], results[1])
 	}
-	var violation error
-	if results := evaluate(len(rows) / 10); results[0] != results[1] {
-		violation = fmt.Errorf("above the sample limit, the result is %q, and in parts %q", results[0], results[1])
+	if results := evaluate(len(rows) - 1); results != [2]string{"error", "error"} {
+		t.Errorf("above the sample limit, the result is %q, and in parts %q", results[0], results[1])
 	}
-	knownbugtest.ExpectFailure(t, "promql_memory_refusal_depends_on_layout", violation)
 }
 
 // A read that lacks memory takes other paths: compaction, passes and divided scans.

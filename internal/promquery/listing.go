@@ -30,6 +30,7 @@ func (r *Reader) newListingRequests(s Selection, argument selectorArgument) []qu
 
 // ListSeries returns the sorted label sets of the selected series.
 func (r *Reader) ListSeries(ctx context.Context, selection Selection) ([]labels.Labels, error) {
+	r.namedLabels = listMatchedLabels(selection.Selectors...)
 	series, err := r.scanSeries(ctx, r.newListingRequests(selection, selectorArgument{Reduction: reduceToSeries}),
 		reduceToSeries, true)
 	if err != nil {
@@ -102,7 +103,7 @@ func (s *stringSet) addNames(list []labels.Label) {
 
 // encodeSeries returns an empty chunk for each matching Prometheus series of each run.
 func (s *selector) encodeSeries(table *block.RunTable, points *block.Block) []byte {
-	writer, columns := newChunkWriter(table), newPointColumns(points)
+	writer, columns := s.newChunkWriter(table), newPointColumns(points)
 	hasTargetInfo := map[uint32]bool{} // By resource.
 	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		if metricFamily.family == targetInfoFamily {
@@ -236,6 +237,7 @@ func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block)
 		hasListedTargetInfo bool
 	}
 	var values stringSet
+	getOptionalLabel := bindOptionalLabel(table, s.labelName)
 	targets := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) *listedTarget {
 		return &listedTarget{target: translateResource(resource, []string{s.labelName})}
 	})
@@ -247,6 +249,10 @@ func (s *selector) encodeLabelValues(table *block.RunTable, points *block.Block)
 			values.add(targetInfo)
 		}
 	}, func(run block.SeriesRun, source *selectedFamily) {
+		// Without matchers, target_info has the labels of the resource.
+		if source.listsOptionalLabel && (len(s.matchers) > 0 || isScopeLabel(s.labelName)) {
+			values.add(getOptionalLabel(run))
+		}
 		listsTargetInfo := s.labelName != nameLabel && s.listsTargetInfo(source.family)
 		if !source.listsTargetLabel && !listsTargetInfo {
 			return

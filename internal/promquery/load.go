@@ -103,7 +103,17 @@ func (r *Reader) scanChunks(ctx context.Context, requests []query.ScanRequest) (
 			return nil, nil, ClassifyRefusal(err)
 		}
 	}
-	return r.parsePartials(ctx, partials, offsets)
+	chunks, hashes, err := r.parsePartials(ctx, partials, offsets)
+	return chunks, hashes, cmp.Or(err, r.checkSampleCount(countSamples(chunks)))
+}
+
+func countSamples(chunks []chunk) (sampleCount int) {
+	for index := range chunks {
+		if times := chunks[index].times; times != nil {
+			sampleCount += times.count
+		}
+	}
+	return sampleCount
 }
 
 func measurePartial(partial []byte) int { return len(partial) + countChunks(partial)*bytesPerChunk }
@@ -135,7 +145,7 @@ func (r *Reader) parsePartials(ctx context.Context, partials [][]byte, offsets [
 	chunks, hashes := make([]chunk, offsets[len(partials)]), make([]hashedChunk, offsets[len(partials)])
 	errs := make([]error, r.engine.countChunkPartitions(len(chunks)))
 	runPartitions(ctx, len(partials), len(errs), func(ctx context.Context, partition, first, end int) {
-		var parser chunkParser
+		parser := r.newChunkParser()
 		for partialIndex := first; partialIndex < end; partialIndex++ {
 			admission.YieldOrAbort(ctx)
 			firstIndex, endIndex := offsets[partialIndex], offsets[partialIndex+1]
@@ -221,9 +231,9 @@ func (r *Reader) groupPartition(chunks []chunk, order []hashedChunk) []storedSer
 	for first := 0; first < len(order); {
 		members := sortedChunks[first:findNextHash(order, first+1)]
 		if slices.ContainsFunc(members[1:], func(other *chunk) bool {
-			return other.target != members[0].target || other.output != members[0].output
+			return other.target != members[0].target || other.output != members[0].output || other.scope != members[0].scope
 		}) {
-			splitByLabels(members, addSeries)
+			splitByLabels(members, (*chunk).buildLabels, func(members []*chunk) { splitCollisions(members, addSeries) })
 		} else {
 			addSeries(members)
 		}
@@ -233,14 +243,14 @@ func (r *Reader) groupPartition(chunks []chunk, order []hashedChunk) []storedSer
 }
 
 // splitByLabels reorders chunks, and calls visit with those of each label set in ascending order.
-func splitByLabels(chunks []*chunk, visit func(members []*chunk)) {
+func splitByLabels(chunks []*chunk, getLabels func(*chunk) labels.Labels, visit func(members []*chunk)) {
 	type labeledChunk struct {
 		*chunk
 		labels labels.Labels
 	}
 	labeledChunks := make([]labeledChunk, len(chunks))
 	for index, source := range chunks {
-		labeledChunks[index] = labeledChunk{source, source.buildLabels()}
+		labeledChunks[index] = labeledChunk{source, getLabels(source)}
 	}
 	slices.SortFunc(labeledChunks, func(a, b labeledChunk) int { return labels.Compare(a.labels, b.labels) })
 	first := 0

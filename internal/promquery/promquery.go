@@ -61,8 +61,9 @@ type Engine struct {
 	usesOwnSlot  map[string]bool // By tenant.
 
 	minPartitionSize int // In series.
-	// maxDividedSampleCount bounds a selector that is read in passes, so that a far larger one is refused quickly.
-	maxDividedSampleCount int
+	// maxSelectedSampleCount bounds one selector. Unlike the packed size of its samples, their number is the same in
+	// every layout of parts, and can be exceeded before the end of a scan.
+	maxSelectedSampleCount int
 }
 
 // NewEngine returns an Engine over source. Every node must create one, because it also registers the filter that other
@@ -76,7 +77,7 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 	}
 	return &Engine{
 		storage: source, parser: expressionParser, minPartitionSize: 256, usesOwnSlot: map[string]bool{},
-		maxDividedSampleCount: maxSampleCount,
+		maxSelectedSampleCount: max(maxSampleCount, int(options.MaxRequestBytes)),
 		promql: promql.NewEngine(promql.EngineOpts{
 			MaxSamples: sampleLimit, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta,
 			Parser:                   expressionParser,
@@ -111,6 +112,7 @@ type Reader struct {
 	// Of the expression under evaluation.
 	lookbackMillis  int64
 	builtLabelBytes int
+	namedLabels     []string // See listNamedLabels.
 
 	memoryMutex  sync.Mutex
 	memory       *admission.Account

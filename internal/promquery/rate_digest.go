@@ -20,6 +20,7 @@ type segment struct {
 	firstMillis, lastMillis int64
 	// A little-endian float for each output at the first time and, if it differs, the last.
 	values []byte
+	source *chunk // Set by the coordinator.
 }
 
 // columnBucketDecrease has a value in each row whose histogram does not continue that of the row before.
@@ -65,7 +66,7 @@ type digestEncoder struct {
 
 // encodeDigests returns a chunk for each run that has a sample. That of a run without a digest has no segments.
 func (s *selector) encodeDigests(table *block.RunTable, points *block.Block) []byte {
-	writer, e := newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
+	writer, e := s.newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
 	e.decreases = markBucketDecreases(points).FindColumn(columnBucketDecrease, block.Int)
 	var payload, outputIndexes []byte
 	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {

@@ -20,7 +20,7 @@ const (
 // encodeSamples returns a chunk for each matching Prometheus series of each run. Its frames have the values, then any
 // start times, and then the result of appendHistograms for a native histogram.
 func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []byte {
-	writer := newChunkWriter(table)
+	writer := s.newChunkWriter(table)
 	extractor := sampleExtractor{points: newPointColumns(points)}
 	var frames pack.FrameWriter
 	var payload []byte

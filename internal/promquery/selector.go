@@ -26,7 +26,8 @@ type selector struct {
 	// required is an equality matcher of one of promotedLabels, or nil. Most resources fail it after a few bytes.
 	required *labels.Matcher
 	// isTargetInfo selects target_info, which has a sample wherever a resource has an OTLP point.
-	isTargetInfo bool
+	isTargetInfo      bool
+	hasOptionalLabels bool
 
 	selectedFamilies sync.Map // Of *family to *selectedFamily.
 	familyCount      atomic.Int64
@@ -38,7 +39,7 @@ func compileSelector(data []byte) (query.Selector, error) {
 	if err := wire.Unmarshal(data, &argument); err != nil {
 		return query.Selector{}, err
 	}
-	s := &selector{reduction: argument.Reduction,
+	s := &selector{reduction: argument.Reduction, hasOptionalLabels: argument.HasOptionalLabels,
 		labelName: argument.LabelName, matchers: make([]*labels.Matcher, len(argument.Matchers))}
 	for index, matcher := range argument.Matchers {
 		var err error
@@ -62,7 +63,9 @@ func compileSelector(data []byte) (query.Selector, error) {
 		result.Runs.AddColumns = markBucketDecreases
 	}
 	result.Runs.SelectsSeries = s.reduction.readsSamples()
-	if len(s.matchers) == 0 && s.reduction.returnsStrings() {
+	result.Runs.NeedsScopes = s.hasOptionalLabels && (!s.reduction.returnsStrings() || isScopeLabel(s.labelName) ||
+		slices.ContainsFunc(s.matchedNames, isScopeLabel))
+	if len(s.matchers) == 0 && s.reduction.returnsStrings() && !result.Runs.NeedsScopes {
 		result.Runs.ReduceKeys = s.reduceKeys
 	}
 	return result, nil
@@ -101,12 +104,17 @@ func (s *selector) canMatchName(encodedSeries []byte) bool {
 	return false
 }
 
-// canMatchOutput applies the matchers that matchTarget does not, except to a quantile that is not yet known.
+// canMatchOutput applies the matchers that filterRuns does not, except to a quantile that is not yet known.
 func (s *selector) canMatchOutput(o *output) bool {
 	return !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool {
-		isUnknown := o.family.canTargetHave(matcher.Name) || (matcher.Name == o.label.Name && o.label.Value == "")
+		isUnknown := o.family.canTargetHave(matcher.Name) || s.isOptionalLabel(o.family, matcher.Name) ||
+			(matcher.Name == o.label.Name && o.label.Value == "")
 		return !isUnknown && !matcher.Matches(o.getLabel(emptyTarget, matcher.Name))
 	})
+}
+
+func (s *selector) isOptionalLabel(source *family, name string) bool {
+	return s.hasOptionalLabels && source.isOptionalLabel(name)
 }
 
 // selectedFamily is a family and what a selector makes of it.
@@ -115,6 +123,8 @@ type selectedFamily struct {
 
 	matching           []*output         // Those that pass canMatchOutput.
 	targetMatchers     []*labels.Matcher // Those whose result can depend on the target.
+	optionalMatchers   []*labels.Matcher // Those of optional labels.
+	listsOptionalLabel bool              // The listed label is optional.
 	needsRequiredValue bool              // Only the resource can satisfy selector.required.
 	listsTargetLabel   bool              // The listed label can come from the target.
 	isListed           bool              // A listing has added what does not depend on the target.
@@ -149,8 +159,11 @@ func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
 	for _, matcher := range s.matchers {
 		if metricFamily.canTargetHave(matcher.Name) {
 			metricFamily.targetMatchers = append(metricFamily.targetMatchers, matcher)
+		} else if s.isOptionalLabel(metricFamily.family, matcher.Name) {
+			metricFamily.optionalMatchers = append(metricFamily.optionalMatchers, matcher)
 		}
 	}
+	metricFamily.listsOptionalLabel = s.isOptionalLabel(metricFamily.family, s.labelName)
 	metricFamily.needsRequiredValue = s.required != nil && metricFamily.family != targetInfoFamily &&
 		findLabel(metricFamily.labels, s.required.Name) == ""
 	return metricFamily
@@ -201,6 +214,14 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 	hasRequiredValue := newCodeCache(&table.Resources, len(table.Runs), func(resource []byte) bool {
 		return findFirstValue(resource, s.required.Name) == s.required.Value
 	})
+	optionalLabels := map[string]func(block.SeriesRun) string{}
+	rejectsRun := func(matcher *labels.Matcher, run block.SeriesRun) bool {
+		if optionalLabels[matcher.Name] == nil {
+			optionalLabels[matcher.Name] = bindOptionalLabel(table, matcher.Name)
+		}
+		isUnknown := isScopeLabel(matcher.Name) && table.Scopes.Len() == 0
+		return !isUnknown && !matcher.Matches(optionalLabels[matcher.Name](run))
+	}
 	const runsPerYield = 128
 	keptRuns, runCount := table.Runs[:0], 0
 	hasInformation := newCodeCache(&table.Resources, len(table.Runs), hasTargetInfo)
@@ -213,6 +234,9 @@ func (s *selector) filterRuns(ctx context.Context, table *block.RunTable) {
 		case len(metricFamily.matching) == 0:
 		case metricFamily.family == targetInfoFamily && !hasInformation.get(run.Resource):
 		case metricFamily.needsRequiredValue && !hasRequiredValue.get(run.Resource):
+		case slices.ContainsFunc(metricFamily.optionalMatchers, func(matcher *labels.Matcher) bool {
+			return rejectsRun(matcher, run)
+		}):
 		case len(metricFamily.targetMatchers) == 0 || metricFamily.matchTarget(targets.get(run.Resource)):
 			keptRuns = append(keptRuns, run)
 		}

@@ -3,11 +3,11 @@ package promquery
 import (
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -27,8 +27,8 @@ var promotedLabels = func() (names []string) {
 // targetLabels are the labels of an OTLP series that can come from its resource.
 var targetLabels = append([]string{jobLabel, instanceLabel}, promotedLabels...)
 
-// target is the Prometheus form of an OTLP Resource. Each list of labels is sorted by name. The source and the scope
-// of a point have no labels, so a series stays one series when they change.
+// target is the Prometheus form of an OTLP Resource. Each list of labels is sorted by name. The source of a point
+// has no label, so a series stays one series when that changes.
 type target struct {
 	identity []labels.Label // job and instance, which override point attributes.
 	promoted []labels.Label // Point attributes override these.
@@ -41,11 +41,10 @@ type target struct {
 	identityHash, promotedHash uint64
 
 	resource       []byte
-	translateOnce  sync.Once
-	resourceLabels []labels.Label
+	resourceLabels *cache.Lazy[[]labels.Label]
 }
 
-var emptyTarget = &target{}
+var emptyTarget = translateResource(nil, nil)
 
 const (
 	resourceAttributesField = 1
@@ -63,7 +62,7 @@ func translateResource(resource []byte, names []string) *target {
 			attributes = append(attributes, block.Attribute{Key: aliasString(key), Value: value})
 		}
 	}
-	result := &target{resource: resource}
+	result := &target{resource: resource, resourceLabels: new(cache.Lazy[[]labels.Label])}
 	if slices.ContainsFunc(names, func(name string) bool {
 		name = strings.TrimPrefix(name, exportedPrefix)
 		return name == instanceLabel || name == jobLabel
@@ -147,8 +146,7 @@ func (t *target) setIdentity(attributes []block.Attribute) {
 
 // listResourceLabels returns the labels of all resource attributes.
 func (t *target) listResourceLabels() []labels.Label {
-	t.translateOnce.Do(func() {
-		t.resourceLabels = translateAttributes(block.ParseAttributes(t.resource, resourceAttributesField), false)
+	return t.resourceLabels.Get(func() []labels.Label {
+		return translateAttributes(block.ParseAttributes(t.resource, resourceAttributesField), false)
 	})
-	return t.resourceLabels
 }

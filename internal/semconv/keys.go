@@ -61,6 +61,11 @@ func ClassifyKey(key string) KeyClass {
 	return class
 }
 
+// DescribesBuild reports whether the attribute key changes with each build of a program or of its libraries.
+func DescribesBuild(key string) bool {
+	return ClassifyKey(key) == KeyVersion || parseName(key).has("version", "release", "build", "commit", "revision")
+}
+
 // words is a name as lowercase words, each between two underscores. The OpenTelemetry, Prometheus and camel-case
 // spellings of a name have the same words.
 type words string

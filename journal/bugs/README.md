@@ -23,7 +23,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
-- [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
@@ -33,7 +32,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A stall was missed among other stops, or as the demand fell](one-stall-is-missed-among-stops.md)
 - [A job or a restart on another host retired a stalled host](process-of-older-host-replaces-stalled-host.md)
 - [A PromQL graph outlasted its client, and held all slots](promql-long-window-outlasts-disconnect.md)
-- [A memory refusal depended on the layout of parts (partly open)](promql-memory-refusal-depends-on-layout.md)
 - [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
@@ -56,6 +54,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
 - [Open: an anonymous closure does not end a stream that 0.3.0 let declare watermarks](closure-without-watermark-misses-upgraded-stream.md)
+- [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
@@ -136,7 +135,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Concurrent `admin init` commands left no node ready](concurrent-init.md)
 - [Unfinished headers took a node past its budget, without a key](connections-exceed-memory-budget.md)
 - [Exemplars were missed, and exports lost unknown fields](connector-small-cases-otlp.md)
-- [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
 - [An origin that had never paused became idle after 2 minutes](continuous-origin-becomes-idle.md)
 - [The wait for a voter with a full disk named two remedies that did not apply](core-reboot-beside-full-disk.md)
 - [A failed open of a segment lost all later batches](core-wal-segment-open-failure.md)
@@ -280,6 +278,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Jaeger omitted long spans in a search, and delayed spans in a lookup](jaeger-omits-long-and-delayed-spans.md)
 - [Jaeger reads took a node to 2.7 times its budget](jaeger-reads-exceed-memory-budget.md)
 - [A Jaeger search omitted a root or a delayed consumer](jaeger-search-omits-delayed-spans.md)
+- [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
 - [A keys file that was empty and then invalid refused every request](keys-file-empty-then-invalid.md)
 - [A deleted key kept working, and an empty keys file lost batches](keys-file-update-faults.md)
 - [A large batch got 429 for ever](large-batch-never-admitted.md)
@@ -360,6 +359,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A resource with only an identity had a `target_info`](promql-invented-target-info.md)
 - [`irate` of two senders with equal schedules was 30,000 instead of 2](promql-irate-of-aligned-deltas.md)
 - [`irate` of deltas counted one sender several times](promql-irate-of-overlapping-starts.md)
+- [A memory refusal depended on the layout of parts](promql-memory-refusal-depends-on-layout.md)
 - [PromQL missed a warning of conflicting counter resets](promql-missing-reset-warning.md)
 - [A zero threshold of NaN made PromQL loop for ever](promql-nan-zero-threshold-hangs-node.md)
 - [PromQL counted later samples at a single step](promql-one-step-reads-later-samples.md)

@@ -1,6 +1,6 @@
-# A memory refusal depended on the layout of parts (partly open)
+# A memory refusal depended on the layout of parts
 
-Status: open
+Status: fixed
 
 **Found by** a review of the code.
 
@@ -38,5 +38,8 @@ A wildcard grouping held the first 1,000 values of an attribute that turned out 
 its groups in steps, once to count each attribute's values and once for the rows (`TestRefusalOfAWildcardDoesNotDependOnTheLayout`,
 `TestWildcardStepsGiveTheRowsOfOneTable`). Each step scans the rows again.
 
-**Open.** Above 50 million samples, a selector gets no passes. Its packed size is known only after whole scans, so every hopeless query would run until its timeout.
-The size of the samples so far then decides. The last case of `TestRefusalOfRegularSamplesDoesNotDependOnTheLayout` is expected to fail.
+**Open after that fix.** Above 50 million samples, a selector gets no passes. Its packed size is known only after whole scans, so every hopeless query would run until its timeout.
+The size of the samples so far then decides. The last case of `TestRefusalOfRegularSamplesDoesNotDependOnTheLayout` was expected to fail.
+
+**Third fix.** A selector is refused by its number of samples, which no layout changes, and gets passes below that. A limit of 50 million would have refused
+streamed queries that were answered, so it is the memory of one read in bytes if that is more. Only samples that pack below a byte each are newly refused.

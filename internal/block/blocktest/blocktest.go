@@ -17,9 +17,11 @@ import (
 // Row maps column names to values. The value types are int, int64, uint64, time.Duration, time.Time, float64, bool,
 // string, []byte, []int64 (IntList), []any, map[string]any, nil (an empty Nested value) and block.Value.
 //
-// These keys form the origin instead of a column: "service", "version", "host", "source" and "resource.<key>".
+// These keys form the origin instead of a column: "service", "version", "host", "source", "scope",
+// "scope_version" and "resource.<key>".
 // For metrics, these form the series: "name", "unit", "kind" (block.MetricKind), "temporality" (block.Temporality),
-// "monotonic", "bounds" ([]float64) and "attr.<key>". A log's template defaults to that of its string body.
+// "monotonic", "remote_write", "bounds" ([]float64) and "attr.<key>".
+// A log's template defaults to that of its string body.
 type Row map[string]any
 
 var resourceKeys = map[string]string{"service": "service.name", "version": "service.version", "host": "host.name"}
@@ -49,11 +51,15 @@ func Build(tenant string, signal model.Signal, rows ...Row) *block.Block {
 
 func convertRow(signal model.Signal, row Row) map[string]block.Value {
 	values := map[string]block.Value{block.ColumnTime: block.NewInt(0)}
-	var resource []byte
+	var resource, scope []byte
 	var series block.Series
 	for _, key := range slices.Sorted(maps.Keys(row)) {
 		switch value := row[key]; {
 		case key == "source":
+		case key == "scope":
+			scope = wire.AppendDelimitedField(scope, 1, value.(string))
+		case key == "scope_version":
+			scope = wire.AppendDelimitedField(scope, 2, value.(string))
 		case resourceKeys[key] != "":
 			resource = block.AppendKeyValue(resource, 1, resourceKeys[key], NewValue(value))
 		case strings.HasPrefix(key, "resource."):
@@ -65,7 +71,7 @@ func convertRow(signal model.Signal, row Row) map[string]block.Value {
 	}
 	if _, exists := values[block.ColumnOrigin]; !exists {
 		source, _ := row["source"].(string)
-		origin := block.AppendOriginScope(block.AppendOriginResource(nil, source, resource, nil), nil, nil)
+		origin := block.AppendOriginScope(block.AppendOriginResource(nil, source, resource, nil), scope, nil)
 		values[block.ColumnOrigin] = NewValue(origin)
 	}
 	if _, exists := values[block.ColumnSeries]; !exists && signal == model.Metrics {
@@ -90,6 +96,8 @@ func setSeriesField(series *block.Series, key string, value any) bool {
 		series.Temporality = value.(block.Temporality)
 	case "monotonic":
 		series.Monotonic = value.(bool)
+	case "remote_write":
+		series.RemoteWrite = value.(bool)
 	case "bounds":
 		series.Bounds = value.([]float64)
 	default:

@@ -106,6 +106,10 @@ func (s *runScan) getSelection(ctx context.Context, source *openedPart, reducesK
 		if err == nil {
 			table, err = index.ListRuns(getDetail)
 		}
+		if err == nil && s.NeedsScopes && table.Scopes.Len() == 0 {
+			s.FilterRuns(ctx, &table)
+			err = reader.ReadScopes(ctx, &table)
+		}
 		if err != nil {
 			return nil, 0, fmt.Errorf("read the series index of part=%d: %w", key.part, err)
 		}
@@ -114,7 +118,7 @@ func (s *runScan) getSelection(ctx context.Context, source *openedPart, reducesK
 		sizeBytes := len(selection.Runs)*int(unsafe.Sizeof(block.SeriesRun{})) +
 			blockCount*int(unsafe.Sizeof(blockRuns{})) +
 			len(table.Resources.Data) + cap(table.Series.Data) + 5*(table.Resources.Len()+table.Series.Len()) +
-			cap(keysPartial)
+			len(table.Scopes.Data) + cap(keysPartial)
 		selection.keysPartial, selection.sizeBytes = keysPartial, int64(sizeBytes)
 		selection.groupByBlock(blockCount)
 		return selection, selection.sizeBytes, nil

@@ -61,7 +61,7 @@ func (s *runScan) scanRows(ctx context.Context, evaluator *kernel.Evaluator, c *
 		if last := len(joinedRuns) - 1; last < 0 || joinedRuns[last].Resource != run.Resource ||
 			joinedRuns[last].Series != run.Series {
 			joinedRuns = append(joinedRuns,
-				block.SeriesRun{Resource: run.Resource, Series: run.Series, FirstRow: uint32(len(rows))})
+				block.SeriesRun{Resource: run.Resource, Scope: run.Scope, Series: run.Series, FirstRow: uint32(len(rows))})
 		}
 		joinedRuns[len(joinedRuns)-1].RowCount += run.RowCount
 		rows = append(rows, block.GetRowSequence(int(run.FirstRow + run.RowCount))[run.FirstRow:]...)
@@ -77,7 +77,7 @@ type indexedRows struct {
 	rowRanges       []rowRange
 
 	table         block.RunTable // The result of addRuns.
-	resourceCodes []uint32       // By origin: its code in table plus one.
+	resourceCodes []uint32       // By origin: the code of its resource and scope in table, plus one.
 }
 
 func newIndexedRows(source *block.Block, c *chunk) *indexedRows {
@@ -118,9 +118,11 @@ func (x *indexedRows) addRuns(rows []uint32, schema block.SchemaRows, detail par
 		}
 		resource := &x.resourceCodes[origins[row]]
 		if *resource == 0 {
-			*resource = x.table.Resources.Append(block.GetOriginResource(x.origins.GetBytes(int(row)))) + 1
+			origin := x.origins.GetBytes(int(row))
+			*resource = x.table.Resources.Append(block.GetOriginResource(origin)) + 1
+			x.table.Scopes.Append(block.GetOriginScope(origin))
 		}
-		newRun := block.SeriesRun{Resource: *resource - 1, Series: series[row], FirstRow: row, RowCount: 1}
+		newRun := block.SeriesRun{Resource: *resource - 1, Scope: *resource - 1, Series: series[row], FirstRow: row, RowCount: 1}
 		if detail == part.DetailSchema {
 			newRun.Series = schema.FirstSeries
 		}

@@ -16,7 +16,9 @@ type RunSelector struct {
 	GetDetail func(encodedSeries []byte) part.Detail
 	// SelectsSeries states that GetDetail never returns part.DetailSchema, whose runs are not in order of time.
 	SelectsSeries bool
-	// FilterRuns removes the runs that are not selected.
+	// NeedsScopes states that Reduce reads the scopes of runs.
+	NeedsScopes bool
+	// FilterRuns removes the runs that are not selected. It can first be called while their scopes are unknown.
 	FilterRuns func(ctx context.Context, table *block.RunTable)
 	// ListColumns returns the columns that Reduce reads for a series, without ColumnTime.
 	// If needsPoints is false, Reduce only needs to know that a run has a row in the time range.
@@ -98,5 +100,5 @@ func (s *runSelection) groupByBlock(blockCount int) {
 
 // withRuns returns a table of runs and the dictionaries of s.
 func (s *runSelection) withRuns(runs []block.SeriesRun) *block.RunTable {
-	return &block.RunTable{Resources: s.Resources, Series: s.Series, Runs: runs}
+	return &block.RunTable{Resources: s.Resources, Scopes: s.Scopes, Series: s.Series, Runs: runs}
 }

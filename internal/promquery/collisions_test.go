@@ -1,0 +1,93 @@
+package promquery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// checkResults evaluates each expression at timeMillis on a memtable, on a part, and with compaction.
+func checkResults(t *testing.T, rows []blocktest.Row, timeMillis int64, expectedResults map[string]string) {
+	t.Helper()
+	store := newTestStore()
+	if err := store.AddPart(false, blocktest.Build(testTenant, model.Metrics, rows...)); err != nil {
+		t.Fatal(err)
+	}
+	for layout, engine := range []*Engine{newRowEngine(rows), newTestEngine(store), newTestEngine(store)} {
+		for text, expected := range expectedResults {
+			reader := newTestReader(engine)
+			reader.compactsChunks = layout == 2
+			result, _, err := reader.Evaluate(t.Context(), text, Steps{Start: timeMillis, End: timeMillis}, 0)
+			if err != nil {
+				t.Fatalf("%s: %v", text, err)
+			}
+			actual := strings.NewReplacer(fmt.Sprintf(" @[%d]", timeMillis), "", "\n", "; ").Replace(result.String())
+			if actual != expected {
+				t.Errorf("layout=%d: %s = %s, expected %s", layout, text, actual, expected)
+			}
+		}
+	}
+}
+
+// buildCounter returns a point of the metric m every 15 s in [startSeconds, endSeconds), which rises by rate a second.
+func buildCounter(template blocktest.Row, rate, startSeconds, endSeconds int) (rows []blocktest.Row) {
+	for seconds := startSeconds; seconds < endSeconds; seconds += 15 {
+		row := blocktest.Row{"time": seconds * 1e9, "name": "m", "value": rate * seconds}
+		maps.Copy(row, template)
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func TestConcurrentStreamsStayDistinct(t *testing.T) {
+	for key, label := range map[string]string{
+		"scope": "otel_scope_name", "scope_version": "otel_scope_version", "resource.db.name": "db_name",
+	} {
+		for _, offsetSeconds := range []int{0, 7} {
+			rows := slices.Concat(buildCounter(blocktest.Row{key: "a", "resource.team": "x"}, 30, 0, 600),
+				buildCounter(blocktest.Row{key: "b", "resource.team": "x"}, 12, offsetSeconds, 600))
+			checkResults(t, rows, 600_000, map[string]string{
+				"round(sum(rate(m[5m])))": "{} => 42",
+				"count(m)":                "{} => 2",
+				"round(rate(m[5m]))":      "{" + label + `="a"} => 30; {` + label + `="b"} => 12`,
+				"round(sum(rate(m{" + label + `!="a"}[5m])))`:                                       "{} => 12",
+				"count(m{" + label + `="a"} / m)`:                                                   "{} => 1",
+				"round(sum by (team) (rate(m[5m])))":                                                `{team="x"} => 42`,
+				`count without (team, ` + label + `) (label_replace(m, "t", "$1", "team", "(.*)"))`: `{t="x"} => 2`,
+			})
+			for _, selectors := range [][][]*labels.Matcher{nil, {{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}}} {
+				values, err := newTestReader(newRowEngine(rows)).ListLabelValues(t.Context(),
+					Selection{End: 600_000, Selectors: selectors}, label)
+				if err != nil || !slices.Equal(values, []string{"a", "b"}) {
+					t.Errorf("values of %s=%q, error=%v; expected a and b", label, values, err)
+				}
+			}
+		}
+	}
+}
+
+func TestConsecutiveStreamsAreOneSeries(t *testing.T) {
+	var rows []blocktest.Row
+	for index, version := range []string{"1", "2", "1"} { // An upgrade and its rollback.
+		for _, library := range []string{"a", "b"} {
+			rows = append(rows, buildCounter(blocktest.Row{
+				"scope": library, "scope_version": library + version, "resource.telemetry.sdk.version": version,
+			}, 1, 300+90*index, 390+90*index)...)
+		}
+	}
+	checkResults(t, rows, 570_000, map[string]string{
+		"count_over_time(m[5m])": `{otel_scope_name="a"} => 18; {otel_scope_name="b"} => 18`,
+	})
+}
+
+func TestJoinWithTargetInfoAddsNoOptionalLabel(t *testing.T) {
+	rows := buildCounter(blocktest.Row{"scope": "a", "resource.team": "x"}, 1, 0, 30)
+	checkResults(t, rows, 30_000, map[string]string{`m * on (job) group_left target_info{team="x"}`: "{} => 15"})
+}

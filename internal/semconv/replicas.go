@@ -1,0 +1,12 @@
+package semconv
+
+// IsReplicaLabel reports whether key is an external label that tells apart redundant Prometheus servers or rule
+// evaluators. "replica" is none, because applications use it for their own replicas.
+func IsReplicaLabel[Key ~string | ~[]byte](key Key) bool {
+	switch string(key) {
+	case "__replica__", "prometheus_replica", "rule_replica", "thanos_ruler_replica":
+		return true
+	default:
+		return false
+	}
+}
