@@ -24,8 +24,8 @@ func (o Observations) HasCatalogReplica(id model.NodeID) bool {
 	return slices.Contains(o.CatalogVoters, id) || slices.Contains(o.CatalogLearners, id)
 }
 
-// IsSound reports whether the replicas and copies of node count. node may be nil.
-func (o Observations) IsSound(node *Node) bool {
+// IsHealthy reports whether the replicas and copies of node count. node may be nil.
+func (o Observations) IsHealthy(node *Node) bool {
 	return node != nil && node.Up && !node.Lost && o.Failures[node.ID] == ""
 }
 
@@ -58,7 +58,7 @@ func (s *State) FindRetirement(entry []byte) (*Node, RetirementReason) {
 
 // CheckRedundancy returns why the cluster cannot do without the replicas and copies of node, or nil.
 //   - Removed: the node must hold nothing that is needed.
-//   - Replaced: sound nodes must have a copy of each of its parts, and a majority of each of its groups.
+//   - Replaced: healthy nodes must have a copy of each of its parts, and a majority of each of its groups.
 //   - DeclaredLost: members must have a majority of each of its groups. See DescribeLastCopies for its parts.
 func (s *State) CheckRedundancy(node *Node, reason RetirementReason, observations Observations) error {
 	s.mutex.RLock()
@@ -81,7 +81,13 @@ func (c *contents) checkEmpty(node *Node, hasCatalogReplica func(model.NodeID) b
 		}
 	}
 	for _, part := range c.parts.local.Scan {
-		if hasCopyOn(part, node.ID) && !isReplicated(part, func(id model.NodeID) bool { return id != node.ID }) {
+		if !hasCopyOn(part, node.ID) {
+			continue
+		}
+		if node.Up && !node.Lost { // A drain can still copy the file, or verify the object before it drops the file.
+			part = &Part{Locations: part.ListFiles()}
+		}
+		if !isReplicated(part, func(id model.NodeID) bool { return id != node.ID }) {
 			partCount++
 		}
 	}
@@ -96,7 +102,7 @@ func (c *contents) checkEmpty(node *Node, hasCatalogReplica func(model.NodeID) b
 
 func (c *contents) checkRedundancy(node *Node, reason RetirementReason, observations Observations) error {
 	remains := func(id model.NodeID) bool {
-		return id != node.ID && c.isMember(id) && (reason == DeclaredLost || observations.IsSound(c.nodes[id]))
+		return id != node.ID && c.isMember(id) && (reason == DeclaredLost || observations.IsHealthy(c.nodes[id]))
 	}
 	code, remedy := model.CodeConflict, ""
 	if reason == Replaced {
@@ -155,9 +161,9 @@ func (c *contents) describeLastCopies(node *Node, remains func(model.NodeID) boo
 		model.Time(times.Start).UTC(), model.Time(times.End).UTC())
 }
 
-// IsSoundlyReplicated reports whether part has an object, or copies on two sound nodes.
-func (s *State) IsSoundlyReplicated(part *Part, observations Observations) bool {
-	return isReplicated(part, func(id model.NodeID) bool { return observations.IsSound(s.GetNode(id)) })
+// IsReplicatedOnHealthyNodes reports whether part has an object, or copies on two healthy nodes.
+func (s *State) IsReplicatedOnHealthyNodes(part *Part, observations Observations) bool {
+	return isReplicated(part, func(id model.NodeID) bool { return observations.IsHealthy(s.GetNode(id)) })
 }
 
 func hasCopyOn(part *Part, id model.NodeID) bool {

@@ -61,3 +61,20 @@ func TestNewMemberAwaitsOnlyTheRepairsOfItsRoles(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningNodeWithTheOnlyFileOfAPartMustBeDrained(t *testing.T) {
+	f := newFixture(t)
+	f.state.ClusterVersion = model.Version050
+	f.mustApply(Command{RegisterNode: newTestNode(4, "node-4")})
+	f.mustApply(Command{Seal: &SealCommand{WallTime: testStartTime, Nodes: []NodeStatus{{ID: 4, Up: true}}}})
+	part := f.flushPart()
+	reserve := ReserveCommand{Locations: []Location{{Tier: model.Warm, Node: 4}, {Tier: model.Cold}}}
+	f.mustApply(Command{Relocate: &RelocateCommand{
+		Part: part.ID, Add: f.mustApply(Command{Reserve: &reserve}).Locations,
+		Remove: []model.CopyID{part.Locations[0].Copy, part.Locations[1].Copy},
+	}})
+	removal := Command{RemoveNode: &RemoveNodeCommand{Name: "node-4"}}
+	f.expectError(removal, model.CodeConflict)
+	f.mustApply(Command{Seal: &SealCommand{WallTime: testStartTime, Nodes: []NodeStatus{{ID: 4, Lost: true}}}})
+	f.mustApply(removal)
+}

@@ -17,10 +17,12 @@ type TierUsage struct {
 type Statistics struct {
 	Tiers           [model.TierCount]TierUsage // The live parts with rows.
 	BatchIndexes    TierUsage
-	PinnedOnlyBytes int64 // Stream histories and expired parts that a pinned epoch needs.
-	SupersededBytes int64 // All superseded parts that are not yet garbage.
+	Objects         TierUsage // The live parts of any kind and tier that have an object.
+	AwaitingUpload  TierUsage // See Part.AwaitsUpload.
+	PinnedOnlyBytes int64     // Stream histories and expired parts that a pinned epoch needs.
+	SupersededBytes int64     // All superseded parts that are not yet garbage.
 	PinCount        int
-	UnderReplicated int // Groups and parts with too few replicas or copies on sound nodes.
+	UnderReplicated int // Groups and parts with too few replicas or copies on healthy nodes.
 }
 
 // ComputeStatistics is ComputeObservedStatistics without observations.
@@ -36,10 +38,15 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 	for _, pinsOfTenant := range pins {
 		statistics.PinCount += pinsOfTenant.Count
 	}
-	isSound := func(id model.NodeID) bool { return observations.IsSound(nodes[id]) }
+	isHealthy := func(id model.NodeID) bool { return observations.IsHealthy(nodes[id]) }
 	for _, part := range parts.Scan {
-		if !isReplicated(omitCopies(part, observations.DamagedCopies), isSound) {
+		if !isReplicated(omitCopies(part, observations.DamagedCopies), isHealthy) {
 			statistics.UnderReplicated++
+		}
+		if part.AwaitsUpload() {
+			statistics.AwaitingUpload.add(part)
+		} else if part.IsLive() && part.HasObject() {
+			statistics.Objects.add(part)
 		}
 		switch {
 		case part.Kind == BatchIndex:
@@ -54,12 +61,12 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 		}
 	}
 	for _, shard := range shards {
-		if countNodes(shard.Voters, isSound) < shard.GetVoterCount() {
+		if countNodes(shard.Voters, isHealthy) < shard.GetVoterCount() {
 			statistics.UnderReplicated++
 		}
 	}
 	if voters := observations.CatalogVoters; len(voters) > 0 &&
-		countNodes(voters, isSound) < observations.GetCatalogVoterCount() {
+		countNodes(voters, isHealthy) < observations.GetCatalogVoterCount() {
 		statistics.UnderReplicated++
 	}
 	return statistics

@@ -198,6 +198,18 @@ func printStatus(output io.Writer, status client.Status) {
 	}
 	fmt.Fprintln(output)
 	printTable(output, rows)
+	if status.ObjectStore != nil {
+		printObjectStore(output, *status.ObjectStore)
+	}
+}
+
+func printObjectStore(output io.Writer, status client.ObjectStoreStatus) {
+	fmt.Fprintf(output, "\nBucket: %s in %d objects; %s in %d files to upload; versioning %s.\n",
+		formatBytes(status.Objects.Bytes), status.Objects.Files, formatBytes(status.AwaitingUpload.Bytes),
+		status.AwaitingUpload.Files, status.Versioning)
+	if status.Versioning == client.VersioningDisabled {
+		fmt.Fprintln(output, "Enable versioning, or a cold object that is deleted or overwritten cannot be restored.")
+	}
 }
 
 // printPendingActions prints the steps that wait for an operator.

@@ -127,8 +127,8 @@ func TestFailingNodeStopsCountingAndIsReplaced(t *testing.T) {
 	})
 	waitForRoles(t, nodes)
 	observer, id := nodes[0], nodes[2].Self().ID
-	isSound := func() bool { return observer.GetObservations().IsSound(observer.State().GetNode(id)) }
-	waitUntil(t, "a sound node", isSound)
+	isHealthy := func() bool { return observer.GetObservations().IsHealthy(observer.State().GetNode(id)) }
+	waitUntil(t, "a healthy node", isHealthy)
 	isFailing.Store(true)
 	waitUntil(t, "a node that is up, lost and ineligible", func() bool {
 		node := observer.State().GetNode(id)
@@ -136,7 +136,7 @@ func TestFailingNodeStopsCountingAndIsReplaced(t *testing.T) {
 			observer.GetObservations().Failures[id] == "read-only file system"
 	})
 	isFailing.Store(false)
-	waitUntil(t, "a sound node", isSound)
+	waitUntil(t, "a healthy node", isHealthy)
 }
 
 func TestNodeWithAHungDiskIsDown(t *testing.T) {

@@ -30,7 +30,7 @@ type Inputs struct {
 
 	Observations catalog.Observations
 	Failures     map[string]NodeFailures // By node name.
-	HasColdData  bool
+	HasColdData  bool                    // Some part has only an object.
 	// InitialNodeCount is the number of nodes that the cluster needs before it creates its shards.
 	InitialNodeCount int
 }
@@ -58,15 +58,17 @@ type assessment struct {
 	client.Health
 
 	nodes     map[model.NodeID]*catalog.Node // Those that are up and reachable.
-	isSound   map[model.NodeID]bool          // The nodes whose replicas and copies count.
-	rejoining map[model.NodeID]RejoiningReplicas
+	isHealthy map[model.NodeID]bool          // The nodes whose replicas and copies count.
+	// hasPartWithoutFile means that only its object can supply some hot or warm part.
+	hasPartWithoutFile bool
+	rejoining          map[model.NodeID]RejoiningReplicas
 }
 
 // Assess returns the health of a cluster, with its critical problems first.
 func Assess(inputs Inputs) client.Health {
 	a := assessment{
 		Health: client.Health{Safe: true, Readable: true, Writable: true, Problems: []client.Problem{}},
-		nodes:  map[model.NodeID]*catalog.Node{}, isSound: map[model.NodeID]bool{},
+		nodes:  map[model.NodeID]*catalog.Node{}, isHealthy: map[model.NodeID]bool{},
 		rejoining: map[model.NodeID]RejoiningReplicas{},
 	}
 	a.assessNodes(inputs)
@@ -118,7 +120,7 @@ func (a *assessment) assessNodes(inputs Inputs) {
 			unreachableNames = append(unreachableNames, fmt.Sprintf("%s (%s)", node.Name, failure))
 			continue
 		}
-		a.nodes[node.ID], a.isSound[node.ID] = node, inputs.Observations.IsSound(node) && replicaFailure == ""
+		a.nodes[node.ID], a.isHealthy[node.ID] = node, inputs.Observations.IsHealthy(node) && replicaFailure == ""
 		a.rejoining[node.ID] = inputs.Failures[node.Name].Rejoining
 		if node.Disk.IsFull() {
 			fullNames = append(fullNames, node.Name)
@@ -141,13 +143,13 @@ func (a *assessment) assessNodes(inputs Inputs) {
 		"Nodes whose disk is over 85%% full: %s.", diskAction)
 }
 
-func (a *assessment) countSoundNodes(ids []model.NodeID) int {
-	return len(slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !a.isSound[id] }))
+func (a *assessment) countHealthyNodes(ids []model.NodeID) int {
+	return len(slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !a.isHealthy[id] }))
 }
 
-// countUsableVoters returns the number of voters that are sound and can vote.
+// countUsableVoters returns the number of voters that are healthy and can vote.
 func (a *assessment) countUsableVoters(voters []model.NodeID, isRejoining func(RejoiningReplicas) bool) int {
-	return a.countSoundNodes(slices.DeleteFunc(slices.Clone(voters), func(id model.NodeID) bool {
+	return a.countHealthyNodes(slices.DeleteFunc(slices.Clone(voters), func(id model.NodeID) bool {
 		return isRejoining(a.rejoining[id])
 	}))
 }
@@ -238,19 +240,20 @@ func (a *assessment) assessParts(parts []*catalog.Part, damagedCopies map[model.
 	var partCounts [2]int // By the number of reachable copies.
 	for _, part := range parts {
 		var holders []model.NodeID
-		hasObject := false
+		hasObject := part.HasObject()
 		for _, location := range part.Locations {
-			hasObject = hasObject || location.Tier == model.Cold
 			if a.nodes[location.Node] != nil && !damagedCopies[location.Copy] &&
 				!slices.Contains(holders, location.Node) {
 				holders = append(holders, location.Node)
 			}
 		}
 		switch {
+		case hasObject && len(holders) == 0 && !part.IsMerged:
+			a.hasPartWithoutFile = true
 		case hasObject || part.IsMerged: // Pinned and recent epochs read every other part that has ended.
 		case len(holders) == 0:
 			partCounts[0]++
-		case a.countSoundNodes(holders) < len(partCounts):
+		case a.countHealthyNodes(holders) < len(partCounts):
 			partCounts[1]++
 		}
 	}
@@ -272,10 +275,7 @@ func (a *assessment) assessParts(parts []*catalog.Part, damagedCopies map[model.
 func (a *assessment) assessObjectStore(inputs Inputs) {
 	var names []string
 	var failure string
-	isConfigured := false
-	for _, failures := range inputs.Failures { // An unreachable node, or one of 0.3.0, reports no ages.
-		isConfigured = isConfigured || (!failures.LacksObjectStore && failures.Storage.TierAges != [2]time.Duration{})
-	}
+	isConfigured := HasObjectStore(inputs.Failures)
 	for _, node := range inputs.Nodes {
 		if message := inputs.Failures[node.Name].ObjectStore; message != "" {
 			names, failure = append(names, node.Name), message
@@ -286,13 +286,13 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 		}
 	}
 	var violatedProperties []*bool
-	if inputs.HasColdData {
+	if inputs.HasColdData || a.hasPartWithoutFile {
 		violatedProperties = append(violatedProperties, &a.Readable)
 	}
 	a.addProblem(client.SeverityCritical, "object_store", names,
 		"Nodes that cannot use the object store: %s. The error is: "+strings.ReplaceAll(failure, "%", "%%"),
-		"Check the bucket, object_store.url, the region and the credentials. Until then, cold data cannot be read "+
-			"and the disks fill.", violatedProperties...)
+		"Remove that cause. Until then, new data is not backed up, the disks fill, and parts without a file on a "+
+			"running node cannot be read.", violatedProperties...)
 }
 
 func (a *assessment) assessKeys(inputs Inputs) {

@@ -23,6 +23,31 @@ type StorageFailures struct {
 	TierAges          [2]time.Duration `cbor:"7,keyasint"` // The node's tiers.hot and tiers.warm.
 	// LacksBucketMajority means that too few nodes were up at the node's last check of its object_store.url.
 	LacksBucketMajority bool `cbor:"8,keyasint,omitempty"`
+	// HasBucketVersioning is the bucket's last answer to this node. It is nil before the first one.
+	HasBucketVersioning *bool `cbor:"9,keyasint,omitempty"`
+}
+
+// DescribeVersioning returns client.ObjectStoreStatus.Versioning from the reports of all nodes.
+func DescribeVersioning(failures map[string]NodeFailures) string {
+	description := client.VersioningUnknown
+	for _, failure := range failures {
+		if isEnabled := failure.Storage.HasBucketVersioning; isEnabled != nil && !*isEnabled {
+			return client.VersioningDisabled
+		} else if isEnabled != nil {
+			description = client.VersioningEnabled
+		}
+	}
+	return description
+}
+
+// HasObjectStore reports whether some reachable node has an object_store.url.
+func HasObjectStore(failures map[string]NodeFailures) bool {
+	for _, failure := range failures {
+		if !failure.LacksObjectStore && failure.Storage.TierAges != [2]time.Duration{} { // An unreachable node has no ages.
+			return true
+		}
+	}
+	return false
 }
 
 // ListDamagedCopies returns the set of the DamagedCopies of all nodes.
@@ -66,7 +91,7 @@ func (a *assessment) assessStorage(inputs Inputs) {
 	a.addProblem(client.SeverityCritical, "backup_failing", backupFailures, "The catalog backup fails on %s.",
 		"Remove the cause. Until then, a restore lacks the newer cold data, and no object is deleted.")
 	a.addProblem(client.SeverityWarning, "copy_damaged", damagedNodes, "Nodes with damaged part files: %s.",
-		"Each is restored once its other copy is readable. Replace the disk if this recurs.")
+		"Each is restored once another copy is readable. Replace the disk if this recurs.")
 	a.addProblem(client.SeverityWarning, "copy_unverified", unverifiedNodes,
 		"Nodes that have not verified all their files since their start: %s.",
 		"Wait. Until then, damage that occurred while they were down is not known.")
@@ -109,5 +134,5 @@ func (a *assessment) assessBucketMajority(inputs Inputs) {
 	}
 	a.addProblem(client.SeverityWarning, "cold_tier_blocked", names,
 		"Nodes that store and delete no object until a majority of the members has confirmed their bucket: %s.",
-		"Start or remove the nodes that are down. Until then, nothing moves to the cold tier and the disks fill.")
+		"Start or remove the nodes that are down. Until then, nothing is uploaded and the disks fill.")
 }

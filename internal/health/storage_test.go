@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -87,6 +88,18 @@ func TestUnconfirmedBucketIsAProblemWhileNodesAreDown(t *testing.T) {
 		})
 		if isReported != isDown {
 			t.Errorf("is_down=%t: problems=%+v", isDown, problems)
+		}
+	}
+}
+
+func TestWarmPartOfADownNodeIsReadableOnlyWhileTheBucketIs(t *testing.T) {
+	for bucketFailure, isExpected := range map[string]bool{"": true, "timeout": false} {
+		inputs := newHealthyInputs()
+		inputs.HasColdData, inputs.Nodes[0].Up = false, false
+		inputs.Parts[0].Locations = []catalog.Location{{Node: 1, Tier: model.Warm}, {Tier: model.Cold}}
+		inputs.Failures = map[string]NodeFailures{"b": {ObjectStore: bucketFailure}, "c": {ObjectStore: bucketFailure}}
+		if isReadable := Assess(inputs).Readable; isReadable != isExpected {
+			t.Errorf("bucket_failure=%q: readable=%t, expected %t", bucketFailure, isReadable, isExpected)
 		}
 	}
 }

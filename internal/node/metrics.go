@@ -64,7 +64,7 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	emit("pinned_only_bytes", "Size of the superseded parts that pins retain.",
 		float64(statistics.PinnedOnlyBytes), nil)
 	emit("snapshots", "Number of pins.", float64(statistics.PinCount), nil)
-	emit("under_replicated", "Groups and parts with too few replicas or copies on sound nodes.",
+	emit("under_replicated", "Groups and parts with too few replicas or copies on healthy nodes.",
 		float64(statistics.UnderReplicated), nil)
 	downCount := 0
 	for _, member := range state.ListNodes() {

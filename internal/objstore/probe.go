@@ -65,7 +65,7 @@ type Monitor struct {
 	// CheckLocation is optional. Its error, that Client has another location than the cluster, fails a probe.
 	CheckLocation func(context.Context) error
 	failure       atomic.Pointer[error]
-	versioning    atomic.Pointer[Versioning]
+	hasVersioning atomic.Pointer[bool]
 }
 
 // Run probes until ctx ends, and calls reportFailure when the probes start to fail.
@@ -73,8 +73,8 @@ func (m *Monitor) Run(ctx context.Context, reportFailure func(error)) {
 	for ctx.Err() == nil {
 		var group sync.WaitGroup
 		group.Go(func() {
-			if versioning := m.Client.fetchVersioning(ctx); versioning != VersioningUnknown {
-				m.versioning.Store(&versioning)
+			if isEnabled, err := m.Client.fetchVersioning(ctx); err == nil {
+				m.hasVersioning.Store(&isEnabled)
 			}
 		})
 		err := m.probe(ctx)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -94,20 +95,20 @@ func TestMonitorReportsVersioning(t *testing.T) {
 		name     string
 		status   int
 		body     string
-		expected Versioning
+		expected *bool
 	}{
-		{"enabled", http.StatusOK, fmt.Sprintf(format, "<Status>Enabled</Status>"), VersioningEnabled},
-		{"suspended", http.StatusOK, fmt.Sprintf(format, "<Status>Suspended</Status>"), VersioningDisabled},
-		{"never enabled", http.StatusOK, fmt.Sprintf(format, ""), VersioningDisabled},
-		{"not implemented", http.StatusNotImplemented, "", VersioningDisabled},
-		{"not permitted", http.StatusForbidden, "", VersioningUnknown},
+		{"enabled", http.StatusOK, fmt.Sprintf(format, "<Status>Enabled</Status>"), new(true)},
+		{"suspended", http.StatusOK, fmt.Sprintf(format, "<Status>Suspended</Status>"), new(false)},
+		{"never enabled", http.StatusOK, fmt.Sprintf(format, ""), new(false)},
+		{"not implemented", http.StatusNotImplemented, "", new(false)},
+		{"not permitted", http.StatusForbidden, "", nil},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			monitor := Monitor{Client: createClientOfHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
 				http.Error(writer, testCase.body, testCase.status)
 			})}
-			if actual := monitor.Client.fetchVersioning(t.Context()); actual != testCase.expected {
-				t.Fatalf("versioning=%s, expected %s", actual, testCase.expected)
+			if _, err := monitor.Client.fetchVersioning(t.Context()); (err != nil) != (testCase.expected == nil) {
+				t.Fatalf("error=%v, expected one only without the permission", err)
 			}
 			ctx, cancel := context.WithCancel(t.Context())
 			var group sync.WaitGroup
@@ -115,8 +116,8 @@ func TestMonitorReportsVersioning(t *testing.T) {
 			defer cancel()
 			group.Go(func() { monitor.Run(ctx, func(error) {}) })
 			waittest.WaitForSuccess(t, time.Minute, func() error {
-				if actual := monitor.GetVersioning(); actual != testCase.expected {
-					return fmt.Errorf("the monitor has versioning=%s, expected %s", actual, testCase.expected)
+				if actual := monitor.HasVersioning(); !reflect.DeepEqual(actual, testCase.expected) {
+					return fmt.Errorf("the monitor has is_known=%t and is_enabled=%t", actual != nil, actual != nil && *actual)
 				}
 				return nil
 			})

@@ -7,36 +7,22 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// Versioning tells whether the buckets keep the earlier versions of overwritten and deleted objects.
-type Versioning string
-
-// The values of Versioning. They appear in the status API.
-const (
-	VersioningUnknown  Versioning = "unknown"  // A request has failed, as without s3:GetBucketVersioning.
-	VersioningEnabled  Versioning = "enabled"  // At every URL.
-	VersioningDisabled Versioning = "disabled" // At some URL, it is off, suspended or not implemented.
-)
-
-// fetchVersioning sends one request per endpoint. A failure is no evidence of an outage, and is not recorded.
-func (c *Client) fetchVersioning(ctx context.Context) Versioning {
+// fetchVersioning reports whether all buckets keep the earlier versions of overwritten and deleted objects. It fails
+// without the permission s3:GetBucketVersioning, so its failures do not count toward an outage.
+func (c *Client) fetchVersioning(ctx context.Context) (isEnabled bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, baseAttemptTimeout)
 	defer cancel()
-	versioning := VersioningEnabled
 	for _, target := range c.endpoints {
 		configuration, err := target.core.GetBucketVersioning(ctx, target.bucket)
-		if err != nil && minio.ToErrorResponse(err).StatusCode != http.StatusNotImplemented {
-			versioning = VersioningUnknown
-		} else if !configuration.Enabled() {
-			return VersioningDisabled
+		if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+			return false, nil
+		}
+		if err != nil || !configuration.Enabled() {
+			return false, err
 		}
 	}
-	return versioning
+	return true, nil
 }
 
-// GetVersioning returns the last answer of the store.
-func (m *Monitor) GetVersioning() Versioning {
-	if versioning := m.versioning.Load(); versioning != nil {
-		return *versioning
-	}
-	return VersioningUnknown
-}
+// HasVersioning returns the store's last answer to whether all buckets have versioning, or nil before the first.
+func (m *Monitor) HasVersioning() *bool { return m.hasVersioning.Load() }

@@ -40,6 +40,7 @@ func ListDrainBlockers(
 		stalledCount)
 
 	const copyCount, storageRoles = 2, catalog.RoleHot | catalog.RoleWarm
+	parts = slices.DeleteFunc(slices.Clone(parts), (*catalog.Part).HasObject) // Those need no other disk.
 	var requiredBytes, freeBytes int64
 	for _, part := range parts {
 		requiredBytes += part.SizeBytes

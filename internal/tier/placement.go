@@ -79,7 +79,7 @@ func (p *placement) getTargetLoad(node *catalog.Node, sizeBytes int64) float64 {
 	return p.getLoad(node, sizeBytes+max(0, node.Disk.UsedBytes-p.usedBytes[node.ID]))
 }
 
-// computeFreeBytes returns the size of the parts for whose two copies the disks have room, up to reserveFraction.
+// computeFreeBytes returns the size of the parts for whose two copies the disks have space, up to reserveFraction.
 func (p *placement) computeFreeBytes() int64 {
 	var totalBytes, maxBytes int64
 	for _, node := range p.nodes {

@@ -21,7 +21,7 @@ func (s *Store) AdoptRetiredFiles(ctx context.Context, paths []string, observati
 	}
 	state, partsBySize := s.catalog.State(), map[int64][]*catalog.Part{}
 	for _, entry := range state.ListLocalParts() {
-		if !state.IsSoundlyReplicated(entry, observations) {
+		if !state.IsReplicatedOnHealthyNodes(entry, observations) {
 			partsBySize[entry.SizeBytes] = append(partsBySize[entry.SizeBytes], entry)
 		}
 	}

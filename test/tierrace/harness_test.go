@@ -184,8 +184,8 @@ func (s status) String() string {
 // digest.
 func (s status) getLiveBytes() int64 {
 	const objectAllowanceBytes = 16
-	return 2*(s.Tiers["hot"].Bytes+s.Tiers["warm"].Bytes+s.BatchIndexes.Bytes) + s.Tiers["cold"].Bytes +
-		objectAllowanceBytes*int64(s.Tiers["cold"].Files)
+	return 2*(s.Tiers["hot"].Bytes+s.BatchIndexes.Bytes) + s.Tiers["warm"].Bytes + s.ObjectStore.Objects.Bytes +
+		objectAllowanceBytes*int64(s.ObjectStore.Objects.Files)
 }
 
 // measurePartBytes returns the size of the part files and objects under directory, complete or not.

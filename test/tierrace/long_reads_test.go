@@ -40,6 +40,8 @@ type objectProxy struct {
 	hiddenPaths    atomic.Pointer[map[string]bool]
 	// hiddenReadCount counts the reads of hiddenPaths. Those after maxHiddenReads succeed.
 	hiddenReadCount atomic.Int64
+	// outageHandler, if set, answers all requests.
+	outageHandler atomic.Pointer[http.HandlerFunc]
 }
 
 const maxHiddenReads = 4
@@ -71,13 +73,17 @@ func (p *objectProxy) install(cluster *devcluster.Cluster) (*httptest.Server, er
 	forwarder := httputil.NewSingleHostReverseProxy(target)
 	forwarder.ErrorLog = log.New(io.Discard, "", 0) // The simulator aborts some responses on purpose.
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if handler := p.outageHandler.Load(); handler != nil {
+			handler.ServeHTTP(writer, request)
+			return
+		}
 		if request.Method == http.MethodPut {
 			p.writtenPaths.Store(request.URL.Path, true)
 		}
 		if request.Method == http.MethodGet {
 			hiddenPaths := p.hiddenPaths.Load()
 			if hiddenPaths != nil && (*hiddenPaths)[request.URL.Path] && p.hiddenReadCount.Add(1) <= maxHiddenReads {
-				writer.WriteHeader(http.StatusNotFound)
+				http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 				return
 			}
 			writer = throttledWriter{writer, func() bool {

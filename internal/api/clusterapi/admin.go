@@ -50,6 +50,12 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		Failures: nodeFailures, HasColdData: statistics.Tiers[model.Cold].Files > 0,
 		EpochAge: h.Epochs.GetAge(), InitialNodeCount: state.GetCluster().InitialNodeCount,
 	})
+	if health.HasObjectStore(nodeFailures) {
+		response.ObjectStore = &client.ObjectStoreStatus{
+			Versioning: health.DescribeVersioning(nodeFailures), Objects: client.TierUsage(statistics.Objects),
+			AwaitingUpload: client.TierUsage(statistics.AwaitingUpload),
+		}
+	}
 	for tier, usage := range statistics.Tiers {
 		response.Tiers[model.Tier(tier).String()] = client.TierUsage(usage)
 	}
