@@ -42,6 +42,9 @@ func runCases(ctx context.Context, cases []suite.Case, url string, workerCount i
 func runCase(ctx context.Context, c suite.Case, url string) (score.Result, error) {
 	result, err := runInvestigation(ctx, c.Load, url)
 	result.ID, result.Suite, result.Family = c.ID, c.Suite, c.Family
+	if c.IsHeldOut {
+		result.Label, result.Report = score.Label{}, nil
+	}
 	if err != nil || c.LoadOriginal == nil {
 		return result, err
 	}

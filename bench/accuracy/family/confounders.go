@@ -29,12 +29,16 @@ var confounders = []struct {
 func (s *Scenario) addConfounders() {
 	s.addDemandNoise()
 	servers := s.ListServers()
+	hasRuntimeMetrics := s.Duration < 6*sim.Hour && s.DrawBool(0.5)
 	healthCheckInterval := sim.DrawElement(s.Random, 0, 0, max(10, s.Duration/150))
 	for _, service := range servers {
 		if service.HealthCheckInterval == 0 {
 			service.HealthCheckInterval = healthCheckInterval
 		}
 		s.addLogNoise(service)
+		if hasRuntimeMetrics {
+			s.addRuntimeMetrics(service)
+		}
 	}
 	noiseLevel := s.DrawLogUniform(0.04, 0.25)
 	s.Describe("noise=%.2f", noiseLevel)
@@ -85,6 +89,16 @@ func (s *Scenario) addRequestNoise(service *sim.Service, level float64) {
 		if visit.Operation != sim.HealthCheck && s.DrawBool(failureShare*getFailureFactor(visit.Time)) {
 			visit.Status, visit.Message = http.StatusInternalServerError, "connection reset by peer"
 		}
+	})
+}
+
+// addRuntimeMetrics adds gauges without limits that drift, and that also rise in the callers of a slow service.
+func (s *Scenario) addRuntimeMetrics(service *sim.Service) {
+	getDrift, idleCount := s.DrawNoise(s.Duration, s.DrawLogUniform(0.03, 0.4), s.DrawLogUniform(60, 1800)), s.DrawLogUniform(8, 60)
+	service.OnScrape = append(service.OnScrape, func(reading *sim.Reading) {
+		count := math.Round(idleCount*getDrift(reading.Time)) + float64(reading.RequestCount)
+		reading.Gauges = append(reading.Gauges, sim.Gauge{Name: "jvm.thread.count", Value: count},
+			sim.Gauge{Name: "process_open_fds", Value: 10 + 2*count})
 	})
 }
 

@@ -31,7 +31,7 @@ var Faults = []Family{
 	{Name: "error_logs", Plan: planErrorLogs, Needs: Logs | Traces},
 	{Name: "skipped_step", Plan: func(s *Scenario) { planSkippedStep(s, s.DrawUniform(0.85, 1)) }, Needs: Logs | Traces},
 	{Name: "two_faults", Plan: planTwoFaults},
-	{Name: "fault_among_200", Plan: PlanServiceFault, ServiceCount: 200, History: Range{600, 1200}, Needs: SparsePoints},
+	{Name: "fault_among_200", Plan: planServiceFault, ServiceCount: 200, History: Range{600, 1200}, Needs: SparsePoints},
 }
 
 // Late has faults whose service's records lag behind the onset.
@@ -46,8 +46,8 @@ func (s *Scenario) injectServiceFault(service *sim.Service, harm Harm) {
 	s.Expect(service.Name, "service")
 }
 
-// PlanServiceFault makes any server fail or slow down.
-func PlanServiceFault(s *Scenario) {
+// planServiceFault makes any server fail or slow down.
+func planServiceFault(s *Scenario) {
 	service := s.DrawServer()
 	s.injectServiceFault(service, s.DrawHarm(service))
 }
@@ -204,7 +204,6 @@ func planTrafficSurge(s *Scenario) {
 	bottleneck := s.DrawServer()
 	s.SetUtilization(bottleneck, s.DrawUniform(0.25, 0.35))
 	s.ScaleDemand(s.DrawShape(), s.DrawUniform(4, 6))
-	s.MinAffectedCount = 0
 	s.Expect(s.Entry.Name, "traffic").Locations = []string{s.Entry.Name, bottleneck.Name}
 }
 

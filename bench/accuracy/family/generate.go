@@ -47,7 +47,7 @@ type Variant struct {
 }
 
 const (
-	maxDrawCount = 200
+	maxDrawCount = 2000
 	// defaultMinAffectedCount is the number of visible bad requests from which a fault counts as decidable.
 	defaultMinAffectedCount = 25
 	maxServersPerGraph      = 19
@@ -87,7 +87,7 @@ func (f Family) Generate(seed uint64, now time.Time, variant Variant) (*store.In
 		s.Label.Description = strings.TrimSpace(s.Label.Description)
 		return input, s.Label, nil
 	}
-	return nil, score.Label{}, fmt.Errorf("family=%s seed=%d has no decidable case in %d draws", f.Name, seed, maxDrawCount)
+	return nil, score.Label{}, fmt.Errorf("seed=%d has no decidable case in %d draws", seed, maxDrawCount)
 }
 
 func drawHistory(random *sim.Random) Range {
@@ -145,7 +145,8 @@ func drawTelemetry(random *sim.Random, needs Need, duration float64) sim.Telemet
 		telemetry.SamplingRatio = sim.DrawElement(random, 1, 1, 0.5, 0.2, 0.1)
 	}
 	if !hasTraces || needs&Metrics != 0 || random.DrawBool(0.7) {
-		telemetry.Metrics = sim.MetricConventions[sim.DrawElement(random, 0, 0, 1, 1, 2)]
+		telemetry.Metrics = sim.DrawElement(random, sim.OpenTelemetryMetrics, sim.OpenTelemetryMetrics,
+			sim.PrometheusMetrics, sim.PrometheusMetrics, sim.AggregateMetrics)
 		telemetry.HasClientMetrics = !hasTraces || random.DrawBool(0.3)
 	}
 	// The limits on long histories bound the cost of a case.

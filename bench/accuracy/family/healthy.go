@@ -20,6 +20,11 @@ func ListHealthy() []Family {
 			Name: "burst_in_sparse_points", Plan: planShortBurst, Needs: NoTraces | SparsePoints,
 			History: Range{1200, sim.Hour}, Age: Range{70, 180},
 		},
+		{Name: "short_recording", Plan: planShortRecording, Needs: Metrics, History: shortHistory, Age: Range{60, 100}},
+		{
+			Name: "five_minute_points", Plan: planFiveMinutePoints,
+			Needs: NoTraces, History: Range{6 * sim.Hour, sim.Day}, Age: Range{600, 1200}, ServiceCount: 10,
+		},
 		{Name: "chronic_failures", Plan: planChronicFailures},
 		{Name: "readiness_failures", Plan: planReadinessFailures, History: Range{600, sim.Hour}},
 		{Name: "periodic_load", Plan: planPeriodicLoad, Needs: Metrics, History: Range{2400, 4 * sim.Hour}},
@@ -53,6 +58,13 @@ var Large = []Family{
 
 func planWholeTenant(s *Scenario) { s.Scope = nil }
 
+func planShortRecording(s *Scenario) { s.Telemetry.ExportInterval, s.HasWindows = 5, true }
+
+func planFiveMinutePoints(s *Scenario) {
+	s.Telemetry.Metrics, s.Telemetry.ExportInterval = sim.AggregateMetrics, 300
+	s.Telemetry.HasRequestLogs, s.HasWindows = false, true
+}
+
 func planBurstyErrorLog(s *Scenario) { s.addBurstyLog(s.DrawServer(), backgroundLogs[0]) }
 
 func planBurstyInfoLogs(s *Scenario) {
@@ -75,7 +87,7 @@ func planChronicFailures(s *Scenario) {
 
 func planReadinessFailures(s *Scenario) {
 	service := s.DrawServer()
-	s.Require(s.Telemetry.Metrics == nil || s.Telemetry.Metrics.Convention != "aggregates")
+	s.Require(s.Telemetry.Metrics != sim.AggregateMetrics)
 	service.HealthCheckInterval, service.StartupTime = s.DrawUniform(1, 3), s.DrawUniform(15, 60)
 	s.RollOut(service, s.Onset+service.StartupTime, s.GetAge()*s.DrawUniform(0.8, 1.3))
 }

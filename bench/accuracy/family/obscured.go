@@ -10,6 +10,7 @@ import (
 // Obscured are faults that their size, their shape or another change makes hard to find.
 var Obscured = []Family{
 	{Name: "few_bad_requests", Plan: planFewBadRequests, Needs: Traces, History: Range{900, sim.Hour}, Age: Range{40, 150}},
+	{Name: "slightly_slow_dependency", Plan: planSlightlySlowDependency, Needs: Traces},
 	{Name: "sudden_loss", Plan: func(s *Scenario) { s.injectLoss(s.GetStep, s.DrawUniform(0.55, 0.95)) }},
 	{Name: "gradual_loss", Plan: planGradualLoss, History: Range{sim.Hour, 4 * sim.Hour}, Age: Range{300, 900}},
 	{
@@ -34,6 +35,30 @@ var Obscured = []Family{
 	{Name: "fault_during_growth", Plan: func(s *Scenario) { planGrowth(s); planServiceFailures(s) }, History: Range{sim.Hour, 2 * sim.Hour}},
 	{Name: "flapping_fault", Plan: planFlappingFault, History: Range{sim.Hour, 3 * sim.Hour}, Age: Range{480, 1200}},
 	{Name: "unrecorded_call", Plan: planUnrecordedCall, Needs: Traces | Metrics},
+	{Name: "fault_after_harmless_change", Plan: planFaultAfterHarmlessChange, History: Range{2400, 2 * sim.Hour}},
+	{Name: "short_recording", Plan: func(s *Scenario) { planShortRecording(s); planAnyFault(s) }, Needs: Metrics, History: shortHistory, Age: Range{60, 100}},
+	{
+		Name: "five_minute_points", Plan: func(s *Scenario) { planFiveMinutePoints(s); planServiceFault(s) },
+		Needs: NoTraces, History: Range{6 * sim.Hour, sim.Day}, Age: Range{600, 1200}, ServiceCount: 10,
+	},
+}
+
+// shortHistory is that of typical fault injection experiments.
+var shortHistory = Range{180, 400}
+
+func planAnyFault(s *Scenario) {
+	sim.DrawElement(s.Random, planServiceFault, planCPUExhaustion, planServiceDown, planNetworkDelay)(s)
+}
+
+func planFaultAfterHarmlessChange(s *Scenario) {
+	service, at := s.DrawServer(), s.Onset-s.DrawUniform(480, 1200)
+	if s.DrawBool(0.5) {
+		s.RollOut(service, at, 60)
+	} else {
+		s.PushConfiguration(service, at)
+	}
+	s.Inject(service, s.GetStep, s.DrawHarm(service), nil)
+	s.Expect(service.Name, "service")
 }
 
 func planFewBadRequests(s *Scenario) {
@@ -50,6 +75,14 @@ func planFewBadRequests(s *Scenario) {
 	})
 	s.MinAffectedCount = 9
 	s.Expect(service.Name, "service")
+}
+
+// planSlightlySlowDependency adds so little to the latency of its callers that only their calls show it.
+func planSlightlySlowDependency(s *Scenario) {
+	dependency, factor := s.DrawRole(sim.RoleExternal), s.DrawUniform(1.2, 2)
+	s.ChangeVisits(dependency, s.Onset, func(visit *sim.Visit) { visit.AddWait(factor * visit.Work) })
+	s.MinAffectedCount = 100
+	s.Expect(dependency.Name, "dependency")
 }
 
 // injectLoss drops share of the requests before the entry. Metrics or weights tell that from a change of sampling.
@@ -96,7 +129,7 @@ func planRolloutBeforeCounterFall(s *Scenario) {
 		}
 	})
 	s.Symptom.Metric, s.MinAffectedCount = sim.OutcomeMetric, 150
-	s.Expect(service.Name, "service")
+	s.Expect(service.Name, "service", "traffic")
 }
 
 func planOOMLoop(s *Scenario) {

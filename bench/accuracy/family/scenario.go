@@ -186,13 +186,18 @@ func (s *Scenario) ScaleDemand(shape sim.Curve, factor float64) {
 }
 
 // SetUtilization scales the work of service, so that its usual demand uses share of one core on each instance.
+// From the onset on, the requests that find a long queue count as affected.
 func (s *Scenario) SetUtilization(service *sim.Service, share float64) {
-	service.CoreCount = 1
 	for _, operation := range service.Operations {
 		operation.Work, operation.WorkSigma = share*float64(len(service.Instances))/service.GetRate(), 0.3
 		s.Require(operation.Work < 1)
 	}
 	s.SetRate(s.Loads[0].Rate)
+	service.CoreCount = 1
+	const longQueueLength = 5
+	s.ChangeVisits(service, s.Onset, func(visit *sim.Visit) {
+		visit.Request.IsAffected = visit.Request.IsAffected || visit.Instance.CountQueued() >= longQueueLength
+	})
 }
 
 // AddKubernetesEvent logs an event of a pod or deployment as the Collector's k8s_events receiver does.

@@ -98,7 +98,6 @@ func planCustomerLoad(s *Scenario) {
 		Service: s.Entry, Rate: s.Entry.GetRate() * s.DrawUniform(3, 5), Factors: []sim.Curve{s.DrawShape()},
 		Attributes: map[string]string{customers.Key: customer},
 	})
-	s.MinAffectedCount = 0
 	expected := s.Expect(customer)
 	expected.Locations, expected.Triggers = []string{s.Entry.Name, bottleneck.Name, customer}, []string{customer}
 }

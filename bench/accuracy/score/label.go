@@ -29,6 +29,10 @@ type Expected struct {
 	IsServiceOnly bool `json:"service_only,omitempty"`
 }
 
+func (e Expected) String() string {
+	return strings.Join(slices.Concat(e.Locations, e.Kinds, e.Values, e.Triggers), "|")
+}
+
 // Cause is what the scorer reads of a cause or of an alternative, in the report of any release.
 type Cause struct {
 	Service, Kind, Summary string

@@ -171,9 +171,17 @@ type Attempt struct {
 
 // Reading is the state of an instance at an export of its metrics. An OnScrape hook can change it.
 type Reading struct {
-	Time        float64
-	Instance    *Instance
-	CPU, Memory float64 // Shares of the limits.
+	Time         float64
+	Instance     *Instance
+	CPU, Memory  float64 // Shares of the limits.
+	RequestCount int     // In progress.
+	Gauges       []Gauge
+}
+
+// Gauge is a further metric of a Reading.
+type Gauge struct {
+	Name  string
+	Value float64
 }
 
 type scheduledLog struct {

@@ -23,14 +23,17 @@ type MetricNames struct {
 	poolUsage, poolLimit, poolWaitCount string
 }
 
-// MetricConventions are those of OpenTelemetry, of Prometheus, and of a monitoring service that exports aggregates.
-var MetricConventions = []*MetricNames{{
+// OpenTelemetryMetrics follows the semantic conventions.
+var OpenTelemetryMetrics = &MetricNames{
 	Convention: "opentelemetry", routeKey: "http.route", statusKey: "http.response.status_code", peerKey: "server.address",
 	serverDuration: "http.server.request.duration", clientDuration: "http.client.request.duration",
 	cpuShare: "k8s.pod.cpu_limit_utilization", memory: "container.memory.usage", memoryLimit: "k8s.container.memory_limit",
 	restarts: "k8s.container.restarts", backlog: "kafka.consumer_group.lag", poolUsage: "db.client.connection.count",
 	poolLimit: "db.client.connection.max", poolWaitCount: "db.client.connection.pending_requests",
-}, {
+}
+
+// PrometheusMetrics follows common exporters.
+var PrometheusMetrics = &MetricNames{
 	Convention: "prometheus", routeKey: "handler", statusKey: "code", peerKey: "destination_service_name",
 	serverDuration: "http_request_duration_seconds", clientDuration: "http_client_request_duration_seconds",
 	requestCount: "http_requests_total", cpuTime: "container_cpu_usage_seconds_total",
@@ -38,12 +41,15 @@ var MetricConventions = []*MetricNames{{
 	restarts: "kube_pod_container_status_restarts_total", up: "up", backlog: "kafka_consumergroup_lag",
 	poolUsage: "hikaricp_connections_active", poolLimit: "hikaricp_connections_max",
 	poolWaitCount: "hikaricp_connections_pending",
-}, {
+}
+
+// AggregateMetrics has gauges without routes, as a monitoring service exports them.
+var AggregateMetrics = &MetricNames{
 	Convention: "aggregates", peerKey: "peer.service", clientDuration: "client_", isAggregated: true,
 	cpuShare: "cpu_utilization", memory: "memory_usage_bytes", memoryLimit: "memory_limit_bytes",
 	restarts: "restarts_total", backlog: "queue_depth",
 	poolUsage: "db_pool_connections_in_use", poolLimit: "db_pool_connections_max",
-}}
+}
 
 // OutcomeMetric is the counter of Visit.Outcome.
 const OutcomeMetric = "transactions_total"
@@ -119,7 +125,7 @@ func (s *simulator) startExports(instance *Instance, random *Random) {
 	}
 	s.scheduleEvery(Interval{instance.Lifetime.Start + interval*random.Float64(), instance.Lifetime.End}, interval, func() {
 		reading := Reading{
-			Time: s.now, Instance: instance,
+			Time: s.now, Instance: instance, RequestCount: instance.workers.usedCount,
 			CPU:    idleCPU*random.DrawLogNormal(0.3) + instance.busySeconds/interval/float64(instance.cores.capacity),
 			Memory: heapShare + garbageShare*math.Mod(s.now/collectionPeriod+100*heapShare, 1),
 		}
@@ -151,6 +157,9 @@ func (s *simulator) exportMetrics(reading Reading) {
 		s.emitGauge(instance, names.poolUsage, float64(instance.pool.usedCount), "state", "used")
 		s.emitGauge(instance, names.poolLimit, float64(instance.pool.capacity))
 		s.emitGauge(instance, names.poolWaitCount, float64(instance.poolWaitCount))
+	}
+	for _, gauge := range reading.Gauges {
+		s.emitGauge(instance, gauge.Name, gauge.Value)
 	}
 	for _, outcome := range i.outcomes {
 		s.emitCounter(instance, OutcomeMetric, i.startTime, outcome.count, outcome.attributes...)

@@ -58,11 +58,15 @@ func (r *Random) DrawNoise(duration, sigma, correlationTime float64) Curve {
 }
 
 // DrawEpisodes returns intervals of about length, with exponential gaps, that start before duration.
+// At least three end in the first two thirds, so that the history shows them to be usual.
 func (r *Random) DrawEpisodes(duration, meanGap, length float64) (episodes Intervals) {
-	for at := meanGap * r.ExpFloat64(); at < duration; at += meanGap * r.ExpFloat64() {
-		start := at
-		at += length * r.DrawUniform(0.7, 1.3)
-		episodes = append(episodes, Interval{start, at})
+	for episodes.CountEnded(duration*2/3) < 3 {
+		episodes = nil
+		for at := meanGap * r.ExpFloat64(); at < duration; at += meanGap * r.ExpFloat64() {
+			start := at
+			at += length * r.DrawUniform(0.7, 1.3)
+			episodes = append(episodes, Interval{start, at})
+		}
 	}
 	return episodes
 }

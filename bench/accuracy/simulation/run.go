@@ -26,6 +26,9 @@ type instanceState struct {
 	instruments          instruments
 }
 
+// CountQueued returns the number of requests that are waiting for a core.
+func (i *Instance) CountQueued() int { return len(i.cores.waiters) }
+
 type simulator struct {
 	scheduler
 	*Fleet

@@ -95,7 +95,7 @@ func connectServices(random *Random, callers []*Service, callee *Service) {
 	}
 }
 
-// SetRate sets the usual demand in requests per second, and derives the rates, timeouts and worker counts from it.
+// SetRate sets the usual demand in requests per second, and derives the rates, timeouts and capacities from it.
 // Call it again after a change of the call graph or of Operation.Work.
 func (f *Fleet) SetRate(rate float64) {
 	f.Loads[0].Rate = rate
@@ -107,15 +107,19 @@ func (f *Fleet) SetRate(rate float64) {
 		scale = 0
 	}
 	for _, service := range f.Services {
+		const maxUtilization = 0.08
+		busyCores := 0.0
 		for _, operation := range service.Operations {
+			busyCores += operation.Rate * operation.Work / float64(len(service.Instances))
 			for _, call := range operation.Calls {
 				call.Operation.Rate += operation.Rate * call.Probability
 				call.Timeout = math.Ceil(2*call.Operation.GetLatency()*f.random.DrawLogUniform(10, 60)) / 2
 			}
 		}
+		service.CoreCount = max(service.CoreCount, int(math.Ceil(busyCores/maxUtilization)))
 		switch concurrency := service.GetRate() * service.GetLatency(); service.Role {
 		case RoleServer:
-			service.WorkerCount = DrawElement(f.random, 8, 16, 64) + int(4*concurrency)
+			service.WorkerCount = DrawElement(f.random, 8, 16, 64) + int(6*concurrency)
 		case RoleConsumer:
 			service.WorkerCount = 1 + int(4*concurrency)
 		}

@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -18,7 +19,8 @@ import (
 // recordedWindow is a window of a recording. Its Directory is relative to that of the data set.
 type recordedWindow struct {
 	client.Window
-	Directory string `json:"directory"`
+	Directory string              `json:"directory"`
+	Counts    struct{ Spans int } `json:"counts"`
 }
 
 // recording is the contents of SET/cases/ID/case.json or, without a RootCauseService, of SET/controls/ID/control.json.
@@ -81,19 +83,21 @@ func (r recording) load() (*store.Input, error) {
 	input := &store.Input{
 		Now: fixedTime, Request: client.InvestigationRequest{Baseline: r.Baseline.Window, Current: r.Current.Window},
 	}
-	for _, window := range []recordedWindow{r.Baseline, r.Current} {
-		for _, signal := range model.Signals {
-			path := filepath.Join(r.setDirectory, window.Directory, signal.String()+".otlp.zst")
-			payloads, err := readFrames(path)
-			if err != nil {
-				return input, fmt.Errorf("read path=%s: %w", path, err)
-			}
-			for _, payload := range payloads {
-				input.Batches = append(input.Batches, store.Batch{Stream: store.Stream{Signal: signal}, Payload: payload})
-			}
+	return input, cmp.Or(r.loadWindow(input, r.Baseline, model.Signals[:]...), r.loadWindow(input, r.Current, model.Signals[:]...))
+}
+
+func (r recording) loadWindow(input *store.Input, window recordedWindow, signals ...model.Signal) error {
+	for _, signal := range signals {
+		path := filepath.Join(r.setDirectory, window.Directory, signal.String()+".otlp.zst")
+		payloads, err := readFrames(path)
+		if err != nil {
+			return fmt.Errorf("read path=%s: %w", path, err)
+		}
+		for _, payload := range payloads {
+			input.Batches = append(input.Batches, store.Batch{Stream: store.Stream{Signal: signal}, Payload: payload})
 		}
 	}
-	return input, nil
+	return nil
 }
 
 // readFrames returns the length-prefixed payloads of a Zstandard file.

@@ -6,9 +6,13 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/bench/accuracy/family"
+	"github.com/epochstore/epochstore/bench/accuracy/heldout"
 	"github.com/epochstore/epochstore/bench/accuracy/score"
 	"github.com/epochstore/epochstore/bench/accuracy/store"
 )
@@ -34,6 +38,8 @@ type Case struct {
 	Load          Loader
 	// LoadOriginal, if set, loads a case that must get the same answer.
 	LoadOriginal Loader
+	// IsHeldOut means that only totals may be shown. Family is then empty.
+	IsHeldOut bool
 }
 
 var fixedTime = time.Date(2027, time.January, 7, 11, 0, 0, 0, time.UTC)
@@ -61,6 +67,7 @@ func List(options Options) (cases []Case, _ error) {
 // Names has the name of each suite.
 var Names = []string{
 	"families", "triggers", "null", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
+	"injected", "loadgen", "heldout-faults", "heldout-triggers", "heldout-null",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -83,18 +90,33 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listRecorded(name == "scoped")
 	case "fleet":
 		return o.listReplays()
+	case "injected":
+		return o.listInjected()
+	case "loadgen":
+		return o.listLoadScenarios(), nil
+	case "heldout-faults":
+		return o.listHeldOut(heldout.Faults), nil
+	case "heldout-triggers":
+		return o.listHeldOut(heldout.Triggers), nil
+	case "heldout-null":
+		return o.listHeldOut(heldout.Healthy), nil
 	default:
 		return nil, fmt.Errorf("expected one of %v", Names)
 	}
 }
 
+func (o Options) getEndTime(seed uint64) time.Time {
+	if o.IsLive {
+		return time.Now()
+	}
+	// The multiplier spreads the seeds over the phases of minutes, hours and days.
+	return fixedTime.Add(-time.Duration(seed*7919%86400) * time.Second)
+}
+
 func (o Options) newLoader(f family.Family, seed uint64, variant family.Variant) Loader {
 	return func() (*store.Input, score.Label, error) {
-		// The multiplier spreads the seeds over the phases of minutes, hours and days.
-		now := fixedTime.Add(-time.Duration(seed*7919%86400) * time.Second)
-		if o.IsLive {
-			now = time.Now()
-		} else if variant.IsShifted {
+		now := o.getEndTime(seed)
+		if variant.IsShifted && !o.IsLive {
 			now = now.Add(-5*time.Hour - 7*time.Minute - 23*time.Second)
 		}
 		return f.Generate(seed, now, variant)
@@ -107,6 +129,15 @@ func (o Options) listGenerated(families []family.Family) (cases []Case) {
 			cases = append(cases, Case{Family: f.Name, ID: fmt.Sprint(seed), Load: o.newLoader(f, seed, family.Variant{})})
 		}
 	}
+	return cases
+}
+
+func (o Options) listHeldOut(families []family.Family) []Case {
+	cases := o.listGenerated(families)
+	for index, c := range cases {
+		cases[index] = Case{ID: fmt.Sprintf("%016x", xxh3.HashString(c.Family+c.ID)), Load: c.Load, IsHeldOut: true}
+	}
+	slices.SortFunc(cases, func(left, right Case) int { return strings.Compare(left.ID, right.ID) })
 	return cases
 }
 

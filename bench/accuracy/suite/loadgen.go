@@ -1,0 +1,74 @@
+package suite
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/bench/accuracy/score"
+	"github.com/epochstore/epochstore/bench/accuracy/simulation"
+	"github.com/epochstore/epochstore/bench/accuracy/store"
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// listLoadScenarios has the incidents of the load generator, whose answers the benchmarks require to be right.
+func (o Options) listLoadScenarios() (cases []Case) {
+	for _, scenario := range slices.Concat(loadgen.FaultScenarios, loadgen.ControlScenarios) {
+		for seed := o.FirstSeed; seed < o.FirstSeed+o.SeedCount; seed++ {
+			cases = append(cases, Case{Family: string(scenario), ID: fmt.Sprint(seed), Load: func() (*store.Input, score.Label, error) {
+				return generateLoad(scenario, simulation.NewRandom(seed, xxh3.HashString(string(scenario))), o.getEndTime(seed))
+			}})
+		}
+	}
+	return cases
+}
+
+func generateLoad(scenario loadgen.Scenario, random *simulation.Random, now time.Time) (_ *store.Input, label score.Label, _ error) {
+	const flushDelay = 10 * time.Second
+	serviceCount := simulation.DrawElement(random, 6, 8, 12)
+	recordRate := float64(serviceCount * simulation.DrawElement(random, 20, 40))
+	fleet, err := loadgen.NewFleet(loadgen.Config{
+		Seed: random.Uint64(), ServiceCount: serviceCount, HostCount: 6 * serviceCount, SeriesPerHost: 60,
+		SpansPerSecond: recordRate, LogsPerSecond: recordRate,
+	})
+	if err != nil {
+		return nil, label, err
+	}
+	length, end := simulation.DrawElement(random, 3*time.Minute, 5*time.Minute), now.Add(-flushDelay).Truncate(time.Second)
+	start := end.Add(-length)
+	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{
+		Scenario: scenario, Seed: random.Uint64(), Onset: model.Time(start.UnixNano() + random.Int64N(int64(length/3))),
+	})
+	if err != nil {
+		return nil, label, err
+	}
+	for _, cause := range incident.Causes {
+		label.Causes = append(label.Causes, score.Expected{
+			Locations: []string{cause.Service}, Kinds: []string{cause.Kind}, Values: slices.Sorted(maps.Values(cause.Attributes)),
+		})
+	}
+	if scenario == loadgen.ScenarioCrossServiceZone {
+		label.Causes = []score.Expected{{Locations: label.Causes[0].Values}}
+	}
+	input := &store.Input{Now: now, Watermarks: map[store.Stream]time.Time{}, Request: client.InvestigationRequest{
+		Service: simulation.DrawElement(random, "", incident.SymptomService),
+		Current: client.Window{Start: start, End: end}, Baseline: client.Window{Start: start.Add(-length), End: start},
+	}}
+	_, err = fleet.Generate(context.Background(), loadgen.GenerateOptions{
+		Times:     model.TimeRange{Start: start.Add(-length - flushDelay).UnixNano(), End: now.UnixNano()},
+		Incidents: []*loadgen.Incident{incident}, WorkerCount: 1,
+	}, func(batch *loadgen.Batch) error {
+		stream := store.Stream{Service: batch.Service, Signal: batch.Signal}
+		input.Watermarks[stream] = time.Unix(0, batch.Watermark)
+		input.Batches = append(input.Batches, store.Batch{Stream: stream, Payload: bytes.Clone(batch.Payload)})
+		return nil
+	})
+	return input, label, err
+}
