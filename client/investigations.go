@@ -34,6 +34,8 @@ type InvestigationRequest struct {
 	BaselineOffset string `json:"baseline_offset,omitempty"` // A Go duration by which the baseline precedes Current.
 	Snapshot       string `json:"snapshot,omitempty"`        // Default: a new pin.
 	MaxWait        string `json:"max_wait,omitempty"`        // How long to wait for the sources to cover Current.
+	// IsOpenEnded lets the verdict no_anomaly end Current where records are not yet due, as it does the default window.
+	IsOpenEnded bool `json:"open_ended,omitempty"`
 
 	Symptom NamedSymptom `json:"symptom,omitzero"`
 	// Alerts names the firing alerts. Their conditions are not evaluated, so they exclude the verdict no_anomaly.
@@ -85,6 +87,33 @@ type Investigation struct {
 	Gaps         []string         `json:"gaps"`         // One sentence for each thing that could not be seen.
 
 	ScopeServiceCount int `json:"scope_service_count"` // The number of services that were examined.
+
+	Completeness string `json:"completeness,omitempty"` // Of Current.
+	// Services has those that wait for records or have unaccounted instances. MissingShare is the highest of theirs.
+	Services     []ServiceVerdict `json:"services"`
+	MissingShare float64          `json:"missing_share"`
+}
+
+// The values of Investigation.Completeness.
+const (
+	CompletenessComplete   = "complete"   // Watermarks show that the window has all records.
+	CompletenessEstimated  = "estimated"  // It has those of the accounted instances, if they keep the lateness bounds.
+	CompletenessIncomplete = "incomplete" // Investigation.Coverage lists the signals that have not covered it.
+)
+
+// ServiceVerdict is the verdict for one service, and what that rests on.
+type ServiceVerdict struct {
+	Service        string    `json:"service"`
+	Verdict        string    `json:"verdict"`
+	CoveredThrough time.Time `json:"covered_through"`
+	WaitingFor     []string  `json:"waiting_for"` // Instances whose missing records forbid no_anomaly.
+	// Unaccounted has up to 8 instances of each signal that have stopped sending, and are not known to have ended.
+	Unaccounted      []string `json:"unaccounted"`
+	UnaccountedCount int      `json:"unaccounted_count"`
+	// EarlierShare is the most that those had of the service's traffic, from 0 to 1. MissingShare is the most that they can
+	// still have, unless the demand has risen.
+	EarlierShare float64 `json:"earlier_share"`
+	MissingShare float64 `json:"missing_share"`
 }
 
 // WindowCoverage tells whether the sources of a service and signal have covered the windows.

@@ -14,11 +14,11 @@ type Origin struct {
 	Instance       string     `json:"instance"`
 	Host           string     `json:"host"`
 	Signal         Signal     `json:"signal"`
-	State          string     `json:"state"` // "lagging", "silent", "ending", "current", "idle" or "retired".
+	State          string     `json:"state"` // "lagging", "unaccounted", "current" or "ended".
 	Watermark      time.Time  `json:"watermark"`
 	WatermarkKind  string     `json:"watermark_kind"` // "declared" or "estimated".
 	DelaySeconds   float64    `json:"delay_seconds"`
-	CoveredThrough *time.Time `json:"covered_through"` // Nil for a retired origin.
+	CoveredThrough *time.Time `json:"covered_through"` // Nil once an ended origin can add no record.
 }
 
 // OriginFilter selects origins. An empty field matches all.

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 const (
 	// watermarkHold is how long the watermark stands still after a restart or a refusal, during which applications
 	// resend older records.
-	watermarkHold = coverage.ReorderBound
+	watermarkHold = progress.ReorderBound
 	// processRetention is the idle time after which a process no longer holds the watermark back.
 	processRetention = time.Hour
 )
@@ -103,7 +103,7 @@ type watermarkTracker struct {
 	clock        *storeClock
 	startedAt    time.Time
 	holdUntil    time.Time
-	processes    map[string]processProgress // Those that have sent this signal within coverage.LatenessBound.
+	processes    map[string]processProgress // Those that have sent this signal within progress.LatenessBound.
 	allProcesses *processList               // Shared by the signals, because a process can first send one at any time.
 	watermark    int64
 }
@@ -133,16 +133,16 @@ func (w *watermarkTracker) advanceWatermark() int64 {
 	clockTime := min(now.UnixNano(), storeTime+int64(time.Second))
 	candidate := clockTime - int64(w.delay)
 	for key, process := range w.processes {
-		if idleTime := now.Sub(process.receivedAt); idleTime > coverage.LatenessBound {
+		if idleTime := now.Sub(process.receivedAt); idleTime > progress.LatenessBound {
 			delete(w.processes, key)
 		} else { // Its next record can be up to LatenessBound later than its last one was.
-			delay := min(w.delay, max(w.delay, coverage.LatenessBound)-idleTime)
+			delay := min(w.delay, max(w.delay, progress.LatenessBound)-idleTime)
 			candidate = min(candidate, process.newestTime-int64(delay))
 		}
 	}
 	hasIdleProcess := len(w.processes) < max(w.allProcesses.countProcesses(), 1)
-	if hasIdleProcess || now.Sub(w.startedAt) < coverage.LatenessBound {
-		candidate = min(candidate, clockTime-int64(coverage.LatenessBound))
+	if hasIdleProcess || now.Sub(w.startedAt) < progress.LatenessBound {
+		candidate = min(candidate, clockTime-int64(progress.LatenessBound))
 	}
 	if isKnown && !now.Before(w.holdUntil) {
 		w.watermark = max(w.watermark, candidate)

@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 func TestWatermarkFollowsTheSlowestProcess(t *testing.T) {
@@ -20,15 +20,15 @@ func TestWatermarkFollowsTheSlowestProcess(t *testing.T) {
 			processLags map[string]time.Duration
 			expectedLag time.Duration
 		}{
-			{"other processes may not have sent yet", 0, map[string]time.Duration{"a": 0}, coverage.LatenessBound},
+			{"other processes may not have sent yet", 0, map[string]time.Duration{"a": 0}, progress.LatenessBound},
 			{"one current process", 5 * time.Minute, map[string]time.Duration{"a": 0}, delay},
 			{"one late process", time.Minute, map[string]time.Duration{"a": 0, "b": 40 * time.Second},
 				50 * time.Second},
 			{"an old record", 0, map[string]time.Duration{"b": time.Hour}, 50 * time.Second},
-			{"one idle process", 5 * time.Minute, map[string]time.Duration{"a": 0}, coverage.LatenessBound},
+			{"one idle process", 5 * time.Minute, map[string]time.Duration{"a": 0}, progress.LatenessBound},
 			{"the idle process is forgotten", processRetention, map[string]time.Duration{"a": 0}, delay},
 			{"a record of tomorrow", time.Minute, map[string]time.Duration{"a": -model.Day}, delay},
-			{"no process", 2 * processRetention, nil, coverage.LatenessBound},
+			{"no process", 2 * processRetention, nil, progress.LatenessBound},
 		} {
 			time.Sleep(step.elapsed)
 			for key, lag := range step.processLags {
@@ -93,10 +93,10 @@ func TestDefaultWatermarkPassesNoLateRecord(t *testing.T) {
 		runSecond   func(second int, logs, traces *watermarkTracker)
 		maxLateness time.Duration
 	}{
-		{"a process that has never sent", func(int, *watermarkTracker, *watermarkTracker) {}, coverage.ReorderBound},
+		{"a process that has never sent", func(int, *watermarkTracker, *watermarkTracker) {}, progress.ReorderBound},
 		{
 			"a process that has sent only spans",
-			func(_ int, _, traces *watermarkTracker) { sendNow(traces, "late") }, coverage.LatenessBound,
+			func(_ int, _, traces *watermarkTracker) { sendNow(traces, "late") }, progress.LatenessBound,
 		},
 		{
 			"a process that has logged 110 s ago",
@@ -104,7 +104,7 @@ func TestDefaultWatermarkPassesNoLateRecord(t *testing.T) {
 				if second == 190 {
 					sendNow(logs, "late")
 				}
-			}, coverage.LatenessBound,
+			}, progress.LatenessBound,
 		},
 		{
 			"a Collector that was refused 49 s ago",
@@ -112,7 +112,7 @@ func TestDefaultWatermarkPassesNoLateRecord(t *testing.T) {
 				if second == 251 {
 					logs.holdWatermark()
 				}
-			}, 2 * coverage.ReorderBound,
+			}, 2 * progress.ReorderBound,
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {

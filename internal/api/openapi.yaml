@@ -404,7 +404,7 @@ components:
         instance: {type: string}
         host: {type: string}
         signal: {$ref: '#/components/schemas/Signal'}
-        state: {type: string, enum: [lagging, silent, ending, current, idle, retired]}
+        state: {type: string, enum: [lagging, unaccounted, current, ended]}
         watermark: {$ref: '#/components/schemas/Time'}
         watermark_kind: {type: string, enum: [declared, estimated]}
         delay_seconds: {type: number}
@@ -530,6 +530,20 @@ components:
         baseline_offset: {type: string, description: "A duration by which the baseline precedes the current window."}
         snapshot: {type: string}
         max_wait: {type: string, description: "A duration for which to wait for the sources to cover the current window."}
+        open_ended: {type: boolean, description: "Lets no_anomaly end the current window where records are not yet due. An end of now implies it."}
+    ServiceVerdict:
+      type: object
+      additionalProperties: false
+      required: [service, verdict, covered_through, waiting_for, unaccounted, unaccounted_count, earlier_share, missing_share]
+      properties:
+        service: {type: string}
+        verdict: {$ref: '#/components/schemas/Verdict'}
+        covered_through: {$ref: '#/components/schemas/Time'}
+        waiting_for: {type: array, items: {type: string}, description: Instances whose missing records forbid no_anomaly.}
+        unaccounted: {type: array, items: {type: string}, description: "Instances that have stopped sending, and are not known to have ended."}
+        unaccounted_count: {type: integer}
+        earlier_share: {type: number, description: "The most that those had of the service's traffic, from 0 to 1."}
+        missing_share: {type: number, description: "The most that they can still have, unless the demand has risen."}
         alerts: {type: array, items: {type: string}, description: "Names of firing alerts. Their conditions are not evaluated, so they exclude no_anomaly."}
     Coverage:
       type: object
@@ -539,7 +553,7 @@ components:
         service: {type: string}
         signal: {$ref: '#/components/schemas/Signal'}
         complete: {type: boolean}
-        status: {type: string, enum: [not_yet_due, silent, lagging]}
+        status: {type: string, enum: [not_yet_due, unaccounted, lagging]}
         covered_through: {$ref: '#/components/schemas/Time'}
         lagging_sources: {type: array, items: {type: string}}
         lag_seconds: {type: number}
@@ -632,6 +646,9 @@ components:
         ruled_out: {type: array, items: {$ref: '#/components/schemas/RuledOut'}}
         gaps: {type: array, items: {type: string}}
         scope_service_count: {type: integer, format: int64}
+        completeness: {type: string, enum: [complete, estimated, incomplete]}
+        services: {type: array, items: {$ref: '#/components/schemas/ServiceVerdict'}, description: Those that wait or have unaccounted instances.}
+        missing_share: {type: number, description: The highest of services.}
     InvestigationEntry:
       type: object
       additionalProperties: false

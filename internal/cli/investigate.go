@@ -94,7 +94,7 @@ func completeWindows(command *cobra.Command, connection *client.Client, request 
 	}
 	length := defaultWindow
 	if !current.Start.IsZero() {
-		current.End = cmp.Or(current.End, now)
+		request.IsOpenEnded, current.End = current.End.IsZero(), cmp.Or(current.End, now)
 		length = current.End.Sub(current.Start)
 	}
 	if !baseline.Start.IsZero() {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,23 +16,18 @@ import (
 
 // The first byte of an encoded change. A lower value is a model.Signal, and precedes one group of a progress.Run.
 const (
-	changeDeclaration     = model.SignalCount + iota // Precedes a service, a source and a declaration.
-	changeClosure                                    // Precedes a progress.Sender and the delivery time.
-	changeSpill                                      // The partition must be built from whole tables.
-	changeTakeover                                   // Precedes a source, and a change with origins that its declarations have closed.
-	changeSpreadSender                               // Precedes a signal, a progress.Sender and the time of a delivery that was spread.
-	changeAnonymousSpread                            // Precedes a signal and a service, of which a batch without a source was spread.
+	changeDeclaration = model.SignalCount + iota // Precedes a service, a source and a declaration.
+	changeClosure                                // Precedes a progress.Sender and the delivery time.
+	changeSpill                                  // The partition must be built from whole tables.
+	changeTakeover                               // Precedes a source, and a change with origins that its declarations have closed.
 )
 
 // declaration is the state of a stream with declared watermarks, for one service of its source.
 type declaration struct {
 	firstIndex                                        uint64 // Identifies the stream within its source.
 	sessionHash                                       uint64 // Zero unless isAnonymous.
-	lastIndex                                         uint64
 	watermark                                         int64
-	firstTime                                         int64 // Of the service, in the source, or if isAnonymous in the session.
 	delivery, lateDelivery                            progress.Tick
-	firstHost                                         shard.HostHash // Of the service, in the stream.
 	signal                                            model.Signal
 	carriesService, isClosed, isSuperseded, isDelayed bool
 	isAnonymous                                       bool
@@ -42,7 +36,7 @@ type declaration struct {
 func (s source) getDeclaration(stream *shard.Stream) declaration {
 	return declaration{
 		firstIndex: stream.FirstIndex, watermark: stream.Watermark, delivery: stream.Delivery,
-		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery, lastIndex: stream.LastIndex,
+		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery,
 		isAnonymous: stream.IsAnonymous,
 		isClosed:    stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
@@ -51,30 +45,27 @@ func (s source) getDeclaration(stream *shard.Stream) declaration {
 func (d *declaration) appendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, byte(d.signal),
 		wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed, d.isAnonymous))
-	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.lastIndex,
-		d.sessionHash, uint64(d.firstHost))
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
-	return binary.LittleEndian.AppendUint64(buffer, uint64(d.firstTime))
+	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.sessionHash)
+	return binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
 }
 
 func (d *declaration) read(reader *wire.Reader) {
 	d.signal = model.Signal(reader.ReadUvarint() % model.SignalCount)
 	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed, &d.isAnonymous)
 	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
-	d.lateDelivery, d.lastIndex = progress.Tick(reader.ReadUvarint()), reader.ReadUvarint()
-	d.sessionHash, d.firstHost = reader.ReadUvarint(), shard.HostHash(reader.ReadUvarint())
-	d.watermark, d.firstTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
+	d.lateDelivery, d.sessionHash = progress.Tick(reader.ReadUvarint()), reader.ReadUvarint()
+	d.watermark = int64(reader.ReadUint64())
 }
 
 // change is one decoded change. Its slices alias the input.
 type change struct {
 	kind        uint64
-	service     []byte // Of the declaration or the origins.
+	service     []byte // Of the declaration or the origins. It is empty for a closure and for facts.
 	source      []byte // Of the declaration, or that which has taken the origins over.
 	declaration declaration
 	signal      model.Signal
 	origins     progress.Run
-	sender      progress.Sender // Of a closure or a spread delivery, like tick.
+	sender      progress.Sender // Of a closure, like tick.
 	tick        progress.Tick
 }
 
@@ -90,11 +81,6 @@ func readChanges(responses [][]byte, visit func(*change) error) error {
 			case changeDeclaration:
 				current.service, current.source = reader.ReadBytes(), reader.ReadBytes()
 				current.declaration.read(&reader)
-			case changeAnonymousSpread:
-				current.signal, current.service = model.Signal(reader.ReadUvarint()%model.SignalCount), reader.ReadBytes()
-			case changeSpreadSender:
-				current.signal = model.Signal(reader.ReadUvarint() % model.SignalCount)
-				fallthrough
 			case changeClosure:
 				current.sender, current.tick = progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
 			case changeTakeover:
@@ -129,14 +115,8 @@ type changeLog struct {
 	sources               map[string]*declaringSource
 	changes               [shard.PartitionCount][]byte
 	offsets               []changeOffset
-	updates               []declarationUpdate      // Of the entries after the table. A range encodes only the last of each stream.
-	anonymousSpreads      map[anonymousSpread]bool // Those that changes has.
-	tableBytes            int64                    // The size before the first entry.
-}
-
-type anonymousSpread struct {
-	service string
-	signal  model.Signal
+	updates               []declarationUpdate // Of the entries after the table. A range encodes only the last of each stream.
+	tableBytes            int64               // The size before the first entry.
 }
 
 // changeOffset is the length of each partition's changes through a log index.
@@ -163,7 +143,6 @@ type declaringSource struct {
 func newChangeLog(tenant string, table *shard.Table) *changeLog {
 	l := &changeLog{
 		tenant: tenant, tableIndex: table.Index, lastIndex: table.Index, spillIndex: table.SpillIndex,
-		anonymousSpreads: map[anonymousSpread]bool{},
 	}
 	type entry struct {
 		index  uint64 // Of its last change.
@@ -249,11 +228,9 @@ func (l *changeLog) addToSource(stream *shard.Stream) *declaringSource {
 		l.sources[stream.Key.Source] = owner
 	case stream.IsDeclared:
 		for _, service := range stream.Services {
-			index, exists := shard.SearchService(owner.services, service.Name)
-			if !exists {
+			if index, exists := shard.SearchService(owner.services, service.Name); !exists {
 				owner.services = slices.Insert(owner.services, index, service)
 			}
-			owner.services[index].FirstTime = min(owner.services[index].FirstTime, service.FirstTime)
 		}
 	}
 	owner.streams = append(owner.streams, stream)
@@ -261,15 +238,12 @@ func (l *changeLog) addToSource(stream *shard.Stream) *declaringSource {
 }
 
 func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
+	var declaringName string
+	if stream.IsDeclared {
+		declaringName = stream.Key.Source
+	}
 	for run := range stream.Origins.RunsAfter(0) {
-		if !stream.IsDeclared {
-			l.appendOrigins(stream.Key.Signal, run)
-			continue
-		}
-		for service, group := range run.Groups() {
-			changes := &l.changes[shard.GetPartition(string(service))]
-			*changes = appendGroup(wire.AppendBytes(append(*changes, changeTakeover), stream.Key.Source), stream.Key.Signal, group)
-		}
+		l.appendOrigins(stream.Key.Signal, run, declaringName)
 	}
 	if stream.IsDeclared {
 		state := owner.streams.getDeclaration(stream)
@@ -277,12 +251,6 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 			partition := shard.GetPartition(service.Name)
 			l.changes[partition] = owner.streams.appendDeclaration(l.changes[partition], stream, state, service)
 			owner.partitions[partition] = true
-		}
-	}
-	if stream.IsShared {
-		l.appendSpreadSender(stream.Key, stream.Delivery)
-		for _, service := range stream.Services {
-			l.appendAnonymousSpread(stream.Key, service.Name)
 		}
 	}
 	if stream.ClosedDelivery == 0 {
@@ -295,48 +263,21 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 	}
 }
 
-// appendSpreadSender records a delivery of a shared stream, if its source is named.
-func (l *changeLog) appendSpreadSender(key model.StreamKey, delivery progress.Tick) {
-	if shard.IsSharedSource(key.Source) {
-		return
-	}
-	sender := uint64(shard.GetSender(key))
-	for partition, changes := range l.changes {
-		l.changes[partition] = wire.AppendUvarints(append(changes, changeSpreadSender, byte(key.Signal)), sender,
-			uint64(delivery))
-	}
-}
-
-// appendAnonymousSpread records a service of a shared stream, if its source is not named.
-func (l *changeLog) appendAnonymousSpread(key model.StreamKey, service string) {
-	if !shard.IsSharedSource(key.Source) || l.anonymousSpreads[anonymousSpread{service, key.Signal}] {
-		return
-	}
-	l.anonymousSpreads[anonymousSpread{strings.Clone(service), key.Signal}] = true
-	changes := &l.changes[shard.GetPartition(service)]
-	*changes = wire.AppendBytes(append(*changes, changeAnonymousSpread, byte(key.Signal)), service)
-}
-
-// appendEstimatedBatch adds a batch of a stream without declared watermarks.
-func (l *changeLog) appendEstimatedBatch(header *shard.Header) {
-	l.appendOrigins(header.Stream.Signal, header.Origins)
-	if header.IsShared {
-		l.appendSpreadSender(header.Stream, header.Delivery)
-		for service := range header.Origins.Groups() {
-			l.appendAnonymousSpread(header.Stream, string(service))
+// appendOrigins appends each group of run to the partition of its service, and the facts, which have none, to all.
+// declaringName, if not empty, is the source that has taken the origins over.
+func (l *changeLog) appendOrigins(signal model.Signal, run progress.Run, declaringName string) {
+	for service, group := range run.Groups() {
+		partitions := l.changes[:]
+		if len(service) > 0 {
+			partitions = partitions[shard.GetPartition(string(service)):][:1]
+		}
+		for index, changes := range partitions {
+			if declaringName != "" {
+				changes = wire.AppendBytes(append(changes, changeTakeover), declaringName)
+			}
+			partitions[index] = wire.AppendBytes(append(changes, byte(signal)), []byte(group))
 		}
 	}
-}
-
-func (l *changeLog) appendOrigins(signal model.Signal, run progress.Run) {
-	for service, group := range run.Groups() {
-		changes := &l.changes[shard.GetPartition(string(service))]
-		*changes = appendGroup(*changes, signal, group)
-	}
-}
-
-func appendGroup(changes []byte, signal model.Signal, group progress.Run) []byte {
-	return wire.AppendBytes(append(changes, byte(signal)), []byte(group))
 }
 
 // appendDeclaration appends nothing for an anonymous stream whose session lacks service, which is then that of another
@@ -344,32 +285,17 @@ func appendGroup(changes []byte, signal model.Signal, group progress.Run) []byte
 func (s source) appendDeclaration(
 	changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress,
 ) []byte {
-	state.firstTime = service.FirstTime
-	if carried := stream.FindService(service.Name); carried != nil {
-		state.carriesService, state.firstHost = true, carried.FirstHost
-	}
+	state.carriesService = stream.FindService(service.Name) != nil
 	if stream.IsAnonymous {
-		var exists bool
 		state.sessionHash = xxh3.HashString(stream.Key.Session)
-		if state.firstTime, exists = s.findSessionFirstTime(stream.Key.Session, service.Name); !exists {
+		if !slices.ContainsFunc(s, func(other *shard.Stream) bool {
+			return other.Key.Session == stream.Key.Session && other.FindService(service.Name) != nil
+		}) {
 			return changes
 		}
 	}
 	changes = wire.AppendBytes(append(changes, changeDeclaration), service.Name)
 	return state.appendEncoded(wire.AppendBytes(changes, stream.Key.Source))
-}
-
-// findSessionFirstTime returns the oldest record time of service in any signal of session.
-func (s source) findSessionFirstTime(session, service string) (firstTime int64, exists bool) {
-	for _, stream := range s {
-		if stream.Key.Session != session {
-			continue
-		}
-		if found := stream.FindService(service); found != nil && (!exists || found.FirstTime < firstTime) {
-			firstTime, exists = found.FirstTime, true
-		}
-	}
-	return firstTime, exists
 }
 
 // appendUpdates appends to changes the declarations of a partition, for each stream that has a batch in logRange.
@@ -423,12 +349,12 @@ func (l *changeLog) appendHeader(header *shard.Header) bool {
 		if !l.appendBatch(header) {
 			return false
 		}
-	case len(command.Spills) > 0 || (command.RetiredSource != "" && command.Tenant == l.tenant):
+	case len(command.Spills) > 0 || command.RestoredStreams != nil || (command.RetiredSource != "" && command.Tenant == l.tenant):
 		return false
 	default:
 		for _, transfer := range command.Transfers {
 			if transfer.Tenant == l.tenant {
-				l.appendOrigins(transfer.Signal, transfer.Origins)
+				l.appendOrigins(transfer.Signal, transfer.Origins, "")
 			}
 		}
 	}
@@ -443,7 +369,7 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return false
 	}
 	if owner == nil {
-		l.appendEstimatedBatch(header)
+		l.appendOrigins(header.Stream.Signal, header.Origins, "")
 		return true
 	}
 	index := slices.IndexFunc(owner.streams, func(stream *shard.Stream) bool {
@@ -457,7 +383,7 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return false
 	}
 	if !stream.IsDeclared {
-		l.appendEstimatedBatch(header)
+		l.appendOrigins(header.Stream.Signal, header.Origins, "")
 		return true
 	}
 	owner.streams[index] = stream.Advance(header)
@@ -485,7 +411,7 @@ func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
 func (l *changeLog) getSizeBytes() int64 {
 	const fixedBytes, bytesPerSource, bytesPerOffset, bytesPerUpdate = 4 << 10, 700, 40, 64
 	sizeBytes := fixedBytes + len(l.sources)*bytesPerSource + cap(l.offsets)*bytesPerOffset +
-		(cap(l.updates)+len(l.anonymousSpreads))*bytesPerUpdate
+		cap(l.updates)*bytesPerUpdate
 	for _, changes := range l.changes {
 		sizeBytes += cap(changes)
 	}

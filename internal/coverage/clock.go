@@ -13,7 +13,7 @@ import (
 // maxReportAge is the age of a shard's last report above which the shard is cut off.
 const maxReportAge = 5 * time.Second
 
-// clock is the moment at which origins are judged. Later batches never count as progress, because earlier ones of the
+// clock is the moment at which origins are classified. Later batches never count as progress, because earlier ones of the
 // same sender can be missing.
 type clock struct {
 	Time       int64         `cbor:"1,keyasint"`
@@ -30,8 +30,6 @@ type epochClock struct {
 	// Silence is the clock of each signal for all that is inferred from silence. It stays at the start of the store's
 	// own outage or refusals until senders have retried. Only declared watermarks hold beyond it.
 	Silence [model.SignalCount]clock `cbor:"2,keyasint"`
-	// Version040Tick is when an upgrade reached model.Version040, if that precedes the epoch, and otherwise zero.
-	Version040Tick progress.Tick `cbor:"3,keyasint,omitempty"`
 }
 
 func newClock(snapshot catalog.Snapshot) epochClock {

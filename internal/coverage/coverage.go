@@ -4,11 +4,15 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 const (
-	// LatenessBound is the time after which an idle origin of a live host counts as having had no records.
-	LatenessBound = 2 * time.Minute
+	// LatenessBound is progress.LatenessBound.
+	LatenessBound = progress.LatenessBound
+	// StopHorizon is the time before a window beyond which an unaccounted origin is only counted, if its service still
+	// delivers.
+	StopHorizon = time.Hour
 	// MaxListedOrigins bounds each list of a Coverage.
 	MaxListedOrigins = 8
 	// MaxDetailedServices bounds the services for which Coverage.NotYetDue is set.
@@ -23,13 +27,15 @@ const (
 	StatusCovered Status = iota
 	// StatusNotYetDue means that every origin is on time, but records of the window can still arrive.
 	StatusNotYetDue
-	// StatusSilent means that the host of an origin has stopped delivering, without evidence that it has ended.
-	StatusSilent
-	// StatusLagging means that an origin is overdue or delivers old records, or that a shard has not reported.
+	// StatusUnaccounted means that all signals of an instance have stopped, and no fact tells whether it has ended.
+	StatusUnaccounted
+	// StatusLagging means that an instance is known to run and is late, or that a shard has not reported.
 	StatusLagging
 )
 
-func (s Status) String() string { return [...]string{"covered", "not_yet_due", "silent", "lagging"}[s] }
+func (s Status) String() string {
+	return [...]string{"covered", "not_yet_due", "unaccounted", "lagging"}[s]
+}
 
 // SourceProgress is the time up to which one origin has delivered.
 type SourceProgress struct {
@@ -38,64 +44,111 @@ type SourceProgress struct {
 	Watermark int64  // Unix nanoseconds.
 }
 
-// Coverage is the completeness of a window for one service and signal. Its times are Unix nanoseconds. They are at
-// most the window's end, and can precede its start.
+// Coverage is the completeness of a window for one service and signal. Its times are Unix nanoseconds.
 type Coverage struct {
 	Service  string
 	Signal   model.Signal
-	Complete bool // Status is StatusCovered.
+	Complete bool // Status is StatusCovered. Only without IsEstimated do watermarks prove it.
 	Status   Status
-	// CoveredThrough is the time before which no origin can add a record, within the bounds of docs/ingest.md.
+	// CoveredThrough is the time before which no origin can add a record, within the bounds of docs/coverage.md. It is at
+	// most the window's end, and can precede its start.
 	CoveredThrough int64
-	// CoveredWithoutSilent is CoveredThrough without the silent origins.
-	CoveredWithoutSilent int64
 	// DeliveredThrough is the time before which the absence of records is evidence, whatever the Status. It is the
-	// lowest of: each open watermark; the newest record time of each origin that sends regularly, lags or is silent;
-	// and the present less the arrival delay of each other origin. It is at least CoveredThrough. Between the two, only
-	// a retried request or a delayed burst of an idle origin can be missing.
+	// lowest of: the window's end; each open watermark; the newest record time of each origin that sends regularly, lags or
+	// is unaccounted; and the present less the arrival delay of each other origin. It is at least CoveredThrough. Between
+	// the two, only a retried request or a delayed burst of an idle origin can be missing.
 	DeliveredThrough int64
-	// DeliveredWithoutSilent is DeliveredThrough without the silent origins.
-	DeliveredWithoutSilent int64
+	// CoveredWithoutStops and DeliveredWithoutStops omit the origins that have been unaccounted for LatenessBound.
+	CoveredWithoutStops, DeliveredWithoutStops int64
 
-	// Each list has up to MaxListedOrigins origins that keep the window incomplete, by ascending watermark.
-	Lagging, Silent           []SourceProgress
-	LaggingCount, SilentCount int
-	TimelyCount               int   // Of the origins that are current or idle.
-	LastSilentTime            int64 // The highest watermark of a silent origin.
-	HasSilentDeclaration      bool  // A silent origin declares watermarks.
+	// Each list has up to MaxListedOrigins origins that have not delivered up to the window's end, by ascending watermark.
+	Lagging, Unaccounted           []SourceProgress
+	LaggingCount, UnaccountedCount int
+	// OldUnaccountedCount is the number of further unaccounted origins, which stopped before the StopHorizon.
+	OldUnaccountedCount int
+	LastStopTime        int64 // The newest record time of the instances in UnaccountedCount.
+	TimelyCount         int   // Of the current origins.
 	// NotYetDue has other origins that have not delivered up to the window's end. It is set only if the request names
 	// at most MaxDetailedServices services.
 	NotYetDue []SourceProgress
+	// Stops has, in time order, the unaccounted instances whose traffic this signal measures: those for whose host it is the
+	// first of traces, logs and metrics that has stopped.
+	Stops []Stop
+	// MeasurableThrough is the time up to which the current origins have delivered, whatever the window. It is set with Stops.
+	MeasurableThrough int64
 	// OmittedCount is the number of further incomplete signals, of any services, that the result omits. They have the
-	// same Status, no lagging or silent origin, and cover at least as much.
+	// same Status, no lagging or unaccounted origin, and cover at least as much.
 	OmittedCount int
 	Assumptions
+}
+
+// Stop is some unaccounted instances that stopped at about the same time.
+type Stop struct {
+	Times model.TimeRange `cbor:"1,keyasint"`           // Of their last records.
+	Hosts []string        `cbor:"2,keyasint,omitempty"` // Empty if there are more than MaxListedOrigins.
+	// IsRecent means that they stopped within LatenessBound, so that their records can still arrive on time.
+	IsRecent bool `cbor:"3,keyasint,omitempty"`
+	// Bound is set by a caller that has measured the traffic.
+	Bound TrafficBound `cbor:"-"`
+}
+
+// TrafficBound has two shares of the traffic of a service, from 0 to 1.
+type TrafficBound struct {
+	// EarlierShare is the most that some instances had before they stopped.
+	EarlierShare float64 `cbor:"1,keyasint,omitempty"`
+	// MissingShare is the lower of EarlierShare and the fall of the service's rate. Unless the demand has risen, it is the
+	// most that they can still have.
+	MissingShare float64 `cbor:"2,keyasint,omitempty"`
+}
+
+// MaxMissingShare is the highest TrafficBound.MissingShare of a service with which a window can count as covered.
+const MaxMissingShare = 0.1
+
+// Add returns the bound for the instances of both b and other.
+func (b TrafficBound) Add(other TrafficBound) TrafficBound {
+	return TrafficBound{min(b.EarlierShare+other.EarlierShare, 1), min(b.MissingShare+other.MissingShare, 1)}
+}
+
+// SumBounds returns the sum of the bounds of c.Stops, with or without the recent ones.
+func (c *Coverage) SumBounds(includesRecent bool) (total TrafficBound) {
+	for _, stop := range c.Stops {
+		if includesRecent || !stop.IsRecent {
+			total = total.Add(stop.Bound)
+		}
+	}
+	return total
+}
+
+// AcceptStops lets c cover window without the origins that have been unaccounted for LatenessBound, which stay listed. The
+// caller has bounded their traffic by MaxMissingShare.
+func (c *Coverage) AcceptStops(window model.TimeRange) {
+	c.CoveredThrough, c.DeliveredThrough = c.CoveredWithoutStops, max(c.DeliveredWithoutStops, c.CoveredWithoutStops)
+	c.Complete = c.CoveredThrough >= window.End
+	if c.Complete {
+		c.Status = StatusCovered
+	} else if c.Status == StatusUnaccounted {
+		c.Status = StatusNotYetDue
+	}
 }
 
 // Assumptions are the reasons for which covered time can lack records. If any signal has one, so does at least one
 // result of a request for all services.
 type Assumptions struct {
-	HasForgottenOrigins bool // An origin no longer counts because of its silence alone.
-	HasRecentRecording  bool // A backfill within ReorderBound counts as sent in order.
+	IsEstimated         bool // An origin covers the window by the lateness bounds, and not by a watermark.
+	HasForgottenOrigins bool // A shard has removed an origin that had not ended.
+	HasRecentRecording  bool // A backfill within progress.ReorderBound counts as sent in order.
 	// HasLateRecords means that within LateRecordMemory, an origin has delivered a record behind its watermark, or without
 	// one later than progress.MaxRecordDelay.
 	HasLateRecords bool
 	// HasNodeOutage means that an origin without watermarks can be retrying batches that it sent to a node that is down.
 	HasNodeOutage bool
-	// ReplacedTimes has the last record times of the origins that a successor has ended within the longest lateness
-	// bound. They can also have stalled as the service grew.
-	ReplacedTimes model.TimeRange
+	// HasStoppedSignal means that a running instance, which had sent the signal without a pause, stopped doing so within the
+	// StopHorizon, and has exceeded the longest lateness bound.
+	HasStoppedSignal bool
 }
 
-// RetireSilent removes the silent origins from the coverage of window. The caller has evidence that they have ended,
-// such as that the other instances account for all requests of the service's callers.
-func (c *Coverage) RetireSilent(window model.TimeRange) {
-	c.Silent, c.SilentCount = nil, 0
-	c.CoveredThrough, c.DeliveredThrough = c.CoveredWithoutSilent, max(c.DeliveredWithoutSilent, c.CoveredWithoutSilent)
-	c.Complete = c.CoveredThrough >= window.End
-	if c.Complete {
-		c.Status = StatusCovered
-	} else if c.Status == StatusSilent {
-		c.Status = StatusNotYetDue
+func (a *Assumptions) listFlags() [6]*bool {
+	return [...]*bool{
+		&a.IsEstimated, &a.HasForgottenOrigins, &a.HasRecentRecording, &a.HasLateRecords, &a.HasNodeOutage, &a.HasStoppedSignal,
 	}
 }

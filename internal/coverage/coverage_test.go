@@ -37,10 +37,7 @@ type sender struct {
 	gateway                          string // The named source of its spread batches.
 	source                           string // Of its stream, if that is not its host.
 	isHeartbeat, isLate, isAnonymous bool
-	isBeforeVersion040               bool // Its origins do not track their senders.
-	isRemoteWrite, isScrape          bool
-	carriedHost                      shard.HostHash // Of its batches with watermarks.
-	sharedShardCount                 int            // If set, the batches rotate over the shared sources of this many shards.
+	sharedShardCount                 int // If set, the batches rotate over the shared sources of this many shards.
 }
 
 func (s sender) getHeader(second int) *shard.Header {
@@ -58,15 +55,11 @@ func (s sender) getHeader(second int) *shard.Header {
 	header.Times = model.TimeRange{Start: getTime(second), End: getTime(second) + 1}
 	if s.isDeclared {
 		header.Services, header.IsLate = []string{service}, s.isLate
-		header.ServiceHosts = []shard.HostHash{s.carriedHost}
 		return header
 	}
 	builder, origin := progress.NewBuilder(), progress.Origin{
 		Service: []byte(service), Instance: []byte(s.host + s.process), HostLength: len(s.host),
 		Progress: progress.New(getTime(second), header.ReceiveTime, header.Delivery),
-	}
-	if s.isRemoteWrite || s.isScrape {
-		origin.Progress = s.collectSample(getTime(second), header)
 	}
 	origin.IsStale = s.isStale && isLast
 	if s.isLate {
@@ -74,9 +67,6 @@ func (s sender) getHeader(second int) *shard.Header {
 	}
 	if s.gateway != "" {
 		origin.Sender = shard.GetSender(model.StreamKey{Source: s.gateway, Signal: s.signal})
-	}
-	if !s.isBeforeVersion040 {
-		origin.TrackSender()
 	}
 	builder.Add(&origin)
 	header.Origins = builder.Finish()
@@ -262,8 +252,8 @@ func TestListOrigins(t *testing.T) {
 		expected             string
 		expectedLaggingCount int
 	}{
-		{OriginFilter{Limit: 1}, "slower:lagging:100 slow:lagging:50 gone:silent:1000 Restarted:current:0", 2},
-		{OriginFilter{States: []string{"silent"}}, "gone:silent:1000", 2},
+		{OriginFilter{Limit: 1}, "slower:lagging:100 slow:lagging:50 gone:unaccounted:1000 Restarted:current:0", 2},
+		{OriginFilter{States: []string{"unaccounted"}}, "gone:unaccounted:1000", 2},
 		{OriginFilter{Search: "rESt"}, "Restarted:current:0", 0},
 		{OriginFilter{Search: "oth"}, "slow:lagging:50", 1},
 	}

@@ -94,11 +94,11 @@ func TestASessionSupersedesOnlyItsOwnSignal(t *testing.T) {
 		{
 			"an agent with a session for each signal is cut off",
 			[]sender{logs, withSession(newDeclaring("a", model.Traces, 5, 1900), "2")},
-			2100, "traces:silent@1895 silent(a@1895) logs:silent@1900 silent(a@1900)",
+			2100, "traces:lagging@1895 lagging(a@1895) logs:lagging@1900 lagging(a@1900)",
 		},
 		{
 			"a direct batch from the host of an agent", []sender{logs, directLogs},
-			2100, "logs:silent@1900 silent(a@1000) silent(a@1900)",
+			2100, "logs:lagging@1900 lagging(a@1900) unaccounted(a@1000)",
 		},
 	})
 }
@@ -108,13 +108,13 @@ func TestConvertedOriginIsAwaitedAsContinuous(t *testing.T) {
 	origin.AddRecord(getTime(1540), false)
 	origin.AssumeNoPause()
 	now := clock{Time: getTime(2140), Tick: getTick(2140)}
-	if j := now.judgeOrigin(model.Logs, &origin, false); j.state != stateSilent || j.isIdle {
-		t.Errorf("judgement=%+v, expected a silent origin that is not idle", j)
+	if status := now.classifyOrigin(model.Logs, &origin, false); status.state != stateUnaccounted || status.isIdle {
+		t.Errorf("status=%+v, expected an unaccounted origin that is not idle", status)
 	}
 }
 
 func TestChangesHaveOneDeclarationForEachCut(t *testing.T) {
-	const serviceCount, batchCount = 200, 100
+	const serviceCount, batchCount = 400, 100
 	var headers []*shard.Header
 	for index := range serviceCount + batchCount {
 		source := newDeclaring("gateway", model.Logs, 0, endOfTests)
@@ -158,7 +158,7 @@ func TestRetiredGatewayEndsOnlyTheOriginsThatItAloneCarries(t *testing.T) {
 		Index: uint64(len(headers) + 1), ReceiveTime: getTime(1950),
 		Command: &shard.Command{Tenant: "tenant", RetiredSource: "first", RetiredDelivery: getTick(1950)},
 	})
-	const expected = "logs:silent@1900 silent(a@1900)"
+	const expected = "logs:unaccounted@1900 unaccounted(a@1900)"
 	snapshot := cluster.sealEpoch(getTime(2100))
 	if actual := formatCoverage(getWindowCoverage(t, cluster.services[0], snapshot, "ledger")); actual != expected {
 		t.Errorf("coverage is %q, expected %q", actual, expected)
@@ -171,22 +171,4 @@ func TestFirstDeliveryOfALateOriginCanOvertakeARequest(t *testing.T) {
 		[]sender{newRelayed("a", model.Logs, 0, endOfTests), newRelayed("b", model.Logs, 2030, endOfTests).withDelay(40)},
 		2080, "logs:not_yet_due@1980",
 	}})
-}
-
-func TestReplacedOriginIsReportedForTheLongestBound(t *testing.T) {
-	cluster := newSenderCluster(t, []sender{
-		newRelayed("old", model.Logs, 0, 1900), newRelayed("new", model.Logs, 1890, endOfTests),
-	})
-	replacedTimes := model.TimeRange{Start: getTime(1900), End: getTime(1900) + 1}
-	coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2010)))
-	if actual := getSeconds(coverages[0].DeliveredThrough); actual != 1900 {
-		t.Errorf("DeliveredThrough=%d before the retirement, expected 1900", actual)
-	}
-	coverages = getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2790)))
-	if len(coverages) != 1 || !coverages[0].Complete || coverages[0].ReplacedTimes != replacedTimes {
-		t.Errorf("coverages=%+v, expected a complete one with ReplacedTimes=%v", coverages, replacedTimes)
-	}
-	if coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2800))); len(coverages) > 0 {
-		t.Errorf("coverages=%+v after 15 minutes, expected none", coverages)
-	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -82,9 +81,6 @@ func callPartitions[Parameters any](
 		})
 	}
 	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot)}
-	if snapshot.Epoch.ClusterVersion >= model.Version040 { // The time is then final, so a pinned result does not change.
-		epoch.Clock.Version040Tick = progress.ToTick(s.options.Catalog.State().GetVersion040LeaseTime())
-	}
 	getShard := func(partitionSelection selection) model.ShardID {
 		return shard.LocatePartition(epoch.Tenant, partitionSelection.Partition, len(epoch.Cuts))
 	}

@@ -12,30 +12,31 @@ import (
 
 // appendEncoded appends all fields but Service. Times are relative to baseTime.
 func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
-	buffer = c.appendProgress(buffer, baseTime)
-	if c.Assumptions != (Assumptions{}) { // The last fields are optional.
-		buffer = append(buffer,
-			wire.EncodeFlags(c.HasForgottenOrigins, c.HasRecentRecording, c.HasLateRecords, c.HasNodeOutage))
-		buffer = wire.AppendUvarints(buffer, uint64(c.ReplacedTimes.Start), uint64(c.ReplacedTimes.End))
+	var flags byte
+	for index, isSet := range c.listFlags() {
+		flags |= wire.EncodeFlags(*isSet) << index
 	}
-	return buffer
-}
-
-func (c *Coverage) appendProgress(buffer []byte, baseTime int64) []byte {
-	buffer = append(buffer, byte(c.Signal), byte(c.Status))
+	buffer = wire.AppendUvarints(append(buffer, byte(c.Signal), byte(c.Status), flags), uint64(c.OldUnaccountedCount))
 	if c.Status == StatusCovered {
 		return buffer
 	}
 	buffer = wire.AppendUvarints(buffer, uint64(baseTime-c.CoveredThrough),
-		uint64(c.CoveredWithoutSilent-c.CoveredThrough), uint64(c.DeliveredThrough-c.CoveredThrough),
-		uint64(c.DeliveredWithoutSilent-c.DeliveredThrough),
-		uint64(c.LaggingCount), uint64(c.SilentCount), uint64(len(c.NotYetDue)),
-		uint64(c.TimelyCount), uint64(c.OmittedCount), uint64(c.LastSilentTime))
-	buffer = append(buffer, wire.EncodeFlags(c.HasSilentDeclaration))
-	for _, origins := range [...][]SourceProgress{c.Lagging, c.Silent, c.NotYetDue} {
+		uint64(c.CoveredWithoutStops-c.CoveredThrough), uint64(c.DeliveredThrough-c.CoveredThrough),
+		uint64(c.DeliveredWithoutStops-c.DeliveredThrough),
+		uint64(c.LaggingCount), uint64(c.UnaccountedCount), uint64(len(c.NotYetDue)),
+		uint64(c.TimelyCount), uint64(c.OmittedCount), uint64(c.MeasurableThrough), uint64(c.LastStopTime))
+	for _, origins := range [...][]SourceProgress{c.Lagging, c.Unaccounted, c.NotYetDue} {
 		for _, origin := range origins {
 			buffer = binary.AppendUvarint(wire.AppendBytes(buffer, origin.Source), uint64(len(origin.Host)))
 			buffer = binary.AppendUvarint(buffer, uint64(baseTime-origin.Watermark))
+		}
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(c.Stops)))
+	for _, stop := range c.Stops {
+		buffer = wire.AppendUvarints(append(buffer, wire.EncodeFlags(stop.IsRecent)),
+			uint64(stop.Times.Start), uint64(stop.Times.End-stop.Times.Start), uint64(len(stop.Hosts)))
+		for _, host := range stop.Hosts {
+			buffer = wire.AppendBytes(buffer, host)
 		}
 	}
 	return buffer
@@ -56,33 +57,37 @@ func (r *responseReader) readNested() responseReader {
 func (r *responseReader) readSubstring() string { return r.readNested().text }
 
 func (c *Coverage) read(reader *responseReader, baseTime int64) {
-	c.readProgress(reader, baseTime)
-	if len(reader.Remaining()) > 0 {
-		reader.ReadFlags(&c.HasForgottenOrigins, &c.HasRecentRecording, &c.HasLateRecords, &c.HasNodeOutage)
-		c.ReplacedTimes = model.TimeRange{Start: int64(reader.ReadUvarint()), End: int64(reader.ReadUvarint())}
-	}
-}
-
-func (c *Coverage) readProgress(reader *responseReader, baseTime int64) {
 	c.Signal, c.Status = model.Signal(reader.ReadUvarint()), Status(reader.ReadUvarint())
-	c.Complete = c.Status == StatusCovered
+	flags := c.listFlags()
+	reader.ReadFlags(flags[:]...)
+	c.OldUnaccountedCount, c.Complete = int(reader.ReadUvarint()), c.Status == StatusCovered
 	if c.Complete {
-		c.CoveredThrough, c.CoveredWithoutSilent = baseTime, baseTime
-		c.DeliveredThrough, c.DeliveredWithoutSilent = baseTime, baseTime
+		c.CoveredThrough, c.CoveredWithoutStops = baseTime, baseTime
+		c.DeliveredThrough, c.DeliveredWithoutStops = baseTime, baseTime
 		return
 	}
 	c.CoveredThrough = baseTime - int64(reader.ReadUvarint())
-	c.CoveredWithoutSilent = c.CoveredThrough + int64(reader.ReadUvarint())
+	c.CoveredWithoutStops = c.CoveredThrough + int64(reader.ReadUvarint())
 	c.DeliveredThrough = c.CoveredThrough + int64(reader.ReadUvarint())
-	c.DeliveredWithoutSilent = c.DeliveredThrough + int64(reader.ReadUvarint())
-	c.LaggingCount, c.SilentCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
+	c.DeliveredWithoutStops = c.DeliveredThrough + int64(reader.ReadUvarint())
+	c.LaggingCount, c.UnaccountedCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
 	notYetDueCount := int(reader.ReadUvarint())
 	c.TimelyCount = int(reader.ReadUvarint())
-	c.OmittedCount, c.LastSilentTime = int(reader.ReadUvarint()), int64(reader.ReadUvarint())
-	reader.ReadFlags(&c.HasSilentDeclaration)
+	c.OmittedCount, c.MeasurableThrough = int(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	c.LastStopTime = int64(reader.ReadUvarint())
 	c.Lagging = readOrigins(reader, c.LaggingCount, baseTime)
-	c.Silent = readOrigins(reader, c.SilentCount, baseTime)
+	c.Unaccounted = readOrigins(reader, c.UnaccountedCount, baseTime)
 	c.NotYetDue = readOrigins(reader, notYetDueCount, baseTime)
+	for range reader.ReadCount() {
+		var stop Stop
+		reader.ReadFlags(&stop.IsRecent)
+		stop.Times.Start = int64(reader.ReadUvarint())
+		stop.Times.End = stop.Times.Start + int64(reader.ReadUvarint())
+		for range reader.ReadCount() {
+			stop.Hosts = append(stop.Hosts, reader.readSubstring())
+		}
+		c.Stops = append(c.Stops, stop)
+	}
 }
 
 func readOrigins(reader *responseReader, totalCount int, baseTime int64) []SourceProgress {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	changesMethod = "coverage.changes.v6"
+	changesMethod = "coverage.changes.v7"
 	// maxChangeLogGrowth is the multiple of its initial size at which a changeLog is built again.
 	maxChangeLogGrowth = 3
 	// maxRecentEpochAge is the number of epochs after which a cut can need the read of a part.
@@ -100,6 +100,7 @@ func (s *Service) getChangeLogLocked(
 		if err != nil {
 			return nil, err
 		}
+		s.changeLogs.Remove(key) // A panic in appendHeaders must not leave a partly updated log in the cache.
 		if history.Base.Index == log.lastIndex && log.appendHeaders(history, position.Index) {
 			s.changeLogs.Put(key, log, log.getSizeBytes())
 			return log, nil

@@ -13,11 +13,14 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// A partition whose view would exceed the cache is judged in steps of some services each, in the request's memory.
+// A partition whose view would exceed the cache is classified in steps of some services each, in the request's memory.
 
 // stepLimitDivisor gives the share of a request's limit up to which a step has several services. It is below the
 // working memory of each class.
 const stepLimitDivisor = 4
+
+// bytesPerListedInstance includes the statuses of the instance.
+const bytesPerListedInstance = 2 * bytesPerInstance
 
 // The memory of countInstancesByService. That of a service lasts through all steps, and includes its timely summaries.
 const (
@@ -113,8 +116,7 @@ func countInstancesByService(
 	hashesByService := map[string]map[uint64]struct{}{}
 	err := readChanges(responses, func(current *change) error {
 		service := string(current.service)
-		if _, isNamed := slices.BinarySearch(services, service); current.kind == changeClosure ||
-			current.kind == changeSpreadSender || len(services) > 0 && !isNamed {
+		if _, isNamed := slices.BinarySearch(services, service); service == "" || len(services) > 0 && !isNamed {
 			return nil
 		}
 		hashes := hashesByService[service]

@@ -13,12 +13,11 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const originsMethod = "coverage.origins.v2"
+const originsMethod = "coverage.origins.v3"
 
 // OriginStates has the states of an Origin in the order of the listing.
 var OriginStates = []string{
-	stateLagging: "lagging", stateSilent: "silent", stateEnding: "ending", stateCurrent: "current", stateIdle: "idle",
-	stateRetired: "retired",
+	stateLagging: "lagging", stateUnaccounted: "unaccounted", stateCurrent: "current", stateEnded: "ended",
 }
 
 // Origin is the progress of one signal of one instance.
@@ -31,7 +30,7 @@ type Origin struct {
 	Watermark      model.Time
 	WatermarkKind  string
 	DelaySeconds   float64     // From Watermark to the seal of the epoch.
-	CoveredThrough *model.Time // Nil for a retired origin.
+	CoveredThrough *model.Time // Nil for an ended origin that can add no record.
 }
 
 // OriginFilter selects origins. An empty field selects all.
@@ -43,8 +42,6 @@ type OriginFilter struct {
 	States   []string       `cbor:"4,keyasint,omitempty"`
 	After    *Origin        `cbor:"5,keyasint,omitempty"`
 	Limit    int            `cbor:"6,keyasint,omitempty"`
-	// BeforeTime selects the origins with a lower watermark. Only a spill sets it.
-	BeforeTime int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // OriginPage is some origins, by state and then by descending delay.
@@ -100,25 +97,18 @@ func (s *Service) ListOrigins(ctx context.Context, snapshot catalog.Snapshot, fi
 
 func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[OriginFilter]) (OriginPage, error) {
 	page, filter := OriginPage{Counts: map[string]int{}}, &request.Parameters
-	if filter.BeforeTime != 0 {
-		if err := s.spillListing.Acquire(ctx, 1); err != nil {
-			return OriginPage{}, err
-		}
-		defer s.spillListing.Release(1)
-	}
-	addOrigins := func(service string, signal model.Signal, judgements []judgement) {
+	addOrigins := func(service string, signal model.Signal, statuses []originStatus) {
 		if len(filter.Signals) > 0 && !slices.Contains(filter.Signals, signal) {
 			return
 		}
 		isServiceFound := strings.Contains(strings.ToLower(service), filter.Search)
-		for len(judgements) > 0 {
-			var j *judgement
-			j, judgements = takeInstance(judgements)
-			if j.state == stateUnlisted || !filter.matchesInstance(j.instance, isServiceFound) ||
-				filter.BeforeTime != 0 && j.newestTime >= filter.BeforeTime {
+		for len(statuses) > 0 {
+			var status *originStatus
+			status, statuses = takeInstance(statuses)
+			if status.state == stateUnlisted || !filter.matchesInstance(status.instance, isServiceFound) {
 				continue
 			}
-			origin := describeOrigin(service, signal, j)
+			origin := describeOrigin(service, signal, status)
 			page.Counts[origin.State]++
 			if (len(filter.States) == 0 || slices.Contains(filter.States, origin.State)) &&
 				(filter.After == nil || compareOrigins(origin, *filter.After) > 0) {
@@ -131,8 +121,8 @@ func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[Or
 	}
 	err := request.visitPartitions(ctx, s, func(view *partitionView, services []string) {
 		view.visitServices(services, func(service *serviceView) {
-			view.judgeService(service, func(signal model.Signal, judgements []judgement) {
-				addOrigins(service.name, signal, judgements)
+			view.classifyService(service, func(signal model.Signal, statuses []originStatus) {
+				addOrigins(service.name, signal, statuses)
 			})
 		})
 	})
@@ -140,17 +130,15 @@ func (s *Service) handleOrigins(ctx context.Context, request partitionRequest[Or
 	return page, err
 }
 
-// takeInstance returns the first instance's judgement that sorts first, and the judgements of the other instances.
-func takeInstance(judgements []judgement) (first *judgement, rest []judgement) {
-	first = &judgements[0]
-	for ; len(judgements) > 0 && judgements[0].instance == first.instance; judgements = judgements[1:] {
-		// The session that a restart has ended does not describe the source.
-		if next := &judgements[0]; first.state == stateEnding ||
-			(next.state < first.state && next.state != stateEnding) {
+// takeInstance returns the first instance's originStatus that sorts first, and the statuses of the other instances.
+func takeInstance(statuses []originStatus) (first *originStatus, rest []originStatus) {
+	first = &statuses[0]
+	for ; len(statuses) > 0 && statuses[0].instance == first.instance; statuses = statuses[1:] {
+		if next := &statuses[0]; next.state < first.state {
 			first = next
 		}
 	}
-	return first, judgements
+	return first, statuses
 }
 
 func (f *OriginFilter) matchesInstance(member *instance, isServiceFound bool) bool {
@@ -158,18 +146,18 @@ func (f *OriginFilter) matchesInstance(member *instance, isServiceFound bool) bo
 		(isServiceFound || strings.Contains(strings.ToLower(member.name), f.Search))
 }
 
-func describeOrigin(service string, signal model.Signal, j *judgement) Origin {
+func describeOrigin(service string, signal model.Signal, status *originStatus) Origin {
 	origin := Origin{
 		Service:       service,
-		Instance:      j.instance.name,
-		Host:          j.instance.name[:j.instance.hostLength],
+		Instance:      status.instance.name,
+		Host:          status.instance.name[:status.instance.hostLength],
 		Signal:        signal,
-		State:         OriginStates[j.state],
-		Watermark:     model.Time(j.newestTime),
-		WatermarkKind: getWatermarkKind(j.isDeclared),
+		State:         OriginStates[status.state],
+		Watermark:     model.Time(status.newestTime),
+		WatermarkKind: getWatermarkKind(status.isDeclared),
 	}
-	if j.state != stateRetired {
-		origin.CoveredThrough = new(model.Time(j.coveredTime))
+	if !status.isFinal() {
+		origin.CoveredThrough = new(model.Time(status.coveredTime))
 	}
 	return origin
 }

@@ -23,7 +23,7 @@ func TestSilenceDuringAnOutageIsNoEvidence(t *testing.T) {
 			sparseLogs, newDeclaring("a", model.Metrics, 0, outageStart),
 			newDeclaring("a", model.Metrics, outageEnd, endOfTests),
 		},
-		"an instance starts": {sparseLogs, newRelayed("b", model.Logs, outageEnd-30, endOfTests)},
+		"an instance starts": {sparseLogs, newLogs, newRelayed("b", model.Logs, outageEnd-30, endOfTests)},
 		"a session starts": {
 			withSession(newDeclaring("a", model.Logs, 0, outageStart), "old"),
 			withSession(newDeclaring("a", model.Logs, outageEnd, endOfTests), "new"),
@@ -103,7 +103,8 @@ func TestSparseOriginWaitsForRetriesAfterItsOwnOutage(t *testing.T) {
 func TestClockThatWasAheadHidesNoLaterStall(t *testing.T) {
 	for _, s := range []sender{newRelayed("a", model.Logs, 0, 1960), newDeclaring("a", model.Logs, 0, 1960)} {
 		s.sharedShardCount = 0
-		for last, expected := range map[int]Status{1960: StatusSilent, 2120: StatusCovered} {
+		stalledStatus := map[bool]Status{false: StatusUnaccounted, true: StatusLagging}[s.isDeclared]
+		for last, expected := range map[int]Status{1960: stalledStatus, 2120: StatusCovered} {
 			s.last = last
 			cluster := newSenderCluster(t, []sender{s})
 			header := cluster.logs[0].Headers[100]

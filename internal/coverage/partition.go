@@ -7,13 +7,13 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 )
@@ -21,6 +21,8 @@ import (
 const (
 	// bytesPerInstance is the memory of an instance with three origins.
 	bytesPerInstance = 500
+	// bytesPerFactName is the memory of an entry of partitionView.facts.
+	bytesPerFactName = 48
 	// minChangeBytes is the least that the changes have for an instance.
 	minChangeBytes = 8
 	// partitionCacheDivisor gives the share of Options.CacheBytes that the views have.
@@ -53,15 +55,13 @@ type partitionView struct {
 	services []serviceView
 	indexes  sharedMap[string, int] // Into services, by name.
 	closures sharedMap[progress.Sender, progress.Tick]
-	// spreadSenders has, by signal, the last spread delivery of each named source.
-	spreadSenders [model.SignalCount]sharedMap[progress.Sender, progress.Tick]
+	facts    sharedMap[uint64, factTimes] // Of the whole tenant, by the hash of a name.
 
 	entryCount int // Of its services and instances.
 	// step is nil if the view has all services of the partition.
 	step *partitionStep
 
-	indexed sync.Once
-	signals signalIndex
+	signals cache.Lazy[*signalIndex]
 }
 
 type serviceView struct {
@@ -71,10 +71,8 @@ type serviceView struct {
 	ownsSlice bool                   // No earlier view shares instances.
 	// forgottenSignals has the signals of which a shard has removed an open origin.
 	forgottenSignals signalSet
-	// anonymousSignals has the signals of which a batch without a source has been spread.
-	anonymousSignals signalSet
 
-	brief, detailed serviceSummary
+	brief, detailed cache.Lazy[[]signalSummary]
 }
 
 // instance is one process of a service, or one source that declares watermarks.
@@ -84,7 +82,6 @@ type instance struct {
 	epoch        model.EpochNumber   // Of the view that created this copy.
 	origins      []progress.Progress // By signal, or nil without any.
 	declarations []declaration       // By firstIndex.
-	carriers     []carrier           // Of the origins that have had several senders.
 }
 
 // sharedMap is a map that is copied at the first write of each view.
@@ -130,12 +127,18 @@ func (v *partitionView) getInstance(serviceName, name []byte, hostLength int) *i
 	if result.epoch != v.epoch {
 		result = &instance{
 			result.name, result.hostLength, v.epoch, slices.Clone(result.origins), slices.Clone(result.declarations),
-			slices.Clone(result.carriers),
 		}
 		service.instances[index] = result
 	}
 	result.hostLength = max(result.hostLength, hostLength)
 	return result
+}
+
+func (i *instance) joinOrigin(signal model.Signal, added *progress.Progress) {
+	if i.origins == nil {
+		i.origins = make([]progress.Progress, model.SignalCount)
+	}
+	i.origins[signal].Join(added)
 }
 
 func (i *instance) setDeclaration(addedDeclaration declaration) {
@@ -158,12 +161,9 @@ func (v *partitionView) applyChanges(responses [][]byte, maxEntryCount int) erro
 		switch {
 		case current.kind == changeClosure:
 			v.closures.set(current.sender, max(current.tick, v.closures.values[current.sender]))
-		case current.kind == changeSpreadSender:
-			senders := &v.spreadSenders[current.signal]
-			senders.set(current.sender, max(current.tick, senders.values[current.sender]))
+		case len(current.service) == 0:
+			v.addFacts(current.origins)
 		case v.step != nil && !v.step.services[string(current.service)]:
-		case current.kind == changeAnonymousSpread:
-			v.getService(current.service).anonymousSignals |= 1 << current.signal
 		case current.kind == changeDeclaration:
 			v.getInstance(current.service, current.source, len(current.source)).setDeclaration(current.declaration)
 		default:
@@ -177,7 +177,7 @@ func (v *partitionView) applyChanges(responses [][]byte, maxEntryCount int) erro
 }
 
 // addOrigins joins run. declaringSource, if not nil, has closed those origins by its first watermark. That speaks only
-// for its own host, and for its own part of the other origins.
+// for its own host, and for the origins that it alone has carried.
 func (v *partitionView) addOrigins(signal model.Signal, run progress.Run, declaringSource []byte, maxEntryCount int) {
 	for origin := range run.Origins() {
 		if v.entryCount > maxEntryCount {
@@ -251,7 +251,7 @@ func (s *Service) getPartition(ctx context.Context, epoch *epochState, partition
 		if err != nil {
 			return nil, 0, err
 		}
-		return view, int64(view.entryCount+1) * bytesPerInstance, nil
+		return view, int64((view.entryCount+1)*bytesPerInstance + len(view.facts.values)*bytesPerFactName), nil
 	})
 }
 
@@ -298,14 +298,12 @@ func (s *Service) derivePartition(
 	view := newPartitionView(epoch)
 	view.services, view.entryCount = make([]serviceView, len(previous.services)), previous.entryCount
 	view.indexes.values, view.closures.values = previous.indexes.values, previous.closures.values
+	view.facts.values = previous.facts.values
 	for index := range view.services {
 		service, sharedView := &view.services[index], &previous.services[index]
 		service.name, service.instances, service.indexes.values = sharedView.name, sharedView.instances,
 			sharedView.indexes.values
-		service.forgottenSignals, service.anonymousSignals = sharedView.forgottenSignals, sharedView.anonymousSignals
-	}
-	for signal := range view.spreadSenders {
-		view.spreadSenders[signal].values = previous.spreadSenders[signal].values
+		service.forgottenSignals = sharedView.forgottenSignals
 	}
 	return view, view.applyChanges(responses, s.getMaxCachedEntryCount())
 }

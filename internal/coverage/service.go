@@ -1,10 +1,11 @@
 // Package coverage reports the progress of origins, and the completeness of time windows, under a snapshot.
-// docs/ingest.md states the rules.
+// docs/coverage.md states the rules.
 //
 // Invariants:
 //   - Every result is a function of the snapshot's epoch: of the stream table at each shard's cut, and of the times of
 //     the seal and of the shards' last reports.
-//   - A service is judged on one node, from the join of what all shards have about it.
+//   - A service is classified on one node, from the join of what all shards have about it.
+//   - The state of an origin follows from its own instance and host, and only a fact ends it.
 package coverage
 
 import (
@@ -52,12 +53,10 @@ type Options struct {
 
 // Service answers coverage requests on any node. It is safe for concurrent use.
 type Service struct {
-	options    Options
-	tables     *cache.Cache[model.LogPosition, *shard.Table]
-	changeLogs *cache.Cache[changeLogKey, *changeLog]
-	partitions *cache.Cache[partitionKey, *partitionView]
-	// spillListing is held while origins are listed for a spill. All shards spill at once, under different epochs.
-	spillListing   *semaphore.Weighted
+	options        Options
+	tables         *cache.Cache[model.LogPosition, *shard.Table]
+	changeLogs     *cache.Cache[changeLogKey, *changeLog]
+	partitions     *cache.Cache[partitionKey, *partitionView]
 	fullBuildLocks [fullBuildLockCount]*semaphore.Weighted // By the hash of a tenant.
 
 	mutex sync.Mutex
@@ -79,13 +78,12 @@ func NewService(options Options) *Service {
 		recentCuts: map[model.ShardID][]uint64{},
 		locks:      map[lockKey]*semaphore.Weighted{},
 
-		spillListing: semaphore.NewWeighted(1), fullBuildLocks: newFullBuildLocks(),
+		fullBuildLocks: newFullBuildLocks(),
 	}
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	options.Transport.Handle(checkMethod, s.handleCheck)
 	options.Transport.Handle(changesMethod, s.handleChanges)
 	rpc.Register(options.Transport, originsMethod, s.handleOrigins)
-	rpc.Register(options.Transport, instancesMethod, s.handleInstances)
 	return s
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // Processes of one host number their batches without X-Source-Id, so all have the host as their source.
-func TestAnonymousSessionEndsOnlyWithASuccessorOfItsOwn(t *testing.T) {
+func TestAnonymousSessionDoesNotEndWithAnotherOfItsHost(t *testing.T) {
 	newSession := func(session, service string, first, last int) sender {
 		return newDeclaring("a", model.Logs, first, last).with(func(s *sender) {
 			s.session, s.service, s.isAnonymous = session, service, true
@@ -16,28 +16,14 @@ func TestAnonymousSessionEndsOnlyWithASuccessorOfItsOwn(t *testing.T) {
 	withSource := func(s sender) sender { return s.with(func(s *sender) { s.isAnonymous = false }) }
 	stalled, restarted := newSession("1", "ledger", 0, 1900), newSession("2", "ledger", 1910, endOfTests)
 	otherService := newSession("3", "mail", 1910, endOfTests)
-	const silent, lagging, covered = "logs:silent@1900 silent(a@1900)", "logs:lagging@1900 lagging(a@1900)", "logs:covered"
+	const unaccounted, lagging, covered = "logs:unaccounted@1900 unaccounted(a@1900)", "logs:lagging@1900 lagging(a@1900)", "logs:covered"
 	checkCompleteness(t, []completenessCase{
-		{"another service runs", []sender{stalled, newSession("2", "mail", 500, endOfTests)}, 2100, silent},
-		{"another service starts", []sender{stalled, otherService}, 2100, silent},
-		{"another worker runs", []sender{stalled, newSession("2", "ledger", 500, endOfTests)}, 2100, lagging},
-		{
-			"another worker restarts",
-			[]sender{stalled, newSession("2", "ledger", 10, 1950), newSession("3", "ledger", 1960, endOfTests)}, 2100, lagging,
-		},
-		{"an agent starts", []sender{stalled, withSource(otherService)}, 2100, lagging},
-		{"a process starts beside an agent", []sender{withSource(stalled), otherService}, 2100, silent},
-		{"it restarts", []sender{stalled, restarted}, 2100, covered},
-		{"it has just restarted", []sender{stalled, restarted}, 2010, "logs:not_yet_due@1900"},
-		{"its successor starts first", []sender{stalled, newSession("2", "ledger", 1800, endOfTests)}, 2100, covered},
-		{
-			"it restarts twice",
-			[]sender{newSession("0", "ledger", -2000, -10), stalled, restarted}, 2100, covered,
-		},
-		{
-			"it restarts with old records",
-			[]sender{stalled, newSession("2", "ledger", 1000, 2050).withReceiveTime(2050)}, 2060, covered,
-		},
+		{"another service starts", []sender{stalled, otherService}, 2100, lagging},
+		{"another worker runs", []sender{stalled, newSession("2", "ledger", 500, endOfTests)}, 2100, unaccounted},
+		{"an agent starts", []sender{stalled, withSource(otherService)}, 2100, unaccounted},
+		{"a process starts beside an agent", []sender{withSource(stalled), otherService}, 2100, lagging},
+		{"it restarts", []sender{stalled, restarted}, 2100, unaccounted},
+		{"it closes and restarts", []sender{stalled.with(func(s *sender) { s.isClosed = true }), restarted}, 2100, covered},
 		{"it restarts with a source", []sender{stalled, withSource(restarted)}, 2100, covered},
 		{"it restarts without one", []sender{withSource(stalled), restarted}, 2100, covered},
 		{
@@ -57,11 +43,17 @@ func TestSignalsOfAnAnonymousSessionAreOneProcess(t *testing.T) {
 	logs, otherLogs := newStream("1", "ledger", model.Logs, 0, 1900), newStream("1", "mail", model.Logs, 0, 1900)
 	newTraces := newStream("2", "ledger", model.Traces, 1910, endOfTests)
 	newLogs := newStream("2", "ledger", model.Logs, 1910, endOfTests)
+	const stopped = "traces:unaccounted@1900 unaccounted(a@1900) logs:unaccounted@1900 unaccounted(a@1900)"
 	const stalled = "traces:covered logs:lagging@1900 lagging(a@1900)"
 	checkCompleteness(t, []completenessCase{
 		{"it has logged only for another service", []sender{traces, otherLogs}, 2130, stalled},
 		{"another worker starts", []sender{traces, logs, newTraces, newLogs}, 2130, stalled},
-		{"it restarts", []sender{endedTraces, logs, newTraces, newLogs}, 2130, "traces:covered logs:covered"},
-		{"it restarts without logs", []sender{endedTraces, otherLogs, newTraces}, 2130, "traces:covered"},
+		{"it restarts", []sender{endedTraces, logs, newTraces, newLogs}, 2130, stopped},
+		{
+			"it restarts with metrics",
+			[]sender{newStream("1", "ledger", model.Metrics, 0, 1900), newStream("2", "ledger", model.Metrics, 1910, endOfTests)},
+			2130, "metrics:unaccounted@1900 unaccounted(a@1900)",
+		},
+		{"it restarts without logs", []sender{endedTraces, otherLogs, newTraces}, 2130, stopped},
 	})
 }

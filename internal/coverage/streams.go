@@ -104,7 +104,7 @@ func (f *Filter) selectStreams(table *shard.Table, snapshot catalog.Snapshot, re
 				continue
 			}
 			description := describeStream(stream)
-			description.State = streams.judgeStream(stream, &shardClock, snapshot.Epoch.SealedAt)
+			description.State = streams.classifyStream(stream, &shardClock, snapshot.Epoch.SealedAt)
 			if stream.IsShared &&
 				description.Watermark != nil { // Another shard can lack earlier batches of its senders.
 				*description.Watermark = min(*description.Watermark, model.Time(commonClock.Time))
@@ -136,11 +136,11 @@ func describeStream(stream *shard.Stream) Stream {
 	return description
 }
 
-// judgeStream measures silence only up to now, the shard's last report, because later batches can exist unreported.
-func (s source) judgeStream(stream *shard.Stream, now *epochClock, sealedAt int64) State {
-	streamDeclaration := s.getDeclaration(stream)
-	state := now.judgeDeclaration(&streamDeclaration).state
-	if !stream.IsDeclared && state != stateRetired && state != stateEnding {
+// classifyStream measures silence only up to now, the shard's last report, because later batches can exist unreported.
+func (s source) classifyStream(stream *shard.Stream, now *epochClock, sealedAt int64) State {
+	status := now.classifyDeclaration(new(s.getDeclaration(stream)))
+	isStale := status.isOverdue && now.Reported.getAge(status.activeTime) >= LatenessBound
+	if !stream.IsDeclared && status.isOpen() {
 		joinedProgress := progress.New(stream.Watermark, stream.ReceiveTime, stream.Delivery)
 		for run := range stream.Origins.RunsAfter(0) {
 			for origin := range run.Origins() {
@@ -149,14 +149,15 @@ func (s source) judgeStream(stream *shard.Stream, now *epochClock, sealedAt int6
 		}
 		// This FirstDelivery keeps joinedProgress from counting as a backfill.
 		joinedProgress.IsClosed, joinedProgress.IsStale, joinedProgress.FirstDelivery = false, false, math.MinInt32
-		state = now.Reported.judgeOrigin(stream.Key.Signal, &joinedProgress, true).state
+		status = now.Reported.classifyOrigin(stream.Key.Signal, &joinedProgress, true)
+		isStale = status.state == stateUnaccounted
 	}
 	switch {
-	case state == stateRetired || state == stateEnding:
+	case status.state == stateEnded:
 		return StateClosed
-	case state == stateSilent:
+	case isStale:
 		return StateStale
-	case state == stateLagging || sealedAt-now.Reported.Time > int64(shard.MaxTimelyDelay):
+	case status.state == stateLagging || sealedAt-now.Reported.Time > int64(shard.MaxTimelyDelay):
 		return StateLagging
 	default:
 		return StateCurrent

@@ -2,9 +2,9 @@ package coverage
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -13,110 +13,142 @@ import (
 type signalSummary struct {
 	service string
 	signal  model.Signal
-	// origins has those that are lagging or silent, and in a detailed summary all that are not retired.
-	origins []judgement
+	// origins has those that are lagging or unaccounted, and in a detailed summary all that are not final. They ascend by
+	// stopTime.
+	origins []originStatus
 	// coveredTime and deliveredTime are the minima over the other origins.
 	coveredTime, deliveredTime int64
-	timelyCount                int
-	assumptions                Assumptions
+	measurableTime             int64 // See Coverage.MeasurableThrough.
+	// estimatedTime is the latest time at which an origin without watermarks can have a record, or zero.
+	estimatedTime int64
+	timelyCount   int
+	// isServiceDelivering means that any signal of the service has a current origin.
+	isServiceDelivering bool
+	assumptions         Assumptions // Without IsEstimated, which depends on the window.
 }
 
-// serviceSummary is computed by the first request under an epoch.
-type serviceSummary struct {
-	once    sync.Once
-	signals []signalSummary
-}
-
-// summarizeService returns the summary of each signal that service has sent.
+// summarizeService returns the summary of each signal that service has sent. The first request under an epoch computes it.
 func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) []signalSummary {
 	result := &service.brief
 	if isDetailed {
 		result = &service.detailed
 	}
-	result.once.Do(func() {
-		result.signals = make([]signalSummary, 0, model.SignalCount)
-		v.judgeService(service, func(signal model.Signal, judgements []judgement) {
-			maxTime := v.clock.Reported.Time
-			if slices.ContainsFunc(judgements, func(j judgement) bool { return !j.isDeclared }) {
-				maxTime = v.clock.Silence[signal].Time
-			}
-			summary := signalSummary{
-				service: service.name, signal: signal, coveredTime: maxTime, deliveredTime: maxTime,
-				assumptions: Assumptions{HasForgottenOrigins: service.forgottenSignals.contains(signal)},
-			}
-			for index := range judgements {
-				j := &judgements[index]
-				summary.assumptions.HasRecentRecording = summary.assumptions.HasRecentRecording || j.isOrderAssumed
-				summary.assumptions.HasLateRecords = summary.assumptions.HasLateRecords || j.hasLateRecords
-				if v.clock.Reported.HasNodeOutage && !j.isDeclared && j.state != stateRetired {
-					summary.assumptions.HasNodeOutage = true
-				}
-				if j.isReplaced && v.clock.Silence[signal].getAge(j.newestTime) < continuousLatenessBound {
-					summary.assumptions.ReplacedTimes = summary.assumptions.ReplacedTimes.Union(
-						model.TimeRange{Start: j.newestTime, End: j.newestTime + 1})
-				}
-				if j.state == stateCurrent || j.state == stateIdle {
-					summary.timelyCount++
-				}
-				if j.state == stateLagging || j.state == stateSilent || (isDetailed && j.state != stateRetired) {
-					summary.origins = append(summary.origins, *j)
-					continue
-				}
-				summary.coveredTime = min(summary.coveredTime, j.coveredTime)
-				summary.deliveredTime = min(summary.deliveredTime, j.getDeliveredTime())
-			}
-			result.signals = append(result.signals, summary)
+	return result.Get(func() []signalSummary {
+		summaries := make([]signalSummary, 0, model.SignalCount)
+		v.classifyService(service, func(signal model.Signal, statuses []originStatus) {
+			summary := v.clock.summarizeSignal(signal, statuses, isDetailed)
+			summary.service, summary.assumptions.HasForgottenOrigins = service.name, service.forgottenSignals.contains(signal)
+			summaries = append(summaries, summary)
 		})
+		isDelivering := slices.ContainsFunc(summaries, func(summary signalSummary) bool { return summary.timelyCount > 0 })
+		for index := range summaries {
+			summaries[index].isServiceDelivering = isDelivering
+		}
+		return summaries
 	})
-	return result.signals
+}
+
+func (c *epochClock) summarizeSignal(signal model.Signal, statuses []originStatus, isDetailed bool) signalSummary {
+	now := c.Reported
+	if slices.ContainsFunc(statuses, func(status originStatus) bool { return !status.isDeclared }) {
+		now = c.Silence[signal]
+	}
+	summary := signalSummary{signal: signal, coveredTime: now.Time, deliveredTime: now.Time, measurableTime: now.Time}
+	var newestTime int64
+	for index := range statuses {
+		status := &statuses[index]
+		summary.addAssumptions(status, now)
+		if status.state != stateUnlisted {
+			newestTime = max(newestTime, status.newestTime)
+		}
+		if status.state == stateCurrent {
+			summary.timelyCount++
+			summary.measurableTime = min(summary.measurableTime, status.getDeliveredTime())
+		}
+		if status.state < stateCurrent || (isDetailed && !status.isFinal()) {
+			summary.origins = append(summary.origins, *status)
+			continue
+		}
+		summary.coveredTime = min(summary.coveredTime, status.coveredTime)
+		summary.deliveredTime = min(summary.deliveredTime, status.getDeliveredTime())
+	}
+	if signal != model.Metrics { // An older record of a current origin only precedes a pause.
+		summary.measurableTime = max(summary.measurableTime, now.Time-int64(maxPipelineDelay))
+	}
+	summary.measurableTime = min(summary.measurableTime, newestTime)
+	slices.SortFunc(summary.origins, func(a, b originStatus) int {
+		if a.stopTime != b.stopTime || a.stopTime == 0 {
+			return cmp.Compare(a.stopTime, b.stopTime)
+		}
+		return strings.Compare(a.instance.name, b.instance.name)
+	})
+	return summary
+}
+
+func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
+	assumptions := &s.assumptions
+	assumptions.HasRecentRecording = assumptions.HasRecentRecording || status.isOrderAssumed
+	assumptions.HasLateRecords = assumptions.HasLateRecords || status.hasLateRecords
+	if status.state == stateCurrent && status.isContinuous && status.isIdle && now.getAge(status.newestTime) < StopHorizon {
+		assumptions.HasStoppedSignal = true
+	}
+	switch {
+	case status.isDeclared && !status.hasLateRecords:
+	case status.isFinal():
+		s.estimatedTime = max(s.estimatedTime, status.newestTime)
+	default:
+		s.estimatedTime = math.MaxInt64
+		assumptions.HasNodeOutage = assumptions.HasNodeOutage || now.HasNodeOutage && !status.isDeclared
+	}
 }
 
 // signalIndex lets a request for all services of a partition skip those whose origins are on time.
 type signalIndex struct {
-	overdue []*signalSummary // Also has those with ReplacedTimes, and the first with each other assumption.
+	overdue []*signalSummary // Also has the first with each assumption.
 	timely  []*signalSummary // By ascending coveredTime.
+	// lastEstimated is the first of timely with the highest estimatedTime, or nil.
+	lastEstimated *signalSummary
 }
 
-func (v *partitionView) getSignalIndex() *signalIndex {
-	result := &v.signals
-	v.indexed.Do(func() {
-		result.timely = make([]*signalSummary, 0, len(v.services)*model.SignalCount)
-		v.visitServices(nil, func(service *serviceView) {
-			summaries := v.summarizeService(service, false)
-			for index := range summaries {
-				summary := &summaries[index]
-				if len(summary.origins) > 0 || !summary.assumptions.ReplacedTimes.IsEmpty() {
-					result.overdue = append(result.overdue, summary)
-				} else {
-					result.timely = append(result.timely, summary)
-				}
-			}
-		})
-		if step := v.step; step != nil { // The last step selects among the timely signals of all.
-			for _, summary := range result.timely {
-				*step.timely = append(*step.timely, new(*summary)) // The original retains the instances of its service.
-			}
-			if result.timely = nil; step.isLast {
-				result.timely = *step.timely
+func (v *partitionView) getSignalIndex() *signalIndex { return v.signals.Get(v.buildSignalIndex) }
+
+func (v *partitionView) buildSignalIndex() *signalIndex {
+	result := &signalIndex{timely: make([]*signalSummary, 0, len(v.services)*model.SignalCount)}
+	v.visitServices(nil, func(service *serviceView) {
+		summaries := v.summarizeService(service, false)
+		for index := range summaries {
+			if summary := &summaries[index]; len(summary.origins) > 0 {
+				result.overdue = append(result.overdue, summary)
+			} else {
+				result.timely = append(result.timely, summary)
 			}
 		}
-		slices.SortFunc(result.timely, func(a, b *signalSummary) int {
-			if a.coveredTime != b.coveredTime {
-				return cmp.Compare(a.coveredTime, b.coveredTime)
-			}
-			return cmp.Or(strings.Compare(a.service, b.service), cmp.Compare(a.signal, b.signal))
-		})
-		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasForgottenOrigins })
-		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasRecentRecording })
-		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasLateRecords })
-		result.moveFirstToOverdue(func(summary *signalSummary) bool { return summary.assumptions.HasNodeOutage })
 	})
-	return result
-}
-
-func (x *signalIndex) moveFirstToOverdue(isSelected func(*signalSummary) bool) {
-	if index := slices.IndexFunc(x.timely, isSelected); index >= 0 {
-		x.overdue = append(x.overdue, x.timely[index])
-		x.timely = slices.Delete(x.timely, index, index+1)
+	if step := v.step; step != nil { // The last step selects among the timely signals of all.
+		for _, summary := range result.timely {
+			*step.timely = append(*step.timely, new(*summary)) // The original retains the instances of its service.
+		}
+		if result.timely = nil; step.isLast {
+			result.timely = *step.timely
+		}
 	}
+	slices.SortFunc(result.timely, func(a, b *signalSummary) int {
+		if a.coveredTime != b.coveredTime {
+			return cmp.Compare(a.coveredTime, b.coveredTime)
+		}
+		return cmp.Or(strings.Compare(a.service, b.service), cmp.Compare(a.signal, b.signal))
+	})
+	for flagIndex := range new(Assumptions).listFlags() {
+		hasFlag := func(summary *signalSummary) bool { return *summary.assumptions.listFlags()[flagIndex] }
+		if index := slices.IndexFunc(result.timely, hasFlag); index >= 0 {
+			result.overdue = append(result.overdue, result.timely[index])
+			result.timely = slices.Delete(result.timely, index, index+1)
+		}
+	}
+	if len(result.timely) > 0 {
+		result.lastEstimated = slices.MaxFunc(result.timely, func(a, b *signalSummary) int {
+			return cmp.Compare(a.estimatedTime, b.estimatedTime)
+		})
+	}
+	return result
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	checkMethod = "coverage.check.v2"
-	// maxTimelySignals bounds, in each partition, the results without a lagging or silent origin of a request for all
+	checkMethod = "coverage.check.v3"
+	// maxTimelySignals bounds, in each partition, the results without a lagging or unaccounted origin of a request for all
 	// services.
 	maxTimelySignals = 32
 )
@@ -51,7 +51,8 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 		coverage = Coverage{
 			Signal: summary.signal, TimelyCount: summary.timelyCount, OmittedCount: omittedCount,
 			Assumptions: summary.assumptions,
-			Lagging:     coverage.Lagging[:0], Silent: coverage.Silent[:0], NotYetDue: coverage.NotYetDue[:0],
+			Lagging:     coverage.Lagging[:0], Unaccounted: coverage.Unaccounted[:0], NotYetDue: coverage.NotYetDue[:0],
+			Stops: coverage.Stops[:0],
 		}
 		coverage.checkWindow(request.Epoch.Clock.Reported, window, summary)
 		buffer = coverage.appendEncoded(buffer[:0], window.End)
@@ -72,7 +73,8 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 	return response, err
 }
 
-// visitIncomplete calls visit for each overdue signal, and for up to maxTimelySignals others that do not cover window.
+// visitIncomplete calls visit for each overdue signal, and for up to maxTimelySignals others that do not cover window. If
+// any of the others is estimated, it visits one that is.
 func (x *signalIndex) visitIncomplete(window model.TimeRange, visit func(summary *signalSummary, omittedCount int)) {
 	for _, summary := range x.overdue {
 		visit(summary, 0)
@@ -83,56 +85,71 @@ func (x *signalIndex) visitIncomplete(window model.TimeRange, visit func(summary
 		visit(summary, omittedCount)
 		omittedCount = 0
 	}
+	isEstimated := func(summary *signalSummary) bool { return summary.isEstimated(window) }
+	if x.lastEstimated != nil && isEstimated(x.lastEstimated) && !slices.ContainsFunc(x.timely[:min(count, maxTimelySignals)], isEstimated) {
+		visit(x.lastEstimated, 0)
+	}
+}
+
+func (s *signalSummary) isEstimated(window model.TimeRange) bool {
+	return s.estimatedTime > window.Start || s.assumptions.HasForgottenOrigins
 }
 
 // checkWindow sets the coverage of window to the minimum over the origins.
 func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signalSummary) {
 	c.CoveredThrough, c.DeliveredThrough = min(window.End, summary.coveredTime), min(window.End, summary.deliveredTime)
-	c.CoveredWithoutSilent, c.DeliveredWithoutSilent = c.CoveredThrough, c.DeliveredThrough
+	c.CoveredWithoutStops, c.DeliveredWithoutStops = c.CoveredThrough, c.DeliveredThrough
 	for index := range summary.origins {
-		j := &summary.origins[index]
-		if j.coveredTime >= window.End {
+		status := &summary.origins[index]
+		isBehind := status.newestTime < window.End
+		isUnaccounted := status.state == stateUnaccounted && isBehind
+		if status.coveredTime >= window.End || status.endTime != 0 && status.endTime <= window.Start {
 			continue
 		}
-		c.CoveredThrough = min(c.CoveredThrough, j.coveredTime)
-		isBehind, state := j.newestTime < window.End, j.state
-		if state == stateSilent && j.isHostActive {
-			state = stateLagging
-		}
-		if state == stateSilent && isBehind {
-			c.Silent, c.SilentCount = insertOrigin(c.Silent, j), c.SilentCount+1
-			c.LastSilentTime = max(c.LastSilentTime, j.newestTime)
-			c.HasSilentDeclaration = c.HasSilentDeclaration || j.isDeclared
-			c.DeliveredThrough = min(c.DeliveredThrough, j.getDeliveredTime())
+		if isUnaccounted && summary.isServiceDelivering && status.stopTime+int64(StopHorizon) < window.Start {
+			c.OldUnaccountedCount++
 			continue
 		}
-		c.CoveredWithoutSilent = min(c.CoveredWithoutSilent, j.coveredTime)
-		c.DeliveredWithoutSilent = min(c.DeliveredWithoutSilent, j.getDeliveredTime())
-		if state == stateLagging && isBehind {
-			c.Lagging, c.LaggingCount = insertOrigin(c.Lagging, j), c.LaggingCount+1
-		} else if isBehind {
-			c.NotYetDue = insertOrigin(c.NotYetDue, j)
+		c.CoveredThrough = min(c.CoveredThrough, status.coveredTime)
+		c.DeliveredThrough = min(c.DeliveredThrough, status.getDeliveredTime())
+		isRecent := now.getAge(status.stopTime) < LatenessBound
+		if !isUnaccounted || isRecent {
+			c.CoveredWithoutStops = min(c.CoveredWithoutStops, status.coveredTime)
+			c.DeliveredWithoutStops = min(c.DeliveredWithoutStops, status.getDeliveredTime())
+		}
+		switch {
+		case isUnaccounted:
+			c.Unaccounted, c.UnaccountedCount = insertOrigin(c.Unaccounted, status), c.UnaccountedCount+1
+			c.LastStopTime = status.stopTime
+		case status.state == stateLagging && isBehind:
+			c.Lagging, c.LaggingCount = insertOrigin(c.Lagging, status), c.LaggingCount+1
+		case isBehind:
+			c.NotYetDue = insertOrigin(c.NotYetDue, status)
+		}
+		if isUnaccounted && status.isMeasured {
+			c.addStop(status, isRecent)
+			c.MeasurableThrough = summary.measurableTime
 		}
 	}
-	c.DeliveredThrough = min(c.DeliveredThrough, c.DeliveredWithoutSilent)
+	c.IsEstimated = summary.isEstimated(window) || c.UnaccountedCount+c.OldUnaccountedCount > 0
 	switch {
 	case c.CoveredThrough >= window.End:
 		c.Status = StatusCovered
 	case c.LaggingCount > 0 || now.IsStalled:
 		c.Status = StatusLagging
-	case c.SilentCount > 0:
-		c.Status = StatusSilent
+	case c.UnaccountedCount > 0:
+		c.Status = StatusUnaccounted
 	default:
 		c.Status = StatusNotYetDue
 	}
 }
 
 // insertOrigin keeps the MaxListedOrigins origins with the lowest watermarks, in order.
-func insertOrigin(origins []SourceProgress, j *judgement) []SourceProgress {
-	if len(origins) == MaxListedOrigins && j.newestTime > origins[MaxListedOrigins-1].Watermark {
+func insertOrigin(origins []SourceProgress, status *originStatus) []SourceProgress {
+	if len(origins) == MaxListedOrigins && status.newestTime > origins[MaxListedOrigins-1].Watermark {
 		return origins
 	}
-	origin := SourceProgress{j.instance.name, j.instance.name[:j.instance.hostLength], j.newestTime}
+	origin := SourceProgress{status.instance.name, status.instance.name[:status.instance.hostLength], status.newestTime}
 	index, _ := slices.BinarySearchFunc(origins, origin, func(a, b SourceProgress) int {
 		return cmp.Or(cmp.Compare(a.Watermark, b.Watermark), strings.Compare(a.Source, b.Source))
 	})

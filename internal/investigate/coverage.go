@@ -9,7 +9,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
-	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -25,7 +24,7 @@ func (a *analysis) loadCoverage(ctx context.Context) (err error) {
 }
 
 // getServiceCoverage returns the coverage of each incomplete signal of services, and perhaps of others. It reads those
-// that a.coverage omits, which have no silent origin to retire.
+// that a.coverage omits, which have no unaccounted origin.
 func (a *analysis) getServiceCoverage(ctx context.Context, services []string) ([]coverage.Coverage, error) {
 	hasOmissions := func(signalCoverage coverage.Coverage) bool { return signalCoverage.OmittedCount > 0 }
 	if len(services) == 0 || !slices.ContainsFunc(a.coverage, hasOmissions) {
@@ -71,23 +70,25 @@ func (a *analysis) addRefusalNotes() {
 	}
 }
 
+// addAssumptionNotes states each reason for which covered time can lack records, with one example.
 func (a *analysis) addAssumptionNotes() {
-	hasForgottenOrigins := func(signalCoverage coverage.Coverage) bool { return signalCoverage.HasForgottenOrigins }
-	if index := slices.IndexFunc(a.coverage, hasForgottenOrigins); index >= 0 {
-		a.notes = append(a.notes, fmt.Sprintf("Instances that went silent without closing, such as of %s, are no "+
-			"longer tracked. If they still run, their records are missing.", a.coverage[index].Service))
+	addNote := func(isSelected func(coverage.Coverage) bool, format string) {
+		if index := slices.IndexFunc(a.coverage, isSelected); index >= 0 {
+			a.notes = append(a.notes, fmt.Sprintf(format, a.coverage[index].Signal, a.coverage[index].Service))
+		}
 	}
-	hasRecentRecording := func(signalCoverage coverage.Coverage) bool { return signalCoverage.HasRecentRecording }
-	if index := slices.IndexFunc(a.coverage, hasRecentRecording); index >= 0 {
-		a.notes = append(a.notes,
-			fmt.Sprintf("The history of new services, such as %s, arrived within the last minute. "+
-				"If it was sent out of order, some of it can still be missing.", a.coverage[index].Service))
-	}
-	hasLateRecords := func(signalCoverage coverage.Coverage) bool { return signalCoverage.HasLateRecords }
-	if index := slices.IndexFunc(a.coverage, hasLateRecords); index >= 0 {
-		a.notes = append(a.notes, fmt.Sprintf("Within the last hour, records such as the %s of %s have arrived later than "+
-			"coverage waits. Others that are as late can be missing.", a.coverage[index].Signal, a.coverage[index].Service))
-	}
+	addNote(func(entry coverage.Coverage) bool { return entry.HasForgottenOrigins },
+		"Origins that have long been silent, such as some of the %s of %s, are no longer tracked. "+
+			"If their instances still run, their records can be missing.")
+	addNote(func(entry coverage.Coverage) bool { return entry.HasRecentRecording },
+		"The history of new services, such as the %s of %s, arrived within the last minute. "+
+			"If it was sent out of order, some of it can still be missing.")
+	addNote(func(entry coverage.Coverage) bool { return entry.HasLateRecords },
+		"Within the last hour, records such as the %s of %s have arrived later than coverage waits. "+
+			"Others that are as late can be missing.")
+	addNote(func(entry coverage.Coverage) bool { return entry.HasStoppedSignal },
+		"A running instance has not sent a signal for over 15 minutes that had never paused before, such as the %s of %s. "+
+			"Coverage no longer waits for it.")
 	a.addNodeOutageNote()
 }
 
@@ -100,117 +101,4 @@ func (a *analysis) addNodeOutageNote() {
 		a.notes = append(a.notes, fmt.Sprintf("A node of the cluster became unreachable at %s. The records of senders "+
 			"without watermarks that still retry on that node are missing.", time.Unix(0, startTime).UTC().Format("15:04:05 UTC")))
 	}
-}
-
-// retireSilentOrigins removes from a.coverage the silent origins whose requests are accounted for. It adds a note for
-// each kind of origin that stops counting without such evidence.
-func (a *analysis) retireSilentOrigins(ctx context.Context) error {
-	a.addAssumptionNotes()
-	if err := a.verifyReplacements(ctx); err != nil {
-		return err
-	}
-	task, endedServices := servicesTask{Stops: map[string]instanceStops{}}, []string{}
-	for index := range a.coverage {
-		signalCoverage := &a.coverage[index]
-		stops, exists := task.Stops[signalCoverage.Service]
-		switch {
-		case signalCoverage.SilentCount == 0:
-		case a.hasServiceEnded(signalCoverage):
-			signalCoverage.RetireSilent(a.windows.current)
-			endedServices = append(endedServices, signalCoverage.Service)
-		case exists || len(task.Services) < maxDetailedServices:
-			if !exists {
-				task.Services, stops.EndTime = append(task.Services, signalCoverage.Service), a.windows.current.End
-			}
-			stops.IsStrict = true
-			stops.addOrigins(signalCoverage)
-			task.Stops[signalCoverage.Service] = stops
-		}
-	}
-	if len(endedServices) > 0 {
-		a.notes = append(a.notes, fmt.Sprintf(
-			"%d services, such as %s, count as ended: they have no callers, and have sent nothing for over an hour.",
-			len(slices.Compact(endedServices)), endedServices[0]))
-	}
-	retiredServices, err := a.retireScaledDownServices(ctx, task)
-	if err != nil {
-		return err
-	}
-	return a.retireLongSilentOrigins(ctx, task, retiredServices)
-}
-
-// verifyReplacements adds an omission if the instances that count as replaced took their requests with them. A bad
-// release can do that too, so the coverage stays as it is, and a cause can still be found.
-func (a *analysis) verifyReplacements(ctx context.Context) error {
-	task := servicesTask{Stops: map[string]instanceStops{}}
-	for _, signalCoverage := range a.coverage {
-		times := signalCoverage.ReplacedTimes
-		stops, exists := task.Stops[signalCoverage.Service]
-		if times.IsEmpty() || times.Start >= a.windows.current.End || !exists && len(task.Services) >= maxDetailedServices {
-			continue
-		}
-		if !exists {
-			task.Services = append(task.Services, signalCoverage.Service)
-			stops = instanceStops{EndTime: a.windows.current.End, HasUnlistedHosts: true, HasSuccessors: true}
-		}
-		stops.Times = stops.Times.Union(times)
-		stops.limitToDelivered(&signalCoverage)
-		task.Stops[signalCoverage.Service] = stops
-	}
-	if len(task.Services) == 0 {
-		return nil
-	}
-	services, err := a.runStopStep(ctx, task)
-	a.possiblyStalledServices = services
-	if len(services) > 0 {
-		a.omissions = append(a.omissions, fmt.Sprintf("Instances of %s stopped delivering as new ones started, and "+
-			"the request rate does not confirm their end. If they still run, their records are missing.",
-			slices.Min(services)))
-	}
-	return err
-}
-
-// retireLongSilentOrigins repeats strictTask without IsStrict for the services with an old stop that it did not retire.
-func (a *analysis) retireLongSilentOrigins(
-	ctx context.Context, strictTask servicesTask, retiredServices []string,
-) error {
-	task := servicesTask{Stops: map[string]instanceStops{}}
-	for _, service := range strictTask.Services {
-		stops := strictTask.Stops[service]
-		if stops.EndTime-stops.Times.Start >= longSilenceNanos && !slices.Contains(retiredServices, service) {
-			stops.IsStrict = false
-			task.Services, task.Stops[service] = append(task.Services, service), stops
-		}
-	}
-	services, err := a.retireScaledDownServices(ctx, task)
-	if len(services) > 0 {
-		a.notes = append(a.notes, fmt.Sprintf("Instances of %d services, such as %s, count as ended after an hour of "+
-			"silence. Their share of the requests was too small to confirm it.", len(services), slices.Min(services)))
-	}
-	return err
-}
-
-// retireScaledDownServices returns the services of task whose silent origins it has removed from a.coverage.
-func (a *analysis) retireScaledDownServices(ctx context.Context, task servicesTask) ([]string, error) {
-	if len(task.Services) == 0 {
-		return nil, nil
-	}
-	services, err := a.runStopStep(ctx, task)
-	for index := range a.coverage {
-		signalCoverage := &a.coverage[index]
-		if signalCoverage.SilentCount > 0 && slices.Contains(services, signalCoverage.Service) {
-			signalCoverage.RetireSilent(a.windows.current)
-		}
-	}
-	return services, err
-}
-
-// hasServiceEnded reports whether the service of signalCoverage is a finished job, or has been removed with its
-// callers.
-func (a *analysis) hasServiceEnded(signalCoverage *coverage.Coverage) bool {
-	service := a.scope.Services[signalCoverage.Service]
-	return signalCoverage.Service != a.scope.Root && !signalCoverage.HasSilentDeclaration &&
-		signalCoverage.LastSilentTime+longSilenceNanos <= a.windows.current.Start &&
-		(service == nil || service.CurrentRecords == detect.RecordCounts{}) &&
-		len(a.scope.Graph.ListCallers(signalCoverage.Service)) == 0
 }

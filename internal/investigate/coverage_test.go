@@ -44,19 +44,15 @@ func TestHasUnseenCallee(t *testing.T) {
 	}
 }
 
-func TestRetirementWithoutEvidenceAddsANote(t *testing.T) {
-	for expected, signalCoverage := range map[string]coverage.Coverage{
-		"such as of job, are no longer tracked": {
-			Service: "job", Assumptions: coverage.Assumptions{HasForgottenOrigins: true},
-		},
-		"such as job, arrived":        {Service: "job", Assumptions: coverage.Assumptions{HasRecentRecording: true}},
-		"such as job, count as ended": {Service: "job", Status: coverage.StatusSilent, SilentCount: 1},
+func TestEachAssumptionAddsANote(t *testing.T) {
+	for expected, assumptions := range map[string]coverage.Assumptions{
+		"logs of job, are no longer tracked":    {HasForgottenOrigins: true},
+		"logs of job, arrived":                  {HasRecentRecording: true},
+		"logs of job. Coverage no longer waits": {HasStoppedSignal: true},
 	} {
-		a := &analysis{scope: &localize.Scope{}, coverage: []coverage.Coverage{signalCoverage}}
-		a.windows.current = model.TimeRange{Start: 2 * hour, End: 3 * hour}
-		if err := a.retireSilentOrigins(t.Context()); err != nil || len(a.notes) != 1 ||
-			!strings.Contains(a.notes[0], expected) {
-			t.Errorf("error=%v notes=%q, expected one note with %q", err, a.notes, expected)
+		a := &analysis{coverage: []coverage.Coverage{{Service: "job", Signal: model.Logs, Assumptions: assumptions}}}
+		if a.addAssumptionNotes(); len(a.notes) != 1 || !strings.Contains(a.notes[0], expected) {
+			t.Errorf("notes=%q, expected one with %q", a.notes, expected)
 		}
 	}
 }

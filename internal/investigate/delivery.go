@@ -41,18 +41,35 @@ func (a *analysis) removeUndeliveredCandidates(
 	}
 	slices.Sort(services)
 	coverages, err := a.getServiceCoverage(ctx, slices.Compact(services))
-	coverages = slices.DeleteFunc(slices.Clone(coverages), func(entry coverage.Coverage) bool { return entry.Complete })
 	for _, symptom := range a.scope.ListSymptoms() {
 		symptom.IsConfirmedByBacklog = symptom.IsConfirmedByBacklog &&
-			slices.ContainsFunc(coverages, func(entry coverage.Coverage) bool { return entry.Service == symptom.Service })
+			slices.ContainsFunc(coverages, func(entry coverage.Coverage) bool { return entry.Service == symptom.Service && !entry.Complete })
 	}
 	return slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
-		isUncertain := hasLateHandler(candidate, coverages) || a.hasUnseenCallee(candidate, coverages)
+		incomplete := listUndelivered(candidate, coverages)
+		isUncertain := hasLateHandler(candidate, incomplete) || a.hasUnseenCallee(candidate, incomplete)
 		if isUncertain && !candidate.IsProvisional() {
 			a.unexplained = append(a.unexplained, candidate.GetSymptom())
 		}
 		return isUncertain
 	}), err
+}
+
+// listUndelivered returns those of coverages whose missing records can refute candidate. An accepted stop counts if the
+// candidate follows from traces, and the traffic of the stopped instances can account for its harm.
+func listUndelivered(candidate *localize.Candidate, coverages []coverage.Coverage) (incomplete []coverage.Coverage) {
+	const maxHiddenShare = 2 * coverage.MaxMissingShare // Allows for the noise of the bound.
+	symptom := candidate.GetSymptom()
+	exceedsBound := symptom.Unit == detect.UnitRatio && symptom.Current-symptom.Baseline > maxHiddenShare
+	for _, entry := range coverages {
+		if entry.UnaccountedCount > 0 && len(candidate.CallPaths) > 0 && !exceedsBound {
+			entry.Complete, entry.DeliveredThrough = false, min(entry.DeliveredThrough, entry.Unaccounted[0].Watermark)
+		}
+		if !entry.Complete {
+			incomplete = append(incomplete, entry)
+		}
+	}
+	return incomplete
 }
 
 // hasLateHandler reports whether candidate is blamed for calls that it has handled, because their spans are late.
@@ -78,7 +95,7 @@ func (a *analysis) hasUnseenCallee(candidate *localize.Candidate, incomplete []c
 	}
 	callees, times := a.scope.Graph.ListCallees(candidate.Service), a.scope.Timeline.GetTimes(symptom.Cells)
 	return slices.ContainsFunc(incomplete, func(entry coverage.Coverage) bool {
-		isMostlyOverdue := entry.TimelyCount < max(entry.LaggingCount+entry.SilentCount, 1)
+		isMostlyOverdue := entry.TimelyCount < max(entry.LaggingCount+entry.UnaccountedCount, 1)
 		return entry.DeliveredThrough < min(times.Start+minute, times.End-10*second) &&
 			(entry.Signal == model.Traces || entry.Signal == symptom.Signal && isMostlyOverdue) &&
 			slices.Contains(callees, entry.Service)

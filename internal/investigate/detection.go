@@ -11,7 +11,7 @@ import (
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
 func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
-		a.retireSilentOrigins, a.examineScope, a.verifyBusiestInstances, a.dateOnsets, a.examineDependencies,
+		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.dateOnsets, a.examineDependencies,
 		a.examineNamedFilter, a.measureQueueDelays, a.removeRecurringLoads,
 	} {
 		if err := step(ctx); err != nil {

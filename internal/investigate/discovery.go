@@ -160,11 +160,11 @@ func (a *analysis) joinStalledTraces(ctx context.Context, isSmall bool) error {
 	const maxServiceCount, sampledNanos = 8, 10 * second
 	coverages, err := a.GetCoverage(ctx, a.snapshot, nil, a.windows.current)
 	coverages = slices.DeleteFunc(coverages, func(entry coverage.Coverage) bool {
-		hasEnded := entry.Status == coverage.StatusSilent && !entry.HasSilentDeclaration &&
-			entry.DeliveredThrough < a.windows.current.Start-longSilenceNanos
-		return entry.Signal != model.Traces || entry.Status < coverage.StatusSilent || hasEnded ||
-			entry.DeliveredThrough <= 0 ||
-			entry.Status != coverage.StatusSilent && entry.DeliveredThrough > a.windows.current.Start ||
+		hasStopped := entry.Status == coverage.StatusUnaccounted && entry.TimelyCount == 0 &&
+			entry.LastStopTime >= a.windows.current.Start-int64(coverage.StopHorizon)
+		isFarBehind := entry.Status == coverage.StatusLagging &&
+			entry.DeliveredThrough <= max(a.windows.current.Start, a.snapshot.Epoch.SealedAt-int64(coverage.LatenessBound))
+		return entry.Signal != model.Traces || !hasStopped && !isFarBehind || entry.DeliveredThrough <= 0 ||
 			slices.Contains(a.scope.Graph.ListDownstream(a.scope.Root), entry.Service)
 	})
 	slices.SortStableFunc(coverages, func(left, right coverage.Coverage) int {

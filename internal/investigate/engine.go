@@ -106,7 +106,7 @@ type analysis struct {
 	namedServices []string
 	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.
 	absentCallees []string
-	// possiblyStalledServices have lost requests together with instances that count as replaced.
+	// possiblyStalledServices can lack more than coverage.MaxMissingShare of their traffic.
 	possiblyStalledServices []string
 	coverage                []coverage.Coverage
 	// See report.Analysis.
@@ -155,7 +155,7 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	}
 	return (&report.Analysis{
 		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.Current, Baseline: windows.Baseline,
-		IsCurrentChosen: request.Current.IsZero(), Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
+		IsOpenEnded: request.Current.IsZero() || request.IsOpenEnded, Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
 		Ended: endedSymptoms,
 		Notes: a.notes, Omissions: a.omissions,
 	}).BuildResult()

@@ -33,8 +33,8 @@ type servicesTask struct {
 	// Progress has the services whose signals are incomplete.
 	Progress map[string]detect.Progress `cbor:"6,keyasint,omitempty"`
 	// Metric is that of the request's NamedSymptom.
-	Metric string                   `cbor:"7,keyasint,omitempty"`
-	Stops  map[string]instanceStops `cbor:"30,keyasint,omitempty"` // For the stopStep.
+	Metric string                `cbor:"7,keyasint,omitempty"`
+	Stops  map[string][]stopTask `cbor:"30,keyasint,omitempty"` // For the stopStep.
 	// Omitted has the tables that the detailStep need not read for a service.
 	Omitted map[string]summary.Tables `cbor:"20,keyasint,omitempty"`
 	// MinDeviance is that of the symptoms that the detailStep returns.

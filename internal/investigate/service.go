@@ -149,17 +149,17 @@ func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Re
 }
 
 // waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It does
-// not wait for silent sources. It treats an error as incomplete coverage, because the investigation reports one that
+// not wait for unaccounted instances. It treats an error as incomplete coverage, because the investigation reports one that
 // persists.
 func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Request) {
 	a := &analysis{request: request}
 	isCovered := func() bool {
 		return a.loadCoverage(ctx) == nil && len(a.coverage) > 0 &&
 			!slices.ContainsFunc(a.coverage, func(signalCoverage coverage.Coverage) bool {
-				// A chosen window ends where coverage ends, so it needs no records that are not yet due.
+				// An open-ended window ends where coverage ends, so it needs no records that are not yet due.
 				return signalCoverage.Status == coverage.StatusLagging ||
-					!request.Current.IsZero() && signalCoverage.CoveredWithoutSilent < a.windows.current.End &&
-						!signalCoverage.Complete
+					!request.Current.IsZero() && !request.IsOpenEnded && !signalCoverage.Complete &&
+						signalCoverage.CoveredWithoutStops < a.windows.current.End
 			})
 	}
 	var lastEpoch model.EpochNumber

@@ -69,7 +69,8 @@ func TestAnalyzeAddsAConsumerThatWentSilentInTheCurrentWindowToTheScope(t *testi
 	) ([]coverage.Coverage, error) {
 		entries, err := getCoverage(ctx, snapshot, services, window)
 		for index := range entries {
-			entries[index].Status = selectValue(entries[index].Complete, entries[index].Status, coverage.StatusSilent)
+			entries[index].Status = selectValue(entries[index].Complete, entries[index].Status, coverage.StatusUnaccounted)
+			entries[index].LastStopTime, entries[index].TimelyCount = entries[index].DeliveredThrough, 0
 		}
 		return entries, err
 	}

@@ -75,9 +75,6 @@ func (n *node) createServices() error {
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
 		FlushBytes:     max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
 		ReportDelivery: n.control.ReportDelivery,
-		FindAwaitedOrigins: func(ctx context.Context, tenant string, beforeTime int64) (map[shard.OriginKey]bool, error) {
-			return n.coverage.FindAwaitedOrigins(ctx, tenant, beforeTime)
-		},
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,

@@ -58,7 +58,7 @@ type Progress struct {
 	IsStale      bool // Every record at NewestTime is a staleness marker. See HaveAllSeriesEnded.
 	IsClosed     bool // The sender or an operator has stated that no record follows NewestTime.
 	// IsTakenOver means that a sender of the record at NewestTime has since begun to declare watermarks. A Run does not
-	// store it. After a Join of different senders, the caller must decide it from what each has carried.
+	// store it.
 	IsTakenOver bool
 	// isOTLPScrape means that OTLP has carried an isUpSeries. It is false without Delivery.TracksOTLPScrapes.
 	isOTLPScrape bool
@@ -92,8 +92,8 @@ func shiftBitmaps(slots, seconds uint64, earlierTime, laterTime int64) (shiftedS
 // IsZero reports whether p has no batch.
 func (p *Progress) IsZero() bool { return p.slots == 0 }
 
-// HasClosure reports whether the origin is closed, or its senders have taken it over.
-func (p *Progress) HasClosure() bool { return p.IsClosed || p.IsTakenOver }
+// HasClosure reports whether the origin is closed, or its only sender has taken it over.
+func (p *Progress) HasClosure() bool { return p.IsClosed || p.IsTakenOver && p.Sender != 0 }
 
 // GetFirstTime returns the time of the oldest record, rounded down to a second.
 func (p *Progress) GetFirstTime() int64 { return toNanos(p.firstSecond) }

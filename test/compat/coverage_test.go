@@ -127,7 +127,7 @@ func TestCoveredTimeGainsNoRecord(t *testing.T) {
 		page := mustSucceed(connection.ListOrigins(t.Context(), client.OriginFilter{Snapshot: snapshot.ID}))
 		for _, origin := range page.Origins {
 			states[origin.Instance] = slices.Compact(append(states[origin.Instance], origin.State))
-			if origin.State != "retired" && origin.CoveredThrough.Before(coveredThrough) {
+			if origin.CoveredThrough != nil && origin.CoveredThrough.Before(coveredThrough) {
 				coveredThrough = *origin.CoveredThrough
 			}
 		}

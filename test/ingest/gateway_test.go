@@ -101,7 +101,7 @@ func TestClosedGatewayRetiresTheOriginsOfSpreadBatches(t *testing.T) {
 	waittest.WaitForSuccess(t, time.Minute, func() error {
 		sendLogs(t, cluster.Nodes[0], formatLogs(""), append(headers, "X-Source-Closed", "true")...)
 		page, err := connection.ListOrigins(t.Context(), client.OriginFilter{})
-		if err == nil && page.Counts["retired"] != batchCount+1 {
+		if err == nil && page.Counts["ended"] != batchCount+1 {
 			return fmt.Errorf("origins have counts=%v, expected retired_count=%d", page.Counts, batchCount+1)
 		}
 		return err
@@ -126,9 +126,9 @@ func TestOperatorRetiresSourcesAndInstances(t *testing.T) {
 		t.Errorf("Retire in another tenant returned error=%v, expected status 404", err)
 	}
 	compactAndRestart(t, cluster, connection)
-	waitForOrigins(t, connection, "retired", 2)
+	waitForOrigins(t, connection, "ended", 2)
 	sendLogs(t, cluster.Nodes[0], formatLogs("2", "a"), declaration...)
-	if origins := waitForOrigins(t, connection, "retired", 1); origins[0].Instance != "b" {
+	if origins := waitForOrigins(t, connection, "ended", 1); origins[0].Instance != "b" {
 		t.Errorf("retired origins=%+v after a new batch of the agent, expected b", origins)
 	}
 }

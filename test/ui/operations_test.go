@@ -111,7 +111,7 @@ func TestLateHostsAreListedFirst(t *testing.T) {
 	batch.Source, batch.Closed = "decommissioned", true
 	sendPayload(t, store, batch.StreamKey, batch.Payload)
 	b.submitForm("Filter", map[string]string{"search": "decommissioned"})
-	b.expectText("tr:only-child", "retired")
+	b.expectText("tr:only-child", "ended")
 }
 
 func TestClusterViewFollowsFaults(t *testing.T) {

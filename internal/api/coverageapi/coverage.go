@@ -23,6 +23,9 @@ const (
 	maxLimit           = 100_000
 )
 
+// stateAliases has further names that the state filter accepts.
+var stateAliases = map[string]string{"silent": "unaccounted", "idle": "current", "ending": "ended", "retired": "ended"}
+
 type handlers struct {
 	router  *api.Router
 	service *coverage.Service
@@ -93,8 +96,8 @@ func (h handlers) listOrigins(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	states := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(parameters["state"], " "), ",", " ")))
-	for _, state := range states {
-		if !slices.Contains(coverage.OriginStates, state) {
+	for index, state := range states {
+		if states[index] = cmp.Or(stateAliases[state], state); !slices.Contains(coverage.OriginStates, states[index]) {
 			return model.Errorf(model.CodeInvalidArgument,
 				"state=%q is not one of %s", state, strings.Join(coverage.OriginStates, ", "))
 		}

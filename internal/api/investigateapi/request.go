@@ -50,6 +50,7 @@ func (h handlers) decodeRequest(request *http.Request) (result investigate.Reque
 		now = model.Time(snapshot.Epoch.SealedAt + int64(snapshot.Delay))
 	}
 	result.Current, err = body.Current.resolveTimes(now)
+	result.IsOpenEnded = result.IsOpenEnded || result.Current.End.Equal(now.UTC())
 	if err == nil {
 		result.Baseline, err = body.Baseline.resolveTimes(now)
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
@@ -22,10 +20,10 @@ type Analysis struct {
 	SnapshotID        string
 	Scope             *localize.Scope
 	Current, Baseline model.TimeRange
-	// IsCurrentChosen means that the request had no current window.
-	IsCurrentChosen bool
-	Coverage        []coverage.Coverage
-	Plans           []*CausePlan // In rank order, with the rows of their queries.
+	// IsOpenEnded means that Current can end where coverage ends.
+	IsOpenEnded bool
+	Coverage    []coverage.Coverage
+	Plans       []*CausePlan // In rank order, with the rows of their queries.
 	// Unexplained is harm without a cause in the covered data, and Ended is harm that was over before the request.
 	Unexplained, Ended []*detect.Symptom
 	// Notes are gaps that permit the verdict no_anomaly, and Omissions are gaps that do not.
@@ -36,8 +34,7 @@ type Analysis struct {
 func (a *Analysis) BuildResult() (*Result, error) {
 	result := &Result{
 		Snapshot: a.SnapshotID, Service: a.Scope.Root, Current: NewWindow(a.Current), Baseline: NewWindow(a.Baseline),
-		Symptoms: []Symptom{}, Causes: []Cause{}, Coverage: a.listIncompleteCoverage(),
-		ScopeServiceCount: len(a.Scope.Services),
+		Symptoms: []Symptom{}, Causes: []Cause{}, ScopeServiceCount: len(a.Scope.Services),
 	}
 	var causeSentence string
 	var diagnoses []*attribution.Diagnosis
@@ -60,20 +57,9 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	causeSentence += a.describeCommonSlowdown(diagnoses)
 	ruledOut, undecidedReleases := a.listRuledOut(diagnoses)
 	result.RuledOut, result.Observations = ruledOut, a.listObservations(undecidedReleases)
-	result.Gaps = a.listGaps(result.Coverage)
-	result.Verdict, result.Summary = a.conclude(result, causeSentence)
-	omittedCount := a.countIncomplete() - min(len(result.Coverage), maxCoverageLength)
-	if omittedCount > 0 && result.Verdict != VerdictNoAnomaly { // That verdict ends the window where coverage ends.
-		slices.SortStableFunc(result.Coverage, func(left, right Coverage) int {
-			getRank := func(entry Coverage) int {
-				return strings.Count(entry.Status, coverage.StatusNotYetDue.String())
-			}
-			return cmp.Or(cmp.Compare(getRank(left), getRank(right)),
-				left.CoveredThrough.Compare(right.CoveredThrough))
-		})
-		result.Coverage = result.Coverage[:min(len(result.Coverage), maxCoverageLength)]
-		result.Gaps = append(result.Gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
-	}
+	scope, reason := a.summarizeCoverage(), a.findInconclusiveReason()
+	result.Verdict, result.Summary = a.selectVerdict(result, scope, causeSentence, reason)
+	result.Gaps = a.listGaps(a.addCoverage(result, scope, reason != "" || len(result.Causes) > 0))
 	if result.Verdict == VerdictInconclusive && len(result.Gaps) == 0 {
 		result.Gaps = []string{result.Summary}
 	}
@@ -93,60 +79,9 @@ func (a *Analysis) describeCommonSlowdown(diagnoses []*attribution.Diagnosis) st
 	return fmt.Sprintf(" %d causes became slow at that time, so they can share a machine or a network.", len(slowdowns))
 }
 
-// countIncomplete returns the number of incomplete signals, including those that a.Coverage omits.
-func (a *Analysis) countIncomplete() (signalCount int) {
-	for index := range a.Coverage {
-		if signalCoverage := &a.Coverage[index]; !signalCoverage.Complete {
-			signalCount += 1 + signalCoverage.OmittedCount
-		}
-	}
-	return signalCount
-}
-
-func (a *Analysis) listIncompleteCoverage() []Coverage {
-	entries := []Coverage{}
-	for _, signalCoverage := range a.Coverage {
-		if signalCoverage.Complete {
-			continue
-		}
-		entry := Coverage{
-			Service: signalCoverage.Service, Signal: convertSignal(signalCoverage.Signal),
-			Status:         signalCoverage.Status.String(),
-			LaggingSources: []string{},
-			CoveredThrough: model.Time(signalCoverage.CoveredThrough).UTC(),
-			LagSeconds: RoundFigure(max(0,
-				float64(a.Current.End)-float64(signalCoverage.CoveredThrough)) / float64(time.Second)),
-		}
-		for _, source := range slices.Concat(signalCoverage.Lagging, signalCoverage.Silent, signalCoverage.NotYetDue) {
-			entry.LaggingSources = append(entry.LaggingSources, source.Source)
-		}
-		entries = append(entries, entry)
-	}
-	return entries
-}
-
 // listGaps returns a sentence for each thing that the investigation could not see.
-func (a *Analysis) listGaps(incomplete []Coverage) []string {
-	gaps, dueTime := append([]string{}, slices.Concat(a.Omissions, a.Notes)...), a.Current.End
-	for _, entry := range incomplete {
-		if entry.Status == coverage.StatusNotYetDue.String() {
-			dueTime = min(dueTime, entry.CoveredThrough.UnixNano())
-			continue
-		}
-		reason := "a shard has not reported since"
-		if len(entry.LaggingSources) > 0 {
-			reason = "waiting for " + formatList(entry.LaggingSources)
-		}
-		gaps = append(gaps, fmt.Sprintf(
-			"The %s of %s are covered only through %s, %s s before the end of the window (%s).",
-			entry.Signal, entry.Service, formatClock(entry.CoveredThrough.UnixNano()),
-			formatQuantity(entry.LagSeconds, ""),
-			reason))
-	}
-	if dueTime < a.Current.End {
-		gaps = append(gaps, fmt.Sprintf("Records after %s were searched, but more of them can still arrive.",
-			formatClock(dueTime)))
-	}
+func (a *Analysis) listGaps(coverageGaps []string) []string {
+	gaps := append([]string{}, slices.Concat(a.Omissions, a.Notes, coverageGaps)...)
 	for _, name := range a.Scope.ListServices() {
 		service := a.Scope.Services[name]
 		for _, signal := range model.Signals {
@@ -188,40 +123,27 @@ func (a *Analysis) listObservations(undecidedReleases []Event) []Event {
 	return slices.Compact(events)
 }
 
-// conclude returns the verdict and its summary. It ends a chosen window without an anomaly where coverage ends.
-func (a *Analysis) conclude(result *Result, causeSentence string) (verdict, summary string) {
-	if len(result.Causes) > 0 {
+// selectVerdict returns the verdict and its summary. inconclusiveReason is the result of findInconclusiveReason.
+func (a *Analysis) selectVerdict(
+	result *Result, scope *scopeCoverage, causeSentence, inconclusiveReason string,
+) (verdict, summary string) {
+	switch {
+	case len(result.Causes) > 0:
 		return VerdictCauseFound, result.Symptoms[0].Summary + " " + causeSentence
+	case inconclusiveReason != "":
+		return VerdictInconclusive, inconclusiveReason
+	case !a.permitsNoAnomaly(scope):
+		return VerdictInconclusive, fmt.Sprintf(
+			"No harm was found, but signals in scope have not covered the window: %s. Run again once they have.", scope.describeWaiting())
+	case len(a.Ended) > 0:
+		return VerdictNoAnomaly, a.describeHealthyScope(scope) + " Earlier, " + newEvent(a.Scope, a.Ended[0]).Summary
+	default:
+		return VerdictNoAnomaly, a.describeHealthyScope(scope)
 	}
-	if obstacle := a.findObstacle(); obstacle != "" {
-		return VerdictInconclusive, obstacle
-	}
-	summary = fmt.Sprintf("No harm in the %d services in scope", len(a.Scope.Services))
-	coveredThrough := a.Current.End
-	for _, entry := range result.Coverage {
-		if !a.IsCurrentChosen || entry.Status != coverage.StatusNotYetDue.String() ||
-			entry.CoveredThrough.UnixNano() <= a.Current.Start {
-			return VerdictInconclusive, fmt.Sprintf(
-				"No harm was found, but %d signals in scope have not covered the window. Run again once they have.",
-				a.countIncomplete())
-		}
-		coveredThrough = min(coveredThrough, entry.CoveredThrough.UnixNano())
-	}
-	if coveredThrough < a.Current.End {
-		summary += fmt.Sprintf(" through %s, where coverage ends. The newer data that has arrived shows none either.",
-			formatClock(coveredThrough))
-	} else {
-		summary += ", whose sources have all covered the window."
-	}
-	if len(a.Ended) > 0 {
-		summary += " Earlier, " + newEvent(a.Scope, a.Ended[0]).Summary
-	}
-	result.Current.End, result.Coverage = model.Time(coveredThrough).UTC(), []Coverage{}
-	return VerdictNoAnomaly, summary
 }
 
-// findObstacle returns the reason, other than coverage, for which the absence of a cause proves nothing, or "".
-func (a *Analysis) findObstacle() string {
+// findInconclusiveReason returns the reason, other than coverage, for which the absence of a cause proves nothing, or "".
+func (a *Analysis) findInconclusiveReason() string {
 	if len(a.Unexplained) > 0 {
 		event := newEvent(a.Scope, a.Unexplained[0])
 		reason := "No cause has evidence in the covered data."

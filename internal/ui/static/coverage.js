@@ -7,7 +7,7 @@ import { createField, createForm, createInput, createSelect } from "./forms.js";
 import { buildLink, formatParameters } from "./links.js";
 import { createLiveBox } from "./loading.js";
 
-const states = ["lagging", "silent", "ending", "current", "idle", "retired"];
+const states = ["lagging", "unaccounted", "current", "ended"];
 
 /** @param {ViewParameters} parameters @returns {Promise<Child>} */
 async function loadOrigins({ search, signal, state, snapshot, cursor }) {

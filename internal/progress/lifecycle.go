@@ -1,0 +1,41 @@
+package progress
+
+// FactKind is what a Fact states. The values are stored on disk.
+type FactKind uint8
+
+// The kinds of fact.
+const (
+	// FactEnded states that the instance had ended by the fact's time.
+	FactEnded FactKind = iota
+	// FactRunning states that the instance runs from the fact's time until a FactEnded.
+	FactRunning
+	// FactObserved states that the instance ran at the fact's time, and nothing about later times.
+	FactObserved
+	FactKindCount
+)
+
+// Fact is a statement about the lifecycle of an instance that does not come from its own records.
+//
+// A Run stores it as a closed origin without a service, whose instance is Kind followed by Name. Facts therefore join to
+// the latest one of each kind and name, and move and expire like origins. They need model.Version050.
+type Fact struct {
+	Name []byte // Of an instance, a host or a pod, or a pod and a container with a slash in between.
+	Kind FactKind
+	Time int64 // Unix nanoseconds.
+}
+
+// AddFact adds a fact that was delivered at tick. It does not retain fact.Name.
+func (b *Builder) AddFact(fact Fact, tick Tick) {
+	b.instance = append(append(b.instance[:0], byte(fact.Kind)), fact.Name...)
+	origin := Origin{Instance: b.instance, Progress: New(fact.Time, fact.Time, tick)}
+	origin.IsClosed = true
+	b.Add(&origin)
+}
+
+// GetFact returns the fact that o stores, if any.
+func (o *Origin) GetFact() (_ Fact, isFact bool) {
+	if len(o.Service) > 0 || len(o.Instance) == 0 || FactKind(o.Instance[0]) >= FactKindCount {
+		return Fact{}, false
+	}
+	return Fact{Name: o.Instance[1:], Kind: FactKind(o.Instance[0]), Time: o.NewestTime}, true
+}
