@@ -39,10 +39,12 @@ type Tiers struct {
 	// RetentionGrace is the time after a retention is shortened during which the longer one still applies.
 	RetentionGrace time.Duration `yaml:"retention_grace"`
 	// A zero in the remaining fields selects the mover's default.
-	MergeDelay              time.Duration `yaml:"merge_delay"`
-	ScrubInterval           time.Duration `yaml:"scrub_interval"`
-	ObjectScrubInterval     time.Duration `yaml:"object_scrub_interval"`
-	RebalanceBytesPerSecond ByteCount     `yaml:"rebalance_bytes_per_second"`
+	MergeDelay                time.Duration `yaml:"merge_delay"`
+	ScrubInterval             time.Duration `yaml:"scrub_interval"`
+	ObjectScrubInterval       time.Duration `yaml:"object_scrub_interval"`
+	ObjectScrubBytesPerSecond ByteCount     `yaml:"object_scrub_bytes_per_second"`
+	RefillDelay               time.Duration `yaml:"refill_delay"`
+	RebalanceBytesPerSecond   ByteCount     `yaml:"rebalance_bytes_per_second"`
 }
 
 // Snapshots configures pins.

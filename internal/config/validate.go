@@ -27,6 +27,7 @@ func (c *Config) validate() error {
 	}
 	requireBytes("node.memory_bytes", c.Node.MemoryBytes, MinMemoryBytes)
 	requireBytes("node.disk_capacity_bytes", c.Node.DiskCapacityBytes, 64<<10)
+	requireBytes("tiers.object_scrub_bytes_per_second", c.Tiers.ObjectScrubBytesPerSecond, 64<<10)
 	requireBytes("tiers.rebalance_bytes_per_second", c.Tiers.RebalanceBytesPerSecond, 64<<10)
 	require(c.Tiers.Warm >= c.Tiers.Hot, "tiers.warm=%s must be at least tiers.hot=%s", c.Tiers.Warm, c.Tiers.Hot)
 	const retentionFormat = "%s.retention=%s must be at least tiers.hot=%s; m means minutes, and mo means months"

@@ -146,7 +146,8 @@ func (n *node) createStorage() (err error) {
 		},
 		ObjectScrubPath: n.directory.getPath(objectScrubFileName),
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
-		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond),
+		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,
+		ObjectScrubBytesPerSecond: int64(tiers.ObjectScrubBytesPerSecond),
 	})
 	n.archive = archive.New(archive.Options{
 		Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent),
