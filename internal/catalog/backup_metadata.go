@@ -56,6 +56,7 @@ func (c *contents) importMetadata(metadata *BackupMetadata) {
 		}
 		c.ExpiredThrough = expiredThrough
 	}
+	c.Backups.RestoredThrough = max(c.Backups.RestoredThrough, metadata.Sharding.EndTime)
 	c.UpgradeTime = max(c.UpgradeTime, metadata.UpgradeTime)
 	c.Version040Time = max(c.Version040Time, metadata.Version040Time)
 }
@@ -68,6 +69,9 @@ func (s *State) HasUnindexedRows() bool {
 	defer s.mutex.RUnlock()
 	return s.hasUnindexedRows()
 }
+
+// GetRestoredThrough returns the latest RestorePoint.Time of an imported backup, or zero.
+func (s *State) GetRestoredThrough() int64 { return s.getScalars().Backups.RestoredThrough }
 
 // ListFormerShardings returns the other shard counts of the restored clusters. The result is immutable.
 func (s *State) ListFormerShardings() []Sharding {

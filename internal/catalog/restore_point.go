@@ -39,6 +39,8 @@ type BackupState struct {
 	Requested *RestorePointCommand `cbor:",omitempty"` // The RestorePoint that is about to begin.
 	// RequiresPoint forbids a backup of just the parts that have an object, which would replace one of a RestorePoint.
 	RequiresPoint bool `cbor:",omitempty"`
+	// RestoredThrough is the latest RestorePoint.Time of an imported backup.
+	RestoredThrough int64 `cbor:",omitempty"`
 	// UnfinishedImport is the imported backup whose streams some shards can still lack, or nil.
 	UnfinishedImport *BackupFile `cbor:",omitempty"`
 }
@@ -61,6 +63,15 @@ func (p *RestorePoint) Includes(part *Part) bool {
 	default:
 		return part.AllRowsEpoch <= p.Epoch
 	}
+}
+
+func (p *RestorePoint) isListed(part *Part) bool {
+	return part.IsLive() && p.Includes(part) && (part.Kind == BatchIndex || len(part.Segments) > 0)
+}
+
+// AwaitsObject reports whether the backup of p lists part, which has files but no object yet.
+func (p *RestorePoint) AwaitsObject(part *Part) bool {
+	return p.isListed(part) && len(part.Locations) > 0 && !part.HasObject()
 }
 
 // GetCut returns the log index of shard at which a flush must end, or zero.
@@ -154,9 +165,6 @@ type BackupListing struct {
 	PendingPartCount int
 }
 
-// AwaitsObject reports whether p has no object, but a copy from which to upload one.
-func (p *Part) AwaitsObject() bool { return !p.HasObject() && len(p.Locations) > 0 }
-
 // IsComplete reports whether the objects of l.Parts have all that remains of the epoch of l.Point.
 func (l *BackupListing) IsComplete() bool {
 	return l.Point != nil && len(l.UnflushedShards) == 0 && l.PendingPartCount == 0
@@ -180,9 +188,9 @@ func (s *State) ListBackup() BackupListing {
 		}
 	}
 	for _, part := range parts.Scan {
-		if part.IsLive() && listing.Point.Includes(part) && (part.Kind == BatchIndex || len(part.Segments) > 0) {
+		if listing.Point.isListed(part) {
 			listing.Parts = append(listing.Parts, part)
-			if part.AwaitsObject() {
+			if listing.Point.AwaitsObject(part) {
 				listing.PendingPartCount++
 			}
 		}

@@ -19,10 +19,20 @@ func (b *routedBatch) canHaveBeenSpread(payload []byte) bool {
 	return b.Metadata.Sequence == 0 && b.isLargeRelay(payload, math.MaxInt)
 }
 
-// listFormerRoutes returns the result of findFormerRoute, and the routes that batch has with its former source.
+// listFormerRoutes returns the result of findFormerRoute, and the routes that batch has with the shard count of a
+// restored cluster or with its former source.
 func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTime int64) (routes []shard.Route) {
 	if route := s.findFormerRoute(batch, payload, oldestTime); route != nil {
 		routes = append(routes, *route)
+	}
+	if batch.Metadata.IsAnonymous && batch.Metadata.IsShared {
+		for _, sharding := range s.options.Catalog.ListFormerShardings() {
+			// batch.Shard has the imported batch index files of its hash range.
+			source := batch.selectSharedSource(payload, sharding.ShardCount)
+			if source != batch.Metadata.Stream.Source && oldestTime <= sharding.EndTime+int64(upgradeMargin) {
+				routes = append(routes, shard.Route{Shard: batch.Shard, Source: source})
+			}
+		}
 	}
 	if batch.FormerSource == "" {
 		return routes

@@ -46,7 +46,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
-			isRestored, err = s.removeRestoredRows(ctx, batch)
+			isRestored, err = s.removeRestoredRows(ctx, incomingBatch.Shard, batch)
 		}
 		return batch, err
 	})

@@ -26,8 +26,11 @@ type RestoredRows interface {
 	Find(ctx context.Context, rows *block.Block) ([]uint32, error)
 }
 
-// removeRestoredRows removes the rows of batch that a restored backup has. After an error, it discards batch.
-func (s *Service) removeRestoredRows(ctx context.Context, batch *shard.Batch) (isRestored bool, err error) {
+// removeRestoredRows removes the rows of batch that a restored backup has, unless the batch index of its shard decides
+// that. After an error, it discards batch.
+func (s *Service) removeRestoredRows(
+	ctx context.Context, id model.ShardID, batch *shard.Batch,
+) (isRestored bool, err error) {
 	restoredRows := s.options.RestoredRows
 	if restoredRows == nil {
 		return false, nil
@@ -41,7 +44,11 @@ func (s *Service) removeRestoredRows(ctx context.Context, batch *shard.Batch) (i
 		return false, nil
 	}
 	batch.BeforeWait()
-	if isRestored, err = batch.RemoveRestoredRows(ctx, restoredRows.Find); err != nil {
+	isIndexed, err := s.options.Shards.HasIdentity(ctx, id, batch)
+	if err == nil && !isIndexed {
+		isRestored, err = batch.RemoveRestoredRows(ctx, restoredRows.Find)
+	}
+	if err != nil {
 		batch.Discard()
 		return false, model.Errorf(model.CodeUnavailable, "search the restored records for the batch: %v", err)
 	}

@@ -249,9 +249,13 @@ func (b *routedBatch) inspect(payload []byte, shardCount int) {
 	case b.Metadata.Sequence != 0:
 		stream.Source = unnamedSource
 	default:
-		if b.Format == otlp.FormatOTLP {
-			payload = payload[:min(len(payload), minSpreadBytes)]
-		}
-		stream.Source, b.Metadata.IsShared = shard.SelectSharedSource(b.hashID(payload), shardCount), true
+		stream.Source, b.Metadata.IsShared = b.selectSharedSource(payload, shardCount), true
 	}
+}
+
+func (b *routedBatch) selectSharedSource(payload []byte, shardCount int) string {
+	if b.Format == otlp.FormatOTLP {
+		payload = payload[:min(len(payload), minSpreadBytes)]
+	}
+	return shard.SelectSharedSource(b.hashID(payload), shardCount)
 }

@@ -13,6 +13,12 @@ const syncCatalogMethod = "shard.sync_catalog"
 // HasUniqueRows reports whether equal rows can only be from another attempt. See otlp.Batch.IsUnique.
 func (b *Batch) HasUniqueRows() bool { return b.records.IsUnique(b.entry.payload.Options.Format) }
 
+// HasIdentity reports whether a shard that this node leads has applied an earlier attempt of batch.
+func (m *Manager) HasIdentity(ctx context.Context, shard model.ShardID, batch *Batch) (bool, error) {
+	response, err := m.handleLookup(ctx, newLookupRequest(batch, Route{shard, batch.entry.header.Stream.Source}))
+	return response.IsDuplicate, err
+}
+
 // RemoveRestoredRows removes the ascending rows that findRows returns, if those are all, or are unique by themselves.
 // The batch keeps its identity, so that it advances its stream and its retries are duplicates.
 func (b *Batch) RemoveRestoredRows(

@@ -41,23 +41,25 @@ type mergeGroup struct {
 	signal model.Signal
 	window model.TimeRange
 	tier   model.Tier // Rows of a lower tier would return to a higher one, or take the others with them.
-	// precedesExpiry separates rows that were resent after a raise of the retention from those that had not expired.
-	// A part has one first epoch, by which CountStoredRows tells them apart.
-	precedesExpiry bool
+	// isInRestorePoint keeps later rows out of the parts that the next backup lists.
+	isInRestorePoint bool
 }
 
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
-	groups := map[mergeGroup][]*catalog.Part{}
+	groups, state := map[mergeGroup][]*catalog.Part{}, p.store.catalog.State()
+	point := state.GetRestorePoint()
 	for _, entry := range p.selectLiveParts(p.isSmall) {
-		if !p.store.catalog.State().IsMergeable(entry) || p.store.isKnownLost(entry) {
+		segment := &entry.Segments[0]
+		// CountStoredRows needs the first epoch of such a part to tell resent rows from those that had not expired.
+		hasExpiredTimes := entry.Times.Start < state.GetExpiredThrough(segment.Tenant)
+		if hasExpiredTimes || !state.IsMergeable(entry) || p.store.isKnownLost(entry) {
 			continue
 		}
-		segment := &entry.Segments[0]
 		group := mergeGroup{
 			segment.Tenant, segment.Signal,
 			p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start),
 			p.getRequiredTier(entry, p.policy),
-			entry.Times.End <= p.store.catalog.State().GetExpiredThrough(segment.Tenant),
+			point.Includes(entry),
 		}
 		groups[group] = append(groups[group], entry)
 	}
@@ -74,14 +76,20 @@ func (p *pass) selectLiveParts(isSelected func(*catalog.Part) bool) (selectedPar
 }
 
 func (p *pass) awaitsFirstMerge(entry *catalog.Part) bool {
-	return entry.Kind == catalog.Flushed && !p.store.isKnownLost(entry)
+	return entry.Kind == catalog.Flushed && !p.store.isKnownLost(entry) &&
+		(entry.IsOwnFlush() || p.store.catalog.State().IsMergeable(entry))
 }
 
 func (p *pass) planMerges() {
 	flushedParts := p.selectLiveParts(p.awaitsFirstMerge)
 	p.backlogBytes[reasonFlushed] = sumSizes(flushedParts)
 	p.throttledTenants.Store(new(p.listThrottledTenants(flushedParts)))
-	p.planFlushedMerges(p.selectRewritable(flushedParts))
+	point, partsBySide := p.store.catalog.State().GetRestorePoint(), map[bool][]*catalog.Part{}
+	for _, entry := range p.selectRewritable(flushedParts) {
+		partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
+	}
+	p.planFlushedMerges(partsBySide[true])
+	p.planFlushedMerges(partsBySide[false])
 	for group, parts := range p.groupSmallParts() {
 		if len(parts) > 1 {
 			p.planSmallMerges(group.window, p.selectMergeable(parts))
@@ -168,6 +176,7 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 		}
 		inputs := p.takeInputs(flushedParts, int64(min(maxTasksPerJob, len(p.placement.nodes)))*p.getTaskBytes())
 		isDue := len(inputs) < len(flushedParts) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
+		isDue = isDue || p.isAwaitedByBackup(inputs[0])
 		// A merge takes room from flushes until its inputs are deleted, so it starts early only before the room is gone.
 		isDue = isDue || roomBytes < sumSizes(flushedParts)/earlyMergeRoomDivisor
 		// The outputs of small inputs can be larger than those.
@@ -178,6 +187,14 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 		p.startRewrite(class, inputs)
 		flushedParts = flushedParts[len(inputs):]
 	}
+}
+
+// isAwaitedByBackup reports whether a flushed part is of a restore point that has all its flushes, so that no later
+// one can join its merge. With a long MergeDelay, the backup takes the flushed part itself.
+func (p *pass) isAwaitedByBackup(entry *catalog.Part) bool {
+	state := p.store.catalog.State()
+	point := state.GetRestorePoint()
+	return p.options.MergeDelay < catalog.FlushUploadDelay && point.Includes(entry) && point.IsFlushed(state.ListShards())
 }
 
 // startPartialExpiry rewrites a flushed part without its expired tenants, if the other rows fit in roomBytes. Otherwise

@@ -17,15 +17,20 @@ const (
 	uploadProbePolls  = 10
 )
 
-// planUploads adds the missing objects, from the part that was committed last.
+// planUploads adds the missing objects, from the part that was committed last. Those of the restore point come first,
+// because no backup lists the others yet.
 func (p *pass) planUploads(diskParts []*catalog.Part) {
 	if !p.store.isWriteThrough() {
 		return
 	}
+	point, partsBySide := p.store.catalog.State().GetRestorePoint(), map[bool][]*catalog.Part{}
+	uploadsFlushes := point.HasWaited(catalog.FlushUploadDelay, p.leaseTime)
 	for _, entry := range slices.Backward(diskParts) {
-		if !entry.AwaitsUpload() {
-			continue
+		if entry.AwaitsUpload() || uploadsFlushes && point.AwaitsObject(entry) {
+			partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
 		}
+	}
+	for _, entry := range slices.Concat(partsBySide[true], partsBySide[false]) {
 		p.backlogBytes[reasonUpload] += entry.SizeBytes
 		if !p.canStartUpload() {
 			continue

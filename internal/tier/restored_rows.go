@@ -10,7 +10,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// RestoredRows finds rows among those of restored backups, which have no batch index. It is safe for concurrent use.
+// RestoredRows finds the rows of a resend whose identity no restored backup has, because the backup lacks batch
+// indexes or the sender has changed the identity. It is safe for concurrent use.
 type RestoredRows struct {
 	Store *Store
 
@@ -24,6 +25,10 @@ func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
 	state := r.Store.catalog.State()
 	importCount := state.CountImports()
 	if importCount == 0 || times.IsEmpty() {
+		return false
+	}
+	// One restored row from a fast clock must not make every current batch a possible resend.
+	if through := state.GetRestoredThrough(); through != 0 && times.Start >= through && !state.HasUnindexedRows() {
 		return false
 	}
 	r.mutex.Lock()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -124,10 +123,8 @@ func TestResentRowsAreNotMergedWithLaterRetainedRows(t *testing.T) {
 	}
 }
 
-func TestResentRowsKeepTheirEpochInAMergeWithRetainedRows(t *testing.T) {
-	var violation error
+func TestResentRowsAreNotMergedWithRetainedRowsOfTheirTime(t *testing.T) {
 	if count := countResentRowsAsOld(t, 0); count != 0 {
-		violation = fmt.Errorf("stored_count=%d, although the row was committed after the epoch of the search", count)
+		t.Errorf("stored_count=%d, although the row was committed after the epoch of the search", count)
 	}
-	knownbugtest.ExpectFailure(t, "resend_shares_rows_with_another_resend", violation)
 }
