@@ -40,10 +40,14 @@ func (s *Scenario) addConfounders() {
 			s.addRuntimeMetrics(service)
 		}
 	}
-	noiseLevel := s.DrawLogUniform(0.04, 0.25)
-	s.Describe("noise=%.2f", noiseLevel)
+	noiseLevel, sharedLevel := s.DrawLogUniform(0.04, 0.25), s.DrawLogUniform(0.08, 0.35)
+	s.Describe("noise=%.2f shared_noise=%.2f", noiseLevel, sharedLevel)
+	getSharedFactor := s.DrawNoise(s.Duration, sharedLevel, s.DrawLogUniform(60, 400))
 	for _, service := range s.Services {
 		s.addRequestNoise(service, noiseLevel)
+		if service.Role != sim.RoleExternal {
+			s.ChangeVisits(service, 0, func(visit *sim.Visit) { visit.Work *= getSharedFactor(visit.Time) })
+		}
 	}
 	for _, confounder := range confounders {
 		service := sim.DrawElement(s.Random, servers...)

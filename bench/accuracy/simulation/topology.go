@@ -107,7 +107,7 @@ func (f *Fleet) SetRate(rate float64) {
 		scale = 0
 	}
 	for _, service := range f.Services {
-		const maxUtilization = 0.08
+		const maxUtilization = 0.05
 		busyCores := 0.0
 		for _, operation := range service.Operations {
 			busyCores += operation.Rate * operation.Work / float64(len(service.Instances))

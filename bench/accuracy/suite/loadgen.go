@@ -1,7 +1,6 @@
 package suite
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -61,13 +60,21 @@ func generateLoad(scenario loadgen.Scenario, random *simulation.Random, now time
 		Service: simulation.DrawElement(random, "", incident.SymptomService),
 		Current: client.Window{Start: start, End: end}, Baseline: client.Window{Start: start.Add(-length), End: start},
 	}}
+	const maxBatchBytes = 1 << 20
+	lastIndexes := map[store.Stream]int{}
 	_, err = fleet.Generate(context.Background(), loadgen.GenerateOptions{
 		Times:     model.TimeRange{Start: start.Add(-length - flushDelay).UnixNano(), End: now.UnixNano()},
 		Incidents: []*loadgen.Incident{incident}, WorkerCount: 1,
 	}, func(batch *loadgen.Batch) error {
 		stream := store.Stream{Service: batch.Service, Signal: batch.Signal}
 		input.Watermarks[stream] = time.Unix(0, batch.Watermark)
-		input.Batches = append(input.Batches, store.Batch{Stream: stream, Payload: bytes.Clone(batch.Payload)})
+		// Concatenated OTLP requests are one request, which saves round trips to a cluster.
+		index, exists := lastIndexes[stream]
+		if !exists || len(input.Batches[index].Payload) > maxBatchBytes {
+			index, input.Batches = len(input.Batches), append(input.Batches, store.Batch{Stream: stream})
+			lastIndexes[stream] = index
+		}
+		input.Batches[index].Payload = append(input.Batches[index].Payload, batch.Payload...)
 		return nil
 	})
 	return input, label, err
