@@ -1,8 +1,11 @@
-// Package backup copies the catalog's entries of cold parts to the object store, and restores them into a new cluster
-// on the same bucket. The restored cluster adopts the objects in place.
+// Package backup writes the parts and streams of a restore point to the object store, and restores them into a new
+// cluster on the same bucket. The restored cluster adopts the objects in place.
 //
-// Invariant: every object that the newest backup lists exists, because the mover deletes an object only after a
-// backup that no longer lists it.
+// Invariants:
+//   - Every object that the newest backup lists exists, because the mover deletes an object only after a backup that no
+//     longer lists it.
+//   - The backup of a restore point has the rows, batch identities and sequences of one epoch, without expired ones.
+//   - Once a cluster has written such a backup, it writes no other kind.
 package backup
 
 import (
@@ -17,7 +20,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -38,19 +40,21 @@ type Catalog interface {
 	WaitForIndex(ctx context.Context, index uint64) error
 	Propagate(ctx context.Context, index uint64)
 	ImportParts(ctx context.Context, command catalog.ImportCommand) error
+	UpdateRestorePoint(ctx context.Context, command catalog.RestorePointCommand) error
 }
 
 // Service writes and restores backups. It is safe for concurrent use.
 type Service struct {
-	// SyncShardLeaders, if set, is shard.Manager.SyncLeaders. Set it before the first Restore.
-	SyncShardLeaders func(context.Context) error
-
 	catalog      Catalog
+	shards       Shards
 	objects      *objstore.Client
 	checkBucket  func(context.Context) error
 	epochTimeout time.Duration
 
-	mutex sync.Mutex // Serializes Write.
+	streams      atomic.Pointer[pointStreams] // Of the restore point that this node has last prepared.
+	writtenPoint atomic.Pointer[writtenPoint]
+
+	mutex sync.Mutex // Serializes writeFile.
 	// lastWritten is the last backup that this node wrote, or zero.
 	lastWritten file
 	// isOwnKey has the keys of the listed backups that this node has written, or found to be of this catalog's history.
@@ -83,6 +87,9 @@ func New(catalog Catalog, objects *objstore.Client, checkBucket func(context.Con
 	}
 }
 
+// SetShards must be called before any other method. The shards need the part store, whose mover needs the Service.
+func (s *Service) SetShards(shards Shards) { s.shards = shards }
+
 // listFiles returns the backups with the given key prefix, from the oldest to the newest of each cluster, and the
 // markers among them.
 func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, markerKeys []string, err error) {
@@ -113,40 +120,37 @@ func (s *Service) deleteFiles(ctx context.Context, files []file) error {
 	return nil
 }
 
-// Write returns once the newest backup lists the cold parts that were live at some time during the call. It fails once
-// another cluster has restored this one, and after the backup if a cluster that this one has restored was running
-// since. So of two clusters that share objects, neither deletes any.
-func (s *Service) Write(ctx context.Context) error {
+// writeFile is Write without its waits. If the restore point is not ready, it returns errPointPending once it has
+// checked the bucket for other clusters' markers and for abandoned backups.
+func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) (next draft, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := s.catalog.State()
 	if state.GetCluster().ID == 0 {
-		return model.Errorf(model.CodeUnavailable, "this node has not joined a cluster")
+		return next, model.Errorf(model.CodeUnavailable, "this node has not joined a cluster")
 	}
 	if err := s.checkBucket(ctx); err != nil {
-		return err
+		return next, err
 	}
 	ownPrefix := keyPrefix + formatClusterID(state.GetCluster().ID) + "/"
 	ownFiles, markerKeys, err := s.listFiles(ctx, ownPrefix)
 	if err != nil {
-		return err
+		return next, err
 	}
 	if err := s.checkSuccessors(ctx, markerKeys); err != nil {
-		return err
+		return next, err
 	}
 	if err := s.catalog.Sync(ctx); err != nil {
-		return err
+		return next, err
 	}
-	current := file{clusterID: state.GetCluster().ID, catalogIndex: state.GetIndex()}
-	parts := state.ListParts(isRestorable)
-	data := archive.EncodeManifest(parts, state.ListImportedClusters()...)
-	current.checksum = xxh3.Hash(data)
+	next = s.createDraft(minEpoch)
+	current := file{clusterID: state.GetCluster().ID, catalogIndex: next.catalogIndex, checksum: xxh3.Hash(next.data)}
 
 	// ownFiles predate Sync, so one beyond this catalog's index belongs to a history that a rollback of the data
 	// directories has abandoned. Its copy marks it after the index has passed it.
 	retainedFiles, _, err := s.listFiles(ctx, abandonedKeyPrefix+ownPrefix)
 	if err != nil {
-		return err
+		return next, err
 	}
 	var abandonedFiles []file
 	ownFiles = slices.DeleteFunc(ownFiles, func(listedFile file) bool {
@@ -158,34 +162,25 @@ func (s *Service) Write(ctx context.Context) error {
 		return isAbandoned
 	})
 	if ownFiles, abandonedFiles, err = s.separateForeignFile(ctx, ownFiles, abandonedFiles, current); err != nil {
-		return err
+		return next, err
 	}
-	retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, parts)
+	retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, next.parts)
 	if model.HasCode(err, model.CodeConflict) {
 		err = cmp.Or(s.deleteFilesAfter(ctx, abandonedFiles[len(abandonedFiles)-1], ownFiles), err)
 	}
 	if err != nil {
-		return err
+		return next, err
 	}
-	// A listing can omit the newest backup, and s.lastWritten is not the newest if another node wrote one
-	// since.
-	newest := s.lastWritten
-	if len(ownFiles) > 0 && ownFiles[len(ownFiles)-1].catalogIndex > newest.catalogIndex {
-		newest = ownFiles[len(ownFiles)-1]
+	if next.data == nil {
+		return next, errPointPending
 	}
-	isCurrent := len(parts) == 0 && newest == file{}
-	if newest.checksum == current.checksum {
-		isCurrent = s.isIntact(ctx, newest, int64(len(data)))
-	}
-	if len(abandonedFiles) > 0 || !isCurrent {
-		// The first check may predate the cluster's first object, and a backup confirms its location to all nodes.
-		if err := s.checkBucket(ctx); err != nil {
-			return err
+	if len(abandonedFiles) > 0 || !s.isCurrent(ctx, &next, current, ownFiles) {
+		if err := s.putFile(ctx, &next, current); err != nil {
+			return next, err
 		}
-		if err := s.objects.Put(ctx, current.getKey(), data); err != nil {
-			return err
-		}
-		s.lastWritten, s.isOwnKey[current.getKey()] = current, true
+	}
+	if next.point != nil {
+		s.writtenPoint.Store(&writtenPoint{next.point, len(next.parts)})
 	}
 	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
 	err = s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))
@@ -193,11 +188,41 @@ func (s *Service) Write(ctx context.Context) error {
 		err = s.loadRetainedObjects(ctx, retainedFiles)
 	}
 	if err == nil && len(markerKeys) > 0 {
-		return model.Errorf(model.CodeConflict, "the backup is written, but this cluster deletes no object, because "+
+		return next, model.Errorf(model.CodeConflict, "the backup is written, but this cluster deletes no object, because "+
 			"the cluster that it was restored from has run since and uses the same objects; "+
 			"stop one of them, and if this one is to stay, delete key=%s", markerKeys[0])
 	}
-	return err
+	return next, err
+}
+
+// isCurrent reports whether the newest backup has the contents of next, whose file is nextFile.
+func (s *Service) isCurrent(ctx context.Context, next *draft, nextFile file, ownFiles []file) bool {
+	// A listing can omit the newest backup, and s.lastWritten is not the newest if another node wrote one since.
+	newest := s.lastWritten
+	if len(ownFiles) > 0 && ownFiles[len(ownFiles)-1].catalogIndex > newest.catalogIndex {
+		newest = ownFiles[len(ownFiles)-1]
+	}
+	if newest.checksum == nextFile.checksum {
+		return s.isIntact(ctx, newest, int64(len(next.data)))
+	}
+	return len(next.parts) == 0 && newest == file{}
+}
+
+func (s *Service) putFile(ctx context.Context, next *draft, nextFile file) error {
+	// The first check may predate the cluster's first object, and a backup confirms its location to all nodes.
+	if err := s.checkBucket(ctx); err != nil {
+		return err
+	}
+	if next.isOfPoint && !s.catalog.State().GetBackupState().RequiresPoint {
+		if err := s.catalog.UpdateRestorePoint(ctx, catalog.RestorePointCommand{ConfirmsBackup: true}); err != nil {
+			return err
+		}
+	}
+	if err := s.objects.Put(ctx, nextFile.getKey(), next.data); err != nil {
+		return err
+	}
+	s.lastWritten, s.isOwnKey[nextFile.getKey()] = nextFile, true
+	return nil
 }
 
 // checkSuccessors fails if markerKeys record a restore of this cluster. It first writes a marker for each successor,
@@ -231,8 +256,3 @@ func (s *Service) isIntact(ctx context.Context, backupFile file, sizeBytes int64
 }
 
 func formatClusterID(id uint64) string { return fmt.Sprintf("%016x", id) }
-
-func isRestorable(entry *catalog.Part) bool {
-	return entry.IsLive() && entry.GetTier() == model.Cold &&
-		(entry.Kind == catalog.Rewritten || entry.Kind == catalog.Manifest)
-}

@@ -21,8 +21,10 @@ import (
 // testCluster is a Service on a local catalog.State, which seals an epoch only when it is waited for.
 type testCluster struct {
 	*Service
-	state       *catalog.State
-	afterImport func() // Optional.
+	state          *catalog.State
+	afterImport    func()       // Optional.
+	syncLeaders    func() error // Optional.
+	restoredTables [][]byte     // The argument of the last RestoreStreams.
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -46,6 +48,7 @@ func startObjectStore(t *testing.T, visibilityDelay time.Duration) *objstore.Cli
 func newTestCluster(t *testing.T, objects *objstore.Client, id uint64) *testCluster {
 	c := &testCluster{state: catalog.NewState()}
 	c.Service = New(c, objects, func(context.Context) error { return nil })
+	c.SetShards(c)
 	initialize := catalog.InitializeCommand{
 		Cluster: catalog.Cluster{ID: id, ShardCount: 1}, WallTime: int64(id) * int64(time.Hour),
 	}
@@ -365,7 +368,7 @@ func TestRestoreSucceedsOnlyOnceTheShardLeadersHaveTheImport(t *testing.T) {
 	restoredCluster := newTestCluster(t, objects, 2)
 	restoredCluster.epochTimeout = time.Second
 	leaderError := model.Errorf(model.CodeUnavailable, "shard=0 has no reachable leader")
-	restoredCluster.SyncShardLeaders = func(context.Context) error {
+	restoredCluster.syncLeaders = func() error {
 		if restoredCluster.state.CountImports() == 0 {
 			t.Error("the leaders are synchronized before the import")
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -29,14 +29,6 @@ type source struct {
 	files        []file   // From the oldest to the newest.
 	markerKeys   []string // Those of all clusters.
 	fileContents          // Of the newest file.
-}
-
-// fileContents is a decoded backup or manifest file, or why it is damaged.
-type fileContents struct {
-	data             []byte
-	parts            []catalog.Part
-	importedClusters []uint64
-	damage           error
 }
 
 func (s *source) getNewest() file { return s.files[len(s.files)-1] }
@@ -75,14 +67,20 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 	if err := s.waitForShardLeaders(ctx); err != nil {
 		return client.RestoreResult{}, err
 	}
+	if err := s.finishImport(ctx); err != nil {
+		return client.RestoreResult{}, err
+	}
 	// This cluster now expires and deletes the objects, so the backups of its predecessors become invalid.
-	if err := s.Write(ctx); err != nil {
+	if _, err := s.WriteNow(ctx); err != nil {
 		return client.RestoreResult{}, err
 	}
 	if err := s.deleteSource(ctx, sources, selected.getNewest().clusterID); err != nil {
 		return client.RestoreResult{}, err
 	}
 	summary := client.RestoreResult{ClusterID: formatClusterID(selected.getNewest().clusterID)}
+	if selected.point != nil {
+		summary.RestorePoint = time.Unix(0, selected.point.Metadata.Sharding.EndTime).UTC()
+	}
 	for _, entry := range selected.parts {
 		summary.Files += 1 + entry.Listed.Files
 		summary.Bytes += entry.SizeBytes + entry.Listed.Bytes
@@ -105,10 +103,7 @@ func (s *Service) waitForNextEpoch(ctx context.Context) error {
 
 // waitForShardLeaders keeps a restore from succeeding while a leader that lacks the import would store resends again.
 func (s *Service) waitForShardLeaders(ctx context.Context) error {
-	if s.SyncShardLeaders == nil {
-		return nil
-	}
-	err := admission.Retry(ctx, s.epochTimeout, func() (bool, error) { return true, s.SyncShardLeaders(ctx) })
+	err := admission.Retry(ctx, s.epochTimeout, func() (bool, error) { return true, s.shards.SyncLeaders(ctx) })
 	if err != nil {
 		return model.Errorf(model.CodeUnavailable, "the backup is imported, but a shard's leader has not confirmed that "+
 			"within timeout=%s; resend no batch until `epochstore admin restore` has succeeded: %v", s.epochTimeout, err)
@@ -180,8 +175,7 @@ func (s *Service) readFile(
 	case checksum != expectedChecksum:
 		contents.damage = model.Errorf(model.CodeCorrupt, "backup key=%s has checksum=%016x", key, checksum)
 	default:
-		contents.data = data
-		contents.parts, contents.importedClusters, contents.damage = archive.DecodeBackup(data)
+		contents = decodeFile(data)
 	}
 	return contents, nil
 }
@@ -248,11 +242,52 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 	if err := s.objects.Put(ctx, markerKey, []byte(markerKey)); err != nil {
 		return err
 	}
-	// Nothing proves that the earlier cluster has ended, so its objects are deleted only when they expire there too.
-	for index := range cluster.parts {
-		cluster.parts[index].Level = catalog.FinalLevel
+	return s.catalog.ImportParts(ctx, cluster.newImportCommand())
+}
+
+// newImportCommand modifies s.parts.
+func (s *source) newImportCommand() catalog.ImportCommand {
+	newest := s.getNewest()
+	command := catalog.ImportCommand{SourceCluster: newest.clusterID, Parts: s.parts}
+	if s.point != nil {
+		command.Metadata = &s.point.Metadata
+		command.File = &catalog.BackupFile{Key: newest.getKey(), SizeBytes: newest.sizeBytes, Checksum: newest.checksum}
 	}
-	return s.catalog.ImportParts(ctx, catalog.ImportCommand{SourceCluster: newest.clusterID, Parts: cluster.parts})
+	for index := range s.parts {
+		entry := &s.parts[index]
+		entry.Locations = slices.DeleteFunc(entry.Locations, func(location catalog.Location) bool {
+			return !location.IsObject()
+		})
+		// Nothing proves that the earlier cluster has ended, so its objects are deleted only when they expire there too.
+		// A flush must be merged, because it has several tenants.
+		if entry.Kind != catalog.Flushed {
+			entry.Level = catalog.FinalLevel
+		}
+		if entry.Kind == catalog.BatchIndex {
+			entry.ShardCount = cmp.Or(entry.ShardCount, command.Metadata.Sharding.ShardCount)
+		}
+	}
+	return command
+}
+
+// finishImport gives the shards the streams of the imported backup, if they can lack them. Any Write calls it, so that
+// an interrupted restore leaves no batch identities without their sequences.
+func (s *Service) finishImport(ctx context.Context) error {
+	imported := s.catalog.State().GetBackupState().UnfinishedImport
+	if imported == nil {
+		return nil
+	}
+	contents, err := s.readFile(ctx, imported.Key, imported.SizeBytes, imported.Checksum)
+	if err == nil && contents.damage == nil { // If the file has been deleted since, this cluster's backups must go on.
+		restoreContext, cancel := context.WithTimeout(ctx, s.epochTimeout)
+		defer cancel()
+		err = s.shards.RestoreStreams(restoreContext, contents.point.StreamTables)
+	}
+	if err != nil {
+		return model.Errorf(model.CodeUnavailable, "the backup is imported, but not all shards have its streams; "+
+			"resend no batch until `epochstore admin restore` has succeeded: %v", err)
+	}
+	return s.catalog.UpdateRestorePoint(ctx, catalog.RestorePointCommand{FinishedImportKey: imported.Key})
 }
 
 // recordPredecessors marks the clusters that cluster has imported as imported here too. The backups of one that has

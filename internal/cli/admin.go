@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,7 @@ func newAdminCommand() *cobra.Command {
 			return flags.printConfirmation(command, connection.Compact(command.Context()), "Compaction is complete.")
 		}),
 	}, &cobra.Command{
-		Use: "backup", Short: "Write a backup of the catalog to the object store now", Args: cobra.NoArgs,
+		Use: "backup", Short: "Back up every acknowledged batch to the object store now", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			return flags.printConfirmation(command, connection.BackUpCatalog(command.Context()),
 				"The backup is written.")
@@ -120,8 +121,8 @@ func newDeclareLostCommand(flags *connectionFlags) *cobra.Command {
 func newRestoreCommand(flags *connectionFlags) *cobra.Command {
 	var clusterID string
 	command := &cobra.Command{
-		Use: "restore", Short: "Recover the cold data of a lost cluster from its catalog backup", Args: cobra.NoArgs,
-		Long: "Recover the cold data of a lost cluster from its catalog backup. This cluster takes over the objects " +
+		Use: "restore", Short: "Recover a lost cluster from its newest backup", Args: cobra.NoArgs,
+		Long: "Recover a lost cluster from its newest backup. This cluster takes over the objects " +
 			"in place, and later merges and deletes them, so run a trial restore only on a copy of the bucket.",
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			result, err := connection.RestoreCatalog(command.Context(), clusterID)
@@ -129,6 +130,12 @@ func newRestoreCommand(flags *connectionFlags) *cobra.Command {
 				command.Printf("Restored %d files (%s) of cluster %s.\n"+
 					"This cluster now owns those objects. If the old cluster still runs, stop one of the two.\n",
 					result.Files, formatBytes(result.Bytes), result.ClusterID)
+				if result.RestorePoint.IsZero() {
+					command.Println("The backup has no restore point: it lacks batch identities, and all data without an object.")
+				} else {
+					command.Printf("Resend the batches that were acknowledged from %s on. Earlier ones are duplicates.\n",
+						result.RestorePoint.Format(time.RFC3339))
+				}
 			})
 		}),
 	}

@@ -90,6 +90,9 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store,
 		CacheBytes: n.getMemoryShare(coverageCachePercent),
 	})
+	if n.backups != nil {
+		n.backups.SetShards(backupShards{n.shards, n.coverage})
+	}
 	n.queries = query.NewEngine(query.Options{
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
 		CacheBytes: n.getMemoryShare(queryCachePercent),
@@ -123,7 +126,6 @@ func (n *node) createStorage() (err error) {
 		}
 		n.objectMonitor.Client, n.objectMonitor.CheckLocation = objects, n.checkBucket
 		n.backups = backup.New(n.control, objects, n.checkBucket)
-		n.backups.SyncShardLeaders = func(ctx context.Context) error { return n.shards.SyncLeaders(ctx) }
 		writeBackup, isObjectRetained = n.backups.Write, n.backups.IsObjectRetained
 	}
 	n.store, err = tier.OpenStore(tier.Options{
@@ -222,6 +224,7 @@ func (n *node) compact(ctx context.Context) error {
 	if err := n.shards.FlushAll(ctx); err != nil {
 		return err
 	}
+	n.moveRestorePoint(ctx)
 	if err := n.mover.Compact(ctx); err != nil {
 		return err
 	}

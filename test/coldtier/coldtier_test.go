@@ -21,6 +21,7 @@ import (
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/waittest"
+	"github.com/epochstore/epochstore/test/fault/replay"
 )
 
 const (
@@ -48,6 +49,7 @@ func TestColdTierOnSimulator(t *testing.T) {
 }
 
 func TestColdTierOnSeaweedFS(t *testing.T) {
+	t.Parallel()
 	url := startSeaweedFS(t, "telemetry") + "/telemetry/prefix"
 	connection := verifyBackfillAndRestore(t, url)
 	// The merged objects are deleted once the epochs that list them have expired, which takes minutes.
@@ -58,6 +60,23 @@ func TestColdTierOnSeaweedFS(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestRestoreUnderLoadOnSeaweedFS(t *testing.T) {
+	t.Parallel()
+	url, load := startSeaweedFS(t, "telemetry")+"/telemetry", replay.NewLoad(t)
+	original, connection := startCluster(t, url)
+	stopLoad := load.Start(original.ListURLs())
+	time.Sleep(10 * time.Second)
+	requireSuccess(t, connection.BackUpCatalog(t.Context()))
+	time.Sleep(5 * time.Second)
+	lossTime := time.Now()
+	for _, node := range original.Nodes {
+		node.Kill()
+	}
+	stopLoad()
+	restored, _ := startCluster(t, url)
+	load.Restore(restored.ListURLs(), lossTime)
 }
 
 // verifyBackfillAndRestore returns a client of the restored cluster.
@@ -95,7 +114,7 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 		t.Errorf("a second restore returned %v, expected status 409 or 404", refusal)
 	}
 
-	sendBackfill(t, connection, start) // The restored cluster has no batch index for this replay.
+	sendBackfill(t, connection, start) // This replay has new sessions, so the restored rows decide.
 	requireSuccess(t, connection.Compact(t.Context()))
 	verifyColdRecords(t, connection, start, recordCounts, 1)
 

@@ -16,7 +16,7 @@ type restoreRequest struct {
 func Register(router *api.Router, service *backup.Service) {
 	router.Handle("POST /api/v1/admin/backup",
 		api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
-			if err := service.Write(request.Context()); err != nil {
+			if _, err := service.WriteNow(request.Context()); err != nil {
 				return err
 			}
 			return api.WriteJSON(writer, http.StatusOK, struct{}{})

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"bytes"
+
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// pointMagic starts the backup of a restore point. Its last byte is the format version. Any other backup is just a
+// manifest file. docs/formats/catalog.md describes both.
+const pointMagic = "ESRP\x01"
+
+// pointHeader is what the backup of a restore point has beside its parts.
+type pointHeader struct {
+	Metadata     catalog.BackupMetadata
+	StreamTables [][]byte // By shard.
+}
+
+func encodePoint(listing *catalog.BackupListing, streamTables [][]byte) []byte {
+	data := wire.AppendBytes([]byte(pointMagic), wire.Marshal(pointHeader{listing.Metadata, streamTables}))
+	return append(data, archive.EncodeManifest(listing.Parts, listing.ImportedClusters...)...)
+}
+
+// fileContents is a decoded backup or manifest file, or why it is damaged.
+type fileContents struct {
+	data             []byte
+	point            *pointHeader // Nil unless it is the backup of a restore point.
+	parts            []catalog.Part
+	importedClusters []uint64
+	damage           error
+}
+
+func decodeFile(data []byte) fileContents {
+	contents := fileContents{data: data}
+	manifest, isPoint := bytes.CutPrefix(data, []byte(pointMagic))
+	if isPoint {
+		reader := wire.NewReader(manifest)
+		if contents.damage = wire.Unmarshal(reader.ReadBytes(), &contents.point); contents.damage != nil {
+			return contents
+		}
+		manifest = reader.Remaining()
+	}
+	contents.parts, contents.importedClusters, contents.damage = archive.DecodeBackup(manifest)
+	return contents
+}

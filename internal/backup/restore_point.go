@@ -1,0 +1,240 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// minPointAge is the age of a restore point from which a Write begins the next. With a Write every 30 s, they are
+	// up to 2 minutes apart.
+	minPointAge = 90 * time.Second
+	// pointTimeout is the age at which a restore point without a backup is an error, because the previous one is then 5
+	// minutes old.
+	pointTimeout      = 3 * time.Minute
+	pointPollInterval = 200 * time.Millisecond
+	// A listing of the catalog is not repeated within this multiple of its duration.
+	pausePerListingDuration = 20
+	// maxRewrittenPartCount is the size of a backup above which each restore point is written only once.
+	maxRewrittenPartCount = 50_000
+	streamReadConcurrency = 4
+)
+
+var errPointPending = errors.New("the restore point is not ready for a backup")
+
+// Shards is what a Service needs of the cluster's shards.
+type Shards interface {
+	FlushAll(ctx context.Context) error
+	// SyncLeaders returns once each shard's leader has applied the catalog's entries from before the call.
+	SyncLeaders(ctx context.Context) error
+	// ReadStreams returns the encoded stream table at position, or CodeGone if epoch no longer retains it.
+	ReadStreams(ctx context.Context, epoch model.EpochNumber, position model.LogPosition) ([]byte, error)
+	// RestoreStreams returns once the newest epoch has the streams of another cluster's tables.
+	RestoreStreams(ctx context.Context, streamTables [][]byte) error
+}
+
+// pointStreams is the stream tables of a restore point.
+type pointStreams struct {
+	epoch  model.EpochNumber
+	tables [][]byte
+}
+
+// draft is the backup of the catalog at one index.
+type draft struct {
+	catalogIndex uint64
+	parts        []*catalog.Part
+	data         []byte                // Nil while the restore point is pending.
+	point        *catalog.RestorePoint // The current one, even if data is not its backup.
+	isOfPoint    bool
+}
+
+// writtenPoint describes the last backup that this node has written or found current.
+type writtenPoint struct {
+	*catalog.RestorePoint
+	partCount int
+}
+
+// Write returns once the newest backup lists only parts that were live at some time during the call. It begins a
+// restore point if one is due, and waits for it. It fails once another cluster has restored this one, and after the
+// backup if a cluster that this one has restored was running since. So of two clusters that share objects, neither
+// deletes any.
+func (s *Service) Write(ctx context.Context) error {
+	var minEpoch model.EpochNumber
+	if written := s.writtenPoint.Load(); written != nil {
+		remainingTime := written.LeaseTime + minPointAge - s.catalog.State().GetLeaseTime()
+		if remainingTime <= 0 || written.partCount > maxRewrittenPartCount {
+			if err := admission.Sleep(ctx, remainingTime); err != nil {
+				return err
+			}
+			minEpoch = written.Epoch + 1
+		}
+	}
+	_, err := s.writePoint(ctx, minEpoch, false)
+	return err
+}
+
+// WriteNow is Write for a restore point with every batch that was acknowledged before the call. It returns the time of
+// that, or zero if the backup has no restore point.
+func (s *Service) WriteNow(ctx context.Context) (model.Time, error) {
+	state := s.catalog.State()
+	if state.GetClusterVersion() < model.Version050 || state.GetNewestEpoch() == nil {
+		return 0, s.Write(ctx)
+	}
+	if err := s.shards.FlushAll(ctx); err != nil {
+		return 0, err
+	}
+	written, err := s.writePoint(ctx, state.GetNewestEpoch().Number+1, true)
+	if err != nil || !written.isOfPoint {
+		return 0, err
+	}
+	return model.Time(written.point.Time), nil
+}
+
+// writePoint writes the backup of a restore point whose epoch is at least minEpoch.
+func (s *Service) writePoint(ctx context.Context, minEpoch model.EpochNumber, isUrgent bool) (draft, error) {
+	startTime := s.catalog.State().GetLeaseTime()
+	for {
+		written, err := s.writeFile(ctx, minEpoch)
+		if !errors.Is(err, errPointPending) {
+			return written, err
+		}
+		if err := s.waitForPoint(ctx, minEpoch, isUrgent, startTime); err != nil {
+			return draft{}, err
+		}
+	}
+}
+
+// allowsPartialBackup reports whether a backup lists just the parts that have an object: while there is nothing else,
+// and before the first restore point if the upload of old parts delays that, as after an upgrade.
+func allowsPartialBackup(state *catalog.State, listing *catalog.BackupListing) bool {
+	maxCreatedAt := state.GetLeaseTime() - pointTimeout
+	isBacklog := func(entry *catalog.Part) bool {
+		return entry.CreatedAt < maxCreatedAt && entry.AwaitsUpload()
+	}
+	return !listing.RequiresPoint && (state.GetClusterVersion() < model.Version050 || !state.HasRecords() ||
+		slices.ContainsFunc(listing.Parts, isBacklog))
+}
+
+// getStreamTables returns those of the restore point of listing if it is ready for a backup, and else nil.
+func (s *Service) getStreamTables(listing *catalog.BackupListing, minEpoch model.EpochNumber) [][]byte {
+	streams := s.streams.Load()
+	if !listing.IsComplete() || listing.UnfinishedImport != nil || streams == nil ||
+		streams.epoch != listing.Point.Epoch || streams.epoch < minEpoch {
+		return nil
+	}
+	return streams.tables
+}
+
+func (s *Service) createDraft(minEpoch model.EpochNumber) draft {
+	state := s.catalog.State()
+	listing := state.ListBackup()
+	result := draft{catalogIndex: listing.Index, point: listing.Point}
+	if tables := s.getStreamTables(&listing, minEpoch); tables != nil {
+		result.parts, result.data, result.isOfPoint = listing.Parts, encodePoint(&listing, tables), true
+		return result
+	}
+	result.parts = state.ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.HasObject() })
+	if (listing.Point == nil || listing.Point.Epoch >= minEpoch) && allowsPartialBackup(state, &listing) {
+		result.parts = slices.DeleteFunc(result.parts, func(entry *catalog.Part) bool { return !isRestorable(entry) })
+		result.data = archive.EncodeManifest(result.parts, state.ListImportedClusters()...)
+	}
+	return result
+}
+
+// isRestorable reports whether a backup without a restore point lists entry.
+func isRestorable(entry *catalog.Part) bool {
+	return entry.IsLive() && entry.HasObject() && (entry.Kind == catalog.Rewritten || entry.Kind == catalog.Manifest)
+}
+
+// waitForPoint returns nil once createDraft would have data. startTime is on the lease clock.
+func (s *Service) waitForPoint(
+	ctx context.Context, minEpoch model.EpochNumber, isUrgent bool, startTime time.Duration,
+) error {
+	state := s.catalog.State()
+	for {
+		if err := s.preparePoint(ctx, minEpoch, isUrgent); err != nil {
+			return err
+		}
+		listedAt := time.Now()
+		listing := state.ListBackup()
+		if s.getStreamTables(&listing, minEpoch) != nil || allowsPartialBackup(state, &listing) {
+			return nil
+		}
+		if listing.Point != nil {
+			startTime = min(startTime, listing.Point.LeaseTime)
+		}
+		if age := state.GetLeaseTime() - startTime; age > pointTimeout {
+			return model.Errorf(model.CodeUnavailable, "the restore point of age=%s waits for the flush of shards=%v and "+
+				"the upload of part_count=%d; a restore would return to the previous one",
+				age.Round(time.Second), listing.UnflushedShards, listing.PendingPartCount)
+		}
+		if err := admission.Sleep(ctx, max(pointPollInterval, pausePerListingDuration*time.Since(listedAt))); err != nil {
+			return err
+		}
+	}
+}
+
+// preparePoint begins a restore point unless the current one is usable, and loads its stream tables.
+func (s *Service) preparePoint(ctx context.Context, minEpoch model.EpochNumber, isUrgent bool) error {
+	if err := s.finishImport(ctx); err != nil {
+		return err
+	}
+	state := s.catalog.State()
+	if point := state.GetRestorePoint(); point != nil && point.Epoch >= minEpoch {
+		if isUrgent && !point.IsUrgent {
+			return s.catalog.UpdateRestorePoint(ctx, catalog.RestorePointCommand{IsUrgent: true})
+		}
+		if err := s.loadStreams(ctx, point); !model.HasCode(err, model.CodeGone) {
+			return err
+		}
+	}
+	return s.beginPoint(ctx, isUrgent)
+}
+
+// BeginPoint begins a restore point if the cluster has one, so that all earlier parts can be merged with each other.
+func (s *Service) BeginPoint(ctx context.Context) error {
+	if s.catalog.State().GetRestorePoint() == nil {
+		return nil
+	}
+	return s.beginPoint(ctx, false)
+}
+
+func (s *Service) beginPoint(ctx context.Context, isUrgent bool) error {
+	err := s.catalog.UpdateRestorePoint(ctx, catalog.RestorePointCommand{Begins: true, IsUrgent: isUrgent})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.epochTimeout)
+	defer cancel()
+	for state := s.catalog.State(); state.GetBackupState().Requested != nil; {
+		if s.catalog.WaitForIndex(ctx, state.GetIndex()+1) != nil {
+			return model.Errorf(model.CodeUnavailable, "no restore point has begun within timeout=%s; "+
+				"while a tenant spreads its batches, that needs a report of every shard", s.epochTimeout)
+		}
+	}
+	return nil
+}
+
+// loadStreams must run while the epoch of point is recent, which can end before its parts are uploaded.
+func (s *Service) loadStreams(ctx context.Context, point *catalog.RestorePoint) error {
+	if loaded := s.streams.Load(); loaded != nil && loaded.epoch == point.Epoch {
+		return nil
+	}
+	tables := make([][]byte, len(point.Cuts))
+	err := admission.ForEach(ctx, len(tables), streamReadConcurrency, func(ctx context.Context, index int) (err error) {
+		position := model.LogPosition{Shard: model.ShardID(index), Index: point.Cuts[index]}
+		tables[index], err = s.shards.ReadStreams(ctx, point.Epoch, position)
+		return err
+	})
+	if err == nil {
+		s.streams.Store(&pointStreams{point.Epoch, tables})
+	}
+	return err
+}

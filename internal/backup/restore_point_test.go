@@ -1,0 +1,187 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+)
+
+func (c *testCluster) UpdateRestorePoint(_ context.Context, command catalog.RestorePointCommand) error {
+	return c.commit(catalog.Command{RestorePoint: &command})
+}
+
+func (c *testCluster) FlushAll(context.Context) error { return nil }
+
+func (c *testCluster) SyncLeaders(context.Context) error {
+	if c.syncLeaders == nil {
+		return nil
+	}
+	return c.syncLeaders()
+}
+
+func (c *testCluster) ReadStreams(_ context.Context, epoch model.EpochNumber, position model.LogPosition) ([]byte, error) {
+	if c.state.GetEpoch(epoch) == nil {
+		return nil, model.Errorf(model.CodeGone, "epoch=%d is no longer readable", epoch)
+	}
+	return fmt.Append(nil, position.Index), nil
+}
+
+func (c *testCluster) RestoreStreams(_ context.Context, tables [][]byte) error {
+	c.restoredTables = tables
+	return nil
+}
+
+// pointCluster is a testCluster of the newest version, with two nodes.
+type pointCluster struct {
+	*testCluster
+	t *testing.T
+}
+
+func newPointCluster(t *testing.T, objects *objstore.Client, id uint64) pointCluster {
+	c := pointCluster{newTestCluster(t, objects, id), t}
+	for _, id := range []model.NodeID{1, 2} {
+		node := &catalog.Node{
+			Peer: model.Peer{ID: id, Address: id.String()}, Name: id.String(), MaxVersion: model.MaxClusterVersion,
+		}
+		requireSuccess(t, c.commit(catalog.Command{RegisterNode: node}))
+	}
+	requireSuccess(t, c.commit(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}}))
+	c.advanceTime(0)
+	return c
+}
+
+func (c pointCluster) advanceTime(elapsedTime time.Duration) {
+	requireSuccess(c.t, c.commit(catalog.Command{Seal: &catalog.SealCommand{Elapsed: elapsedTime}}))
+}
+
+func (c pointCluster) reserveCopies(locations ...catalog.Location) []catalog.Location {
+	command := catalog.Command{Reserve: &catalog.ReserveCommand{Locations: locations}}
+	return c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(command)).Locations
+}
+
+func (c pointCluster) reservePart() catalog.Part {
+	return catalog.Part{
+		Segments:  []model.Segment{{Tenant: "tenant", Times: model.TimeRange{Start: 1, End: 2}, RowCount: 1}},
+		Locations: c.reserveCopies(catalog.Location{Node: 1}, catalog.Location{Node: 2}),
+	}
+}
+
+// flushEntry returns the part of the next log entry. It has no object.
+func (c pointCluster) flushEntry() *catalog.Part {
+	after := c.state.GetShard(0).FlushedIndex
+	requireSuccess(c.t, c.commit(catalog.Command{Flush: &catalog.FlushCommand{
+		Log: model.LogRange{After: after, Through: after + 1}, Part: new(c.reservePart()),
+	}}))
+	return c.state.FindCoveragePart(0, after)
+}
+
+func (c pointCluster) uploadPart(entry *catalog.Part) {
+	requireSuccess(c.t, c.commit(catalog.Command{Relocate: &catalog.RelocateCommand{
+		Part: entry.ID, Add: c.reserveCopies(catalog.Location{Tier: model.Cold}),
+	}}))
+}
+
+// rewritePart returns the output, which has no object.
+func (c pointCluster) rewritePart(entry *catalog.Part) *catalog.Part {
+	requireSuccess(c.t, c.commit(catalog.Command{Rewrite: &catalog.RewriteCommand{
+		Inputs: []model.PartID{entry.ID}, Outputs: []catalog.Part{c.reservePart()},
+	}}))
+	return c.state.GetPart(entry.ID + 1)
+}
+
+// requireBackup checks the newest backup. An empty expectedTable is that of a backup without a restore point.
+func (c pointCluster) requireBackup(expectedPartCount int, expectedTable string) {
+	c.t.Helper()
+	newest := &source{}
+	newest.files, _, _ = c.listFiles(c.t.Context(), keyPrefix+formatClusterID(c.state.GetCluster().ID))
+	requireSuccess(c.t, c.readSource(c.t.Context(), newest))
+	var table string
+	if newest.point != nil {
+		table = string(newest.point.StreamTables[0])
+	}
+	if len(newest.parts) != expectedPartCount || table != expectedTable {
+		c.t.Fatalf("the backup has part_count=%d and table=%q, expected %d and %q",
+			len(newest.parts), table, expectedPartCount, expectedTable)
+	}
+}
+
+func TestBackupStaysAtThePreviousPointUntilAllPartsOfTheNextHaveObjects(t *testing.T) {
+	c := newPointCluster(t, startReliableObjectStore(t), 1)
+	c.uploadPart(c.flushEntry())
+	requireSuccess(t, c.Write(t.Context()))
+	delayedPart := c.rewritePart(c.flushEntry())
+	c.uploadPart(c.flushEntry())
+	requireSuccess(t, c.BeginPoint(t.Context()))
+	c.advanceTime(pointTimeout / 2)
+	requireSuccess(t, c.preparePoint(t.Context(), 0, false))
+	c.uploadPart(c.flushEntry())
+	c.advanceTime(pointTimeout)
+	if err := c.Write(t.Context()); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("Write returned error=%v for a late restore point, expected code=%s", err, model.CodeUnavailable)
+	}
+	c.requireBackup(1, "1")
+
+	c.uploadPart(delayedPart)
+	requireSuccess(t, c.Write(t.Context()))
+	c.requireBackup(3, "3")
+	requireSuccess(t, c.Write(t.Context()))
+	c.requireBackup(4, "4")
+}
+
+func TestUpgradedClusterListsItsObjectsUntilAllOldPartsHaveOne(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	c := newPointCluster(t, objects, 1)
+	oldPart := c.rewritePart(c.flushEntry())
+	c.uploadPart(c.rewritePart(c.flushEntry()))
+	c.advanceTime(time.Hour)
+	requireSuccess(t, c.Write(t.Context()))
+	c.requireBackup(1, "")
+	c.uploadPart(oldPart)
+	requireSuccess(t, c.Write(t.Context()))
+	c.requireBackup(2, "2")
+}
+
+func TestNextWriteGivesTheShardsTheStreamsOfAnInterruptedRestore(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original, restored := newPointCluster(t, objects, 1), newPointCluster(t, objects, 2)
+	original.uploadPart(original.flushEntry())
+	requireSuccess(t, original.Write(t.Context()))
+	ctx, cancel := context.WithCancel(t.Context())
+	restored.afterImport = cancel
+	if _, err := restored.Restore(ctx, ""); err == nil || restored.restoredTables != nil {
+		t.Fatalf("the restore was not interrupted: error=%v", errors.Join(err, ctx.Err()))
+	}
+	requireSuccess(t, restored.Write(t.Context()))
+	if len(restored.restoredTables) != 1 || restored.state.HasUnindexedRows() {
+		t.Errorf("tables=%q, has_unindexed_rows=%t", restored.restoredTables, restored.state.HasUnindexedRows())
+	}
+	restored.requireBackup(1, "0")
+}
+
+func BenchmarkEncodeMillionParts(b *testing.B) {
+	var listing catalog.BackupListing
+	for id := range model.PartID(1_000_000) {
+		start := int64(id)*int64(time.Second) + rand.Int64N(1e9)
+		times := model.TimeRange{Start: start, End: start + rand.Int64N(6e10)}
+		listing.Parts = append(listing.Parts, &catalog.Part{
+			ID: id, Kind: catalog.Rewritten, Times: times, SizeBytes: rand.Int64N(128 << 20), Checksum: rand.Uint64(),
+			Segments: []model.Segment{{
+				Tenant: "payments", Times: times, RowCount: rand.Int64N(1e7), RawBytes: rand.Int64N(1e9),
+				FirstService: fmt.Sprint("service-", rand.N(4000)), LastService: fmt.Sprint("service-", rand.N(4000)),
+			}},
+			Locations: []catalog.Location{
+				{Copy: model.CopyID(2 * id), Tier: model.Cold}, {Copy: model.CopyID(2*id + 1), Node: rand.N[model.NodeID](24)},
+			},
+		})
+	}
+	for b.Loop() {
+		b.ReportMetric(float64(len(encodePoint(&listing, nil))), "file-bytes")
+	}
+}
