@@ -18,7 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/rpc"
-	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 // The catalog of 96 MB/s in 128 MiB parts. The newest days have one entry per part, as the warm tier does.
@@ -144,7 +144,7 @@ func (c *catalogContent) storeDayManifests(
 			listedParts[len(listedParts)-1].Times)
 		manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
 		c.addColdCopy(&manifest)
-		uploads.Go(func() error { return objects.Put(ctx, tier.GetObjectKey(manifest.Locations[0].Copy), data) })
+		uploads.Go(func() error { return objects.Put(ctx, bucket.GetObjectKey(manifest.Locations[0].Copy), data) })
 		manifests = append(manifests, manifest)
 	}
 	return manifests, uploads.Wait()

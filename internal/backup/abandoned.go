@@ -8,7 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 const (
@@ -36,7 +36,7 @@ func (s *Service) hasAnyObject(ctx context.Context, ids map[model.CopyID]bool) (
 			return false, err
 		}
 		for id := range ids {
-			if exists, err := s.objects.HasObject(ctx, tier.GetObjectKey(id), 0); err != nil || exists {
+			if exists, err := s.objects.HasObject(ctx, bucket.GetObjectKey(id), 0); err != nil || exists {
 				return exists, err
 			}
 		}
@@ -54,7 +54,7 @@ func (s *Service) readListedParts(
 }
 
 func (s *Service) readManifest(ctx context.Context, entry *catalog.Part) ([]catalog.Part, error) {
-	return s.readListedParts(ctx, tier.GetObjectKey(getObjectID(entry)), entry.SizeBytes, entry.Checksum)
+	return s.readListedParts(ctx, bucket.GetObjectKey(getObjectID(entry)), entry.SizeBytes, entry.Checksum)
 }
 
 // hasForeignObject reports whether a backup lists an existing object that this catalog has never had. A catalog

@@ -16,7 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
-	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 // startReliableObjectStore has a short retry timeout, for which hasForeignObject waits.
@@ -70,13 +70,13 @@ func startObjectStoreWithStaleAnswer(
 
 func (c *testCluster) getManifestKey() string {
 	manifests := c.state.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Manifest })
-	return tier.GetObjectKey(getObjectID(manifests[0]))
+	return bucket.GetObjectKey(getObjectID(manifests[0]))
 }
 
 // addObjects adds cold parts whose objects exist.
 func (c *testCluster) addObjects(t *testing.T, ids ...model.PartID) {
 	for _, id := range ids {
-		requireSuccess(t, c.objects.Put(t.Context(), tier.GetObjectKey(model.CopyID(id)), []byte("part")))
+		requireSuccess(t, c.objects.Put(t.Context(), bucket.GetObjectKey(model.CopyID(id)), []byte("part")))
 		requireSuccess(t, c.addPart(t.Context(), id))
 	}
 }
@@ -89,7 +89,7 @@ func (c *testCluster) archivePart(t *testing.T, id model.PartID) {
 	reservation := catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: model.Cold}}}}
 	manifest.Locations = c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(reservation)).Locations
 	manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
-	requireSuccess(t, c.objects.Put(t.Context(), tier.GetObjectKey(getObjectID(&manifest)), data))
+	requireSuccess(t, c.objects.Put(t.Context(), bucket.GetObjectKey(getObjectID(&manifest)), data))
 	requireSuccess(t, c.commit(catalog.Command{
 		Archive: &catalog.ArchiveCommand{Inputs: []catalog.Part{*parts[0]}, Manifest: manifest},
 	}))
@@ -195,7 +195,7 @@ func TestStaleReadReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
 			case "object":
 				requireSuccess(t, objects.Delete(t.Context(), original.getManifestKey())) // Only one object is foreign.
 				oldCopy.advanceIndex(t, 10)
-				hideKeyOnce(tier.GetObjectKey(3))
+				hideKeyOnce(bucket.GetObjectKey(3))
 			}
 			requireSuccess(t, oldCopy.Write(t.Context()))
 			switch staleFile {

@@ -15,7 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
-	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 // testCluster is a Service on a local catalog.State, which seals an epoch only when it is waited for.
@@ -217,7 +217,7 @@ func TestBackupAfterARollbackReplacesTheAbandonedOne(t *testing.T) {
 	for id := range model.PartID(3) {
 		abandonedCluster.addPartAndBackUp(t, id+1)
 	}
-	requireSuccess(t, objects.Put(t.Context(), tier.GetObjectKey(10), []byte("part")))
+	requireSuccess(t, objects.Put(t.Context(), bucket.GetObjectKey(10), []byte("part")))
 	newTestCluster(t, objects, 1).addPartAndBackUp(t, 10)
 	if summary, err := newTestCluster(t, objects, 2).Restore(t.Context(), ""); err != nil || summary.Files != 1 {
 		t.Errorf("summary=%+v, error=%v, expected the 1 file after the rollback", summary, err)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 // checkObjectStore refuses the first start of a node whose bucket or credentials are wrong. A member starts anyway,
@@ -33,7 +33,7 @@ func (n *node) probeObject(ctx context.Context, object model.CopyID) (struct{}, 
 	if n.objectMonitor.Client == nil {
 		return struct{}{}, model.Errorf(model.CodeMisconfigured, "the node has no object_store.url")
 	}
-	return struct{}{}, n.objectMonitor.Client.ProbeObject(ctx, tier.GetObjectKey(object))
+	return struct{}{}, n.objectMonitor.Client.ProbeObject(ctx, bucket.GetObjectKey(object))
 }
 
 func (n *node) checkBucket(ctx context.Context) error { return n.store.CheckBucket(ctx) }

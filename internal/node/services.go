@@ -32,6 +32,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/mover"
 	"github.com/epochstore/epochstore/internal/ui"
 )
 
@@ -49,7 +50,7 @@ const (
 // services are the data plane of a node.
 type services struct {
 	store          *tier.Store
-	mover          *tier.Mover
+	mover          *mover.Mover
 	archive        *archive.Archive
 	backups        *backup.Service  // Nil without an object store.
 	objectMonitor  objstore.Monitor // Its Client is nil without an object store.
@@ -131,6 +132,9 @@ func (n *node) createStorage() (err error) {
 	n.store, err = tier.OpenStore(tier.Options{
 		Directory: n.directory.getPath(partsDirectoryName), Catalog: n.control,
 		Transport: n.transport, Objects: objects,
+		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
+			return n.archive.ListParts(ctx, manifest)
+		},
 		CapacityBytes: int64(configuration.Node.DiskCapacityBytes), CacheBytes: n.getMemoryShare(partCachePercent),
 		Registerer: n.registry, Logger: n.options.Logger,
 	})
@@ -138,14 +142,11 @@ func (n *node) createStorage() (err error) {
 		return err
 	}
 	tiers := configuration.Tiers
-	n.mover = tier.NewMover(n.store, tier.MoverOptions{
+	n.mover = mover.New(n.store, mover.Options{
 		// A configured age of zero skips the tier, whereas a zero option selects the default.
 		HotAge: max(tiers.Hot, 1), WarmAge: max(tiers.Warm, 1),
 		WriteBackup: writeBackup, IsObjectRetained: isObjectRetained, GetTime: n.control.Clock().GetTime,
 		ObjectScrubInterval: tiers.ObjectScrubInterval, MemoryBytes: n.options.MemoryBytes,
-		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
-			return n.archive.ListParts(ctx, manifest)
-		},
 		ObjectScrubPath: n.directory.getPath(objectScrubFileName),
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,

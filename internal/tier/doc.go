@@ -1,40 +1,9 @@
-// Package tier stores the copies of parts on disks and in the object store (Store), and rewrites, moves, repairs and
-// deletes them (Mover). docs/tiers.md describes the policies.
+// Package tier writes and reads the copies of parts, on the disks of all nodes and in the object store. Its subpackage
+// mover changes them afterwards.
 //
-// Invariants:
-//   - A copy is reserved in the catalog before it is written, and committed only once it is durable and verified.
-//   - An intact copy is removed from a part only when all remaining copies have just been verified.
-//   - A node changes objects only once it has confirmed that its object store is the cluster's.
-//   - A file or object is deleted only when the catalog has marked it obsolete or no longer knows it.
-//
-// # Reads
+// Invariant: a copy is reserved in the catalog before it is written, and committed only once it is durable and
+// verified.
 //
 // A read tries the local file, a node in the same zone, any node, and then the object. If every copy fails, it catches
 // up with the catalog and tries the new locations, so an open reader survives moves.
-//
-// # Jobs
-//
-// The node with the lowest ID among those that are up and not lost is the planner. It derives jobs from the catalog,
-// has no durable state, and plans a failed job again within 30 s. Only it reports the metrics of jobs, whose reason
-// label is flushed, small_parts, retention, repair, age, drain, eviction or rebalance. A rebalance starts when a node
-// with the right role or in another zone is available, or when a node has less than 75% of its share of a tier.
-//
-// # Merges
-//
-// The first merge combines the flushes of all shards, once the oldest has waited MergeDelay or enough have accumulated.
-// Each output has one tenant, signal and time window and a range of services. It goes to the tier for its age, or to
-// the warm tier during an outage of the object store and after ColdWriteDuration. Windows grow with age: by default 1 h
-// for the first day, 6 h until day 4, and then 24 h. Shorter tier ages shorten them, down to 5 s.
-//
-// A part of 32 MiB is final, as is one whose index exceeds half of what a merge may open.
-// Smaller parts of one window and tier are merged when they total 64 MiB, when 16 have been
-// rewritten equally often, or when the window has ended and stayed unchanged for a quarter of its length. Small parts
-// that were restored after a pin are not merged until it ends. A merge reserves memory for one decoded block per input,
-// its pending rows, one output, and the remote inputs that span several windows.
-//
-// # Deletion
-//
-// Nodes delete the files that the catalog has marked as garbage after 2 s, and the planner deletes such objects after
-// the next backup. Listings never decide a deletion, so an upload that completes after its reservation of 10 minutes
-// leaves an unreferenced object.
 package tier

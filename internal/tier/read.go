@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,9 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/tier/disk"
+	"github.com/epochstore/epochstore/internal/tier/member"
+	"github.com/epochstore/epochstore/internal/tier/placer"
 )
 
 const (
@@ -26,12 +28,11 @@ const (
 	// hedgeBytesPerSecond.
 	hedgeDelay          = 200 * time.Millisecond
 	hedgeBytesPerSecond = 16 << 20
-	// A cached part of up to wholePartBytes is fetched with one request, because its transfer is shorter than a round
+	// A cached part of up to WholePartBytes is fetched with one request, because its transfer is shorter than a round
 	// trip.
-	wholePartBytes = 1 << 20
+	WholePartBytes = 1 << 20
 	syncTimeout    = 2 * time.Second
 	readFileMethod = "tier.read_file"
-	maxRelayNodes  = 3
 )
 
 // ReadStatistics counts the bytes that a request reads. Cached cold ranges count as cold.
@@ -52,20 +53,26 @@ func GetReadStatistics(ctx context.Context) *ReadStatistics {
 	return statistics
 }
 
-// byteRange is the key of a rangeCache.
+// byteRange is the key of a RangeCache.
 type byteRange struct {
 	part           model.PartID
 	offset, length int64
 }
 
-type rangeCache = cache.Cache[byteRange, []byte]
+// RangeCache holds byte ranges of parts.
+type RangeCache = cache.Cache[byteRange, []byte]
+
+// NewRangeCache returns an empty RangeCache.
+func NewRangeCache(capacityBytes int64) *RangeCache {
+	return cache.New[byteRange, []byte](capacityBytes)
+}
 
 // partSource reads a part from its current locations. It implements part.RepairingSource.
 type partSource struct {
 	store *Store
 	entry *catalog.Part // Its locations apply only while the local catalog does not have the part.
 	// ranges, if set, caches what is read from the object store and, with cachesRemoteFiles, from other nodes.
-	ranges            *rangeCache
+	ranges            *RangeCache
 	cachesRemoteFiles bool
 	// With readsDamagedCopy, a range that no intact copy can supply comes from damagedCopy, until it is in corruptRanges.
 	readsDamagedCopy bool
@@ -79,13 +86,18 @@ func (s *Store) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader
 	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: s.coldRanges, readsDamagedCopy: true})
 }
 
+// OpenMergeInput is OpenPart, but reads no damaged copy, and caches all remote reads in ranges unless that is nil.
+func (s *Store) OpenMergeInput(ctx context.Context, entry *catalog.Part, ranges *RangeCache) (*part.Reader, error) {
+	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: ranges, cachesRemoteFiles: true})
+}
+
 func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reader, error) {
 	reader, err := s.readers.GetOrCompute(ctx, source.entry.ID, func(ctx context.Context) (*part.Reader, int64, error) {
 		reader, err := part.Open(ctx, source, source.entry.SizeBytes, source.entry.TailBytes)
 		if err != nil {
 			return nil, 0, fmt.Errorf("open part=%d: %w", source.entry.ID, err)
 		}
-		// Without its source, the cached reader does not retain the source's rangeCache.
+		// Without its source, the cached reader does not retain the source's RangeCache.
 		return reader.WithSource(nil), reader.GetMemoryBytes(), nil
 	})
 	if err != nil {
@@ -98,41 +110,22 @@ func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reade
 // bucket refuses, or that has none, reads an object through other nodes.
 func (s *Store) ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
 	data, err := s.readFileDirectly(ctx, entry)
-	if err == nil || !entry.HasObject() || (s.objects != nil && !model.HasCode(err, model.CodeMisconfigured)) {
+	if err == nil || !entry.HasObject() || (s.Bucket.Client != nil && !model.HasCode(err, model.CodeMisconfigured)) {
 		return data, err
 	}
-	timeout := computeDiskTimeout(defaultDiskTimeout, entry.SizeBytes)
-	if data, relayError := relayCall[[]byte](ctx, s, timeout, readFileMethod, entry); relayError == nil {
+	timeout := disk.ComputeTimeout(disk.DefaultTimeout, entry.SizeBytes)
+	if data, relayError := member.Relay[[]byte](ctx, s.Node, timeout, readFileMethod, entry); relayError == nil {
 		return data, nil
 	}
 	return nil, err
 }
 
-// relayCall has another node execute a method that needs the object store.
-func relayCall[Response, Request any](
-	ctx context.Context, s *Store, timeout time.Duration, method string, request Request,
-) (response Response, err error) {
-	err = errNoObjectStore
-	nodes := slices.DeleteFunc(slices.Clone(s.catalog.State().ListNodes()), func(node *catalog.Node) bool {
-		return node.ID == s.nodeID || !node.Up
-	})
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxRelayNodes)] {
-		callContext, cancel := context.WithTimeout(ctx, timeout)
-		response, err = invokeNode[Request, Response](callContext, s, nodes[index].ID, method, request)
-		cancel()
-		if err == nil {
-			break
-		}
-	}
-	return response, err
-}
-
 func (s *Store) readFileDirectly(ctx context.Context, entry *catalog.Part) ([]byte, error) {
 	source := &partSource{store: s, entry: entry}
-	for range copyCount + 1 {
+	for range placer.MinFileCount + 1 {
 		data, err := source.ReadRange(ctx, 0, entry.SizeBytes)
 		if err != nil && ctx.Err() != nil { // A request for a batch ends before the retry timeout of a missing object.
-			s.queueObjectVerification(source.getCurrentEntry())
+			s.Bucket.QueueObjectVerification(source.getCurrentEntry())
 		}
 		if err != nil || xxh3.Hash(data) == entry.Checksum {
 			return data, err
@@ -143,7 +136,7 @@ func (s *Store) readFileDirectly(ctx context.Context, entry *catalog.Part) ([]by
 }
 
 func (p *partSource) getCurrentEntry() *catalog.Part {
-	return cmp.Or(p.store.catalog.State().GetPart(p.entry.ID), p.entry)
+	return cmp.Or(p.store.Catalog.State().GetPart(p.entry.ID), p.entry)
 }
 
 // ReadRange implements part.Source.
@@ -153,9 +146,9 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data 
 			offset, length, p.entry.SizeBytes, p.entry.ID)
 	}
 	current := p.getCurrentEntry()
-	_, isLocal := findLocation(current.Locations, p.store.nodeID)
+	_, isLocal := placer.FindLocation(current.Locations, p.store.NodeID)
 	tier := current.GetTier()
-	if !isLocal && p.store.catalog.State().IsReadFromObject(current) {
+	if !isLocal && p.store.Catalog.State().IsReadFromObject(current) {
 		tier = model.Cold
 	}
 	if p.ranges != nil && !isLocal && (p.cachesRemoteFiles || tier == model.Cold) {
@@ -184,19 +177,19 @@ var localReadBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (p *partSource) ReadLocalRange(
 	ctx context.Context, offset, length int64, allocate func(length int) []byte,
 ) []byte {
-	local, isLocal := findLocation(p.getCurrentEntry().Locations, p.store.nodeID)
-	if !isLocal || p.store.disk.reads.isStalled() {
+	local, isLocal := placer.FindLocation(p.getCurrentEntry().Locations, p.store.NodeID)
+	if !isLocal || p.store.Disk.AreReadsStalled() {
 		return nil
 	}
 	buffer := localReadBuffers.Get().(*[]byte)
 	*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
-	if _, err := p.store.readLocalCopy(readMethod, local.Copy, offset, *buffer); err != nil {
+	if _, err := p.store.Disk.ReadCopy(local.Copy, offset, *buffer, false); err != nil {
 		return nil // ReadRange tries the other copies.
 	}
 	data := allocate(int(length))
 	copy(data, *buffer)
 	localReadBuffers.Put(buffer)
-	p.store.metrics.readBytes[local.Tier].Add(float64(len(data)))
+	p.store.readBytes[local.Tier].Add(float64(len(data)))
 	if statistics := GetReadStatistics(ctx); statistics != nil {
 		statistics.Bytes[local.Tier].Add(int64(len(data)))
 	}
@@ -216,7 +209,7 @@ func (p *partSource) fetchRange(
 			return nil, ctx.Err()
 		}
 		syncContext, cancel := context.WithTimeout(ctx, syncTimeout)
-		_ = p.store.catalog.Sync(syncContext) // On failure, the local state is the best one available.
+		_ = p.store.Catalog.Sync(syncContext) // On failure, the local state is the best one available.
 		cancel()
 		previous := locations
 		locations = p.getCurrentEntry().Locations
@@ -225,7 +218,7 @@ func (p *partSource) fetchRange(
 				return data, nil
 			}
 			if errors.Is(err, objstore.ErrMissing) {
-				p.store.queueObjectVerification(p.getCurrentEntry())
+				p.store.Bucket.QueueObjectVerification(p.getCurrentEntry())
 			}
 			code := model.CodeUnavailable
 			if model.HasCode(err, model.CodeMisconfigured) && len(locations) == 1 {
@@ -250,7 +243,7 @@ func (p *partSource) readDamagedCopy(ctx context.Context, offset, length int64) 
 func (p *partSource) readAnyCopy(
 	ctx context.Context, locations []catalog.Location, offset, length int64,
 ) ([]byte, error) {
-	if local, exists := findLocation(locations, p.store.nodeID); exists {
+	if local, exists := placer.FindLocation(locations, p.store.NodeID); exists {
 		if data, err := p.fetchCopy(ctx, local, offset, length); err == nil {
 			return data, nil
 		}
@@ -274,8 +267,8 @@ func (p *partSource) readAnyCopy(
 
 // getReadCost orders the copies: this node's zone, other zones, the object, and last the nodes that are down.
 func (p *partSource) getReadCost(location catalog.Location) int {
-	state := p.store.catalog.State()
-	holder, self := state.GetNode(location.Node), state.GetNode(p.store.nodeID)
+	state := p.store.Catalog.State()
+	holder, self := state.GetNode(location.Node), state.GetNode(p.store.NodeID)
 	switch {
 	case location.IsObject():
 		return 2
@@ -291,7 +284,7 @@ func (p *partSource) getReadCost(location catalog.Location) int {
 // fetchCopy is readCopy with accounting.
 func (p *partSource) fetchCopy(ctx context.Context, location catalog.Location, offset, length int64) ([]byte, error) {
 	data, err := p.store.readCopy(ctx, location, offset, length)
-	p.store.metrics.readBytes[location.Tier].Add(float64(len(data)))
+	p.store.readBytes[location.Tier].Add(float64(len(data)))
 	if p.readsDamagedCopy && location.Tier != model.Cold && model.HasCode(err, model.CodeCorrupt) {
 		p.damagedCopy.Store(&location)
 	}
@@ -299,7 +292,7 @@ func (p *partSource) fetchCopy(ctx context.Context, location catalog.Location, o
 }
 
 func (p *partSource) getCachedRange(offset, length int64) byteRange {
-	if p.entry.SizeBytes <= wholePartBytes {
+	if p.entry.SizeBytes <= WholePartBytes {
 		offset, length = 0, p.entry.SizeBytes
 	}
 	return byteRange{part: p.entry.ID, offset: offset, length: length}
@@ -308,16 +301,17 @@ func (p *partSource) getCachedRange(offset, length int64) byteRange {
 // ReportCorruption implements part.RepairingSource. Each holder verifies its copy, and refuses reads of a damaged one
 // until it is restored, so the repeated read reaches an intact copy.
 func (p *partSource) ReportCorruption(ctx context.Context, offset, length int64) (retry bool) {
-	p.store.logger.Warn("a read failed its checksum", "part", p.entry.ID, "offset", offset, "length", length)
+	p.store.Logger.Warn("a read failed its checksum", "part", p.entry.ID, "offset", offset, "length", length)
 	p.corruptRanges.Store(byteRange{p.entry.ID, offset, length}, struct{}{})
 	if p.ranges != nil {
 		p.ranges.Remove(p.getCachedRange(offset, length))
 	}
-	p.store.queueObjectVerification(p.getCurrentEntry())
+	p.store.Bucket.QueueObjectVerification(p.getCurrentEntry())
 	var group sync.WaitGroup
 	for _, location := range p.getCurrentEntry().Locations {
-		if holder := p.store.catalog.State().GetNode(location.Node); holder != nil && (holder.Up || p.store.isLocal(location)) {
-			group.Go(func() { _ = p.store.verifyCopy(ctx, p.entry, location) })
+		holder := p.store.Catalog.State().GetNode(location.Node)
+		if holder != nil && (holder.Up || p.store.IsLocal(location)) {
+			group.Go(func() { _ = p.store.VerifyCopy(ctx, p.entry, location) })
 		}
 	}
 	group.Wait()

@@ -22,7 +22,7 @@ type RestoredRows struct {
 
 // CanInclude reports whether the restored rows overlap times. It is false in a cluster without a restore.
 func (r *RestoredRows) CanInclude(times model.TimeRange) bool {
-	state := r.Store.catalog.State()
+	state := r.Store.Catalog.State()
 	importCount := state.CountImports()
 	if importCount == 0 || times.IsEmpty() {
 		return false

@@ -8,18 +8,19 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/disk"
+	"github.com/epochstore/epochstore/internal/tier/placer"
 )
 
 // AdoptRetiredFiles takes the part files that an earlier identity of this node has left at paths, on the same file
 // system. A file becomes the copy of a part that lacks one and has its size and checksum, so that the repair needs no
 // space, and a last copy is found again. A file is deleted once every part of its size has two copies that count.
 func (s *Store) AdoptRetiredFiles(ctx context.Context, paths []string, observations catalog.Observations) error {
-	if err := s.catalog.Sync(ctx); err != nil {
+	if err := s.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	state, partsBySize := s.catalog.State(), map[int64][]*catalog.Part{}
+	state, partsBySize := s.Catalog.State(), map[int64][]*catalog.Part{}
 	for _, entry := range state.ListLocalParts() {
 		if !state.IsReplicatedOnHealthyNodes(entry, observations) {
 			partsBySize[entry.SizeBytes] = append(partsBySize[entry.SizeBytes], entry)
@@ -34,7 +35,7 @@ func (s *Store) AdoptRetiredFiles(ctx context.Context, paths []string, observati
 		isNeeded := len(partsBySize[info.Size()]) > 0
 		for _, listed := range partsBySize[info.Size()] {
 			if entry := state.GetPart(listed.ID); entry != nil && s.lacksLocalCopy(entry) &&
-				verifyFile(path, copyIdentity{SizeBytes: entry.SizeBytes, Checksum: entry.Checksum}) == nil {
+				disk.VerifyFile(path, disk.Identity{SizeBytes: entry.SizeBytes, Checksum: entry.Checksum}) == nil {
 				err := s.adoptFile(ctx, path, entry)
 				failures, isNeeded = errors.Join(failures, err), err != nil
 				break
@@ -49,33 +50,21 @@ func (s *Store) AdoptRetiredFiles(ctx context.Context, paths []string, observati
 
 // lacksLocalCopy reports whether entry needs another file, and has none on this node.
 func (s *Store) lacksLocalCopy(entry *catalog.Part) bool {
-	return len(entry.ListFiles()) < copyCount && !slices.ContainsFunc(entry.Locations, s.isLocal)
+	return len(entry.ListFiles()) < placer.MinFileCount && !slices.ContainsFunc(entry.Locations, s.IsLocal)
 }
 
 func (s *Store) adoptFile(ctx context.Context, path string, entry *catalog.Part) error {
-	locations, err := s.catalog.ReserveCopies(ctx, []catalog.Location{{Tier: entry.GetTier(), Node: s.nodeID}})
+	locations, err := s.Catalog.ReserveCopies(ctx, []catalog.Location{{Tier: entry.GetTier(), Node: s.NodeID}})
 	if err != nil {
 		return err
 	}
 	id := locations[0].Copy
-	if err = s.disk.linkForeignFile(path, id, entry.SizeBytes); err == nil {
-		err = s.catalog.Relocate(ctx, entry.ID, locations, nil)
+	if err = s.Disk.LinkForeignFile(path, id, entry.SizeBytes); err == nil {
+		err = s.Catalog.Relocate(ctx, entry.ID, locations, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("adopt file=%s for part=%d: %w",
-			path, entry.ID, errors.Join(err, s.catalog.AbandonCopies(ctx, []model.CopyID{id})))
+			path, entry.ID, errors.Join(err, s.Catalog.AbandonCopies(ctx, []model.CopyID{id})))
 	}
 	return nil
-}
-
-// linkForeignFile makes a verified file outside the directory a copy. It needs no free space.
-func (d *disk) linkForeignFile(path string, id model.CopyID, sizeBytes int64) error {
-	if err := os.Link(path, d.getPath(id, copySuffix)); err != nil {
-		return err
-	}
-	d.mutex.Lock()
-	d.sizes[id] = sizeBytes
-	d.usedBytes += sizeBytes
-	d.mutex.Unlock()
-	return fileutil.SyncDirectory(d.directory)
 }

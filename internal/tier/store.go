@@ -6,85 +6,92 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
+	"github.com/epochstore/epochstore/internal/tier/disk"
+	"github.com/epochstore/epochstore/internal/tier/member"
+	"github.com/epochstore/epochstore/internal/tier/placer"
 )
-
-var errNoObjectStore = model.Errorf(model.CodeUnavailable, "this node has no object store configured")
 
 // Store writes and reads the copies of parts anywhere in the cluster, and serves this node's copies to other nodes.
 // It is safe for concurrent use.
 type Store struct {
-	nodeID    model.NodeID
-	catalog   Catalog
-	transport *rpc.Transport
-	objects   *objstore.Client
-	bucket    bucketGuard
-	disk      *disk
-	logger    *slog.Logger
-	metrics   *metrics
+	*member.Node
+	Bucket *bucket.Bucket
+	Disk   *disk.Directory
 
-	readers    *cache.Cache[model.PartID, *part.Reader]
-	coldRanges *rangeCache
+	readBytes     [model.TierCount]prometheus.Counter
+	readers       *cache.Cache[model.PartID, *part.Reader]
+	coldRanges    *RangeCache
+	writeFailures sync.Map // By NodeID, the time.Time at which the write of a new part has last timed out.
 
 	rowSearchSlots *admission.Semaphore
-
-	uploadRetryTime atomic.Pointer[time.Time] // Until then, new parts do not wait for an upload.
-
-	verifications   singleflight.Group
-	copiesToVerify  sync.Map           // The CopyIDs of local copies that the Mover must verify and, if necessary, restore.
-	damagedCopies   sync.Map           // The CopyIDs of local copies that failed verification.
-	objectsToVerify chan *catalog.Part // Parts whose read has found an object missing or corrupt.
-	writeFailures   sync.Map           // By NodeID, the time.Time at which the write of a new part has last timed out.
-	missingObjects  sync.Map           // By CopyID, the time.Time at which lookUpObject has first missed an object.
-	absentObjects   sync.Map           // Like missingObjects, for lookUpSearchedObject.
-	lostObjects     sync.Map           // The CopyIDs of the objects that are known to be lost.
-
-	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error) // NewMover sets it.
+	absentObjects  sync.Map // By CopyID, the time.Time at which lookUpSearchedObject has first missed an object.
+	// ListManifestParts is that of the Options.
+	ListManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error)
 }
 
 // OpenStore scans options.Directory and registers the Store's RPC methods. It does not call options.Catalog.
 func OpenStore(options Options) (*Store, error) {
-	directory, err := openDisk(options.Directory, options.CapacityBytes)
+	directory, err := disk.Open(options.Directory, options.CapacityBytes, options.DiskTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("open part directory=%s: %w", options.Directory, err)
 	}
-	directory.reads.baseTimeout = cmp.Or(options.DiskTimeout, defaultDiskTimeout)
-	directory.writes.baseTimeout = directory.reads.baseTimeout
+	node := &member.Node{
+		NodeID: options.Transport.Self().ID, Catalog: options.Catalog, Transport: options.Transport,
+		Logger: cmp.Or(options.Logger, slog.Default()), Registerer: options.Registerer,
+	}
 	cacheBytes := cmp.Or(options.CacheBytes, 512<<20)
 	store := &Store{
-		nodeID:          options.Transport.Self().ID,
-		catalog:         options.Catalog,
-		transport:       options.Transport,
-		objects:         options.Objects,
-		bucket:          bucketGuard{slot: semaphore.NewWeighted(1)},
-		disk:            directory,
-		rowSearchSlots:  newRowSearchSlots(),
-		logger:          cmp.Or(options.Logger, slog.Default()),
-		readers:         cache.New[model.PartID, *part.Reader](cacheBytes / 2),
-		objectsToVerify: make(chan *catalog.Part, maxQueuedObjects),
-		coldRanges:      cache.New[byteRange, []byte](cacheBytes / 2),
+		Node: node, Bucket: bucket.New(node, options.Objects), Disk: directory,
+		readers: cache.New[model.PartID, *part.Reader](cacheBytes / 2), coldRanges: NewRangeCache(cacheBytes / 2),
+		rowSearchSlots: newRowSearchSlots(), ListManifestParts: options.ListManifestParts,
 	}
-	store.metrics = newMetrics(options.Registerer, store)
+	store.registerMetrics()
 	store.registerHandlers()
 	return store, nil
 }
 
+func (s *Store) registerMetrics() {
+	factory := promauto.With(s.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "epochstore_tier_disk_used_bytes", Help: "Size of the copies on this node.",
+	}, func() float64 { return float64(s.GetDiskUsage().UsedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "epochstore_tier_disk_capacity_bytes", Help: "Size that the copies on this node can reach.",
+	}, func() float64 { return float64(s.GetDiskUsage().CapacityBytes) })
+	readBytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "epochstore_tier_read_bytes_total",
+		Help: "Bytes of parts that this node has fetched from disks and objects.",
+	}, []string{"tier"})
+	for tier := range s.readBytes {
+		s.readBytes[tier] = readBytes.WithLabelValues(model.Tier(tier).String())
+	}
+}
+
+// CheckBucket returns nil if this node's object store is the cluster's, as far as that is decided.
+func (s *Store) CheckBucket(ctx context.Context) error { return s.Bucket.ConfirmLocation(ctx, false) }
+
+// DeleteObject deletes a cold copy that the catalog has marked obsolete. Deleting an absent object succeeds.
+func (s *Store) DeleteObject(ctx context.Context, id model.CopyID) error {
+	if err := s.Bucket.ConfirmLocation(ctx, true); err != nil {
+		return err
+	}
+	return s.Bucket.Client.Delete(ctx, bucket.GetObjectKey(id))
+}
+
 // GetDiskUsage returns the size of this node's copies, and the size that they can reach.
 func (s *Store) GetDiskUsage() catalog.DiskUsage {
-	usedBytes, capacityBytes := s.disk.getUsage()
-	hasPressure := float64(usedBytes) > pressureFraction*float64(capacityBytes)
+	usedBytes, capacityBytes := s.Disk.GetUsage()
+	hasPressure := float64(usedBytes) > placer.PressureFraction*float64(capacityBytes)
 	return catalog.DiskUsage{CapacityBytes: capacityBytes, UsedBytes: usedBytes, Pressure: hasPressure}
 }
 
@@ -94,20 +101,5 @@ func (s *Store) ClearCaches() {
 	s.coldRanges.Clear()
 }
 
-func listCopyIDs(locations []catalog.Location) []model.CopyID {
-	ids := make([]model.CopyID, len(locations))
-	for index, location := range locations {
-		ids[index] = location.Copy
-	}
-	return ids
-}
-
-// findLocation returns the first of the locations that is on a node.
-func findLocation(locations []catalog.Location, node model.NodeID) (catalog.Location, bool) {
-	for _, location := range locations {
-		if location.Node == node {
-			return location, true
-		}
-	}
-	return catalog.Location{}, false
-}
+// SetSpareLogBytes states the size of the files that the write-ahead log overwrites before it grows.
+func (s *Store) SetSpareLogBytes(sizeBytes int64) { s.Disk.SetSpareLogBytes(sizeBytes) }

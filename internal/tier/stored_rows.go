@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -137,14 +138,14 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch, isSelected f
 			}
 		case remainingTime > 0:
 			absenceError = model.Errorf(model.CodeUnavailable, "the object with key=%s is missing or truncated, and is "+
-				"skipped after wait=%s", GetObjectKey(entry.Locations[0].Copy), remainingTime.Round(time.Second))
+				"skipped after wait=%s", bucket.GetObjectKey(entry.Locations[0].Copy), remainingTime.Round(time.Second))
 		}
 		return nil
 	}
 	parts, err := s.listSurvivingParts(ctx, isSelected,
 		func(ctx context.Context, manifest *catalog.Part) (listedParts []catalog.Part, err error) {
 			err = readUnlessDamaged(manifest, func() (err error) {
-				listedParts, err = s.listManifestParts(ctx, manifest)
+				listedParts, err = s.ListManifestParts(ctx, manifest)
 				return err
 			})
 			return listedParts, err
@@ -169,25 +170,25 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch, isSelected f
 func (s *Store) lookUpSearchedObject(
 	ctx context.Context, entry *catalog.Part,
 ) (exists bool, remainingTime time.Duration, err error) {
-	if s.objects == nil || entry.GetTier() != model.Cold {
+	if s.Bucket.Client == nil || entry.GetTier() != model.Cold {
 		return true, 0, nil
 	}
 	id := entry.Locations[0].Copy
-	if exists, err = s.objects.HasObject(ctx, GetObjectKey(id), entry.SizeBytes); err != nil {
+	if exists, err = s.Bucket.Client.HasObject(ctx, bucket.GetObjectKey(id), entry.SizeBytes); err != nil {
 		return false, 0, err
 	}
 	if exists {
 		s.absentObjects.Delete(id)
 		return true, 0, nil
 	}
-	if isMarked, err := s.objects.HasKeyPerURL(ctx, s.listMarkerKeys()); err != nil || !isMarked {
+	if isMarked, err := s.Bucket.Client.HasKeyPerURL(ctx, s.Bucket.ListMarkerKeys()); err != nil || !isMarked {
 		return false, 0, cmp.Or(err, model.Errorf(model.CodeUnavailable, "the object with key=%s is missing, and "+
 			"so is the cluster's marker; correct object_store.url, or accept the loss by creating key=%s",
-			GetObjectKey(id), s.formatClusterKey(acceptLossKeyFormat)))
+			bucket.GetObjectKey(id), s.Bucket.FormatClusterKey(bucket.AcceptLossKeyFormat)))
 	}
-	s.queueObjectVerification(entry)
+	s.Bucket.QueueObjectVerification(entry)
 	firstTime, _ := s.absentObjects.LoadOrStore(id, time.Now())
-	return false, s.objects.GetRetryTimeout() - time.Since(firstTime.(time.Time)), nil
+	return false, s.Bucket.Client.GetRetryTimeout() - time.Since(firstTime.(time.Time)), nil
 }
 
 // rowGroup has the rows of a batch with one origin and shortest time window, which parts keep together.
@@ -204,7 +205,7 @@ func (r *rowSearch) groupRows(rows *block.Block, hashes []xxh3.Uint128) []rowGro
 	}
 	groups := map[groupKey]rowGroup{}
 	for row, origin := range hashOrigins(rows) {
-		key := groupKey{origin, model.FloorTime(rows.GetTimes()[row], int64(windowDurations[0]))}
+		key := groupKey{origin, model.FloorTime(rows.GetTimes()[row], int64(MinWindowDuration))}
 		group := groups[key]
 		if r.missingCount[hashes[row]] > 0 {
 			r.missingCount[hashes[row]]--

@@ -14,28 +14,20 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
+	"github.com/epochstore/epochstore/internal/tier/disk"
+	"github.com/epochstore/epochstore/internal/tier/member"
+	"github.com/epochstore/epochstore/internal/tier/placer"
 )
 
 const (
 	abandonTimeout = 2 * time.Second
 	// failedNodeExpiry is how long new parts avoid a node after a write to it has timed out.
 	failedNodeExpiry = 30 * time.Second
-	// uploadRetryDelay is how long new parts wait for no upload after one has failed, unless another succeeds.
-	uploadRetryDelay = time.Minute
 )
 
 // errReservationFailed is a failure of the catalog, which no other disk or tier avoids.
 var errReservationFailed = errors.New("reserve copies")
-
-// isWriteThrough reports whether hot and warm parts get an object too.
-func (s *Store) isWriteThrough() bool {
-	return s.objects != nil && s.catalog.State().GetClusterVersion() >= model.Version050
-}
-
-func (s *Store) hasUploadFailed() bool {
-	retryTime := s.uploadRetryTime.Load()
-	return retryTime != nil && time.Now().Before(*retryTime)
-}
 
 // Put reserves and writes durable, verified copies of data: one object for the cold tier, and otherwise files on
 // different nodes and, if possible, in different zones. There are two files, or three if shards have five voters and
@@ -47,7 +39,7 @@ func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalo
 
 // PutThrough is Put, but writes an object beside two files. If the bucket fails, the result is that of Put.
 func (s *Store) PutThrough(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error) {
-	return s.putThrough(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, tier, copyCount)
+	return s.putThrough(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, tier, placer.MinFileCount)
 }
 
 // PutPart stores an encoded part like Put, and returns its manifest entry.
@@ -56,20 +48,21 @@ func (s *Store) PutPart(ctx context.Context, file part.File, tier model.Tier) (c
 	return describeFile(file, locations), err
 }
 
-// putMergeOutput is PutPart for a disk tier. With mayUpload, it also writes the object. Without an object store, it can
+// PutMergeOutput is PutPart for a disk tier. With mayUpload, it also writes the object. Without an object store, it can
 // use the reserve of the disks.
-func (s *Store) putMergeOutput(
+func (s *Store) PutMergeOutput(
 	ctx context.Context, file part.File, tier model.Tier, mayUpload bool,
 ) (catalog.Part, error) {
 	var locations []catalog.Location
 	var err error
 	if mayUpload {
-		locations, err = s.putThrough(ctx, file, tier, getFileCountWithObject(catalog.Rewritten, tier))
+		locations, err = s.putThrough(ctx, file, tier, placer.GetFileCountWithObject(catalog.Rewritten, tier))
 	} else {
 		locations, err = s.put(ctx, file, tier)
 	}
-	if err != nil && s.objects == nil && ctx.Err() == nil {
-		locations, err = s.putFiles(ctx, file, placementRequest{tier: tier, count: copyCount, maxLoad: reserveFraction})
+	if err != nil && s.Bucket.Client == nil && ctx.Err() == nil {
+		locations, err = s.putFiles(ctx, file,
+			placer.Request{Tier: tier, Count: placer.MinFileCount, MaxLoad: disk.ReserveFraction})
 	}
 	return describeFile(file, locations), err
 }
@@ -77,10 +70,10 @@ func (s *Store) putMergeOutput(
 func (s *Store) put(ctx context.Context, file part.File, tier model.Tier) ([]catalog.Location, error) {
 	if tier != model.Cold {
 		locations, err := s.putFilesWithoutObject(ctx, file, tier, nil)
-		if err == nil || s.objects == nil || ctx.Err() != nil || errors.Is(err, errReservationFailed) {
+		if err == nil || s.Bucket.Client == nil || ctx.Err() != nil || errors.Is(err, errReservationFailed) {
 			return locations, err
 		}
-		s.logger.Warn("storing a part in the cold tier instead", "tier", tier, "error", err)
+		s.Logger.Warn("storing a part in the cold tier instead", "tier", tier, "error", err)
 	}
 	return s.putObject(ctx, file)
 }
@@ -89,29 +82,29 @@ func (s *Store) put(ctx context.Context, file part.File, tier model.Tier) ([]cat
 func (s *Store) putThrough(
 	ctx context.Context, file part.File, tier model.Tier, fileCount int,
 ) ([]catalog.Location, error) {
-	if tier == model.Cold || !s.isWriteThrough() || s.hasUploadFailed() {
+	if tier == model.Cold || !s.Bucket.IsWriteThrough() || s.Bucket.HasUploadFailed() {
 		return s.put(ctx, file, tier)
 	}
 	var objects []catalog.Location
 	var uploadError error
 	var upload sync.WaitGroup
 	upload.Go(func() { objects, uploadError = s.putObject(ctx, file) })
-	files, err := s.putFiles(ctx, file, placementRequest{tier: tier, optionalCount: fileCount, maxLoad: fullFraction})
+	files, err := s.putFiles(ctx, file, placer.Request{Tier: tier, OptionalCount: fileCount, MaxLoad: disk.FullFraction})
 	upload.Wait()
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		s.Abandon(ctx, append(files, objects...))
 		return nil, err
 	}
 	if uploadError != nil {
-		s.logger.Warn("storing a part only on disks until its upload succeeds", "error", uploadError)
+		s.Logger.Warn("storing a part only on disks until its upload succeeds", "error", uploadError)
 		return s.putFilesWithoutObject(ctx, file, tier, files)
 	}
 	return append(files, objects...), nil
 }
 
 func (s *Store) putObject(ctx context.Context, file part.File) ([]catalog.Location, error) {
-	locations, _, err := s.createCopies(ctx, objectTargets, func(location catalog.Location) error {
-		return s.writeCopy(ctx, location, file.Data, file.Checksum)
+	locations, _, err := s.CreateCopies(ctx, bucket.ObjectTargets, func(location catalog.Location) error {
+		return s.WriteCopy(ctx, location, file.Data, file.Checksum)
 	})
 	return locations, err
 }
@@ -121,44 +114,44 @@ func (s *Store) putObject(ctx context.Context, file part.File) ([]catalog.Locati
 func (s *Store) putFilesWithoutObject(
 	ctx context.Context, file part.File, tier model.Tier, keptFiles []catalog.Location,
 ) ([]catalog.Location, error) {
-	request := placementRequest{tier: tier, kept: keptFiles, count: copyCount, maxLoad: fullFraction}
-	if s.isWriteThrough() {
-		request.optionalCount = max(s.catalog.State().GetQuorumSize()-copyCount, 0)
+	request := placer.Request{Tier: tier, Kept: keptFiles, Count: placer.MinFileCount, MaxLoad: disk.FullFraction}
+	if s.Bucket.IsWriteThrough() {
+		request.OptionalCount = max(s.Catalog.State().GetQuorumSize()-placer.MinFileCount, 0)
 	}
 	return s.putFiles(ctx, file, request)
 }
 
 // putFiles replaces each node that fails by another one. It returns request.kept and the new files, or abandons both.
-func (s *Store) putFiles(ctx context.Context, file part.File, request placementRequest) ([]catalog.Location, error) {
-	placement := newPlacement(s.catalog.State().ListNodes())
-	request.sizeBytes, request.preferred = int64(len(file.Data)), []model.NodeID{s.nodeID}
-	request.failureCounts = s.countWriteFailures()
+func (s *Store) putFiles(ctx context.Context, file part.File, request placer.Request) ([]catalog.Location, error) {
+	placement := placer.New(s.Catalog.State().ListNodes())
+	request.SizeBytes, request.Preferred = int64(len(file.Data)), []model.NodeID{s.NodeID}
+	request.FailureCounts = s.countWriteFailures()
 	var failures error
 	for {
-		targets := placement.chooseLocations(request)
-		if len(targets) == 0 && len(request.kept) >= request.count {
-			return request.kept, nil
+		targets := placement.ChooseLocations(request)
+		if len(targets) == 0 && len(request.Kept) >= request.Count {
+			return request.Kept, nil
 		}
 		if len(targets) == 0 {
-			s.Abandon(ctx, request.kept)
+			s.Abandon(ctx, request.Kept)
 			return nil, errors.Join(model.Errorf(model.CodeUnavailable, "fewer than %d nodes can store size_bytes=%d",
-				request.count, request.sizeBytes), failures)
+				request.Count, request.SizeBytes), failures)
 		}
-		writtenCopies, failedCopies, err := s.createCopies(ctx, targets, func(location catalog.Location) error {
-			return s.writeNewFile(ctx, location, file, request.maxLoad)
+		writtenCopies, failedCopies, err := s.CreateCopies(ctx, targets, func(location catalog.Location) error {
+			return s.writeNewFile(ctx, location, file, request.MaxLoad)
 		})
 		if errors.Is(err, errReservationFailed) {
-			s.Abandon(ctx, request.kept)
+			s.Abandon(ctx, request.Kept)
 			return nil, err
 		}
-		request.kept, failures = append(request.kept, writtenCopies...), errors.Join(failures, err)
+		request.Kept, failures = append(request.Kept, writtenCopies...), errors.Join(failures, err)
 		for _, location := range failedCopies {
-			request.excluded = append(request.excluded, location.Node)
+			request.Excluded = append(request.Excluded, location.Node)
 		}
 	}
 }
 
-// countWriteFailures returns placementRequest.failureCounts for a new part.
+// countWriteFailures returns Request.FailureCounts for a new part.
 func (s *Store) countWriteFailures() map[model.NodeID]int {
 	counts := map[model.NodeID]int{}
 	for id, failureTime := range s.writeFailures.Range {
@@ -173,13 +166,13 @@ func (s *Store) countWriteFailures() map[model.NodeID]int {
 
 func (s *Store) writeNewFile(ctx context.Context, location catalog.Location, file part.File, maxLoad float64) error {
 	start := time.Now()
-	if maxLoad > fullFraction {
+	if maxLoad > disk.FullFraction {
 		// After a failure, the write has the usual limit.
-		_, _ = invokeNode[copyIdentity, struct{}](ctx, s, location.Node, reserveMethod,
-			copyIdentity{Copy: location.Copy, SizeBytes: int64(len(file.Data))})
+		_, _ = member.Invoke[disk.Identity, struct{}](ctx, s.Node, location.Node, reserveMethod,
+			disk.Identity{Copy: location.Copy, SizeBytes: int64(len(file.Data))})
 	}
-	err := s.writeCopy(ctx, location, file.Data, file.Checksum)
-	if err != nil && ctx.Err() == nil && time.Since(start) >= defaultDiskTimeout {
+	err := s.WriteCopy(ctx, location, file.Data, file.Checksum)
+	if err != nil && ctx.Err() == nil && time.Since(start) >= disk.DefaultTimeout {
 		s.writeFailures.Store(location.Node, time.Now())
 	}
 	return err
@@ -192,14 +185,14 @@ func describeFile(file part.File, locations []catalog.Location) catalog.Part {
 	}
 }
 
-// createCopies reserves the targets and calls write for each, concurrently. It abandons those that fail.
-func (s *Store) createCopies(
+// CreateCopies reserves the targets and calls write for each, concurrently. It abandons those that fail.
+func (s *Store) CreateCopies(
 	ctx context.Context, targets []catalog.Location, write func(catalog.Location) error,
 ) (writtenCopies, failedCopies []catalog.Location, err error) {
 	if len(targets) == 0 {
 		return nil, nil, nil
 	}
-	reservedCopies, err := s.catalog.ReserveCopies(ctx, slices.Clone(targets))
+	reservedCopies, err := s.Catalog.ReserveCopies(ctx, slices.Clone(targets))
 	if err != nil {
 		return nil, targets, fmt.Errorf("%w: %w", errReservationFailed, err)
 	}
@@ -228,7 +221,7 @@ func (s *Store) Abandon(ctx context.Context, locations []catalog.Location) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
 	defer cancel()
-	if err := s.catalog.AbandonCopies(ctx, listCopyIDs(locations)); err != nil {
-		s.logger.Debug("cannot abandon copies", "error", err)
+	if err := s.Catalog.AbandonCopies(ctx, placer.ListCopyIDs(locations)); err != nil {
+		s.Logger.Debug("cannot abandon copies", "error", err)
 	}
 }

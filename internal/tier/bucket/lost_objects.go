@@ -1,0 +1,122 @@
+package bucket
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/tier/member"
+)
+
+// An object is lost if the operator has accepted missing objects, and the bucket has lacked it for the retry timeout.
+// It then stays lost until the node restarts.
+
+const (
+	findLostObjectsMethod = "tier.find_lost_objects"
+	lookupConcurrency     = 16
+)
+
+type lossRequest struct {
+	Copies  []model.CopyID
+	MaxWait time.Duration // The request fails if the retry timeout of a missing object ends later.
+}
+
+// IsKnownLost reports whether RemoveLostParts has found the object of entry lost.
+func (b *Bucket) IsKnownLost(entry *catalog.Part) bool {
+	if entry.GetTier() != model.Cold {
+		return false
+	}
+	_, isLost := b.lostObjects.Load(entry.Locations[0].Copy)
+	return isLost
+}
+
+// RemoveLostParts returns the parts whose object is not lost. A call after a failure continues its work.
+func (b *Bucket) RemoveLostParts(
+	ctx context.Context, parts []*catalog.Part, maxWait time.Duration,
+) ([]*catalog.Part, error) {
+	var ids []model.CopyID
+	for _, entry := range parts {
+		if entry.GetTier() == model.Cold && !b.IsKnownLost(entry) {
+			ids = append(ids, entry.Locations[0].Copy)
+		}
+	}
+	var err error
+	if len(ids) > 0 && b.Client != nil {
+		ids, err = b.findLostObjects(ctx, lossRequest{ids, maxWait})
+	} else if len(ids) > 0 {
+		ids, err = member.Relay[[]model.CopyID](ctx, b.Node, catalog.ReservationLifetime, findLostObjectsMethod,
+			lossRequest{ids, maxWait})
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		b.lostObjects.Store(id, struct{}{})
+	}
+	return slices.DeleteFunc(slices.Clone(parts), b.IsKnownLost), nil
+}
+
+func (b *Bucket) findLostObjects(ctx context.Context, request lossRequest) (lostIDs []model.CopyID, err error) {
+	if b.Client == nil {
+		return nil, ErrNoObjectStore
+	}
+	ids, isAccepted := request.Copies, false
+	err = b.Client.List(ctx, b.FormatClusterKey(AcceptLossKeyFormat), func(objstore.Object) { isAccepted = true })
+	if err != nil || !isAccepted {
+		return nil, err
+	}
+	if err := b.ConfirmLocation(ctx, true); err != nil {
+		return nil, err
+	}
+	// The first pass starts the retry timeouts of all missing objects, and the second waits for them.
+	for _, mustWait := range []bool{false, true} {
+		err := admission.ForEach(ctx, len(ids), lookupConcurrency, func(ctx context.Context, index int) error {
+			if _, isLost := b.lostObjects.Load(ids[index]); isLost {
+				return nil
+			}
+			if _, isMissing := b.missingObjects.Load(ids[index]); isMissing != mustWait {
+				return nil
+			}
+			return b.lookUpObject(ctx, ids[index], request.MaxWait)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(ids, func(id model.CopyID) bool {
+		_, isLost := b.lostObjects.Load(id)
+		return !isLost
+	}), nil
+}
+
+// lookUpObject records an object as missing or, if it was before and still is after the retry timeout, as lost. Until
+// then, it can be a new one that some requests do not see yet.
+func (b *Bucket) lookUpObject(ctx context.Context, id model.CopyID, maxWait time.Duration) error {
+	firstTime, wasMissing := b.missingObjects.Load(id)
+	if wasMissing {
+		wait := b.Client.GetRetryTimeout() - time.Since(firstTime.(time.Time))
+		if wait > maxWait {
+			return model.Errorf(model.CodeUnavailable, "the missing object with key=%s counts as lost after wait=%s",
+				GetObjectKey(id), wait.Round(time.Second))
+		}
+		if err := admission.Sleep(ctx, wait); err != nil {
+			return err
+		}
+	}
+	switch exists, err := b.Client.HasKeyPerURL(ctx, []string{GetObjectKey(id)}); {
+	case err != nil:
+		return err
+	case exists:
+		b.missingObjects.Delete(id)
+	case wasMissing:
+		b.lostObjects.Store(id, struct{}{})
+		b.missingObjects.Delete(id)
+	default:
+		b.missingObjects.LoadOrStore(id, time.Now())
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package mover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/tier"
+)
+
+const (
+	mergeMethod     = "tier.merge"
+	openConcurrency = 16
+)
+
+// rowKey is the prefix of the row order by which a rewrite is split into tasks.
+type rowKey struct {
+	Tenant  string
+	Signal  model.Signal
+	Service string
+}
+
+func compareRowKeys(left, right rowKey) int {
+	return cmp.Or(cmp.Compare(left.Tenant, right.Tenant), cmp.Compare(left.Signal, right.Signal),
+		cmp.Compare(left.Service, right.Service))
+}
+
+// mergeTask asks a node to merge the rows of Inputs with keys in [From, To), and to store the outputs.
+type mergeTask struct {
+	Inputs       []*catalog.Part
+	From         rowKey
+	To           *rowKey // Nil is unbounded.
+	Policy       agePolicy
+	Horizon      model.EpochNumber // See catalog.MergePlan, also for CommitEpochs.
+	CommitEpochs map[model.PartID]model.CommitEpochs
+	// ExpiredTenants are omitted. See catalog.RewriteCommand.
+	ExpiredTenants []string `cbor:",omitempty"`
+	// DefersUploads commits hot and warm outputs without their objects, so that a slow bucket cannot sustain a backlog.
+	DefersUploads bool `cbor:",omitempty"`
+}
+
+func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
+	key := rowKey{tenant, signal, service}
+	return compareRowKeys(t.From, key) <= 0 && (t.To == nil || compareRowKeys(key, *t.To) < 0)
+}
+
+// mergeRows runs one merge for each set of tenants that have the same time windows.
+func (t *mergeTask) mergeRows(
+	ctx context.Context, readers []*part.Reader, targetBytes int64, memory *inputAccount, emit func(part.File) error,
+) error {
+	shortestAges := map[time.Duration]bool{}
+	inputs := make([]part.MergeInput, len(readers))
+	for index, reader := range readers {
+		entry := t.Inputs[index]
+		inputs[index] = part.MergeInput{
+			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(t.Horizon),
+			CommitEpochs: t.CommitEpochs[entry.ID],
+		}
+		for _, info := range reader.ListBlocks() {
+			shortestAges[t.Policy.getShortestAge(info.Tenant)] = true
+		}
+	}
+	for shortestAge := range shortestAges {
+		options := part.MergeOptions{
+			Select: func(tenant string, signal model.Signal, service string) bool {
+				return t.containsKey(tenant, signal, service) && t.Policy.getShortestAge(tenant) == shortestAge &&
+					!slices.Contains(t.ExpiredTenants, tenant)
+			},
+			GetPartition: func(timeNanos int64) model.TimeRange { return t.Policy.getWindow(shortestAge, timeNanos) },
+			TargetBytes:  targetBytes,
+			Reserve:      memory.reserve,
+		}
+		if err := part.Merge(ctx, inputs, options, emit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openInputs caches the remote reads of an input that spans several windows, because a merge reads it once per window.
+func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]*part.Reader, error) {
+	ranges := tier.NewRangeCache(m.getTaskBytes() * 5 / 4)
+	readers := make([]*part.Reader, len(inputs))
+	return readers, admission.ForEach(ctx, len(inputs), openConcurrency,
+		func(ctx context.Context, index int) (err error) {
+			var inputRanges *tier.RangeCache
+			if isCachedInMerge(inputs[index], policy) {
+				inputRanges = ranges
+			}
+			readers[index], err = m.store.OpenMergeInput(ctx, inputs[index], inputRanges)
+			return err
+		})
+}
+
+func isCachedInMerge(entry *catalog.Part, policy agePolicy) bool {
+	return policy.spansWindows(entry) || (entry.GetTier() == model.Cold && entry.SizeBytes <= tier.WholePartBytes)
+}
+
+// runMergeTask frees its merge slot before it waits for its last outputs to be stored.
+func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
+	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	releaseSlot := sync.OnceFunc(func() { m.mergeSlots.Release(1) })
+	defer releaseSlot()
+	err = m.useMergeMemory(ctx, &task, func(ctx context.Context, memory *inputAccount) (err error) {
+		outputs, err = m.mergeAndStore(ctx, &task, memory, releaseSlot)
+		return err
+	})
+	return outputs, err
+}
+
+// mergeAndStore stores outputs while it merges the next ones, and calls afterMerge once it has merged the last.
+func (m *Mover) mergeAndStore(
+	ctx context.Context, task *mergeTask, memory *inputAccount, afterMerge func(),
+) ([]catalog.Part, error) {
+	readers, err := m.openInputs(ctx, task.Inputs, task.Policy)
+	if err != nil {
+		return nil, err
+	}
+	var inputLevel uint8
+	limits := outputLimits{uploadDeadline: time.Now().Add(m.options.ColdWriteDuration), defersUploads: task.DefersUploads}
+	for _, entry := range task.Inputs {
+		inputLevel = max(inputLevel, entry.Level)
+		if entry.Kind == catalog.Rewritten {
+			limits.minTier = max(limits.minTier, entry.GetTier())
+		}
+	}
+	var mutex sync.Mutex
+	var outputs []catalog.Part
+	unstoredBytes := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: m.options.TargetPartBytes})
+	writes, writeContext := admission.NewGroup(ctx)
+	err = admission.Run(writeContext, func(ctx context.Context) error {
+		return task.mergeRows(ctx, readers, m.options.TargetPartBytes, memory, func(file part.File) error {
+			weight := max(int64(len(file.Data)), m.options.TargetPartBytes/(2*maxJobsPerNode))
+			if err := unstoredBytes.Acquire(ctx, "", weight); err != nil {
+				return err
+			}
+			writes.Go(func() error {
+				defer unstoredBytes.Release("", weight)
+				output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times), limits)
+				output.Level = min(inputLevel, catalog.FinalLevel-2) + 1
+				mutex.Lock()
+				defer mutex.Unlock()
+				outputs = append(outputs, output)
+				return err
+			})
+			return nil
+		})
+	})
+	afterMerge()
+	if err := errors.Join(writes.Wait(), err); err != nil {
+		m.abandonParts(ctx, outputs)
+		return nil, err
+	}
+	return outputs, nil
+}
+
+// outputLimits restricts the tiers of the outputs of a task.
+type outputLimits struct {
+	minTier model.Tier // The tier that rows of the inputs have reached. Only a refill raises it.
+	// uploadDeadline ends the writes to the object store, because all outputs must commit within their reservations.
+	// Each later one is uploaded by itself.
+	uploadDeadline time.Time
+	defersUploads  bool // See mergeTask.
+}
+
+// storeOutput writes a part to the tier for its age, with its object. During an object store outage, and after
+// limits.uploadDeadline, it writes only files.
+func (m *Mover) storeOutput(
+	ctx context.Context, file part.File, tier model.Tier, limits outputLimits,
+) (output catalog.Part, err error) {
+	defer func() {
+		if err == nil {
+			file.Release()
+		}
+	}()
+	if limits.minTier == model.Cold {
+		return m.store.PutPart(ctx, file, model.Cold)
+	}
+	tier = max(tier, limits.minTier)
+	mayUpload := time.Now().Before(limits.uploadDeadline) && !m.bucket.HasUploadFailed()
+	if tier == model.Cold && mayUpload {
+		if output, err = m.store.PutPart(ctx, file, tier); err == nil || ctx.Err() != nil {
+			return output, err
+		}
+		m.Logger.Warn("storing rewritten parts in the warm tier instead", "error", err)
+	}
+	return m.store.PutMergeOutput(ctx, file, min(tier, model.Warm), mayUpload && !limits.defersUploads)
+}
+
+func (m *Mover) abandonParts(ctx context.Context, parts []catalog.Part) {
+	var locations []catalog.Location
+	for _, entry := range parts {
+		locations = append(locations, entry.Locations...)
+	}
+	m.store.Abandon(ctx, locations)
+}

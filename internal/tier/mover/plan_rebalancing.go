@@ -1,0 +1,97 @@
+package mover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/placer"
+)
+
+const (
+	// Rebalancing fills a node whose load in a tier is below this fraction of the mean.
+	underloadedFraction = 0.75
+	// A part is not rebalanced if it leaves its tier within minRebalancedResidency.
+	minRebalancedResidency = 10 * time.Minute
+)
+
+// planRebalancing moves copies to nodes with a better role or zone, and to nodes far below their share of a tier.
+func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
+	tierPlacement := &placer.Placer{NodesByID: p.placement.NodesByID, UsedBytes: map[model.NodeID]int64{}}
+	futurePolicy := p.policy
+	futurePolicy.NowNanos += int64(minRebalancedResidency)
+	var candidates []*catalog.Part
+	for _, entry := range diskParts {
+		if entry.GetTier() == tier && entry.IsLive() && entry.Kind != catalog.Flushed {
+			for _, location := range p.getFutureLocations(entry) {
+				tierPlacement.UsedBytes[location.Node] += entry.SizeBytes
+			}
+			// A part younger than 2*MergeDelay is likely to be merged soon.
+			if p.classifyFiles(entry).durableCount == getFileCount(entry, tier) &&
+				p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && p.getRequiredTier(entry, futurePolicy) == tier {
+				candidates = append(candidates, entry)
+			}
+		}
+	}
+	var totalBytes, totalCapacityBytes int64
+	for _, node := range p.placement.Nodes {
+		if node.Up && !node.Lost {
+			totalBytes += tierPlacement.UsedBytes[node.ID]
+		}
+		if node.IsEligible(placer.GetRole(tier)) {
+			tierPlacement.Nodes = append(tierPlacement.Nodes, node)
+			totalCapacityBytes += node.Disk.CapacityBytes
+		}
+	}
+	meanLoad := float64(totalBytes) / float64(max(totalCapacityBytes, 1))
+	// Only the emptiest node of each zone can be the best target.
+	slices.SortFunc(tierPlacement.Nodes, func(left, right *catalog.Node) int {
+		return cmp.Or(cmp.Compare(left.Zone, right.Zone),
+			cmp.Compare(tierPlacement.GetLoad(left, 0), tierPlacement.GetLoad(right, 0)))
+	})
+	targets := slices.CompactFunc(tierPlacement.Nodes, func(left, right *catalog.Node) bool {
+		return left.Zone == right.Zone
+	})
+	for _, entry := range candidates {
+		if !p.hasCapacity(jobClass{reason: reasonRebalance}) || p.isBudgetExhausted(reasonRebalance) {
+			return
+		}
+		rebalancing := p.chooseRebalancing(entry, tierPlacement, targets, meanLoad)
+		if rebalancing != nil && p.startMove(reasonRebalance, rebalancing) {
+			tierPlacement.UsedBytes[rebalancing.Targets[0].Node] += entry.SizeBytes
+			tierPlacement.UsedBytes[rebalancing.listRemoved()[0].Node] -= entry.SizeBytes
+		}
+	}
+}
+
+// chooseRebalancing returns a move that raises the fitness of a copy, or keeps it and evens out the loads, or nil.
+// Every such move is a strict improvement, so rebalancing terminates.
+func (p *pass) chooseRebalancing(
+	entry *catalog.Part, tierPlacement *placer.Placer, targets []*catalog.Node, meanLoad float64,
+) *move {
+	if slices.ContainsFunc(entry.Locations, p.isFileDown) {
+		return nil
+	}
+	files := entry.ListFiles()
+	for index := range files {
+		files[0], files[index] = files[index], files[0]
+		location, source, others := files[0], p.placement.NodesByID[files[0].Node], files[1:]
+		for _, target := range targets {
+			gain := p.placement.ScoreNode(target, location.Tier, others) - p.placement.ScoreNode(source,
+				location.Tier, others)
+			evensLoads := tierPlacement.GetLoad(target, 0) < underloadedFraction*meanLoad &&
+				tierPlacement.GetLoad(source, 0) > meanLoad &&
+				tierPlacement.GetLoad(target, entry.SizeBytes) <= tierPlacement.GetLoad(source, -entry.SizeBytes)
+			_, holdsCopy := placer.FindLocation(entry.Locations, target.ID)
+			targetLoad := p.placement.GetTargetLoad(target, entry.SizeBytes)
+			isImprovement := (gain > 0 && targetLoad <= placer.RefillFraction) ||
+				(gain == 0 && evensLoads && targetLoad <= placer.SpareFraction)
+			if !holdsCopy && isImprovement && p.running[partKey{id: entry.ID}] == nil {
+				return newMove(entry, others, []catalog.Location{{Tier: location.Tier, Node: target.ID}})
+			}
+		}
+	}
+	return nil
+}

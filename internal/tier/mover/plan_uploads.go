@@ -1,0 +1,63 @@
+package mover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/tier/placer"
+)
+
+const (
+	// uploadBytesPerNodeSecond limits the uploads after a bucket outage or an upgrade. It is about six times a node's
+	// share of the merged bytes at full load.
+	uploadBytesPerNodeSecond = 32 << 20
+	// After maxUploadFailures in a row, one upload at a time probes the bucket, every uploadProbePolls poll intervals.
+	// Each failure leaves garbage in the catalog until the bucket works again.
+	maxUploadFailures = 8
+	uploadProbePolls  = 10
+)
+
+// planUploads adds the missing objects, from the part that was committed last. Those of the restore point come first,
+// because no backup lists the others yet.
+func (p *pass) planUploads(diskParts []*catalog.Part) {
+	if !p.bucket.IsWriteThrough() {
+		return
+	}
+	point, partsBySide := p.Catalog.State().GetRestorePoint(), map[bool][]*catalog.Part{}
+	uploadsFlushes := point.HasWaited(catalog.FlushUploadDelay, p.leaseTime)
+	for _, entry := range slices.Backward(diskParts) {
+		if entry.AwaitsUpload() || uploadsFlushes && point.AwaitsObject(entry) {
+			partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
+		}
+	}
+	for _, entry := range slices.Concat(partsBySide[true], partsBySide[false]) {
+		p.backlogBytes[reasonUpload] += entry.SizeBytes
+		if !p.canStartUpload() {
+			continue
+		}
+		// The same move drops the files that the object makes superfluous, which saves a second verification.
+		keptFiles, files := entry.Locations, p.classifyFiles(entry)
+		if files.retainedCount == len(keptFiles) && !slices.ContainsFunc(keptFiles, p.isFileDown) {
+			keptFiles = p.selectBestFiles(files.listRetained(), placer.GetFileCountWithObject(entry.Kind, entry.GetTier()))
+		}
+		p.startMove(reasonUpload, newMoveToObject(entry, keptFiles))
+	}
+}
+
+func (p *pass) canStartUpload() bool {
+	class := jobClass{reason: reasonUpload, usesBucket: true}
+	if p.uploadFailure.count >= maxUploadFailures {
+		return p.runningJobs[class] == 0 && p.startTime.After(p.uploadFailure.retryTime)
+	}
+	return p.hasCapacity(class) && !p.isBudgetExhausted(reasonUpload)
+}
+
+func (p *planner) recordUploadLocked(err error) {
+	if err == nil {
+		p.uploadFailure = failure{}
+	} else {
+		p.uploadFailure.count++
+		p.uploadFailure.retryTime = time.Now().Add(uploadProbePolls * p.options.PollInterval)
+	}
+}

@@ -1,0 +1,128 @@
+package mover
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/tier/disk"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+// getSpareNode returns the first node without a copy of entry.
+func (c *testCluster) getSpareNode(entry *catalog.Part) *testNode {
+	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return isAbsentFrom(node)(entry) })]
+}
+
+func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
+	for _, version := range []model.ClusterVersion{model.Version040, model.Version050} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			c := newTestClusterAtVersion(t, version, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+			c.createRewrittenParts(1)
+			entry := c.listLiveParts()[0]
+			targets := []catalog.Location{{Node: c.getSpareNode(entry).NodeID}}
+			executor := c.getNode(entry.Locations[0].Node)
+			// The second move needs its kept copy, which the first one turns into garbage.
+			c.getNode(entry.Locations[1].Node).stopMover()
+			_, err := executor.runMove(t.Context(), move{Part: entry, Kept: entry.Locations[:1], Targets: targets})
+			requireSuccess(t, err)
+			_, err = executor.runMove(t.Context(), move{Part: entry, Kept: entry.Locations[1:], Targets: targets})
+			if !model.HasCode(err, model.CodeConflict) {
+				t.Errorf("the outdated move returned error=%v, expected a conflict", err)
+			}
+		})
+	}
+}
+
+func TestRepairAvoidsADiskThatRefusesCopies(t *testing.T) {
+	c := newTestCluster(t, longHotAge,
+		repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true, zone: "first"})...)
+	c.createRewrittenParts(5)
+	// The catalog prefers this node for its zone, but no write to it succeeds.
+	c.mustCommit(catalog.Command{RegisterNode: &catalog.Node{
+		Peer: rpctest.NewTransport(t, 4).Self(), Name: "failing", Zone: "second", Roles: hotAndWarm,
+		MaxVersion: model.MaxClusterVersion,
+	}})
+	lostNode := c.getNode(c.listLiveParts()[0].ListFiles()[0].Node)
+	lostNode.stop()
+	c.setLiveness(lostNode, false, true)
+	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(lostNode))
+}
+
+func TestBatchIndexGetsASecondZoneOnAHalfFullDisk(t *testing.T) {
+	const capacityBytes = 1 << 20
+	c := newTestCluster(t, longHotAge, repeatNode(2, nodeConfig{roles: hotAndWarm, zone: "first"})...)
+	data := make([]byte, capacityBytes*55/100)
+	flushedFile, err := part.Encode(nil, part.Options{})
+	requireSuccess(t, err)
+	putPart := func(file part.File) catalog.Part {
+		entry, err := c.nodes[0].store.PutPart(t.Context(), file, model.Hot)
+		requireSuccess(t, err)
+		return entry
+	}
+	c.mustCommit(catalog.Command{Flush: &catalog.FlushCommand{
+		Log: model.LogRange{Through: 1}, Part: new(putPart(flushedFile)),
+		BatchIndexes: []catalog.Part{putPart(part.File{Data: data, Checksum: xxh3.Hash(data)})},
+	}})
+	c.waitUntil("only the batch index remains", func() bool {
+		c.advanceTime(time.Minute)
+		return len(c.state.ListLocalParts()) == 1
+	})
+	c.advanceTime(time.Hour)
+	remoteNode := c.addNode(nodeConfig{roles: hotAndWarm, zone: "second", capacityBytes: capacityBytes})
+	c.waitUntil("the batch index has a copy in the second zone", func() bool {
+		return len(remoteNode.listLocalCopies()) == 1
+	})
+}
+
+func TestRunningNodeThatIsLostGetsNoCopyAndPlansNothing(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
+	c.createRewrittenParts(5)
+	c.setLiveness(c.nodes[0], true, true)
+	if entry := c.flush(0, c.buildBlock("a", 0, 1)); !isAbsentFrom(c.nodes[0])(entry) || c.nodes[0].isPlanner() {
+		t.Errorf("locations=%+v, planner=%s, expected neither on the lost node", entry.Locations, c.nodes[0].getPlannerID())
+	}
+	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(c.nodes[0]))
+	if c.setLiveness(c.nodes[0], true, false); !c.nodes[0].isPlanner() {
+		t.Error("the node does not plan after its recovery")
+	}
+}
+
+func TestIntactRangesOfTheLastCopyStayReadable(t *testing.T) {
+	c := newTestCluster(t, Options{ScrubInterval: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	entry := c.flush(0, c.buildBlock("a", 0, 100), c.buildBlock("b", 0, 100))
+	path := c.getCopyPath(entry.Locations[0])
+	data, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	data[(entry.SizeBytes-entry.TailBytes)/4] ^= 1 // In the first block.
+	requireSuccess(t, os.WriteFile(path, data, 0o600))
+	if c.getNode(entry.Locations[0].Node).disk.VerifyCopy(disk.IdentifyCopy(entry, entry.Locations[0])) == nil {
+		t.Fatal("the copy is intact")
+	}
+	lostNode := c.getNode(entry.Locations[1].Node)
+	lostNode.stop()
+	c.setLiveness(lostNode, false, true)
+	for _, node := range slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == lostNode }) {
+		var reader *part.Reader
+		waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
+			if reader, err = node.store.OpenPart(t.Context(), entry); err == nil {
+				_, err = reader.ReadBlock(t.Context(), 1, nil)
+			}
+			return err
+		})
+		if _, err := reader.ReadBlock(t.Context(), 0, nil); !model.HasCode(err, model.CodeUnavailable) {
+			t.Errorf("the corrupt block has error=%v, expected code=%s", err, model.CodeUnavailable)
+		}
+	}
+}

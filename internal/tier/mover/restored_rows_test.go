@@ -1,0 +1,158 @@
+package mover
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+// restorePoints returns a cluster with one restored part for each of hosts, and the time of their points.
+func restorePoints(t *testing.T, options Options, hosts ...string) (*testCluster, time.Time) {
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.simulator.SetFaults(objsim.Faults{})
+	pointTime := time.Unix(0, c.buildBlock("a", 20*day, 1).GetTimes()[0])
+	for _, host := range hosts {
+		c.flush(0, decodePoints(t, host, pointTime, 10))
+		c.compact()
+		c.waitUntilOnlyLiveCopiesRemain()
+		resumePlanner := c.suspendPlanner()
+		c.listLiveParts()[len(c.listLiveParts())-1].Level = catalog.FinalLevel // As after a restore.
+		resumePlanner()
+	}
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	if parts := c.listLiveParts(); len(parts) != len(hosts) {
+		t.Fatalf("parts=%v, expected %d", listPartIDs(parts), len(hosts))
+	}
+	return c, pointTime
+}
+
+// countRestoredRows searches on the first node for the point of host.
+func (c *testCluster) countRestoredRows(host string, pointTime time.Time) (int, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	rows, err := (&tier.RestoredRows{Store: c.nodes[0].store}).Find(ctx, decodePoints(c.t, host, pointTime, 10))
+	return len(rows), err
+}
+
+func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
+	for name, damageObject := range map[string]func(path string, sizeBytes int64) error{
+		"corrupt":   func(path string, sizeBytes int64) error { return os.WriteFile(path, make([]byte, sizeBytes), 0o600) },
+		"truncated": func(path string, sizeBytes int64) error { return os.Truncate(path, sizeBytes-1) },
+		"missing":   func(path string, _ int64) error { return os.Remove(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, pointTime := restorePoints(t, Options{}, "first", "second")
+			path := c.getObjectPath(c.listLiveParts()[0])
+			info, err := os.Stat(path)
+			requireSuccess(t, err)
+			requireSuccess(t, damageObject(path, info.Size()))
+			for _, node := range c.nodes { // Each node has its own cache.
+				rows, err := (&tier.RestoredRows{Store: node.store}).Find(t.Context(),
+					decodePoints(t, "second", pointTime, 10))
+				if err != nil || len(rows) != 1 {
+					t.Errorf("the intact object has row_count=%d error=%v, expected 1", len(rows), err)
+				}
+			}
+			for _, host := range []string{"first", "new"} {
+				waittest.WaitForSuccess(t, waitTimeout, func() error {
+					count, err := c.countRestoredRows(host, pointTime)
+					if count != 0 || (err != nil && name == "corrupt") { // Only the other kinds of damage can be stale reads.
+						t.Errorf("host=%s has row_count=%d error=%v, expected 0", host, count, err)
+					}
+					return err
+				})
+			}
+		})
+	}
+}
+
+func TestRestoredObjectThatAppearsHasItsRows(t *testing.T) {
+	c, pointTime := restorePoints(t, Options{}, "host")
+	path := c.getObjectPath(c.listLiveParts()[0])
+	for range 2 { // Each absence has its own timeout.
+		requireSuccess(t, os.Rename(path, path+".hidden"))
+		if _, err := c.countRestoredRows("host", pointTime); !model.HasCode(err, model.CodeUnavailable) {
+			t.Fatalf("the first search has error=%v, expected code=%s", err, model.CodeUnavailable)
+		}
+		time.Sleep(c.objects.GetRetryTimeout())
+		requireSuccess(t, os.Rename(path+".hidden", path))
+		if count, err := c.countRestoredRows("host", pointTime); err != nil || count != 1 {
+			t.Fatalf("row_count=%d error=%v, expected 1", count, err)
+		}
+	}
+}
+
+func TestLocationWithoutTheClustersMarkerLosesNoRestoredRows(t *testing.T) {
+	c, pointTime := restorePoints(t, Options{}, "host")
+	partKey := bucket.GetObjectKey(c.listLiveParts()[0].Locations[0].Copy)
+	for _, key := range append(c.nodes[0].bucket.ListMarkerKeys(), partKey) {
+		c.setObject(key, false)
+	}
+	for _, delay := range []time.Duration{0, c.objects.GetRetryTimeout()} {
+		time.Sleep(delay)
+		if _, err := c.countRestoredRows("host", pointTime); err == nil || !strings.Contains(err.Error(), "object_store.url") {
+			t.Fatalf("error=%v after delay=%s, expected one that names object_store.url", err, delay)
+		}
+	}
+}
+
+func TestDamagedManifestFileHidesNoOtherRestoredRows(t *testing.T) {
+	c, pointTime := restorePoints(t, Options{}, "first", "second")
+	c.listManifestParts = func(context.Context, *catalog.Part) ([]catalog.Part, error) {
+		return nil, model.Errorf(model.CodeCorrupt, "the manifest file is corrupt")
+	}
+	archivedPart := *c.listLiveParts()[0]
+	c.advanceTime(2 * catalog.RecentEpochLifetime)
+	locations, err := c.nodes[0].store.Put(t.Context(), []byte("manifest"), model.Cold)
+	requireSuccess(t, err)
+	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{
+		Inputs: []catalog.Part{archivedPart}, Manifest: catalog.Part{Segments: archivedPart.Segments, Locations: locations},
+	}})
+	for _, isMissing := range []bool{false, true} {
+		c.setObject(bucket.GetObjectKey(locations[0].Copy), !isMissing)
+		if count, err := c.countRestoredRows("second", pointTime); err != nil || count != 1 {
+			t.Errorf("is_missing=%t: row_count=%d error=%v, expected 1", isMissing, count, err)
+		}
+		waittest.WaitForSuccess(t, waitTimeout, func() error {
+			_, err := c.countRestoredRows("new", pointTime)
+			return err
+		})
+	}
+}
+
+func TestRowsThatRelease030HasRestoredAreFound(t *testing.T) {
+	c, pointTime := restorePoints(t, Options{}, "host")
+	c.listLiveParts()[0].Level = 1 // That release keeps the level that the part had in the backup.
+	count, violation := c.countRestoredRows("host", pointTime)
+	requireSuccess(t, violation)
+	if count != 1 {
+		violation = fmt.Errorf("row_count=%d, expected 1", count)
+	}
+	knownbugtest.ExpectFailure(t, "restore_by_0_3_0_recognizes_no_resend", violation)
+}
+
+// Such a record can be from a fast clock, or have no time of its own.
+func TestBatchWithARecordFromAfterTheRestoreCanBeAResend(t *testing.T) {
+	c, pointTime := restorePoints(t, Options{}, "host")
+	c.mustCommit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2}})
+	restoreTime := c.getTime()
+	c.advanceTime(time.Hour)
+	restoredRows := &tier.RestoredRows{Store: c.nodes[0].store}
+	times := model.TimeRange{Start: pointTime.UnixNano(), End: restoreTime.Add(10 * time.Minute).UnixNano()}
+	if !restoredRows.CanInclude(times) {
+		t.Errorf("a batch with times=%v is not searched for, although its first row is restored", times)
+	}
+}

@@ -1,0 +1,86 @@
+package mover
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	tierAgesMethod  = "tier.ages"
+	tierAgesTimeout = 3 * time.Second
+)
+
+// tierAges is the HotAge and WarmAge of a node's Options.
+type tierAges struct {
+	Hot, Warm time.Duration
+}
+
+func (m *Mover) getOwnAges() tierAges { return tierAges{m.options.HotAge, m.options.WarmAge} }
+
+// listAgeReporters returns the other nodes that serve tierAgesMethod when they are up.
+func (m *Mover) listAgeReporters() (nodes []*catalog.Node) {
+	for _, node := range m.Catalog.State().ListNodes() {
+		if node.ID != m.NodeID && !node.Lost {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// fetchTierAges updates m.peerAges: on the planner those of all nodes, and elsewhere those of the planner, in case that
+// restarts. A node that does not answer keeps its last ages.
+func (m *Mover) fetchTierAges(ctx context.Context) error {
+	plannerID := m.getPlannerID()
+	ctx, cancel := context.WithTimeout(ctx, tierAgesTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	agesByNode := map[model.NodeID]tierAges{}
+	for _, node := range m.listAgeReporters() {
+		if plannerID != m.NodeID && node.ID != plannerID {
+			m.peerAges.Delete(node.ID)
+			continue
+		}
+		if !node.Up {
+			continue
+		}
+		group.Go(func() {
+			ages, err := rpc.Invoke[struct{}, tierAges](ctx, m.Transport, node.Peer, rpc.Control, tierAgesMethod,
+				struct{}{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				agesByNode[node.ID] = ages
+			}
+		})
+	}
+	group.Wait()
+	for id, ages := range agesByNode { // Not earlier, or the first answers would decide alone.
+		m.peerAges.Store(id, ages)
+	}
+	return nil
+}
+
+// getClusterAges returns the longest ages of any node, because a move is slow to undo. isKnown is false until half of
+// the other running nodes have answered.
+func (m *Mover) getClusterAges() (ages tierAges, isKnown bool) {
+	ages = m.getOwnAges()
+	knownCount, unknownCount := 0, 0
+	for _, node := range m.listAgeReporters() {
+		value, exists := m.peerAges.Load(node.ID)
+		if exists {
+			ages = tierAges{max(ages.Hot, value.(tierAges).Hot), max(ages.Warm, value.(tierAges).Warm)}
+		}
+		if node.Up && exists {
+			knownCount++
+		} else if node.Up {
+			unknownCount++
+		}
+	}
+	return ages, knownCount >= unknownCount
+}

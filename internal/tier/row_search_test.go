@@ -1,0 +1,19 @@
+package tier
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestSearchForStoredRowsIsRefusedBesideTooManyOthers(t *testing.T) {
+	store := &Store{rowSearchSlots: newRowSearchSlots()}
+	if err := store.rowSearchSlots.Acquire(t.Context(), "b", maxRowSearchCount); err != nil {
+		t.Fatal(err)
+	}
+	_, err := store.CountStoredRows(t.Context(), &block.Block{Tenant: "a", RowCount: 1}, 0)
+	if err == nil || !model.AsError(err).IsRetryable() {
+		t.Errorf("a search beside %d others has error=%v, expected a retryable one", maxRowSearchCount, err)
+	}
+}

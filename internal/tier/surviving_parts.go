@@ -1,0 +1,62 @@
+package tier
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+)
+
+// maxBatchWait is how long the request for a batch, whose sender retries, waits for a missing object.
+const maxBatchWait = 5 * time.Second
+
+// listSurvivingParts returns the selected live parts, also those in manifest files, that are not lost. isSelected must
+// select a manifest file if it selects one of its parts.
+func (s *Store) listSurvivingParts(
+	ctx context.Context, isSelected func(*catalog.Part) bool,
+	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error),
+) ([]*catalog.Part, error) {
+	entries, err := s.Bucket.RemoveLostParts(ctx, s.Catalog.State().ListParts(func(entry *catalog.Part) bool {
+		return entry.IsLive() && isSelected(entry)
+	}), maxBatchWait)
+	if err != nil {
+		return nil, err
+	}
+	var parts, archivedParts []*catalog.Part
+	for _, entry := range entries {
+		if entry.Kind != catalog.Manifest {
+			parts = append(parts, entry)
+			continue
+		}
+		listedParts, err := listManifestParts(ctx, entry)
+		if err != nil {
+			return nil, err
+		}
+		for _, listedPart := range listedParts {
+			if entry.Level == catalog.FinalLevel { // A restore marks only the manifest file.
+				listedPart.Level = catalog.FinalLevel
+			}
+			if isSelected(&listedPart) {
+				archivedParts = append(archivedParts, new(listedPart))
+			}
+		}
+	}
+	archivedParts, err = s.Bucket.RemoveLostParts(ctx, archivedParts, maxBatchWait)
+	return append(parts, archivedParts...), err
+}
+
+// IsLost reports whether the object of entry is lost. The result is false if the bucket does not answer.
+func (s *Store) IsLost(ctx context.Context, entry *catalog.Part) bool {
+	parts, err := s.Bucket.RemoveLostParts(ctx, []*catalog.Part{entry}, maxBatchWait)
+	return err == nil && len(parts) == 0
+}
+
+// IsLostWithRows reports whether a batch index file is lost, and so is each part that can have rows of its batches. No
+// retry of those batches can then duplicate a row.
+func (s *Store) IsLostWithRows(ctx context.Context, index *catalog.Part) bool {
+	if !s.IsLost(ctx, index) {
+		return false
+	}
+	parts, err := s.listSurvivingParts(ctx, index.CanIndex, s.ListManifestParts)
+	return err == nil && len(parts) == 0
+}
