@@ -135,7 +135,9 @@ type Cause struct {
 	Attributes     map[string]any `json:"attributes"` // Keys and typed values as sent.
 	Onset          time.Time      `json:"onset"`
 	AlreadyPresent bool           `json:"already_present"` // The fault began at an unknown time before Onset.
-	Score          float64        `json:"score"`           // In (0, 1).
+	Score          float64        `json:"score"`           // Equal to Probability, except in results that 0.4.0 stored.
+	Probability    float64        `json:"probability"`     // That Service, Kind and Attributes are right. From 0.01 to 0.99.
+	Alternatives   []Alternative  `json:"alternatives"`    // By descending probability.
 	Summary        string         `json:"summary"`
 	Detail         string         `json:"detail,omitempty"` // The error message, log record or slow statement.
 	ExampleTraceID string         `json:"example_trace_id,omitempty"`
@@ -143,6 +145,16 @@ type Cause struct {
 	Path           []string       `json:"path"`   // The services from the symptom to the cause.
 	Figures        []Figure       `json:"figures"`
 	Evidence       []Evidence     `json:"evidence"`
+}
+
+// Alternative is another explanation of the symptoms of a Cause. Its Kind can also be "harmless".
+type Alternative struct {
+	Service     string         `json:"service"`
+	Kind        string         `json:"kind"`
+	Attributes  map[string]any `json:"attributes"`
+	Probability float64        `json:"probability"`
+	Summary     string         `json:"summary"`
+	Distinction string         `json:"distinction"` // The data or the action that would decide between it and the Cause.
 }
 
 // Figure compares one measurement between the windows.

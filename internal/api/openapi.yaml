@@ -610,7 +610,9 @@ components:
         attributes: {type: object, additionalProperties: true}
         onset: {$ref: '#/components/schemas/Time'}
         already_present: {type: boolean, description: "The fault began at an unknown time before onset."}
-        score: {type: number}
+        score: {type: number, deprecated: true, description: "Equal to probability, except in results that 0.4.0 stored."}
+        probability: {type: number, description: "That service, kind and attributes are right. From 0.01 to 0.99."}
+        alternatives: {type: array, items: {$ref: '#/components/schemas/Alternative'}}
         summary: {type: string}
         detail: {type: string, description: "The error message, log record or slow statement."}
         example_trace_id: {type: string}
@@ -618,6 +620,17 @@ components:
         path: {type: array, items: {type: string}}
         figures: {type: array, items: {$ref: '#/components/schemas/Figure'}}
         evidence: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
+    Alternative:
+      type: object
+      additionalProperties: false
+      required: [service, kind, attributes, probability, summary, distinction]
+      properties:
+        service: {type: string}
+        kind: {type: string, description: "The kind of a cause, or harmless."}
+        attributes: {type: object, additionalProperties: true}
+        probability: {type: number}
+        summary: {type: string}
+        distinction: {type: string, description: "The data or the action that would decide between it and the cause."}
     RuledOut:
       type: object
       additionalProperties: false

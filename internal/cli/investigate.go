@@ -115,9 +115,13 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 	printLine("ID:       %s", result.ID)
 	for _, cause := range result.Causes {
 		printLine("")
-		printLine("%d. %s in %s%s (score %.2f)", cause.Rank, cause.Kind, cause.Service,
-			formatAttributes(cause.Attributes), cause.Score)
+		printLine("%d. %s in %s%s%s", cause.Rank, cause.Kind, cause.Service, formatAttributes(cause.Attributes),
+			formatProbability(cause.Probability))
 		printLine("   %s", cause.Summary)
+		for _, alternative := range cause.Alternatives {
+			printLine("   Alternative%s: %s %s", formatProbability(alternative.Probability), alternative.Summary,
+				alternative.Distinction)
+		}
 		if cause.Detail != "" {
 			printLine("   Detail: %s", cause.Detail)
 		}
@@ -168,6 +172,14 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 	printSection("Ruled out", ruledOut)
 	printSection("Incomplete coverage", incomplete)
 	printSection("Not seen", result.Gaps)
+}
+
+// formatProbability returns "" for a result that 0.4.0 stored, which has none.
+func formatProbability(probability float64) string {
+	if probability == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (probability %.0f%%)", 100*probability)
 }
 
 func abbreviateList(items []string) []string {

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
-	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -166,10 +165,8 @@ func TestAnalyzeNamesACrashedCalleeWithoutClientSpansOrMetrics(t *testing.T) {
 	checkCauses(t, fleet.analyze(t, fleet.newRequest("storefront")), "inventory service map[]")
 }
 
-func TestAnalyzeDoesNotReportAReleaseForWarningsAtStartup(t *testing.T) {
-	for duration, expected := range map[time.Duration]string{
-		2 * time.Second: "", testWindow: "tax release map[service.version:v2]",
-	} {
+func TestAnalyzeDoesNotReportAReleaseThatOnlyLogsWarnings(t *testing.T) {
+	for _, duration := range []time.Duration{2 * time.Second, testWindow} {
 		fleet := testFleet{
 			instrumentation: peerNames, window: testWindow, getVersion: rollOut("tax", hostsPerService, 0),
 		}
@@ -180,7 +177,7 @@ func TestAnalyzeDoesNotReportAReleaseForWarningsAtStartup(t *testing.T) {
 			fleet.addRow(model.Logs, fleet.describeHost("tax", index%hostsPerService, timeNanos), timeNanos,
 				blocktest.Row{"severity_text": "WARN", "body": "cache is cold"})
 		}
-		checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), expected)
+		checkCauses(t, fleet.analyzeRows(t, fleet.newRequest("storefront")), "")
 	}
 }
 
@@ -227,11 +224,8 @@ func TestAnalyzeNamesTheZoneOfAHostThatIsAloneInIt(t *testing.T) {
 	fleet := findScenario("host").fleet
 	fleet.instrumentation, fleet.window, fleet.zoneCount = peerNames, testWindow, hostsPerService
 	result := fleet.analyze(t, fleet.newRequest("storefront"))
-	checkCauses(t, result, "tax attribute map[cloud.availability_zone:zone-2]; tax host map[host.name:tax-2]")
-	first := result.Causes[0]
-	if first.Kind != string(attribution.KindHost) || !strings.Contains(first.Summary, "zone-2") {
-		t.Errorf("kind=%s summary=%q, expected a host whose summary names its zone", first.Kind, first.Summary)
-	}
+	checkCauses(t, result, "tax host map[host.name:tax-2]")
+	checkHasAlternative(t, result, "tax attribute map[cloud.availability_zone:zone-2]")
 }
 
 func TestAnalyzeDoesNotTakeMissedPointsOfACounterForASurge(t *testing.T) {

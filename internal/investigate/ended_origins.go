@@ -4,31 +4,30 @@ import (
 	"context"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// removeEndedOrigins removes a diagnosis that has started the harm of a caller and has recovered, if another one
+// removeEndedOrigins removes a candidate that has started the harm of a caller and has recovered, if another one
 // continues that harm. The caller's series has one shift for both, which is sampled at its onset.
 func (a *analysis) removeEndedOrigins(
-	ctx context.Context, diagnoses []*attribution.Diagnosis,
-) (remaining []*attribution.Diagnosis, _ error) {
+	ctx context.Context, candidates []*localize.Candidate,
+) (remaining []*localize.Candidate, _ error) {
 	if !a.scope.Timeline.IsOpen {
-		return diagnoses, nil
+		return candidates, nil
 	}
-	for _, d := range diagnoses {
+	for _, d := range candidates {
 		symptom := d.GetSymptom()
 		callees := a.scope.Graph.ListDownstream(symptom.Service)
-		laterIndex := slices.IndexFunc(diagnoses, func(other *attribution.Diagnosis) bool {
+		laterIndex := slices.IndexFunc(candidates, func(other *localize.Candidate) bool {
 			return slices.Contains(callees, other.Service) && other.GetSymptom().Cells.First > symptom.Cells.First
 		})
 		if laterIndex >= 0 && len(d.CallPaths) > 0 &&
 			!slices.ContainsFunc(d.Links, func(link localize.Link) bool { return link.Service == d.CallPaths[0].Service }) {
 			totals, err := a.sumRequests(ctx, []string{d.CallPaths[0].Service},
-				symptom.BaselineCells, symptom.Cells, a.selectRecoveryCells(diagnoses[laterIndex].GetSymptom()))
+				symptom.BaselineCells, symptom.Cells, a.selectRecoveryCells(candidates[laterIndex].GetSymptom()))
 			if err != nil {
 				return nil, err
 			} else if hasRecovered(d.CallPaths[0].Kind, &totals[0], &totals[1], &totals[2]) {

@@ -3,8 +3,6 @@ package investigate
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/explain"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -116,116 +115,61 @@ type analysis struct {
 
 // Analyze investigates under snapshot. It ignores the request's Snapshot and MaxWait, and leaves the result's ID empty.
 func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
+	result, _, err := e.AnalyzeWithHypotheses(ctx, snapshot, request)
+	return result, err
+}
+
+// AnalyzeWithHypotheses is Analyze, but also returns every hypothesis that has competed, for fitting the parameters.
+func (e *Engine) AnalyzeWithHypotheses(
+	ctx context.Context, snapshot catalog.Snapshot, request Request,
+) (*report.Result, []*explain.Incident, error) {
 	if err := validateRequest(&request); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	a, timer := &analysis{reader: reader{e, snapshot}, request: request}, e.startSteps()
 	if err := a.screenScope(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	timer.endStep("screen")
 	if err := admission.CallAll(ctx, a.loadCoverage, a.findNamedServices); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	timer.endStep("coverage")
 	endedSymptoms, err := a.detectSymptoms(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	timer.endStep("detect")
 	callPaths, err := a.traceSymptoms(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	candidates := a.scope.FindCandidates(callPaths)
-	timer.endStep("localize")
-	diagnoses, err := a.diagnoseCandidates(ctx, candidates)
+	incidents, err := a.locateIncidents(ctx, callPaths)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	timer.endStep("localize")
+	diagnoses, err := a.explainIncidents(ctx, incidents)
+	if err != nil {
+		return nil, nil, err
 	}
 	timer.endStep("explain")
 	windows := a.getReportedWindows(diagnoses)
 	plans, err := a.collectEvidence(ctx, diagnoses, windows)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	timer.endStep("evidence")
 	if len(request.Alerts) > 0 {
 		a.omissions = append(a.omissions, report.DescribeAlerts(request.Alerts))
 	}
-	return (&report.Analysis{
+	result, err := (&report.Analysis{
 		SnapshotID: snapshot.ID, Scope: a.scope, Current: windows.Current, Baseline: windows.Baseline,
 		IsOpenEnded: request.Current.IsZero() || request.IsOpenEnded, Coverage: a.coverage, Plans: plans, Unexplained: a.unexplained,
 		Ended: endedSymptoms,
 		Notes: a.notes, Omissions: a.omissions,
 	}).BuildResult()
-}
-
-// diagnoseCandidates returns the ranked causes.
-func (a *analysis) diagnoseCandidates(
-	ctx context.Context, candidates []*localize.Candidate,
-) ([]*attribution.Diagnosis, error) {
-	candidates, err := a.removeUndeliveredCandidates(ctx, candidates)
-	if err != nil {
-		return nil, err
-	}
-	if candidates, err = a.removeInheritedLosses(ctx, candidates); err != nil {
-		return nil, err
-	}
-	// Most provisional candidates are noise, and each costs a sample, hence maxProvisionalCount.
-	provisionalCount, maxProvisionalCount := 0, 5+len(a.scope.Services)/smallScopeSize
-	candidates = slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
-		if candidate.IsProvisional() {
-			provisionalCount++
-		}
-		return candidate.IsProvisional() && provisionalCount > maxProvisionalCount
-	})
-	if provisionalCount > maxProvisionalCount {
-		a.notes = append(a.notes,
-			fmt.Sprintf("Only the strongest %d of %d weak changes were examined.",
-				maxProvisionalCount, provisionalCount))
-	}
-	diagnoses := make([]*attribution.Diagnosis, min(len(candidates), maxCandidates))
-	if err := a.refineOnsets(ctx, candidates[:len(diagnoses)]); err != nil {
-		return nil, err
-	}
-	err = admission.ForEach(ctx, len(diagnoses), readConcurrency, func(ctx context.Context, index int) error {
-		contrast, err := a.contrastCandidate(ctx, candidates[index])
-		if err != nil {
-			return err
-		}
-		diagnoses[index] = attribution.Diagnose(a.scope, candidates[index], contrast)
-		return cmp.Or(a.findHostMechanism(ctx, diagnoses[index]), a.findReleaseStart(ctx, diagnoses[index]))
-	})
-	diagnoses = slices.DeleteFunc(diagnoses, func(d *attribution.Diagnosis) bool { return d == nil })
-	if err == nil {
-		diagnoses, err = a.removeEndedOrigins(ctx, diagnoses)
-	}
-	diagnoses = attribution.Rank(a.scope, diagnoses)
-	if len(diagnoses) > maxCauses || len(candidates) > maxCandidates && !candidates[maxCandidates].IsProvisional() {
-		a.omissions = append(a.omissions, "There are further, weaker causes, which are not listed.")
-	}
-	a.addUnexplainedSymptoms(diagnoses)
-	return diagnoses[:min(len(diagnoses), maxCauses)], err
-}
-
-// addUnexplainedSymptoms records the harm that none of diagnoses explains, which forbids the verdict no_anomaly.
-// Whatever step has dropped it on the way, only its end or a measurement of the same records refutes it.
-func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
-	isExplained := map[*detect.Symptom]bool{}
-	for _, diagnosis := range diagnoses {
-		for _, link := range diagnosis.Links {
-			isExplained[link.Symptom] = true
-		}
-	}
-	for _, symptom := range a.scope.ListSymptoms() {
-		isGoingOn := symptom.IsTooRecent || symptom.Kind == detect.Failures && symptom.Signal == model.Traces &&
-			symptom.IsOngoing && symptom.IsSignificant() && symptom.ShiftedCellCount > 1
-		isHarm := !symptom.IsWarning && (!symptom.IsProvisional || isGoingOn && a.scope.IsClear(symptom))
-		if symptom.IsSilence() || isHarm && !isExplained[symptom] {
-			a.unexplained = append(a.unexplained, symptom)
-		}
-	}
+	return result, incidents, err
 }
 
 // collectEvidence runs the evidence queries of diagnoses.

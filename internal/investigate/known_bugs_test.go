@@ -39,21 +39,6 @@ func TestKnownBugFewBadRequestsAreMissed(t *testing.T) {
 		compareFirstCause(data.analyze(t, Request{}), "payments service"))
 }
 
-func TestKnownBugUnrecordedCallIsTheCallersOwnTime(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-900, 0, 2) {
-		// Both wait for currency, but checkout calls it ten times, and passes no trace context.
-		checkout, currency := data.drawHop("checkout", 1, 0), data.drawHop("currency", 1, 0)
-		currency.ownMillis = selectValue(seconds > -240, 100.0, 5)
-		checkout.ownMillis = 10 * currency.ownMillis
-		data.addRequest(seconds, data.drawHop("web", 1, 0), currency)
-		data.addRequest(seconds, data.drawHop("web", 1, 0), checkout)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_recorded_misses",
-		compareCauses(data.analyze(t, Request{}), "currency service map[]"))
-}
-
 func TestKnownBugContentionOfAFewMillisecondsIsACause(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()
@@ -81,18 +66,6 @@ func TestKnownBugFlappingCalleeIsNoCauseBetweenItsBursts(t *testing.T) {
 	t.Parallel()
 	knownbugtest.ExpectFailure(t, "investigation_flapping_fault",
 		compareFirstCause(newFlappingCallee(1, -830, 110).analyze(t, Request{}), "fraud service"))
-}
-
-func TestKnownBugGradualRiseOfDemandIsBlamedForFailures(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-2400, 0, 9) {
-		if data.Float64() < max(0.28, 1+seconds/1600) {
-			data.addRequest(seconds, data.drawHop("gateway", 2, 0), data.drawHop("payments", 2, selectValue(seconds > -300, 0.1, 0)))
-		}
-	}
-	knownbugtest.ExpectFailure(t, "investigation_fault_during_growth",
-		compareFirstCause(data.analyze(t, Request{}), "payments service"))
 }
 
 func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {

@@ -98,10 +98,9 @@ func TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne(t *testing.T) {
 		for _, row := range data.rows[model.Traces] {
 			row["version"] = "v1"
 		}
-		checkCauses(t, data.analyze(t, Request{}), "fraud service map[]")
+		checkPossibleSecondFault(t, data.analyze(t, Request{}), "fraud", "payments")
 	})
-	// Without a release, those failures can be a circuit breaker.
-	for version, expected := range map[string]string{"v2": "; payments release map[service.version:v2]", "v1": ""} {
+	for _, version := range []string{"v1", "v2"} {
 		t.Run("failures of "+version, func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
@@ -110,7 +109,11 @@ func TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne(t *testing.T) {
 				payments.version = selectValue(seconds > -240, version, "v1")
 				data.addRequest(seconds, payments, data.drawHop("fraud", 2, selectValue(seconds > -700, 0.4, 0)))
 			}
-			checkCauses(t, data.analyze(t, Request{}), "fraud service map[]"+expected)
+			if result := data.analyze(t, Request{}); version == "v1" { // Those failures can be a circuit breaker.
+				checkPossibleSecondFault(t, result, "fraud", "payments")
+			} else {
+				checkCauses(t, result, "fraud service map[]; payments release map[service.version:v2]")
+			}
 		})
 	}
 }

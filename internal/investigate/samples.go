@@ -2,12 +2,14 @@ package investigate
 
 import (
 	"context"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/explain"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -49,14 +51,16 @@ func (a *analysis) contrastRecords(
 		return contrast, err
 	}
 	// The other comparisons cost further reads, so they are only for a fault that has no mechanism yet.
-	if d := attribution.Diagnose(a.scope, candidate, contrast); d == nil || d.Kind != attribution.KindService {
+	if !explain.IsPlain(a.scope, candidate, contrast) {
 		return contrast, nil
 	}
 	var wider attribution.Contrast
 	if callPath.Type == localize.OriginCall && callPath.Kind == detect.Failures {
 		wider, err = a.contrastReceivers(ctx, candidate)
-	} else if callers := a.scope.SelectCallers(candidate); callPath.Type == localize.OriginOwn {
-		wider, err = a.contrastSpans(ctx, candidate, append(callPath.ListServices(), callers...), 4)
+	} else if callPath.Type == localize.OriginOwn {
+		services := slices.Concat(callPath.ListServices(), a.scope.SelectCallers(candidate),
+			explain.ListReleasedNeighbours(a.scope, candidate))
+		wider, err = a.contrastSpans(ctx, candidate, services, 4)
 	}
 	contrast.Separators = wider.Separators
 	if separator := attribution.FindConfinedGroup(candidate); separator != nil && len(wider.Separators) == 0 {
@@ -91,7 +95,7 @@ func (a *analysis) contrastSpans(
 	ctx context.Context, candidate *localize.Candidate, services []string, sizeFactor float64,
 ) (attribution.Contrast, error) {
 	symptom := candidate.GetSymptom()
-	rate := a.scope.SumRates(model.Traces, services...)
+	rate := a.scope.SumRates(model.Traces, slices.Compact(slices.Sorted(slices.Values(services)))...)
 	const neededBadCount, minSpanCount = 80, 1000
 	spanCount := sizeFactor * min(max(minSpanCount, rate*neededBadCount/symptom.BadRate), contrastSampleSize)
 	seconds := spanCount / rate

@@ -94,7 +94,8 @@ func ContrastReceivers(service string, baseline, current []query.Row) (contrast 
 	table := buildTable(service, baseline, current)
 	for _, name := range semconv.PlacementKeys {
 		key := Key{Service: service, Name: name, IsResource: true}
-		if separator := findMissingValues(key, table.Values[key]); separator != nil {
+		if separator := findMissingValues(key, table.Values[key]); separator != nil &&
+			!slices.ContainsFunc(contrast.Separators, separator.isAliasOf) {
 			contrast.Separators = append(contrast.Separators, separator)
 		}
 	}
@@ -127,6 +128,7 @@ func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
 		separator.Class == semconv.KeyVersion {
 		return nil
 	}
+	separator.Deviance = minSeparatorDeviance + float64(extraValuePenalty*(maxSeparatorValues-len(separator.Values)))
 	slices.SortFunc(separator.Values, compareValues)
 	return separator
 }
@@ -149,7 +151,7 @@ func FindConfinedGroup(candidate *localize.Candidate) *Separator {
 	for _, name := range semconv.PlacementKeys {
 		if semconv.ClassifyKey(name) == class && findResourceValue(origin, name) == exampleValue {
 			key := Key{Service: symptom.Service, Name: name, IsResource: true}
-			return &Separator{Key: key, Class: class, Values: []any{value}}
+			return &Separator{Key: key, Class: class, Values: []any{value}, Deviance: minSeparatorDeviance}
 		}
 	}
 	return nil

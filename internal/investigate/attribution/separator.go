@@ -1,5 +1,5 @@
-// Package attribution names the mechanism of a localized fault: a release, a host, an attribute value, a resource or
-// traffic. It does no I/O.
+// Package attribution measures which versions, hosts and other attribute values the bad records of a fault have, and
+// the good ones lack. It does no I/O.
 package attribution
 
 import (
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -68,8 +69,10 @@ type Separator struct {
 	Affected, Others Counts
 	// IsMissing means that the bad records are requests that the instances with Values have not received.
 	IsMissing bool
-	// Score is the deviance between Affected and Others, plus the prior of the key.
-	Score float64
+	// IsNew means that Values are rare in the baseline.
+	IsNew bool
+	// Deviance is that between Affected and Others, less the cost of selecting Values.
+	Deviance float64
 }
 
 const (
@@ -86,26 +89,32 @@ const (
 	minBadCount       = 4
 )
 
-// classPriors, in units of deviance, decide between keys that divide the records alike.
-var classPriors = map[semconv.KeyClass]float64{
-	semconv.KeyFlag: 4, semconv.KeyVersion: 1.5,
-	semconv.KeyEnvironment: 3, semconv.KeyInstance: 2, semconv.KeyZone: 1,
-}
-
-// newVersionPrior applies to a version for which isNew is true.
-const newVersionPrior = 8
-
-// ListSeparators returns the keys that separate the bad records, the most likely first.
-func (t *Table) ListSeparators() (separators []*Separator) {
+// ListSeparators returns the keys that separate the bad records, by descending deviance, without their aliases.
+func (t *Table) ListSeparators() (distinct []*Separator) {
+	var separators []*Separator
 	for key, values := range t.Values {
 		if separator := t.findSeparator(key, values); separator != nil {
 			separators = append(separators, separator)
 		}
 	}
 	slices.SortFunc(separators, func(left, right *Separator) int {
-		return cmp.Or(cmp.Compare(right.Score, left.Score), cmp.Compare(fmt.Sprint(left.Key), fmt.Sprint(right.Key)))
+		return cmp.Or(cmp.Compare(right.Deviance, left.Deviance), cmp.Compare(fmt.Sprint(left.Key), fmt.Sprint(right.Key)))
 	})
-	return separators
+	for _, separator := range separators {
+		if !slices.ContainsFunc(distinct, separator.isAliasOf) {
+			distinct = append(distinct, separator)
+		}
+	}
+	return distinct
+}
+
+// IsNode reports whether k names a machine that runs the pods of several services.
+func (k Key) IsNode() bool { return strings.HasPrefix(k.Name, "k8s.node.") }
+
+// isAliasOf reports whether s is another name for the instances, the release or the zone of other.
+func (s *Separator) isAliasOf(other *Separator) bool {
+	return s.IsResource && other.IsResource && s.Service == other.Service && s.Affected.Current == other.Affected.Current &&
+		(s.Class == other.Class && s.IsNode() == other.IsNode() || s.Class == semconv.KeyOther)
 }
 
 // isNew reports whether records are rare in the baseline. Those that it has can be the first ones with the fault.
@@ -150,6 +159,8 @@ func compareValues(left, right any) int {
 	return cmp.Compare(fmt.Sprintf("%#v", left), fmt.Sprintf("%#v", right))
 }
 
+var preferredKeys = []string{semconv.ServiceVersion, semconv.HostName, "k8s.node.name"}
+
 func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Separator) {
 	class := semconv.ClassifyKey(key.Name)
 	if !canSeparate(class) {
@@ -175,29 +186,34 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 			otherExcess/others.Current.Weight > tolerance*maxOtherRatio*excess/affectedCounts.Current.Weight {
 			continue
 		}
-		score += classPriors[class]
-		if class == semconv.KeyVersion && t.isNew(affectedCounts) {
-			score += newVersionPrior
+		// Among keys that divide the records alike, a conventional one of the records themselves comes first.
+		switch {
+		case slices.Contains(preferredKeys, key.Name) || !key.IsResource && !key.IsIndirect:
+			score += 0.02
+		case class != semconv.KeyOther:
+			score += 0.01
 		}
-		if key.Name == "service.version" || key.Name == "host.name" || !key.IsResource && !key.IsIndirect {
-			score += 0.5
-		}
-		if best == nil || score > best.Score {
+		if best == nil || score > best.Deviance {
 			best = &Separator{
 				Key: key, Class: class, Values: values[:index+1], Affected: affectedCounts,
-				Others: others, Score: score,
+				Others: others, Deviance: score, IsNew: t.isNew(affectedCounts),
 			}
 		}
 	}
 	return best
 }
 
-// getEvidence returns the Score of s, less the deviance that the best of many attribute values has by chance, and
-// less that of a difference that the baseline already has. It returns 0 for nil.
-func (s *Separator) getEvidence() float64 {
+// GetEvidence returns about the log Bayes factor of s, which pays for the best of many attribute values and for a
+// difference that the baseline already has. It returns 0 for nil.
+func (s *Separator) GetEvidence() float64 {
 	const searchDeviance = 8
 	if s == nil {
 		return 0
 	}
-	return max(0, s.Score-searchDeviance-2*changepoint.ComputeBinomialDeviance(s.Affected.Baseline, s.Others.Baseline))
+	usualDeviance := changepoint.ComputeBinomialDeviance(s.Affected.Baseline, s.Others.Baseline)
+	return convertDeviance(s.Deviance - searchDeviance - 2*usualDeviance)
 }
+
+// convertDeviance returns the log Bayes factor of a deviance between spans. It is less than half of it, because bad
+// spans come in bursts.
+func convertDeviance(deviance float64) float64 { return max(deviance, 0) / 5 }

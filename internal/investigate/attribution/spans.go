@@ -2,6 +2,7 @@ package attribution
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -13,15 +14,16 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // Contrast is what distinguishes the bad records of a candidate from its good ones.
 type Contrast struct {
-	Separators []*Separator // The most likely first.
-	// IsHarmful means that the records of the first separator, or without one all, have clear harm, however little
+	Separators []*Separator // By descending deviance.
+	// IsDegraded means that the records of the first separator, or without one all, are clearly degraded, however little
 	// that adds to the requests of their service.
-	IsHarmful bool
+	IsDegraded bool
 	// Deviance is that between the shares of bad spans in both windows, if there is no separator.
 	Deviance float64
 	// VersionCounts has the records of each version of Service.
@@ -29,6 +31,19 @@ type Contrast struct {
 	Service       string
 	// HasLostTargets means that the server rejects URLs that it served in the baseline.
 	HasLostTargets bool
+}
+
+// GetEvidence returns about the log Bayes factor of c.Deviance.
+func (c *Contrast) GetEvidence() float64 { return convertDeviance(c.Deviance) }
+
+// DivideVersions returns the records of version, and those of all others.
+func (c *Contrast) DivideVersions(version string) (own, others Counts) {
+	for _, other := range slices.Sorted(maps.Keys(c.VersionCounts)) {
+		if other != version {
+			others = others.add(c.VersionCounts[other], 1)
+		}
+	}
+	return c.VersionCounts[version], others
 }
 
 // minMedianCount is the number of spans whose median is trusted.
@@ -61,7 +76,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
 		affectedSpans, others := separator.divideSpans(current)
 		earlier, _ := separator.divideSpans(baseline)
-		// A value of a caller needs a control group from that caller, or all of its attributes would qualify.
+		// A value of another service needs a control group from that service, or all of its attributes would qualify.
 		others = slices.DeleteFunc(others, func(span localize.LabeledSpan) bool {
 			return !involvesService(span.Span, separator.Service)
 		})
@@ -69,7 +84,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 			!hasConcurrentControl(affectedSpans, others)
 	})
 	if len(contrast.Separators) > 0 {
-		contrast.IsHarmful = isHarmful(contrast.Separators[0].divideSpans(current))
+		contrast.IsDegraded = isDegraded(contrast.Separators[0].divideSpans(current))
 	} else if min(len(baseline), len(current)) >= minMedianCount {
 		// A process that is warming up slows its own code more than its calls.
 		minRatio := int64(3)
@@ -77,7 +92,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 			minRatio = 5
 		}
 		contrast.Deviance = changepoint.ComputeBinomialDeviance(table.Total.Baseline, table.Total.Current)
-		contrast.IsHarmful = contrast.Deviance >= minSeparatorDeviance && isMuchSlower(current, baseline, minRatio)
+		contrast.IsDegraded = contrast.Deviance >= minSeparatorDeviance && isMuchSlower(current, baseline, minRatio)
 	}
 	return contrast
 }
@@ -190,16 +205,53 @@ func getCounterpart(span *callgraph.Span) *callgraph.Span {
 	return span.GetHandler()
 }
 
-func involvesService(span *callgraph.Span, service string) bool {
-	for span = cmp.Or(span.GetHandler(), span); span != nil; span = span.Parent {
-		if span.Service == service {
-			return true
+// appendNeighbours appends the spans of the callers on the path to span, and the requests that the request of span has
+// made to other services, directly or through one more.
+func appendNeighbours(neighbours []*callgraph.Span, span *callgraph.Span) []*callgraph.Span {
+	const maxDistance = 2
+	for caller := span.Parent; caller != nil; caller = caller.Parent {
+		if caller.Service != span.Service && caller.IsEntry {
+			neighbours = append(neighbours, caller)
 		}
 	}
-	return false
+	return appendHandlers(neighbours, cmp.Or(span.GetEntry(), span), maxDistance)
 }
 
-// visitAttributes calls visit with the attributes of appendRelatedSpans, and of the resources at both of its ends.
+func appendHandlers(handlers []*callgraph.Span, span *callgraph.Span, maxDistance int) []*callgraph.Span {
+	const maxCount = 64
+	for _, child := range span.Children {
+		switch {
+		case maxDistance == 0 || len(handlers) >= maxCount:
+			return handlers
+		case child.IsEntry:
+			handlers = appendHandlers(append(handlers, child), child, maxDistance-1)
+		default:
+			handlers = appendHandlers(handlers, child, maxDistance)
+		}
+	}
+	return handlers
+}
+
+// findNeighbour returns the span of service at the other end of span, or else its first of appendNeighbours, or nil.
+func findNeighbour(span *callgraph.Span, service string) *callgraph.Span {
+	if counterpart := getCounterpart(span); counterpart != nil && counterpart.Service == service {
+		return counterpart
+	}
+	var storage [16]*callgraph.Span
+	for _, neighbour := range appendNeighbours(storage[:0], span) {
+		if neighbour.Service == service {
+			return neighbour
+		}
+	}
+	return nil
+}
+
+func involvesService(span *callgraph.Span, service string) bool {
+	return span.Service == service || findNeighbour(span, service) != nil
+}
+
+// visitAttributes calls visit with the attributes of appendRelatedSpans, those of the resources at both ends of span,
+// and the versions of appendNeighbours.
 func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 	for _, owner := range [...]*callgraph.Span{span, getCounterpart(span)} {
 		if owner == nil {
@@ -209,18 +261,23 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 			visit(Key{owner.Service, attribute.Key, true, owner != span}, attribute.Value)
 		}
 	}
+	visitedServices := []string{span.Service, cmp.Or(getCounterpart(span), span).Service}
+	for _, owner := range appendNeighbours(nil, span) {
+		version, isFound := block.FindAttribute(owner.GetOrigin().Attributes, semconv.ServiceVersion)
+		if isFound && !slices.Contains(visitedServices, owner.Service) {
+			visit(Key{owner.Service, semconv.ServiceVersion, true, true}, version)
+			visitedServices = append(visitedServices, owner.Service)
+		}
+	}
 	for _, owner := range appendRelatedSpans(nil, span) {
 		for _, attribute := range owner.Block.ListAttributes(owner.Row) {
 			visit(Key{owner.Service, attribute.Key, false, owner != span}, attribute.Value)
 		}
 		block.VisitFeatureFlags(owner.GetExtra(), func(flag, variant string) {
-			visit(Key{owner.Service, flagPrefix + flag, false, true}, block.NewString(variant))
+			visit(Key{owner.Service, kernel.FeatureFlagPrefix + flag, false, true}, block.NewString(variant))
 		})
 	}
 }
-
-// flagPrefix precedes the name of a feature flag that a span event records.
-const flagPrefix = "feature_flag."
 
 // newValueFinder returns a function that returns the first value that visitAttributes has for key, or nil.
 func newValueFinder(key Key) func(*callgraph.Span) any {
@@ -231,7 +288,7 @@ func newValueFinder(key Key) func(*callgraph.Span) any {
 	values := map[*block.Origin]any{}
 	return func(span *callgraph.Span) any {
 		if key.IsIndirect {
-			span = getCounterpart(span)
+			span = findNeighbour(span, key.Service)
 		}
 		if span == nil || span.Service != key.Service {
 			return nil
@@ -286,7 +343,7 @@ func (f *spanValueFinder) findOwnValue(span *callgraph.Span) (result any) {
 			return f.internValue(columns[index].GetValue(valueIndex))
 		}
 	}
-	if expectedFlag, isFlag := strings.CutPrefix(f.key.Name, flagPrefix); isFlag {
+	if expectedFlag, isFlag := strings.CutPrefix(f.key.Name, kernel.FeatureFlagPrefix); isFlag {
 		block.VisitFeatureFlags(span.GetExtra(), func(flag, variant string) {
 			if flag == expectedFlag {
 				result = variant
@@ -377,9 +434,9 @@ func hasConcurrentControl(affectedSpans, others []localize.LabeledSpan) bool {
 	return expectedCount >= minExpectedCount && badCount <= expectedCount/2
 }
 
-// isHarmful reports whether affectedSpans fail often, or take much longer than others, for longer than a process needs
+// isDegraded reports whether affectedSpans fail often, or take much longer than others, for longer than a process needs
 // to warm up.
-func isHarmful(affectedSpans, others []localize.LabeledSpan) bool {
+func isDegraded(affectedSpans, others []localize.LabeledSpan) bool {
 	const minFailureShare, minRatio, minDuration = 0.03, 2, 25 * time.Second
 	var badTimes []int64
 	failureCount := 0.0

@@ -95,6 +95,21 @@ func (g *Graph) ListUpstream(services ...string) []string {
 	return reachedServices
 }
 
+// ListNeighbours returns, for each number of calls up to maxDistance, what service calls and what calls it.
+func (g *Graph) ListNeighbours(service string, maxDistance int) [][]string {
+	neighbours := make([][]string, maxDistance+1)
+	neighbours[0] = []string{service}
+	for _, selectedDirection := range [...]direction{toCallees, toCallers} {
+		reachedServices, predecessors := g.traverse(selectedDirection, neighbours[0])
+		distances := make([]int, len(reachedServices))
+		for index := 1; index < len(reachedServices) && distances[predecessors[index]] < maxDistance; index++ {
+			distances[index] = distances[predecessors[index]] + 1
+			neighbours[distances[index]] = append(neighbours[distances[index]], reachedServices[index])
+		}
+	}
+	return neighbours
+}
+
 // FindPath returns a shortest chain of calls from caller to callee, both included, or nil.
 func (g *Graph) FindPath(caller, callee string) (path []string) {
 	reachedServices, predecessors := g.traverse(toCallees, []string{caller})

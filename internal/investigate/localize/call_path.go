@@ -48,6 +48,21 @@ type CallPath struct {
 	delayedCount int
 }
 
+// ListEnds returns the services or the dependency that can be responsible for the origin of t. For the time or the
+// failures between a call and its handler, those are the callee and then the caller.
+func (t *CallPath) ListEnds() []string {
+	switch {
+	case t.StoppedCallee != "":
+		return []string{t.StoppedCallee}
+	case t.Type == OriginCall && t.Peer != t.Service:
+		return []string{t.Peer, t.Service}
+	case t.Type == OriginDependency && t.Peer != "":
+		return []string{t.Peer}
+	default:
+		return []string{t.Service}
+	}
+}
+
 // summarizeSpans sets the fields that describe t.spans.
 func (t *CallPath) summarizeSpans() {
 	slices.SortStableFunc(t.spans, func(left, right *callgraph.Span) int {

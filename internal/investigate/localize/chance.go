@@ -110,7 +110,7 @@ func (s *Scope) removeWeakLinks(candidate *Candidate) {
 	worst := candidate.Links[0].Symptom
 	isChance := func(symptom *detect.Symptom) bool {
 		return symptom != worst && !symptom.IsSignificant() && s.IsClear(worst) &&
-			(symptom.Kind != detect.Failures || isLocal(worst) || !Coincide(symptom, worst) ||
+			(symptom.Kind != detect.Failures || IsLocal(worst) || !Coincide(symptom, worst) ||
 				!s.HaveSameOnset(symptom, worst))
 	}
 	candidate.Links = slices.DeleteFunc(candidate.Links, func(link Link) bool { return isChance(link.Symptom) })

@@ -46,18 +46,3 @@ func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
 	}
 	return groups
 }
-
-// assignEscalations adds the origins of the second incidents. It follows the assignment of all other symptoms.
-func (l *localizer) assignEscalations(callPaths []*CallPath) {
-	for _, callPath := range callPaths {
-		service := l.findResponsibleService(callPath, callPaths)
-		candidate := l.findCandidate(service)
-		if candidate != nil && len(candidate.CallPaths) > 0 && !candidate.IsProvisional() {
-			candidate = &Candidate{Service: service, Links: []Link{{callPath.Symptom, callPath.Share}}, IsSecondFault: true}
-			l.candidates = append(l.candidates, candidate)
-		} else {
-			candidate = l.assignSymptom(callPath.Symptom, service, callPath.Share)
-		}
-		candidate.CallPaths = append(candidate.CallPaths, callPath)
-	}
-}

@@ -1,7 +1,6 @@
-// Package localize finds where symptoms originate, and ranks those services and dependencies. It does no I/O.
+// Package localize finds where symptoms originate. It does no I/O.
 //
-// A symptom of requests is followed down each sampled trace to the span that adds the failure or the time. The other
-// symptoms are assigned by the call graph and by their onsets.
+// A symptom of requests is followed down each sampled trace to the span that adds the failure or the time.
 package localize
 
 import (

@@ -161,7 +161,7 @@ func (s *Scope) findSource(
 // InheritsAllHarm reports whether the spans of service show harm, and its callees explain all of it.
 func (s *Scope) InheritsAllHarm(service *detect.Findings) (hasHarm bool) {
 	for index := range service.Symptoms {
-		if symptom := &service.Symptoms[index]; symptom.Signal == model.Traces || isLocal(symptom) {
+		if symptom := &service.Symptoms[index]; symptom.Signal == model.Traces || IsLocal(symptom) {
 			if source, _ := s.findSource(symptom, nil); source == "" {
 				return false
 			}

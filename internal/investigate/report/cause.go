@@ -136,7 +136,8 @@ func (p *CausePlan) selectImpact() *detect.Symptom {
 func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, err error) {
 	d, symptom := p.diagnosis, p.diagnosis.GetSymptom()
 	cause = Cause{
-		Service: d.Service, Kind: string(d.Kind), Attributes: listAttributes(d), Score: RoundFigure(d.Score),
+		Service: d.Service, Kind: string(d.Kind), Attributes: d.ListAttributes(),
+		Probability: roundProbability(d.Probability), Score: roundProbability(d.Probability), Alternatives: listAlternatives(d),
 		Path:  p.findPath(),
 		Onset: model.Time(getOnsetTime(p.scope, symptom)).UTC(), AlreadyPresent: !symptom.HasOnset,
 		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{},
@@ -164,8 +165,9 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 		2*measuredQuery.getSeconds() < p.scope.Timeline.GetDuration(symptom.BaselineCells).Seconds() {
 		sentences = append(sentences, "The baseline is measured "+measuredQuery.formatTimes()+".")
 	}
-	if d.Zone != nil {
-		sentences = append(sentences, "It is the only host of the service with "+formatSeparator(d.Zone)+".")
+	if len(d.OtherServices) > 0 {
+		sentences = append(sentences, fmt.Sprintf("The fault is also confined to %s in %s.",
+			formatSeparator(d.Separator), formatList(d.OtherServices)))
 	}
 	cause.Summary = strings.Join(sentences, " ")
 	impact = Symptom{
@@ -197,7 +199,8 @@ func (p *CausePlan) describeOnset(cause *Cause) string {
 	if cause.AlreadyPresent {
 		since = ", already present at "
 	}
-	return p.describeFault() + since + formatClock(cause.Onset.UnixNano()) + "." + p.describeAlternative()
+	return describeFault(p.diagnosis) + since + formatClock(cause.Onset.UnixNano()) + "." + p.describeAlternative() +
+		describeDoubt(p.diagnosis)
 }
 
 // describeAlternative returns a space and a sentence if another explanation gives the same data, and otherwise "".
@@ -252,17 +255,6 @@ func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ erro
 
 const versionKey = "service.version"
 
-func listAttributes(d *attribution.Diagnosis) map[string]any {
-	switch {
-	case d.Separator != nil:
-		return map[string]any{d.Separator.Name: d.Separator.Values[0]}
-	case d.Rollout != nil:
-		return map[string]any{versionKey: d.Rollout.Version}
-	default:
-		return map[string]any{}
-	}
-}
-
 func formatValues(separator *attribution.Separator) string {
 	values := make([]string, len(separator.Values))
 	for index, value := range separator.Values {
@@ -310,14 +302,16 @@ func describeSymptom(symptom *detect.Symptom) string {
 }
 
 // describeFault returns the cause as a short clause.
-func (p *CausePlan) describeFault() string {
-	d := p.diagnosis
+func describeFault(d *attribution.Diagnosis) string {
 	phrase, origin := getHarmPhrase(d.GetSymptom()), localize.Origin{}
 	if len(d.CallPaths) > 0 {
 		phrase, origin = harmPhrases[d.CallPaths[0].Kind], d.CallPaths[0].Origin
 	}
 	peer := cmp.Or(origin.Peer, "a callee")
 	switch {
+	case d.Kind == attribution.KindRelease && d.Service != d.Candidate.Service && d.Service != origin.Service &&
+		d.GetSymptom().Kind != detect.Rejections:
+		phrase = "affects " + d.Candidate.Service + ", which " + phrase
 	case origin.Type == localize.OriginTimeout && d.Kind == attribution.KindTraffic:
 		phrase = "abandons its calls to " + peer + " too early and repeats them"
 	case origin.Type == localize.OriginTimeout:
@@ -430,10 +424,14 @@ func (p *CausePlan) listEvents() (events []Event) {
 	if p.diagnosis.Mechanism != nil {
 		events = append(events, newEvent(p.scope, p.diagnosis.Mechanism))
 	}
+	var symptoms []*detect.Symptom
 	for _, link := range p.diagnosis.Links {
-		event := newEvent(p.scope, link.Symptom)
-		if !isListed[link.Service] && len(isListed) < maxSymptoms && !slices.Contains(events, event) {
-			isListed[link.Service], events = true, append(events, event)
+		symptoms = append(symptoms, link.Symptom)
+	}
+	for _, symptom := range append(symptoms, p.diagnosis.PossibleEffects...) {
+		event := newEvent(p.scope, symptom)
+		if !isListed[symptom.Service] && len(isListed) < maxSymptoms && !slices.Contains(events, event) {
+			isListed[symptom.Service], events = true, append(events, event)
 		}
 	}
 	slices.SortStableFunc(events, func(left, right Event) int { return left.Time.Compare(right.Time) })

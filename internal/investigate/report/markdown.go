@@ -76,7 +76,14 @@ func FormatMarkdown(result *Result) []byte {
 		for _, event := range cause.Events {
 			writeLine("- %s: %s", event.Time, event.Summary)
 		}
-		writeLine("- Score: %g\n- Path: %s\n", cause.Score, strings.Join(cause.Path, " → "))
+		if cause.Probability > 0 { // A result that 0.4.0 stored has none.
+			writeLine("- Probability: %s", formatProbability(cause.Probability))
+		}
+		for _, alternative := range cause.Alternatives {
+			writeLine("- Alternative (%s): %s %s", formatProbability(alternative.Probability), alternative.Summary,
+				alternative.Distinction)
+		}
+		writeLine("- Path: %s\n", strings.Join(cause.Path, " → "))
 		writeLine("| Signal | Measurement | Baseline | Current |\n|---|---|---|---|")
 		for _, figure := range cause.Figures {
 			baseline := formatQuantity(figure.Baseline, figure.Unit)

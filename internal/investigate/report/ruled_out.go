@@ -46,7 +46,7 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 			switch {
 			case rollout.Times.End <= a.Baseline.Start || isBlamed(causes[name], rollout):
 			case causes[name] == nil && harmStarts[name] != 0 && !hasServedBefore(rollout, harmStarts[name]),
-				isUndecided || rollout.End <= a.Current.Start || !isCleared(causes[name], rollout):
+				isUndecided || rollout.End <= a.Current.Start || !isCleared(diagnoses, name, rollout):
 				undecidedReleases = append(undecidedReleases, newRolloutEvent(name, rollout))
 			default:
 				ruledOut = append(ruledOut, RuledOut{
@@ -76,8 +76,17 @@ func isBlamed(diagnoses []*attribution.Diagnosis, rollout detect.Rollout) bool {
 	})
 }
 
-func isCleared(diagnoses []*attribution.Diagnosis, rollout detect.Rollout) bool {
-	return !slices.ContainsFunc(diagnoses, func(diagnosis *attribution.Diagnosis) bool {
-		return !slices.Contains(diagnosis.ClearedVersions, rollout.Version)
+// isCleared reports whether no cause can be due to rollout of service. For a cause in service a measurement must refute
+// that. A cause in a caller or callee can instead have a far more likely mechanism.
+func isCleared(causes []*attribution.Diagnosis, service string, rollout detect.Rollout) bool {
+	return !slices.ContainsFunc(causes, func(cause *attribution.Diagnosis) bool {
+		index := slices.IndexFunc(cause.Releases, func(release *attribution.Diagnosis) bool {
+			return release.Service == service && release.Rollout.Version == rollout.Version
+		})
+		if index < 0 {
+			return cause.Service == service
+		}
+		return !cause.Releases[index].IsRefuted && (cause.Service == service || cause.Kind == attribution.KindService ||
+			slices.Contains(cause.Alternatives, cause.Releases[index]))
 	})
 }

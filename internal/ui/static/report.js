@@ -43,17 +43,26 @@ function createMeasurements(report, cause) {
   return details;
 }
 
+/** @param {Cause} cause @returns {Child} */
+function createAlternatives({ alternatives }) {
+  const rows = (alternatives ?? []).map(({ probability, kind, summary, distinction }) =>
+    [formatQuantity(probability, "ratio"), createBadge(kind), summary, distinction]);
+  return rows.length > 0 &&
+    createSection("Alternatives", createTable(["Probability", "Kind", "Explanation", "What would decide"], rows));
+}
+
 /** @param {Investigation} report @param {Cause} cause @returns {HTMLElement} */
 function createCause(report, cause) {
   const [headline, ...sentences] = cause.summary.split(/(?<=\.) (?=[A-Z])/);
-  const { example_trace_id: traceID, detail } = cause;
+  const { example_trace_id: traceID, detail, probability } = cause;
   const path = (cause.path ?? []).map((name, index) => [index > 0 && " → ", createElement("span", {}, name)]);
   const traceLink = buildLink(`traces/${traceID}`, { snapshot: report.snapshot, time: report.current.end });
   return createBox("card cause",
     createBox("toolbar", createElement("span", {}, `Cause ${cause.rank}: ${cause.service}`), createBadge(cause.kind),
       createElement("code", {}, formatAttributes(cause.attributes)),
       cause.already_present && createBadge("already_present"),
-      createBox("spacer"), createBox("muted", `score ${cause.score.toFixed(2)}`)),
+      createBox("spacer"),
+      probability !== undefined && createElement("strong", {}, `${formatQuantity(probability, "ratio")} probable`)),
     createElement("h2", {}, headline),
     createBox("columns",
       createBox("", createElement("p", {}, sentences.join(" ")),
@@ -61,6 +70,7 @@ function createCause(report, cause) {
         traceID && createElement("p", {}, createLink(traceLink, "Example trace")),
         path.length > 1 && createElement("p", { className: "path" }, path)),
       createBox("timeline", createSection("What changed when", createTimeline(cause.events)))),
+    createAlternatives(cause),
     createMeasurements(report, cause));
 }
 

@@ -1,0 +1,49 @@
+package main
+
+import "github.com/epochstore/epochstore/internal/investigate/parameters"
+
+// prior is the normal distribution of a weight before any case is seen.
+type prior struct{ mean, deviation float64 }
+
+// priors are model-written judgements. They decide where the suites have few cases, and so keep a weight from fitting
+// the peculiarities of one suite.
+var priors = map[parameters.Feature]prior{
+	parameters.WorstSeverity:  {6, 1.5},
+	parameters.Clarity:        {0.5, 0.5},
+	parameters.Confined:       {3, 0.5},
+	parameters.Support:        {3, 1},
+	parameters.Reach:          {1, 0.5},
+	parameters.Inherited:      {-5, 1},
+	parameters.Traced:         {1, 0.5},
+	parameters.LocalFault:     {3, 1},
+	parameters.CallerEnd:      {-3, 0.3},
+	parameters.CallPartners:   {6, 0.3},
+	parameters.Dilution:       {-1, 1},
+	parameters.BaselineExcess: {-1, 1},
+	parameters.OnsetLag:       {-0.5, 0.5},
+	parameters.Unlisted:       {0, 1},
+
+	parameters.Separation:        {2, 0.2},
+	parameters.SeparationDeficit: {-2.5, 0.3},
+	parameters.ChangedKey:        {6, 0.5},
+	parameters.InstanceKey:       {2.5, 0.5},
+	parameters.SharedServices:    {5, 0.5},
+	parameters.Change:            {1.3, 0.3},
+	parameters.ChangeRate:        {-4, 0.5},
+	parameters.Control:           {4, 0.5},
+	parameters.Delay:             {-2, 0.2},
+	parameters.Distance:          {-3, 0.2},
+	parameters.Surge:             {3, 0.5},
+	parameters.Retries:           {-6, 0.5},
+	parameters.AbsentTarget:      {0.8, 0.2},
+
+	parameters.Fault:       {0, 0.5},
+	parameters.Evidence:    {1, 0.3},
+	parameters.Size:        {3, 1},
+	parameters.Unconfirmed: {-7, 0.5},
+	parameters.NoImpact:    {-9, 0.5},
+	parameters.Contention:  {-2, 1},
+	parameters.Concurrent:  {-1.5, 0.5},
+	parameters.Weakness:    {-2, 0.5},
+	parameters.Reaction:    {-3, 0.5},
+}

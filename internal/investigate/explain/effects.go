@@ -1,0 +1,182 @@
+package explain
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// effect is a symptom, or the share of a traced one that has one origin.
+type effect struct {
+	localize.Link
+	callPath *localize.CallPath // Nil if no trace was followed.
+	// isSampled is false if callPath is that of a similar symptom.
+	isSampled bool
+	// owners are the locations that produce the effect directly. A degraded call has both of its ends.
+	owners []string
+	// causes are the effects that can produce this one, and consequences the reverse.
+	causes, consequences []*effect
+	isExplained          bool
+}
+
+// listEffects returns the effects of all symptoms of scope, linked by relations.
+func listEffects(scope *localize.Scope, callPaths []*localize.CallPath) (effects []*effect) {
+	isTraced := map[*detect.Symptom]bool{}
+	for _, callPath := range callPaths {
+		isTraced[callPath.Symptom] = true
+		effects = append(effects, &effect{
+			Link: localize.Link{Symptom: callPath.Symptom, Share: callPath.Share}, callPath: callPath, isSampled: true,
+			owners: callPath.ListEnds(),
+		})
+	}
+	for _, symptom := range scope.ListSymptoms() {
+		if isTraced[symptom] {
+			continue
+		}
+		added := &effect{Link: localize.Link{Symptom: symptom, Share: 1}}
+		if added.callPath = scope.FindSimilarCallPath(symptom, callPaths); added.callPath != nil {
+			added.Share, added.owners = added.callPath.Share, added.callPath.ListEnds()
+		} else if owner := scope.FindUntracedOrigin(symptom); owner != "" && (!symptom.IsProvisional || isAbsence(symptom)) {
+			added.owners = []string{owner}
+		} else if symptom.IsProvisional {
+			continue
+		}
+		effects = append(effects, added)
+	}
+	index := effectIndex{scope, map[string][]*effect{}, nil}
+	for _, added := range effects {
+		index.byService[added.Service] = append(index.byService[added.Service], added)
+		if len(added.owners) == 1 && scope.Services[added.owners[0]] == nil {
+			index.ofDependencies = append(index.ofDependencies, added)
+		}
+	}
+	for _, consequence := range effects {
+		for _, listCauses := range relations {
+			for _, cause := range listCauses(&index, consequence) {
+				consequence.causes, cause.consequences = append(consequence.causes, cause), append(cause.consequences, consequence)
+			}
+		}
+	}
+	return effects
+}
+
+type effectIndex struct {
+	*localize.Scope
+	byService      map[string][]*effect
+	ofDependencies []*effect
+}
+
+// selectEffects returns the effects of services that coincide with consequence, and that isCause accepts.
+func (x *effectIndex) selectEffects(consequence *effect, services []string, isCause func(*effect) bool) (causes []*effect) {
+	for _, service := range services {
+		for _, cause := range x.byService[service] {
+			if cause.Symptom != consequence.Symptom && !cause.IsProvisional &&
+				localize.Coincide(cause.Symptom, consequence.Symptom) && isCause(cause) {
+				causes = append(causes, cause)
+			}
+		}
+	}
+	return causes
+}
+
+// relations each return the effects that can produce one effect. They decide nothing.
+var relations = [...]func(*effectIndex, *effect) []*effect{
+	(*effectIndex).listCalleeEffects, (*effectIndex).listOwnCalls, (*effectIndex).listUpstreamFaults,
+	(*effectIndex).listSkippedSteps, (*effectIndex).listRelayedRejections,
+	(*effectIndex).listExportedDependencies,
+}
+
+// listCalleeEffects relates a symptom that no trace explains to those of the services that are called.
+func (x *effectIndex) listCalleeEffects(e *effect) []*effect {
+	if e.callPath != nil || isAbsence(e.Symptom) {
+		return nil
+	}
+	callees := x.Graph.ListCallees(e.Service)
+	if e.Peer != "" {
+		callees = []string{x.ResolvePeerName(e.Service, e.Peer)}
+	}
+	return x.selectEffects(e, callees, func(cause *effect) bool { return canProduce(cause.Symptom, e.Symptom) })
+}
+
+// listOwnCalls relates a symptom that no trace explains to the spans and the calls of its own service.
+func (x *effectIndex) listOwnCalls(e *effect) []*effect {
+	if e.callPath != nil || isAbsence(e.Symptom) {
+		return nil
+	}
+	return x.selectEffects(e, []string{e.Service}, func(cause *effect) bool {
+		isMoreSpecific := cause.Signal == model.Traces && (e.Signal != model.Traces || e.Kind == detect.Lag) ||
+			cause.IsOutbound && !e.IsOutbound
+		return isMoreSpecific && (e.Peer == "" || e.Peer == cause.Peer) && canProduce(cause.Symptom, e.Symptom)
+	})
+}
+
+// listUpstreamFaults relates lost requests or log statements to whatever stops the requests of the callers.
+func (x *effectIndex) listUpstreamFaults(e *effect) []*effect {
+	if !isAbsence(e.Symptom) {
+		return nil
+	}
+	return x.selectEffects(e, x.Graph.ListUpstream(e.Service), func(cause *effect) bool {
+		return canProduce(cause.Symptom, e.Symptom)
+	})
+}
+
+// listSkippedSteps relates the error logs of a service to a callee that returns early without an error.
+func (x *effectIndex) listSkippedSteps(e *effect) []*effect {
+	if e.Kind != detect.ErrorLogs {
+		return nil
+	}
+	return x.selectEffects(e, x.Graph.ListDownstream(e.Service)[1:], func(cause *effect) bool {
+		return cause.Kind == detect.MissingLogs
+	})
+}
+
+// listRelayedRejections relates requests that are rejected after their calls to a callee whose metrics count
+// rejections. A callee can state those in a response whose status is a success.
+func (x *effectIndex) listRelayedRejections(e *effect) []*effect {
+	origin := e.callPath
+	if origin == nil || origin.Type != localize.OriginOwn || origin.Kind != detect.Rejections ||
+		2*origin.Example.OwnNanos >= origin.Example.Duration {
+		return nil
+	}
+	return x.selectEffects(e, x.Graph.ListDownstream(origin.Service)[1:], func(cause *effect) bool {
+		return cause.Kind == detect.Rejections && cause.callPath == nil && x.HaveSameOnset(cause.Symptom, e.Symptom)
+	})
+}
+
+// listExportedDependencies relates the metrics of an exporter to the calls to the product that it monitors.
+func (x *effectIndex) listExportedDependencies(e *effect) (causes []*effect) {
+	for _, cause := range x.ofDependencies {
+		if x.SumRates(model.Traces, e.Service) == 0 && localize.Coincide(cause.Symptom, e.Symptom) &&
+			semconv.IsSameProduct(e.Service, cause.owners[0]) {
+			causes = append(causes, cause)
+		}
+	}
+	return causes
+}
+
+// canProduce reports whether a symptom like cause can lead to one like consequence, if calls connect their services.
+func canProduce(cause, consequence *detect.Symptom) bool {
+	if localize.IsLocal(consequence) || cause.IsWarning && !consequence.IsWarning {
+		return false
+	}
+	switch consequence.Kind {
+	case detect.Throughput:
+		return true
+	case detect.MissingLogs:
+		return cause.Kind == detect.Failures || cause.Kind == detect.Rejections
+	case detect.Saturation:
+		return cause.Kind == detect.Latency
+	case detect.Latency:
+		return slices.Contains([]detect.Kind{detect.Latency, detect.Saturation, detect.Unavailable}, cause.Kind)
+	default:
+		return !isAbsence(cause) && cause.Kind != detect.Lag &&
+			(cause.Kind != detect.ErrorLogs || consequence.Signal != model.Traces)
+	}
+}
+
+func isAbsence(symptom *detect.Symptom) bool {
+	return symptom.Kind == detect.Throughput || symptom.Kind == detect.MissingLogs
+}

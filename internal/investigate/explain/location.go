@@ -1,0 +1,208 @@
+package explain
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/parameters"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Location is the hypothesis that symptoms originate in one service or dependency.
+type Location struct {
+	*localize.Candidate
+	Features Features
+
+	score float64
+	// own are the effects that it produces directly, and explained also has their consequences.
+	own       []*effect
+	explained map[*effect]bool
+}
+
+// Incident is symptoms that one fault explains.
+type Incident struct {
+	// Location is the best of Rivals.
+	*Location
+	// Rivals are all locations that had unexplained symptoms when Location was chosen, the best first.
+	Rivals []*Location
+	// Contrast is an input of ChooseMechanisms, which sets Mechanisms, the best first.
+	Contrast   attribution.Contrast
+	Mechanisms []*Mechanism
+	// FaultFeatures and FaultProbability are set by SelectCauses, unless the incident is a part of an earlier one.
+	FaultFeatures    Features
+	FaultProbability float64
+
+	// victims are those of Rivals that have no unexplained symptom left.
+	victims []*Location
+}
+
+// Locate divides the symptoms of scope into at most maxCount incidents, the most likely first. isConfined has
+// parameters.Confined by service, as far as it is known.
+func Locate(
+	scope *localize.Scope, callPaths []*localize.CallPath, isConfined map[string]bool, maxCount int,
+) (incidents []*Incident) {
+	effects := listEffects(scope, callPaths)
+	locations := listLocations(scope, effects, isConfined)
+	for len(locations) > 0 && len(incidents) < maxCount {
+		incident := &Incident{Location: locations[0], Rivals: locations}
+		for _, e := range effects {
+			e.isExplained = e.isExplained || incident.explained[e] || incident.canReachUnseen(scope, e)
+		}
+		locations = listLocations(scope, effects, isConfined)
+		isRemaining := map[string]bool{}
+		for _, location := range locations {
+			isRemaining[location.Service] = true
+		}
+		incident.victims = slices.DeleteFunc(slices.Clone(incident.Rivals[1:]), func(rival *Location) bool {
+			return isRemaining[rival.Service]
+		})
+		incidents = append(incidents, incident)
+	}
+	return incidents
+}
+
+// ListCloseRivals returns the best few locations of i, if they have no traces and parameters.Confined can reorder them.
+func (i *Incident) ListCloseRivals() (candidates []*localize.Candidate) {
+	const maxCount = 6
+	for _, rival := range append([]*Location{i.Location}, i.victims...) {
+		if len(i.CallPaths)+len(rival.CallPaths) == 0 && rival.score+parameters.Weights[parameters.Confined] > i.score {
+			candidates = append(candidates, rival.Candidate)
+		}
+	}
+	if len(candidates) < 2 {
+		return nil
+	}
+	return candidates[:min(len(candidates), maxCount)]
+}
+
+// listLocations returns the owners of the unexplained effects, by descending score.
+func listLocations(scope *localize.Scope, effects []*effect, isConfined map[string]bool) (locations []*Location) {
+	effectsByOwner := map[string][]*effect{}
+	for _, e := range effects {
+		for _, owner := range e.owners {
+			if !e.isExplained {
+				effectsByOwner[owner] = append(effectsByOwner[owner], e)
+			}
+		}
+	}
+	for _, owner := range slices.Sorted(maps.Keys(effectsByOwner)) {
+		own := effectsByOwner[owner]
+		// A further step can be a second fault, so it waits until the first one is explained.
+		if slices.ContainsFunc(own, func(e *effect) bool { return e.isSampled && !e.IsEscalation && !e.IsProvisional }) {
+			own = slices.DeleteFunc(own, func(e *effect) bool { return e.IsEscalation })
+		}
+		if slices.ContainsFunc(own, func(e *effect) bool { return e.Kind != detect.Throughput || !e.IsProvisional }) {
+			locations = append(locations, newLocation(scope, owner, own))
+		}
+	}
+	compareIsolatedLocations(scope, locations)
+	for _, location := range locations {
+		location.Features[parameters.Confined] = convertBool(isConfined[location.Service])
+		location.score = location.Features.computeScore()
+	}
+	slices.SortStableFunc(locations, func(left, right *Location) int { return cmp.Compare(right.score, left.score) })
+	return locations
+}
+
+// absenceShare is the Link.Share of requests that another service has lost, which say little about the location.
+const absenceShare = 0.25
+
+func newLocation(scope *localize.Scope, service string, own []*effect) *Location {
+	l := &Location{own: own, explained: map[*effect]bool{}}
+	var links []localize.Link
+	var callPaths []*localize.CallPath
+	for queue := slices.Clone(own); len(queue) > 0; queue = queue[1:] {
+		e := queue[0]
+		if l.explained[e] || e.isExplained {
+			continue
+		}
+		link, isOwn := e.Link, len(links) < len(own)
+		if isOwn && e.isSampled {
+			callPaths = append(callPaths, e.callPath)
+		} else if !isOwn && isAbsence(e.Symptom) {
+			link.Share = absenceShare
+		}
+		l.explained[e], links, queue = true, append(links, link), append(queue, e.consequences...)
+	}
+	l.Candidate = scope.NewCandidate(service, links, callPaths)
+	l.Features = Features{
+		parameters.WorstSeverity: l.Links[0].GetWeight(), parameters.Traced: convertBool(len(l.CallPaths) > 0 && !l.IsProvisional()),
+	}
+	l.measureOwnEffects()
+	l.measureBreadth()
+	if scope.SumRates(model.Traces, service) > 0 &&
+		!slices.ContainsFunc(l.Links, func(link localize.Link) bool { return link.Signal == model.Traces }) {
+		delete(l.Features, parameters.LocalFault) // The spans show that it degrades no request.
+	}
+	return l
+}
+
+// measureBreadth counts each kind of symptom of the service itself once, and each other service once.
+func (l *Location) measureBreadth() {
+	type family struct {
+		kind   detect.Kind
+		signal model.Signal
+	}
+	worst := l.Links[0]
+	isFamilyCounted := map[family]bool{{worst.Kind, worst.Signal}: true}
+	isServiceCounted := map[string]bool{worst.Service: true}
+	var support, reach float64
+	for _, link := range l.Links {
+		if key := (family{link.Kind, link.Signal}); link.Service == l.Service && !isFamilyCounted[key] {
+			isFamilyCounted[key], support = true, support+link.GetWeight()
+		}
+		if !isServiceCounted[link.Service] {
+			isServiceCounted[link.Service], reach = true, reach+link.GetWeight()
+		}
+	}
+	support *= 1 - l.Features[parameters.CallerEnd] // A caller logs and counts its failed calls, whichever end is at fault.
+	l.Features[parameters.Support], l.Features[parameters.Reach] = compressValue(support), compressValue(reach)
+}
+
+func (l *Location) measureOwnEffects() {
+	var total, callerEnd, worst, worstUninherited, local, maxZ float64
+	partners := map[string]bool{}
+	for _, e := range l.own {
+		weight := e.GetWeight()
+		total, worst, maxZ = total+weight, max(worst, weight), max(maxZ, e.Z)
+		if !l.canInherit(e, map[*effect]bool{}) {
+			worstUninherited = max(worstUninherited, weight)
+		}
+		if localize.IsLocal(e.Symptom) {
+			local = max(local, weight)
+		}
+		if len(e.owners) < 2 {
+			continue
+		}
+		callee, caller := e.owners[0], e.owners[1]
+		if caller == l.Service {
+			callerEnd += weight
+		}
+		if e.IsSignificant() {
+			partners[callee], partners[caller] = true, true
+		}
+		if caller == l.Service && e.callPath.IsCallerSlow {
+			partners[callee], partners[caller], partners[""] = true, true, true
+		}
+	}
+	if total > 0 {
+		l.Features[parameters.Inherited], l.Features[parameters.CallerEnd] = 1-worstUninherited/worst, callerEnd/total
+	}
+	const maxTrustedZ = 100
+	l.Features[parameters.LocalFault], l.Features[parameters.Clarity] = local, compressValue(min(maxZ, maxTrustedZ))
+	l.Features[parameters.CallPartners] = portable.Log(float64(max(len(partners)-1, 1)))
+}
+
+// canInherit reports whether an unexplained effect of another location can produce e, directly or not.
+func (l *Location) canInherit(e *effect, isVisited map[*effect]bool) bool {
+	isVisited[e] = true
+	return slices.ContainsFunc(e.causes, func(cause *effect) bool {
+		return !cause.isExplained && !isVisited[cause] &&
+			(!slices.Contains(cause.owners, l.Service) || l.canInherit(cause, isVisited))
+	})
+}

@@ -1,0 +1,158 @@
+package explain
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/parameters"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// A fault shows within maxDelay of the first instance that has it, and its onset is known within maxLead.
+const maxDelay, maxLead = int64(30 * time.Second), int64(20 * time.Second)
+
+// maxReleaseDistance limits the calls between a location and the services whose releases are proposed for it.
+const maxReleaseDistance = 2
+
+func listRollouts(scope *localize.Scope, service string) []detect.Rollout {
+	if findings := scope.Services[service]; findings != nil {
+		return findings.Rollouts
+	}
+	return nil
+}
+
+// ListReleasedNeighbours returns the nearest few callers and callees of candidate that have run two versions during
+// its fault, so that a sample of their traces can compare those.
+func ListReleasedNeighbours(scope *localize.Scope, candidate *localize.Candidate) (services []string) {
+	const maxCount = 4
+	times := scope.Timeline.GetTimes(candidate.GetSymptom().Cells)
+	for _, service := range slices.Concat(scope.Graph.ListNeighbours(candidate.Service, maxReleaseDistance)[1:]...) {
+		if len(services) < maxCount && slices.ContainsFunc(listRollouts(scope, service), func(rollout detect.Rollout) bool {
+			return rollout.Times.Start < times.End && rollout.OthersEnd > times.Start
+		}) {
+			services = append(services, service)
+		}
+	}
+	return services
+}
+
+// proposeReleases returns a hypothesis for each release of the location and of its neighbours, whose requests or
+// responses can have changed.
+func (p *proposal) proposeReleases() (mechanisms []*Mechanism) {
+	for distance, services := range p.Graph.ListNeighbours(p.plain.Service, maxReleaseDistance) {
+		for _, service := range services {
+			base := &Mechanism{Diagnosis: p.plain, Features: Features{parameters.Distance: float64(distance)}}
+			base.Service = service
+			mechanisms = append(mechanisms, p.proposeReleasesOf(base)...)
+		}
+	}
+	return mechanisms
+}
+
+// proposeReleasesOf returns the hypotheses that a release of the service of base has started it.
+func (p *proposal) proposeReleasesOf(base *Mechanism) (mechanisms []*Mechanism) {
+	for _, rollout := range slices.Backward(listRollouts(p.Scope, base.Service)) {
+		m := &Mechanism{Diagnosis: base.Diagnosis, Features: maps.Clone(base.Features)}
+		control := p.compareVersions(base.Service, &rollout)
+		if base.Features[parameters.Distance] > 0 {
+			control = min(control, 0) // The calls of older versions can merely have preceded the fault.
+		}
+		delay, isRefuted := p.measureReleaseDelay(&rollout)
+		if isMeasured := control == 1 && rollout.Times.Start < p.GetOnset(p.symptom).End+maxLead; isMeasured ||
+			p.symptom.Service == base.Service && p.symptom.GradualVersion == rollout.Version {
+			control, delay, isRefuted = 1, 0, false
+		}
+		m.Kind, m.Rollout, m.IsOnlyCoincident = attribution.KindRelease, &rollout, control < 1
+		m.Features[parameters.Change], m.Features[parameters.ChangeRate] = 1, p.measureReleaseRate(base.Service, &rollout)
+		m.Features[parameters.Control], m.Features[parameters.Delay] = control, delay
+		m.IsRefuted = isRefuted || control == -1
+		mechanisms = append(mechanisms, m)
+	}
+	return mechanisms
+}
+
+// compareVersions returns the parameters.Control of a rollout of service.
+func (p *proposal) compareVersions(service string, rollout *detect.Rollout) float64 {
+	var own, older attribution.Counts
+	if p.contrast.Service == service {
+		own, older = p.contrast.DivideVersions(rollout.Version)
+	}
+	if older.Current.Weight == 0 && rollout.OthersEnd > p.GetOnset(p.symptom).End+maxDelay {
+		return -0.5 // Older versions have served too, and nothing has set them apart.
+	}
+	level := own.Current.GetLevel()
+	if olderExcess := measureExcess(older.Baseline, older.Current, level/4); olderExcess > 0.5 {
+		return -olderExcess
+	}
+	return measureExcess(older.Current, own.Current, level/2)
+}
+
+// measureExcess returns the certainty, from 0 to 1 at three standard deviations, that the share of bad records in sample
+// exceeds that in reference. It is 0 for a difference of at most minDifference.
+func measureExcess(reference, sample changepoint.Sample, minDifference float64) float64 {
+	if reference.Weight == 0 || sample.GetLevel()-reference.GetLevel() <= minDifference {
+		return 0
+	}
+	return min(changepoint.ComputeBinomialDeviance(reference, sample)/9, 1)
+}
+
+// measureReleaseDelay returns the parameters.Delay of rollout. isRefuted means that the fault preceded it, or that it
+// has served all requests without a fault that does not accumulate.
+func (p *proposal) measureReleaseDelay(rollout *detect.Rollout) (delay float64, isRefuted bool) {
+	onset, isDated := p.GetOnset(p.symptom), p.symptom.HasOnset || !p.symptom.Onset.IsEmpty()
+	starts := model.TimeRange{Start: onset.Start - p.estimateDetectionDelay(), End: onset.End + maxLead}
+	switch {
+	case !rollout.HasOnset && !isDated:
+		return 0, false // No record shows either onset.
+	case !rollout.HasOnset || rollout.End <= starts.Start:
+		return measureDelay(int64(time.Hour)), false
+	case rollout.Times.Start >= starts.End:
+		return measureDelay(int64(time.Hour)), true
+	}
+	canAccumulate := p.plain.Mechanism != nil || p.symptom.Kind == detect.Lag || p.symptom.Kind == detect.Restarts
+	uncertainty := max(onset.End-onset.Start, rollout.Times.End-rollout.Times.Start) - summary.BucketNanos
+	return measureDelay(max(starts.Start-rollout.Times.Start, 0) + max(uncertainty, 0)),
+		isDated && max(rollout.Times.End, rollout.OthersEnd) <= starts.Start && !canAccumulate
+}
+
+// measureDelay returns the parameters.Delay of a change that is gapNanos further from an onset than expected.
+func measureDelay(gapNanos int64) float64 {
+	return compressValue(float64(gapNanos) / float64(summary.BucketNanos))
+}
+
+// estimateDetectionDelay returns the time by which the start of the fault can precede the onset of its symptom. Bad
+// requests can be rare, a span counts only when it ends, and a new process's counter only from its second point.
+func (p *proposal) estimateDetectionDelay() int64 {
+	const missedCount, maxSamplingSeconds = 3, 60
+	delay, symptom := maxDelay, p.symptom
+	if symptom.BadRate > 0 {
+		delay = max(delay, int64(min(missedCount/symptom.BadRate, maxSamplingSeconds)*float64(time.Second)))
+	}
+	if !slices.Contains([]detect.Measure{detect.MeasureMean, detect.MeasureMax, detect.MeasureMin}, symptom.Measure) {
+		delay += symptom.IntervalNanos
+	}
+	if len(p.plain.CallPaths) > 0 {
+		delay += p.plain.CallPaths[0].Example.Duration
+	} else if symptom.IsTraceable() && symptom.Kind == detect.Latency {
+		delay += int64(symptom.Current * float64(time.Millisecond))
+	}
+	return delay
+}
+
+// measureReleaseRate returns the share of the examined services other than service that were released with rollout.
+func (p *proposal) measureReleaseRate(service string, rollout *detect.Rollout) float64 {
+	var examinedCount, releasedCount float64
+	for name, findings := range p.Services {
+		examinedCount += convertBool(findings.HasDetails)
+		releasedCount += convertBool(name != service && slices.ContainsFunc(findings.Rollouts, func(other detect.Rollout) bool {
+			return other.HasOnset == rollout.HasOnset && (!other.HasOnset || other.Times.Overlaps(rollout.Times))
+		}))
+	}
+	return releasedCount / max(examinedCount, 1)
+}

@@ -1,0 +1,216 @@
+package explain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/parameters"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
+)
+
+// A cause lists up to maxAlternatives other hypotheses that have minAlternativeProbability.
+const maxAlternatives, minAlternativeProbability = 5, 0.02
+
+// minDoubtfulProbability is that from which a fault is mentioned although it is more likely harmless.
+const minDoubtfulProbability = 0.1
+
+// SelectCauses returns the incidents that are more likely a fault than harmless, and those that come close. Each has
+// absorbed the later incidents that its mechanism explains. A fault must have lasted until sinceNanos.
+func SelectCauses(
+	scope *localize.Scope, incidents []*Incident, sinceNanos int64,
+) (causes, doubtful []*attribution.Diagnosis) {
+	var selected []*Incident
+	isAbsorbed := map[*Incident]bool{}
+	for index, incident := range incidents {
+		if isAbsorbed[incident] {
+			continue
+		}
+		incident.FaultFeatures = incident.measureFault(scope, selected, incidents)
+		if hasVersionStopped(scope, incident.Mechanisms[0], sinceNanos) {
+			incident.FaultFeatures[parameters.NoImpact] = 1
+		}
+		incident.FaultProbability = computeProbabilities(incident.FaultFeatures.computeScore(), 0)[0]
+		cause := new(incident.Mechanisms[0].Diagnosis)
+		if cause.Probability = incident.FaultProbability; cause.Probability < 0.5 {
+			if !incident.IsProvisional() && cause.Probability >= minDoubtfulProbability {
+				doubtful = append(doubtful, cause)
+			}
+			continue
+		}
+		for _, later := range incidents[index+1:] {
+			if !isAbsorbed[later] && absorbIncident(scope, cause, incident.Mechanisms[0], later) {
+				isAbsorbed[later] = true
+			}
+		}
+		selected, causes = append(selected, incident), append(causes, cause)
+	}
+	for index, incident := range selected {
+		// The locations of other causes do not exclude this one, and those that it has absorbed agree with it. Of two
+		// simultaneous slowdowns, however, one can be a wait for the other through a call without a span.
+		others := slices.DeleteFunc(slices.Clone(incidents), func(other *Incident) bool {
+			isLaterFault := other.FaultFeatures[parameters.Reaction] > 0 && other.FaultFeatures[parameters.Concurrent] == 0
+			return other == incident || incident.slowsDownWith(scope, other) ||
+				!isAbsorbed[other] && !isLaterFault && !slices.Contains(selected, other)
+		})
+		incident.addAlternatives(scope, causes[index], others)
+	}
+	return causes, doubtful
+}
+
+// measureFault returns the FaultFeatures of i, which is one of incidents, given those that are selected as causes.
+func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*Incident) Features {
+	best, size := i.Mechanisms[0], i.Links[0].GetWeight()
+	isConfirmed := i.Contrast.IsDegraded || best.Kind == attribution.KindTraffic ||
+		best.Mechanism != nil && best.Mechanism.Limit > 0
+	hasImpact := slices.ContainsFunc(i.Links, func(link localize.Link) bool {
+		return !link.IsWarning && (!link.IsProvisional || i.Contrast.IsDegraded || i.IsProvisional())
+	})
+	features := Features{
+		parameters.Fault: 1, parameters.Size: size, parameters.Evidence: i.measureEvidence(scope),
+		parameters.Unconfirmed: convertBool(i.IsProvisional() && !isConfirmed),
+		parameters.NoImpact:    convertBool(!hasImpact),
+	}
+	var slowCount float64
+	for _, other := range incidents {
+		slowCount += convertBool(i.slowsDownWith(scope, other))
+	}
+	features[parameters.Contention] = compressValue(slowCount) * (1 - size)
+	isDeadline := len(i.CallPaths) > 0 && i.CallPaths[0].IsDeadline
+	for _, cause := range selected {
+		if !localize.Coincide(i.GetSymptom(), cause.GetSymptom()) ||
+			best.Separator != nil || best.Rollout != nil && !isDeadline {
+			continue
+		}
+		if startTogether(scope, i.GetSymptom(), cause.GetSymptom()) {
+			features[parameters.Concurrent] = 1
+		}
+		weakness := portable.Log(max(cause.Links[0].GetWeight()/max(size, minAlternativeProbability), 1))
+		features[parameters.Weakness] = max(features[parameters.Weakness], weakness)
+		if cause.Service == i.Service ||
+			slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service }) {
+			isSameFault := cause.Service == i.Service || isDeadline
+			features[parameters.Reaction] = max(features[parameters.Reaction], 1+convertBool(isSameFault))
+		}
+	}
+	return features
+}
+
+// measureEvidence returns the parameters.Evidence of i. How many spans are bad and which ones are bad are independent,
+// so the evidence of a separator adds, unless the series is already that of one host or version.
+func (i *Incident) measureEvidence(scope *localize.Scope) float64 {
+	separation := i.Mechanisms[0].Separator.GetEvidence()
+	evidence := max(separation, i.Contrast.GetEvidence())
+	minEvidence := changepoint.MinEvidence + portable.Log(float64(len(scope.Services)))
+	for _, link := range i.Links {
+		evidence = max(evidence, link.Evidence+separation*convertBool(link.Host+link.Version == ""))
+		if scope.IsClear(link.Symptom) { // A restart, for example, has no noise to measure.
+			evidence = max(evidence, minEvidence+1)
+		}
+	}
+	const maxEvidence = 30 // The noise models are not exact enough to tell larger values apart.
+	return compressValue(min(evidence-minEvidence, maxEvidence))
+}
+
+// slowsDownWith reports whether both are different slowdowns without a mechanism, which start together.
+func (i *Incident) slowsDownWith(scope *localize.Scope, other *Incident) bool {
+	return other != i && i.isPlainSlowdown() && other.isPlainSlowdown() &&
+		startTogether(scope, i.GetSymptom(), other.GetSymptom())
+}
+
+func (i *Incident) isPlainSlowdown() bool {
+	best := i.Mechanisms[0]
+	return best.Separator == nil && best.Rollout == nil && best.Mechanism == nil && i.Links[0].Kind == detect.Latency
+}
+
+// hasVersionStopped reports whether m blames a version that newer ones have replaced before sinceNanos.
+func hasVersionStopped(scope *localize.Scope, m *Mechanism, sinceNanos int64) bool {
+	if m.Kind != attribution.KindRelease || m.Rollout != nil || scope.Services[m.Service] == nil {
+		return false
+	}
+	return slices.ContainsFunc(scope.Services[m.Service].Rollouts, func(rollout detect.Rollout) bool {
+		return rollout.OthersEnd > 0 && rollout.OthersEnd < sinceNanos
+	})
+}
+
+// absorbIncident adds the symptoms of later to cause, and returns true, if mechanism, which is that of cause, explains
+// them. Of two services with the same attribute value, the cause is then the one that the other calls.
+func absorbIncident(scope *localize.Scope, cause *attribution.Diagnosis, mechanism *Mechanism, later *Incident) bool {
+	same, best := later.findMechanism(mechanism), later.Mechanisms[0]
+	shortage := cause.Mechanism
+	isItsMachine := shortage != nil && shortage.Host != "" && shortage.Service == later.Service &&
+		(best.Separator == nil || slices.Equal(best.Separator.Values, []any{shortage.Host}))
+	isShared := same != nil && same.isShareable()
+	if !isShared && !isItsMachine && (best.Service != cause.Service || best.Kind != cause.Kind) {
+		return false
+	}
+	candidate, services := *cause.Candidate, cause.OtherServices
+	if isShared && same.Service != cause.Service {
+		if services = append(services, same.Service); scope.Graph.FindPath(cause.Service, same.Service) != nil {
+			services[len(services)-1], *cause = cause.Service, same.Diagnosis
+			candidate.Service, candidate.CallPaths = later.Service, later.CallPaths
+		}
+	}
+	candidate.Links = slices.Concat(candidate.Links, later.Links)
+	services = slices.DeleteFunc(services, func(service string) bool { return service == cause.Service })
+	cause.Candidate, cause.OtherServices = &candidate, slices.Compact(slices.Sorted(slices.Values(services)))
+	return true
+}
+
+// addAlternatives sets the probability of cause, which is that of i, and the hypotheses that compete with it.
+func (i *Incident) addAlternatives(scope *localize.Scope, cause *attribution.Diagnosis, others []*Incident) {
+	isExcluded := map[string]bool{}
+	for _, other := range others {
+		for _, location := range append([]*Location{other.Location}, other.victims...) {
+			isExcluded[location.Service] = location.Service != i.Service
+		}
+	}
+	rivals := slices.DeleteFunc(slices.Clone(i.Rivals), func(rival *Location) bool { return isExcluded[rival.Service] })
+	var scores []float64
+	for _, rival := range rivals {
+		scores = append(scores, rival.score)
+	}
+	probabilities := computeProbabilities(append(scores, Features{parameters.Unlisted: 1}.computeScore())...)
+	var hypotheses []*Mechanism
+	for index, rival := range rivals {
+		mechanisms := i.Mechanisms
+		if index > 0 && probabilities[index] < minAlternativeProbability {
+			break
+		} else if index > 0 {
+			mechanisms = listMechanisms(scope, rival.Candidate, i.findContrast(rival))
+		}
+		for _, mechanism := range mechanisms {
+			known := slices.IndexFunc(hypotheses, mechanism.isSameCause)
+			if known < 0 {
+				known, hypotheses = len(hypotheses), append(hypotheses, new(*mechanism))
+			}
+			hypotheses[known].Probability += float64(i.FaultProbability * probabilities[index] * mechanism.probability)
+		}
+	}
+	cause.Probability, cause.HarmlessProbability = hypotheses[0].Probability, 1-i.FaultProbability
+	slices.SortStableFunc(hypotheses[1:], func(left, right *Mechanism) int { return cmp.Compare(right.Probability, left.Probability) })
+	for _, hypothesis := range hypotheses[1:] {
+		if hypothesis.Probability >= minAlternativeProbability && len(cause.Alternatives) < maxAlternatives {
+			cause.Alternatives = append(cause.Alternatives, &hypothesis.Diagnosis)
+		}
+		if hypothesis.Rollout != nil {
+			cause.Releases = append(cause.Releases, &hypothesis.Diagnosis)
+		}
+	}
+	for _, victim := range i.victims {
+		if !victim.IsProvisional() && isIsolated(scope, victim.Service) {
+			cause.PossibleEffects = append(cause.PossibleEffects, victim.GetSymptom())
+		}
+	}
+}
+
+// findContrast returns the Contrast of i if rival is the other end of the same calls, and otherwise an empty one.
+func (i *Incident) findContrast(rival *Location) attribution.Contrast {
+	if len(rival.CallPaths) > 0 && slices.Contains(i.CallPaths, rival.CallPaths[0]) {
+		return i.Contrast
+	}
+	return attribution.Contrast{}
+}

@@ -1,0 +1,124 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/explain"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// locateIncidents divides the symptoms into incidents. If the first one is a close call, it compares instances.
+func (a *analysis) locateIncidents(ctx context.Context, callPaths []*localize.CallPath) ([]*explain.Incident, error) {
+	a.scope.ConfirmSilences(callPaths)
+	incidents := explain.Locate(a.scope, callPaths, nil, maxCandidates+1)
+	if len(incidents) == 0 || incidents[0].ListCloseRivals() == nil {
+		return incidents, nil
+	}
+	rivals := incidents[0].ListCloseRivals()
+	contrasts := make([]attribution.Contrast, len(rivals))
+	err := admission.ForEach(ctx, len(rivals), readConcurrency, func(ctx context.Context, index int) (err error) {
+		contrasts[index], err = a.contrastCandidate(ctx, rivals[index])
+		return err
+	})
+	isConfined := map[string]bool{}
+	for _, contrast := range contrasts {
+		for _, separator := range contrast.Separators {
+			isConfined[separator.Service] = isConfined[separator.Service] || separator.IsResource
+		}
+	}
+	return explain.Locate(a.scope, callPaths, isConfined, maxCandidates+1), err
+}
+
+// explainIncidents returns the causes among incidents, the most likely first.
+func (a *analysis) explainIncidents(
+	ctx context.Context, incidents []*explain.Incident,
+) ([]*attribution.Diagnosis, error) {
+	hasMore := len(incidents) > maxCandidates && !incidents[maxCandidates].IsProvisional()
+	incidents, err := a.selectExaminedIncidents(ctx, incidents[:min(len(incidents), maxCandidates)])
+	if err != nil {
+		return nil, err
+	}
+	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) (err error) {
+		incidents[index].Contrast, err = a.contrastCandidate(ctx, incidents[index].Candidate)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	explain.ChooseMechanisms(a.scope, incidents)
+	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) error {
+		best := &incidents[index].Mechanisms[0].Diagnosis
+		return cmp.Or(a.findHostMechanism(ctx, best), a.findReleaseStart(ctx, best))
+	})
+	sinceNanos := a.windows.current.Start
+	if a.request.Current.IsZero() {
+		sinceNanos = a.windows.current.End - minute
+	}
+	causes, doubtful := explain.SelectCauses(a.scope, incidents, sinceNanos)
+	if len(causes) > maxCauses || hasMore {
+		a.omissions = append(a.omissions, "There are further, weaker causes, which are not listed.")
+	}
+	if len(doubtful) > 0 {
+		a.notes = append(a.notes, report.DescribeCandidates(doubtful))
+	}
+	a.addUnexplainedSymptoms(causes)
+	return causes[:min(len(causes), maxCauses)], err
+}
+
+// selectExaminedIncidents returns those of incidents that coverage permits and that are worth their reads, with precise
+// onsets.
+func (a *analysis) selectExaminedIncidents(
+	ctx context.Context, incidents []*explain.Incident,
+) (_ []*explain.Incident, err error) {
+	var candidates []*localize.Candidate
+	provisionalCount, maxProvisionalCount := 0, 5+len(a.scope.Services)/smallScopeSize
+	for _, incident := range incidents {
+		if incident.IsProvisional() {
+			provisionalCount++
+		}
+		if !incident.IsProvisional() || provisionalCount <= maxProvisionalCount {
+			candidates = append(candidates, incident.Candidate)
+		}
+	}
+	if provisionalCount > maxProvisionalCount {
+		a.notes = append(a.notes,
+			fmt.Sprintf("Only the strongest %d of %d weak changes were examined.", maxProvisionalCount, provisionalCount))
+	}
+	for _, filter := range [...]func(context.Context, []*localize.Candidate) ([]*localize.Candidate, error){
+		a.removeUndeliveredCandidates, a.removeInheritedLosses, a.removeEndedOrigins,
+	} {
+		if candidates, err = filter(ctx, candidates); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(incidents), func(incident *explain.Incident) bool {
+		return !slices.Contains(candidates, incident.Candidate)
+	}), a.refineOnsets(ctx, candidates)
+}
+
+// addUnexplainedSymptoms records the harm that none of diagnoses explains, which forbids the verdict no_anomaly.
+// Whatever step has dropped it on the way, only its end or a measurement of the same records refutes it.
+func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
+	isExplained := map[*detect.Symptom]bool{}
+	for _, diagnosis := range diagnoses {
+		for _, link := range diagnosis.Links {
+			isExplained[link.Symptom] = true
+		}
+	}
+	for _, symptom := range a.scope.ListSymptoms() {
+		isGoingOn := symptom.IsTooRecent || symptom.Kind == detect.Failures && symptom.Signal == model.Traces &&
+			symptom.IsOngoing && symptom.IsSignificant() && symptom.ShiftedCellCount > 1
+		isHarm := !symptom.IsWarning && (!symptom.IsProvisional || isGoingOn && a.scope.IsClear(symptom))
+		if symptom.IsSilence() || isHarm && !isExplained[symptom] {
+			a.unexplained = append(a.unexplained, symptom)
+		}
+	}
+}

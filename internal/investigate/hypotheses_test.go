@@ -1,0 +1,121 @@
+package investigate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// checkHasAlternative fails unless the first cause of result has the alternative expected, in the form of formatCauses,
+// and their probabilities add up to at most 1.
+func checkHasAlternative(t *testing.T, result *report.Result, expected string) {
+	t.Helper()
+	if len(result.Causes) == 0 {
+		t.Fatalf("summary=%q, expected a cause", result.Summary)
+	}
+	isFound, total := false, result.Causes[0].Probability
+	for _, other := range result.Causes[0].Alternatives {
+		isFound = isFound || other.Distinction != "" && fmt.Sprint(other.Service, " ", other.Kind, " ", other.Attributes) == expected
+		total += other.Probability
+	}
+	if !isFound || total > 1.03 {
+		t.Errorf("alternatives=%v total_probability=%g, expected %q", result.Causes[0].Alternatives, total, expected)
+	}
+}
+
+// checkPossibleSecondFault fails unless first is the first cause, and second is an uncertain cause or a stated candidate.
+func checkPossibleSecondFault(t *testing.T, result *report.Result, first, second string) {
+	t.Helper()
+	isListed := len(result.Causes) == 2 && result.Causes[1].Service == second && result.Causes[1].Probability < 0.9
+	isCandidate := len(result.Causes) == 1 && strings.Contains(fmt.Sprint(result.Gaps), "than a fault: "+second)
+	if !isListed && !isCandidate || result.Causes[0].Service != first {
+		t.Errorf("causes=%q gaps=%q, expected %s, and possibly %s", formatCauses(result), result.Gaps, first, second)
+	}
+}
+
+func TestAnalyzeStatesThatOwnTimeCanBeAnUnrecordedCall(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-900, 0, 2) {
+		// Both wait for currency, but checkout calls it ten times, and passes no trace context.
+		checkout, currency := data.drawHop("checkout", 1, 0), data.drawHop("currency", 1, 0)
+		currency.ownMillis = selectValue(seconds > -240, 100.0, 5)
+		checkout.ownMillis = 10 * currency.ownMillis
+		data.addRequest(seconds, data.drawHop("web", 1, 0), currency)
+		data.addRequest(seconds, data.drawHop("web", 1, 0), checkout)
+	}
+	result := data.analyze(t, Request{})
+	if first := result.Causes[0]; first.Probability > 0.8 || !strings.Contains(result.Summary, "waits for the other") {
+		t.Errorf("probability=%g summary=%q, expected a stated doubt", first.Probability, result.Summary)
+	}
+	checkHasAlternative(t, result, selectValue(result.Causes[0].Service == "currency", "checkout", "currency")+" service map[]")
+}
+
+func TestAnalyzeBlamesNoGradualGrowthForSuddenFailures(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, 0, 9) {
+		if data.Float64() < max(0.28, 1+seconds/1600) {
+			data.addRequest(seconds, data.drawHop("gateway", 2, 0), data.drawHop("payments", 2, selectValue(seconds > -300, 0.1, 0)))
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+}
+
+func TestAnalyzeNamesANodeUnderSeveralServicesOnce(t *testing.T) {
+	for badValue, expected := range map[string]string{
+		"node-3": "map[k8s.node.name:node-3]", "service-1-2": "map[host.name:service-1-2]",
+	} {
+		t.Run(badValue, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for serviceIndex := range 4 {
+				for seconds := range data.generateTimes(-900, 0, 2) {
+					hop := data.drawHop(fmt.Sprint("service-", serviceIndex), 4, 0)
+					node := fmt.Sprint("node-", serviceIndex+hop.index)
+					isBad := seconds > -240 && (badValue == node || badValue == fmt.Sprint(hop.service, "-", hop.index))
+					hop.resource, hop.ownMillis = blocktest.Row{"resource.k8s.node.name": node}, selectValue(isBad, 400.0, 20)
+					data.addRequest(seconds, hop)
+				}
+			}
+			result := data.analyze(t, Request{})
+			if len(result.Causes) != 1 || fmt.Sprint(result.Causes[0].Attributes) != expected {
+				t.Errorf("causes=%q, expected one with %s", formatCauses(result), expected)
+			}
+		})
+	}
+}
+
+func TestAnalyzeDoesNotRuleOutAReleaseThatBreaksItsCaller(t *testing.T) {
+	for _, updatedCount := range []int{2, 4} {
+		t.Run(fmt.Sprint(updatedCount, " of 4 instances"), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-900, 0, 3) {
+				ledger := data.drawHop("ledger", 4, 0)
+				ledger.version = selectValue(seconds > -200 && ledger.index < updatedCount, "v2", "v1")
+				data.addRequest(seconds, data.drawHop("payments", 2, 0), ledger)
+				if spans := data.rows[model.Traces]; ledger.version == "v2" && data.IntN(2) == 0 {
+					maps.Copy(spans[len(spans)-3], newHTTPSpan("POST /pay", semconv.KindServer, 500))
+				}
+			}
+			const expected = "ledger release map[service.version:v2]"
+			result := data.analyze(t, Request{})
+			if updatedCount < 4 {
+				checkCauses(t, result, expected)
+			} else if formatCauses(result) != expected {
+				checkHasAlternative(t, result, expected)
+			}
+			if slices.ContainsFunc(result.RuledOut, func(entry report.RuledOut) bool { return entry.Service == "ledger" }) {
+				t.Errorf("ruled_out=%v, expected no entry for ledger", result.RuledOut)
+			}
+		})
+	}
+}

@@ -1,0 +1,61 @@
+package localize
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// ConfirmSilences takes the end of the metrics of a service for an outage if failures began at that time in a caller or,
+// without known callers, in any service. Several services that end together have more likely lost their collector.
+// A backlog confirms the silence of a consumer, unless it is older.
+func (s *Scope) ConfirmSilences(callPaths []*CallPath) {
+	const maxOffset = 90 * time.Second
+	symptoms := s.ListSymptoms()
+	for _, silence := range symptoms {
+		if silence.IsSilence() && s.Services[silence.Service].IsConsumer &&
+			slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
+				lead := s.Timeline.Cells[silence.Cells.First].Start - s.Timeline.Cells[harm.Cells.First].End
+				return harm.Kind == detect.Lag && Coincide(harm, silence) && time.Duration(lead) <= maxOffset
+			}) {
+			ConfirmOutage(silence)
+			silence.IsConfirmedByBacklog = true
+		}
+	}
+	silences := slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {
+		return !symptom.IsSilence() || symptom.Signal != model.Metrics
+	})
+	for _, silence := range silences {
+		callers, onset := s.Graph.ListCallers(silence.Service), s.Timeline.Cells[silence.Cells.First].Start
+		if slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
+			isFailure := (harm.Kind == detect.Failures || harm.Kind == detect.ErrorLogs) && !harm.IsWarning
+			return isFailure && !harm.IsProvisional && !s.hasWorkingCalls(harm, silence.Service, callPaths) &&
+				time.Duration(s.Timeline.Cells[harm.Cells.First].Start-onset).Abs() <= maxOffset &&
+				(slices.Contains(callers, harm.Service) ||
+					len(callers) == 0 && len(silences) == 1 && s.SumRates(model.Traces, harm.Service) == 0)
+		}) {
+			ConfirmOutage(silence)
+		}
+	}
+}
+
+// ConfirmOutage turns silence into harm.
+func ConfirmOutage(silence *detect.Symptom) {
+	const outageSeverity = 0.7
+	silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
+}
+
+// hasWorkingCalls reports whether the service of harm has spans of calls to callee, and those do not fail.
+func (s *Scope) hasWorkingCalls(harm *detect.Symptom, callee string, callPaths []*CallPath) bool {
+	caller := s.Services[harm.Service]
+	isCalled := slices.ContainsFunc(caller.Peers, func(peer summary.Peer) bool { return s.ResolvePeer(peer) == callee })
+	return caller.HasCalls && isCalled &&
+		!slices.ContainsFunc(callPaths, func(callPath *CallPath) bool { return callPath.ListEnds()[0] == callee }) &&
+		!slices.ContainsFunc(caller.Symptoms, func(calls detect.Symptom) bool {
+			return calls.Kind == detect.Failures && calls.Peer != "" &&
+				s.ResolvePeerName(harm.Service, calls.Peer) == callee
+		})
+}

@@ -1,0 +1,89 @@
+// Package parameters has the weights with which hypotheses compete. bench/fit writes them to weights.go.
+//
+// The score of a hypothesis is the sum of its features, each times its weight, and is a natural logarithm of odds.
+// To add a feature, declare it here, give it a prior in bench/fit, and refit.
+package parameters
+
+// Feature is a measurement of a hypothesis. The values appear in the tables of bench/fit.
+type Feature string
+
+// The features of a location, which competes with the other services and dependencies.
+const (
+	// WorstSeverity is that of the worst symptom that the location explains.
+	WorstSeverity Feature = "WorstSeverity"
+	// Clarity is the logarithm of the greatest z-score of its own symptoms.
+	Clarity Feature = "Clarity"
+	// Confined is 1 if only some of its hosts or versions have the symptom. An inherited one would reach all.
+	Confined Feature = "Confined"
+	// Support grows with its other kinds of symptoms, and Reach with the other services whose symptoms it explains.
+	Support Feature = "Support"
+	Reach   Feature = "Reach"
+	// Inherited is the share of its symptoms that a known call to another location can explain.
+	Inherited Feature = "Inherited"
+	// Traced is 1 if sampled traces lead to it.
+	Traced Feature = "Traced"
+	// LocalFault is the severity of a symptom that no service can inherit, such as throttling or a restart.
+	LocalFault Feature = "LocalFault"
+	// CallerEnd is the share of its symptoms that are its calls to another traced service.
+	CallerEnd Feature = "CallerEnd"
+	// CallPartners is the logarithm of the number of services with which it has degraded calls.
+	CallPartners Feature = "CallPartners"
+	// Dilution, BaselineExcess and OnsetLag compare services whose calls are unknown. A caller has changed by a smaller
+	// factor than its callee, has always taken longer, and changes no earlier. Each is a logarithm, and 0 for the best.
+	Dilution       Feature = "Dilution"
+	BaselineExcess Feature = "BaselineExcess"
+	OnsetLag       Feature = "OnsetLag"
+	// Unlisted is 1 for the hypothesis that the fault is at none of the locations.
+	Unlisted Feature = "Unlisted"
+)
+
+// The features of a mechanism, which competes with the others at its location. The plain service has none.
+const (
+	// Separation is the logarithm of the deviance by which an attribute value separates bad from good records, and
+	// SeparationDeficit the log likelihood by which another does so better.
+	Separation        Feature = "Separation"
+	SeparationDeficit Feature = "SeparationDeficit"
+	// ChangedKey is 1 for a feature flag or a new version, and InstanceKey for a host or a pod.
+	ChangedKey  Feature = "ChangedKey"
+	InstanceKey Feature = "InstanceKey"
+	// SharedServices is the logarithm of the number of locations whose bad records have the value.
+	SharedServices Feature = "SharedServices"
+	// Change is 1 for a change, such as a release, and ChangeRate the share of the other services that have one like it.
+	Change     Feature = "Change"
+	ChangeRate Feature = "ChangeRate"
+	// Control is 1 if the instances without the change are healthy, and -1 if they have the fault too.
+	Control Feature = "Control"
+	// Delay grows with the logarithm of the time between a change or a surge and the onset.
+	Delay Feature = "Delay"
+	// Distance is the number of calls between the blamed service and the location.
+	Distance Feature = "Distance"
+	// Surge is 1 for additional requests, and Retries is 1 if failures can have produced them.
+	Surge   Feature = "Surge"
+	Retries Feature = "Retries"
+	// AbsentTarget is 1 for a caller that asks for what is not known to have existed.
+	AbsentTarget Feature = "AbsentTarget"
+)
+
+// The features of a fault, which competes with the hypothesis that its symptoms are harmless: chance, too small, or a
+// side effect of a cause that is already listed.
+const (
+	// Fault is 1.
+	Fault Feature = "Fault"
+	// Evidence is the compressed log Bayes factor of the clearest symptom, less the logarithm of the number of services.
+	Evidence Feature = "Evidence"
+	// Size is the severity of the worst symptom.
+	Size Feature = "Size"
+	// Unconfirmed is 1 if every symptom is provisional, and neither the spans nor a mechanism confirm one.
+	Unconfirmed Feature = "Unconfirmed"
+	// NoImpact is 1 if the symptoms are only warnings, or belong to a version that has stopped.
+	NoImpact Feature = "NoImpact"
+	// Contention grows with the number of other services that are only a little slower since the same time.
+	Contention Feature = "Contention"
+	// Concurrent is 1 if it has no mechanism of its own, and coincides with a listed cause. Weakness is then the
+	// logarithm of the factor by which that is more severe.
+	Concurrent Feature = "Concurrent"
+	Weakness   Feature = "Weakness"
+	// Reaction is 1 if its service also inherits the symptoms of that cause, which can fill its queues. It is 2 for
+	// a further step at the same location, and for requests that fail after a slow call.
+	Reaction Feature = "Reaction"
+)
