@@ -53,6 +53,8 @@ type Service struct {
 
 	streams      atomic.Pointer[pointStreams] // Of the restore point that this node has last prepared.
 	writtenPoint atomic.Pointer[writtenPoint]
+	// hasWriteFailed makes the restore point of the next Write urgent, because the newest backup can be old.
+	hasWriteFailed atomic.Bool
 
 	mutex sync.Mutex // Serializes writeFile.
 	// lastWritten is the last backup that this node wrote, or zero.

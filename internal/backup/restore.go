@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -239,10 +240,39 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 				"this cluster and cluster id=%016x both have the data of cluster id=%016x", newest.clusterID, id)
 		}
 	}
-	if err := s.objects.Put(ctx, markerKey, []byte(markerKey)); err != nil {
+	if err := s.markSource(ctx, cluster); err != nil {
 		return err
 	}
 	return s.catalog.ImportParts(ctx, cluster.newImportCommand())
+}
+
+// markSource writes the marker that stops the backups and deletions of cluster if that still runs. Until listings show
+// the marker, it can write a later backup and delete objects of the earlier one, so cluster then gets the later one.
+func (s *Service) markSource(ctx context.Context, cluster *source) error {
+	ownID := s.catalog.State().GetCluster().ID
+	for previousKey := ""; ; {
+		marked := cluster.getNewest()
+		markerKey := marked.getMarkerKey(ownID)
+		err := s.objects.Put(ctx, markerKey, []byte(markerKey))
+		if err == nil {
+			err = s.objects.WaitForCurrentListings(ctx, fmt.Sprintf("%s%016x/%s-", listingMarkerPrefix, ownID, rand.Text()))
+		}
+		if err == nil && previousKey != "" {
+			err = s.objects.Delete(ctx, previousKey)
+		}
+		if err != nil {
+			return err
+		}
+		files, _, err := s.listFiles(ctx, keyPrefix+formatClusterID(marked.clusterID)+"/")
+		files = slices.DeleteFunc(files, func(listed file) bool { return listed.catalogIndex <= marked.catalogIndex })
+		if err != nil || len(files) == 0 {
+			return err
+		}
+		cluster.files, previousKey = append(cluster.files, files...), markerKey
+		if err := s.readSource(ctx, cluster); err != nil || cluster.damage != nil {
+			return cmp.Or(err, cluster.damage)
+		}
+	}
 }
 
 // newImportCommand modifies s.parts.

@@ -76,7 +76,8 @@ func (s *Service) Write(ctx context.Context) error {
 			minEpoch = written.Epoch + 1
 		}
 	}
-	_, err := s.writePoint(ctx, minEpoch, false)
+	_, err := s.writePoint(ctx, minEpoch, s.hasWriteFailed.Load())
+	s.hasWriteFailed.Store(err != nil)
 	return err
 }
 

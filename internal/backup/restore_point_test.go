@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
 )
 
@@ -163,6 +168,33 @@ func TestNextWriteGivesTheShardsTheStreamsOfAnInterruptedRestore(t *testing.T) {
 		t.Errorf("tables=%q, has_unindexed_rows=%t", restored.restoredTables, restored.state.HasUnindexedRows())
 	}
 	restored.requireBackup(1, "0")
+}
+
+func TestRestoreTakesABackupThatARunningClusterWritesBeforeItSeesTheMarker(t *testing.T) {
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	requireSuccess(t, err)
+	var original pointCluster
+	writeLaterBackup := sync.OnceValue(func() error {
+		_, err := original.WriteNow(t.Context())
+		return err
+	})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, restoredKeyInfix) {
+			_ = writeLaterBackup() // The test checks the error below.
+		}
+		simulator.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	objects, err := objstore.New(objstore.Options{URL: server.URL})
+	requireSuccess(t, err)
+	original = newPointCluster(t, objects, 1)
+	original.uploadPart(original.flushEntry())
+	requireSuccess(t, original.Write(t.Context()))
+	original.uploadPart(original.flushEntry())
+	summary, err := newPointCluster(t, objects, 2).Restore(t.Context(), "")
+	if err = errors.Join(err, writeLaterBackup()); err != nil || summary.Files != 2 {
+		t.Errorf("summary=%+v, error=%v, expected the 2 files of the later backup", summary, err)
+	}
 }
 
 func BenchmarkEncodeMillionParts(b *testing.B) {

@@ -55,8 +55,8 @@ func TestColdTierOnSeaweedFS(t *testing.T) {
 	// The merged objects are deleted once the epochs that list them have expired, which takes minutes.
 	waittest.WaitForSuccess(t, 5*time.Minute, func() error {
 		status, err := connection.GetStatus(t.Context())
-		if objectCount := countPartObjects(t, url); err == nil && objectCount != status.Tiers["cold"].Files {
-			return fmt.Errorf("%d objects exist, expected %d", objectCount, status.Tiers["cold"].Files)
+		if objectCount := countPartObjects(t, url); err == nil && objectCount != status.ObjectStore.Objects.Files {
+			return fmt.Errorf("%d objects exist, expected %d", objectCount, status.ObjectStore.Objects.Files)
 		}
 		return err
 	})
