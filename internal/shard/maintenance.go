@@ -168,13 +168,14 @@ func (r *replica) isFlushNeeded(now time.Time, flushedIndex uint64) bool {
 	point, leaseTime := state.GetRestorePoint(), state.GetLeaseTime()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if cut := point.GetCut(r.shard); flushedIndex < cut && cut <= r.table.Index &&
-		point.HasWaited(restorePointFlushDelay, leaseTime) {
+	isIdle := len(r.headers) == 0 || r.headers[len(r.headers)-1].Index <= flushedIndex
+	isPointDue := point.HasWaited(restorePointFlushDelay, leaseTime) || isIdle && r.leader != nil
+	if cut := point.GetCut(r.shard); isPointDue && flushedIndex < cut && cut <= r.table.Index {
 		r.schedule.flushAt = now
 		// Otherwise a shard without a quorum would stop the backups of all.
 		return r.leader != nil || r.log.Status().Leader.ID == 0
 	}
-	if len(r.headers) == 0 || r.headers[len(r.headers)-1].Index <= flushedIndex {
+	if isIdle {
 		r.schedule.flushAt = time.Time{}
 		return false
 	}

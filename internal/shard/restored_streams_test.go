@@ -119,10 +119,13 @@ func TestRestoredSessionsPrecedeThoseThatBeganBeforeTheRestore(t *testing.T) {
 	}
 }
 
-func TestIdleShardWithoutALeaderFlushesThroughTheRestorePoint(t *testing.T) {
+func TestIdleShardFlushesThroughTheRestorePointEvenWithoutALeader(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.raiseVersion()
 	cluster.beginRestorePoint()
+	if cluster.leader.followCatalog(); !cluster.leader.replica.isFlushNeeded(time.Now(), 0) {
+		t.Error("the leader of an idle shard delays the restore point")
+	}
 	follower := cluster.nodes[1]
 	follower.catchUp(uint64(len(cluster.log)))
 	for _, elapsedTime := range []time.Duration{0, restorePointFlushDelay} {
