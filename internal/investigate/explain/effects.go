@@ -56,7 +56,11 @@ func listEffects(scope *localize.Scope, callPaths []*localize.CallPath) (effects
 	for _, consequence := range effects {
 		for _, listCauses := range relations {
 			for _, cause := range listCauses(&index, consequence) {
-				consequence.causes, cause.consequences = append(consequence.causes, cause), append(cause.consequences, consequence)
+				consequence.causes = append(consequence.causes, cause)
+				// Failures after a slow call stay unexplained until their attributes are compared.
+				if consequence.callPath == nil || !consequence.callPath.IsDeadline {
+					cause.consequences = append(cause.consequences, consequence)
+				}
 			}
 		}
 	}
@@ -86,7 +90,7 @@ func (x *effectIndex) selectEffects(consequence *effect, services []string, isCa
 var relations = [...]func(*effectIndex, *effect) []*effect{
 	(*effectIndex).listCalleeEffects, (*effectIndex).listOwnCalls, (*effectIndex).listUpstreamFaults,
 	(*effectIndex).listSkippedSteps, (*effectIndex).listRelayedRejections,
-	(*effectIndex).listExportedDependencies,
+	(*effectIndex).listDelaysBeforeDeadline, (*effectIndex).listExportedDependencies,
 }
 
 // listCalleeEffects relates a symptom that no trace explains to those of the services that are called.
@@ -131,6 +135,14 @@ func (x *effectIndex) listSkippedSteps(e *effect) []*effect {
 	return x.selectEffects(e, x.Graph.ListDownstream(e.Service)[1:], func(cause *effect) bool {
 		return cause.Kind == detect.MissingLogs
 	})
+}
+
+// listDelaysBeforeDeadline relates requests that failed after a slow call to the latency of their service.
+func (x *effectIndex) listDelaysBeforeDeadline(e *effect) []*effect {
+	if e.callPath == nil || !e.callPath.IsDeadline {
+		return nil
+	}
+	return x.selectEffects(e, e.owners, func(cause *effect) bool { return cause.Kind == detect.Latency })
 }
 
 // listRelayedRejections relates requests that are rejected after their calls to a callee whose metrics count
