@@ -283,14 +283,14 @@ paths:
   /api/v1/admin/backup:
     post:
       operationId: backUpCatalog
-      summary: Write the list of cold parts to the object store
+      summary: Back up every acknowledged batch to the object store
       responses:
-        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/BackupResult'}}}}
         default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/restore:
     post:
       operationId: restoreCatalog
-      summary: Adopt the cold parts of an earlier cluster
+      summary: Adopt the newest backup of an earlier cluster
       requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/RestoreRequest'}}}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/RestoreResult'}}}}
@@ -782,11 +782,17 @@ components:
       additionalProperties: false
       properties:
         cluster_id: {type: string}
+    BackupResult:
+      type: object
+      additionalProperties: false
+      properties:
+        restore_point: {type: string, description: "An RFC 3339 time. The backup has every batch that was acknowledged before it."}
     RestoreResult:
       type: object
       additionalProperties: false
       required: [cluster_id, files, bytes]
       properties:
+        restore_point: {type: string, description: "An RFC 3339 time. Every batch that was acknowledged before it is restored. A backup without batch identities has none."}
         cluster_id: {type: string}
         files: {type: integer, format: int64}
         bytes: {type: integer, format: int64}

@@ -124,35 +124,35 @@ func (s *Service) deleteFiles(ctx context.Context, files []file) error {
 
 // writeFile is Write without its waits. If the restore point is not ready, it returns errPointPending once it has
 // checked the bucket for other clusters' markers and for abandoned backups.
-func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) (next draft, _ error) {
+func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := s.catalog.State()
 	if state.GetCluster().ID == 0 {
-		return next, model.Errorf(model.CodeUnavailable, "this node has not joined a cluster")
+		return model.Errorf(model.CodeUnavailable, "this node has not joined a cluster")
 	}
 	if err := s.checkBucket(ctx); err != nil {
-		return next, err
+		return err
 	}
 	ownPrefix := keyPrefix + formatClusterID(state.GetCluster().ID) + "/"
 	ownFiles, markerKeys, err := s.listFiles(ctx, ownPrefix)
 	if err != nil {
-		return next, err
+		return err
 	}
 	if err := s.checkSuccessors(ctx, markerKeys); err != nil {
-		return next, err
+		return err
 	}
 	if err := s.catalog.Sync(ctx); err != nil {
-		return next, err
+		return err
 	}
-	next = s.createDraft(minEpoch)
+	next := s.createDraft(minEpoch)
 	current := file{clusterID: state.GetCluster().ID, catalogIndex: next.catalogIndex, checksum: xxh3.Hash(next.data)}
 
 	// ownFiles predate Sync, so one beyond this catalog's index belongs to a history that a rollback of the data
 	// directories has abandoned. Its copy marks it after the index has passed it.
 	retainedFiles, _, err := s.listFiles(ctx, abandonedKeyPrefix+ownPrefix)
 	if err != nil {
-		return next, err
+		return err
 	}
 	var abandonedFiles []file
 	ownFiles = slices.DeleteFunc(ownFiles, func(listedFile file) bool {
@@ -164,25 +164,25 @@ func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) (ne
 		return isAbandoned
 	})
 	if ownFiles, abandonedFiles, err = s.separateForeignFile(ctx, ownFiles, abandonedFiles, current); err != nil {
-		return next, err
+		return err
 	}
 	retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, next.parts)
 	if model.HasCode(err, model.CodeConflict) {
 		err = cmp.Or(s.deleteFilesAfter(ctx, abandonedFiles[len(abandonedFiles)-1], ownFiles), err)
 	}
 	if err != nil {
-		return next, err
+		return err
 	}
 	if next.data == nil {
-		return next, errPointPending
+		return errPointPending
 	}
 	if len(abandonedFiles) > 0 || !s.isCurrent(ctx, &next, current, ownFiles) {
 		if err := s.putFile(ctx, &next, current); err != nil {
-			return next, err
+			return err
 		}
 	}
 	if next.point != nil {
-		s.writtenPoint.Store(&writtenPoint{next.point, len(next.parts)})
+		s.writtenPoint.Store(&writtenPoint{next.point, len(next.parts), next.isOfPoint})
 	}
 	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
 	err = s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))
@@ -190,11 +190,11 @@ func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) (ne
 		err = s.loadRetainedObjects(ctx, retainedFiles)
 	}
 	if err == nil && len(markerKeys) > 0 {
-		return next, model.Errorf(model.CodeConflict, "the backup is written, but this cluster deletes no object, because "+
+		return model.Errorf(model.CodeConflict, "the backup is written, but this cluster deletes no object, because "+
 			"the cluster that it was restored from has run since and uses the same objects; "+
 			"stop one of them, and if this one is to stay, delete key=%s", markerKeys[0])
 	}
-	return next, err
+	return err
 }
 
 // isCurrent reports whether the newest backup has the contents of next, whose file is nextFile.

@@ -59,6 +59,15 @@ type draft struct {
 type writtenPoint struct {
 	*catalog.RestorePoint
 	partCount int
+	isOfPoint bool // See draft.
+}
+
+// GetPointTime returns the time of the last restore point that this node has backed up, or zero.
+func (s *Service) GetPointTime() model.Time {
+	if written := s.writtenPoint.Load(); written != nil && written.isOfPoint {
+		return model.Time(written.Time)
+	}
+	return 0
 }
 
 // Write returns once the newest backup lists only parts that were live at some time during the call. It begins a
@@ -76,7 +85,7 @@ func (s *Service) Write(ctx context.Context) error {
 			minEpoch = written.Epoch + 1
 		}
 	}
-	_, err := s.writePoint(ctx, minEpoch, s.hasWriteFailed.Load())
+	err := s.writePoint(ctx, minEpoch, s.hasWriteFailed.Load())
 	s.hasWriteFailed.Store(err != nil)
 	return err
 }
@@ -91,23 +100,19 @@ func (s *Service) WriteNow(ctx context.Context) (model.Time, error) {
 	if err := s.shards.FlushAll(ctx); err != nil {
 		return 0, err
 	}
-	written, err := s.writePoint(ctx, state.GetNewestEpoch().Number+1, true)
-	if err != nil || !written.isOfPoint {
-		return 0, err
-	}
-	return model.Time(written.point.Time), nil
+	err := s.writePoint(ctx, state.GetNewestEpoch().Number+1, true)
+	return s.GetPointTime(), err
 }
 
 // writePoint writes the backup of a restore point whose epoch is at least minEpoch.
-func (s *Service) writePoint(ctx context.Context, minEpoch model.EpochNumber, isUrgent bool) (draft, error) {
+func (s *Service) writePoint(ctx context.Context, minEpoch model.EpochNumber, isUrgent bool) error {
 	startTime := s.catalog.State().GetLeaseTime()
 	for {
-		written, err := s.writeFile(ctx, minEpoch)
-		if !errors.Is(err, errPointPending) {
-			return written, err
+		if err := s.writeFile(ctx, minEpoch); !errors.Is(err, errPointPending) {
+			return err
 		}
 		if err := s.waitForPoint(ctx, minEpoch, isUrgent, startTime); err != nil {
-			return draft{}, err
+			return err
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -12,6 +14,18 @@ import (
 type backupShards struct {
 	*shard.Manager
 	*coverage.Service
+}
+
+// connectBackups must follow the creation of n.shards and n.coverage.
+func (n *node) connectBackups() {
+	if n.backups == nil {
+		return
+	}
+	n.backups.SetShards(backupShards{n.shards, n.coverage})
+	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "epochstore_backup_restore_point_timestamp_seconds",
+		Help: "Unix time of the newest restore point that this node has backed up, or 0.",
+	}, func() float64 { return time.Duration(n.backups.GetPointTime()).Seconds() }))
 }
 
 // moveRestorePoint lets a compaction merge all flushed rows, which the previous restore point would divide.

@@ -91,9 +91,7 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control, Shards: n.shards, Store: n.store,
 		CacheBytes: n.getMemoryShare(coverageCachePercent),
 	})
-	if n.backups != nil {
-		n.backups.SetShards(backupShards{n.shards, n.coverage})
-	}
+	n.connectBackups()
 	n.queries = query.NewEngine(query.Options{
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
 		CacheBytes: n.getMemoryShare(queryCachePercent),

@@ -5,7 +5,7 @@
 // The keys under the configured prefix are:
 //
 //	parts/<2 hex digits>/<copy ID>.part          A part or a manifest file. The digits spread the request rate.
-//	backups/<cluster ID>/<catalog index>-<XXH3>  The live cold entries of the catalog, as a manifest file.
+//	backups/<cluster ID>/<catalog index>-<XXH3>  The catalog entries and the streams of a restore point.
 //	backups/<cluster ID>/restored-<successor's ID>-<catalog index>-<XXH3>
 //	                                             A marker: another cluster has adopted that backup's objects.
 //	backups/<cluster ID>/running-<predecessor's ID>
@@ -16,6 +16,7 @@
 //	clusters/<cluster ID>/accept-missing-objects The operator's confirmation of a location without the objects.
 //	clusters/<cluster ID>/<URL count>-<number>   A marker at each URL: this location holds the cluster's objects.
 //	restores/<cluster ID>/<import count>-<n>     A marker; once it is listed, so is the newest backup.
+//	restores/<cluster ID>/<random text>-<n>      A marker; once it is listed, so is that of the restore.
 //	probes/<random text>                         An object of Monitor.
 package objstore
 

@@ -6,20 +6,26 @@ import (
 
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/backup"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 type restoreRequest struct {
 	ClusterID string `json:"cluster_id"`
 }
 
+type backupResponse struct {
+	RestorePoint model.Time `json:"restore_point,omitzero"`
+}
+
 // Register adds the endpoints to router.
 func Register(router *api.Router, service *backup.Service) {
 	router.Handle("POST /api/v1/admin/backup",
 		api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
-			if _, err := service.WriteNow(request.Context()); err != nil {
+			restorePoint, err := service.WriteNow(request.Context())
+			if err != nil {
 				return err
 			}
-			return api.WriteJSON(writer, http.StatusOK, struct{}{})
+			return api.WriteJSON(writer, http.StatusOK, backupResponse{restorePoint})
 		})
 	router.Handle("POST /api/v1/admin/restore",
 		api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
