@@ -25,6 +25,7 @@ type Command struct {
 	RaiseVersion   *RaiseVersionCommand   `cbor:",omitempty"`
 	SetRetention   *RetentionPolicy       `cbor:",omitempty"`
 	DeclareLost    *DeclareLostCommand    `cbor:",omitempty"`
+	Recover        *RecoverCommand        `cbor:",omitempty"`
 	Initialize     *InitializeCommand     `cbor:",omitempty"`
 	SetInitialSize *SetInitialSizeCommand `cbor:",omitempty"`
 	RegisterNode   *Node                  `cbor:",omitempty"`

@@ -90,6 +90,7 @@ func (c *contents) newEpoch(wallTime int64) *Epoch {
 		copy(epoch.ReportedAt, previous.ReportedAt)
 		copy(epoch.OldestUnflushed, previous.OldestUnflushed)
 		epoch.keepReportAges(previous)
+		epoch.RecoveryEpoch = previous.RecoveryEpoch
 	}
 	for index, shard := range c.shards {
 		if shard.FlushedIndex >= epoch.Cuts[index] {

@@ -104,7 +104,7 @@ func (s *State) IsCopyKnown(id model.CopyID) bool {
 	_, isUsed := s.parts.copies[id]
 	_, isReserved := s.reservations[id]
 	_, isGarbage := s.garbage[id]
-	return isUsed || isReserved || isGarbage || id >= s.NextCopyID
+	return isUsed || isReserved || isGarbage || id >= s.NextCopyID || s.isCopyOfLostCommand(id)
 }
 
 // IsCopyIssued reports whether the copy ID has been assigned. An issued copy that is not known never becomes known

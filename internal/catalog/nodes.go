@@ -17,6 +17,7 @@ const (
 	Replaced                      // Another data directory registered with the same name.
 	Removed                       // An operator removed the node.
 	DeclaredLost                  // An operator gave up the node's disk.
+	Fenced                        // An operator gave up data that only the node can have.
 )
 
 func (c *contents) findNodeByName(name string) (*Node, error) {

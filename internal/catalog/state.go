@@ -62,6 +62,8 @@ type scalars struct {
 	Version040LeaseTime time.Duration `cbor:",omitempty"`
 
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
+	Losses        []Loss                  `cbor:",omitempty"` // An update replaces the slice.
+	Recoveries    []recovery              `cbor:",omitempty"` // An update replaces the slice.
 	StagedImport  *stagedImport           `cbor:",omitempty"`
 
 	Backups            BackupState `cbor:",omitzero"`
@@ -156,6 +158,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		c.setRetention(*command.SetRetention)
 	case command.DeclareLost != nil:
 		err = c.declareLost(command.DeclareLost.Node)
+	case command.Recover != nil:
+		err = c.applyRecovery(command.Recover)
 	case command.RegisterNode != nil:
 		err = c.registerNode(*command.RegisterNode)
 	case command.DrainNode != nil:

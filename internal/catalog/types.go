@@ -66,6 +66,7 @@ type Shard struct {
 	Voters       []model.NodeID // As last reported by the leader.
 	Leader       model.NodeID   // As last reported; a hint.
 	FlushedIndex uint64         // The entries up to this index are in committed parts.
+	Recovery     RecoveryPoint  `cbor:",omitzero"`
 }
 
 // LacksDiskSpace reports whether full disks leave a shard without a majority of voters that have room for its log.
@@ -101,6 +102,9 @@ type Epoch struct {
 	Refusals         []Refusals `cbor:",omitempty"`
 	// NodeOutage is the period in which some node has been down, until senders have retried, or nil. See HasNodeOutage.
 	NodeOutage *Outage `cbor:",omitempty"`
+	// RecoveryEpoch is the number of the last RecoverCommand's epoch, or zero. Epochs before that one can have rows and
+	// streams that this one lacks, so no result may be derived from theirs.
+	RecoveryEpoch model.EpochNumber `cbor:",omitempty"`
 	// ClusterVersion selects the query rules of every read under the epoch.
 	ClusterVersion model.ClusterVersion `cbor:"SemanticsVersion"`
 }

@@ -56,6 +56,7 @@ type Group struct {
 
 	mutex             sync.Mutex
 	status            Status
+	lacksSecondVoter  bool        // After a Recovery.
 	leaderTerm        uint64      // The term in which Raft is the leader, or zero.
 	queuedProposals   []*Proposal // Not yet given to Raft.
 	isStepPosted      bool        // The loop has a task that gives them to Raft.
@@ -102,6 +103,9 @@ func (g *Group) ProposeWithin(data []byte, local any, maxDelay time.Duration) (*
 		return nil, model.Errorf(model.CodeInvalidArgument, "proposal to group=%d has no data", g.id)
 	case !g.status.IsLeader:
 		return nil, g.createNotLeaderErrorLocked()
+	case g.lacksSecondVoter:
+		return nil, model.Errorf(model.CodeUnavailable,
+			"group=%d has one voter since its recovery, and accepts nothing until another node has a replica", g.id)
 	case g.host.isDiskStalled.Load():
 		return nil, model.Errorf(model.CodeUnavailable, "the leader of group=%d cannot write to its disk", g.id)
 	case g.proposedBytes.Load() > maxGroupProposedBytes || g.host.proposedBytes.Load() > maxHostProposedBytes:

@@ -67,7 +67,9 @@ type Options struct {
 	// IsNodeLost reports whether the disk of a node is known never to return. Silence is no such knowledge. Optional.
 	IsNodeLost func(model.NodeID) bool
 	// IsNodeRetired reports whether the cluster has committed that a node is no member any more. Optional.
-	IsNodeRetired   func(model.NodeID) bool
+	IsNodeRetired func(model.NodeID) bool
+	// IsNodeFenced reports whether the cluster has been recovered without a node. Optional.
+	IsNodeFenced    func(model.NodeID) bool
 	ElectionTimeout time.Duration         // Default 1 s. An election starts after 1 to 1.5 times this, or later under overload.
 	SegmentBytes    int64                 // Size of a log segment. Default 64 MiB.
 	OnSpareChange   func(sizeBytes int64) // See wal.Options.

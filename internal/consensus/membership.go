@@ -28,10 +28,11 @@ type member struct {
 
 // membership is the complete configuration after one entry. Replica IDs ascend and are never reused.
 type membership struct {
-	Index         uint64
-	Term          uint64
-	LastReplicaID uint64
-	Members       []member
+	Index           uint64
+	Term            uint64
+	LastReplicaID   uint64
+	Members         []member
+	FencedReplicaID uint64 `cbor:",omitempty"` // LastReplicaID at the last Recovery, or zero.
 }
 
 func (m membership) hasRemoved(replicaID uint64) bool {
@@ -82,10 +83,14 @@ func createBootstrapEntries(peers []model.Peer) []*pb.Entry {
 		var change *pb.ConfChange
 		index := uint64(offset + 1)
 		change, current = current.createChange(pb.ConfChangeAddNode, member{ReplicaID: index, Peer: peer})
-		data, _ := proto.Marshal(change) // A ConfChange has no field that can be invalid.
-		entries[offset] = newEntry(entryID{Term: bootstrapTerm, Index: index}, pb.EntryConfChange, data)
+		entries[offset] = newMembershipEntry(entryID{Term: bootstrapTerm, Index: index}, change)
 	}
 	return entries
+}
+
+func newMembershipEntry(id entryID, change *pb.ConfChange) *pb.Entry {
+	data, _ := proto.Marshal(change) // A ConfChange has no field that can be invalid.
+	return newEntry(id, pb.EntryConfChange, data)
 }
 
 // mustDecodeMembershipEntry panics on malformed data, which has passed a checksum and so is a bug.
@@ -123,6 +128,8 @@ func (r *replica) setMembership(newMembership membership) {
 	}
 	r.group.updateStatus(func(status *Status) {
 		status.Voters, status.Learners = newMembership.listPeers(false), newMembership.listPeers(true)
+		r.group.lacksSecondVoter = newMembership.FencedReplicaID != 0 && len(status.Voters) < minVoterCount &&
+			r.group.id != undeferredGroup // The catalog must register the nodes that can become its voters.
 	})
 }
 

@@ -26,6 +26,7 @@ type pollResponse struct {
 	Stamp stamp `cbor:"1,keyasint"`
 	// FirstWitnessedBoot is the number of the caller's oldest boot that the responding process has had contact with.
 	FirstWitnessedBoot uint64 `cbor:"6,keyasint,omitempty"`
+	IsCallerFenced     bool   `cbor:"7,keyasint,omitempty"` // See ErrFenced.
 }
 
 // listVoters returns the other voters of the local replicas.
@@ -76,6 +77,9 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 	request := pollRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp()}
 	response, err := rpc.Invoke[pollRequest, pollResponse](
 		ctx, h.options.Transport, peer, rpc.Control, methodPoll, request)
+	if response.IsCallerFenced {
+		h.fail(ErrFenced)
+	}
 	if err != nil || response.Stamp.Position == 0 || h.verifyPeer(ctx, peer, response.Stamp) != nil {
 		return pollRetryInterval
 	}
@@ -87,6 +91,9 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 }
 
 func (h *Host) handlePoll(ctx context.Context, request pollRequest) (pollResponse, error) {
+	if h.options.IsNodeFenced != nil && h.options.IsNodeFenced(request.From.ID) {
+		return pollResponse{IsCallerFenced: true}, nil
+	}
 	h.polledAt.Store(new(time.Now()))
 	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
 		return pollResponse{}, err

@@ -114,7 +114,7 @@ func (r *replica) getRemote(replicaID uint64) *remoteReplica {
 }
 
 func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
-	if r.isSuspended(from.ID) {
+	if r.isSuspended(from.ID) || r.store.getLatestMembership().isFenced(message.GetFrom()) {
 		return
 	}
 	h := r.host

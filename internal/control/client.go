@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type Options struct {
 	ReportShards func() []ShardReport
 	// ListSpreadTenants returns the tenants that have an applied spread batch beyond the newest epoch. Optional.
 	ListSpreadTenants func() []string
+	// EncodeShardSnapshot returns the state of a shard that a recovery continues at index without a log.
+	EncodeShardSnapshot func(shard model.ShardID, index uint64) []byte
 	// ReportDisk returns the usage of the data directory. Optional.
 	ReportDisk func() catalog.DiskUsage
 	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.
@@ -59,26 +62,28 @@ type Options struct {
 
 // Client is a node's access to the catalog. It is safe for concurrent use.
 type Client struct {
-	options         Options
-	state           *catalog.State
-	changed         broadcast
-	replica         atomic.Pointer[replica]
-	leaderHint      atomic.Pointer[model.Peer]
-	addresses       addressBook
-	savedAddresses  atomic.Pointer[[]string]
-	host            atomic.Pointer[consensus.Host] // Nil before Run.
-	lossDeclaration atomic.Pointer[lossDeclaration]
-	creation        creationReservation
-	pins            pinQueues
-	holds           holdTable
-	fence           reportFence
-	refusals        refusalSet
-	deliveries      deliverySet
-	clock           model.ClusterClock
-	clockOffset     time.Duration // The error of the wall clock that a test simulates.
-	lease           atomic.Pointer[readLease]
+	*recoverer
+	options          Options
+	state            *catalog.State
+	changed          broadcast
+	replica          atomic.Pointer[replica]
+	leaderHint       atomic.Pointer[model.Peer]
+	addresses        addressBook
+	savedAddresses   atomic.Pointer[[]string]
+	host             atomic.Pointer[consensus.Host] // Nil before Run.
+	lossDeclarations sync.Map                       // By model.NodeID, the time.Time of the last.
+	creation         creationReservation
+	pins             pinQueues
+	holds            holdTable
+	fence            reportFence
+	refusals         refusalSet
+	deliveries       deliverySet
+	clock            model.ClusterClock
+	clockOffset      time.Duration // The error of the wall clock that a test simulates.
+	lease            atomic.Pointer[readLease]
 	// Of the last answered request of followFeed. Its answer can have waited through a pause.
 	feedTime     atomic.Pointer[time.Time]
+	feedTerm     atomic.Uint64 // Of the leader that gave that answer.
 	registration atomic.Uint64 // Catalog index at which this process registered, or zero.
 	// registrationRefusal is why the last registration failed, or nil.
 	registrationRefusal atomic.Pointer[error]
@@ -104,6 +109,7 @@ func NewClient(options Options) *Client {
 	client.leaderHint.Store(&model.Peer{})
 	client.pins.byTenant, client.holds.byLayout = map[string][]*pinRequest{}, map[catalog.Layout]*layoutHold{}
 	client.fence.requested = make(chan struct{}, 1)
+	client.recoverer = newRecoverer(client)
 	client.registerHandlers()
 	return client
 }

@@ -82,5 +82,7 @@ func (c *Client) serveFeed(ctx context.Context, after uint64) (feedResponse, err
 	_ = local.replica.applied.waitUntil(ctx, func() bool {
 		return local.replica.state.GetIndex() > after || local.replica.leader.Load() != local
 	})
-	return local.replica.readFeed(after), nil
+	response := local.replica.readFeed(after)
+	response.Term = local.term
+	return response, nil
 }

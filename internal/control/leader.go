@@ -24,6 +24,7 @@ const (
 type leader struct {
 	replica   *replica
 	stop      context.CancelFunc
+	term      uint64
 	electedAt time.Time
 	sealedAt  time.Time
 	// catalogMembers is the membership toward which the catalog's own group is being reconfigured.

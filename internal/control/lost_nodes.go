@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,12 +55,17 @@ func (c *Client) IsNodeRetired(id model.NodeID) bool {
 	return c.getNewestState().GetRetirementReason(id) != catalog.NotRetired
 }
 
+// IsNodeFenced reports whether a recovery has given up id.
+func (c *Client) IsNodeFenced(id model.NodeID) bool {
+	return c.getNewestState().GetRetirementReason(id) == catalog.Fenced
+}
+
 // IsNodeLost reports whether id is retired, was just declared lost, or has a successor: another data directory that
 // runs under its name, and is neither retired nor a known duplicate.
 func (c *Client) IsNodeLost(id model.NodeID) bool {
 	state := c.getNewestState()
-	if declaration := c.lossDeclaration.Load(); declaration != nil && declaration.node == id &&
-		time.Now().Before(declaration.expiresAt) {
+	if declaredAt, exists := c.lossDeclarations.Load(id); exists &&
+		time.Since(declaredAt.(time.Time)) < declarationLifetime {
 		return true
 	}
 	node := state.GetNode(id)
@@ -73,13 +79,8 @@ func (c *Client) IsNodeLost(id model.NodeID) bool {
 	})
 }
 
-type lossDeclaration struct {
-	node      model.NodeID
-	expiresAt time.Time
-}
-
 func (c *Client) receiveLossDeclaration(_ context.Context, id model.NodeID) (struct{}, error) {
-	c.lossDeclaration.Store(&lossDeclaration{node: id, expiresAt: time.Now().Add(declarationLifetime)})
+	c.lossDeclarations.Store(id, time.Now())
 	return struct{}{}, nil
 }
 
@@ -214,10 +215,13 @@ func (c *Client) DeclareLost(ctx context.Context, name string, abandonsData bool
 			lostPeer = node.Peer
 		}
 	}
-	blocksCatalog := false
+	var blockingNames []string
 	for _, awaitedNode := range c.ListAwaitedNodes(ctx) {
 		if awaitedNode.Name == name {
-			lostPeer.ID, blocksCatalog = awaitedNode.ID, awaitedNode.BlocksCatalog
+			lostPeer.ID = awaitedNode.ID
+		}
+		if awaitedNode.BlocksCatalog {
+			blockingNames = append(blockingNames, awaitedNode.Name)
 		}
 	}
 	switch {
@@ -236,7 +240,11 @@ func (c *Client) DeclareLost(ctx context.Context, name string, abandonsData bool
 	if newestVerdict.Refusal != nil {
 		return newestVerdict.Refusal
 	}
-	if blocksCatalog {
+	if len(blockingNames) > 1 && !c.HasReadLease() {
+		return model.Errorf(model.CodeConflict, "the catalog waits for several nodes; start one or, if all are "+
+			"permanently lost, run `epochstore admin recover %s`", strings.Join(blockingNames, " "))
+	}
+	if slices.Contains(blockingNames, name) {
 		invokeAll[model.NodeID, struct{}](ctx, c, methodDeclareLost, lostPeer.ID)
 	}
 	// The verdicts lack the latest commands, or all of them if no node with the catalog has answered in time.

@@ -128,10 +128,13 @@ func (c *Client) followFeed(ctx context.Context, host *consensus.Host) error {
 			return err
 		}
 		c.feedTime.Store(&requestedAt)
+		c.feedTerm.Store(max(c.feedTerm.Load(), response.Term))
 		c.changed.notify()
 		switch c.state.GetRetirementReason(c.Self().ID) {
 		case catalog.Replaced, catalog.DeclaredLost:
 			return c.explainRetirement(ctx, host)
+		case catalog.Fenced:
+			return consensus.ErrFenced
 		case catalog.Removed:
 			return ErrRemoved
 		}

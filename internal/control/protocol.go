@@ -77,6 +77,7 @@ type heartbeat struct {
 type feedResponse struct {
 	Entries    [][]byte `cbor:",omitempty"`
 	Checkpoint []byte   `cbor:",omitempty"`
+	Term       uint64   `cbor:",omitempty"` // Of the leader.
 }
 
 // broadcast wakes all current waiters.

@@ -67,13 +67,14 @@ func (r *replica) Restore(index uint64, snapshot []byte) {
 	r.feedAfter, r.feed, r.feedBytes = index, nil, 0
 }
 
-func (r *replica) OnLeadershipChange(isLeader bool, _ uint64) {
+func (r *replica) OnLeadershipChange(isLeader bool, term uint64) {
 	if previous := r.leader.Swap(nil); previous != nil {
 		previous.stop()
 	}
 	if isLeader {
 		ctx, stop := context.WithCancel(context.Background())
 		electedLeader := newLeader(r, stop)
+		electedLeader.term = term
 		r.leader.Store(electedLeader)
 		r.tasks.Go(func() { electedLeader.run(ctx) })
 	}

@@ -42,10 +42,11 @@ func (s *Service) addRecentCut(id model.ShardID, cut uint64) {
 
 // findPrecedingTable returns the cached table of the shard with the highest recent cut up to position, or an empty one.
 func (s *Service) findPrecedingTable(position model.LogPosition) *shard.Table {
+	recoveryIndex := s.options.Catalog.State().GetShard(position.Shard).Recovery.Index
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, cut := range slices.Backward(s.recentCuts[position.Shard]) {
-		if cut > position.Index {
+		if cut > position.Index || cut < recoveryIndex { // The latter table can have batches that are lost.
 			continue
 		}
 		if table, exists := s.tables.Get(model.LogPosition{Shard: position.Shard, Index: cut}); exists {

@@ -179,7 +179,10 @@ func (n *node) createControl() error {
 		SavedAddresses:    n.directory.identity.CatalogAddresses,
 		ReportShards:      func() []control.ShardReport { return n.shards.ReportShards() },
 		ListSpreadTenants: func() []string { return n.shards.ListSpreadTenants() },
-		ReportDisk:        func() catalog.DiskUsage { return n.store.GetDiskUsage() },
+		EncodeShardSnapshot: func(shard model.ShardID, index uint64) []byte {
+			return n.shards.EncodeRecoverySnapshot(shard, index)
+		},
+		ReportDisk: func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.archive.ExpandManifests(ctx, plan, selector)
 		},
@@ -203,7 +206,8 @@ func (n *node) openHost() error {
 			return n.shards.NewStateMachine(group)
 		},
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
-		IsNodeRetired: n.control.IsNodeRetired, OnSpareChange: n.store.SetSpareLogBytes,
+		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
+		OnSpareChange: n.store.SetSpareLogBytes,
 	}
 	return retryRead(context.Background(), func() (err error) {
 		n.host, err = consensus.Open(options)

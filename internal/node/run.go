@@ -79,7 +79,8 @@ func serveIdentities(
 ) error {
 	for ctx.Err() == nil {
 		switch err := serveIdentity(ctx, options, directory); {
-		case errors.Is(err, consensus.ErrDiverged), errors.Is(err, consensus.ErrCopiedCluster):
+		case errors.Is(err, consensus.ErrDiverged), errors.Is(err, consensus.ErrCopiedCluster),
+			errors.Is(err, consensus.ErrFenced):
 			return err
 		case errors.Is(err, consensus.ErrStaleDisk), errors.Is(err, control.ErrRetired):
 			options.Logger.Error("the node sets its data aside and joins as a new node", "reason", err)

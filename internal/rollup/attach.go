@@ -120,7 +120,7 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 			part.Kind == catalog.Manifest && part.CreatedAt >= previous.LeaseTime
 	})
 	isPending := func(part *catalog.Part) bool {
-		return part.Kind != catalog.Flushed && part.FirstRowEpoch > epoch.Number
+		return !part.IsOwnFlush() && part.FirstRowEpoch > epoch.Number
 	}
 	if previous.ImportCount != importCount && slices.ContainsFunc(parts, isPending) {
 		return nil // A rebuild before the epoch of an import would omit its rows.
@@ -129,11 +129,11 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	if err != nil {
 		return err
 	}
-	next := newPosition(epoch, importCount)
+	next, discardedTimes := newPosition(epoch, importCount), state.ListDiscardedTimes(previous.Epoch)
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons[r.partition])
 		r.attachedEpoch.Store(uint64(next.Epoch))
-		r.addEpoch(next, nil, gaps[r.partition])
+		r.addEpoch(next, nil, append(r.listDiscardedCells(discardedTimes), gaps[r.partition]...))
 		r.setCurrent(true)
 	}
 	s.isCheckpointRequested.Store(true) // The journal does not lead from the last checkpoint to next.

@@ -16,19 +16,21 @@ import (
 
 // position identifies the rows that a replica accounts for, in its segments or its gaps. It is immutable.
 type position struct {
-	Epoch       model.EpochNumber `cbor:"1,keyasint"`
-	LeaseTime   time.Duration     `cbor:"2,keyasint"`
-	Cuts        []uint64          `cbor:"3,keyasint"`
-	ImportCount int               `cbor:"4,keyasint"` // An import adds rows that no log has.
+	Epoch         model.EpochNumber `cbor:"1,keyasint"`
+	LeaseTime     time.Duration     `cbor:"2,keyasint"`
+	Cuts          []uint64          `cbor:"3,keyasint"`
+	ImportCount   int               `cbor:"4,keyasint"`           // An import adds rows that no log has.
+	RecoveryEpoch model.EpochNumber `cbor:"5,keyasint,omitempty"` // See catalog.Epoch.
 }
 
 func newPosition(epoch *catalog.Epoch, importCount int) *position {
-	return &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount}
+	return &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount, epoch.RecoveryEpoch}
 }
 
 // canReach reports whether next is at most maxLag newer than p, and adds only rows that the logs have had.
 func (p *position) canReach(next *position, maxLag time.Duration) bool {
-	return p.Epoch > 0 && p.ImportCount == next.ImportCount && next.LeaseTime-p.LeaseTime <= maxLag
+	return p.Epoch >= max(next.RecoveryEpoch, 1) && p.ImportCount == next.ImportCount &&
+		next.LeaseTime-p.LeaseTime <= maxLag
 }
 
 // view is the cells of a partition from one epoch until that of the next view. It is immutable.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -171,6 +172,8 @@ func (a *attempt) decideLocked() decision {
 		a.header.BaseSequence = stream.Sequence
 	case a.table.SpillIndex != 0:
 		a.header.BaseSequence = a.findLocked(hashStreamKey(a.header.Stream), getInstant(untimed))
+	default:
+		a.header.BaseSequence = 0 // A void decision can have raised it.
 	}
 	var outcome decision
 	if a.header.Sequence != 0 {
@@ -206,6 +209,9 @@ func (a *attempt) decideBySequenceLocked() decision {
 		if other.entry.header.Stream == header.Stream {
 			expectedSequence++
 		}
+	}
+	if expectedSequence == header.BaseSequence+1 && a.canHaveLostBatchesLocked() {
+		return a.decideAfterLossLocked()
 	}
 	if header.Sequence > expectedSequence {
 		return decision{mustWait: true, err: newGapError(header, expectedSequence)}
@@ -300,7 +306,7 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 	}
 	leader := a.leader
 	leader.updatePending(a.batch, func(pending *pendingBatches) {
-		pending.waiterCount++
+		pending.waiting = append(pending.waiting, a.batch)
 		changeSignal = getNotification(&pending.changed)
 	})
 	a.runWait(func() {
@@ -312,7 +318,9 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 			err = ctx.Err()
 		}
 	})
-	leader.updatePending(a.batch, func(pending *pendingBatches) { pending.waiterCount-- })
+	leader.updatePending(a.batch, func(pending *pendingBatches) {
+		pending.waiting = slices.DeleteFunc(pending.waiting, func(other *Batch) bool { return other == a.batch })
+	})
 	return err
 }
 

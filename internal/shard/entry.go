@@ -34,7 +34,7 @@ func (e *entry) isEffective(term uint64, table *Table) bool {
 	}
 	lastSequence := e.header.BaseSequence
 	if stream := table.Streams[e.header.Stream]; stream != nil {
-		lastSequence = stream.Sequence
+		lastSequence = max(lastSequence, stream.Sequence) // See decideAfterLossLocked.
 	} else if table.SpillIndex > e.checkedIndex {
 		return false // The stream can have advanced past BaseSequence before it was spilled.
 	}

@@ -22,9 +22,9 @@ type leaderState struct {
 
 // pendingBatches is the batches of one source and signal that are proposed but not applied, and those waiting to be.
 type pendingBatches struct {
-	inFlight    []*Batch
-	waiterCount int
-	changed     chan struct{} // If not nil, closes when inFlight changes.
+	inFlight []*Batch
+	waiting  []*Batch
+	changed  chan struct{} // If not nil, closes when inFlight changes.
 }
 
 func newLeaderState(term uint64, table *Table, records []indexRecord) *leaderState {
@@ -64,6 +64,13 @@ func (l *leaderState) listInFlight(batch *Batch) []*Batch {
 	return nil
 }
 
+func (l *leaderState) listWaiting(batch *Batch) []*Batch {
+	if pending := l.pending[getSourceKey(batch.entry.header.Stream)]; pending != nil {
+		return pending.waiting
+	}
+	return nil
+}
+
 // updatePending calls update with the pending batches of the source of batch, which exist only while they are used.
 func (l *leaderState) updatePending(batch *Batch, update func(*pendingBatches)) {
 	source := getSourceKey(batch.entry.header.Stream)
@@ -72,7 +79,7 @@ func (l *leaderState) updatePending(batch *Batch, update func(*pendingBatches)) 
 		pending = &pendingBatches{}
 		l.pending[source] = pending
 	}
-	if update(pending); len(pending.inFlight) == 0 && pending.waiterCount == 0 {
+	if update(pending); len(pending.inFlight) == 0 && len(pending.waiting) == 0 {
 		delete(l.pending, source)
 	}
 }

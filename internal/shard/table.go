@@ -133,7 +133,7 @@ func (s *Stream) Advance(header *Header) *Stream {
 
 // addBatch updates all fields but Services and Origins.
 func (s *Stream) addBatch(header *Header) {
-	s.Sequence++
+	s.Sequence = max(s.Sequence+1, header.Sequence)
 	s.LateCount += header.LateCount
 	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared
 	s.LastIndex, s.ReceiveTime, s.Delivery = header.Index, header.ReceiveTime, max(s.Delivery, header.Delivery)

@@ -129,7 +129,7 @@ func (g *gatewaySender) sendDuringPartition(majority, minority *client.Client) (
 
 func TestSnapshotsHoldAPrefixOfASpreadSender(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, workload.Options{SourceCount: 1}, defaultLayout)
+	c := startCluster(t, workload.Options{SourceCount: 1}, threeVoterLayout)
 	isolatedNodes := c.selectShardMajority()
 	sender := &gatewaySender{cluster: c, startTime: time.Now().Truncate(time.Second)}
 	connectedNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *node) bool {

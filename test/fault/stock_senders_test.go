@@ -86,7 +86,7 @@ func injectAgentFaults(ctx context.Context, agent *node, random *rand.Rand) (err
 // The other shards keep accepting a gateway's newer batches, while the refused ones are in backoff beyond the outage.
 func TestShardOutageCompletesNoWindowEarly(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, workload.Options{SourceCount: 1}, defaultLayout)
+	c := startCluster(t, workload.Options{SourceCount: 1}, threeVoterLayout)
 	isolatedNodes := c.selectShardMajority()
 	c.runFault(fault{t.Name(), func(c *cluster, nodes []*node) {
 		time.Sleep(10 * time.Second) // Every origin has delivered.
@@ -133,16 +133,5 @@ func TestOldAgentCompletesNoWindowEarly(t *testing.T) {
 	}
 }
 
-// selectShardMajority returns two voters of a shard, without which the catalog keeps its majority.
-func (c *cluster) selectShardMajority() []*node {
-	status, err := c.getStatus(c.t.Context(), c.nodes[0])
-	c.require(err)
-	for _, shard := range status.Shards {
-		voters := c.listNodesByName(shard.Voters)
-		if pair := voters[1:]; slices.Index(c.nodes, pair[1]) >= 3 { // The first three nodes have the catalog.
-			return pair
-		}
-	}
-	c.t.Fatalf("every shard has only catalog nodes in status=%s", status.Body)
-	return nil
-}
+// selectShardMajority returns two of a shard's three voters, without which the catalog keeps three of its five.
+func (c *cluster) selectShardMajority() []*node { return c.listVotersOfFirstShard()[1:] }

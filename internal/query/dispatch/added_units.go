@@ -14,6 +14,9 @@ import (
 func (d *Dispatcher) PlanAddedUnits(
 	ctx context.Context, earlierEpoch, epoch *catalog.Epoch, selector catalog.Selector,
 ) (units []Unit, err error) {
+	if earlierEpoch.Number < epoch.RecoveryEpoch {
+		return nil, model.Errorf(model.CodeGone, "epoch=%d predates a recovery", earlierEpoch.Number)
+	}
 	// Only the log ranges are needed, which do not depend on the start. Older parts can be in manifest files.
 	logSelector := selector
 	logSelector.Times.Start = selector.Times.End - 1

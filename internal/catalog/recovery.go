@@ -1,0 +1,218 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// recoveryEpochGap and recoveryIDGap exceed the epochs, parts and copies of any commands that a recovery has lost.
+	recoveryEpochGap = 1 << 20
+	recoveryIDGap    = 1 << 32
+)
+
+// RecoverCommand fences nodes that the cluster cannot do without, and gives up what only they had. Earlier epochs can
+// have rows that no longer exist, so it ends all of them, with their pins, and seals a new one.
+type RecoverCommand struct {
+	Nodes    []model.NodeID
+	WallTime int64
+	// IsCatalogRecovered marks the first command after a recovery of the catalog's own group.
+	IsCatalogRecovered bool            `cbor:",omitempty"`
+	Shards             []ShardRecovery `cbor:",omitempty"`
+	// CompactedIndexes has the index through which a replica has discarded the log of a shard. Above the shard's
+	// FlushedIndex, the catalog has lost the commit of a flush.
+	CompactedIndexes map[model.ShardID]uint64 `cbor:",omitempty"`
+}
+
+// ShardRecovery describes the log from which a shard without a majority continues. The indexes are zero if it continues
+// from its last flush instead.
+type ShardRecovery struct {
+	Shard       model.ShardID
+	CommitIndex uint64
+	LastIndex   uint64
+}
+
+// RecoveryPoint is where the log of a shard continued after its last recovery. The zero value means none.
+type RecoveryPoint struct {
+	Index     uint64 // Above every earlier cut, and every batch that was kept.
+	LeaseTime time.Duration
+}
+
+// recovery is the lasting effect of a RecoverCommand.
+type recovery struct {
+	Epoch          model.EpochNumber
+	DiscardedTimes []model.TimeRange // Of the rows that earlier epochs had, and Epoch lacks.
+	// Lost commands can have committed the copies in [FirstUnknownCopy, FirstUnknownCopy+recoveryIDGap). Zero for none.
+	FirstUnknownCopy model.CopyID
+}
+
+// RecoveryEffects is what a RecoverCommand gives up.
+type RecoveryEffects struct {
+	Losses          []Loss
+	LostParts       TierUsage // The live parts without a copy on another node.
+	LostRowCount    int64
+	LosesBatchIndex bool // A retry of an earlier batch can be stored again.
+
+	discardedTimes []model.TimeRange
+}
+
+// PreviewRecovery returns the effects that command would have now. The shards must exist.
+func (s *State) PreviewRecovery(command *RecoverCommand) RecoveryEffects {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.previewRecovery(command)
+}
+
+func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEffects) {
+	var discarded []Loss
+	for _, part := range c.listLostParts(command.Nodes) {
+		if !part.IsLive() {
+			continue
+		}
+		effects.LostParts.add(part)
+		effects.LosesBatchIndex = effects.LosesBatchIndex || part.Kind == BatchIndex
+		for _, segment := range part.Segments {
+			effects.LostRowCount += segment.RowCount
+			effects.Losses = append(effects.Losses, Loss{Tenant: segment.Tenant, Times: segment.Times})
+			discarded = append(discarded, Loss{Times: segment.Times})
+		}
+	}
+	epoch := c.getNewestEpoch()
+	addLogLoss := func(shard model.ShardID, lacksSealedEntries bool) {
+		start := cmp.Or(epoch.ReportedAt[shard], epoch.SealedAt-int64(epoch.LeaseTime))
+		// After a recovery the oldest time is unknown, but that recovery has stated the loss.
+		if oldest := epoch.OldestUnflushed[shard]; lacksSealedEntries && oldest != math.MinInt64 {
+			start = min(start, oldest)
+			discarded = append(discarded, Loss{Times: model.TimeRange{Start: oldest, End: math.MaxInt64}})
+		}
+		end := max(command.WallTime, epoch.SealedAt+1)
+		effects.Losses = append(effects.Losses, Loss{Times: model.TimeRange{Start: start, End: end}})
+	}
+	for _, shard := range command.Shards {
+		addLogLoss(shard.Shard, shard.CommitIndex < epoch.Cuts[shard.Shard])
+	}
+	for shard, index := range command.CompactedIndexes {
+		if index > c.shards[shard].FlushedIndex {
+			addLogLoss(shard, true)
+		}
+	}
+	for _, loss := range mergeLosses(discarded) {
+		effects.discardedTimes = append(effects.discardedTimes, loss.Times)
+	}
+	effects.Losses = mergeLosses(effects.Losses)
+	return effects
+}
+
+// listLostParts returns the parts that have neither an object nor a copy outside lostNodes.
+func (c *contents) listLostParts(lostNodes []model.NodeID) []*Part {
+	return selectParts(c.parts.byID, func(part *Part) bool {
+		return !slices.ContainsFunc(part.Locations, func(location Location) bool {
+			return !slices.Contains(lostNodes, location.Node)
+		})
+	})
+}
+
+func (c *contents) validateRecovery(command *RecoverCommand) error {
+	if c.getNewestEpoch() == nil {
+		return errNoEpoch
+	}
+	for _, id := range command.Nodes {
+		if node := c.nodes[id]; node != nil && node.Up && !command.IsCatalogRecovered {
+			return NewRunningNodeError(node)
+		}
+	}
+	return nil
+}
+
+func (c *contents) applyRecovery(command *RecoverCommand) error {
+	if err := c.validateRecovery(command); err != nil {
+		return err
+	}
+	effects := c.previewRecovery(command)
+	c.addLosses(effects.Losses...)
+	for _, id := range command.Nodes {
+		c.retireNode(id, Fenced)
+	}
+	for _, part := range c.listLostParts(nil) {
+		c.deletePart(part)
+	}
+	epoch := c.recoverShards(command)
+	record := recovery{Epoch: epoch.Number, DiscardedTimes: effects.discardedTimes}
+	if command.IsCatalogRecovered {
+		record.FirstUnknownCopy = c.NextCopyID
+		c.NextCopyID, c.NextPartID = c.NextCopyID+recoveryIDGap, c.NextPartID+recoveryIDGap
+	}
+	c.Recoveries = append(slices.Clip(c.Recoveries), record)
+	c.replaceEpochs(epoch)
+	c.cancelRestorePoint()
+	return nil
+}
+
+// recoverShards returns the first epoch after the recovery.
+func (c *contents) recoverShards(command *RecoverCommand) *Epoch {
+	previous := c.getNewestEpoch()
+	for id, index := range command.CompactedIndexes {
+		shard := *c.shards[id]
+		shard.FlushedIndex, c.shards[id] = max(shard.FlushedIndex, index), &shard
+	}
+	for _, log := range command.Shards {
+		shard := *c.shards[log.Shard]
+		shard.Recovery = RecoveryPoint{
+			Index: max(log.LastIndex, shard.FlushedIndex, previous.Cuts[shard.ID]) + 1, LeaseTime: c.LeaseTime,
+		}
+		if log.LastIndex == 0 {
+			shard.FlushedIndex = shard.Recovery.Index
+		}
+		c.shards[log.Shard] = &shard
+	}
+	// The copy keeps the state of outages and refusals.
+	epoch, next := *previous, c.newEpoch(previous.SealedAt)
+	epoch.Number, epoch.CatalogIndex = previous.Number+recoveryEpochGap, c.Index
+	epoch.RecoveryEpoch = epoch.Number
+	epoch.Cuts, epoch.OldestUnflushed, epoch.UnflushedTenants = next.Cuts, next.OldestUnflushed, next.UnflushedTenants
+	clear(epoch.UnflushedTenants)
+	for _, log := range command.Shards {
+		if log.LastIndex != 0 {
+			epoch.Cuts[log.Shard], epoch.OldestUnflushed[log.Shard] = c.shards[log.Shard].Recovery.Index, math.MinInt64
+		}
+	}
+	return &epoch
+}
+
+// replaceEpochs makes epoch the only readable one.
+func (c *contents) replaceEpochs(epoch *Epoch) {
+	c.epochs, c.unpinnedEpochs = []*Epoch{epoch}, map[model.EpochNumber]*Epoch{epoch.Number: epoch}
+	c.pins, c.pinGroupCounts, c.Holds = map[string]tenantPins{}, map[model.EpochNumber]int{}, nil
+	c.SpreadTenants = maps.Clone(c.SpreadTenants)
+	for name, tenant := range c.SpreadTenants {
+		tenant.HeldEpoch = 0
+		c.SpreadTenants[name] = tenant
+	}
+}
+
+// ListDiscardedTimes returns the times of the rows that an epoch had, and that later recoveries have given up.
+func (s *State) ListDiscardedTimes(epoch model.EpochNumber) (periods []model.TimeRange) {
+	for _, record := range s.getScalars().Recoveries {
+		switch {
+		case epoch >= record.Epoch:
+		case epoch > record.Epoch-recoveryEpochGap: // The catalog has lost the seal of that epoch.
+			return []model.TimeRange{model.AllTime}
+		default:
+			periods = append(periods, record.DiscardedTimes...)
+		}
+	}
+	return periods
+}
+
+// isCopyOfLostCommand reports whether a command that a recovery of the catalog has lost can have committed a copy. Its
+// file can have rows that no other has.
+func (c *contents) isCopyOfLostCommand(id model.CopyID) bool {
+	return slices.ContainsFunc(c.Recoveries, func(record recovery) bool {
+		return record.FirstUnknownCopy != 0 && id >= record.FirstUnknownCopy && id-record.FirstUnknownCopy < recoveryIDGap
+	})
+}

@@ -1,0 +1,167 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// recoveryReplicaIDGap exceeds the number of replicas that the lost voters can have added unknown to the survivors.
+const recoveryReplicaIDGap = 1 << 10
+
+// ErrFenced means that groups of this node have been recovered without it. Its disk may have the only copy of some
+// entries, so the node must stop and keep it.
+var ErrFenced = errors.New("`epochstore admin recover` has given up this node; its data directory is unchanged and can " +
+	"have data that the cluster has lost; keep a copy, and start the node with an empty one")
+
+// ReplicaSummary is what the choice of a Recovery needs to know of a replica.
+type ReplicaSummary struct {
+	Term          uint64
+	LastTerm      uint64
+	LastIndex     uint64
+	CommitIndex   uint64
+	SnapshotIndex uint64
+	LastReplicaID uint64
+	// Voters has those of the committed and of the latest membership. The group needs a majority of both.
+	Voters [2][]model.Peer
+}
+
+// Recovery restarts a group that has lost its majority. It commits all entries of the local log.
+type Recovery struct {
+	Group GroupID
+	// Term and LastReplicaID are the highest of any surviving replica.
+	Term          uint64
+	LastReplicaID uint64
+	// Survivors are the nodes whose replicas stay members. The local log must be at least as recent as theirs.
+	Survivors []model.NodeID
+	// MinIndex is the index through which the log is filled with empty entries.
+	MinIndex uint64
+	// Snapshot, if not nil, replaces all replicas of the group with one that has this state at MinIndex.
+	Snapshot []byte `cbor:"-"`
+	Entry    []byte // The last committed entry. Optional.
+}
+
+// SummarizeReplicas describes the local replicas, except those whose log has their removal.
+func (h *Host) SummarizeReplicas(ctx context.Context) (map[GroupID]ReplicaSummary, error) {
+	return callOnLoop(ctx, h, func() map[GroupID]ReplicaSummary {
+		summaries := map[GroupID]ReplicaSummary{}
+		for id, r := range h.replicas {
+			r.processReady()
+			state, latest, lastEntry := r.store.state, r.store.getLatestMembership(), r.store.getLastEntryID()
+			if !latest.hasRemoved(state.ReplicaID) {
+				summaries[id] = ReplicaSummary{
+					Term: state.Term, LastTerm: lastEntry.Term, LastIndex: lastEntry.Index, CommitIndex: state.Commit,
+					SnapshotIndex: state.Snapshot.Index, LastReplicaID: max(latest.LastReplicaID, state.ReplicaID),
+					Voters: [2][]model.Peer{r.store.getMembership(state.Commit).listPeers(false), latest.listPeers(false)},
+				}
+			}
+		}
+		return summaries
+	})
+}
+
+// RecoverGroup returns once recovery is durable. The entries that only the lost voters had are lost, and the group
+// ignores those voters if they return. A group other than the catalog's accepts no proposal until it has minVoterCount
+// voters.
+func (h *Host) RecoverGroup(ctx context.Context, recovery Recovery) error {
+	var fileID uint64
+	if recovery.Snapshot != nil {
+		var err error
+		if fileID, err = h.writeSnapshotFile(recovery.Snapshot); err != nil {
+			return err
+		}
+	}
+	recovery.Term += lostVoterTermGap
+	recovery.LastReplicaID += recoveryReplicaIDGap
+	recoveryErr, err := callOnLoop(ctx, h, func() error {
+		if recovery.Snapshot != nil {
+			h.replaceReplica(recovery, fileID)
+		} else if err := h.stopReplicaForRestart(recovery.Group); err != nil {
+			return err
+		}
+		h.stores[recovery.Group].appendRecoveryEntries(recovery)
+		h.startReplica(h.stores[recovery.Group]).logger.Warn("the group was recovered from this replica")
+		return nil
+	})
+	if err = cmp.Or(err, recoveryErr); err != nil {
+		return err
+	}
+	return h.callDurably(ctx, func() {})
+}
+
+// replaceReplica leaves a store whose snapshot file is fileID, and whose only member is this node.
+func (h *Host) replaceReplica(recovery Recovery, fileID uint64) {
+	if previous := h.replicas[recovery.Group]; previous != nil {
+		previous.remove(membership{})
+	}
+	store := h.createStore(replicaState{Group: recovery.Group, ReplicaID: recovery.LastReplicaID, Term: recovery.Term})
+	store.replaceSnapshot(snapshotMetadata{
+		Index: recovery.MinIndex, Term: recovery.Term, FileID: fileID, Checksum: xxh3.Hash(recovery.Snapshot),
+		Membership: membership{
+			Index: recovery.MinIndex, Term: recovery.Term, LastReplicaID: recovery.LastReplicaID,
+			Members: []member{{ReplicaID: recovery.LastReplicaID, Peer: h.options.Transport.Self()}},
+		},
+	}, false)
+	store.recoveredSnapshot = recovery.Snapshot
+}
+
+// stopReplicaForRestart leaves the store of a replica as Open does.
+func (h *Host) stopReplicaForRestart(id GroupID) error {
+	r := h.replicas[id]
+	if r != nil {
+		r.processReady()
+	}
+	if r == nil || r.isStopped {
+		return model.Errorf(model.CodeConflict, "the node has no replica of group=%d", id)
+	}
+	if snapshot := r.store.state.Snapshot; snapshot.FileID != 0 {
+		file, err := h.options.FileSystem.OpenFile(formatSnapshotName(snapshot.FileID))
+		if err == nil {
+			r.store.recoveredSnapshot, err = readSnapshotFile(file, snapshot)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.stop()
+	r.store.evictedIndex = 0
+	return nil
+}
+
+// appendRecoveryEntries appends and commits the changes that leave this replica as a voter beside recovery.Survivors.
+func (s *logStore) appendRecoveryEntries(recovery Recovery) {
+	s.state.Term, s.state.Vote = max(recovery.Term, s.state.Term+1), 0
+	var entries []*pb.Entry
+	getNextID := func() entryID { return entryID{Term: s.state.Term, Index: s.getLastIndex() + 1 + uint64(len(entries))} }
+	current := s.getLatestMembership()
+	current.LastReplicaID, current.FencedReplicaID = recovery.LastReplicaID, recovery.LastReplicaID
+	addChange := func(changeType pb.ConfChangeType, target member) {
+		var change *pb.ConfChange
+		change, current = current.createChange(changeType, target)
+		entries = append(entries, newMembershipEntry(getNextID(), change))
+	}
+	addChange(pb.ConfChangeAddNode, member{ReplicaID: s.state.ReplicaID, Peer: s.host.options.Transport.Self()})
+	for _, other := range current.Members {
+		if other.ReplicaID != s.state.ReplicaID && !slices.Contains(recovery.Survivors, other.Peer.ID) {
+			addChange(pb.ConfChangeRemoveNode, other)
+		}
+	}
+	for getNextID().Index <= recovery.MinIndex {
+		entries = append(entries, newEntry(getNextID(), pb.EntryNormal, nil))
+	}
+	lastEntry := newEntry(getNextID(), pb.EntryNormal, recovery.Entry)
+	s.saveState() // The term precedes its entries.
+	s.appendEntries(append(entries, lastEntry), lastEntry.GetIndex())
+}
+
+// isFenced reports whether a recovery has removed a replica. Together with other such replicas, it can still elect a
+// leader with a higher term.
+func (m membership) isFenced(replicaID uint64) bool {
+	return replicaID <= m.FencedReplicaID && m.hasRemoved(replicaID)
+}

@@ -1,0 +1,36 @@
+package rollup
+
+import (
+	"math"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// listDiscardedCells returns the gaps that replace the cells which can count rows of discardedTimes.
+func (r *replica) listDiscardedCells(discardedTimes []model.TimeRange) (gaps []*segment.Region) {
+	if len(discardedTimes) == 0 {
+		return nil
+	}
+	extents := map[string]model.TimeRange{}
+	for _, cells := range r.getNewestView().segments {
+		for tenant, times := range cells.Extents {
+			extents[tenant] = extents[tenant].Union(times.GetBounds())
+		}
+	}
+	for tenant, extent := range extents {
+		var ranges []model.TimeRange
+		for _, times := range discardedTimes {
+			if times = times.Intersect(extent); !times.IsEmpty() { // A point changes the increase of its successor.
+				times.End = min(times.End, math.MaxInt64-summary.LookbackNanos) + summary.LookbackNanos
+				ranges = append(ranges, times)
+			}
+		}
+		if len(ranges) > 0 {
+			times := segment.NewTimeSet(ranges...).Simplify()
+			gaps = append(gaps, newGap(tenant, segment.AllServices, summary.AllTables, times))
+		}
+	}
+	return gaps
+}

@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// unknownStreamResumeTimeout is the time after a recovery in which a stream that the table lacks can skip numbers.
+	unknownStreamResumeTimeout = 10 * time.Minute
+	// maxIndexTimeLead exceeds the time by which the records of a stored batch can be ahead of the cluster's clock.
+	maxIndexTimeLead = 2 * time.Hour
+)
+
+// EncodeRecoverySnapshot returns the state from which a shard without a usable log continues at index. It has the
+// streams of the local replica, if any. They can lack flushed batches, which the leader finds in the batch index.
+func (m *Manager) EncodeRecoverySnapshot(shard model.ShardID, index uint64) []byte {
+	history := History{Base: NewTable()}
+	if r, err := m.getReplica(shard, model.CodeMoved); err == nil {
+		r.mutex.Lock()
+		history = History{Base: r.base, Headers: r.headers}
+		r.mutex.Unlock()
+	}
+	table := history.Base.Advance(history.Headers, index).Compact()
+	table.SpillIndex = index
+	table.spilledIndexTime = max(table.spilledIndexTime,
+		m.options.Catalog.State().GetNewestEpoch().SealedAt+int64(maxIndexTimeLead))
+	return History{Base: table}.Encode()
+}
+
+// canHaveLostBatchesLocked reports whether the stream of the batch has stored nothing since a recovery of the shard.
+func (a *attempt) canHaveLostBatchesLocked() bool {
+	state := a.manager.options.Catalog.State()
+	recovery := state.GetShard(a.shard).Recovery
+	if stream := a.table.Streams[a.header.Stream]; stream != nil {
+		return stream.LastIndex < recovery.Index
+	}
+	return recovery.Index != 0 && state.GetLeaseTime()-recovery.LeaseTime < unknownStreamResumeTimeout
+}
+
+// decideAfterLossLocked decides on a batch above the sequence of a stream for which canHaveLostBatchesLocked is true,
+// and that has no batch in flight. Its sender need not have the acknowledged batches that the recovery has lost. So once
+// the wait for them is over, the lowest waiting batch continues the stream.
+func (a *attempt) decideAfterLossLocked() decision {
+	header := a.header
+	if a.findContentLocked(a.batch.entry.contentKey) != 0 {
+		return decision{duplicateSequence: header.Sequence}
+	}
+	isPredecessor := func(other *Batch) bool {
+		return other.entry.header.Stream == header.Stream && other.entry.header.Sequence < header.Sequence
+	}
+	isNext := header.Sequence == header.BaseSequence+1
+	if !isNext && (!a.isGapFinal || slices.ContainsFunc(a.leader.listWaiting(a.batch), isPredecessor)) {
+		return decision{mustWait: true, err: newGapError(header, header.BaseSequence+1)}
+	}
+	header.BaseSequence = header.Sequence - 1
+	return decision{}
+}
