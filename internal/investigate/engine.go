@@ -176,9 +176,13 @@ func (e *Engine) AnalyzeWithHypotheses(
 func (a *analysis) collectEvidence(
 	ctx context.Context, diagnoses []*attribution.Diagnosis, windows callgraph.Windows,
 ) ([]*report.CausePlan, error) {
+	options := report.PlanOptions{
+		Windows: windows, NamedFilters: a.getNamedFilter(),
+		CanQueryEvents: a.snapshot.Epoch.ClusterVersion >= model.Version050,
+	}
 	plans := make([]*report.CausePlan, len(diagnoses))
 	for index, diagnosis := range diagnoses {
-		plans[index] = report.PlanCause(a.scope, diagnosis, windows, a.getNamedFilter(), index < detailedCauseCount)
+		plans[index] = report.PlanCause(a.scope, diagnosis, options, index < detailedCauseCount)
 	}
 	return plans, admission.ForEach(ctx, len(plans), maxCauses, func(ctx context.Context, causeIndex int) error {
 		queries := plans[causeIndex].Queries

@@ -3,10 +3,17 @@ package investigate
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -106,4 +113,51 @@ func TestAnalyzeMeasuresTheCallsPerRequestToTheNamedPeer(t *testing.T) {
 		!strings.Contains(result.Causes[0].Summary, "to ledger rose from 1/request to 3.9") {
 		t.Errorf("summary=%q, expected the calls to ledger", result.Causes[0].Summary)
 	}
+}
+
+func TestAnalyzeGivesEvidenceForAFlagInSpanEvents(t *testing.T) {
+	for _, isInInnerSpan := range []bool{false, true} {
+		t.Run(fmt.Sprint("in an inner span=", isInInnerSpan), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-900, 0, 3) {
+				hop, variant := data.drawHop("fraud", 2, 0), selectValue(seconds > -240 && data.IntN(3) == 0, "v2", "v1")
+				hop.ownMillis = selectValue(variant == "v2", 400.0, 20)
+				span := data.addRequest(seconds, hop)
+				if isInInnerSpan {
+					span = data.addSpan(hop.testInstance, span, blocktest.Row{"name": "score", "kind": semconv.KindInternal},
+						seconds, seconds+hop.ownMillis/4000)
+				}
+				span["extra"] = encodeFlagEvent(t, "risk_model", variant)
+			}
+			snapshot := getTelemetrySnapshot()
+			snapshot.Epoch.ClusterVersion = model.Version050
+			result, err := data.newEngine().Analyze(t.Context(), snapshot, Request{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if checkCauses(t, result, "fraud attribute map[feature_flag.risk_model:v2]"); !t.Failed() &&
+				!slices.ContainsFunc(result.Causes[0].Figures, func(figure report.Figure) bool {
+					return strings.HasSuffix(figure.Name, "with feature_flag.risk_model=v2") && figure.Current >= 100
+				}) {
+				t.Errorf("figures=%v, expected the duration with the flag", result.Causes[0].Figures)
+			}
+		})
+	}
+}
+
+func encodeFlagEvent(t *testing.T, flag, variant string) []byte {
+	t.Helper()
+	newAttribute := func(key, value string) *commonpb.KeyValue {
+		return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}}
+	}
+	extra, err := proto.Marshal(&tracepb.Span{Events: []*tracepb.Span_Event{{
+		Name: "feature_flag.evaluation", Attributes: []*commonpb.KeyValue{
+			newAttribute("feature_flag.key", flag), newAttribute("feature_flag.result.variant", variant),
+		},
+	}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return extra
 }

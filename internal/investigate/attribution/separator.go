@@ -18,16 +18,22 @@ type Key struct {
 	Service    string
 	Name       string
 	IsResource bool
-	// IsIndirect means that the records do not have the attribute themselves, but a related span or an event does.
+	// IsIndirect means that the records do not have the attribute themselves, but a related span does.
 	IsIndirect bool
+	// IsEvent means that it is a feature flag that a span event records.
+	IsEvent bool
 }
 
 // GetField returns the name of the key in a query.
 func (k Key) GetField() string {
-	if k.IsResource {
+	switch {
+	case k.IsEvent:
+		return k.Name
+	case k.IsResource:
 		return "resource." + k.Name
+	default:
+		return "attr." + k.Name
 	}
-	return "attr." + k.Name
 }
 
 // Counts has the number of bad records as each Sum, and that of all records as each Weight.

@@ -258,23 +258,24 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 			continue
 		}
 		for _, attribute := range owner.GetOrigin().Attributes {
-			visit(Key{owner.Service, attribute.Key, true, owner != span}, attribute.Value)
+			visit(Key{Service: owner.Service, Name: attribute.Key, IsResource: true, IsIndirect: owner != span}, attribute.Value)
 		}
 	}
 	visitedServices := []string{span.Service, cmp.Or(getCounterpart(span), span).Service}
 	for _, owner := range appendNeighbours(nil, span) {
 		version, isFound := block.FindAttribute(owner.GetOrigin().Attributes, semconv.ServiceVersion)
 		if isFound && !slices.Contains(visitedServices, owner.Service) {
-			visit(Key{owner.Service, semconv.ServiceVersion, true, true}, version)
+			visit(Key{Service: owner.Service, Name: semconv.ServiceVersion, IsResource: true, IsIndirect: true}, version)
 			visitedServices = append(visitedServices, owner.Service)
 		}
 	}
 	for _, owner := range appendRelatedSpans(nil, span) {
 		for _, attribute := range owner.Block.ListAttributes(owner.Row) {
-			visit(Key{owner.Service, attribute.Key, false, owner != span}, attribute.Value)
+			visit(Key{Service: owner.Service, Name: attribute.Key, IsIndirect: owner != span}, attribute.Value)
 		}
 		block.VisitFeatureFlags(owner.GetExtra(), func(flag, variant string) {
-			visit(Key{owner.Service, kernel.FeatureFlagPrefix + flag, false, true}, block.NewString(variant))
+			key := Key{Service: owner.Service, Name: kernel.FeatureFlagPrefix + flag, IsIndirect: owner != span, IsEvent: true}
+			visit(key, block.NewString(variant))
 		})
 	}
 }
@@ -343,7 +344,7 @@ func (f *spanValueFinder) findOwnValue(span *callgraph.Span) (result any) {
 			return f.internValue(columns[index].GetValue(valueIndex))
 		}
 	}
-	if expectedFlag, isFlag := strings.CutPrefix(f.key.Name, kernel.FeatureFlagPrefix); isFlag {
+	if expectedFlag, isFlag := strings.CutPrefix(f.key.Name, kernel.FeatureFlagPrefix); isFlag && f.key.IsEvent {
 		block.VisitFeatureFlags(span.GetExtra(), func(flag, variant string) {
 			if flag == expectedFlag {
 				result = variant

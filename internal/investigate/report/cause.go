@@ -19,12 +19,11 @@ import (
 
 // CausePlan is the evidence queries of one cause.
 type CausePlan struct {
+	PlanOptions
 	Queries []*Query
 
 	scope     *localize.Scope
 	diagnosis *attribution.Diagnosis
-	named     []query.Filter
-	windows   callgraph.Windows // Those of the result.
 	// impactSymptom is measured by impact, the fault itself by fault, and other signs of it by support.
 	impactSymptom  *detect.Symptom
 	impact         measurement
@@ -34,15 +33,16 @@ type CausePlan struct {
 	logExamples    *Query
 }
 
-// PlanCause returns the queries for diagnosis. namedFilters is the filter of the request's symptom. Unless isDetailed,
-// the queries show only the fault itself.
-func PlanCause(
-	scope *localize.Scope, diagnosis *attribution.Diagnosis, windows callgraph.Windows, namedFilters []query.Filter,
-	isDetailed bool,
-) *CausePlan {
-	p := &CausePlan{
-		scope: scope, diagnosis: diagnosis, named: namedFilters, windows: windows, impactSymptom: diagnosis.GetSymptom(),
-	}
+// PlanOptions is what the evidence of all causes of a result has in common.
+type PlanOptions struct {
+	Windows        callgraph.Windows // Those of the result.
+	NamedFilters   []query.Filter    // Those of the request's symptom.
+	CanQueryEvents bool              // False while nodes of 0.4.0 can run.
+}
+
+// PlanCause returns the queries for diagnosis. Unless isDetailed, they show only the fault itself.
+func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, options PlanOptions, isDetailed bool) *CausePlan {
+	p := &CausePlan{PlanOptions: options, scope: scope, diagnosis: diagnosis, impactSymptom: diagnosis.GetSymptom()}
 	measurementsBySymptom := map[*detect.Symptom]measurement{}
 	planOnce := func(symptom *detect.Symptom) measurement {
 		if _, isPlanned := measurementsBySymptom[symptom]; !isPlanned {
@@ -87,14 +87,25 @@ func (p *CausePlan) getObserver() string {
 	return p.diagnosis.GetSymptom().Service
 }
 
-// planOrigin measures the spans at which the harm enters the traces.
+// planOrigin measures the spans at which the degradation enters the traces.
 func (p *CausePlan) planOrigin(callPath *localize.CallPath) {
 	p.example = callPath.Example
-	spans := spanSelection{callPath.Service, p.example.Name, !p.example.IsEntry, p.example.Peer, p.example, false}
+	spans := spanSelection{
+		service: callPath.Service, name: p.example.Name, isOutbound: !p.example.IsEntry, peer: p.example.Peer,
+		example: p.example,
+	}
 	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), callPath.Service), p.diagnosis.Separator
+	if separator != nil && separator.IsEvent && !p.CanQueryEvents {
+		separator = nil
+	}
 	p.fault = p.planSpans(spans, callPath.Kind, windows, separator)
-	// No query joins spans, so the attribute of another service is shown by the requests of that service.
-	if separator != nil && separator.Service != callPath.Service {
+	// No query joins spans, so the attribute of a related span is shown by such spans, and the resource of another
+	// service by the requests of that service.
+	if separator != nil && separator.IsIndirect && !separator.IsResource {
+		direct, related := *separator, spanSelection{service: separator.Service, field: separator.GetField()}
+		direct.IsIndirect = false
+		p.fault = append(p.fault, p.planSpans(related, callPath.Kind, windows, &direct)...)
+	} else if separator != nil && separator.Service != callPath.Service {
 		direct, kind, requests := *separator, detect.Throughput, selectRequests(p.scope, separator.Service)
 		direct.IsIndirect = false
 		for _, link := range slices.Backward(p.diagnosis.Links) {
@@ -111,15 +122,15 @@ func (p *CausePlan) planOrigin(callPath *localize.CallPath) {
 }
 
 // selectImpact returns the worst symptom of the investigated service, or else of the service furthest from the cause.
-// Harm to requests takes precedence over its other signs.
+// Degradation of requests takes precedence over its other signs.
 func (p *CausePlan) selectImpact() *detect.Symptom {
 	getRank := func(link localize.Link) (rank float64) {
 		const requestRank, rootRank, minShare = 1000, 100, 0.5
 		if link.Service == p.scope.Root || link.Kind == detect.Named {
 			rank += rootRank
 		}
-		isRequestHarm := link.Signal == model.Traces && !link.IsOutbound || link.Kind == detect.Named
-		if isRequestHarm && link.Share >= minShare && !link.IsProvisional {
+		isOfRequests := link.Signal == model.Traces && !link.IsOutbound || link.Kind == detect.Named
+		if isOfRequests && link.Share >= minShare && !link.IsProvisional {
 			rank += requestRank
 		}
 		if link.Kind == detect.Failures && link.Current >= 0.05 {
@@ -267,8 +278,8 @@ func formatSeparator(separator *attribution.Separator) string {
 	return separator.Name + "=" + formatValues(separator)
 }
 
-// harmPhrases completes "The service ...".
-var harmPhrases = map[detect.Kind]string{
+// symptomPhrases completes "The service ...".
+var symptomPhrases = map[detect.Kind]string{
 	detect.Failures: "fails requests", detect.Rejections: "rejects requests", detect.Latency: "is slow",
 	detect.Throughput: "handles fewer requests", detect.Lag: "falls behind its queue",
 	detect.Unavailable: "is unavailable",
@@ -277,21 +288,21 @@ var harmPhrases = map[detect.Kind]string{
 	detect.Traffic: "gets more requests", detect.Usage: "uses more of a resource",
 }
 
-func getHarmPhrase(symptom *detect.Symptom) string {
+func getSymptomPhrase(symptom *detect.Symptom) string {
 	if symptom.IsConfirmedByBacklog {
 		return "has stopped sending telemetry while a backlog grows"
 	}
-	return harmPhrases[symptom.Kind]
+	return symptomPhrases[symptom.Kind]
 }
 
 func describeSymptom(symptom *detect.Symptom) string {
-	text := symptom.Service + " " + getHarmPhrase(symptom)
+	text := symptom.Service + " " + getSymptomPhrase(symptom)
 	switch {
 	case symptom.IsOutbound && symptom.Kind == detect.Traffic:
 		text = fmt.Sprintf("%s makes more calls per request to %s", symptom.Service,
 			cmp.Or(symptom.Peer, "its callees"))
 	case symptom.IsOutbound:
-		text = fmt.Sprintf("%s %s for %s", cmp.Or(symptom.Peer, "A callee"), harmPhrases[symptom.Kind], symptom.Service)
+		text = fmt.Sprintf("%s %s for %s", cmp.Or(symptom.Peer, "A callee"), symptomPhrases[symptom.Kind], symptom.Service)
 	}
 	if symptom.IsSilence() {
 		text = symptom.Service + " has stopped sending telemetry"
@@ -303,9 +314,9 @@ func describeSymptom(symptom *detect.Symptom) string {
 
 // describeFault returns the cause as a short clause.
 func describeFault(d *attribution.Diagnosis) string {
-	phrase, origin := getHarmPhrase(d.GetSymptom()), localize.Origin{}
+	phrase, origin := getSymptomPhrase(d.GetSymptom()), localize.Origin{}
 	if len(d.CallPaths) > 0 {
-		phrase, origin = harmPhrases[d.CallPaths[0].Kind], d.CallPaths[0].Origin
+		phrase, origin = symptomPhrases[d.CallPaths[0].Kind], d.CallPaths[0].Origin
 	}
 	peer := cmp.Or(origin.Peer, "a callee")
 	switch {

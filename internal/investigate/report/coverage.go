@@ -135,9 +135,9 @@ func (a *Analysis) permitsNoAnomaly(scope *scopeCoverage) bool {
 
 // describeHealthyScope returns the summary of the verdict no_anomaly.
 func (a *Analysis) describeHealthyScope(scope *scopeCoverage) string {
-	summary := fmt.Sprintf("No harm in the %d services in scope", len(a.Scope.Services))
+	summary := fmt.Sprintf("No degradation in the %d services in scope", len(a.Scope.Services))
 	if scope.waitingCount > 0 {
-		summary = fmt.Sprintf("No harm in %d of the %d services in scope", len(a.Scope.Services)-scope.waitingCount, len(a.Scope.Services))
+		summary = fmt.Sprintf("No degradation in %d of the %d services in scope", len(a.Scope.Services)-scope.waitingCount, len(a.Scope.Services))
 	}
 	accepted := scope.services[scope.waitingCount:]
 	switch {
@@ -155,7 +155,7 @@ func (a *Analysis) describeHealthyScope(scope *scopeCoverage) string {
 	}
 	summary += "."
 	if scope.coveredThrough < a.Current.End {
-		summary += " The newer data that has arrived shows no harm either."
+		summary += " The newer data that has arrived shows no degradation either."
 	}
 	if scope.waitingCount > 0 {
 		summary += " The others are inconclusive: " + scope.describeWaiting() + "."

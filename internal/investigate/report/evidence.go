@@ -171,13 +171,13 @@ func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 
 func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
 	request := query.Request{
-		Signal: symptom.Signal, Filter: FilterPopulation(symptom, p.named),
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: p.named}, countRows},
+		Signal: symptom.Signal, Filter: FilterPopulation(symptom, p.NamedFilters),
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: p.NamedFilters}, countRows},
 	}
 	if separator := p.diagnosis.Separator; separator != nil && separator.Service == symptom.Service {
 		affectedFilters := listGroups(separator)[0].filters
 		request.Aggregates = append(request.Aggregates,
-			query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.named, affectedFilters)},
+			query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.NamedFilters, affectedFilters)},
 			query.Aggregate{Op: query.OpCount, Filter: affectedFilters})
 	}
 	comparisonMeasurement := p.addComparison(

@@ -11,29 +11,29 @@ import (
 )
 
 // listRuledOut returns the recent releases that are measured to be harmless, and the services that only inherit the
-// harm of diagnoses. Any other recent release that is not a cause is in undecidedReleases.
+// degradation of diagnoses. Any other recent release that is not a cause is in undecidedReleases.
 func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []RuledOut, undecidedReleases []Event) {
 	causes, origins := map[string][]*attribution.Diagnosis{}, map[string]string{}
-	harmStarts := map[string]int64{}
+	onsets := map[string]int64{}
 	for _, diagnosis := range slices.Backward(diagnoses) {
 		causes[diagnosis.Service] = append(causes[diagnosis.Service], diagnosis)
 		for _, link := range diagnosis.Links {
 			origins[link.Service] = diagnosis.Service
 			if onset := a.Scope.GetOnset(link.Symptom).Start; !link.IsProvisional {
-				harmStarts[link.Service] = min(onset, cmp.Or(harmStarts[link.Service], onset))
+				onsets[link.Service] = min(onset, cmp.Or(onsets[link.Service], onset))
 			}
 		}
 	}
-	hasOtherHarm := map[string]bool{}
+	hasOtherSymptom := map[string]bool{}
 	for _, symptom := range slices.Concat(a.Unexplained, a.Ended) {
-		hasOtherHarm[symptom.Service] = true
+		hasOtherSymptom[symptom.Service] = true
 	}
 	ruledOut = []RuledOut{}
 	var inheritingServices []RuledOut
 	for _, name := range a.Scope.ListServices() {
 		service := a.Scope.Services[name]
-		isUndecided := hasOtherHarm[name] || len(service.Escalations) > 0 || !service.MissingSpans.IsEmpty()
-		reason := "the data that has arrived shows no harm from it"
+		isUndecided := hasOtherSymptom[name] || len(service.Escalations) > 0 || !service.MissingSpans.IsEmpty()
+		reason := "the data that has arrived shows no degradation from it"
 		if causes[name] != nil {
 			reason = "the fault is not confined to this version, or did not start with it"
 		} else if origins[name] != "" && !isUndecided {
@@ -45,7 +45,7 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 		for _, rollout := range service.Rollouts {
 			switch {
 			case rollout.Times.End <= a.Baseline.Start || isBlamed(causes[name], rollout):
-			case causes[name] == nil && harmStarts[name] != 0 && !hasServedBefore(rollout, harmStarts[name]),
+			case causes[name] == nil && onsets[name] != 0 && !hasServedBefore(rollout, onsets[name]),
 				isUndecided || rollout.End <= a.Current.Start || !isCleared(diagnoses, name, rollout):
 				undecidedReleases = append(undecidedReleases, newRolloutEvent(name, rollout))
 			default:
@@ -62,8 +62,8 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 	return ruledOut[:min(len(ruledOut), maxListLength)], undecidedReleases
 }
 
-// hasServedBefore reports whether rollout had spread before harm began at onsetNanos. Otherwise its calls can cause the
-// harm that its service seems to inherit, or that harm can hide its own.
+// hasServedBefore reports whether rollout had spread before degradation began at onsetNanos. Otherwise its calls can cause the
+// degradation that its service seems to inherit, or that degradation can hide its own.
 func hasServedBefore(rollout detect.Rollout, onsetNanos int64) bool {
 	const maxSpread, minHealthyDuration = int64(5 * time.Minute), int64(30 * time.Second)
 	return rollout.HasOnset &&

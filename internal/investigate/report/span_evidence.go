@@ -25,12 +25,15 @@ type spanSelection struct {
 	peer          summary.Peer
 	example       *callgraph.Span // Optional. It tells the span kind and the attribute key of the peer.
 	isInternal    bool            // As in detect.Symptom.
+	field         string          // If set, it instead selects the spans of any kind that have this field.
 }
 
 func (s spanSelection) String() string {
 	text := s.service + " requests"
 	if s.isOutbound {
 		text = s.service + " calls"
+	} else if s.field != "" {
+		text = s.service + " spans"
 	}
 	if s.peer.Name != "" {
 		text += " to " + s.peer.Name
@@ -52,6 +55,9 @@ func selectRequests(scope *localize.Scope, service string) spanSelection {
 }
 
 func (s spanSelection) listFilters() []query.Filter {
+	if s.field != "" {
+		return []query.Filter{FilterEqual("service", s.service), {Field: s.field, Op: query.OpExists}}
+	}
 	kinds := []string{"server", "consumer", "unspecified"}
 	if s.isOutbound {
 		kinds = []string{"client", "producer", "unspecified"}

@@ -24,7 +24,7 @@ type Analysis struct {
 	IsOpenEnded bool
 	Coverage    []coverage.Coverage
 	Plans       []*CausePlan // In rank order, with the rows of their queries.
-	// Unexplained is harm without a cause in the covered data, and Ended is harm that was over before the request.
+	// Unexplained is degradation without a cause in the covered data, and Ended is degradation that was over before the request.
 	Unexplained, Ended []*detect.Symptom
 	// Notes are gaps that permit the verdict no_anomaly, and Omissions are gaps that do not.
 	Notes, Omissions []string
@@ -59,6 +59,9 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	result.RuledOut, result.Observations = ruledOut, a.listObservations(undecidedReleases)
 	scope, reason := a.summarizeCoverage(), a.findInconclusiveReason()
 	result.Verdict, result.Summary = a.selectVerdict(result, scope, causeSentence, reason)
+	if result.Verdict == VerdictNoAnomaly {
+		result.Summary += describeDetectionLimits(a.Scope)
+	}
 	result.Gaps = a.listGaps(a.addCoverage(result, scope, reason != "" || len(result.Causes) > 0))
 	if result.Verdict == VerdictInconclusive && len(result.Gaps) == 0 {
 		result.Gaps = []string{result.Summary}
@@ -134,7 +137,7 @@ func (a *Analysis) selectVerdict(
 		return VerdictInconclusive, inconclusiveReason
 	case !a.permitsNoAnomaly(scope):
 		return VerdictInconclusive, fmt.Sprintf(
-			"No harm was found, but signals in scope have not covered the window: %s. Run again once they have.", scope.describeWaiting())
+			"No degradation was found, but signals in scope have not covered the window: %s. Run again once they have.", scope.describeWaiting())
 	case len(a.Ended) > 0:
 		return VerdictNoAnomaly, a.describeHealthyScope(scope) + " Earlier, " + newEvent(a.Scope, a.Ended[0]).Summary
 	default:
@@ -146,7 +149,7 @@ func (a *Analysis) selectVerdict(
 func (a *Analysis) findInconclusiveReason() string {
 	if len(a.Unexplained) > 0 {
 		event := newEvent(a.Scope, a.Unexplained[0])
-		reason := "No cause has evidence in the covered data."
+		reason := "No cause has enough evidence in the covered data."
 		if a.Unexplained[0].IsSilence() {
 			reason = "No other service shows whether it is down."
 		} else if a.Unexplained[0].IsTooRecent {
@@ -169,9 +172,9 @@ func (a *Analysis) findInconclusiveReason() string {
 	case !isComparable:
 		return "The windows cannot be compared, because no signal has data in both."
 	case hasMissingSpans:
-		return "No harm was found, but traces in scope are missing from part of the window."
+		return "No degradation was found, but traces in scope are missing from part of the window."
 	case len(a.Omissions) > 0:
-		return "No harm was found, but not everything was examined. " + a.Omissions[0]
+		return "No degradation was found, but not everything was examined. " + a.Omissions[0]
 	default:
 		return ""
 	}
