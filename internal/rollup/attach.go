@@ -133,7 +133,7 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons[r.partition])
 		r.attachedEpoch.Store(uint64(next.Epoch))
-		r.addEpoch(next, nil, append(r.listDiscardedCells(discardedTimes), gaps[r.partition]...))
+		r.addEpoch(next, nil, append(r.discardRows(discardedTimes), gaps[r.partition]...))
 		r.setCurrent(true)
 	}
 	s.isCheckpointRequested.Store(true) // The journal does not lead from the last checkpoint to next.

@@ -8,8 +8,9 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// listDiscardedCells returns the gaps that replace the cells which can count rows of discardedTimes.
-func (r *replica) listDiscardedCells(discardedTimes []model.TimeRange) (gaps []*segment.Region) {
+// discardRows returns the gaps that replace the cells which can count rows of discardedTimes. It raises the horizons of
+// the counters, so that no such row is the predecessor of a later point.
+func (r *replica) discardRows(discardedTimes []model.TimeRange) (gaps []*segment.Region) {
 	if len(discardedTimes) == 0 {
 		return nil
 	}
@@ -23,6 +24,7 @@ func (r *replica) listDiscardedCells(discardedTimes []model.TimeRange) (gaps []*
 		var ranges []model.TimeRange
 		for _, times := range discardedTimes {
 			if times = times.Intersect(extent); !times.IsEmpty() { // A point changes the increase of its successor.
+				r.counters.raiseHorizons(map[string]int64{tenant: times.End})
 				times.End = min(times.End, math.MaxInt64-summary.LookbackNanos) + summary.LookbackNanos
 				ranges = append(ranges, times)
 			}
