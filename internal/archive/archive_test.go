@@ -213,3 +213,16 @@ func TestListedPartsAreDeletedOnlyAfterABackup(t *testing.T) {
 		t.Errorf("error=%v, object_count=%d, expected only the manifest file", err, len(cluster.objects))
 	}
 }
+
+func TestColdPartsThatCanReturnToTheDisksAreNotArchived(t *testing.T) {
+	cluster := newMemoryCluster(t)
+	cluster.importDay(t, 5, minPartCount)
+	cluster.importDay(t, 20, minPartCount)
+	for range 2 {
+		cluster.advance(t, settleDelay)
+	}
+	requireSuccess(t, New(Options{Catalog: cluster, Store: cluster, WarmAge: 2 * model.Week}).archiveParts(t.Context()))
+	if count := len(cluster.state.ListParts((*catalog.Part).IsLive)); count != minPartCount+1 {
+		t.Errorf("entry_count=%d, expected the %d recent parts and one manifest file", count, minPartCount)
+	}
+}

@@ -129,7 +129,7 @@ func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64)
 		FailureCounts: p.getFailureCounts(entry),
 	}
 	// A move to fewer files needs the bucket. One that keeps their number frees the hot disks during an outage too.
-	if tier > entry.GetTier() && len(request.FailureCounts) > 0 {
+	if tier > entry.GetTier() && (p.hasBucketJobFailed || len(request.FailureCounts) > 0) {
 		request.Count = max(request.Count, min(len(entry.ListFiles()), placer.MinFileCount))
 	}
 	return request

@@ -104,8 +104,11 @@ func (p *pass) selectRewritable(parts []*catalog.Part) []*catalog.Part {
 	})
 }
 
+// isReadable is false for a small part whose nodes are down, unless a compaction waits. Its merge is not urgent, and
+// would hold a merge slot while it waits for the bucket.
 func (p *pass) isReadable(entry *catalog.Part) bool {
-	return entry.HasObject() || p.findReadableNode(entry) != nil
+	mayReadObject := entry.GetTier() == model.Cold || entry.Kind == catalog.Flushed || len(p.compactions) > 0
+	return (mayReadObject && entry.HasObject()) || p.findReadableNode(entry) != nil
 }
 
 // listExpiredParts keeps a batch index while a part can have its rows. Rows expire with the newest of their part, and

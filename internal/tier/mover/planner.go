@@ -106,6 +106,7 @@ type planner struct {
 
 	rebalanceBudget, uploadBudget transferBudget
 	uploadFailure                 failure // Counts the consecutive failures of all uploads.
+	hasBucketJobFailed            bool    // Of the last job with usesBucket that has ended.
 	// downSince has the lease time at which this node has first seen each node down or lost.
 	downSince map[model.NodeID]time.Duration
 }
@@ -298,6 +299,9 @@ func (p *planner) finishJob(finishedJob *job, sizeBytes int64, err error) {
 				countsByNode: p.failures[key].countNodes(finishedJob, err),
 			}
 		}
+	}
+	if finishedJob.usesBucket {
+		p.hasBucketJobFailed = err != nil
 	}
 	if finishedJob.reason == reasonUpload {
 		p.recordUploadLocked(err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/placer"
@@ -154,5 +155,43 @@ func TestAwaitedPartStartsNoMergeWithOnlyNewerParts(t *testing.T) {
 	}
 	if !startsMerge(merging) {
 		t.Error("the awaited parts do not merge")
+	}
+}
+
+// BenchmarkPlanMoves has the warm parts of the full load, none of which needs a move.
+func BenchmarkPlanMoves(b *testing.B) {
+	const nodeCount, partCount = 24, 1_200_000
+	cluster := &testCluster{state: catalog.NewState()}
+	if err := cluster.commit(catalog.Command{Initialize: &catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime.UnixNano(),
+		ClusterVersion: model.MaxClusterVersion,
+	}}); err != nil {
+		b.Fatal(err)
+	}
+	store, err := tier.OpenStore(tier.Options{
+		Directory: b.TempDir(), Catalog: cluster, Transport: rpctest.NewTransport(b, 1), Objects: &objstore.Client{},
+	})
+	if err != nil {
+		b.Fatal(err)
+	}
+	current := New(store, Options{GetTime: cluster.getTime}).planner.newPassLocked(b.Context(), nil)
+	var nodes []*catalog.Node
+	for index := range model.NodeID(nodeCount) {
+		nodes = append(nodes, &catalog.Node{
+			Peer: model.Peer{ID: index + 1}, Zone: fmt.Sprint(int(index) % 3), Roles: hotAndWarm, Up: true,
+			Disk: catalog.DiskUsage{CapacityBytes: 10 << 40},
+		})
+	}
+	current.placement, current.leaseTime = placer.New(nodes), day
+	endTime := testStartTime.Add(-day).UnixNano()
+	for index := range partCount {
+		current.parts = append(current.parts, &catalog.Part{
+			ID: model.PartID(index + 1), Kind: catalog.Rewritten, SizeBytes: 100 << 20,
+			Times:     model.TimeRange{Start: endTime - 1, End: endTime},
+			Locations: []catalog.Location{{Tier: model.Warm, Node: nodes[index%nodeCount].ID}, {Tier: model.Cold}},
+		})
+	}
+	for b.Loop() {
+		current.planMoves()
 	}
 }

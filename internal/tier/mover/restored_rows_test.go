@@ -18,8 +18,8 @@ import (
 )
 
 // restorePoints returns a cluster with one restored part for each of hosts, and the time of their points.
-func restorePoints(t *testing.T, options Options, hosts ...string) (*testCluster, time.Time) {
-	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+func restorePoints(t *testing.T, hosts ...string) (*testCluster, time.Time) {
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.simulator.SetFaults(objsim.Faults{})
 	pointTime := time.Unix(0, c.buildBlock("a", 20*day, 1).GetTimes()[0])
 	for _, host := range hosts {
@@ -54,7 +54,7 @@ func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
 		"missing":   func(path string, _ int64) error { return os.Remove(path) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, pointTime := restorePoints(t, Options{}, "first", "second")
+			c, pointTime := restorePoints(t, "first", "second")
 			path := c.getObjectPath(c.listLiveParts()[0])
 			info, err := os.Stat(path)
 			requireSuccess(t, err)
@@ -80,7 +80,7 @@ func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
 }
 
 func TestRestoredObjectThatAppearsHasItsRows(t *testing.T) {
-	c, pointTime := restorePoints(t, Options{}, "host")
+	c, pointTime := restorePoints(t, "host")
 	path := c.getObjectPath(c.listLiveParts()[0])
 	for range 2 { // Each absence has its own timeout.
 		requireSuccess(t, os.Rename(path, path+".hidden"))
@@ -96,7 +96,7 @@ func TestRestoredObjectThatAppearsHasItsRows(t *testing.T) {
 }
 
 func TestLocationWithoutTheClustersMarkerLosesNoRestoredRows(t *testing.T) {
-	c, pointTime := restorePoints(t, Options{}, "host")
+	c, pointTime := restorePoints(t, "host")
 	partKey := bucket.GetObjectKey(c.listLiveParts()[0].Locations[0].Copy)
 	for _, key := range append(c.nodes[0].bucket.ListMarkerKeys(), partKey) {
 		c.setObject(key, false)
@@ -110,7 +110,7 @@ func TestLocationWithoutTheClustersMarkerLosesNoRestoredRows(t *testing.T) {
 }
 
 func TestDamagedManifestFileHidesNoOtherRestoredRows(t *testing.T) {
-	c, pointTime := restorePoints(t, Options{}, "first", "second")
+	c, pointTime := restorePoints(t, "first", "second")
 	c.listManifestParts = func(context.Context, *catalog.Part) ([]catalog.Part, error) {
 		return nil, model.Errorf(model.CodeCorrupt, "the manifest file is corrupt")
 	}
@@ -134,7 +134,7 @@ func TestDamagedManifestFileHidesNoOtherRestoredRows(t *testing.T) {
 }
 
 func TestRowsThatRelease030HasRestoredAreFound(t *testing.T) {
-	c, pointTime := restorePoints(t, Options{}, "host")
+	c, pointTime := restorePoints(t, "host")
 	c.listLiveParts()[0].Level = 1 // That release keeps the level that the part had in the backup.
 	count, violation := c.countRestoredRows("host", pointTime)
 	requireSuccess(t, violation)
@@ -146,7 +146,7 @@ func TestRowsThatRelease030HasRestoredAreFound(t *testing.T) {
 
 // Such a record can be from a fast clock, or have no time of its own.
 func TestBatchWithARecordFromAfterTheRestoreCanBeAResend(t *testing.T) {
-	c, pointTime := restorePoints(t, Options{}, "host")
+	c, pointTime := restorePoints(t, "host")
 	c.mustCommit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2}})
 	restoreTime := c.getTime()
 	c.advanceTime(time.Hour)

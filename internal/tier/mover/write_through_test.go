@@ -322,3 +322,42 @@ func TestDrainMovesTheOnlyFileOfAWarmPart(t *testing.T) {
 		return hasFinalCopies(entry) && !slices.Contains(listNodeIDs(entry.Locations), drainingID)
 	})
 }
+
+func TestPartsThatAwaitTheBucketKeepNoOtherInTheHotTier(t *testing.T) {
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, c.buildBlock("a", 0, 10), c.buildBlock("a", 14*day-time.Hour, 10))
+	c.compact()
+	c.waitUntilOnlyLiveCopiesRemain()
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
+	// The first pass fails to make a part cold. Many such moves leave no capacity for a failure of the hot part.
+	for range 2 {
+		c.advanceTime(4 * time.Hour)
+		c.runPlannerPass()
+	}
+	if tiers := c.state.ComputeStatistics().Tiers; tiers[model.Warm].Files != 2 {
+		t.Errorf("tiers=%+v, expected that the first move of the hot part needs no bucket", tiers)
+	}
+}
+
+func TestSmallPartsOfADownNodeAreNotMergedFromTheirObjects(t *testing.T) {
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, c.buildBlock("a", day, 10))
+	c.compact()
+	c.waitUntilOnlyLiveCopiesRemain()
+	entry := c.listLiveParts()[0]
+	c.setLiveness(c.getNode(entry.ListFiles()[0].Node), false, false)
+	c.flush(0, c.buildBlock("a", c.getTime().Sub(time.Unix(0, entry.Times.Start)), 10))
+	c.advanceTime(time.Minute)
+	c.waitForAllParts("the flush is merged", hasFinalCopies)
+	c.advanceTime(7 * time.Hour)
+	c.runPlannerPass()
+	if parts := c.listLiveParts(); len(parts) != 2 {
+		t.Errorf("parts=%v, expected that part=%d is not merged", listPartIDs(parts), entry.ID)
+	}
+	if c.compact(); len(c.listLiveParts()) != 1 {
+		t.Errorf("parts=%v after a compaction, expected one", listPartIDs(c.listLiveParts()))
+	}
+}
