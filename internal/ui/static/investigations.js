@@ -60,6 +60,7 @@ export function renderNewInvestigation(parameters) {
     /** @type {Investigation} */
     const report = await fetchJSON("investigations", {
       service, baseline_offset, max_wait: "5s", current: start || end ? await resolveWindow(parameters) : undefined,
+      open_ended: !end || end.trim().toLowerCase() === "now",
       baseline: baseline_start && { start: baseline_start, end: baseline_end },
     });
     if (view.isConnected) location.replace(buildLink(`investigations/${encodeURIComponent(report.id)}`));
