@@ -73,6 +73,14 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/OriginPage'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/lifecycle:
+    post:
+      operationId: reportLifecycle
+      summary: State which instances run, and which have ended
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/LifecycleRequest'}}}}
+      responses:
+        '200': {description: New snapshots have the facts., content: {application/json: {schema: {$ref: '#/components/schemas/LifecycleResult'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/query:
     post:
       operationId: runQuery
@@ -82,7 +90,12 @@ paths:
         - {$ref: '#/components/parameters/SnapshotHeader'}
       requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}}
       responses:
-        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/QueryResult'}}}}
+        '200':
+          description: Success.
+          headers:
+            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, unknown]}}
+            X-Covered-Through: {schema: {type: string, format: date-time}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/QueryResult'}}}
         default: {$ref: '#/components/responses/Error'}
   /api/v1/export:
     post:
@@ -409,6 +422,27 @@ components:
         watermark_kind: {type: string, enum: [declared, estimated]}
         delay_seconds: {type: number}
         covered_through: {$ref: '#/components/schemas/Time'}
+    LifecycleRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        facts:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            additionalProperties: false
+            required: [instance, state]
+            properties:
+              instance: {type: string, description: "An instance, a host, a pod, POD/CONTAINER, or a source with watermarks."}
+              state: {type: string, enum: [running, ended]}
+              time: {$ref: '#/components/schemas/Time'}
+    LifecycleResult:
+      type: object
+      additionalProperties: false
+      required: [fact_count]
+      properties:
+        fact_count: {type: integer}
     OriginPage:
       type: object
       additionalProperties: false

@@ -69,6 +69,10 @@ func newQueryCommand() *cobra.Command {
 			result, err := connection.Query(command.Context(), request)
 			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
 				printRows(command.OutOrStdout(), request, aggregates, result.Rows)
+				if status, coveredThrough := result.GetCoverage(); status == "lagging" || status == "unaccounted" {
+					command.PrintErrf("Records after %s can be missing. See: epochstore origins list --state %s\n",
+						formatTime(coveredThrough), status)
+				}
 				if result.NextCursor != "" {
 					command.PrintErrf(
 						"More rows match. Raise --limit, or continue with: --start %s --end %s --cursor %s\n",

@@ -106,6 +106,16 @@ func (c *change) readOrigins(signal uint64, reader *wire.Reader) {
 	c.service = group.ReadBytes()
 }
 
+// factPartition is the index in a changeLog of the facts, which every partition needs.
+const factPartition = shard.PartitionCount
+
+func getGroupPartition(service []byte) int {
+	if len(service) == 0 {
+		return factPartition
+	}
+	return shard.GetPartition(string(service))
+}
+
 // changeLog has the encoded changes of one shard and tenant, by partition and in log order: the streams of a table,
 // followed by the entries after it. The changes of a log range are therefore a slice, and its updates.
 type changeLog struct {
@@ -113,7 +123,7 @@ type changeLog struct {
 	tableIndex, lastIndex uint64 // A range can end at any index between them.
 	spillIndex            uint64
 	sources               map[string]*declaringSource
-	changes               [shard.PartitionCount][]byte
+	changes               [factPartition + 1][]byte
 	offsets               []changeOffset
 	updates               []declarationUpdate // Of the entries after the table. A range encodes only the last of each stream.
 	tableBytes            int64               // The size before the first entry.
@@ -122,7 +132,7 @@ type changeLog struct {
 // changeOffset is the length of each partition's changes through a log index.
 type changeOffset struct {
 	index uint64
-	ends  [shard.PartitionCount]uint32
+	ends  [factPartition + 1]uint32
 }
 
 // declarationUpdate is the state of a stream with declared watermarks after the batch at a log index.
@@ -196,7 +206,7 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 }
 
 // measureLargeRuns returns the size of the changes, by partition, for the runs of tenant that dominate a large table.
-func measureLargeRuns(tenant string, table *shard.Table) (sizes [shard.PartitionCount]int) {
+func measureLargeRuns(tenant string, table *shard.Table) (sizes [factPartition + 1]int) {
 	const minRunBytes, groupPrefixBytes = 16 << 10, 6
 	addList := func(key model.StreamKey, origins *shard.RunList) {
 		for run := range origins.RunsAfter(0) {
@@ -204,7 +214,7 @@ func measureLargeRuns(tenant string, table *shard.Table) (sizes [shard.Partition
 				continue
 			}
 			for service, group := range run.Groups() {
-				sizes[shard.GetPartition(string(service))] += len(group) + groupPrefixBytes
+				sizes[getGroupPartition(service)] += len(group) + groupPrefixBytes
 			}
 		}
 	}
@@ -263,20 +273,15 @@ func (l *changeLog) appendStream(owner *declaringSource, stream *shard.Stream) {
 	}
 }
 
-// appendOrigins appends each group of run to the partition of its service, and the facts, which have none, to all.
+// appendOrigins appends each group of run to the partition of its service.
 // declaringName, if not empty, is the source that has taken the origins over.
 func (l *changeLog) appendOrigins(signal model.Signal, run progress.Run, declaringName string) {
 	for service, group := range run.Groups() {
-		partitions := l.changes[:]
-		if len(service) > 0 {
-			partitions = partitions[shard.GetPartition(string(service)):][:1]
+		changes := &l.changes[getGroupPartition(service)]
+		if declaringName != "" {
+			*changes = wire.AppendBytes(append(*changes, changeTakeover), declaringName)
 		}
-		for index, changes := range partitions {
-			if declaringName != "" {
-				changes = wire.AppendBytes(append(changes, changeTakeover), declaringName)
-			}
-			partitions[index] = wire.AppendBytes(append(changes, byte(signal)), []byte(group))
-		}
+		*changes = wire.AppendBytes(append(*changes, byte(signal)), []byte(group))
 	}
 }
 
@@ -397,14 +402,16 @@ func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
 	if logRange.After != 0 && l.spillIndex > logRange.After {
 		return []byte{changeSpill}
 	}
-	findEnd := func(through uint64) uint32 {
+	findEnds := func(through uint64) (ends [factPartition + 1]uint32) {
 		count := sort.Search(len(l.offsets), func(index int) bool { return l.offsets[index].index > through })
 		if count == 0 || through == 0 {
-			return 0
+			return ends
 		}
-		return l.offsets[count-1].ends[partition]
+		return l.offsets[count-1].ends
 	}
-	changes := l.changes[partition][findEnd(logRange.After):findEnd(logRange.Through)]
+	starts, ends := findEnds(logRange.After), findEnds(logRange.Through)
+	changes := slices.Clip(l.changes[partition][starts[partition]:ends[partition]])
+	changes = append(changes, l.changes[factPartition][starts[factPartition]:ends[factPartition]]...)
 	return l.appendUpdates(slices.Clip(changes), partition, logRange)
 }
 

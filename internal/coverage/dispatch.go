@@ -86,7 +86,7 @@ func callPartitions[Parameters any](
 	}
 	return callReplicas(ctx, s, selections, getShard, nil,
 		func(ctx context.Context, peer model.Peer, selections []selection) ([]byte, error) {
-			request := wire.Marshal(partitionRequest[Parameters]{epoch, selections, parameters})
+			request := wire.Marshal(partitionRequest[Parameters]{Epoch: epoch, Selections: selections, Parameters: parameters})
 			return s.options.Transport.Call(ctx, peer, rpc.Bulk, method, request)
 		})
 }

@@ -107,7 +107,11 @@ func (v *partitionView) attachFacts(members []instanceStatus) {
 					facts.ranThrough = observedTime
 				}
 			}
-			if runningTime := max(times[progress.FactRunning], observedTime); runningTime >= endTime && runningTime > facts.runningTime {
+			runningTime := max(times[progress.FactRunning], observedTime)
+			if runningTime != 0 && runningTime == endTime { // One scrape lists two pods of that name.
+				runningTime++
+			}
+			if runningTime > max(endTime, facts.runningTime) {
 				facts.runningTime, facts.isStatedRunning, runningKey = runningTime, times[progress.FactRunning] > endTime, key
 			}
 		}

@@ -2,6 +2,7 @@ package coverage
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
@@ -36,9 +37,8 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 		)
 	}
 	tick := progress.ToTick(snapshot.Epoch.LeaseTime)
-	command := shard.Command{Tenant: tenant, RetiredSource: name}
-	if state := s.options.Catalog.State(); state.GetClusterVersion() >= model.Version040 {
-		command.RetiredDelivery = max(progress.ToTick(state.GetLeaseTime()), 1)
+	command := shard.Command{
+		Tenant: tenant, RetiredSource: name, RetiredDelivery: max(progress.ToTick(s.options.Catalog.State().GetLeaseTime()), 1),
 	}
 	for _, origin := range page.Origins {
 		if origin.WatermarkKind == getWatermarkKind(true) {
@@ -64,16 +64,19 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 	return retirement, s.waitUntilVisible(ctx, tenant, position)
 }
 
-// waitUntilVisible returns once the new snapshots of tenant, whose epoch can be held, include position.
-func (s *Service) waitUntilVisible(ctx context.Context, tenant string, position model.LogPosition) error {
+// waitUntilVisible returns once the new snapshots of tenant, whose epoch can be held, include positions.
+func (s *Service) waitUntilVisible(ctx context.Context, tenant string, positions ...model.LogPosition) error {
 	const timeout, pollInterval = 10 * time.Second, 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for s.options.Catalog.State().GetVisibleEpoch(tenant).Cuts[position.Shard] < position.Index {
+	isHidden := func(position model.LogPosition) bool {
+		return s.options.Catalog.State().GetVisibleEpoch(tenant).Cuts[position.Shard] < position.Index
+	}
+	for slices.ContainsFunc(positions, isHidden) {
 		if admission.Sleep(ctx, pollInterval) != nil {
-			return model.Errorf(model.CodeUnavailable, "the retirement is stored, but new snapshots of tenant=%q "+
+			return model.Errorf(model.CodeUnavailable, "the change is stored, but new snapshots of tenant=%q "+
 				"lack it after timeout=%s, because a shard has not reported", tenant, timeout)
 		}
 	}
-	return s.options.Catalog.WaitForCommits(ctx, []model.LogPosition{position})
+	return s.options.Catalog.WaitForCommits(ctx, positions)
 }

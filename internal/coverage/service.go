@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -57,6 +58,8 @@ type Service struct {
 	tables         *cache.Cache[model.LogPosition, *shard.Table]
 	changeLogs     *cache.Cache[changeLogKey, *changeLog]
 	partitions     *cache.Cache[partitionKey, *partitionView]
+	reads          *cache.Cache[readKey, ReadCoverage]
+	readFailures   *cache.Cache[string, time.Time]         // By tenant, the last failure of GetReadCoverage.
 	fullBuildLocks [fullBuildLockCount]*semaphore.Weighted // By the hash of a tenant.
 
 	mutex sync.Mutex
@@ -69,12 +72,14 @@ type Service struct {
 // NewService registers the RPC handlers.
 func NewService(options Options) *Service {
 	options.CacheBytes = cmp.Or(options.CacheBytes, 256<<20)
+	const readCacheBytes = 256 << 10
 	cacheBytes := options.CacheBytes
 	s := &Service{
 		options:    options,
 		tables:     cache.New[model.LogPosition, *shard.Table](cacheBytes / 8),
 		changeLogs: cache.New[changeLogKey, *changeLog](cacheBytes * 3 / 8),
 		partitions: cache.New[partitionKey, *partitionView](cacheBytes / partitionCacheDivisor),
+		reads:      cache.New[readKey, ReadCoverage](readCacheBytes), readFailures: cache.New[string, time.Time](readCacheBytes),
 		recentCuts: map[model.ShardID][]uint64{},
 		locks:      map[lockKey]*semaphore.Weighted{},
 
@@ -84,6 +89,7 @@ func NewService(options Options) *Service {
 	options.Transport.Handle(checkMethod, s.handleCheck)
 	options.Transport.Handle(changesMethod, s.handleChanges)
 	rpc.Register(options.Transport, originsMethod, s.handleOrigins)
+	rpc.Register(options.Transport, readCoverageMethod, s.handleReadCoverage)
 	return s
 }
 
@@ -102,4 +108,5 @@ func (s *Service) ClearCaches() {
 	s.tables.Clear()
 	s.changeLogs.Clear()
 	s.partitions.Clear()
+	s.reads.Clear()
 }

@@ -160,7 +160,7 @@ func (n *node) createStorage() (err error) {
 func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router.WithReadKind(catalog.ReadCoverage), n.coverage)
-	queryapi.Register(router.WithReadKind(catalog.ReadQuery), n.queries)
+	queryapi.Register(router.WithReadKind(catalog.ReadQuery), n.coverage.GetReadCoverage, n.queries)
 	promQL := promquery.NewEngine(n.queries, promquery.Options{
 		MaxRequestBytes: n.admission.GetRequestLimit(admission.Read), Registerer: n.registry,
 	})

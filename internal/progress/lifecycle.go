@@ -14,6 +14,9 @@ const (
 	FactKindCount
 )
 
+// MaxFactNameBytes bounds Fact.Name.
+const MaxFactNameBytes = maxInstanceBytes
+
 // Fact is a statement about the lifecycle of an instance that does not come from its own records.
 //
 // A Run stores it as a closed origin without a service, whose instance is Kind followed by Name. Facts therefore join to

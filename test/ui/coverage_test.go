@@ -39,7 +39,7 @@ func TestCoveragePagesShowOnePinnedSnapshot(t *testing.T) {
 	if len(hosts) != hostCount {
 		t.Errorf("the pages have host_count=%d, expected %d", len(hosts), hostCount)
 	}
-	if snapshots, err := store.ListSnapshots(t.Context()); err != nil || len(snapshots) != 1 {
+	if snapshots, err := store.ListSnapshots(t.Context(), "", 10); err != nil || len(snapshots.Snapshots) != 1 {
 		t.Errorf("snapshots=%v error=%v, expected the pin that keeps the pages", snapshots, err)
 	}
 }

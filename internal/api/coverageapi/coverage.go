@@ -1,4 +1,4 @@
-// Package coverageapi lists the streams and origins of a snapshot, and lets an operator retire them.
+// Package coverageapi lists the streams and origins of a snapshot, and takes the facts that end them.
 package coverageapi
 
 import (
@@ -36,6 +36,7 @@ func Register(router *api.Router, service *coverage.Service) {
 	h := handlers{router, service}
 	router.Handle("GET /api/v1/snapshots/{id}/coverage", api.ScopeRead, api.WriteError, h.listStreams)
 	router.Handle("GET /api/v1/origins", api.ScopeRead, api.WriteError, h.listOrigins)
+	router.Handle("POST /api/v1/lifecycle", api.ScopeIngest, api.WriteError, h.storeFacts)
 	router.Handle("POST /api/v1/admin/retire", api.ScopeAdmin, api.WriteError, h.retire)
 }
 

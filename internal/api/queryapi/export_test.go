@@ -61,7 +61,7 @@ func newExportServer(controller *admission.Controller, blocks ...*block.Block) *
 			return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: scantest.Epoch}, nil
 		},
 	})
-	Register(s.Router, query.NewEngine(query.Options{
+	Register(s.Router, getTestCoverage, query.NewEngine(query.Options{
 		Transport: s.Store, Catalog: s, Logs: s.Store, Parts: s.Store, RetryTimeout: time.Nanosecond,
 	}))
 	return s

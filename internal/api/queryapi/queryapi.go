@@ -16,13 +16,14 @@ import (
 )
 
 type handler struct {
-	router *api.Router
-	engine *query.Engine
+	router      *api.Router
+	engine      *query.Engine
+	getCoverage CoverageReader
 }
 
 // Register adds the query and export routes to router.
-func Register(router *api.Router, engine *query.Engine) {
-	h := &handler{router: router, engine: engine}
+func Register(router *api.Router, getCoverage CoverageReader, engine *query.Engine) {
+	h := &handler{router: router, engine: engine, getCoverage: getCoverage}
 	router.Handle("POST /api/v1/query", api.ScopeRead, api.WriteError, h.serveQuery)
 	router.Handle("POST /api/v1/export", api.ScopeRead, api.WriteError, h.serveExport)
 }
@@ -66,6 +67,7 @@ func (h *handler) serveQuery(writer http.ResponseWriter, httpRequest *http.Reque
 		return err
 	}
 	api.SetSnapshotHeaders(writer.Header(), snapshot)
+	h.setCoverageHeaders(httpRequest.Context(), writer.Header(), snapshot, &request)
 	SetStatisticsHeaders(writer.Header(), &statistics, time.Since(startedAt))
 	api.WriteEncodedJSON(writer, http.StatusOK, body)
 	return nil

@@ -37,7 +37,7 @@ func newTestRouter() *api.Router {
 		api.Options{ResolveSnapshot: func(_ context.Context, tenant, id string) (catalog.Snapshot, error) {
 			return catalog.Snapshot{ID: cmp.Or(id, "newest"), Tenant: tenant, Epoch: scantest.Epoch}, nil
 		}})
-	Register(router, querytest.NewEngine([]*block.Block{
+	Register(router, getTestCoverage, querytest.NewEngine([]*block.Block{
 		blocktest.Build("default", model.Metrics,
 			blocktest.Row{
 				"time": time.Second, "service": "a", "name": "say \"x\",\n", "value": 1.5, "attr.tags": []any{"]", 1},

@@ -41,7 +41,7 @@ func newSpanRouter(store *scantest.Store) *api.Router {
 		api.Options{ResolveSnapshot: func(context.Context, string, string) (catalog.Snapshot, error) {
 			return catalog.Snapshot{ID: "newest", Tenant: "default", Epoch: scantest.Epoch}, nil
 		}})
-	Register(router, querytest.NewStoreEngine(store))
+	Register(router, getTestCoverage, querytest.NewStoreEngine(store))
 	return router
 }
 

@@ -47,7 +47,7 @@ func newSpellingRouter() *api.Router {
 			return catalog.Snapshot{Tenant: tenant, Epoch: epoch}, nil
 		},
 	})
-	Register(router, querytest.NewEngine(blocks))
+	Register(router, getTestCoverage, querytest.NewEngine(blocks))
 	return router
 }
 

@@ -1,0 +1,129 @@
+package coverage
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+func newFact(name string, kind progress.FactKind, second int) progress.Fact {
+	return progress.Fact{Name: []byte(name), Kind: kind, Time: getTime(second)}
+}
+
+// insertFacts adds each fact to a log at its own time.
+func (c *testCluster) insertFacts(facts ...progress.Fact) {
+	for _, fact := range facts {
+		builder := progress.NewBuilder()
+		builder.AddFact(fact, getTick(int(getSeconds(fact.Time))))
+		c.insertCommand(1, fact.Time, &shard.Command{Transfers: []shard.Transfer{{Tenant: "tenant", Origins: builder.Finish()}}})
+	}
+}
+
+// The instance has its last record at second 1900, and is classified at second 2200.
+func TestFactsDecideTheStateOfAStoppedInstance(t *testing.T) {
+	const name, ended, running, observed = "node/payments/ledger-0/app/7", progress.FactEnded, progress.FactRunning, progress.FactObserved
+	newProcess := func(process string, first, last int) sender {
+		return newRelayed("node", model.Traces, first, last).with(func(s *sender) { s.process = process })
+	}
+	restarted, neighbor := newProcess("/payments/ledger-0/app/8", 1920, endOfTests), newProcess("/payments/ledger-1/app/7", 0, endOfTests)
+	for caseName, testCase := range map[string]struct {
+		facts    []progress.Fact
+		other    sender
+		expected string
+	}{
+		"no fact":                 {nil, neighbor, "unaccounted"},
+		"its name has ended":      {[]progress.Fact{newFact(name, ended, 1905)}, neighbor, "ended"},
+		"its host has ended":      {[]progress.Fact{newFact("node", ended, 2150)}, neighbor, "ended"},
+		"its pod has ended":       {[]progress.Fact{newFact("ledger-0", running, 0), newFact("ledger-0", ended, 1905)}, neighbor, "ended"},
+		"its container has ended": {[]progress.Fact{newFact("ledger-0/app", ended, 2190), newFact("ledger-0", observed, 2190)}, neighbor, "ended"},
+		"other names have ended": {
+			[]progress.Fact{newFact("ledger-0/init", ended, 1905), newFact("app", ended, 1905), newFact("ledger-1", ended, 1905)},
+			neighbor, "unaccounted",
+		},
+		"it has later records":         {[]progress.Fact{newFact(name, ended, 1800)}, neighbor, "unaccounted"},
+		"it ran on before its end":     {[]progress.Fact{newFact(name, observed, 2100), newFact(name, ended, 2130)}, neighbor, "unaccounted"},
+		"it is stated to run":          {[]progress.Fact{newFact("ledger-0", running, 0)}, neighbor, "lagging"},
+		"it is observed to run":        {[]progress.Fact{newFact("ledger-0", observed, 2190)}, neighbor, "lagging"},
+		"the observations have ceased": {[]progress.Fact{newFact("ledger-0", observed, 2000)}, neighbor, "unaccounted"},
+		"a pod of its name has ended":  {[]progress.Fact{newFact("ledger-0", observed, 2190), newFact("ledger-0", ended, 2190)}, neighbor, "lagging"},
+		"its pod has a new process":    {[]progress.Fact{newFact("ledger-0", running, 0)}, restarted, "unaccounted"},
+		"a new pod has its name":       {[]progress.Fact{newFact("ledger-0", ended, 1905), newFact("ledger-0", running, 1915)}, restarted, "ended"},
+		"that one delivers nothing":    {[]progress.Fact{newFact("ledger-0", ended, 1905), newFact("ledger-0", running, 1915)}, neighbor, "lagging"},
+	} {
+		cluster := newSenderCluster(t, []sender{newProcess(strings.TrimPrefix(name, "node"), 0, 1900), testCase.other})
+		cluster.insertFacts(testCase.facts...)
+		getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2000))) // The next view is derived.
+		coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2200)), "ledger")[0]
+		for _, origin := range listOrigins(t, cluster.services[0]).Origins {
+			if expected := map[bool]string{false: "current", true: testCase.expected}[origin.Instance == name]; origin.State != expected {
+				t.Errorf("%s: origin=%+v, expected state=%s", caseName, origin, expected)
+			}
+		}
+		if coverage.Complete != (testCase.expected == "ended") {
+			t.Errorf("%s: coverage=%+v, expected that of state=%s", caseName, coverage, testCase.expected)
+		}
+	}
+}
+
+func TestRecordsOfAnEndedInstanceCanStillBeQueued(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, 1990)})
+	cluster.insertFacts(newFact("a", progress.FactEnded, 1995))
+	for _, step := range []completenessCase{{sealedAt: 2100, expected: "logs:not_yet_due@1990"}, {sealedAt: 2110, expected: "logs:covered"}} {
+		coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(step.sealedAt)), "ledger")
+		if actual := formatCoverage(coverages); actual != step.expected {
+			t.Errorf("sealed_at=%d has coverage %q, expected %q", step.sealedAt, actual, step.expected)
+		}
+	}
+}
+
+func TestOnlyAnInstanceThatIsKnownToRunLags(t *testing.T) {
+	asProcess := func(s sender, process string) sender { return s.with(func(s *sender) { s.process = process }) }
+	logs := newRelayed("a", model.Logs, 0, 1900).withInterval(1)
+	checkCompleteness(t, []completenessCase{
+		{
+			"its metrics go on each minute", []sender{logs, newRelayed("a", model.Metrics, 0, endOfTests).withInterval(60)},
+			1975, "metrics:not_yet_due@1920 logs:lagging@1900 lagging(a@1900)",
+		},
+		{
+			"its last metrics came with its last logs", []sender{logs, newRelayed("a", model.Metrics, 41, 1901).withInterval(60)},
+			1975, "metrics:unaccounted@1901 unaccounted(a@1901) logs:unaccounted@1900 unaccounted(a@1900)",
+		},
+		{
+			"its host sends spans under another name", []sender{logs, asProcess(newRelayed("a", model.Traces, 0, endOfTests), "/7")},
+			2200, "traces:covered logs:lagging@1900 lagging(a@1900)",
+		},
+		{
+			"another process of its host has logged for 15 minutes",
+			[]sender{asProcess(logs, "/7"), asProcess(newRelayed("a", model.Logs, 1905, endOfTests), "/8")},
+			2900, "logs:unaccounted@1900 unaccounted(a/7@1900)",
+		},
+	})
+}
+
+func TestOnlyWatermarksMakeAReadComplete(t *testing.T) {
+	inService := func(s sender, service string) sender { return s.with(func(s *sender) { s.service = service }) }
+	cluster := newSenderCluster(t, []sender{
+		newDeclaring("a", model.Logs, 0, endOfTests), inService(newRelayed("b", model.Logs, 0, endOfTests), "stock"),
+		inService(newRelayed("c", model.Traces, 0, 1900), "stopped"),
+	})
+	snapshot := cluster.sealEpoch(getTime(2200))
+	for _, testCase := range []struct {
+		signal              model.Signal
+		services            []string
+		end, expectedEnd    int
+		expectedDescription string
+	}{
+		{model.Logs, []string{"ledger"}, 2000, 2000, "complete"}, {model.Logs, nil, 2000, 2000, "estimated"},
+		{model.Logs, []string{"ledger", "unknown"}, 2000, 2000, "estimated"},
+		{model.Logs, []string{"ledger"}, 2300, 2200, "not_yet_due"}, {model.Traces, nil, 2000, 1900, "unaccounted"},
+	} {
+		window := model.TimeRange{Start: testWindow.Start, End: getTime(testCase.end)}
+		actual, err := cluster.services[0].GetReadCoverage(t.Context(), snapshot, testCase.signal, testCase.services, window)
+		if err != nil || actual.String() != testCase.expectedDescription || actual.CoveredThrough != getTime(testCase.expectedEnd) {
+			t.Errorf("coverage=%#v error=%v, expected %+v", actual, err, testCase)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package coverage
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// StoreFacts stores facts, and returns once the new snapshots of tenant have them. A repetition has no further effect.
+func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progress.Fact) error {
+	const commitConcurrency = 16
+	state := s.options.Catalog.State()
+	if version := state.GetClusterVersion(); version < model.Version050 {
+		return model.Errorf(model.CodeConflict, "lifecycle facts need cluster_version=%d, but it is %d; "+
+			"run `epochstore admin finalize-upgrade`", model.Version050, version)
+	}
+	snapshot, err := s.options.Catalog.ResolveSnapshot(ctx, tenant, "")
+	if err != nil || len(facts) == 0 {
+		return err
+	}
+	sources, err := s.listEndedSources(ctx, snapshot, facts)
+	if err != nil {
+		return err
+	}
+	builder, tick := progress.NewBuilder(), max(progress.ToTick(state.GetLeaseTime()), 1)
+	for _, fact := range facts {
+		builder.AddFact(fact, tick)
+	}
+	shardCount := len(snapshot.Epoch.Cuts)
+	commands := []shard.Command{{Transfers: []shard.Transfer{{Tenant: tenant, Signal: model.Metrics, Origins: builder.Finish()}}}}
+	positions := []model.LogPosition{{Shard: shard.LocatePartition(tenant, shard.GetPartition(""), shardCount)}}
+	for _, name := range sources { // An open stream stays in its table for longer than a fact.
+		commands = append(commands, shard.Command{Tenant: tenant, RetiredSource: name, RetiredDelivery: tick})
+		positions = append(positions, model.LogPosition{Shard: shard.LocateSource(tenant, name, shardCount)})
+	}
+	err = admission.ForEach(ctx, len(commands), commitConcurrency, func(ctx context.Context, index int) (err error) {
+		positions[index], err = s.options.Shards.Commit(ctx, positions[index].Shard, commands[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.waitUntilVisible(ctx, tenant, positions...)
+}
+
+// listEndedSources returns the sources with an open stream that declares watermarks, and has no batch after one of facts has
+// ended it.
+func (s *Service) listEndedSources(ctx context.Context, snapshot catalog.Snapshot, facts []progress.Fact) ([]string, error) {
+	endTimes, shards, sources := map[string]int64{}, map[model.ShardID]bool{}, map[string]bool{}
+	for _, fact := range facts {
+		if name := string(fact.Name); fact.Kind == progress.FactEnded {
+			endTimes[name] = max(endTimes[name], fact.Time)
+			shards[shard.LocateSource(snapshot.Tenant, name, len(snapshot.Epoch.Cuts))] = true
+		}
+	}
+	for id := range shards {
+		table, err := s.getTable(ctx, snapshot.Epoch.Number, model.LogPosition{Shard: id, Index: snapshot.Epoch.Cuts[id]})
+		if err != nil {
+			return nil, err
+		}
+		for key, stream := range table.Streams {
+			isOpen := key.Tenant == snapshot.Tenant && stream.IsDeclared && !stream.IsClosed
+			if isOpen && stream.ReceiveTime <= endTimes[key.Source]+int64(shard.MaxTimelyDelay) {
+				sources[key.Source] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(sources)), nil
+}
