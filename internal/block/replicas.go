@@ -1,12 +1,14 @@
 package block
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // Redundant Prometheus servers, the replicas, send each series once each, at different times. All copies are stored.
@@ -24,6 +26,20 @@ func (s *Series) SplitReplica() (replica string, attributes []Attribute) {
 		return "", s.Attributes
 	}
 	return replica, slices.DeleteFunc(slices.Clone(s.Attributes), isReplica)
+}
+
+// HasReplicaLabel reports whether an encoded Series has an attribute for which semconv.IsReplicaLabel holds.
+func HasReplicaLabel(encodedSeries []byte) bool {
+	_, attributes := SplitSeries(encodedSeries)
+	if !bytes.Contains(attributes, []byte(semconv.ReplicaLabelInfix)) {
+		return false
+	}
+	for message := wire.NewMessage(attributes); message.Next(); {
+		if key, _ := ParseKeyValue(message.Bytes()); semconv.IsReplicaLabel(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // FindReplicaGaps returns the ascending ranges in which the points of a replica at otherTimes replace those that are

@@ -14,6 +14,9 @@ import (
 // maxInstanceBytes bounds the name of an instance. A longer one is cut, and ends with its hash.
 const maxInstanceBytes = 256
 
+// replicaInstance replaces Delivery.Instance for a series with a replica label.
+const replicaInstance = "prometheus-replicas"
+
 // Delivery describes how a batch arrived.
 type Delivery struct {
 	Tick        Tick
@@ -38,6 +41,9 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	b := NewBuilder()
 	var current *Progress
 	var currentOrigin []byte
+	// Redundant Prometheus servers share their origins, so that any of them can cover a window.
+	replicaDelivery, currentDelivery := delivery, &delivery
+	replicaDelivery.Instance, replicaDelivery.IsScraped = replicaInstance, false
 	allRows := records.OriginRows()
 	if delivery.TracksSeries {
 		allRows = records.SeriesRows()
@@ -53,11 +59,16 @@ func Collect(records *block.Records, delivery Delivery) Run {
 		case !delivery.TracksSeries && isStale && !endsOrigin:
 			continue
 		}
-		// The race detector makes bytes.Equal read all of two slices of the same memory.
-		if !isSameMemory(rows.Origin, currentOrigin) && !bytes.Equal(rows.Origin, currentOrigin) {
-			current = b.findResource(rows.Origin, &delivery)
+		rowsDelivery := &delivery
+		if delivery.IsScraped && block.HasReplicaLabel(rows.Series) {
+			rowsDelivery = &replicaDelivery
 		}
-		currentOrigin = rows.Origin
+		// The race detector makes bytes.Equal read all of two slices of the same memory.
+		if rowsDelivery != currentDelivery ||
+			!isSameMemory(rows.Origin, currentOrigin) && !bytes.Equal(rows.Origin, currentOrigin) {
+			current = b.findResource(rows.Origin, rowsDelivery)
+		}
+		currentOrigin, currentDelivery = rows.Origin, rowsDelivery
 		for index, recordTime := range rows.Times {
 			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
 				continue

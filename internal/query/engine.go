@@ -89,6 +89,7 @@ func NewEngine(options Options) *Engine {
 		options.Registerer.MustRegister(retries, scannedRows)
 		e.registerCacheMetrics(options.Registerer)
 	}
+	e.RegisterSelector(replicaSelectorName, compileReplicaSelector)
 	options.Transport.Handle(dispatch.TaskMethod, e.executor.HandleTask)
 	return e
 }
@@ -125,9 +126,11 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	defer c.memory.Close()
 	if namesTraces(requestShape.Signal, requestShape.Conditions) {
 		times, err = c.removeResentSpans(ctx, request.Filter, times, page)
-		if err != nil {
-			return nil, err
-		}
+	} else if c.mergesReplicas() {
+		err = c.removeRedundantPoints(ctx, times)
+	}
+	if err != nil {
+		return nil, err
 	}
 	result := &Result{Snapshot: snapshot.ID}
 	result.Rows, next.afterKey, next.skipCount, err = c.assemblePage(ctx, times, page)

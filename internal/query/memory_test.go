@@ -16,7 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
@@ -331,13 +330,22 @@ func TestRefusalOfRowsOfOneNanosecondDoesNotDependOnTheLayout(t *testing.T) {
 		row := blocktest.Row{"time": 1, "attr.text": fmt.Sprint(index, strings.Repeat("x", limitBytes/rowCount))}
 		rows, entries = append(rows, row), append(entries, blocktest.Build("tenant", model.Logs, row))
 	}
-	scanAll := func(blocks ...*block.Block) error {
-		return newMemoryEngine(blocks).Scan(startLimitedRead(t, limitBytes), memorySnapshot,
-			ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(*block.Block) error { return nil })
+	whole, store := blocktest.Build("tenant", model.Logs, rows...), scantest.NewStore(nil)
+	if err := store.AddPart(false, whole); err != nil {
+		t.Fatal(err)
 	}
-	if err := scanAll(entries...); err != nil {
-		t.Fatalf("one row in each block gives err=%v", err)
+	for layout, engine := range map[string]*Engine{
+		"entries": newMemoryEngine(entries), "one entry": newMemoryEngine([]*block.Block{whole}),
+		"part": NewEngine(Options{Transport: store, Catalog: store, Logs: store, Parts: store}),
+	} {
+		var actual []string
+		err := engine.Scan(startLimitedRead(t, limitBytes), memorySnapshot,
+			ScanRequest{Signal: model.Logs, Times: model.AllTime}, func(source *block.Block) error {
+				actual = append(actual, blocktest.FormatRows(source)...)
+				return nil
+			})
+		if slices.Sort(actual); err != nil || !slices.Equal(actual, slices.Sorted(slices.Values(blocktest.FormatRows(whole)))) {
+			t.Errorf("%s: row_count=%d, error=%v; expected each of %d rows once", layout, len(actual), err, rowCount)
+		}
 	}
-	knownbugtest.ExpectFailure(t, "rows_of_one_nanosecond_exceed_read_limit",
-		scanAll(blocktest.Build("tenant", model.Logs, rows...)))
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 // The memory of a scan's tasks and responses depends on the layout of its rows and on timing, so it must not decide on
 // a refusal. A step that lacks memory is repeated with fewer units, then with one block at a time, and then with a part
-// of a log range or of the times. Only what the caller retains counts against the limit of the request.
+// of a log range, of the times or of the rows. Only what the caller retains counts against the limit of the request.
 
 const (
 	// taskResponseDivisor gives the fraction of the request's limit at which the task of a divided step stops. A larger
@@ -64,7 +65,7 @@ func (s *scanSteps) readUnits(ctx context.Context, units []dispatch.Unit, times 
 	return nil
 }
 
-// readHalves is readUnits for each half of the times of the rows of unit. It returns refusal if they have only one.
+// readHalves is readUnits for each half of the times of unit. If they have only one, it calls readSubsets.
 func (s *scanSteps) readHalves(ctx context.Context, unit dispatch.Unit, times model.TimeRange, refusal error) error {
 	whole := []dispatch.Unit{unit}
 	whole[0].Blocks = nil // The cache key of the times has no blocks.
@@ -75,13 +76,36 @@ func (s *scanSteps) readHalves(ctx context.Context, unit dispatch.Unit, times mo
 	if err := cmp.Or(oldestErr, newestErr); err != nil {
 		return err
 	} else if oldest.IsEmpty() || oldest.Start >= newest.End-1 {
-		return refusal
+		return s.readSubsets(ctx, unit, times, refusal)
 	}
 	middle := oldest.Start + int64(uint64(newest.End-oldest.Start)/2)
 	if err := s.readUnits(ctx, []dispatch.Unit{unit}, model.TimeRange{Start: times.Start, End: middle}); err != nil {
 		return err
 	}
 	return s.readUnits(ctx, []dispatch.Unit{unit}, model.TimeRange{Start: middle, End: times.End})
+}
+
+// readSubsets is readUnits for each half of the rows that s selects in unit. It returns refusal if they are too few.
+func (s *scanSteps) readSubsets(ctx context.Context, unit dispatch.Unit, times model.TimeRange, refusal error) error {
+	const maxBitCount = 10
+	whole := s.program
+	subset := cmp.Or(whole.Subset, new(scan.RowSubset))
+	if subset.BitCount == maxBitCount || s.epoch.ClusterVersion < model.Version050 {
+		return refusal
+	}
+	defer func() { s.program = whole }()
+	for _, half := range subset.Split() {
+		shape := whole.Shape
+		shape.Subset = &half
+		var err error
+		if s.program, err = s.engine.compileShape(shape); err != nil {
+			return err
+		}
+		if err := s.readUnits(ctx, []dispatch.Unit{unit}, times); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // shouldDivide reports whether a smaller step can avoid err. It waits before a repetition after CodeRateLimited.

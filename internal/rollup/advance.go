@@ -244,6 +244,7 @@ func (s *Store) applyPartials(tools *workspace, r *replica, positions []*positio
 				return err
 			}
 		}
+		gaps = append(gaps, r.counters.listUpgradeGaps(s.options.Catalog.State().GetNewestEpoch(), r.getNewestView)...)
 		if hasRows {
 			delta = tools.builder.BuildDelta()
 		}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -25,13 +27,18 @@ type counterState struct {
 	mutex    sync.Mutex
 	services map[serviceKey]*serviceCounters
 	horizons map[string]int64 // By tenant: the summary.Streams.HorizonNanos of the other services.
+
+	// SealedAt and LeaseTime of the last epoch before model.Version050. The first is 0 once listUpgradeGaps is done.
+	oldVersionTime  int64
+	oldVersionLease time.Duration
 }
 
 type serviceKey struct{ tenant, service string }
 
 type serviceCounters struct {
 	summary.Streams
-	endNanos int64 // Exceeds the time of each point that Streams has seen.
+	endNanos        int64 // Exceeds the time of each point that Streams has seen.
+	upgradeGapCount int
 }
 
 func (c *counterState) getHorizonLocked(tenant string) int64 {
@@ -53,7 +60,9 @@ func (c *counterState) getServiceLocked(key serviceKey) *serviceCounters {
 		c.services = map[serviceKey]*serviceCounters{}
 	}
 	if c.services[key] == nil {
-		c.services[key] = &serviceCounters{summary.Streams{HorizonNanos: c.getHorizonLocked(key.tenant)}, math.MinInt64}
+		c.services[key] = &serviceCounters{
+			Streams: summary.Streams{HorizonNanos: c.getHorizonLocked(key.tenant)}, endNanos: math.MinInt64,
+		}
 	}
 	return c.services[key]
 }
@@ -80,6 +89,42 @@ func (c *counterState) appendPieces(
 	return pieces, gap, err
 }
 
+// listUpgradeGaps returns, for each service with replicas, the cells in which release 0.4.0 has counted each of
+// them. It looks for such services until their series must have had a point after the upgrade.
+func (c *counterState) listUpgradeGaps(latest *catalog.Epoch, getView func() view) (gaps []*segment.Region) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case latest == nil:
+		return nil
+	case latest.ClusterVersion < model.Version050:
+		c.oldVersionTime, c.oldVersionLease = latest.SealedAt, latest.LeaseTime
+	case c.oldVersionTime == 0:
+		return nil
+	}
+	// Until the upgrade is finalized, the rebuild can use nodes of that release, so a second one follows it.
+	expectedGapCount := 1
+	if latest.ClusterVersion >= model.Version050 {
+		expectedGapCount = 2
+	}
+	for key, service := range c.services {
+		if len(service.Replicas) > 0 && service.upgradeGapCount < expectedGapCount {
+			service.upgradeGapCount = expectedGapCount
+			var times segment.TimeSet
+			for _, cells := range getView().segments {
+				times = times.Union(cells.Extents[key.tenant])
+			}
+			if times = times.Intersect(getTimesBefore(c.oldVersionTime)); len(times) > 0 {
+				gaps = append(gaps, newGap(key.tenant, key.service, summary.HealthMetrics, times.Simplify()))
+			}
+		}
+	}
+	if latest.LeaseTime-c.oldVersionLease > streamIdleTime {
+		c.oldVersionTime = 0
+	}
+	return gaps
+}
+
 // raiseHorizons states that each tenant can have unseen points before its element of horizons.
 func (c *counterState) raiseHorizons(horizons map[string]int64) {
 	c.mutex.Lock()
@@ -96,8 +141,10 @@ func (c *counterState) raiseHorizons(horizons map[string]int64) {
 
 // storedCounters is a counterState in a manifest.
 type storedCounters struct {
-	Horizons map[string]int64 `cbor:"1,keyasint"`
-	Services []storedStreams  `cbor:"2,keyasint"`
+	Horizons        map[string]int64 `cbor:"1,keyasint"`
+	Services        []storedStreams  `cbor:"2,keyasint"`
+	OldVersionTime  int64            `cbor:"3,keyasint,omitempty"`
+	OldVersionLease time.Duration    `cbor:"4,keyasint,omitempty"`
 }
 
 type storedStreams struct {
@@ -106,15 +153,22 @@ type storedStreams struct {
 	HorizonNanos int64  `cbor:"3,keyasint"`
 	EndNanos     int64  `cbor:"4,keyasint"`
 	Points       []byte `cbor:"5,keyasint"` // A result of summary.Streams.EncodePoints.
+
+	Replicas map[uint64][]summary.ReplicaState `cbor:"6,keyasint,omitempty"`
 }
 
 func (c *counterState) captureState() storedCounters {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	storedState := storedCounters{Horizons: maps.Clone(c.horizons)}
+	storedState := storedCounters{maps.Clone(c.horizons), nil, c.oldVersionTime, c.oldVersionLease}
 	for key, service := range c.services {
-		storedState.Services = append(storedState.Services,
-			storedStreams{key.tenant, key.service, service.HorizonNanos, service.endNanos, service.EncodePoints()})
+		replicas := maps.Clone(service.Replicas)
+		for id, states := range replicas {
+			replicas[id] = slices.Clone(states)
+		}
+		storedState.Services = append(storedState.Services, storedStreams{
+			key.tenant, key.service, service.HorizonNanos, service.endNanos, service.EncodePoints(), replicas,
+		})
 	}
 	return storedState
 }
@@ -123,9 +177,11 @@ func (c *counterState) restoreState(storedState storedCounters) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.horizons = storedState.Horizons
+	c.oldVersionTime, c.oldVersionLease = storedState.OldVersionTime, storedState.OldVersionLease
 	for _, streams := range storedState.Services {
 		service := c.getServiceLocked(serviceKey{streams.Tenant, streams.Service})
 		service.HorizonNanos, service.endNanos = streams.HorizonNanos, streams.EndNanos
+		service.Replicas = streams.Replicas
 		service.RestorePoints(streams.Points)
 	}
 }

@@ -1,11 +1,13 @@
 package rollup
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -58,5 +60,40 @@ func TestRebuildKeepsAGapOfALaterEpoch(t *testing.T) {
 		if hasGap := len(r.getNewestView().gaps) > 0; hasGap != isRepeated {
 			t.Errorf("has_gap=%t after a rebuild during which the gap was repeated=%t", hasGap, isRepeated)
 		}
+	}
+}
+
+// appendReplicaPoints appends a point of a counter from each of two Prometheus servers, the later one first.
+func (c *testCluster) appendReplicaPoints(offset time.Duration) {
+	for index, pointOffset := range []time.Duration{offset + time.Second, offset} {
+		c.appendBatch(0, blocktest.Build(testTenants[0], model.Metrics, blocktest.Row{
+			"service": "api", "time": c.nowNanos + int64(pointOffset), "value": 1000 + pointOffset.Seconds(),
+			"name": "errors_total", "remote_write": true, "attr.__replica__": fmt.Sprint(index),
+		}))
+		c.sealEpoch()
+	}
+}
+
+func TestReplicasOfASeriesSurviveARestartAndAnUpgrade(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.appendPoint(findColocatedService(testTenants[0], "api"), -time.Minute)
+	for offset := -5 * time.Minute; offset < 0; offset += 30 * time.Second {
+		c.appendReplicaPoints(offset)
+		if offset == -2*time.Minute {
+			c.completeAll()
+			c.restartAll()
+		}
+	}
+	c.completeAll()
+	c.verifyStoredReads()
+	r := c.stores[0].replicas[GetPartition(testTenants[0], "api")].Load()
+	finalizedEpoch := &catalog.Epoch{ClusterVersion: model.Version050}
+	r.counters.oldVersionTime = c.nowNanos
+	gaps := r.counters.listUpgradeGaps(finalizedEpoch, r.getNewestView)
+	if len(gaps) != 1 || gaps[0].Service != "api" || !gaps[0].Times.GetBounds().Contains(c.nowNanos-int64(time.Minute)) {
+		t.Errorf("gaps=%v after the upgrade, expected the earlier cells of the service with replicas", gaps)
+	}
+	if gaps := r.counters.listUpgradeGaps(finalizedEpoch, r.getNewestView); len(gaps) > 0 {
+		t.Errorf("gaps=%v in the next epoch, expected none", gaps)
 	}
 }

@@ -82,7 +82,7 @@ func (s *Store) listGaps(
 func (e *tenantExtent) addRows(rows model.Segment) {
 	e.rowCount, e.bySignal[rows.Signal] = e.rowCount+rows.RowCount, e.bySignal[rows.Signal].Union(rows.Times)
 	if rows.Signal == model.Metrics { // A point changes the increase of its successor.
-		rows.Times.End = min(rows.Times.End, math.MaxInt64-summary.LookbackNanos) + summary.LookbackNanos
+		rows.Times.End = min(rows.Times.End, math.MaxInt64-summary.MaxDependencyNanos) + summary.MaxDependencyNanos
 	}
 	e.gapRanges = append(e.gapRanges, rows.Times)
 }

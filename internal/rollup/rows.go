@@ -162,7 +162,7 @@ func (r *Reader) scanSlice(
 		lookbackNanos = max(minLookbackNanos, scan.Times.End/3-scan.Times.Start/3)
 	}
 	for ; scan.Tables != 0 && len(scan.Services)+len(scan.Partitions) > 0; lookbackNanos *= lookbackFactor {
-		lookbackNanos = min(lookbackNanos, summary.LookbackNanos)
+		lookbackNanos = min(lookbackNanos, summary.MaxDependencyNanos)
 		incomplete, err := r.scanWithLookback(ctx, snapshot, scan, signal, lookbackNanos, result)
 		if err != nil {
 			return nil, err

@@ -1,5 +1,8 @@
 package semconv
 
+// ReplicaLabelInfix is a part of every key that IsReplicaLabel accepts.
+const ReplicaLabelInfix = "_replica"
+
 // IsReplicaLabel reports whether key is an external label that tells apart redundant Prometheus servers or rule
 // evaluators. "replica" is none, because applications use it for their own replicas.
 func IsReplicaLabel[Key ~string | ~[]byte](key Key) bool {

@@ -1,6 +1,6 @@
-# Rows of one nanosecond must fit the limit of one read (open)
+# Rows of one nanosecond must fit the limit of one read
 
-Status: open
+Status: fixed
 
 **Found by** `TestRandomQueriesUnderAMemoryLimit` with small limits.
 
@@ -17,4 +17,8 @@ four LogQL queries and a JSON Lines export were answered from the log and after 
 **Considered, not built.** Exempting such a result from the limit lets each concurrent read hold twice a batch of up to 64 MiB beyond the budget. Dividing the rows by a hash
 needs a new kind of task in three scan paths and their cache keys, and a node that ignored it would return rows twice.
 
-**Test.** `TestRefusalOfRowsOfOneNanosecondDoesNotDependOnTheLayout` is expected to fail.
+**Test.** `TestRefusalOfRowsOfOneNanosecondDoesNotDependOnTheLayout` was expected to fail.
+
+**Fix.** From cluster version 5, the rows are halved up to 10 times by a hash of their content. The subset is part of the shape, whose hash is already in
+every cache key, so the estimate above was wrong. Row ranges would not do: a retry can read the flushed part instead of the log entry, in another order.
+One row, or one series in one nanosecond, must still fit.

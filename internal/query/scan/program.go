@@ -28,6 +28,9 @@ type Shape struct {
 	SelectsRecordedPoints bool `cbor:",omitempty"`
 	// SelectorRegexBytes is the memory of the regular expressions in SelectorArgument.
 	SelectorRegexBytes int64 `cbor:",omitempty"`
+	// Replicas, of an aggregate, and Subset, of a scan, need model.Version050.
+	Replicas *ReplicaSelection `cbor:",omitempty"`
+	Subset   *RowSubset        `cbor:",omitempty"`
 }
 
 // Program is a compiled shape. It is immutable.
@@ -76,6 +79,12 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 			return nil, err
 		}
 	}
+	if source.Subset != nil && p.selector.Runs != nil {
+		p.selector.Runs = source.Subset.restrictRuns(p.selector.Runs)
+	}
+	if source.Replicas != nil {
+		p.filterColumns = append(p.filterColumns, replicaColumns...)
+	}
 	if p.selector.Narrow != nil {
 		sharedShape := source
 		sharedShape.SelectorArgument = p.selector.SharedArgument
@@ -104,12 +113,12 @@ func (p *Program) ReserveMemory(ctx context.Context) (release func(), err error)
 
 // measureRegexes returns the memory of all regular expressions without compiling them, or the error of a limit.
 func (s *Shape) measureRegexes() (sizeBytes int64, err error) {
-	sizeBytes, err = kernel.CheckConditions(s.listConditions())
+	sizeBytes, err = kernel.CheckConditions(s.ListConditions())
 	return sizeBytes + s.SelectorRegexBytes, err
 }
 
-// listConditions returns the conditions of the filter and of all measures.
-func (s *Shape) listConditions() []kernel.Condition {
+// ListConditions returns the conditions of the filter and of all measures.
+func (s *Shape) ListConditions() []kernel.Condition {
 	conditions := slices.Clip(s.Conditions)
 	for index := 0; s.Grouping != nil && index < len(s.Grouping.Measures); index++ {
 		conditions = append(conditions, s.Grouping.Measures[index].Conditions...)

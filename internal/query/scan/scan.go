@@ -149,6 +149,11 @@ func (w *worker) reduceChunk(ctx context.Context, evaluator *kernel.Evaluator, c
 		return name != block.ColumnLogIndex && name != block.ColumnCommitEpoch &&
 			matchColumnName(w.program.Columns, name)
 	})
+	if subset := w.program.Subset; subset != nil {
+		if rows = subset.filterRows(source, rows); len(rows) == 0 {
+			return nil, nil
+		}
+	}
 	if len(rows) < source.RowCount {
 		source = source.Take(rows)
 	}

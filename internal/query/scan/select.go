@@ -32,6 +32,9 @@ func (w *worker) selectRows(
 		rows = evaluator.FilterPoints(source, rows)
 	}
 	rows = applyPredicates(evaluator, p.columnPredicates, source, rows)
+	if p.Replicas != nil {
+		rows = p.Replicas.filterRows(source, rows)
+	}
 	if p.selector.MatchOrigin != nil && (c.memtable != nil || p.selector.Narrow == nil) {
 		rows = evaluator.FilterEncoded(block.ColumnOrigin, p.selector.MatchOrigin, source, rows)
 	}

@@ -20,6 +20,10 @@ type Combiner struct {
 	healthKeys []uint32
 	points     []listedPoint
 
+	replicaPoints        []replicaPoint
+	replicaCells         []MetricCell
+	usedReplicaCellCount int
+
 	health        accumulator
 	healthSlots   []cellSlot
 	healthOffsets codeMap
@@ -73,6 +77,9 @@ func (c *Combiner) AppendPieces(
 	}
 	if len(c.inputs) == 0 {
 		return pieces, nil
+	}
+	if err := c.computeReplicaCells(streams); err != nil {
+		return nil, err
 	}
 	for key, rows := range c.set.groupByKey {
 		if err := c.addSeries(key, rows, streams, metricStepNanos); err != nil {
@@ -156,11 +163,20 @@ func (c *Combiner) addSeries(key []byte, rows []row, streams *Streams, stepNanos
 	}
 	instrument, keyHash := semconv.Instrument(header&instrumentMask), xxh3.Hash(key)
 	var cell MetricCell
+	var replicaRank uint64
+	if len(c.replicaCells) > 0 {
+		_, replicaRank = hashReplicaKey(key)
+	}
 	for rest := c.points; len(rest) > 0; {
 		var bucket MetricCell
 		number := getCellNumber(rest[0].timeNanos, BucketNanos)
 		for ; len(rest) > 0 && getCellNumber(rest[0].timeNanos, BucketNanos) == number; rest = rest[1:] {
-			bucket.addPoint(rest[0].streamPoint, &c.contexts[rest[0].contextIndex], instrument, keyHash, streams)
+			if replicaRank == 0 {
+				bucket.addPoint(rest[0].streamPoint, &c.contexts[rest[0].contextIndex], instrument, keyHash, streams)
+			} else {
+				bucket.Add(&c.replicaCells[c.usedReplicaCellCount])
+				c.usedReplicaCellCount++
+			}
 		}
 		if header>>healthKeyShift != 0 {
 			offset := c.healthOffsets.findSlot(uint64(healthKey)<<32 | uint64(uint32(number)))

@@ -58,6 +58,7 @@ type seriesDescription struct {
 	instrument     semconv.Instrument
 	kind           pointKind
 	isListed       bool // Otherwise the builder adds the points to HealthMetrics itself.
+	hasReplica     bool
 	key, healthKey uint32
 }
 
@@ -66,7 +67,7 @@ type pointContext struct {
 	timeNanos int64
 	kind      pointKind
 	// argument is the elapsed milliseconds of a deltaPoint, and the hash of the process and the start time of a
-	// cumulativePoint.
+	// cumulativePoint. With a replica label, it is the hash of the process, also for a gaugePoint.
 	argument uint64
 }
 
@@ -115,6 +116,9 @@ func (b *builder) addPoints() {
 		switch addedPoint, isValid := reader.readPoint(row, b.times[row], series.kind, at.processHash); {
 		case !isValid:
 		case series.isListed:
+			if series.hasReplica && series.kind != deltaPoint { // Replicas can disagree on the start time.
+				addedPoint.argument = at.processHash
+			}
 			service := &b.services[at.serviceIndex]
 			service.points = append(service.points, uint64(series.key)<<32|uint64(len(b.points)))
 			b.points, b.pointSeries = append(b.points, addedPoint), append(b.pointSeries, uint32(*slot-1))
@@ -146,7 +150,8 @@ func (b *builder) describeSeries(data []byte) seriesDescription {
 		(metric.Class != semconv.ClassUnknown || metric.Instrument != semconv.Counter) {
 		return seriesDescription{}
 	}
-	hasAllLabels := b.tables&Metrics != 0 || metric.kind == cumulativePoint
+	hasReplica := block.HasReplicaLabel(data)
+	hasAllLabels := b.tables&Metrics != 0 || metric.kind == cumulativePoint || hasReplica
 	key, healthKey, isHealth := b.buffer[:0], b.healthKeys[:0], metric.IsHealth()
 	key, healthKey = append(key, metric.key...), append(healthKey, metric.key...)
 	for message := wire.NewMessage(attributes); message.Next(); {
@@ -171,7 +176,7 @@ func (b *builder) describeSeries(data []byte) seriesDescription {
 	if isHealth {
 		series.tables, series.healthKey = (HealthMetrics|Metrics)&b.tables, b.addKey(healthKey)
 	}
-	series.isListed = series.tables != 0 && hasAllLabels
+	series.isListed, series.hasReplica = series.tables != 0 && hasAllLabels, hasReplica
 	if series.isListed {
 		series.key = b.addKey(key)
 	}

@@ -22,6 +22,8 @@ type Streams struct {
 	// Disorder has, by hour, a range with each point whose predecessor or successor may not be the one that a Combiner
 	// has used. The cells of MetricTables from its start to LookbackNanos after its end can then be wrong.
 	Disorder map[int64]model.TimeRange
+	// Replicas has, by ID, the replicas of each stream with a replica label.
+	Replicas map[uint64][]ReplicaState
 
 	states     []streamState
 	indexes    map[uint64]uint32 // Into states, by stream ID.
@@ -54,8 +56,8 @@ func compareStreamPoints(left, right streamPoint) int {
 // NewStreams returns the Streams of a service that has no points yet.
 func NewStreams() *Streams { return &Streams{HorizonNanos: math.MinInt64} }
 
-// CountStreams returns the number of streams that s remembers.
-func (s *Streams) CountStreams() int { return len(s.states) }
+// CountStreams returns the number of streams that s remembers. One with replicas has the memory of three.
+func (s *Streams) CountStreams() int { return len(s.states) + 2*len(s.Replicas) }
 
 const encodedStreamBytes = 32
 
@@ -149,6 +151,10 @@ func (s *Streams) ForgetIdleStreams(endNanos int64) {
 		for _, state := range states {
 			if isIdle(state) {
 				s.HorizonNanos = max(s.HorizonNanos, state.timeNanos+1)
+				for _, replica := range s.Replicas[state.id] {
+					s.HorizonNanos = max(s.HorizonNanos, replica.NewestNanos+1)
+				}
+				delete(s.Replicas, state.id)
 			} else {
 				s.addState(state)
 			}

@@ -1,0 +1,145 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
+	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// An aggregate of metrics counts the series of redundant Prometheus servers once (see block.FindReplicaGaps). Their
+// copies can be on any nodes, so it first reads their times, and then sends its tasks with a scan.ReplicaSelection.
+// For a tenant without such series, the first step reads only series indexes.
+
+const (
+	replicaSelectorName = "replica_times.v1"
+	// replicaMarginNanos exceeds a scrape interval, so that adjacent ranges agree on the points at their bound.
+	replicaMarginNanos = int64(6 * time.Minute)
+)
+
+// mergesReplicas is false if the request names a field that tells the replicas apart.
+func (c *coordinator) mergesReplicas() bool {
+	shape := &c.program.Shape
+	if shape.Signal != model.Metrics || shape.Grouping == nil || c.epoch == nil ||
+		c.epoch.ClusterVersion < model.Version050 {
+		return false
+	}
+	fields := slices.Clone(shape.Grouping.GroupBy)
+	for _, condition := range shape.ListConditions() {
+		fields = append(fields, condition.Field)
+	}
+	return !slices.ContainsFunc(fields, func(field string) bool {
+		return field == "source" || semconv.IsReplicaLabel(strings.TrimPrefix(field, block.AttributePrefix))
+	})
+}
+
+// removeRedundantPoints adds a scan.ReplicaSelection to c.program, if a series has several replicas in times.
+func (c *coordinator) removeRedundantPoints(ctx context.Context, times model.TimeRange) error {
+	var names []string // Other filters must not apply, or the points that they remove would be gaps.
+	for _, condition := range c.program.Conditions {
+		if condition.Field == "name" && (condition.Op == OpEqual || condition.Op == OpIn) {
+			for _, literal := range condition.Literals {
+				names = append(names, string(literal.Bytes))
+			}
+		}
+	}
+	request := ScanRequest{
+		Signal: model.Metrics, Selector: replicaSelectorName, SelectorArgument: wire.Marshal(names),
+		Times: model.TimeRange{
+			Start: max(times.Start, model.AllTime.Start+replicaMarginNanos) - replicaMarginNanos,
+			End:   min(times.End, model.AllTime.End-replicaMarginNanos) + replicaMarginNanos,
+		},
+	}
+	if len(c.program.Services) > 0 {
+		request.Filter = []Filter{{Field: kernel.FieldService, Op: OpIn, Value: c.program.Services}}
+	}
+	units, release, err := c.planUnits(ctx, request.Times)
+	defer release()
+	if err != nil {
+		return err
+	}
+	work := dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{request.Times}}
+	selection, err := getResult(ctx, c, &work, func(ctx context.Context) (*scan.ReplicaSelection, int64, error) {
+		copies := replicaTimes{memory: admission.NewAccount(ctx), series: map[scan.ReplicaSeries][]uint32{}}
+		defer copies.memory.Close()
+		var selection *scan.ReplicaSelection
+		err := c.engine.ScanReduced(ctx, catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}, request, copies.addPartial)
+		if err == nil && len(copies.series) > 0 {
+			err = admission.Run(ctx, func(ctx context.Context) (err error) {
+				selection, err = copies.buildSelection(ctx)
+				return err
+			})
+		}
+		const decodedSizeFactor = 4
+		return selection, decodedSizeFactor * int64(len(wire.Marshal(selection))), err
+	})
+	if err != nil || selection == nil {
+		return err
+	}
+	shape := c.program.Shape
+	shape.Replicas = selection
+	c.program, err = c.engine.compileShape(shape)
+	return err
+}
+
+// compileReplicaSelector selects the series with a replica label. Its argument is metric names, or none for all.
+func compileReplicaSelector(argument []byte) (Selector, error) {
+	var names []string
+	err := wire.Unmarshal(argument, &names)
+	return Selector{Runs: &RunSelector{
+		GetDetail: func(series []byte) part.Detail {
+			if len(names) > 0 && !slices.Contains(names, string(block.GetSeriesName(series))) ||
+				scan.IdentifyReplicaSeries(nil, series).Replica == "" {
+				return part.DetailNone
+			}
+			return part.DetailSeries
+		},
+		SelectsSeries: true, FilterRuns: func(context.Context, *block.RunTable) {}, Reduce: encodeReplicaTimes,
+		ListColumns: func([]byte) ([]string, bool) { return kernel.PointColumns, true },
+	}}, err
+}
+
+// encodeReplicaTimes returns for each run its scan.ReplicaSeries and, as bytes, the differences between the times of
+// its recorded points. They are empty if they repeat those of the previous run.
+func encodeReplicaTimes(table *block.RunTable, points *block.Block) (partial []byte) {
+	evaluator, isRecorded := kernel.AcquireEvaluator(), make([]bool, points.RowCount)
+	defer evaluator.Release()
+	flags := points.FindColumn(block.ColumnFlags, block.Int)
+	for _, row := range evaluator.FilterPoints(points, slices.Clone(block.GetRowSequence(points.RowCount))) {
+		isRecorded[row] = flags.GetRowInt(int(row))&block.FlagNoRecordedValue == 0
+	}
+	var encodedTimes, previousTimes []byte
+	times := points.GetTimes()
+	for _, run := range table.Runs {
+		encodedTimes = encodedTimes[:0]
+		for row, previousMillis := run.FirstRow, int64(0); row < run.FirstRow+run.RowCount; row++ {
+			if millis := times[row] / int64(time.Millisecond); isRecorded[row] { // The unit of remote write.
+				encodedTimes, previousMillis = binary.AppendVarint(encodedTimes, millis-previousMillis), millis
+			}
+		}
+		if len(encodedTimes) == 0 {
+			continue
+		}
+		key := scan.IdentifyReplicaSeries(table.Resources.Get(run.Resource), table.Series.Get(run.Series))
+		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, key.SharedHash), key.Replica)
+		if bytes.Equal(encodedTimes, previousTimes) {
+			partial = wire.AppendBytes(partial, "")
+		} else {
+			partial, previousTimes, encodedTimes = wire.AppendBytes(partial, encodedTimes), encodedTimes, previousTimes
+		}
+	}
+	return partial
+}
