@@ -7,7 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// BackupMetadata is what a cluster needs, beside the batch index files of a backup, to recognize its batches.
+// BackupMetadata is what a cluster needs, beside the files of a backup, to recognize its batches and state its gaps.
 type BackupMetadata struct {
 	// Sharding is that of the cluster that wrote the backup. Its EndTime is RestorePoint.Time.
 	Sharding        Sharding
@@ -15,6 +15,7 @@ type BackupMetadata struct {
 	ExpiredThrough  map[string]int64 `cbor:",omitempty"`
 	UpgradeTime     int64            `cbor:",omitempty"`
 	Version040Time  int64            `cbor:",omitempty"`
+	Losses          []Loss           `cbor:",omitempty"`
 	// HasUnindexedRows is State.HasUnindexedRows.
 	HasUnindexedRows bool `cbor:",omitempty"`
 }
@@ -30,14 +31,21 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 	return BackupMetadata{
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
-		HasUnindexedRows: s.hasUnindexedRows(),
+		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses,
 	}
 }
 
 func (c *contents) importMetadata(metadata *BackupMetadata) {
+	importTime := c.RetentionTime
+	if epoch := c.getNewestEpoch(); epoch != nil {
+		importTime = max(importTime, epoch.SealedAt)
+	}
+	// Nothing tells when the source cluster ended, or whether its senders will resend all that it has lost.
+	lostTimes := model.TimeRange{Start: metadata.Sharding.EndTime, End: importTime}
+	c.addLosses(append(slices.Clip(metadata.Losses), Loss{Times: lostTimes})...)
 	shardings := slices.Concat(c.FormerShardings, metadata.FormerShardings)
 	// A shard that had not reported can have made RestorePoint.Time much older than the batches of the others.
-	shardings = append(shardings, Sharding{metadata.Sharding.ShardCount, max(metadata.Sharding.EndTime, c.RetentionTime)})
+	shardings = append(shardings, Sharding{metadata.Sharding.ShardCount, max(metadata.Sharding.EndTime, importTime)})
 	c.FormerShardings = nil
 	for _, sharding := range shardings {
 		index := slices.IndexFunc(c.FormerShardings, func(other Sharding) bool {

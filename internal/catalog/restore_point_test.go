@@ -124,3 +124,16 @@ func TestShardReadsTheImportedIndexesOfItsHashRange(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreStatesTheTimeSinceItsPointAsALoss(t *testing.T) {
+	f := newFixture(t)
+	earlier, latest := model.TimeRange{Start: 1, End: 2}, model.TimeRange{Start: testStartTime - 100, End: testStartTime}
+	f.mustApply(Command{Import: &ImportCommand{SourceCluster: 2, Metadata: &BackupMetadata{
+		Sharding: Sharding{testShardCount, latest.Start}, Losses: []Loss{{Times: earlier, FirstEpoch: 1000}},
+	}}})
+	f.seal(time.Second)
+	expected := []model.TimeRange{earlier, latest}
+	if actual := f.state.ListLosses(f.state.GetNewestEpoch(), testTenant); !slices.Equal(actual, expected) {
+		t.Errorf("losses=%v, expected %v", actual, expected)
+	}
+}
