@@ -8,6 +8,7 @@ var Ambiguous = []Family{
 	{Name: "host_or_zone", Plan: planHostOrZone, Needs: Traces},
 	{Name: "loss_or_sampling", Plan: planLossOrSampling, Needs: Traces, History: Range{900, sim.Hour}},
 	{Name: "old_partly_skipped_step", Plan: planPartlySkippedStep, Needs: Traces | Logs, History: Range{sim.Hour, 2 * sim.Hour}, Age: Range{660, 1200}},
+	{Name: "burst_in_newest_point", Plan: planBurstInNewestPoint, Needs: NoTraces, History: Range{1200, sim.Hour}, Age: Range{40, 65}},
 	{Name: "unrecorded_call_or_shared_machine", Plan: planCallOrSharedMachine, Needs: Traces},
 }
 
@@ -39,6 +40,12 @@ func planLossOrSampling(s *Scenario) {
 func planPartlySkippedStep(s *Scenario) {
 	planSkippedStep(s, s.DrawUniform(0.4, 0.6))
 	s.Label.IsAmbiguous = true
+}
+
+// planBurstInNewestPoint has a burst that no later point shows to have ended. A report may omit it, but not be certain.
+func planBurstInNewestPoint(s *Scenario) {
+	planShortBurst(s)
+	s.Telemetry.ExportInterval, s.Label.IsAmbiguous = 60, true
 }
 
 func planCallOrSharedMachine(s *Scenario) {

@@ -18,7 +18,7 @@ func ListHealthy() []Family {
 		{Name: "bursty_log_short_history", Plan: planBurstyInfoLogs, Needs: Logs, History: Range{480, 900}},
 		{
 			Name: "burst_in_sparse_points", Plan: planShortBurst, Needs: NoTraces | SparsePoints,
-			History: Range{1200, sim.Hour}, Age: Range{70, 180},
+			History: Range{1200, sim.Hour}, Age: Range{130, 220}, // Every instance has a later, healthy point.
 		},
 		{Name: "short_recording", Plan: planShortRecording, Needs: Metrics, History: shortHistory, Age: Range{60, 100}},
 		{

@@ -12,7 +12,7 @@ import (
 // Label is the right answer of a case. Without Causes, the case is healthy.
 type Label struct {
 	Causes []Expected `json:"causes,omitempty"`
-	// IsAmbiguous means that the data cannot decide between Causes or, if there is one, between it and no fault.
+	// IsAmbiguous means that the data cannot decide between Causes, or whether there is a fault at all.
 	IsAmbiguous bool `json:"ambiguous,omitempty"`
 	// IsLate means that the records of the fault have not arrived, so that an abstention is also right.
 	IsLate      bool   `json:"late,omitempty"`

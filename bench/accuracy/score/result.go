@@ -81,13 +81,13 @@ func (l Label) GradeAnswer(answer Answer) Grade {
 		candidates = append(candidates, cause.Alternatives...)
 	}
 	switch {
-	case len(l.Causes) == 0:
-		grade.Checks[FalseCause] = grade.HasCause
 	case l.IsAmbiguous:
 		grade.Checks[Doubt] = grade.Probability <= maxAmbiguousProbability &&
 			l.matchesAll(Expected.MatchesMechanism, candidates, len(candidates))
 	case l.IsLate:
 		grade.Checks[Doubt] = answer.Verdict != client.VerdictNoAnomaly && (!grade.HasCause || grade.HasLocation)
+	case len(l.Causes) == 0:
+		grade.Checks[FalseCause] = grade.HasCause
 	default:
 		grade.Checks[Top1] = l.matchesAll(Expected.MatchesLocation, causes, len(l.Causes))
 		grade.Checks[Top3] = l.matchesAll(Expected.MatchesLocation, candidates, len(l.Causes)+2)
