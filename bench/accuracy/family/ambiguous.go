@@ -7,7 +7,9 @@ var Ambiguous = []Family{
 	{Name: "release_or_coincidence", Plan: planReleaseOrCoincidence, Needs: Traces},
 	{Name: "host_or_zone", Plan: planHostOrZone, Needs: Traces},
 	{Name: "loss_or_sampling", Plan: planLossOrSampling, Needs: Traces, History: Range{900, sim.Hour}},
-	{Name: "old_partly_skipped_step", Plan: planPartlySkippedStep, Needs: Traces | Logs, History: Range{sim.Hour, 2 * sim.Hour}, Age: Range{660, 1200}},
+	{
+		Name: "old_partly_skipped_step", Plan: planPartlySkippedStep, Needs: Traces | Logs, History: Range{sim.Hour, 2 * sim.Hour}, Age: Range{660, 1200},
+	},
 	{Name: "burst_in_newest_point", Plan: planBurstInNewestPoint, Needs: NoTraces, History: Range{1200, sim.Hour}, Age: Range{40, 65}},
 	{Name: "unrecorded_call_or_shared_machine", Plan: planCallOrSharedMachine, Needs: Traces},
 }

@@ -36,7 +36,9 @@ var Obscured = []Family{
 	{Name: "flapping_fault", Plan: planFlappingFault, History: Range{sim.Hour, 3 * sim.Hour}, Age: Range{480, 1200}},
 	{Name: "unrecorded_call", Plan: planUnrecordedCall, Needs: Traces | Metrics},
 	{Name: "fault_after_harmless_change", Plan: planFaultAfterHarmlessChange, History: Range{2400, 2 * sim.Hour}},
-	{Name: "short_recording", Plan: func(s *Scenario) { planShortRecording(s); planAnyFault(s) }, Needs: Metrics, History: shortHistory, Age: Range{60, 100}},
+	{
+		Name: "short_recording", Plan: func(s *Scenario) { planShortRecording(s); planAnyFault(s) }, Needs: Metrics, History: shortHistory, Age: Range{60, 100},
+	},
 	{
 		Name: "five_minute_points", Plan: func(s *Scenario) { planFiveMinutePoints(s); planServiceFault(s) },
 		Needs: NoTraces, History: Range{6 * sim.Hour, sim.Day}, Age: Range{600, 1200}, ServiceCount: 10,
