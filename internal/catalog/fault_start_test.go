@@ -11,7 +11,7 @@ func TestFaultStartTime(t *testing.T) {
 	const now, leaseTime = int64(1e18), time.Hour
 	getPeriod := func(age time.Duration) Outage { return Outage{Start: leaseTime - age, End: leaseTime} }
 	getRefusals := func(tenant string, age time.Duration) []Refusals {
-		return []Refusals{{RefusalKey{tenant, model.Logs}, getPeriod(age)}}
+		return []Refusals{{RefusalKey{Tenant: tenant, Signal: model.Logs}, getPeriod(age)}}
 	}
 	for name, testCase := range map[string]struct {
 		epoch            Epoch

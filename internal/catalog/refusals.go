@@ -12,6 +12,8 @@ import (
 const (
 	// MaxRefusalKeys bounds the refusals of a heartbeat, a seal and an epoch. Further ones count for all tenants.
 	MaxRefusalKeys = 4096
+	// MaxRareRefusalShare is the share of refused batches below which results state refusals, and coverage does not wait.
+	MaxRareRefusalShare = 0.01
 	// defaultMaxRefusalKeys applies to a logged seal without SealCommand.MaxRefusalKeys.
 	defaultMaxRefusalKeys = 48
 	// MaxFirstBackoff is the longest delay before the first retry of an OpenTelemetry Collector, without Retry-After.
@@ -26,6 +28,8 @@ const (
 type RefusalKey struct {
 	Tenant string       `cbor:"1,keyasint,omitempty"` // Empty stands for all tenants.
 	Signal model.Signal `cbor:"2,keyasint,omitempty"`
+	// IsRare means that the node has refused under MaxRareRefusalShare of those batches. It needs model.Version050.
+	IsRare bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Limit returns k if keyCount is below maxKeyCount, and otherwise the key of all tenants.
@@ -36,6 +40,10 @@ func (k RefusalKey) Limit(keyCount, maxKeyCount int) RefusalKey {
 	return k
 }
 
+func (k RefusalKey) selects(tenant string, signal model.Signal) bool {
+	return k.Signal == signal && (k.Tenant == tenant || k.Tenant == "")
+}
+
 // Refusals is a period of refusals that can all be those of one batch and its retries.
 type Refusals struct {
 	Key    RefusalKey `cbor:"1,keyasint"`
@@ -43,36 +51,32 @@ type Refusals struct {
 }
 
 // RefusalAge is the longest time for which any batch of Key that can still be in backoff has waited for the store.
+// Only leaders of release 0.4.0 seal it.
 type RefusalAge struct {
 	Key RefusalKey    `cbor:"1,keyasint"`
 	Age time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
-// GetMaxBackoff returns the longest time from a refusal to the next attempt, for a batch that has been retried for
-// retryDuration. Backoff is exponential, so it exceeds MaxFirstBackoff by at most 1.5 times that.
-func GetMaxBackoff(retryDuration time.Duration) time.Duration {
-	return min(min(retryDuration, OutageRecoveryTime)*3/2+MaxFirstBackoff, OutageRecoveryTime)
-}
-
-// GetMaxRetryDelay is GetMaxBackoff to the end of that attempt.
-func GetMaxRetryDelay(retryDuration time.Duration) time.Duration {
-	return min(GetMaxBackoff(retryDuration)+maxAttemptDuration, OutageRecoveryTime)
-}
-
 // canIncludeRetry reports whether a batch that is refused at leaseTime can be the retry of one that r has refused.
+// Backoff is exponential, so it exceeds MaxFirstBackoff by at most 1.5 times the time for which a batch has been retried.
 func (r Refusals) canIncludeRetry(leaseTime time.Duration) bool {
-	return leaseTime-r.Period.End <= GetMaxRetryDelay(r.Period.End-r.Period.Start)
+	maxBackoff := min(r.Period.End-r.Period.Start, OutageRecoveryTime)*3/2 + MaxFirstBackoff
+	return leaseTime-r.Period.End <= min(maxBackoff+maxAttemptDuration, OutageRecoveryTime)
 }
 
 // FindRefusals returns the period of refusals after which the senders of tenant can still be retrying batches.
 func (e *Epoch) FindRefusals(tenant string, signal model.Signal) (period Outage, exists bool) {
 	for _, entry := range e.Refusals {
-		isSelected := entry.Key.Signal == signal && (entry.Key.Tenant == tenant || entry.Key.Tenant == "")
-		if isSelected && (!exists || entry.Period.Start < period.Start) {
+		if entry.Key.selects(tenant, signal) && !entry.Key.IsRare && (!exists || entry.Period.Start < period.Start) {
 			period, exists = entry.Period, true
 		}
 	}
 	return period, exists
+}
+
+// HasRareRefusals reports whether senders of tenant can still be retrying batches that FindRefusals omits.
+func (e *Epoch) HasRareRefusals(tenant string, signal model.Signal) bool {
+	return slices.ContainsFunc(e.Refusals, func(entry Refusals) bool { return entry.Key.IsRare && entry.Key.selects(tenant, signal) })
 }
 
 // trackRefusals sets e.Refusals. It must follow trackOutage. previous is nil for the first epoch.

@@ -11,7 +11,7 @@ import (
 func TestEpochHasBoundedRefusalsUntilSendersHaveRetried(t *testing.T) {
 	f, seal := newFixtureAtVersion(t, testShardCount, model.Version030), SealCommand{Elapsed: time.Second}
 	for index := range 10 * defaultMaxRefusalKeys {
-		seal.Refusals = append(seal.Refusals, RefusalKey{fmt.Sprint("tenant-", index), model.Logs})
+		seal.Refusals = append(seal.Refusals, RefusalKey{Tenant: fmt.Sprint("tenant-", index), Signal: model.Logs})
 	}
 	f.expectError(Command{Seal: &seal}, model.CodeInvalidArgument)
 	f.mustApply(Command{RaiseVersion: &RaiseVersionCommand{}})
@@ -52,7 +52,7 @@ func TestGapBetweenSealsIsAnOutageFromVersion040(t *testing.T) {
 func newRefusalSeal(tenantCount int) *SealCommand {
 	seal := &SealCommand{Elapsed: time.Second, MaxRefusalKeys: MaxRefusalKeys}
 	for index := range tenantCount {
-		seal.Refusals = append(seal.Refusals, RefusalKey{fmt.Sprint("tenant-", index), model.Logs})
+		seal.Refusals = append(seal.Refusals, RefusalKey{Tenant: fmt.Sprint("tenant-", index), Signal: model.Logs})
 	}
 	return seal
 }
@@ -91,7 +91,7 @@ func TestOldEpochKeepsOnlyTheRefusalsOfItsPinningTenants(t *testing.T) {
 
 func TestPeriodOfRefusals(t *testing.T) {
 	const second, now = time.Second, 1000 * time.Second
-	key := RefusalKey{"tenant", model.Logs}
+	key := RefusalKey{Tenant: "tenant", Signal: model.Logs}
 	getPeriod := func(start, end time.Duration) Outage { return Outage{Start: start * second, End: end * second} }
 	refusal, age := SealCommand{Refusals: []RefusalKey{key}}, SealCommand{RefusalAges: []RefusalAge{{key, second}}}
 	getRetry := func(age time.Duration, maxKeyCount int) SealCommand {

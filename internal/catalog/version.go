@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -25,6 +24,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 		return model.Version050
 	}
 	if c.RestorePoint != nil || c.Import != nil && (c.Import.Metadata != nil || c.Import.File != nil) {
+		return model.Version050
+	}
+	if c.Seal != nil && slices.ContainsFunc(c.Seal.Refusals, func(key RefusalKey) bool { return key.IsRare }) {
 		return model.Version050
 	}
 	if c.CopyIDGap != 0 || c.Seal != nil && c.Seal.hasVersion040ReportFields() ||
@@ -99,6 +101,3 @@ func (s *State) GetUpgradeTime() int64 { return s.getScalars().UpgradeTime }
 // GetVersion040Time returns when an upgrade reached model.Version040, in Unix nanoseconds. It is zero before that, and
 // in a cluster that started at that version or a later one.
 func (s *State) GetVersion040Time() int64 { return s.getScalars().Version040Time }
-
-// GetVersion040LeaseTime returns the reading of the lease clock at GetVersion040Time, or zero.
-func (s *State) GetVersion040LeaseTime() time.Duration { return s.getScalars().Version040LeaseTime }

@@ -77,7 +77,7 @@ type Client struct {
 	holds            holdTable
 	fence            reportFence
 	refusals         refusalSet
-	deliveries       deliverySet
+	batches          batchCounter
 	clock            model.ClusterClock
 	clockOffset      time.Duration // The error of the wall clock that a test simulates.
 	lease            atomic.Pointer[readLease]

@@ -45,7 +45,6 @@ type leader struct {
 	reports    map[model.ShardID]ShardReport // Received since the last seal.
 	fenced     fencedReports
 	refusals   refusalSet // Received since the last seal.
-	retries    retryTracker
 	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
 	isSealedAsDown map[model.NodeID]bool
 	// committedSealTime is when the newest committed seal of this leader was built, at committedClusterTime.
@@ -71,7 +70,6 @@ func newLeader(replica *replica, stop context.CancelFunc) *leader {
 		replica: replica, stop: stop, electedAt: now, sealedAt: now, barrierSlot: semaphore.NewWeighted(1),
 		heartbeats: map[model.NodeID]receivedHeartbeat{}, reports: map[model.ShardID]ShardReport{},
 		isSealedAsDown: map[model.NodeID]bool{}, retirementSlot: semaphore.NewWeighted(1),
-		retries: retryTracker{blindAt: now},
 	}
 }
 
@@ -139,8 +137,6 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	}
 	l.heartbeats[message.Node] = received
 	l.refusals.addKeys(time.Now(), message.Refusals...)
-	l.retries.deliveries.addAges(time.Now(), message.DeliveryAges...)
-	l.retries.addBatches(time.Now(), message.RefusedBatches)
 	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
 			l.reports[report.Shard] = report
@@ -190,7 +186,6 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 		seal.MaxRefusalKeys = catalog.MaxRefusalKeys
 	}
 	l.refusals.removeKeysBefore(now)
-	seal.RefusalAges = l.retries.listAges(now, l.replica.state.GetNewestEpoch())
 	for _, report := range l.reports {
 		// The sender's estimate is ahead if the cluster time has just stepped back.
 		receiveTime := clusterTime - int64(now.Sub(l.heartbeats[report.Leader].receivedAt))

@@ -305,8 +305,7 @@ func (c *Client) saveMembership(addresses []string) error {
 func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime int64) heartbeat {
 	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
-	message.Refusals, message.RefusedBatches = c.refusals.listKeys(), c.refusals.listBatches()
-	message.DeliveryAges = c.deliveries.listAges(now)
+	c.addRefusals(&message)
 	if c.HasOtherRetention() {
 		message.Retention = &c.options.Retention
 	}
@@ -356,7 +355,6 @@ func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 		return
 	}
 	c.refusals.removeKeysBefore(now.Add(-livenessTimeout)) // A leader can fail before it seals them.
-	c.deliveries.removeBefore(now)                         // A new leader assumes the longest wait.
 	c.observations.Store(&grant.Observations)
 	c.renewLease(grant, now)
 	if grant.ClusterTime != 0 {

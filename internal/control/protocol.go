@@ -60,10 +60,8 @@ type heartbeat struct {
 	Disk     catalog.DiskUsage
 	Shards   []ShardReport
 	Refusals []catalog.RefusalKey `cbor:",omitempty"`
-	// RefusedBatches has the batches that Refusals stands for.
+	// RefusedBatches repeats Refusals before model.Version050. Without it, a leader of 0.4.0 waits for no retry.
 	RefusedBatches []refusedBatch `cbor:",omitempty"`
-	// DeliveryAges has the oldest record that the node has just stored, for each key with refusals.
-	DeliveryAges []catalog.RefusalAge `cbor:",omitempty"`
 	// See reportFence.
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`

@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ func TestRefusalOfAnyNodeReachesAnEpoch(t *testing.T) {
 	nodes := startCatalog(t)
 	waitUntil(t, "a seal", func() bool { return nodes[0].State().GetNewestEpoch() != nil })
 	refusedAt := time.Now()
-	nodes[2].ReportRefusal("tenant", model.Logs, 0, 0, 0)
+	nodes[2].ReportRefusal("tenant", model.Logs, 0)
 	waitUntil(t, "an epoch with the refusal", func() bool {
 		_, exists := nodes[0].State().GetNewestEpoch().FindRefusals("tenant", model.Logs)
 		return exists
@@ -25,42 +24,51 @@ func TestRefusalOfAnyNodeReachesAnEpoch(t *testing.T) {
 	}
 }
 
-func TestSealHasTheAgeOfARefusedBatch(t *testing.T) {
-	if !newLeader(nil, nil).retries.isBlind(time.Now()) {
-		t.Error("a new leader takes every refusal for the first of its batch")
-	}
+func TestOnlyFrequentRefusalsHoldCoverage(t *testing.T) {
 	nodes := startCatalog(t)
-	waitUntil(t, "a seal with the age of a batch", func() bool {
-		nodes[2].ReportRefusal("tenant", model.Logs, 1, 0, 0)
-		return slices.ContainsFunc(nodes, func(node *testNode) bool {
-			current, _ := node.getLocalLeader()
-			if current == nil {
-				return false
-			}
-			current.mutex.Lock()
-			current.retries.blindAt = time.Time{}
-			current.mutex.Unlock()
-			seal := current.buildSeal()
-			return seal != nil && len(seal.RefusalAges) == 1 && seal.RefusalAges[0].Age > 0
-		})
+	waitUntil(t, "a seal", func() bool { return nodes[2].State().GetNewestEpoch() != nil })
+	for range 1000 {
+		nodes[2].ReportAcceptance("tenant", model.Logs)
+	}
+	nodes[2].ReportRefusal("tenant", model.Logs, 0)
+	isHeld := func() bool {
+		_, exists := nodes[0].State().GetNewestEpoch().FindRefusals("tenant", model.Logs)
+		return exists
+	}
+	waitUntil(t, "an epoch with the refusal", func() bool {
+		epoch := nodes[0].State().GetNewestEpoch()
+		return epoch != nil && epoch.HasRareRefusals("tenant", model.Logs)
 	})
+	if isHeld() {
+		t.Error("1 refusal in 1,001 batches holds the coverage")
+	}
+	for range 10 {
+		nodes[2].ReportRefusal("tenant", model.Logs, 0)
+	}
+	waitUntil(t, "an epoch that holds the coverage", isHeld)
+}
+
+func TestOldBatchesDiluteNoRefusal(t *testing.T) {
+	var counter batchCounter
+	key, now := catalog.RefusalKey{Tenant: "tenant"}, time.Now()
+	for range 1000 {
+		counter.addBatch(now, key, false)
+	}
+	if share := counter.addBatch(now.Add(time.Hour), key, true); share != 1 {
+		t.Errorf("share=%g after an hour without batches, expected 1", share)
+	}
 }
 
 func TestRefusalIsReportedDuringItsRetryAfter(t *testing.T) {
 	var client Client
-	client.ReportRefusal("tenant", model.Logs, 0, 4*time.Minute, 0)
-	client.ReportRefusal("tenant", model.Logs, 0, time.Second, 0)
-	client.ReportRefusal("other", model.Logs, 0, time.Second, 0)
+	client.ReportRefusal("tenant", model.Logs, 4*time.Minute)
+	client.ReportRefusal("tenant", model.Logs, time.Second)
+	client.ReportRefusal("other", model.Logs, time.Second)
 	client.refusals.removeKeysBefore(time.Now().Add(time.Minute))
 	if keys := client.refusals.listKeys(); len(keys) != 1 || keys[0].Tenant != "tenant" {
 		t.Errorf("keys=%+v after a minute, expected only that with retryAfter=4m", keys)
 	}
-	client.ReportRefusal("tenant", model.Logs, 1, time.Hour, time.Hour)
-	if !slices.ContainsFunc(client.refusals.listBatches(), func(batch refusedBatch) bool {
-		return batch.BurstDuration == maxBurstDuration
-	}) {
-		t.Errorf("batches=%+v, expected one with burst_duration=%s", client.refusals.listBatches(), maxBurstDuration)
-	}
+	client.ReportRefusal("tenant", model.Logs, time.Hour)
 	if client.refusals.removeKeysBefore(time.Now().Add(maxReportedRetryAfter)); len(client.refusals.listKeys()) > 0 {
 		t.Errorf("a refusal with retryAfter=1h is reported for over %s", maxReportedRetryAfter)
 	}
@@ -71,7 +79,7 @@ func TestRefusalsOfManyTenantsCountForNoOther(t *testing.T) {
 	nodes := startCatalog(t)
 	waitUntil(t, "a seal", func() bool { return nodes[0].State().GetNewestEpoch() != nil })
 	for index := range tenantCount {
-		nodes[index%len(nodes)].ReportRefusal(fmt.Sprint("tenant-", index), model.Logs, 1, 0, 0)
+		nodes[index%len(nodes)].ReportRefusal(fmt.Sprint("tenant-", index), model.Logs, 0)
 	}
 	waitUntil(t, "an epoch with all refusals", func() bool {
 		epoch := nodes[0].State().GetNewestEpoch()
@@ -79,22 +87,5 @@ func TestRefusalsOfManyTenantsCountForNoOther(t *testing.T) {
 			t.Fatalf("a tenant without a refusal has period=%+v", period)
 		}
 		return len(epoch.Refusals) == tenantCount
-	})
-}
-
-func TestDeliveryReachesTheLeaderOnlyDuringRefusals(t *testing.T) {
-	nodes := startCatalog(t)
-	waitUntil(t, "the delivery of a refused tenant on the leader", func() bool {
-		nodes[2].refusals.addKeys(time.Now(), catalog.RefusalKey{Tenant: "tenant", Signal: model.Logs})
-		nodes[2].ReportDelivery("other", model.Logs, time.Minute)
-		nodes[2].ReportDelivery("tenant", model.Logs, time.Minute)
-		return slices.ContainsFunc(nodes, func(node *testNode) bool {
-			current, _ := node.getLocalLeader()
-			if current == nil {
-				return false
-			}
-			ages := current.retries.deliveries.listAges(time.Now())
-			return len(ages) == 1 && ages[0].Key.Tenant == "tenant" && ages[0].Age >= time.Minute
-		})
 	})
 }

@@ -57,7 +57,6 @@ type tokenBucket struct {
 	share       float64
 	tokens      float64 // Negative while in debt.
 	updatedAt   time.Time
-	fullAt      time.Time // The last update that found the bucket full.
 	recentBytes [model.SignalCount]float64
 	unreported  signalBytes
 	hasTimer    bool
@@ -102,15 +101,6 @@ func (l *rateLimiter) update(tenant string, visit func(*tokenBucket) error) erro
 // check returns the refusal that consume would return.
 func (l *rateLimiter) check(tenant string, signal model.Signal) error {
 	return l.update(tenant, func(bucket *tokenBucket) error { return bucket.check(tenant, signal) })
-}
-
-// getBurstDuration returns the time since the bucket of tenant was full, or zero if the tenant has no limit.
-func (l *rateLimiter) getBurstDuration(tenant string) (duration time.Duration) {
-	_ = l.update(tenant, func(bucket *tokenBucket) error {
-		duration = time.Since(bucket.fullAt)
-		return nil
-	})
-	return duration
 }
 
 // consume takes byteCount tokens, or returns a CodeRateLimited error.
@@ -158,9 +148,6 @@ func (b *tokenBucket) isFull() bool { return b.tokens >= b.rate*burstSeconds }
 func (b *tokenBucket) refill(now time.Time) {
 	elapsedSeconds := now.Sub(b.updatedAt).Seconds()
 	b.tokens, b.updatedAt = min(b.tokens+elapsedSeconds*b.rate, b.rate*burstSeconds), now
-	if b.isFull() {
-		b.fullAt = now
-	}
 	decay := math.Exp(-elapsedSeconds / usageDecaySeconds)
 	for signal := range b.recentBytes {
 		b.recentBytes[signal] *= decay

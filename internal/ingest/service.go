@@ -96,8 +96,9 @@ type Options struct {
 	RestoredRows      RestoredRows              // Optional.
 	// CheckRegistration is control.Client.CheckRegistration. Optional.
 	CheckRegistration func() error
-	// ReportRefusal is control.Client.ReportRefusal. Optional.
-	ReportRefusal func(tenant string, signal model.Signal, fingerprint uint64, retryAfter, burstDuration time.Duration)
+	// ReportRefusal and ReportAcceptance are those of control.Client. Optional.
+	ReportRefusal    func(tenant string, signal model.Signal, retryAfter time.Duration)
+	ReportAcceptance func(tenant string, signal model.Signal)
 }
 
 // Service is the ingest path of one node. It is safe for concurrent use.
@@ -168,7 +169,7 @@ type Ticket struct {
 // Grow reserves byteCount more bytes, or returns a retryable refusal.
 func (t Ticket) Grow(byteCount int64) error {
 	if err := t.request.Reserve(byteCount); err != nil {
-		return t.service.refuse(t.tenant, t.signal, 0, err)
+		return t.service.refuse(t.tenant, t.signal, err)
 	}
 	return nil
 }
@@ -185,17 +186,20 @@ func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal,
 		err = upload.Reserve(initialBytes)
 	}
 	if err != nil {
-		return Ticket{}, s.refuse(tenant, signal, readFingerprint(ctx), err)
+		return Ticket{}, s.refuse(tenant, signal, err)
 	}
 	return Ticket{upload, s, tenant, signal}, nil
 }
 
 // Write stores a batch and returns once it is durable on two nodes.
 func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
-	startedAt, original := time.Now(), request
+	startedAt := time.Now()
 	result, err := s.routeAndDeliver(ctx, &request, true)
 	if err != nil {
-		return Result{}, s.refuse(request.Tenant, request.Signal, getFingerprint(&original, original.Body), err)
+		return Result{}, s.refuse(request.Tenant, request.Signal, err)
+	}
+	if s.options.ReportAcceptance != nil {
+		s.options.ReportAcceptance(request.Tenant, request.Signal)
 	}
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
 	tenant := s.getTenant(request.Tenant)
@@ -237,15 +241,15 @@ func (s *Service) addUnreadRecords(result *Result, batch *routedBatch) {
 }
 
 // refuse counts a refusal and returns it as a *model.Error. Jitter spreads the retries of senders that were refused
-// together. fingerprint is zero if it is unknown.
-func (s *Service) refuse(tenant string, signal model.Signal, fingerprint uint64, err error) error {
+// together.
+func (s *Service) refuse(tenant string, signal model.Signal, err error) error {
 	refusal := model.AsError(err)
 	if refusal.IsRetryable() {
 		refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(s.jitters.addRefusal(tenant))
 		// A gap in a sequence and a closed connection are the sender's own.
 		isCausedBySender := refusal.ExpectedSequence != 0 || errors.Is(err, context.Canceled)
 		if s.options.ReportRefusal != nil && !isCausedBySender && !isInternal(tenant) {
-			s.options.ReportRefusal(tenant, signal, fingerprint, refusal.RetryAfter, s.rates.getBurstDuration(tenant))
+			s.options.ReportRefusal(tenant, signal, refusal.RetryAfter)
 		}
 	}
 	s.metrics.refusals.WithLabelValues(signal.String(), string(refusal.Code)).Inc()

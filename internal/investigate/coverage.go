@@ -54,6 +54,10 @@ func (a *analysis) addHeldEpochOmission() {
 // addRefusalNotes names the store's refusals as a reason for incomplete coverage.
 func (a *analysis) addRefusalNotes() {
 	for _, signal := range model.Signals {
+		if a.snapshot.Epoch.HasRareRefusals(a.snapshot.Tenant, signal) {
+			a.notes = append(a.notes, fmt.Sprintf("The cluster has refused under %g%% of the recent batches of %s with 429 or 503. "+
+				"Without watermarks, those that were refused repeatedly can be missing.", 100*catalog.MaxRareRefusalShare, signal))
+		}
 		period, exists := a.snapshot.Epoch.FindRefusals(a.snapshot.Tenant, signal)
 		if exists && slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool {
 			return entry.Signal == signal && !entry.Complete

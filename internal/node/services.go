@@ -74,15 +74,15 @@ func (n *node) createServices() error {
 		IndexCacheBytes: n.getMemoryShare(batchIndexCachePercent),
 		IndexDirectory:  n.directory.getPath(batchIndexDirectoryName),
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
-		FlushBytes:     max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
-		ReportDelivery: n.control.ReportDelivery,
+		FlushBytes: max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
 	})
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
 		CheckRegistration: n.control.CheckRegistration, RestoredRows: &tier.RestoredRows{Store: n.store},
 		Directory:     n.directory.getPath(limitsDirectoryName),
-		ReportRefusal: n.control.ReportRefusal, CheckMergeBacklog: n.mover.CheckMergeBacklog,
+		ReportRefusal: n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,
+		CheckMergeBacklog: n.mover.CheckMergeBacklog,
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)

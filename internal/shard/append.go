@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -59,7 +58,6 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	batch.faultDuration = time.Duration(header.ReceiveTime -
 		state.GetNewestEpoch().GetFaultStartTime(header.Stream.Tenant, header.Stream.Signal, header.ReceiveTime))
 	batch.setDelivery(r.manager.clock.getTick())
-	defer r.manager.reportDelivery(header)
 	if batch.Counts.RejectedCount > 0 {
 		batch.entry.counts = batch.Counts.getStored()
 	}
@@ -115,19 +113,6 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		}
 	}
 	return Receipt{}, r.newNotLeaderError()
-}
-
-// reportDelivery passes the age of a batch's records to Options.ReportDelivery. It is unknown if none precedes their
-// arrival, because they then have no time of their own, or that of a fast clock.
-func (m *Manager) reportDelivery(header *Header) {
-	if m.options.ReportDelivery == nil || header.Times.IsEmpty() {
-		return
-	}
-	recordAge := time.Duration(header.ReceiveTime - header.Times.Start)
-	if recordAge <= 0 {
-		recordAge = math.MaxInt64
-	}
-	m.options.ReportDelivery(header.Stream.Tenant, header.Stream.Signal, recordAge)
 }
 
 func (r *replica) runUnlocked(run func()) {

@@ -145,19 +145,6 @@ func TestOriginsHaveNoNewFieldBeforeVersion040(t *testing.T) {
 	}
 }
 
-func TestLeaderReportsTheAgeOfEachBatch(t *testing.T) {
-	cluster := newTestCluster(t)
-	var ages []time.Duration
-	cluster.leader.replica.manager.options.ReportDelivery = func(_ string, _ model.Signal, recordAge time.Duration) {
-		ages = append(ages, recordAge)
-	}
-	cluster.mustSend(t, newTestBatch(Metadata{DeliveryID: 1}, "a", 59*time.Minute))
-	cluster.mustSend(t, newTestBatch(Metadata{DeliveryID: 2}, "a", time.Hour))
-	if len(ages) != 2 || ages[0].Round(time.Second) != time.Minute || ages[1] < time.Hour {
-		t.Errorf("ages=%v, expected 1m and an unknown one for a record that does not precede its arrival", ages)
-	}
-}
-
 func TestBatchIsNotLateWhileTheStoreHasRefusedItsTenant(t *testing.T) {
 	for _, isRefused := range []bool{false, true} {
 		cluster := newTestCluster(t)

@@ -58,8 +58,6 @@ type Options struct {
 	// FindAwaitedOrigins returns the origins of tenant whose records end before beforeTime, and for which windows still
 	// wait. Optional. Without it, all that have not stated their end count.
 	FindAwaitedOrigins func(ctx context.Context, tenant string, beforeTime int64) (map[OriginKey]bool, error)
-	// ReportDelivery is control.Client.ReportDelivery. Optional.
-	ReportDelivery func(tenant string, signal model.Signal, recordAge time.Duration)
 
 	FlushInterval time.Duration // Mean age of the oldest batch at a flush. Default 30 s.
 	FlushBytes    int64         // Memtable size at which a shard flushes. Default 64 MiB.

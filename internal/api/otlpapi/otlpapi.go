@@ -23,8 +23,6 @@ import (
 const (
 	// discardTimeout bounds how long the body of a refused request is read and discarded.
 	discardTimeout = 5 * time.Second
-	// prefixTimeout bounds how long a refusal waits for the prefix that identifies its batch.
-	prefixTimeout = time.Second
 
 	initialBodyBytes   = 64 << 10
 	bodyGrowthFactor   = 4
@@ -90,8 +88,7 @@ func (h *handler) storeBatch(
 		return ingest.Result{}, model.Errorf(model.CodeTooLarge, "request size_bytes=%d exceeds limit_bytes=%d",
 			bodySize, otlp.MaxPayloadBytes)
 	}
-	ctx := ingest.WithPrefixReader(request.Context(), &batch, func() []byte { return readRefusedPrefix(writer, request) })
-	ticket, err := h.admit(ctx, batch.Tenant, batch.Signal, getInitialBodyBytes(bodySize))
+	ticket, err := h.admit(request.Context(), batch.Tenant, batch.Signal, getInitialBodyBytes(bodySize))
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -227,19 +224,6 @@ func readBody(buffer []byte, body io.Reader, size int64, ticket Ticket) ([]byte,
 		return nil, model.Errorf(model.CodeTooLarge, "request body exceeds limit_bytes=%d", otlp.MaxPayloadBytes)
 	}
 	return buffer, nil
-}
-
-// readRefusedPrefix is the argument of ingest.WithPrefixReader. It does not ask a waiting sender for the body.
-func readRefusedPrefix(writer http.ResponseWriter, request *http.Request) []byte {
-	if expectsContinue(request) ||
-		http.NewResponseController(writer).SetReadDeadline(time.Now().Add(prefixTimeout)) != nil {
-		return nil
-	}
-	prefix, err := io.ReadAll(io.LimitReader(request.Body, ingest.FingerprintBytes))
-	if err != nil {
-		return nil
-	}
-	return prefix
 }
 
 func expectsContinue(request *http.Request) bool {
