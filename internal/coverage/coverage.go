@@ -31,10 +31,12 @@ const (
 	StatusUnaccounted
 	// StatusLagging means that an instance is known to run and is late, or that a shard has not reported.
 	StatusLagging
+	// StatusLost means that the recovery of a lost quorum can have removed acknowledged records of the window.
+	StatusLost
 )
 
 func (s Status) String() string {
-	return [...]string{"covered", "not_yet_due", "unaccounted", "lagging"}[s]
+	return [...]string{"covered", "not_yet_due", "unaccounted", "lagging", "lost"}[s]
 }
 
 // SourceProgress is the time up to which one origin has delivered.
@@ -86,7 +88,8 @@ type Coverage struct {
 type Stop struct {
 	Times model.TimeRange `cbor:"1,keyasint"`           // Of their last records.
 	Hosts []string        `cbor:"2,keyasint,omitempty"` // Empty if there are more than MaxListedOrigins.
-	// IsRecent means that they stopped within LatenessBound, so that their records can still arrive on time.
+	// IsRecent means that the covered time ends at the stop: it is within LatenessBound, or too few records follow it to
+	// bound their traffic.
 	IsRecent bool `cbor:"3,keyasint,omitempty"`
 	// Bound is set by a caller that has measured the traffic.
 	Bound TrafficBound `cbor:"-"`
@@ -119,10 +122,15 @@ func (c *Coverage) SumBounds(includesRecent bool) (total TrafficBound) {
 	return total
 }
 
-// AcceptStops lets c cover window without the origins that have been unaccounted for LatenessBound, which stay listed. The
+// AcceptStops lets c cover window without the stops that are not recent, whose origins stay listed. The
 // caller has bounded their traffic by MaxMissingShare.
 func (c *Coverage) AcceptStops(window model.TimeRange) {
 	c.CoveredThrough, c.DeliveredThrough = c.CoveredWithoutStops, max(c.DeliveredWithoutStops, c.CoveredWithoutStops)
+	for _, stop := range c.Stops {
+		if stop.IsRecent {
+			c.CoveredThrough, c.DeliveredThrough = min(c.CoveredThrough, stop.Times.Start), min(c.DeliveredThrough, stop.Times.Start)
+		}
+	}
 	c.Complete = c.CoveredThrough >= window.End
 	if c.Complete {
 		c.Status = StatusCovered

@@ -49,6 +49,12 @@ type epochState struct {
 	Number model.EpochNumber `cbor:"2,keyasint"`
 	Cuts   []uint64          `cbor:"3,keyasint"`
 	Clock  epochClock        `cbor:"4,keyasint"`
+
+	RecoveryEpoch model.EpochNumber `cbor:"5,keyasint,omitempty"`
+}
+
+func (e *epochState) getPartitionKey(partition int) partitionKey {
+	return partitionKey{e.Tenant, partition, e.Number, e.RecoveryEpoch}
 }
 
 // selection is some services of one partition, or all if it names none.
@@ -80,7 +86,7 @@ func callPartitions[Parameters any](
 			return len(partitionSelection.Services) == 0
 		})
 	}
-	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot)}
+	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), snapshot.Epoch.RecoveryEpoch}
 	getShard := func(partitionSelection selection) model.ShardID {
 		return shard.LocatePartition(epoch.Tenant, partitionSelection.Partition, len(epoch.Cuts))
 	}
@@ -97,8 +103,7 @@ func (r *partitionRequest[Parameters]) visitPartitions(
 	ctx context.Context, s *Service, visit func(view *partitionView, services []string),
 ) error {
 	if slices.ContainsFunc(r.Selections, func(selected selection) bool {
-		next := partitionKey{r.Epoch.Tenant, selected.Partition, r.Epoch.Number + 1}
-		return s.findPrecedingPartition(next).cuts == nil
+		return s.findPrecedingPartition(r.Epoch.getPartitionKey(selected.Partition)).cuts == nil
 	}) {
 		unlock, err := s.lockFullBuild(ctx, r.Epoch.Tenant)
 		if err != nil {

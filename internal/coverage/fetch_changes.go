@@ -26,8 +26,9 @@ type changesRequest struct {
 
 // changeLogKey has the index zero for the changeLog that follows the newest epochs. The others are immutable.
 type changeLogKey struct {
-	tenant   string
-	position model.LogPosition
+	tenant        string
+	position      model.LogPosition
+	recoveryEpoch model.EpochNumber
 }
 
 // lockKey keeps the slow reads of old epochs from blocking those of recent ones.
@@ -86,7 +87,7 @@ func (s *Service) handleChanges(ctx context.Context, _ model.Peer, data []byte) 
 func (s *Service) getChangeLogLocked(
 	ctx context.Context, partition partitionKey, position model.LogPosition, isOld bool,
 ) (*changeLog, error) {
-	key := changeLogKey{partition.Tenant, model.LogPosition{Shard: position.Shard}}
+	key := changeLogKey{partition.Tenant, model.LogPosition{Shard: position.Shard}, partition.RecoveryEpoch}
 	log, exists := s.changeLogs.Get(key)
 	if isOld || (exists && position.Index < log.tableIndex) {
 		key.position = position

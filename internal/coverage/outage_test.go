@@ -240,3 +240,19 @@ func TestNodeOutageIsAnAssumptionOfOriginsWithoutWatermarks(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowWithALossIsNeverCovered(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests)})
+	before := cluster.sealEpoch(getTime(2010))
+	cluster.apply(catalog.Command{Recover: &catalog.RecoverCommand{WallTime: getTime(2010), Shards: []catalog.ShardRecovery{{Shard: 3}}}})
+	after := cluster.sealEpoch(getTime(2020))
+	after.Epoch.Cuts[3] = 0 // The log of the test is still empty.
+	for snapshot, expected := range map[*catalog.Snapshot]Status{&before: StatusCovered, &after: StatusLost} {
+		read, err := cluster.services[0].GetReadCoverage(t.Context(), *snapshot, model.Logs, nil, testWindow)
+		coverages := append(getWindowCoverage(t, cluster.services[0], *snapshot), Coverage{DeliveredThrough: testWindow.End})
+		if err != nil || read.Status != expected || coverages[0].Status != expected ||
+			(coverages[0].DeliveredThrough < testWindow.End) != (expected == StatusLost) {
+			t.Errorf("read=%+v error=%v coverages=%+v, expected status=%s", read, err, coverages, expected)
+		}
+	}
+}

@@ -44,6 +44,8 @@ type partitionKey struct {
 	Tenant    string            `cbor:"1,keyasint"`
 	Partition int               `cbor:"2,keyasint"`
 	Epoch     model.EpochNumber `cbor:"3,keyasint"`
+	// RecoveryEpoch is that of the catalog.Epoch. No view or changeLog is derived from one with another value.
+	RecoveryEpoch model.EpochNumber `cbor:"4,keyasint,omitempty"`
 }
 
 // partitionView is the join of what all shards have about the services of one partition. It is immutable, and shares
@@ -239,7 +241,7 @@ func (s *Service) lockFullBuild(ctx context.Context, tenant string) (unlock func
 // getPartition returns the view of a partition. It derives that from an earlier epoch's if possible. The error is a
 // *largePartitionError if the view would exceed the cache.
 func (s *Service) getPartition(ctx context.Context, epoch *epochState, partition int) (*partitionView, error) {
-	key := partitionKey{epoch.Tenant, partition, epoch.Number}
+	key := epoch.getPartitionKey(partition)
 	return s.partitions.GetOrCompute(ctx, key, func(ctx context.Context) (view *partitionView, _ int64, err error) {
 		previous := s.findPrecedingPartition(key)
 		if previous.cuts != nil {
@@ -308,14 +310,14 @@ func (s *Service) derivePartition(
 	return view, view.applyChanges(responses, s.getMaxCachedEntryCount())
 }
 
-// findPrecedingPartition returns the newest cached view before key, or an empty one.
+// findPrecedingPartition returns the newest cached view up to key, or an empty one.
 func (s *Service) findPrecedingPartition(key partitionKey) *partitionView {
 	const maxEpochDistance = 600 // About the interval between two spills.
 	for range min(key.Epoch, maxEpochDistance) {
-		key.Epoch--
 		if view, exists := s.partitions.Get(key); exists {
 			return view
 		}
+		key.Epoch--
 	}
 	return &partitionView{}
 }

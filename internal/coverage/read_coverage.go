@@ -80,6 +80,9 @@ func (s *Service) GetReadCoverage(
 			err = wire.Unmarshal(responses[index], &partial)
 			result.add(partial)
 		}
+		if lossTime := s.findLossTime(snapshot, window); lossTime != 0 {
+			result.add(ReadCoverage{Status: StatusLost, CoveredThrough: lossTime})
+		}
 		if result.CoveredThrough < window.End {
 			result.Status = max(result.Status, StatusNotYetDue)
 		}
@@ -116,7 +119,7 @@ func (s *Service) handleReadCoverage(ctx context.Context, request partitionReque
 func (s *Service) getViewForRead(ctx context.Context, request *partitionRequest[readParameters], partition int) (*partitionView, error) {
 	const minReusedEntryCount, maxReusedEpochCount = 500, 10
 	epoch := &request.Epoch
-	view := s.findPrecedingPartition(partitionKey{epoch.Tenant, partition, epoch.Number + 1})
+	view := s.findPrecedingPartition(epoch.getPartitionKey(partition))
 	if request.Parameters.IsUnpinned && view.entryCount >= minReusedEntryCount && epoch.Number-view.epoch <= maxReusedEpochCount {
 		return view, nil
 	}

@@ -22,6 +22,7 @@ const (
 type checkParameters struct {
 	Window     model.TimeRange `cbor:"1,keyasint"`
 	IsDetailed bool            `cbor:"2,keyasint,omitempty"`
+	LossTime   int64           `cbor:"3,keyasint,omitempty"` // See findLossTime.
 }
 
 // GetWindowCoverage returns the coverage of window for each signal that each of services has sent, sorted by service
@@ -30,12 +31,29 @@ type checkParameters struct {
 func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
-	parameters := checkParameters{window, len(services) > 0 && len(services) <= MaxDetailedServices}
+	parameters := checkParameters{window, len(services) > 0 && len(services) <= MaxDetailedServices, s.findLossTime(snapshot, window)}
 	responses, err := callPartitions(ctx, s, checkMethod, snapshot, services, parameters)
 	if err != nil {
 		return nil, err
 	}
 	return decodeCoverages(responses, window.End)
+}
+
+// findLossTime returns the time from which a recovery can have lost records of window, or zero.
+func (s *Service) findLossTime(snapshot catalog.Snapshot, window model.TimeRange) int64 {
+	for _, period := range s.options.Catalog.State().ListLosses(snapshot.Epoch, snapshot.Tenant) {
+		if period.Start -= int64(LatenessBound); period.Overlaps(window) { // It can have arrival times.
+			return max(period.Start, 1)
+		}
+	}
+	return 0
+}
+
+func (c *Coverage) markLost(lossTime int64) {
+	c.Status = StatusLost
+	for _, coveredTime := range [...]*int64{&c.CoveredThrough, &c.DeliveredThrough, &c.CoveredWithoutStops, &c.DeliveredWithoutStops} {
+		*coveredTime = min(*coveredTime, lossTime)
+	}
 }
 
 // handleCheck returns a sequence of a service and an encoded Coverage, both as byte strings.
@@ -46,7 +64,7 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 	}
 	var response, buffer []byte
 	var coverage Coverage
-	window := request.Parameters.Window
+	window, lossTime := request.Parameters.Window, request.Parameters.LossTime
 	appendCoverage := func(summary *signalSummary, omittedCount int) {
 		coverage = Coverage{
 			Signal: summary.signal, TimelyCount: summary.timelyCount, OmittedCount: omittedCount,
@@ -55,12 +73,15 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 			Stops: coverage.Stops[:0],
 		}
 		coverage.checkWindow(request.Epoch.Clock.Reported, window, summary)
+		if lossTime != 0 {
+			coverage.markLost(lossTime)
+		}
 		buffer = coverage.appendEncoded(buffer[:0], window.End)
 		response = wire.AppendBytes(wire.AppendBytes(response, summary.service), buffer)
 	}
 	err := request.visitPartitions(ctx, s, func(view *partitionView, services []string) {
 		if len(services) == 0 {
-			view.getSignalIndex().visitIncomplete(window, appendCoverage)
+			view.getSignalIndex().visitIncomplete(window, lossTime != 0, appendCoverage)
 			return
 		}
 		view.visitServices(services, func(service *serviceView) {
@@ -75,11 +96,11 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 
 // visitIncomplete calls visit for each overdue signal, and for up to maxTimelySignals others that do not cover window. If
 // any of the others is estimated, it visits one that is.
-func (x *signalIndex) visitIncomplete(window model.TimeRange, visit func(summary *signalSummary, omittedCount int)) {
+func (x *signalIndex) visitIncomplete(window model.TimeRange, hasLoss bool, visit func(summary *signalSummary, omittedCount int)) {
 	for _, summary := range x.overdue {
 		visit(summary, 0)
 	}
-	count := sort.Search(len(x.timely), func(index int) bool { return x.timely[index].coveredTime >= window.End })
+	count := sort.Search(len(x.timely), func(index int) bool { return !hasLoss && x.timely[index].coveredTime >= window.End })
 	omittedCount := max(count-maxTimelySignals, 0)
 	for _, summary := range slices.Backward(x.timely[:count-omittedCount]) {
 		visit(summary, omittedCount)

@@ -94,6 +94,9 @@ func (a *analysis) addAssumptionNotes() {
 		"A running instance has not sent a signal for over 15 minutes that had never paused before, such as the %s of %s. "+
 			"Coverage no longer waits for it.")
 	a.addNodeOutageNote()
+	if slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.Status == coverage.StatusLost }) {
+		a.omissions = append(a.omissions, "The recovery of a lost quorum can have lost acknowledged records of the window.")
+	}
 }
 
 func (a *analysis) addNodeOutageNote() {

@@ -194,3 +194,21 @@ func TestScaleDownHidesNoLaterHarm(t *testing.T) {
 		}
 	}
 }
+
+// After the stop of the only host, its replacement has the given share of the earlier rate.
+func TestFallWithinTheNoiseEndsTheWindowAtTheStop(t *testing.T) {
+	t.Parallel()
+	const stopSeconds = -150
+	for share, expected := range map[float64]string{0.86: report.VerdictNoAnomaly, 0.5: report.VerdictInconclusive} {
+		data, stopTime := newTelemetry(), convertSeconds(stopSeconds)
+		for seconds := -900.0; seconds < 0; seconds += selectValue(seconds < stopSeconds, 0.5, 0.5/share) {
+			data.addRequest(seconds, testHop{testInstance: testInstance{service: "tax", index: selectValue(seconds > stopSeconds, 1, 0)}})
+		}
+		result := data.analyzeWithCoverage(t, Request{Service: "tax"}, func(window model.TimeRange) []coverage.Coverage {
+			return []coverage.Coverage{newStoppedCoverage("tax", window, stopTime, "tax-0")}
+		})
+		if result.Verdict != expected || expected == report.VerdictNoAnomaly && result.Current.End.UnixNano() != stopTime {
+			t.Errorf("share=%g has result=%+v, expected verdict=%s up to the stop", share, result, expected)
+		}
+	}
+}

@@ -150,7 +150,7 @@ func (a *Analysis) describeHealthyScope(scope *scopeCoverage) string {
 		summary += ", whose sources have all covered the window"
 	}
 	if len(accepted) > 0 {
-		summary += fmt.Sprintf("; at most %s of a service's traffic can be missing, with %s",
+		summary += fmt.Sprintf("; at most %s of a service's traffic can be missing with %s, unless the demand has risen",
 			formatShare(accepted[0].settledBound.MissingShare), describeUnaccounted(accepted))
 	}
 	summary += "."
@@ -305,6 +305,9 @@ func (a *Analysis) describeIncompleteSignals(incomplete []Coverage, scope *scope
 	for _, entry := range incomplete {
 		if entry.Status == coverage.StatusNotYetDue.String() {
 			dueTime = min(dueTime, entry.CoveredThrough.UnixNano())
+			continue
+		}
+		if entry.Status == coverage.StatusLost.String() { // An omission states that.
 			continue
 		}
 		reason := "a shard has not reported since"

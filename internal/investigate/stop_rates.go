@@ -1,0 +1,228 @@
+package investigate
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// The rates before and after a stop are each measured over minComparisonNanos. At a low rate, that grows until it has about
+// comparedRecordCount records, whose noise is 3%, or reaches maxComparisonNanos.
+const (
+	minComparisonNanos  = int64(coverage.StopComparisonDuration)
+	maxComparisonNanos  = 30 * minute
+	comparedRecordCount = 2000
+)
+
+var stopStep = remoteStep[stopBound]{method: "investigate.stops.3", run: reader.measureStops}
+
+// stopTask asks for the bound of one coverage.Stop.
+type stopTask struct {
+	Index             int           `cbor:"1,keyasint"` // Identifies the stop within its servicesTask.
+	Stop              coverage.Stop `cbor:"2,keyasint"`
+	Signal            model.Signal  `cbor:"3,keyasint"`
+	MeasurableThrough int64         `cbor:"4,keyasint"`
+	// Window is the part of the current window that the service covers if its stops are accepted.
+	Window model.TimeRange `cbor:"5,keyasint"`
+}
+
+// stopBound is the result of the stopTask with Index.
+type stopBound struct {
+	Index int                   `cbor:"1,keyasint"`
+	Bound coverage.TrafficBound `cbor:"2,keyasint"`
+	// IsUndecided means that the bound exceeds coverage.MaxMissingShare by less than its noise.
+	IsUndecided bool `cbor:"3,keyasint,omitempty"`
+}
+
+// measureStops returns the bound of each of task.Stops.
+func (r reader) measureStops(ctx context.Context, task servicesTask) ([]stopBound, error) {
+	bounds := make([][]stopBound, len(task.Services))
+	err := admission.ForEach(ctx, len(task.Services), readConcurrency, func(ctx context.Context, index int) error {
+		for _, stop := range task.Stops[task.Services[index]] {
+			bound, err := r.measureStop(ctx, task.Services[index], &stop)
+			if err != nil {
+				return err
+			}
+			bounds[index] = append(bounds[index], bound)
+		}
+		return nil
+	})
+	return slices.Concat(bounds...), err
+}
+
+// measureStop bounds a stop within the window by the records that the window lacks. It bounds an earlier one by the fall
+// directly after it, where the demand has changed least, unless the rate has evidently recovered by the window.
+func (r reader) measureStop(ctx context.Context, service string, task *stopTask) (stopBound, error) {
+	stop, window := task.Stop.Times, task.Window
+	end := max(window.End, stop.End+int64(coverage.LatenessBound))
+	precedesWindow, result := stop.End <= window.Start, stopBound{Index: task.Index}
+	if precedesWindow {
+		change, err := r.measureRateChange(ctx, service, task, task.alignTimes(stop.End, min(stop.End+maxComparisonNanos, end)))
+		if result.Bound = change.getBound(change.fall); err != nil || result.Bound.MissingShare <= coverage.MaxMissingShare {
+			return result, err
+		}
+	}
+	times := task.alignTimes(max(stop.Start+1, window.Start), end)
+	change, err := r.measureRateChange(ctx, service, task, times)
+	// All records that times lacks can be those of the window.
+	weight := max(float64(times.End-times.Start)/float64(max(window.End-window.Start, minute)), 1)
+	fall, noise := weight*change.totalFall, weight*change.noise
+	if precedesWindow {
+		fall = min(fall+noise, result.Bound.MissingShare)
+	}
+	result.Bound = change.getBound(fall)
+	result.IsUndecided = result.Bound.MissingShare > coverage.MaxMissingShare && fall-noise <= coverage.MaxMissingShare
+	return result, err
+}
+
+// getUnitNanos returns the time of which a measured interval is a multiple. Collections and periodic logs give their rate only
+// over whole minutes.
+func (t *stopTask) getUnitNanos() int64 {
+	if t.Signal == model.Traces {
+		return summary.BucketNanos
+	}
+	return minute
+}
+
+// alignTimes returns the measurable part of [start, end), which can be empty.
+func (t *stopTask) alignTimes(start, end int64) model.TimeRange {
+	start, unitNanos := model.FloorTime(start+summary.BucketNanos-1, summary.BucketNanos), t.getUnitNanos()
+	if end-start > 2*minComparisonNanos { // Partial minutes would add many cells and few records.
+		start, unitNanos = model.FloorTime(start+minute-1, minute), minute
+	}
+	return model.TimeRange{Start: start, End: start + (min(end, t.MeasurableThrough)-start)/unitNanos*unitNanos}
+}
+
+// rateChange compares the rate of a service before a stop with a later one. Its fields are shares of the earlier rate.
+type rateChange struct {
+	earlierShare float64 // Of the instances that have stopped.
+	// totalFall is that in all of the later time, and noise is twice its standard deviation for Poisson arrivals. fall is that
+	// in as long a time as the earlier rate has.
+	fall, totalFall, noise float64
+}
+
+func (c rateChange) getBound(fall float64) coverage.TrafficBound {
+	return coverage.TrafficBound{EarlierShare: c.earlierShare, MissingShare: min(c.earlierShare, max(fall, 0))}
+}
+
+// measureRateChange counts requests, or without any logs or else points. Without an earlier record, all traffic can be missing.
+func (r reader) measureRateChange(ctx context.Context, service string, task *stopTask, later model.TimeRange) (rateChange, error) {
+	end := model.FloorTime(task.Stop.Times.Start, task.getUnitNanos())
+	shareStart := model.FloorTime(end-minComparisonNanos, minute)
+	earliest := divideRange(model.TimeRange{Start: model.FloorTime(end-maxComparisonNanos, 5*minute), End: shareStart}, 2)
+	earlier := slices.Concat(earliest, divideRange(model.TimeRange{Start: shareStart, End: end}, 1))
+	grids := slices.Concat(earlier, divideRange(later, len(cellSteps)-1))
+	change := rateChange{earlierShare: 1, fall: 1, totalFall: 1}
+	request := rollup.Request{Services: []string{service}, Grids: grids, Tables: summary.Instances}
+	err := r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
+		shareCell, stopCell := earliest.CountCells(), earlier.CountCells()
+		for _, signal := range coverage.MeasuredSignals[slices.Index(coverage.MeasuredSignals[:], task.Signal):] {
+			totals := sumInstances(rollups.Instances, grids, signal, func(*summary.Instance) bool { return true })
+			if firstCell := totals.findEarlierStart(shareCell, stopCell); firstCell < stopCell {
+				change = totals.compareRates(firstCell, stopCell)
+				change.earlierShare = task.computeShare(rollups.Instances, totals, signal, max(firstCell, shareCell), stopCell)
+				break
+			}
+		}
+		return nil
+	})
+	return change, err
+}
+
+// computeShare returns the share of the stop's hosts in the cells in [firstCell, endCell). It is 1 unless each of them is known,
+// and had run since the start of those cells.
+func (t *stopTask) computeShare(instances []summary.Instance, totals recordCounts, signal model.Signal, firstCell, endCell int) float64 {
+	isYoung := func(host string) bool {
+		return !slices.ContainsFunc(instances, func(instance summary.Instance) bool {
+			return instance.Host == host && instance.FirstCell <= firstCell
+		})
+	}
+	totalCount, _ := totals.sumCells(firstCell, endCell)
+	if totalCount == 0 || len(t.Stop.Hosts) == 0 || slices.ContainsFunc(t.Stop.Hosts, isYoung) {
+		return 1
+	}
+	stoppedCount, _ := sumInstances(instances, totals.grids, signal, func(instance *summary.Instance) bool {
+		return instance.IsOverflow || slices.Contains(t.Stop.Hosts, instance.Host)
+	}).sumCells(firstCell, endCell)
+	return stoppedCount / totalCount
+}
+
+// recordCounts has a number of records for each cell of grids.
+type recordCounts struct {
+	grids  summary.Grids
+	counts []int64
+}
+
+func sumInstances(instances []summary.Instance, grids summary.Grids, signal model.Signal, isSelected func(*summary.Instance) bool) recordCounts {
+	counts := make([]int64, grids.CountCells())
+	for index := range instances {
+		if instance := &instances[index]; isSelected(instance) {
+			for cell := instance.FirstCell; cell < instance.EndCell; cell++ {
+				values := &instance.Cells[cell]
+				counts[cell] += [...]int64{model.Traces: values.RequestCount, model.Logs: values.LogCount, model.Metrics: values.PointCount}[signal]
+			}
+		}
+	}
+	return recordCounts{grids, counts}
+}
+
+// sumCells returns the records and the duration of the adjacent cells in [firstCell, endCell).
+func (c recordCounts) sumCells(firstCell, endCell int) (count, durationNanos float64) {
+	for _, cellCount := range c.counts[firstCell:endCell] {
+		count += float64(cellCount)
+	}
+	if firstCell < endCell {
+		durationNanos = float64(c.grids.GetCellTimes(endCell-1).End - c.grids.GetCellTimes(firstCell).Start)
+	}
+	return count, durationNanos
+}
+
+// findEarlierStart returns the first cell of the earlier rate, or stopCell if no record precedes that. It precedes preferredCell
+// only as far as comparedRecordCount needs.
+func (c recordCounts) findEarlierStart(preferredCell, stopCell int) int {
+	firstCell := slices.IndexFunc(c.counts[:stopCell], func(count int64) bool { return count > 0 })
+	if firstCell < 0 {
+		return stopCell
+	}
+	if firstCell+1 < stopCell && c.counts[firstCell+1] > 0 {
+		firstCell++ // The service can have started within that cell.
+	}
+	for ; firstCell < preferredCell; firstCell++ {
+		if count, _ := c.sumCells(firstCell+1, stopCell); count < comparedRecordCount {
+			break
+		}
+	}
+	return firstCell
+}
+
+// compareRates compares the cells in [firstCell, stopCell), which have a record, with the later ones.
+func (c recordCounts) compareRates(firstCell, stopCell int) rateChange {
+	if stopCell == len(c.counts) {
+		return rateChange{fall: 1, totalFall: 1, noise: 1}
+	}
+	earlierCount, earlierNanos := c.sumCells(firstCell, stopCell)
+	const firstNanos = float64(3 * minute)
+	var change, first rateChange
+	for endCell, previousNanos := stopCell+1, 0.0; endCell <= len(c.counts); endCell++ {
+		count, durationNanos := c.sumCells(stopCell, endCell)
+		expectedCount := earlierCount * durationNanos / earlierNanos
+		change.totalFall, change.noise = 1-count/expectedCount, 2*math.Sqrt(1/earlierCount+1/expectedCount)
+		if previousNanos < earlierNanos {
+			change.fall = change.totalFall
+		}
+		if previousNanos < firstNanos {
+			first = change
+		}
+		previousNanos = durationNanos
+	}
+	if change.fall > first.totalFall+first.noise { // The rate has fallen only well after the stop.
+		change.fall = first.totalFall
+	}
+	return change
+}
