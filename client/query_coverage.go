@@ -9,7 +9,7 @@ const (
 )
 
 // GetCoverage tells whether the selected services have delivered the query's signal and time range. status is "complete",
-// "estimated", "not_yet_due", "unaccounted", "lagging" or "unknown". coveredThrough is zero if it is unknown.
+// "estimated", "not_yet_due", "unaccounted", "lagging", "lost" or "unknown". coveredThrough is zero if it is unknown.
 func (r *QueryResult) GetCoverage() (status string, coveredThrough time.Time) {
 	coveredThrough, err := time.Parse(time.RFC3339Nano, r.Header.Get(HeaderCoveredThrough))
 	if err != nil {

@@ -28,12 +28,12 @@ type Delivery struct {
 	// Instance names the resources that name none.
 	Instance string
 	// IsScraped means that Instance names a Prometheus. Two of them scrape different series, also at equal addresses.
-	// It renames their origins, so it needs cluster version 4.
-	IsScraped bool
-	Sender    Sender
-	IsClosed  bool
-	// These add fields that need cluster version 4. TracksSeries is for remote write, and TracksOTLPScrapes for other metrics.
-	TracksLateness, TracksSeries, TracksOTLPScrapes, TracksSenders bool
+	IsScraped     bool
+	Sender        Sender
+	IsClosed      bool
+	IsRemoteWrite bool
+	// CollectsFacts adds the facts that kube-state-metrics states. It needs metrics, and model.Version050.
+	CollectsFacts bool
 }
 
 // Collect returns the progress of each origin of one batch.
@@ -45,18 +45,13 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	replicaDelivery, currentDelivery := delivery, &delivery
 	replicaDelivery.Instance, replicaDelivery.IsScraped = replicaInstance, false
 	allRows := records.OriginRows()
-	if delivery.TracksSeries {
+	if delivery.IsRemoteWrite {
 		allRows = records.SeriesRows()
 	}
 	for rows := range allRows {
-		isStale, sketch, isUp := rows.StaleSeries != nil, seriesSketch(0), false
-		if delivery.TracksSeries {
-			sketch, isUp = newSeriesSketch(rows.Series)
-		}
-		switch endsOrigin := isStale && canEndOrigin(rows.Origin, rows.StaleSeries); {
-		case delivery.TracksSeries && endsOrigin:
-			sketch = emptySketch
-		case !delivery.TracksSeries && isStale && !endsOrigin:
+		isStale, isUp := rows.StaleSeries != nil, delivery.IsRemoteWrite && isUpSeries(block.GetSeriesName(rows.Series))
+		isSeriesMarker := isStale && !canEndOrigin(rows.Origin, rows.StaleSeries)
+		if isSeriesMarker && !delivery.IsRemoteWrite {
 			continue
 		}
 		rowsDelivery := &delivery
@@ -74,16 +69,12 @@ func Collect(records *block.Records, delivery Delivery) Run {
 				continue
 			}
 			// Prometheus dates the markers of a removed target over one scrape interval back.
-			isLate := delivery.TracksLateness && !isStale &&
-				recordTime < delivery.ReceiveTime-int64(MaxRecordDelay+delivery.FaultDuration)
+			isLate := !isStale && recordTime < delivery.ReceiveTime-int64(MaxRecordDelay+delivery.FaultDuration)
 			recordTime = max(min(recordTime, delivery.MaxTime), 0)
 			if current.IsZero() {
 				*current = New(recordTime, delivery.ReceiveTime, delivery.Tick)
 				current.IsStale, current.IsClosed, current.Sender = isStale, delivery.IsClosed, delivery.Sender
-				current.series = newSeriesRecord(recordTime, isStale, sketch).series
-				if delivery.TracksSenders {
-					current.TrackSender()
-				}
+				current.hasOnlySeriesMarkers = isSeriesMarker
 			}
 			if isLate {
 				current.LateDelivery = delivery.Tick
@@ -91,30 +82,13 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			if isUp {
 				current.up = max(current.up, newUpRecord(recordTime, isStale))
 			}
-			if sketch == 0 {
-				current.AddRecord(recordTime, isStale)
-			} else {
-				current.addSeriesRecord(recordTime, isStale, sketch)
-			}
+			current.addRecord(recordTime, isStale, isSeriesMarker)
 		}
 	}
-	if delivery.TracksOTLPScrapes {
-		b.markOTLPScrapes(records, &delivery)
+	if delivery.CollectsFacts {
+		b.addPodFacts(records, &delivery)
 	}
 	return b.Finish()
-}
-
-// markOTLPScrapes sets isOTLPScrape on the origins of records, all of which b has.
-func (b *Builder) markOTLPScrapes(records *block.Records, delivery *Delivery) {
-	var markedOrigin []byte
-	for rows := range records.SeriesRows() {
-		if isSameMemory(rows.Origin, markedOrigin) {
-			continue
-		}
-		if descriptor, _, _ := block.ParseDescriptor(rows.Series); isUpSeries(descriptor.Name) {
-			b.findResource(rows.Origin, delivery).isOTLPScrape, markedOrigin = true, rows.Origin
-		}
-	}
 }
 
 func isSameMemory(a, b []byte) bool {

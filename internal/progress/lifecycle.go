@@ -27,8 +27,11 @@ type Fact struct {
 	Time int64 // Unix nanoseconds.
 }
 
-// AddFact adds a fact that was delivered at tick. It does not retain fact.Name.
+// AddFact adds a fact that was delivered at tick. It does not retain fact.Name, and ignores one that no instance can have.
 func (b *Builder) AddFact(fact Fact, tick Tick) {
+	if len(fact.Name) == 0 || len(fact.Name) > MaxFactNameBytes {
+		return
+	}
 	b.instance = append(append(b.instance[:0], byte(fact.Kind)), fact.Name...)
 	origin := Origin{Instance: b.instance, Progress: New(fact.Time, fact.Time, tick)}
 	origin.IsClosed = true

@@ -52,16 +52,14 @@ type Progress struct {
 	earlierSeconds [periodCount]uint32
 	// LateDelivery is the last delivery with a record that was older than MaxRecordDelay, or zero.
 	LateDelivery Tick
-	series       seriesProgress
-	up           upRecord // The newest. Zero without Delivery.TracksSeries.
-	senders      senderFilter
-	IsStale      bool // Every record at NewestTime is a staleness marker. See HaveAllSeriesEnded.
-	IsClosed     bool // The sender or an operator has stated that no record follows NewestTime.
+	up           upRecord // The newest. Zero without Delivery.IsRemoteWrite.
+	IsStale      bool     // Every record at NewestTime is a staleness marker. See HasTargetEnded.
+	IsClosed     bool     // The sender or an operator has stated that no record follows NewestTime.
 	// IsTakenOver means that a sender of the record at NewestTime has since begun to declare watermarks. A Run does not
 	// store it.
 	IsTakenOver bool
-	// isOTLPScrape means that OTLP has carried an isUpSeries. It is false without Delivery.TracksOTLPScrapes.
-	isOTLPScrape bool
+	// hasOnlySeriesMarkers implies IsStale, and means that none of those markers ends the target by itself.
+	hasOnlySeriesMarkers bool
 }
 
 // New returns the progress of one record.
@@ -101,38 +99,15 @@ func (p *Progress) GetFirstTime() int64 { return toNanos(p.firstSecond) }
 // GetFirstReceiveTime returns the lowest wall time of a delivery, rounded down to a second.
 func (p *Progress) GetFirstReceiveTime() int64 { return toNanos(p.firstReceiveSecond) }
 
-// AddRecord adds a record of the last delivery, whose series is unknown. recordTime must not be negative.
-func (p *Progress) AddRecord(recordTime int64, isStale bool) {
-	if p.series != (seriesProgress{}) {
-		p.addSeriesRecord(recordTime, isStale, 0)
-		return
-	}
-	p.addTime(recordTime, isStale)
-}
+// AddRecord adds a record of the last delivery. recordTime must not be negative. isStale means that it ends its target.
+func (p *Progress) AddRecord(recordTime int64, isStale bool) { p.addRecord(recordTime, isStale, false) }
 
-// newSeriesRecord returns the part of a Progress that joinSeries reads.
-func newSeriesRecord(recordTime int64, isStale bool, sketch seriesSketch) Progress {
-	if sketch == emptySketch {
-		return Progress{NewestTime: recordTime, series: seriesProgress{markers: sketch, samples: sketch}}
-	}
-	if isStale && sketch != 0 {
-		return Progress{NewestTime: recordTime, series: seriesProgress{markers: sketch, sampleAge: recordTime}}
-	}
-	return Progress{NewestTime: recordTime, series: seriesProgress{samples: sketch}}
-}
-
-func (p *Progress) addSeriesRecord(recordTime int64, isStale bool, sketch seriesSketch) {
-	previous, record := *p, newSeriesRecord(recordTime, isStale, sketch)
-	p.addTime(recordTime, isStale)
-	p.series = joinSeries(&previous, &record, p.IsStale)
-}
-
-func (p *Progress) addTime(recordTime int64, isStale bool) {
+func (p *Progress) addRecord(recordTime int64, isStale, isSeriesMarker bool) {
 	if recordTime > p.NewestTime {
 		p.slots, p.seconds = shiftBitmaps(p.slots, p.seconds, p.NewestTime, recordTime)
-		p.NewestTime, p.IsStale = recordTime, isStale
+		p.NewestTime, p.IsStale, p.hasOnlySeriesMarkers = recordTime, isStale, isSeriesMarker
 	} else if recordTime == p.NewestTime {
-		p.IsStale = p.IsStale && isStale
+		p.IsStale, p.hasOnlySeriesMarkers = p.IsStale && isStale, p.hasOnlySeriesMarkers && isSeriesMarker
 	}
 	slot, second := shiftBitmaps(1, 1, recordTime, p.NewestTime)
 	p.slots, p.seconds = p.slots|slot, p.seconds|second
@@ -161,15 +136,13 @@ func (p *Progress) Join(other *Progress) {
 		LastDelivery:       max(p.LastDelivery, other.LastDelivery),
 		LateDelivery:       max(p.LateDelivery, other.LateDelivery),
 		up:                 max(p.up, other.up),
-		senders:            p.senders.union(other.senders),
 		firstSecond:        min(p.firstSecond, other.firstSecond),
 		firstReceiveSecond: min(p.firstReceiveSecond, other.firstReceiveSecond),
 		IsStale:            (p.IsStale || !isNewest) && (other.IsStale || !isOtherNewest),
 		IsTakenOver:        (p.IsTakenOver && isNewest) || (other.IsTakenOver && isOtherNewest),
 		IsClosed:           (p.IsClosed && isNewest) || (other.IsClosed && isOtherNewest),
-		isOTLPScrape:       p.isOTLPScrape || other.isOTLPScrape,
 	}
-	joinedProgress.series = joinSeries(p, other, joinedProgress.IsStale)
+	joinedProgress.hasOnlySeriesMarkers = (p.hasOnlySeriesMarkers || !isNewest) && (other.hasOnlySeriesMarkers || !isOtherNewest)
 	if p.Sender == other.Sender {
 		joinedProgress.Sender = other.Sender
 	}

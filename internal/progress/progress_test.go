@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,18 +25,14 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "batchCount") {
 			drawTime := func() int64 { return testStartTime + rapid.Int64Range(0, 30).Draw(t, "time")*47_300_000_001 }
 			batch := New(drawTime(), drawTime(), Tick(rapid.IntRange(0, 200).Draw(t, "tick")))
-			sketch := rapid.SampledFrom([]seriesSketch{0, 0x1_0003, 0x3_0001, emptySketch}).Draw(t, "sketch")
-			batch.addSeriesRecord(drawTime(), rapid.Bool().Draw(t, "isStale"), sketch)
+			isStale := rapid.Bool().Draw(t, "isStale")
+			batch.addRecord(drawTime(), isStale, isStale && rapid.Bool().Draw(t, "isSeriesMarker"))
 			if rapid.Bool().Draw(t, "hasUp") {
 				batch.up = newUpRecord(batch.NewestTime, rapid.Bool().Draw(t, "isUpStale"))
 			}
 			batch.LateDelivery = Tick(rapid.IntRange(0, 2).Draw(t, "lateDelivery"))
 			batch.IsClosed = rapid.Bool().Draw(t, "isClosed")
-			batch.isOTLPScrape = rapid.Bool().Draw(t, "isOTLPScrape")
 			batch.Sender = rapid.SampledFrom([]Sender{0, 0x01020301, 0x04050601}).Draw(t, "sender")
-			if rapid.Bool().Draw(t, "tracksSender") {
-				batch.TrackSender()
-			}
 			expected.Join(&batch)
 			builder := NewBuilder()
 			builder.Add(&Origin{Service: []byte("s"), Instance: []byte("host/1"), HostLength: 4, Progress: batch})
@@ -57,9 +54,6 @@ func TestJoinIsIndependentOfGrouping(t *testing.T) {
 		}
 		tick, upperBound, lowerBound := Tick(rapid.IntRange(0, 250).Draw(t, "queriedTick")), int64(0), int64(0)
 		for _, batch := range batches {
-			if !expected.CanHaveSender(batch.Sender) {
-				t.Fatalf("progress=%+v excludes its sender=%d", expected, batch.Sender)
-			}
 			if batch.LastDelivery < tick {
 				upperBound = max(upperBound, batch.NewestTime)
 			}
@@ -140,7 +134,7 @@ func TestMarkersEndRuleResultsAndPushgatewayGroups(t *testing.T) {
 }
 
 // Each resource of a case is a batch of its own, and then all are one batch.
-func TestMarkersOfAllSeriesEndATargetWithoutUp(t *testing.T) {
+func TestOnlyTheMarkerOfUpEndsATarget(t *testing.T) {
 	formatScrape := func(second, flags, seriesCount int) (resources []string) {
 		for index := range seriesCount {
 			resources = append(resources, formatResource("a", "", fmt.Sprint("m", index), second, flags))
@@ -150,40 +144,40 @@ func TestMarkersOfAllSeriesEndATargetWithoutUp(t *testing.T) {
 	formatUp := func(second int) []string { return []string{formatResource("a", "", "up", second, 0)} }
 	scrape, upMarker := formatScrape(4, 0, 50), []string{formatResource("a", "", "up", 5, 1)}
 	testCases := map[string]struct {
-		resources                      []string
-		haveSeriesEnded, isTargetEnded bool
+		resources     []string
+		isTargetEnded bool
 	}{
-		"all series end":                    {slices.Concat(formatScrape(3, 0, 99), scrape, formatScrape(5, 1, 50)), true, false},
-		"a stall after one marker":          {slices.Concat(scrape, formatScrape(5, 1, 1)), false, false},
-		"one series goes on":                {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(5, 0, 1)), false, false},
-		"the target returns":                {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(6, 0, 50)), false, false},
-		"only markers have arrived":         {formatScrape(5, 1, 50), false, false},
-		"up ends":                           {slices.Concat(scrape, formatScrape(5, 1, 1), upMarker), true, true},
-		"a rule outlives up":                {slices.Concat(scrape, upMarker, formatScrape(6, 0, 1), formatScrape(7, 1, 1)), true, true},
-		"a rule goes on":                    {slices.Concat(scrape, upMarker, formatScrape(6, 0, 1)), false, false},
-		"an alert ends between two scrapes": {slices.Concat(scrape, formatUp(4), formatScrape(6, 0, 1), formatScrape(7, 1, 1)), false, false},
+		"all series end":                    {slices.Concat(formatScrape(3, 0, 99), scrape, formatScrape(5, 1, 50)), false},
+		"a stall after one marker":          {slices.Concat(scrape, formatScrape(5, 1, 1)), false},
+		"one series goes on":                {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(5, 0, 1)), false},
+		"the target returns":                {slices.Concat(scrape, formatScrape(5, 1, 50), formatScrape(6, 0, 50)), false},
+		"only markers have arrived":         {formatScrape(5, 1, 50), false},
+		"up ends":                           {slices.Concat(scrape, formatScrape(5, 1, 1), upMarker), true},
+		"a rule outlives up":                {slices.Concat(scrape, upMarker, formatScrape(6, 0, 1), formatScrape(7, 1, 1)), true},
+		"a rule goes on":                    {slices.Concat(scrape, upMarker, formatScrape(6, 0, 1)), false},
+		"an alert ends between two scrapes": {slices.Concat(scrape, formatUp(4), formatScrape(6, 0, 1), formatScrape(7, 1, 1)), false},
 		"the same after the target returned": {
-			slices.Concat(upMarker, formatUp(6), formatScrape(7, 0, 1), formatScrape(8, 1, 1)), false, false,
+			slices.Concat(upMarker, formatUp(6), formatScrape(7, 0, 1), formatScrape(8, 1, 1)), false,
 		},
-		"an alert ends after up": {slices.Concat(scrape, upMarker, formatScrape(6, 1, 1)), true, true},
+		"an alert ends after up": {slices.Concat(scrape, upMarker, formatScrape(6, 1, 1)), true},
 	}
 	for name, testCase := range testCases {
-		delivery, builder := Delivery{MaxTime: testStartTime + 10e9, TracksSeries: true}, NewBuilder()
+		delivery, builder := Delivery{MaxTime: testStartTime + 10e9, IsRemoteWrite: true}, NewBuilder()
 		for _, resource := range slices.Backward(testCase.resources) {
 			builder.AddRun(collectRun(t, delivery, resource))
 		}
 		for _, run := range []Run{builder.Finish(), collectRun(t, delivery, testCase.resources...)} {
 			origin := slices.Collect(run.Origins())[0]
-			if origin.HaveAllSeriesEnded() != testCase.haveSeriesEnded || origin.HasTargetEnded() != testCase.isTargetEnded {
-				t.Errorf("%s: origin=%+v, expected HaveAllSeriesEnded=%t and HasTargetEnded=%t",
-					name, origin, testCase.haveSeriesEnded, testCase.isTargetEnded)
+			if origin.HasTargetEnded() != testCase.isTargetEnded {
+				t.Errorf("%s: origin=%+v, expected HasTargetEnded=%t",
+					name, origin, testCase.isTargetEnded)
 			}
 		}
 	}
 }
 
 func TestCollectRecordsALateDelivery(t *testing.T) {
-	delivery := Delivery{Tick: 7, ReceiveTime: testStartTime + 60e9, MaxTime: testStartTime + 60e9, TracksLateness: true}
+	delivery := Delivery{Tick: 7, ReceiveTime: testStartTime + 60e9, MaxTime: testStartTime + 60e9}
 	for resource, expected := range map[string]Tick{
 		formatResource("a", "", "m", 9, 0): 7, formatResource("a", "", "m", 10, 0): 0, formatResource("a", "", "up", 0, 1): 0,
 	} {
@@ -196,7 +190,7 @@ func TestCollectRecordsALateDelivery(t *testing.T) {
 
 func TestDelayDuringAFaultOfTheStoreIsNotLate(t *testing.T) {
 	delivery := Delivery{
-		Tick: 7, ReceiveTime: testStartTime + 160e9, MaxTime: testStartTime + 160e9, TracksLateness: true,
+		Tick: 7, ReceiveTime: testStartTime + 160e9, MaxTime: testStartTime + 160e9,
 		FaultDuration: 100 * time.Second,
 	}
 	for second, expected := range map[int]Tick{9: 7, 10: 0} {
@@ -234,5 +228,23 @@ func TestJoinRunsBuildsAFractionOfALargeInputAtATime(t *testing.T) {
 	}
 	if len(names) != originCount {
 		t.Errorf("origin_count=%d, expected %d", len(names), originCount)
+	}
+}
+
+// The run is of release 0.4.0, with series sketches and a sender filter. Target a has the marker of one series, target b that
+// of up, and target c has had two senders.
+func TestRunOfRelease040Decodes(t *testing.T) {
+	run, err := hex.DecodeString("01737a00bc54f977e2fa1800016380808012008bc8ceb40d020105fde13fe95d638f4e0094d180400161898080" +
+		"1271cba20400000000ffa7d6b90789c8ceb40d010103fde13fe95d638f4e80a8d6b907fde13fe95d638f4e0162" +
+		"81808016ffa7d6b90789c8ceb40d010103ffffffffffffffff00ffffffffffffffff01")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var words []string
+	for origin := range Run(run).Origins() {
+		words = append(words, fmt.Sprintf("%s@%d:%t", origin.Instance, (origin.NewestTime-testStartTime)/1e9, origin.HasTargetEnded()))
+	}
+	if slices.Sort(words); strings.Join(words, " ") != "a@5:false b@5:true c@6:false" {
+		t.Errorf("origins=%q, expected three of which only b has ended", words)
 	}
 }

@@ -28,7 +28,7 @@ func TestRedundantServersShareAnOrigin(t *testing.T) {
 				t.Fatal(err)
 			}
 			builder.AddRun(Collect(batch.Records,
-				Delivery{MaxTime: math.MaxInt64, Instance: server, IsScraped: true, TracksSeries: true}))
+				Delivery{MaxTime: math.MaxInt64, Instance: server, IsScraped: true, IsRemoteWrite: true}))
 		}
 		if origins := slices.Collect(builder.Finish().Origins()); len(origins) != expectedCount {
 			t.Errorf("label=%s: origins=%+v, expected %d", label, origins, expectedCount)

@@ -3,6 +3,7 @@ package progress
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -36,8 +37,15 @@ const (
 	flagLate = 1 << (iota + 21)
 	flagSeries
 	flagUp
-	flagOTLPScrape
-	flagSenderFilter
+	_                // Release 0.4.0 marked the scrapes that arrived by OTLP.
+	flagSenderFilter // Only release 0.4.0 wrote it.
+)
+
+// With flagSeries, an origin has two sketches of sets of series, of which only these values still have a meaning.
+const (
+	sketchOfAllSeries  = 0
+	sketchOfSomeSeries = 1
+	sketchOfNoSeries   = math.MaxUint64
 )
 
 // Groups iterates over the services and their groups.
@@ -85,23 +93,19 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	o.firstSecond -= uint32(reader.ReadUvarint())
 	o.slots |= reader.ReadUvarint()
 	o.seconds |= reader.ReadUvarint()
-	o.IsStale, o.IsClosed, o.isOTLPScrape = flags&flagStale != 0, flags&flagClosed != 0, flags&flagOTLPScrape != 0
+	o.IsStale, o.IsClosed = flags&flagStale != 0, flags&flagClosed != 0
 	if flags&flagLate != 0 {
 		o.LateDelivery = baseTick + Tick(reader.ReadVarint())
 	}
 	if flags&flagSeries != 0 {
-		o.series.samples, o.series.sampleAge = seriesSketch(reader.ReadUint64()), reader.ReadVarint()
-	}
-	if flags&flagSeries != 0 && o.IsStale {
-		o.series.markers = seriesSketch(reader.ReadUint64())
+		samples, _ := reader.ReadUint64(), reader.ReadVarint()
+		o.hasOnlySeriesMarkers = o.IsStale && reader.ReadUint64() != sketchOfAllSeries && samples != sketchOfNoSeries
 	}
 	if flags&flagUp != 0 {
 		o.up = newUpRecord(o.NewestTime, false) - upRecord(reader.ReadUvarint())
 	}
-	if flags&flagSenderFilter != 0 {
-		if o.TrackSender(); o.Sender == 0 {
-			o.senders = senderFilter(reader.ReadUvarint())
-		}
+	if flags&flagSenderFilter != 0 && o.Sender == 0 {
+		reader.ReadUvarint()
 	}
 	if flags&flagDeliveries == 0 {
 		return
@@ -132,17 +136,11 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	if o.LateDelivery != 0 {
 		flags |= flagLate
 	}
-	if o.series != (seriesProgress{}) {
+	if o.hasOnlySeriesMarkers {
 		flags |= flagSeries
 	}
 	if o.up != 0 {
 		flags |= flagUp
-	}
-	if o.isOTLPScrape {
-		flags |= flagOTLPScrape
-	}
-	if o.senders != 0 {
-		flags |= flagSenderFilter
 	}
 	newestSecond := toSecond(o.NewestTime)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
@@ -156,16 +154,11 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 		buffer = binary.AppendVarint(buffer, int64(o.LateDelivery-baseTick))
 	}
 	if flags&flagSeries != 0 {
-		buffer = binary.AppendVarint(binary.LittleEndian.AppendUint64(buffer, uint64(o.series.samples)), o.series.sampleAge)
-	}
-	if flags&flagSeries != 0 && o.IsStale {
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(o.series.markers))
+		buffer = binary.AppendVarint(binary.LittleEndian.AppendUint64(buffer, sketchOfAllSeries), 0)
+		buffer = binary.LittleEndian.AppendUint64(buffer, sketchOfSomeSeries)
 	}
 	if flags&flagUp != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(newUpRecord(o.NewestTime, false)-o.up))
-	}
-	if flags&flagSenderFilter != 0 && o.Sender == 0 {
-		buffer = binary.AppendUvarint(buffer, uint64(o.senders))
 	}
 	if flags&flagDeliveries == 0 {
 		return buffer

@@ -78,14 +78,13 @@ func TestStreamStaysAnonymousOnceItsSenderStatesTheDerivedSource(t *testing.T) {
 	}
 }
 
-func TestSpillMarksAnAnonymousStreamOnlyIfWindowsAwaitIt(t *testing.T) {
+func TestSpillMarksAnAnonymousStreamUnlessItIsClosed(t *testing.T) {
 	stream := &Stream{Key: testStream, IsDeclared: true, IsAnonymous: true, Services: []ServiceProgress{{Name: "a"}}}
 	table := &Table{Streams: map[model.StreamKey]*Stream{testStream: stream}}
 	spills := []Spill{{BeforeTime: 1, BeforeTick: 1, IsPerSignal: true}}
-	for _, isAwaited := range []bool{false, true} {
-		awaited := map[string]map[OriginKey]bool{testTenant: {{"a", testStream.Source, testStream.Signal}: isAwaited}}
-		if transfers := table.markForgottenOrigins(spills, 1, 1, awaited); (len(transfers) > 0) != isAwaited {
-			t.Errorf("is_awaited=%t gives transfers=%+v", isAwaited, transfers)
+	for _, stream.IsClosed = range []bool{false, true} {
+		if transfers := table.markForgottenOrigins(spills, 1, 1); (len(transfers) == 0) != stream.IsClosed {
+			t.Errorf("is_closed=%t gives transfers=%+v", stream.IsClosed, transfers)
 		}
 	}
 }

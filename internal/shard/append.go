@@ -57,6 +57,7 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	state, header := r.manager.options.Catalog.State(), batch.entry.header
 	batch.faultDuration = time.Duration(header.ReceiveTime -
 		state.GetNewestEpoch().GetFaultStartTime(header.Stream.Tenant, header.Stream.Signal, header.ReceiveTime))
+	batch.canHaveFacts = state.GetClusterVersion() >= model.Version050
 	batch.setDelivery(r.manager.clock.getTick())
 	if batch.Counts.RejectedCount > 0 {
 		batch.entry.counts = batch.Counts.getStored()

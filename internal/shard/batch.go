@@ -79,6 +79,7 @@ type Batch struct {
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
 	faultDuration                            time.Duration // See progress.Delivery.
+	canHaveFacts                             bool          // The cluster version has progress.Fact.
 }
 
 // DecodeBatch decodes decompressedData, which is the content of payload.Body, and derives the header and the
@@ -160,30 +161,24 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 	header.IsAnonymous = b.isAnonymous && header.Sequence != 0
 	if header.DeclaresStream() {
 		header.Services = b.records.Services
-		if !header.Times.IsEmpty() {
-			header.ServiceHosts = listServiceHosts(b.records.Records, header.Services)
-		}
 		return
 	}
 	// Prometheus sends metadata in requests of its own, which describe no instance.
 	if b.entry.payload.Options.Format != otlp.FormatOTLP && b.Counts.SampleCount+b.Counts.HistogramCount == 0 {
 		return
 	}
-	tracksSeries := b.entry.payload.Options.Format != otlp.FormatOTLP
+	isRemoteWrite := b.entry.payload.Options.Format != otlp.FormatOTLP
 	delivery := progress.Delivery{
 		ReceiveTime: header.ReceiveTime,
 		Tick:        tick,
 		MaxTime:     header.ReceiveTime,
 		Instance:    header.Stream.Source,
-		IsScraped:   !b.isAnonymous && tracksSeries,
+		IsScraped:   !b.isAnonymous && isRemoteWrite,
 		IsClosed:    b.closesOrigins,
 
-		FaultDuration:  b.faultDuration,
-		TracksLateness: true,
-		TracksSeries:   tracksSeries,
-
-		TracksSenders:     !b.isAnonymous,
-		TracksOTLPScrapes: !tracksSeries && header.Stream.Signal == model.Metrics,
+		FaultDuration: b.faultDuration,
+		IsRemoteWrite: isRemoteWrite,
+		CollectsFacts: b.canHaveFacts && header.Stream.Signal == model.Metrics,
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance = header.Stream.Session

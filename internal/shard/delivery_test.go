@@ -113,38 +113,6 @@ func TestLateBatchOfADeclaredStreamIsRemembered(t *testing.T) {
 	}
 }
 
-func TestOriginsHaveNoNewFieldBeforeVersion040(t *testing.T) {
-	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
-		Labels:  []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "instance", Value: "a"}, {Name: "job", Value: "s"}},
-		Samples: []prompb.Sample{{Timestamp: 1e12 - 100e3, Value: 1}},
-	}}}).Marshal()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for version, expected := range map[model.ClusterVersion]bool{model.Version040: true} {
-		options := otlp.Options{Format: otlp.FormatRemoteWrite1, Version: otlp.Version, ReceiveTime: 1e18}
-		metadata := Metadata{Stream: model.StreamKey{Source: "@shared-0", Signal: model.Metrics}, IsShared: true}
-		batch, err := DecodeBatch(&metadata, Payload{Body: body, Options: options}, body)
-		if err != nil {
-			t.Fatal(err)
-		}
-		batch.setDelivery(1)
-		actual, plain := slices.Collect(batch.entry.header.Origins.Origins())[0].Progress, progress.New(1e18-100e9, 1e18, 1)
-		metadata.Stream.Source = "prometheus"
-		if batch, err = DecodeBatch(&metadata, Payload{Body: body, Options: options}, body); err != nil {
-			t.Fatal(err)
-		}
-		batch.setDelivery(1)
-		if name := string(slices.Collect(batch.entry.header.Origins.Origins())[0].Instance); (name != "a") != expected {
-			t.Errorf("version=%d has instance=%q, expected the source in it: %t", version, name, expected)
-		}
-		if (actual != plain) != expected || (actual.LateDelivery == 1) != expected {
-			t.Errorf("version=%d has progress=%+v, expected new fields: %t", version, actual, expected)
-		}
-		batch.Discard()
-	}
-}
-
 func TestBatchIsNotLateWhileTheStoreHasRefusedItsTenant(t *testing.T) {
 	for _, isRefused := range []bool{false, true} {
 		cluster := newTestCluster(t)
@@ -163,27 +131,5 @@ func TestBatchIsNotLateWhileTheStoreHasRefusedItsTenant(t *testing.T) {
 		if (origin.LateDelivery == 0) != isRefused {
 			t.Errorf("is_refused=%t gives late_delivery=%d for records that are 2 minutes old", isRefused, origin.LateDelivery)
 		}
-	}
-}
-
-func TestOTLPScrapeAndSenderAreTrackedFromVersion040(t *testing.T) {
-	body, err := otlp.ConvertJSON(model.Metrics, []byte(`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[
-		{"name":"load","gauge":{"dataPoints":[{"timeUnixNano":"1000000000000000000","asInt":1}]}},
-		{"name":"up","gauge":{"dataPoints":[{"timeUnixNano":"1000000000000000000","asInt":1}]}}]}]}]}`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for version, expected := range map[model.ClusterVersion]bool{model.Version040: true} {
-		payload := Payload{Body: body, Options: otlp.Options{Version: otlp.Version, ReceiveTime: 1e18}}
-		batch, err := DecodeBatch(&Metadata{Stream: model.StreamKey{Source: "collector", Signal: model.Metrics}}, payload, body)
-		if err != nil {
-			t.Fatal(err)
-		}
-		batch.setDelivery(1)
-		origin := slices.Collect(batch.entry.header.Origins.Origins())[0]
-		if origin.IsScrape() != expected || origin.CanHaveSender(0) == expected || origin.IsRemoteWrite() {
-			t.Errorf("version=%d has progress=%+v, expected new fields: %t", version, origin.Progress, expected)
-		}
-		batch.Discard()
 	}
 }

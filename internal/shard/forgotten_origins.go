@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -19,40 +17,9 @@ const (
 	maxForgottenServices = largeEntryCount / model.SignalCount
 )
 
-// OriginKey identifies an origin within its tenant.
-type OriginKey struct {
-	Service, Instance string
-	Signal            model.Signal
-}
-
-// findAwaitedOrigins returns, by tenant, the origins that windows wait for among those that command removes. It omits a
-// tenant for which that is unknown. Only a reader knows that an origin has a successor, or that its host is live.
-func (m *Manager) findAwaitedOrigins(ctx context.Context, command *Command) map[string]map[OriginKey]bool {
-	ctx, cancel := context.WithTimeout(ctx, tableMaintenanceTimeout/3)
-	defer cancel()
-	awaitedOrigins := map[string]map[OriginKey]bool{}
-	for _, transfer := range command.Transfers {
-		if _, exists := awaitedOrigins[transfer.Tenant]; exists || m.options.FindAwaitedOrigins == nil {
-			continue
-		}
-		beforeTime := int64(math.MinInt64)
-		for _, spill := range command.Spills {
-			if spill.Tenant == "" || spill.Tenant == transfer.Tenant {
-				beforeTime = max(beforeTime, spill.BeforeTime)
-			}
-		}
-		if origins, err := m.options.FindAwaitedOrigins(ctx, transfer.Tenant, beforeTime); err == nil {
-			awaitedOrigins[transfer.Tenant] = origins
-		}
-	}
-	return awaitedOrigins
-}
-
 // markForgottenOrigins returns a progress.ForgottenInstance for each service and signal of which spills remove an open
-// origin or an awaited stream. awaitedOrigins, which can be nil, is the result of Manager.findAwaitedOrigins.
-func (t *Table) markForgottenOrigins(
-	spills []Spill, currentTime int64, tick progress.Tick, awaitedOrigins map[string]map[OriginKey]bool,
-) (transfers []Transfer) {
+// origin or an awaited stream.
+func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick progress.Tick) (transfers []Transfer) {
 	newestTimes := map[builderKey]map[string]int64{}
 	addService := func(stream model.StreamKey, service string, newestTime int64) {
 		key := builderKey{stream.Tenant, stream.Signal}
@@ -68,13 +35,8 @@ func (t *Table) markForgottenOrigins(
 			for origin := range run.Origins() {
 				isRenewed := string(origin.Instance) == progress.ForgottenInstance &&
 					currentTime-origin.NewestTime < int64(maxForgottenAge)
-				if !isRenewed && (origin.IsClosed || origin.HaveAllSeriesEnded()) ||
-					!selectsOrigin(spills, stream.Tenant, &origin) {
-					continue
-				}
-				awaited, isKnown := awaitedOrigins[stream.Tenant]
-				if isRenewed || !isKnown || origin.NewestTime > currentTime ||
-					awaited[OriginKey{string(origin.Service), string(origin.Instance), stream.Signal}] {
+				isOpen := !origin.IsClosed && !origin.HasTargetEnded()
+				if (isRenewed || isOpen) && selectsOrigin(spills, stream.Tenant, &origin) {
 					addService(stream, string(origin.Service), origin.NewestTime)
 				}
 			}
@@ -85,11 +47,8 @@ func (t *Table) markForgottenOrigins(
 		if !stream.IsAnonymous || !stream.IsDeclared || stream.IsClosed || !selectsStream(spills, stream, false) {
 			continue
 		}
-		awaited, isKnown := awaitedOrigins[key.Tenant]
 		for _, service := range stream.Services {
-			if !isKnown || awaited[OriginKey{service.Name, key.Source, key.Signal}] {
-				addService(key, service.Name, stream.Watermark)
-			}
+			addService(key, service.Name, stream.Watermark)
 		}
 	}
 	for key, origins := range t.Transferred {

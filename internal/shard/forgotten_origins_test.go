@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -24,46 +22,32 @@ func newOriginRun(recordTime int64, services ...string) progress.Run {
 }
 
 // The origins are in a log entry that is not flushed.
-func TestSpillMarksOnlyTheOriginsThatWindowsAwait(t *testing.T) {
-	testCases := map[string]struct {
-		err      error
-		expected []string
-	}{
-		"one has a successor": {nil, []string{"silent@forgotten"}},
-		"no reader answers":   {errors.New("unavailable"), []string{"replaced@forgotten", "silent@forgotten"}},
+func TestSpillMarksTheServicesOfOpenOrigins(t *testing.T) {
+	cluster := newTestCluster(t)
+	leader, expected := cluster.leader.replica, []string{"ledger@forgotten", "tax@forgotten"}
+	transfer := Transfer{testTenant, model.Logs, newOriginRun(1, "ledger", "tax")}
+	if _, err := leader.commitCommand(t.Context(), &Command{Transfers: []Transfer{transfer}}); err != nil {
+		t.Fatal(err)
 	}
-	for name, testCase := range testCases {
-		t.Run(name, func(t *testing.T) {
-			cluster := newTestCluster(t)
-			leader := cluster.leader.replica
-			leader.manager.options.FindAwaitedOrigins = func(context.Context, string, int64) (map[OriginKey]bool, error) {
-				return map[OriginKey]bool{{"silent", "pod", model.Logs}: true}, testCase.err
-			}
-			transfer := Transfer{testTenant, model.Logs, newOriginRun(1, "replaced", "silent")}
-			if _, err := leader.commitCommand(t.Context(), &Command{Transfers: []Transfer{transfer}}); err != nil {
-				t.Fatal(err)
-			}
-			cluster.applyCommand(catalog.Command{
-				Seal: &catalog.SealCommand{WallTime: time.Now().UnixNano(), Elapsed: 2 * longIdleTime},
-			})
-			cluster.leader.followCatalog()
-			leader.manager.clock.update(time.Now(), 2*longIdleTime)
-			if err := leader.spill(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			leader.mutex.Lock()
-			defer leader.mutex.Unlock()
-			var actual []string
-			table := leader.base.Advance(leader.headers, leader.table.Index)
-			for run := range table.Transferred[model.StreamKey{Tenant: testTenant, Signal: model.Logs}].RunsAfter(0) {
-				for origin := range run.Origins() {
-					actual = append(actual, string(origin.Service)+string(origin.Instance))
-				}
-			}
-			if slices.Sort(actual); !slices.Equal(actual, testCase.expected) {
-				t.Errorf("origins=%q, expected %q", actual, testCase.expected)
-			}
-		})
+	cluster.applyCommand(catalog.Command{
+		Seal: &catalog.SealCommand{WallTime: time.Now().UnixNano(), Elapsed: 2 * longIdleTime},
+	})
+	cluster.leader.followCatalog()
+	leader.manager.clock.update(time.Now(), 2*longIdleTime)
+	if err := leader.spill(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	var actual []string
+	table := leader.base.Advance(leader.headers, leader.table.Index)
+	for run := range table.Transferred[model.StreamKey{Tenant: testTenant, Signal: model.Logs}].RunsAfter(0) {
+		for origin := range run.Origins() {
+			actual = append(actual, string(origin.Service)+string(origin.Instance))
+		}
+	}
+	if slices.Sort(actual); !slices.Equal(actual, expected) {
+		t.Errorf("origins=%q, expected %q", actual, expected)
 	}
 }
 

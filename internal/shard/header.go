@@ -34,8 +34,6 @@ type Header struct {
 	LateCount uint64
 	Services  []string     // Sorted. Set if the batch declares the watermark of its stream.
 	Origins   progress.Run // Set otherwise.
-	// ServiceHosts has an element for each of Services. It is nil without records, and before cluster version 4.
-	ServiceHosts []HostHash
 
 	BodyBytes int64 // Of the payload in the log entry. It is not encoded.
 }
@@ -43,8 +41,7 @@ type Header struct {
 // getSizeBytes returns the approximate memory of the header and its index records.
 func (h *Header) getSizeBytes() int64 {
 	const fixedBytes = 400
-	sizeBytes := fixedBytes + len(h.Stream.Tenant) + len(h.Stream.Source) + len(h.Stream.Session) + len(h.Origins) +
-		4*len(h.ServiceHosts)
+	sizeBytes := fixedBytes + len(h.Stream.Tenant) + len(h.Stream.Source) + len(h.Stream.Session) + len(h.Origins)
 	for _, service := range h.Services {
 		sizeBytes += len(service) + serviceOverheadBytes
 	}
@@ -80,8 +77,7 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
 	buffer = append(buffer,
-		wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate, header.IsAnonymous,
-			len(header.ServiceHosts) > 0))
+		wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate, header.IsAnonymous))
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -100,9 +96,6 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(header.Services)))
 	for _, service := range header.Services {
 		buffer = wire.AppendBytes(buffer, service)
-	}
-	for index := 0; len(header.ServiceHosts) > 0 && index < len(header.Services); index++ {
-		buffer = binary.AppendUvarint(buffer, uint64(header.ServiceHosts[index]))
 	}
 	return wire.AppendBytes(buffer, header.Origins)
 }
@@ -136,8 +129,8 @@ func readHeader(reader *wire.Reader) *Header {
 	header.Delivery = progress.Tick(reader.ReadUvarint())
 	readTimes(reader, &header.ReceiveTime, &header.Times.Start, &header.Times.End, &header.IndexTime, &header.Watermark)
 	header.Services = readStrings(reader)
-	for hasServiceHosts && len(header.ServiceHosts) < len(header.Services) {
-		header.ServiceHosts = append(header.ServiceHosts, HostHash(reader.ReadUvarint()))
+	for index := 0; hasServiceHosts && index < len(header.Services); index++ {
+		reader.ReadUvarint() // Only release 0.4.0 wrote these hashes.
 	}
 	header.Origins = readRun(reader)
 	return header

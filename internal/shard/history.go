@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/klauspost/compress/s2"
@@ -146,9 +145,8 @@ func readRunList(reader *wire.Reader) (list *RunList) {
 
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
-	hasFirstHosts := slices.ContainsFunc(stream.Services, func(service ServiceProgress) bool { return service.FirstHost != 0 })
 	buffer = append(buffer, wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
-		stream.LateDelivery != 0, stream.IsAnonymous, hasFirstHosts))
+		stream.LateDelivery != 0, stream.IsAnonymous))
 	buffer = wire.AppendUvarints(buffer,
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
@@ -159,9 +157,6 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(stream.Services)))
 	for _, service := range stream.Services {
 		buffer = binary.AppendVarint(wire.AppendBytes(buffer, service.Name), service.FirstTime)
-		if hasFirstHosts {
-			buffer = binary.AppendUvarint(buffer, uint64(service.FirstHost))
-		}
 	}
 	return appendRunList(buffer, stream.Origins)
 }
@@ -186,7 +181,7 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 	for range reader.ReadCount() {
 		service := ServiceProgress{Name: reader.ReadString(), FirstTime: reader.ReadVarint()}
 		if hasFirstHosts {
-			service.FirstHost = HostHash(reader.ReadUvarint())
+			reader.ReadUvarint() // Only release 0.4.0 wrote this hash.
 		}
 		stream.Services = append(stream.Services, service)
 	}

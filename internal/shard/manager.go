@@ -55,9 +55,6 @@ type Options struct {
 	Transport *rpc.Transport
 	Catalog   Catalog
 	Store     FileStore
-	// FindAwaitedOrigins returns the origins of tenant whose records end before beforeTime, and for which windows still
-	// wait. Optional. Without it, all that have not stated their end count.
-	FindAwaitedOrigins func(ctx context.Context, tenant string, beforeTime int64) (map[OriginKey]bool, error)
 
 	FlushInterval time.Duration // Mean age of the oldest batch at a flush. Default 30 s.
 	FlushBytes    int64         // Memtable size at which a shard flushes. Default 64 MiB.

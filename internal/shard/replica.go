@@ -214,9 +214,8 @@ func (r *replica) removeKnownServicesLocked(header *Header) {
 		clear(r.lastDeclarations)
 	case len(header.Services) == 0:
 	case header.Times.IsEmpty(),
-		last != nil && last.Times.Start <= header.Times.Start && slices.Equal(last.Services, header.Services) &&
-			slices.Equal(last.ServiceHosts, header.ServiceHosts):
-		header.Services, header.ServiceHosts = nil, nil
+		last != nil && last.Times.Start <= header.Times.Start && slices.Equal(last.Services, header.Services):
+		header.Services = nil
 	default:
 		r.lastDeclarations[header.Stream] = header
 	}

@@ -169,9 +169,6 @@ func (r *replica) spill(ctx context.Context) error {
 	if command == nil {
 		return nil
 	}
-	if awaitedOrigins := r.manager.findAwaitedOrigins(ctx, command); len(awaitedOrigins) > 0 {
-		command.Transfers = table.markForgottenOrigins(command.Spills, currentTime, tick, awaitedOrigins)
-	}
 	_, err := r.commitCommand(ctx, command)
 	return err
 }
@@ -211,6 +208,6 @@ func planSpill(
 	if _, count := countRemaining(); count == totalCount {
 		return nil
 	}
-	command.Transfers = base.markForgottenOrigins(command.Spills, currentTime, tick, nil)
+	command.Transfers = base.markForgottenOrigins(command.Spills, currentTime, tick)
 	return command
 }

@@ -47,8 +47,6 @@ type Stream struct {
 type ServiceProgress struct {
 	Name      string
 	FirstTime int64 // The oldest record time of the batches that carried the service.
-	// FirstHost is that of the batches with a declared watermark that start within firstHostDuration of FirstTime.
-	FirstHost HostHash
 }
 
 // CompareServices orders by name, and then by first time.
@@ -187,30 +185,20 @@ func (s *Stream) advanceWatermark(header *Header) {
 
 // ListChangedServices returns the elements of Services that header adds or changes, in any order.
 func (s *Stream) ListChangedServices(header *Header) (changedServices []ServiceProgress) {
-	addService := func(name string, host HostHash) {
-		service := s.FindService(name)
-		if service == nil {
-			changedServices = append(changedServices, ServiceProgress{strings.Clone(name), header.Times.Start, host})
-			return
-		}
-		updatedService := *service
-		updatedService.FirstTime = min(service.FirstTime, header.Times.Start)
-		if header.Times.Start-service.FirstTime < int64(firstHostDuration) {
-			updatedService.FirstHost = service.FirstHost.Join(host)
-		}
-		if updatedService != *service {
-			changedServices = append(changedServices, updatedService)
+	addService := func(name string) {
+		if service := s.FindService(name); service == nil {
+			changedServices = append(changedServices, ServiceProgress{strings.Clone(name), header.Times.Start})
+		} else if header.Times.Start < service.FirstTime {
+			changedServices = append(changedServices, ServiceProgress{service.Name, header.Times.Start})
 		}
 	}
-	for index, name := range header.Services {
-		if header.ServiceHosts == nil {
-			addService(name, 0)
-		} else {
-			addService(name, header.ServiceHosts[index])
-		}
+	for _, name := range header.Services {
+		addService(name)
 	}
 	for name := range header.Origins.Groups() {
-		addService(string(name), 0)
+		if len(name) > 0 { // Otherwise the group has facts.
+			addService(string(name))
+		}
 	}
 	return changedServices
 }

@@ -90,7 +90,7 @@ func TestManyServicesInDescendingOrderAreMerged(t *testing.T) {
 		{Index: 2, Stream: testStream, Times: getInstant(8), Origins: builder.Finish()},
 	}
 	services := NewTable().Advance(headers, 2).Streams[testStream].Services
-	expected := []ServiceProgress{{"000001", 8, 0}, {"000002", 8, 0}, {"000002a", 9, 0}, {"000003", 8, 0}}
+	expected := []ServiceProgress{{"000001", 8}, {"000002", 8}, {"000002a", 9}, {"000003", 8}}
 	if len(services) != serviceCount+1 || !slices.IsSortedFunc(services, CompareServices) ||
 		!slices.Equal(services[:len(expected)], expected) {
 		t.Errorf("service_count=%d and the first are %v, expected %d and %v",

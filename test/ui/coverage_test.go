@@ -55,5 +55,5 @@ func TestHealthyServiceHasNoAnomalyInTheLast5Minutes(t *testing.T) {
 	batch := buildLogBatch(logs)
 	sendPayload(t, store, batch.StreamKey, batch.Payload)
 	b.open("investigate?service=checkout&start=-5m")
-	b.expectText("main", "No harm in the 1 services in scope through")
+	b.expectText("main", "No degradation in the 1 services in scope through")
 }

@@ -1,0 +1,63 @@
+package progress
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+func TestKubeStateMetricsStateFacts(t *testing.T) {
+	newSample := func(name string, value float64, labels ...string) prompb.TimeSeries {
+		series := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: testStartTime / 1e6, Value: value}}}
+		for _, label := range slices.Sorted(slices.Values(append(labels, "__name__="+name, "job=kube-state-metrics"))) {
+			key, text, _ := strings.Cut(label, "=")
+			series.Labels = append(series.Labels, prompb.Label{Name: key, Value: text})
+		}
+		return series
+	}
+	const phase, terminated = "kube_pod_status_phase", "kube_pod_container_status_terminated"
+	marker := newSample(phase, math.Float64frombits(otlp.StaleNaN), "pod=a", "phase=Running")
+	for name, testCase := range map[string]struct {
+		series   []prompb.TimeSeries
+		expected string
+	}{
+		"phases": {[]prompb.TimeSeries{
+			newSample(phase, 1, "pod=a", "phase=Running"), newSample(phase, 0, "pod=a", "phase=Failed"),
+			newSample(phase, 1, "pod=b", "phase=Succeeded"), newSample(phase, 1, "pod=c", "phase=Pending"),
+		}, "a:observed b:ended"},
+		"containers without honor_labels": {[]prompb.TimeSeries{
+			newSample(terminated, 1, "pod=exporter", "container=exporter", "exported_pod=a", "exported_container=app"),
+			newSample(terminated, 0, "pod=b", "container=app"),
+		}, "a/app:ended"},
+		"a deleted pod":           {[]prompb.TimeSeries{marker, newSample("kube_pod_info", 1, "pod=b")}, "a:ended"},
+		"a failed scrape":         {[]prompb.TimeSeries{marker, newSample("up", 0)}, ""},
+		"another target's scrape": {[]prompb.TimeSeries{marker, newSample("kube_pod_info", 1, "pod=b", "instance=other")}, ""},
+	} {
+		body, err := (&prompb.WriteRequest{Timeseries: testCase.series}).Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		batch, err := otlp.Decode(body, otlp.Options{Signal: model.Metrics, Format: otlp.FormatRemoteWrite1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for collectsFacts, expected := range map[bool]string{false: "", true: testCase.expected} {
+			var facts []string
+			for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, CollectsFacts: collectsFacts}).Origins() {
+				if fact, isFact := origin.GetFact(); isFact && fact.Time == testStartTime {
+					facts = append(facts, fmt.Sprintf("%s:%s", fact.Name, [...]string{"ended", "running", "observed"}[fact.Kind]))
+				}
+			}
+			if slices.Sort(facts); strings.Join(facts, " ") != expected {
+				t.Errorf("%s: collects_facts=%t gives facts=%q, expected %q", name, collectsFacts, facts, expected)
+			}
+		}
+	}
+}
