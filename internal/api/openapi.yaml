@@ -286,6 +286,15 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/recover:
+    post:
+      operationId: recover
+      summary: Describe or run the restart of the groups that lost nodes have left without a majority
+      description: It needs no leader of the catalog. 409 if a named node runs, or if another that can have newer data does not.
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/RecoveryRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Recovery'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/finalize-upgrade:
     post:
       operationId: finalizeUpgrade
@@ -821,6 +830,41 @@ components:
       additionalProperties: false
       properties:
         restore_point: {type: string, description: "An RFC 3339 time. The backup has every batch that was acknowledged before it."}
+    RecoveryRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        nodes: {type: array, items: {type: string}, description: The names of the nodes that are permanently lost.}
+        accept_loss: {type: boolean, description: "Without it, nothing changes."}
+    Recovery:
+      type: object
+      additionalProperties: false
+      required: [applied, ends_snapshots, catalog_source, shards, lost_parts, lost_part_rows, loses_batch_index, gaps]
+      properties:
+        applied: {type: boolean}
+        ends_snapshots: {type: boolean, description: False if nothing is lost. The nodes are then only declared lost.}
+        catalog_source: {type: string, description: The node from which the catalog restarts. Empty if it has a majority.}
+        shards: {type: array, items: {$ref: '#/components/schemas/RecoveredShard'}}
+        lost_parts: {$ref: '#/components/schemas/Usage'}
+        lost_part_rows: {type: integer, format: int64}
+        loses_batch_index: {type: boolean, description: The retry of an earlier batch can be stored again or refused.}
+        gaps: {type: array, items: {$ref: '#/components/schemas/RecoveryGap'}}
+    RecoveredShard:
+      type: object
+      additionalProperties: false
+      required: [id, source, has_log]
+      properties:
+        id: {type: integer, format: int64}
+        source: {type: string, description: The node on which the shard restarts.}
+        has_log: {type: boolean, description: False if it continues from its last flush.}
+    RecoveryGap:
+      type: object
+      additionalProperties: false
+      required: [tenant, start, end]
+      properties:
+        tenant: {type: string, description: Empty for all tenants.}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
     RestoreResult:
       type: object
       additionalProperties: false

@@ -46,7 +46,7 @@ func newAdminCommand() *cobra.Command {
 			return flags.printConfirmation(command, connection.RemoveNode(command.Context(), arguments[0]),
 				"Removed "+arguments[0]+".")
 		}),
-	}, newDeclareLostCommand(flags), &cobra.Command{
+	}, newDeclareLostCommand(flags), newRecoverCommand(flags), &cobra.Command{
 		Use: "finalize-upgrade", Args: cobra.NoArgs,
 		Short: "Start to use the commands, formats and query rules of the release on all nodes; ends rollback",
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {

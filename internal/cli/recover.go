@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+func newRecoverCommand(flags *connectionFlags) *cobra.Command {
+	var request client.RecoveryRequest
+	command := &cobra.Command{
+		Use: "recover [NODE]...", Short: "Restart the shards and the catalog that lost nodes have left without a majority",
+		Long: "Restart the shards and the catalog that lost nodes have left without a majority. Name every node that is " +
+			"permanently lost, and make sure that none still runs behind a partition. Without --accept-loss, the " +
+			"command only says what would be lost. Without names, it finishes an interrupted recovery.",
+		Args: cobra.ArbitraryArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
+			request.Nodes = arguments
+			recovery, err := connection.Recover(command.Context(), request)
+			return flags.printResult(command, recovery, err, func() { printRecovery(command.OutOrStdout(), recovery) })
+		}),
+	}
+	command.Flags().BoolVar(&request.AcceptLoss, "accept-loss", false, "run the recovery, and give up what it describes")
+	return command
+}
+
+func printRecovery(output io.Writer, recovery client.Recovery) {
+	if recovery.EndsSnapshots {
+		printRecoveryEffects(output, recovery)
+	} else {
+		fmt.Fprintln(output, "Every group has a majority and every part a copy, so no data is lost.")
+	}
+	if recovery.Applied {
+		fmt.Fprintln(output, `The lost nodes are removed. Add replacements, and follow the repair with "admin status".`)
+	} else {
+		fmt.Fprintln(output, "Nothing has changed. To remove the nodes, repeat the command with --accept-loss.")
+	}
+}
+
+func printRecoveryEffects(output io.Writer, recovery client.Recovery) {
+	if recovery.CatalogSource != "" {
+		fmt.Fprintf(output, "The catalog restarts from %s.\n", recovery.CatalogSource)
+	}
+	for _, shard := range recovery.Shards {
+		if shard.HasLog {
+			fmt.Fprintf(output, "Shard %d restarts from the log on %s.\n", shard.ID, shard.Source)
+		} else {
+			fmt.Fprintf(output, "Shard %d has no usable log, and restarts from its last flush.\n", shard.ID)
+		}
+	}
+	if parts := recovery.LostParts; parts.Files > 0 {
+		fmt.Fprintf(output, "Parts without another copy: %d, with %d rows (%s).\n",
+			parts.Files, recovery.LostPartRows, formatBytes(parts.Bytes))
+	}
+	if recovery.LosesBatchIndex {
+		fmt.Fprintln(output, "They include batch indexes, so the retry of an earlier batch can be stored again or refused.")
+	}
+	if len(recovery.Gaps) > 0 {
+		fmt.Fprintln(output, "Acknowledged records of these periods can be lost. Coverage states them as gaps:")
+		rows := [][]string{{"TENANT", "START", "END"}}
+		for _, gap := range recovery.Gaps {
+			rows = append(rows, []string{
+				cmp.Or(gap.Tenant, "(all)"), formatTime(gap.Start), formatTime(gap.End.Add(time.Second - 1)),
+			})
+		}
+		printTable(output, rows)
+	}
+	fmt.Fprintln(output, "All snapshots end.")
+}

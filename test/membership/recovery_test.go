@@ -1,0 +1,305 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+const noFlushConfiguration = "cluster: {flush_interval: 1h}"
+
+// sendNumberedBatch stores one record as a batch of one stream. Equal arguments give an exact retry.
+func (c *cluster) sendNumberedBatch(receiver *node, sequence uint64, start time.Time) (isDuplicate bool) {
+	c.t.Helper()
+	connection := receiver.connect()
+	body, err := proto.Marshal(&logspb.LogsData{ResourceLogs: []*logspb.ResourceLogs{{ScopeLogs: []*logspb.ScopeLogs{{
+		LogRecords: []*logspb.LogRecord{{TimeUnixNano: uint64(start.UnixNano()) + sequence}},
+	}}}}})
+	requireSuccess(c.t, err)
+	batch := client.Batch{
+		StreamKey: client.StreamKey{Source: "numbered", Signal: client.Logs}, Sequence: sequence,
+		Payload: client.Payload{Body: body},
+	}
+	c.waitForSuccess(func() error {
+		acknowledgement, err := connection.SendBatch(c.t.Context(), batch)
+		isDuplicate = acknowledgement.IsDuplicate
+		return err
+	})
+	return isDuplicate
+}
+
+// waitForRowCount expects as many rows, and the same count from an aggregate, which rollups can answer.
+func (c *cluster) waitForRowCount(reader *node, expected int) {
+	c.t.Helper()
+	connection := reader.connect()
+	c.waitForSuccess(func() error {
+		rows, err := connection.Query(c.t.Context(), client.QueryRequest{Signal: client.Logs, Limit: 1000})
+		if err != nil {
+			return err
+		}
+		var count struct{ Rows []struct{ Values []int } }
+		request := map[string]any{"signal": "logs", "aggregates": []any{map[string]string{"op": "count"}}}
+		_, err = connection.Call(c.t.Context(), http.MethodPost, "/api/v1/query", request, &count)
+		if err == nil && (len(rows.Rows) != expected || count.Rows[0].Values[0] != expected) {
+			err = fmt.Errorf("row_count=%d and count=%v, expected %d", len(rows.Rows), count.Rows, expected)
+		}
+		return err
+	})
+}
+
+func listNames(nodes []*node) (names []string) {
+	for _, member := range nodes {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+// recoverWithout returns the description that preceded the recovery.
+func (c *cluster) recoverWithout(observer *node, lost ...*node) (preview client.Recovery) {
+	c.t.Helper()
+	connection, request := observer.connect(), client.RecoveryRequest{Nodes: listNames(lost)}
+	c.waitForSuccess(func() (err error) {
+		preview, err = connection.Recover(c.t.Context(), request)
+		return err
+	})
+	request.AcceptLoss = true
+	c.waitForSuccess(func() error {
+		_, err := connection.Recover(c.t.Context(), request)
+		if client.HasStatus(err, http.StatusNotFound) { // An earlier attempt was interrupted.
+			request.Nodes = nil
+		}
+		return err
+	})
+	return preview
+}
+
+func killNodes(nodes ...*node) {
+	for _, member := range nodes {
+		member.SendSignal(syscall.SIGSTOP)
+	}
+	for _, member := range nodes {
+		member.Kill()
+	}
+}
+
+func (c *cluster) replaceNodes(nodes ...*node) {
+	for _, member := range nodes {
+		requireSuccess(c.t, os.RemoveAll(member.DataDirectory))
+		member.start()
+	}
+	c.waitUntilReady(nodes...)
+	c.waitUntilReplicated(nodes[0])
+}
+
+// addSpareNodes starts two hot nodes in a second zone, which therefore gets a copy of each later file.
+func (c *cluster) addSpareNodes() {
+	for _, name := range []string{"spare-1", "spare-2"} {
+		spare := c.defineNode(name, "hot")
+		spare.setFlag("--zone", "spare")
+		spare.start()
+		c.waitForStatus(c.nodes[0], func(status client.Status) bool { return findNode(status, name).DiskCapacityBytes > 0 })
+	}
+}
+
+func TestRecoveryRestartsAllGroupsFromOneOfThreeNodes(t *testing.T) {
+	c := startCluster(t, noFlushConfiguration, allRoles, allRoles, allRoles)
+	survivor, lost := c.nodes[2], c.nodes[:2]
+	connection := survivor.connect()
+	c.writeLogs(survivor, recordCount, 0)
+	c.waitForRecords(survivor)
+	snapshot, err := connection.CreateSnapshot(t.Context())
+	requireSuccess(t, err)
+	recoverWithout := func(nodes ...*node) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := connection.Recover(ctx, client.RecoveryRequest{Nodes: listNames(nodes), AcceptLoss: true})
+			return err
+		}
+	}
+	c.waitForRefusal("is running", recoverWithout(lost...))
+	for _, member := range lost {
+		member.SendSignal(syscall.SIGSTOP)
+	}
+	lostAt := time.Now()
+	preview := c.recoverWithout(survivor, lost...)
+	if preview.Applied || preview.CatalogSource != survivor.Name || len(preview.Shards) != shardCount ||
+		len(preview.Gaps) != 1 || preview.Gaps[0].Start.After(lostAt) || preview.Gaps[0].End.Before(lostAt) {
+		t.Errorf("preview=%+v, expected all groups and a gap around time=%s", preview, lostAt)
+	}
+	c.waitForRecords(survivor)
+	_, err = connection.Query(t.Context(), client.QueryRequest{Signal: client.Logs, Snapshot: snapshot.ID})
+	if !client.HasStatus(err, http.StatusGone) {
+		t.Errorf("a read under an earlier snapshot returned error=%v, expected status=410", err)
+	}
+	c.waitForRefusal("has one voter", func(ctx context.Context) error {
+		_, err := connection.Call(ctx, http.MethodPost, "/v1/logs", formatLog("refused", time.Now()), nil)
+		return err
+	})
+
+	// The old voters are a majority, both when they resume and when they restart.
+	for _, run := range []func(*node){func(n *node) { n.SendSignal(syscall.SIGCONT) }, (*node).start} {
+		for _, member := range lost {
+			run(member)
+		}
+		for _, member := range lost {
+			c.waitUntil("the fenced node exits", func() bool { return !member.IsRunning() })
+			if !strings.Contains(member.ReadLogTail(), "admin recover") || len(member.listFiles("raft/*.wal")) == 0 {
+				t.Errorf("node=%s has lost its log, or does not name the recovery", member.Name)
+			}
+		}
+	}
+	c.replaceNodes(lost...)
+	c.writeLogs(lost[0], recordCount, 0)
+	c.compact(lost[0])
+	killNodes(c.nodes...)
+	for _, member := range c.nodes {
+		member.start()
+	}
+	c.waitForRowCount(lost[1], 2*recordCount)
+}
+
+func TestRecoveredShardResumesItsStreams(t *testing.T) {
+	testCases := []struct {
+		name             string
+		isFlushed        bool // Batches 1 to 5, of which the survivor's log has 3.
+		hasSurvivor      bool
+		expectedRowCount int
+	}{
+		{"log behind the cut", false, true, 3},
+		{"log behind the flush", true, true, 5},
+		{"no replica", true, false, 5},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			c := startCluster(t, "cluster: {flush_interval: 1h, replacement_delay: 1h, shard_voters: 3}",
+				"catalog,warm", "catalog,warm", "catalog,warm", "hot", "hot", "hot")
+			observer, lagging, lost, start := c.nodes[0], c.nodes[3], c.nodes[4:], time.Now().Add(-warmAge)
+			for sequence := uint64(1); sequence <= 7; sequence++ {
+				if c.sendNumberedBatch(observer, sequence, start); sequence == 3 {
+					c.waitForRowCount(observer, 3)
+					lagging.Kill()
+					lagging.start()
+					c.waitUntilReady(lagging) // It has reached the cut.
+					lagging.Kill()
+					c.waitUntilDown(observer, lagging) // No replica moves while a voter is down.
+					c.addSpareNodes()
+				}
+				if sequence == 5 && testCase.isFlushed {
+					c.compact(observer)
+				}
+			}
+			c.waitForRowCount(observer, 7)
+			killNodes(lost...)
+			if testCase.hasSurvivor {
+				lagging.start()
+			} else {
+				lost = c.nodes[3:]
+			}
+			c.waitUntilDown(observer, lost...)
+			preview := c.recoverWithout(observer, lost...)
+			if preview.CatalogSource != "" || len(preview.Gaps) == 0 || preview.Gaps[0].Start.After(start.Add(6)) {
+				t.Errorf("preview=%+v, expected only shards, and a gap from time=%s", preview, start)
+			}
+			c.waitForRowCount(observer, testCase.expectedRowCount)
+			if !c.sendNumberedBatch(observer, uint64(testCase.expectedRowCount), start) {
+				t.Error("the retry of a kept batch was stored again")
+			}
+			c.sendNumberedBatch(observer, 8, start)
+			c.sendNumberedBatch(observer, 9, start)
+			c.replaceNodes(lost...)
+			c.compact(observer)
+			for _, reader := range c.nodes {
+				c.waitForRowCount(reader, testCase.expectedRowCount+2)
+			}
+		})
+	}
+}
+
+func TestCatalogWithoutAReplicaRestartsFromACopy(t *testing.T) {
+	c := startCluster(t, noFlushConfiguration, "catalog", "catalog", "catalog", "hot,warm", "hot,warm", "hot,warm")
+	lost, observer := c.nodes[:3], c.nodes[3]
+	c.writeLogs(observer, recordCount/2, warmAge)
+	c.compact(observer)
+	c.writeLogs(observer, recordCount/2, 0)
+	killNodes(lost...)
+	preview := c.recoverWithout(observer, lost...)
+	if !slices.Contains(listNames(c.nodes[3:]), preview.CatalogSource) || len(preview.Shards)+len(preview.Gaps) > 0 {
+		t.Errorf("preview=%+v, expected only the catalog, and no gap", preview)
+	}
+	c.waitForRecords(observer)
+	c.replaceNodes(lost...)
+	c.waitForStatus(observer, func(status client.Status) bool {
+		return !slices.ContainsFunc(lost, func(member *node) bool { return findNode(status, member.Name).Replicas != 1 })
+	})
+	c.waitForRowCount(lost[0], recordCount)
+}
+
+func TestOutdatedCatalogGivesUpTheFlushesThatItLacks(t *testing.T) {
+	c := startCluster(t, noFlushConfiguration, "catalog", "catalog", "catalog", "hot,warm", "hot,warm", "hot,warm")
+	lost, lagging, observer := c.nodes[:2], c.nodes[2], c.nodes[3]
+	lagging.Kill()
+	c.writeLogs(observer, recordCount, 0)
+	writtenAt := time.Now()
+	c.compact(observer)
+	c.waitUntil("the logs are compacted", func() bool { return len(observer.listFiles("raft/*.snapshot")) == shardCount })
+	killNodes(c.nodes...)
+	for _, member := range c.nodes[2:] {
+		member.start()
+	}
+	if gaps := c.recoverWithout(observer, lost...).Gaps; len(gaps) != 1 || gaps[0].Start.After(writtenAt) {
+		t.Errorf("gaps=%+v, expected one around time=%s", gaps, writtenAt)
+	}
+	c.replaceNodes(lost...)
+	c.writeLogs(observer, recordCount/2, 0)
+	c.compact(observer)
+	c.waitForRowCount(observer, recordCount/2)
+}
+
+func TestRecoveryFromTwoOfFiveNodesAfterAPowerLossKeepsEverything(t *testing.T) {
+	c := startCluster(t, noFlushConfiguration, slices.Repeat([]string{allRoles}, 5)...)
+	lost, observer := c.nodes[:2], c.nodes[2]
+	c.writeLogs(observer, recordCount, 0)
+	killNodes(c.nodes...)
+	for _, member := range c.nodes[2:] {
+		member.start()
+	}
+	c.waitForRefusal("admin recover node-1 node-2", func(ctx context.Context) error {
+		return observer.connect().DeclareLost(ctx, lost[0].Name)
+	})
+	if preview := c.recoverWithout(observer, lost...); preview.EndsSnapshots || len(preview.Gaps) > 0 {
+		t.Errorf("preview=%+v, expected no loss", preview)
+	}
+	c.waitForRecords(observer)
+	c.waitUntilReplicated(observer)
+}
+
+func TestVoterCountFollowsTheSizeOfTheCluster(t *testing.T) {
+	c := startCluster(t, noFlushConfiguration, allRoles, allRoles, allRoles, allRoles)
+	observer := c.nodes[0]
+	waitForVoters := func(expected int) {
+		c.waitForStatus(observer, func(status client.Status) bool {
+			replicaCount := 0
+			for _, member := range status.Nodes {
+				replicaCount += member.Replicas
+			}
+			return replicaCount == expected*(shardCount+1) && status.UnderReplicated == 0
+		})
+	}
+	c.writeLogs(observer, recordCount, 0)
+	waitForVoters(3)
+	c.defineNode("added", allRoles).start()
+	waitForVoters(5)
+	c.waitForSuccess(func() error { return observer.connect().SetDraining(t.Context(), c.nodes[1].Name, true) })
+	waitForVoters(3)
+	c.waitForRecords(observer)
+}
