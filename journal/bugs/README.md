@@ -40,7 +40,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A retry after a restore was stored twice](retry-after-restore-is-stored-twice.md)
 - [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
-- [Rows of one nanosecond must fit the limit of one read (open)](rows-of-one-nanosecond-exceed-read-limit.md)
 - [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
@@ -420,6 +419,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A large rollup gap was never rebuilt](rollup-gap-never-rebuilt.md)
 - [The rollup journal and manifest were outside the disk limit](rollup-journal-outside-disk-limit.md)
 - [An overflow series hid the fault of a neighbor](rollup-overflow-hides-neighbor.md)
+- [Rows of one nanosecond must fit the limit of one read](rows-of-one-nanosecond-exceed-read-limit.md)
 - [Large responses between nodes were outside the memory budget](rpc-buffers-are-unreserved.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [One disk that was emptied twice stopped a group for ever](same-disk-emptied-twice.md)
