@@ -779,6 +779,15 @@ components:
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
         tiers: {$ref: '#/components/schemas/Tiers'}
         batch_indexes: {$ref: '#/components/schemas/Usage'}
+        object_store:
+          type: object
+          description: "Absent without a bucket. objects has the uploaded parts and batch indexes of all tiers."
+          additionalProperties: false
+          required: [versioning, objects, awaiting_upload]
+          properties:
+            versioning: {type: string, enum: [enabled, disabled, unknown]}
+            objects: {$ref: '#/components/schemas/Usage'}
+            awaiting_upload: {$ref: '#/components/schemas/Usage'}
         pinned_only_bytes: {type: integer, format: int64, description: "Stream histories and expired parts that pins retain."}
         superseded_bytes: {type: integer, format: int64, description: "All superseded parts that are not yet deleted."}
         snapshots: {type: integer, format: int64}
