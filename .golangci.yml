@@ -1,9 +1,14 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, gocritic, intrange, misspell, modernize, nolintlint, unconvert, unparam, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, errorlint, forbidigo, gocritic, intrange, misspell, modernize, nolintlint, unconvert, unparam, usestdlibvars, wastedassign]
+  settings:
+    forbidigo:
+      forbid:
+        - {pattern: '^sync\.Once$', msg: 'it counts a computation that panicked as done; use cache.Lazy'}
   exclusions:
     presets: [std-error-handling]
+    rules: [{path: _test\.go, linters: [forbidigo]}]
 formatters:
   enable: [gofmt]
 issues:

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -43,7 +44,7 @@ type seriesLimiter struct {
 }
 
 type seriesSet struct {
-	fetchOnce  sync.Once
+	isFetched  cache.Lazy[bool]
 	reportedAt map[uint64]time.Duration // By series hash, since createdAt.
 }
 
@@ -120,7 +121,7 @@ func (l *seriesLimiter) admit(
 	// A restarted node would otherwise admit new series in addition to the active ones.
 	var current *seriesSet
 	l.update(tenant, func(set *seriesSet, _ time.Duration) { current = set })
-	current.fetchOnce.Do(func() { l.addHashes(tenant, l.fetch(tenant)) })
+	current.isFetched.Get(func() bool { l.addHashes(tenant, l.fetch(tenant)); return true })
 
 	hashes, report := hashSeries(points), wire.AppendBytes(nil, tenant)
 	emptyReportSize, activeCount := len(report), 0

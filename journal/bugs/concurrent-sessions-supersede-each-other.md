@@ -1,6 +1,6 @@
 # Concurrent sessions of one source superseded each other
 
-Status: open
+Status: fixed
 
 A lead of an independent model tester, confirmed by a test. Two processes of one host send numbered batches with watermarks and
 their own sessions, but without `X-Source-Id`. If the older one stalled for 2 minutes, its windows were complete without its records.
@@ -27,3 +27,5 @@ The listing of streams calls a replaced session `stale` instead of `closed`.
 
 **Test.** `TestAnonymousSessionEndsOnlyWithASuccessorOfItsOwn`, `TestStreamStaysAnonymousOnceItsSenderStatesTheDerivedSource`,
 `TestSignalsOfAnAnonymousSessionAreOneProcess`, `TestSpillMarksAnAnonymousStreamOnlyIfWindowsAwaitIt`.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

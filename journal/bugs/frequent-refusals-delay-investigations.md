@@ -1,6 +1,6 @@
 # Frequent refusals kept a whole tenant minutes behind
 
-Status: open
+Status: fixed
 
 Found by an independent model tester. With a 429 of one service every 25 s or less, that signal of the tenant was 6 to
 11 minutes behind, default investigations were `inconclusive`, and no gap said why.
@@ -29,3 +29,5 @@ Those tests could not be run without the fix, whose fields they need. So 52 cond
 22 made no test fail, among them the reports on the catalog's leader, the rules after an outage, and the exemption of a sender's own faults.
 Each now fails one, such as `TestPeriodOfRefusals`, `TestSealHasTheAgeOfARefusedBatch`, `TestOnlyTheRefusalsThatTheStoreCausesAreReported` or
 `TestBatchIsNotLateWhileTheStoreHasRefusedItsTenant`.
+
+**Since 0.5.0.** Record ages no longer count, and refusals of under 1% of the batches hold no coverage; see [bounds instead of successors](../coverage-bounds.md).

@@ -1,6 +1,6 @@
 # A new gateway with watermarks succeeded a stalled host
 
-Status: open
+Status: fixed
 
 **Found by** a model, while fixing [a related bug](resends-gateway-succeeds-host.md).
 
@@ -21,3 +21,5 @@ evidence of the request rate.
 
 **Test.** `TestNewDeclaringGatewaySucceedsNoStalledHost`, `TestDeclaredStreamHasTheFirstHostsOfItsServicesFromVersion040`,
 `TestRepeatedServicesAreKeptForAnotherHost`.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

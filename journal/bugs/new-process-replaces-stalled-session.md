@@ -1,6 +1,6 @@
 # A short-lived process ended a stalled one
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -19,3 +19,5 @@ wait for one and not the other, and [waiting for both](concurrent-sessions-super
 An `X-Source-Id` for each process states the difference.
 
 **Test.** `TestShortLivedProcessSucceedsNoStalledOne`. `TestNewProcessOfItsHostSucceedsNoStalledSession` is an expected failure.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

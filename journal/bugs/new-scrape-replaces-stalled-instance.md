@@ -1,6 +1,6 @@
 # A new scrape succeeded a stalled instance of the same protocol
 
-Status: open
+Status: fixed
 
 **Found by** a model, while fixing [a related bug](resends-stalled-origins.md).
 
@@ -19,3 +19,5 @@ The origins are then those of a rollout, and refusing all successors among metri
 
 **Test.** `TestScrapesAndOtherMetricsDoNotSucceedEachOther`, `TestOTLPScrapeAndSenderAreTrackedFromVersion040`.
 `TestScrapeWithoutTrackedSeriesSucceedsNoStalledInstance` is an expected failure.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

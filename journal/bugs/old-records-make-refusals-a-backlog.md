@@ -1,6 +1,6 @@
 # Open: dense refusals beside old records count as a backlog
 
-Status: open
+Status: fixed
 
 Known as the remainder of [an earlier fix](dense-refusals-delay-investigations.md). If a tenant's signal is refused every 10 s or less while any of its
 senders delivers old records, its coverage falls up to 5 minutes behind, and healthy services are `inconclusive`.
@@ -13,3 +13,5 @@ the backfill ends. Completing the window for the second completes it for the fir
 a stock Collector does not send; and under a tenant's rate limit the sender of the backfill is refused too. No code was tried.
 
 **Test.** `TestRefusalsBesideABackfillHaveTheirOwnAges` is an expected failure.
+
+**Since 0.5.0.** Record ages no longer count, and refusals of under 1% of the batches hold no coverage; see [bounds instead of successors](../coverage-bounds.md).

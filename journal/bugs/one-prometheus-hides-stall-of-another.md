@@ -1,6 +1,6 @@
 # One Prometheus hid the stall of another
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester, the first case as a regression from 0.3.0.
 
@@ -22,3 +22,5 @@ unknown senders that pauses for over 2 minutes can have stalled. Their old names
 
 **Test.** `TestOnePrometheusHidesNoStallOfAnother`. `TestStallOfOneOfTwoServersLongBeforeTheUpgradeIsAwaited` and
 `TestServerThatIsRenamedDuringTheUpgradeContinuesItsTargets` are expected failures.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

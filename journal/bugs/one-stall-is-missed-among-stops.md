@@ -1,6 +1,6 @@
 # A stall was missed among other stops, or as the demand fell
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester, the second as a regression of [the calls' evidence](scale-down-at-low-rate-is-inconclusive.md).
 
@@ -30,3 +30,5 @@ a stall in the same 150 s, and each would be `inconclusive` for an hour.
 
 **Test.** `TestCallsShowTheStallOfOneInstance`, `TestUnexportedSpansOfARolloutAreNoStall`, `TestRatesShowOneStallDuringAScaleDown`.
 `TestStallOfAThinlyUsedInstanceDuringAScaleDownIsFound` is an expected failure.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

@@ -1,6 +1,6 @@
 # A job or a restart on another host retired a stalled host
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -27,3 +27,5 @@ A new source with watermarks that names no host, or only the stalled one, has th
 SDK and its log files, succeeds two; counting hosts instead would leave a pod `silent` whenever two replacements share a node. No code was tried for those.
 
 **Test.** `TestProcessesOfAnOlderHostSucceedNoStalledHost`. `TestHostThatLeavesADeclaringGatewaySucceedsNoStalledHost` is an expected failure.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

@@ -1,6 +1,6 @@
 # A removed target without `up` stayed silent
 
-Status: open
+Status: fixed
 
 Found by an independent model tester. If remote write omitted `up`, or `push_time_seconds` of a pushed group, a removed
 target stayed `silent`, and its service `inconclusive` for 24 hours.
@@ -22,3 +22,5 @@ and was not tried.
 
 **Test.** `TestMarkersOfAllSeriesEndATargetWithoutUp`, `TestJoinIsIndependentOfGrouping`,
 `TestOriginsHaveNoNewFieldBeforeVersion040`.
+
+**Since 0.5.0.** The instance is unaccounted, which permits `no_anomaly` while the rate has fallen by at most 10%, and a lifecycle fact ends it; see [bounds instead of successors](../coverage-bounds.md).

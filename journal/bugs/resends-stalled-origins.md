@@ -1,6 +1,6 @@
 # The scrape of a host succeeded its stalled OTLP metrics under another name
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -21,3 +21,5 @@ uses the other protocol. Its origins are those of the stall above, so no rule ca
 [revived replaced targets](finalize-revives-replaced-targets.md).
 
 **Test.** `TestRemoteWriteAndOTLPMetricsDoNotSucceedEachOther`.
+
+**Since 0.5.0.** No instance succeeds another, and the stopped one is unaccounted with a bound; see [bounds instead of successors](../coverage-bounds.md).

@@ -1,6 +1,6 @@
 # A scale-down at a low rate was inconclusive
 
-Status: open
+Status: fixed
 
 Known from the design of origins. A host that was removed without a closure or a staleness marker stayed `silent`, and its service `inconclusive`,
 for an hour, unless the request rate showed that the others took its share.
@@ -19,3 +19,5 @@ an instance that can have stalled are no evidence, since one cut can hide both t
 [a wrong answer](cut-off-host-is-retired-by-noise.md). `X-Source-Closed`, the agent and `epochstore origins retire` state the end.
 
 **Test.** `TestCallsOfCallersTellAnEndFromAStall`. `TestScaleDownOfAThinlyUsedServiceIsRetired` is an expected failure.
+
+**Since 0.5.0.** The instance is unaccounted, which permits `no_anomaly` while the rate has fallen by at most 10%, and a lifecycle fact ends it; see [bounds instead of successors](../coverage-bounds.md).

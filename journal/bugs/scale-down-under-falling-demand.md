@@ -1,6 +1,6 @@
 # A scale-down under falling demand stayed inconclusive
 
-Status: open
+Status: limit
 
 Known from the fix for rising demand. An autoscaler removes an instance because the demand falls, and the service was then
 `inconclusive` for an hour.
@@ -30,3 +30,5 @@ by a tenth. It now assumes at least half the noise of Poisson arrivals (`TestSte
 two apart.
 
 **Test.** `TestRatesTellAnEndFromAStall`.
+
+**Since 0.5.0.** Without a fact, an end and a stall give the same records. The result now lists the instance and bounds its traffic; see [bounds instead of successors](../coverage-bounds.md).

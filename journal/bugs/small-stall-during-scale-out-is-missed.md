@@ -1,6 +1,6 @@
 # A small stall during a scale-out counted as a replacement
 
-Status: open
+Status: fixed
 
 Known from the design of successors. If 1 of 10 instances stalled as another started, below 30 requests a second, the verdict was `no_anomaly`.
 
@@ -14,3 +14,5 @@ finds 81% of the stalls and suspects 1% of the replacements under constant deman
 are far more frequent than such stalls, and each suspicion costs 15 minutes of `inconclusive`, so it was not adopted.
 
 **Test.** `TestCallsOfCallersTellAnEndFromAStall`. `TestStallOfAThinlyUsedInstanceDuringAScaleOutIsFound` is an expected failure.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

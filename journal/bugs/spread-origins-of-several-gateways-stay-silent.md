@@ -1,6 +1,6 @@
 # A host stayed silent because of a gateway that had never carried it
 
-Status: open
+Status: fixed
 
 Known as the remainder of [an earlier fix](windows-balanced-gateways-and-late-gaps.md). Two gateways spread a host's batches and began to declare
 watermarks. The host stayed `silent` while any other gateway spread that signal without them.
@@ -17,3 +17,5 @@ sender, so the origin then stays without a filter. Another gateway matches the f
 
 **Test.** `TestWatermarksOfAllGatewaysEndTheOriginsOfTheirSpreadBatches`, `TestJoinIsIndependentOfGrouping`.
 `TestSpreadOriginOfDeclaringGatewaysEndsBesideAnAnonymousOne` is an expected failure.
+
+**Since 0.5.0.** The instance is unaccounted, which permits `no_anomaly` while the rate has fallen by at most 10%, and a lifecycle fact ends it; see [bounds instead of successors](../coverage-bounds.md).

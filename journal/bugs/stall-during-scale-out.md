@@ -1,6 +1,6 @@
 # Instances that stalled as others started counted as replaced
 
-Status: open
+Status: fixed
 
 Known from the design of origins. They were retired after 2 minutes without a gap.
 
@@ -26,3 +26,5 @@ replacement, and the instance is silent in both cases.
 **Test.** `TestStallDuringAScaleOutIsNoReplacement`, `TestReplacedOriginIsReportedForTheLongestBound`,
 `TestSmallStallDuringAScaleOutForbidsNoAnomaly`, `TestRatesTellAnEndFromAStall`, `TestUndeliveredSpansAfterARolloutAreNoStall`.
 `TestStallOfAThinlyUsedInstanceDuringAScaleOutIsFound` is an expected failure.
+
+**Since 0.5.0.** No instance succeeds another any more. A stopped one is listed as unaccounted, with a bound on its traffic; see [bounds instead of successors](../coverage-bounds.md).

@@ -1,6 +1,6 @@
 # A failing host that stalled beside a new pod counted as recovered
 
-Status: open
+Status: limit
 
 Found by an independent model tester. A host failed 90% of its requests, a ninth pod started, and the host's telemetry stalled.
 From 2 minutes later the verdict was `no_anomaly`, without a gap.
@@ -19,3 +19,5 @@ At a low rate it has the records of that replacement, so any longer wait lengthe
 The stall of a failing host was then found, but that of a slow one was not, and the limit had only moved.
 
 **Test.** `TestStallOfAnUnhealthyInstanceDuringAScaleOutIsNoRecovery`.
+
+**Since 0.5.0.** Without a fact, an end and a stall give the same records. The result now lists the instance and bounds its traffic; see [bounds instead of successors](../coverage-bounds.md).
