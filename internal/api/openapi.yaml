@@ -93,7 +93,7 @@ paths:
         '200':
           description: Success.
           headers:
-            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, unknown]}}
+            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, unknown]}}
             X-Covered-Through: {schema: {type: string, format: date-time}}
           content: {application/json: {schema: {$ref: '#/components/schemas/QueryResult'}}}
         default: {$ref: '#/components/responses/Error'}
@@ -596,7 +596,7 @@ components:
         service: {type: string}
         signal: {$ref: '#/components/schemas/Signal'}
         complete: {type: boolean}
-        status: {type: string, enum: [not_yet_due, unaccounted, lagging]}
+        status: {type: string, enum: [not_yet_due, unaccounted, lagging, lost]}
         covered_through: {$ref: '#/components/schemas/Time'}
         lagging_sources: {type: array, items: {type: string}}
         lag_seconds: {type: number}

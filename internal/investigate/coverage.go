@@ -109,3 +109,17 @@ func (a *analysis) addNodeOutageNote() {
 			"without watermarks that still retry on that node are missing.", time.Unix(0, startTime).UTC().Format("15:04:05 UTC")))
 	}
 }
+
+// isStillDue reports whether a wait can let entry cover the current window. It cannot for lost records or unaccounted instances,
+// is unlikely to for a source that is far behind, and an open-ended window needs no records that are not yet due.
+func (a *analysis) isStillDue(entry coverage.Coverage) bool {
+	const maxAwaitedLagNanos = 15 * minute
+	switch {
+	case entry.Complete || entry.Status == coverage.StatusLost:
+		return false
+	case entry.Status == coverage.StatusLagging:
+		return entry.DeliveredWithoutStops > a.windows.current.Start-maxAwaitedLagNanos || entry.TimelyCount == 0
+	default:
+		return !a.request.Current.IsZero() && !a.request.IsOpenEnded && entry.CoveredWithoutStops < a.windows.current.End
+	}
+}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/investigate/resultstore"
@@ -148,19 +147,12 @@ func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Re
 	return s.snapshots.Pin(ctx, tenant, nil)
 }
 
-// waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It does
-// not wait for unaccounted instances. It treats an error as incomplete coverage, because the investigation reports one that
-// persists.
+// waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It treats
+// an error as incomplete coverage, because the investigation reports one that persists.
 func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Request) {
 	a := &analysis{request: request}
 	isCovered := func() bool {
-		return a.loadCoverage(ctx) == nil && len(a.coverage) > 0 &&
-			!slices.ContainsFunc(a.coverage, func(signalCoverage coverage.Coverage) bool {
-				// An open-ended window ends where coverage ends, so it needs no records that are not yet due.
-				return signalCoverage.Status == coverage.StatusLagging ||
-					!request.Current.IsZero() && !request.IsOpenEnded && !signalCoverage.Complete &&
-						signalCoverage.CoveredWithoutStops < a.windows.current.End
-			})
+		return a.loadCoverage(ctx) == nil && len(a.coverage) > 0 && !slices.ContainsFunc(a.coverage, a.isStillDue)
 	}
 	var lastEpoch model.EpochNumber
 	for {
