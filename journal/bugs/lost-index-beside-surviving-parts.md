@@ -1,6 +1,6 @@
 # An accepted loss of objects left resends and compactions failing
 
-Status: open
+Status: limit
 
 **Found by** independent model testers.
 
@@ -18,7 +18,8 @@ Two suspicions did not hold. A part inside a manifest file was never skipped, be
 A corrupt index was reported, but only at the scrub's next pass, within a minute.
 
 **Remaining.** A record without a time gets another time in each attempt, so its rows cannot be found. If its index is lost on all replicas too,
-such a batch still needs the loss of all older parts. That is part of `damaged_object_has_no_other_copy`.
+such a batch still needs the loss of all older parts. That is part of `damaged_object_has_no_other_copy`. Since write-through, it concerns only an index that is older than `tiers.warm`,
+or that was just restored. A new batch with equal lines is the same input, so storing it would double a retry.
 
 **Cost.** One listing for each merge of objects. After a loss, the first resends get 503 for up to three times `retry_timeout`, and each reads the
 time column of its services.

@@ -1,6 +1,6 @@
 # A resend was dropped because another resend had the same rows
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -21,8 +21,9 @@ format. Storing every batch that lacks some rows would double the retained rows 
 
 **Cost.** One more part for each signal of a tenant. A day that gets a backfill in that state keeps up to 40 small index files for each shard, and its others reach only 1 MiB.
 
-**Open.** Resent rows still count as old after a merge with a part that had survived although it ends as early, such as a recent backfill, or if their first merge
-includes new rows from later in the hour or day at which the expiry stopped.
+**Second fix.** Resent rows still counted as old after a merge with a part that had survived although it ends as early, or if their first merge included later rows. No small part
+with a time before the tenant's newest expired row is merged now, which leaves a backfill of such times with one part per merge and day. A batch of which only some rows are found
+reports all its records of expired times as rejected, because the rows found can be another batch's. A sender that resends those can double the ones that had remained.
 
 **Tests.** `TestExpiredBatchIsStoredAgainAfterIndexFilesOfItsDayAreMerged`, `TestIndexFilesOfExpiredRowsAreMergedWhileTheRetentionRejectsResends`,
-`TestEqualRowOfAnotherBatchDoesNotCountAsStored`, `TestResentRowsAreNotMergedWithLaterRetainedRows`, and the expected failure `TestResentRowsKeepTheirEpochInAMergeWithRetainedRows`.
+`TestEqualRowOfAnotherBatchDoesNotCountAsStored`, `TestResentRowsAreNotMergedWithLaterRetainedRows`, and `TestResentRowsAreNotMergedWithRetainedRowsOfTheirTime`.

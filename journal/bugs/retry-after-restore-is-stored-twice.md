@@ -1,6 +1,6 @@
 # A retry after a restore was stored twice
 
-Status: open
+Status: fixed
 
 Found by reading the documents against the promises. A backup has no batch index, so a sender that replayed its archive to refill the lost
 hot and warm data doubled the cold rows.
@@ -35,7 +35,8 @@ leader without the catalog was rejected: it would stop backlogs in clusters that
 **Cost.** A batch with a record within the restored times reads cold blocks, is decoded up to four times, and gets 503 while the bucket is down. Clusters without a
 restore, and batches with only current records, pay nothing. A restore gets 503 after 20 s while a shard has no reachable leader, and has to be repeated.
 
-**Open.** Rows are stored again if equal ones need not be a retry, such as logs with times in whole seconds. Without its ID, such a batch is the same as a new one
+**Fixed in 0.5.0.** A backup has the batch indexes and streams of one [restore point](../restore-points.md), and each shard's log records the import. The rest of this
+paragraph applies only to the backups of earlier releases. Rows are stored again if equal ones need not be a retry, such as logs with times in whole seconds. Without its ID, such a batch is the same as a new one
 with equal lines. A node that has not reached the catalog since the import, and then becomes a leader, still lacks it. A partly restored batch is compared only in the
 current decoder version, and a source that 0.2.0 derived differently is another origin.
 
@@ -45,4 +46,4 @@ is the first version above, which dropped new batches. Its test is `TestRowsThat
 **Tests.** `TestColdTierOnSimulator`, `TestStoredRowStandsForOneEqualRow`, `TestReplicasRemoveOnlyTheUniqueRestoredRows`,
 `TestRestoredRowsOfAnOlderDecoderVersionAreFound`, `TestRetainedRowsOfAnOlderDecoderVersionAreFound`,
 `TestRestoreSucceedsOnlyOnceTheShardLeadersHaveTheImport`, `TestLeaderWithoutTheCatalogConfirmsNoImport`,
-`TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch`, and `TestRestoredClusterLosesNoBatchThatResemblesARetry`, which ends in the expected failure.
+`TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch`, and `TestRestoredClusterLosesNoBatchThatResemblesARetry`.
