@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 const (
@@ -60,12 +61,12 @@ func validateRequest(request *Request) error {
 	if former := request.FormerSource; former != "" && (request.Source == "" || request.Source == former) {
 		return model.Errorf(model.CodeInvalidArgument, "X-Former-Source-Id=%q needs a different X-Source-Id", former)
 	}
-	if request.Sequence > shard.MaxSequence {
+	if request.Sequence > batchindex.MaxSequence {
 		return model.Errorf(
 			model.CodeInvalidArgument,
 			"X-Batch-Sequence=%d is above the limit %d; a stream counts 1, 2, 3, ...",
 			request.Sequence,
-			uint64(shard.MaxSequence),
+			uint64(batchindex.MaxSequence),
 		)
 	}
 	return nil

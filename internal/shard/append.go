@@ -8,13 +8,12 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 const (
 	// gapTimeout is the time for which a batch waits for its predecessors, which can be in concurrent requests.
 	gapTimeout = time.Second
-	// opaqueIDWindow is the time for which the reuse of an opaque batch ID is detected: 10 minutes, plus a margin.
-	opaqueIDWindow = 15 * time.Minute
 )
 
 // Receipt describes an acknowledged batch.
@@ -34,8 +33,8 @@ type attempt struct {
 	batch      *Batch
 	header     *Header
 	encoded    *[]byte // From entryBuffers.
-	searches   map[indexQuery]indexSearch
-	unanswered []indexQuery
+	searches   map[batchindex.Query]batchindex.Search
+	unanswered []batchindex.Query
 	gapTimer   <-chan time.Time
 	isGapFinal bool // The wait is over, and the replica has confirmed its leadership since.
 	rowCount   storedRowCount
@@ -101,7 +100,7 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 				r.manager.rejectExpiredRows(batch, decodedCounts, a.rowCount.count)
 			}
 			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
-			isRetry := batch.entry.contentKey != recordKey{} // Otherwise only the forwarding was repeated.
+			isRetry := batch.entry.contentKey != batchindex.Key{} // Otherwise only the forwarding was repeated.
 			return Receipt{
 				IsDuplicate: isRetry, Sequence: outcome.duplicateSequence, Position: position,
 				Leadership: r.leader.leadership,
@@ -157,7 +156,7 @@ func (a *attempt) decideLocked() decision {
 	case stream != nil:
 		a.header.BaseSequence = stream.Sequence
 	case a.table.SpillIndex != 0:
-		a.header.BaseSequence = a.findLocked(hashStreamKey(a.header.Stream), getInstant(untimed))
+		a.header.BaseSequence = a.findLocked(hashStreamKey(a.header.Stream), batchindex.GetInstant(batchindex.Untimed))
 	default:
 		a.header.BaseSequence = 0 // A void decision can have raised it.
 	}
@@ -207,7 +206,7 @@ func (a *attempt) decideBySequenceLocked() decision {
 
 func (a *attempt) decideByKeyLocked() decision {
 	logEntry := &a.batch.entry
-	hasContentKey, hasID := logEntry.contentKey != recordKey{}, logEntry.idKey != recordKey{}
+	hasContentKey, hasID := logEntry.contentKey != batchindex.Key{}, logEntry.idKey != batchindex.Key{}
 	for _, other := range a.leader.listInFlight(a.batch) {
 		if (hasContentKey && other.entry.contentKey == logEntry.contentKey) ||
 			(hasID && other.entry.idKey == logEntry.idKey) {
@@ -216,7 +215,7 @@ func (a *attempt) decideByKeyLocked() decision {
 	}
 	var idSequence uint64
 	if hasID {
-		idSequence = a.findLocked(logEntry.idKey, recentlyFlushed)
+		idSequence = a.findLocked(logEntry.idKey, batchindex.RecentlyFlushed)
 	}
 	switch {
 	case !hasContentKey, idSequence != 0 && a.batch.precedesRetention():
@@ -228,50 +227,51 @@ func (a *attempt) decideByKeyLocked() decision {
 		return decision{err: model.Errorf(model.CodeConflict,
 			"batch_id=%q of source=%q signal=%s was used for a different payload",
 			a.batch.batchID, a.header.Stream.Source, a.header.Stream.Signal)}
-	case a.batch.records.NewestSentTime <= untimed:
+	case a.batch.records.NewestSentTime <= batchindex.Untimed:
 		return decision{duplicateSequence: a.findContentLocked(logEntry.contentKey)}
 	case a.header.IndexTime > max(a.leader.maxIndexTimes[getSourceKey(a.header.Stream)], a.table.spilledIndexTime):
 		return decision{} // The common case: the batch is newer than all others of its source, so it is not a retry.
 	default:
-		return decision{duplicateSequence: a.findLocked(logEntry.contentKey, getInstant(a.header.IndexTime))}
+		return decision{duplicateSequence: a.findLocked(logEntry.contentKey, batchindex.GetInstant(a.header.IndexTime))}
 	}
 }
 
 // findContentLocked is findLocked for a key that is filed like the content key of the batch.
-func (a *attempt) findContentLocked(key recordKey) uint64 {
-	sequence := a.findLocked(key, getInstant(a.header.IndexTime))
-	if sequence == 0 && len(a.unanswered) == 0 && a.batch.records.NewestSentTime <= untimed {
+func (a *attempt) findContentLocked(key batchindex.Key) uint64 {
+	sequence := a.findLocked(key, batchindex.GetInstant(a.header.IndexTime))
+	if sequence == 0 && len(a.unanswered) == 0 && a.batch.records.NewestSentTime <= batchindex.Untimed {
 		// The index time came from the watermark, which a sender can change or add in a retry.
-		return max(a.findLocked(key, recentlyFlushed), a.findLocked(key, getInstant(untimed)))
+		return max(a.findLocked(key, batchindex.RecentlyFlushed),
+			a.findLocked(key, batchindex.GetInstant(batchindex.Untimed)))
 	}
 	return sequence
 }
 
 // findLocked returns the sequence number of key, or zero. If that takes the index files, it adds an unanswered query.
-func (a *attempt) findLocked(key recordKey, times model.TimeRange) uint64 {
-	if sequence, exists := a.leader.sequences[key]; exists || a.getIndexVersionLocked() == (indexVersion{}) {
+func (a *attempt) findLocked(key batchindex.Key, times model.TimeRange) uint64 {
+	if sequence, exists := a.leader.sequences[key]; exists || a.getIndexVersionLocked() == (batchindex.Version{}) {
 		return sequence
 	}
 	if a.ignoresFilesLocked() && (key == a.batch.entry.contentKey || key == a.batch.entry.idKey) {
 		return 0
 	}
-	query := indexQuery{key, times}
+	query := batchindex.Query{Key: key, Times: times}
 	search := a.searches[query]
-	if search.version != a.getIndexVersionLocked() {
+	if search.Version != a.getIndexVersionLocked() {
 		a.unanswered = append(a.unanswered, query)
 		return 0
 	}
-	return search.sequence
+	return search.Sequence
 }
 
-func (a *attempt) readAnswers(ctx context.Context, version indexVersion) error {
+func (a *attempt) readAnswers(ctx context.Context, version batchindex.Version) error {
 	if a.searches == nil {
-		a.searches = map[indexQuery]indexSearch{}
+		a.searches = map[batchindex.Query]batchindex.Search{}
 	}
 	for _, query := range a.unanswered {
 		search := a.searches[query]
-		search.canCountRows = query.times.Start != untimed && a.canCountRows()
-		if err := a.manager.batchIndex.continueSearch(ctx, a.shard, version, query, &search); err != nil {
+		search.CanCountRows = query.Times.Start != batchindex.Untimed && a.canCountRows()
+		if err := a.manager.batchIndex.ContinueSearch(ctx, a.shard, version, query, &search); err != nil {
 			return err
 		}
 		a.searches[query] = search

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/progress"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -99,7 +100,7 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 		IsDeclared:  metadata.IsDeclared,
 		IsClosed:    metadata.IsClosed,
 		IsShared:    metadata.IsShared,
-		IndexTime:   max(records.NewestSentTime, untimed),
+		IndexTime:   max(records.NewestSentTime, batchindex.Untimed),
 	}
 	if records.Records.RowCount() == 0 {
 		payload.Body = nil
@@ -143,7 +144,8 @@ func (b *Batch) GetOldestTime() int64 {
 // precedesRetention reports whether the batch has no valid record, and its index record can have expired.
 func (b *Batch) precedesRetention() bool {
 	header := b.entry.header
-	return header.Times.IsEmpty() && header.IndexTime != untimed && header.IndexTime < b.entry.payload.Options.MinTime
+	return header.Times.IsEmpty() && header.IndexTime != batchindex.Untimed &&
+		header.IndexTime < b.entry.payload.Options.MinTime
 }
 
 // HasRecordAtReceiveTime reports whether a record can have lacked a timestamp.
@@ -225,8 +227,8 @@ func (b *Batch) deriveKeys(metadata *Metadata) {
 		return
 	}
 	// An exact retry of a heartbeat repeats its watermark, so heartbeats need not accumulate in the untimed files.
-	if header.IndexTime == untimed && header.IsDeclared {
-		header.IndexTime = max(header.Watermark, untimed)
+	if header.IndexTime == batchindex.Untimed && header.IsDeclared {
+		header.IndexTime = max(header.Watermark, batchindex.Untimed)
 	}
 }
 
@@ -237,7 +239,7 @@ func getSourceKey(stream model.StreamKey) model.StreamKey {
 }
 
 // hashContentKey returns the key that the ID and the payload of the batch have in stream.
-func (b *Batch) hashContentKey(stream model.StreamKey) recordKey {
+func (b *Batch) hashContentKey(stream model.StreamKey) batchindex.Key {
 	var scratch [256]byte
 	var identity []byte
 	switch source, sequence := getSourceKey(stream), b.entry.header.Sequence; {
@@ -252,11 +254,11 @@ func (b *Batch) hashContentKey(stream model.StreamKey) recordKey {
 	return hashRecordKey(append(identity, digestBytes[:]...))
 }
 
-func hashStreamKey(stream model.StreamKey) recordKey {
+func hashStreamKey(stream model.StreamKey) batchindex.Key {
 	return hashRecordKey(appendStreamKey([]byte{domainStream}, &stream))
 }
 
-func hashRecordKey(identity []byte) recordKey {
+func hashRecordKey(identity []byte) batchindex.Key {
 	hash := xxh3.Hash128(identity).Bytes()
-	return recordKey(hash[:recordKeyBytes])
+	return batchindex.Key(hash[:batchindex.KeyBytes])
 }

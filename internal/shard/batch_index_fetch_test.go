@@ -4,12 +4,32 @@ import (
 	"context"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 )
+
+// The merge policy of package batchindex.
+const (
+	mergeFanIn        = 8
+	maxSmallFileCount = 40
+	partitionIdleTime = time.Hour
+)
+
+// setIndexDirectory also empties the cache of the batch index.
+func (m *Manager) setIndexDirectory(directory string) {
+	m.options.IndexDirectory = directory
+	m.batchIndex = newBatchIndex(&m.options)
+}
+
+// loseIndexObjects also empties the cache of the batch index.
+func (m *Manager) loseIndexObjects(areRowsLost bool) {
+	m.options.Store = storeWithLoss{m.options.Store, areRowsLost}
+	m.batchIndex = newBatchIndex(&m.options)
+}
 
 func newUntimedTestBatch(id string) testBatch {
 	batch := newTestBatch(Metadata{BatchID: id}, "body")
@@ -54,13 +74,13 @@ func TestNewReplicaReadsTheBatchIndexFromAnother(t *testing.T) {
 	newcomer, directory := cluster.nodes[1], t.TempDir()
 	newcomer.followCatalog()
 	newcomer.restart()
-	newcomer.replica.manager.batchIndex.mirrorDirectory = directory
+	newcomer.replica.manager.setIndexDirectory(directory)
 	cluster.replaceLeader()
 	if cluster.mustSend(t, newUntimedTestBatch("b")).IsDuplicate ||
 		!cluster.mustSend(t, newUntimedTestBatch("a")).IsDuplicate {
 		t.Error("expected that only batch a is a duplicate")
 	}
-	newcomer.replica.manager.batchIndex.files.Clear()
+	newcomer.replica.manager.setIndexDirectory(directory)
 	if err := newcomer.replica.manager.updateMirror(t.Context()); err != nil {
 		t.Errorf("the new replica has no copy of its own: %v", err)
 	}
@@ -89,22 +109,22 @@ func TestBatchIndexIsSkippedOnlyIfLostWithItsRows(t *testing.T) {
 	cluster.flushAndRelease(t)
 	cluster.moveIndexesToBucket(t)
 	manager := cluster.leader.replica.manager
-	manager.batchIndex.files.Clear()
+	manager.setIndexDirectory("")
 	if _, err := cluster.send(t, newUntimedTestBatch("a")); !model.HasCode(err, model.CodeUnavailable) {
 		t.Fatalf("a retry got error=%v, expected code=%s", err, model.CodeUnavailable)
 	}
-	manager.batchIndex.store = storeWithLoss{manager.batchIndex.store, false}
+	manager.loseIndexObjects(false)
 	if _, err := cluster.send(t, newUntimedTestBatch("a")); !model.HasCode(err, model.CodeUnavailable) {
 		t.Fatalf("with surviving rows, a retry got error=%v, expected code=%s", err, model.CodeUnavailable)
 	}
-	manager.batchIndex.store = storeWithLoss{manager.batchIndex.store, true}
+	manager.loseIndexObjects(true)
 	if cluster.mustSend(t, newUntimedTestBatch("a")).IsDuplicate ||
 		!cluster.mustSend(t, newUntimedTestBatch("a")).IsDuplicate {
 		t.Error("expected that the resent batch is stored once")
 	}
-	manager.batchIndex.mirrorDirectory = t.TempDir()
+	manager.setIndexDirectory(t.TempDir())
 	err := manager.updateMirror(t.Context())
-	if files, _ := os.ReadDir(manager.batchIndex.mirrorDirectory); err != nil || len(files) > 0 {
+	if files, _ := os.ReadDir(manager.options.IndexDirectory); err != nil || len(files) > 0 {
 		t.Errorf("error=%v and copies=%v, expected no copy of a lost file", err, files)
 	}
 }
@@ -114,17 +134,18 @@ func TestMergeKeepsTheEntryOfALostBatchIndex(t *testing.T) {
 	cluster.mustSend(t, newUntimedTestBatch("a"))
 	cluster.flushAndRelease(t)
 	cluster.moveIndexesToBucket(t)
-	index := &cluster.leader.replica.manager.batchIndex
-	index.files.Clear()
-	index.store = storeWithLoss{index.store, true}
+	manager := cluster.leader.replica.manager
+	manager.loseIndexObjects(true)
 	lostID := cluster.catalog.ListBatchIndexes(0, model.AllTime)[0].ID
 	for _, body := range []string{"b", "c"} {
 		cluster.mustSend(t, newUntimedTestBatch(body)) // The first finds the file lost, and caches its substitute.
 		cluster.isStoreDown = false
 		cluster.flushAndRelease(t)
 	}
+	cluster.applyCommand(catalog.Command{Seal: &catalog.SealCommand{Elapsed: partitionIdleTime}})
+	cluster.leader.followCatalog()
 	inputs := cluster.catalog.ListBatchIndexes(0, model.AllTime)
-	if err := index.mergeGroup(t.Context(), inputs); err != nil {
+	if err := manager.batchIndex.MergeFiles(t.Context(), 0); err != nil {
 		t.Fatal(err)
 	}
 	files := cluster.catalog.ListBatchIndexes(0, model.AllTime)

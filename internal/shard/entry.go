@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -21,8 +22,8 @@ type entry struct {
 	// The leader checked the batch in this term, against the state at checkedIndex and its proposals in flight.
 	term, checkedIndex uint64
 	header             *Header
-	contentKey         recordKey // Of the batch ID and the payload. Zero if the batch is applied each time.
-	idKey              recordKey // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
+	contentKey         batchindex.Key // Of the batch ID and the payload. Zero if the batch is applied each time.
+	idKey              batchindex.Key // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
 	payload            Payload
 	counts             storedCounts
 }
@@ -126,8 +127,8 @@ func decodeEntry(data []byte) (entry, error) {
 	} else {
 		decodedEntry.header = readHeaderWithoutOrigins(&reader)
 	}
-	copy(decodedEntry.contentKey[:], reader.ReadFixed(recordKeyBytes))
-	copy(decodedEntry.idKey[:], reader.ReadFixed(recordKeyBytes))
+	copy(decodedEntry.contentKey[:], reader.ReadFixed(batchindex.KeyBytes))
+	copy(decodedEntry.idKey[:], reader.ReadFixed(batchindex.KeyBytes))
 	decodedEntry.payload.Encoding = otlp.Encoding(reader.ReadVarint())
 	stream := &decodedEntry.header.Stream
 	decodedEntry.payload.Options = otlp.Options{

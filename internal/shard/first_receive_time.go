@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
-	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 // A record without a time is stored at the receive time of its batch, which a retry does not repeat. Such a batch has
@@ -18,22 +18,22 @@ const (
 )
 
 // addReceiveTimeRecordsLocked files the receive time of logEntry like record, which has its content key.
-func (r *replica) addReceiveTimeRecordsLocked(logEntry *entry, record indexRecord) {
+func (r *replica) addReceiveTimeRecordsLocked(logEntry *entry, record batchindex.Record) {
 	header := logEntry.header
 	if !header.Times.Contains(header.ReceiveTime) { // A follower cannot look at the rows.
 		return
 	}
 	// Each half is raised by 1, because a sequence of zero means that a key is absent.
-	record.key = hashCountKey(logEntry.contentKey, receiveTimeHighPosition)
-	record.sequence = uint64(header.ReceiveTime)>>receiveTimeLowBits + 1
+	record.Key = hashCountKey(logEntry.contentKey, receiveTimeHighPosition)
+	record.Sequence = uint64(header.ReceiveTime)>>receiveTimeLowBits + 1
 	r.addRecordLocked(record)
-	record.key = hashLowHalfKey(logEntry.contentKey, record.sequence)
-	record.sequence = uint64(uint32(header.ReceiveTime)) + 1
+	record.Key = hashLowHalfKey(logEntry.contentKey, record.Sequence)
+	record.Sequence = uint64(uint32(header.ReceiveTime)) + 1
 	r.addRecordLocked(record)
 }
 
 // hashLowHalfKey includes the record of the high half, so that the halves of two attempts are not combined.
-func hashLowHalfKey(contentKey recordKey, highSequence uint64) recordKey {
+func hashLowHalfKey(contentKey batchindex.Key, highSequence uint64) batchindex.Key {
 	identity := append([]byte{domainCount, receiveTimeLowPosition}, contentKey[:]...)
 	return hashRecordKey(binary.AppendUvarint(identity, highSequence))
 }
@@ -42,12 +42,6 @@ func hashLowHalfKey(contentKey recordKey, highSequence uint64) recordKey {
 type firstReceiveTime struct {
 	exact      int64 // Zero if a release before 0.5.0 flushed the attempt.
 	lowerBound int64
-}
-
-// boundReceiveTime returns a time before the receive time of each batch that has a record without a time and a key in
-// an index file whose range ends at fileEndTime. It allows one mergePartition for the delay of the flush.
-func boundReceiveTime(fileEndTime int64) int64 {
-	return model.FloorTime(fileEndTime, int64(mergePartition)) - int64(mergePartition)
 }
 
 // findFirstReceiveTimeLocked looks up the last flushed attempt of a duplicate, like findLocked.
@@ -61,11 +55,11 @@ func (a *attempt) findFirstReceiveTimeLocked() firstReceiveTime {
 	}
 	var fileEndTime int64
 	for query, search := range a.searches {
-		if query.key == contentKey {
-			fileEndTime = max(fileEndTime, search.keyFileEndTime)
+		if query.Key == contentKey {
+			fileEndTime = max(fileEndTime, search.KeyFileEndTime)
 		}
 	}
-	return firstReceiveTime{lowerBound: boundReceiveTime(fileEndTime)}
+	return firstReceiveTime{lowerBound: batchindex.BoundReceiveTime(fileEndTime)}
 }
 
 // decodeAsAttempt returns a copy of b with the rows of an attempt that had source and receiveTime. The caller must

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 const (
@@ -103,7 +104,7 @@ func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFi
 		return err
 	}
 	command := catalog.FlushCommand{Log: logRange, Part: &catalog.Part{}}
-	indexFiles, err := r.manager.batchIndex.buildFiles(ctx, records)
+	indexFiles, err := r.manager.batchIndex.BuildFiles(ctx, records)
 	if err != nil {
 		return fmt.Errorf("flush shard=%d: %w", r.shard, err)
 	}
@@ -111,7 +112,7 @@ func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFi
 	group, groupContext := admission.NewGroup(ctx)
 	for index, file := range indexFiles {
 		group.Go(func() (err error) {
-			command.BatchIndexes[index], err = r.manager.batchIndex.writeFile(groupContext, file)
+			command.BatchIndexes[index], err = r.manager.batchIndex.WriteFile(groupContext, file)
 			return err
 		})
 	}
@@ -149,7 +150,7 @@ func (r *replica) isAwaitedByRestorePoint(flushedIndex uint64) bool {
 }
 
 // getFlushInput returns the history and the index records of logRange.
-func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (History, []indexRecord, error) {
+func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (History, []batchindex.Record, error) {
 	if err := r.waitForApply(ctx, logRange.Through); err != nil || logRange.Through <= logRange.After {
 		return History{}, nil, err
 	}

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 func TestRestartedReplicaTakesNewBatchesWithoutTheFileStore(t *testing.T) {
@@ -21,7 +21,7 @@ func TestRestartedReplicaTakesNewBatchesWithoutTheFileStore(t *testing.T) {
 	cluster.flushAndRelease(t)
 	follower := cluster.nodes[1]
 	follower.followCatalog()
-	follower.replica.manager.batchIndex.mirrorDirectory = directory
+	follower.replica.manager.setIndexDirectory(directory)
 	obsoletePath := filepath.Join(directory, "obsolete")
 	if err := os.WriteFile(obsoletePath, nil, 0o600); err != nil {
 		t.Fatal(err)
@@ -34,7 +34,7 @@ func TestRestartedReplicaTakesNewBatchesWithoutTheFileStore(t *testing.T) {
 	}
 	cluster.isStoreDown = true
 	follower.restart()
-	follower.replica.manager.batchIndex.mirrorDirectory = directory
+	follower.replica.manager.setIndexDirectory(directory)
 	cluster.replaceLeader()
 	if cluster.mustSend(t, newUntimedBatch("b")).IsDuplicate || !cluster.mustSend(t, newUntimedBatch("a")).IsDuplicate {
 		t.Error("expected that only batch a is a duplicate")
@@ -47,14 +47,16 @@ func TestRestartedReplicaTakesNewBatchesWithoutTheFileStore(t *testing.T) {
 
 func TestSearchContinuesAfterAFlushWithOnlyTheNewFiles(t *testing.T) {
 	cluster := newTestCluster(t)
-	index := &cluster.leader.replica.manager.batchIndex
-	index.files = cache.New[uint64, indexFile](0)
-	var search indexSearch
+	index := batchindex.New(batchindex.Options{
+		Catalog: cluster.leader, Store: cluster.leader, Transport: cluster.transport,
+	})
+	var search batchindex.Search
 	for number := range 3 {
 		cluster.mustSend(t, newTestBatch(Metadata{Sequence: uint64(number + 1)}, "body", 0))
 		cluster.flushAndRelease(t)
-		query := indexQuery{times: getInstant(testStartTime + 1)}
-		if err := index.continueSearch(t.Context(), 0, cluster.leader.replica.getIndexVersionLocked(), query, &search); err != nil {
+		query := batchindex.Query{Times: batchindex.GetInstant(testStartTime + 1)}
+		version := cluster.leader.replica.getIndexVersionLocked()
+		if err := index.ContinueSearch(t.Context(), 0, version, query, &search); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -6,18 +6,19 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 // leaderState is what a leader needs, beyond the replicated state, to deduplicate in one term. replica.mutex guards it.
 type leaderState struct {
 	term       uint64
 	leadership control.Leadership
-	sequences  map[recordKey]uint64 // Of replica.records.
+	sequences  map[batchindex.Key]uint64 // Of replica.records.
 	// maxIndexTimes has, by source key, the highest index time of any batch. A batch above it is new.
 	maxIndexTimes map[model.StreamKey]int64
 	streamCounts  map[string]int                      // By tenant.
 	pending       map[model.StreamKey]*pendingBatches // By source key.
-	claimCounts   map[recordKey]int                   // By content key. See appendUnlessAtFormerRoute.
+	claimCounts   map[batchindex.Key]int              // By content key. See appendUnlessAtFormerRoute.
 }
 
 // pendingBatches is the batches of one source and signal that are proposed but not applied, and those waiting to be.
@@ -27,8 +28,10 @@ type pendingBatches struct {
 	changed  chan struct{} // If not nil, closes when inFlight changes.
 }
 
-func newLeaderState(term uint64, table *Table, records []indexRecord) *leaderState {
-	leader := &leaderState{term: term, pending: map[model.StreamKey]*pendingBatches{}, claimCounts: map[recordKey]int{}}
+func newLeaderState(term uint64, table *Table, records []batchindex.Record) *leaderState {
+	leader := &leaderState{
+		term: term, pending: map[model.StreamKey]*pendingBatches{}, claimCounts: map[batchindex.Key]int{},
+	}
 	leader.leadership = control.Leadership{StartedAt: time.Now(), FirstIndex: table.Index}
 	leader.indexStreams(table)
 	leader.indexRecords(records)
@@ -50,10 +53,10 @@ func (l *leaderState) addStream(stream *Stream, isNew bool) {
 	}
 }
 
-func (l *leaderState) indexRecords(records []indexRecord) {
-	l.sequences = make(map[recordKey]uint64, len(records))
+func (l *leaderState) indexRecords(records []batchindex.Record) {
+	l.sequences = make(map[batchindex.Key]uint64, len(records))
 	for _, record := range records {
-		l.sequences[record.key] = record.sequence
+		l.sequences[record.Key] = record.Sequence
 	}
 }
 

@@ -6,10 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
+	mirrorInterval      = time.Second
 	flushRetryDelay     = time.Second
 	// releaseDelay keeps flushed rows in memory for the queries that were planned before the flush committed.
 	releaseDelay = 2 * time.Second
@@ -72,6 +76,22 @@ func (m *Manager) Run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (m *Manager) runMirror(ctx context.Context) {
+	for m.options.IndexDirectory != "" && admission.Sleep(ctx, mirrorInterval) == nil {
+		if err := m.updateMirror(ctx); err != nil {
+			m.options.Logger.Debug("the local copy of the batch index is incomplete", "error", err)
+		}
+	}
+}
+
+func (m *Manager) updateMirror(ctx context.Context) error {
+	var shards []model.ShardID
+	for _, r := range m.listReplicas() {
+		shards = append(shards, r.shard)
+	}
+	return m.batchIndex.UpdateMirror(ctx, shards)
 }
 
 // maintainReplicas schedules releases, publishes the backlog, and returns the replicas that are due to flush.
@@ -148,7 +168,7 @@ func (m *Manager) runFlush(ctx context.Context, r *replica) {
 	defer r.schedule.isFlushing.Store(false)
 	err := r.flush(ctx)
 	if err == nil {
-		err = m.batchIndex.mergeFiles(ctx, r.shard)
+		err = m.batchIndex.MergeFiles(ctx, r.shard)
 	}
 	if err == nil || ctx.Err() != nil {
 		return

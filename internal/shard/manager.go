@@ -22,32 +22,26 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 // Catalog is the part of control.Client that shards use.
 type Catalog interface {
-	State() *catalog.State
-	Sync(ctx context.Context) error
+	batchindex.Catalog
 	CommitFlush(ctx context.Context, command catalog.FlushCommand) error
-	CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error
 }
 
 // FileStore is the part of tier.Store that shards use.
 type FileStore interface {
-	Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error)
+	batchindex.Store
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
-	Abandon(ctx context.Context, locations []catalog.Location)
-	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
 	CountStoredRows(ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber) (int, error)
-	IsLost(ctx context.Context, entry *catalog.Part) bool
-	IsLostWithRows(ctx context.Context, index *catalog.Part) bool
 }
 
 // Options configures a Manager.
@@ -71,7 +65,7 @@ type Options struct {
 type Manager struct {
 	options       Options
 	gapTimeout    time.Duration
-	batchIndex    batchIndex
+	batchIndex    *batchindex.Index
 	oversizedSlot *semaphore.Weighted // See acquireOversizedSlot.
 	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
 	tableSlots    *semaphore.Weighted // Each release and each plan of a spill builds a table.
@@ -104,12 +98,8 @@ func NewManager(options Options) *Manager {
 		oversizedSlot: semaphore.NewWeighted(1),
 		flushSlots:    semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		tableSlots:    semaphore.NewWeighted(2),
-		batchIndex: batchIndex{
-			catalog: options.Catalog, store: options.Store, transport: options.Transport,
-			files:           cache.New[uint64, indexFile](cmp.Or(options.IndexCacheBytes, 64<<20)),
-			mirrorDirectory: options.IndexDirectory,
-		},
-		replicas: map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
+		batchIndex:    newBatchIndex(&options),
+		replicas:      map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
 	}
 	m.backlog.Store(&Backlog{LimitBytes: options.MemtableBytes})
 	m.metrics = newMetrics(m)
@@ -117,8 +107,14 @@ func NewManager(options Options) *Manager {
 	rpc.Register(options.Transport, syncCatalogMethod, m.handleSyncCatalog)
 	rpc.Register(options.Transport, commandMethod, m.handleCommand)
 	rpc.Register(options.Transport, lookupMethod, m.handleLookup)
-	rpc.Register(options.Transport, readIndexCopyMethod, m.batchIndex.handleReadCopy)
 	return m
+}
+
+func newBatchIndex(options *Options) *batchindex.Index {
+	return batchindex.New(batchindex.Options{
+		Catalog: options.Catalog, Store: options.Store, Transport: options.Transport,
+		CacheBytes: cmp.Or(options.IndexCacheBytes, 64<<20), MirrorDirectory: options.IndexDirectory,
+	})
 }
 
 // NewStateMachine returns the state machine of the local replica of a shard's group.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 // The batch index tells whether a batch is stored, except in two cases: a file of the index is lost, or retention has
@@ -23,7 +24,7 @@ const (
 
 // storedRowCount is the result of FileStore.CountStoredRows for a batch. It is void after another flush.
 type storedRowCount struct {
-	version      indexVersion
+	version      batchindex.Version
 	count        int
 	ignoresFiles bool // No row is stored, so the batch is new whatever the index files say.
 	receiveTime  firstReceiveTime
@@ -46,13 +47,13 @@ func (a *attempt) needsRowCountLocked(outcome decision) bool {
 		return false
 	}
 	for _, search := range a.searches {
-		if search.hasLostFile && !isDuplicate {
+		if search.HasLostFile && !isDuplicate {
 			return true
 		}
 	}
-	if isDuplicate && !a.canCountRows() && a.batch.entry.contentKey != (recordKey{}) {
+	if isDuplicate && !a.canCountRows() && a.batch.entry.contentKey != (batchindex.Key{}) {
 		a.rowCount.receiveTime = a.findFirstReceiveTimeLocked()
-		if a.manager.canHaveExpired(a.header.Stream, getInstant(a.rowCount.receiveTime.lowerBound)) {
+		if a.manager.canHaveExpired(a.header.Stream, batchindex.GetInstant(a.rowCount.receiveTime.lowerBound)) {
 			return true
 		}
 	}
@@ -68,11 +69,11 @@ func (m *Manager) canHaveExpired(stream model.StreamKey, times model.TimeRange) 
 // Equal rows of a later epoch are those of another batch.
 func (a *attempt) findLastEpoch() (epoch model.EpochNumber) {
 	for query, search := range a.searches {
-		if search.hasLostFile {
+		if search.HasLostFile {
 			return 0
 		}
-		if query.key == a.batch.entry.contentKey {
-			epoch = max(epoch, search.keyEpoch)
+		if query.Key == a.batch.entry.contentKey {
+			epoch = max(epoch, search.KeyEpoch)
 		}
 	}
 	return epoch
@@ -115,7 +116,7 @@ func (m *Manager) countStoredRows(ctx context.Context, batch *Batch, earlier ear
 			searchedRows = removeRowsAtTime(rows, header.ReceiveTime)
 		}
 		count, err := m.options.Store.CountStoredRows(ctx, searchedRows, earlier.lastEpoch)
-		if !m.canHaveExpired(header.Stream, getInstant(earlier.receiveTime.lowerBound)) {
+		if !m.canHaveExpired(header.Stream, batchindex.GetInstant(earlier.receiveTime.lowerBound)) {
 			count += rows.RowCount - searchedRows.RowCount
 		}
 		storedCount = max(storedCount, count)

@@ -69,9 +69,8 @@ func (c *fakeCluster) requireOneMoreCopy(t *testing.T, batch testBatch) {
 func TestRowsDecideWhetherABatchOfALostIndexIsStored(t *testing.T) {
 	testResentBatches(t, func(t *testing.T, cluster *fakeCluster, batch testBatch) {
 		cluster.moveIndexesToBucket(t)
-		index := &cluster.leader.replica.manager.batchIndex
-		index.files.Clear()
-		index.store = storeWithLoss{index.store, false}
+		manager := cluster.leader.replica.manager
+		manager.loseIndexObjects(false)
 		cluster.setStoredRowCount(1)
 		if _, err := cluster.send(t, batch); !model.HasCode(err, model.CodeConflict) {
 			t.Fatalf("a batch with a surviving row got error=%v, expected code=%s", err, model.CodeConflict)

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 const (
@@ -23,7 +24,7 @@ func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData 
 	options.VisitChunk = func(chunk *block.Records) {
 		chunkBytes = 0
 		for _, rowTime := range chunk.Times {
-			times = times.Union(getInstant(rowTime))
+			times = times.Union(batchindex.GetInstant(rowTime))
 		}
 	}
 	options.Reserve = func(sizeBytes int64) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 // applyTimeout bounds the wait of a read for a replica that is behind, so that the caller can try another.
@@ -53,9 +54,9 @@ type replica struct {
 	base     *Table // At the index through which the log is flushed and released. Immutable.
 	// checkpoint is the table at a recent cut on a leader, or nil. It spares a read most of headers. Immutable.
 	checkpoint *Table
-	table      *Table        // At the applied index, but with the services and origins of an earlier one.
-	headers    []*Header     // Of the effective entries after base. Elements are never overwritten.
-	records    []indexRecord // Of the entries after base, in log order. Elements are never overwritten.
+	table      *Table              // At the applied index, but with the services and origins of an earlier one.
+	headers    []*Header           // Of the effective entries after base. Elements are never overwritten.
+	records    []batchindex.Record // Of the entries after base, in log order. Elements are never overwritten.
 	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
 	oldestRecordTime    int64
 	importCatalogIndex  uint64                      // The highest RestoredStreams.CatalogIndex of headers, or zero.
@@ -231,22 +232,22 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 	if header.IsShared {
 		r.spreadIndexes[header.Stream.Tenant] = header.Index
 	}
-	record := indexRecord{sequence: stream.Sequence, logIndex: header.Index, time: header.ReceiveTime, isID: true}
-	record.key = logEntry.idKey
-	if record.key != (recordKey{}) {
+	record := batchindex.Record{Sequence: stream.Sequence, LogIndex: header.Index, Time: header.ReceiveTime, IsID: true}
+	record.Key = logEntry.idKey
+	if record.Key != (batchindex.Key{}) {
 		r.addRecordLocked(record)
 	}
-	record.key = logEntry.contentKey
-	if record.key != (recordKey{}) {
-		record.isID, record.newestRowTime = false, header.Times.End-1
-		record.isUntimed = header.IndexTime == untimed
-		if !record.isUntimed {
-			record.time = header.IndexTime
+	record.Key = logEntry.contentKey
+	if record.Key != (batchindex.Key{}) {
+		record.IsID, record.NewestRowTime = false, header.Times.End-1
+		record.IsUntimed = header.IndexTime == batchindex.Untimed
+		if !record.IsUntimed {
+			record.Time = header.IndexTime
 		}
 		r.addRecordLocked(record)
 		r.addReceiveTimeRecordsLocked(logEntry, record)
 	}
-	if logEntry.getIdentityKey() != (recordKey{}) {
+	if logEntry.getIdentityKey() != (batchindex.Key{}) {
 		r.addCountRecordsLocked(logEntry, record)
 	}
 	return Receipt{Sequence: stream.Sequence, Position: model.LogPosition{Shard: r.shard, Index: header.Index}}
@@ -260,9 +261,9 @@ func (r *replica) applyCommandLocked(header *Header) {
 		spillTime = max(spillTime, spill.BeforeTime)
 	}
 	for _, stream := range spilledStreams {
-		r.addRecordLocked(indexRecord{
-			key: hashStreamKey(stream.Key), sequence: stream.Sequence, logIndex: header.Index, time: spillTime,
-			newestRowTime: stream.NewestRecordTime, isUntimed: true, isStream: true,
+		r.addRecordLocked(batchindex.Record{
+			Key: hashStreamKey(stream.Key), Sequence: stream.Sequence, LogIndex: header.Index, Time: spillTime,
+			NewestRowTime: stream.NewestRecordTime, IsUntimed: true, IsStream: true,
 		})
 	}
 	if r.leader != nil && r.table.SpillIndex == header.Index {
@@ -270,19 +271,19 @@ func (r *replica) applyCommandLocked(header *Header) {
 	}
 }
 
-func (r *replica) addRecordLocked(record indexRecord) {
+func (r *replica) addRecordLocked(record batchindex.Record) {
 	r.records = append(r.records, record)
 	if r.leader != nil {
-		r.leader.sequences[record.key] = record.sequence
+		r.leader.sequences[record.Key] = record.Sequence
 	}
 }
 
-func (r *replica) getIndexVersionLocked() indexVersion {
-	return indexVersion{flushedIndex: r.base.Index, catalogIndex: r.importCatalogIndex}
+func (r *replica) getIndexVersionLocked() batchindex.Version {
+	return batchindex.Version{FlushedIndex: r.base.Index, CatalogIndex: r.importCatalogIndex}
 }
 
-func countRecordsThrough(records []indexRecord, through uint64) int {
-	return sort.Search(len(records), func(index int) bool { return records[index].logIndex > through })
+func countRecordsThrough(records []batchindex.Record, through uint64) int {
+	return sort.Search(len(records), func(index int) bool { return records[index].LogIndex > through })
 }
 
 // release discards the memory and the log of the applied entries up to flushedIndex, whose flush has committed.

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 var testStream = model.StreamKey{Tenant: testTenant, Source: "host-1", Signal: model.Logs}
@@ -47,7 +48,7 @@ func (c *fakeCluster) flushAndRelease(t *testing.T) {
 	if err := c.leader.replica.flush(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if err := c.leader.replica.manager.batchIndex.mergeFiles(t.Context(), 0); err != nil {
+	if err := c.leader.replica.manager.batchIndex.MergeFiles(t.Context(), 0); err != nil {
 		t.Fatal(err)
 	}
 	c.leader.releaseFlushed()
@@ -243,9 +244,9 @@ func newTestEntry() entry {
 		IndexTime: math.MaxInt64,
 		LateCount: 2, Services: []string{"a", "b"}, Origins: []byte("\x01a\x00"),
 	}
-	return entry{term: 3, checkedIndex: 8, header: header, contentKey: recordKey{
+	return entry{term: 3, checkedIndex: 8, header: header, contentKey: batchindex.Key{
 		1,
-	}, idKey: recordKey{2}, payload: Payload{
+	}, idKey: batchindex.Key{2}, payload: Payload{
 		Body: []byte("body"), Encoding: otlp.EncodingZstd,
 		Options: otlp.Options{
 			Format: otlp.FormatRemoteWrite2, Signal: model.Traces, Tenant: "t", Source: "s", ReceiveTime: 900,

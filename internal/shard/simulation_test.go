@@ -81,7 +81,7 @@ func (s *simulation) step() {
 		}
 	case "flush": // Any replica can be a deposed leader that still flushes.
 		if node.replica.flush(s.t.Context()) == nil {
-			_ = node.replica.manager.batchIndex.mergeFiles(s.t.Context(), 0)
+			_ = node.replica.manager.batchIndex.MergeFiles(s.t.Context(), 0)
 		}
 	case "release":
 		for _, node := range s.nodes[s.draw(3, "firstNode"):] {

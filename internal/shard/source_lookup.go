@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 const lookupMethod = "shard.lookup"
@@ -17,9 +18,9 @@ type Route struct {
 }
 
 type lookupRequest struct {
-	Shard     model.ShardID `cbor:"1,keyasint"`
-	Key       recordKey     `cbor:"2,keyasint"`
-	IndexTime int64         `cbor:"3,keyasint"`
+	Shard     model.ShardID  `cbor:"1,keyasint"`
+	Key       batchindex.Key `cbor:"2,keyasint"`
+	IndexTime int64          `cbor:"3,keyasint"`
 	// IsUntimed reports that no record has a timestamp, so that IndexTime can be from a watermark that the retry added.
 	IsUntimed bool `cbor:"4,keyasint,omitempty"`
 }
@@ -28,9 +29,9 @@ type lookupResponse struct {
 	Receipt // Zero unless the shard has the batch.
 	// IsClaimed reports that another attempt can still store the batch.
 	IsClaimed bool `cbor:",omitempty"`
-	// KeyEpoch is indexSearch.keyEpoch. It is zero for an unflushed batch, and from release 0.3.0.
+	// KeyEpoch is batchindex.Search.KeyEpoch. It is zero for an unflushed batch, and from release 0.3.0.
 	KeyEpoch       model.EpochNumber `cbor:",omitempty"`
-	KeyFileEndTime int64             `cbor:",omitempty"` // See indexSearch. It is zero from release 0.4.0.
+	KeyFileEndTime int64             `cbor:",omitempty"` // See batchindex.Search. It is zero from release 0.4.0.
 }
 
 func newLookupRequest(batch *Batch, route Route) lookupRequest {
@@ -38,7 +39,7 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 	stream.Source = route.Source
 	return lookupRequest{
 		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
-		IsUntimed: batch.records.NewestSentTime <= untimed,
+		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed,
 	}
 }
 
@@ -47,7 +48,7 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 // therefore finds the other.
 func (r *replica) appendUnlessAtFormerRoute(ctx context.Context, batch *Batch) (Receipt, error) {
 	key := batch.entry.contentKey
-	if len(batch.FormerRoutes) == 0 || key == (recordKey{}) {
+	if len(batch.FormerRoutes) == 0 || key == (batchindex.Key{}) {
 		return r.append(ctx, batch)
 	}
 	if batch.claimHolder = r.claimKey(key); batch.claimHolder == nil {
@@ -66,7 +67,7 @@ func (r *replica) appendUnlessAtFormerRoute(ctx context.Context, batch *Batch) (
 }
 
 // claimKey returns the leader state that has the claim, or nil if the replica does not lead.
-func (r *replica) claimKey(key recordKey) *leaderState {
+func (r *replica) claimKey(key batchindex.Key) *leaderState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.leader != nil {
@@ -75,7 +76,7 @@ func (r *replica) claimKey(key recordKey) *leaderState {
 	return r.leader
 }
 
-func (r *replica) releaseKey(leader *leaderState, key recordKey) {
+func (r *replica) releaseKey(leader *leaderState, key batchindex.Key) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if leader.claimCounts[key]--; leader.claimCounts[key] == 0 {
@@ -105,9 +106,9 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 // it rejects the others in batch.Counts.
 func (m *Manager) hasRetainedRows(ctx context.Context, batch *Batch, route Route, found lookupResponse) (bool, error) {
 	stream, times, isUntimed := batch.entry.header.Stream, batch.GetTimes(), batch.HasRecordAtReceiveTime()
-	receiveTime := firstReceiveTime{lowerBound: boundReceiveTime(found.KeyFileEndTime)}
+	receiveTime := firstReceiveTime{lowerBound: batchindex.BoundReceiveTime(found.KeyFileEndTime)}
 	if isUntimed {
-		times = times.Union(getInstant(receiveTime.lowerBound))
+		times = times.Union(batchindex.GetInstant(receiveTime.lowerBound))
 	}
 	if !m.canHaveExpired(stream, times) {
 		return !m.canHaveExpired(stream, batch.oversizedTimes), nil
@@ -140,19 +141,19 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		Sequence: r.leader.sequences[request.Key],
 		Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
 	}}
-	version, indexTimes := r.getIndexVersionLocked(), []model.TimeRange{getInstant(request.IndexTime)}
+	version, indexTimes := r.getIndexVersionLocked(), []model.TimeRange{batchindex.GetInstant(request.IndexTime)}
 	if request.IsUntimed { // As in findContentLocked.
-		indexTimes = append(indexTimes, recentlyFlushed, getInstant(untimed))
+		indexTimes = append(indexTimes, batchindex.RecentlyFlushed, batchindex.GetInstant(batchindex.Untimed))
 	}
 	for _, times := range indexTimes {
-		if response.Sequence != 0 || version == (indexVersion{}) || err != nil {
+		if response.Sequence != 0 || version == (batchindex.Version{}) || err != nil {
 			break
 		}
-		query := indexQuery{request.Key, times}
-		var search indexSearch
-		r.runUnlocked(func() { err = m.batchIndex.continueSearch(ctx, r.shard, version, query, &search) })
-		response.Sequence, response.KeyEpoch = search.sequence, search.keyEpoch
-		response.KeyFileEndTime = search.keyFileEndTime
+		query := batchindex.Query{Key: request.Key, Times: times}
+		var search batchindex.Search
+		r.runUnlocked(func() { err = m.batchIndex.ContinueSearch(ctx, r.shard, version, query, &search) })
+		response.Sequence, response.KeyEpoch = search.Sequence, search.KeyEpoch
+		response.KeyFileEndTime = search.KeyFileEndTime
 	}
 	response.IsDuplicate = response.Sequence != 0
 	return response, err
@@ -176,6 +177,6 @@ func (m *Manager) CanStreamPrecede(
 		flushedStream != nil && slices.ContainsFunc(flushedStream.Services, isOldService) {
 		return true, nil
 	}
-	spill, err := m.handleLookup(ctx, lookupRequest{Shard: shard, Key: hashStreamKey(key), IndexTime: untimed})
+	spill, err := m.handleLookup(ctx, lookupRequest{Shard: shard, Key: hashStreamKey(key), IndexTime: batchindex.Untimed})
 	return spill.Sequence != 0, err
 }

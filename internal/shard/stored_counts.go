@@ -1,6 +1,10 @@
 package shard
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
+)
 
 // Limits and clocks can change between two attempts of a batch, so the decoding of a retry does not tell what the first
 // attempt stored. A batch with rejected records therefore has one more index record for each of its counts.
@@ -30,17 +34,17 @@ func (c *Counts) setStored(counts storedCounts) {
 }
 
 // getIdentityKey returns the key by which a retry finds the entry, or zero.
-func (e *entry) getIdentityKey() recordKey { return cmp.Or(e.contentKey, e.idKey) }
+func (e *entry) getIdentityKey() batchindex.Key { return cmp.Or(e.contentKey, e.idKey) }
 
-func hashCountKey(identityKey recordKey, countIndex int) recordKey {
+func hashCountKey(identityKey batchindex.Key, countIndex int) batchindex.Key {
 	return hashRecordKey(append([]byte{domainCount, byte(countIndex)}, identityKey[:]...))
 }
 
 // addCountRecordsLocked files the counts of logEntry like record, which has its identity key.
-func (r *replica) addCountRecordsLocked(logEntry *entry, record indexRecord) {
+func (r *replica) addCountRecordsLocked(logEntry *entry, record batchindex.Record) {
 	for index, count := range logEntry.counts {
 		if count != 0 {
-			record.key, record.sequence = hashCountKey(logEntry.getIdentityKey(), index), count
+			record.Key, record.Sequence = hashCountKey(logEntry.getIdentityKey(), index), count
 			r.addRecordLocked(record)
 		}
 	}
@@ -54,8 +58,8 @@ func (a *attempt) findStoredCountsLocked() (counts storedCounts) {
 		switch key := hashCountKey(logEntry.getIdentityKey(), index); {
 		case isUnflushed:
 			counts[index] = a.leader.sequences[key]
-		case logEntry.contentKey == recordKey{}:
-			counts[index] = a.findLocked(key, recentlyFlushed)
+		case logEntry.contentKey == batchindex.Key{}:
+			counts[index] = a.findLocked(key, batchindex.RecentlyFlushed)
 		default:
 			counts[index] = a.findContentLocked(key)
 		}

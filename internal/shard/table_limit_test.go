@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/progress"
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
 // sendResources sends 1,000 resources whose attribute key has the values from firstNumber on.
@@ -86,8 +87,8 @@ func TestManyServicesInDescendingOrderAreMerged(t *testing.T) {
 		builder.Add(newSourceOrigin(testStream, false, fmt.Sprintf("%06d", number), testStartTime, testStartTime))
 	}
 	headers := []*Header{
-		{Index: 1, Stream: testStream, Times: getInstant(9), Services: []string{"000002", "000002a", "000004"}},
-		{Index: 2, Stream: testStream, Times: getInstant(8), Origins: builder.Finish()},
+		{Index: 1, Stream: testStream, Times: batchindex.GetInstant(9), Services: []string{"000002", "000002a", "000004"}},
+		{Index: 2, Stream: testStream, Times: batchindex.GetInstant(8), Origins: builder.Finish()},
 	}
 	services := NewTable().Advance(headers, 2).Streams[testStream].Services
 	expected := []ServiceProgress{{"000001", 8}, {"000002", 8}, {"000002a", 9}, {"000003", 8}}

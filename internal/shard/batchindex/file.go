@@ -1,4 +1,4 @@
-package shard
+package batchindex
 
 import (
 	"bytes"
@@ -13,42 +13,42 @@ import (
 
 const (
 	indexFileMagic = "ESBI\x01" // The last byte is the format version.
-	recordKeyBytes = 10
+	KeyBytes       = 10
 	recordBytes    = 16 // The key and a 48-bit sequence number.
 	// MaxSequence is the highest sequence number that the batch index can store.
 	MaxSequence = 1<<48 - 1
 
-	// untimed is the index time of the records that no retry can locate by time. Their files have Times.Start ==
-	// untimed.
-	untimed = 0
+	// Untimed is the index time of the records that no retry can locate by time. Their files have Times.Start ==
+	// Untimed.
+	Untimed = 0
 	// A flush splits its records at the widest gaps above minFileGap, so that a backfill does not widen the time
 	// range of the file that live batches consult.
 	minFileGap       = time.Hour
 	maxFilesPerFlush = 4
 )
 
-// recordKey is a truncated hash of a batch ID, of a batch ID and its payload, or of a stream key.
-type recordKey [recordKeyBytes]byte
+// Key is a truncated hash of a batch ID, of a batch ID and its payload, or of a stream key.
+type Key [KeyBytes]byte
 
-// indexRecord maps a key to a sequence number.
-type indexRecord struct {
-	key      recordKey
-	sequence uint64
-	logIndex uint64
-	// time is the index time, or for an untimed record the receive time, which decides only when the record expires.
-	time int64
-	// newestRowTime, if it is after time, extends the range of the file, which must not expire before the rows.
-	newestRowTime int64
-	isUntimed     bool
-	isStream      bool // The key is that of a spilled stream. Such a record is untimed.
-	isID          bool // The key has no payload digest, and is found only within opaqueIDWindow.
+// Record maps a key to a sequence number.
+type Record struct {
+	Key      Key
+	Sequence uint64
+	LogIndex uint64
+	// Time is the index time, or for an untimed record the receive time, which decides only when the record expires.
+	Time int64
+	// NewestRowTime, if it is after Time, extends the range of the file, which must not expire before the rows.
+	NewestRowTime int64
+	IsUntimed     bool
+	IsStream      bool // The key is that of a spilled stream. Such a record is untimed.
+	IsID          bool // The key has no payload digest, and is found only within opaqueIDWindow.
 }
 
 // indexFile is the content of a batch index file. docs/formats/batch-index.md describes it.
 type indexFile []byte
 
-// timedIndexFile is a file and the time range of its manifest entry.
-type timedIndexFile struct {
+// File is a file and the time range of its manifest entry.
+type File struct {
 	data  indexFile
 	times model.TimeRange
 }
@@ -68,9 +68,9 @@ func (f indexFile) getRecord(index int) []byte {
 }
 
 // findSequence returns the highest sequence number of key, or zero.
-func (f indexFile) findSequence(key recordKey) uint64 {
+func (f indexFile) findSequence(key Key) uint64 {
 	end := sort.Search(f.countRecords(), func(index int) bool {
-		return bytes.Compare(f.getRecord(index)[:recordKeyBytes], key[:]) > 0
+		return bytes.Compare(f.getRecord(index)[:KeyBytes], key[:]) > 0
 	})
 	if end == 0 || !bytes.HasPrefix(f.getRecord(end-1), key[:]) {
 		return 0
@@ -98,30 +98,30 @@ func mergeIndexFiles(files []indexFile) indexFile {
 }
 
 // buildIndexFiles divides the records of a flush into two untimed files and maxFilesPerFlush timed ones, or fewer.
-func buildIndexFiles(records []indexRecord) []timedIndexFile {
-	var timedRecords, untimedRecords, streamRecords []indexRecord
+func buildIndexFiles(records []Record) []File {
+	var timedRecords, untimedRecords, streamRecords []Record
 	for _, record := range records {
 		switch {
-		case record.isStream:
+		case record.IsStream:
 			streamRecords = append(streamRecords, record)
-		case record.isUntimed:
+		case record.IsUntimed:
 			untimedRecords = append(untimedRecords, record)
 		default:
 			timedRecords = append(timedRecords, record)
 		}
 	}
-	var files []timedIndexFile
-	for _, group := range [][]indexRecord{untimedRecords, streamRecords} {
+	var files []File
+	for _, group := range [][]Record{untimedRecords, streamRecords} {
 		if len(group) > 0 {
 			files = append(files, buildIndexFile(group))
-			files[len(files)-1].times.Start = untimed
+			files[len(files)-1].times.Start = Untimed
 		}
 	}
 	if len(timedRecords) == 0 {
 		return files
 	}
-	slices.SortFunc(timedRecords, func(a, b indexRecord) int { return cmp.Compare(a.time, b.time) })
-	getGap := func(index int) int64 { return timedRecords[index].time - timedRecords[index-1].time }
+	slices.SortFunc(timedRecords, func(a, b Record) int { return cmp.Compare(a.Time, b.Time) })
+	getGap := func(index int) int64 { return timedRecords[index].Time - timedRecords[index-1].Time }
 	var boundaries []int
 	for index := 1; index < len(timedRecords); index++ {
 		if getGap(index) > int64(minFileGap) {
@@ -138,19 +138,19 @@ func buildIndexFiles(records []indexRecord) []timedIndexFile {
 	return files
 }
 
-func buildIndexFile(records []indexRecord) timedIndexFile {
+func buildIndexFile(records []Record) File {
 	var times model.TimeRange
 	encodedBytes := make([][recordBytes]byte, len(records))
 	for index, record := range records {
-		binary.BigEndian.PutUint64(encodedBytes[index][recordBytes-8:], record.sequence)
-		copy(encodedBytes[index][:], record.key[:])
-		times = times.Union(getInstant(record.time)).Union(getInstant(max(record.time, record.newestRowTime)))
+		binary.BigEndian.PutUint64(encodedBytes[index][recordBytes-8:], record.Sequence)
+		copy(encodedBytes[index][:], record.Key[:])
+		times = times.Union(GetInstant(record.Time)).Union(GetInstant(max(record.Time, record.NewestRowTime)))
 	}
-	return timedIndexFile{data: encodeIndexFile(encodedBytes), times: times}
+	return File{data: encodeIndexFile(encodedBytes), times: times}
 }
 
-// getInstant returns the range that contains only timeNanos, or only its predecessor for the greatest timestamp.
-func getInstant(timeNanos int64) model.TimeRange {
+// GetInstant returns the range that contains only timeNanos, or only its predecessor for the greatest timestamp.
+func GetInstant(timeNanos int64) model.TimeRange {
 	start := min(timeNanos, model.AllTime.End-1)
 	return model.TimeRange{Start: start, End: start + 1}
 }

@@ -1,4 +1,4 @@
-package shard
+package batchindex
 
 import (
 	"cmp"
@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // A new batch is checked against the untimed and the recent files of the batch index. The catalog places those like
@@ -21,7 +22,6 @@ import (
 // write needs nothing but a quorum of the shard. Such a copy is a cache: it is neither fsynced nor counted as a replica.
 
 const (
-	mirrorInterval = time.Second
 	// mirrorTimeout bounds one round, so that an unreachable file does not keep newer ones from being copied.
 	mirrorTimeout  = 5 * time.Second
 	maxMirrorBytes = 1 << 30
@@ -30,7 +30,7 @@ const (
 func getMirrorName(entry *catalog.Part) string { return fmt.Sprintf("%016x", entry.Checksum) }
 
 // readMirror returns the local copy of a file, or nil.
-func (b *batchIndex) readMirror(entry *catalog.Part) []byte {
+func (b *Index) readMirror(entry *catalog.Part) []byte {
 	if b.mirrorDirectory == "" {
 		return nil
 	}
@@ -45,7 +45,7 @@ func (b *batchIndex) readMirror(entry *catalog.Part) []byte {
 	return nil
 }
 
-func (b *batchIndex) writeMirror(ctx context.Context, entry *catalog.Part) (err error) {
+func (b *Index) writeMirror(ctx context.Context, entry *catalog.Part) (err error) {
 	data, isCached := b.files.Get(entry.Checksum)
 	if !isCached {
 		if data, err = b.fetchFile(ctx, entry); err != nil {
@@ -63,21 +63,13 @@ func (b *batchIndex) writeMirror(ctx context.Context, entry *catalog.Part) (err 
 	return os.Rename(path+".tmp", path)
 }
 
-func (m *Manager) runMirror(ctx context.Context) {
-	for m.batchIndex.mirrorDirectory != "" && admission.Sleep(ctx, mirrorInterval) == nil {
-		if err := m.updateMirror(ctx); err != nil {
-			m.options.Logger.Debug("the local copy of the batch index is incomplete", "error", err)
-		}
-	}
-}
-
-// listMirroredFiles returns the files that this node should have, newest first.
-func (m *Manager) listMirroredFiles() (entries []*catalog.Part) {
-	for _, r := range m.listReplicas() {
-		entries = slices.Concat(entries,
-			m.batchIndex.listFiles(r.shard, getInstant(untimed)), m.batchIndex.listFiles(r.shard, recentlyFlushed))
+// listMirroredFiles returns the files that a node with replicas of shards should have, newest first.
+func (b *Index) listMirroredFiles(shards []model.ShardID) (entries []*catalog.Part) {
+	for _, shard := range shards {
+		entries = slices.Concat(entries, b.listFiles(shard, GetInstant(Untimed)), b.listFiles(shard, RecentlyFlushed))
 	}
 	slices.SortFunc(entries, func(a, b *catalog.Part) int { return cmp.Compare(b.ID, a.ID) })
+	entries = slices.Compact(entries) // Shards can share the files of a former shard count.
 	var sizeBytes int64
 	for index, entry := range entries {
 		if sizeBytes += entry.SizeBytes; sizeBytes > maxMirrorBytes {
@@ -87,9 +79,9 @@ func (m *Manager) listMirroredFiles() (entries []*catalog.Part) {
 	return entries
 }
 
-// updateMirror copies the missing files, and deletes those that no new batch needs.
-func (m *Manager) updateMirror(ctx context.Context) error {
-	state, directory := m.options.Catalog.State(), m.batchIndex.mirrorDirectory
+// UpdateMirror copies the missing files of shards, and deletes those that no new batch needs.
+func (b *Index) UpdateMirror(ctx context.Context, shards []model.ShardID) error {
+	state, directory := b.catalog.State(), b.mirrorDirectory
 	if state.GetShardCount() == 0 { // A restarted node keeps its files until it has the catalog.
 		return nil
 	}
@@ -101,7 +93,7 @@ func (m *Manager) updateMirror(ctx context.Context) error {
 	for _, file := range files {
 		isObsolete[file.Name()] = true
 	}
-	missingEntries := slices.DeleteFunc(m.listMirroredFiles(), func(entry *catalog.Part) bool {
+	missingEntries := slices.DeleteFunc(b.listMirroredFiles(shards), func(entry *catalog.Part) bool {
 		_, exists := isObsolete[getMirrorName(entry)]
 		isObsolete[getMirrorName(entry)] = false
 		return exists
@@ -111,7 +103,7 @@ func (m *Manager) updateMirror(ctx context.Context) error {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
 		}
 	}
-	if node := state.GetNode(m.options.Transport.Self().ID); node != nil && node.Disk.IsFull() {
+	if node := state.GetNode(b.transport.Self().ID); node != nil && node.Disk.IsFull() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, mirrorTimeout)
@@ -119,7 +111,7 @@ func (m *Manager) updateMirror(ctx context.Context) error {
 	copyErrors := make([]error, len(missingEntries))
 	loopError := admission.ForEach(ctx, len(missingEntries), indexReadConcurrency,
 		func(ctx context.Context, index int) error {
-			copyErrors[index] = m.batchIndex.writeMirror(ctx, missingEntries[index])
+			copyErrors[index] = b.writeMirror(ctx, missingEntries[index])
 			return nil
 		})
 	return errors.Join(err, loopError, cmp.Or(copyErrors...))

@@ -1,4 +1,4 @@
-package shard
+package batchindex
 
 import (
 	"context"
@@ -25,7 +25,7 @@ var errIndexIsNeeded = errors.New("the file can still exist")
 
 // fetchFile reads a file from the store or from another replica's copy. It returns a file without records, and thus
 // with another checksum, for one that is lost.
-func (b *batchIndex) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
+func (b *Index) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte, error) {
 	type source = func(context.Context) ([]byte, error)
 	var storeError atomic.Pointer[error]
 	readStore := func(ctx context.Context) ([]byte, error) {
@@ -61,9 +61,9 @@ func (b *batchIndex) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte
 }
 
 // skipLostFile fails unless search can do without a lost file.
-func (b *batchIndex) skipLostFile(ctx context.Context, entry *catalog.Part, search *indexSearch) error {
-	if search.canCountRows {
-		search.hasLostFile = true
+func (b *Index) skipLostFile(ctx context.Context, entry *catalog.Part, search *Search) error {
+	if search.CanCountRows {
+		search.HasLostFile = true
 		return nil
 	}
 	if _, isKnown := b.filesWithoutRows.Load(entry.ID); !isKnown && !b.store.IsLostWithRows(ctx, entry) {
@@ -75,7 +75,7 @@ func (b *batchIndex) skipLostFile(ctx context.Context, entry *catalog.Part, sear
 }
 
 // listPeers returns the other nodes that can have a copy of the files of shard.
-func (b *batchIndex) listPeers(shard model.ShardID) (peers []model.Peer) {
+func (b *Index) listPeers(shard model.ShardID) (peers []model.Peer) {
 	state := b.catalog.State()
 	entry := state.GetShard(shard)
 	if entry == nil || b.mirrorDirectory == "" {
@@ -91,7 +91,7 @@ func (b *batchIndex) listPeers(shard model.ShardID) (peers []model.Peer) {
 	return peers
 }
 
-func (b *batchIndex) readPeerCopy(ctx context.Context, peer model.Peer, entry *catalog.Part) ([]byte, error) {
+func (b *Index) readPeerCopy(ctx context.Context, peer model.Peer, entry *catalog.Part) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
 	defer cancel()
 	data, err := rpc.Invoke[uint64, []byte](ctx, b.transport, peer, rpc.Bulk, readIndexCopyMethod, entry.Checksum)
@@ -102,7 +102,7 @@ func (b *batchIndex) readPeerCopy(ctx context.Context, peer model.Peer, entry *c
 }
 
 // handleReadCopy returns this node's copy of the file with checksum, or nil.
-func (b *batchIndex) handleReadCopy(_ context.Context, checksum uint64) ([]byte, error) {
+func (b *Index) handleReadCopy(_ context.Context, checksum uint64) ([]byte, error) {
 	if file, isCached := b.files.Get(checksum); isCached {
 		return file, nil
 	}
