@@ -95,7 +95,7 @@ func (a *analysis) addAssumptionNotes() {
 			"Coverage no longer waits for it.")
 	a.addNodeOutageNote()
 	if slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.Status == coverage.StatusLost }) {
-		a.omissions = append(a.omissions, "The recovery of a lost quorum can have lost acknowledged records of the window.")
+		a.omissions = append(a.omissions, "A restore or a quorum recovery can have lost acknowledged records of the window.")
 	}
 }
 
