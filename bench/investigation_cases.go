@@ -50,6 +50,8 @@ func (b *mainJob) measureCase(ctx context.Context, name string) error {
 		return b.measureSingleRequests(ctx)
 	case overloadCase:
 		return b.overload.measurePhases(ctx)
+	case zoneCase:
+		return b.zone.measurePhases(ctx)
 	case "long":
 		return b.measureLongWindows(ctx)
 	case "users":

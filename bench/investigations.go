@@ -49,6 +49,7 @@ type mainJob struct {
 	requests *requestGenerator
 	results  mainJobResults
 	overload *overloadBenchmark // Nil outside that command.
+	zone     *zoneBenchmark     // Nil outside that command.
 
 	isFaultFree           atomic.Bool
 	roundEndNanos         atomic.Int64
@@ -168,6 +169,9 @@ func (b *mainJob) runOnLocalCluster(ctx context.Context) error {
 	}
 	return b.withCluster(ctx, directory, func(cluster *localCluster) error {
 		b.cluster, b.load.clientOptions.URLs, b.load.baselineOrigin = cluster, cluster.ListURLs(), origin
+		if b.zone != nil {
+			_, b.load.clientOptions.URLs = b.zone.divideNodes()
+		}
 		return b.measureUnderLoad(ctx)
 	})
 }

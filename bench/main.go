@@ -19,7 +19,7 @@ func main() {
 	root.AddCommand(
 		newAllCommand(), newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newReadsCommand(),
 		newSoakCommand(), newStormCommand(), newCatalogCommand(), newBurstCommand(), newSenderCommand(),
-		newOverloadCommand(), newAggregationsCommand(),
+		newOverloadCommand(), newAggregationsCommand(), newZoneCommand(),
 	)
 	err := root.ExecuteContext(ctx)
 	stop()
