@@ -47,8 +47,8 @@ type epochRange struct {
 
 // advanceGroup moves group, which is sorted and at previous, through positions, with one call to each node that leads a
 // shard. It changes no replica if it cannot fetch all partials.
-func (s *Store) advanceGroup(ctx context.Context, group []*replica, previous *position, positions []*position) error {
-	if s.directory.IsStalled() { // No checkpoint could free the memory of the new cells.
+func (f *follower) advanceGroup(ctx context.Context, group []*replica, previous *position, positions []*position) error {
+	if f.directory.IsStalled() { // No checkpoint could free the memory of the new cells.
 		return segment.ErrStalled
 	}
 	ctx, request := admission.Start(ctx, admission.Flush, "")
@@ -60,11 +60,11 @@ func (s *Store) advanceGroup(ctx context.Context, group []*replica, previous *po
 	var mutex sync.Mutex
 	fetchPartials := func(ctx context.Context, node model.Peer, ranges []epochRange) error {
 		request := wire.Marshal(partialsRequest{listEntries(ranges), record.Partitions})
-		compressedData, err := s.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, request)
+		compressedData, err := f.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, request)
 		if err != nil {
 			return err
 		}
-		s.metrics.receivedBytes.Add(float64(len(compressedData)))
+		f.metrics.receivedBytes.Add(float64(len(compressedData)))
 		response := partialsResponse{Compressed: compressedData}
 		for _, next := range ranges {
 			response.EpochIndexes = append(response.EpochIndexes, next.epochIndex)
@@ -74,13 +74,13 @@ func (s *Store) advanceGroup(ctx context.Context, group []*replica, previous *po
 		record.Responses = append(record.Responses, response)
 		return nil
 	}
-	if err := s.callLogHolders(ctx, listEpochRanges(previous, positions), nil, fetchPartials); err != nil {
+	if err := f.callLogHolders(ctx, listEpochRanges(previous, positions), nil, fetchPartials); err != nil {
 		return err
 	}
-	if err := s.applyAdvance(ctx, record, group); err != nil {
+	if err := f.applyAdvance(ctx, record, group); err != nil {
 		return err
 	}
-	s.appendToJournal(record)
+	f.checkpoints.appendToJournal(record)
 	return nil
 }
 
@@ -98,7 +98,7 @@ func listEpochRanges(previous *position, positions []*position) (ranges []epochR
 }
 
 // applyAdvance applies record to group, whose replicas it includes and which are at its PreviousEpoch.
-func (s *Store) applyAdvance(ctx context.Context, record *advance, group []*replica) error {
+func (f *follower) applyAdvance(ctx context.Context, record *advance, group []*replica) error {
 	memory, partials := admission.NewAccount(ctx), map[Partition][]epochPartial{}
 	defer memory.Close()
 	for _, response := range record.Responses {
@@ -110,26 +110,26 @@ func (s *Store) applyAdvance(ctx context.Context, record *advance, group []*repl
 	for _, r := range group {
 		if len(partials[r.partition]) > 0 {
 			changedReplicas = append(changedReplicas, r)
-		} else if err := s.applyPartials(nil, r, record.Positions, nil); err != nil {
+		} else if err := f.applyPartials(nil, r, record.Positions, nil); err != nil {
 			return err
 		}
 	}
 	// A cancellation would leave the replicas at different epochs, from each of which the next start has to catch up.
 	ctx = context.WithoutCancel(ctx)
 	return computeEach(ctx, len(changedReplicas), func(_ context.Context, tools *workspace, index int) error {
-		return s.applyPartials(tools, changedReplicas[index], record.Positions,
+		return f.applyPartials(tools, changedReplicas[index], record.Positions,
 			partials[changedReplicas[index].partition])
 	})
 }
 
 // callLogHolders calls the best node of each range that is not in excludedNodeIDs, and after a failure the next one.
-func (s *Store) callLogHolders(
+func (f *follower) callLogHolders(
 	ctx context.Context, ranges []epochRange, excludedNodeIDs []model.NodeID,
 	call func(context.Context, model.Peer, []epochRange) error,
 ) error {
-	byNode, unhealthy := map[model.Peer][]epochRange{}, s.placement.getAssignment().unhealthy
+	byNode, unhealthy := map[model.Peer][]epochRange{}, f.placement.getAssignment().unhealthy
 	for _, next := range ranges {
-		node, exists := s.chooseNode(next.entries, unhealthy, excludedNodeIDs)
+		node, exists := f.chooseNode(next.entries, unhealthy, excludedNodeIDs)
 		if !exists {
 			return model.Errorf(model.CodeUnavailable, "no reachable node has the log range=%+v", next.entries)
 		}
@@ -145,7 +145,7 @@ func (s *Store) callLogHolders(
 			model.HasCode(err, model.CodeRateLimited) {
 			return err
 		}
-		return s.callLogHolders(ctx, byNode[node], append(slices.Clip(excludedNodeIDs), node.ID), call)
+		return f.callLogHolders(ctx, byNode[node], append(slices.Clip(excludedNodeIDs), node.ID), call)
 	})
 }
 
@@ -158,12 +158,12 @@ func listEntries(ranges []epochRange) []model.LogRange {
 }
 
 // chooseNode prefers the leader, which alone has the rows decoded. This node can read any flush.
-func (s *Store) chooseNode(entries model.LogRange, unhealthy, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
-	state := s.options.Catalog.State()
+func (f *follower) chooseNode(entries model.LogRange, unhealthy, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
+	state := f.options.Catalog.State()
 	shard := state.GetShard(entries.Shard)
 	candidates := slices.Concat([]model.NodeID{shard.Leader}, shard.Voters)
 	if shard.FlushedIndex >= entries.Through {
-		candidates = append(candidates, s.self.ID)
+		candidates = append(candidates, f.self.ID)
 	}
 	for _, avoidedNodeIDs := range [][]model.NodeID{unhealthy, nil} {
 		for _, id := range candidates {
@@ -211,12 +211,12 @@ func compareServices(left, right epochPartial) int {
 		cmp.Compare(left.Service, right.Service))
 }
 
-func (s *Store) applyPartials(tools *workspace, r *replica, positions []*position, remaining []epochPartial) error {
+func (f *follower) applyPartials(tools *workspace, r *replica, positions []*position, remaining []epochPartial) error {
 	r.advanceMutex.Lock()
 	defer r.advanceMutex.Unlock()
 	defer func() {
 		if current, _ := r.getPosition(); current != positions[len(positions)-1] {
-			s.replicas[r.partition].CompareAndSwap(r, nil) // Its streams are ahead of its position.
+			f.replicas[r.partition].CompareAndSwap(r, nil) // Its streams are ahead of its position.
 		}
 	}()
 	slices.SortFunc(remaining, compareServices)
@@ -244,7 +244,7 @@ func (s *Store) applyPartials(tools *workspace, r *replica, positions []*positio
 				return err
 			}
 		}
-		gaps = append(gaps, r.counters.listUpgradeGaps(s.options.Catalog.State().GetNewestEpoch(), r.getNewestView)...)
+		gaps = append(gaps, r.counters.listUpgradeGaps(f.options.Catalog.State().GetNewestEpoch(), r.getNewestView)...)
 		if hasRows {
 			delta = tools.builder.BuildDelta()
 		}

@@ -14,8 +14,8 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// A node keeps a partition that it has lost for a fraction of the time that it had it, so that the new replicas can
-// copy it. The assignments of a cluster that is starting thus end at once.
+// A node keeps a partition that it has lost until the new replicas have copied it, and for a fraction of the time that
+// it had it, because only it can serve the pinned epochs of that time without rows.
 const (
 	handoverDivisor = 8
 	maxHandoverTime = time.Hour
@@ -28,26 +28,26 @@ const maxResumeLag = 15 * time.Second
 type tenure struct{ start, end time.Time }
 
 // updateReplicas creates and drops replicas as the placement demands, and makes those current that are not.
-func (s *Store) updateReplicas(ctx context.Context) (err error) {
-	s.attachMutex.Lock()
-	defer s.attachMutex.Unlock()
-	current, now := s.placement.getAssignment(), time.Now()
+func (f *follower) updateReplicas(ctx context.Context) (err error) {
+	f.attachMutex.Lock()
+	defer f.attachMutex.Unlock()
+	current, now := f.placement.getAssignment(), time.Now()
 	var stale []*replica
 	for partition := range Partition(PartitionCount) {
-		r, period := s.replicas[partition].Load(), &s.tenures[partition]
-		switch rank := current.findRank(partition, s.self.ID); {
+		r, period := f.replicas[partition].Load(), &f.tenures[partition]
+		switch rank := current.findRank(partition, f.self.ID); {
 		case rank < replicaCount:
 			if r == nil {
 				r = newReplica(partition)
-				s.replicas[partition].Store(r)
+				f.replicas[partition].Store(r)
 			}
 			period.end = now
 			if period.start.IsZero() {
 				period.start = now
 			}
-		case now.Sub(period.end) > min(period.end.Sub(period.start)/handoverDivisor, maxHandoverTime):
+		case r == nil || f.isHandedOver(r, current, *period):
 			r, *period = nil, tenure{}
-			s.replicas[partition].Store(nil)
+			f.replicas[partition].Store(nil)
 		}
 		if r == nil {
 			continue
@@ -61,27 +61,44 @@ func (s *Store) updateReplicas(ctx context.Context) (err error) {
 	}
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
-	defer s.notifyProgress()
+	defer f.notifyProgress()
 	for _, group := range groupByEpoch(stale) {
-		isResumed, groupErr := s.resumeReplicas(ctx, group)
+		isResumed, groupErr := f.resumeReplicas(ctx, group)
 		if !isResumed && groupErr == nil {
-			groupErr = s.attachReplicas(ctx, group)
+			groupErr = f.attachReplicas(ctx, group)
 		}
 		err = errors.Join(err, groupErr)
 	}
 	return err
 }
 
+// isHandedOver reports whether r, which was assigned to this node for period, can be dropped.
+func (f *follower) isHandedOver(r *replica, current assignment, period tenure) bool {
+	switch elapsedTime := time.Since(period.end); {
+	case elapsedTime > maxHandoverTime:
+		return true
+	case elapsedTime <= period.end.Sub(period.start)/handoverDivisor:
+		return false
+	}
+	successors, completeCount := current.listAssignedNodes(r.partition), 0
+	for _, node := range successors {
+		if current.getReadiness(r.partition, node.ID) >= replicaLagging {
+			completeCount++
+		}
+	}
+	return completeCount == len(successors) || completeCount > 0 && f.assessReplica(r) < replicaLagging
+}
+
 // resumeReplicas makes replicas with one position current by summarizing the rows that they have missed. It returns
 // false if those rows are no longer in logs or flushes, or if copying their cells from other replicas is cheaper.
-func (s *Store) resumeReplicas(ctx context.Context, replicas []*replica) (bool, error) {
+func (f *follower) resumeReplicas(ctx context.Context, replicas []*replica) (bool, error) {
 	previous, _ := replicas[0].getPosition()
-	newest := s.getNewestPosition()
+	newest := f.getNewestPosition()
 	if newest == nil || newest.Epoch < previous.Epoch || !previous.canReach(newest, catalog.RecentEpochLifetime) ||
-		!previous.canReach(newest, maxResumeLag) && len(s.listPeerReplicas(ctx, replicas)) == len(replicas) {
+		!previous.canReach(newest, maxResumeLag) && len(f.listPeerReplicas(ctx, replicas)) == len(replicas) {
 		return false, nil
 	}
-	if err := s.catchUp(ctx, replicas, newest); model.HasCode(err, model.CodeGone) {
+	if err := f.catchUp(ctx, replicas, newest); model.HasCode(err, model.CodeGone) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -103,14 +120,14 @@ func groupByEpoch(replicas []*replica) [][]*replica {
 
 // attachReplicas moves replicas with one position, which can be of any age, to the newest epoch. It summarizes nothing:
 // the times of the parts and log entries that can have new rows become gaps.
-func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
-	state := s.options.Catalog.State()
+func (f *follower) attachReplicas(ctx context.Context, replicas []*replica) error {
+	state := f.options.Catalog.State()
 	previous, _ := replicas[0].getPosition()
 	importCount, epoch := state.CountImports(), state.GetNewestEpoch()
 	if epoch == nil || epoch.Number < previous.Epoch {
 		return nil
 	}
-	unflushedSegments, err := s.fetchUnflushedExtents(ctx, previous, epoch)
+	unflushedSegments, err := f.fetchUnflushedExtents(ctx, previous, epoch)
 	if err != nil {
 		return err
 	}
@@ -125,7 +142,7 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 	if previous.ImportCount != importCount && slices.ContainsFunc(parts, isPending) {
 		return nil // A rebuild before the epoch of an import would omit its rows.
 	}
-	gaps, horizons, err := s.listGaps(ctx, append(parts, &catalog.Part{Segments: unflushedSegments}), replicas)
+	gaps, horizons, err := f.listGaps(ctx, append(parts, &catalog.Part{Segments: unflushedSegments}), replicas)
 	if err != nil {
 		return err
 	}
@@ -136,16 +153,16 @@ func (s *Store) attachReplicas(ctx context.Context, replicas []*replica) error {
 		r.addEpoch(next, nil, append(r.discardRows(discardedTimes), gaps[r.partition]...))
 		r.setCurrent(true)
 	}
-	s.isCheckpointRequested.Store(true) // The journal does not lead from the last checkpoint to next.
+	f.checkpoints.isCheckpointRequested.Store(true) // The journal does not lead from the last checkpoint to next.
 	return nil
 }
 
 // fetchUnflushedExtents describes the unflushed rows of epoch that follow previous.
-func (s *Store) fetchUnflushedExtents(
+func (f *follower) fetchUnflushedExtents(
 	ctx context.Context, previous *position, epoch *catalog.Epoch,
 ) (extents []model.Segment, err error) {
 	var ranges []epochRange
-	for index, shard := range s.options.Catalog.State().ListShards() {
+	for index, shard := range f.options.Catalog.State().ListShards() {
 		entries := model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]}
 		if previous.Cuts != nil {
 			entries.After = max(entries.After, previous.Cuts[index])
@@ -155,9 +172,9 @@ func (s *Store) fetchUnflushedExtents(
 		}
 	}
 	var mutex sync.Mutex
-	err = s.callLogHolders(ctx, ranges, nil, func(ctx context.Context, node model.Peer, ranges []epochRange) error {
+	err = f.callLogHolders(ctx, ranges, nil, func(ctx context.Context, node model.Peer, ranges []epochRange) error {
 		receivedSegments, err := rpc.Invoke[[]model.LogRange, []model.Segment](
-			ctx, s.options.Transport, node, rpc.Bulk, extentsMethod, listEntries(ranges))
+			ctx, f.options.Transport, node, rpc.Bulk, extentsMethod, listEntries(ranges))
 		mutex.Lock()
 		defer mutex.Unlock()
 		extents = append(extents, receivedSegments...)

@@ -2,10 +2,12 @@ package rollup
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-const testShardCount = 3
+const testShardCount, testZoneCount = 3, 3
 
 // testCluster is stores on real sockets and directories over one real catalog state. Every node can read all logs and
 // parts, which are in memory. No background task runs, except that reads make the replicas advance.
@@ -35,17 +37,21 @@ type testCluster struct {
 	mutex sync.Mutex
 	logs  [testShardCount][]*block.Block // The entry with index i is at i-1.
 	files map[model.CopyID][]byte
-	// openError, if set, is the result of OpenPart.
-	openError error
+	// openHook, if set, is called by OpenPart, which returns its error.
+	openHook atomic.Pointer[func() error]
 }
 
 func newTestCluster(t testing.TB, nodeCount int) *testCluster {
+	return newTestClusterAtVersion(t, nodeCount, model.MaxClusterVersion)
+}
+
+func newTestClusterAtVersion(t testing.TB, nodeCount int, version model.ClusterVersion) *testCluster {
 	c := &testCluster{
 		t: t, state: catalog.NewState(), files: map[model.CopyID][]byte{}, downNodes: map[model.NodeID]bool{},
 		nowNanos: time.Date(2027, 1, 7, 23, 50, 0, 0, time.UTC).UnixNano(), diskBytes: math.MaxInt64,
 	}
 	cluster := catalog.Cluster{ID: 1, ShardCount: testShardCount}
-	c.applyCommand(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: cluster}})
+	c.applyCommand(catalog.Command{Initialize: &catalog.InitializeCommand{Cluster: cluster, ClusterVersion: version}})
 	for range nodeCount {
 		c.addNode()
 	}
@@ -76,7 +82,7 @@ func (c *testCluster) addNode() {
 	transport := rpctest.NewTransport(c.t, model.NodeID(len(c.stores)+1))
 	c.applyCommand(catalog.Command{RegisterNode: &catalog.Node{
 		Peer: transport.Self(), Name: transport.Self().Address, Roles: catalog.RoleHot,
-		MaxVersion: model.MaxClusterVersion,
+		MaxVersion: model.MaxClusterVersion, Zone: fmt.Sprint("zone-", len(c.stores)%testZoneCount),
 	}})
 	c.stores, c.stops = append(c.stores, nil), append(c.stops, func() {})
 	c.startStore(len(c.stores)-1, Options{
@@ -209,11 +215,13 @@ func (c *testCluster) BuildPlan(_ context.Context, epoch *catalog.Epoch, rows ca
 }
 
 func (c *testCluster) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
+	if hook := c.openHook.Load(); hook != nil {
+		if err := (*hook)(); err != nil {
+			return nil, err
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.openError != nil {
-		return nil, c.openError
-	}
 	return part.Open(ctx, part.MemorySource(c.files[entry.Locations[0].Copy]), entry.SizeBytes, 0)
 }
 

@@ -190,7 +190,7 @@ func (s *Store) handleStoredTimes(ctx context.Context, request piecesRequest) (t
 	}
 	var missing []model.TimeRange
 	for _, selectedScope := range request.Scopes {
-		for _, plan := range read.planScope(selectedScope) {
+		for _, plan := range read.planScope(selectedScope, nil) {
 			for _, cells := range slices.Concat(plan.missing...) {
 				missing = append(missing, cells.times)
 			}

@@ -2,9 +2,11 @@ package rollup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -15,12 +17,14 @@ import (
 // shorter scan takes less time than a wait for the rebuilds of others.
 const minFilledNanos = 10 * summary.MinuteNanos
 
+const awaitedStepTimeout = 2 * time.Minute
+
 // fillGaps rebuilds the gaps that the plans of whole partitions would derive from rows, so that concurrent and later
 // reads find them stored. It reports whether plans can be outdated. A read of single services scans only their rows.
-func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan) (bool, error) {
+func (b *rebuilder) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan) (bool, error) {
 	var missing []model.TimeRange
 	var totalNanos float64
-	planner := rebuildPlanner{Store: s}
+	planner := rebuildPlanner{rebuilder: b}
 	for _, scopePlans := range plans {
 		if scopePlans[0].Service != segment.AllServices || scopePlans[0].source == nil {
 			continue
@@ -40,7 +44,7 @@ func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan)
 	}
 	planner.demand = &demand{tenant, segment.NewTimeSet(missing...).Align(summary.MinuteNanos)}
 	for len(planner.planJobs(segment.FinestLayers)) > 0 {
-		if err := s.fillNewestCells(ctx, &planner); query.IsUnreadable(err) {
+		if err := b.runAwaitedStep(ctx, tenant, planner.fillNewestCells); query.IsUnreadable(err) {
 			return false, err
 		} else if err != nil {
 			break // The read derives the remaining cells itself, and reports an error that persists.
@@ -49,34 +53,68 @@ func (s *Store) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan)
 	return true, ctx.Err()
 }
 
-// fillNewestCells rebuilds the newest cells of planner.demand that are still gaps, and removes them from it. It plans
-// only once it holds s.rebuildTurn, because the preceding holder has usually rebuilt the same cells.
-func (s *Store) fillNewestCells(ctx context.Context, planner *rebuildPlanner) error {
-	startTime, tenant := time.Now(), planner.demand.tenant
-	s.fillingCount.Add(1)
-	defer s.fillingCount.Add(-1)
-	if cancel := s.cancelSlowStep.Load(); cancel != nil {
+// runAwaitedStep calls step, with the start of the wait, while it holds b.rebuildTurn. A step that has begun outlasts
+// ctx, so reads whose timeout is shorter than the step still close the gap together.
+func (b *rebuilder) runAwaitedStep(
+	ctx context.Context, tenant string, step func(context.Context, time.Time) error,
+) error {
+	suspension, startTime := admission.Suspend(ctx), time.Now()
+	defer suspension.Resume()
+	b.fillingCount.Add(1)
+	defer b.fillingCount.Add(-1)
+	if cancel := b.cancelSlowStep.Load(); cancel != nil {
 		(*cancel)()
 	}
-	if err := s.rebuildTurn.Acquire(ctx, tenant, 1); err != nil {
+	if err := b.rebuildTurn.Acquire(suspension.GetContext(), tenant, 1); err != nil {
 		return err
 	}
-	defer s.rebuildTurn.Release(tenant, 1)
-	jobs := planner.planJobs(segment.FinestLayers)
-	if len(jobs) == 0 {
+	result := make(chan error, 1)
+	go func() {
+		defer b.rebuildTurn.Release(tenant, 1)
+		stepContext, cancel := context.WithTimeout(context.WithoutCancel(suspension.GetContext()), awaitedStepTimeout)
+		defer cancel()
+		defer context.AfterFunc(b.lifetime, cancel)()
+		result <- callWithRecovery(stepContext, func(ctx context.Context) error { return step(ctx, startTime) })
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// errFillSkipped states that other rows were unreadable during the wait for rebuilder.rebuildTurn. The cause can
+// affect all tenants, whose retry timeouts must then run concurrently instead of in turn.
+var errFillSkipped = errors.New("a preceding rebuild could not read its rows")
+
+// fillNewestCells rebuilds the newest cells of p.demand that are still gaps, and removes them from it. It plans again,
+// because the preceding holder of p.rebuildTurn has usually rebuilt the same cells.
+func (p *rebuildPlanner) fillNewestCells(ctx context.Context, waitStartTime time.Time) error {
+	jobs := p.planJobs(segment.FinestLayers)
+	switch failure := &p.lastFillFailure; {
+	case len(jobs) == 0:
+		return nil
+	case !failure.time.After(waitStartTime):
+	case slices.ContainsFunc(jobs, failure.appliesTo):
+		return failure.err
+	default:
+		return errFillSkipped
+	}
+	p.peers = p.listPeerReplicas(ctx, p.group)
+	if jobs = p.planJobs(segment.FinestLayers); len(jobs) == 0 {
 		return nil
 	}
-	if failure := s.fillFailures[tenant]; failure.time.After(startTime) && slices.ContainsFunc(jobs, failure.appliesTo) {
-		return failure.err
+	times, err := p.selectNewestTimes(ctx, jobs[0])
+	if slices.ContainsFunc(jobs, func(job *rebuildJob) bool { return job.usesRows && job.times.Overlaps(times) }) {
+		p.metrics.rowScans.Inc()
 	}
-	s.metrics.rowScans.Inc()
-	times, err := s.selectNewestTimes(ctx, jobs[0])
-	planner.demand.times = planner.demand.times.Subtract(segment.TimeSet{times})
+	p.demand.times = p.demand.times.Subtract(segment.TimeSet{times})
 	for _, job := range jobs {
 		for job.times = job.times.Intersect(segment.TimeSet{times}); len(job.times) > 0 && err == nil; {
 			attemptedJob := *job
-			if err = s.runNextStep(ctx, job, true); query.IsUnreadable(err) {
-				s.fillFailures[tenant] = fillFailure{job: attemptedJob, time: time.Now(), err: err}
+			if err = p.runNextStep(ctx, job, true); query.IsUnreadable(err) {
+				p.lastFillFailure = fillFailure{job: attemptedJob, time: time.Now(), err: err}
 			}
 		}
 	}

@@ -21,20 +21,6 @@ func newLayerFloors() *layerFloors {
 	return floors
 }
 
-// getFloors returns the floors of the disk limit and of the retention of tenant. Retention removes whole parts, and a
-// pinned epoch still has them, so no replica knows the rows before its floor.
-func (s *Store) getFloors(tenant string) layerFloors {
-	floors, expiredThrough := *s.floors.Load(), s.options.Catalog.State().GetExpiredThrough(tenant)
-	for layer := range segment.Layer(segment.LayerCount) {
-		if layer.GetTable()&summary.MetricTables != 0 {
-			floors[layer] = max(floors[layer], expiredThrough+summary.LookbackNanos)
-		} else {
-			floors[layer] = max(floors[layer], expiredThrough)
-		}
-	}
-	return floors
-}
-
 const dayNanos = 24 * summary.HourNanos
 
 // evictionOrder lists the cells that the disk limit removes, from the first to the last.
@@ -56,22 +42,22 @@ var evictionOrder = []struct {
 type eviction struct{ timeNanos, limitBytes int64 }
 
 // measureDiskBytes returns the usage that the disk limit applies to: the files, and the manifest and the journal of the
-// last checkpoint. The caller holds s.maintenanceMutex.
-func (s *Store) measureDiskBytes() int64 {
-	return s.measureSegments().diskBytes + s.manifestBytes + s.rotatedJournalBytes
+// last checkpoint. The caller holds c.maintenanceMutex.
+func (c *checkpointer) measureDiskBytes() int64 {
+	return c.measureSegments().diskBytes + c.manifestBytes + c.rotatedJournalBytes
 }
 
 // raiseFloors evicts the oldest cells of the first element of evictionOrder that has any, if the files exceed their
 // limit. It chooses them so that an eighth of the files with such cells is rewritten.
-func (s *Store) raiseFloors() {
-	epoch := s.options.Catalog.State().GetNewestEpoch()
-	if epoch == nil || s.measureDiskBytes() <= s.options.GetDiskBytes() {
+func (c *checkpointer) raiseFloors() {
+	epoch := c.options.Catalog.State().GetNewestEpoch()
+	if epoch == nil || c.measureDiskBytes() <= c.options.GetDiskBytes() {
 		return
 	}
-	s.lastEviction = eviction{epoch.SealedAt, s.options.GetDiskBytes()}
+	c.lastEviction = eviction{epoch.SealedAt, c.options.GetDiskBytes()}
 	for _, class := range evictionOrder {
 		var starts []int64
-		for _, r := range s.listReplicas() {
+		for _, r := range c.listReplicas() {
 			for _, storedSegment := range r.getNewestView().segments {
 				for layer, oldest := range storedSegment.OldestByLayer {
 					if class.layers.Has(layer) && oldest < epoch.SealedAt-class.minAgeNanos {
@@ -84,12 +70,12 @@ func (s *Store) raiseFloors() {
 			continue
 		}
 		slices.Sort(starts)
-		floors, limit := *s.floors.Load(), epoch.SealedAt-class.minAgeNanos
+		floors, limit := *c.floors.Load(), epoch.SealedAt-class.minAgeNanos
 		floor := min(starts[len(starts)/8]+summary.HourNanos, limit)
 		for layer := range class.layers.All() {
 			floors[layer] = max(floors[layer], floor)
 		}
-		s.floors.Store(&floors)
+		c.floors.Store(&floors)
 		if floor < limit {
 			return
 		}
@@ -99,21 +85,21 @@ func (s *Store) raiseFloors() {
 // lowerFloors turns the evicted cells into gaps once the files are far below their limit, so that a disk that was full
 // for a while gets its rollups back. Under the same limit, the rebuilt cells would be evicted again, so it then waits a
 // day.
-func (s *Store) lowerFloors(ctx context.Context) {
-	state, floors, limitBytes := s.options.Catalog.State(), s.floors.Load(), s.options.GetDiskBytes()
+func (c *checkpointer) lowerFloors(ctx context.Context) {
+	state, floors, limitBytes := c.options.Catalog.State(), c.floors.Load(), c.options.GetDiskBytes()
 	epoch, evictedTimes := state.GetNewestEpoch(), getTimesBefore(slices.Max(floors[:])).Align(summary.HourNanos)
-	if epoch == nil || *floors == *newLayerFloors() || s.measureDiskBytes() >= limitBytes/4 ||
-		limitBytes/2 <= s.lastEviction.limitBytes && epoch.SealedAt < s.lastEviction.timeNanos+dayNanos {
+	if epoch == nil || *floors == *newLayerFloors() || c.measureDiskBytes() >= limitBytes/4 ||
+		limitBytes/2 <= c.lastEviction.limitBytes && epoch.SealedAt < c.lastEviction.timeNanos+dayNanos {
 		return
 	}
 	// A merge drops the whole cell that contains a floor, and only the times of parts are known.
 	if slices.Min(epoch.OldestUnflushed) < evictedTimes.GetBounds().End {
 		return
 	}
-	replicas := s.listReplicas()
-	gaps, _, err := s.listGaps(ctx, state.ListParts(func(*catalog.Part) bool { return true }), replicas)
+	replicas := c.listReplicas()
+	gaps, _, err := c.listGaps(ctx, state.ListParts(func(*catalog.Part) bool { return true }), replicas)
 	if err != nil {
-		s.options.Logger.Warn("the evicted rollups are not rebuilt yet", "error", err)
+		c.options.Logger.Warn("the evicted rollups are not rebuilt yet", "error", err)
 		return
 	}
 	for _, r := range replicas {
@@ -127,13 +113,13 @@ func (s *Store) lowerFloors(ctx context.Context) {
 		}
 		r.mutex.Unlock()
 	}
-	s.floors.Store(newLayerFloors())
+	c.floors.Store(newLayerFloors())
 }
 
 // needsTrimming reports whether a file has cells below the floors. Retention advances continuously, so it waits for a
 // quarter of the file's time range, or a day.
-func (s *Store) needsTrimming(storedSegment *segment.Segment) bool {
-	floors := s.floors.Load()
+func (c *checkpointer) needsTrimming(storedSegment *segment.Segment) bool {
+	floors := c.floors.Load()
 	for layer, oldest := range storedSegment.OldestByLayer {
 		if oldest < floors[layer] {
 			return true
@@ -141,7 +127,7 @@ func (s *Store) needsTrimming(storedSegment *segment.Segment) bool {
 	}
 	for tenant, oldest := range storedSegment.OldestByTenant {
 		delayNanos := min(storedSegment.Extents[tenant].GetBounds().End/4-oldest/4, dayNanos)
-		if oldest+delayNanos < s.options.Catalog.State().GetExpiredThrough(tenant) {
+		if oldest+delayNanos < c.options.Catalog.State().GetExpiredThrough(tenant) {
 			return true
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // listFlushPartials returns the partials of the entries that flush has. A flush is sorted by service, so it costs as
 // much to read for one epoch as for all. It is therefore summarized for all of them at once; otherwise a replica that
 // has fallen behind the memtables would advance more slowly than the epochs.
-func (s *Store) listFlushPartials(
+func (s *summarizer) listFlushPartials(
 	ctx context.Context, flush *catalog.Part, entries model.LogRange,
 ) ([]*logPartials, error) {
 	bounds := []uint64{max(entries.After, flush.Log.After), min(entries.Through, flush.Log.Through)}
@@ -35,8 +35,8 @@ func (s *Store) listFlushPartials(
 }
 
 // listCuts returns bounds, the bounds of entries, and the cuts of readable epochs between those, in ascending order.
-func (s *Store) listCuts(entries model.LogRange, bounds []uint64) []uint64 {
-	cuts, state := append([]uint64{entries.After, entries.Through}, bounds...), s.options.Catalog.State()
+func (s *summarizer) listCuts(entries model.LogRange, bounds []uint64) []uint64 {
+	cuts, state := append([]uint64{entries.After, entries.Through}, bounds...), s.catalog.State()
 	for epoch := state.GetNewestEpoch(); epoch != nil && epoch.Cuts[entries.Shard] > entries.After; {
 		cuts, epoch = append(cuts, min(epoch.Cuts[entries.Shard], entries.Through)), state.GetEpoch(epoch.Number-1)
 	}
@@ -44,10 +44,10 @@ func (s *Store) listCuts(entries model.LogRange, bounds []uint64) []uint64 {
 	return slices.Compact(cuts)
 }
 
-func (s *Store) buildFlushPartials(
+func (s *summarizer) buildFlushPartials(
 	ctx context.Context, flush *catalog.Part, cuts []uint64,
 ) (_ *dividedPartials, sizeBytes int64, _ error) {
-	reader, err := s.options.Parts.OpenPart(ctx, flush)
+	reader, err := s.parts.OpenPart(ctx, flush)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -84,10 +84,10 @@ func (s *Store) buildFlushPartials(
 }
 
 // visitFlushedTimes calls visit with the times of the rows that flush has of entries.
-func (s *Store) visitFlushedTimes(
+func (s *summarizer) visitFlushedTimes(
 	ctx context.Context, flush *catalog.Part, entries model.LogRange, visit rowVisitor,
 ) error {
-	reader, err := s.options.Parts.OpenPart(ctx, flush)
+	reader, err := s.parts.OpenPart(ctx, flush)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func (o *countingOpener) OpenPart(ctx context.Context, entry *catalog.Part) (*pa
 func TestLaggingReplicasDecodeAFlushOnce(t *testing.T) {
 	c, random := newTestCluster(t, 1), rand.New(rand.NewPCG(1, 1))
 	opener := &countingOpener{testCluster: c}
-	c.stores[0].options.Parts = opener
+	c.stores[0].parts = opener
 	for range 3 * catchUpStride {
 		c.nowNanos += int64(time.Second)
 		c.appendBatch(0, generateBatch(random, c.nowNanos))

@@ -34,7 +34,7 @@ type tenantExtent struct {
 }
 
 // listGaps returns the cells of each replica in which parts can have rows, and by tenant the end of their points.
-func (s *Store) listGaps(
+func (s *replicaSet) listGaps(
 	ctx context.Context, parts []*catalog.Part, replicas []*replica,
 ) (gaps map[Partition][]*segment.Region, horizons map[Partition]map[string]int64, err error) {
 	byService, byTenant := map[serviceKey]*tenantExtent{}, []*tenantExtent{}
@@ -88,7 +88,7 @@ func (e *tenantExtent) addRows(rows model.Segment) {
 }
 
 // findPartitions sets the partitions of each of extents, whose order it changes.
-func (s *Store) findPartitions(ctx context.Context, extents []*tenantExtent) error {
+func (s *replicaSet) findPartitions(ctx context.Context, extents []*tenantExtent) error {
 	const concurrency = 16
 	slices.SortFunc(extents, func(left, right *tenantExtent) int {
 		return cmp.Or(cmp.Compare(right.rowCount, left.rowCount), cmp.Compare(left.tenant, right.tenant))
@@ -112,13 +112,13 @@ func (s *Store) findPartitions(ctx context.Context, extents []*tenantExtent) err
 
 // listUsedPartitions returns the partitions of the services of extent under the newest epoch, which has the unexpired
 // rows of all earlier ones.
-func (s *Store) listUsedPartitions(ctx context.Context, extent *tenantExtent) (partitions []Partition, _ error) {
+func (s *replicaSet) listUsedPartitions(ctx context.Context, extent *tenantExtent) (partitions []Partition, _ error) {
 	snapshot := catalog.Snapshot{Tenant: extent.tenant, Epoch: s.options.Catalog.State().GetNewestEpoch()}
 	for signal, times := range extent.bySignal {
 		if times.IsEmpty() {
 			continue
 		}
-		services, err := s.queries.ListServices(ctx, snapshot, times, model.Signal(signal))
+		services, err := s.options.Queries.ListServices(ctx, snapshot, times, model.Signal(signal))
 		if err != nil {
 			return nil, err
 		}

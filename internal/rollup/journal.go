@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -96,19 +94,19 @@ func (j *journal) appendRecord(record *advance, limitBytes int64) (err error) {
 }
 
 // appendToJournal never fails an advance. It waits for a stalled disk only until segment.IOTimeout.
-func (s *Store) appendToJournal(record *advance) {
-	limitBytes := s.options.GetDiskBytes() / journalLimitDivisor
-	err := s.directory.RunIO(segment.IOTimeout, func() error { return s.journal.appendRecord(record, limitBytes) })
+func (c *checkpointer) appendToJournal(record *advance) {
+	limitBytes := c.options.GetDiskBytes() / journalLimitDivisor
+	err := c.directory.RunIO(segment.IOTimeout, func() error { return c.journal.appendRecord(record, limitBytes) })
 	if err != nil {
-		s.options.Logger.Warn("the rollup journal is incomplete until the next checkpoint", "error", err)
+		c.options.Logger.Warn("the rollup journal is incomplete until the next checkpoint", "error", err)
 	}
-	if err != nil || s.journal.sizeBytes.Load() > limitBytes/2 {
-		s.isCheckpointRequested.Store(true)
+	if err != nil || c.journal.sizeBytes.Load() > limitBytes/2 {
+		c.isCheckpointRequested.Store(true)
 	}
 }
 
-func (s *Store) syncJournal(ctx context.Context) error {
-	return s.directory.RunIO(journalSyncTimeout, func() error { return syncPaths(ctx, s.journal.listFiles()) })
+func (c *checkpointer) syncJournal(ctx context.Context) error {
+	return c.directory.RunIO(journalSyncTimeout, func() error { return syncPaths(ctx, c.journal.listFiles()) })
 }
 
 func (j *journal) close() {
@@ -133,53 +131,4 @@ func decodeChecksummed(data []byte, destination any) error {
 		return errors.New("checksum mismatch")
 	}
 	return wire.Unmarshal(data[:length], destination)
-}
-
-// replayJournal applies each intact record to the replicas that are at its PreviousEpoch.
-func (s *Store) replayJournal(ctx context.Context) error {
-	ctx, request := admission.Start(ctx, admission.Flush, "")
-	defer request.Finish()
-	for _, path := range s.journal.listFiles() {
-		if err := s.replayFile(ctx, path); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Store) replayFile(ctx context.Context, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for decoder := cbor.NewDecoder(file); ; {
-		var data []byte
-		var record advance
-		if decoder.Decode(&data) != nil || decodeChecksummed(data, &record) != nil {
-			return nil // The end of the file, or an incomplete record.
-		}
-		if err := s.replayRecord(ctx, &record); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *Store) replayRecord(ctx context.Context, record *advance) error {
-	group := slices.DeleteFunc(s.listReplicas(), func(r *replica) bool {
-		current, _ := r.getPosition()
-		_, isIncluded := slices.BinarySearch(record.Partitions, r.partition)
-		return !isIncluded || current.Epoch != record.PreviousEpoch ||
-			current.ImportCount != record.Positions[0].ImportCount
-	})
-	if len(group) == 0 {
-		return nil
-	}
-	if err := s.applyAdvance(ctx, record, group); err != nil {
-		return err
-	}
-	for _, r := range group {
-		r.forgetViews(time.Now())
-	}
-	return s.mergeDeltas(ctx)
 }

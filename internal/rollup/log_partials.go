@@ -11,12 +11,23 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/wire"
 )
+
+// summarizer serves the partials and the extents of a node's log ranges to the replicas of all nodes.
+type summarizer struct {
+	nodeID      model.NodeID
+	catalog     Catalog
+	logs        LogReader
+	parts       query.PartOpener
+	logPartials *cache.Cache[partialsKey, *dividedPartials]
+}
 
 const (
 	partialsMethod = "rollup.partials.v1"
@@ -55,7 +66,7 @@ type partialsKey struct {
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest []byte) (_ []byte, err error) {
+func (s *summarizer) handlePartials(ctx context.Context, _ model.Peer, encodedRequest []byte) (_ []byte, err error) {
 	defer admission.RecoverPanic(&err)
 	var request partialsRequest
 	if err := wire.Unmarshal(encodedRequest, &request); err != nil {
@@ -92,7 +103,7 @@ func (s *Store) handlePartials(ctx context.Context, _ model.Peer, encodedRequest
 }
 
 // getLogPartials summarizes entries once for the replicas on all nodes.
-func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange) (partials []*logPartials, _ error) {
+func (s *summarizer) getLogPartials(ctx context.Context, entries model.LogRange) (partials []*logPartials, _ error) {
 	readMemtable := func(entries model.LogRange) error {
 		build := func(ctx context.Context) (*dividedPartials, int64, error) {
 			return s.buildMemtablePartials(ctx, entries)
@@ -113,14 +124,14 @@ func (s *Store) getLogPartials(ctx context.Context, entries model.LogRange) (par
 
 // summarizeLedShards builds the partials of the newest epochs while the memtables have their rows. The replicas ask for
 // them late when they wait for another, failed leader.
-func (s *Store) summarizeLedShards(ctx context.Context) error {
+func (s *summarizer) summarizeLedShards(ctx context.Context) error {
 	const epochCount = 4
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
-	state := s.options.Catalog.State()
+	state := s.catalog.State()
 	for _, ledShard := range state.ListShards() {
 		epoch := state.GetNewestEpoch()
-		for index := 0; index < epochCount && epoch != nil && ledShard.Leader == s.self.ID; index++ {
+		for index := 0; index < epochCount && epoch != nil && ledShard.Leader == s.nodeID; index++ {
 			previous := state.GetEpoch(epoch.Number - 1)
 			if previous != nil {
 				entries := model.LogRange{
@@ -134,7 +145,7 @@ func (s *Store) summarizeLedShards(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) buildMemtablePartials(ctx context.Context, entries model.LogRange) (*dividedPartials, int64, error) {
+func (s *summarizer) buildMemtablePartials(ctx context.Context, entries model.LogRange) (*dividedPartials, int64, error) {
 	var partials []tenantPartial
 	err := s.visitMemtableRows(ctx, entries, func(source *block.Block, firstRow, endRow int) error {
 		return admission.Run(ctx, func(ctx context.Context) (err error) {
@@ -185,7 +196,7 @@ type tenantPartial struct {
 }
 
 // handleExtents returns the tenants, signals and times of the rows of ranges.
-func (s *Store) handleExtents(ctx context.Context, ranges []model.LogRange) (extents []model.Segment, err error) {
+func (s *summarizer) handleExtents(ctx context.Context, ranges []model.LogRange) (extents []model.Segment, err error) {
 	defer admission.RecoverPanic(&err)
 	addExtent := (*extentList)(&extents).addRows
 	readMemtable := func(entries model.LogRange) error { return s.visitMemtableRows(ctx, entries, addExtent) }
@@ -211,8 +222,8 @@ func (l *extentList) addRows(source *block.Block, firstRow, endRow int) error {
 
 type rowVisitor = func(source *block.Block, firstRow, endRow int) error
 
-func (s *Store) visitMemtableRows(ctx context.Context, entries model.LogRange, visit rowVisitor) error {
-	return s.options.Logs.VisitAllRows(ctx, entries, func(memtables []shard.Rows) (err error) {
+func (s *summarizer) visitMemtableRows(ctx context.Context, entries model.LogRange, visit rowVisitor) error {
+	return s.logs.VisitAllRows(ctx, entries, func(memtables []shard.Rows) (err error) {
 		for index := 0; index < len(memtables) && err == nil; index++ {
 			err = visit(memtables[index].Block, memtables[index].FirstRow, memtables[index].EndRow)
 		}
@@ -222,7 +233,7 @@ func (s *Store) visitMemtableRows(ctx context.Context, entries model.LogRange, v
 
 // readLogRange reads entries from the memtable, or from their flushes once it has released them. The error is CodeGone
 // if a flush has been deleted.
-func (s *Store) readLogRange(
+func (s *summarizer) readLogRange(
 	ctx context.Context, entries model.LogRange, readMemtable func(model.LogRange) error,
 	readFlush func(*catalog.Part, model.LogRange) error,
 ) error {
@@ -232,12 +243,12 @@ func (s *Store) readLogRange(
 			return err
 		}
 		if model.HasCode(err, model.CodeMoved) && !s.isFlushed(entries) {
-			err = cmp.Or(s.options.Catalog.Sync(ctx), err)
+			err = cmp.Or(s.catalog.Sync(ctx), err)
 		}
 		if !s.isFlushed(entries) {
 			return err
 		}
-		flush := s.options.Catalog.State().FindCoveragePart(entries.Shard, entries.After)
+		flush := s.catalog.State().FindCoveragePart(entries.Shard, entries.After)
 		if flush == nil {
 			return model.Errorf(model.CodeGone, "the flush of shard=%d after index=%d is deleted", entries.Shard,
 				entries.After)
@@ -251,7 +262,7 @@ func (s *Store) readLogRange(
 }
 
 // isFlushed reports whether the first of entries is flushed.
-func (s *Store) isFlushed(entries model.LogRange) bool {
-	knownShard := s.options.Catalog.State().GetShard(entries.Shard) // Nil until a starting node has the catalog.
+func (s *summarizer) isFlushed(entries model.LogRange) bool {
+	knownShard := s.catalog.State().GetShard(entries.Shard) // Nil until a starting node has the catalog.
 	return knownShard != nil && knownShard.FlushedIndex > entries.After
 }

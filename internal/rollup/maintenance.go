@@ -24,9 +24,10 @@ const (
 	maxSegmentBytes    = 16 << 20
 )
 
-// maintenanceState is the state of merges and checkpoints.
-type maintenanceState struct {
-	isLoaded              atomic.Bool
+// checkpointer merges the segments of a node's replicas, and maintains their files, manifest and journal.
+type checkpointer struct {
+	*replicaSet
+	journal               journal
 	isCheckpointRequested atomic.Bool
 
 	maintenanceMutex                   sync.Mutex // Held while segments are merged. It guards the following fields.
@@ -35,35 +36,20 @@ type maintenanceState struct {
 	nextStreamSweep                    time.Time
 	lastEviction                       eviction
 	manifestBytes, rotatedJournalBytes int64
-	isFileSynced                       map[uint64]bool      // True for the files of the last manifest that this process wrote.
-	obsoleteFiles                      map[uint64]time.Time // The files that the manifest no longer lists, and since when.
-}
-
-type segmentUsage struct{ memoryBytes, diskBytes int64 }
-
-func (s *Store) measureSegments() (usage segmentUsage) {
-	for _, r := range s.listReplicas() {
-		for _, storedSegment := range r.getNewestView().segments {
-			if storedSegment.IsFile() {
-				usage.diskBytes += storedSegment.SizeBytes
-			} else {
-				usage.memoryBytes += storedSegment.SizeBytes
-			}
-		}
-	}
-	return usage
+	isFileSynced                       map[uint64]bool // True for the files of the last manifest that this process wrote.
+	obsoleteFiles                      []uint64        // The files that the manifest does not list.
 }
 
 // maintainReplicas keeps the number of segments small and the memory within its shares.
-func (s *Store) maintainReplicas(ctx context.Context) error {
-	s.forgetViews()
-	isCheckpointDue, err := s.mergeInMemory(ctx)
-	if err != nil || !isCheckpointDue && s.measureSegments().memoryBytes <= s.getMemoryShare(segmentPercent) {
+func (c *checkpointer) maintainReplicas(ctx context.Context) error {
+	c.forgetViews()
+	isCheckpointDue, err := c.mergeInMemory(ctx)
+	if err != nil || !isCheckpointDue && c.measureSegments().memoryBytes <= c.getMemoryShare(segmentPercent) {
 		return err
 	}
-	err = s.writeCheckpoint(ctx)
-	if err != nil && s.measureSegments().memoryBytes > s.getMemoryShare(segmentPercent) {
-		for _, r := range s.listReplicas() {
+	err = c.writeCheckpoint(ctx)
+	if err != nil && c.measureSegments().memoryBytes > c.getMemoryShare(segmentPercent) {
+		for _, r := range c.listReplicas() {
 			for _, storedSegment := range r.getNewestView().segments {
 				if isInMemory(storedSegment) {
 					r.dropSegment(storedSegment)
@@ -78,42 +64,42 @@ func isInMemory(storedSegment *segment.Segment) bool {
 	return !storedSegment.IsFile() && !isPlaceholder(storedSegment)
 }
 
-func (s *Store) forgetViews() {
+func (c *checkpointer) forgetViews() {
 	for lifetime := maxViewLifetime; lifetime >= time.Second; lifetime -= lifetime / 4 {
 		var retainedBytes int64
 		deadline := time.Now().Add(-lifetime)
-		for _, r := range s.listReplicas() {
+		for _, r := range c.listReplicas() {
 			retainedBytes += r.forgetViews(deadline)
 		}
-		if retainedBytes <= s.getMemoryShare(viewPercent) {
+		if retainedBytes <= c.getMemoryShare(viewPercent) {
 			return
 		}
 	}
 }
 
-func (s *Store) mergeInMemory(ctx context.Context) (isCheckpointDue bool, err error) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
+func (c *checkpointer) mergeInMemory(ctx context.Context) (isCheckpointDue bool, err error) {
+	c.maintenanceMutex.Lock()
+	defer c.maintenanceMutex.Unlock()
 	ctx, request := admission.Start(ctx, admission.Flush, "") // Unmerged segments slow every investigation.
 	defer request.Finish()
-	if time.Now().After(s.nextFileSweep) {
-		s.nextFileSweep = time.Now().Add(fileSweepInterval)
-		s.deleteObsoleteFiles(2 * fileSweepInterval)
+	if time.Now().After(c.nextFileSweep) {
+		c.nextFileSweep = time.Now().Add(fileSweepInterval)
+		c.deleteObsoleteFiles()
 	}
-	s.limitStreams(ctx)
-	return time.Now().After(s.nextCheckpoint) || s.isCheckpointRequested.Load(), s.mergeDeltas(ctx)
+	c.limitStreams(ctx)
+	return time.Now().After(c.nextCheckpoint) || c.isCheckpointRequested.Load(), c.mergeDeltas(ctx)
 }
 
-// mergeDeltas merges segments in memory. The caller holds s.maintenanceMutex.
-func (s *Store) mergeDeltas(ctx context.Context) error {
+// mergeDeltas merges segments in memory. The caller holds c.maintenanceMutex.
+func (c *checkpointer) mergeDeltas(ctx context.Context) error {
 	return computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
-		for _, r := range s.listReplicas() {
+		for _, r := range c.listReplicas() {
 			segments := r.getNewestView().segments
 			first, end := segments.FindMergeInputs(minMergedSegments, maxSegmentBytes, isInMemory)
 			if first == end {
 				continue
 			}
-			mergedSegment, err := segments[first:end].Merge(ctx, s.getMergeOptions(tools, segments[:first], false))
+			mergedSegment, err := segments[first:end].Merge(ctx, c.getMergeOptions(tools, segments[:first], false))
 			if err != nil {
 				return err
 			}
@@ -123,11 +109,11 @@ func (s *Store) mergeDeltas(ctx context.Context) error {
 	})
 }
 
-func (s *Store) getMergeOptions(tools *workspace, older segment.List, isForFile bool) segment.MergeOptions {
+func (c *checkpointer) getMergeOptions(tools *workspace, older segment.List, isForFile bool) segment.MergeOptions {
 	floors := map[string]layerFloors{}
 	getFloor := func(tenant string, layer segment.Layer) int64 {
 		if _, exists := floors[tenant]; !exists {
-			floors[tenant] = s.getFloors(tenant)
+			floors[tenant] = c.getFloors(tenant)
 		}
 		return floors[tenant][layer]
 	}
@@ -135,60 +121,55 @@ func (s *Store) getMergeOptions(tools *workspace, older segment.List, isForFile 
 }
 
 // limitStreams forgets idle streams, and above streamPercent those of the largest services.
-func (s *Store) limitStreams(ctx context.Context) {
-	epoch := s.options.Catalog.State().GetNewestEpoch()
+func (c *checkpointer) limitStreams(ctx context.Context) {
+	epoch := c.options.Catalog.State().GetNewestEpoch()
 	if epoch == nil {
 		return
 	}
-	isSweepDue, totalCount, largestCount := time.Now().After(s.nextStreamSweep), 0, 0
-	for _, r := range s.listCurrentReplicas() {
+	isSweepDue, totalCount, largestCount := time.Now().After(c.nextStreamSweep), 0, 0
+	for _, r := range c.listCurrentReplicas() {
 		r.lowerHorizons(ctx, epoch.SealedAt)
 		if isSweepDue {
 			r.counters.forgetIdleStreams(epoch.SealedAt-int64(streamIdleTime), 0)
-			s.nextStreamSweep = time.Now().Add(streamIdleTime / 2)
+			c.nextStreamSweep = time.Now().Add(streamIdleTime / 2)
 		}
 		total, largest := r.counters.countStreams()
 		totalCount, largestCount = totalCount+total, max(largestCount, largest)
 	}
-	s.metrics.streams.Set(float64(totalCount))
-	if bytesPerStream*int64(totalCount) > s.getMemoryShare(streamPercent) {
-		for _, r := range s.listReplicas() {
+	c.metrics.streams.Set(float64(totalCount))
+	if bytesPerStream*int64(totalCount) > c.getMemoryShare(streamPercent) {
+		for _, r := range c.listReplicas() {
 			r.counters.forgetIdleStreams(epoch.SealedAt, largestCount/2+1)
 		}
 	}
 }
 
-func (s *Store) dropDamagedFile(r *replica, damage *segment.DamageError) {
-	s.options.Logger.Warn("a rollup file will be rebuilt", "partition", r.partition, "error", damage)
-	r.dropSegment(damage.Segment)
-}
-
 // writeCheckpoint moves the segments in memory to files, merges and trims files, and replaces the manifest.
-func (s *Store) writeCheckpoint(ctx context.Context) error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
+func (c *checkpointer) writeCheckpoint(ctx context.Context) error {
+	c.maintenanceMutex.Lock()
+	defer c.maintenanceMutex.Unlock()
 	ctx, request := admission.Start(ctx, admission.Flush, "")
 	defer request.Finish()
-	s.nextCheckpoint = time.Now().Add(checkpointInterval/2 + rand.N(checkpointInterval/2))
-	s.isCheckpointRequested.Store(false)
-	s.rotatedJournalBytes = s.journal.sizeBytes.Load()
-	journalPaths, err := s.journal.rotateFile()
+	c.nextCheckpoint = time.Now().Add(checkpointInterval/2 + rand.N(checkpointInterval/2))
+	c.isCheckpointRequested.Store(false)
+	c.rotatedJournalBytes = c.journal.sizeBytes.Load()
+	journalPaths, err := c.journal.rotateFile()
 	if err != nil {
 		return err
 	}
-	s.lowerFloors(ctx)
-	s.raiseFloors()
+	c.lowerFloors(ctx)
+	c.raiseFloors()
 	var states []replicaState
 	err = computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
-		for replicas := s.listReplicas(); len(replicas) > 0; {
-			state, err := s.checkpointReplica(ctx, tools, replicas[0])
+		for replicas := c.listReplicas(); len(replicas) > 0; {
+			state, err := c.checkpointReplica(ctx, tools, replicas[0])
 			if damage, isDamaged := errors.AsType[*segment.DamageError](err); isDamaged {
-				s.dropDamagedFile(replicas[0], damage)
+				c.dropDamagedFile(replicas[0], damage)
 				continue
 			} else if err != nil {
 				return err
 			}
-			if s.replicas[state.Partition].Load() == replicas[0] { // Otherwise its streams can be inconsistent.
+			if c.replicas[state.Partition].Load() == replicas[0] { // Otherwise its streams can be inconsistent.
 				states = append(states, state)
 			}
 			replicas = replicas[1:]
@@ -196,7 +177,7 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 		return nil
 	})
 	if err == nil {
-		err = s.writeManifest(ctx, states)
+		err = c.writeManifest(ctx, states)
 	} else if ctx.Err() != nil {
 		return err
 	}
@@ -206,15 +187,15 @@ func (s *Store) writeCheckpoint(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *replica) (replicaState, error) {
-	state, segments := s.captureState(r)
-	for inputs := s.findRewriteInputs(segments); len(inputs) > 0; inputs = s.findRewriteInputs(segments) {
+func (c *checkpointer) checkpointReplica(ctx context.Context, tools *workspace, r *replica) (replicaState, error) {
+	state, segments := c.captureState(r)
+	for inputs := c.findRewriteInputs(segments); len(inputs) > 0; inputs = c.findRewriteInputs(segments) {
 		mergedSegment, err := inputs.Merge(ctx,
-			s.getMergeOptions(tools, segments[:slices.Index(segments, inputs[0])], true))
+			c.getMergeOptions(tools, segments[:slices.Index(segments, inputs[0])], true))
 		if err != nil {
 			return state, err
 		}
-		outputs, err := s.directory.WriteFiles(mergedSegment)
+		outputs, err := c.directory.WriteFiles(mergedSegment, nil) // maintenanceMutex excludes deletions.
 		if err != nil {
 			return state, err
 		}
@@ -230,13 +211,13 @@ func (s *Store) checkpointReplica(ctx context.Context, tools *workspace, r *repl
 }
 
 // findRewriteInputs returns the next segments that a checkpoint merges and writes.
-func (s *Store) findRewriteInputs(segments segment.List) segment.List {
+func (c *checkpointer) findRewriteInputs(segments segment.List) segment.List {
 	for first, storedSegment := range segments {
 		end, sizeBytes := first, int64(0)
 		for ; end < len(segments) && isInMemory(segments[end]) && sizeBytes < maxSegmentBytes; end++ {
 			sizeBytes += segments[end].SizeBytes
 		}
-		if end > first || s.needsTrimming(storedSegment) {
+		if end > first || c.needsTrimming(storedSegment) {
 			return segments[first:max(end, first+1)]
 		}
 	}

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/fileutil"
@@ -46,14 +44,14 @@ type replicaState struct {
 
 // captureState returns the state of r without Files, and its segments. It first discards the changes and the gaps that
 // no read can use.
-func (s *Store) captureState(r *replica) (replicaState, segment.List) {
-	oldest := s.options.Catalog.State().GetOldestEpoch()
+func (c *checkpointer) captureState(r *replica) (replicaState, segment.List) {
+	oldest := c.options.Catalog.State().GetOldestEpoch()
 	r.advanceMutex.Lock()
 	defer r.advanceMutex.Unlock()
 	r.mutex.Lock()
 	newest := r.getNewestLocked()
 	for _, gap := range newest.gaps {
-		expiredTimes := getTimesBefore(s.options.Catalog.State().GetExpiredThrough(gap.Tenant))
+		expiredTimes := getTimesBefore(c.options.Catalog.State().GetExpiredThrough(gap.Tenant))
 		if len(gap.Times.Subtract(expiredTimes)) == 0 {
 			newest.gaps = newest.gaps.Remove(gap)
 		}
@@ -78,18 +76,18 @@ func (s *Store) captureState(r *replica) (replicaState, segment.List) {
 }
 
 // writeManifest durably replaces the manifest, after the files that it lists. A power loss thus keeps a checkpoint.
-func (s *Store) writeManifest(ctx context.Context, states []replicaState) error {
-	data := appendChecksum(wire.Marshal(manifest{formatVersion, s.self.ID, *s.floors.Load(), states}))
-	path := filepath.Join(s.options.Directory, manifestName)
+func (c *checkpointer) writeManifest(ctx context.Context, states []replicaState) error {
+	data := appendChecksum(wire.Marshal(manifest{formatVersion, c.self.ID, *c.floors.Load(), states}))
+	path := filepath.Join(c.options.Directory, manifestName)
 	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
 		return err
 	}
-	paths, isListed := []string{s.options.Directory, path + ".tmp"}, map[uint64]bool{}
+	paths, isListed := []string{c.options.Directory, path + ".tmp"}, map[uint64]bool{}
 	for _, state := range states {
 		for _, file := range state.Files {
 			isListed[file.FileID] = true
-			if !s.isFileSynced[file.FileID] {
-				paths = append(paths, s.directory.GetPath(file.FileID))
+			if !c.isFileSynced[file.FileID] {
+				paths = append(paths, c.directory.GetPath(file.FileID))
 			}
 		}
 	}
@@ -99,11 +97,35 @@ func (s *Store) writeManifest(ctx context.Context, states []replicaState) error 
 	if err := os.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	if err := fileutil.SyncDirectory(s.options.Directory); err != nil {
+	if err := fileutil.SyncDirectory(c.options.Directory); err != nil {
 		return err
 	}
-	s.isFileSynced, s.manifestBytes = isListed, int64(len(data))
-	return s.markObsoleteFiles(states)
+	c.isFileSynced, c.manifestBytes = isListed, int64(len(data))
+	fileIDs, err := c.directory.ListFiles()
+	c.obsoleteFiles = slices.DeleteFunc(fileIDs, func(fileID uint64) bool { return isListed[fileID] })
+	return err
+}
+
+// deleteObsoleteFiles deletes the files to which neither the manifest, a view nor segment.References refer. The next
+// checkpoint finds those whose deletion fails.
+func (c *checkpointer) deleteObsoleteFiles() {
+	if len(c.obsoleteFiles) == 0 {
+		return
+	}
+	// A download passes its files from its references to a view, and a read takes its references from a view.
+	usedFileIDs := c.directory.ListReferencedFiles()
+	for _, r := range c.listReplicas() {
+		usedFileIDs = append(usedFileIDs, r.listViewedFiles()...)
+	}
+	usedFileIDs = append(usedFileIDs, c.directory.ListReferencedFiles()...)
+	slices.Sort(usedFileIDs)
+	c.obsoleteFiles = slices.DeleteFunc(c.obsoleteFiles, func(fileID uint64) bool {
+		_, isUsed := slices.BinarySearch(usedFileIDs, fileID)
+		if !isUsed {
+			_ = c.directory.DeleteFile(fileID)
+		}
+		return !isUsed
+	})
 }
 
 // syncPaths syncs files and directories concurrently, so that they share the commits of the file system. It skips
@@ -118,89 +140,14 @@ func syncPaths(ctx context.Context, paths []string) error {
 	})
 }
 
-func (s *Store) markObsoleteFiles(states []replicaState) error {
-	fileIDs, err := s.directory.ListFiles()
-	obsolete := map[uint64]time.Time{}
-	for _, fileID := range fileIDs {
-		obsolete[fileID] = s.obsoleteFiles[fileID]
-		if obsolete[fileID].IsZero() {
-			obsolete[fileID] = time.Now()
-		}
-	}
-	for _, state := range states {
-		for _, file := range state.Files {
-			delete(obsolete, file.FileID)
-		}
-	}
-	s.obsoleteFiles = obsolete
-	return err
-}
-
-// deleteObsoleteFiles deletes the files that neither the manifest nor a view has had for minAge. A read that still has
-// such a view finds the file damaged, and plans again. The next checkpoint finds the files that remain.
-func (s *Store) deleteObsoleteFiles(minAge time.Duration) {
-	if len(s.obsoleteFiles) == 0 {
-		return
-	}
-	now := time.Now()
-	for _, r := range s.listReplicas() {
-		for _, fileID := range r.listViewedFiles() {
-			if _, isObsolete := s.obsoleteFiles[fileID]; isObsolete {
-				s.obsoleteFiles[fileID] = now
-			}
-		}
-	}
-	for fileID, since := range s.obsoleteFiles {
-		if now.Sub(since) > minAge {
-			_ = s.directory.DeleteFile(fileID)
-			delete(s.obsoleteFiles, fileID)
-		}
-	}
-}
-
-func (s *Store) readManifest() (storedManifest manifest, err error) {
-	data, err := os.ReadFile(filepath.Join(s.options.Directory, manifestName))
+func (c *checkpointer) readManifest() (storedManifest manifest, err error) {
+	data, err := os.ReadFile(filepath.Join(c.options.Directory, manifestName))
 	if err != nil {
 		return storedManifest, err
 	}
 	err = decodeChecksummed(data, &storedManifest)
-	if err == nil && (storedManifest.Version != formatVersion || storedManifest.Node != s.self.ID) {
+	if err == nil && (storedManifest.Version != formatVersion || storedManifest.Node != c.self.ID) {
 		err = fmt.Errorf("it has version=%d and belongs to node=%s", storedManifest.Version, storedManifest.Node)
 	}
 	return storedManifest, err
-}
-
-// loadReplicas restores the replicas from the last checkpoint and the journal. They are not current yet.
-func (s *Store) loadReplicas(ctx context.Context) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	defer s.isLoaded.Store(true)
-	s.nextCheckpoint = time.Now().Add(rand.N(checkpointInterval))
-	storedManifest, err := s.readManifest()
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.options.Logger.Warn("the rollups will be rebuilt, because their manifest is unusable", "error", err)
-		}
-		return
-	}
-	s.floors.Store(&storedManifest.Floors)
-	for _, state := range storedManifest.Replicas {
-		r := newReplica(state.Partition)
-		r.position, r.views[0].epoch, r.views[0].gaps = &state.Position, state.Position.Epoch, state.Gaps
-		r.changes, r.firstEpoch = state.Changes, state.FirstEpoch
-		r.counters.restoreState(state.Counters)
-		for _, file := range state.Files {
-			r.views[0].segments = append(r.views[0].segments, s.directory.GetSegment(file))
-		}
-		s.replicas[state.Partition].Store(r)
-		// A node that was lost gets its partitions back only after the catalog has seen it again.
-		s.tenures[state.Partition] = tenure{time.Now().Add(-handoverDivisor * time.Minute), time.Now()}
-	}
-	err = s.replayJournal(ctx)
-	if err == nil {
-		_, err = s.journal.rotateFile()
-	}
-	if err != nil && ctx.Err() == nil {
-		s.options.Logger.Warn("the newest rollups will be rebuilt, because their journal is unusable", "error", err)
-	}
 }

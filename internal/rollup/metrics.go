@@ -43,7 +43,7 @@ func (s *Store) registerMetrics() {
 
 func (s *Store) countIncompleteReplicas() (count int64) {
 	for _, r := range s.listReplicas() {
-		planner := rebuildPlanner{Store: s, group: []*replica{r}}
+		planner := rebuildPlanner{rebuilder: s.rebuilder, group: []*replica{r}}
 		if _, isCurrent := r.getPosition(); !isCurrent || planner.hasJobs() {
 			count++
 		}

@@ -71,6 +71,7 @@ type pieceRead struct {
 	ranges     []layerRange
 	metricName string // See Request.
 	isRebuild  bool
+	isRetry    bool // See retryOnStandbys.
 	// visit is called once for each service, concurrently. The pieces are valid only during the call.
 	visit func(*workspace, servicePieces) error
 	// readLocal, if set, replaces readReplica.
@@ -87,7 +88,7 @@ func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error
 		scopes = slices.DeleteFunc(scopes, func(selectedScope scope) bool {
 			r := p.store.replicas[selectedScope.Partition].Load()
 			isLocal := r != nil && r.attachedEpoch.Load() <= uint64(p.snapshot.Epoch.Number) &&
-				!slices.ContainsFunc(p.planScope(selectedScope), p.store.canPeerHave)
+				!slices.ContainsFunc(p.planScope(selectedScope, nil), p.store.canPeerHave)
 			if isLocal {
 				local = append(local, selectedScope)
 			}
@@ -159,7 +160,9 @@ func (p *pieceRead) selectLocalScopes(scopes []scope) (local, others []scope) {
 
 // readReplica visits the services of selectedScope if this node's replica has all their cells, and otherwise none.
 func (p *pieceRead) readReplica(ctx context.Context, tools *workspace, selectedScope scope) (isRead bool, err error) {
-	plans := p.planScope(selectedScope)
+	references := p.openReferences()
+	defer references.Close()
+	plans := p.planScope(selectedScope, references)
 	if slices.ContainsFunc(plans, cellPlan.hasMissingCells) {
 		return false, nil
 	}
@@ -168,6 +171,13 @@ func (p *pieceRead) readReplica(ctx context.Context, tools *workspace, selectedS
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func (p *pieceRead) openReferences() *segment.References {
+	if p.store == nil {
+		return nil
+	}
+	return p.store.directory.OpenReferences()
 }
 
 // scanIdentity is the fields that the cells of one rowScan share.
@@ -181,9 +191,11 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	if len(scopes) == 0 {
 		return nil
 	}
-	plans, err := p.planAfterFill(ctx, scopes)
+	references := p.openReferences()
+	defer references.Close()
+	plans, err := p.planAfterFill(ctx, scopes, references)
 	if err != nil {
-		return err
+		return p.retryOnStandbys(ctx, scopes, err)
 	}
 	// Whether the caller exceeds its limit must not depend on which cells are stored.
 	scanContext, scanRequest := admission.StartChild(ctx)
@@ -196,7 +208,7 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 		}
 		return p.readWithRows(ctx, scopes[half:])
 	} else if err != nil {
-		return err
+		return p.retryOnStandbys(ctx, scopes, err)
 	}
 	var mutex sync.Mutex
 	var damagedScopes []scope
@@ -216,11 +228,13 @@ func (p *pieceRead) readWithRows(ctx context.Context, scopes []scope) error {
 	return p.readWithRows(ctx, damagedScopes)
 }
 
-// planAfterFill returns the plans of each scope, once its replica has caught up and Store.fillGaps has run.
-func (p *pieceRead) planAfterFill(ctx context.Context, scopes []scope) ([][]cellPlan, error) {
+// planAfterFill returns the plans of each scope, once its replica has caught up and fillGaps has run.
+func (p *pieceRead) planAfterFill(
+	ctx context.Context, scopes []scope, references *segment.References,
+) ([][]cellPlan, error) {
 	planScopes := func() (plans [][]cellPlan) {
 		for _, selectedScope := range scopes {
-			plans = append(plans, p.planScope(selectedScope))
+			plans = append(plans, p.planScope(selectedScope, references))
 		}
 		return plans
 	}

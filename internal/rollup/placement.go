@@ -40,18 +40,22 @@ func ListPartitions() []Partition {
 	return partitions
 }
 
-// placement ranks the nodes for each partition by rendezvous hashing, so that a standby succeeds its owner.
+// placement ranks the nodes for each partition by rendezvous hashing, so that a standby succeeds its owner. All nodes
+// compute the same ranks from the catalog. They need not agree on the owners, because any node returns the same cells.
 type placement struct {
-	listNodes func() []*catalog.Node
+	catalog Catalog
 
 	mutex    sync.Mutex
 	failures map[model.NodeID]time.Time
 	members  []member
 	ranks    *[PartitionCount][]model.Peer
+	reports  map[model.NodeID]readinessReport // Immutable.
+	readAt   time.Time                        // Of the last FindPartitionOwners.
 }
 
 type member struct {
 	model.Peer
+	zone               string // Empty before model.Version050, whose predecessor ignores zones.
 	isDraining, isLost bool
 }
 
@@ -59,6 +63,7 @@ type member struct {
 type assignment struct {
 	ranks     *[PartitionCount][]model.Peer
 	unhealthy []model.NodeID
+	reports   map[model.NodeID]readinessReport // Nil before the first pollReadiness.
 }
 
 func (p *placement) reportFailure(node model.NodeID) {
@@ -71,13 +76,18 @@ func (p *placement) reportFailure(node model.NodeID) {
 }
 
 func (p *placement) getAssignment() (current assignment) {
-	nodes := p.listNodes()
+	state := p.catalog.State()
+	nodes, usesZones := state.ListNodes(), state.GetClusterVersion() >= model.Version050
 	members := make([]member, 0, len(nodes))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, node := range nodes {
-		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 {
-			members = append(members, member{node.Peer, node.Draining, node.Lost})
+		if canHoldReplicas(node) {
+			added := member{Peer: node.Peer, isDraining: node.Draining, isLost: node.Lost}
+			if usesZones {
+				added.zone = node.Zone
+			}
+			members = append(members, added)
 		}
 		if failedAt, exists := p.failures[node.ID]; !node.Up || exists && time.Since(failedAt) < failureBackoff {
 			current.unhealthy = append(current.unhealthy, node.ID)
@@ -86,28 +96,38 @@ func (p *placement) getAssignment() (current assignment) {
 	if p.ranks == nil || !slices.Equal(members, p.members) {
 		p.members, p.ranks = members, rankNodes(members)
 	}
-	current.ranks = p.ranks
+	current.ranks, current.reports = p.ranks, p.reports
 	return current
 }
 
+func canHoldReplicas(node *catalog.Node) bool {
+	return node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0
+}
+
 // rankNodes puts a draining node right after the replicas, so that they can copy its partitions. It omits lost nodes
-// only after balancing, so that a loss changes no other node's rank.
+// only after balancing, so that a loss moves no other node's replica.
 func rankNodes(members []member) *[PartitionCount][]model.Peer {
 	ranks := new([PartitionCount][]model.Peer)
-	for partition, sortedMembers := range sortMembers(members) {
-		var replicas, others []model.Peer
-		for _, node := range sortedMembers {
-			switch {
-			case node.isLost:
-			case len(replicas) < replicaCount && !node.isDraining:
-				replicas = append(replicas, node.Peer)
-			case len(others) < rankedNodeCount-replicaCount:
-				others = append(others, node.Peer)
+	for partition, order := range sortMembers(members) {
+		order = slices.DeleteFunc(order, func(node member) bool { return node.isLost })
+		replicas := slices.DeleteFunc(slices.Clone(order), func(node member) bool { return node.isDraining })
+		separateZones(replicas)
+		for _, node := range slices.Concat(replicas[:min(len(replicas), replicaCount)], order) {
+			if len(ranks[partition]) < rankedNodeCount && !slices.Contains(ranks[partition], node.Peer) {
+				ranks[partition] = append(ranks[partition], node.Peer)
 			}
 		}
-		ranks[partition] = slices.Concat(replicas, others)
 	}
 	return ranks
+}
+
+// separateZones moves the first member outside the zone of order[0], if there is one, to index 1.
+func separateZones(order []member) {
+	if index := slices.IndexFunc(order, func(node member) bool { return node.zone != order[0].zone }); index > 1 {
+		standby := order[index]
+		copy(order[2:], order[1:index])
+		order[1] = standby
+	}
 }
 
 // sortMembers orders members for each partition by their hash, and then swaps owners with their standbys while that
@@ -117,8 +137,9 @@ func sortMembers(members []member) [][]member {
 	for partition := 0; partition < PartitionCount && len(members) > 0; partition++ {
 		key := []byte{byte(partition), byte(partition >> 8)}
 		orders[partition] = slices.SortedFunc(slices.Values(members), func(left, right member) int {
-			return cmp.Compare(xxh3.HashSeed(key, uint64(left.ID)), xxh3.HashSeed(key, uint64(right.ID)))
+			return cmp.Compare(left.ID.ComputeRendezvousHash(key), right.ID.ComputeRendezvousHash(key))
 		})
+		separateZones(orders[partition])
 		ownedCounts[orders[partition][0].ID]++
 	}
 	for hasSwapped := len(members) >= replicaCount; hasSwapped; {
@@ -134,12 +155,26 @@ func sortMembers(members []member) [][]member {
 	return orders
 }
 
-// listHealthyNodes returns the healthy nodes among the first rankCount of partition.
-func (a assignment) listHealthyNodes(partition Partition, rankCount int) []model.Peer {
-	rankedPeers := a.ranks[partition]
-	return slices.DeleteFunc(slices.Clone(rankedPeers[:min(len(rankedPeers), rankCount)]), func(node model.Peer) bool {
+// getReadiness returns that of node's replica of partition. Without reports, only the ranks decide.
+func (a assignment) getReadiness(partition Partition, node model.NodeID) readiness {
+	if a.reports == nil {
+		return replicaReady
+	}
+	if levels := a.reports[node].levels; int(partition) < len(levels) {
+		return levels[partition]
+	}
+	return replicaAbsent
+}
+
+// listHealthyNodes returns the healthy nodes of partition, by descending readiness and then by rank.
+func (a assignment) listHealthyNodes(partition Partition) []model.Peer {
+	nodes := slices.DeleteFunc(slices.Clone(a.ranks[partition]), func(node model.Peer) bool {
 		return slices.Contains(a.unhealthy, node.ID)
 	})
+	slices.SortStableFunc(nodes, func(left, right model.Peer) int {
+		return cmp.Compare(a.getReadiness(partition, right.ID), a.getReadiness(partition, left.ID))
+	})
+	return nodes
 }
 
 // findRank returns the index of node among those of partition, or rankedNodeCount.
@@ -152,19 +187,25 @@ func (a assignment) findRank(partition Partition, node model.NodeID) int {
 	return rankedNodeCount
 }
 
-// findOwner returns the first healthy node of partition, or the zero Peer. It skips avoidedNodeIDs only for a replica.
+// findOwner returns the first of listHealthyNodes, or the zero Peer. It skips avoidedNodeIDs only for a replica without
+// gaps.
 func (a assignment) findOwner(partition Partition, avoidedNodeIDs ...model.NodeID) model.Peer {
-	for rank, node := range a.ranks[partition] {
-		if rank < replicaCount && !slices.Contains(a.unhealthy, node.ID) && !slices.Contains(avoidedNodeIDs, node.ID) {
+	minReadiness := replicaReady
+	if len(avoidedNodeIDs) > 0 {
+		minReadiness = replicaLagging
+	}
+	for _, node := range a.listAssignedNodes(partition) {
+		isAvoided := slices.Contains(a.unhealthy, node.ID) || slices.Contains(avoidedNodeIDs, node.ID)
+		if !isAvoided && a.getReadiness(partition, node.ID) >= minReadiness {
 			return node
 		}
 	}
-	for _, node := range a.ranks[partition] {
-		if !slices.Contains(a.unhealthy, node.ID) {
-			return node
-		}
-	}
-	return model.Peer{}
+	return cmp.Or(a.listHealthyNodes(partition)...)
+}
+
+// listAssignedNodes returns the nodes that must maintain a replica of partition.
+func (a assignment) listAssignedNodes(partition Partition) []model.Peer {
+	return a.ranks[partition][:min(len(a.ranks[partition]), replicaCount)]
 }
 
 // FindOwners returns, for each service, the node that reads it fastest, or the zero Peer if there is no such node.
@@ -182,7 +223,12 @@ func (r *Reader) FindPartitionOwners(partitions []Partition, avoidedNodeIDs ...m
 	if len(partitions) == 0 {
 		return nil
 	}
-	current, owners := r.placement.getAssignment(), make([]model.Peer, len(partitions))
+	owners := make([]model.Peer, len(partitions))
+	if r.store == nil {
+		return owners
+	}
+	r.store.placement.recordRead()
+	current := r.store.placement.getAssignment()
 	for index, partition := range partitions {
 		owners[index] = current.findOwner(partition, avoidedNodeIDs...)
 	}
@@ -190,4 +236,8 @@ func (r *Reader) FindPartitionOwners(partitions []Partition, avoidedNodeIDs ...m
 }
 
 // ReportFailure makes this node prefer the standbys of node for a few seconds.
-func (r *Reader) ReportFailure(node model.NodeID) { r.placement.reportFailure(node) }
+func (r *Reader) ReportFailure(node model.NodeID) {
+	if r.store != nil {
+		r.store.placement.reportFailure(node)
+	}
+}

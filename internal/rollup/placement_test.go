@@ -1,8 +1,11 @@
 package rollup
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -49,4 +52,88 @@ func TestNewOwnerReadsEarlierEpochsFromThePreviousOwner(t *testing.T) {
 	if scanCount := c.countRowScans(); scanCount > 0 {
 		t.Errorf("row_scans=%v, expected none", scanCount)
 	}
+}
+
+func TestReplicasAreInDifferentZones(t *testing.T) {
+	random, members := rand.New(rand.NewPCG(1, 0)), make([]member, 24)
+	zones := map[model.Peer]string{}
+	for index := range members {
+		members[index].ID, members[index].zone = model.NodeID(random.Uint64()), fmt.Sprint(index%3)
+		zones[members[index].Peer] = members[index].zone
+	}
+	for changedCount := range 12 {
+		for partition, nodes := range rankNodes(members) {
+			if zones[nodes[0]] == zones[nodes[1]] {
+				t.Fatalf("changed_count=%d: partition=%d has both replicas in one zone", changedCount, partition)
+			}
+		}
+		members[changedCount].isLost, members[changedCount].isDraining = changedCount%2 == 0, changedCount%2 == 1
+	}
+}
+
+func TestZonesApplyOnlyAfterTheUpgradeIsFinalized(t *testing.T) {
+	c := newTestClusterAtVersion(t, 6, model.Version040)
+	var members []member
+	for _, store := range c.stores {
+		members = append(members, member{Peer: store.self})
+	}
+	if !reflect.DeepEqual(c.stores[0].placement.getAssignment().ranks, rankNodes(members)) {
+		t.Fatal("the ranks at model.Version040 depend on zones")
+	}
+	c.ingestInOrder(10)
+	c.applyCommand(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+	if reflect.DeepEqual(c.stores[0].placement.getAssignment().ranks, rankNodes(members)) {
+		t.Fatal("the ranks at model.Version050 do not depend on zones")
+	}
+	c.updateOwners()
+	c.verifyStoredReads()
+}
+
+func (c *testCluster) updateOwners() {
+	renewReports := func(store *Store, ctx context.Context) error {
+		store.renewReports(ctx, nil)
+		return nil
+	}
+	c.runOnAll(renewReports)
+	c.runOnAll((*Store).updateReplicas)
+	c.runOnAll(renewReports)
+}
+
+func TestReturnedZoneOwnsOnlyCompleteReplicas(t *testing.T) {
+	c := newTestCluster(t, 6)
+	c.ingestInOrder(10)
+	c.updateOwners()
+	observer := c.stores[0]
+	initialOwners := observer.FindPartitionOwners(ListPartitions())
+	c.downNodes[2], c.downNodes[2+testZoneCount] = true, true
+	c.sealEpoch()
+	c.verifyStoredReads()
+	c.completeAll()
+	for range 3 {
+		c.ingestWhileStopped(maxFollowLag)
+		c.runOnAll((*Store).followEpochs)
+	}
+	clear(c.downNodes)
+	c.sealEpoch()
+	c.runOnAll((*Store).followEpochs)
+	c.updateOwners()
+	c.updateOwners()
+	for partition, owner := range observer.FindPartitionOwners(ListPartitions()) {
+		var completeNodes []model.Peer
+		for _, store := range c.stores {
+			if r := store.replicas[partition].Load(); r != nil && store.assessReplica(r) == replicaReady {
+				completeNodes = append(completeNodes, store.self)
+			}
+		}
+		if len(completeNodes) != replicaCount || !slices.Contains(completeNodes, owner) {
+			t.Fatalf("partition=%d has owner=%v and complete replicas on %v, expected it and one more",
+				partition, owner, completeNodes)
+		}
+	}
+	c.completeAll()
+	c.updateOwners()
+	if !slices.Equal(observer.FindPartitionOwners(ListPartitions()), initialOwners) {
+		t.Error("the complete replicas of the returned zone have not become owners again")
+	}
+	c.verifyStoredReads()
 }

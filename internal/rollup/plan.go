@@ -36,12 +36,12 @@ type missingCells struct {
 func (c cellPlan) hasMissingCells() bool { return c.missing != nil }
 
 // planScope returns the plan of selectedScope and, for a partition, one for each service that has gaps of its own. The
-// first plan does not apply to those services.
-func (p *pieceRead) planScope(selectedScope scope) []cellPlan {
+// first plan does not apply to those services. references is nil if the caller reads no cell.
+func (p *pieceRead) planScope(selectedScope scope, references *segment.References) []cellPlan {
 	var views []view
 	var floors layerFloors
 	if p.store != nil {
-		views, floors = p.store.listViews(p.snapshot, selectedScope.Partition)
+		views, floors = p.store.listViews(p.snapshot, selectedScope.Partition, references)
 	}
 	plans := []cellPlan{p.planCells(views, &floors, selectedScope)}
 	for index := 0; index < len(views) && selectedScope.Service == segment.AllServices; index++ {
@@ -59,10 +59,12 @@ func (p *pieceRead) planScope(selectedScope scope) []cellPlan {
 
 // listViews is replica.listViews, with the floors that apply to its result. A floor rises before a view loses cells,
 // and falls after a view has gained gaps. While the disk is stalled, there are no views.
-func (s *Store) listViews(snapshot catalog.Snapshot, partition Partition) (views []view, floors layerFloors) {
+func (s *replicaSet) listViews(
+	snapshot catalog.Snapshot, partition Partition, references *segment.References,
+) (views []view, floors layerFloors) {
 	for r := s.replicas[partition].Load(); r != nil && !s.directory.IsStalled(); {
 		previous := s.floors.Load()
-		views, floors = r.listViews(snapshot.Tenant, snapshot.Epoch.Number), s.getFloors(snapshot.Tenant)
+		views, floors = r.listViews(snapshot.Tenant, snapshot.Epoch.Number, references), s.getFloors(snapshot.Tenant)
 		if s.floors.Load() == previous {
 			break
 		}
@@ -119,7 +121,7 @@ func (c *cellPlan) addStoredCells(
 
 // canPeerHave reports whether another replica can have a missing cell of plan. None has those that retention or a later
 // epoch has changed.
-func (s *Store) canPeerHave(plan cellPlan) bool {
+func (s *replicaSet) canPeerHave(plan cellPlan) bool {
 	if plan.source == nil {
 		return true
 	}

@@ -42,23 +42,19 @@ type Request struct {
 
 // Reader reads summaries. It is safe for concurrent use.
 type Reader struct {
-	queries   *query.Engine
-	placement placement
-	store     *Store // Nil without a cluster.
-	scans     *cache.Cache[scanKey, map[string][]summary.Piece]
+	queries *query.Engine
+	store   *Store // Nil without a cluster.
+	scans   *cache.Cache[scanKey, map[string][]summary.Piece]
 }
 
 // NewMemoryReader returns a Reader that derives every summary from the rows of queries, without a cluster.
 func NewMemoryReader(queries *query.Engine) *Reader {
-	return newReader(queries, func() []*catalog.Node { return nil }, 256<<20)
+	return newReader(queries, 256<<20)
 }
 
-func newReader(queries *query.Engine, listNodes func() []*catalog.Node, cacheBytes int64) *Reader {
+func newReader(queries *query.Engine, cacheBytes int64) *Reader {
 	queries.RegisterSelector(selectorName, compileSelector)
-	return &Reader{
-		queries: queries, placement: placement{listNodes: listNodes},
-		scans: cache.New[scanKey, map[string][]summary.Piece](cacheBytes),
-	}
+	return &Reader{queries: queries, scans: cache.New[scanKey, map[string][]summary.Piece](cacheBytes)}
 }
 
 // Visit calls visit for each selected summary, concurrently and in any order. A summary is valid only during its call.

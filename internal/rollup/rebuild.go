@@ -45,7 +45,7 @@ func (j *rebuildJob) getStepNanos() int64 {
 }
 
 // selectNewestTimes returns the times of the next step of j.
-func (s *Store) selectNewestTimes(ctx context.Context, j *rebuildJob) (model.TimeRange, error) {
+func (b *rebuilder) selectNewestTimes(ctx context.Context, j *rebuildJob) (model.TimeRange, error) {
 	times, stepNanos := j.times[len(j.times)-1], j.getStepNanos()
 	cellCount := int64(min(uint64(times.End-times.Start)/uint64(stepNanos), maxRebuildCells))
 	if j.node.ID != 0 {
@@ -56,9 +56,9 @@ func (s *Store) selectNewestTimes(ctx context.Context, j *rebuildJob) (model.Tim
 	var err error
 	if j.usesRows {
 		selector := catalog.Selector{Tenant: j.tenant, Times: times}
-		plan, err = s.options.Catalog.BuildPlan(ctx, s.options.Catalog.State().GetNewestEpoch(), selector)
+		plan, err = b.options.Catalog.BuildPlan(ctx, b.options.Catalog.State().GetNewestEpoch(), selector)
 	}
-	share := float64(min(len(j.scopes), len(s.listReplicas()))) / PartitionCount
+	share := float64(min(len(j.scopes), len(b.listReplicas()))) / PartitionCount
 	for ; cellCount > 1 && share*estimateRows(plan, j.tenant, times) > maxRebuildRows; cellCount /= 2 {
 		times.Start = times.End - cellCount/2*stepNanos
 	}
@@ -78,16 +78,16 @@ func estimateRows(plan catalog.Plan, tenant string, times model.TimeRange) (rowC
 }
 
 // beginRebuilds returns an epoch, and the replicas of scopes that are at that epoch, each with a placeholder.
-func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas map[Partition]*replica) {
+func (b *rebuilder) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas map[Partition]*replica) {
 	replicas = map[Partition]*replica{}
 	for _, selectedScope := range scopes {
-		r := s.replicas[selectedScope.Partition].Load()
+		r := b.replicas[selectedScope.Partition].Load()
 		if r == nil || replicas[r.partition] != nil {
 			continue
 		}
 		current, isCurrent := r.getPosition()
 		if isCurrent && epoch == nil {
-			epoch = s.options.Catalog.State().GetEpoch(current.Epoch)
+			epoch = b.options.Catalog.State().GetEpoch(current.Epoch)
 		}
 		if epoch != nil && r.beginRebuild(epoch.Number) {
 			replicas[r.partition] = r
@@ -98,26 +98,26 @@ func (s *Store) beginRebuilds(scopes []scope) (epoch *catalog.Epoch, replicas ma
 
 // rebuildNewestCells is rebuildCells for the newest half of times, repeatedly, while the step exceeds the memory of a
 // request. A single cell is divided by scope instead. It returns the times of the last attempt.
-func (s *Store) rebuildNewestCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (model.TimeRange, error) {
-	err := s.rebuildCells(ctx, j, times)
+func (b *rebuilder) rebuildNewestCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (model.TimeRange, error) {
+	err := b.rebuildCells(ctx, j, times)
 	if !admission.IsOverRequestLimit(err) {
 		return times, err
 	}
 	if cellCount := (times.End - times.Start) / j.getStepNanos(); cellCount > 1 {
 		times.Start = times.End - cellCount/2*j.getStepNanos()
-		return s.rebuildNewestCells(ctx, j, times)
+		return b.rebuildNewestCells(ctx, j, times)
 	}
 	if half := len(j.scopes) / 2; half > 0 {
-		_, firstErr := s.rebuildNewestCells(ctx, &rebuildJob{j.rebuildSource, j.scopes[:half], j.times}, times)
-		_, err = s.rebuildNewestCells(ctx, &rebuildJob{j.rebuildSource, j.scopes[half:], j.times}, times)
+		_, firstErr := b.rebuildNewestCells(ctx, &rebuildJob{j.rebuildSource, j.scopes[:half], j.times}, times)
+		_, err = b.rebuildNewestCells(ctx, &rebuildJob{j.rebuildSource, j.scopes[half:], j.times}, times)
 		err = cmp.Or(firstErr, err)
 	}
 	return times, err
 }
 
 // rebuildCells runs one step of j. It skips the scopes that j.node cannot provide.
-func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (err error) {
-	epoch, replicas := s.beginRebuilds(j.scopes)
+func (b *rebuilder) rebuildCells(ctx context.Context, j *rebuildJob, times model.TimeRange) (err error) {
+	epoch, replicas := b.beginRebuilds(j.scopes)
 	rebuilt := map[Partition]*segment.Segment{}
 	defer func() {
 		for partition, r := range replicas {
@@ -133,7 +133,7 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 	var mutex sync.Mutex
 	var builders [PartitionCount]segment.Builder
 	read := pieceRead{
-		Reader: s.Reader, snapshot: catalog.Snapshot{Tenant: j.tenant, Epoch: epoch}, isRebuild: true,
+		Reader: b.reader, snapshot: catalog.Snapshot{Tenant: j.tenant, Epoch: epoch}, isRebuild: true,
 		ranges: []layerRange{{j.layers, times}},
 	}
 	memory := admission.NewAccount(ctx)
@@ -170,7 +170,7 @@ func (s *Store) rebuildCells(ctx context.Context, j *rebuildJob, times model.Tim
 	}
 	for partition, erasedRegions := range erasures {
 		rebuilt[partition] = builders[partition].Build(erasedRegions)
-		s.metrics.rebuiltBytes.Add(float64(rebuilt[partition].SizeBytes))
+		b.metrics.rebuiltBytes.Add(float64(rebuilt[partition].SizeBytes))
 	}
 	return nil
 }

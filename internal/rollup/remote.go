@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -26,6 +27,7 @@ type piecesRequest struct {
 	Ranges       []layerRange      `cbor:"5,keyasint"`
 	UsesRows     bool              `cbor:"6,keyasint"` // Otherwise the node skips the scopes with a gap.
 	MetricName   string            `cbor:"7,keyasint"`
+	IsRetry      bool              `cbor:"8,keyasint,omitempty"`
 }
 
 func newPiecesRequest(snapshot catalog.Snapshot, scopes []scope, ranges []layerRange) piecesRequest {
@@ -35,6 +37,26 @@ func newPiecesRequest(snapshot catalog.Snapshot, scopes []scope, ranges []layerR
 	}
 }
 
+// standbyTimeout is what retryOnStandbys adds to a read whose rows no node can reach. A standby that needs longer
+// continues its rebuild, so a repeated read succeeds.
+const standbyTimeout = time.Second
+
+// retryOnStandbys handles the error of reading scopes with rows, before any visit. After an asymmetric partition, their
+// other replicas can reach rows that this node cannot. It returns cause unless those read all scopes.
+func (p *pieceRead) retryOnStandbys(ctx context.Context, scopes []scope, cause error) error {
+	if p.store == nil || p.isRebuild || p.isRetry || !query.IsUnreadable(cause) {
+		return cause
+	}
+	ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
+	defer cancel()
+	retry := *p
+	retry.isRetry = true
+	if unread, err := retry.readFromRank(ctx, scopes, 0, true); err != nil || len(unread) > 0 {
+		return cause
+	}
+	return nil
+}
+
 // readFromRank asks the healthy node of the given rank for each scope, unless that is this node, and returns the scopes
 // that remain.
 func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, usesRows bool) ([]scope, error) {
@@ -42,9 +64,12 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 		return nil, nil
 	}
 	var remaining []scope
-	current, byNode := p.placement.getAssignment(), map[model.Peer][]scope{}
+	current, byNode := p.store.placement.getAssignment(), map[model.Peer][]scope{}
 	for _, selectedScope := range scopes {
-		nodes := current.listHealthyNodes(selectedScope.Partition, replicaCount+1)
+		nodes := current.listHealthyNodes(selectedScope.Partition)
+		if p.isRetry {
+			nodes = slices.DeleteFunc(nodes, func(node model.Peer) bool { return node.ID == p.store.self.ID })
+		}
 		if rank < len(nodes) && nodes[rank].ID != p.store.self.ID {
 			byNode[nodes[rank]] = append(byNode[nodes[rank]], selectedScope)
 		} else {
@@ -67,7 +92,7 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 // whose response exceeds the memory of a request.
 func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []scope, usesRows bool) ([]scope, error) {
 	request := newPiecesRequest(p.snapshot, scopes, p.ranges)
-	request.UsesRows, request.MetricName = usesRows, p.metricName
+	request.UsesRows, request.MetricName, request.IsRetry = usesRows, p.metricName, p.isRetry
 	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
 	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil && !query.IsUnreadable(err) {
 		if !usesRows { // Otherwise the object store can be the cause.
@@ -116,7 +141,10 @@ func (s *Store) newRemoteRead(ctx context.Context, request *piecesRequest) (*pie
 	if snapshot.Epoch == nil {
 		return nil, model.Errorf(model.CodeGone, "epoch=%d is not readable", request.Epoch)
 	}
-	return &pieceRead{Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges, metricName: request.MetricName}, nil
+	return &pieceRead{
+		Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges, metricName: request.MetricName,
+		isRetry: request.IsRetry,
+	}, nil
 }
 
 func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest []byte) (response []byte, err error) {

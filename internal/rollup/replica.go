@@ -117,7 +117,8 @@ func (r *replica) isEmpty(tenant string, epoch model.EpochNumber) bool {
 }
 
 // listViews returns views whose cells outside their gaps are those of tenant under epoch, from the best to the worst.
-func (r *replica) listViews(tenant string, epoch model.EpochNumber) (views []view) {
+// It adds their files to references.
+func (r *replica) listViews(tenant string, epoch model.EpochNumber, references *segment.References) (views []view) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isCurrent || epoch > r.position.Epoch || epoch < r.firstEpoch {
@@ -126,6 +127,7 @@ func (r *replica) listViews(tenant string, epoch model.EpochNumber) (views []vie
 	count := sort.Search(len(r.views), func(index int) bool { return r.views[index].epoch > epoch })
 	if count > 0 {
 		views = append(views, r.views[count-1])
+		references.Add(views[0].segments)
 	}
 	if count == len(r.views) {
 		return views
@@ -140,6 +142,7 @@ func (r *replica) listViews(tenant string, epoch model.EpochNumber) (views []vie
 	newest := *r.getNewestLocked()
 	newest.gaps = newest.gaps.SelectTenant(tenant).Add(
 		&segment.Region{Tenant: tenant, Layers: segment.StoredLayers, Times: segment.NewTimeSet(changedRanges...)})
+	references.Add(newest.segments)
 	return append(views, newest)
 }
 

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"context"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -130,11 +132,44 @@ func TestMergedFilesAreDeletedAfterTheirViews(t *testing.T) {
 				}
 			}
 		}
-		store.deleteObsoleteFiles(0)
+		store.deleteObsoleteFiles()
 		actual, err := store.directory.ListFiles()
 		expected = slices.Compact(slices.Sorted(slices.Values(expected)))
 		if err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("file_count=%d error=%v, expected the %d files of the views", len(actual), err, len(expected))
 		}
+	}
+}
+
+func TestSlowReadKeepsTheFilesOfItsPlan(t *testing.T) {
+	c := newTestCluster(t, 1)
+	store := c.stores[0]
+	c.ingestInOrder(10)
+	c.runOnAll((*Store).writeCheckpoint)
+	times := summary.AlignTimes(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}, summary.HourNanos)
+	read := pieceRead{
+		Reader: store.Reader, snapshot: catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()},
+		ranges: []layerRange{{segment.FinestLayers, times}},
+		visit:  func(*workspace, servicePieces) error { return nil },
+	}
+	references := read.openReferences()
+	plans := read.planScope(scope{Partition: GetPartition(testTenants[0], testServices[0])}, references)
+	for range 6 {
+		c.ingestInOrder(10)
+		c.runOnAll((*Store).writeCheckpoint)
+	}
+	for _, r := range store.listReplicas() {
+		r.forgetViews(time.Now())
+	}
+	store.deleteObsoleteFiles()
+	c.requireSuccess(computeEach(t.Context(), 1, func(ctx context.Context, tools *workspace, _ int) error {
+		return read.readPlans(ctx, tools, plans, nil)
+	}))
+	retainedCount := len(store.obsoleteFiles)
+	references.Close()
+	store.deleteObsoleteFiles()
+	if retainedCount == 0 || len(store.obsoleteFiles) > 0 {
+		t.Errorf("%d obsolete files during the read and %d after it, expected some and none",
+			retainedCount, len(store.obsoleteFiles))
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,38 +71,34 @@ const (
 // Store maintains the replicas of one node, and serves them and its shards' new rows to the others.
 type Store struct {
 	*Reader
-	options     Options
-	self        model.Peer
-	metrics     metrics
-	directory   *segment.Directory
-	journal     journal
-	logPartials *cache.Cache[partialsKey, *dividedPartials]
-	chunks      chunkCache
-	replicas    [PartitionCount]atomic.Pointer[replica]
-	isRunning   atomic.Bool
-	floors      atomic.Pointer[layerFloors] // Those of the disk limit.
-
-	attachMutex sync.Mutex // Guards tenures, and the positions of the replicas that are not current.
-	tenures     [PartitionCount]tenure
-	followState
-	rebuildState
-	maintenanceState
+	*replicaSet
+	*summarizer
+	*checkpointer
+	*follower
+	*rebuilder
+	chunks chunkCache
 }
 
 // NewStore returns a Store and registers its RPC methods. Reads work before Run, from other nodes or from rows.
 func NewStore(options Options) *Store {
 	options.MemoryBytes, options.Logger = cmp.Or(options.MemoryBytes, 1<<30), cmp.Or(options.Logger, slog.Default())
-	s := &Store{options: options, self: options.Transport.Self()}
-	listNodes := func() []*catalog.Node { return options.Catalog.State().ListNodes() }
-	s.Reader = newReader(options.Queries, listNodes, s.getMemoryShare(scanPercent))
-	s.store, s.journal.directory = s, options.Directory
-	s.directory = segment.NewDirectory(options.Directory, s.getMemoryShare(indexPercent))
-	s.logPartials = cache.New[partialsKey, *dividedPartials](s.getMemoryShare(partialPercent))
-	s.chunks = newChunkCache(s.getMemoryShare(chunkPercent))
-	s.floors.Store(newLayerFloors())
-	s.followRequests, s.demands = make(chan struct{}, 1), map[string]segment.TimeSet{}
-	s.rebuildTurn = admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1})
-	s.fillFailures = map[string]fillFailure{}
+	set := &replicaSet{options: options, self: options.Transport.Self(), placement: &placement{catalog: options.Catalog}}
+	set.directory = segment.NewDirectory(options.Directory, set.getMemoryShare(indexPercent))
+	set.floors.Store(newLayerFloors())
+	s := &Store{replicaSet: set, Reader: newReader(options.Queries, set.getMemoryShare(scanPercent))}
+	s.store, s.chunks = s, newChunkCache(set.getMemoryShare(chunkPercent))
+	s.summarizer = &summarizer{
+		nodeID: set.self.ID, catalog: options.Catalog, logs: options.Logs, parts: options.Parts,
+		logPartials: cache.New[partialsKey, *dividedPartials](set.getMemoryShare(partialPercent)),
+	}
+	s.checkpointer = &checkpointer{replicaSet: set, journal: journal{directory: options.Directory}}
+	s.follower = &follower{replicaSet: set, checkpoints: s.checkpointer, followRequests: make(chan struct{}, 1)}
+	s.rebuilder = &rebuilder{
+		replicaSet: set, reader: s.Reader, checkpoints: s.checkpointer,
+		rebuildTurn: admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1}),
+		demands:     map[string]segment.TimeSet{},
+	}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.progress.Store(new(make(chan struct{})))
 	s.registerMetrics()
 	options.Transport.Handle(partialsMethod, s.handlePartials)
@@ -111,14 +106,13 @@ func NewStore(options Options) *Store {
 	options.Queries.SetCountIndex(s, minIndexedRows)
 	rpc.Register(options.Transport, storedTimesMethod, s.handleStoredTimes)
 	rpc.Register(options.Transport, extentsMethod, s.handleExtents)
+	rpc.Register(options.Transport, readinessMethod, s.handleReadiness)
 	rpc.Register(options.Transport, gapsMethod, s.handleGaps)
 	rpc.Register(options.Transport, completeMethod, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, s.completeReplicas(ctx, index)
 	})
 	return s
 }
-
-func (s *Store) getMemoryShare(percent int64) int64 { return s.options.MemoryBytes / 100 * percent }
 
 // ClearCaches empties the caches of file indexes, of chunks and of scans.
 func (s *Store) ClearCaches() {
@@ -133,6 +127,7 @@ func (s *Store) Run(ctx context.Context) {
 	s.isRunning.Store(true)
 	defer s.isRunning.Store(false)
 	defer s.journal.close()
+	context.AfterFunc(ctx, s.endLifetime)
 	s.loadReplicas(ctx)
 	if ctx.Err() != nil {
 		return // A checkpoint would delete the rest of the journal.
@@ -141,6 +136,7 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { s.repeatTask(ctx, "attach", placementInterval, nil, s.updateReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
 	tasks.Go(func() { s.repeatTask(ctx, "summarize", followInterval, nil, s.summarizeLedShards) })
+	tasks.Go(func() { s.repeatTask(ctx, "readiness", placementInterval, nil, s.pollReadiness) })
 	tasks.Go(func() { s.anticipateReads(ctx) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
@@ -162,10 +158,7 @@ func (s *Store) repeatTask(
 	var warnedAt time.Time
 	for ctx.Err() == nil {
 		timer := time.NewTimer(interval)
-		err := func() (err error) {
-			defer admission.RecoverPanic(&err)
-			return task(ctx)
-		}()
+		err := callWithRecovery(ctx, task)
 		wakeup := requests
 		if err != nil && ctx.Err() == nil {
 			wakeup = nil
@@ -183,13 +176,9 @@ func (s *Store) repeatTask(
 	}
 }
 
-func (s *Store) listReplicas() (replicas []*replica) {
-	for partition := range s.replicas {
-		if r := s.replicas[partition].Load(); r != nil {
-			replicas = append(replicas, r)
-		}
-	}
-	return replicas
+func callWithRecovery(ctx context.Context, task func(context.Context) error) (err error) {
+	defer admission.RecoverPanic(&err)
+	return task(ctx)
 }
 
 const completeMethod = "rollup.complete.v1"

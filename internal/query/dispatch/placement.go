@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -97,10 +98,7 @@ func (p *placement) listCandidates(excludedNodes []model.NodeID) []candidate {
 
 // computeScore is the rendezvous hash of key on the node, with a bit above it for each of health and preference.
 func (c candidate) computeScore(key uint64, isPreferred bool) uint64 {
-	score := key ^ uint64(c.ID)*0x9e3779b97f4a7c15
-	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
-	score = (score ^ score>>27) * 0x94d049bb133111eb
-	score = (score ^ score>>31) >> 2
+	score := c.ID.ComputeRendezvousHash(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), key)) >> 2
 	if c.isHealthy {
 		score |= 1 << 63
 	}

@@ -38,7 +38,8 @@ func (e *DamageError) Error() string {
 // Directory holds the files of segments. It is safe for concurrent use.
 type Directory struct {
 	stallDetector
-	path string
+	path       string
+	references referenceTable
 	// The garbage collector closes the file of an evicted entry, after the last read that uses it.
 	files *cache.Cache[uint64, *openedFile]
 	// descriptorBytes is added to the size of each entry, so that the open files stay below a quarter of RLIMIT_NOFILE.
@@ -55,7 +56,10 @@ func NewDirectory(path string, cacheBytes int64) *Directory {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // A failure leaves the usual default.
 	descriptorBytes := max(8<<10, int64(4*uint64(cacheBytes)/limit.Cur))
-	return &Directory{path: path, files: cache.New[uint64, *openedFile](cacheBytes), descriptorBytes: descriptorBytes}
+	return &Directory{
+		path: path, files: cache.New[uint64, *openedFile](cacheBytes), descriptorBytes: descriptorBytes,
+		references: referenceTable{lists: map[*References][]List{}},
+	}
 }
 
 // ClearCache forgets the indexes of all files.
@@ -89,11 +93,11 @@ func (d *Directory) DeleteFile(fileID uint64) error {
 }
 
 // WriteFiles stores a result of List.Merge with IsForFile, as one file for each element of FileLayers that it has. It
-// does not sync.
-func (d *Directory) WriteFiles(source *Segment) (files List, err error) {
+// adds each file to references before it creates it, and does not sync.
+func (d *Directory) WriteFiles(source *Segment, references *References) (files List, err error) {
 	for _, layers := range FileLayers {
 		if selectedSegment := source.selectLayers(layers); len(selectedSegment.Extents) > 0 {
-			file, err := d.writeFile(selectedSegment)
+			file, err := d.writeFile(selectedSegment, references)
 			if err != nil {
 				return nil, err
 			}
@@ -122,7 +126,7 @@ func (s *Segment) selectLayers(layers Layers) *Segment {
 	return selectedSegment
 }
 
-func (d *Directory) writeFile(source *Segment) (*Segment, error) {
+func (d *Directory) writeFile(source *Segment, references *References) (*Segment, error) {
 	description, data := source.Description, make([]byte, 0, source.SizeBytes)
 	description.FileID = rand.Uint64() | 1
 	description.OldestByLayer, description.OldestByTenant = map[Layer]int64{}, map[string]int64{}
@@ -138,10 +142,12 @@ func (d *Directory) writeFile(source *Segment) (*Segment, error) {
 	if err := os.MkdirAll(d.path, 0o700); err != nil {
 		return nil, err
 	}
+	file := d.GetSegment(description)
+	references.Add(List{file})
 	if err := os.WriteFile(d.GetPath(description.FileID), data, 0o600); err != nil {
 		return nil, errors.Join(err, d.DeleteFile(description.FileID))
 	}
-	return d.GetSegment(description), nil
+	return file, nil
 }
 
 func updateMinimum[Key comparable](minima map[Key]int64, key Key, value int64) {

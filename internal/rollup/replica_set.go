@@ -1,0 +1,85 @@
+package rollup
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// replicaSet is the replicas of one node, which the components of its Store share.
+type replicaSet struct {
+	options   Options
+	self      model.Peer
+	metrics   metrics
+	placement *placement
+	directory *segment.Directory
+	replicas  [PartitionCount]atomic.Pointer[replica]
+	floors    atomic.Pointer[layerFloors] // Those of the disk limit.
+}
+
+func (s *replicaSet) getMemoryShare(percent int64) int64 {
+	return s.options.MemoryBytes / 100 * percent
+}
+
+func (s *replicaSet) listReplicas() (replicas []*replica) {
+	for partition := range s.replicas {
+		if r := s.replicas[partition].Load(); r != nil {
+			replicas = append(replicas, r)
+		}
+	}
+	return replicas
+}
+
+func (s *replicaSet) listCurrentReplicas() []*replica {
+	return slices.DeleteFunc(s.listReplicas(), func(r *replica) bool {
+		_, isCurrent := r.getPosition()
+		return !isCurrent
+	})
+}
+
+// getNewestPosition returns the position of the newest epoch, or nil before the first.
+func (s *replicaSet) getNewestPosition() *position {
+	state := s.options.Catalog.State()
+	epoch := state.GetNewestEpoch()
+	if epoch == nil {
+		return nil
+	}
+	return newPosition(epoch, state.CountImports()) // The count includes each import that epoch includes.
+}
+
+type segmentUsage struct{ memoryBytes, diskBytes int64 }
+
+func (s *replicaSet) measureSegments() (usage segmentUsage) {
+	for _, r := range s.listReplicas() {
+		for _, storedSegment := range r.getNewestView().segments {
+			if storedSegment.IsFile() {
+				usage.diskBytes += storedSegment.SizeBytes
+			} else {
+				usage.memoryBytes += storedSegment.SizeBytes
+			}
+		}
+	}
+	return usage
+}
+
+// getFloors returns the floors of the disk limit and of the retention of tenant. Retention removes whole parts, and a
+// pinned epoch still has them, so no replica knows the rows before its floor.
+func (s *replicaSet) getFloors(tenant string) layerFloors {
+	floors, expiredThrough := *s.floors.Load(), s.options.Catalog.State().GetExpiredThrough(tenant)
+	for layer := range segment.Layer(segment.LayerCount) {
+		if layer.GetTable()&summary.MetricTables != 0 {
+			floors[layer] = max(floors[layer], expiredThrough+summary.LookbackNanos)
+		} else {
+			floors[layer] = max(floors[layer], expiredThrough)
+		}
+	}
+	return floors
+}
+
+func (s *replicaSet) dropDamagedFile(r *replica, damage *segment.DamageError) {
+	s.options.Logger.Warn("a rollup file will be rebuilt", "partition", r.partition, "error", damage)
+	r.dropSegment(damage.Segment)
+}
