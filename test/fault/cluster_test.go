@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ const (
 // configuration makes every row pass through a flush, a merge and all three tiers within a minute.
 const configuration = `
 tiers: {hot: 10s, warm: 25s, merge_delay: 3s, scrub_interval: 5s}
-cluster: {flush_interval: 3s, replacement_delay: 5s, shard_voters: %d}
+cluster: {flush_interval: 3s, replacement_delay: %s, shard_voters: %d}
 node: {memory_bytes: 1GiB}
 object_store_sim: {latency: 10ms, tail_latency: 200ms, visibility_delay: 1s, error_rate: 0.01}
 `
@@ -47,6 +48,7 @@ object_store_sim: {latency: 10ms, tail_latency: 200ms, visibility_delay: 1s, err
 type node struct {
 	*devcluster.Process
 	proxyAddress string
+	zone         string
 	mayExit      atomic.Bool
 }
 
@@ -69,9 +71,10 @@ type cluster struct {
 
 // layout is the shape of a cluster.
 type layout struct {
-	nodeCount   int
-	zoneCount   int // Zero gives the nodes no zone.
-	shardVoters int
+	nodeCount        int
+	zoneCount        int // Zero gives the nodes no zone.
+	shardVoters      int
+	replacementDelay time.Duration // Default 5 s.
 }
 
 var (
@@ -102,17 +105,20 @@ func startIdleCluster(t *testing.T, seed uint64, shape layout) *cluster {
 		}
 	})
 	configFile := filepath.Join(c.directory, "config.yaml")
-	c.require(os.WriteFile(configFile, fmt.Appendf(nil, configuration, shape.shardVoters), 0o600))
+	c.require(os.WriteFile(configFile, fmt.Appendf(nil, configuration,
+		cmp.Or(shape.replacementDelay, 5*time.Second), shape.shardVoters), 0o600))
 	startedCluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Directory: c.directory, Executable: executable, NodeCount: shape.nodeCount, ShardCount: shardCount,
 		ConfigFile:  configFile,
 		Environment: []string{"GOMAXPROCS=4"},
 		BeforeStart: func(definedCluster *devcluster.Cluster) error {
 			for index, process := range definedCluster.Nodes {
+				member := c.prepareNode(process)
 				if shape.zoneCount > 0 {
-					setFlag(process, "--zone", fmt.Sprint("zone-", index%shape.zoneCount))
+					member.zone = fmt.Sprint("zone-", index%shape.zoneCount)
+					setFlag(process, "--zone", member.zone)
 				}
-				c.nodes = append(c.nodes, c.prepareNode(process))
+				c.nodes = append(c.nodes, member)
 			}
 			for _, member := range c.nodes {
 				c.setJoinAddresses(member)
