@@ -267,6 +267,9 @@ func (r *recoverer) recoverGroup(ctx context.Context, request groupRecovery) (st
 	case request.Group == CatalogGroup: // Without a leader, the copy does not change.
 		request.MinIndex, request.Snapshot = c.state.GetIndex(), c.state.CreateCheckpoint().Encode()
 	default:
+		if err := c.Sync(ctx); err != nil { // The node can have just started.
+			return struct{}{}, err
+		}
 		request.Snapshot = c.options.EncodeShardSnapshot(getGroupShard(request.Group), request.MinIndex)
 	}
 	return struct{}{}, c.host.Load().RecoverGroup(ctx, request.Recovery)

@@ -33,7 +33,11 @@ func (m *Manager) EncodeRecoverySnapshot(shard model.ShardID, index uint64) []by
 // canHaveLostBatchesLocked reports whether the stream of the batch has stored nothing since a recovery of the shard.
 func (a *attempt) canHaveLostBatchesLocked() bool {
 	state := a.manager.options.Catalog.State()
-	recovery := state.GetShard(a.shard).Recovery
+	shard := state.GetShard(a.shard)
+	if shard == nil { // A restarted node can lead before it has the catalog.
+		return false
+	}
+	recovery := shard.Recovery
 	if stream := a.table.Streams[a.header.Stream]; stream != nil {
 		return stream.LastIndex < recovery.Index
 	}
