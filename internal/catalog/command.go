@@ -116,6 +116,7 @@ type ShardReport struct {
 	AppliedIndex     uint64
 	OldestUnflushed  int64        // See Epoch.OldestUnflushed.
 	UnflushedTenants TenantFilter `cbor:",omitempty"` // See Epoch.UnflushedTenants.
+	TenantHashes     TenantHashes `cbor:",omitempty"` // See Shard.TenantHashes.
 	// The heartbeat sets the remaining fields.
 	ReportedAt int64
 	Leader     model.NodeID

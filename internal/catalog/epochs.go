@@ -113,6 +113,7 @@ func (e *Epoch) keepReportAges(previous *Epoch) {
 }
 
 func (c *contents) applyShardReport(epoch *Epoch, report ShardReport) {
+	c.applyTenantHashes(&report)
 	epoch.Cuts[report.Shard] = report.AppliedIndex
 	epoch.ReportedAt[report.Shard] = report.ReportedAt
 	epoch.OldestUnflushed[report.Shard] = report.OldestUnflushed

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,5 +40,30 @@ func TestPlanOmitsTheLogOfAShardWithoutRowsOfTheTenant(t *testing.T) {
 		if err != nil || len(plan.LogRanges) != expectedCount || plan.LogRanges[0].Shard != 0 {
 			t.Errorf("tenant=%q has log_ranges=%v and error=%v, expected %d", tenant, plan.LogRanges, err, expectedCount)
 		}
+	}
+}
+
+func TestPlanOmitsTheLogOfAShardWithManyOtherTenants(t *testing.T) {
+	f, tenants := newFixture(t), map[string]bool{}
+	report := ShardReport{AppliedIndex: 5}
+	for index := range 100 {
+		tenants[fmt.Sprint(index)] = true
+		report.UnflushedTenants |= NewTenantFilter(fmt.Sprint(index))
+	}
+	report.TenantHashes = HashTenants(tenants)
+	f.seal(time.Second, report)
+	falsePositiveCount := 0
+	for index := range 1100 {
+		tenant := fmt.Sprint(index)
+		plan, err := f.state.BuildPlan(f.state.GetNewestEpoch(), Selector{Tenant: tenant, Times: model.AllTime})
+		if err != nil || tenants[tenant] && len(plan.LogRanges) != 1 {
+			t.Fatalf("tenant=%s has plan=%+v and error=%v, expected one log range", tenant, plan, err)
+		}
+		if !tenants[tenant] {
+			falsePositiveCount += len(plan.LogRanges)
+		}
+	}
+	if falsePositiveCount > 10 {
+		t.Errorf("%d of 1000 other tenants depend on the shard, expected at most 10", falsePositiveCount)
 	}
 }

@@ -72,7 +72,8 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 	}
 	plan.SortParts()
 	for index, shard := range s.shards {
-		if shard.FlushedIndex < epoch.Cuts[index] && epoch.canHaveUnflushedRows(shard.ID, &selector) {
+		if shard.FlushedIndex < epoch.Cuts[index] && epoch.canHaveUnflushedRows(shard.ID, &selector) &&
+			!shard.lacksUnflushedRows(selector.Tenant, epoch.Cuts[index]) {
 			plan.LogRanges = append(plan.LogRanges,
 				model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]})
 		}

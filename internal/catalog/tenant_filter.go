@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -22,4 +24,36 @@ func (e *Epoch) canHaveUnflushedRows(shard model.ShardID, selector *Selector) bo
 	}
 	return e.UnflushedTenants == nil || e.UnflushedTenants[shard] == 0 ||
 		NewTenantFilter(selector.Tenant)&^e.UnflushedTenants[shard] == 0
+}
+
+// TenantHashes is a set of tenants with two bytes for each, in ascending order. Empty stands for an unknown set.
+type TenantHashes []uint16
+
+// HashTenants returns nil if a TenantFilter is as exact, or the set would be too large for each report.
+func HashTenants[Value any](tenants map[string]Value) (hashes TenantHashes) {
+	const minTenantCount, maxTenantCount = 5, 512
+	if len(tenants) < minTenantCount || len(tenants) > maxTenantCount {
+		return nil
+	}
+	for tenant := range tenants {
+		hashes = append(hashes, hashTenant(tenant))
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+// hashTenant uses other bits than NewTenantFilter.
+func hashTenant(tenant string) uint16 { return uint16(xxh3.HashString(tenant) >> 48) }
+
+// lacksUnflushedRows is true only if no unflushed entry of s, up to cut, has a row of tenant.
+func (s *Shard) lacksUnflushedRows(tenant string, cut uint64) bool {
+	_, exists := slices.BinarySearch(s.TenantHashes, hashTenant(tenant))
+	return len(s.TenantHashes) > 0 && cut <= s.TenantHashesIndex && !exists
+}
+
+func (c *contents) applyTenantHashes(report *ShardReport) {
+	if shard := *c.shards[report.Shard]; len(shard.TenantHashes)+len(report.TenantHashes) > 0 {
+		shard.TenantHashes, shard.TenantHashesIndex = report.TenantHashes, report.AppliedIndex
+		c.shards[report.Shard] = new(shard)
+	}
 }

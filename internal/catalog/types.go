@@ -67,6 +67,9 @@ type Shard struct {
 	Leader       model.NodeID   // As last reported; a hint.
 	FlushedIndex uint64         // The entries up to this index are in committed parts.
 	Recovery     RecoveryPoint  `cbor:",omitzero"`
+	// TenantHashes has the tenants of the unflushed entries up to TenantHashesIndex.
+	TenantHashes      TenantHashes `cbor:",omitempty"`
+	TenantHashesIndex uint64       `cbor:",omitempty"`
 }
 
 // LacksDiskSpace reports whether full disks leave a shard without a majority of voters that have room for its log.

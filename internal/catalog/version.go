@@ -29,6 +29,10 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Seal != nil && slices.ContainsFunc(c.Seal.Refusals, func(key RefusalKey) bool { return key.IsRare }) {
 		return model.Version050
 	}
+	if c.Seal != nil &&
+		slices.ContainsFunc(c.Seal.Shards, func(report ShardReport) bool { return len(report.TenantHashes) > 0 }) {
+		return model.Version050
+	}
 	if c.CopyIDGap != 0 || c.Seal != nil && c.Seal.hasVersion040ReportFields() ||
 		c.Import != nil && c.Import.StagingID != 0 || c.Rewrite != nil && len(c.Rewrite.ExpiredTenants) > 0 {
 		return model.Version040
@@ -43,6 +47,11 @@ func (s *SealCommand) hasVersion040ReportFields() bool {
 
 // RemoveReportFieldsAfter clears the fields about the reports that version lacks.
 func (s *SealCommand) RemoveReportFieldsAfter(version model.ClusterVersion) {
+	if version < model.Version050 {
+		for index := range s.Shards {
+			s.Shards[index].TenantHashes = nil
+		}
+	}
 	if version < model.Version040 {
 		s.ReportedIndex, s.Refusals, s.MaxRefusalKeys, s.RefusalAges = 0, nil, 0, nil
 		for index := range s.Shards {

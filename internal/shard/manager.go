@@ -172,7 +172,7 @@ func (m *Manager) ReportShards() []catalog.ShardReport {
 		if r.leader != nil {
 			reports = append(reports, catalog.ShardReport{
 				Shard: r.shard, AppliedIndex: r.table.Index, OldestUnflushed: r.oldestRecordTime,
-				UnflushedTenants: r.unflushedTenants,
+				UnflushedTenants: r.unflushedTenants, TenantHashes: catalog.HashTenants(r.bodyBytesByTenant),
 			})
 		}
 		r.mutex.Unlock()
