@@ -1,6 +1,6 @@
-# A damaged cold object cannot be repaired (open)
+# A damaged cold object cannot be repaired
 
-Status: open
+Status: limit
 
 **Found by** a model, in a review of the documents.
 
@@ -12,7 +12,7 @@ Status: open
 The bytes thus exist nowhere else. A second object in the same bucket doubles the cost of 13 months, and shares the usual causes: a lifecycle
 rule, a deleted prefix or bucket. An independent copy is what the bucket's versioning and replication provide.
 
-**What is done.** Reads fail instead of omitting rows, the status names the object, and
+**What is done.** Reads fail instead of omitting rows, the status names the object and a bucket without versioning, and
 [ingest and merges go on](lost-index-beside-surviving-parts.md) once the loss is accepted.
 
 **Test.** `TestDamagedObjectIsRepaired`, expected to fail.

@@ -12,4 +12,6 @@ shards.
 outage. A restore first waits up to 20 s for an epoch, and otherwise fails without effect. Its wait for current listings
 has a deadline too. The script's scrub case has [its own entry](object-scrub-skips-objects.md).
 
-**Test.** `TestRowsNeverReturnToAHigherTier`, `TestRestoreIntoAClusterWithoutShardsFailsWithoutEffect`.
+Since [write-through](../write-through.md), such rows return to the disks on purpose, and keep their object.
+
+**Test.** `TestMergeWithoutTheTierAgesKeepsTheTier`, `TestRestoreIntoAClusterWithoutShardsFailsWithoutEffect`.
