@@ -4,13 +4,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
-- [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
 - [Log bodies that a merge of 0.2.0 replaced (open)](bodies-replaced-by-0-2-0.md)
-- [Concurrent sessions of one source superseded each other](concurrent-sessions-supersede-each-other.md)
 - [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
-- [A damaged cold object cannot be repaired (open)](damaged-object-has-no-other-copy.md)
 - [`declare-lost` beside an old disk loses batches (open)](declare-lost-beside-old-disk.md)
-- [Frequent refusals kept a whole tenant minutes behind](frequent-refusals-delay-investigations.md)
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [The failure counter of one process was missed](investigation-failure-counter-of-one-process.md)
 - [Growing demand was blamed for an unrelated fault](investigation-fault-during-growth.md)
@@ -23,48 +19,34 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
-- [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
-- [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
-- [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
-- [A new scrape succeeded a stalled instance of the same protocol](new-scrape-replaces-stalled-instance.md)
-- [Open: dense refusals beside old records count as a backlog](old-records-make-refusals-a-backlog.md)
-- [One Prometheus hid the stall of another](one-prometheus-hides-stall-of-another.md)
-- [A stall was missed among other stops, or as the demand fell](one-stall-is-missed-among-stops.md)
-- [A job or a restart on another host retired a stalled host](process-of-older-host-replaces-stalled-host.md)
 - [A PromQL graph outlasted its client, and held all slots](promql-long-window-outlasts-disconnect.md)
 - [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
-- [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
-- [A resend was dropped because another resend had the same rows](resend-shares-rows-with-another-resend.md)
-- [The scrape of a host succeeded its stalled OTLP metrics under another name](resends-stalled-origins.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
-- [A retry after a restore was stored twice](retry-after-restore-is-stored-twice.md)
 - [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
-- [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
-- [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
-- [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
-- [A small stall during a scale-out counted as a replacement](small-stall-during-scale-out-is-missed.md)
-- [A host stayed silent because of a gateway that had never carried it](spread-origins-of-several-gateways-stay-silent.md)
-- [Instances that stalled as others started counted as replaced](stall-during-scale-out.md)
-- [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 
 ## Limits
 
 - [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
+- [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
 - [Open: an anonymous closure does not end a stream that 0.3.0 let declare watermarks](closure-without-watermark-misses-upgraded-stream.md)
 - [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
+- [A damaged cold object cannot be repaired](damaged-object-has-no-other-copy.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
+- [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
 - [Each side of a partition admitted a tenant's whole rate](partition-multiplies-tenant-rate.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
+- [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
 - [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
+- [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
 
 ## Fixed
 
@@ -132,6 +114,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Two attempts in flight on different routes were both stored](concurrent-attempts-on-two-routes.md)
 - [Concurrent exports waited for each other's memory, until one was aborted](concurrent-exports-deadlock.md)
 - [Concurrent `admin init` commands left no node ready](concurrent-init.md)
+- [Concurrent sessions of one source superseded each other](concurrent-sessions-supersede-each-other.md)
 - [Unfinished headers took a node past its budget, without a key](connections-exceed-memory-budget.md)
 - [Exemplars were missed, and exports lost unknown fields](connector-small-cases-otlp.md)
 - [An origin that had never paused became idle after 2 minutes](continuous-origin-becomes-idle.md)
@@ -188,6 +171,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A flush that exceeded the free space was repeated unchanged](flush-larger-than-free-space.md)
 - [A flush took the whole backlog as one part](flush-of-a-whole-backlog.md)
 - [A flush of many small tenants exhausted each leader](flush-of-many-tenants-kills-each-leader.md)
+- [Frequent refusals kept a whole tenant minutes behind](frequent-refusals-delay-investigations.md)
 - [A full disk without parts counted as healthy](full-disk-without-parts-is-not-reported.md)
 - [Disks that were full of flushed parts never emptied](full-disks-of-flushed-parts-never-expire.md)
 - [Small disks without a bucket stayed full when flushed parts mixed two retentions](full-disks-with-two-retentions.md)
@@ -321,19 +305,26 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A mistyped data directory discarded intact parts](mistyped-data-directory-discards-intact-parts.md)
 - [A node that missed the move of the cold tier wrote to the old location](moved-bucket-with-forgotten-node.md)
 - [A new data directory was not durable](new-data-directory-not-durable.md)
+- [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A new or steadily late instance got its caller blamed](new-instance-is-not-lagging.md)
+- [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
+- [A new scrape succeeded a stalled instance of the same protocol](new-scrape-replaces-stalled-instance.md)
 - [A default `no_anomaly` had a false gap about further signals](no-anomaly-counts-unlisted-signals.md)
 - [A node forwarded nothing to replicas that were cut off from the catalog](no-forwarding-to-replicas-without-catalog.md)
 - [A node without the bucket stopped moves silently, and failed reads of manifest files](node-without-bucket.md)
 - [The scrub skipped objects, and reported damage only in the log](object-scrub-skips-objects.md)
+- [Some responses of the object store were misread](object-store-responses-misread.md)
 - [An old clone of a running node made it delete intact files](old-clone-deletes-last-copies.md)
 - [Copies of a cluster made the running nodes discard their state](old-copies-discard-running-nodes.md)
 - [An old copy of a directory took the running node's address](old-copy-takes-node-address.md)
 - [Booting old copies of all directories deleted the newest backup](old-directories-delete-newest-backup.md)
 - [After a rollback of all directories, old snapshot IDs read other data](old-directories-reuse-snapshot-ids.md)
+- [Open: dense refusals beside old records count as a backlog](old-records-make-refusals-a-backlog.md)
 - [One node's file deleted the history without a grace period](one-node-config-bypasses-retention-grace.md)
+- [One Prometheus hid the stall of another](one-prometheus-hides-stall-of-another.md)
 - [One node that the bucket refused failed all cold reads](one-refused-node-fails-cold-reads.md)
 - [A shard without a quorum failed other tenants' investigations](one-shard-outage-blocks-other-tenants.md)
+- [A stall was missed among other stops, or as the demand fell](one-stall-is-missed-among-stops.md)
 - [Cold rows returned to the warm tier, and an early restore hung](operator-small-cases-tiers.md)
 - [Pages of origins repeated without end](origin-pages-repeat.md)
 - [The original of a copied directory could lose batches](original-of-copied-directory.md)
@@ -352,6 +343,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A pipelined malformed request got no answer after a half-close](pipelined-malformed-request-gets-no-answer.md)
 - [Two planners put both copies of a part on one node](planner-change-during-eviction-loses-parts.md)
 - [One node's shorter tier ages moved data for good](planner-tier-ages.md)
+- [A job or a restart on another host retired a stalled host](process-of-older-host-replaces-stalled-host.md)
 - [A derived `instance` or `job` hid series](promql-derived-instance-hides-series.md)
 - [`info()` ignored `offset` and `@` below a function](promql-info-ignores-offset.md)
 - [An instant query with `smoothed` or `anchored` got 422](promql-instant-smoothed-gets-422.md)
@@ -385,6 +377,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One cut link failed every release after 10 s](release-blocked-by-one-cut-link.md)
 - [Repeated remote write metadata was a duplicate](remote-write-metadata-expires.md)
 - [`admin remove` accepted a voter of the catalog](remove-accepts-catalog-voter.md)
+- [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
 - [A replaced agent waits for a batch that its predecessor acknowledged](replaced-agent-awaits-acknowledged-batch.md)
 - [Replaced origins were reported as forgotten](replaced-origins-are-reported-as-forgotten.md)
@@ -393,9 +386,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A report that was dated before retention was deleted](report-dated-before-retention.md)
 - [A fleet-wide request waits for the rebuild of a rollup gap (open)](request-waits-for-rollup-gap.md)
 - [A resend was dropped because of another batch's rows](resend-matches-rows-of-another-batch.md)
+- [A resend was dropped because another resend had the same rows](resend-shares-rows-with-another-resend.md)
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [A gateway's first watermark made it the successor of a host that it never carried](resends-gateway-succeeds-host.md)
 - [A retry was stored twice after its part had lost another tenant's expired rows](resends-retry-after-partial-expiry.md)
+- [The scrape of a host succeeded its stalled OTLP metrics under another name](resends-stalled-origins.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [A restarted agent's retry was stored again by a leader of 0.3.0](restarted-agent-spreads-retries.md)
 - [A replacement that restarted was ready before its repair](restarted-replacement-is-ready.md)
@@ -407,6 +402,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`retired/` held the space that the repair needed](retired-files-block-repair.md)
 - [A node that was declared lost made a survivor discard its state](retired-witness-destroys-quorum.md)
 - [After a raise of the retention, resends were dropped or stored twice](retry-after-longer-retention.md)
+- [A retry after a restore was stored twice](retry-after-restore-is-stored-twice.md)
 - [A retry hid the rejections of its first attempt](retry-hides-rejected-records.md)
 - [The retry of an oversized batch got 413 although it was stored](retry-of-oversized-batch-is-refused.md)
 - [An exact retry went to another shard](retry-routed-to-another-shard.md)
@@ -423,6 +419,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Large responses between nodes were outside the memory budget](rpc-buffers-are-unreserved.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [One disk that was emptied twice stopped a group for ever](same-disk-emptied-twice.md)
+- [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
 - [A scale-down hid later harm](scale-down-hides-later-harm.md)
 - [The scrub verified the page cache](scrub-reads-page-cache.md)
 - [A spread batch was stored again when its retry had a watermark](senders-agent-retry-of-spread-batch.md)
@@ -431,6 +428,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A series named `remote_write_metadata` was invisible in PromQL](series-named-remote-write-metadata-is-invisible.md)
 - [The services list lost an ongoing incident](services-list-loses-ongoing-incident.md)
 - [Two rules took a shard's outage for silence](shard-outage-completes-idle-origins.md)
+- [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
 - [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)
 - [A slow but working bucket failed cold queries](slow-bucket-fails-cold-reads.md)
 - [One stopped clock became the cluster time after downtime](slow-clock-sets-time-after-downtime.md)
@@ -438,13 +436,16 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A shutdown could take over 8 s](slow-shutdown.md)
 - [A bucket that was slower after an outage stayed unreadable](slower-bucket-prolongs-outage.md)
 - [Small differences from Loki and Jaeger](small-differences-from-loki-and-jaeger.md)
+- [A small stall during a scale-out counted as a replacement](small-stall-during-scale-out-is-missed.md)
 - [Three small cases of reads under a snapshot](snapshot-read-small-cases.md)
 - [One 429 every 40 s made a healthy tenant inconclusive](sporadic-refusals-stop-coverage.md)
 - [A spread batch overtook earlier acknowledged ones](spread-batch-overtakes-earlier-batch.md)
 - [A spread batch overtook single-host and numbered ones](spread-batch-overtakes-single-host-batch.md)
+- [A host stayed silent because of a gateway that had never carried it](spread-origins-of-several-gateways-stay-silent.md)
 - [A staleness marker made native aggregates NaN](staleness-marker-makes-aggregates-nan.md)
 - [One request with staleness markers blocked a node's ingest](staleness-markers-block-node-ingest.md)
 - [The check for stalled instances refused investigations of churning fleets](stall-check-is-quadratic.md)
+- [Instances that stalled as others started counted as replaced](stall-during-scale-out.md)
 - [One stalled disk blocked the flushes of all nodes](stalled-disk-blocks-all-flushes.md)
 - [A live host's stalled logs counted as a scale-down](stalled-logs-count-as-scale-down.md)
 - [The status was safe one failure before all reads stopped](status-ignores-catalog-quorum.md)
