@@ -32,6 +32,7 @@ of an instance that is under 3 minutes old, and the last records of an ended ins
 
 If any waiting service made the fleet `inconclusive`, 4,000 services would never have a verdict, because noise alone makes some wait. A mean
 of the bounds would let 1 of 10 services lose half of its hosts. So the limits are counts of services: 10% may wait, and 2% may lag. Neither is tuned.
+At 0.2 requests a second, noise alone made 8% wait, so services whose fall is within the noise have a limit of 30%.
 
 ## Facts
 

@@ -93,6 +93,8 @@ type Stop struct {
 	IsRecent bool `cbor:"3,keyasint,omitempty"`
 	// Bound is set by a caller that has measured the traffic.
 	Bound TrafficBound `cbor:"-"`
+	// IsUndecided is set with Bound, and means that this exceeds MaxMissingShare by less than its noise.
+	IsUndecided bool `cbor:"-"`
 }
 
 // TrafficBound has two shares of the traffic of a service, from 0 to 1.

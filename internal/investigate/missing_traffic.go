@@ -76,7 +76,7 @@ func (r reader) setStopBounds(ctx context.Context, coverages []coverage.Coverage
 	bounds, err := stopStep.runOnOwners(ctx, r, task)
 	for _, result := range bounds {
 		stop := stops[result.Index]
-		stop.Bound = result.Bound
+		stop.Bound, stop.IsUndecided = result.Bound, result.IsUndecided
 		stop.IsRecent = stop.IsRecent || result.IsUndecided && stop.Times.Start >= window.Start+minTrimmedNanos
 	}
 	return err

@@ -101,10 +101,10 @@ func TestResultBoundsTheTrafficOfAnUnaccountedInstance(t *testing.T) {
 
 func TestResultForAllServicesHasAVerdictForEach(t *testing.T) {
 	t.Parallel()
-	const serviceCount = 50
+	const serviceCount, slowedCount = 50, 10
 	data := newTelemetry()
 	for index := range serviceCount {
-		for seconds := -900.0; seconds < 0; seconds += 5 {
+		for seconds := -900.0; seconds < 0; seconds += selectValue(index < slowedCount && seconds > -400, 6.0, 5) {
 			data.addRequest(seconds, data.drawHop(fmt.Sprint("service-", index), 1, 0))
 		}
 	}
@@ -126,6 +126,15 @@ func TestResultForAllServicesHasAVerdictForEach(t *testing.T) {
 			len(result.Coverage) != testCase.laggingCount || result.Completeness != client.CompletenessIncomplete {
 			t.Errorf("result=%+v, expected %+v, and that the lagging services are inconclusive", result, testCase)
 		}
+	}
+	result := data.analyzeWithCoverage(t, Request{}, func(window model.TimeRange) (entries []coverage.Coverage) {
+		for index := range slowedCount {
+			entries = append(entries, newStoppedCoverage(fmt.Sprint("service-", index), window, convertSeconds(-400), "pod"))
+		}
+		return entries
+	})
+	if result.Verdict != report.VerdictNoAnomaly || len(result.Coverage) != slowedCount {
+		t.Errorf("result=%+v, expected no_anomaly beside %d services whose fall is within the noise", result, slowedCount)
 	}
 }
 

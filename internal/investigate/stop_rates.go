@@ -32,12 +32,11 @@ type stopTask struct {
 	Window model.TimeRange `cbor:"5,keyasint"`
 }
 
-// stopBound is the result of the stopTask with Index.
+// stopBound is the result of the stopTask with Index. Its other fields are those of a coverage.Stop.
 type stopBound struct {
-	Index int                   `cbor:"1,keyasint"`
-	Bound coverage.TrafficBound `cbor:"2,keyasint"`
-	// IsUndecided means that the bound exceeds coverage.MaxMissingShare by less than its noise.
-	IsUndecided bool `cbor:"3,keyasint,omitempty"`
+	Index       int                   `cbor:"1,keyasint"`
+	Bound       coverage.TrafficBound `cbor:"2,keyasint"`
+	IsUndecided bool                  `cbor:"3,keyasint,omitempty"`
 }
 
 // measureStops returns the bound of each of task.Stops.
@@ -61,11 +60,12 @@ func (r reader) measureStops(ctx context.Context, task servicesTask) ([]stopBoun
 func (r reader) measureStop(ctx context.Context, service string, task *stopTask) (stopBound, error) {
 	stop, window := task.Stop.Times, task.Window
 	end := max(window.End, stop.End+int64(coverage.LatenessBound))
-	precedesWindow, result := stop.End <= window.Start, stopBound{Index: task.Index}
+	precedesWindow := stop.End <= window.Start
+	var first stopBound
 	if precedesWindow {
 		change, err := r.measureRateChange(ctx, service, task, task.alignTimes(stop.End, min(stop.End+maxComparisonNanos, end)))
-		if result.Bound = change.getBound(change.fall); err != nil || result.Bound.MissingShare <= coverage.MaxMissingShare {
-			return result, err
+		if first = task.newBound(change.earlierShare, change.fall, change.noise); err != nil || first.Bound.MissingShare <= coverage.MaxMissingShare {
+			return first, err
 		}
 	}
 	times := task.alignTimes(max(stop.Start+1, window.Start), end)
@@ -73,12 +73,19 @@ func (r reader) measureStop(ctx context.Context, service string, task *stopTask)
 	// All records that times lacks can be those of the window.
 	weight := max(float64(times.End-times.Start)/float64(max(window.End-window.Start, minute)), 1)
 	fall, noise := weight*change.totalFall, weight*change.noise
-	if precedesWindow {
-		fall = min(fall+noise, result.Bound.MissingShare)
+	switch {
+	case !precedesWindow:
+		return task.newBound(change.earlierShare, fall, noise), err
+	case fall+noise <= coverage.MaxMissingShare:
+		return task.newBound(change.earlierShare, fall+noise, 0), err
+	default:
+		return first, err
 	}
-	result.Bound = change.getBound(fall)
-	result.IsUndecided = result.Bound.MissingShare > coverage.MaxMissingShare && fall-noise <= coverage.MaxMissingShare
-	return result, err
+}
+
+func (t *stopTask) newBound(earlierShare, fall, noise float64) stopBound {
+	bound := coverage.TrafficBound{EarlierShare: earlierShare, MissingShare: min(earlierShare, max(fall, 0))}
+	return stopBound{t.Index, bound, bound.MissingShare > coverage.MaxMissingShare && fall-noise <= coverage.MaxMissingShare}
 }
 
 // getUnitNanos returns the time of which a measured interval is a multiple. Collections and periodic logs give their rate only
@@ -105,10 +112,6 @@ type rateChange struct {
 	// totalFall is that in all of the later time, and noise is twice its standard deviation for Poisson arrivals. fall is that
 	// in as long a time as the earlier rate has.
 	fall, totalFall, noise float64
-}
-
-func (c rateChange) getBound(fall float64) coverage.TrafficBound {
-	return coverage.TrafficBound{EarlierShare: c.earlierShare, MissingShare: min(c.earlierShare, max(fall, 0))}
 }
 
 // measureRateChange counts requests, or without any logs or else points. Without an earlier record, all traffic can be missing.

@@ -13,9 +13,18 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// A result for all services can be no_anomaly while at most these shares of them wait for records, and so are inconclusive.
-// The limit of those that lag is lower, because their records are known to be late.
-const maxWaitingServiceShare, maxLaggingServiceShare = 0.1, 0.02
+// waitReason is why a service is inconclusive. A higher value is stronger evidence of missing records.
+type waitReason int
+
+const (
+	waitNone      waitReason = iota
+	waitUndecided            // It has too few records to bound the traffic of its unaccounted instances.
+	waitUncovered
+	waitLagging
+)
+
+// maxWaitingShares has the share of all services that can wait for each reason, or a stronger one, in a result with no_anomaly.
+var maxWaitingShares = [...]float64{waitUndecided: 0.3, waitUncovered: 0.1, waitLagging: 0.02}
 
 // ServiceVerdict is a message of the HTTP API.
 type ServiceVerdict = client.ServiceVerdict
@@ -23,20 +32,20 @@ type ServiceVerdict = client.ServiceVerdict
 // serviceCoverage is the coverage of all signals of a service that waits for records, or has unaccounted instances.
 type serviceCoverage struct {
 	ServiceVerdict
-	isWaiting, isLagging bool
-	coveredThrough       int64
+	reason         waitReason
+	coveredThrough int64
 	// settledBound is without the instances that stopped after coveredThrough, and bound is with them.
 	settledBound, bound coverage.TrafficBound
 }
 
 // scopeCoverage is the coverage of the current window for all services in scope.
 type scopeCoverage struct {
-	services                   []*serviceCoverage // Those that wait come first.
-	waitingCount, laggingCount int
-	hasUnlistedWaiting         bool  // Further services wait, whose names are unknown.
-	coveredThrough             int64 // By the services that do not wait.
-	isEstimated                bool
-	oldUnaccountedCount        int
+	services            []*serviceCoverage // By descending waitReason.
+	waitingCount        int
+	hasUnlistedWaiting  bool  // Further services wait, whose names are unknown.
+	coveredThrough      int64 // By the services that do not wait.
+	isEstimated         bool
+	oldUnaccountedCount int
 }
 
 // isAwaited reports whether entry forbids no_anomaly for its service. An open-ended window ends where records are not yet due.
@@ -67,30 +76,37 @@ func (a *Analysis) summarizeCoverage() *scopeCoverage {
 		service.addSignal(entry, a.isAwaited(entry))
 	}
 	for _, service := range result.services {
-		if service.isLagging {
-			result.laggingCount++
-		}
-		if service.isWaiting {
+		if service.isWaiting() {
 			result.waitingCount++
 		} else {
 			result.coveredThrough = min(result.coveredThrough, service.coveredThrough)
 		}
 	}
-	result.services = slices.DeleteFunc(result.services, func(s *serviceCoverage) bool { return !s.isWaiting && s.UnaccountedCount == 0 })
+	result.services = slices.DeleteFunc(result.services, func(s *serviceCoverage) bool { return !s.isWaiting() && s.UnaccountedCount == 0 })
 	slices.SortFunc(result.services, func(left, right *serviceCoverage) int {
 		return cmp.Or(cmp.Compare(right.getRank(), left.getRank()), cmp.Compare(left.Service, right.Service))
 	})
 	return result
 }
 
-func (s *serviceCoverage) getRank() float64 {
+func (s *serviceCoverage) isWaiting() bool { return s.reason != waitNone }
+
+func (s *serviceCoverage) getRank() float64 { return 2*float64(s.reason) + s.settledBound.MissingShare }
+
+func getWaitReason(awaited *coverage.Coverage) waitReason {
+	var evidentShare float64
+	for _, stop := range awaited.Stops {
+		if !stop.IsUndecided {
+			evidentShare += stop.Bound.MissingShare
+		}
+	}
 	switch {
-	case s.isLagging:
-		return 4
-	case s.isWaiting:
-		return 2 + s.bound.MissingShare
+	case awaited.Status == coverage.StatusLagging:
+		return waitLagging
+	case awaited.Status == coverage.StatusUnaccounted && evidentShare <= coverage.MaxMissingShare && awaited.TimelyCount > 0:
+		return waitUndecided
 	default:
-		return s.settledBound.MissingShare
+		return waitUncovered
 	}
 }
 
@@ -99,7 +115,7 @@ func (s *serviceCoverage) addSignal(entry *coverage.Coverage, isAwaited bool) {
 		s.coveredThrough = min(s.coveredThrough, entry.CoveredThrough)
 	}
 	if isAwaited {
-		s.isWaiting, s.isLagging = true, s.isLagging || entry.Status == coverage.StatusLagging
+		s.reason = max(s.reason, getWaitReason(entry))
 		s.WaitingFor = appendSources(s.WaitingFor, entry.Lagging, entry.Unaccounted, entry.NotYetDue)
 	}
 	s.Unaccounted = appendSources(s.Unaccounted, entry.Unaccounted)
@@ -128,9 +144,12 @@ func (a *Analysis) permitsNoAnomaly(scope *scopeCoverage) bool {
 	if a.Scope.Root != "" {
 		return scope.waitingCount == 0
 	}
-	serviceCount := float64(len(a.Scope.Services))
-	return !scope.hasUnlistedWaiting && float64(scope.waitingCount) <= maxWaitingServiceShare*serviceCount &&
-		float64(scope.laggingCount) <= maxLaggingServiceShare*serviceCount
+	for index, service := range scope.services[:scope.waitingCount] {
+		if float64(index+1) > maxWaitingShares[service.reason]*float64(len(a.Scope.Services)) {
+			return false
+		}
+	}
+	return !scope.hasUnlistedWaiting
 }
 
 // describeHealthyScope returns the summary of the verdict no_anomaly.
@@ -257,7 +276,7 @@ func (a *Analysis) addCoverage(result *Result, scope *scopeCoverage, hasOtherDou
 	result.Services = []ServiceVerdict{}
 	for _, service := range scope.services {
 		bound := service.bound
-		if isHealthy && !service.isWaiting {
+		if isHealthy && !service.isWaiting() {
 			bound = service.settledBound
 		}
 		service.EarlierShare, service.MissingShare = roundShare(bound.EarlierShare), roundShare(bound.MissingShare)
@@ -283,7 +302,7 @@ func selectServiceVerdict(result *Result, service *serviceCoverage, hasOtherDoub
 	switch {
 	case slices.ContainsFunc(result.Causes, func(cause Cause) bool { return cause.Service == service.Service }):
 		return VerdictCauseFound
-	case service.isWaiting || hasOtherDoubt:
+	case service.isWaiting() || hasOtherDoubt:
 		return VerdictInconclusive
 	default:
 		return VerdictNoAnomaly
