@@ -172,3 +172,14 @@ func TestFirstDeliveryOfALateOriginCanOvertakeARequest(t *testing.T) {
 		2080, "logs:not_yet_due@1980",
 	}})
 }
+
+func TestNewOriginThatKeepsDeliveringLateLags(t *testing.T) {
+	live := newRelayed("a", model.Logs, 1901, endOfTests).withInterval(1).withDelay(90)
+	checkCompleteness(t, []completenessCase{
+		{"from its first record", []sender{live}, 1997, "logs:lagging@1781 lagging(a@1907)"},
+		{
+			"after a backlog", []sender{newRelayed("a", model.Logs, 700, 1900).withInterval(1).withReceiveTime(1990), live},
+			2010, "logs:lagging@1920 lagging(a@1920)",
+		},
+	})
+}

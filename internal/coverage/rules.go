@@ -74,7 +74,7 @@ func (c clock) classifyFutureOrigin(origin *progress.Progress) originStatus {
 
 // isBackfill reports whether all records of origin can have been uploaded at once.
 func isBackfill(origin *progress.Progress) bool {
-	return origin.LastDelivery.Sub(origin.FirstDelivery) < progress.ReorderBound
+	return origin.LastDelivery.Sub(origin.FirstDelivery) < progress.ReorderBound && !origin.AdvancesInRealTime()
 }
 
 // getQuietTime returns the time since the origin was last known to run. A backfill does not show that it still does.

@@ -73,7 +73,7 @@ func (r reader) setStopBounds(ctx context.Context, coverages []coverage.Coverage
 	if len(stops) == 0 {
 		return nil
 	}
-	bounds, err := stopStep.runOnOwners(ctx, r, task)
+	bounds, err := r.runStopStep(ctx, task)
 	for _, result := range bounds {
 		stop := stops[result.Index]
 		stop.Bound, stop.IsUndecided = result.Bound, result.IsUndecided

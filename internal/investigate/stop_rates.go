@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // The rates before and after a stop are each measured over minComparisonNanos. At a low rate, that grows until it has about
@@ -37,6 +38,20 @@ type stopBound struct {
 	Index       int                   `cbor:"1,keyasint"`
 	Bound       coverage.TrafficBound `cbor:"2,keyasint"`
 	IsUndecided bool                  `cbor:"3,keyasint,omitempty"`
+}
+
+// runStopStep shares its result among the investigations of one epoch. Under autoscaling, a task has half of all services.
+func (r reader) runStopStep(ctx context.Context, task servicesTask) (bounds []stopBound, _ error) {
+	stops := make([][]stopTask, len(task.Services))
+	for index, service := range task.Services {
+		stops[index] = task.Stops[service]
+	}
+	key := readKey{request: r.hashWithEpoch(stopStep.method, task.Services, stops)}
+	encodedBounds, err := r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) { return stopStep.runOnOwners(ctx, r, task) })
+	if err == nil {
+		err = wire.Unmarshal(encodedBounds, &bounds)
+	}
+	return bounds, err
 }
 
 // measureStops returns the bound of each of task.Stops.

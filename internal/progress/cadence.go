@@ -108,3 +108,14 @@ func (p *Progress) GetLongestIntervalThrough(lastTime int64) time.Duration {
 	}
 	return time.Duration(longest) * slotDuration
 }
+
+// AdvancesInRealTime reports whether the record times have advanced as much as the deliveries, since the first record or for the
+// last 5 to 20 s.
+func (p *Progress) AdvancesInRealTime() bool {
+	const minTicks, tolerance = 5, 2 * time.Second
+	advancesSince := func(tick Tick, recordTime int64) bool {
+		return p.LastDelivery-tick >= minTicks && (time.Duration(p.NewestTime-recordTime)-p.LastDelivery.Sub(tick)).Abs() <= tolerance
+	}
+	periodStart := (p.LastDelivery - minTicks) / periodTicks * periodTicks
+	return advancesSince(p.FirstDelivery, p.GetFirstTime()) || advancesSince(periodStart, p.GetNewestTimeBefore(periodStart))
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestSignInAndSnapshotRelease(t *testing.T) {
@@ -92,6 +93,10 @@ func TestLateHostsAreListedFirst(t *testing.T) {
 				t.Error(err)
 			}
 		}
+	})
+	waittest.WaitUntil(t, stepTimeout, "5 hosts lag", func() bool { // A listing of several pages does not refresh.
+		page, err := store.ListOrigins(t.Context(), client.OriginFilter{})
+		return err == nil && page.Counts["lagging"] == 5 && page.Counts["current"] == 2996
 	})
 	b.followLink("nav a", "Coverage")
 	b.expectText(".counts", "current 2996")
