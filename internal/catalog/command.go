@@ -41,6 +41,7 @@ type Command struct {
 	Archive        *ArchiveCommand        `cbor:",omitempty"`
 	Import         *ImportCommand         `cbor:",omitempty"`
 	RestorePoint   *RestorePointCommand   `cbor:",omitempty"`
+	Rollups        *RollupsCommand        `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`
 	Release        *ReleaseCommand        `cbor:",omitempty"`

@@ -69,6 +69,8 @@ type scalars struct {
 	Backups            BackupState `cbor:",omitzero"`
 	FormerShardings    []Sharding  `cbor:",omitempty"` // An update replaces the slice.
 	IndexedImportCount int         `cbor:",omitempty"` // Of the ImportedClusters that added no unindexed rows.
+
+	RollupManifests []RollupManifest `cbor:",omitempty"` // An update replaces the slice.
 }
 
 // NewState returns the state before the first command.
@@ -186,6 +188,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.archiveParts(command.Archive)
 	case command.Import != nil:
 		err = c.importParts(command.Import)
+	case command.Rollups != nil:
+		c.updateRollups(command.Rollups)
 	case command.RestorePoint != nil:
 		c.updateRestorePoint(command.RestorePoint)
 	case command.ConfirmDeleted != nil:

@@ -84,6 +84,11 @@ func (c *Client) UpdateRestorePoint(ctx context.Context, command catalog.Restore
 	return c.commit(ctx, catalog.Command{RestorePoint: &command})
 }
 
+// UpdateRollups commits command.
+func (c *Client) UpdateRollups(ctx context.Context, command catalog.RollupsCommand) error {
+	return c.commit(ctx, catalog.Command{Rollups: &command})
+}
+
 // ConfirmDeleted removes deleted copies from the garbage list.
 func (c *Client) ConfirmDeleted(ctx context.Context, copies []model.CopyID) error {
 	return c.commit(ctx, catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})

@@ -32,6 +32,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/tier/mover"
 	"github.com/epochstore/epochstore/internal/ui"
 )
@@ -96,9 +97,16 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
 		CacheBytes: n.getMemoryShare(queryCachePercent),
 	})
+	var rollupBucket rollup.Bucket
+	if objects := n.store.Bucket.Client; objects != nil {
+		rollupBucket = struct {
+			*bucket.Bucket
+			*objstore.Client
+		}{n.store.Bucket, objects}
+	}
 	n.rollups = rollup.NewStore(rollup.Options{
 		Directory: n.directory.getPath(rollupsDirectoryName), Transport: n.transport, Catalog: n.control,
-		Queries: n.queries, Logs: n.shards, Parts: n.store, Logger: logger, Registerer: n.registry,
+		Queries: n.queries, Logs: n.shards, Parts: n.store, Bucket: rollupBucket, Logger: logger, Registerer: n.registry,
 		MemoryBytes:  n.getMemoryShare(rollupPercent),
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})

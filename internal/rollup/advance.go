@@ -3,10 +3,8 @@ package rollup
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -17,8 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/wire"
 )
-
-const fetchTimeout = 30 * time.Second
 
 // advance is what moves replicas from one epoch through some later ones. It is also the record of the journal.
 type advance struct {
@@ -120,60 +116,6 @@ func (f *follower) applyAdvance(ctx context.Context, record *advance, group []*r
 		return f.applyPartials(tools, changedReplicas[index], record.Positions,
 			partials[changedReplicas[index].partition])
 	})
-}
-
-// callLogHolders calls the best node of each range that is not in excludedNodeIDs, and after a failure the next one.
-func (f *follower) callLogHolders(
-	ctx context.Context, ranges []epochRange, excludedNodeIDs []model.NodeID,
-	call func(context.Context, model.Peer, []epochRange) error,
-) error {
-	byNode, unhealthy := map[model.Peer][]epochRange{}, f.placement.getAssignment().unhealthy
-	for _, next := range ranges {
-		node, exists := f.chooseNode(next.entries, unhealthy, excludedNodeIDs)
-		if !exists {
-			return model.Errorf(model.CodeUnavailable, "no reachable node has the log range=%+v", next.entries)
-		}
-		byNode[node] = append(byNode[node], next)
-	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	nodes := slices.Collect(maps.Keys(byNode))
-	return admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
-		node := nodes[index]
-		err := call(ctx, node, byNode[node])
-		if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeGone) ||
-			model.HasCode(err, model.CodeRateLimited) {
-			return err
-		}
-		return f.callLogHolders(ctx, byNode[node], append(slices.Clip(excludedNodeIDs), node.ID), call)
-	})
-}
-
-func listEntries(ranges []epochRange) []model.LogRange {
-	entries := make([]model.LogRange, len(ranges))
-	for index := range ranges {
-		entries[index] = ranges[index].entries
-	}
-	return entries
-}
-
-// chooseNode prefers the leader, which alone has the rows decoded. This node can read any flush.
-func (f *follower) chooseNode(entries model.LogRange, unhealthy, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
-	state := f.options.Catalog.State()
-	shard := state.GetShard(entries.Shard)
-	candidates := slices.Concat([]model.NodeID{shard.Leader}, shard.Voters)
-	if shard.FlushedIndex >= entries.Through {
-		candidates = append(candidates, f.self.ID)
-	}
-	for _, avoidedNodeIDs := range [][]model.NodeID{unhealthy, nil} {
-		for _, id := range candidates {
-			node := state.GetNode(id)
-			if node != nil && !slices.Contains(excludedNodeIDs, id) && !slices.Contains(avoidedNodeIDs, id) {
-				return node.Peer, true
-			}
-		}
-	}
-	return model.Peer{}, false
 }
 
 // decodePartials adds the partials of p to partials.

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 // A node keeps a partition that it has lost until the new replicas have copied it, and for a fraction of the time that
@@ -132,10 +130,7 @@ func (f *follower) attachReplicas(ctx context.Context, replicas []*replica) erro
 		return err
 	}
 	// The parts are listed last, so they have all other rows of the epoch that retention has not removed.
-	parts := state.ListParts(func(part *catalog.Part) bool {
-		return previous.Epoch == 0 || part.AllRowsEpoch > previous.Epoch ||
-			part.Kind == catalog.Manifest && part.CreatedAt >= previous.LeaseTime
-	})
+	parts := state.ListParts(previous.canLackRows)
 	isPending := func(part *catalog.Part) bool {
 		return !part.IsOwnFlush() && part.FirstRowEpoch > epoch.Number
 	}
@@ -155,30 +150,4 @@ func (f *follower) attachReplicas(ctx context.Context, replicas []*replica) erro
 	}
 	f.checkpoints.isCheckpointRequested.Store(true) // The journal does not lead from the last checkpoint to next.
 	return nil
-}
-
-// fetchUnflushedExtents describes the unflushed rows of epoch that follow previous.
-func (f *follower) fetchUnflushedExtents(
-	ctx context.Context, previous *position, epoch *catalog.Epoch,
-) (extents []model.Segment, err error) {
-	var ranges []epochRange
-	for index, shard := range f.options.Catalog.State().ListShards() {
-		entries := model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]}
-		if previous.Cuts != nil {
-			entries.After = max(entries.After, previous.Cuts[index])
-		}
-		if entries.After < entries.Through {
-			ranges = append(ranges, epochRange{entries: entries})
-		}
-	}
-	var mutex sync.Mutex
-	err = f.callLogHolders(ctx, ranges, nil, func(ctx context.Context, node model.Peer, ranges []epochRange) error {
-		receivedSegments, err := rpc.Invoke[[]model.LogRange, []model.Segment](
-			ctx, f.options.Transport, node, rpc.Bulk, extentsMethod, listEntries(ranges))
-		mutex.Lock()
-		defer mutex.Unlock()
-		extents = append(extents, receivedSegments...)
-		return err
-	})
-	return extents, err
 }

@@ -26,13 +26,15 @@ const testShardCount, testZoneCount = 3, 3
 // testCluster is stores on real sockets and directories over one real catalog state. Every node can read all logs and
 // parts, which are in memory. No background task runs, except that reads make the replicas advance.
 type testCluster struct {
-	t         testing.TB
-	state     *catalog.State
-	stores    []*Store
-	stops     []func()
-	downNodes map[model.NodeID]bool // True if the node is also lost.
-	nowNanos  int64
-	diskBytes int64
+	t            testing.TB
+	state        *catalog.State
+	stores       []*Store
+	stops        []func()
+	downNodes    map[model.NodeID]bool // True if the node is also lost.
+	nowNanos     int64
+	diskBytes    int64
+	bucket       testBucket
+	commandMutex sync.Mutex
 
 	mutex sync.Mutex
 	logs  [testShardCount][]*block.Block // The entry with index i is at i-1.
@@ -71,6 +73,8 @@ func (c *testCluster) requireSuccess(err error) {
 
 func (c *testCluster) applyCommand(command catalog.Command) catalog.Result {
 	c.t.Helper()
+	c.commandMutex.Lock()
+	defer c.commandMutex.Unlock()
 	result := c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(command))
 	if result.Error != nil {
 		c.t.Fatal(result.Error)
@@ -86,7 +90,7 @@ func (c *testCluster) addNode() {
 	}})
 	c.stores, c.stops = append(c.stores, nil), append(c.stops, func() {})
 	c.startStore(len(c.stores)-1, Options{
-		Directory: c.t.TempDir(), Transport: transport, Catalog: c, Logs: c, Parts: c,
+		Directory: c.t.TempDir(), Transport: transport, Catalog: c, Logs: c, Parts: c, Bucket: &c.bucket,
 		Logger:       slog.New(slog.DiscardHandler),
 		Queries:      query.NewEngine(query.Options{Transport: transport, Catalog: c, Logs: c, Parts: c}),
 		GetDiskBytes: func() int64 { return c.diskBytes },

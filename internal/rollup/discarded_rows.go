@@ -1,8 +1,6 @@
 package rollup
 
 import (
-	"math"
-
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -23,10 +21,9 @@ func (r *replica) discardRows(discardedTimes []model.TimeRange) (gaps []*segment
 	for tenant, extent := range extents {
 		var ranges []model.TimeRange
 		for _, times := range discardedTimes {
-			if times = times.Intersect(extent); !times.IsEmpty() { // A point changes the increase of its successor.
+			if times = times.Intersect(extent); !times.IsEmpty() {
 				r.counters.raiseHorizons(map[string]int64{tenant: times.End})
-				times.End = min(times.End, math.MaxInt64-summary.LookbackNanos) + summary.LookbackNanos
-				ranges = append(ranges, times)
+				ranges = append(ranges, addSuccessorTimes(times))
 			}
 		}
 		if len(ranges) > 0 {

@@ -19,12 +19,38 @@ const minFilledNanos = 10 * summary.MinuteNanos
 
 const awaitedStepTimeout = 2 * time.Minute
 
-// fillGaps rebuilds the gaps that the plans of whole partitions would derive from rows, so that concurrent and later
-// reads find them stored. It reports whether plans can be outdated. A read of single services scans only their rows.
-func (b *rebuilder) fillGaps(ctx context.Context, tenant string, plans [][]cellPlan) (bool, error) {
+// fillGaps downloads or rebuilds the gaps that the plans of whole partitions would derive from rows, so that concurrent
+// and later reads find them stored. It returns the last result of planScopes. A read of single services scans only
+// their rows.
+func (b *rebuilder) fillGaps(ctx context.Context, tenant string, planScopes func() [][]cellPlan) ([][]cellPlan, error) {
+	plans := planScopes()
+	planner := b.planFill(tenant, plans)
+	if planner != nil && b.downloads.hasManifests() && len(planner.planJobs(segment.FinestLayers)) > 0 {
+		group, demandedCells := planner.group, *planner.demand
+		_ = b.runAwaitedStep(ctx, tenant, func(ctx context.Context, _ time.Time) error { // The rows remain as a source.
+			return b.downloads.downloadDemand(ctx, group, demandedCells)
+		})
+		plans = planScopes()
+		planner = b.planFill(tenant, plans)
+	}
+	if planner == nil {
+		return plans, nil
+	}
+	for ctx.Err() == nil && len(planner.planJobs(segment.FinestLayers)) > 0 {
+		if err := b.runAwaitedStep(ctx, tenant, planner.fillNewestCells); query.IsUnreadable(err) {
+			return nil, err
+		} else if err != nil {
+			break // The read derives the remaining cells itself, and reports an error that persists.
+		}
+	}
+	return planScopes(), ctx.Err()
+}
+
+// planFill returns a planner for the missing cells of plans, or nil if they are few.
+func (b *rebuilder) planFill(tenant string, plans [][]cellPlan) *rebuildPlanner {
 	var missing []model.TimeRange
 	var totalNanos float64
-	planner := rebuildPlanner{rebuilder: b}
+	planner := &rebuildPlanner{rebuilder: b}
 	for _, scopePlans := range plans {
 		if scopePlans[0].Service != segment.AllServices || scopePlans[0].source == nil {
 			continue
@@ -40,17 +66,10 @@ func (b *rebuilder) fillGaps(ctx context.Context, tenant string, plans [][]cellP
 		}
 	}
 	if totalNanos < float64(minFilledNanos) {
-		return false, nil
+		return nil
 	}
 	planner.demand = &demand{tenant, segment.NewTimeSet(missing...).Align(summary.MinuteNanos)}
-	for len(planner.planJobs(segment.FinestLayers)) > 0 {
-		if err := b.runAwaitedStep(ctx, tenant, planner.fillNewestCells); query.IsUnreadable(err) {
-			return false, err
-		} else if err != nil {
-			break // The read derives the remaining cells itself, and reports an error that persists.
-		}
-	}
-	return true, ctx.Err()
+	return planner
 }
 
 // runAwaitedStep calls step, with the start of the wait, while it holds b.rebuildTurn. A step that has begun outlasts

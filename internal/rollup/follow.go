@@ -99,13 +99,6 @@ func (f *follower) selectNextPositions(previous model.EpochNumber, newest *posit
 	return append(positions, newest)
 }
 
-func (f *follower) requestAdvance() {
-	select {
-	case f.followRequests <- struct{}{}:
-	default:
-	}
-}
-
 // anticipateReads requests an advance to each epoch while snapshots are being pinned, until ctx ends. An investigation
 // would otherwise wait for one advance after another, on each node that it reaches.
 func (f *follower) anticipateReads(ctx context.Context) {
@@ -120,7 +113,7 @@ func (f *follower) anticipateReads(ctx context.Context) {
 		}
 		if time.Since(pinnedAt) < idleTimeout && newest.Number != requestedEpoch {
 			requestedEpoch = newest.Number
-			f.requestAdvance()
+			wakeTask(f.followRequests)
 		}
 		if f.options.Catalog.WaitForIndex(ctx, index+1) != nil || state.GetIndex() == index {
 			_ = admission.Sleep(ctx, followInterval)
@@ -160,7 +153,7 @@ func (f *follower) waitWhileBehind(ctx context.Context, scopes []scope, isBehind
 	waitContext, cancel := context.WithDeadline(ctx, start.Add(maxEpochWait))
 	defer cancel()
 	for ; !f.directory.IsStalled() && slices.ContainsFunc(scopes, isBehind); progress = f.progress.Load() {
-		f.requestAdvance()
+		wakeTask(f.followRequests)
 		if admission.WaitForClose(waitContext, *progress) != nil {
 			break
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -81,8 +80,8 @@ func (s *replicaSet) listGaps(
 
 func (e *tenantExtent) addRows(rows model.Segment) {
 	e.rowCount, e.bySignal[rows.Signal] = e.rowCount+rows.RowCount, e.bySignal[rows.Signal].Union(rows.Times)
-	if rows.Signal == model.Metrics { // A point changes the increase of its successor.
-		rows.Times.End = min(rows.Times.End, math.MaxInt64-summary.MaxDependencyNanos) + summary.MaxDependencyNanos
+	if rows.Signal == model.Metrics {
+		rows.Times = addSuccessorTimes(rows.Times)
 	}
 	e.gapRanges = append(e.gapRanges, rows.Times)
 }

@@ -32,6 +32,7 @@ func (s *Store) loadReplicas(ctx context.Context) {
 		r := newReplica(state.Partition)
 		r.position, r.views[0].epoch, r.views[0].gaps = &state.Position, state.Position.Epoch, state.Gaps
 		r.changes, r.firstEpoch = state.Changes, state.FirstEpoch
+		r.downloadState.Store(downloadPending)
 		r.counters.restoreState(state.Counters)
 		for _, file := range state.Files {
 			r.views[0].segments = append(r.views[0].segments, s.directory.GetSegment(file))

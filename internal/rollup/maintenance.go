@@ -29,11 +29,13 @@ type checkpointer struct {
 	*replicaSet
 	journal               journal
 	isCheckpointRequested atomic.Bool
+	manifestWritten       chan struct{} // Has a buffer of one.
 
 	maintenanceMutex                   sync.Mutex // Held while segments are merged. It guards the following fields.
 	nextCheckpoint                     time.Time
 	nextFileSweep                      time.Time
 	nextStreamSweep                    time.Time
+	lastManifest                       *manifest // Nil before the first checkpoint of this process.
 	lastEviction                       eviction
 	manifestBytes, rotatedJournalBytes int64
 	isFileSynced                       map[uint64]bool // True for the files of the last manifest that this process wrote.

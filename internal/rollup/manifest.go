@@ -29,6 +29,7 @@ type manifest struct {
 	Node     model.NodeID   `cbor:"2,keyasint"`
 	Floors   layerFloors    `cbor:"3,keyasint"`
 	Replicas []replicaState `cbor:"4,keyasint"`
+	Packs    []pack         `cbor:"5,keyasint,omitempty"` // Only in the bucket.
 }
 
 // replicaState is a replica at one position.
@@ -77,7 +78,8 @@ func (c *checkpointer) captureState(r *replica) (replicaState, segment.List) {
 
 // writeManifest durably replaces the manifest, after the files that it lists. A power loss thus keeps a checkpoint.
 func (c *checkpointer) writeManifest(ctx context.Context, states []replicaState) error {
-	data := appendChecksum(wire.Marshal(manifest{formatVersion, c.self.ID, *c.floors.Load(), states}))
+	next := &manifest{Version: formatVersion, Node: c.self.ID, Floors: *c.floors.Load(), Replicas: states}
+	data := appendChecksum(wire.Marshal(next))
 	path := filepath.Join(c.options.Directory, manifestName)
 	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
 		return err
@@ -100,7 +102,8 @@ func (c *checkpointer) writeManifest(ctx context.Context, states []replicaState)
 	if err := fileutil.SyncDirectory(c.options.Directory); err != nil {
 		return err
 	}
-	c.isFileSynced, c.manifestBytes = isListed, int64(len(data))
+	c.lastManifest, c.isFileSynced, c.manifestBytes = next, isListed, int64(len(data))
+	wakeTask(c.manifestWritten)
 	fileIDs, err := c.directory.ListFiles()
 	c.obsoleteFiles = slices.DeleteFunc(fileIDs, func(fileID uint64) bool { return isListed[fileID] })
 	return err

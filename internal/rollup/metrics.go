@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	receivedBytes, rebuiltBytes, rowScans prometheus.Counter
+	uploadedBytes, downloadedBytes        prometheus.Counter
 	failures                              *prometheus.CounterVec
 	streams                               prometheus.Gauge
 }
@@ -23,9 +24,11 @@ func (s *Store) registerMetrics() {
 		})
 	}
 	s.metrics = metrics{
-		receivedBytes: newCounter("received_bytes_total", "Compressed summaries of new rows, from shard leaders."),
-		rebuiltBytes:  newCounter("rebuilt_bytes_total", "Size of the rebuilt and the copied cells."),
-		rowScans:      newCounter("row_scans_total", "Scans of rows by reads, for cells that no replica has."),
+		receivedBytes:   newCounter("received_bytes_total", "Compressed summaries of new rows, from shard leaders."),
+		rebuiltBytes:    newCounter("rebuilt_bytes_total", "Size of the rebuilt and the copied cells."),
+		uploadedBytes:   newCounter("uploaded_bytes_total", "Size of the files and manifests written to the bucket."),
+		downloadedBytes: newCounter("downloaded_bytes_total", "Size of the files and manifests read from the bucket."),
+		rowScans:        newCounter("row_scans_total", "Scans of rows by reads, for cells that no replica has."),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "failures_total", Help: "Background tasks that will be repeated.",
 		}, []string{"task"}),

@@ -247,12 +247,7 @@ func (p *pieceRead) planAfterFill(
 	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
 		return nil, err
 	}
-	plans := planScopes()
-	isOutdated, err := p.store.fillGaps(ctx, p.snapshot.Tenant, plans)
-	if isOutdated {
-		plans = planScopes()
-	}
-	return plans, err
+	return p.store.fillGaps(ctx, p.snapshot.Tenant, planScopes)
 }
 
 // scanMissingCells derives the missing cells of plans from rows, with one scan for adjacent ones.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -31,10 +33,12 @@ type rebuilder struct {
 	*replicaSet
 	reader      *Reader
 	checkpoints *checkpointer
+	downloads   *downloader
 
 	rebuildMutex  sync.Mutex // Held during a round. It guards nextPeerCheck.
 	nextPeerCheck time.Time
 
+	downloadTurn *semaphore.Weighted // Held during downloadInBackground.
 	// rebuildTurn is held during each step, because a replica has only one placeholder.
 	rebuildTurn *admission.Semaphore
 	// cancelSlowStep cancels the last step below admission.Investigation, for which no read may wait.
@@ -101,7 +105,7 @@ func (p *rebuildPlanner) runStage(ctx context.Context, layers segment.Layers) (e
 	for len(jobs) > 0 && ctx.Err() == nil && (p.isExhaustive || time.Now().Before(deadline)) {
 		job := jobs[0]
 		jobs, p.nextPeerCheck = jobs[1:], time.Time{}
-		if job.usesRows && !p.isExhaustive && p.isLagging() {
+		if job.usesRows && !p.isExhaustive && (p.isLagging() || p.awaitsDownload(job)) {
 			continue
 		}
 		jobErr := p.runBackgroundStep(ctx, job)

@@ -33,6 +33,11 @@ func (p *position) canReach(next *position, maxLag time.Duration) bool {
 		next.LeaseTime-p.LeaseTime <= maxLag
 }
 
+// canLackRows reports whether part can have rows that p does not account for.
+func (p *position) canLackRows(part *catalog.Part) bool {
+	return p.Epoch == 0 || part.AllRowsEpoch > p.Epoch || part.Kind == catalog.Manifest && part.CreatedAt >= p.LeaseTime
+}
+
 // view is the cells of a partition from one epoch until that of the next view. It is immutable.
 type view struct {
 	replica  *replica
@@ -58,6 +63,7 @@ type replica struct {
 	advanceMutex sync.Mutex
 	// attachedEpoch is that of the last attachment. Another replica knows the changes before it more exactly.
 	attachedEpoch atomic.Uint64
+	downloadState atomic.Int32
 
 	mutex      sync.Mutex
 	position   *position
@@ -175,6 +181,9 @@ func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segme
 func (r *replica) addGapsLocked(gaps ...*segment.Region) {
 	newest := r.getNewestLocked()
 	newest.gaps = newest.gaps.AddSuperset(gaps...)
+	if slices.ContainsFunc(gaps, func(gap *segment.Region) bool { return gap.Service == segment.AllServices }) {
+		r.downloadState.Store(downloadPending)
+	}
 	if r.placeholder != nil {
 		r.laterGaps = r.laterGaps.AddSuperset(gaps...)
 	}

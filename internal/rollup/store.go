@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -24,7 +26,17 @@ type Catalog interface {
 	BuildPlan(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (catalog.Plan, error)
 	State() *catalog.State
 	Sync(ctx context.Context) error
+	UpdateRollups(ctx context.Context, command catalog.RollupsCommand) error
 	WaitForIndex(ctx context.Context, index uint64) error
+}
+
+// Bucket is the part of bucket.Bucket and of objstore.Client that rollups use.
+type Bucket interface {
+	WriteObject(ctx context.Context, key string, data []byte) error
+	HasUploadFailed() bool
+	ReadRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
+	List(ctx context.Context, prefix string, visit func(objstore.Object)) error
+	Delete(ctx context.Context, key string) error
 }
 
 // LogReader is the part of shard.Manager that rollups use.
@@ -40,6 +52,7 @@ type Options struct {
 	Queries   *query.Engine
 	Logs      LogReader
 	Parts     query.PartOpener
+	Bucket    Bucket // Optional.
 
 	MemoryBytes  int64        // For all state and caches. Default 1 GiB.
 	GetDiskBytes func() int64 // The limit of the files, the manifest and the journal.
@@ -49,13 +62,14 @@ type Options struct {
 
 // The shares of Options.MemoryBytes, in percent.
 const (
-	segmentPercent = 16 // The segments that await a checkpoint.
-	viewPercent    = 20 // The deltas of superseded views. Their merges take up to as much again.
-	chunkPercent   = 12
-	streamPercent  = 12
-	indexPercent   = 6
-	scanPercent    = 3
-	partialPercent = 11 // About a minute of the partials of the shards that a node leads.
+	segmentPercent  = 16 // The segments that await a checkpoint.
+	viewPercent     = 20 // The deltas of superseded views. Their merges take up to as much again.
+	chunkPercent    = 12
+	streamPercent   = 12
+	indexPercent    = 6
+	manifestPercent = 3 // Those from the bucket.
+	scanPercent     = 3
+	partialPercent  = 11 // About a minute of the partials of the shards that a node leads.
 )
 
 const (
@@ -76,7 +90,8 @@ type Store struct {
 	*checkpointer
 	*follower
 	*rebuilder
-	chunks chunkCache
+	uploads *uploader
+	chunks  chunkCache
 }
 
 // NewStore returns a Store and registers its RPC methods. Reads work before Run, from other nodes or from rows.
@@ -91,12 +106,19 @@ func NewStore(options Options) *Store {
 		nodeID: set.self.ID, catalog: options.Catalog, logs: options.Logs, parts: options.Parts,
 		logPartials: cache.New[partialsKey, *dividedPartials](set.getMemoryShare(partialPercent)),
 	}
-	s.checkpointer = &checkpointer{replicaSet: set, journal: journal{directory: options.Directory}}
+	s.checkpointer = &checkpointer{
+		replicaSet: set, journal: journal{directory: options.Directory}, manifestWritten: make(chan struct{}, 1),
+	}
+	s.uploads = &uploader{replicaSet: set, checkpoints: s.checkpointer, turn: semaphore.NewWeighted(1)}
 	s.follower = &follower{replicaSet: set, checkpoints: s.checkpointer, followRequests: make(chan struct{}, 1)}
 	s.rebuilder = &rebuilder{
 		replicaSet: set, reader: s.Reader, checkpoints: s.checkpointer,
-		rebuildTurn: admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1}),
-		demands:     map[string]segment.TimeSet{},
+		downloads: &downloader{
+			replicaSet: set, manifests: cache.New[string, *uploadedManifest](set.getMemoryShare(manifestPercent)),
+		},
+		downloadTurn: semaphore.NewWeighted(1),
+		rebuildTurn:  admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1}),
+		demands:      map[string]segment.TimeSet{},
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.progress.Store(new(make(chan struct{})))
@@ -141,6 +163,8 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
 	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.syncJournal) })
+	tasks.Go(func() { s.repeatTask(ctx, "upload", checkpointInterval, s.manifestWritten, s.uploads.uploadCheckpoint) })
+	tasks.Go(func() { s.repeatTask(ctx, "download", rebuildInterval, nil, s.downloadInBackground) })
 	tasks.Wait()
 	const checkpointTimeout = 3 * time.Second
 	checkpointContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
@@ -176,6 +200,14 @@ func (s *Store) repeatTask(
 	}
 }
 
+// wakeTask ends the current or the next pause of the repeatTask with requests.
+func wakeTask(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
+	}
+}
+
 func callWithRecovery(ctx context.Context, task func(context.Context) error) (err error) {
 	defer admission.RecoverPanic(&err)
 	return task(ctx)
@@ -183,8 +215,8 @@ func callWithRecovery(ctx context.Context, task func(context.Context) error) (er
 
 const completeMethod = "rollup.complete.v1"
 
-// CompleteAll makes each healthy node advance to the newest epoch, rebuild the gaps that are due and write a
-// checkpoint.
+// CompleteAll makes each healthy node advance to the newest epoch, rebuild the gaps that are due, and write and
+// upload a checkpoint.
 func (s *Store) CompleteAll(ctx context.Context) error {
 	state := s.options.Catalog.State()
 	nodes := state.ListNodes()
@@ -203,8 +235,21 @@ func (s *Store) completeReplicas(ctx context.Context, catalogIndex uint64) error
 		return err
 	}
 	rebuildAll := func(ctx context.Context) error { return s.rebuildGaps(ctx, true) }
+	isBucketWorking := func() bool { return s.options.Bucket != nil && !s.options.Bucket.HasUploadFailed() }
+	downloadAll := func(ctx context.Context) error {
+		if isBucketWorking() {
+			_ = s.downloadInBackground(ctx) // rebuildAll derives what remains from the rows.
+		}
+		return nil
+	}
+	uploadAll := func(ctx context.Context) error {
+		if isBucketWorking() {
+			return s.uploads.uploadCheckpoint(ctx)
+		}
+		return nil
+	}
 	for _, step := range []func(context.Context) error{
-		s.followEpochs, s.updateReplicas, s.followEpochs, rebuildAll, s.writeCheckpoint,
+		s.followEpochs, s.updateReplicas, s.followEpochs, downloadAll, rebuildAll, s.writeCheckpoint, uploadAll,
 	} {
 		if err := step(ctx); err != nil {
 			return err

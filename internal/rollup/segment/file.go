@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -168,10 +169,8 @@ func (s *Segment) openFile(ctx context.Context) (*openedFile, error) {
 
 func (s *Segment) openInto(opened *openedFile) (err error) {
 	opened.file, err = os.Open(s.directory.GetPath(s.FileID))
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
-		return model.Errorf(model.CodeUnavailable, "open a rollup file: %v", err)
-	} else if err != nil {
-		return &DamageError{s, err}
+	if err != nil {
+		return s.classifyOpenError(err)
 	}
 	opened.fileIndex, err = s.readIndex(opened.file)
 	if err != nil {
@@ -180,7 +179,14 @@ func (s *Segment) openInto(opened *openedFile) (err error) {
 	return nil
 }
 
-func (s *Segment) readIndex(file *os.File) (fileIndex, error) {
+func (s *Segment) classifyOpenError(err error) error {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return model.Errorf(model.CodeUnavailable, "open a rollup file: %v", err)
+	}
+	return &DamageError{s, err}
+}
+
+func (s *Segment) readIndex(file io.ReaderAt) (fileIndex, error) {
 	data := make([]byte, s.IndexBytes)
 	if _, err := file.ReadAt(data, s.SizeBytes-s.IndexBytes); err != nil {
 		return fileIndex{}, err
@@ -199,10 +205,7 @@ func (s *Segment) readAllEntries(ctx context.Context) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	var entries []entry
-	for index := range openedFile.sections {
-		entries = openedFile.appendEntries(entries, &openedFile.sections[index], Selector{Times: model.AllTime})
-	}
+	entries := openedFile.listEntries()
 	return entries, s.loadEntries(openedFile.file, entries, new(Buffer))
 }
 
@@ -222,13 +225,20 @@ func (s *Segment) loadEntries(file *os.File, entries []entry, buffer *Buffer) er
 			return err
 		}
 		for index := range count {
-			loadedEntry := &entries[index]
-			loadedEntry.data, data = data[:loadedEntry.sizeBytes], data[loadedEntry.sizeBytes:]
-			if crc32.Checksum(loadedEntry.data, checksumTable) != loadedEntry.checksum {
-				return &DamageError{s, errChecksum}
+			if err := entries[index].setData(data); err != nil {
+				return &DamageError{s, err}
 			}
+			data = data[entries[index].sizeBytes:]
 		}
 		entries = entries[count:]
+	}
+	return nil
+}
+
+// setData gives the entry of a file its prefix of data, and verifies it.
+func (e *entry) setData(data []byte) error {
+	if e.data = data[:e.sizeBytes]; crc32.Checksum(e.data, checksumTable) != e.checksum {
+		return errChecksum
 	}
 	return nil
 }

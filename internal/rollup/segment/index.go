@@ -110,3 +110,11 @@ func (x *fileIndex) appendEntries(selectedEntries []entry, source *section, sele
 	}
 	return selectedEntries
 }
+
+// listEntries returns all entries, without their data.
+func (x *fileIndex) listEntries() (entries []entry) {
+	for index := range x.sections {
+		entries = x.appendEntries(entries, &x.sections[index], Selector{Times: model.AllTime})
+	}
+	return entries
+}

@@ -1,0 +1,259 @@
+package rollup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// testBucket is a Bucket in memory.
+type testBucket struct {
+	objects         sync.Map
+	isDown          atomic.Bool
+	isListingBehind atomic.Bool // Listings omit all objects.
+}
+
+func (b *testBucket) HasUploadFailed() bool { return b.isDown.Load() }
+
+func (b *testBucket) checkAvailability() error {
+	if b.isDown.Load() {
+		return model.Errorf(model.CodeUnavailable, "the bucket is down")
+	}
+	return nil
+}
+
+// WriteObject stores the object even if it fails, as a request whose response is lost does.
+func (b *testBucket) WriteObject(_ context.Context, key string, data []byte) error {
+	b.objects.Store(key, slices.Clone(data))
+	return b.checkAvailability()
+}
+
+func (b *testBucket) ReadRange(_ context.Context, key string, offset, length int64) ([]byte, error) {
+	data, exists := b.objects.Load(key)
+	if err := b.checkAvailability(); err != nil || !exists {
+		return nil, cmp.Or(err, objstore.ErrMissing)
+	}
+	return slices.Clone(data.([]byte)[offset:][:length]), nil
+}
+
+func (b *testBucket) listKeys() (keys []string) {
+	for key := range b.objects.Range {
+		keys = append(keys, key.(string))
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (b *testBucket) List(_ context.Context, prefix string, visit func(objstore.Object)) error {
+	for _, key := range b.listKeys() {
+		if strings.HasPrefix(key, prefix) && !b.isListingBehind.Load() {
+			visit(objstore.Object{Key: key})
+		}
+	}
+	return b.checkAvailability()
+}
+
+func (b *testBucket) Delete(_ context.Context, key string) error {
+	b.objects.Delete(key)
+	return b.checkAvailability()
+}
+
+func (b *testBucket) damageObject(random *rand.Rand) {
+	if keys := b.listKeys(); len(keys) > 0 {
+		key := keys[random.IntN(len(keys))]
+		if data, exists := b.objects.LoadAndDelete(key); exists && random.IntN(2) == 0 {
+			damagedData := slices.Clone(data.([]byte))
+			damagedData[random.IntN(len(damagedData))] ^= 1
+			b.objects.Store(key, damagedData)
+		}
+	}
+}
+
+func (c *testCluster) UpdateRollups(_ context.Context, command catalog.RollupsCommand) error {
+	c.applyCommand(catalog.Command{Rollups: &command})
+	return nil
+}
+
+func uploadCheckpoint(store *Store, ctx context.Context) error { //nolint:revive // The signature is that of runOnAll.
+	return errors.Join(store.writeCheckpoint(ctx), store.uploads.uploadCheckpoint(ctx))
+}
+
+// deleteAllRollups restarts each store with an empty directory.
+func (c *testCluster) deleteAllRollups() {
+	for _, store := range c.stores {
+		c.requireSuccess(os.RemoveAll(store.options.Directory))
+	}
+	c.restartAll()
+	c.sealEpoch()
+	c.runOnAll((*Store).updateReplicas)
+}
+
+// newClusterWithUploads returns a cluster whose replicas have uploaded all rows.
+func newClusterWithUploads(t *testing.T, nodeCount int) *testCluster {
+	c := newTestCluster(t, nodeCount)
+	for range 4 {
+		c.ingestInOrder(15)
+		c.runOnAll(uploadCheckpoint)
+	}
+	c.flushAndMerge()
+	c.completeAll()
+	return c
+}
+
+func TestReadAfterTheLossOfAllReplicasNeedsNoRows(t *testing.T) {
+	c := newClusterWithUploads(t, 3)
+	c.deleteAllRollups()
+	c.verifyStoredReads()
+}
+
+func TestOnlyTheRowsAfterTheUploadRemainGaps(t *testing.T) {
+	c := newClusterWithUploads(t, 2)
+	c.nowNanos += 3 * summary.HourNanos
+	tailStartNanos := model.FloorTime(c.nowNanos, summary.HourNanos)
+	c.ingestInOrder(5)
+	c.deleteAllRollups()
+	c.requireSuccess(c.stores[0].rebuildGaps(t.Context(), false))
+	if rebuiltBytes := testutil.ToFloat64(c.stores[0].metrics.rebuiltBytes); rebuiltBytes > 0 {
+		t.Errorf("rebuilt_bytes=%v before the download, expected 0", rebuiltBytes)
+	}
+	c.requireSuccess(c.stores[0].downloadInBackground(t.Context()))
+	for _, r := range c.stores[0].listReplicas() {
+		gaps := r.getNewestView().gaps
+		isOld := func(gap *segment.Region) bool { return gap.Times.GetBounds().Start < tailStartNanos }
+		if len(gaps) == 0 || slices.ContainsFunc(gaps, isOld) {
+			t.Fatalf("partition=%d has gap_count=%d, expected gaps only after the upload", r.partition, len(gaps))
+		}
+	}
+}
+
+func TestUploadsOfEmptyReplicasKeepTheEarlierOnes(t *testing.T) {
+	c := newClusterWithUploads(t, 2)
+	c.deleteAllRollups()
+	c.bucket.isDown.Store(true)
+	if c.stores[0].downloadInBackground(t.Context()) == nil {
+		t.Fatal("the download succeeded without the bucket")
+	}
+	c.bucket.isDown.Store(false)
+	c.sealEpochAfter(time.Second)
+	c.runOnAll((*Store).followEpochs)
+	c.runOnAll(uploadCheckpoint)
+	c.setOpenHook(func() error { return errors.New("a rebuild has read rows") })
+	c.completeAll()
+	c.requireNoGaps()
+}
+
+func TestRestartUploadsNoFileAgain(t *testing.T) {
+	c := newClusterWithUploads(t, 1)
+	isManifest := func(key string) bool { return strings.HasSuffix(key, ".manifest") }
+	expected := slices.DeleteFunc(c.bucket.listKeys(), isManifest)
+	c.restartAll()
+	c.completeAll()
+	if actual := slices.DeleteFunc(c.bucket.listKeys(), isManifest); len(actual) == 0 || !slices.Equal(actual, expected) {
+		t.Errorf("packs=%v, expected %v", actual, expected)
+	}
+}
+
+func TestLostPacksAreUploadedAgain(t *testing.T) {
+	c := newClusterWithUploads(t, 1)
+	c.bucket.objects.Clear()
+	for c.state.GetLeaseTime() < 2*maxListingDelay {
+		c.sealEpochAfter(time.Minute)
+	}
+	c.completeAll()
+	c.completeAll()
+	c.deleteAllRollups()
+	c.verifyStoredReads()
+}
+
+func TestNoObjectOutlastsItsRows(t *testing.T) {
+	c := newClusterWithUploads(t, 3)
+	c.ingestInOrder(5)
+	c.bucket.isDown.Store(true)
+	if uploadCheckpoint(c.stores[0], t.Context()) == nil {
+		t.Fatal("the upload succeeded without the bucket")
+	}
+	c.bucket.isDown.Store(false)
+	c.bucket.isListingBehind.Store(true)
+	c.completeAll()
+	c.bucket.isListingBehind.Store(false)
+	const restoredClusterID = 7
+	c.bucket.objects.Store(fmt.Sprintf(clusterPrefixFormat+"1/1.pack", restoredClusterID), []byte{0})
+	c.applyCommand(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: restoredClusterID}})
+	c.downNodes[3] = true
+	c.flushAndMerge()
+	for c.state.GetLeaseTime() <= maxNodeAbsence {
+		c.sealEpochAfter(time.Hour)
+	}
+	c.expireParts(func(*catalog.Part) bool { return true })
+	c.completeAll()
+	c.completeAll()
+	expected := []string{c.stores[0].uploads.lastEntry.Key, c.stores[1].uploads.lastEntry.Key}
+	if actual := c.bucket.listKeys(); !slices.Equal(actual, expected) {
+		t.Errorf("keys=%v, expected only the manifests %v", actual, expected)
+	}
+}
+
+func TestResultsDoNotDependOnTheBucket(t *testing.T) {
+	for seed := range *seedCount / 4 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c, random := newClusterWithUploads(t, 1+int(seed%3)), rand.New(rand.NewPCG(seed, 1))
+			epochs := []*catalog.Epoch{c.sealEpoch()}
+			var background sync.WaitGroup // Its tasks overlap the following steps, and fail while the bucket is down.
+			defer background.Wait()
+			for range 300 {
+				switch store, choice := c.stores[random.IntN(len(c.stores))], random.IntN(100); {
+				case choice < 35:
+					c.nowNanos += random.Int64N(int64(40 * time.Second))
+					delayNanos := int64(choice/33) * random.Int64N(int64(30*time.Minute))
+					c.appendBatch(random.IntN(testShardCount), generateBatch(random, c.nowNanos-delayNanos))
+				case choice < 50:
+					epochs = append(epochs, c.sealEpoch())
+					c.runOnAll((*Store).followEpochs)
+				case choice < 58:
+					c.flushAndMerge()
+				case choice < 59:
+					c.expireParts(func(entry *catalog.Part) bool { return entry.Times.End < c.nowNanos-int64(25*time.Minute) })
+				case choice < 68:
+					background.Go(func() { _ = uploadCheckpoint(store, t.Context()) })
+				case choice < 73:
+					background.Go(func() { _ = store.downloadInBackground(t.Context()) })
+				case choice < 76:
+					background.Go(func() { _ = store.rebuildGaps(t.Context(), choice%2 == 0) })
+				case choice < 80:
+					background.Wait()
+					c.deleteAllRollups()
+					epochs = append(epochs, c.sealEpoch())
+				case choice < 81:
+					background.Wait()
+					c.bucket.damageObject(random)
+					c.damageFile(random, store)
+				case choice < 85:
+					c.bucket.isDown.Store(choice == 81)
+				default:
+					epoch := epochs[max(len(epochs)-1-random.IntN(1<<random.IntN(4)), 0)]
+					snapshot := catalog.Snapshot{Tenant: testTenants[random.IntN(4)/3], Epoch: epoch}
+					c.verifyRead(store, snapshot, generateRequest(random, c.nowNanos))
+					c.verifyCount(random, store, snapshot)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,214 @@
+package rollup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// download is one pass of a downloader over some replicas.
+type download struct {
+	*downloader
+	cells       demand // An empty tenant selects all.
+	peers       map[Partition][]peerReplica
+	rebuildTurn *admission.Semaphore // Nil if the caller holds it.
+
+	laterRows    laterRowsCache
+	missingPacks sync.Map // By key. Each read of one would take the retry timeout.
+	isLeftToPeer [PartitionCount]bool
+}
+
+func (d *download) fillReplicas(ctx context.Context, group []*replica) error {
+	const concurrency = 16
+	entries := d.options.Catalog.State().ListRollupManifests()
+	err := admission.ForEach(ctx, len(group), concurrency, func(ctx context.Context, index int) error {
+		for _, entry := range entries {
+			if _, exists := entry.Scores[uint16(group[index].partition)]; exists {
+				if err := d.fillReplica(ctx, group[index], entry); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errReplicaMoved) {
+		d.failedAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+// listNeededCells returns the selected gaps of r that no other replica can fill.
+func (d *download) listNeededCells(r *replica) (needed []gapLayer) {
+	gaps, times := r.getNewestView().gaps, d.cells.times.Align(summary.HourNanos)
+	if d.cells.tenant != "" {
+		gaps = gaps.SelectTenant(d.cells.tenant)
+	}
+	for gap := range d.iteratePartitionGaps(gaps) {
+		selectedTimes := gap.Times.Intersect(times)
+		gap.Times = selectedTimes
+		for _, peer := range d.peers[r.partition] {
+			gap.Times = gap.Times.Intersect(gap.findLackingCells(peer.gaps, peer.floors, gap.layer))
+		}
+		if !slices.Equal(gap.Times, selectedTimes) {
+			d.isLeftToPeer[r.partition] = true
+		}
+		if len(gap.Times) > 0 {
+			needed = append(needed, gap)
+		}
+	}
+	return needed
+}
+
+// fillReplica gives r the needed cells that the manifest of entry has, and that no later epoch has changed.
+func (d *download) fillReplica(ctx context.Context, r *replica, entry catalog.RollupManifest) error {
+	needed := d.listNeededCells(r)
+	if len(needed) == 0 {
+		return nil
+	}
+	source, err := d.manifests.GetOrCompute(ctx, entry.Key, func(ctx context.Context) (*uploadedManifest, int64, error) {
+		const decodedSizeFactor = 6
+		fetched, err := d.fetchManifest(ctx, entry)
+		return fetched, decodedSizeFactor * entry.SizeBytes, err
+	})
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(source.Replicas, func(state replicaState) bool { return state.Partition == r.partition })
+	if index < 0 {
+		return nil
+	}
+	state := &source.Replicas[index]
+	later, err := d.laterRows.findAfter(ctx, d.replicaSet, &state.Position)
+	if err != nil {
+		return err
+	}
+	result := &downloadedCells{position: &state.Position, references: d.directory.OpenReferences()}
+	defer result.references.Close()
+	for _, gap := range needed {
+		gap.Times = gap.Times.Subtract(gap.findLackingCells(state.Gaps, &source.Floors, gap.layer)).
+			Subtract(gap.alignTimes(later.getTimes(gap.Tenant)))
+		result.cells = result.cells.Add(gap.Region)
+	}
+	if len(result.cells) == 0 {
+		return nil
+	}
+	for _, file := range state.Files {
+		if err := d.addFile(ctx, result, file, source.packsByFile[file.FileID]); err != nil {
+			return err
+		}
+	}
+	return d.installCells(ctx, r, result)
+}
+
+// downloadedCells is cells of one partition at position.
+type downloadedCells struct {
+	position   *position
+	cells      segment.Regions
+	files      segment.List    // Without entries or erasures outside cells.
+	gaps       segment.Regions // The part of cells for which a file was unusable.
+	references *segment.References
+}
+
+// selectCells returns the part of c.cells in layers and in the times of each tenant.
+func (c *downloadedCells) selectCells(
+	layers segment.Layers, getTimes func(tenant string) segment.TimeSet,
+) (selected []*segment.Region) {
+	for _, region := range c.cells {
+		if times := region.Times.Intersect(getTimes(region.Tenant)); len(times) > 0 && region.Layers&layers != 0 {
+			selected = append(selected, &segment.Region{
+				Tenant: region.Tenant, Layers: region.Layers & layers, Times: times.Align(summary.MinuteNanos),
+			})
+		}
+	}
+	return selected
+}
+
+// addFile stores the part of file that lies in result.cells on the local disk.
+func (d *download) addFile(ctx context.Context, result *downloadedCells, file segment.Description, source *pack) error {
+	fileCells := result.selectCells(file.Layers, func(tenant string) segment.TimeSet { return file.Extents[tenant] })
+	if len(fileCells) == 0 {
+		return nil
+	}
+	const memoryFactor = 4 // The object, its entries and the new file.
+	return admission.UseMemory(ctx, memoryFactor*file.SizeBytes, func(ctx context.Context) error {
+		data, err := d.readPackedFile(ctx, file, source)
+		if err != nil {
+			return err
+		}
+		return computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
+			decoded, err := segment.DecodeFile(file, data)
+			if err != nil {
+				d.options.Logger.Warn("an uploaded rollup file is missing or corrupt", "key", source.Key, "error", err)
+				result.gaps = result.gaps.Add(fileCells...)
+				return nil
+			}
+			restricted, err := decoded.Restrict(ctx, &tools.merger, result.cells)
+			if err != nil {
+				return err
+			}
+			files, err := d.directory.WriteFiles(restricted, result.references)
+			result.files = append(result.files, files...)
+			return err
+		})
+	})
+}
+
+// readPackedFile returns no data if source is missing.
+func (d *download) readPackedFile(ctx context.Context, file segment.Description, source *pack) ([]byte, error) {
+	if _, isMissing := d.missingPacks.Load(source.Key); isMissing {
+		return nil, nil
+	}
+	data, err := d.options.Bucket.ReadRange(ctx, source.Key, source.Offsets[file.FileID], file.SizeBytes)
+	if errors.Is(err, objstore.ErrMissing) {
+		d.missingPacks.Store(source.Key, true)
+		return nil, nil
+	}
+	d.metrics.downloadedBytes.Add(float64(len(data)))
+	return data, err
+}
+
+func (d *download) installCells(ctx context.Context, r *replica, result *downloadedCells) error {
+	// A checkpoint could drop the erasures of result as unnecessary before a running rebuild adds the same cells.
+	if d.rebuildTurn != nil {
+		if err := d.rebuildTurn.Acquire(ctx, "", 1); err != nil {
+			return err
+		}
+		defer d.rebuildTurn.Release("", 1)
+	}
+	later, err := d.laterRows.findAfter(ctx, d.replicaSet, result.position) // The download can have taken long.
+	if err != nil {
+		return err
+	}
+	return r.addDownloadedCells(result, later)
+}
+
+var errReplicaMoved = errors.New("a replica does not know the changes since the epoch of its downloaded cells")
+
+// addDownloadedCells makes result the only source of its cells. Those that have changed since remain gaps.
+func (r *replica) addDownloadedCells(result *downloadedCells, later *laterRows) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	knownAfter := max(r.firstEpoch, model.EpochNumber(r.attachedEpoch.Load()))
+	if !r.isCurrent || r.position.Epoch < result.position.Epoch || later.throughEpoch < knownAfter {
+		return errReplicaMoved
+	}
+	newest := r.getNewestLocked()
+	newest.segments = slices.Concat(newest.segments, segment.List{new(segment.Builder).Build(result.cells)}, result.files)
+	for _, region := range result.cells {
+		newest.gaps = newest.gaps.Remove(region)
+	}
+	changedCells := result.selectCells(segment.StoredLayers, func(tenant string) segment.TimeSet {
+		return later.getTimes(tenant).Union(r.findChangesLocked(tenant, model.AllTime, later.throughEpoch))
+	})
+	newest.gaps = newest.gaps.Add(result.gaps...).Add(changedCells...)
+	return nil
+}
