@@ -5,7 +5,8 @@
 //
 // Invariants:
 //   - A free CPU slot goes to the highest Class that waits, apart from the guaranteed shares. Within a Class, tenants
-//     take turns, and so do the requests of a tenant. Raft and sealing take no slot.
+//     take turns, and so do the requests of a tenant, of which all calls of one investigation count as one. Raft and
+//     sealing take no slot.
 //   - Holding a CPU slot cannot deadlock: blocking calls suspend it, and it expires after slotLease without Yield.
 //   - Reservations stay within the pool, and each Class leaves part of it to the higher ones. Only the sole holder of a
 //     Class that writes, or one large batch, may exceed a limit, so that every batch, flush, repair and merge can run.
@@ -83,6 +84,7 @@ type Controller struct {
 	memory          *memoryPool
 	retries, hedges tokenBucket
 	executingReads  executingReads
+	origins         originTable
 }
 
 // NewController returns a Controller. It starts no goroutine.
@@ -105,6 +107,7 @@ type Request struct {
 	controller *Controller
 	class      Class
 	tenant     string
+	origin     originID     // Zero unless it is part of an investigation of a tenant.
 	signal     model.Signal // Zero unless class is Ingest or Upload.
 	account    Account      // For Reserve.
 	// The sums of its accounts, apart from and for UseMemory. The pool's mutex guards them.
@@ -148,6 +151,9 @@ func newScope(ctx context.Context, controller *Controller, class Class, tenant s
 func (c *Controller) Start(ctx context.Context, class Class, tenant string) (context.Context, *Request) {
 	startedScope, parent := newScope(ctx, c, class, tenant), getScope(ctx)
 	startedScope.slot, startedScope.workingDepth = parent.slot, parent.workingDepth
+	if class == Investigation && tenant != "" {
+		startedScope.request.origin = cmp.Or(parent.request.origin, newOriginID())
+	}
 	return startedScope, startedScope.request
 }
 
@@ -184,13 +190,21 @@ func IsQuery(ctx context.Context) bool {
 	return request.controller != nil && policies[request.class].isQuery
 }
 
-// AppendIdentity appends the class and tenant of the request of ctx, for a call to another node.
-func AppendIdentity(ctx context.Context, buffer []byte) []byte {
+// originFlag is added to the class number of an identity that ends in an originID.
+const originFlag = 64
+
+// AppendIdentity appends the class, tenant and origin of the request of ctx, for a call to a node of peerVersion.
+func AppendIdentity(ctx context.Context, buffer []byte, peerVersion model.ClusterVersion) []byte {
 	current := getScope(ctx)
 	if current == unlimitedScope {
 		return append(buffer, 0, 0)
 	}
-	return wire.AppendBytes(append(buffer, byte(current.request.class)+1), current.request.tenant)
+	request, classNumber := current.request, byte(current.request.class)+1
+	if request.origin == 0 || peerVersion < model.Version050 {
+		return wire.AppendBytes(append(buffer, classNumber), request.tenant)
+	}
+	buffer = wire.AppendBytes(append(buffer, classNumber|originFlag), request.tenant)
+	return wire.AppendUvarints(buffer, uint64(request.origin))
 }
 
 // StartCall is Start for the identity that it consumes from reader. A call without a class, such as Raft's, is
@@ -200,5 +214,9 @@ func (c *Controller) StartCall(ctx context.Context, reader *wire.Reader) (contex
 	if classNumber == 0 {
 		return ctx, unlimitedScope.request
 	}
-	return c.Start(ctx, Class(min(classNumber-1, uint64(Read))), tenant)
+	ctx, request := c.Start(ctx, Class(min(classNumber&^originFlag-1, uint64(Read))), tenant)
+	if classNumber&originFlag != 0 {
+		request.origin = originID(reader.ReadUvarint())
+	}
+	return ctx, request
 }

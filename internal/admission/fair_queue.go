@@ -23,9 +23,22 @@ type tenantQueue struct {
 	held      int64
 	lastGrant uint64 // The value of fairQueue.grantCount, which rotates the grants among equal tenants.
 
-	requests     map[*Request]*requestQueue // Only those that wait.
-	turns        list.List                  // Of *requestQueue, in turn order.
-	waitingSince time.Time                  // Since when turns has not been empty.
+	requests     map[turnKey]*requestQueue // Only those that wait.
+	turns        list.List                 // Of *requestQueue, in turn order.
+	waitingSince time.Time                 // Since when turns has not been empty.
+}
+
+// turnKey is equal for the requests that share a turn. One of its fields is set.
+type turnKey struct {
+	origin  originID
+	request *Request
+}
+
+func (r *Request) getTurnKey() turnKey {
+	if r.origin != 0 {
+		return turnKey{origin: r.origin}
+	}
+	return turnKey{request: r}
 }
 
 type requestQueue struct {
@@ -111,13 +124,13 @@ func (q *fairQueue) push(addedWaiter *waiter, hasStarted bool) {
 	if queue.turns.Len() == 0 {
 		queue.waitingSince = addedWaiter.queuedAt
 	}
-	request := queue.requests[addedWaiter.request]
+	request := queue.requests[addedWaiter.request.getTurnKey()]
 	if request == nil {
 		if queue.requests == nil {
-			queue.requests = map[*Request]*requestQueue{}
+			queue.requests = map[turnKey]*requestQueue{}
 		}
 		request = &requestQueue{}
-		queue.requests[addedWaiter.request], request.turn = request, queue.turns.PushBack(request)
+		queue.requests[addedWaiter.request.getTurnKey()], request.turn = request, queue.turns.PushBack(request)
 	}
 	addedWaiter.element = request.waiters.PushBack(addedWaiter)
 	if hasStarted {
@@ -145,7 +158,7 @@ func (q *fairQueue) peek() *waiter {
 // pop removes and wakes the result of peek.
 func (q *fairQueue) pop(next *waiter) {
 	queue := q.tenants[next.tenant]
-	queue.turns.MoveToBack(queue.requests[next.request].turn)
+	queue.turns.MoveToBack(queue.requests[next.request.getTurnKey()].turn)
 	q.remove(next)
 	close(next.granted)
 }
@@ -156,13 +169,13 @@ func (q *fairQueue) remove(removedWaiter *waiter) bool {
 		return false
 	}
 	queue := q.tenants[removedWaiter.tenant]
-	request := queue.requests[removedWaiter.request]
+	request := queue.requests[removedWaiter.request.getTurnKey()]
 	request.waiters.Remove(removedWaiter.element)
 	removedWaiter.element = nil
 	q.waiterCount--
 	if request.waiters.Len() == 0 {
 		queue.turns.Remove(request.turn)
-		delete(queue.requests, removedWaiter.request)
+		delete(queue.requests, removedWaiter.request.getTurnKey())
 	}
 	q.addHeld(removedWaiter.tenant, 0)
 	return true

@@ -14,6 +14,7 @@ var (
 	poolBytesMetric      = newDescription("pool_bytes", "Size of the memory pool.")
 	reservedBytesMetric  = newDescription("reserved_bytes", "Memory reserved from the pool.", "class")
 	memoryRefusalsMetric = newDescription("memory_refusals_total", "Reservations refused for lack of memory.", "class")
+	budgetRefusalsMetric = newDescription("budget_refusals_total", "Tasks of investigations refused for a limit.", "limit")
 	extraAttemptsMetric  = newDescription("extra_attempts_total", "Requests to the retry budget.", "kind", "status")
 )
 
@@ -45,6 +46,8 @@ func (c *Controller) collectMetrics(output chan<- prometheus.Metric) {
 		addGauge(reservedBytesMetric, memory[class].usedBytes, policy.name)
 		addCounter(memoryRefusalsMetric, float64(memory[class].refusalCount), policy.name)
 	}
+	addCounter(budgetRefusalsMetric, float64(c.origins.taskRefusalCount.Load()), "tasks")
+	addCounter(budgetRefusalsMetric, float64(c.origins.rowRefusalCount.Load()), "rows")
 	for kind, budget := range map[string]*tokenBucket{"retry": &c.retries, "hedge": &c.hedges} {
 		addCounter(extraAttemptsMetric, float64(budget.grantedCount.Load()), kind, "granted")
 		addCounter(extraAttemptsMetric, float64(budget.deniedCount.Load()), kind, "denied")

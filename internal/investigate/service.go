@@ -57,7 +57,9 @@ type Service struct {
 
 // NewService returns a Service.
 func NewService(options ServiceOptions) *Service {
-	active := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: maxActiveCount})
+	active := admission.NewSemaphore(admission.SemaphoreOptions{
+		QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: analysisTimeout}, Capacity: maxActiveCount,
+	})
 	// A queue whose delay exceeds maxStandingDelay would only hold requests until their clients time out.
 	getTenantLimit := func(tenant string) int64 {
 		const maxStandingDelay, guaranteedCount = 5 * time.Second, 200
@@ -131,7 +133,10 @@ func (s *Service) analyzeInTurn(
 		return nil, err
 	}
 	defer s.active.Release(snapshot.Tenant, 1)
-	return s.Analyze(ctx, snapshot, request)
+	isAlone := func() bool { return s.active.GetHeldWeight(snapshot.Tenant) == 1 }
+	return runWithDeadline(ctx, isAlone, func(ctx context.Context) (*report.Result, error) {
+		return s.Analyze(ctx, snapshot, request)
+	})
 }
 
 func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {

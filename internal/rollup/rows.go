@@ -74,7 +74,10 @@ func compileSelector(data []byte) (selector query.Selector, err error) {
 			return narrowedData
 		}
 	}
-	selector.Reduce = func(_ context.Context, rows *block.Block) (data []byte, _ error) {
+	selector.Reduce = func(ctx context.Context, rows *block.Block) (data []byte, _ error) {
+		if err := admission.ChargeRows(ctx, rows.RowCount); err != nil {
+			return nil, err
+		}
 		for _, partial := range summary.Build(rows, 0, rows.RowCount, argument.Tables) {
 			data = partial.AppendEncoded(data)
 		}

@@ -34,6 +34,7 @@ type clientConnection struct {
 	failureTime     atomic.Pointer[time.Time]
 	isAwaitingBytes atomic.Bool // A message was sent after the last received bytes.
 	hasTimedOut     atomic.Bool
+	version         atomic.Uint32 // The negotiated model.ClusterVersion. Zero before the handshake.
 	// handshakeDeadline is set if a recent connection to the peer timed out. From then until the handshake, calls fail
 	// at once.
 	handshakeDeadline time.Time
@@ -177,7 +178,7 @@ func (c *clientConnection) call(ctx context.Context, lane Lane, method string, r
 	c.calls[header.callID] = pendingCall{results, memory}
 	c.callMutex.Unlock()
 
-	prefix := admission.AppendIdentity(ctx, append(make([]byte, 0, 64), byte(lane)))
+	prefix := admission.AppendIdentity(ctx, append(make([]byte, 0, 64), byte(lane)), model.ClusterVersion(c.version.Load()))
 	err := c.writeFrame(ctx, header, prefix, request)
 	if err == nil {
 		select {

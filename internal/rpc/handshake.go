@@ -75,9 +75,11 @@ func (c *clientConnection) performHandshake(stream net.Conn) error {
 		return err
 	}
 	remote, err := ReadHello(stream)
-	if err == nil {
-		_, err = negotiateVersion(local, remote)
+	if err != nil {
+		return err
 	}
+	version, err := negotiateVersion(local, remote)
+	c.version.Store(uint32(version))
 	return err
 }
 

@@ -67,7 +67,8 @@ func TestUnsentResponseIsReserved(t *testing.T) {
 	go func() { _ = server.flushQueue(serverEnd) }()
 	ctx, request := controller.Start(t.Context(), admission.Read, "tenant")
 	defer request.Finish()
-	server.startCall(frameHeader{method: "large"}, admission.AppendIdentity(ctx, wire.AppendUvarints(nil, 0)), false)
+	server.startCall(frameHeader{method: "large"},
+		admission.AppendIdentity(ctx, wire.AppendUvarints(nil, 0), model.MaxClusterVersion), false)
 	waitForReservation := func(expectedBytes float64) {
 		waittest.WaitUntil(t, 10*time.Second, "the reservation has its expected size", func() bool {
 			families, _ := registry.Gather()

@@ -187,14 +187,19 @@ func TestCallCarriesItsRequestAndSuspendsItsSlot(t *testing.T) {
 	options := Options{Admission: controller} // Both nodes share one slot.
 	client, server := startEchoNode(t, 1, options), startEchoNode(t, 2, options)
 	server.Handle("identify", func(ctx context.Context, _ model.Peer, _ []byte) ([]byte, error) {
-		return admission.AppendIdentity(ctx, nil), admission.Run(ctx, func(context.Context) error { return nil })
+		return admission.AppendIdentity(ctx, nil, model.MaxClusterVersion),
+			admission.Run(ctx, func(context.Context) error { return nil })
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	if _, err := client.Call(ctx, server.Self(), Bulk, "identify", nil); err != nil { // It negotiates the version.
+		t.Fatal(err)
+	}
 	ctx, _ = controller.Start(ctx, admission.Investigation, "tenant")
 	err := admission.RunEach(ctx, 1000, func(ctx context.Context, _ int) error { // 1,000 expiries would time out.
 		actual, err := client.Call(ctx, server.Self(), Bulk, "identify", nil)
-		if expected := admission.AppendIdentity(ctx, nil); err == nil && !bytes.Equal(actual, expected) {
+		expected := admission.AppendIdentity(ctx, nil, model.MaxClusterVersion)
+		if err == nil && !bytes.Equal(actual, expected) {
 			return fmt.Errorf("identity=%q, expected %q", actual, expected)
 		}
 		return err

@@ -86,6 +86,11 @@ func (e *Executor) HandleTask(ctx context.Context, _ model.Peer, request []byte)
 
 // RunTask returns the task's payload, followed by its statistics.
 func (e *Executor) RunTask(ctx context.Context, work *dispatch.Task, program *Program) (payload []byte, err error) {
+	finishTask, err := admission.StartTask(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer finishTask()
 	w := &worker{Task: work, program: program, executor: e, memory: admission.NewAccount(ctx)}
 	defer w.memory.Close()
 	defer admission.RecoverPanic(&err)
