@@ -39,3 +39,15 @@ Cells of release 0.4.0 count both servers, which would read as halved traffic af
 so only the metric cells of services with replica labels become gaps.
 
 `replica`, Thanos's example label, is not recognized: database exporters use it for different things, and merging those would be a wrong answer.
+
+## Cost
+
+Three nodes on a busy machine, with 10,000 series over 10 minutes, just ingested. Each cell has the medians of three alternating runs, in milliseconds.
+
+| Data | `sum by (…) (rate(…))`, 0.4.0 | Now | Native count, 0.4.0 | Now |
+|---|---|---|---|---|
+| One Prometheus | 37, 24, 15 | 42, 23, 37 | 18, 11, 7 | 19, 14, 21 |
+| OTLP | 31, 21, 13 | 35, 26, 30 | 7, 6, 4 | 10, 6, 16 |
+| A pair | 51, 41, 21 | 185, 134, 179 | 25, 12, 10 | 152, 91, 157 |
+
+A pair has no usable digests, so its rate scans twice and merges all samples on the coordinator. That has not been profiled or optimized.

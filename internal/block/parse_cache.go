@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"cmp"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -62,9 +63,21 @@ func (e *parsedEntry[Parsed]) getSizeBytes() int {
 	return len(e.encoded)*parsedSizeFactor + parsedEntryOverheadBytes
 }
 
+// The sum of the limits of all ParseCaches, and the argument of LimitParseCaches or 0.
+var totalParseCacheBytes, parseCacheBudgetBytes atomic.Int64
+
+// LimitParseCaches lowers the limits of all ParseCaches in proportion, so that their sum is at most budgetBytes.
+func LimitParseCaches(budgetBytes int64) { parseCacheBudgetBytes.Store(budgetBytes) }
+
+func (c *ParseCache[Parsed]) getLimitBytes() int {
+	totalBytes := totalParseCacheBytes.Load()
+	return int(int64(c.limitBytes) * min(cmp.Or(parseCacheBudgetBytes.Load(), totalBytes), totalBytes) / totalBytes)
+}
+
 // NewParseCache returns a cache of parse, which can retain but not modify its argument.
 func NewParseCache[Parsed any](limitBytes int, parse func(data []byte) Parsed) *ParseCache[Parsed] {
 	c := &ParseCache[Parsed]{parse: parse, limitBytes: limitBytes}
+	totalParseCacheBytes.Add(int64(limitBytes))
 	c.table.Store(new(make(slotTable[Parsed], min(initialSlotCount, c.getMaxSlotCount()))))
 	return c
 }
@@ -81,7 +94,8 @@ func (c *ParseCache[Parsed]) Get(data []byte) Parsed {
 	}
 	addedEntry := &parsedEntry[Parsed]{hash: hash, encoded: bytes.Clone(data)}
 	addedEntry.parsed = c.parse(addedEntry.encoded)
-	if addedEntry.getSizeBytes() > c.limitBytes/8 {
+	limitBytes := c.getLimitBytes()
+	if addedEntry.getSizeBytes() > limitBytes/8 {
 		return addedEntry.parsed
 	}
 	c.mutex.Lock()
@@ -96,7 +110,7 @@ func (c *ParseCache[Parsed]) Get(data []byte) Parsed {
 		return existing.parsed
 	}
 	c.sizeBytes += addedEntry.getSizeBytes() - destination.Swap(addedEntry).getSizeBytes()
-	for c.sizeBytes > c.limitBytes {
+	for c.sizeBytes > limitBytes {
 		c.evictedIndex = (c.evictedIndex + 1) % len(table)
 		c.sizeBytes -= table[c.evictedIndex].Swap(nil).getSizeBytes()
 	}

@@ -16,6 +16,9 @@ const (
 // spareBufferPercent limits the buffers that part writers keep for the next, within the share that is not counted.
 const spareBufferPercent = 6
 
+// parseCachePercent limits the caches of parsed series and resources, within the same share.
+const parseCachePercent = 6
+
 // connectionPercent limits the client connections that have no admitted request, within the same share.
 const connectionPercent = 4
 

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/fileutil"
@@ -41,6 +42,7 @@ func Run(ctx context.Context, options Options) error {
 		debug.SetGCPercent(garbageCollectionPercent)
 		debug.SetMemoryLimit(options.MemoryBytes / 100 * runtimeMemoryPercent)
 	}
+	block.LimitParseCaches(options.MemoryBytes / 100 * parseCachePercent)
 	part.LimitSpareBuffers(options.MemoryBytes / 100 * spareBufferPercent)
 	fileutil.GrowDescriptorTable()
 	directory, err := openDataDirectory(options.DataDirectory, options.Name, options.Logger)

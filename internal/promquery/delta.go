@@ -308,7 +308,8 @@ func (d *deltaWindow) matchStart(index int, isRounded bool, hasSuccessor []bool)
 		if !isRounded && distance > maxDurationDistance && d.predecessors[candidate] < 0 {
 			continue // An inexact start can hit the end of another sender.
 		}
-		distance = durationWeight*distance + computeRelativeDistance(d.getCount(index), d.getCount(candidate))
+		// The conversion prevents a fused multiply-add, which only some architectures have.
+		distance = float64(durationWeight*distance) + computeRelativeDistance(d.getCount(index), d.getCount(candidate))
 		if predecessor < 0 || distance < nearest {
 			predecessor, nearest = candidate, distance
 		}

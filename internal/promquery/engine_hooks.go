@@ -24,7 +24,7 @@ func init() {
 	for name, function := range promql.FunctionCalls {
 		if signature := parser.Functions[name]; function != nil && signature != nil &&
 			slices.Contains(signature.ArgTypes, parser.ValueTypeMatrix) {
-			promql.FunctionCalls[name] = withYield(withDeltas(name, function))
+			promql.FunctionCalls[name] = withYield(name, withDeltas(name, function))
 		}
 	}
 	promql.FunctionCalls[divisorFunction] = replaceZerosWithNaN
@@ -92,17 +92,25 @@ var callContexts sync.Map
 const minYieldingWindowSize = 256
 
 // withYield returns a function of a range that yields before a large window.
-func withYield(function promql.FunctionCall) promql.FunctionCall {
+func withYield(name string, function promql.FunctionCall) promql.FunctionCall {
 	return func(
 		vectors []promql.Vector, window promql.Matrix, arguments parser.Expressions, helper *promql.EvalNodeHelper,
 	) (promql.Vector, annotations.Annotations) {
 		if len(window) > 0 && (len(window[0].Floats) >= minYieldingWindowSize || len(window[0].Histograms) > 0) {
 			if ctx, isRunning := callContexts.Load(&arguments[0]); isRunning {
-				if err := admission.Yield(ctx.(context.Context)); err != nil {
-					panic(storageError{err}) // The engine returns it.
+				yieldInEngine(ctx.(context.Context))
+				if result, isEvaluated := evaluateLongWindow(ctx.(context.Context), name, vectors, window[0]); isEvaluated {
+					return append(helper.Out, promql.Sample{F: result}), nil
 				}
 			}
 		}
 		return function(vectors, window, arguments, helper)
+	}
+}
+
+// yieldInEngine is admission.Yield for code that Prometheus's engine calls. The engine returns its panic as an error.
+func yieldInEngine(ctx context.Context) {
+	if err := admission.Yield(ctx); err != nil {
+		panic(storageError{err})
 	}
 }

@@ -199,10 +199,7 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 	case *parser.StepInvariantExpr:
 		children, steps.End = append(children, &node.Expr), steps.Start
 	case *parser.SubqueryExpr:
-		steps = getSubquerySteps(node, steps)
-		if steps.Start <= steps.End {
-			children = append(children, &node.Expr)
-		}
+		return e.rewriteSubquery(ctx, node, steps)
 	}
 	for _, child := range children {
 		if err := e.rewrite(ctx, child, steps); err != nil {
@@ -218,6 +215,20 @@ func (e *evaluation) rewrite(ctx context.Context, expression *parser.Expr, steps
 	default:
 		return nil
 	}
+}
+
+// rewriteSubquery is rewrite for the expression inside subquery.
+func (e *evaluation) rewriteSubquery(ctx context.Context, subquery *parser.SubqueryExpr, outer Steps) error {
+	steps := getSubquerySteps(subquery, outer)
+	if steps.Start > steps.End {
+		return nil
+	}
+	err := e.rewrite(ctx, &subquery.Expr, steps)
+	if err == nil && steps.Start == outer.Start && (subquery.OriginalOffset != 0 || subquery.Timestamp != nil) {
+		// The engine would shift each @ inside by the subquery's own modifiers.
+		err = e.materialize(ctx, &subquery.Expr, steps)
+	}
+	return err
 }
 
 // finishCall rewrites *expression, if it is a call, after its arguments.

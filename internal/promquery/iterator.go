@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 )
 
@@ -171,9 +170,7 @@ type sampleIterator struct {
 func (i *sampleIterator) yieldPeriodically() {
 	const callsPerYield = 32
 	if i.callCount++; i.yieldContext != nil && i.callCount%callsPerYield == 0 {
-		if err := admission.Yield(i.yieldContext); err != nil {
-			panic(storageError{err}) // The engine returns it.
-		}
+		yieldInEngine(i.yieldContext)
 	}
 }
 

@@ -47,3 +47,17 @@ func TestSummaryMarkerEndsOnlyItsQuantiles(t *testing.T) {
 		t.Errorf("result=%v, error=%v; expected %q", actual, err, expected)
 	}
 }
+
+// Prometheus's engine misses the time of @ if the first step of a subquery with an offset is that of its parent.
+func TestTimestampInASubqueryIgnoresItsOffset(t *testing.T) {
+	expectedResults := map[string]string{}
+	for _, modifier := range []string{"offset -40s", "offset -50s", "offset -55s", "@ 355"} {
+		for _, inner := range []string{
+			"m @ 90", "max_over_time(m[1m] @ 90)", "sum(m @ 90)", "m @ 90 + m * 0", "max_over_time(m[1m:15s] @ 90)",
+			"quantile_over_time(time() / time(), m[1m] @ 90)",
+		} {
+			expectedResults["max_over_time(("+inner+")[1m:10s] "+modifier+")"] = "{} => 90"
+		}
+	}
+	checkResults(t, buildCounter(nil, 1, 0, 600), 300_000, expectedResults)
+}

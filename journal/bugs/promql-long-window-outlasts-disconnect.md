@@ -1,6 +1,6 @@
 # A PromQL graph outlasted its client, and held all slots
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -19,3 +19,7 @@ misses windows with `@`. One window, or one step of an operator, still cannot be
 
 **Test.** `TestLongWindowEndsWithItsContext`, `TestWorkOnOneSeriesYieldsBetweenSteps`,
 `TestOneTenantLeavesSlotsToOthers`.
+
+**Second fix.** `quantile_over_time` and `mad_over_time` sort a window of 65,536 floats or more in `window_sort.go`, which yields
+(`TestSortOfALongWindowEndsWithItsContext`). What remains uninterruptible is one pass over a window or over the series of a step, which the memory of a read
+bounds, and the sort of a window that mixes floats and histograms.

@@ -1,6 +1,6 @@
 # Small cases of the read APIs
 
-Status: open
+Status: limit
 
 **Found by** independent model testers and reviews of the code. Each was compared with the source of Prometheus or Loki.
 
@@ -22,3 +22,6 @@ Left as they are:
 - In 300 seeds of `TestRandomQueriesAgreeWithPrometheus`, 4 of 180,000 queries differ. Two are a warning of conflicting resets for a reset at the
   first sample of the range, which Prometheus sees only if its chunks include the sample before. Two have `@` in a subquery that starts when
   its parent does, where Prometheus's `runSubquery` does not adjust the offset.
+
+The second difference is a bug of Prometheus that we mostly shared: `max_over_time((m @ 90)[1m:10s] offset -50s)` at 300 s gave the value at 30 s. Such a subquery
+is now evaluated on its own (`TestTimestampInASubqueryIgnoresItsOffset`). The first depends on Prometheus's chunk boundaries, and changes no value.
