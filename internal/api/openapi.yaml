@@ -538,6 +538,7 @@ components:
         mean_latency_ms: {type: array, items: {type: number}}
         logs: {type: array, items: {type: integer, format: int64}}
         error_logs: {type: array, items: {type: integer, format: int64}}
+        late_since: {$ref: '#/components/schemas/Time'}
     Overview:
       type: object
       additionalProperties: false
@@ -545,6 +546,7 @@ components:
       properties:
         snapshot: {type: string}
         start: {$ref: '#/components/schemas/Time'}
+        sealed_at: {$ref: '#/components/schemas/Time'}
         step_seconds: {type: integer, format: int64}
         services: {type: array, items: {$ref: '#/components/schemas/ServiceSeries'}}
         service_count: {type: integer, format: int64}

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -36,7 +38,8 @@ type OverviewRequest struct {
 // Overview is the requests and logs of services over time, the most harmed service first and then by name.
 type Overview struct {
 	Snapshot    string            `json:"snapshot"`
-	Start       model.Time        `json:"start"` // Of the first step.
+	SealedAt    model.Time        `json:"sealed_at"` // Of the snapshot. Later steps have no data yet.
+	Start       model.Time        `json:"start"`     // Of the first step.
 	StepSeconds int64             `json:"step_seconds"`
 	Services    []ServiceOverview `json:"services"`
 	// ServiceCount and UnhealthyCount include the services on other pages.
@@ -55,6 +58,8 @@ type ServiceOverview struct {
 	MeanLatencyMillis []float64         `json:"mean_latency_ms"` // 0 for a step without requests.
 	Logs              []int64           `json:"logs"`
 	ErrorLogs         []int64           `json:"error_logs"`
+	// LateSince, if set, is the time from which the steps lack records that running senders have not delivered.
+	LateSince model.Time `json:"late_since,omitzero"`
 }
 
 // OverviewSymptom is one kind of harm in the totals of a service.
@@ -82,6 +87,7 @@ func (e *Engine) GetOverview(
 	overview := &Overview{
 		Snapshot: snapshot.ID, Start: model.Time(grid.StartNanos), StepSeconds: grid.StepNanos / second,
 		Services: services[min(request.Offset, len(services)):], ServiceCount: len(services),
+		SealedAt: model.Time(snapshot.Epoch.SealedAt),
 	}
 	for _, service := range services {
 		overview.UnhealthyCount += min(len(service.Symptoms), 1)
@@ -101,6 +107,20 @@ func (e *Engine) GetOverview(
 		entry := entries[computedOverview.Service]
 		computedOverview.Severity, computedOverview.Symptoms = entry.Severity, entry.Symptoms
 		*entry = computedOverview
+	}
+	if err != nil {
+		return nil, err
+	}
+	end := min(request.Times.End, snapshot.Epoch.SealedAt)
+	window := model.TimeRange{Start: end - defaultCurrentNanos, End: end}
+	coverages, err := r.GetCoverage(ctx, snapshot, slices.Sorted(maps.Keys(entries)), window)
+	if err == nil {
+		_, err = r.boundStops(ctx, coverages, window)
+	}
+	for _, entry := range coverages {
+		if service := entries[entry.Service]; service != nil && report.IsLate(&entry, end) {
+			service.LateSince = min(cmp.Or(service.LateSince, math.MaxInt64), model.Time(entry.DeliveredWithoutStops))
+		}
 	}
 	return overview, err
 }
@@ -162,6 +182,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		symptoms[findings.Service] = findings.Symptoms
 	}
 	rankOutagesFirst(health)
+	timeline := layout.buildTimeline()
 	for _, name := range slices.Sorted(maps.Keys(symptoms)) {
 		service := ServiceOverview{Service: name, Symptoms: []OverviewSymptom{}}
 		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int {
@@ -173,7 +194,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 			})
 			// A silent service is unhealthy, whether it or only its telemetry has stopped.
 			isHarm := (!symptom.IsProvisional || symptom.IsSilence()) && !symptom.NeedsOnset
-			if symptom.IsOngoing && isHarm && !isListed {
+			if symptom.IsOngoing && isHarm && !isListed && !canBeUsualBursts(&symptom, timeline) {
 				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
 				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
 				service.Severity = max(service.Severity, report.RoundFigure(symptom.Severity))
@@ -187,6 +208,12 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		return cmp.Compare(right.Severity, left.Severity)
 	})
 	return services, err
+}
+
+// canBeUsualBursts reports intermittent error logs whose baseline is too short to include a burst.
+func canBeUsualBursts(symptom *detect.Symptom, timeline *changepoint.Timeline) bool {
+	return symptom.Kind == detect.ErrorLogs && 3*symptom.ShiftedCellCount <= 2*(symptom.Cells.End-symptom.Cells.First) &&
+		timeline.GetDuration(symptom.BaselineCells) < timeline.GetDuration(symptom.Cells)
 }
 
 // readOngoingHealth returns the findings of those of names, or of all services, that can have a symptom, and their
@@ -219,6 +246,17 @@ func (r reader) readOngoingHealth(
 	task.Progress = convertCoverage(coverages, task.Services)
 	task.Layout = detailPrecision.extendTo(lookbackNanos).layOutCells(windows)
 	services, err = healthStep.runOnOwners(ctx, r, task)
+	isServiceLate := map[string]bool{}
+	for _, entry := range coverages {
+		isServiceLate[entry.Service] = isServiceLate[entry.Service] || report.IsLate(&entry, windows.current.End)
+	}
+	for _, service := range services {
+		if isServiceLate[service.Service] { // Its senders run, so it is not silent.
+			service.Symptoms = slices.DeleteFunc(slices.Clone(service.Symptoms), func(symptom detect.Symptom) bool {
+				return symptom.IsSilence()
+			})
+		}
+	}
 	return services, task.Layout, err
 }
 

@@ -25,11 +25,11 @@ interface AggregateRow { time?: string; group?: RecordRow; values: (number | str
 interface QueryResult<Row> { snapshot: string; rows: Row[]; next_cursor: string }
 
 interface ServiceSeries {
-  service: string; symptoms: { kind: string; onset: string }[];
+  service: string; symptoms: { kind: string; onset: string }[]; late_since?: string;
   requests: number[]; errors: number[]; mean_latency_ms: number[]; logs: number[]; error_logs: number[];
 }
 interface Overview {
-  snapshot: string;
+  snapshot: string; sealed_at: string;
   start: string; step_seconds: number; services: ServiceSeries[]; service_count: number; unhealthy_count: number;
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
@@ -145,6 +146,14 @@ func (a *Analysis) selectVerdict(
 	}
 }
 
+// IsLate reports whether senders that are not known to have stopped owe spans or logs from well before endNanos.
+func IsLate(entry *coverage.Coverage, endNanos int64) bool {
+	const maxBatchDelayNanos = int64(20 * time.Second)
+	hasRunningSender := entry.UnaccountedCount == 0 || entry.LaggingCount > 0
+	isBehind := entry.DeliveredWithoutStops > 0 && entry.DeliveredWithoutStops < endNanos-maxBatchDelayNanos
+	return !entry.Complete && entry.Signal != model.Metrics && hasRunningSender && isBehind
+}
+
 // findInconclusiveReason returns the reason, other than coverage, for which the absence of a cause proves nothing, or "".
 func (a *Analysis) findInconclusiveReason() string {
 	if len(a.Unexplained) > 0 {
@@ -152,6 +161,11 @@ func (a *Analysis) findInconclusiveReason() string {
 		reason := "No cause has enough evidence in the covered data."
 		if a.Unexplained[0].IsSilence() {
 			reason = "No other service shows whether it is down."
+			if service := a.Unexplained[0].Service; slices.ContainsFunc(a.Coverage, func(entry coverage.Coverage) bool {
+				return entry.Service == service && IsLate(&entry, a.Current.End)
+			}) {
+				event.Summary = "the telemetry of " + service + " has not arrived: its data is late."
+			}
 		} else if a.Unexplained[0].IsTooRecent {
 			reason = "That is too recent to tell from a burst. Run again in 30 s."
 		}
