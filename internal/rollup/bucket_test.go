@@ -257,3 +257,17 @@ func TestResultsDoNotDependOnTheBucket(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierSnapshotNeedsNoRowsAfterADownload(t *testing.T) {
+	c := newClusterWithUploads(t, 2)
+	snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	c.deleteAllRollups()
+	grid := summary.NewGrid(model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos}, summary.MinuteNanos)
+	c.verifyRead(c.stores[0], snapshot,
+		Request{Partitions: ListPartitions(), Grids: summary.Grids{grid}, Tables: summary.Health})
+	for _, store := range c.stores {
+		if scanCount := store.scans.GetStatistics().MissCount; scanCount > 0 {
+			t.Errorf("node=%s has scan_count=%d, expected 0", store.self.ID, scanCount)
+		}
+	}
+}

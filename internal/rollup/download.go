@@ -91,7 +91,7 @@ func (d *download) fillReplica(ctx context.Context, r *replica, entry catalog.Ro
 	if err != nil {
 		return err
 	}
-	result := &downloadedCells{position: &state.Position, references: d.directory.OpenReferences()}
+	result := &downloadedCells{source: state, references: d.directory.OpenReferences()}
 	defer result.references.Close()
 	for _, gap := range needed {
 		gap.Times = gap.Times.Subtract(gap.findLackingCells(state.Gaps, &source.Floors, gap.layer)).
@@ -109,9 +109,9 @@ func (d *download) fillReplica(ctx context.Context, r *replica, entry catalog.Ro
 	return d.installCells(ctx, r, result)
 }
 
-// downloadedCells is cells of one partition at position.
+// downloadedCells is cells of one partition in source.
 type downloadedCells struct {
-	position   *position
+	source     *replicaState
 	cells      segment.Regions
 	files      segment.List    // Without entries or erasures outside cells.
 	gaps       segment.Regions // The part of cells for which a file was unusable.
@@ -184,7 +184,7 @@ func (d *download) installCells(ctx context.Context, r *replica, result *downloa
 		}
 		defer d.rebuildTurn.Release("", 1)
 	}
-	later, err := d.laterRows.findAfter(ctx, d.replicaSet, result.position) // The download can have taken long.
+	later, err := d.laterRows.findAfter(ctx, d.replicaSet, &result.source.Position) // The download can have taken long.
 	if err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func (r *replica) addDownloadedCells(result *downloadedCells, later *laterRows) 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	knownAfter := max(r.firstEpoch, model.EpochNumber(r.attachedEpoch.Load()))
-	if !r.isCurrent || r.position.Epoch < result.position.Epoch || later.throughEpoch < knownAfter {
+	if !r.isCurrent || r.position.Epoch < result.source.Position.Epoch || later.throughEpoch < knownAfter {
 		return errReplicaMoved
 	}
 	newest := r.getNewestLocked()
@@ -210,5 +210,25 @@ func (r *replica) addDownloadedCells(result *downloadedCells, later *laterRows) 
 		return later.getTimes(tenant).Union(r.findChangesLocked(tenant, model.AllTime, later.throughEpoch))
 	})
 	newest.gaps = newest.gaps.Add(result.gaps...).Add(changedCells...)
+	r.narrowChangesLocked(result.source, later)
 	return nil
+}
+
+// narrowChangesLocked replaces the changes of an attachment, which can cover all times, by those of source and of later.
+// The pinned epochs before the attachment can then use the downloaded cells.
+func (r *replica) narrowChangesLocked(source *replicaState, later *laterRows) {
+	for tenant, ownChanges := range r.changes {
+		changes := slices.Clone(source.Changes[tenant])
+		laterTimes := later.getTimes(tenant).Align(summary.MinuteNanos)
+		for _, own := range ownChanges {
+			if own.Epoch <= later.throughEpoch {
+				own.Times = own.Times.Intersect(laterTimes)
+			}
+			if own.Epoch > source.Position.Epoch && len(own.Times) > 0 {
+				changes = append(changes, own)
+			}
+		}
+		r.changes[tenant] = changes
+	}
+	r.firstEpoch = max(r.firstEpoch, source.FirstEpoch)
 }

@@ -197,14 +197,19 @@ func (r *replica) addChangeLocked(tenant string, addedChange change) {
 	for len(changes) > 0 && len(changes[len(changes)-1].Times.Subtract(addedChange.Times)) == 0 {
 		changes = changes[:len(changes)-1]
 	}
-	if len(changes) >= maxChangeCount { // A change can always be attributed to a later epoch.
-		for index := range len(changes) / 2 {
-			older, newer := changes[2*index], changes[2*index+1]
-			changes[index] = change{newer.Epoch, older.Times.Union(newer.Times).Simplify()}
-		}
-		changes = slices.Concat(changes[:len(changes)/2], changes[len(changes)/2*2:])
+	if len(changes) >= maxChangeCount {
+		changes = halveChanges(changes)
 	}
 	r.changes[tenant] = append(changes, addedChange)
+}
+
+// halveChanges joins the pairs of changes, which it overwrites. A change can always be attributed to a later epoch.
+func halveChanges(changes []change) []change {
+	for index := range len(changes) / 2 {
+		older, newer := changes[2*index], changes[2*index+1]
+		changes[index] = change{newer.Epoch, older.Times.Union(newer.Times).Simplify()}
+	}
+	return slices.Concat(changes[:len(changes)/2], changes[len(changes)/2*2:])
 }
 
 // forgetViews drops the views that were superseded before deadline, and returns the size of the deltas of the others.

@@ -94,7 +94,7 @@ func (c *checkpointer) exportManifest(references *segment.References) (exported 
 		if state.Position.Epoch == 0 || state.Counters.OldVersionTime != 0 {
 			continue
 		}
-		state.Changes, state.Counters = nil, storedCounters{}
+		state.Changes, state.Counters = shortenChanges(state.Changes), storedCounters{}
 		exported.Replicas = append(exported.Replicas, state)
 		for _, file := range state.Files {
 			files = append(files, c.directory.GetSegment(file))
@@ -102,6 +102,18 @@ func (c *checkpointer) exportManifest(references *segment.References) (exported 
 	}
 	references.Add(files)
 	return exported, files
+}
+
+func shortenChanges(byTenant map[string][]change) map[string][]change {
+	const maxChangeCount = 64
+	shortened := map[string][]change{}
+	for tenant, changes := range byTenant {
+		for changes = slices.Clone(changes); len(changes) > maxChangeCount; {
+			changes = halveChanges(changes)
+		}
+		shortened[tenant] = changes
+	}
+	return shortened
 }
 
 // encodeContent returns equal results for manifests that differ only by epochs without log entries.
