@@ -101,6 +101,9 @@ func TestBackgroundRebuildPausesWhileReplicasLag(t *testing.T) {
 	c.runOnAll((*Store).updateReplicas)
 	c.sealEpochAfter(2 * maxRebuildLag)
 	store := c.stores[0]
+	if lag := store.GetFollowLag(); lag != 2*maxRebuildLag {
+		t.Errorf("lag=%s, expected %s", lag, 2*maxRebuildLag)
+	}
 	c.requireSuccess(store.rebuildGaps(t.Context(), false))
 	if memoryBytes := store.measureSegments().memoryBytes; memoryBytes > 0 {
 		t.Errorf("a lagging node rebuilt memory_bytes=%d, expected 0", memoryBytes)

@@ -160,3 +160,14 @@ func (f *follower) waitWhileBehind(ctx context.Context, scopes []scope, isBehind
 	}
 	return ctx.Err()
 }
+
+// GetFollowLag returns how far the slowest current replica is behind the newest epoch. Gaps do not count.
+func (f *follower) GetFollowLag() (lag time.Duration) {
+	replicas := f.listCurrentReplicas()
+	newest := f.options.Catalog.State().GetNewestEpoch() // Not nil once a replica is current.
+	for _, r := range replicas {
+		current, _ := r.getPosition()
+		lag = max(lag, newest.LeaseTime-current.LeaseTime)
+	}
+	return lag
+}
