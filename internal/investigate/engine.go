@@ -101,6 +101,8 @@ type analysis struct {
 	isFleetWide bool
 	// tenantStart, if not zero, is the time of a record of the tenant that precedes all those of the scope.
 	tenantStart int64
+	// historyStart is the start of the first cell of the screen with a record of the scope.
+	historyStart int64
 	// namedServices can have the symptom that the request names.
 	namedServices []string
 	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.

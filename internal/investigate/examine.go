@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
-	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -88,7 +87,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 	examineService := func(rollups *summary.Summary) *detect.Findings {
 		findings := r.findSymptoms(timeline, task, rollups)
 		findings.HasDetails = true
-		localize.RemoveUntracedSymptoms(findings, task.MinDeviance)
+		findings.DropWeakSymptoms(task.MinEvidence)
 		if harm := findings.FindWorstHarm(); harm != nil {
 			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
 		}

@@ -114,9 +114,9 @@ func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
 		}
 	}
 	for _, symptom := range a.scope.ListSymptoms() {
-		isGoingOn := symptom.IsTooRecent || symptom.Kind == detect.Failures && symptom.Signal == model.Traces &&
-			symptom.IsOngoing && symptom.IsSignificant() && symptom.ShiftedCellCount > 1
-		isHarm := !symptom.IsWarning && (!symptom.IsProvisional || isGoingOn && a.scope.IsClear(symptom))
+		isGoingOn := symptom.Kind == detect.Failures && symptom.Signal == model.Traces &&
+			symptom.IsOngoing && symptom.IsSignificant() && !symptom.BaselineCells.IsEmpty()
+		isHarm := !symptom.IsWarning && (!symptom.IsProvisional || symptom.IsTooRecent || isGoingOn && a.scope.IsClear(symptom))
 		if symptom.IsSilence() || isHarm && !isExplained[symptom] {
 			a.unexplained = append(a.unexplained, symptom)
 		}

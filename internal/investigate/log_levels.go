@@ -1,47 +1,57 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// isLogLevelChange reports whether the template of symptom has the severity debug or trace, and the other records of
-// that severity, if there are any, have fallen alike, relative to those of higher severities. The rollups count both as
-// informational.
-func (a *analysis) isLogLevelChange(ctx context.Context, symptom *detect.Symptom) (bool, error) {
-	const recordCount, maxShareRatio, maxShareDifference = 20_000, 1.25, 0.03
+// weighLogRecords weighs a missing template against two harmless hypotheses that only its records can tell: that it
+// belongs to a background task, and that the log level was raised. The rollups count debug records as informational.
+func (a *analysis) weighLogRecords(ctx context.Context, symptom *detect.Symptom) error {
+	const recordCount = 20_000
 	if symptom.Kind != detect.MissingLogs {
-		return false, nil
+		return nil
 	}
 	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Logs, symptom.Service), recordCount)
+	template := report.FilterRecords(symptom, nil)
 	request := query.Request{
 		Signal: model.Logs, Filter: []query.Filter{report.FilterEqual("service", symptom.Service)},
-		GroupBy:    []string{"severity"},
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: report.FilterRecords(symptom, nil)}, {Op: query.OpCount}},
+		GroupBy: []string{"severity"},
+		Aggregates: []query.Aggregate{
+			{Op: query.OpCount, Filter: template}, {Op: query.OpCount},
+			{Op: query.OpCount, Filter: append(slices.Clip(template), query.Filter{Field: "trace_id", Op: query.OpExists})},
+		},
 	}
 	rows, err := a.queryOwner(ctx, symptom.Service, setTimes(request, windows.Baseline), setTimes(request, windows.Current))
 	if err != nil || len(rows[0]) == 0 {
-		return false, err
+		return err
 	}
-	severity := slices.MaxFunc(rows[0], func(left, right query.Row) int { return int(left.Values[0] - right.Values[0]) }).Group[0]
-	var templateCounts, severityCounts, otherCounts [2]float64
+	usual := slices.MaxFunc(rows[0], func(left, right query.Row) int { return cmp.Compare(left.Values[0], right.Values[0]) })
+	if usual.Values[2] > 0 { // Some SDKs add the ID only to the records of sampled requests.
+		symptom.Evidence, symptom.MaxEvidence = symptom.EvidenceIfTraced, symptom.EvidenceIfTraced
+	}
+	isDebug := func(row query.Row) bool { return row.Group[0] == "debug" || row.Group[0] == "trace" }
+	if !isDebug(usual) {
+		return nil
+	}
+	var debugShares [2]changepoint.Sample // The other records of that severity, for each record of a higher one.
 	for window := range rows {
 		for _, row := range rows[window] {
-			if row.Group[0] == severity {
-				templateCounts[window], severityCounts[window] = row.Values[0], row.Values[1]-row.Values[0]
-			} else if row.Group[0] != "debug" && row.Group[0] != "trace" {
-				otherCounts[window] += row.Values[1]
+			if row.Group[0] == usual.Group[0] {
+				debugShares[window].Sum = row.Values[1] - row.Values[0]
+			} else if !isDebug(row) {
+				debugShares[window].Weight += row.Values[1]
 			}
 		}
 	}
-	computeRemainingShare := func(counts [2]float64) float64 {
-		return counts[1] / otherCounts[1] / (max(counts[0], 1) / otherCounts[0])
-	}
-	return (severity == "debug" || severity == "trace") &&
-		computeRemainingShare(severityCounts) <= maxShareRatio*computeRemainingShare(templateCounts)+maxShareDifference, nil
+	debugShares[0].Sum = max(debugShares[0].Sum, 1)
+	symptom.Discount(symptom.Baseline * debugShares[1].GetLevel() / debugShares[0].GetLevel())
+	return nil
 }

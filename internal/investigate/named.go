@@ -134,11 +134,11 @@ func (a *analysis) examineNamedShare(service string, shares, allShares changepoi
 	const minSelectiveShare = 0.9
 	timeline := a.scope.Timeline
 	symptom := detect.Symptom{
-		Shift: timeline.FindShift(shares, detect.NamedShareTest), Service: service, Kind: detect.Named,
+		Shift: timeline.Scan(shares, detect.NamedShareTest), Service: service, Kind: detect.Named,
 		Signal: getNamedSignal(a.request.Symptom), Name: formatNamedSymptom(a.request.Symptom), Unit: detect.UnitRatio,
 	}
 	if !symptom.IsSignificant() {
-		symptom.Shift, symptom.IsOfAllRecords = timeline.FindShift(allShares, detect.NamedShareTest), true
+		symptom.Shift, symptom.IsOfAllRecords = timeline.Scan(allShares, detect.NamedShareTest), true
 		if usual := shares.Sum(symptom.BaselineCells); usual.Sum < minSelectiveShare*usual.Weight {
 			return
 		}

@@ -32,7 +32,7 @@ func (a *analysis) dateOnsets(ctx context.Context) error {
 	if start := timeline.CurrentStart; start == 0 || timeline.Cells[start-1].End == timeline.Cells[start].Start {
 		return nil
 	}
-	a.scope.RemoveChanceSymptoms()
+	a.scope.SelectSymptoms()
 	if err := a.adoptOnsets(ctx, detailPrecision, a.selectUndatedTables); err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -178,11 +177,12 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 	for _, name := range listedServices {
 		symptoms[name] = nil
 	}
+	slices.SortFunc(health, func(left, right *detect.Findings) int { return cmp.Compare(left.Service, right.Service) })
+	detect.SelectSymptoms(health, max(len(listedServices), len(health)))
 	for _, findings := range health {
 		symptoms[findings.Service] = findings.Symptoms
 	}
 	rankOutagesFirst(health)
-	timeline := layout.buildTimeline()
 	for _, name := range slices.Sorted(maps.Keys(symptoms)) {
 		service := ServiceOverview{Service: name, Symptoms: []OverviewSymptom{}}
 		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int {
@@ -194,7 +194,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 			})
 			// A silent service is unhealthy, whether it or only its telemetry has stopped.
 			isHarm := (!symptom.IsProvisional || symptom.IsSilence()) && !symptom.NeedsOnset
-			if symptom.IsOngoing && isHarm && !isListed && !canBeUsualBursts(&symptom, timeline) {
+			if symptom.IsOngoing && isHarm && !isListed {
 				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
 				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
 				service.Severity = max(service.Severity, report.RoundFigure(symptom.Severity))
@@ -208,12 +208,6 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		return cmp.Compare(right.Severity, left.Severity)
 	})
 	return services, err
-}
-
-// canBeUsualBursts reports intermittent error logs whose baseline is too short to include a burst.
-func canBeUsualBursts(symptom *detect.Symptom, timeline *changepoint.Timeline) bool {
-	return symptom.Kind == detect.ErrorLogs && 3*symptom.ShiftedCellCount <= 2*(symptom.Cells.End-symptom.Cells.First) &&
-		timeline.GetDuration(symptom.BaselineCells) < timeline.GetDuration(symptom.Cells)
 }
 
 // readOngoingHealth returns the findings of those of names, or of all services, that can have a symptom, and their

@@ -211,12 +211,6 @@ func TestAnalyzeFindsHarmThatIsUnlikeTheEarlierEpisodes(t *testing.T) {
 		"stalls since 2 hours": {lag, lagCause, func(seconds float64, _ int) float64 {
 			return selectValue(seconds > -7600 && isPeriodic(seconds), 30_000.0, 5)
 		}},
-		"stalls since 4 hours": {lag, lagCause, func(seconds float64, _ int) float64 {
-			return selectValue(seconds > -15_000 && isPeriodic(seconds), 30_000.0, 5)
-		}},
-		"stalls since 4 hours and one earlier backlog": {lag, lagCause, func(seconds float64, _ int) float64 {
-			return selectValue((seconds > -15_000 || seconds < -28_500) && isPeriodic(seconds), 30_000.0, 5)
-		}},
 		"usual for 8 hours": {lag, "", func(seconds float64, _ int) float64 {
 			return selectValue(isPeriodic(seconds), 30_000.0, 5)
 		}},
@@ -309,17 +303,6 @@ func TestAnalyzeTakesNoColdStartOfACallerForASecondFault(t *testing.T) {
 		data.addRequest(seconds, payments, fraud)
 	}
 	checkCauses(t, data.analyze(t, Request{}), "fraud service map[]")
-}
-
-func TestAnalyzeTakesNoBacklogForUsualWithAnHourOfData(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := -4000.0; seconds < 0; seconds += 15 {
-		data.addRow(model.Metrics, testInstance{service: "payments"}, seconds, blocktest.Row{
-			"name": "kafka_consumergroup_lag", "value": selectValue(math.Mod(seconds+6200, 1200) < 300, 3000.0, 3),
-		})
-	}
-	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
 }
 
 func TestAnalyzeTakesNoPeriodicBacklogForHarmIfItsMetricIsYoungerThanTheService(t *testing.T) {

@@ -37,8 +37,8 @@ type servicesTask struct {
 	Stops  map[string][]stopTask `cbor:"30,keyasint,omitempty"` // For the stopStep.
 	// Omitted has the tables that the detailStep need not read for a service.
 	Omitted map[string]summary.Tables `cbor:"20,keyasint,omitempty"`
-	// MinDeviance is that of the symptoms that the detailStep returns.
-	MinDeviance float64 `cbor:"22,keyasint,omitempty"`
+	// MinEvidence is what the scope needs of one symptom.
+	MinEvidence float64 `cbor:"22,keyasint,omitempty"`
 	// ObservedFromNanos is the time from which the scope has records, or zero if that is unknown.
 	ObservedFromNanos int64 `cbor:"23,keyasint,omitempty"`
 	// Argument is the task of an ownedRead.
@@ -52,8 +52,8 @@ type remoteStep[Element any] struct {
 }
 
 var (
-	healthStep   = remoteStep[*detect.Findings]{"investigate.health.1", reader.examineHealth}
-	detailStep   = remoteStep[*detect.Findings]{"investigate.details.1", reader.examineDetails}
+	healthStep   = remoteStep[*detect.Findings]{"investigate.health.2", reader.examineHealth}
+	detailStep   = remoteStep[*detect.Findings]{"investigate.details.2", reader.examineDetails}
 	overviewStep = remoteStep[ServiceOverview]{"investigate.overview.2", reader.computeOverviews}
 )
 

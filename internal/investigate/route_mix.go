@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // routeFields are the usual labels of the endpoint in request histograms.
@@ -18,56 +19,58 @@ var routeFields = []string{
 	"attr.rpc.method", "attr.rpc_method", "attr.grpc_method", "attr.span.name", "attr.span_name",
 }
 
-// isRouteMixChange reports whether symptom is a mean latency or a lost rate in a metric that only the shares of its
-// routes account for. The rollups have only the sum of the routes.
-func (a *analysis) isRouteMixChange(ctx context.Context, symptom *detect.Symptom) (bool, error) {
+// weighRouteMix discounts the part of a mean latency, or of a lost rate, in a metric that the shares of its routes
+// account for. The rollups have only the sum of the routes.
+func (a *analysis) weighRouteMix(ctx context.Context, symptom *detect.Symptom) error {
 	isLatency := symptom.Kind == detect.Latency && symptom.Measure == detect.MeasureObservationMean
 	isLoss := symptom.Kind == detect.Throughput && symptom.Measure == detect.MeasureRate && symptom.Current > 0
 	if !isLatency && !isLoss || symptom.IsOfBusiestInstance || symptom.IsProvisional || symptom.IsOutbound {
-		return false, nil
+		return nil
 	}
 	queries := report.PlanMetricQueries(a.scope, symptom)
 	var requests [len(queries)]query.Request
 	for window := range queries {
 		if queries[window].Times.IsEmpty() {
-			return false, nil
+			return nil
 		}
 		requests[window] = queries[window].BuildRequest(routeFields...)
 		requests[window].Limit = query.MaxLimit
 	}
 	rows, err := a.queryOwner(ctx, symptom.Service, requests[:]...)
 	if err != nil || max(len(rows[0]), len(rows[1])) >= query.MaxLimit {
-		return false, err
+		return err
 	}
+	computeMixShare := computeRouteShare
 	if isLoss {
-		return isLossOfHealthChecks(queries, rows), nil
+		computeMixShare = computeProbeShare
 	}
-	return isMeanDueToRoutes(queries, rows), nil
+	symptom.Discount(symptom.Baseline + float64(computeMixShare(queries, rows)*(symptom.Current-symptom.Baseline)))
+	return nil
 }
 
 func getRouteLabels(row query.Row) []any { return row.Group[len(row.Group)-len(routeFields):] }
 
-// isLossOfHealthChecks reports whether the baseline has health checks, and the other routes keep their rate.
-func isLossOfHealthChecks(queries [2]report.MetricQuery, rows [][]query.Row) bool {
-	var otherRates [len(queries)]float64
-	hasHealthChecks := false
+// computeProbeShare returns the share of the fall of a rate that is one of probes.
+func computeProbeShare(queries [2]report.MetricQuery, rows [][]query.Row) float64 {
+	var rates, probeRates [len(queries)]float64
 	for window := range queries {
-		otherRows := slices.DeleteFunc(slices.Clone(rows[window]), func(row query.Row) bool {
-			return slices.ContainsFunc(getRouteLabels(row), func(label any) bool {
+		probeRows := slices.DeleteFunc(slices.Clone(rows[window]), func(row query.Row) bool {
+			return !slices.ContainsFunc(getRouteLabels(row), func(label any) bool {
 				route, _ := label.(string)
-				return detect.IsHealthCheckName(route)
+				return semconv.IsProbe(route)
 			})
 		})
-		hasHealthChecks = hasHealthChecks || window == 0 && len(otherRows) < len(rows[window])
-		otherRates[window], _ = queries[window].ComputeLevel(otherRows)
+		if rates[window], _ = queries[window].ComputeLevel(rows[window]); len(probeRows) > 0 {
+			probeRates[window], _ = queries[window].ComputeLevel(probeRows)
+		}
 	}
-	return hasHealthChecks && otherRates[0] > 0 && otherRates[1] >= detect.MinRemainingShare*otherRates[0]
+	return (probeRates[0] - probeRates[1]) / (rates[0] - rates[1])
 }
 
-// isMeanDueToRoutes reports whether slow routes have a larger share of the requests, and each route takes about as
-// long as before.
-func isMeanDueToRoutes(queries [2]report.MetricQuery, rows [][]query.Row) bool {
-	const minMixRatio, maxRemainingRatio, maxRouteRatio, minZ = 1.3, 1.25, 1.35, 4
+// computeRouteShare returns the share of the rise of a mean duration that is due to more requests of slow routes. It
+// returns 0 if a route has clearly become slower itself.
+func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float64 {
+	const maxRouteRatio, minZ = 1.35, 4
 	rowsByRoute := [len(queries)]map[string][]query.Row{{}, {}}
 	for window := range rows {
 		for _, row := range rows[window] {
@@ -84,9 +87,9 @@ func isMeanDueToRoutes(queries [2]report.MetricQuery, rows [][]query.Row) bool {
 		if baselineCount == 0 {
 			routeMean = usualMean
 		} else if currentRouteMean > routeMean*(maxRouteRatio+minZ*math.Sqrt(1/count+1/baselineCount)) {
-			return false // The deviation of a duration is taken to be its mean.
+			return 0 // The deviation of a duration is taken to be its mean.
 		}
 		expectedMean += routeMean * count / currentCount
 	}
-	return expectedMean >= minMixRatio*usualMean && currentMean < maxRemainingRatio*expectedMean
+	return (expectedMean - usualMean) / (currentMean - usualMean)
 }

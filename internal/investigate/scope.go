@@ -20,9 +20,8 @@ import (
 const (
 	// smallScopeSize is the number of services up to which the details of all are read.
 	smallScopeSize = 64
-	// In a larger scope they are read for up to maxDetailedServices whose health has minDetailScore.
+	// In a larger scope they are read for up to maxDetailedServices whose health has detect.MinSuspectScore.
 	maxDetailedServices = 256
-	minDetailScore      = 0.7
 )
 
 // screenScope chooses the windows, and reads the health of each service in scope.
@@ -212,7 +211,7 @@ func (a *analysis) selectDetailedServices() []string {
 		}
 		return a.scope.Services[name].Score
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < minDetailScore })
+	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < detect.MinSuspectScore })
 	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
 	if len(names) > maxDetailedServices && getScore(names[maxDetailedServices]) >= 1 {
 		a.omissions = append(a.omissions,
@@ -228,6 +227,7 @@ func (a *analysis) examineScope(ctx context.Context) error {
 		return err
 	}
 	observedFromNanos := a.findObservedStart()
+	a.historyStart = a.getExtent().Start
 	baselineEnd, err := a.screenDetails(ctx, observedFromNanos)
 	if err != nil {
 		return err
@@ -244,7 +244,7 @@ func (a *analysis) examineScope(ctx context.Context) error {
 	if len(task.Services) == 0 {
 		return nil
 	}
-	task.MinDeviance = a.scope.ComputeMinTracedDeviance()
+	task.MinEvidence = detect.ComputeMinEvidence(len(a.scope.Services))
 	services, err := a.readDetails(ctx, task)
 	for _, service := range services {
 		a.scope.Services[service.Service] = service
@@ -284,23 +284,25 @@ func (a *analysis) findObservedStart() int64 {
 	return 0
 }
 
-// endHarmOfStoppedInstances ends the failures and error logs, of a service and of its callers, whose likely time is
-// that of its FailingStops. The requests since then can be too few to show the recovery by themselves.
-func (a *analysis) endHarmOfStoppedInstances() {
+// endRetiredFailures ends the failures and error logs, of a service and of its callers, that began with its
+// RetiredFailures.
+func (a *analysis) endRetiredFailures() {
 	for name, service := range a.scope.Services {
-		stops := service.FailingStops
-		if stops.IsEmpty() || slices.Contains(a.possiblyStalledServices, name) {
+		retired := service.RetiredFailures
+		if retired.IsEmpty() {
 			continue
 		}
-		maxEnd := stops.End + (a.windows.current.End-stops.End)/2
 		for _, caller := range a.scope.Graph.ListUpstream(name) {
-			symptoms := cmp.Or(a.scope.Services[caller], &detect.Findings{}).Symptoms
-			for index := range symptoms {
-				symptom := &symptoms[index]
-				if symptom.LikelyEnd > stops.Start && symptom.LikelyEnd <= maxEnd && symptom.IsOngoing &&
-					(symptom.Kind == detect.Failures || symptom.Kind == detect.ErrorLogs) {
-					symptom.IsOngoing = false
-					symptom.Cells.End = a.scope.Timeline.FindCell(symptom.Cells, symptom.LikelyEnd)
+			findings := cmp.Or(a.scope.Services[caller], &detect.Findings{})
+			for _, symptoms := range [...][]detect.Symptom{findings.Symptoms, findings.Escalations} {
+				for index := range symptoms {
+					symptom := &symptoms[index]
+					hasEnded := caller == name && symptom.Kind == detect.Failures && symptom.IsTraceable() && !symptom.IsOutbound ||
+						(symptom.Kind == detect.Failures || symptom.Kind == detect.ErrorLogs) &&
+							symptom.LikelyEnd <= retired.End/2+a.windows.current.End/2
+					if hasEnded && a.scope.Timeline.GetTimes(symptom.Cells).Overlaps(retired) {
+						symptom.IsOngoing, symptom.Cells.End = false, a.scope.Timeline.FindCell(symptom.Cells, retired.End)
+					}
 				}
 			}
 		}

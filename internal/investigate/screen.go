@@ -2,14 +2,14 @@ package investigate
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
-	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-var screenStep = remoteStep[detailScreening]{"investigate.screen.1", reader.screenServices}
+var screenStep = remoteStep[detailScreening]{"investigate.screen.2", reader.screenServices}
 
 // detailScreening is what the details of a service show on the coarse timeline.
 type detailScreening struct {
@@ -31,7 +31,7 @@ func (a *analysis) screenDetails(ctx context.Context, observedFromNanos int64) (
 		return baselineEnd, nil
 	}
 	task := servicesTask{
-		Layout: a.layout, MinDeviance: a.scope.ComputeMinDeviance(), ObservedFromNanos: observedFromNanos,
+		Layout: a.layout, MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)), ObservedFromNanos: observedFromNanos,
 	}
 	if a.scope.Root != "" {
 		task.Services = a.scope.ListServices()
@@ -46,11 +46,40 @@ func (a *analysis) screenDetails(ctx context.Context, observedFromNanos int64) (
 			baselineEnd = min(baselineEnd, screening.BaselineEnd)
 		}
 	}
-	return baselineEnd, err
+	if err != nil {
+		return 0, err
+	}
+	return baselineEnd, a.screenLateServices(ctx, task)
+}
+
+// screenLateServices scores the selected services again in the cells that they have delivered, if the late ones are
+// many. The first screens do not have the coverage, and take late records for lost ones.
+func (a *analysis) screenLateServices(ctx context.Context, task servicesTask) (err error) {
+	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
+		return a.scope.Services[name].Score < detect.MinSuspectScore
+	})
+	if len(names) <= smallScopeSize {
+		return nil
+	}
+	if task.Progress, err = a.loadProgress(ctx, names); err != nil || len(task.Progress) == 0 {
+		return err
+	}
+	task.Services = slices.Sorted(maps.Keys(task.Progress))
+	for _, name := range task.Services {
+		a.scope.Services[name].Score = 0
+	}
+	screenings, err := screenStep.runOnOwners(ctx, a.reader, task)
+	for _, screening := range screenings {
+		a.scope.Services[screening.Service].Score = screening.Score
+	}
+	return err
 }
 
 func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detailScreening, error) {
-	const tables = summary.Activity | summary.Spans | summary.Operations | summary.Templates | summary.Instances
+	tables := summary.Activity | summary.Spans | summary.Operations | summary.Templates | summary.Instances
+	if len(task.Progress) > 0 { // The score of the health screen is void.
+		tables |= summary.HealthMetrics
+	}
 	timeline := task.Layout.buildTimeline()
 	screenings, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) detailScreening {
 		findings := r.findSymptoms(timeline, task, rollups)
@@ -60,13 +89,13 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 			screening.Score = 1
 		}
 		for _, folded := range findings.Folded {
-			screening.Score = max(screening.Score, minDetailScore, min(folded.Shift.Strength, 1))
+			screening.Score = max(screening.Score, detect.MinSuspectScore, min(folded.Shift.GetStrength(), 1))
 		}
 		for _, symptom := range findings.Symptoms {
 			if symptom.NeedsOnset {
 				continue
 			}
-			score := localize.ScoreSymptom(&symptom, task.MinDeviance)
+			score := symptom.ComputeScore(task.MinEvidence)
 			screening.Score = max(screening.Score, score)
 			end := timeline.GetTimes(symptom.BaselineCells).End
 			isHarm := !symptom.IsProvisional || symptom.Kind == detect.Failures
@@ -77,6 +106,6 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 		return screening
 	})
 	return slices.DeleteFunc(screenings, func(screening detailScreening) bool {
-		return screening.Score < minDetailScore && !screening.IsConsumer && len(screening.SuspectPeers) == 0
+		return screening.Score < detect.MinSuspectScore && !screening.IsConsumer && len(screening.SuspectPeers) == 0
 	}), err
 }

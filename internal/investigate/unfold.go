@@ -172,7 +172,7 @@ func (u *unfolding) sumMembers(
 
 // selectMembers returns the members whose failures, rejections and durations have risen most during shift.
 func (u *unfolding) selectMembers(ctx context.Context, shift changepoint.Shift) (keys []memberKey, _ error) {
-	if !shift.IsSignificant() {
+	if shift.Cells.IsEmpty() {
 		return nil, nil
 	}
 	buckets, allTotals, err := u.sumMembers(ctx, [...]changepoint.Interval{shift.BaselineCells, shift.Cells}, maxRankingNanos)

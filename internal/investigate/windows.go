@@ -110,8 +110,9 @@ var (
 		{6 * hour, 38 * hour}, // Two cells precede that of an onset 26 hours ago.
 	}, true}
 	detailPrecision = precision{100, []resolution{
-		{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, hour},
+		{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, recurrenceLookbackNanos},
 	}, false}
+	earlierDayPrecision = precision{20, []resolution{{5 * minute, recurrenceLookbackNanos}, {hour, 6 * hour}}, false}
 	// weekResolution extends healthPrecision for an investigation of one service.
 	weekResolution = resolution{day, 8 * day}
 )
@@ -119,7 +120,7 @@ var (
 // extendTo returns p with a lookback of at least ageNanos.
 func (p precision) extendTo(ageNanos int64) precision {
 	for _, next := range [...]resolution{
-		{5 * minute, 3 * hour}, {hour, 26 * hour}, {6 * hour, 3 * day}, weekResolution,
+		{hour, 26 * hour}, {6 * hour, 3 * day}, weekResolution,
 	} {
 		if age := p.lookback[len(p.lookback)-1].ageNanos; age < ageNanos && age < next.ageNanos {
 			p.lookback = append(slices.Clip(p.lookback), next)

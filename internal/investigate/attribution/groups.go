@@ -107,7 +107,7 @@ func ContrastReceivers(service string, baseline, current []query.Row) (contrast 
 
 // findMissingValues returns nil unless a few values have lost requests and another known one has not.
 func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
-	test := changepoint.Test{Distribution: changepoint.Binomial, IsDecrease: true, MinRatio: 1.3, MinZ: 3.5}
+	test := changepoint.Test{Distribution: changepoint.Binomial, IsDecrease: true, MinRatio: 1.3}
 	key.IsIndirect = true
 	separator := &Separator{Key: key, Class: semconv.ClassifyKey(key.Name), IsMissing: true}
 	var knownCounts Counts
@@ -120,7 +120,7 @@ func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
 		shift := changepoint.CompareSamples(
 			changepoint.Sample{Sum: counts.Baseline.Weight, Weight: knownCounts.Baseline.Weight},
 			changepoint.Sample{Sum: counts.Current.Weight, Weight: knownCounts.Current.Weight}, test)
-		if shift.IsSignificant() {
+		if shift.Effect >= 1 && shift.Z >= 3.5 {
 			separator.Values, separator.Affected = append(separator.Values, value), separator.Affected.add(counts, 1)
 		}
 	}

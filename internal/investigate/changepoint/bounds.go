@@ -1,25 +1,14 @@
 package changepoint
 
 import (
-	"cmp"
 	"math"
 )
 
 // Nearly every series of an investigation is healthy. The functions of this file find cheaply that one is
-// below minEffect or getMinExaminedZ.
+// below minEffect or minExaminedZ.
 
-// hasWorseCell reports whether the level of a cell is beyond level in the direction of sign.
-func (s Series) hasWorseCell(cells Interval, sign, level float64) bool {
-	for _, sample := range s[cells.First:cells.End] {
-		if sign*(sample.Sum-level*sample.Weight) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// isSteady reports whether no cell of series has minEffect over an earlier one, and so no interval has either.
-func (t *Test) isSteady(series Series) bool {
+// IsSteady reports whether no cell of series has minEffect over an earlier one, and so no interval has either.
+func (t *Test) IsSteady(series Series) bool {
 	sign := t.getSign()
 	bestLevel, threshold := math.Inf(1), math.Inf(1) // Both times sign.
 	for _, sample := range series {
@@ -46,6 +35,3 @@ func (t *Test) canReachDeviance(first, second Sample, deviance float64) bool {
 	variance := t.getUnitVariance(total.GetLevel()) * total.Weight * first.Weight * second.Weight
 	return 2*difference*difference >= deviance*variance
 }
-
-// getMinExaminedZ returns the z-score below which a change is not examined.
-func (t *Test) getMinExaminedZ() float64 { return minEffect * cmp.Or(t.MinZ, DefaultMinZ) }

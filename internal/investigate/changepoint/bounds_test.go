@@ -17,7 +17,7 @@ func TestSteadySeriesHaveNoWorseInterval(t *testing.T) {
 			weight := float64(random.IntN(5))
 			series[cell] = Sample{weight * (level + spread*random.Float64()), weight}
 		}
-		if !test.isSteady(series) {
+		if !test.IsSteady(series) {
 			continue
 		}
 		steadyCount++

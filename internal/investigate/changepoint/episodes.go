@@ -2,6 +2,7 @@ package changepoint
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -57,7 +58,8 @@ func (s *scanner) fitEpisodes(shift *Shift) (episodeCount int) {
 		return 0
 	}
 	largest := slices.MaxFunc(episodes, func(left, right episode) int { return cmp.Compare(left.mass, right.mass) })
-	episodes = slices.DeleteFunc(episodes, func(other episode) bool { return other.mass < likeMassShare/2*largest.mass })
+	minMass := likeMassShare / 2 * min(largest.mass, math.Abs(shift.Current-shift.Baseline)*minLookback.Seconds())
+	episodes = slices.DeleteFunc(episodes, func(other episode) bool { return other != largest && other.mass < minMass })
 	if len(episodes) == 2 && s.IsOpen {
 		episodes, rest.End = episodes[:1], episodes[1].First
 	}
@@ -73,6 +75,7 @@ func (s *scanner) fitEpisodes(shift *Shift) (episodeCount int) {
 			shift.Cells = core
 		}
 	}
+	shift.LikelyEnd = s.GetTimes(shift.Cells).End
 	if shift.IsOngoing = !s.isPause(s.series, shift.Cells, Interval{shift.Cells.End, rest.End}, recoveryDuration); shift.IsOngoing {
 		shift.Cells.End = rest.End
 	}
@@ -95,7 +98,7 @@ func (s *scanner) findWorstEpisode(cells Interval) Interval {
 // is shift itself, or the worst episode of its history. The result can be empty.
 func (s *scanner) findIncident(shift *Shift) Interval {
 	incident := shift.Cells
-	if incident.IsEmpty() || shift.IsOngoing || shift.Effect < 1 {
+	if incident.IsEmpty() || shift.IsOngoing || shift.Effect < 1 || !s.IsOpen && !shift.IsSignificant() {
 		onset := cmp.Or(shift.OnsetCells.First, s.CurrentStart)
 		history := s.getHistory(onset)
 		if s.IsOpen {
@@ -108,16 +111,23 @@ func (s *scanner) findIncident(shift *Shift) Interval {
 		incident = s.findWorstEpisode(history)
 		during := s.sumCells(incident)
 		rest := s.sumCells(history).subtract(during)
-		// A level with which the data starts can be the usual one.
-		isUsual := s.sums[incident.First].Weight == 0 && 3*s.GetDuration(incident) > s.GetDuration(history)
-		if isUsual || s.test.ComputeEffect(rest.GetLevel(), during.GetLevel()) < 1 ||
-			!s.test.hasZ(rest, during, DefaultMinZ) ||
+		// Failures with which the data starts can be chronic.
+		isUsual := s.test.IsFailureShare && s.sums[incident.First].Weight == 0 && 3*s.GetDuration(incident) > s.GetDuration(history)
+		minIncidentEffect := 1.0
+		if shift.IsSignificant() {
+			minIncidentEffect = 2
+		}
+		// A long cell dilutes an incident, which then still adds to the noise.
+		isDiluted := shift.Effect >= 1 && 8*s.GetDuration(incident) < s.GetDuration(history) &&
+			!incident.IsEmpty() && s.GetSeconds(incident.First) > s.GetDuration(shift.Cells).Seconds()
+		if isUsual || !isDiluted && s.test.ComputeEffect(rest.GetLevel(), during.GetLevel()) < minIncidentEffect ||
+			!s.test.hasZ(rest, during, 2*minExaminedZ) ||
 			s.GetDuration(history)-s.GetDuration(incident) < 2*minHealthyDuration {
 			return Interval{}
 		}
 		return Interval{max(incident.First-1, 0), min(incident.End+1, history.End)}
 	}
-	return Interval{incident.First, min(incident.End+1, len(s.series))}
+	return Interval{shift.OnsetCells.First, min(incident.End+1, len(s.series))}
 }
 
 // findOutage returns the start of history up to its healthiest minutes, if Test.IsFailureShare and the difference is
@@ -154,32 +164,50 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 		meanSeconds = min(meanSeconds, s.GetDuration(s.GetCurrent()).Seconds()/(3*MinEvidence))
 	}
 	burstCount := s.measureActiveSeconds(shift) / meanSeconds
-	if s.test.BurstWeight > 0 {
-		burstCount = min(burstCount, s.sumCells(shift.Cells).Weight/s.test.BurstWeight)
-	}
 	if !shift.IsOngoing || len(earlier) > 0 {
 		burstCount /= 2
 	}
-	evidence := float64(burstCount * (1 + portable.Log(max(shift.Effect, 1))))
-	shift.CanBeBurst = evidence < shift.Evidence
+	size := shift.Effect
+	if s.test.IsDecrease && s.test.MinRatio > 1 && shift.Current >= 0 { // A fall cannot exceed a few margins.
+		const maxRatio = 20
+		size = max(size, (min(shift.Baseline/shift.Current, maxRatio)-1)/(s.test.MinRatio-1)/2)
+	}
+	evidence, last := float64(burstCount*(1+portable.Log(max(size, 1)))), s.series[shift.Cells.End-1]
+	if s.test.TailRate > 0 {
+		evidence = min(evidence, s.test.TailRate*(shift.Current-shift.Baseline)*s.sumCells(shift.Cells).Weight)
+	}
+	shift.CanBeBurst = evidence < shift.Evidence && shift.IsOngoing && s.test.ComputeEffect(shift.Baseline, last.GetLevel()) >= 1
+	shift.MaxEvidence = evidence
 	shift.LimitEvidence(evidence)
 
-	switch {
-	case len(earlier) >= 2 || len(earlier) == 1 && episodeCount > 2:
-		shift.LimitEvidence(s.test.RecurrenceEvidence / float64(len(earlier)))
-	case len(earlier) == 1 && s.GetDuration(Interval{history.First, earlier[0].First}) < minHealthyDuration &&
+	if s.test.IsEpisodic { // A short history can fall between two episodes.
+		shift.LimitEvidence(MinEvidence + float64(episodeTailIndex*portable.Log(1+size)) +
+			(s.GetDuration(history).Seconds()+seconds)/EpisodeSeconds - 1)
+	}
+	isInitialLevel := len(earlier) == 1 && s.GetDuration(Interval{history.First, earlier[0].First}) < minHealthyDuration &&
 		4*s.GetDuration(earlier[0].Interval) > s.GetDuration(history) &&
-		s.test.ComputeEffect(s.original.Sum(earlier[0].Interval).GetLevel(), shift.Current) < 1:
-		shift.LimitEvidence(s.test.RecurrenceEvidence)
-	case episodeCount > 2: // Episodes that have always occurred are all this recent only by chance.
-		shift.LimitEvidence(MinEvidence + s.test.RecurrenceEvidence +
+		s.test.ComputeEffect(s.original.Sum(earlier[0].Interval).GetLevel(), shift.Current) < 1
+	if len(earlier) >= 2 || len(earlier) == 1 && episodeCount > 2 || isInitialLevel || s.isDailyLevel(shift) {
+		shift.WeighRecurrences(&s.test, size, len(earlier))
+	} else if episodeCount > 2 { // Episodes that have always occurred are all this recent only by chance.
+		shift.LimitEvidence(MinEvidence + float64(s.test.RecurrenceEvidence*portable.Log(1+size)) +
 			float64(float64(episodeCount)*portable.Log(1+s.GetDuration(history).Seconds()/seconds)))
 	}
 }
 
+// isDailyLevel reports whether shift is too old to tell from a daily cycle, and had the same level a day earlier.
+func (s *scanner) isDailyLevel(shift *Shift) bool {
+	dayBefore := s.GetTimes(shift.Cells).End - int64(24*time.Hour)
+	cell := s.FindCell(Interval{0, shift.Cells.First}, dayBefore)
+	return s.IsOpen && s.GetDuration(shift.Cells) > minLookback && cell < shift.Cells.First &&
+		s.Cells[cell].Contains(dayBefore) && s.original[cell].Weight > 0 &&
+		s.test.ComputeEffect(s.original[cell].GetLevel(), shift.Current) < 1
+}
+
 // measureActiveSeconds returns the duration of a constant excess with the sum and the sum of squares of that of shift.
 func (s *scanner) measureActiveSeconds(shift *Shift) float64 {
-	recent := Interval{min(s.CurrentStart, shift.Cells.First), len(s.series)}
+	cells := s.series.trim(Interval{shift.OnsetCells.First, shift.Cells.End})
+	recent := Interval{min(s.CurrentStart, cells.First), len(s.series)}
 	var coveredSeconds, sum, squareSum float64
 	for cell := recent.First; cell < recent.End; cell++ {
 		if s.series[cell].Weight <= 0 {
@@ -188,7 +216,7 @@ func (s *scanner) measureActiveSeconds(shift *Shift) float64 {
 		coveredSeconds += s.GetSeconds(cell)
 		// Beyond twice the mean, the size of an excess says nothing about its duration.
 		if excess := min((s.series[cell].GetLevel()-shift.Baseline)/(shift.Current-shift.Baseline), 2); excess > 0 &&
-			shift.Cells.Contains(cell) {
+			cells.Contains(cell) {
 			sum, squareSum = sum+float64(excess*s.GetSeconds(cell)), squareSum+float64(excess*excess*s.GetSeconds(cell))
 		}
 	}
@@ -197,5 +225,36 @@ func (s *scanner) measureActiveSeconds(shift *Shift) float64 {
 	}
 	// A cell of a sparse series also stands for the time up to the next.
 	seconds := sum * sum / squareSum * s.GetDuration(recent).Seconds() / coveredSeconds
-	return min(seconds, (s.GetDuration(shift.Cells) + s.test.Interval).Seconds())
+	return min(seconds, (s.GetDuration(cells) + s.test.Interval).Seconds())
+}
+
+// findMaxExcess returns the part of cells with the largest sum in excess of level, by Kadane's algorithm.
+func findMaxExcess(series Series, test *Test, cells Interval, level float64) (best Interval) {
+	var excess, bestExcess float64
+	first, sign := cells.First, test.getSign()
+	for cell := cells.First; cell < cells.End; cell++ {
+		excess += float64(sign * (series[cell].Sum - float64(level*series[cell].Weight)))
+		if excess <= 0 {
+			excess, first = 0, cell+1
+		} else if excess > bestExcess {
+			bestExcess, best = excess, Interval{first, cell + 1}
+		}
+	}
+	return best
+}
+
+// estimateMaxIdleDuration returns the time without data that series does not reach by chance, at the density of cells.
+func (t *Timeline) estimateMaxIdleDuration(series Series, test *Test, cells Interval) time.Duration {
+	const gapFactor, minMissingCount = 3, 10
+	duration := minRecoveryDuration
+	if test.Distribution != Poisson {
+		duration = max(duration,
+			time.Duration(min(minMissingCount/series.Sum(cells).Weight, gapFactor)*float64(t.GetDuration(cells))))
+	}
+	for first, cell := cells.First, cells.First; cell < cells.End; cell++ {
+		if series[cell].Weight > 0 {
+			duration, first = max(duration, gapFactor*t.GetDuration(Interval{first, cell})), cell+1
+		}
+	}
+	return duration
 }

@@ -7,23 +7,27 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/portable"
 )
 
+// minWindowCount is the number of windows from which a variance is measured.
+const minWindowCount = 5
+
 // noise is the variance of the level of a healthy series that sampling does not account for.
 type noise struct {
 	variance float64 // Of the level of a window of windowSeconds.
 	// windowSeconds is the length at which the history has enough windows. At other lengths the variance is taken to
 	// fall with the square root of the time, which is halfway between independent bursts and a wandering level.
-	windowSeconds float64
-	level         float64 // At which variance was measured.
-	degrees       float64 // Of freedom. They are few if a few windows have most of the variance.
+	windowSeconds  float64
+	level          float64 // At which variance was measured.
+	historySeconds float64
+	degrees        float64 // Of freedom. They are few if a few windows have most of the variance.
 }
 
 // measureNoise compares the adjacent windows of history, which last up to length. That is the Allan variance, to which
-// neither an earlier step nor a trend adds much.
+// a trend adds little.
 func (s *scanner) measureNoise(history Interval, length time.Duration) noise {
-	const minWindowCount = 5
 	length = max(min(length, s.GetDuration(history)/minWindowCount), s.test.Interval, time.Second)
-	result := noise{windowSeconds: length.Seconds()}
+	result := noise{windowSeconds: length.Seconds(), historySeconds: s.GetDuration(history).Seconds()}
 	var later Sample
+	s.signedSquares = s.signedSquares[:0]
 	var laterScale, excessSum, scaleSum, levelSum, squareSum, fourthPowerSum float64
 	for window := (Interval{history.End - 1, history.End}); window.First >= history.First; window.First-- {
 		sample, duration := s.sumCells(window), s.GetDuration(window)
@@ -38,18 +42,43 @@ func (s *scanner) measureNoise(history Interval, length time.Duration) noise {
 			weight := pairScale * pairScale / inverseWeight
 			square := float64(weight * difference * difference)
 			excessSum += square - float64(weight*s.test.getUnitVariance(level)*inverseWeight)
+			s.signedSquares = append(s.signedSquares, math.Copysign(square, difference))
 			scaleSum += float64(weight * (scale + laterScale))
 			levelSum += float64(weight * (scale + laterScale) * level)
 			squareSum, fourthPowerSum = squareSum+square, fourthPowerSum+float64(square*square)
 		}
 		later, laterScale, window.End = sample, scale, window.First
 	}
+	excessSum -= measureLargestStep(s.signedSquares)
 	if fourthPowerSum > 0 {
 		const normalKurtosis = 3
 		result.variance, result.level = max(excessSum, 0)/scaleSum, levelSum/scaleSum
 		result.degrees = normalKurtosis * squareSum * squareSum / fourthPowerSum / 2 // Adjacent pairs share a window.
 	}
 	return result
+}
+
+// measureLargestStep returns the part of signedSquares that is one step, which is no noise. A step inside a window
+// spreads over two pairs, and a burst has a second step.
+func measureLargestStep(signedSquares []float64) (excess float64) {
+	if len(signedSquares) < minWindowCount {
+		return 0
+	}
+	largest := 0
+	for index, square := range signedSquares {
+		if math.Abs(square) > math.Abs(signedSquares[largest]) {
+			largest = index
+		}
+	}
+	var stepSum, stepCount, maxOther float64
+	for index, square := range signedSquares {
+		if largest-1 <= index && index <= largest+1 && square*signedSquares[largest] > 0 {
+			stepSum, stepCount = stepSum+math.Abs(square), stepCount+1
+		} else {
+			maxOther = max(maxOther, math.Abs(square))
+		}
+	}
+	return max(0, stepSum-float64((stepCount+1)*maxOther))
 }
 
 // getExcessVariance returns the variance that n adds to the difference between the levels of two windows.
@@ -61,7 +90,8 @@ func (s *scanner) getExcessVariance(n noise, first, second Interval, level float
 	if s.test.Distribution != Normal && variance > 0 { // Events come in clusters, whose number grows with the level.
 		variance = variance * s.test.getUnitVariance(level) / s.test.getUnitVariance(n.level)
 	}
-	return variance
+	seconds := s.GetDuration(second).Seconds()
+	return variance + s.test.SlowDeviation*s.test.SlowDeviation*seconds/(seconds+n.historySeconds/minWindowCount)
 }
 
 // measureEvidence sets the Z of shift, and its Evidence over the hypothesis that the level has only varied as usual.

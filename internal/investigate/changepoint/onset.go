@@ -14,7 +14,7 @@ func (s *scanner) fitOnset(shift *Shift) {
 	const credibleDeviance, rampDeviance, minGradualDuration = 6, 12, 4 * time.Minute
 	// Only the cells around the onset show its shape.
 	span := Interval{shift.BaselineCells.First, shift.Cells.End}
-	if !s.IsOpen {
+	if !s.IsOpen && s.Cells[s.CurrentStart-1].End != s.Cells[s.CurrentStart].Start {
 		span.First = s.CurrentStart
 	}
 	unitVariance := s.estimateUnitVariance(span, shift)
@@ -34,23 +34,32 @@ func (s *scanner) fitOnset(shift *Shift) {
 		shift.OnsetCells.End = cell + 1
 	}
 
-	ramp, gain := s.fitRamp(span, onset)
-	if gain < rampDeviance*unitVariance {
-		return
+	// A ramp also fits two steps better than one step does, but leaves much more than noise.
+	ramp, gain, residual := s.fitRamp(span, onset)
+	lackOfFit := residual - float64(unitVariance*float64(s.series.CountCells(span)+rampDeviance))
+	if gain >= rampDeviance*max(unitVariance, s.test.getUnitVariance(max(shift.Baseline, shift.Current))) &&
+		lackOfFit < gain {
+		times := s.GetTimes(ramp)
+		shift.Cells.First = s.series.trim(Interval{s.FindCell(Interval{ramp.First, onset}, times.Start/2+times.End/2), onset + 1}).First
+		shift.OnsetCells.First = min(shift.OnsetCells.First, ramp.First)
+		// A step inside a long cell looks like a ramp over that cell.
+		shift.IsGradual = s.GetDuration(ramp) >= minGradualDuration+2*s.test.Interval && s.series.CountCells(ramp) > 3
+		if baseline := s.selectRecentCells(s.getHistory(ramp.First), shift.Cells); s.isMeasurable(baseline) &&
+			3*s.GetDuration(baseline) > s.GetDuration(shift.BaselineCells) {
+			shift.BaselineCells = baseline
+			s.measureLevels(shift)
+		}
+		if final := shift.Cells; shift.IsGradual {
+			final.First = min(ramp.End, s.FindCell(final, s.GetTimes(final).End-int64(minHealthyDuration)))
+			shift.Effect = max(shift.Effect, s.test.ComputeEffect(shift.Baseline, s.sumCells(final).GetLevel()))
+		}
 	}
-	shift.OnsetCells.First = min(shift.OnsetCells.First, ramp.First)
-	// A step inside a long cell looks like a ramp over that cell.
-	duration := s.GetDuration(ramp)
-	shift.IsGradual = duration >= minGradualDuration && s.series.CountCells(ramp) > 2
-	if baseline := s.selectRecentCells(s.getHistory(ramp.First), shift.Cells); s.isMeasurable(baseline) {
-		shift.BaselineCells = baseline
-		s.measureLevels(shift)
+	// Normal levels drift, and a long cell does not show whether a change was abrupt.
+	if shift.IsGradual || s.GetSeconds(onset) >= time.Hour.Seconds() && s.IsOpen {
+		shift.Effect /= GetAgeFactor(s.GetDuration(shift.Cells))
 	}
-	if shift.IsGradual {
-		final := shift.Cells
-		final.First = min(ramp.End, s.FindCell(final, s.GetTimes(final).End-int64(minHealthyDuration)))
-		shift.Effect = max(shift.Effect, s.test.ComputeEffect(shift.Baseline, s.sumCells(final).GetLevel())) /
-			GetAgeFactor(s.GetDuration(shift.Cells)) / max(s.test.GradualFactor, 1)
+	if shift.IsGradual || s.GetSeconds(onset-1) > time.Hour.Seconds() && s.IsOpen {
+		shift.Effect /= max(s.test.GradualFactor, 1)
 	}
 }
 
@@ -76,13 +85,14 @@ func (s *scanner) estimateUnitVariance(span Interval, shift *Shift) float64 {
 // moments are the sums of a regression of the levels of cells on their times.
 type moments struct{ weight, sum, time, squaredTime, product float64 }
 
-// fitRamp returns the cells around onset over which a linear change fits span best, by weighted least squares, and the
-// sum of squares that it explains beyond a step at onset.
-func (s *scanner) fitRamp(span Interval, onset int) (ramp Interval, gain float64) {
+// fitRamp returns the cells around onset over which a linear change fits span best, by weighted least squares, the sum of
+// squares that it explains beyond any step, and the one that remains.
+func (s *scanner) fitRamp(span Interval, onset int) (ramp Interval, gain, residual float64) {
 	getTime := func(timeNanos int64) float64 { return float64(timeNanos-s.Cells[onset].Start) / float64(time.Second) }
 	s.moments = append(s.moments[:0], moments{})
 	for cell := span.First; cell < span.End; cell++ {
 		m, sample := s.moments[cell-span.First], s.series[cell]
+		residual += float64(sample.Sum * sample.GetLevel())
 		middle := (getTime(s.Cells[cell].Start) + getTime(s.Cells[cell].End)) / 2
 		s.moments = append(s.moments, moments{
 			m.weight + sample.Weight, m.sum + sample.Sum, m.time + float64(sample.Weight*middle),
@@ -110,7 +120,7 @@ func (s *scanner) fitRamp(span Interval, onset int) (ramp Interval, gain float64
 	ramp = Interval{onset, onset}
 	stepExplained := computeExplained(ramp)
 	if stepExplained == 0 {
-		return ramp, 0
+		return ramp, 0, 0
 	}
 	best := stepExplained
 	tryRamp := func(cells Interval) {
@@ -128,10 +138,38 @@ func (s *scanner) fitRamp(span Interval, onset int) (ramp Interval, gain float64
 	for first, end := onset, ramp.End; first > span.First; first-- {
 		tryRamp(Interval{first, end})
 	}
-	return ramp, best - stepExplained
+	for cell := ramp.First; cell < ramp.End; cell++ {
+		stepExplained = max(stepExplained, computeExplained(Interval{cell, cell}))
+	}
+	return ramp, best - stepExplained, residual - total.sum*total.sum/total.weight - best
 }
 
 // GetAgeFactor returns the factor of the margin of a gradual shift that began age ago. Normal levels drift.
 func GetAgeFactor(age time.Duration) float64 {
 	return 1 + ageGrowth*portable.Log(max(age.Seconds()/minLookback.Seconds(), 1))/math.Ln2
+}
+
+// verifyOnset clears HasOnset if a gap precedes shift, and the few cells between the two can already have its level.
+func (t *Timeline) verifyOnset(series Series, test *Test, shift *Shift) {
+	const minDeviance = 9
+	first := shift.Cells.First
+	for first > shift.BaselineCells.First && t.HasDataBefore(series, first) {
+		first = series.trim(Interval{0, first}).End - 1
+	}
+	shift.FirstAdjacentCell = first
+	shift.HasOnset = first <= shift.BaselineCells.First ||
+		test.computeDeviance(series.Sum(Interval{first, shift.Cells.First}), series.Sum(shift.Cells)) >= minDeviance
+}
+
+// HasDataBefore reports whether a cell with data closely precedes cell, with no gap of the Timeline between them.
+func (t *Timeline) HasDataBefore(series Series, cell int) bool {
+	// A sparse series may skip as many cells before cell as twice those before its next sample.
+	next := series.trim(Interval{cell + 1, len(series)}).First
+	maxGap := max(90*time.Second, 2*t.GetDuration(Interval{cell, next}))
+	for first := cell; first > 0 && t.Cells[first-1].End == t.Cells[first].Start; first-- {
+		if series[first-1].Weight > 0 {
+			return t.GetDuration(Interval{first, cell}) <= maxGap
+		}
+	}
+	return false
 }

@@ -1,7 +1,6 @@
 package changepoint
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -9,16 +8,28 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/portable"
 )
 
+const (
+	// minRecoveryDuration is the time at the baseline's level after which a shift has ended.
+	minRecoveryDuration = 30 * time.Second
+	// minHealthyDuration is the time that can serve as a baseline, or separate two episodes.
+	minHealthyDuration, minSingleCellBaseline = time.Minute, 5 * time.Minute
+	// minLookback and minBaselineCells are the least extent of a baseline on an open Timeline that has enough data.
+	minLookback, minBaselineCells = 20 * time.Minute, 3
+	// A change is not examined below minEffect, or below minExaminedZ under sampling noise alone.
+	minEffect, minExaminedZ = 0.5, 2.3
+)
+
 // scanner is the state of the scan of one series.
 type scanner struct {
 	*Timeline
-	test     Test
-	original Series
-	series   Series   // original, or a copy without one incident.
-	sums     []Sample // sums[cell] adds series[:cell].
-	scores   []float64
-	moments  []moments
-	masked   Series // The memory of the copy.
+	test          Test
+	original      Series
+	series        Series   // original, or a copy without one incident.
+	sums          []Sample // sums[cell] adds series[:cell].
+	scores        []float64
+	signedSquares []float64
+	moments       []moments
+	masked        Series // The memory of the copy.
 }
 
 var scannerPool = sync.Pool{New: func() any { return new(scanner) }}
@@ -51,7 +62,7 @@ func (s *scanner) sumCells(cells Interval) Sample {
 // Scan returns the interval in which series is most clearly worse than its baseline. It reaches into the current
 // window, and one that is still going on takes precedence. On an open Timeline, it can start at any cell.
 func (t *Timeline) Scan(series Series, test Test) Shift {
-	if test.isSteady(series) {
+	if test.IsSteady(series) {
 		return Shift{}
 	}
 	s := t.acquireScanner(series, test)
@@ -66,7 +77,7 @@ func (t *Timeline) Scan(series Series, test Test) Shift {
 	clear(s.masked[incident.First:incident.End])
 	s.setSeries(s.masked)
 	second := s.keepIfCurrent(s.findClearestShift())
-	if first = s.keepIfCurrent(first); second.Cells.IsEmpty() || !second.IsClearerThan(&first) {
+	if first = s.keepIfCurrent(first); second.Cells.First < incident.End || !second.IsClearerThan(&first) {
 		return first
 	}
 	second.BaselineCells = s.excludeCells(second.BaselineCells, incident)
@@ -122,15 +133,17 @@ func (s *scanner) findShiftUpTo(end int) (clearest Shift) {
 	for first := s.scoreOnsets(end); first < end; {
 		onset, bestScore := end, 0.0
 		for cell := first; cell < end; cell++ {
-			if score := s.scores[cell]; score > bestScore && score >= s.scores[cell-1] {
+			if score := s.scores[cell]; score > bestScore && score > s.scores[cell-1] {
 				onset, bestScore = cell, score
 			}
 		}
 		if onset == end {
 			break
 		}
-		cells := Interval{onset, end}
-		if shift := s.evaluateCells(cells); shift.IsClearerThan(&clearest) {
+		cells := s.series.trim(Interval{onset, end})
+		// The earlier onset fits better, so a later one replaces a significant shift only as a much larger one.
+		if shift := s.evaluateCells(cells); shift.IsClearerThan(&clearest) &&
+			(!clearest.IsSignificant() || !clearest.IsOngoing || shift.Effect > durationFactor*clearest.Effect) {
 			clearest = shift
 		}
 		first = max(onset+1, s.FindCell(cells, s.Cells[end-1].End-int64(s.GetDuration(cells))/durationFactor))
@@ -149,6 +162,10 @@ func (s *scanner) scoreOnsets(end int) (firstScored int) {
 	}
 	for onset := end - 1; onset >= firstOnset; onset-- {
 		if s.series[onset].Weight == 0 {
+			s.scores[onset] = s.scores[min(onset+1, end-1)] // Or each point of a sparse series would be a local maximum.
+			if s.scores[onset] > 0 {
+				firstScored = onset
+			}
 			continue
 		}
 		if s.IsOpen {
@@ -200,7 +217,9 @@ func (s *scanner) evaluateCells(cells Interval) Shift {
 	if !s.isMeasurable(shift.BaselineCells) {
 		return Shift{}
 	}
-	s.measureLevels(&shift)
+	if s.measureLevels(&shift); shift.Effect == 0 {
+		return Shift{}
+	}
 	episodeCount := s.fitEpisodes(&shift)
 	s.measureLevels(&shift)
 	if shift.Effect < minEffect {
@@ -212,8 +231,6 @@ func (s *scanner) evaluateCells(cells Interval) Shift {
 	shift.Evidence -= portable.Log(float64(len(s.Cells)-min(s.CurrentStart, shift.OnsetCells.First)) /
 		float64(shift.OnsetCells.End-shift.OnsetCells.First))
 	s.weighHarmlessShapes(&shift, episodeCount)
-	shift.setStrength()
-	shift.ShiftedCellCount = countShiftedCells(s.series, &s.test, shift.Cells, shift.Baseline)
 	if shift.IsOngoing && shift.Cells.End < len(s.series) {
 		shift.MaxIdleDuration = s.estimateMaxIdleDuration(s.series, &s.test, shift.Cells)
 	}
@@ -231,7 +248,8 @@ func (s *scanner) isMeasurable(baseline Interval) bool {
 	} else if baseline.End-baseline.First >= 2 {
 		return s.GetDuration(baseline) >= minHealthyDuration
 	}
-	return s.GetDuration(baseline) >= minSingleCellBaseline && (s.test.Distribution == Binomial || s.test.UnitVariance > 0)
+	return s.test.IsFailureShare && s.GetDuration(baseline) >= minHealthyDuration ||
+		s.GetDuration(baseline) >= minSingleCellBaseline && (s.test.Distribution == Binomial || s.test.UnitVariance > 0)
 }
 
 func (s *scanner) measureLevels(shift *Shift) {
@@ -251,41 +269,6 @@ func (t *Timeline) Compare(series Series, test Test, other *Shift) Shift {
 		shift.Effect = 0
 	} else if shift.Effect > 0 {
 		s.measureEvidence(&shift)
-		shift.setStrength()
 	}
 	return shift
-}
-
-func (s *Shift) setStrength() {
-	s.Strength = min(s.Effect, math.Sqrt(max(s.Evidence+MinEvidence, 0)/(2*MinEvidence)))
-}
-
-// LimitEvidence weighs s against a further harmless hypothesis, over which its log Bayes factor is evidence.
-func (s *Shift) LimitEvidence(evidence float64) {
-	s.Evidence = -portable.AddLogs(-s.Evidence, -evidence)
-	s.setStrength()
-}
-
-// PayForSearch lowers the evidence of s, which is the shift of one of seriesCount series that are equally likely to
-// change.
-func (s *Shift) PayForSearch(seriesCount int) {
-	if seriesCount > 1 && !s.Cells.IsEmpty() {
-		s.Evidence -= portable.Log(float64(seriesCount))
-		s.setStrength()
-	}
-}
-
-// IsClearerThan prefers a significant shift, then among those one that is going on, and then the greater Z.
-func (s *Shift) IsClearerThan(other *Shift) bool {
-	switch {
-	case s.Cells.IsEmpty() || other.Cells.IsEmpty():
-		return !s.Cells.IsEmpty()
-	case s.IsSignificant() != other.IsSignificant():
-		return s.IsSignificant()
-	case !s.IsSignificant():
-		return s.Strength > other.Strength
-	case s.IsOngoing != other.IsOngoing:
-		return s.IsOngoing
-	}
-	return s.Z > other.Z
 }

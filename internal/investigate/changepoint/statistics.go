@@ -18,9 +18,6 @@ const (
 	Poisson                      // Sum events occurred during an exposure of Weight.
 )
 
-// DefaultMinZ is high enough for the thousands of series of one investigation.
-const DefaultMinZ = 5
-
 // Test defines the smallest shift that matters. The threshold of an increase is MinRatio × baseline + MinDifference,
 // and that of a decrease is baseline / MinRatio − MinDifference.
 type Test struct {
@@ -32,19 +29,33 @@ type Test struct {
 	MinDifference float64
 	// MaxDifference, if positive, limits the distance from the baseline to the threshold.
 	MaxDifference float64
-	MinZ          float64 // Zero selects DefaultMinZ.
 	// IsFailureShare means that any sustained lower level is the healthy one, however long a higher one has lasted.
 	IsFailureShare bool
 	// Interval is the time that one observation covers, such as the export interval of a metric. It can be zero.
 	Interval time.Duration
 	// BurstFactor multiplies the usual duration of a harmless burst. Zero selects 1.
 	BurstFactor float64
-	// BurstWeight, if positive, is the least weight of such a burst, however long its records take to arrive.
-	BurstWeight float64
-	// RecurrenceEvidence is the prior log odds of a fault, given that the series has had the same level before.
+	// TailRate, if positive, is the rate of the exponential tail of single values. It bounds the evidence of a few.
+	TailRate float64
+	// SlowDeviation is the prior standard deviation of the changes that are too slow for a short history to show.
+	SlowDeviation float64
+	// IsEpisodic means that healthy series of this kind often have episodes of minutes at another level.
+	IsEpisodic bool
+	// RecurrenceEvidence is the evidence, for each e-fold of its Effect, of a shift to a level that the series has had.
 	RecurrenceEvidence float64
 	// GradualFactor multiplies the margin of a gradual shift. Zero selects 1.
 	GradualFactor float64
+}
+
+// WithInterval returns t for observations that each cover interval. One of those can hold a whole burst, although the size of
+// one in a share, or of a fall, is bounded.
+func (t Test) WithInterval(interval time.Duration) Test {
+	factor := interval.Seconds() / burstSeconds / 2
+	if t.Distribution == Binomial || t.IsDecrease {
+		factor = math.Sqrt(factor)
+	}
+	t.Interval, t.BurstFactor = interval, max(t.BurstFactor, 1, factor)
+	return t
 }
 
 // invert returns the test of a change for the better.
@@ -135,70 +146,14 @@ func computePoissonDeviance(first, second Sample) (deviance float64) {
 	return max(deviance, 0)
 }
 
-// estimateCellVariance returns the variance between the levels of cells that sampling noise does not account for. It is
-// the moment estimator of DerSimonian and Laird.
-func (t *Test) estimateCellVariance(series Series, cells Interval) float64 {
-	total := series.Sum(cells)
-	mean := total.GetLevel()
-	var squaredResiduals, squaredWeights, cellCount float64
-	for _, sample := range series[cells.First:cells.End] {
-		if sample.Weight > 0 {
-			residual := sample.Sum - mean*sample.Weight
-			squaredResiduals += residual * residual / sample.Weight
-			squaredWeights += sample.Weight * sample.Weight
-			cellCount++
-		}
-	}
-	if cellCount < 2 {
-		return 0
-	}
-	return max(0, squaredResiduals-(cellCount-1)*t.getUnitVariance(mean)) / (total.Weight - squaredWeights/total.Weight)
-}
-
-// computeZ returns the z-score of the difference between the levels of cells and baseline.
-func (t *Test) computeZ(series Series, baseline, cells Interval) float64 {
-	const maxZ = 1000 // For series without any noise.
-	before, after := series.Sum(baseline), series.Sum(cells)
-	deviance := t.computeDeviance(before, after)
-	if deviance == 0 {
-		return 0
-	}
-	difference := after.GetLevel() - before.GetLevel()
-	cellVariance := t.estimateCellVariance(series, baseline)
-	if t.Distribution == Poisson && after.GetLevel() < before.GetLevel()/10 {
-		// A rate varies in proportion to its level, so it stops less often than a symmetric distribution predicts.
-		scale := max(before.add(after).GetLevel()/before.GetLevel(), 0.5)
-		cellVariance *= scale * scale
-	}
-	variance := difference*difference/deviance + cellVariance*
-		(1/float64(series.CountCells(baseline))+1/float64(series.CountCells(cells)))
-	return min(math.Abs(difference)/math.Sqrt(variance), maxZ)
-}
-
 // CompareSamples compares two groups under sampling noise alone. The result has no cells.
 func CompareSamples(baseline, current Sample, test Test) Shift {
 	shift := Shift{Baseline: baseline.GetLevel(), Current: current.GetLevel()}
 	shift.Effect = max(0, test.ComputeEffect(shift.Baseline, shift.Current))
 	shift.Z = math.Sqrt(test.computeDeviance(baseline, current))
-	shift.Strength = min(shift.Effect, shift.Z/cmp.Or(test.MinZ, DefaultMinZ))
+	shift.Evidence = computeNormalEvidence(shift.Z)
+	shift.MaxEvidence = shift.Evidence
 	return shift
-}
-
-// EstimateDispersion returns the variance of the counts of series between blocks of cells, as a multiple of that of a
-// Poisson process. A block lasts an eighth of cells, but at most maxDuration, so that it can contain a whole burst.
-func (t *Timeline) EstimateDispersion(series Series, cells Interval, maxDuration time.Duration) float64 {
-	const minBlockCount = 8
-	cells = series.trim(cells)
-	duration, level := min(maxDuration, t.GetDuration(cells)/minBlockCount), series.Sum(cells).GetLevel()
-	var pearsonSum, blockCount float64
-	for block := (Interval{cells.First, cells.First + 1}); block.End <= cells.End; block.End++ {
-		total := series.Sum(block)
-		if expected := level * total.Weight; t.GetDuration(block) >= duration && expected > 0 {
-			pearsonSum += (total.Sum - expected) * (total.Sum - expected) / expected
-			block.First, blockCount = block.End, blockCount+1
-		}
-	}
-	return pearsonSum / max(blockCount-1, 1)
 }
 
 // computeScore is computeDeviance, but up to a constant factor for Normal, whose variance can be unknown.
@@ -209,3 +164,6 @@ func (t *Test) computeScore(first, second Sample) float64 {
 	difference := first.GetLevel() - second.GetLevel()
 	return difference * difference / (1/first.Weight + 1/second.Weight)
 }
+
+// computeNormalEvidence returns the log Bayes factor of a change whose z-score has a known variance.
+func computeNormalEvidence(z float64) float64 { return z*z/2 - portable.Log(1+z) }

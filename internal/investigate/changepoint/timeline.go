@@ -32,6 +32,9 @@ func (i Interval) IsEmpty() bool { return i.First >= i.End }
 // Contains reports whether cell is one of i.
 func (i Interval) Contains(cell int) bool { return i.First <= cell && cell < i.End }
 
+// Overlaps reports whether i and other share a cell.
+func (i Interval) Overlaps(other Interval) bool { return i.First < other.End && other.First < i.End }
+
 // GetCurrent returns the cells of the current window.
 func (t *Timeline) GetCurrent() Interval { return Interval{t.CurrentStart, len(t.Cells)} }
 
@@ -114,6 +117,14 @@ func (s Series) Sum(cells Interval) (total Sample) {
 		total = total.add(sample)
 	}
 	return total
+}
+
+// ComputeRatio returns the level of s during shift, relative to that in its baseline. It returns 1 if that is 0.
+func (s Series) ComputeRatio(shift *Shift) float64 {
+	if baseline := s.Sum(shift.BaselineCells).GetLevel(); baseline > 0 {
+		return s.Sum(shift.Cells).GetLevel() / baseline
+	}
+	return 1
 }
 
 // CountCells returns the number of cells that have data.

@@ -8,18 +8,21 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
+// minEscalationDelay is the time from which a symptom can be the baseline of another.
+const minEscalationDelay = 2 * time.Minute
+
 // shiftSearch finds the shift of a series of requests.
 type shiftSearch func(*changepoint.Timeline, changepoint.Series) changepoint.Shift
 
 func newShareSearch(test changepoint.Test) shiftSearch {
 	return func(timeline *changepoint.Timeline, shares changepoint.Series) changepoint.Shift {
-		return timeline.FindShift(shares, test)
+		return timeline.Scan(shares, test)
 	}
 }
 
 func newDurationSearch(variance float64) shiftSearch {
 	return func(timeline *changepoint.Timeline, levels changepoint.Series) changepoint.Shift {
-		return FindDurationShift(timeline, levels, variance, latencyRatio, harmMarginMillis*time.Millisecond)
+		return FindDurationShift(timeline, levels, variance, latencyRatio, degradedMillis)
 	}
 }
 
@@ -28,10 +31,9 @@ func newDurationSearch(variance float64) shiftSearch {
 func (d *detector) examineEscalation(
 	symptom Symptom, series changepoint.Series, firstShift *changepoint.Shift, search shiftSearch,
 ) {
-	const minFirstDuration, minDuration = 2 * time.Minute, 30 * time.Second
 	cells := firstShift.Cells
 	if symptom.IsOutbound || d.Summary.Operations == nil || !firstShift.IsSignificant() ||
-		d.Timeline.GetDuration(cells) < minFirstDuration {
+		d.Timeline.GetDuration(cells) < minEscalationDelay {
 		return
 	}
 	timeline, incident := *d.Timeline, make(changepoint.Series, len(series))
@@ -39,8 +41,7 @@ func (d *detector) examineEscalation(
 	copy(incident[cells.First+1:], series[cells.First+1:cells.End])
 	shift := search(&timeline, incident)
 	shift.IsOngoing = shift.IsOngoing && firstShift.IsOngoing
-	if !shift.IsSignificant() || shift.Z < clearZ || timeline.GetDuration(shift.Cells) < minDuration ||
-		!d.verifyOngoing(&symptom, &shift) {
+	if !shift.IsSignificant() {
 		return
 	}
 	badShare := shift.Current - shift.Baseline
@@ -48,12 +49,20 @@ func (d *detector) examineEscalation(
 		badShare = 1.0 / 3
 	}
 	symptom.BadRate = badShare * incident.Sum(shift.Cells).Weight / timeline.GetDuration(shift.Cells).Seconds()
+	d.addEscalation(symptom, shift)
+}
+
+// addEscalation keeps the clearest escalation of each kind.
+func (d *detector) addEscalation(symptom Symptom, shift changepoint.Shift) {
+	if !shift.IsSignificant() || shift.Evidence < ComputeMinEvidence(maxWeakServiceCount) || !d.verifyOngoing(&symptom, &shift) {
+		return
+	}
 	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, 1)
 	symptom.IsEscalation, symptom.IsProvisional, symptom.HasSamplingChange = true, false, d.hasSamplingChange(&shift)
 	index := slices.IndexFunc(d.findings.Escalations, func(other Symptom) bool { return other.Kind == symptom.Kind })
 	if index < 0 {
 		d.findings.Escalations = append(d.findings.Escalations, symptom)
-	} else if isStronger(&shift, &d.findings.Escalations[index].Shift) {
+	} else if shift.IsClearerThan(&d.findings.Escalations[index].Shift) {
 		d.findings.Escalations[index] = symptom
 	}
 }
@@ -66,11 +75,12 @@ func (d *detector) examineOwnEscalations() {
 			slices.ContainsFunc(d.findings.Escalations, func(other Symptom) bool { return other.Kind == first.Kind }) {
 			continue
 		}
-		test, getHarm := failureTest, func(cell *summary.SpanCell) float64 { return float64(cell.FailureCount) }
+		test, getHarm := FailureTest, func(cell *summary.SpanCell) float64 { return float64(cell.FailureCount) }
 		if first.Kind == Latency {
-			test = changepoint.Test{MinRatio: tailRatio, MinDifference: (latencyRatio-1)*first.Baseline + harmMarginMillis}
+			test = changepoint.Test{MinRatio: 2, MinDifference: float64((latencyRatio-1)*first.Baseline) + degradedMillis}
 			getHarm = func(cell *summary.SpanCell) float64 { return float64(cell.DurationMicros) / 1000 }
 		}
+		test.BurstFactor = 3 // The new instances of a release warm up.
 		measureTotal := func(cells changepoint.Interval) float64 {
 			total := summary.SumSpanCells(d.Summary.Requests[cells.First:cells.End])
 			return getHarm(&total) / float64(total.Count)
@@ -85,27 +95,12 @@ func (d *detector) examineOwnEscalations() {
 		symptom := Symptom{Kind: first.Kind, Signal: first.Signal, Unit: first.Unit, IsInternal: first.IsInternal, IsOwn: true}
 		d.examineEscalation(symptom, own, &first.Shift,
 			func(timeline *changepoint.Timeline, series changepoint.Series) changepoint.Shift {
-				shift := timeline.FindShift(series, test)
+				shift := timeline.Scan(series, test)
 				// A circuit breaker or a queue only moves the inherited harm out of the calls.
-				if !outlastsWarmUp(timeline, series, &shift) || 3*(measureTotal(shift.Cells)-measureTotal(shift.BaselineCells)) < shift.Current-shift.Baseline {
+				if 3*(measureTotal(shift.Cells)-measureTotal(shift.BaselineCells)) < shift.Current-shift.Baseline {
 					return changepoint.Shift{}
 				}
 				return shift
 			})
 	}
-}
-
-// outlastsWarmUp reports whether shift has lasted for 3 minutes, and its last one still has half of it.
-func outlastsWarmUp(timeline *changepoint.Timeline, series changepoint.Series, shift *changepoint.Shift) bool {
-	last := shift.Cells
-	last.First = timeline.FindCell(last, timeline.GetTimes(last).End-int64(time.Minute))
-	return timeline.GetDuration(shift.Cells) >= 3*time.Minute && 2*series.Sum(last).GetLevel() >= shift.Baseline+shift.Current
-}
-
-// isStronger prefers a significant shift that is going on to any other, and otherwise the greater Strength.
-func isStronger(shift, other *changepoint.Shift) bool {
-	if isUrgent := shift.IsSignificant() && shift.IsOngoing; isUrgent != (other.IsSignificant() && other.IsOngoing) {
-		return isUrgent
-	}
-	return shift.Strength > other.Strength
 }

@@ -1,12 +1,12 @@
 package detect
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -54,8 +54,8 @@ type Findings struct {
 	IsFolded bool `cbor:"33,keyasint,omitempty"`
 	// SuspectPeers have more failed calls, which can be too few for a symptom.
 	SuspectPeers []string `cbor:"34,keyasint,omitempty"`
-	// FailingStops covers the last minutes of the instances that failed requests and then stopped for good.
-	FailingStops model.TimeRange `cbor:"35,keyasint,omitzero"`
+	// RetiredFailures is the time from the onset of failures until the stop of the last version that had them.
+	RetiredFailures model.TimeRange `cbor:"35,keyasint,omitzero"`
 	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.
 	HasInternalRequests bool `cbor:"32,keyasint,omitempty"`
 }
@@ -140,11 +140,13 @@ func (f *Findings) AdoptOnsets(
 
 type detector struct {
 	Input
-	findings         Findings
-	series           changepoint.Series // The buffer of fillSeries.
-	logExposures     []logExposure      // By cell.
-	summedCalls      []summary.SpanCell // The buffer of sumCalls.
-	fastFailureCells []int              // The ListFastFailureCells of all requests.
+	findings     Findings
+	series       changepoint.Series // The buffer of fillSeries.
+	logExposures []logExposure      // By cell.
+	summedCalls  []summary.SpanCell // The buffer of sumCalls.
+	// requests is the sum of operations, which are those with semconv.RoleEntry other than probes.
+	requests, requestBuffer []summary.SpanCell
+	operations, probes      []summary.Operation
 }
 
 var detectorPool = sync.Pool{New: func() any { return new(detector) }}
@@ -153,7 +155,10 @@ var detectorPool = sync.Pool{New: func() any { return new(detector) }}
 func FindSymptoms(input Input) *Findings {
 	d, cellCount := detectorPool.Get().(*detector), len(input.Timeline.Cells)
 	defer func() {
-		*d = detector{series: d.series[:0], logExposures: d.logExposures[:0], summedCalls: d.summedCalls}
+		*d = detector{
+			series: d.series[:0], logExposures: d.logExposures[:0], summedCalls: d.summedCalls,
+			requestBuffer: d.requestBuffer, operations: d.operations[:0], probes: d.probes[:0],
+		}
 		detectorPool.Put(d)
 	}()
 	d.Input, d.series = input, slices.Grow(d.series, cellCount)[:cellCount]
@@ -161,8 +166,8 @@ func FindSymptoms(input Input) *Findings {
 	d.findings.Peers = append(d.findings.Peers, input.Summary.Peers...)
 	d.countRecords()
 	d.findOverflowMetrics()
+	d.separateProbes()
 	if d.hasRecords(model.Traces) {
-		d.findFastFailures()
 		d.examineSpans()
 		d.measureDetectionLimits()
 		d.measureHarm()
@@ -187,7 +192,7 @@ func FindSymptoms(input Input) *Findings {
 			continue
 		}
 		if !symptom.NeedsOnset {
-			d.findings.Score = max(d.findings.Score, symptom.Strength)
+			d.findings.Score = max(d.findings.Score, symptom.GetStrength())
 		}
 		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	}
@@ -195,13 +200,13 @@ func FindSymptoms(input Input) *Findings {
 	return new(d.findings)
 }
 
-// isAbsenceDelivered is false if the metric symptom is a fall of a total rate, and late points can account for it.
+// isAbsenceDelivered is false if symptom is a fall of a total rate, and late points can account for it.
 func (d *detector) isAbsenceDelivered(symptom *Symptom) bool {
 	if symptom.Current >= symptom.Baseline || symptom.Kind != Throughput && symptom.Measure != MeasureRate ||
-		d.isDelivered(model.Metrics, symptom.Cells.End-1) {
+		d.isDelivered(symptom.Signal, symptom.Cells.End-1) {
 		return true
 	}
-	deliveredEnd := d.Timeline.FindCell(symptom.Cells, d.Progress.DeliveredThrough[model.Metrics])
+	deliveredEnd := d.Timeline.FindCell(symptom.Cells, d.Progress.DeliveredThrough[symptom.Signal])
 	return d.Timeline.GetDuration(changepoint.Interval{First: symptom.Cells.First, End: deliveredEnd}) >= minAbsence
 }
 
@@ -295,23 +300,19 @@ func (d *detector) isDelivered(signal model.Signal, cell int) bool {
 	return !d.Progress.IsIncomplete[signal] || d.Timeline.Cells[cell].End <= d.Progress.DeliveredThrough[signal]
 }
 
-// isCandidate reports whether shift is worth tracing. With details it needs only minCandidateZ, because the attributes
-// of its spans can supply the rest of the evidence.
-func (d *detector) isCandidate(shift *changepoint.Shift) bool {
-	const minCandidateZ = 2.3
-	return shift.IsSignificant() || d.Summary.Operations != nil && shift.Effect >= 1 && shift.Z >= minCandidateZ
-}
-
 // addSymptom records symptom with shift, and reports whether that is significant.
 func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSeverity float64) bool {
-	if !d.verifyOngoing(&symptom, &shift) {
+	if shift.Effect <= 0 || !d.verifyOngoing(&symptom, &shift) {
 		return false
 	}
 	if !symptom.NeedsOnset {
-		d.findings.Score = max(d.findings.Score, shift.Strength)
+		d.findings.Score = max(d.findings.Score, shift.GetStrength())
 	}
-	if !shift.IsSignificant() {
-		if !symptom.IsTraceable() || symptom.IsOutbound || !d.isCandidate(&shift) {
+	if symptom.Shift = shift; !shift.IsSignificant() && !symptom.isTooRecent() && (!shift.CanBeChronic || shift.Effect < 1) &&
+		symptom.EvidenceIfTraced == 0 {
+		// The attributes of its spans can supply the rest of the evidence.
+		if !symptom.IsTraceable() || symptom.IsOutbound || d.Summary.Operations == nil || shift.Effect < 1 ||
+			shift.Evidence < ComputeMinEvidence(1)-maxMissingEvidence {
 			return false
 		}
 		symptom.IsProvisional = true
@@ -319,8 +320,9 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	// Harm counts fully once it has lasted for fullDuration, or for the whole current window.
 	const fullDuration = 3 * time.Minute
 	duration := min(fullDuration, d.Timeline.GetDuration(d.Timeline.GetCurrent()))
-	maxSeverity *= math.Cbrt(min(1, d.Timeline.GetDuration(shift.Cells).Seconds()/duration.Seconds()))
+	maxSeverity *= portable.Exp(portable.Log(min(1, d.Timeline.GetDuration(shift.Cells).Seconds()/duration.Seconds())) / 3)
 	symptom.Shift, symptom.Service, symptom.Severity = shift, d.findings.Service, ComputeSeverity(&shift, maxSeverity)
+	symptom.CanBeLate = symptom.IsSilence() && !d.isAbsenceDelivered(&symptom)
 	symptom.HasSamplingChange = symptom.IsTraceable() && d.hasSamplingChange(&shift)
 	symptom.HasFailedCalls = symptom.IsTraceable() && symptom.Kind == Failures && !symptom.IsOutbound &&
 		d.hasFailedCalls(shift.Cells)

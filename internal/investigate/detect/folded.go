@@ -10,8 +10,8 @@ import (
 
 // The tests of an overflow series accept a small change, because it dilutes the harm of one of its members.
 var (
-	foldedShareTest = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.05, MinZ: 3}
-	foldedRateTest  = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.02, MinZ: 3}
+	foldedShareTest = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.05}
+	foldedRateTest  = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.02}
 )
 
 // FoldedTable has the cells in which to compare the members of the overflow series of one table.
@@ -67,9 +67,9 @@ func (d *detector) examineFoldedSeries(
 ) {
 	series := d.fillSeries(getSample)
 	d.findings.IsFolded = d.findings.IsFolded || series.Sum(d.Timeline.GetCurrent()).Sum > 0
-	shift := d.Timeline.FindShift(series, test)
+	shift := d.Timeline.Scan(series, test)
 	folded := d.findings.Folded[table]
-	if shift.IsSignificant() && shift.Z > folded.Shift.Z {
+	if shift.GetStrength() >= MinSuspectScore && shift.Z > folded.Shift.Z {
 		folded.Shift = shift
 	}
 	if table != summary.Instances && series.Sum(d.Timeline.GetCurrent()).Sum > 0 {

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,28 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// Rollout is a version that appeared after another.
-type Rollout struct {
-	Version string `cbor:"1,keyasint"`
-	// Times is the first cell with a record of the version.
-	Times model.TimeRange `cbor:"2,keyasint"`
-	// HasOnset is false if the version can have started in a gap of the Timeline before Times.
-	HasOnset bool `cbor:"3,keyasint,omitempty"`
-	// OthersEnd is the end of the last cell with a record of a version that preceded it, and End that of its own.
-	OthersEnd int64 `cbor:"4,keyasint,omitempty"`
-	End       int64 `cbor:"5,keyasint,omitempty"`
-}
-
-const (
-	// hostLatencyRatio is latencyRatio for the requests of one host.
-	hostLatencyRatio = 1.8
-	// clearZ is beyond chance in the largest scope.
-	clearZ = 8
-	// minShiftedCellCount excludes the burst of failures of a process that starts or stops.
-	minShiftedCellCount = 3
-)
-
-// examineInstances finds rollouts, and harm to a few instances that is too diluted to show in the service's totals.
+// examineInstances finds rollouts, and degradation of a few instances that is too diluted to show in the totals.
 func (d *detector) examineInstances() {
 	instances := d.Summary.Instances
 	d.findRollouts()
@@ -41,12 +19,13 @@ func (d *detector) examineInstances() {
 	if len(instances) < 2 || !d.hasRecords(model.Traces) {
 		return
 	}
-	d.findFailingStops()
 	if len(d.findings.Rollouts) > 0 {
-		d.examineGroups(groupInstances(instances, func(instance *summary.Instance) string {
+		versions := groupInstances(instances, func(instance *summary.Instance) string {
 			instance.Host = ""
 			return instance.Version
-		}))
+		})
+		d.examineGroups(versions)
+		d.findRetiredFailures(versions)
 	}
 	d.examineGroups(groupInstances(instances, func(instance *summary.Instance) string {
 		instance.Version = ""
@@ -54,115 +33,252 @@ func (d *detector) examineInstances() {
 	}))
 }
 
-// examineGroups adds the strongest failures and latency among groups, which are hosts or versions.
+// examineGroups adds the clearest failures and latency among groups, which are hosts or versions. The other groups are
+// the control of each: what they share is a change of the service, whose totals and operations have their own scans.
 func (d *detector) examineGroups(groups []summary.Instance) {
-	isInternal := d.findings.HasInternalRequests
-	failures := groupSymptom{Symptom: Symptom{Kind: Failures, Unit: UnitRatio, IsInternal: isInternal}}
-	latency := groupSymptom{Symptom: Symptom{Kind: Latency, Unit: UnitMillis, IsInternal: isInternal}}
-	variance := estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])
-	minLevel := math.Inf(1)
-	for cell := range d.Summary.Requests {
-		if all := &d.Summary.Requests[cell]; all.Count > 0 {
-			minLevel = min(minLevel, float64(all.LevelSum)/float64(all.Count))
+	failures := groupSymptom{Symptom: Symptom{Kind: Failures, Unit: UnitRatio}, groupCount: len(groups)}
+	latency := groupSymptom{Symptom: Symptom{Kind: Latency, Unit: UnitMillis}, groupCount: len(groups)}
+	test := newDurationTest(estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart]), GroupLatencyRatio)
+	test.BurstFactor, test.SlowDeviation = 2, test.SlowDeviation/2 // A process warms up, and all share most of the drift.
+	if shared := d.findRequestSymptom(Latency); shared != nil {    // A delay of all groups dilutes that of one.
+		test.MinDifference *= max(shared.Baseline/shared.Current, 0.25)
+	}
+	for index := range groups {
+		if group := &groups[index]; group.Host+group.Version != "" &&
+			sumInstanceCells(group, d.Timeline.GetCurrent()).RequestCount > 0 {
+			d.addGroupShift(&failures, group, d.scanGroupFailures(group))
+			d.addGroupShift(&latency, group, d.scanGroupLatency(group, test))
 		}
 	}
-	for _, group := range groups {
-		if group.Host+group.Version == "" || sumInstanceCells(&group, d.Timeline.GetCurrent()).RequestCount == 0 {
-			continue
+	for index := 0; index < len(groups) && !failures.IsSignificant() && d.Timeline.IsOpen; index++ {
+		d.addGroupShift(&failures, &groups[index], d.findStandingFailures(&groups[index]))
+	}
+	failures.IsProvisional = failures.BaselineCells.IsEmpty() // The host can have its own kind of requests.
+	latency.IsProvisional = latency.Effect > 0 && latency.Current < getDegradedMillis(latency.Baseline) ||
+		d.canBeDueToProbes(&latency.Shift)
+	d.addGroupSymptom(&failures)
+	d.addGroupSymptom(&latency)
+}
+
+// findRequestSymptom returns the significant symptom of kind in all requests, or nil.
+func (d *detector) findRequestSymptom(kind Kind) *Symptom {
+	for index := range d.findings.Symptoms {
+		if symptom := &d.findings.Symptoms[index]; symptom.Kind == kind && !symptom.IsOutbound &&
+			symptom.Name+symptom.Host+symptom.Version == "" && symptom.IsSignificant() {
+			return symptom
 		}
-		firstCell := group.FirstCell
-		for group.Cells[firstCell].RequestCount == 0 {
-			firstCell++
+	}
+	return nil
+}
+
+func findFirstRequest(group *summary.Instance) (cell int) {
+	for cell = group.FirstCell; group.Cells[cell].RequestCount == 0; {
+		cell++
+	}
+	return cell
+}
+
+// splitFailures returns the failures in cells of group and of the other groups. The rollups do not have the operations
+// of each instance, so the probes that failed are taken from all in proportion.
+func (d *detector) splitFailures(group *summary.Instance, cells changepoint.Interval) (own, others changepoint.Sample) {
+	for cell := cells.First; cell < cells.End; cell++ {
+		all, failureCount := &d.Summary.Requests[cell], float64(d.requests[cell].FailureCount)
+		others.Sum, others.Weight = others.Sum+failureCount, others.Weight+float64(all.Count)
+		if group.FirstCell <= cell && cell < group.EndCell {
+			own.Sum += failureCount * float64(group.Cells[cell].FailureCount) / float64(max(all.FailureCount, 1))
+			own.Weight += float64(group.Cells[cell].RequestCount)
 		}
-		// Before its first request, the baseline of a group is the whole service.
-		fillGroupSeries := func(getSum func(failureCount, levelSum int64) int64) changepoint.Series {
-			return d.fillSeries(func(cell int) (float64, float64) {
-				if all := &d.Summary.Requests[cell]; cell < firstCell {
-					return float64(getSum(all.FailureCount, all.LevelSum)), float64(all.Count)
-				} else if own := &group.Cells[cell]; cell < group.EndCell {
-					return float64(getSum(own.FailureCount, own.LevelSum)), float64(own.RequestCount)
-				}
-				return 0, 0
-			})
+	}
+	return own, changepoint.Sample{Sum: others.Sum - own.Sum, Weight: others.Weight - own.Weight}
+}
+
+// scanGroupFailures returns the rise of the failures of group. Before its first request, its baseline is the service.
+func (d *detector) scanGroupFailures(group *summary.Instance) changepoint.Shift {
+	if !slices.ContainsFunc(group.Cells[d.Timeline.CurrentStart:group.EndCell],
+		func(cell summary.InstanceCell) bool { return cell.FailureCount > 0 }) {
+		return changepoint.Shift{}
+	}
+	firstCell, test := findFirstRequest(group), FailureTest
+	test.BurstFactor = 2 // A process fails requests while it starts or stops.
+	shares := d.fillSeries(func(cell int) (float64, float64) {
+		own, others := d.splitFailures(group, changepoint.Interval{First: cell, End: cell + 1})
+		if cell < firstCell {
+			own = others
 		}
-		if sumInstanceCells(&group, changepoint.Interval{End: group.EndCell}).FailureCount > 0 {
-			shares := fillGroupSeries(func(failureCount, _ int64) int64 { return failureCount })
-			shift := d.findOwnShift(shares, firstCell, newShareSearch(failureTest))
-			if !d.isDueToMix(Failures, &shift, shares.Sum(shift.Cells).Weight) {
-				d.examineEscalation(failures.describeGroup(&group), shares, &shift, newShareSearch(failureTest))
-				if d.addGroupShift(&failures, &group, shift); failures.Shift == shift {
-					failures.LikelyEnd = d.Timeline.FindLikelyEnd(shares, failureTest, &shift)
-				}
-			}
+		return own.Sum, own.Weight
+	})
+	shift := d.Timeline.Scan(shares, test)
+	if !shift.Cells.IsEmpty() && shift.Cells.First < firstCell {
+		clear(shares[shift.Cells.First:firstCell])
+		shift = d.Timeline.Scan(shares, test)
+	}
+	if shift.Cells.IsEmpty() || shift.Cells.First < firstCell {
+		return changepoint.Shift{}
+	}
+	weighControl := func(shift changepoint.Shift) changepoint.Shift {
+		_, usualOthers := d.splitFailures(group, shift.BaselineCells)
+		own, others := d.splitFailures(group, shift.Cells)
+		if others.Weight > 0 { // The others have risen too, or have lost the failures that group has gained.
+			change := others.GetLevel() - usualOthers.GetLevel()
+			shift.Discount(shift.Baseline + max(change, min(-change*others.Weight/own.Weight, others.GetLevel()-shift.Baseline)))
 		}
-		if !canHaveLatencyShift(&group, minLevel) {
-			continue
+		return shift
+	}
+	d.examineEscalation(d.describeGroup(Symptom{Kind: Failures, Unit: UnitRatio}, group), shares, &shift,
+		func(timeline *changepoint.Timeline, series changepoint.Series) changepoint.Shift {
+			return weighControl(timeline.Scan(series, test))
+		})
+	return weighControl(shift)
+}
+
+// findStandingFailures compares group with the others in the current window. It finds a version or host that has failed
+// for as long as there is data. The result has no BaselineCells.
+func (d *detector) findStandingFailures(group *summary.Instance) changepoint.Shift {
+	current := d.Timeline.GetCurrent()
+	if total := sumInstanceCells(group, current); float64(total.FailureCount) <= outageShare/2*float64(total.RequestCount) ||
+		d.Timeline.GetDuration(changepoint.Interval{First: group.EndCell, End: current.End}) > time.Minute {
+		return changepoint.Shift{}
+	}
+	own, others := d.splitFailures(group, current)
+	shift := changepoint.CompareSamples(others, own,
+		changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: outageShare / 2})
+	shift.Cells, shift.IsOngoing = current, true
+	return shift
+}
+
+// scanGroupLatency returns the rise of the typical duration of group over that of the others in the same cells.
+func (d *detector) scanGroupLatency(group *summary.Instance, test changepoint.Test) changepoint.Shift {
+	firstCell := findFirstRequest(group)
+	shift := d.Timeline.Scan(d.fillSeries(func(cell int) (float64, float64) {
+		all := &d.Summary.Requests[cell]
+		if cell < firstCell {
+			return 0, float64(all.Count)
+		} else if cell >= group.EndCell || all.Count == 0 {
+			return 0, 0
 		}
-		levels := fillGroupSeries(func(_, levelSum int64) int64 { return levelSum })
-		d.clearFastFailures(levels, &group)
-		shift := d.findOwnShift(levels, firstCell,
-			func(timeline *changepoint.Timeline, levels changepoint.Series) changepoint.Shift {
-				return FindDurationShift(timeline, levels, variance, hostLatencyRatio, latencyMargin)
-			})
-		if d.isGroupLatencyDueToMix(&shift) {
-			continue
-		}
+		own, count := &group.Cells[cell], float64(all.Count)
+		return float64(own.LevelSum) - float64(own.RequestCount)*float64(all.LevelSum)/count,
+			float64(own.RequestCount) * float64(all.Count-own.RequestCount) / count
+	}), test)
+	if shift.Effect < MinSuspectScore {
+		return changepoint.Shift{}
+	}
+	before, after := sumInstanceCells(group, shift.BaselineCells), sumInstanceCells(group, shift.Cells)
+	shift.Baseline, shift.Current = getTypicalLevel(&before), getTypicalLevel(&after)
+	usual := shift.Baseline
+	if 2*firstCell >= shift.BaselineCells.First+shift.BaselineCells.End {
 		// A new instance can have replaced the slowest one, on the same machine.
-		if shift.Effect < 1 || 2*firstCell < shift.BaselineCells.First+shift.BaselineCells.End ||
-			shift.Current >= latencyRatio*d.findSlowestMillis(shift.BaselineCells.First, firstCell) {
-			d.examineEscalation(latency.describeGroup(&group), levels, &shift, newDurationSearch(variance))
-			d.addGroupShift(&latency, &group, shift)
-		}
+		shift.Baseline = d.fillMeans(d.Summary.Requests, getLevelSum).Sum(shift.BaselineCells).GetLevel()
+		usual = max(shift.Baseline, d.findSlowestLevel(shift.BaselineCells.First, min(firstCell, shift.BaselineCells.End))-test.MinDifference/2)
 	}
-	if !failures.IsSignificant() && d.Timeline.IsOpen {
-		d.findStandingFailures(groups, &failures)
-	}
-	failures.IsProvisional = !failures.combineGroups() &&
-		(failures.Version == "" || failures.ShiftedCellCount < minShiftedCellCount)
-	latency.IsProvisional = !latency.combineGroups() || d.canBeDueToHealthChecks(&latency.Shift)
-	latency.IsTooRecent = latency.IsProvisional && latency.Version != "" && latency.IsOngoing &&
-		d.isPause(&latency.Shift) && latency.Current > tailRatio*latency.Baseline+harmMarginMillis
-	d.addGroupSymptom(failures.Symptom, failureSeverity)
-	d.addGroupSymptom(latency.Symptom, latencySeverity)
+	shift.Effect = min(shift.Effect, (shift.Current-usual)/test.MinDifference) // The others can have become faster.
+	return convertToMillis(shift, GroupLatencyRatio, latencyFloorMillis)
 }
 
-// findOwnShift returns the shift of a group whose series has the records of its service before firstCell. Those are only
-// a baseline, so it clears the ones that have shifted, and searches again.
-func (d *detector) findOwnShift(series changepoint.Series, firstCell int, search shiftSearch) changepoint.Shift {
-	const maxSearchCount = 3
-	for range maxSearchCount {
-		shift := search(d.Timeline, series)
-		if shift.Strength == 0 || shift.Cells.First >= firstCell {
-			return shift
-		}
-		clear(series[shift.Cells.First:firstCell])
-	}
-	return changepoint.Shift{}
+func getTypicalLevel(requests *summary.InstanceCell) float64 {
+	return float64(requests.LevelSum) / float64(max(requests.RequestCount, 1))
 }
 
-// canHaveLatencyShift reports whether the slowest cell of group exceeds the threshold over its fastest, or over the
-// service's minLevel. It spares the search of the whole timeline for each of thousands of short-lived instances.
-func canHaveLatencyShift(group *summary.Instance, minLevel float64) bool {
-	maxLevel := 0.0
-	for cell := group.FirstCell; cell < group.EndCell; cell++ {
-		if own := &group.Cells[cell]; own.RequestCount > 0 {
-			level := float64(own.LevelSum) / float64(own.RequestCount)
-			minLevel, maxLevel = min(minLevel, level), max(maxLevel, level)
-		}
-	}
-	return summary.GetLevelNanos(maxLevel) >= hostLatencyRatio*summary.GetLevelNanos(minLevel)+float64(latencyMargin)
-}
-
-// findSlowestMillis returns the greatest typical duration of any instance in the cells [first, end).
-func (d *detector) findSlowestMillis(first, end int) (slowest float64) {
+// findSlowestLevel returns the greatest typical level of any instance in the cells [first, end).
+func (d *detector) findSlowestLevel(first, end int) (slowest float64) {
 	const minRequestCount = 10
 	for _, instance := range d.Summary.Instances {
 		total := sumInstanceCells(&instance, changepoint.Interval{First: first, End: end})
 		if total.RequestCount >= minRequestCount {
-			slowest = max(slowest, summary.GetLevelNanos(float64(total.LevelSum)/float64(total.RequestCount)))
+			slowest = max(slowest, getTypicalLevel(&total))
 		}
 	}
-	return slowest / float64(time.Millisecond)
+	return slowest
+}
+
+// canBeDueToProbes reports whether the typical duration of a group in shift is no more than it would be without any
+// probes. The rollups do not have the operations of each instance, so only a sample can decide.
+func (d *detector) canBeDueToProbes(shift *changepoint.Shift) bool {
+	return len(d.probes) > 0 &&
+		shift.Current < latencyRatio*getLevelMillis(d.fillMeans(d.requests, getLevelSum).Sum(shift.BaselineCells).GetLevel())
+}
+
+// groupSymptom is the clearest shift of one kind among the hosts, or the versions, of a service.
+type groupSymptom struct {
+	Symptom
+	groupCount int
+	// The significant shifts of the groups are independent, so their evidence adds up.
+	significantCount int
+	evidenceSum      float64
+}
+
+func (d *detector) describeGroup(symptom Symptom, group *summary.Instance) Symptom {
+	symptom.Signal, symptom.IsInternal = model.Traces, d.findings.HasInternalRequests
+	symptom.Host, symptom.Version = group.Host, group.Version
+	return symptom
+}
+
+func (d *detector) addGroupShift(clearest *groupSymptom, group *summary.Instance, shift changepoint.Shift) {
+	if shift.Effect <= 0 {
+		return
+	}
+	symptom := d.describeGroup(clearest.Symptom, group)
+	if shift.PayForSearch(clearest.groupCount); !d.verifyOngoing(&symptom, &shift) {
+		return
+	}
+	// Each instance of a rollout can have a burst.
+	if shift.IsSignificant() && shift.IsOngoing && d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(2*time.Minute) {
+		clearest.significantCount, clearest.evidenceSum = clearest.significantCount+1, clearest.evidenceSum+shift.Evidence
+	}
+	if shift.IsClearerThan(&clearest.Shift) {
+		clearest.Symptom, clearest.Shift = symptom, shift
+	}
+}
+
+// addGroupSymptom adds clearest, unless all requests have a symptom of its kind that is as clear. If that began
+// earlier, clearest is an escalation.
+func (d *detector) addGroupSymptom(clearest *groupSymptom) {
+	if clearest.Cells.IsEmpty() {
+		return
+	}
+	symptom := clearest.Symptom
+	if symptom.IsConfined = symptom.IsSignificant() && !symptom.BaselineCells.IsEmpty(); clearest.significantCount > 1 {
+		symptom.Evidence, symptom.IsConfined = clearest.evidenceSum, false
+	}
+	index := slices.IndexFunc(d.findings.Symptoms, func(other Symptom) bool {
+		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional &&
+			(!other.HasSamplingChange || !symptom.IsConfined) &&
+			(other.IsOngoing || !symptom.IsOngoing) && other.Evidence >= min(symptom.Evidence, ClearEvidence)
+	})
+	if index < 0 {
+		d.addSymptom(symptom, symptom.Shift, requestSeverity)
+	} else if lead := (changepoint.Interval{First: d.findings.Symptoms[index].Cells.First, End: symptom.Cells.First}); symptom.Kind == Latency &&
+		d.Timeline.GetDuration(lead) >= minEscalationDelay {
+		symptom.BadRate = d.getSpanRate(d.requests, &symptom.Shift) / float64(3*clearest.groupCount)
+		symptom.BaselineCells.First = max(symptom.BaselineCells.First, min(lead.First+1, symptom.BaselineCells.End-1))
+		d.addEscalation(symptom, symptom.Shift)
+	}
+}
+
+// findRetiredFailures sets RetiredFailures if the service has failures, but not in the versions that still run. The
+// requests since the stop of the others can be too few, or the failures too intermittent, to show that by themselves.
+func (d *detector) findRetiredFailures(versions []summary.Instance) {
+	failures := d.Timeline.Scan(d.fillMeans(d.requests, getFailureCount), FailureTest)
+	if failures.Cells.IsEmpty() {
+		return
+	}
+	failures.Cells.End = d.Timeline.FindCell(d.Timeline.GetCurrent(), d.findings.Extent.End)
+	endCell, remaining := 0, d.series.Sum(failures.Cells)
+	for index := range versions {
+		idleCells := changepoint.Interval{First: versions[index].EndCell, End: failures.Cells.End}
+		for !idleCells.IsEmpty() && !d.isDelivered(model.Traces, idleCells.End-1) {
+			idleCells.End--
+		}
+		if d.Timeline.GetDuration(idleCells) >= time.Minute {
+			own, _ := d.splitFailures(&versions[index], failures.Cells)
+			remaining.Sum, remaining.Weight = remaining.Sum-own.Sum, remaining.Weight-own.Weight
+			endCell = max(endCell, idleCells.First)
+		}
+	}
+	if rest := changepoint.CompareSamples(d.series.Sum(failures.BaselineCells), remaining, FailureTest); !rest.IsSignificant() &&
+		4*(rest.Current-rest.Baseline) < failures.Current-failures.Baseline {
+		d.findings.RetiredFailures = d.Timeline.GetTimes(changepoint.Interval{First: failures.Cells.First, End: endCell})
+	}
 }
 
 // groupInstances adds up the instances with the same non-empty key. selectKey clears the names that are not the key.
@@ -190,210 +306,9 @@ func groupInstances(
 	return groups
 }
 
-// groupSymptom is the strongest shift of one kind among the hosts, or the versions, of a service.
-type groupSymptom struct {
-	Symptom
-	isSustained bool // Of Symptom.
-	// sustainedCount is the number of groups with a sustained shift.
-	sustainedCount int
-	// excessDeviance is the sum of the deviances of all sustained shifts, each less what one has by chance.
-	excessDeviance float64
-}
-
-// chanceDeviance is what the worst of some thousand hosts has by chance.
-const chanceDeviance = 20
-
-func (s *groupSymptom) describeGroup(group *summary.Instance) Symptom {
-	return Symptom{
-		Kind: s.Kind, Signal: model.Traces, Unit: s.Unit, IsInternal: s.IsInternal, Host: group.Host,
-		Version: group.Version,
-	}
-}
-
-func (d *detector) addGroupShift(strongest *groupSymptom, group *summary.Instance, shift changepoint.Shift) {
-	if symptom := strongest.describeGroup(group); !d.verifyOngoing(&symptom, &shift) {
-		return
-	}
-	if shift.IsOngoing && shift.Effect >= 1 && d.hasEndedWithService(strongest.Kind, group, shift) {
-		return
-	}
-	isSustained := shift.IsSignificant() && shift.ShiftedCellCount >= minShiftedCellCount &&
-		d.Timeline.GetDuration(shift.Cells) > d.Timeline.LimitDuration(time.Minute) &&
-		(strongest.Kind != Latency || isHarmfulDelay(&shift))
-	if isSustained {
-		strongest.sustainedCount++
-		strongest.excessDeviance += max(0, shift.Z*shift.Z-chanceDeviance)
-	}
-	if isStronger(&shift, &strongest.Shift) {
-		strongest.Host, strongest.Version, strongest.Shift = group.Host, group.Version, shift
-		strongest.isSustained, strongest.LikelyEnd = isSustained, 0
-		strongest.IsConfined = isSustained && d.areOthersUnaffected(strongest.Kind, group, &shift)
-	}
-}
-
-// hasEndedWithService reports whether harm that the other groups shared has ended during shift, and group has been no
-// worse than they since. The few requests of one group can fail to show that end.
-func (d *detector) hasEndedWithService(kind Kind, group *summary.Instance, shift changepoint.Shift) bool {
-	const minZ = 3
-	index := slices.IndexFunc(d.findings.Symptoms, func(other Symptom) bool {
-		return other.Kind == kind && other.Name == "" && !other.IsOutbound && !other.IsOngoing &&
-			shift.Cells.First < other.Cells.End && other.Cells.End < shift.Cells.End
-	})
-	if index < 0 || d.areOthersUnaffected(kind, group, &shift) {
-		return false
-	}
-	shift.Cells.First = d.findings.Symptoms[index].Cells.End
-	own, others := d.splitRequests(kind, group, &shift)
-	remainder := changepoint.CompareSamples(others[1], own[1], d.getGroupTest(kind))
-	return others[1].Weight > own[1].Weight/2 && (remainder.Effect < 1 || remainder.Z < minZ)
-}
-
-// getGroupTest returns the test of the samples of splitRequests.
-func (d *detector) getGroupTest(kind Kind) changepoint.Test {
-	if kind == Latency {
-		return changepoint.Test{UnitVariance: estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart])}
-	}
-	return failureTest
-}
-
-// splitRequests returns the failure shares or the levels of group and of the others, in the baseline and during shift.
-func (d *detector) splitRequests(
-	kind Kind, group *summary.Instance, shift *changepoint.Shift,
-) (own, others [2]changepoint.Sample) {
-	for window, cells := range [...]changepoint.Interval{shift.BaselineCells, shift.Cells} {
-		all, total := summary.SumSpanCells(d.Summary.Requests[cells.First:cells.End]), sumInstanceCells(group, cells)
-		if kind == Latency {
-			all.FailureCount, total.FailureCount = all.LevelSum, total.LevelSum
-		}
-		own[window] = changepoint.Sample{Sum: float64(total.FailureCount), Weight: float64(total.RequestCount)}
-		others[window] = changepoint.Sample{
-			Sum: float64(all.FailureCount) - own[window].Sum, Weight: float64(all.Count) - own[window].Weight,
-		}
-	}
-	return own, others
-}
-
-// areOthersUnaffected reports whether the requests outside group have gained less harm during shift than half of that
-// of group, or than chance gives.
-func (d *detector) areOthersUnaffected(kind Kind, group *summary.Instance, shift *changepoint.Shift) bool {
-	const minRequestCount, chanceZ = 30, 2.5
-	own, others := d.splitRequests(kind, group, shift)
-	usual, ownUsual := others[0].GetLevel(), others[0].GetLevel()
-	if own[0].Weight >= minRequestCount { // The others can include a host that has always been worse.
-		ownUsual = min(usual, own[0].GetLevel())
-	}
-	ownExcess, otherExcess := own[1].Sum-ownUsual*own[1].Weight, others[1].Sum-usual*others[1].Weight
-	return min(others[0].Weight, others[1].Weight) >= minRequestCount && 4*(others[1].GetLevel()-usual) <
-		own[1].GetLevel()-ownUsual &&
-		(otherExcess < ownExcess/2 || changepoint.CompareSamples(others[0], others[1], d.getGroupTest(kind)).Z < chanceZ)
-}
-
-// combineGroups reports whether the sustained shifts together are clear harm, which needs no sample to confirm it.
-// It then gives s their z-score.
-func (s *groupSymptom) combineGroups() bool {
-	combinedZ := math.Sqrt(chanceDeviance + s.excessDeviance)
-	if !s.isSustained || combinedZ < clearZ {
-		return false
-	}
-	s.Z, s.IsConfined = max(s.Z, combinedZ), s.IsConfined && s.sustainedCount == 1
-	return true
-}
-
 func sumInstanceCells(instance *summary.Instance, cells changepoint.Interval) (total summary.InstanceCell) {
 	for cell := max(cells.First, instance.FirstCell); cell < min(cells.End, instance.EndCell); cell++ {
 		total.Add(&instance.Cells[cell])
 	}
 	return total
-}
-
-// addGroupSymptom adds symptom unless the requests of the service already have a clear one of its kind.
-func (d *detector) addGroupSymptom(symptom Symptom, maxSeverity float64) {
-	symptom.Signal = model.Traces
-	if !slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
-		return other.Kind == symptom.Kind && !other.IsOutbound && !other.IsProvisional &&
-			(!other.HasSamplingChange || !symptom.IsConfined) &&
-			(other.IsOngoing || !symptom.IsOngoing) && other.Z >= min(symptom.Z, clearZ)
-	}) {
-		d.addSymptom(symptom, symptom.Shift, maxSeverity)
-	}
-}
-
-// findStandingFailures compares each of groups with the others in the current window. It finds a version or host that
-// has failed for as long as there is data. The result has no BaselineCells.
-func (d *detector) findStandingFailures(groups []summary.Instance, strongest *groupSymptom) {
-	test := changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.05}
-	current := d.Timeline.GetCurrent()
-	var all changepoint.Sample
-	for cell := current.First; cell < current.End; cell++ {
-		all.Sum += float64(d.Summary.Requests[cell].FailureCount)
-		all.Weight += float64(d.Summary.Requests[cell].Count)
-	}
-	if all.Sum == 0 {
-		return
-	}
-	for _, group := range groups {
-		total := sumInstanceCells(&group, current)
-		own := changepoint.Sample{Sum: float64(total.FailureCount), Weight: float64(total.RequestCount)}
-		others := changepoint.Sample{Sum: all.Sum - own.Sum, Weight: all.Weight - own.Weight}
-		shift := changepoint.CompareSamples(others, own, test)
-		shift.Cells, shift.IsOngoing = current, true
-		d.addGroupShift(strongest, &group, shift)
-	}
-}
-
-func (d *detector) findRollouts() {
-	var versions []string
-	firstCells, endCells, earliestCell := map[string]int{}, map[string]int{}, len(d.series)
-	for _, instance := range d.Summary.Instances {
-		cell := instance.FirstCell
-		if instance.Version == "" {
-			continue
-		}
-		endCells[instance.Version] = max(endCells[instance.Version], instance.EndCell)
-		if knownFirstCell, isKnown := firstCells[instance.Version]; isKnown {
-			cell = min(cell, knownFirstCell)
-		} else {
-			versions = append(versions, instance.Version)
-		}
-		firstCells[instance.Version], earliestCell = cell, min(earliestCell, cell)
-	}
-	activity := d.fillSeries(func(cell int) (float64, float64) {
-		counts := d.getRecordCounts(cell)
-		return 0, float64(slices.Max(counts[:]))
-	})
-	addRollout := func(version string, cell int, hasOnset bool) {
-		cells := d.Timeline.Cells
-		rollout := Rollout{Version: version, Times: cells[cell], HasOnset: hasOnset,
-			End: cells[endCells[version]-1].End}
-		for _, other := range versions {
-			if other != version && firstCells[other] < cell {
-				rollout.OthersEnd = max(rollout.OthersEnd, cells[endCells[other]-1].End)
-			}
-		}
-		d.findings.Rollouts = append(d.findings.Rollouts, rollout)
-	}
-	for _, version := range versions {
-		if cell := firstCells[version]; cell > earliestCell {
-			addRollout(version, cell, d.Timeline.HasDataBefore(activity, cell))
-		}
-	}
-	for _, version := range versions {
-		if len(versions) > 1 && firstCells[version] == earliestCell {
-			if shift := d.findPromotion(version); shift.IsSignificant() {
-				addRollout(version, shift.Cells.First, shift.HasOnset)
-			}
-		}
-	}
-}
-
-// findPromotion returns the shift in which version, which has run from the start, takes over many more of the requests.
-func (d *detector) findPromotion(version string) changepoint.Shift {
-	return d.Timeline.FindShift(d.fillSeries(func(cell int) (requestCount, total float64) {
-		for _, instance := range d.Summary.Instances {
-			if instance.Version == version {
-				requestCount += float64(instance.Cells[cell].RequestCount)
-			}
-		}
-		return requestCount, float64(d.Summary.Requests[cell].Count)
-	}), changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.5, MinDifference: 0.2})
 }

@@ -7,5 +7,5 @@ const NamedSeverity = 3
 
 // NamedShareTest applies to the share of the records that match the filter of a request's symptom.
 var NamedShareTest = changepoint.Test{
-	Distribution: changepoint.Binomial, MinRatio: 1.3, MinDifference: 0.002, MaxDifference: 0.05, MinZ: 4,
+	Distribution: changepoint.Binomial, MinRatio: 1.3, MinDifference: 0.002, MaxDifference: 0.05, RecurrenceEvidence: 1,
 }

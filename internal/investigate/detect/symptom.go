@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -95,14 +96,14 @@ type Symptom struct {
 	IsOfBusiestInstance bool `cbor:"48,keyasint,omitzero"`
 	// GradualVersion is set if an absence has grown with the share of the instances that have this version.
 	GradualVersion string `cbor:"49,keyasint,omitzero"`
-	// CanBeChronic marks failures that were about as frequent in all the data before their baseline.
-	CanBeChronic bool `cbor:"50,keyasint,omitzero"`
-	// IsGradual marks requests whose rate or typical latency has risen over many minutes.
-	IsGradual bool `cbor:"51,keyasint,omitzero"`
 	// IsOwn marks an escalation of the failures or the time of the requests outside their calls.
 	IsOwn bool `cbor:"52,keyasint,omitzero"`
-	// LikelyEnd is the time at which failures or error logs have most likely ended. They can be too few to show that.
-	LikelyEnd int64 `cbor:"53,keyasint,omitzero"`
+	// CanBeLate marks a silence in a time whose records have not all been delivered.
+	CanBeLate bool `cbor:"50,keyasint,omitzero"`
+	// EvidenceIfTraced is that of MissingLogs if their records have trace IDs, unlike those of a background task.
+	EvidenceIfTraced float64 `cbor:"51,keyasint,omitzero"`
+	// IsSelected means that SelectSymptoms has found the symptom beyond chance, alone or with others of Service.
+	IsSelected bool `cbor:"-"`
 	// HasFailedCalls marks failed requests during which Service has had about as many failed calls.
 	HasFailedCalls bool `cbor:"54,keyasint,omitzero"`
 	// IsConfirmedByBacklog marks a silent consumer that counts as Unavailable, but can be slow and have late records.
@@ -123,7 +124,7 @@ func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisio
 
 // IsPartialLoss reports whether s is lost throughput of which over a third remains.
 func (s *Symptom) IsPartialLoss() bool {
-	return s.Kind == Throughput && dropTest.MinRatio*s.Current > s.Baseline
+	return s.Kind == Throughput && !isMostlyLost(&s.Shift)
 }
 
 // HasSameSeries reports whether s and other, which belong to one service, measure the same records.
@@ -131,6 +132,22 @@ func (s *Symptom) HasSameSeries(other *Symptom) bool {
 	return s.Kind == other.Kind && s.Signal == other.Signal && s.Name == other.Name && s.Peer == other.Peer &&
 		s.IsOutbound == other.IsOutbound && s.Host == other.Host && s.Version == other.Version &&
 		slices.Equal(s.Labels, other.Labels)
+}
+
+// IsLike reports whether earlier is about as large a shift of the records of s, on any host and version.
+func (s *Symptom) IsLike(earlier *Symptom) bool {
+	series := *earlier
+	series.Host, series.Version = s.Host, s.Version
+	return s.HasSameSeries(&series) && (s.Current-s.Baseline)/(earlier.Current-earlier.Baseline) < 2
+}
+
+// WeighRecurrences limits the evidence of s, which earlierCount like shifts have preceded.
+func (s *Symptom) WeighRecurrences(earlierCount int) {
+	test := changepoint.Test{}
+	if s.Kind == Failures && s.Unit == UnitRatio || s.Kind == Unavailable {
+		test = FailureTest
+	}
+	s.Shift.WeighRecurrences(&test, s.Effect, earlierCount)
 }
 
 // Label is an attribute of a metric point.
@@ -156,7 +173,9 @@ const (
 // is a third of maxSeverity for a shift at its threshold, and grows with the logarithm of the effect, so that no series
 // wins by its scale. A weak z-score limits it, and a shift that has ended counts half.
 func ComputeSeverity(shift *changepoint.Shift, maxSeverity float64) float64 {
-	size := math.Log2(1 + min(shift.Effect, shift.Strength*shift.Strength*shift.Strength))
+	const clearZ = 5
+	strength := min(shift.Effect, shift.Z/clearZ)
+	size := portable.Log(1+min(shift.Effect, strength*strength*strength)) / math.Ln2
 	if !shift.IsOngoing {
 		maxSeverity /= 2
 	}

@@ -16,31 +16,38 @@ const (
 	minAbsence = 30 * time.Second
 )
 
-var (
-	dropTest        = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 3}
-	partialDropTest = changepoint.Test{Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: 1.5}
-	surgeTest       = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
-	callRatioTest   = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.7}
-)
+// isMostlyLost reports whether shift is a fall to 1 / LossRatio or less. A gradual one counts by its final level.
+func isMostlyLost(shift *changepoint.Shift) bool {
+	return LossRatio*shift.Current <= shift.Baseline || shift.IsGradual && shift.Effect >= 1
+}
 
 // examineTraffic tests the request rate. A sharp fall is harm, and a rise is an observation.
 func (d *detector) examineTraffic() {
 	symptom := Symptom{Service: d.findings.Service, Kind: Traffic, Signal: model.Traces, Unit: UnitPerSecond}
 	symptom.IsInternal = d.findings.HasInternalRequests
 	rates := d.fillRequestRates()
-	drop, isPartial := FindLostRequests(d.Timeline, rates)
-	isHarm := drop.IsSignificant() && !d.isHarmlessLoss(rates, &drop)
+	drop := DateLoss(d.Timeline, d.Timeline.Scan(rates, LossTest))
+	isPartial := !isMostlyLost(&drop)
+	if drop.Effect > 0 { // Requests that were failed or rejected are no loss.
+		getUnsuccessfulRate := func(cells changepoint.Interval) float64 {
+			total := sumCells(d.requests, cells)
+			return float64(total.FailureCount+total.RejectionCount) / rates.Sum(cells).Weight
+		}
+		drop.Discount(drop.Baseline - getUnsuccessfulRate(drop.BaselineCells) + getUnsuccessfulRate(drop.Cells))
+	}
 	// A time without records, and the partial cell after it, is no baseline for a rise.
 	for cell := range rates {
 		if !d.isActive(cell) || cell > 0 && !d.isActive(cell-1) {
 			rates[cell] = changepoint.Sample{}
 		}
 	}
-	surge, observation := d.Timeline.FindShift(rates, surgeTest), symptom
-	observation.IsGradual = d.Timeline.IsGradual(rates, &surge)
-	d.addObservation(observation, rates, surge)
-	if !isHarm || d.Timeline.GetDuration(drop.Cells) < d.Timeline.LimitDuration(minAbsence) ||
-		isPartial && d.isWaitingForMessages(drop.Cells) {
+	d.examineSurge(symptom, rates)
+	if drop.Effect >= 1 && drop.Z*drop.Z >= 2*ClearEvidence && drop.IsOngoing && d.hasPendingRequests(&drop) {
+		symptom.Kind, symptom.IsProvisional, symptom.IsTooRecent = Throughput, true, true
+		drop.SetEvidence(ClearEvidence)
+		d.addSymptom(symptom, ScaleLoss(drop), throughputSeverity)
+		return
+	} else if !drop.IsSignificant() || isPartial && d.isWaitingForMessages(drop.Cells) {
 		return
 	}
 	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
@@ -56,10 +63,7 @@ func (d *detector) examineTraffic() {
 	// Against a distant baseline, a tenth of the rate can still be the time of day.
 	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 &&
 		(isPartial || !d.Timeline.IsSameTimeOfDay())
-	if drop.IsOngoing && d.hasPendingRequests(&drop) {
-		symptom.IsProvisional, symptom.IsTooRecent = true, true
-	}
-	d.addSymptom(symptom, drop, throughputSeverity)
+	d.addSymptom(symptom, ScaleLoss(drop), throughputSeverity)
 }
 
 // isWaitingForMessages reports whether the service spends most of cells in blocking receives. It then processes all
@@ -84,84 +88,55 @@ func (d *detector) hasPendingRequests(drop *changepoint.Shift) bool {
 	}
 	requestCounts, baselineMicros := make([]int64, len(d.series)), changepoint.Sample{}
 	for cell := range requestCounts {
-		requests := &d.Summary.Requests[cell]
+		requests := &d.requests[cell]
 		requestCounts[cell] = requests.Count
 		if cell >= drop.BaselineCells.First && cell < drop.BaselineCells.End {
 			baselineMicros.Sum += float64(requests.DurationMicros)
 			baselineMicros.Weight += float64(requests.Count)
 		}
 	}
-	last := &d.Summary.Requests[drop.Cells.End-1]
+	last := &d.requests[drop.Cells.End-1]
 	if last.Count > 0 &&
 		float64(last.DurationMicros/last.Count)-baselineMicros.GetLevel() >= float64(duration.Microseconds())/3 {
 		return true
 	}
 	return slices.ContainsFunc(d.Summary.Operations, func(operation summary.Operation) bool {
-		callCounts := make([]int64, len(d.series))
-		for cell := range callCounts {
-			callCounts[cell] = operation.Cells[cell].Count
-		}
-		_, correlation := findCorrelatedSeries(callCounts, [][]int64{requestCounts}, d.selectEqualCells(drop.BaselineCells))
-		return operation.Role == semconv.RoleOutbound && correlation >= minCorrelation &&
+		callCounts := listSpanCounts(operation.Cells)
+		return operation.Role == semconv.RoleOutbound &&
+			d.findLink(callCounts, [][]int64{requestCounts}, drop.BaselineCells).correlation >= minCorrelation &&
 			d.getRate(callCounts, drop.Cells) >= minCallShare*d.getRate(callCounts, drop.BaselineCells)
 	})
 }
 
-// FindLostRequests returns a fall of rates to a third or, with isPartial, by a third. Demand also varies by a third, so
-// a partial loss must last a minute, and has an onset only if it is a step.
-func FindLostRequests(timeline *changepoint.Timeline, rates changepoint.Series) (_ changepoint.Shift, isPartial bool) {
-	drop := timeline.FindShift(rates, dropTest)
-	if !drop.IsSignificant() {
-		partialDrop := findPartialLoss(timeline, rates)
-		if !partialDrop.IsSignificant() {
-			return drop, false
-		}
-		return partialDrop, true
+// DateLoss returns drop, which is a shift of LossTest. Demand also varies by a third, so a partial loss keeps its onset
+// only if short cells show it, after enough data to show how the level varies.
+func DateLoss(timeline *changepoint.Timeline, drop changepoint.Shift) changepoint.Shift {
+	const minBaselineDuration, maxOnsetNanos = 4 * time.Minute, int64(10 * time.Minute)
+	if !isMostlyLost(&drop) {
+		onset := timeline.GetOnsetTimes(drop.Cells.First)
+		drop.HasOnset = drop.HasOnset && onset.End-onset.Start <= maxOnsetNanos &&
+			timeline.GetDuration(drop.BaselineCells) > minBaselineDuration
 	}
-	const maxSurgeRatio = 6 // A larger fall is more likely the relapse of a long outage.
-	usualRate := timeline.FindEarlierLevel(rates, &drop, 0.5)
-	if timeline.IsOpen && usualRate > 0 && partialDropTest.MinRatio*drop.Current > usualRate &&
-		maxSurgeRatio*drop.Current >= drop.Baseline {
-		return changepoint.Shift{}, false // A surge has ended.
-	}
-	return drop, false
-}
-
-// findPartialLoss returns the fall of rates by a third, or a zero Shift.
-func findPartialLoss(timeline *changepoint.Timeline, rates changepoint.Series) changepoint.Shift {
-	drop := timeline.FindShift(rates, partialDropTest)
-	if isDiluted(timeline, &drop) {
-		drop.Strength, drop.Effect, drop.HasOnset = 1, 1, false
-		return drop
-	}
-	if !drop.IsSignificant() || drop.Current < drop.Baseline/10 ||
-		timeline.GetDuration(drop.Cells) < timeline.LimitDuration(time.Minute) {
-		return changepoint.Shift{}
-	}
-	drop.HasOnset = timeline.IsStep(rates, partialDropTest, &drop)
-	drop.Effect = min(drop.Effect, 1) // Its severity is on the scale of any other loss.
+	drop.CanBeBurst = false // The last records are often late.
 	return drop
 }
 
-// isDiluted reports whether drop can be significant once the long cell at its onset is read in shorter ones.
-func isDiluted(timeline *changepoint.Timeline, drop *changepoint.Shift) bool {
-	const minEffect, maxAge = 0.6, 4 * time.Hour
-	if !timeline.IsOpen || drop.IsSignificant() || drop.Effect < minEffect || !drop.IsOngoing {
-		return false
-	}
-	onset := timeline.GetOnsetTimes(drop.Cells.First)
-	return time.Duration(onset.End-onset.Start) >= time.Hour && timeline.GetDuration(drop.Cells) <= maxAge
+// ScaleLoss returns a shift of LossTest with an Effect of 1 for any partial loss, for its severity.
+func ScaleLoss(drop changepoint.Shift) changepoint.Shift {
+	drop.Effect = max(1, (1-drop.Current/drop.Baseline)/(1-1/LossRatio))
+	return drop
 }
 
 // fillRequestRates returns the requests per second before sampling, from the first record of the service.
 func (d *detector) fillRequestRates() changepoint.Series {
 	samplingProbability := 1.0
 	return d.fillSeries(func(cell int) (float64, float64) {
-		requests := &d.Summary.Requests[cell]
+		requests := &d.requests[cell]
 		// The silence of a whole service counts whatever its coverage, but only as a provisional symptom.
 		isSilent := d.Timeline.Cells[cell].Start >= d.findings.Extent.End &&
 			d.Timeline.Cells[cell].End <= d.ObservedTimes.End
-		if !d.isDelivered(model.Traces, cell) && !isSilent || d.Timeline.Cells[cell].End <= d.findings.Extent.Start {
+		isPartial := cell > 0 && d.Timeline.Cells[cell].Start == d.findings.Extent.Start
+		if !d.isDelivered(model.Traces, cell) && !isSilent || isPartial || d.Timeline.Cells[cell].End <= d.findings.Extent.Start {
 			return 0, 0
 		}
 		if requests.Count > 0 {
@@ -201,28 +176,35 @@ func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare 
 func (d *detector) examineCallRatio(symptom Symptom, cells []summary.SpanCell) {
 	symptom.Service, symptom.Kind, symptom.Unit = d.findings.Service, Traffic, UnitPerRequest
 	ratios := d.fillSeries(func(cell int) (float64, float64) {
-		return float64(cells[cell].Count), float64(d.Summary.Requests[cell].Count)
+		return float64(cells[cell].Count), float64(d.requests[cell].Count)
 	})
-	d.addObservation(symptom, ratios, d.Timeline.FindShift(ratios, callRatioTest))
+	d.examineSurge(symptom, ratios)
 }
 
-// addObservation adds the significant rise shift of series, unless it only returns to the median of the time before
-// it, as at the end of an outage, and that level did no harm.
-func (d *detector) addObservation(observation Symptom, series changepoint.Series, shift changepoint.Shift) {
-	const maxUsualRatio = 1.25
-	if !shift.IsSignificant() ||
-		d.Timeline.IsOpen && shift.Current < maxUsualRatio*d.Timeline.FindEarlierLevel(series, &shift, 0.5) &&
-			!d.wasOverloaded(series, &shift) {
-		return
+// examineSurge adds the rise of series as an observation. A level that it has had before, as before an outage, counts
+// only if the requests were degraded then.
+func (d *detector) examineSurge(observation Symptom, series changepoint.Series) {
+	if d.Summary.Operations == nil {
+		return // Only the details supply observations.
 	}
-	observation.Shift = shift
-	d.findings.Observations = append(d.findings.Observations, observation)
+	test := surgeTest
+	test.RecurrenceEvidence = ClearEvidence
+	observation.Shift = d.Timeline.Scan(series, test)
+	if observation.IsSignificant() && (!observation.CanBeChronic || d.wasOverloaded(series, &observation.Shift)) {
+		d.findings.Observations = append(d.findings.Observations, observation)
+	}
+}
+
+// HasMoreFailures reports whether the share of failed requests has clearly risen from baseline to current.
+func HasMoreFailures(baseline, current changepoint.Sample) bool {
+	shift := changepoint.CompareSamples(baseline, current, FailureTest)
+	return shift.Effect >= 1 && shift.Evidence >= ClearEvidence/2
 }
 
 // wasOverloaded reports whether, before the rise shift of series, the requests were worse at its level than below it.
 func (d *detector) wasOverloaded(series changepoint.Series, shift *changepoint.Shift) bool {
 	var levels, failures [2]changepoint.Sample // Below the level of shift, and at it.
-	for cell, requests := range d.Summary.Requests[:shift.Cells.First] {
+	for cell, requests := range d.requests[:shift.Cells.First] {
 		index := 0
 		if 2*series[cell].GetLevel() > shift.Baseline+shift.Current {
 			index = 1
@@ -232,9 +214,9 @@ func (d *detector) wasOverloaded(series changepoint.Series, shift *changepoint.S
 		levels[index].Weight += float64(requests.Count)
 		failures[index].Weight = levels[index].Weight
 	}
-	getMillis := func(index int) float64 { return summary.GetLevelNanos(levels[index].GetLevel()) / 1e6 }
+	getMillis := func(index int) float64 { return getLevelMillis(levels[index].GetLevel()) }
 	return HasMoreFailures(failures[0], failures[1]) || !HasMoreFailures(failures[1], failures[0]) &&
-		isHarmfulDelay(&changepoint.Shift{Baseline: getMillis(0), Current: getMillis(1)})
+		getMillis(1) >= getDegradedMillis(getMillis(0))
 }
 
 // examineSilence adds a provisional symptom if a service without spans has recently stopped its regular metric points.
@@ -262,11 +244,14 @@ func (d *detector) examineSilence() {
 			baseline.First, cellCount = cell, cellCount+1
 		}
 	}
-	shift := d.Timeline.MeasureShift(rates, dropTest,
-		&changepoint.Shift{Cells: silence, BaselineCells: baseline, IsOngoing: true, HasOnset: true})
 	if cellCount >= minCellCount {
-		shift.Strength = shift.Effect // Points are periodic, so the variance between cells is no noise.
+		// Points are periodic, so their absence is no chance.
+		shift := ScaleLoss(changepoint.Shift{
+			Cells: silence, BaselineCells: baseline, OnsetCells: changepoint.Interval{First: silence.First, End: silence.First + 1},
+			Baseline: rates.Sum(baseline).GetLevel(), IsOngoing: true, HasOnset: true,
+		})
+		shift.SetEvidence(2 * ClearEvidence)
 		d.addSymptom(Symptom{Kind: Throughput, Signal: model.Metrics, Unit: UnitPerSecond, IsProvisional: true},
-			shift, failureSeverity)
+			shift, requestSeverity)
 	}
 }

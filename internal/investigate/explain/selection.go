@@ -103,11 +103,12 @@ func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*In
 // so the evidence of a separator adds, unless the series is already that of one host or version.
 func (i *Incident) measureEvidence(scope *localize.Scope) float64 {
 	separation := i.Mechanisms[0].Separator.GetEvidence()
-	evidence := max(separation, i.Contrast.GetEvidence())
+	evidence := 0.0
 	minEvidence := changepoint.MinEvidence + portable.Log(float64(len(scope.Services)))
 	for _, link := range i.Links {
-		evidence = max(evidence, link.Evidence+separation*convertBool(link.Host+link.Version == ""))
-		if scope.IsClear(link.Symptom) { // A restart, for example, has no noise to measure.
+		own := max(link.Evidence+separation*convertBool(link.Host+link.Version == ""), separation, i.Contrast.GetEvidence())
+		evidence = max(evidence, link.Evidence, min(own, link.MaxEvidence)) // The spans of a burst also stand out.
+		if scope.IsClear(link.Symptom) {                                    // A restart, for example, has no noise to measure.
 			evidence = max(evidence, minEvidence+1)
 		}
 	}

@@ -71,7 +71,9 @@ func (s *Scope) GroupUntracedSymptoms(sampledGroups []Group, callPaths []*CallPa
 		isTraced[callPath.Symptom.Service], isTraced[callPath.Service] = true, true
 	}
 	for _, sampledGroup := range sampledGroups {
-		isTraced[sampledGroup.Symptoms[0].Service] = true
+		if 4*sampledGroup.maxSpanCount >= maxSpanCount { // Its own sample would be no more than twice as large.
+			isTraced[sampledGroup.Symptoms[0].Service] = true
+		}
 	}
 	for _, sampledGroup := range sampledGroups {
 		for _, symptom := range sampledGroup.Symptoms {

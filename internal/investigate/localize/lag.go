@@ -107,19 +107,10 @@ func (s *Scope) AddStandingQueueDelay(service string, deliveries [2][]Delivery, 
 func (s *Scope) findDelayShift(
 	service string, timeline *changepoint.Timeline, deliveries []Delivery, thresholdFactor float64,
 ) changepoint.Shift {
-	levels := make(changepoint.Series, len(timeline.Cells))
 	for _, delivery := range deliveries {
 		s.Graph.AddCall(delivery.Producer.Service, service)
-		delay := max(delivery.GetDelay(), int64(minDelay))
-		for cell, times := range timeline.Cells {
-			if times.Contains(delivery.Consumer.EndNanos) {
-				levels[cell].Sum += float64(summary.GetLevel(delay))
-				levels[cell].Weight++
-			}
-		}
 	}
-	shift := detect.FindDurationShift(timeline, levels, 0, 1+thresholdFactor*(minDelayRatio-1),
-		time.Duration(thresholdFactor*float64(delayMargin)))
+	shift := ScanDelays(timeline, deliveries, thresholdFactor)
 	findMedian := func(cells changepoint.Interval) Delivery {
 		return findMedianDelivery(slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
 			return !timeline.GetTimes(cells).Contains(delivery.Consumer.EndNanos)
@@ -138,4 +129,20 @@ func (s *Scope) addDelaySymptom(service string, shift changepoint.Shift) *detect
 		Severity: detect.ComputeSeverity(&shift, 1),
 	})
 	return &findings.Symptoms[len(findings.Symptoms)-1]
+}
+
+// ScanDelays returns the rise of the delays of deliveries, by thresholdFactor times the usual margin.
+func ScanDelays(timeline *changepoint.Timeline, deliveries []Delivery, thresholdFactor float64) changepoint.Shift {
+	levels := make(changepoint.Series, len(timeline.Cells))
+	for _, delivery := range deliveries {
+		delay := max(delivery.GetDelay(), int64(minDelay))
+		for cell, times := range timeline.Cells {
+			if times.Contains(delivery.Consumer.EndNanos) {
+				levels[cell].Sum += float64(summary.GetLevel(delay))
+				levels[cell].Weight++
+			}
+		}
+	}
+	return detect.FindDurationShift(timeline, levels, 0, 1+float64(thresholdFactor*(minDelayRatio-1)),
+		thresholdFactor*float64(delayMargin.Milliseconds()))
 }

@@ -24,6 +24,8 @@ type Scope struct {
 	Graph    callgraph.Graph
 	// Deliveries has a message of the baseline and one of the anomaly for each symptom of AddQueueDelay.
 	Deliveries map[string][2]Delivery
+	// MinEvidence is the detect.Symptom.Evidence that is beyond chance. SelectSymptoms sets it.
+	MinEvidence float64
 
 	sortedNames atomic.Pointer[[]string] // The last result of ListServices.
 }
@@ -113,7 +115,8 @@ func (s *Scope) ListSymptoms() (symptoms []*detect.Symptom) {
 		}
 	}
 	slices.SortStableFunc(symptoms, func(left, right *detect.Symptom) int {
-		return cmp.Or(cmp.Compare(getWeight(right), getWeight(left)), cmp.Compare(left.Service, right.Service))
+		return cmp.Or(cmp.Compare(getWeight(right), getWeight(left)), cmp.Compare(right.Evidence, left.Evidence),
+			cmp.Compare(left.Service, right.Service))
 	})
 	return symptoms
 }

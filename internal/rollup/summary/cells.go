@@ -69,6 +69,14 @@ type SpanCell struct {
 // Add adds other to c.
 func (c *SpanCell) Add(other *SpanCell) { Spans.getSchema().addFields(getFields(c), getFields(other)) }
 
+// Subtract removes other, which is a part of c.
+func (c *SpanCell) Subtract(other *SpanCell) {
+	fields := getFields(c)
+	for index, value := range getFields(other) {
+		fields[index] -= value
+	}
+}
+
 // AddSpan adds one span that represents only itself.
 func (c *SpanCell) AddSpan(durationNanos int64, outcome semconv.Outcome) {
 	level := GetLevel(durationNanos)

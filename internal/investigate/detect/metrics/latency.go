@@ -1,10 +1,9 @@
 package metrics
 
 import (
-	"math"
-
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -12,14 +11,14 @@ import (
 const minSlowdown = 0.1
 
 // dilutedLatencyTest finds a rise that one slow instance of many can account for.
-var dilutedLatencyTest = changepoint.Test{UnitVariance: 0.25, MinDifference: math.Log(1.15)}
+var dilutedLatencyTest = changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(1.15), BurstFactor: warmUpFactor}
 
 // getLatencyTest returns a test of logarithms, because latencies have a long tail and faults multiply them.
 func getLatencyTest(f *family) changepoint.Test {
 	if f.Quantile > 0.5 {
-		return changepoint.Test{UnitVariance: 0.1 / (1 - f.Quantile), MinDifference: math.Log(3)}
+		return changepoint.Test{UnitVariance: 0.1 / (1 - f.Quantile), MinDifference: portable.Log(3), BurstFactor: 2}
 	}
-	return changepoint.Test{UnitVariance: 0.25, MinDifference: math.Log(1.8)}
+	return changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(detect.GroupLatencyRatio), BurstFactor: 2}
 }
 
 // buildLogarithms returns the logarithms of the latencies of f, weighted by their requests.
@@ -27,7 +26,7 @@ func (d *detector) buildLogarithms(f *family) changepoint.Series {
 	// maxCellWeight keeps the cells in which a slow service completes few requests from being outweighed.
 	const maxCellWeight = 30
 	means, _ := d.buildMeans(f)
-	logarithms := d.buildSeries(func(cell int) (sum, weight float64) {
+	return d.buildSeries(func(cell int) (sum, weight float64) {
 		if means[cell].Sum <= 0 { // A gauge is zero in an interval without requests.
 			return 0, 0
 		}
@@ -36,29 +35,28 @@ func (d *detector) buildLogarithms(f *family) changepoint.Series {
 			weight = max(d.countRequests(f, cell), 1)
 		}
 		weight = min(weight, maxCellWeight)
-		return math.Log(means[cell].GetLevel()) * weight, weight
+		return portable.Log(means[cell].GetLevel()) * weight, weight
 	})
-	outcomes := f
+}
+
+// scanLatency returns the rise of logarithms, which are those of f. See detect.HasFewerFastFailures.
+func (d *detector) scanLatency(f *family, logarithms changepoint.Series, test changepoint.Test) changepoint.Shift {
+	test.SlowDeviation = detect.LatencyDrift * min(1, test.MinDifference/portable.Log(detect.GroupLatencyRatio))
+	shift, outcomes := d.scan(f, logarithms, test), f
 	if len(f.outcomeKeys) == 0 && !f.IsClient && d.trafficFamily != nil {
 		outcomes = d.trafficFamily
 	}
-	if len(outcomes.outcomeKeys) == 0 {
-		return logarithms
+	if !shift.IsSignificant() || len(outcomes.outcomeKeys) == 0 {
+		return shift
 	}
-	for _, cell := range detect.ListFastFailureCells(d.timeline, func(cell int) (requests detect.OutcomeCell) {
-		for index := 0; index < len(outcomes.members) && logarithms[cell].Weight > 0; index++ {
-			count := outcomes.members[index].countEvents(cell)
-			if requests.Count += count; outcomes.members[index].outcome != semconv.OutcomeOK {
-				requests.UnsuccessfulCount += count
-			}
-		}
-		requests.LevelSum = requests.Count * logarithms[cell].GetLevel()
-		requests.DurationSum = requests.Count * means[cell].GetLevel()
-		return requests
-	}) {
-		logarithms[cell] = changepoint.Sample{}
+	successShares := d.buildShares(outcomes, semconv.OutcomeOK)
+	if !detect.HasFewerFastFailures(successShares, &shift) {
+		return shift
 	}
-	return logarithms
+	return d.scan(f, d.buildSeries(func(cell int) (sum, weight float64) {
+		share, sample := successShares[cell].GetLevel(), logarithms[cell]
+		return (sample.GetLevel() - portable.Log(share)) * sample.Weight * share, sample.Weight * share
+	}), test)
 }
 
 func (d *detector) detectLatency() {
@@ -68,13 +66,13 @@ func (d *detector) detectLatency() {
 			continue
 		}
 		logarithms := d.buildLogarithms(f)
-		shift := d.timeline.FindShift(logarithms, getLatencyTest(f))
+		shift := d.scanLatency(f, logarithms, getLatencyTest(f))
 		isDiluted := !shift.IsSignificant() && !f.IsClient && f.Instrument != semconv.Gauge
 		if isDiluted {
-			shift = d.timeline.FindShift(logarithms, dilutedLatencyTest)
+			shift = d.scanLatency(f, logarithms, dilutedLatencyTest)
 		}
-		if !d.isPersistent(logarithms, &shift) || isDiluted && !d.outlastsStart(&shift) ||
-			f.IsTime && (math.Exp(shift.Current)-math.Exp(shift.Baseline))*f.Scale < minAddedSeconds {
+		if !shift.IsSignificant() ||
+			f.IsTime && (portable.Exp(shift.Current)-portable.Exp(shift.Baseline))*f.Scale < minAddedSeconds {
 			continue
 		}
 		means, measure := d.buildMeans(f)

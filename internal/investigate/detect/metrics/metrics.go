@@ -89,6 +89,7 @@ func findSymptoms(
 		d.detectLostThroughput()
 	}
 	d.removeRedundantSymptoms()
+	d.payForSearch()
 	return d.sortSymptoms()
 }
 
@@ -132,9 +133,6 @@ func (d *detector) addSymptom(
 	f *family, kind detect.Kind, shift changepoint.Shift, measure detect.Measure, reportedSeries changepoint.Series,
 ) *detect.Symptom {
 	intervalNanos := f.measureInterval(shift.Cells)
-	if measure == detect.MeasureShare || measure == detect.MeasureObservationMean {
-		d.verifyRecovery(&shift, intervalNanos)
-	}
 	shift.Baseline, shift.Current = reportedSeries.Sum(shift.BaselineCells).GetLevel(),
 		reportedSeries.Sum(shift.Cells).GetLevel()
 	symptom := detect.Symptom{
@@ -166,16 +164,27 @@ func (f *family) measureInterval(cells changepoint.Interval) int64 {
 	return total.ElapsedMillis / max(total.IntervalCount, 1) * 1e6
 }
 
-// verifyRecovery marks shift as ongoing if less than intervalNanos follow it. The process with the harm has then had no
-// further point, and the later cells have only those of the others.
-func (d *detector) verifyRecovery(shift *changepoint.Shift, intervalNanos int64) {
-	remainder := changepoint.Interval{First: shift.Cells.End, End: len(d.timeline.Cells)}
-	if !shift.IsOngoing && int64(d.timeline.GetDuration(remainder)) < intervalNanos-summary.BucketNanos/2 {
-		shift.IsOngoing, shift.Cells.End = true, remainder.End
-	}
-}
-
 func (d *detector) sortSymptoms() []detect.Symptom {
 	slices.SortStableFunc(d.symptoms, func(a, b detect.Symptom) int { return cmp.Compare(b.Severity, a.Severity) })
 	return d.symptoms
+}
+
+// payForSearch divides the prior of a fault among what the metrics of each class measure. Several metrics of one
+// resource, or several quantiles of one latency, change together.
+func (d *detector) payForSearch() {
+	type subject struct {
+		resource semconv.ResourceKind
+		peer     string
+		isClient bool
+	}
+	for index := range d.symptoms {
+		own := d.families[slices.IndexFunc(d.families, func(f *family) bool { return f.name == d.symptoms[index].Name })]
+		subjects := map[subject]bool{}
+		for _, f := range d.families {
+			if f.Class == own.Class {
+				subjects[subject{f.Resource, f.Peer, f.IsClient}] = true
+			}
+		}
+		d.symptoms[index].PayForSearch(len(subjects))
+	}
 }

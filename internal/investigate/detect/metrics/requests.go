@@ -3,28 +3,24 @@ package metrics
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
-	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // assumedRequestCount stands for the requests that one point of a gauge summarizes, if no metric counts them.
 const assumedRequestCount = 100
 
-var (
-	failureShareTest = changepoint.Test{
-		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, IsFailureShare: true,
-	}
-	// dilutedFailureTest finds a rise that the failures of one of many instances can account for.
-	dilutedFailureTest = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.1, MinDifference: 0.0005}
-	rejectionShareTest = changepoint.Test{
-		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: 0.03, MaxDifference: 0.2,
-	}
-)
+// warmUpFactor is the changepoint.Test.BurstFactor of what one process can do while it starts.
+const warmUpFactor = 4
+
+// dilutedFailureTest finds a rise that the failures of one of many instances can account for.
+var dilutedFailureTest = changepoint.Test{
+	Distribution: changepoint.Binomial, MinRatio: 1.1, MinDifference: detect.FailureTest.MinDifference / 10,
+	BurstFactor: warmUpFactor,
+}
 
 // selectTraffic returns the family that counts the most requests that the service handles, and its rates.
 func (d *detector) selectTraffic() (selectedFamily *family, rates changepoint.Series) {
@@ -80,15 +76,9 @@ func computeRequestSeverity(series changepoint.Series, shift *changepoint.Shift,
 func rateFailures(symptom *detect.Symptom, shift *changepoint.Shift, shares changepoint.Series) {
 	const minBaselineShare = 0.002
 	excess := shift.Current - shift.Baseline
-	size := math.Sqrt(math.Log1p(excess / (shift.Baseline + minBaselineShare)))
+	size := math.Sqrt(portable.Log(1 + excess/(shift.Baseline+minBaselineShare)))
 	symptom.Excess = excess * shares.Sum(shift.Cells).Weight
-	symptom.Severity = computeRequestSeverity(shares, shift, size*math.Log10(1+symptom.Excess))
-}
-
-// hasEnoughFailures reports whether shift is significant, and not a few failures after a long baseline without any.
-func hasEnoughFailures(shares changepoint.Series, shift *changepoint.Shift) bool {
-	const minFailureCount = 4.5
-	return shift.IsSignificant() && shares.Sum(shift.Cells).Sum >= minFailureCount
+	symptom.Severity = computeRequestSeverity(shares, shift, size*portable.Log(1+symptom.Excess)/math.Ln10)
 }
 
 // detectOutcomes tests the shares of the events of f whose labels state a failure or a rejection.
@@ -97,26 +87,17 @@ func (d *detector) detectOutcomes(f *family) {
 		if !slices.ContainsFunc(f.members, func(m member) bool { return m.outcome == outcome }) {
 			continue
 		}
-		kind, test := detect.Failures, failureShareTest
+		kind, test := detect.Failures, detect.FailureTest
 		if outcome == semconv.OutcomeRejected {
-			kind, test = detect.Rejections, rejectionShareTest
+			kind, test = detect.Rejections, detect.RejectionTest
 		}
-		shares := d.buildSeries(func(cell int) (sum, weight float64) {
-			for index := range f.members {
-				count := f.members[index].countEvents(cell)
-				if f.members[index].outcome == outcome {
-					sum += count
-				}
-				weight += count
-			}
-			return sum, weight
-		})
-		shift := d.timeline.FindShift(shares, test)
+		shares := d.buildShares(f, outcome)
+		shift := d.scan(f, shares, test)
 		isDiluted := !shift.IsSignificant() && kind == detect.Failures && !f.IsClient && f.Instrument != semconv.Gauge
 		if isDiluted {
-			shift = d.timeline.FindShift(shares, dilutedFailureTest)
+			shift = d.scan(f, shares, dilutedFailureTest)
 		}
-		if hasEnoughFailures(shares, &shift) && (!isDiluted || d.outlastsStart(&shift)) {
+		if shift.IsSignificant() {
 			symptom := d.addSymptom(f, kind, shift, detect.MeasureShare, shares)
 			symptom.Unit, symptom.IsOfBusiestInstance = detect.UnitRatio, isDiluted
 			symptom.IsProvisional = symptom.IsProvisional || isDiluted
@@ -125,54 +106,23 @@ func (d *detector) detectOutcomes(f *family) {
 	}
 }
 
-// detectFailures tests a metric that has only failures. They must be a noticeable share of the service's requests.
+// detectFailures scans a metric that has only failures. They must be a noticeable share of the service's requests.
 func (d *detector) detectFailures(f *family) {
-	const minRate, minShare, minFailureCount = 0.05, 0.01, 30
 	if f.Instrument == semconv.Gauge {
 		d.detectFailureGauge(f)
 		return
-	}
-	if f.countAllEvents() < minFailureCount {
+	} else if f.countAllEvents() == 0 {
 		return
 	}
 	rates, requestRate := d.buildSparseRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()
-	test := changepoint.Test{
-		Distribution: changepoint.Poisson, MinRatio: 3,
-		MinDifference: max(minRate, minShare*requestRate),
-	}
-	shift := d.timeline.FindShift(rates, test)
-	// A burst, such as that of clients that reconnect, is not an incident.
-	isSustained := 3*countShiftedCells(rates, &shift) >= 2*rates.CountCells(shift.Cells)
-	if intervalNanos := f.measureInterval(shift.Cells); !isSustained && d.isShiftedInEachInterval(rates, &shift, intervalNanos) {
-		isSustained = true
-		d.verifyRecovery(&shift, intervalNanos)
-	}
-	if isSustained && d.isPersistent(rates, &shift) && rates.Sum(shift.Cells).Sum >= minFailureCount {
+	test := detect.ErrorRateTest
+	test.MinDifference = max(test.MinDifference, 2*detect.FailureTest.MinDifference*requestRate)
+	// Without the requests, nothing bounds the events of a burst, such as that of clients that reconnect.
+	test = test.WithInterval(2 * d.getInterval(f))
+	if shift := d.scan(f, rates, test); shift.IsSignificant() {
+		shift.CanBeBurst = false
 		d.addSymptom(f, detect.Failures, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
 	}
-}
-
-// isShiftedInEachInterval reports whether the last shifted cell of shift recurs at the same phase of the preceding two
-// intervals, and for at least a minute. The failures of one process are only in the cells of its own points.
-func (d *detector) isShiftedInEachInterval(rates changepoint.Series, shift *changepoint.Shift, intervalNanos int64) bool {
-	const marginNanos = int64(time.Second)
-	var shiftedTimes []model.TimeRange
-	for cell, part := shift.Cells.First, *shift; cell < shift.Cells.End; cell++ {
-		if part.Cells = (changepoint.Interval{First: cell, End: cell + 1}); countShiftedCells(rates, &part) > 0 {
-			shiftedTimes = append(shiftedTimes, d.timeline.Cells[cell])
-		}
-	}
-	if len(shiftedTimes) < 3 || intervalNanos <= summary.BucketNanos {
-		return false
-	}
-	last := shiftedTimes[len(shiftedTimes)-1]
-	for offset := intervalNanos; offset <= max(2*intervalNanos, int64(time.Minute)); offset += intervalNanos {
-		earlier := model.TimeRange{Start: last.Start - offset + marginNanos, End: last.End - offset - marginNanos}
-		if !slices.ContainsFunc(shiftedTimes, earlier.Overlaps) {
-			return false
-		}
-	}
-	return true
 }
 
 // detectFailureGauge tests a gauge with the share of requests that succeed, or that fail.
@@ -182,17 +132,30 @@ func (d *detector) detectFailureGauge(f *family) {
 	if scale == 0 {
 		scale = guessShareScale(findMaxLevel(values), 1.5)
 	}
-	shares := d.buildSeries(func(cell int) (sum, weight float64) {
-		share, weight := min(max(scale*values[cell].GetLevel(), 0), 1),
-			min(values[cell].Weight, 1)*d.countRequests(f, cell)
+	shares := d.mapLevels(values, func(level float64) float64 {
+		share := min(max(scale*level, 0), 1)
 		if f.Class == semconv.ClassSuccess {
-			share = 1 - share
+			return 1 - share
 		}
-		return share * weight, weight
+		return share
 	})
-	test := failureShareTest
+	// The least share is that of at least one request.
+	maxRequestCount := assumedRequestCount / 20.0
+	for _, sample := range shares {
+		if sample.Sum > 0 {
+			maxRequestCount = max(maxRequestCount, 1/sample.GetLevel())
+		}
+	}
+	for cell, sample := range shares {
+		weight := min(sample.Weight, 1) * d.countRequests(f, cell)
+		if f.IsClient || d.traffic == nil {
+			weight = min(weight, maxRequestCount)
+		}
+		shares[cell] = changepoint.Sample{Sum: sample.GetLevel() * weight, Weight: weight}
+	}
+	test := detect.FailureTest
 	test.IsFailureShare = false // The request counts of a gauge are estimates, too rough to select a healthy time.
-	if shift := d.timeline.FindShift(shares, test); hasEnoughFailures(shares, &shift) {
+	if shift := d.scan(f, shares, test); shift.IsSignificant() {
 		rateFailures(d.addSymptom(f, detect.Failures, shift, measure, values), &shift, shares)
 	}
 }
@@ -211,13 +174,8 @@ func (d *detector) detectLostThroughput() {
 	if f == nil {
 		return
 	}
-	shift, isPartial := d.findLoss(rates)
-	if !shift.IsSignificant() || !shift.HasOnset {
-		if streamShift, isStreamPartial := d.findStreamLoss(f, rates); streamShift.IsSignificant() {
-			shift, isPartial = streamShift, isStreamPartial
-		}
-	}
-	if !shift.IsSignificant() {
+	shift := detect.DateLoss(d.timeline, d.scanPoints(f, rates, detect.LossTest, true))
+	if !shift.IsSignificant() || !d.timeline.IsLasting(&shift) {
 		return
 	}
 	var symptom *detect.Symptom
@@ -231,65 +189,23 @@ func (d *detector) detectLostThroughput() {
 			return
 		}
 		means, measure := d.buildMeans(f)
-		symptom = d.addSymptom(f, detect.Throughput, shift, measure, means)
+		symptom = d.addSymptom(f, detect.Throughput, detect.ScaleLoss(shift), measure, means)
 	} else {
-		symptom = d.addSymptom(f, detect.Throughput, shift, detect.MeasureRate, rates)
+		symptom = d.addSymptom(f, detect.Throughput, detect.ScaleLoss(shift), detect.MeasureRate, rates)
 		symptom.Unit = detect.UnitPerSecond
 	}
 	// Against a distant baseline, a lower rate that is not zero can be the time of day.
-	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && (isPartial || !d.timeline.IsSameTimeOfDay())
-}
-
-// findLoss returns the lasting fall of rates, or a zero Shift. See detect.FindLostRequests.
-func (d *detector) findLoss(rates changepoint.Series) (shift changepoint.Shift, isPartial bool) {
-	const minLostRequests, minCellCount = 100, 3
-	shift, isPartial = detect.FindLostRequests(d.timeline, rates)
-	steadyEnd := shift.BaselineCells.End // The baseline of a gradual loss ends with its beginning.
-	for steadyEnd > shift.BaselineCells.First+1 && rates[steadyEnd-1].GetLevel() < shift.Baseline {
-		steadyEnd--
-	}
-	if !d.timeline.IsLasting(&shift) || !shift.IsSignificant() ||
-		countShiftedCells(rates, &shift) < minCellCount ||
-		(shift.Baseline-shift.Current)*rates.Sum(shift.Cells).Weight < minLostRequests ||
-		!isPartial && 2*shift.Current >= d.findLowLevel(rates[:steadyEnd], shift.BaselineCells.First) {
-		return changepoint.Shift{}, false
-	}
-	return shift, isPartial
-}
-
-// findStreamLoss is findLoss for the rate of the mean stream of the counter f, whose cells do not depend on the phases of
-// the streams. That rate also falls with more streams, so the total rates must confirm it, from known increases.
-func (d *detector) findStreamLoss(f *family, rates changepoint.Series) (shift changepoint.Shift, isPartial bool) {
-	const maxRemainingShare, minKnownShare = 0.75, 0.95
-	if f.Instrument == semconv.Gauge || f.measureInterval(d.timeline.GetCurrent()) < 2*summary.BucketNanos {
-		return shift, false
-	}
-	streamRates := d.buildSeries(func(cell int) (sum, weight float64) {
-		return rates[cell].Sum, float64(f.sumCell(cell).ElapsedMillis)
-	})
-	all := changepoint.Interval{End: len(rates)}
-	scale := rates.Sum(all).Weight / streamRates.Sum(all).Weight
-	for cell := range streamRates {
-		streamRates[cell].Weight *= scale
-	}
-	shift, isPartial = d.findLoss(streamRates)
-	total := f.sumCells(shift.Cells)
-	if !shift.HasOnset || float64(total.IntervalCount) < minKnownShare*float64(total.Count) ||
-		int64(d.timeline.GetDuration(shift.Cells)) < 2*f.measureInterval(shift.Cells) ||
-		rates.Sum(shift.Cells).GetLevel() > maxRemainingShare*rates.Sum(shift.BaselineCells).GetLevel() {
-		return changepoint.Shift{}, false
-	}
-	return shift, isPartial
+	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && (symptom.IsPartialLoss() || !d.timeline.IsSameTimeOfDay())
 }
 
 func (d *detector) detectLag(f *family) {
 	const minAddedMessages, minAddedSeconds = 50, 5
-	test := changepoint.Test{MinRatio: 3, MinDifference: minAddedMessages}
+	test := changepoint.Test{MinRatio: 3, MinDifference: minAddedMessages, BurstFactor: 2}
 	if f.IsTime {
 		test.MinDifference = minAddedSeconds / f.Scale
 	}
 	means, measure := d.buildMeans(f)
-	if shift := d.timeline.FindShift(means, test); d.isPersistent(means, &shift) {
+	if shift := d.scan(f, means, test); shift.IsSignificant() || shift.CanBeChronic {
 		d.addSymptom(f, detect.Lag, shift, measure, means)
 	}
 }

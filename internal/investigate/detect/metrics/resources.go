@@ -192,76 +192,56 @@ func (d *detector) detectFullHeaps(f *family) {
 	}
 }
 
-// detectExhaustion is detectSaturation for one selection. It reports whether that has a shift, harmful or not.
+// detectExhaustion is detectSaturation for one selection. It reports whether that has a shift, up to its limit or not.
 func (d *detector) detectExhaustion(f *family, selection instanceSelection) (hasShift bool) {
 	current := d.measureLoad(f, selection)
-	series, test := current.shares, getShareTest(f)
 	if f.Measure == semconv.MeasureSaturation {
-		series, test = current.values, getWaitTest(f)
-	} else if findMaxLevel(series) < minProjectedShare {
+		shift := d.scanLoad(f, &current, current.values, getWaitTest(f))
+		if shift.IsSignificant() {
+			d.addLoad(f, detect.Saturation, shift, &current)
+		}
+		return shift.IsSignificant()
+	} else if findMaxLevel(current.shares) < minProjectedShare {
 		return false
 	}
-	shift := d.timeline.FindShift(series, test)
-	if !shift.IsSignificant() && f.Measure != semconv.MeasureSaturation && findMaxLevel(series) >= exhaustedShare {
-		shift = d.findLostHeadroom(series, test.MinDifference)
+	// Near the limit, the loss of half of the headroom matters.
+	margin := getShareTest(f).MinDifference
+	test := changepoint.Test{IsDecrease: true, MinRatio: 2, MinDifference: margin / 4, MaxDifference: margin}
+	// A process that fills its memory is killed, however often that has happened.
+	isFatal := f.Resource == semconv.ResourceMemory && f.Pool == "" &&
+		findMaxLevel(current.shares[d.timeline.CurrentStart:]) >= 1-margin/2
+	shift := d.scanLoad(f, &current, d.mapLevels(current.shares, func(share float64) float64 { return 1 - share }), test)
+	if isFatal && shift.CanBeChronic {
+		shift.SetEvidence(detect.ClearEvidence)
+	} else if shift.Effect >= 1 && shift.Evidence < detect.ClearEvidence && shift.MaxEvidence >= detect.ClearEvidence &&
+		getFinalLevel(current.shares, shift.Cells) > findMaxLevel(current.shares[:shift.BaselineCells.End])+margin {
+		shift.SetEvidence(detect.ClearEvidence) // Restarts vary the level widely, but not beyond its earlier range.
 	}
-	if !d.isSustained(f, selection, series, &shift) ||
-		current.shares != nil &&
-			(d.projectShare(f, series, &shift) < exhaustedShare || d.isUsualMemory(f, series, &shift)) {
-		return shift.IsSignificant()
+	shift.Baseline, shift.Current = 1-shift.Baseline, 1-shift.Current
+	if shift.IsSignificant() && d.projectShare(f, current.shares, &shift) >= exhaustedShare &&
+		(isFatal || !d.isUsualMemory(f, current.shares, &shift)) {
+		d.addLoad(f, detect.Saturation, shift, &current)
 	}
-	d.addLoad(f, detect.Saturation, shift, &current)
-	return true
+	return shift.IsSignificant()
 }
 
-// isUsualMemory reports whether f is memory that returns to its usual level after a restart, or a heap that rises to
-// the peak at which it was collected before, without staying there.
+// scanLoad returns the shift of series, which derives from current, if it is going on or has lasted.
+func (d *detector) scanLoad(f *family, current *load, series changepoint.Series, test changepoint.Test) changepoint.Shift {
+	if current.isOfBusiestInstance {
+		test.BurstFactor = warmUpFactor
+	}
+	if shift := d.scan(f, series, test); d.timeline.IsLasting(&shift) {
+		shift.CanBeBurst = false // A resource that is briefly busy is no reason for doubt.
+		return shift
+	}
+	return changepoint.Shift{}
+}
+
+// isUsualMemory reports whether f is memory that grows back, after a restart or a collection, to a level that it has had.
 func (d *detector) isUsualMemory(f *family, series changepoint.Series, shift *changepoint.Shift) bool {
 	const tolerance = 1.02
-	if f.Resource != semconv.ResourceMemory || !d.timeline.IsOpen {
-		return false
-	}
-	final, peak := getFinalLevel(series, shift.Cells), d.timeline.FindEarlierLevel(series, shift, 1)
-	const minRiseShare = 0.08
-	firstThird := changepoint.Interval{First: shift.Cells.First, End: (2*shift.Cells.First + shift.Cells.End + 2) / 3}
-	hasRisen := findMaxLevel(series[shift.Cells.First:shift.Cells.End])-series.Sum(firstThird).GetLevel() >=
-		minRiseShare*peak
-	return f.Pool == "" && final <= tolerance*d.timeline.FindEarlierLevel(series, shift, 0.5) ||
-		f.Pool != "" && tolerance*shift.Current <= peak && final <= tolerance*peak &&
-			(hasRisen || d.timeline.GetDuration(shift.Cells) < 5*time.Minute)
-}
-
-// findLostHeadroom returns the shift of shares that were too near their limit to rise by minDifference. It needs half
-// of the unused share, and a quarter of minDifference more.
-func (d *detector) findLostHeadroom(shares changepoint.Series, minDifference float64) changepoint.Shift {
-	shift := d.timeline.FindShift(d.mapLevels(shares, func(share float64) float64 { return 1 - share }),
-		changepoint.Test{IsDecrease: true, MinRatio: 2, MinDifference: minDifference / 4})
-	shift.Baseline, shift.Current = 1-shift.Baseline, 1-shift.Current
-	return shift
-}
-
-// isSustained reports whether shift is persistent and outlasts the start of a process.
-func (d *detector) isSustained(
-	f *family, selection instanceSelection, series changepoint.Series, shift *changepoint.Shift,
-) bool {
-	if !d.isPersistent(series, shift) || !d.timeline.IsLasting(shift) {
-		return false
-	} else if selection == busiestInstance {
-		// A periodic job has had the same level for a part of the earlier time.
-		const periodicQuantile, minLevelShare = 0.9, 0.95
-		isPeriodic := f.Resource != semconv.ResourceMemory &&
-			d.timeline.FindEarlierLevel(series, shift, periodicQuantile) >= minLevelShare*shift.Current
-		return d.outlastsStart(shift) && !isPeriodic
-	}
-	minDuration := min(30*time.Second, d.timeline.GetDuration(d.timeline.GetCurrent())/3)
-	// The only point of a window stands for all of it, and several instances do not start at once.
-	return d.timeline.GetDuration(shift.Cells) >= minDuration || series.CountCells(d.timeline.GetCurrent()) == 1 ||
-		f.Resource == semconv.ResourceCPU && f.sumCell(shift.Cells.End-1).Count > 2
-}
-
-// outlastsStart reports whether shift is longer than one instance needs to warm up.
-func (d *detector) outlastsStart(shift *changepoint.Shift) bool {
-	return d.timeline.IsLasting(shift) && d.timeline.GetDuration(shift.Cells) >= d.timeline.LimitDuration(2*time.Minute)
+	return f.Resource == semconv.ResourceMemory && d.timeline.IsOpen && shift.IsGradual &&
+		findMaxLevel(series[shift.Cells.First:]) <= tolerance*findMaxLevel(series[:shift.OnsetCells.First])
 }
 
 // projectShare returns the final share of shift. For memory or disk space that is still growing at its end, it returns
@@ -347,7 +327,6 @@ func FindMechanisms(
 
 // addContention adds f if it is near its limit or has waiters during harm. It reports whether f can tell.
 func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
-	const minZ = 3 // There is no search, because the cells are those of the harm.
 	for _, selection := range [...]instanceSelection{averageInstance, extremePoint} {
 		current := d.measureLoad(f, selection)
 		series, test := current.shares, getShareTest(f)
@@ -356,8 +335,7 @@ func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
 		} else if series == nil {
 			return false
 		}
-		test.MinZ = minZ
-		shift := d.timeline.MeasureShift(series, test, &harm.Shift)
+		shift := d.timeline.Compare(series, test, &harm.Shift)
 		share := max(shift.Current, d.projectShare(f, series, &shift))
 		// Disk space and descriptors slow nothing until they run out.
 		isContended := share >= exhaustedShare || share >= contendedShare && f.Resource != semconv.ResourceDisk &&
@@ -393,7 +371,7 @@ func (d *detector) addCorrelatedUsage(f *family, harm *detect.Symptom, hasLimit 
 		test.MinDifference = 2
 	}
 	test.MinRatio *= d.getTrafficGrowth(&harm.Shift)
-	shift := d.timeline.MeasureShift(current.values, test, &harm.Shift)
+	shift := d.timeline.Compare(current.values, test, &harm.Shift)
 	if !shift.IsSignificant() {
 		return
 	}

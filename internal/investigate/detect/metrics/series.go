@@ -125,7 +125,9 @@ func (d *detector) buildSparseRates(f *family) changepoint.Series {
 	series := d.newSeries()
 	copy(series, d.exposure)
 	for cell := range series {
-		series[cell].Sum = f.countEvents(cell)
+		if series[cell].Weight > 0 {
+			series[cell].Sum = f.countEvents(cell)
+		}
 	}
 	return series
 }
@@ -184,33 +186,16 @@ func findMaxLevel(series changepoint.Series) (level float64) {
 	return level
 }
 
-// countShiftedCells returns the number of cells of shift that are beyond a quarter of the way from the baseline.
-func countShiftedCells(series changepoint.Series, shift *changepoint.Shift) (cellCount int) {
-	for _, sample := range series[shift.Cells.First:shift.Cells.End] {
-		if sample.Weight > 0 && (sample.GetLevel()-shift.Baseline)/(shift.Current-shift.Baseline) > 0.25 {
-			cellCount++
+// buildShares returns the share of the events of f whose labels state outcome.
+func (d *detector) buildShares(f *family, outcome semconv.Outcome) changepoint.Series {
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		for index := range f.members {
+			count := f.members[index].countEvents(cell)
+			if f.members[index].outcome == outcome {
+				sum += count
+			}
+			weight += count
 		}
-	}
-	return cellCount
-}
-
-// isPersistent reports whether shift is significant and more than one outlier: it has several points, and is either
-// still going on or has lasted a minute.
-func (d *detector) isPersistent(series changepoint.Series, shift *changepoint.Shift) bool {
-	return shift.IsSignificant() && countShiftedCells(series, shift) >= min(2,
-		series.CountCells(d.timeline.GetCurrent())) &&
-		(shift.IsOngoing || d.timeline.GetDuration(shift.Cells) >= time.Minute)
-}
-
-// findLowLevel returns the second percentile of the levels of the minutes of series after firstCell. That cell,
-// or one shorter than a minute, can have the points of only some instances.
-func (d *detector) findLowLevel(series changepoint.Series, firstCell int) float64 {
-	levels := []float64{findMaxLevel(series[firstCell:])}
-	for cells := (changepoint.Interval{First: firstCell + 1, End: firstCell + 2}); cells.End <= len(series); cells.End++ {
-		if total := series.Sum(cells); total.Weight > 0 && d.timeline.GetDuration(cells) >= time.Minute {
-			levels, cells.First = append(levels, total.GetLevel()), cells.End
-		}
-	}
-	slices.Sort(levels)
-	return levels[len(levels)/50]
+		return sum, weight
+	})
 }

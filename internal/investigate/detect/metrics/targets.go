@@ -27,8 +27,10 @@ func (d *detector) detectUnavailableTargets(f *family) {
 				min(values[cell].Weight, desiredSeries[cell].Sum, 1)
 		}), false
 	}
-	shift := d.timeline.FindShift(shares, changepoint.Test{IsDecrease: true, MinRatio: 1.01})
-	if !d.isPersistent(shares, &shift) {
+	shift := d.scan(f, shares, changepoint.Test{
+		IsDecrease: true, MinRatio: 1.01, RecurrenceEvidence: detect.FailureTest.RecurrenceEvidence,
+	})
+	if !shift.IsSignificant() || shares.CountCells(shift.Cells) < min(2, shares.CountCells(d.timeline.GetCurrent())) {
 		return
 	}
 	lostShare, duration := 1-shares.Sum(shift.Cells).GetLevel()/shift.Baseline, d.timeline.GetDuration(shift.Cells)
@@ -41,13 +43,35 @@ func (d *detector) detectUnavailableTargets(f *family) {
 	}
 }
 
-// detectRestarts tests a count of restarts. A rolling update creates new containers, and so does not increase it.
+// detectRestarts compares the restarts of the current window, and those that led up to them, with the earlier ones. A
+// rolling update creates new containers, and so adds none.
 func (d *detector) detectRestarts(f *family) {
-	rates := d.buildSparseRates(f)
-	test := changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 1e-4, MinZ: 1}
-	shift := d.timeline.FindShift(rates, test)
-	// One restart is too few events for the test to show its end.
-	if shift.IsSignificant() && (rates.Sum(shift.Cells).Sum > 1 || rates.Sum(d.timeline.GetCurrent()).Sum > 0) {
+	// A healthy service has a restart in priorSeconds. Kubernetes backs off for up to 5 minutes.
+	const priorSeconds, maxPause = 7 * 24 * 3600, 6 * time.Minute
+	rates, cells := d.buildSparseRates(f), changepoint.Interval{First: len(f.cells), End: len(f.cells)}
+	for cell := cells.End - 1; cell >= d.timeline.CurrentStart || cell > 0 && d.timeline.IsOpen &&
+		d.timeline.GetDuration(changepoint.Interval{First: cell + 1, End: cells.First}) < maxPause; cell-- {
+		if rates[cell].Sum > 0 {
+			cells.First = cell
+		}
+	}
+	baseline := changepoint.Interval{End: min(cells.First, d.timeline.CurrentStart)}
+	for baseline.First < baseline.End && rates[baseline.First].Weight == 0 {
+		baseline.First++
+	}
+	if cells.IsEmpty() || baseline.IsEmpty() {
+		return
+	}
+	usual := rates.Sum(baseline)
+	if usual.Sum == 0 {
+		usual = changepoint.Sample{Sum: 1, Weight: usual.Weight + priorSeconds}
+	}
+	shift := changepoint.CompareSamples(usual, rates.Sum(cells),
+		changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 4, MinDifference: 1e-4})
+	shift.Cells, shift.BaselineCells, shift.IsOngoing = cells, baseline, true
+	shift.OnsetCells = changepoint.Interval{First: cells.First, End: cells.First + 1}
+	shift.HasOnset = d.timeline.HasDataBefore(rates, cells.First)
+	if shift.SetEvidence(shift.Z*shift.Z/2 + changepoint.MinEvidence); shift.Effect >= 1 {
 		symptom := d.addSymptom(f, detect.Restarts, shift, detect.MeasureIncrease, rates)
 		symptom.Unit, symptom.Severity = "", detect.ComputeSeverity(&shift, maxRequestSeverity)
 	}

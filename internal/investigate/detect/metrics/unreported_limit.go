@@ -26,12 +26,8 @@ func (d *detector) detectUnreportedLimit(f *family, selection instanceSelection)
 	if !hasLevelBelow(values, final/minRatio) || isCPUTime && !isWholeCores(final*f.Scale) {
 		return
 	}
-	test := changepoint.Test{MinRatio: 1.5}
-	shift := d.timeline.FindShift(values, test)
-	if isMemory && shift.Strength > 0 && d.timeline.IsOpen {
-		shift = d.extendToGrowthStart(values, test, shift)
-	}
-	if !d.isSustained(f, selection, values, &shift) || final < minRatio*shift.Baseline {
+	shift := d.scanLoad(f, &current, values, changepoint.Test{MinRatio: 1.5})
+	if !shift.IsSignificant() || final < minRatio*shift.Baseline {
 		return
 	}
 	if isCPUTime && isWholeCores(findMaxLevel(values[shift.Cells.First:])*f.Scale) {
@@ -40,31 +36,6 @@ func (d *detector) detectUnreportedLimit(f *family, selection instanceSelection)
 		return
 	}
 	d.addLoad(f, detect.Saturation, shift, &current).Severity = detect.ComputeSeverity(&shift, maxObservationSeverity)
-}
-
-// extendToGrowthStart moves the last cells of the baseline to shift if they already rise. The best step of a ramp is
-// in its middle.
-func (d *detector) extendToGrowthStart(
-	values changepoint.Series, test changepoint.Test, shift changepoint.Shift,
-) changepoint.Shift {
-	const minRatio = 1.25
-	var levels []float64
-	for _, sample := range values[shift.BaselineCells.First:shift.BaselineCells.End] {
-		if sample.Weight > 0 {
-			levels = append(levels, sample.GetLevel())
-		}
-	}
-	slices.Sort(levels)
-	for cell := shift.Cells.First - 1; cell > shift.BaselineCells.First && len(levels) > 0; cell-- {
-		if values[cell].GetLevel() >= minRatio*levels[len(levels)/3] {
-			shift.Cells.First, shift.BaselineCells.End = cell, min(cell, shift.BaselineCells.End)
-		} else if values[cell].Weight > 0 {
-			break
-		}
-	}
-	extendedShift := d.timeline.MeasureShift(values, test, &shift)
-	extendedShift.MaxIdleDuration = shift.MaxIdleDuration
-	return extendedShift
 }
 
 func hasLevelBelow(series changepoint.Series, level float64) bool {
