@@ -52,3 +52,20 @@ more, refusals of different batches every 15 s now hold coverage for up to 5 min
 
 Coverage needs every shard, and a query does not. In the body, its failure would either fail the query or change the bytes of a pinned read, so it
 is in headers, and can be `unknown`.
+Against an export of the same row, in a tenant of 22,000 pods, the median rose from 3.0 to 3.5 ms for one service, and from 3.2 to 4.0 ms for all.
+The 99th percentile rose from about 20 to 90 ms, because one query in each 5 s derives the next views.
+
+## Results
+
+| Check | 0.4.0 | Now |
+|---|---|---|
+| 120 services, one pod ending every 45 s: `no_anomaly` | 1 of 36 | 30, 35 and 33 of 35 |
+| 4,000 services at 0.5, 0.2 and 0.05 requests a second | Not run | 58 of 58, 58 of 58 and 53 of 53 |
+| Services that wait in those runs | | 2%, 8% and 13% |
+| Coverage of 60,000 hosts behind gateways, CPU-ms with a known epoch, the next, and empty caches | 1.3, 4.6, 45 | 1.2, 5.0, 21 |
+
+The misses in the first row were first taken for an overloaded machine. They were not coverage: with about 5 minutes of records, the health of a large
+fleet was screened in a window that left no baseline.
+
+At low rates, some service nearly always has a fall within the noise, so the window of a fleet-wide `no_anomaly` ends about 4.5 minutes back.
+Newer records are still searched. A window for each service would be better.
