@@ -53,7 +53,7 @@ func (r reader) storeFleetHints(services []*detect.Findings) {
 
 // readHealth adds to knownFindings the health of those of names that it lacks, and of what they probably call, directly
 // or not.
-func (a *analysis) readHealth(ctx context.Context, names []string, knownFindings map[string]*detect.Findings) error {
+func (a *screenStage) readHealth(ctx context.Context, names []string, knownFindings map[string]*detect.Findings) error {
 	task := servicesTask{Layout: a.layout}
 	addNames := func(names []string) {
 		for _, name := range names {

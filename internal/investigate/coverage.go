@@ -13,7 +13,7 @@ import (
 )
 
 // loadCoverage reads the coverage of the current window for the services in scope.
-func (a *analysis) loadCoverage(ctx context.Context) (err error) {
+func (a *coverageStage) loadCoverage(ctx context.Context) (err error) {
 	var names []string
 	if a.scope.Root != "" {
 		names = append(slices.Concat(a.scope.ListServices(), a.absentCallees), a.scope.Root)
@@ -25,7 +25,7 @@ func (a *analysis) loadCoverage(ctx context.Context) (err error) {
 
 // getServiceCoverage returns the coverage of each incomplete signal of services, and perhaps of others. It reads those
 // that a.coverage omits, which have no unaccounted origin.
-func (a *analysis) getServiceCoverage(ctx context.Context, services []string) ([]coverage.Coverage, error) {
+func (a *coverageStage) getServiceCoverage(ctx context.Context, services []string) ([]coverage.Coverage, error) {
 	hasOmissions := func(signalCoverage coverage.Coverage) bool { return signalCoverage.OmittedCount > 0 }
 	if len(services) == 0 || !slices.ContainsFunc(a.coverage, hasOmissions) {
 		return a.coverage, nil
@@ -43,7 +43,7 @@ func (a *analysis) getServiceCoverage(ctx context.Context, services []string) ([
 }
 
 // addHeldEpochOmission keeps a chosen window that ends long before the request from getting the verdict no_anomaly.
-func (a *analysis) addHeldEpochOmission() {
+func (a *coverageStage) addHeldEpochOmission() {
 	if text := a.snapshot.DescribeDelay(); a.request.Current.IsZero() && text != "" {
 		a.omissions = append(a.omissions, text)
 	} else if text != "" && a.windows.current.End > a.snapshot.Epoch.SealedAt {
@@ -52,7 +52,7 @@ func (a *analysis) addHeldEpochOmission() {
 }
 
 // addRefusalNotes names the store's refusals as a reason for incomplete coverage.
-func (a *analysis) addRefusalNotes() {
+func (a *coverageStage) addRefusalNotes() {
 	for _, signal := range model.Signals {
 		if a.snapshot.Epoch.HasRareRefusals(a.snapshot.Tenant, signal) {
 			a.notes = append(a.notes, fmt.Sprintf("The cluster has refused under %g%% of the recent batches of %s with 429 or 503. "+
@@ -75,7 +75,7 @@ func (a *analysis) addRefusalNotes() {
 }
 
 // addAssumptionNotes states each reason for which covered time can lack records, with one example.
-func (a *analysis) addAssumptionNotes() {
+func (a *coverageStage) addAssumptionNotes() {
 	addNote := func(isSelected func(coverage.Coverage) bool, format string) {
 		if index := slices.IndexFunc(a.coverage, isSelected); index >= 0 {
 			a.notes = append(a.notes, fmt.Sprintf(format, a.coverage[index].Signal, a.coverage[index].Service))
@@ -99,7 +99,7 @@ func (a *analysis) addAssumptionNotes() {
 	}
 }
 
-func (a *analysis) addNodeOutageNote() {
+func (a *coverageStage) addNodeOutageNote() {
 	if !slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.HasNodeOutage }) {
 		return
 	}
@@ -112,7 +112,7 @@ func (a *analysis) addNodeOutageNote() {
 
 // isStillDue reports whether a wait can let entry cover the current window. It cannot for lost records or unaccounted instances,
 // is unlikely to for a source that is far behind, and an open-ended window needs no records that are not yet due.
-func (a *analysis) isStillDue(entry coverage.Coverage) bool {
+func (a *coverageStage) isStillDue(entry coverage.Coverage) bool {
 	const maxAwaitedLagNanos = 15 * minute
 	switch {
 	case entry.Complete || entry.Status == coverage.StatusLost:

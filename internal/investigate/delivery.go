@@ -11,7 +11,7 @@ import (
 )
 
 // loadProgress returns the progress of those of services that have an incomplete signal.
-func (a *analysis) loadProgress(ctx context.Context, services []string) (map[string]detect.Progress, error) {
+func (a *coverageStage) loadProgress(ctx context.Context, services []string) (map[string]detect.Progress, error) {
 	coverages, err := a.getServiceCoverage(ctx, services)
 	return convertCoverage(coverages, services), err
 }
@@ -32,7 +32,7 @@ func convertCoverage(coverages []coverage.Coverage, services []string) map[strin
 
 // removeUndeliveredCandidates returns those of candidates that no late record can refute. The harm of the others is
 // unexplained.
-func (a *analysis) removeUndeliveredCandidates(
+func (a *coverageStage) removeUndeliveredCandidates(
 	ctx context.Context, candidates []*localize.Candidate,
 ) ([]*localize.Candidate, error) {
 	var services []string
@@ -86,7 +86,7 @@ func hasLateHandler(candidate *localize.Candidate, incomplete []coverage.Coverag
 
 // hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are missing.
 // A missing span can be that of the failed call. Other signals show the callee's health unless most origins lack them.
-func (a *analysis) hasUnseenCallee(candidate *localize.Candidate, incomplete []coverage.Coverage) bool {
+func (a *coverageStage) hasUnseenCallee(candidate *localize.Candidate, incomplete []coverage.Coverage) bool {
 	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]
 	if service == nil || len(candidate.CallPaths) > 0 && !candidate.CallPaths[0].HasUnrecordedCalls() ||
 		symptom.Kind == detect.Saturation || symptom.Kind == detect.Unavailable ||

@@ -9,7 +9,7 @@ import (
 )
 
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
-func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
+func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
 		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.weighRawRecords, a.dateOnsets, a.examineDependencies,
 		a.examineNamedFilter, a.measureQueueDelays, a.weighQueueRecurrences, a.weighDailyRecurrences,
@@ -46,7 +46,7 @@ func (a *analysis) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.
 }
 
 // weighRawRecords weighs the symptoms against the harmless hypotheses that the rollups cannot tell.
-func (a *analysis) weighRawRecords(ctx context.Context) error {
+func (a *detectionStage) weighRawRecords(ctx context.Context) error {
 	symptoms := a.scope.ListSymptoms()
 	return admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
 		return cmp.Or(a.weighLogRecords(ctx, symptoms[index]), a.weighRouteMix(ctx, symptoms[index]))

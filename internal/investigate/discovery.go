@@ -23,7 +23,7 @@ import (
 )
 
 // hasUnknownCallees reports whether the peer attributes of a service show that they omit a service that it calls.
-func (a *analysis) hasUnknownCallees(service *detect.Findings) bool {
+func (a *screenStage) hasUnknownCallees(service *detect.Findings) bool {
 	isUnresolved := func(peer summary.Peer) bool {
 		return peer.Kind == semconv.PeerAddress && a.scope.Services[a.scope.ResolvePeer(peer)] == nil
 	}
@@ -39,7 +39,7 @@ func hasDefiniteSymptom(service *detect.Findings) bool {
 }
 
 // hasNamedCalls reports whether any peer attribute in scope names a service with traces.
-func (a *analysis) hasNamedCalls() bool {
+func (a *screenStage) hasNamedCalls() bool {
 	for _, service := range a.scope.Services {
 		for _, peer := range service.Peers {
 			if a.scope.SumRates(model.Traces, a.scope.ResolvePeer(peer)) > 0 {
@@ -51,7 +51,7 @@ func (a *analysis) hasNamedCalls() bool {
 }
 
 // hasNamedCallsInTenant is hasNamedCalls for all services of a small tenant, around the end of the current window.
-func (a *analysis) hasNamedCallsInTenant(ctx context.Context) (bool, error) {
+func (a *screenStage) hasNamedCallsInTenant(ctx context.Context) (bool, error) {
 	times := model.TimeRange{Start: a.windows.current.End - minute, End: a.windows.current.End}
 	services, err := a.Rollups.Read(ctx, a.snapshot, rollup.Request{
 		Partitions: rollup.ListPartitions(), Grids: summary.Grids{summary.NewGrid(times, minute)},
@@ -71,7 +71,7 @@ func (a *analysis) hasNamedCallsInTenant(ctx context.Context) (bool, error) {
 }
 
 // isSmallTenant estimates, from a few partitions, whether the tenant has at most about smallScopeSize services.
-func (a *analysis) isSmallTenant(ctx context.Context) (bool, error) {
+func (a *screenStage) isSmallTenant(ctx context.Context) (bool, error) {
 	if a.isFleetWide || len(a.scope.Services) > 2*smallScopeSize {
 		return len(a.scope.Services) <= smallScopeSize, nil
 	}
@@ -96,7 +96,7 @@ func (r reader) estimateServiceCount(ctx context.Context, grid summary.Grid) (cb
 
 // discoverCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
 // Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
-func (a *analysis) discoverCalls(ctx context.Context) error {
+func (a *screenStage) discoverCalls(ctx context.Context) error {
 	var tracedServices, names, producers []string
 	for _, name := range a.scope.ListServices() {
 		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 &&
@@ -140,7 +140,7 @@ func (a *analysis) discoverCalls(ctx context.Context) error {
 
 // joinTraces adds the calls in a few traces of services to the graph. A failing service can stop calling its callees,
 // so traces from before the symptoms count too.
-func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bool) error {
+func (a *screenStage) joinTraces(ctx context.Context, services []string, isSmall bool) error {
 	spanCount, task := newCallsTask(isSmall)
 	timeline := a.scope.Timeline
 	reference := &detect.Symptom{Shift: changepoint.Shift{
@@ -156,7 +156,7 @@ func (a *analysis) joinTraces(ctx context.Context, services []string, isSmall bo
 
 // joinStalledTraces adds the calls to a few services outside the scope whose traces have stalled, from their last
 // traces. Newer ones cannot show that the scope calls them.
-func (a *analysis) joinStalledTraces(ctx context.Context, isSmall bool) error {
+func (a *screenStage) joinStalledTraces(ctx context.Context, isSmall bool) error {
 	const maxServiceCount, sampledNanos = 8, 10 * second
 	coverages, err := a.GetCoverage(ctx, a.snapshot, nil, a.windows.current)
 	coverages = slices.DeleteFunc(coverages, func(entry coverage.Coverage) bool {
@@ -182,7 +182,7 @@ func (a *analysis) joinStalledTraces(ctx context.Context, isSmall bool) error {
 	return err
 }
 
-func (a *analysis) addCalls(ctx context.Context, task callsTask) error {
+func (a *screenStage) addCalls(ctx context.Context, task callsTask) error {
 	calls, err := callsRead.runOnOwner(ctx, a.reader, task.Sample[1].Services[0], task)
 	a.scope.Graph.AddCalls(slices.Concat(calls[:]...))
 	return err

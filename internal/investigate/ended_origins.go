@@ -12,7 +12,7 @@ import (
 
 // removeEndedOrigins removes a candidate that has started the harm of a caller and has recovered, if another one
 // continues that harm. The caller's series has one shift for both, which is sampled at its onset.
-func (a *analysis) removeEndedOrigins(
+func (a *explanationStage) removeEndedOrigins(
 	ctx context.Context, candidates []*localize.Candidate,
 ) (remaining []*localize.Candidate, _ error) {
 	if !a.scope.Timeline.IsOpen {
@@ -41,7 +41,7 @@ func (a *analysis) removeEndedOrigins(
 
 // selectRecoveryCells returns the part of the current window from 30 s after the onset of later, but at least its last
 // minute.
-func (a *analysis) selectRecoveryCells(later *detect.Symptom) changepoint.Interval {
+func (a *explanationStage) selectRecoveryCells(later *detect.Symptom) changepoint.Interval {
 	timeline := a.scope.Timeline
 	cells := timeline.GetCurrent()
 	cells.First = timeline.FindCell(cells,

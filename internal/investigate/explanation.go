@@ -16,7 +16,7 @@ import (
 )
 
 // locateIncidents divides the symptoms into incidents. If the first one is a close call, it compares instances.
-func (a *analysis) locateIncidents(ctx context.Context, callPaths []*localize.CallPath) ([]*explain.Incident, error) {
+func (a *explanationStage) locateIncidents(ctx context.Context, callPaths []*localize.CallPath) ([]*explain.Incident, error) {
 	a.scope.ConfirmSilences(callPaths)
 	incidents := explain.Locate(a.scope, callPaths, nil, maxCandidates+1)
 	if len(incidents) == 0 || incidents[0].ListCloseRivals() == nil {
@@ -25,7 +25,7 @@ func (a *analysis) locateIncidents(ctx context.Context, callPaths []*localize.Ca
 	rivals := incidents[0].ListCloseRivals()
 	contrasts := make([]attribution.Contrast, len(rivals))
 	err := admission.ForEach(ctx, len(rivals), readConcurrency, func(ctx context.Context, index int) (err error) {
-		contrasts[index], err = a.contrastCandidate(ctx, rivals[index])
+		contrasts[index], err = a.contrasts.contrastCandidate(ctx, rivals[index])
 		return err
 	})
 	isConfined := map[string]bool{}
@@ -38,7 +38,7 @@ func (a *analysis) locateIncidents(ctx context.Context, callPaths []*localize.Ca
 }
 
 // explainIncidents returns the causes among incidents, the most likely first.
-func (a *analysis) explainIncidents(
+func (a *explanationStage) explainIncidents(
 	ctx context.Context, incidents []*explain.Incident,
 ) ([]*attribution.Diagnosis, error) {
 	hasMore := len(incidents) > maxCandidates && !incidents[maxCandidates].IsProvisional()
@@ -47,7 +47,7 @@ func (a *analysis) explainIncidents(
 		return nil, err
 	}
 	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) (err error) {
-		incidents[index].Contrast, err = a.contrastCandidate(ctx, incidents[index].Candidate)
+		incidents[index].Contrast, err = a.contrasts.contrastCandidate(ctx, incidents[index].Candidate)
 		return err
 	})
 	if err != nil {
@@ -56,7 +56,7 @@ func (a *analysis) explainIncidents(
 	explain.ChooseMechanisms(a.scope, incidents)
 	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) error {
 		best := &incidents[index].Mechanisms[0].Diagnosis
-		return cmp.Or(a.findHostMechanism(ctx, best), a.findReleaseStart(ctx, best))
+		return cmp.Or(a.contrasts.findHostMechanism(ctx, best), a.contrasts.findReleaseStart(ctx, best))
 	})
 	sinceNanos := a.windows.current.Start
 	if a.request.Current.IsZero() {
@@ -75,7 +75,7 @@ func (a *analysis) explainIncidents(
 
 // selectExaminedIncidents returns those of incidents that coverage permits and that are worth their reads, with precise
 // onsets.
-func (a *analysis) selectExaminedIncidents(
+func (a *explanationStage) selectExaminedIncidents(
 	ctx context.Context, incidents []*explain.Incident,
 ) (_ []*explain.Incident, err error) {
 	var candidates []*localize.Candidate
@@ -106,7 +106,7 @@ func (a *analysis) selectExaminedIncidents(
 
 // addUnexplainedSymptoms records the harm that none of diagnoses explains, which forbids the verdict no_anomaly.
 // Whatever step has dropped it on the way, only its end or a measurement of the same records refutes it.
-func (a *analysis) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
+func (a *explanationStage) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
 	isExplained := map[*detect.Symptom]bool{}
 	for _, diagnosis := range diagnoses {
 		for _, link := range diagnosis.Links {

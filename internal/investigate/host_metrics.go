@@ -17,7 +17,7 @@ import (
 
 // findHostMechanism sets the mechanism of a bad host to the resource of which, by the metrics of its machine, it has
 // become short. Those belong to another service, which need not be in scope.
-func (a *analysis) findHostMechanism(ctx context.Context, d *attribution.Diagnosis) error {
+func (a *contrastStage) findHostMechanism(ctx context.Context, d *attribution.Diagnosis) error {
 	if d == nil || d.Kind != attribution.KindHost || d.Mechanism != nil {
 		return nil
 	}
@@ -69,7 +69,7 @@ func newHostSymptom(series semconv.HostSeries, harm *detect.Symptom) *detect.Sym
 }
 
 // measureLevels sets the levels of a metric symptom from its points.
-func (a *analysis) measureLevels(ctx context.Context, symptom *detect.Symptom) error {
+func (a *contrastStage) measureLevels(ctx context.Context, symptom *detect.Symptom) error {
 	queries := report.PlanMetricQueries(a.scope, symptom)
 	rows, err := a.queryOwner(ctx, symptom.Service, queries[0].BuildRequest(), queries[1].BuildRequest())
 	if err == nil {

@@ -15,7 +15,7 @@ import (
 
 // removeInheritedLosses removes the candidates that have only lost requests, and whose callers seem to have lost theirs
 // too, but lack that symptom because their records are late. Their loss is then unexplained.
-func (a *analysis) removeInheritedLosses(
+func (a *coverageStage) removeInheritedLosses(
 	ctx context.Context, candidates []*localize.Candidate,
 ) (remaining []*localize.Candidate, _ error) {
 	const maxRemainingShare = 1.0 / 3
@@ -43,7 +43,7 @@ func (a *analysis) removeInheritedLosses(
 }
 
 // hasLateCaller reports whether loss is recent, and one of callers has no such symptom, but has yet to deliver its time.
-func (a *analysis) hasLateCaller(ctx context.Context, callers []string, loss *detect.Symptom) (bool, error) {
+func (a *coverageStage) hasLateCaller(ctx context.Context, callers []string, loss *detect.Symptom) (bool, error) {
 	if len(callers) == 0 || a.scope.Timeline.GetDuration(loss.Cells) > 2*coverage.LatenessBound {
 		return false, nil
 	}
@@ -57,7 +57,7 @@ func (a *analysis) hasLateCaller(ctx context.Context, callers []string, loss *de
 
 // measureRemainingRequests returns the request rate of services during loss, as a share of that in its baseline. It
 // returns NaN if the baseline has no request.
-func (a *analysis) measureRemainingRequests(
+func (a *coverageStage) measureRemainingRequests(
 	ctx context.Context, services []string, loss *detect.Symptom,
 ) (float64, error) {
 	totals, err := a.sumRequests(ctx, services, loss.BaselineCells, loss.Cells)
@@ -69,7 +69,7 @@ func (a *analysis) measureRemainingRequests(
 }
 
 // sumRequests returns the requests of all services in each of windows.
-func (a *analysis) sumRequests(
+func (a *screenStage) sumRequests(
 	ctx context.Context, services []string, windows ...changepoint.Interval,
 ) ([]summary.SpanCell, error) {
 	cellsByService, err := mapRollups(ctx, a.reader, servicesTask{Services: services, Layout: a.layout}, summary.Spans,

@@ -14,7 +14,7 @@ import (
 
 // weighLogRecords weighs a missing template against two harmless hypotheses that only its records can tell: that it
 // belongs to a background task, and that the log level was raised. The rollups count debug records as informational.
-func (a *analysis) weighLogRecords(ctx context.Context, symptom *detect.Symptom) error {
+func (a *detectionStage) weighLogRecords(ctx context.Context, symptom *detect.Symptom) error {
 	const recordCount = 20_000
 	if symptom.Kind != detect.MissingLogs {
 		return nil

@@ -18,7 +18,7 @@ import (
 )
 
 // contrastCandidate compares the affected records or instances of candidate with the others.
-func (a *analysis) contrastCandidate(
+func (a *contrastStage) contrastCandidate(
 	ctx context.Context, candidate *localize.Candidate,
 ) (contrast attribution.Contrast, err error) {
 	symptom := candidate.GetSymptom()
@@ -45,7 +45,7 @@ type instanceLevels struct {
 }
 
 // readInstanceLevels returns the instances that have points of symptom, in a fixed order.
-func (a *analysis) readInstanceLevels(ctx context.Context, symptom *detect.Symptom) ([]*instanceLevels, error) {
+func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.Symptom) ([]*instanceLevels, error) {
 	var fields []string
 	for _, key := range semconv.PlacementKeys {
 		fields = append(fields, "resource."+key)
@@ -109,7 +109,7 @@ func normalizeChanges(instances []*instanceLevels, sign float64) (totalChange fl
 const minAffectedChange = 0.2
 
 // contrastInstances finds the hosts, versions or zones to which a metric symptom is confined.
-func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
+func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
 	// An instance counts as instanceWeight records, unless the metric counts failed requests.
 	const instanceWeight = 10
 	instances, err := a.readInstanceLevels(ctx, symptom)
@@ -145,7 +145,7 @@ func (a *analysis) contrastInstances(ctx context.Context, symptom *detect.Sympto
 
 // verifyMechanism turns the saturated resource of candidate into an observation, unless it rose on the instances that
 // have the harm: on those that contrast names, or else on at least half of all.
-func (a *analysis) verifyMechanism(
+func (a *contrastStage) verifyMechanism(
 	ctx context.Context, candidate *localize.Candidate, contrast attribution.Contrast,
 ) error {
 	findings := a.scope.Services[candidate.Service]

@@ -13,7 +13,7 @@ import (
 const minTrimmedNanos = 30 * second
 
 // boundMissingTraffic applies boundStops to a.coverage, without the services that have stopped for good.
-func (a *analysis) boundMissingTraffic(ctx context.Context) (err error) {
+func (a *coverageStage) boundMissingTraffic(ctx context.Context) (err error) {
 	a.addAssumptionNotes()
 	for index := range a.coverage {
 		if entry := &a.coverage[index]; a.hasServiceStopped(entry) {
@@ -84,7 +84,7 @@ func (r reader) setStopBounds(ctx context.Context, coverages []coverage.Coverage
 
 // hasServiceStopped reports whether the service of entry has sent nothing since the coverage.StopHorizon, and neither the
 // request nor a caller needs it.
-func (a *analysis) hasServiceStopped(entry *coverage.Coverage) bool {
+func (a *coverageStage) hasServiceStopped(entry *coverage.Coverage) bool {
 	if entry.Status != coverage.StatusUnaccounted || entry.LastStopTime+int64(coverage.StopHorizon) >= a.windows.current.Start {
 		return false
 	}

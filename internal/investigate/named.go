@@ -21,7 +21,7 @@ import (
 // filter.
 const namedLookbackNanos = hour
 
-func (a *analysis) getNamedFilter() []query.Filter { return a.request.Symptom.Filter }
+func (a *screenStage) getNamedFilter() []query.Filter { return a.request.Symptom.Filter }
 
 func getNamedSignal(symptom client.NamedSymptom) model.Signal {
 	switch {
@@ -44,7 +44,7 @@ func formatNamedSymptom(symptom client.NamedSymptom) string {
 }
 
 // findNamedServices finds the services in scope whose current records have the fields or the metric of the symptom.
-func (a *analysis) findNamedServices(ctx context.Context) error {
+func (a *detectionStage) findNamedServices(ctx context.Context) error {
 	namedSymptom := a.request.Symptom
 	if namedSymptom.IsZero() || len(a.scope.Services) == 0 {
 		return nil
@@ -83,7 +83,7 @@ func (a *analysis) findNamedServices(ctx context.Context) error {
 }
 
 // examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields.
-func (a *analysis) examineNamedFilter(ctx context.Context) error {
+func (a *detectionStage) examineNamedFilter(ctx context.Context) error {
 	filter, timeline := a.getNamedFilter(), a.scope.Timeline
 	if len(filter) == 0 || len(a.namedServices) == 0 {
 		return nil
@@ -130,7 +130,7 @@ func (a *analysis) examineNamedFilter(ctx context.Context) error {
 
 // examineNamedShare tests shares, which are among the records of service with the filter's fields. If hardly any
 // record without the symptom has those, it tests allShares, which are among all its records.
-func (a *analysis) examineNamedShare(service string, shares, allShares changepoint.Series) {
+func (a *detectionStage) examineNamedShare(service string, shares, allShares changepoint.Series) {
 	const minSelectiveShare = 0.9
 	timeline := a.scope.Timeline
 	symptom := detect.Symptom{

@@ -27,7 +27,7 @@ func selectTables(change *detect.Symptom) summary.Tables {
 
 // dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to
 // be present from its start.
-func (a *analysis) dateOnsets(ctx context.Context) error {
+func (a *detectionStage) dateOnsets(ctx context.Context) error {
 	timeline := a.scope.Timeline
 	if start := timeline.CurrentStart; start == 0 || timeline.Cells[start-1].End == timeline.Cells[start].Start {
 		return nil
@@ -47,7 +47,7 @@ func (a *analysis) dateOnsets(ctx context.Context) error {
 }
 
 // adoptOnsets dates the changes of each service for which getTables returns any, on an open timeline of cells.
-func (a *analysis) adoptOnsets(
+func (a *detectionStage) adoptOnsets(
 	ctx context.Context, cells precision, getTables func(*detect.Findings) summary.Tables,
 ) error {
 	task := servicesTask{Layout: cells.layOutCells(windowPair{current: a.windows.current})}
@@ -68,7 +68,7 @@ func (a *analysis) adoptOnsets(
 }
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
-func (a *analysis) removeUndatedSymptoms() {
+func (a *detectionStage) removeUndatedSymptoms() {
 	for _, service := range a.scope.Services {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty() ||
@@ -79,7 +79,7 @@ func (a *analysis) removeUndatedSymptoms() {
 
 // removeLossesOfCallees turns a partial loss of requests into a note unless they enter at that service, because a
 // caller can need its callee less. Metrics name no callers, so there most services, or the root, must have the loss.
-func (a *analysis) removeLossesOfCallees(ctx context.Context) (err error) {
+func (a *detectionStage) removeLossesOfCallees(ctx context.Context) (err error) {
 	losingServices, isCalled := map[string]bool{}, map[string]bool{}
 	for _, symptom := range a.scope.ListSymptoms() {
 		losingServices[symptom.Service] = losingServices[symptom.Service] || symptom.Kind == detect.Throughput
@@ -113,7 +113,7 @@ func (a *analysis) removeLossesOfCallees(ctx context.Context) (err error) {
 
 // selectUndatedTables returns the tables that show those changes of service whose onset is unknown and can matter. Harm
 // in its spans takes precedence over its logs and metrics, and harm that it inherits is dated at its origin.
-func (a *analysis) selectUndatedTables(service *detect.Findings) (tables summary.Tables) {
+func (a *detectionStage) selectUndatedTables(service *detect.Findings) (tables summary.Tables) {
 	if len(service.Symptoms)+len(service.Observations) == 0 ||
 		len(service.Observations) == 0 && a.scope.InheritsAllHarm(service) {
 		return 0

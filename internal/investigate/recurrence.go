@@ -26,7 +26,7 @@ var comparedDays = [...]int64{1, 2, 7}
 
 // weighDailyRecurrences repeats the detection for the same time of earlier days. The hypothesis that a symptom is the
 // effect of a schedule competes with that of a fault if the day before has the symptom too, and most other days.
-func (a *analysis) weighDailyRecurrences(ctx context.Context) error {
+func (a *detectionStage) weighDailyRecurrences(ctx context.Context) error {
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !a.scope.Timeline.IsOpen || !symptom.IsSignificant() || symptom.IsSilence() || symptom.Kind == detect.Named ||
 			a.scope.Timeline.GetDuration(symptom.Cells) > time.Duration(recurrenceLookbackNanos) ||
@@ -78,7 +78,7 @@ func (a *analysis) weighDailyRecurrences(ctx context.Context) error {
 
 // weighQueueRecurrences reads what the rollups lack to tell a usual backlog: the delays of the last hours, or the
 // backlog of each partition.
-func (a *analysis) weighQueueRecurrences(ctx context.Context) error {
+func (a *detectionStage) weighQueueRecurrences(ctx context.Context) error {
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !a.scope.Timeline.IsOpen || symptom.Kind != detect.Lag ||
 			symptom.Signal == model.Metrics && (!symptom.CanBeChronic || symptom.Measure != detect.MeasureMean)
@@ -132,7 +132,7 @@ func (r reader) hasNewBacklog(ctx context.Context, symptom *detect.Symptom, time
 }
 
 // readEarlierDeliveries returns some messages of consumer during times, and in each hour before.
-func (a *analysis) readEarlierDeliveries(
+func (a *detectionStage) readEarlierDeliveries(
 	ctx context.Context, consumer string, times model.TimeRange,
 ) (deliveries []localize.Delivery, _ error) {
 	isSmall, err := a.isSmallTenant(ctx)
@@ -151,7 +151,7 @@ func (a *analysis) readEarlierDeliveries(
 }
 
 // addRecurrenceNotes names the degradation that is no symptom because it is usual.
-func (a *analysis) addRecurrenceNotes() {
+func (a *detectionStage) addRecurrenceNotes() {
 	const maxNoteCount = 5
 	var notes []string
 	for _, symptom := range a.scope.ListSymptoms() {

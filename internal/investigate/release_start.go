@@ -13,7 +13,7 @@ import (
 
 // findReleaseStart dates a blamed version from its first record, if the rollups show no rollout. That is so if it
 // appears in the first cell of its service, which can be long.
-func (a *analysis) findReleaseStart(ctx context.Context, d *attribution.Diagnosis) error {
+func (a *contrastStage) findReleaseStart(ctx context.Context, d *attribution.Diagnosis) error {
 	if d == nil || d.Kind != attribution.KindRelease || d.Rollout != nil {
 		return nil
 	}

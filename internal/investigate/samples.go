@@ -28,7 +28,7 @@ const (
 )
 
 // contrastRecords compares the attributes of the bad and the good records of candidate.
-func (a *analysis) contrastRecords(
+func (a *contrastStage) contrastRecords(
 	ctx context.Context, candidate *localize.Candidate,
 ) (contrast attribution.Contrast, _ error) {
 	symptom := candidate.GetSymptom()
@@ -70,7 +70,7 @@ func (a *analysis) contrastRecords(
 }
 
 // contrastReceivers finds the instances of candidate that lack the requests of its failed calls.
-func (a *analysis) contrastReceivers(ctx context.Context, candidate *localize.Candidate) (attribution.Contrast, error) {
+func (a *contrastStage) contrastReceivers(ctx context.Context, candidate *localize.Candidate) (attribution.Contrast, error) {
 	drop := a.scope.FindSymptom(candidate.Service, candidate.GetSymptom(), detect.Throughput)
 	if drop != nil && !drop.IsPartialLoss() {
 		return attribution.Contrast{}, nil // No control group remains.
@@ -91,7 +91,7 @@ func (a *analysis) contrastReceivers(ctx context.Context, candidate *localize.Ca
 }
 
 // contrastSpans compares the spans of the origin of candidate, in a sample of the spans of services.
-func (a *analysis) contrastSpans(
+func (a *contrastStage) contrastSpans(
 	ctx context.Context, candidate *localize.Candidate, services []string, sizeFactor float64,
 ) (attribution.Contrast, error) {
 	symptom := candidate.GetSymptom()
@@ -129,7 +129,7 @@ func (r reader) contrastSample(ctx context.Context, task contrastTask) (cbor.Raw
 
 // contrastGroups counts the records of symptom by attribute. The attributes of a log record follow from its template,
 // so only those of its resource are compared.
-func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
+func (a *contrastStage) contrastGroups(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
 	request := query.Request{
 		Signal: symptom.Signal, Filter: report.ListPopulationFilters(symptom.Service, nil),
 		GroupBy: []string{"resource.*"},
@@ -158,7 +158,7 @@ func (a *analysis) contrastGroups(ctx context.Context, symptom *detect.Symptom) 
 }
 
 // countRepeatingVersions compares the calls per request of each version of the service of callPath.
-func (a *analysis) countRepeatingVersions(
+func (a *contrastStage) countRepeatingVersions(
 	ctx context.Context, symptom *detect.Symptom, callPath *localize.CallPath,
 ) (map[string]attribution.Counts, error) {
 	request := report.BuildCallRatioRequest(a.scope, callPath.Service, callPath.Example)

@@ -17,7 +17,7 @@ import (
 
 // removeSamplingArtifacts removes the symptoms that a change of sampling accounts for. The rollups lack the weights of
 // the bad spans, which a tail sampler keeps more often than the others.
-func (a *analysis) removeSamplingArtifacts(ctx context.Context) error {
+func (a *detectionStage) removeSamplingArtifacts(ctx context.Context) error {
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 		return !slices.ContainsFunc(a.scope.Services[name].Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.HasSamplingChange
@@ -42,7 +42,7 @@ func (a *analysis) removeSamplingArtifacts(ctx context.Context) error {
 
 // confirmByWeights reports whether the weighted spans show the harm of symptom. Harm can also start long after the
 // change of sampling, so if only the last minutes of symptom show it, it restricts symptom to those.
-func (a *analysis) confirmByWeights(ctx context.Context, symptom *detect.Symptom) (bool, error) {
+func (a *detectionStage) confirmByWeights(ctx context.Context, symptom *detect.Symptom) (bool, error) {
 	const lastNanos = 2 * minute
 	if !symptom.HasSamplingChange {
 		return true, nil

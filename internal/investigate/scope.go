@@ -25,7 +25,7 @@ const (
 )
 
 // screenScope chooses the windows, and reads the health of each service in scope.
-func (a *analysis) screenScope(ctx context.Context) error {
+func (a *screenStage) screenScope(ctx context.Context) error {
 	end := model.FloorTime(a.snapshot.Epoch.SealedAt-exportDelayNanos, summary.BucketNanos)
 	err := a.screenWindow(ctx, end, 0)
 	if err != nil {
@@ -64,7 +64,7 @@ func (a *analysis) screenScope(ctx context.Context) error {
 	return nil
 }
 
-func (a *analysis) getExtent() (extent model.TimeRange) {
+func (a *screenStage) getExtent() (extent model.TimeRange) {
 	for _, service := range a.scope.Services {
 		extent = extent.Union(service.Extent)
 	}
@@ -73,7 +73,7 @@ func (a *analysis) getExtent() (extent model.TimeRange) {
 
 // shortenLongWindow moves the start of a current window that has all records of the scope, and no baseline, to after
 // the first of those. Its cells are then short enough to show an onset.
-func (a *analysis) shortenLongWindow(ctx context.Context) error {
+func (a *screenStage) shortenLongWindow(ctx context.Context) error {
 	windows, extent := a.windows, a.getExtent()
 	if !windows.baseline.IsEmpty() || extent.IsEmpty() ||
 		extent.Start < model.FloorTime(windows.current.Start, minute) {
@@ -109,7 +109,7 @@ func (r reader) findRecordTime(ctx context.Context, times model.TimeRange, order
 	return timeNanos, nil
 }
 
-func (a *analysis) screenWindow(ctx context.Context, defaultEnd, searchEnd int64) (err error) {
+func (a *screenStage) screenWindow(ctx context.Context, defaultEnd, searchEnd int64) (err error) {
 	a.omissions = nil
 	a.windows, a.notes, err = resolveWindows(a.request,
 		model.TimeRange{Start: defaultEnd - defaultCurrentNanos, End: defaultEnd})
@@ -121,7 +121,7 @@ func (a *analysis) screenWindow(ctx context.Context, defaultEnd, searchEnd int64
 }
 
 // screenHealth finds the scope, and reads its health in a.windows.
-func (a *analysis) screenHealth(ctx context.Context) error {
+func (a *screenStage) screenHealth(ctx context.Context) error {
 	cells := healthPrecision
 	if a.request.Service != "" {
 		cells.lookback = append(slices.Clip(cells.lookback), weekResolution)
@@ -153,7 +153,7 @@ func (a *analysis) screenHealth(ctx context.Context) error {
 }
 
 // widenScope adds the services without traces, because nothing tells which of them a root without traces calls.
-func (a *analysis) widenScope(ctx context.Context) error {
+func (a *screenStage) widenScope(ctx context.Context) error {
 	knownFindings := maps.Clone(a.scope.Services)
 	if err := a.screenFleet(ctx); err != nil {
 		return err
@@ -167,7 +167,7 @@ func (a *analysis) widenScope(ctx context.Context) error {
 	return nil
 }
 
-func (a *analysis) screenFleet(ctx context.Context) error {
+func (a *screenStage) screenFleet(ctx context.Context) error {
 	services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Layout: a.layout})
 	a.isFleetWide = true
 	a.storeFleetHints(services)
@@ -176,7 +176,7 @@ func (a *analysis) screenFleet(ctx context.Context) error {
 }
 
 // screenDownstream adds those of names that have records, and the services that their peer attributes name.
-func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
+func (a *screenStage) screenDownstream(ctx context.Context, names []string) error {
 	knownFindings := map[string]*detect.Findings{}
 	for len(names) > 0 {
 		if err := a.readHealth(ctx, names, knownFindings); err != nil {
@@ -200,7 +200,7 @@ func (a *analysis) screenDownstream(ctx context.Context, names []string) error {
 }
 
 // selectDetailedServices returns the services whose details are read on the finer timeline.
-func (a *analysis) selectDetailedServices() []string {
+func (a *detectionStage) selectDetailedServices() []string {
 	names := a.scope.ListServices()
 	if len(names) <= smallScopeSize {
 		return names
@@ -222,7 +222,7 @@ func (a *analysis) selectDetailedServices() []string {
 }
 
 // examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
-func (a *analysis) examineScope(ctx context.Context) error {
+func (a *detectionStage) examineScope(ctx context.Context) error {
 	if err := a.findTenantStart(ctx); err != nil {
 		return err
 	}
@@ -253,7 +253,7 @@ func (a *analysis) examineScope(ctx context.Context) error {
 }
 
 // readDetails runs the detailStep with the request's metric and the progress of the services of task.
-func (a *analysis) readDetails(ctx context.Context, task servicesTask) (_ []*detect.Findings, err error) {
+func (a *detectionStage) readDetails(ctx context.Context, task servicesTask) (_ []*detect.Findings, err error) {
 	task.Metric = a.request.Symptom.Metric
 	if task.Progress, err = a.loadProgress(ctx, task.Services); err != nil {
 		return nil, err
@@ -263,7 +263,7 @@ func (a *analysis) readDetails(ctx context.Context, task servicesTask) (_ []*det
 
 // findTenantStart sets a.tenantStart if the scope has only logs, which start inside the timeline. A service
 // that logs only errors is silent while it is healthy, and only the records of others show that it was observed.
-func (a *analysis) findTenantStart(ctx context.Context) (err error) {
+func (a *detectionStage) findTenantStart(ctx context.Context) (err error) {
 	services := a.scope.ListServices()
 	times := model.TimeRange{Start: a.scope.Timeline.Cells[0].Start, End: a.getExtent().Start}
 	if a.scope.Root != "" && !times.IsEmpty() &&
@@ -274,7 +274,7 @@ func (a *analysis) findTenantStart(ctx context.Context) (err error) {
 }
 
 // findObservedStart returns the time from which the tenant has records, to the precision of a long cell.
-func (a *analysis) findObservedStart() int64 {
+func (a *detectionStage) findObservedStart() int64 {
 	start := cmp.Or(a.tenantStart, a.getExtent().Start)
 	for _, times := range a.scope.Timeline.Cells {
 		if times.Contains(start) {
@@ -286,7 +286,7 @@ func (a *analysis) findObservedStart() int64 {
 
 // endRetiredFailures ends the failures and error logs, of a service and of its callers, that began with its
 // RetiredFailures.
-func (a *analysis) endRetiredFailures() {
+func (a *detectionStage) endRetiredFailures() {
 	for name, service := range a.scope.Services {
 		retired := service.RetiredFailures
 		if retired.IsEmpty() {
@@ -310,7 +310,7 @@ func (a *analysis) endRetiredFailures() {
 }
 
 // removeEndedSymptoms leaves only the harm that is going on, and returns the rest.
-func (a *analysis) removeEndedSymptoms() (endedSymptoms []*detect.Symptom) {
+func (a *detectionStage) removeEndedSymptoms() (endedSymptoms []*detect.Symptom) {
 	for _, symptom := range a.scope.ListSymptoms() {
 		if !symptom.IsOngoing && !symptom.IsProvisional {
 			endedSymptoms = append(endedSymptoms, new(*symptom))

@@ -25,7 +25,7 @@ type detailScreening struct {
 // screenDetails tests the operations, templates and instances of all services in scope on the coarse timeline. Harm to
 // one of those can be too diluted for the totals, or older than the finer timeline. It raises the Score of each
 // service, and returns the earliest end of the baseline of a symptom.
-func (a *analysis) screenDetails(ctx context.Context, observedFromNanos int64) (baselineEnd int64, _ error) {
+func (a *detectionStage) screenDetails(ctx context.Context, observedFromNanos int64) (baselineEnd int64, _ error) {
 	baselineEnd = a.windows.current.End
 	if len(a.scope.Services) == 0 || len(a.scope.Services) <= smallScopeSize && !a.layout.IsOpen {
 		return baselineEnd, nil
@@ -54,7 +54,7 @@ func (a *analysis) screenDetails(ctx context.Context, observedFromNanos int64) (
 
 // screenLateServices scores the selected services again in the cells that they have delivered, if the late ones are
 // many. The first screens do not have the coverage, and take late records for lost ones.
-func (a *analysis) screenLateServices(ctx context.Context, task servicesTask) (err error) {
+func (a *detectionStage) screenLateServices(ctx context.Context, task servicesTask) (err error) {
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 		return a.scope.Services[name].Score < detect.MinSuspectScore
 	})

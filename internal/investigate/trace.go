@@ -15,7 +15,7 @@ import (
 
 // traceSymptoms follows the symptoms of requests to their origins. For each group of related symptoms it samples the
 // services at which the harm enters and, only if that is inconclusive, whole traces.
-func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.CallPath, error) {
+func (a *traceStage) traceSymptoms(ctx context.Context) ([]*localize.CallPath, error) {
 	groups := a.scope.GroupSymptoms(traceSampleSize)
 	if len(groups) > maxSampleCount {
 		a.notes = append(a.notes,
@@ -61,7 +61,7 @@ func (a *analysis) traceSymptoms(ctx context.Context) ([]*localize.CallPath, err
 }
 
 // traceGroups reads one sample for each of groups, and adds the calls in them to the graph.
-func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (callPaths []*localize.CallPath, _ error) {
+func (a *traceStage) traceGroups(ctx context.Context, groups []localize.Group) (callPaths []*localize.CallPath, _ error) {
 	results := make([]traceResult, len(groups))
 	err := admission.ForEach(ctx, len(groups), maxSampleCount, func(ctx context.Context, index int) (err error) {
 		results[index], err = a.traceGroup(ctx, &groups[index])
@@ -79,7 +79,7 @@ func (a *analysis) traceGroups(ctx context.Context, groups []localize.Group) (ca
 }
 
 // traceGroup returns callPaths in the order of the symptoms of group.
-func (a *analysis) traceGroup(ctx context.Context, group *localize.Group) (traceResult, error) {
+func (a *traceStage) traceGroup(ctx context.Context, group *localize.Group) (traceResult, error) {
 	if len(group.Services) == 0 || !a.scope.IsWorthSampling(group) {
 		return traceResult{}, nil
 	}

@@ -26,8 +26,7 @@ func TestSplitGroupSamplesOnlyTheOrigins(t *testing.T) {
 				}
 			}
 			fleet.generateRows()
-			a := &analysis{reader: reader{fleet.newEngine(math.MaxInt32), fleet.getSnapshot()}}
-			a.request = fleet.newRequest("storefront")
+			a := newDetectionStage(reader{fleet.newEngine(math.MaxInt32), fleet.getSnapshot()}, fleet.newRequest("storefront"))
 			if err := errors.Join(a.screenScope(t.Context()), a.examineScope(t.Context())); err != nil {
 				t.Fatal(err)
 			}
