@@ -130,7 +130,7 @@ func (f *follower) attachReplicas(ctx context.Context, replicas []*replica) erro
 		return err
 	}
 	// The parts are listed last, so they have all other rows of the epoch that retention has not removed.
-	parts := state.ListParts(previous.canLackRows)
+	parts := f.listLaterParts(ctx, previous)
 	isPending := func(part *catalog.Part) bool {
 		return !part.IsOwnFlush() && part.FirstRowEpoch > epoch.Number
 	}

@@ -271,3 +271,29 @@ func TestEarlierSnapshotNeedsNoRowsAfterADownload(t *testing.T) {
 		}
 	}
 }
+
+func TestLateRecordDoesNotExtendTheGapToItsAge(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		for _, losesFiles := range []bool{false, true} {
+			c := newClusterWithUploads(t, 1)
+			history := model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos + dayNanos}
+			c.nowNanos += 2 * dayNanos
+			c.appendLogs(c.nowNanos-4*dayNanos, c.nowNanos)
+			c.sealEpochAfter(2 * catalog.RecentEpochLifetime)
+			if isFlushed {
+				c.flushShard(0)
+			}
+			if losesFiles {
+				c.deleteAllRollups()
+				c.runOnAll((*Store).downloadInBackground)
+			} else {
+				c.restartAll()
+				c.runOnAll((*Store).updateReplicas)
+			}
+			gaps := c.stores[0].replicas[GetPartition(testTenants[0], "api")].Load().getNewestView().gaps
+			if len(gaps) == 0 || slices.ContainsFunc(gaps, func(gap *segment.Region) bool { return gap.Times.Overlaps(history) }) {
+				t.Errorf("is_flushed=%t loses_files=%t: expected gaps only at the two records", isFlushed, losesFiles)
+			}
+		}
+	}
+}

@@ -167,6 +167,7 @@ func TestRebuildOutlastsTheReadThatStartedIt(t *testing.T) {
 }
 
 func TestWaitingReadsDoNotRepeatAFailedRebuildInTurn(t *testing.T) {
+	t.Parallel()
 	const readCount = 4
 	for tenantCount := 1; tenantCount <= len(testTenants); tenantCount++ {
 		c, request := newClusterWithGaps(t, 1)

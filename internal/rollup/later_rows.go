@@ -52,7 +52,7 @@ func (c *laterRowsCache) findAfter(ctx context.Context, set *replicaSet, previou
 	}
 	// The parts are listed last, so they have all other rows of c.epoch that retention has not removed.
 	ranges := map[string][]model.TimeRange{}
-	for _, part := range append(state.ListParts(previous.canLackRows), &catalog.Part{Segments: c.unflushed}) {
+	for _, part := range append(set.listLaterParts(ctx, previous), &catalog.Part{Segments: c.unflushed}) {
 		for _, rows := range part.Segments {
 			if rows.Signal == model.Metrics {
 				rows.Times = addSuccessorTimes(rows.Times)

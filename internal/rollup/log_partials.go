@@ -195,31 +195,6 @@ type tenantPartial struct {
 	summary.Partial
 }
 
-// handleExtents returns the tenants, signals and times of the rows of ranges.
-func (s *summarizer) handleExtents(ctx context.Context, ranges []model.LogRange) (extents []model.Segment, err error) {
-	defer admission.RecoverPanic(&err)
-	addExtent := (*extentList)(&extents).addRows
-	readMemtable := func(entries model.LogRange) error { return s.visitMemtableRows(ctx, entries, addExtent) }
-	readFlush := func(flush *catalog.Part, entries model.LogRange) error {
-		return s.visitFlushedTimes(ctx, flush, entries, addExtent)
-	}
-	for index := 0; index < len(ranges) && err == nil; index++ {
-		err = s.readLogRange(ctx, ranges[index], readMemtable, readFlush)
-	}
-	return extents, err
-}
-
-type extentList []model.Segment
-
-func (l *extentList) addRows(source *block.Block, firstRow, endRow int) error {
-	times := source.GetTimes()[firstRow:endRow]
-	*l = append(*l, model.Segment{
-		Tenant: source.Tenant, Signal: source.Signal,
-		Times: model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1},
-	})
-	return nil
-}
-
 type rowVisitor = func(source *block.Block, firstRow, endRow int) error
 
 func (s *summarizer) visitMemtableRows(ctx context.Context, entries model.LogRange, visit rowVisitor) error {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -18,6 +20,8 @@ type replicaSet struct {
 	directory *segment.Directory
 	replicas  [PartitionCount]atomic.Pointer[replica]
 	floors    atomic.Pointer[layerFloors] // Those of the disk limit.
+
+	dividedFlushes *cache.Cache[model.PartID, *catalog.Part] // See listLaterParts.
 }
 
 func (s *replicaSet) getMemoryShare(percent int64) int64 {

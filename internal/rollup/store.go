@@ -67,6 +67,7 @@ const (
 	chunkPercent    = 12
 	streamPercent   = 12
 	indexPercent    = 6
+	extentPercent   = 1
 	manifestPercent = 3 // Those from the bucket.
 	scanPercent     = 3
 	partialPercent  = 11 // About a minute of the partials of the shards that a node leads.
@@ -99,6 +100,7 @@ func NewStore(options Options) *Store {
 	options.MemoryBytes, options.Logger = cmp.Or(options.MemoryBytes, 1<<30), cmp.Or(options.Logger, slog.Default())
 	set := &replicaSet{options: options, self: options.Transport.Self(), placement: &placement{catalog: options.Catalog}}
 	set.directory = segment.NewDirectory(options.Directory, set.getMemoryShare(indexPercent))
+	set.dividedFlushes = cache.New[model.PartID, *catalog.Part](set.getMemoryShare(extentPercent))
 	set.floors.Store(newLayerFloors())
 	s := &Store{replicaSet: set, Reader: newReader(options.Queries, set.getMemoryShare(scanPercent))}
 	s.store, s.chunks = s, newChunkCache(set.getMemoryShare(chunkPercent))
