@@ -24,6 +24,8 @@ scalings, stalls, late signals and refusals (`TestResultAccountsForEachMissingRe
 | Add two standard deviations | Not built. At 5 requests a second they are 8%, so about a third of healthy rollouts would wait. | The bound is an estimate, under the stated assumption that the demand has not risen. |
 | 5 minutes at any rate | At 0.5 requests a second, 6.3% of 4,000 healthy services waited. At 3.3, a recorded rolling restart was `inconclusive` in 5 of 6 investigations between 135 and 180 s. | Compare up to 30 minutes at low rates. A fall within the noise ends an open-ended window at the stop, which is always true. |
 | 30 minutes after the stop | A real loss of traffic 6 minutes after a scale-down counted as a stall. | Prefer the first 3 minutes if the later fall is evidently larger. |
+| Take the earlier share as a mean of 5 minutes | An independent model tester scaled 20 pods down to 5, of which one then stalled: 5.5% stated, 18% missing. | Count only the hosts that remain, and use the last cells if the share is evidently higher there. |
+| Take a stated end as "ended some time before" | The same tester evicted a pod 100 s after its stall: nothing stated, 8% missing. | Only scrapes, which repeat an end, mean that. |
 
 The test then passed 400 seeds. Its oracle allows 3 points of share, and has two exemptions, which are the documented lateness bounds: one signal
 of an instance that is under 3 minutes old, and the last records of an ended instance if they fit into a pause that its rate explains.

@@ -29,7 +29,7 @@ func (v *partitionView) addFacts(run progress.Run) {
 // instanceFacts is what the facts about all names of an instance state. Its times are Unix nanoseconds, or zero.
 type instanceFacts struct {
 	endTime int64 // The latest time by which it had ended.
-	// ranThrough is the last observation, up to endTime, of the name that has endTime.
+	// ranThrough is the time until which it can have run: endTime if that is stated, or else the last observation before it.
 	ranThrough int64
 	// runningTime is the latest time at which one of its names ran, without a later end of that name.
 	runningTime     int64
@@ -100,11 +100,11 @@ func (v *partitionView) attachFacts(members []instanceStatus) {
 		facts, runningKey := &member.facts, uint64(0)
 		for key := range member.listNameHashes() {
 			times := v.facts.values[key]
-			endTime, observedTime := times[progress.FactEnded], times[progress.FactObserved]
+			endTime, observedTime := max(times[progress.FactEnded], times[progress.FactObservedEnded]), times[progress.FactObserved]
 			if endTime > facts.endTime {
-				facts.endTime, facts.ranThrough = endTime, 0
+				facts.endTime, facts.ranThrough = endTime, times[progress.FactEnded]
 				if observedTime <= endTime {
-					facts.ranThrough = observedTime
+					facts.ranThrough = max(facts.ranThrough, observedTime)
 				}
 			}
 			runningTime := max(times[progress.FactRunning], observedTime)

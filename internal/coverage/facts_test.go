@@ -36,15 +36,14 @@ func TestFactsDecideTheStateOfAStoppedInstance(t *testing.T) {
 	}{
 		"no fact":                 {nil, neighbor, "unaccounted"},
 		"its name has ended":      {[]progress.Fact{newFact(name, ended, 1905)}, neighbor, "ended"},
-		"its host has ended":      {[]progress.Fact{newFact("node", ended, 2150)}, neighbor, "ended"},
+		"its host has ended":      {[]progress.Fact{newFact("node", ended, 1905)}, neighbor, "ended"},
 		"its pod has ended":       {[]progress.Fact{newFact("ledger-0", running, 0), newFact("ledger-0", ended, 1905)}, neighbor, "ended"},
-		"its container has ended": {[]progress.Fact{newFact("ledger-0/app", ended, 2190), newFact("ledger-0", observed, 2190)}, neighbor, "ended"},
+		"its container has ended": {[]progress.Fact{newFact("ledger-0/app", progress.FactObservedEnded, 2190), newFact("ledger-0", observed, 2190)}, neighbor, "ended"},
 		"other names have ended": {
 			[]progress.Fact{newFact("ledger-0/init", ended, 1905), newFact("app", ended, 1905), newFact("ledger-1", ended, 1905)},
 			neighbor, "unaccounted",
 		},
 		"it has later records":         {[]progress.Fact{newFact(name, ended, 1800)}, neighbor, "unaccounted"},
-		"it ran on before its end":     {[]progress.Fact{newFact(name, observed, 2100), newFact(name, ended, 2130)}, neighbor, "unaccounted"},
 		"it is stated to run":          {[]progress.Fact{newFact("ledger-0", running, 0)}, neighbor, "lagging"},
 		"it is observed to run":        {[]progress.Fact{newFact("ledger-0", observed, 2190)}, neighbor, "lagging"},
 		"the observations have ceased": {[]progress.Fact{newFact("ledger-0", observed, 2000)}, neighbor, "unaccounted"},
@@ -126,4 +125,30 @@ func TestOnlyWatermarksMakeAReadComplete(t *testing.T) {
 			t.Errorf("coverage=%#v error=%v, expected %+v", actual, err, testCase)
 		}
 	}
+}
+
+func TestEndOfAnOverdueInstanceAccountsOnlyForLaterWindows(t *testing.T) {
+	for _, facts := range [][]progress.Fact{
+		{newFact("a", progress.FactEnded, 2000)},
+		{newFact("a", progress.FactObserved, 1970), newFact("a", progress.FactObservedEnded, 2000)},
+	} {
+		cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, 1900).withInterval(1)})
+		cluster.insertFacts(facts...)
+		snapshot := cluster.sealEpoch(getTime(2300))
+		for start, expected := range map[int]string{1990: "logs:unaccounted@1900 unaccounted(a@1900)", 2000: "logs:covered"} {
+			window := model.TimeRange{Start: getTime(start), End: getTime(2100)}
+			coverages, err := cluster.services[0].GetWindowCoverage(t.Context(), snapshot, []string{"ledger"}, window)
+			if actual := formatCoverage(coverages); err != nil || actual != expected {
+				t.Errorf("facts=%+v start=%d has coverage %q and error=%v, expected %q", facts, start, actual, err, expected)
+			}
+		}
+		if page := listOrigins(t, cluster.services[0]); page.Counts["ended"] != 1 {
+			t.Errorf("facts=%+v has counts=%v, expected an ended origin", facts, page.Counts)
+		}
+	}
+}
+
+func TestPauseOfARestartHidesNoLaterStall(t *testing.T) {
+	senders := []sender{newRelayed("a", model.Logs, 0, 1838).withInterval(1), newRelayed("a", model.Logs, 1860, 1900).withInterval(1)}
+	checkCompleteness(t, []completenessCase{{"140 s after the stall", senders, 2040, "logs:not_yet_due@1900"}})
 }

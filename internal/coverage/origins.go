@@ -156,6 +156,9 @@ func describeOrigin(service string, signal model.Signal, status *originStatus) O
 		Watermark:     model.Time(status.newestTime),
 		WatermarkKind: getWatermarkKind(status.isDeclared),
 	}
+	if status.endTime != 0 { // Only the windows before its end count it as unaccounted.
+		origin.State = OriginStates[stateEnded]
+	}
 	if !status.isFinal() {
 		origin.CoveredThrough = new(model.Time(status.coveredTime))
 	}

@@ -160,7 +160,7 @@ func (c clock) classifyOrigin(signal model.Signal, origin *progress.Progress, is
 		status.isIdle = !isDelayed && !origin.IsContinuous(min(status.coveredTime, origin.NewestTime))
 	}
 	// A sparse origin needs no other signal of its host while quietTime is within its interval.
-	isSparse := signal != model.Metrics && status.isIdle && !isDelayed && pace.interval > shard.MaxTimelyDelay
+	isSparse := status.isIdle && !isDelayed && pace.isSparse
 	isWithinInterval := quietTime < pace.interval+LatenessBound
 	keepsCadence := isSparse && isWithinInterval && c.hasSettledCadence(origin, settledTime)
 	if keepsCadence {
@@ -219,10 +219,14 @@ type cadence struct {
 	interval  time.Duration // The longest between two of its recent records.
 	maxPause  time.Duration // The longest that chance explains, or progress.Unbounded.
 	isRegular bool          // Its next record is expected.
+	isSparse  bool          // It has no metrics, and pauses are usual for it.
 }
 
 func measureCadence(signal model.Signal, origin *progress.Progress) cadence {
 	result := cadence{interval: origin.GetLongestInterval(), maxPause: progress.Unbounded, isRegular: origin.IsRegular()}
+	// A short pause in dense records, as for a restart, makes no further one likely.
+	isDense := result.interval <= time.Minute && origin.GetMaxPauseAtRecentRate() <= result.interval
+	result.isSparse = signal != model.Metrics && result.interval > shard.MaxTimelyDelay && !isDense
 	switch {
 	case signal != model.Metrics && result.isRegular:
 		result.maxPause = max(min(origin.GetMaxPause(), origin.GetMaxPauseAtRecentRate()), result.interval)

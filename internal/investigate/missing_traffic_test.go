@@ -221,3 +221,23 @@ func TestFallWithinTheNoiseEndsTheWindowAtTheStop(t *testing.T) {
 		}
 	}
 }
+
+// Host 0 stalls 240 s ago. At about that time, 15 of the 20 hosts end, which raises its share to 20%.
+func TestBoundFollowsAShareThatRisesAroundTheStop(t *testing.T) {
+	t.Parallel()
+	for _, scaleDownSeconds := range []float64{-260, -220} {
+		data := newTelemetry()
+		for number := range 4500 {
+			seconds := float64(number)/5 - 900
+			if index := number % selectValue(seconds < scaleDownSeconds, 20, 5); index > 0 || seconds <= -240 {
+				data.addRequest(seconds, testHop{testInstance: testInstance{service: "tax", index: index}})
+			}
+		}
+		result := data.analyzeWithCoverage(t, Request{Service: "tax"}, func(window model.TimeRange) []coverage.Coverage {
+			return []coverage.Coverage{newStoppedCoverage("tax", window, convertSeconds(-240), "tax-0")}
+		})
+		if result.Verdict != report.VerdictInconclusive || result.MissingShare < 0.18 {
+			t.Errorf("scale_down_seconds=%g has result=%+v, expected a missing share of about 0.2", scaleDownSeconds, result)
+		}
+	}
+}

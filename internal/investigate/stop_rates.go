@@ -132,9 +132,10 @@ type rateChange struct {
 // measureRateChange counts requests, or without any logs or else points. Without an earlier record, all traffic can be missing.
 func (r reader) measureRateChange(ctx context.Context, service string, task *stopTask, later model.TimeRange) (rateChange, error) {
 	end := model.FloorTime(task.Stop.Times.Start, task.getUnitNanos())
-	shareStart := model.FloorTime(end-minComparisonNanos, minute)
+	shareStart, lastStart := model.FloorTime(end-minComparisonNanos, minute), model.FloorTime(end-30*second, minute)
 	earliest := divideRange(model.TimeRange{Start: model.FloorTime(end-maxComparisonNanos, 5*minute), End: shareStart}, 2)
-	earlier := slices.Concat(earliest, divideRange(model.TimeRange{Start: shareStart, End: end}, 1))
+	earlier := slices.Concat(earliest, divideRange(model.TimeRange{Start: shareStart, End: lastStart}, 1),
+		divideRange(model.TimeRange{Start: lastStart, End: end}, 0))
 	grids := slices.Concat(earlier, divideRange(later, len(cellSteps)-1))
 	change := rateChange{earlierShare: 1, fall: 1, totalFall: 1}
 	request := rollup.Request{Services: []string{service}, Grids: grids, Tables: summary.Instances}
@@ -153,8 +154,9 @@ func (r reader) measureRateChange(ctx context.Context, service string, task *sto
 	return change, err
 }
 
-// computeShare returns the share of the stop's hosts in the cells in [firstCell, endCell). It is 1 unless each of them is known,
-// and had run since the start of those cells.
+// computeShare returns the share of the stop's hosts in the cells in [firstCell, endCell), or in the last of
+// those if it is evidently higher there. The hosts that have ended since do not count, because their traffic has moved to the rest.
+// It is 1 unless each host of the stop is known, and had run since firstCell.
 func (t *stopTask) computeShare(instances []summary.Instance, totals recordCounts, signal model.Signal, firstCell, endCell int) float64 {
 	isYoung := func(host string) bool {
 		return !slices.ContainsFunc(instances, func(instance summary.Instance) bool {
@@ -165,10 +167,23 @@ func (t *stopTask) computeShare(instances []summary.Instance, totals recordCount
 	if totalCount == 0 || len(t.Stop.Hosts) == 0 || slices.ContainsFunc(t.Stop.Hosts, isYoung) {
 		return 1
 	}
-	stoppedCount, _ := sumInstances(instances, totals.grids, signal, func(instance *summary.Instance) bool {
+	isStopped := func(instance *summary.Instance) bool {
 		return instance.IsOverflow || slices.Contains(t.Stop.Hosts, instance.Host)
-	}).sumCells(firstCell, endCell)
-	return stoppedCount / totalCount
+	}
+	stopped := sumInstances(instances, totals.grids, signal, isStopped)
+	remaining := sumInstances(instances, totals.grids, signal, func(instance *summary.Instance) bool {
+		return isStopped(instance) || instance.EndCell >= (endCell+len(totals.counts)+1)/2
+	})
+	var share float64
+	for startCell := firstCell; startCell < endCell; startCell++ {
+		stoppedCount, _ := stopped.sumCells(startCell, endCell)
+		if startCell > firstCell {
+			stoppedCount -= 2 * math.Sqrt(stoppedCount)
+		}
+		remainingCount, _ := remaining.sumCells(startCell, endCell)
+		share = max(share, stoppedCount/max(remainingCount, 1))
+	}
+	return share
 }
 
 // recordCounts has a number of records for each cell of grids.

@@ -5,12 +5,14 @@ type FactKind uint8
 
 // The kinds of fact.
 const (
-	// FactEnded states that the instance had ended by the fact's time.
+	// FactEnded states that the instance has ended at the fact's time, or before it.
 	FactEnded FactKind = iota
 	// FactRunning states that the instance runs from the fact's time until a FactEnded.
 	FactRunning
 	// FactObserved states that the instance ran at the fact's time, and nothing about later times.
 	FactObserved
+	// FactObservedEnded is FactEnded from a scrape. Scrapes repeat it, so only a FactObserved tells how long the instance ran.
+	FactObservedEnded
 	FactKindCount
 )
 

@@ -42,7 +42,7 @@ func (b *Builder) addPodFacts(records *block.Records, delivery *Delivery) {
 			continue
 		}
 		labels := parsePodLabels(point.Series)
-		fact := Fact{Name: labels.GetPod(), Kind: FactEnded, Time: min(point.Time, delivery.MaxTime)}
+		fact := Fact{Name: labels.GetPod(), Kind: FactObservedEnded, Time: min(point.Time, delivery.MaxTime)}
 		switch labels.GetState(name, point.Value, point.IsStale) {
 		case semconv.PodStateUnknown:
 			continue

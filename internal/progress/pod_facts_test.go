@@ -52,7 +52,7 @@ func TestKubeStateMetricsStateFacts(t *testing.T) {
 			var facts []string
 			for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, CollectsFacts: collectsFacts}).Origins() {
 				if fact, isFact := origin.GetFact(); isFact && fact.Time == testStartTime {
-					facts = append(facts, fmt.Sprintf("%s:%s", fact.Name, [...]string{"ended", "running", "observed"}[fact.Kind]))
+					facts = append(facts, fmt.Sprintf("%s:%s", fact.Name, [...]string{FactObserved: "observed", FactObservedEnded: "ended"}[fact.Kind]))
 				}
 			}
 			if slices.Sort(facts); strings.Join(facts, " ") != expected {

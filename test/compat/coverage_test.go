@@ -140,7 +140,7 @@ func TestCoveredTimeGainsNoRecord(t *testing.T) {
 	if time.Since(coveredThrough) > 90*time.Second {
 		t.Errorf("coverage is %s behind, expected it to have caught up", time.Since(coveredThrough))
 	}
-	for instance, expected := range map[string]string{"a1": "current", removedTarget: "current ending retired"} {
+	for instance, expected := range map[string]string{"a1": "current", removedTarget: "current ended"} {
 		if actual := strings.Join(states[instance], " "); actual != expected {
 			t.Errorf("instance=%s had states=%q, expected %q", instance, actual, expected)
 		}

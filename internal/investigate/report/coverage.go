@@ -311,7 +311,7 @@ func selectServiceVerdict(result *Result, service *serviceCoverage, hasOtherDoub
 
 func (s *serviceCoverage) describeStops(bound coverage.TrafficBound) string {
 	names := slices.Grow(slices.Clone(s.Unaccounted), s.UnaccountedCount)[:s.UnaccountedCount] // Only the first are printed.
-	text := fmt.Sprintf("%s of %s stopped sending, and no fact says that this silence is an end.", formatList(names), s.Service)
+	text := fmt.Sprintf("%s of %s stopped sending, and no fact accounts for that silence.", formatList(names), s.Service)
 	if bound.EarlierShare == 0 {
 		return text
 	}
