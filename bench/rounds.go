@@ -117,8 +117,8 @@ func (b *mainJob) runRound(
 func (b *mainJob) runUsers(ctx context.Context, name string, duration time.Duration) error {
 	b.roundEndNanos.Store(roundInProgress)
 	defer func() { b.roundEndNanos.Store(time.Now().UnixNano()) }()
-	var periods sync.WaitGroup
-	defer periods.Wait()
+	lastPeriod := new(sync.WaitGroup)
+	defer func() { lastPeriod.Wait() }()
 	meanIntervalNanos, arrival := float64(meanUserInterval)/float64(b.requestCount), time.Now()
 	for ; duration > 0 && ctx.Err() == nil; duration -= b.reportPeriod {
 		recorder, getUsage := &roundRecorder{}, startUsageMeasurement(ctx, b.load.clientOptions)
@@ -133,9 +133,12 @@ func (b *mainJob) runUsers(ctx context.Context, name string, duration time.Durat
 			requests.Go(func() { b.sendRequest(ctx, recorder, request, startTime) })
 			arrival = arrival.Add(time.Duration(rand.ExpFloat64() * meanIntervalNanos))
 		}
-		periods.Go(func() {
+		previousPeriod := lastPeriod
+		lastPeriod = new(sync.WaitGroup)
+		lastPeriod.Go(func() {
 			usage := getUsage()
 			requests.Wait()
+			previousPeriod.Wait() // The figures are in the order of the arrivals.
 			b.results.addRound(name, recorder.summarize(usage))
 		})
 	}
