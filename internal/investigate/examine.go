@@ -60,6 +60,9 @@ func (r reader) findSymptoms(
 		},
 	}
 	findings := detect.FindSymptoms(input)
+	if findings.HasNewSeries = len(metrics.ListNewSeries(timeline, rollups.HealthMetrics)) > 0; findings.HasNewSeries {
+		findings.Score = max(findings.Score, detect.MinSuspectScore)
+	}
 	for _, name := range metrics.ListPeers(rollups.HealthMetrics) {
 		if !slices.ContainsFunc(findings.Peers, func(peer summary.Peer) bool { return peer.Name == name }) {
 			findings.Peers = append(findings.Peers, summary.Peer{Name: name, Kind: semconv.PeerAddress})
@@ -69,8 +72,11 @@ func (r reader) findSymptoms(
 }
 
 func (r reader) examineHealth(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
-	timeline := task.Layout.buildTimeline()
-	return mapRollups(ctx, r, task, summary.Health, func(rollups *summary.Summary) *detect.Findings {
+	timeline, tables := task.Layout.buildTimeline(), summary.Health
+	if task.HasOperations {
+		tables |= summary.Operations
+	}
+	return mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
 		return r.findSymptoms(timeline, task, rollups)
 	})
 }
@@ -100,12 +106,21 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 			return nil, err
 		}
 		for _, findings := range examinedFindings {
-			if len(findings.Folded) > 0 {
+			if len(findings.Folded) > 0 || findings.HasNewSeries {
 				rollups, err := r.readUnfolded(ctx, task.buildRequest(tables), timeline, findings)
 				if err != nil {
 					return nil, err
 				}
+				firstPoints, err := r.addFirstPoints(ctx, timeline, rollups)
+				if err != nil {
+					return nil, err
+				}
 				findings = examineService(rollups)
+				for index, symptom := range findings.Symptoms {
+					if symptom.Signal == model.Metrics && (symptom.Kind == detect.Failures || symptom.Kind == detect.Rejections) {
+						findings.Symptoms[index].FirstPoints = firstPoints
+					}
+				}
 			}
 			findings.Folded, services = nil, append(services, findings)
 		}

@@ -239,6 +239,7 @@ func (r reader) readOngoingHealth(
 	}
 	task.Progress = convertCoverage(coverages, task.Services)
 	task.Layout = detailPrecision.extendTo(lookbackNanos).layOutCells(windows)
+	task.HasOperations = true
 	services, err = healthStep.runOnOwners(ctx, r, task)
 	isServiceLate := map[string]bool{}
 	for _, entry := range coverages {

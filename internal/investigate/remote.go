@@ -41,6 +41,8 @@ type servicesTask struct {
 	MinEvidence float64 `cbor:"22,keyasint,omitempty"`
 	// ObservedFromNanos is the time from which the scope has records, or zero if that is unknown.
 	ObservedFromNanos int64 `cbor:"23,keyasint,omitempty"`
+	// HasOperations makes the healthStep read the operations too, which tell probes from other requests.
+	HasOperations bool `cbor:"24,keyasint,omitempty"`
 	// Argument is the task of an ownedRead.
 	Argument cbor.RawMessage `cbor:"21,keyasint,omitempty"`
 }

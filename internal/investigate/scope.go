@@ -60,6 +60,7 @@ func (a *screenStage) screenScope(ctx context.Context) error {
 	// With little data, the second half is compared with the first.
 	if length := end - a.getExtent().Start; length < 2*defaultCurrentNanos && a.windows.baseline.IsEmpty() {
 		a.windows.current.Start = model.FloorTime(end-length/2, summary.BucketNanos)
+		return a.screenHealth(ctx)
 	}
 	return nil
 }

@@ -1,7 +1,10 @@
 package investigate
 
 import (
+	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -137,4 +140,59 @@ func TestAnalyzeFindsAnOldLossOfHalfOfTheRequests(t *testing.T) {
 	t.Parallel()
 	data := newVaryingTraffic(true, -8*3600, func(seconds float64) float64 { return selectValue(seconds > -7000, 0.5, 1) })
 	checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+}
+
+// The first scrape of a process has the failures of its whole life, but a new series only those of one interval.
+func TestAnalyzeCountsTheFirstValueOfANewSeriesOfFailures(t *testing.T) {
+	t.Parallel()
+	for index, expected := range []string{paymentsCause, ""} {
+		data := newTelemetry()
+		getRequests := func(seconds float64) float64 { return selectValue(seconds == -131, 20.0, 100) }
+		success := blocktest.Row{"name": "http_requests_total", "attr.code": 200}
+		data.addCounter(testInstance{service: "payments"}, -1800, success, getRequests)
+		instance := testInstance{service: "payments", index: index}
+		if index > 0 {
+			data.addCounter(instance, -140, success, getRequests)
+		}
+		data.addCounter(instance, -140, blocktest.Row{"name": "http_requests_total", "attr.code": 500},
+			func(seconds float64) float64 { return selectValue(seconds == -131, 500.0, 0) })
+		data.rows[model.Metrics] = slices.DeleteFunc(data.rows[model.Metrics], func(row blocktest.Row) bool {
+			return (row["time"].(int64)-convertSeconds(-131))%minute != 0
+		})
+		result := data.analyze(t, Request{Current: newTestWindow(-300, 0)})
+		if checkCauses(t, result, expected); expected != "" {
+			checkFigure(t, result, 0, 0.49)
+		}
+	}
+}
+
+func TestAnalyzeScoresLateServicesOnlyInTheirDeliveredCells(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range maxDetailedServices + 4 {
+		data.addCounter(testInstance{service: fmt.Sprint("late-", index)}, -900, requestCounter, func(float64) float64 { return 100 })
+	}
+	data.getDelay = func(model.Signal, string, string) float64 { return 180 }
+	result := data.analyze(t, Request{Current: newTestWindow(-400, 0), Baseline: newTestWindow(-800, -400)})
+	if checkInconclusive(t, result); strings.Contains(fmt.Sprint(result.Gaps), "has moved") {
+		t.Errorf("gaps=%q, expected no change of health", result.Gaps)
+	}
+}
+
+func TestAnalyzeTakesASlowdownOfEachDayForUsual(t *testing.T) {
+	t.Parallel()
+	for earlierMillis, expected := range map[float64]string{200: "", 50: paymentsCause, 20: paymentsCause} {
+		data := newTelemetry()
+		for days := range 3 {
+			for seconds := range data.generateTimes(-2400, float64(min(days, 1))*900, 1) {
+				hop := data.drawHop("payments", 2, 0)
+				hop.ownMillis = selectValue(seconds < -400, 20, selectValue(days == 0, 200, earlierMillis))
+				data.addRequest(seconds-86400*float64(days), hop)
+			}
+		}
+		result := data.analyze(t, Request{})
+		if checkCauses(t, result, expected); strings.Contains(fmt.Sprint(result.Gaps), "usual") != (expected == "") {
+			t.Errorf("earlier_millis=%g: gaps=%q", earlierMillis, result.Gaps)
+		}
+	}
 }

@@ -163,7 +163,8 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	if !s.IsOpen { // A request for a short window asks for short faults.
 		meanSeconds = min(meanSeconds, s.GetDuration(s.GetCurrent()).Seconds()/(3*MinEvidence))
 	}
-	burstCount := s.measureActiveSeconds(shift) / meanSeconds
+	activeSeconds := s.measureActiveSeconds(shift)
+	burstCount := activeSeconds / meanSeconds
 	if !shift.IsOngoing || len(earlier) > 0 {
 		burstCount /= 2
 	}
@@ -175,6 +176,11 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	evidence, last := float64(burstCount*(1+portable.Log(max(size, 1)))), s.series[shift.Cells.End-1]
 	if s.test.TailRate > 0 {
 		evidence = min(evidence, s.test.TailRate*(shift.Current-shift.Baseline)*s.sumCells(shift.Cells).Weight)
+	}
+	if s.test.IsFailureShare && s.test.Interval.Seconds() > burstSeconds && 4*activeSeconds < 7*s.test.Interval.Seconds() {
+		// One observation can hold an outage of all requests, which is briefer by their share.
+		outageSeconds := (shift.Current - shift.Baseline) * activeSeconds
+		evidence = min(evidence, MinEvidence+float64(outageSeconds/burstSeconds*(1-portable.Log(s.test.MinDifference))))
 	}
 	shift.CanBeBurst = evidence < shift.Evidence && shift.IsOngoing && s.test.ComputeEffect(shift.Baseline, last.GetLevel()) >= 1
 	shift.MaxEvidence = evidence

@@ -91,7 +91,11 @@ func (s *scanner) getExcessVariance(n noise, first, second Interval, level float
 		variance = variance * s.test.getUnitVariance(level) / s.test.getUnitVariance(n.level)
 	}
 	seconds := s.GetDuration(second).Seconds()
-	return variance + s.test.SlowDeviation*s.test.SlowDeviation*seconds/(seconds+n.historySeconds/minWindowCount)
+	// A slow change needs minutes, grows like a random walk, and is measured if the history has several such windows.
+	distance := s.GetDuration(Interval{first.End - 1, second.End}).Abs()
+	slowShare := min(distance.Seconds()/EpisodeSeconds, 1) * math.Sqrt(min(max(seconds/n.historySeconds, 1), minWindowCount)) *
+		seconds / (seconds + n.historySeconds/minWindowCount)
+	return variance + float64(s.test.SlowDeviation*s.test.SlowDeviation*slowShare)
 }
 
 // measureEvidence sets the Z of shift, and its Evidence over the hypothesis that the level has only varied as usual.

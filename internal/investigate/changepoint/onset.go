@@ -40,7 +40,7 @@ func (s *scanner) fitOnset(shift *Shift) {
 	if gain >= rampDeviance*max(unitVariance, s.test.getUnitVariance(max(shift.Baseline, shift.Current))) &&
 		lackOfFit < gain {
 		times := s.GetTimes(ramp)
-		shift.Cells.First = s.series.trim(Interval{s.FindCell(Interval{ramp.First, onset}, times.Start/2+times.End/2), onset + 1}).First
+		shift.Cells.First = s.series.trim(Interval{s.FindCell(Interval{ramp.First, onset}, times.Start+(times.End-times.Start)/3), onset + 1}).First
 		shift.OnsetCells.First = min(shift.OnsetCells.First, ramp.First)
 		// A step inside a long cell looks like a ramp over that cell.
 		shift.IsGradual = s.GetDuration(ramp) >= minGradualDuration+2*s.test.Interval && s.series.CountCells(ramp) > 3

@@ -246,7 +246,7 @@ func (s *scanner) isMeasurable(baseline Interval) bool {
 	if !s.IsOpen {
 		return !baseline.IsEmpty()
 	} else if baseline.End-baseline.First >= 2 {
-		return s.GetDuration(baseline) >= minHealthyDuration
+		return s.GetDuration(baseline) >= max(minHealthyDuration, 2*s.test.Interval)
 	}
 	return s.test.IsFailureShare && s.GetDuration(baseline) >= minHealthyDuration ||
 		s.GetDuration(baseline) >= minSingleCellBaseline && (s.test.Distribution == Binomial || s.test.UnitVariance > 0)

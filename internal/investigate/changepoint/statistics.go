@@ -54,7 +54,7 @@ func (t Test) WithInterval(interval time.Duration) Test {
 	if t.Distribution == Binomial || t.IsDecrease {
 		factor = math.Sqrt(factor)
 	}
-	t.Interval, t.BurstFactor = interval, max(t.BurstFactor, 1, factor)
+	t.Interval, t.BurstFactor = interval, max(t.BurstFactor, 1, min(factor, minHealthyDuration.Seconds()/burstSeconds))
 	return t
 }
 

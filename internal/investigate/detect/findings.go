@@ -50,6 +50,8 @@ type Findings struct {
 	Escalations []Symptom `cbor:"31,keyasint,omitempty"`
 	// Folded stays on the node that read the rollups.
 	Folded map[summary.Tables]FoldedTable `cbor:"-"`
+	// HasNewSeries means that the rows have first values of counters that the rollups lack. It stays there too.
+	HasNewSeries bool `cbor:"-"`
 	// IsFolded means that a current operation, error template or host is only part of an overflow series.
 	IsFolded bool `cbor:"33,keyasint,omitempty"`
 	// SuspectPeers have more failed calls, which can be too few for a symptom.
@@ -182,6 +184,10 @@ func FindSymptoms(input Input) *Findings {
 	d.examineFoldedGroups()
 	hasRequests := HasRequests(d.Timeline, d.Summary)
 	for _, symptom := range input.MetricSymptoms {
+		if symptom.Kind == Traffic {
+			d.findings.Observations = append(d.findings.Observations, symptom)
+			continue
+		}
 		if hasRequests && (symptom.Kind == Latency || symptom.Kind == Throughput) {
 			continue // Spans show these for each operation.
 		}

@@ -165,6 +165,25 @@ func (d *detector) scanSlowShares(spans *stratum) (clearest changepoint.Shift) {
 			clearest = shift
 		}
 	}
+	if clearest.Effect >= 1 {
+		d.weighDrift(spans, &clearest)
+	}
 	clearest.PayForSearch(scanCount * max(spans.peerCount, 1))
 	return clearest
+}
+
+// weighDrift limits the evidence of shift, which is that of a share of slow spans. A drift of all durations also moves
+// more of them over a threshold, and that part has only the evidence of the typical duration.
+func (d *detector) weighDrift(spans *stratum, shift *changepoint.Shift) {
+	const oddsPerDeviation = 2.5 // The slope of the log odds in the tail of a normal distribution.
+	variance := max(estimateLevelVariance(spans.cells[shift.BaselineCells.First:shift.BaselineCells.End]), 1)
+	if estimateLevelVariance(spans.cells[shift.Cells.First:shift.Cells.End]) > 2*variance {
+		return // A drift does not widen the distribution.
+	}
+	levels := d.fillMeans(spans.cells, getLevelSum)
+	typical, remainder := d.Timeline.Compare(levels, newDurationTest(variance, latencyRatio), shift), *shift
+	usual := max(shift.Baseline, 1/levels.Sum(shift.BaselineCells).Weight)
+	inverseOdds := (1/usual - 1) * portable.Exp(oddsPerDeviation*(typical.Baseline-typical.Current)/math.Sqrt(variance))
+	remainder.Discount(1 / (1 + float64(inverseOdds)))
+	shift.Evidence = min(shift.Evidence, max(remainder.Evidence, typical.Evidence))
 }

@@ -41,6 +41,13 @@ func (d *detector) findMissingTemplate() {
 	for _, operation := range d.operations {
 		references = append(references, listSpanCounts(operation.Cells))
 	}
+	totalCounts := make([]int64, len(d.series)) // A statement can belong to several operations.
+	for _, counts := range steadyCounts {
+		for cell, count := range counts {
+			totalCounts[cell] += count
+		}
+	}
+	references = append(references, totalCounts)
 	clearest := Symptom{Kind: MissingLogs, Signal: model.Logs, Unit: UnitPerRequest}
 	for _, template := range fallen {
 		// Sampling, or the log level of some hosts, reduces all statements of a request alike.
@@ -126,7 +133,7 @@ func (d *detector) findLink(counts []int64, references [][]int64, cells changepo
 		correlation := sumXY / math.Sqrt(sumXX*sumYY)
 		// Adjacent pairs share a cell, so two of three are independent.
 		evidence := float64(-pairCount/3*portable.Log(1-min(correlation*correlation, maxSquaredCorrelation))) -
-			portable.Log(float64(len(references))*pairCount)
+			portable.Log(float64(len(references))*math.Sqrt(pairCount))
 		if evidence > best.evidence {
 			best = link{reference, correlation, evidence}
 		}

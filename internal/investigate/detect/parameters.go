@@ -62,5 +62,5 @@ var (
 		Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: partialLossRatio, BurstFactor: 1.5, IsEpisodic: true,
 		RecurrenceEvidence: 2, GradualFactor: (1 - 1/LossRatio) / (1 - 1/partialLossRatio),
 	}
-	surgeTest = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: surgeRatio}
+	SurgeTest = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: surgeRatio}
 )

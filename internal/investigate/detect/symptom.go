@@ -102,6 +102,8 @@ type Symptom struct {
 	CanBeLate bool `cbor:"50,keyasint,omitzero"`
 	// EvidenceIfTraced is that of MissingLogs if their records have trace IDs, unlike those of a background task.
 	EvidenceIfTraced float64 `cbor:"51,keyasint,omitzero"`
+	// FirstPoints are the first values of streams of Service that count as increases.
+	FirstPoints []FirstPoint `cbor:"53,keyasint,omitzero"`
 	// IsSelected means that SelectSymptoms has found the symptom beyond chance, alone or with others of Service.
 	IsSelected bool `cbor:"-"`
 	// HasFailedCalls marks failed requests during which Service has had about as many failed calls.
@@ -148,6 +150,15 @@ func (s *Symptom) WeighRecurrences(earlierCount int) {
 		test = FailureTest
 	}
 	s.Shift.WeighRecurrences(&test, s.Effect, earlierCount)
+}
+
+// FirstPoint is the first point of a cumulative stream.
+type FirstPoint struct {
+	Name  string          `cbor:"1,keyasint"`
+	Times model.TimeRange `cbor:"2,keyasint"` // Of its cell.
+	// Count is the value of a counter, or the count of a distribution, which also has a Sum.
+	Count float64 `cbor:"3,keyasint"`
+	Sum   float64 `cbor:"4,keyasint"`
 }
 
 // Label is an attribute of a metric point.

@@ -187,7 +187,7 @@ func (d *detector) examineSurge(observation Symptom, series changepoint.Series) 
 	if d.Summary.Operations == nil {
 		return // Only the details supply observations.
 	}
-	test := surgeTest
+	test := SurgeTest
 	test.RecurrenceEvidence = ClearEvidence
 	observation.Shift = d.Timeline.Scan(series, test)
 	if observation.IsSignificant() && (!observation.CanBeChronic || d.wasOverloaded(series, &observation.Shift)) {

@@ -1,6 +1,10 @@
 package report
 
 import (
+	"math"
+	"slices"
+	"time"
+
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -50,4 +54,38 @@ func (m MetricQuery) ComputeInstanceRate(rows []query.Row) (rate, seconds float6
 		return 0, 0
 	}
 	return rate * seconds / coveredSeconds, coveredSeconds
+}
+
+// ListFirstPoints returns the streams in a result of BuildInstanceRequest that have no point before m.Times.
+func (m MetricQuery) ListFirstPoints(rows []query.Row) (points []detect.FirstPoint) {
+	for index := range rows {
+		if row := &rows[index]; row.Group[groupName] == m.Symptom.Name && row.Group[groupTemporality] != "delta" &&
+			GetPointTimes(rows[index:index+1]).Start > m.Times.Start-int64(time.Millisecond) { // A float64 rounds it.
+			points = append(points, detect.FirstPoint{
+				Name: m.Symptom.Name, Times: m.Times, Count: getMinimum(row, 0) + getMinimum(row, 1), Sum: getMinimum(row, 2),
+			})
+		}
+	}
+	return points
+}
+
+// getMinimum returns the least value of one field of a stream, or 0 if it has none.
+func getMinimum(row *query.Row, fieldIndex int) float64 {
+	if minimum := row.Values[fieldIndex*aggregatesPerField+offsetMin]; !math.IsNaN(minimum) {
+		return minimum
+	}
+	return 0
+}
+
+// takeFirstPoint removes from points the one in m.Times with which the stream of row starts, and returns its count.
+func (m MetricQuery) takeFirstPoint(points *[]detect.FirstPoint, row *query.Row) float64 {
+	count := getMinimum(row, 0) + getMinimum(row, 1)
+	index := slices.IndexFunc(*points, func(point detect.FirstPoint) bool {
+		return point.Name == row.Group[groupName] && point.Count == count && point.Times.Overlaps(m.Times)
+	})
+	if index < 0 {
+		return 0
+	}
+	*points = slices.Delete(*points, index, index+1)
+	return count
 }

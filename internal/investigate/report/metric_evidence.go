@@ -200,6 +200,7 @@ func (m MetricQuery) computeTotalLevel(rows []query.Row) (level, weight float64)
 		return m.computeGaugeLevel(rows)
 	}
 	var sum, count, matchingCount float64
+	firstPoints := slices.Clone(m.Symptom.FirstPoints)
 	for index := range rows {
 		row := &rows[index]
 		sum += getIncrease(row, 2)
@@ -208,6 +209,9 @@ func (m MetricQuery) computeTotalLevel(rows []query.Row) (level, weight float64)
 			continue
 		}
 		increase := getIncrease(row, 0) + getIncrease(row, 1)
+		if m.Symptom.Measure != detect.MeasureShare || m.hasOutcome(row) {
+			increase += m.takeFirstPoint(&firstPoints, row)
+		}
 		count += increase
 		if m.hasOutcome(row) {
 			matchingCount += increase

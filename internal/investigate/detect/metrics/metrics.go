@@ -88,6 +88,9 @@ func findSymptoms(
 		d.discountTimeouts()
 		d.detectLostThroughput()
 	}
+	if !hasRequests {
+		d.detectSurge()
+	}
 	d.removeRedundantSymptoms()
 	d.payForSearch()
 	return d.sortSymptoms()

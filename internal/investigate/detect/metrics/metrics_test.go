@@ -109,7 +109,7 @@ func TestFindSymptoms(t *testing.T) {
 		newCase("slower classic histogram", "latency 0.04 0.2",
 			newCounter("http_request_duration_seconds_count", newConstant(50)),
 			newCounter("http_request_duration_seconds_sum", newStep(2, 10))),
-		newCase("more requests at the same latency", "",
+		newCase("more requests at the same latency", "traffic 50 2.5e+02",
 			newCounter("http_request_duration_seconds_count", newStep(50, 250)),
 			newCounter("http_request_duration_seconds_sum", newStep(2, 10))),
 		newCase("slow callee", "latency 0.01 0.3 cards",

@@ -209,3 +209,18 @@ func (d *detector) detectLag(f *family) {
 		d.addSymptom(f, detect.Lag, shift, measure, means)
 	}
 }
+
+// detectSurge adds a rise of the requests, which is only an observation.
+func (d *detector) detectSurge() {
+	f := d.trafficFamily
+	if f == nil {
+		return
+	}
+	shift := d.scanPoints(f, d.traffic, detect.SurgeTest, true)
+	if shift.IsSignificant() && f.Instrument == semconv.Gauge {
+		means, measure := d.buildMeans(f)
+		d.addSymptom(f, detect.Traffic, shift, measure, means)
+	} else if shift.IsSignificant() {
+		d.addSymptom(f, detect.Traffic, shift, detect.MeasureRate, d.traffic).Unit = detect.UnitPerSecond
+	}
+}

@@ -270,7 +270,7 @@ func isGrowing(series changepoint.Series, shift *changepoint.Shift) bool {
 	return final-getFinalLevel(series, firstHalf) > (final-shift.Baseline)/4
 }
 
-// hasFinalRises reports whether each of the last two cells with data exceeds the one before it by minRise.
+// hasFinalRises reports whether the last cell with data exceeds the one before it by minRise, and the next by twice that.
 func hasFinalRises(series changepoint.Series, minRise float64) bool {
 	var levels []float64
 	for cell := len(series) - 1; cell >= 0 && len(levels) < 3; cell-- {
@@ -278,7 +278,7 @@ func hasFinalRises(series changepoint.Series, minRise float64) bool {
 			levels = append(levels, series[cell].GetLevel())
 		}
 	}
-	return len(levels) == 3 && min(levels[0]-levels[1], levels[1]-levels[2]) > minRise
+	return len(levels) == 3 && min(levels[0]-levels[1], (levels[0]-levels[2])/2) > minRise
 }
 
 // getFinalLevel returns the level of the last two of cells that have data. Of only two, the first can contain the
