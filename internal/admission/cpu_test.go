@@ -33,7 +33,7 @@ func TestSlotShares(t *testing.T) {
 	for name, workloads := range testCases {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				for index, percent := range measureShares(t, workloads) {
+				for index, percent := range measureShares(t, 0, workloads) {
 					if load := workloads[index]; percent < load.minPercent || percent > load.maxPercent {
 						t.Errorf("workload=%+v has percent=%d", load, percent)
 					}
@@ -43,7 +43,20 @@ func TestSlotShares(t *testing.T) {
 	}
 }
 
-func measureShares(t *testing.T, workloads []workload) (percents []int) {
+func TestMergeShareGrowsWithUrgency(t *testing.T) {
+	for urgency, expectedPercent := range map[float64]int{0: 15, 0.5: 30, 1: 45} {
+		synctest.Test(t, func(t *testing.T) {
+			percents := measureShares(t, urgency, []workload{
+				{class: Merge, goroutineCount: 4}, {class: Investigation, goroutineCount: 50}, {class: Flush, goroutineCount: 8},
+			})
+			if percents[0] < expectedPercent-5 || percents[0] > expectedPercent+7 || min(percents[1], percents[2]) < 15 {
+				t.Errorf("urgency=%v gives percents=%v, expected %d for merges", urgency, percents, expectedPercent)
+			}
+		})
+	}
+}
+
+func measureShares(t *testing.T, mergeUrgency float64, workloads []workload) (percents []int) {
 	controller := NewController(Options{ProcessorCount: 8})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
@@ -52,6 +65,7 @@ func measureShares(t *testing.T, workloads []workload) (percents []int) {
 	stepCounts, totalCount := make([]int, len(workloads)), 0
 	for index, load := range workloads {
 		ctx, _ := controller.Start(ctx, load.class, load.tenant)
+		SetMergeUrgency(ctx, mergeUrgency)
 		compute := func(ctx context.Context) error {
 			for Yield(ctx) == nil {
 				time.Sleep(time.Millisecond + rand.N(time.Microsecond))

@@ -23,6 +23,9 @@ const (
 	minSaturationLead, maxSaturationLead = 250 * time.Millisecond, time.Second
 	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share.
 	maxGuaranteedCredit = 50 * time.Millisecond
+	// The guarantee of Merge at the highest urgency. With those of the other classes, it leaves a quarter to Flush. The
+	// credit covers the waits for remote inputs.
+	urgentMergePercent, urgentMergeCredit = 45, 500 * time.Millisecond
 )
 
 // IngestQueueLimits applies to each queue in which a batch waits.
@@ -50,8 +53,10 @@ type scheduler struct {
 type classQueue struct {
 	fairQueue
 
-	guaranteedAt time.Duration // From when the class has had less than its guaranteed share.
-	busyTime     time.Duration
+	guaranteedPercent int64         // See classPolicy and SetMergeUrgency.
+	maxCredit         time.Duration // See maxGuaranteedCredit.
+	guaranteedAt      time.Duration // From when the class has had less than its guaranteed share.
+	busyTime          time.Duration
 	// saturatedUntil lies ahead while the class has recently used more than two thirds of the shared slots.
 	saturatedUntil time.Duration
 	expiredCount   int64
@@ -74,7 +79,23 @@ func newScheduler(processorCount int64) *scheduler {
 	}
 	// Decoding does not yield, so a tenant gets at most 3/4 of processorCount.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
+	for class, policy := range policies {
+		s.classes[class].guaranteedPercent, s.classes[class].maxCredit = policy.guaranteedCPUPercent, maxGuaranteedCredit
+	}
 	return s
+}
+
+// SetMergeUrgency raises the guaranteed share of Merge on the node of ctx in proportion to urgency, which is from 0 to 1.
+func SetMergeUrgency(ctx context.Context, urgency float64) {
+	controller := getScope(ctx).request.controller
+	if controller == nil {
+		return
+	}
+	s, basePercent := controller.scheduler, policies[Merge].guaranteedCPUPercent
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.classes[Merge].guaranteedPercent = basePercent + int64(urgency*float64(urgentMergePercent-basePercent))
+	s.classes[Merge].maxCredit = maxGuaranteedCredit + time.Duration(urgency*float64(urgentMergeCredit-maxGuaranteedCredit))
 }
 
 func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
@@ -200,10 +221,10 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	queue.busyTime += elapsedTime
 	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+3*elapsedTime/time.Duration(2*s.sharedSlotCount),
 		now+maxSaturationLead)
-	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {
+	if percent := queue.guaranteedPercent; percent > 0 {
 		// The upper bound keeps time that no other class needed from counting against the guarantee later.
 		repayment := elapsedTime * 100 / time.Duration(percent*s.sharedSlotCount)
-		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsedTime-maxGuaranteedCredit), now) + repayment
+		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsedTime-queue.maxCredit), now) + repayment
 	}
 }
 
@@ -232,7 +253,7 @@ func (s *scheduler) selectWaiterLocked(now time.Duration) *waiter {
 		queue := &s.classes[class]
 		if queue.waiterCount > 0 && now >= queue.guaranteedAt &&
 			s.countSharedSlotsLocked(class, now) < s.sharedSlotCount &&
-			queue.held*100 < policies[class].guaranteedCPUPercent*s.sharedSlotCount {
+			queue.held*100 < queue.guaranteedPercent*s.sharedSlotCount {
 			return queue.peek()
 		}
 	}

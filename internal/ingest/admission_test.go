@@ -25,7 +25,7 @@ func newLimiters(nodeCount int) []*rateLimiter {
 	limiters := make([]*rateLimiter, nodeCount)
 	for sender := range limiters {
 		getRate, getShare := func(string) int64 { return testRate }, func() float64 { return 1 }
-		limiters[sender] = newRateLimiter(getRate, getShare, func(report usageReport) {
+		limiters[sender] = newRateLimiter(configuredRateFormat, getRate, getShare, func(report usageReport) {
 			for receiver, limiter := range limiters {
 				if receiver != sender {
 					time.AfterFunc(time.Millisecond, func() { limiter.addReport(report) })

@@ -77,11 +77,6 @@ func (s *Service) admitOnLeader(
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), s.getDiskUsage()); err != nil {
 		return err
 	}
-	if s.options.CheckMergeBacklog != nil {
-		if err := s.options.CheckMergeBacklog(stream.Tenant); err != nil {
-			return err
-		}
-	}
 	if err := checkReplicaDisks(s.options.Catalog, incomingBatch.Shard); err != nil {
 		return err
 	}
@@ -125,6 +120,9 @@ func (s *Service) decode(
 			(incomingBatch.FormerSource != "" || incomingBatch.canHaveBeenSpread(identifyingBytes)) {
 			return errNoCatalog // waitForClock did not wait, and listFormerRoutes needs the shard count.
 		}
+		if err := s.rowRates.check(stream.Tenant, stream.Signal); err != nil {
+			return err
+		}
 		if err := s.rates.consume(stream.Tenant, stream.Signal,
 			cmp.Or(incomingBatch.JSONBytes, int64(len(decompressedData)))); err != nil {
 			return err
@@ -135,6 +133,7 @@ func (s *Service) decode(
 			batch, err = shard.DecodeOversizedBatch(&incomingBatch.Metadata, payload, decompressedData, err)
 		}
 		if err == nil {
+			s.rowRates.charge(stream.Tenant, stream.Signal, batch.Counts.RecordCount)
 			batch.FormerRoutes = s.listFormerRoutes(incomingBatch, identifyingBytes, batch.GetOldestTime())
 			batch.RefusalIfNew = cmp.Or(batch.RefusalIfNew, incomingBatch.checkFirstBatch(decompressedData))
 			isMoved = incomingBatch.isMovedToUnnamedStream(decompressedData)

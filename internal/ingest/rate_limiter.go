@@ -14,6 +14,12 @@ import (
 
 const (
 	usageMethod = "ingest.usage"
+	// rowUsageMethod has a usageReport that counts rows. A node of 0.4.0 drops it.
+	rowUsageMethod = "ingest.row_usage"
+
+	// The formats that describe the rate of each rateLimiter in a refusal.
+	configuredRateFormat = "exceeds ingest_bytes_per_second=%.0f"
+	sustainedRateFormat  = "writes faster than the cluster merges or updates rollups: it exceeds records_per_second=%.0f"
 
 	burstSeconds = 5
 	// A node reports a tenant's usage once that is reportSeconds of its rate, or after reportDelay.
@@ -39,13 +45,16 @@ type signalBytes [model.SignalCount]int64
 
 func (s *signalBytes) sum() int64 { return s[model.Metrics] + s[model.Traces] + s[model.Logs] }
 
-// rateLimiter enforces cluster-wide byte rates. Every node has a replica of each tenant's token bucket, and subtracts
-// what the others report. The whole rate is thus available on any one node, and no request waits for an RPC. What
-// nodes accept between reports becomes debt, which delays later batches.
+// rateLimiter enforces cluster-wide rates of bytes or, in their place, of rows.
+//
+// Every node has a replica of each tenant's token bucket, and subtracts what the others report. The whole rate is thus
+// available on any one node, and no request waits for an RPC. What nodes accept between reports becomes debt, which
+// delays later batches.
 type rateLimiter struct {
-	getRate   func(tenant string) int64 // Bytes per second, or zero for no limit.
-	getShare  func() float64            // See partitionShare.
-	broadcast func(usageReport)
+	rateFormat string
+	getRate    func(tenant string) int64 // Bytes per second, or zero for no limit.
+	getShare   func() float64            // See partitionShare.
+	broadcast  func(usageReport)
 
 	mutex      sync.Mutex
 	buckets    map[string]*tokenBucket
@@ -63,11 +72,11 @@ type tokenBucket struct {
 }
 
 func newRateLimiter(
-	getRate func(tenant string) int64, getShare func() float64, broadcast func(usageReport),
+	rateFormat string, getRate func(tenant string) int64, getShare func() float64, broadcast func(usageReport),
 ) *rateLimiter {
 	return &rateLimiter{
 		getRate: getRate, getShare: getShare, broadcast: broadcast, buckets: map[string]*tokenBucket{},
-		pruneCount: minPruneCount,
+		pruneCount: minPruneCount, rateFormat: rateFormat,
 	}
 }
 
@@ -100,30 +109,42 @@ func (l *rateLimiter) update(tenant string, visit func(*tokenBucket) error) erro
 
 // check returns the refusal that consume would return.
 func (l *rateLimiter) check(tenant string, signal model.Signal) error {
-	return l.update(tenant, func(bucket *tokenBucket) error { return bucket.check(tenant, signal) })
+	return l.update(tenant, func(bucket *tokenBucket) error { return l.checkBucket(bucket, tenant, signal) })
 }
 
 // consume takes byteCount tokens, or returns a CodeRateLimited error.
 func (l *rateLimiter) consume(tenant string, signal model.Signal, byteCount int64) error {
 	return l.update(tenant, func(bucket *tokenBucket) error {
-		if err := bucket.check(tenant, signal); err != nil {
+		if err := l.checkBucket(bucket, tenant, signal); err != nil {
 			return err
 		}
-		bucket.subtract(signal, byteCount)
-		bucket.unreported[signal] += byteCount
-		if float64(bucket.unreported.sum()) >= bucket.rate*reportSeconds {
-			l.reportLocked(tenant, bucket)
-		} else if !bucket.hasTimer {
-			bucket.hasTimer = true
-			time.AfterFunc(reportDelay, func() {
-				l.mutex.Lock()
-				defer l.mutex.Unlock()
-				bucket.hasTimer = false
-				l.reportLocked(tenant, bucket)
-			})
-		}
+		l.chargeLocked(bucket, tenant, signal, byteCount)
 		return nil
 	})
+}
+
+// charge takes tokenCount tokens, also from a bucket that is in debt.
+func (l *rateLimiter) charge(tenant string, signal model.Signal, tokenCount int64) {
+	_ = l.update(tenant, func(bucket *tokenBucket) error {
+		l.chargeLocked(bucket, tenant, signal, tokenCount)
+		return nil
+	})
+}
+
+func (l *rateLimiter) chargeLocked(bucket *tokenBucket, tenant string, signal model.Signal, tokenCount int64) {
+	bucket.subtract(signal, tokenCount)
+	bucket.unreported[signal] += tokenCount
+	if float64(bucket.unreported.sum()) >= bucket.rate*reportSeconds {
+		l.reportLocked(tenant, bucket)
+	} else if !bucket.hasTimer {
+		bucket.hasTimer = true
+		time.AfterFunc(reportDelay, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			bucket.hasTimer = false
+			l.reportLocked(tenant, bucket)
+		})
+	}
 }
 
 func (l *rateLimiter) reportLocked(tenant string, bucket *tokenBucket) {
@@ -159,9 +180,9 @@ func (b *tokenBucket) subtract(signal model.Signal, byteCount int64) {
 	b.recentBytes[signal] += float64(byteCount)
 }
 
-// check admits a batch of any size while the bucket is not in debt. If a batch needed its size in tokens, the smaller
+// checkBucket admits a batch of any size while b is not in debt. If a batch needed its size in tokens, the smaller
 // batches of a tenant at its limit would take them first, and the batch would be refused forever.
-func (b *tokenBucket) check(tenant string, signal model.Signal) error {
+func (l *rateLimiter) checkBucket(b *tokenBucket, tenant string, signal model.Signal) error {
 	var neededTokens float64
 	otherBytes := max(b.recentBytes[(signal+1)%model.SignalCount], b.recentBytes[(signal+2)%model.SignalCount])
 	if otherBytes >= 1 && b.recentBytes[signal] > otherBytes {
@@ -177,16 +198,25 @@ func (b *tokenBucket) check(tenant string, signal model.Signal) error {
 	return &model.Error{
 		Code:       model.CodeRateLimited,
 		RetryAfter: time.Duration(min((neededTokens-b.tokens)/b.rate, time.Hour.Seconds()) * float64(time.Second)),
-		Message: fmt.Sprintf("tenant=%q exceeds ingest_bytes_per_second=%.0f%s with a batch of signal=%s",
-			tenant, b.rate/b.share, partitionNote, signal),
+		Message: fmt.Sprintf("tenant=%q %s%s with a batch of signal=%s",
+			tenant, fmt.Sprintf(l.rateFormat, b.rate/b.share), partitionNote, signal),
 	}
 }
 
-func (s *Service) broadcastUsage(report usageReport) {
+func (s *Service) broadcastUsage(report usageReport) { s.broadcastReport(usageMethod, report) }
+
+func (s *Service) broadcastReport(method string, report usageReport) {
 	data := wire.Marshal(report)
 	for _, peer := range s.listPeers() {
-		// A lost usageMethod message only raises the rate that peer admits briefly.
-		_ = s.options.Transport.Send(peer, rpc.Control, usageMethod, data)
+		// A lost message only raises the rate that peer admits briefly.
+		_ = s.options.Transport.Send(peer, rpc.Control, method, data)
+	}
+}
+
+func (s *Service) handleRowUsage(_ model.Peer, message []byte) {
+	var report usageReport
+	if wire.Unmarshal(message, &report) == nil {
+		s.rowRates.addReport(report)
 	}
 }
 

@@ -88,12 +88,13 @@ type Options struct {
 	Shards    *shard.Manager
 	Clock     *model.ClusterClock // Optional.
 	// GetTenant returns the limits of a tenant. Nil selects the default configuration.
-	GetTenant         func(name string) config.Tenant
-	Admission         *admission.Controller // Optional.
-	Registerer        prometheus.Registerer
-	Directory         string                    // For the state of the limits. Only Run needs it.
-	CheckMergeBacklog func(tenant string) error // Optional. Its error refuses a batch.
-	RestoredRows      RestoredRows              // Optional.
+	GetTenant    func(name string) config.Tenant
+	Admission    *admission.Controller // Optional.
+	Registerer   prometheus.Registerer
+	Directory    string       // For the state of the limits. Only Run needs it.
+	RestoredRows RestoredRows // Optional.
+	// GetSustainedRowRate is that of mover.Mover. Optional.
+	GetSustainedRowRate func(tenant string) int64
 	// CheckRegistration is control.Client.CheckRegistration. Optional.
 	CheckRegistration func() error
 	// ReportRefusal and ReportAcceptance are those of control.Client. Optional.
@@ -110,6 +111,7 @@ type Service struct {
 	sourceHints    sourceHints
 	jitters        retryJitters
 	rates          *rateLimiter
+	rowRates       *rateLimiter // For Options.GetSustainedRowRate.
 	series         *seriesLimiter
 	metrics        *metrics
 
@@ -122,10 +124,16 @@ func NewService(options Options) *Service {
 	if options.GetTenant == nil {
 		options.GetTenant = new(config.Default()).GetTenant
 	}
+	if options.GetSustainedRowRate == nil {
+		options.GetSustainedRowRate = func(string) int64 { return 0 }
+	}
 	s := &Service{options: options, sourceHints: newSourceHints(), waitForCatalog: options.Shards.WaitForCatalog}
 	share := &partitionShare{listShards: options.Catalog.ListShards, listUnreachable: s.listUnreachableNodes}
-	s.rates = newRateLimiter(func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) },
+	s.rates = newRateLimiter(configuredRateFormat,
+		func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) },
 		share.getShare, s.broadcastUsage)
+	s.rowRates = newRateLimiter(sustainedRateFormat, options.GetSustainedRowRate, func() float64 { return 1 },
+		func(report usageReport) { s.broadcastReport(rowUsageMethod, report) })
 	s.startSeriesLimiter()
 	if options.Directory != "" {
 		s.loadLimits()
@@ -135,6 +143,7 @@ func NewService(options Options) *Service {
 	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)
 	options.Transport.Handle(pingMethod, handlePing)
 	options.Transport.HandleMessage(usageMethod, s.handleUsage)
+	options.Transport.HandleMessage(rowUsageMethod, s.handleRowUsage)
 	options.Transport.HandleMessage(historyMethod, s.handleHistory)
 	return s
 }
@@ -181,7 +190,7 @@ func (t Ticket) Release() { t.request.Finish() }
 // The error is CodeRateLimited or CodeUnavailable. The caller releases the ticket after Write.
 func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal, initialBytes int64) (Ticket, error) {
 	_, upload := s.options.Admission.StartBatch(ctx, admission.Upload, tenant, signal)
-	err := s.rates.check(tenant, signal)
+	err := cmp.Or(s.rates.check(tenant, signal), s.rowRates.check(tenant, signal))
 	if err == nil {
 		err = upload.Reserve(initialBytes)
 	}

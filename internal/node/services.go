@@ -83,7 +83,7 @@ func (n *node) createServices() error {
 		CheckRegistration: n.control.CheckRegistration, RestoredRows: &tier.RestoredRows{Store: n.store},
 		Directory:     n.directory.getPath(limitsDirectoryName),
 		ReportRefusal: n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,
-		CheckMergeBacklog: n.mover.CheckMergeBacklog,
+		GetSustainedRowRate: n.mover.GetSustainedRowRate,
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)
@@ -156,6 +156,7 @@ func (n *node) createStorage() (err error) {
 		ObjectScrubPath: n.directory.getPath(objectScrubFileName),
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,
+		GetRollupLag:              func() time.Duration { return n.rollups.GetFollowLag() },
 		ObjectScrubBytesPerSecond: int64(tiers.ObjectScrubBytesPerSecond),
 	})
 	n.archive = archive.New(archive.Options{

@@ -5,83 +5,105 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/pacing"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
-	backlogMethod  = "tier.merge_backlog"
-	backlogTimeout = 5 * time.Second
-	// A flushed part belongs to the backlog after backlogMergeDelays times MergeDelay, and at least minBacklogAge.
-	backlogMergeDelays = 5
-	minBacklogAge      = 30 * time.Second
-	// A tenant is throttled if its unmerged bytes are at least the largest tenant's divided by throttledShareDivisor.
-	throttledShareDivisor = 4
+	pacingMethod  = "tier.pacing"
+	pacingTimeout = 5 * time.Second
 	// No refusal helps a part whose merge has failed stuckFailureCount times, or that is unreachable.
 	stuckFailureCount = 2
+	// Under any backlog, ingest gets the size of one task per node in maxSecondsPerTask: by default 1 MiB/s.
+	maxSecondsPerTask = 256
 )
 
-// listThrottledTenants returns the sorted largest tenants of flushedParts while the backlog exceeds a quarter of a task
-// per node.
-func (p *pass) listThrottledTenants(flushedParts []*catalog.Part) (tenants []string) {
-	flushedParts = slices.DeleteFunc(slices.Clone(flushedParts), func(entry *catalog.Part) bool {
-		return p.failures[partKey{id: entry.ID}].count >= stuckFailureCount || !p.isReadable(entry)
+// lagReport is the request of pacingMethod.
+type lagReport struct {
+	Node      model.NodeID
+	RollupLag time.Duration
+}
+
+// rollupProgress has the lag of rollups as of their last advance. Rollups that do not advance at all wait for a node or
+// a disk, which no refusal helps.
+type rollupProgress struct{ leaseTime, lag time.Duration }
+
+func (p *rollupProgress) observeLag(newestLeaseTime, lag time.Duration) {
+	if newestLeaseTime-lag > p.leaseTime {
+		*p = rollupProgress{leaseTime: newestLeaseTime - lag, lag: lag}
+	}
+}
+
+// computeLimits tolerates a backlog of a quarter of a task per node.
+func (p *pass) computeLimits(flushedParts []*catalog.Part) pacing.Limits {
+	taskBytes := int64(len(p.placement.Nodes)) * p.getTaskBytes()
+	return p.estimator.Update(pacing.Sample{
+		LeaseTime: p.leaseTime, MergeDelay: p.options.MergeDelay, RollupLag: p.getMedianRollupLag(),
+		ToleratedBytes: taskBytes / 4, MinBytesPerSecond: float64(taskBytes) / maxSecondsPerTask,
+		UnmergedParts: slices.DeleteFunc(slices.Clone(flushedParts), func(entry *catalog.Part) bool {
+			return p.failures[partKey{id: entry.ID}].count >= stuckFailureCount || !p.isReadable(entry)
+		}),
 	})
-	var backlogBytes int64
-	for _, entry := range flushedParts {
-		if p.leaseTime-entry.CreatedAt > max(backlogMergeDelays*p.options.MergeDelay, minBacklogAge) {
-			backlogBytes += entry.SizeBytes
-		}
-	}
-	if backlogBytes <= int64(len(p.placement.Nodes))*p.getTaskBytes()/4 {
-		return nil
-	}
-	bytesByTenant, maxBytes := map[string]int64{}, int64(0)
-	for _, entry := range flushedParts {
-		for _, segment := range entry.Segments {
-			bytesByTenant[segment.Tenant] += segment.RawBytes
-			maxBytes = max(maxBytes, bytesByTenant[segment.Tenant])
-		}
-	}
-	for tenant, sizeBytes := range bytesByTenant {
-		// The reports of investigations are stored under any load.
-		if sizeBytes >= maxBytes/throttledShareDivisor && catalog.GetOwningTenant(tenant) == tenant {
-			tenants = append(tenants, tenant)
-		}
-	}
-	slices.Sort(tenants)
-	return tenants
 }
 
-func (p *planner) getThrottledTenants(context.Context, struct{}) ([]string, error) {
-	if tenants := p.throttledTenants.Load(); tenants != nil {
-		return *tenants, nil
+// getMedianRollupLag ignores a minority of slow nodes, whose partitions have other replicas.
+func (p *pass) getMedianRollupLag() time.Duration {
+	var lags []time.Duration
+	for _, node := range p.placement.Nodes {
+		if node.IsEligible(catalog.RoleHot | catalog.RoleWarm) {
+			value, _ := p.rollupLags.Load(node.ID)
+			lag, _ := value.(time.Duration) // Zero without a report.
+			lags = append(lags, lag)
+		}
 	}
-	return nil, nil
+	if len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
 }
 
-// fetchThrottledTenants throttles no tenant while the planner is unreachable.
-func (m *Mover) fetchThrottledTenants(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
+// resetLimits discards the measurements of a node that is not the planner, which observes no merges.
+func (p *planner) resetLimits() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.estimator = pacing.Estimator{}
+	p.plannedLimits.Store(nil)
+	p.rollupLags.Clear()
+}
+
+func (p *planner) exchangeLimits(_ context.Context, report lagReport) (pacing.Limits, error) {
+	p.rollupLags.Store(report.Node, report.RollupLag)
+	if limits := p.plannedLimits.Load(); limits != nil {
+		return *limits, nil
+	}
+	return pacing.Limits{}, nil
+}
+
+// fetchLimits limits no tenant while the planner is unreachable, or of a release without pacingMethod.
+func (m *Mover) fetchLimits(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pacingTimeout)
 	defer cancel()
-	var tenants []string
-	if node := m.Catalog.State().GetNode(m.getPlannerID()); node != nil {
-		tenants, _ = rpc.Invoke[struct{}, []string](ctx, m.Transport, node.Peer, rpc.Control, backlogMethod,
-			struct{}{})
+	if newest := m.Catalog.State().GetNewestEpoch(); newest != nil && m.options.GetRollupLag != nil {
+		m.rollupProgress.observeLag(newest.LeaseTime, m.options.GetRollupLag())
 	}
-	m.refusedTenants.Store(&tenants)
+	report := lagReport{Node: m.NodeID, RollupLag: m.rollupProgress.lag}
+	var limits pacing.Limits
+	if node := m.Catalog.State().GetNode(m.getPlannerID()); node != nil {
+		limits, _ = rpc.Invoke[lagReport, pacing.Limits](ctx, m.Transport, node.Peer, rpc.Control, pacingMethod, report)
+	}
+	m.limits.Store(&limits)
+	admission.SetMergeUrgency(ctx, limits.MergeUrgency)
 	return nil
 }
 
-// CheckMergeBacklog returns CodeRateLimited while merges are behind and tenant has a large share of the unmerged rows.
-func (m *Mover) CheckMergeBacklog(tenant string) error {
-	if tenants := m.refusedTenants.Load(); tenants != nil {
-		if _, isRefused := slices.BinarySearch(*tenants, tenant); isRefused {
-			return model.Errorf(model.CodeRateLimited,
-				"tenant=%q writes faster than the cluster merges: flushed parts have waited for over %s",
-				tenant, max(backlogMergeDelays*m.options.MergeDelay, minBacklogAge))
-		}
+// GetSustainedRowRate returns the rows per second that merges and rollups leave to tenant, or zero for no limit.
+func (m *Mover) GetSustainedRowRate(tenant string) int64 {
+	if limits := m.limits.Load(); limits != nil {
+		return limits.RowsPerSecond[tenant]
 	}
-	return nil
+	return 0
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-func TestMergeBacklogRefusesItsLargeTenantsUntilItEnds(t *testing.T) {
+func TestMergeBacklogLimitsItsLargeTenantsUntilItEnds(t *testing.T) {
 	c := newTestCluster(t, Options{TargetPartBytes: 16 << 10, RewriteConcurrency: 1},
 		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	for _, node := range c.nodes {
@@ -18,20 +18,50 @@ func TestMergeBacklogRefusesItsLargeTenantsUntilItEnds(t *testing.T) {
 	for range 8 {
 		c.flush(0, c.buildBlock("a", 0, 1000), c.buildBlock("b", 0, 10))
 	}
-	c.advanceTime(backlogMergeDelays*time.Minute + time.Second)
+	c.advanceTime(3 * time.Minute)
 	for _, node := range c.nodes {
-		c.waitUntil("the large tenant is refused", func() bool {
-			return model.HasCode(node.CheckMergeBacklog("a"), model.CodeRateLimited)
+		c.waitUntil("the large tenant is limited", func() bool {
+			return node.GetSustainedRowRate("a") > 0
 		})
-		requireSuccess(t, node.CheckMergeBacklog("b"))
+		if rate := node.GetSustainedRowRate("b"); rate != 0 {
+			t.Errorf("the small tenant has rows_per_second=%d, expected no limit", rate)
+		}
 	}
 	for _, node := range c.nodes {
 		node.mergeSlots.Release(1)
 	}
-	c.waitUntil("the large tenant is accepted", func() bool { return c.nodes[1].CheckMergeBacklog("a") == nil })
+	c.waitUntil("the large tenant has no limit", func() bool { return c.nodes[1].GetSustainedRowRate("a") == 0 })
 }
 
-func TestUnreachablePartsRefuseNoTenant(t *testing.T) {
+func TestOnlyAMajorityOfSlowRollupsLimitsIngest(t *testing.T) {
+	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	c.flush(0, c.buildBlock("a", 0, 1000))
+	for index, node := range c.nodes {
+		node.options.GetRollupLag = func() time.Duration { return 10 * time.Second }
+		c.advanceTime(11 * time.Second)
+		requireSuccess(t, node.fetchLimits(t.Context()))
+		c.runPlannerPass()
+		requireSuccess(t, node.fetchLimits(t.Context()))
+		if rate := node.GetSustainedRowRate("a"); (rate > 0) != (index > 0) {
+			t.Errorf("rows_per_second=%d with slow_node_count=%d of 3", rate, index+1)
+		}
+	}
+}
+
+func TestBlockedRollupsReportNoGrowingLag(t *testing.T) {
+	var progress rollupProgress
+	for lag := time.Second; lag < time.Minute; lag += time.Second {
+		progress.observeLag(time.Hour+lag, lag)
+	}
+	if progress.lag != time.Second {
+		t.Errorf("lag=%s, expected the 1s of the last advance", progress.lag)
+	}
+}
+
+func TestUnreachablePartsAreNoBacklog(t *testing.T) {
 	c := newTestCluster(t, Options{TargetPartBytes: 1 << 10, MergeDelay: time.Hour},
 		repeatNode(2, nodeConfig{roles: hotAndWarm})...)
 	entry := &catalog.Part{
@@ -42,10 +72,10 @@ func TestUnreachablePartsRefuseNoTenant(t *testing.T) {
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
 	current := planner.newPassLocked(t.Context(), (*catalog.Part).IsLive)
-	unreachableTenants := current.listThrottledTenants([]*catalog.Part{entry})
+	unreachableUrgency := current.computeLimits([]*catalog.Part{entry}).MergeUrgency
 	entry.Locations[0].Node = 2
-	if tenants := current.listThrottledTenants([]*catalog.Part{entry}); len(unreachableTenants) > 0 || len(tenants) != 1 {
-		t.Errorf("tenants=%v without a copy and %v with one, expected none and one", unreachableTenants, tenants)
+	if urgency := current.computeLimits([]*catalog.Part{entry}).MergeUrgency; unreachableUrgency > 0 || urgency != 1 {
+		t.Errorf("urgency=%v without a copy and %v with one, expected 0 and 1", unreachableUrgency, urgency)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/pacing"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
@@ -51,6 +52,8 @@ type Options struct {
 	BackupInterval time.Duration
 	// IsObjectRetained, if set, postpones the deletion of an object. It is called only after a successful WriteBackup.
 	IsObjectRetained func(model.CopyID) bool
+	// GetRollupLag, if set, returns how far this node's rollups are behind the newest epoch.
+	GetRollupLag func() time.Duration
 	// GetTime returns the wall time for tier ages. Default time.Now.
 	GetTime func() time.Time
 }
@@ -68,14 +71,16 @@ type Mover struct {
 	objectScrubber *objectScrubber
 
 	mergeSlots      *semaphore.Weighted
-	movingParts     sync.Map                 // The PartIDs of the moves that this node is executing.
-	peerAges        sync.Map                 // By NodeID, the tierAges of the other nodes. Only the planner has them.
-	refusedTenants  atomic.Pointer[[]string] // The planner's last throttledTenants.
-	unverifiedBytes atomic.Int64             // Of the files that this node has not verified since its start.
-	backupFailure   atomic.Pointer[error]    // Of this node's last backup as the planner.
-	backupLeaseTime atomic.Int64             // Earlier garbage is released. See writeBackup.
+	movingParts     sync.Map                      // The PartIDs of the moves that this node is executing.
+	peerAges        sync.Map                      // By NodeID, the tierAges of the other nodes. Only the planner has them.
+	limits          atomic.Pointer[pacing.Limits] // The last result of fetchLimits.
+	unverifiedBytes atomic.Int64                  // Of the files that this node has not verified since its start.
+	backupFailure   atomic.Pointer[error]         // Of this node's last backup as the planner.
+	backupLeaseTime atomic.Int64                  // Earlier garbage is released. See writeBackup.
 	// lastBackupLeaseTime is the lease time at the start of this node's last backup, or zero if that has failed.
 	lastBackupLeaseTime atomic.Int64
+
+	rollupProgress rollupProgress // Only fetchLimits uses it.
 
 	// Reconcile and then the scrubber of files use these.
 	unverifiedCopies []localCopy
@@ -117,7 +122,7 @@ func New(store *tier.Store, options Options) *Mover {
 		mergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 	}
 	mover.planner, mover.objectScrubber = newPlanner(mover), &objectScrubber{Mover: mover}
-	rpc.Register(store.Transport, backlogMethod, mover.planner.getThrottledTenants)
+	rpc.Register(store.Transport, pacingMethod, mover.planner.exchangeLimits)
 	rpc.Register(store.Transport, mergeMethod, mover.runMergeTask)
 	rpc.Register(store.Transport, historyMethod, mover.extractHistory)
 	rpc.Register(store.Transport, moveMethod, mover.runMove)
@@ -145,7 +150,7 @@ func (m *Mover) Run(ctx context.Context) {
 		m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies)
 	})
 	group.Go(func() { m.objectScrubber.run(ctx) })
-	group.Go(func() { m.repeat(ctx, 2*m.options.PollInterval, "fetch the merge backlog", m.fetchThrottledTenants) })
+	group.Go(func() { m.repeat(ctx, 2*m.options.PollInterval, "fetch the ingest limits", m.fetchLimits) })
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "fetch the tier ages", m.fetchTierAges) })
 	group.Go(func() { m.runBackups(ctx) })
 	group.Wait()

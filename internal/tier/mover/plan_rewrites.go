@@ -83,7 +83,7 @@ func (p *pass) awaitsFirstMerge(entry *catalog.Part) bool {
 func (p *pass) planMerges() {
 	flushedParts := p.selectLiveParts(p.awaitsFirstMerge)
 	p.backlogBytes[reasonFlushed] = sumSizes(flushedParts)
-	p.throttledTenants.Store(new(p.listThrottledTenants(flushedParts)))
+	p.plannedLimits.Store(new(p.computeLimits(flushedParts)))
 	point, partsBySide := p.Catalog.State().GetRestorePoint(), map[bool][]*catalog.Part{}
 	for _, entry := range p.selectRewritable(flushedParts) {
 		partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/pacing"
 	"github.com/epochstore/epochstore/internal/tier/placer"
 )
 
@@ -91,9 +92,10 @@ func (f failure) countNodes(failedJob *job, err error) map[model.NodeID]int {
 // planner derives jobs from the catalog. Its state is only an optimization: a new planner starts without any.
 type planner struct {
 	*Mover
-	wakeups          chan struct{}
-	jobGroup         sync.WaitGroup
-	throttledTenants atomic.Pointer[[]string] // The last result of listThrottledTenants.
+	wakeups       chan struct{}
+	jobGroup      sync.WaitGroup
+	plannedLimits atomic.Pointer[pacing.Limits] // The last result of computeLimits.
+	rollupLags    sync.Map                      // By NodeID, the last lagReport.RollupLag.
 
 	mutex        sync.Mutex
 	running      map[partKey]*job
@@ -103,6 +105,7 @@ type planner struct {
 	failures     map[partKey]failure
 	compactions  map[*compaction]struct{}
 	lastError    error
+	estimator    pacing.Estimator
 
 	rebalanceBudget, uploadBudget transferBudget
 	uploadFailure                 failure // Counts the consecutive failures of all uploads.
@@ -145,7 +148,7 @@ func (p *planner) run(ctx context.Context) {
 		p.recordDownNodes()
 		if !p.isPlanner() {
 			p.metrics.backlogBytes.Reset()
-			p.throttledTenants.Store(nil)
+			p.resetLimits()
 		} else if start.Before(nextCompleteTime) && !p.hasCompaction() {
 			p.runMergePass(ctx)
 		} else if isUrgent := p.runCompletePass(ctx); !isUrgent {
@@ -299,6 +302,9 @@ func (p *planner) finishJob(finishedJob *job, sizeBytes int64, err error) {
 				countsByNode: p.failures[key].countNodes(finishedJob, err),
 			}
 		}
+	}
+	if finishedJob.reason == reasonFlushed && err == nil {
+		p.estimator.ObserveMerge(finishedJob.inputs)
 	}
 	if finishedJob.usesBucket {
 		p.hasBucketJobFailed = err != nil
