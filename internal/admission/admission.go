@@ -31,9 +31,9 @@ const (
 	Ingest Class = iota // Decoding and committing a batch.
 	Upload              // The body of a batch. As part of Ingest, bodies could leave no memory for their own decoding.
 	Flush
-	Repair
+	Repair // Also the other moves between disks.
 	Investigation
-	Merge    // Also moves between disks, and other maintenance.
+	Merge    // Also other maintenance.
 	ColdMove // Apart from Merge, which an outage of the object store must not stall.
 	Read
 	classCount

@@ -37,28 +37,24 @@ func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalo
 	return s.put(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, tier)
 }
 
-// PutThrough is Put, but writes an object beside two files. If the bucket fails, the result is that of Put.
-func (s *Store) PutThrough(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error) {
-	return s.putThrough(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, tier, placer.MinFileCount)
-}
-
 // PutPart stores an encoded part like Put, and returns its manifest entry.
 func (s *Store) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
 	locations, err := s.put(ctx, file, tier)
 	return describeFile(file, locations), err
 }
 
-// PutMergeOutput is PutPart for a disk tier. With mayUpload, it also writes the object. Without an object store, it can
-// use the reserve of the disks.
+// PutMergeOutput is PutPart, but also writes the object of a hot or warm part. If the upload fails or exceeds
+// uploadTimeout, which can be zero, it writes only files, at most in the warm tier. Without an object store, it can use the
+// reserve of the disks.
 func (s *Store) PutMergeOutput(
-	ctx context.Context, file part.File, tier model.Tier, mayUpload bool,
+	ctx context.Context, file part.File, tier model.Tier, uploadTimeout time.Duration,
 ) (catalog.Part, error) {
 	var locations []catalog.Location
 	var err error
-	if mayUpload {
-		locations, err = s.putThrough(ctx, file, tier, placer.GetFileCountWithObject(catalog.Rewritten, tier))
+	if uploadTimeout > 0 && !s.Bucket.IsSlowOrFailing() && (tier == model.Cold || s.Bucket.IsWriteThrough()) {
+		locations, err = s.putThrough(ctx, file, tier, uploadTimeout)
 	} else {
-		locations, err = s.put(ctx, file, tier)
+		locations, err = s.put(ctx, file, min(tier, model.Warm))
 	}
 	if err != nil && s.Bucket.Client == nil && ctx.Err() == nil {
 		locations, err = s.putFiles(ctx, file,
@@ -78,18 +74,26 @@ func (s *Store) put(ctx context.Context, file part.File, tier model.Tier) ([]cat
 	return s.putObject(ctx, file)
 }
 
-// putThrough writes the object and up to fileCount files concurrently.
+// putThrough writes the object and the files of a merge output concurrently.
 func (s *Store) putThrough(
-	ctx context.Context, file part.File, tier model.Tier, fileCount int,
+	ctx context.Context, file part.File, tier model.Tier, uploadTimeout time.Duration,
 ) ([]catalog.Location, error) {
-	if tier == model.Cold || !s.Bucket.IsWriteThrough() || s.Bucket.HasUploadFailed() {
-		return s.put(ctx, file, tier)
-	}
-	var objects []catalog.Location
-	var uploadError error
+	var objects, files []catalog.Location
+	var uploadError, err error
 	var upload sync.WaitGroup
-	upload.Go(func() { objects, uploadError = s.putObject(ctx, file) })
-	files, err := s.putFiles(ctx, file, placer.Request{Tier: tier, OptionalCount: fileCount, MaxLoad: disk.FullFraction})
+	upload.Go(func() {
+		uploadContext, cancel := context.WithTimeout(ctx, uploadTimeout)
+		defer cancel()
+		objects, uploadError = s.putObject(uploadContext, file)
+		if uploadContext.Err() != nil && ctx.Err() == nil {
+			s.Bucket.RecordSlowUpload()
+		}
+	})
+	if tier != model.Cold {
+		files, err = s.putFiles(ctx, file, placer.Request{
+			Tier: tier, OptionalCount: placer.GetFileCountWithObject(catalog.Rewritten, tier), MaxLoad: disk.FullFraction,
+		})
+	}
 	upload.Wait()
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		s.Abandon(ctx, append(files, objects...))
@@ -97,7 +101,7 @@ func (s *Store) putThrough(
 	}
 	if uploadError != nil {
 		s.Logger.Warn("storing a part only on disks until its upload succeeds", "error", uploadError)
-		return s.putFilesWithoutObject(ctx, file, tier, files)
+		return s.putFilesWithoutObject(ctx, file, min(tier, model.Warm), files)
 	}
 	return append(files, objects...), nil
 }

@@ -37,6 +37,7 @@ type Bucket struct {
 
 	guard           locationGuard
 	uploadRetryTime atomic.Pointer[time.Time]
+	slowUntil       atomic.Pointer[time.Time]
 	objectsToVerify chan *catalog.Part
 	missingObjects  sync.Map // By CopyID, the time.Time at which lookUpObject has first missed an object.
 	lostObjects     sync.Map // The CopyIDs of the objects that are known to be lost.
@@ -63,6 +64,15 @@ func (b *Bucket) IsWriteThrough() bool {
 func (b *Bucket) HasUploadFailed() bool {
 	retryTime := b.uploadRetryTime.Load()
 	return retryTime != nil && time.Now().Before(*retryTime)
+}
+
+// RecordSlowUpload notes that a merge has stopped waiting for an upload.
+func (b *Bucket) RecordSlowUpload() { b.slowUntil.Store(new(time.Now().Add(uploadRetryDelay))) }
+
+// IsSlowOrFailing reports whether HasUploadFailed, or RecordSlowUpload was called less than uploadRetryDelay ago.
+func (b *Bucket) IsSlowOrFailing() bool {
+	slowUntil := b.slowUntil.Load()
+	return b.HasUploadFailed() || slowUntil != nil && time.Now().Before(*slowUntil)
 }
 
 // ObjectTargets requests the reservation of one object.

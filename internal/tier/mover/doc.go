@@ -18,7 +18,7 @@
 //
 // The first merge combines the flushes of all shards, once the oldest has waited MergeDelay or enough have accumulated.
 // Each output has one tenant, signal and time window and a range of services. It goes to the tier for its age, with its
-// object. During an outage of the object store and after ColdWriteDuration, it gets only files, as do the hot and warm
+// object. While the object store is slow or down, and after ColdWriteDuration, it gets only files, as do the hot and warm
 // outputs of an overdue merge. Windows grow with age: by default 1 h for the first day, 6 h until day 4, and then 24 h.
 // Shorter tier ages shorten them, down to 5 s.
 //

@@ -18,6 +18,8 @@ import (
 const (
 	mergeMethod     = "tier.merge"
 	openConcurrency = 16
+	// minUploadBytesPerSecond extends Options.UploadTimeout for the size of an output.
+	minUploadBytesPerSecond = 16 << 20
 )
 
 // rowKey is the prefix of the row order by which a rewrite is split into tasks.
@@ -103,12 +105,23 @@ func isCachedInMerge(entry *catalog.Part, policy agePolicy) bool {
 	return policy.spansWindows(entry) || (entry.GetTier() == model.Cold && entry.SizeBytes <= tier.WholePartBytes)
 }
 
+// isColdMerge reports whether a merge cannot proceed without the bucket, and replaces no flushed part.
+func isColdMerge(inputs []*catalog.Part) bool {
+	return slices.ContainsFunc(inputs, func(entry *catalog.Part) bool {
+		return entry.Kind == catalog.Rewritten && entry.GetTier() == model.Cold
+	})
+}
+
 // runMergeTask frees its merge slot before it waits for its last outputs to be stored.
 func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
-	if err := m.mergeSlots.Acquire(ctx, 1); err != nil {
+	slots := m.mergeSlots
+	if isColdMerge(task.Inputs) {
+		slots = m.coldMergeSlots
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	releaseSlot := sync.OnceFunc(func() { m.mergeSlots.Release(1) })
+	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
 	defer releaseSlot()
 	err = m.useMergeMemory(ctx, &task, func(ctx context.Context, memory *inputAccount) (err error) {
 		outputs, err = m.mergeAndStore(ctx, &task, memory, releaseSlot)
@@ -186,14 +199,11 @@ func (m *Mover) storeOutput(
 		return m.store.PutPart(ctx, file, model.Cold)
 	}
 	tier = max(tier, limits.minTier)
-	mayUpload := time.Now().Before(limits.uploadDeadline) && !m.bucket.HasUploadFailed()
-	if tier == model.Cold && mayUpload {
-		if output, err = m.store.PutPart(ctx, file, tier); err == nil || ctx.Err() != nil {
-			return output, err
-		}
-		m.Logger.Warn("storing rewritten parts in the warm tier instead", "error", err)
+	var uploadTimeout time.Duration
+	if time.Now().Before(limits.uploadDeadline) && (tier == model.Cold || !limits.defersUploads) {
+		uploadTimeout = m.options.UploadTimeout + time.Duration(len(file.Data))*(time.Second/minUploadBytesPerSecond)
 	}
-	return m.store.PutMergeOutput(ctx, file, min(tier, model.Warm), mayUpload && !limits.defersUploads)
+	return m.store.PutMergeOutput(ctx, file, tier, uploadTimeout)
 }
 
 func (m *Mover) abandonParts(ctx context.Context, parts []catalog.Part) {

@@ -43,6 +43,8 @@ type Options struct {
 	ObjectScrubBytesPerSecond int64
 	// ColdWriteDuration is how long a merge task writes its outputs directly to the object store. Default 1 min.
 	ColdWriteDuration time.Duration
+	// UploadTimeout is how long a merge waits for the object of a small output that files can hold too. Default 10 s.
+	UploadTimeout time.Duration
 	// ObjectScrubPath, if set, is the file that keeps this node's progress in the scrub of objects across restarts.
 	ObjectScrubPath string
 	// WriteBackup, if set, is called on the planner every BackupInterval (default 30 s). An object is then deleted only
@@ -71,6 +73,7 @@ type Mover struct {
 	objectScrubber *objectScrubber
 
 	mergeSlots      *semaphore.Weighted
+	coldMergeSlots  *semaphore.Weighted           // Apart from mergeSlots, which a slow bucket must not occupy.
 	movingParts     sync.Map                      // The PartIDs of the moves that this node is executing.
 	peerAges        sync.Map                      // By NodeID, the tierAges of the other nodes. Only the planner has them.
 	limits          atomic.Pointer[pacing.Limits] // The last result of fetchLimits.
@@ -111,6 +114,7 @@ func New(store *tier.Store, options Options) *Mover {
 	options.PollInterval = cmp.Or(options.PollInterval, 500*time.Millisecond)
 	options.BackupInterval = cmp.Or(options.BackupInterval, 30*time.Second)
 	options.ColdWriteDuration = cmp.Or(options.ColdWriteDuration, time.Minute)
+	options.UploadTimeout = cmp.Or(options.UploadTimeout, 10*time.Second)
 	options.RefillDelay = cmp.Or(options.RefillDelay, 30*time.Minute)
 	options.ObjectScrubBytesPerSecond = cmp.Or(options.ObjectScrubBytesPerSecond, 2<<20)
 	if options.GetTime == nil {
@@ -119,7 +123,8 @@ func New(store *tier.Store, options Options) *Mover {
 	mover := &Mover{
 		Node: store.Node, store: store, bucket: store.Bucket, disk: store.Disk,
 		metrics: newMetrics(store.Registerer), options: options,
-		mergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
+		mergeSlots:     semaphore.NewWeighted(int64(options.RewriteConcurrency)),
+		coldMergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 	}
 	mover.planner, mover.objectScrubber = newPlanner(mover), &objectScrubber{Mover: mover}
 	rpc.Register(store.Transport, pacingMethod, mover.planner.exchangeLimits)

@@ -288,7 +288,7 @@ func (p *pass) startMove(cause reason, plannedMove *move) bool {
 	mover := p.Mover
 	p.startJob(&job{jobClass: class, inputs: []*catalog.Part{entry}, move: plannedMove, executor: executor.ID},
 		func(ctx context.Context) error {
-			ctx, request := admission.Start(ctx, class.getMovePriority(), "")
+			ctx, request := class.startMoveRequest(ctx)
 			defer request.Finish()
 			if _, err := member.Invoke[*move, struct{}](ctx, mover.Node, executor.ID, moveMethod, plannedMove); err != nil {
 				return err
@@ -299,14 +299,11 @@ func (p *pass) startMove(cause reason, plannedMove *move) bool {
 	return true
 }
 
-// getMovePriority keeps the moves that wait for the bucket apart from those between disks.
-func (c jobClass) getMovePriority() admission.Class {
-	switch {
-	case c.usesBucket:
-		return admission.ColdMove
-	case c.reason == reasonRepair:
-		return admission.Repair
-	default:
-		return admission.Merge
+// startMoveRequest gives the moves that wait for the bucket, those between disks and merges separate memory. Within
+// that, the reasons take turns as tenants do, so that no repair waits behind all other moves. Moves take no CPU slot.
+func (c jobClass) startMoveRequest(ctx context.Context) (context.Context, *admission.Request) {
+	if c.usesBucket {
+		return admission.Start(ctx, admission.ColdMove, string(c.reason))
 	}
+	return admission.Start(ctx, admission.Repair, string(c.reason))
 }

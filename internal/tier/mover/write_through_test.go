@@ -1,6 +1,8 @@
 package mover
 
 import (
+	"context"
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
@@ -74,6 +77,53 @@ func TestMergeCommitsEachOutputWithItsObject(t *testing.T) {
 			t.Errorf("one of part_count=%d has locations=%+v", len(parts), entry.Locations)
 		}
 	}
+}
+
+func TestMergeDoesNotWaitForASlowBucket(t *testing.T) {
+	c := newTestCluster(t, Options{UploadTimeout: 100 * time.Millisecond}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	flushedPart := c.flush(0, c.buildBlock("a", 0, 10), c.buildBlock("b", 20*day, 10))
+	c.simulator.SetFaults(objsim.Faults{BandwidthBytesPerSecond: 500, Latency: time.Second})
+	planner := c.nodes[0].planner
+	requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed}, []*catalog.Part{flushedPart},
+		planner.getAgePolicy()))
+	if parts := c.listLiveParts(); len(parts) != 2 || slices.ContainsFunc(parts, (*catalog.Part).HasObject) {
+		t.Errorf("tiers=%+v, expected two parts without an object", c.state.ComputeStatistics().Tiers)
+	}
+	if !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.bucket.IsSlowOrFailing() }) {
+		t.Error("the next merge would wait for the bucket again")
+	}
+	c.simulator.SetFaults(objsim.Faults{})
+	c.waitUntil("the parts get their objects", func() bool {
+		c.runPlannerPass()
+		return !slices.ContainsFunc(c.listLiveParts(), (*catalog.Part).AwaitsUpload)
+	})
+}
+
+func TestColdMergesTakeNoSlotOfOtherMerges(t *testing.T) {
+	c := newTestCluster(t, Options{RewriteConcurrency: 1}, repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, c.buildBlock("a", 20*day, 10))
+	c.compact()
+	node := c.nodes[0]
+	requireSuccess(t, node.mergeSlots.Acquire(t.Context(), 1))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	c.simulator.SetFaults(objsim.Faults{})
+	_, err := node.runMergeTask(ctx, mergeTask{Inputs: c.listLiveParts(), Policy: node.getAgePolicy(), Horizon: math.MaxUint64})
+	requireSuccess(t, err)
+}
+
+func TestMovesDoNotWaitForTheMemoryOfMerges(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	ctx, _ = admission.NewController(admission.Options{}).Start(ctx, admission.Merge, "")
+	requireSuccess(t, admission.UseMemory(ctx, math.MaxInt64, func(context.Context) error {
+		moveContext, request := jobClass{reason: reasonAge}.startMoveRequest(ctx)
+		defer request.Finish()
+		return admission.UseMemory(moveContext, 128<<20, func(context.Context) error { return nil })
+	}))
 }
 
 func TestUndetectedCorruptionAndALostNodeLoseNoPart(t *testing.T) {
