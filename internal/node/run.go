@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// garbageCollectionPercent trades memory, which the memory limit bounds, for fewer collections.
-	garbageCollectionPercent = 300
 	// runtimeMemoryPercent leaves part of the budget for the binary's pages and for overshoot of the soft limit.
 	runtimeMemoryPercent = 90
 	reopenDelay          = time.Second
@@ -39,7 +37,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
+		tuningContext, stopTuning := context.WithCancel(ctx)
+		defer stopTuning()
+		go tuneGarbageCollection(tuningContext)
 		debug.SetMemoryLimit(options.MemoryBytes / 100 * runtimeMemoryPercent)
 	}
 	block.LimitParseCaches(options.MemoryBytes / 100 * parseCachePercent)
