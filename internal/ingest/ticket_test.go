@@ -8,7 +8,26 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/wire"
 )
+
+func TestSustainedRowRateRefusesOnlyTheExcess(t *testing.T) {
+	service := NewService(Options{
+		Transport: rpctest.NewTransport(t, 1), Catalog: catalog.NewState(),
+		GetSustainedRowRate: func(tenant string) int64 { return map[string]int64{"large": 1}[tenant] },
+	})
+	admitBatch := func(tenant string) model.Code {
+		_, err := service.Admit(t.Context(), tenant, model.Logs, 0)
+		return getCode(err)
+	}
+	firstCode := admitBatch("large")
+	for _, tenant := range []string{"large", "small"} {
+		service.handleRowUsage(model.Peer{}, wire.Marshal(usageReport{Tenant: tenant, Bytes: signalBytes{model.Logs: 1000}}))
+	}
+	if large, small := admitBatch("large"), admitBatch("small"); firstCode != "" || large != model.CodeRateLimited || small != "" {
+		t.Errorf("codes are first=%q large=%q small=%q, expected only the second to be a refusal", firstCode, large, small)
+	}
+}
 
 func TestTicketReportsARefusalToGrow(t *testing.T) {
 	const memoryBytes = 400 << 20

@@ -45,6 +45,7 @@ const (
 	batchIndexDirectoryName = "batch-index"
 	limitsDirectoryName     = "limits"
 	rollupDiskDivisor       = 6 // Rollups may take this fraction of the capacity for parts.
+	coldHorizonFileName     = "cold-horizon"
 	objectScrubFileName     = "object_scrub.json"
 )
 
@@ -154,6 +155,7 @@ func (n *node) createStorage() (err error) {
 		WriteBackup: writeBackup, IsObjectRetained: isObjectRetained, GetTime: n.control.Clock().GetTime,
 		ObjectScrubInterval: tiers.ObjectScrubInterval, MemoryBytes: n.options.MemoryBytes,
 		ObjectScrubPath: n.directory.getPath(objectScrubFileName),
+		ColdHorizonPath: n.directory.getPath(coldHorizonFileName),
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,
 		GetRollupLag:              func() time.Duration { return n.rollups.GetFollowLag() },

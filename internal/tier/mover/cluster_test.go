@@ -204,7 +204,7 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	})
 	requireSuccess(c.t, err)
 	options := c.moverOptions
-	options.ObjectScrubPath = node.directory + ".json"
+	options.ObjectScrubPath, options.ColdHorizonPath = node.directory+".json", node.directory+".horizon"
 	mover := New(store, options)
 	c.mutex.Lock()
 	node.Mover, node.status.Up, node.status.Lost = mover, true, false

@@ -31,7 +31,7 @@ func (m *Mover) extractHistory(ctx context.Context, flushedPart *catalog.Part) (
 	if err != nil {
 		return catalog.Part{}, err
 	}
-	history, err := m.store.PutMergeOutput(ctx, file, model.Hot, false)
+	history, err := m.store.PutMergeOutput(ctx, file, model.Hot, 0)
 	history.Log = flushedPart.Log
 	return history, err
 }

@@ -47,6 +47,7 @@ type Options struct {
 	UploadTimeout time.Duration
 	// ObjectScrubPath, if set, is the file that keeps this node's progress in the scrub of objects across restarts.
 	ObjectScrubPath string
+	ColdHorizonPath string // Optional. See coldHorizon.
 	// WriteBackup, if set, is called on the planner every BackupInterval (default 30 s). An object is then deleted only
 	// after two successful calls in a row that began after its Garbage.ObsoleteAt, so the newest backup never lists a
 	// deleted object.
@@ -71,6 +72,7 @@ type Mover struct {
 	options        Options
 	planner        *planner
 	objectScrubber *objectScrubber
+	coldHorizon    *coldHorizon
 
 	mergeSlots      *semaphore.Weighted
 	coldMergeSlots  *semaphore.Weighted           // Apart from mergeSlots, which a slow bucket must not occupy.
@@ -122,7 +124,7 @@ func New(store *tier.Store, options Options) *Mover {
 	}
 	mover := &Mover{
 		Node: store.Node, store: store, bucket: store.Bucket, disk: store.Disk,
-		metrics: newMetrics(store.Registerer), options: options,
+		metrics: newMetrics(store.Registerer), options: options, coldHorizon: loadColdHorizon(options.ColdHorizonPath),
 		mergeSlots:     semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 		coldMergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 	}
@@ -157,6 +159,7 @@ func (m *Mover) Run(ctx context.Context) {
 	group.Go(func() { m.objectScrubber.run(ctx) })
 	group.Go(func() { m.repeat(ctx, 2*m.options.PollInterval, "fetch the ingest limits", m.fetchLimits) })
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "fetch the tier ages", m.fetchTierAges) })
+	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "save the cold horizon", m.coldHorizon.saveFile) })
 	group.Go(func() { m.runBackups(ctx) })
 	group.Wait()
 }

@@ -42,6 +42,9 @@ type refill struct {
 // planRefills adds files, from the newest part, to those that have lost one with its node, were evicted or were
 // restored. They only make reads faster, so they take neither the space nor the bandwidth that other work needs.
 func (p *pass) planRefills() {
+	if p.policy.LastTier == model.Cold {
+		p.coldHorizon.advanceTo(p.policy.NowNanos - int64(p.policy.WarmAge))
+	}
 	refills := p.listRefills()
 	slices.SortFunc(refills, func(left, right refill) int {
 		return cmp.Compare(right.entry.Times.End, left.entry.Times.End)
@@ -68,9 +71,10 @@ func (p *pass) listRefills() (refills []refill) {
 	futurePolicy := p.policy
 	futurePolicy.NowNanos += int64(min(minRebalancedResidency, p.policy.ShortestAge/windowsPerAge))
 	futurePolicy.LastTier = model.Cold
+	coldThrough := p.coldHorizon.getTime()
 	for _, entry := range p.parts {
 		tier := futurePolicy.getTier(entry.Times)
-		if p.policy.hasExtendedAges {
+		if p.policy.hasExtendedAges || entry.Times.End <= coldThrough {
 			tier = max(tier, entry.GetTier())
 		}
 		if tier == model.Cold || tier > entry.GetTier() || !entry.IsWrittenThrough() || !entry.HasObject() {

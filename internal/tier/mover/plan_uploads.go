@@ -27,7 +27,10 @@ func (p *pass) planUploads(diskParts []*catalog.Part) {
 	point, partsBySide := p.Catalog.State().GetRestorePoint(), map[bool][]*catalog.Part{}
 	uploadsFlushes := point.HasWaited(catalog.FlushUploadDelay, p.leaseTime)
 	for _, entry := range slices.Backward(diskParts) {
-		if entry.AwaitsUpload() || uploadsFlushes && point.AwaitsObject(entry) {
+		// A batch index needs its object no sooner than the rows of its flush, and its shard often merges it before.
+		isNewIndex := entry.Kind == catalog.BatchIndex && !point.Includes(entry) &&
+			p.leaseTime-entry.CreatedAt < min(p.options.MergeDelay, catalog.FlushUploadDelay)
+		if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) {
 			partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
 		}
 	}

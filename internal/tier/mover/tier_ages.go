@@ -15,12 +15,15 @@ const (
 	tierAgesTimeout = 3 * time.Second
 )
 
-// tierAges is the HotAge and WarmAge of a node's Options.
+// tierAges is the HotAge and WarmAge of a node's Options, and its coldHorizon.
 type tierAges struct {
-	Hot, Warm time.Duration
+	Hot, Warm   time.Duration
+	ColdThrough int64 `cbor:",omitempty"`
 }
 
-func (m *Mover) getOwnAges() tierAges { return tierAges{m.options.HotAge, m.options.WarmAge} }
+func (m *Mover) getOwnAges() tierAges {
+	return tierAges{m.options.HotAge, m.options.WarmAge, m.coldHorizon.getTime()}
+}
 
 // listAgeReporters returns the other nodes that serve tierAgesMethod when they are up.
 func (m *Mover) listAgeReporters() (nodes []*catalog.Node) {
@@ -61,6 +64,7 @@ func (m *Mover) fetchTierAges(ctx context.Context) error {
 	}
 	group.Wait()
 	for id, ages := range agesByNode { // Not earlier, or the first answers would decide alone.
+		m.coldHorizon.advanceTo(ages.ColdThrough)
 		m.peerAges.Store(id, ages)
 	}
 	return nil
@@ -74,7 +78,7 @@ func (m *Mover) getClusterAges() (ages tierAges, isKnown bool) {
 	for _, node := range m.listAgeReporters() {
 		value, exists := m.peerAges.Load(node.ID)
 		if exists {
-			ages = tierAges{max(ages.Hot, value.(tierAges).Hot), max(ages.Warm, value.(tierAges).Warm)}
+			ages.Hot, ages.Warm = max(ages.Hot, value.(tierAges).Hot), max(ages.Warm, value.(tierAges).Warm)
 		}
 		if node.Up && exists {
 			knownCount++

@@ -346,6 +346,30 @@ func TestEvictedPartsReturnOnceTheDisksHaveSpace(t *testing.T) {
 	c.verifyNewestRows(c.nodes[0])
 }
 
+func TestRaisedWarmAgeReturnsNoColdPart(t *testing.T) {
+	config := nodeConfig{roles: hotAndWarm}
+	c := newTestCluster(t, Options{}, config, config)
+	c.flush(0, c.buildBlock("a", 20*day, 10))
+	c.compact()
+	c.waitUntil("the second node has saved the horizon", func() bool {
+		return loadColdHorizon(c.nodes[1].options.ColdHorizonPath).getTime() > 0
+	})
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	requireSuccess(t, os.RemoveAll(c.nodes[0].options.ColdHorizonPath))
+	c.moverOptions.WarmAge = 30 * day
+	for _, node := range c.nodes {
+		c.startNode(node, config)
+	}
+	c.waitUntil("the planner has the tier ages", func() bool { return !c.nodes[0].getAgePolicy().hasExtendedAges })
+	c.runPlannerPass()
+	c.runPlannerPass()
+	if tiers := c.state.ComputeStatistics().Tiers; tiers[model.Cold].Files != 1 {
+		t.Errorf("tiers=%+v, expected one cold part", tiers)
+	}
+}
+
 func TestShortOutageEvictsNothing(t *testing.T) {
 	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(20)
