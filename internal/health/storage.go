@@ -89,7 +89,7 @@ func (a *assessment) assessStorage(inputs Inputs) {
 		"Objects that are missing or corrupt: %s. Reads that need one fail.",
 		"Restore them from a version or a replica of the bucket.", &a.Safe, &a.Readable)
 	a.addProblem(client.SeverityCritical, "backup_failing", backupFailures, "The catalog backup fails on %s.",
-		"Remove the cause. Until then, a restore lacks the newer cold data, and no object is deleted.")
+		"Remove the cause. Until then, a restore lacks the newer data, and no object is deleted.")
 	a.addProblem(client.SeverityWarning, "copy_damaged", damagedNodes, "Nodes with damaged part files: %s.",
 		"Each is restored once another copy is readable. Replace the disk if this recurs.")
 	a.addProblem(client.SeverityWarning, "copy_unverified", unverifiedNodes,

@@ -55,6 +55,7 @@ func (p *pass) chooseEviction(node *catalog.Node, entry *catalog.Part) *move {
 	for tier := entry.GetTier(); tier < model.Cold; tier++ {
 		request := p.newRequest(entry, tier, placer.SpareFraction)
 		request.Excluded, request.RequiresRole = []model.NodeID{node.ID}, true
+		request.Count, request.OptionalCount = request.Count+request.OptionalCount, 0 // Only an object replaces a file.
 		if tier == entry.GetTier() {
 			request.Kept = otherFiles
 		}

@@ -22,8 +22,8 @@ const (
 	maxAgeJitter = time.Minute
 )
 
-// planMoves starts moves in the order of urgency: repair, age and draining, eviction, upload, refill, and then
-// rebalancing.
+// planMoves starts moves in the order of urgency: repair, age and draining, eviction, third files, upload, refill, and
+// then rebalancing.
 func (p *pass) planMoves() {
 	p.rebalanceBudget.replenish(p.startTime, p.options.RebalanceBytesPerSecond)
 	p.uploadBudget.replenish(p.startTime, uploadBytesPerNodeSecond*int64(len(p.placement.Nodes)))
@@ -44,6 +44,7 @@ func (p *pass) planMoves() {
 		p.planRequiredMove(entry)
 	}
 	p.planEvictions(diskParts)
+	p.planThirdFiles(diskParts)
 	p.planUploads(diskParts)
 	p.planRefills()
 	p.planRebalancing(model.Hot, diskParts)
@@ -114,7 +115,7 @@ func (f *fileInventory) listRetained() []catalog.Location {
 	return append([]catalog.Location(nil), f.retainedArray[:f.retainedCount]...)
 }
 
-// getFileCount returns the number of files that entry should have in a disk tier.
+// getFileCount returns the number of files that entry needs in a disk tier.
 func getFileCount(entry *catalog.Part, tier model.Tier) int {
 	if entry.HasObject() {
 		return placer.GetFileCountWithObject(entry.Kind, tier)
@@ -127,6 +128,9 @@ func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64)
 	request := placer.Request{
 		Tier: tier, Count: getFileCount(entry, tier), SizeBytes: entry.SizeBytes, MaxLoad: maxLoad,
 		FailureCounts: p.getFailureCounts(entry),
+	}
+	if !entry.HasObject() { // See planThirdFiles.
+		request.OptionalCount = max(p.classifyFiles(entry).durableCount-request.Count, 0)
 	}
 	// A move to fewer files needs the bucket. One that keeps their number frees the hot disks during an outage too.
 	if tier > entry.GetTier() && (p.hasBucketJobFailed || len(request.FailureCounts) > 0) {
@@ -175,7 +179,7 @@ func (p *pass) chooseRequiredMove(
 	}
 	request := p.newRequest(entry, tier, disk.FullFraction)
 	if tier == entry.GetTier() {
-		request.Kept = p.selectBestFiles(retainedFiles, request.Count)
+		request.Kept = p.selectBestFiles(retainedFiles, request.Count+request.OptionalCount)
 	} else {
 		request.Preferred = listNodeIDs(retainedFiles)
 	}

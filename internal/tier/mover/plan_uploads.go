@@ -16,7 +16,39 @@ const (
 	// Each failure leaves garbage in the catalog until the bucket works again.
 	maxUploadFailures = 8
 	uploadProbePolls  = 10
+	// An older part gets its third file within Options.RebalanceBytesPerSecond.
+	maxUrgentThirdFileAge = time.Hour
 )
+
+// planThirdFiles gives a part without an object as many files as a quorum of a shard has logs, from the newest part. It
+// leaves a part to its upload while uploads succeed, or else an upgrade would copy all parts.
+func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
+	if !p.bucket.IsWriteThrough() || p.Catalog.State().GetQuorumSize() <= placer.MinFileCount {
+		return
+	}
+	unplacedCount := 0
+	for _, entry := range slices.Backward(diskParts) {
+		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && p.uploadFailure.count == 0) {
+			continue
+		}
+		files, cause := p.classifyFiles(entry), reasonRepair
+		if p.leaseTime-entry.CreatedAt > maxUrgentThirdFileAge {
+			cause = reasonRefill
+		}
+		if files.durableCount != placer.MinFileCount || files.drainingCount > 0 {
+			continue
+		}
+		p.backlogBytes[cause] += entry.SizeBytes
+		if unplacedCount >= maxUnplacedRefills {
+			continue
+		}
+		request := p.newRequest(entry, entry.GetTier(), placer.EvictionFraction+placer.OutageMarginFraction)
+		request.Kept, request.Count = files.listRetained(), catalog.MaxFileCount
+		if plannedMove := p.completeRequest(entry, request); plannedMove == nil || !p.startMove(cause, plannedMove) {
+			unplacedCount++
+		}
+	}
+}
 
 // planUploads adds the missing objects, from the part that was committed last. Those of the restore point come first,
 // because no backup lists the others yet.

@@ -159,6 +159,35 @@ func TestTwoDestroyedNodesLoseNoRowWithFiveVoters(t *testing.T) {
 	}
 }
 
+func TestPartWithoutAnObjectKeepsThreeFiles(t *testing.T) {
+	for _, event := range []string{"age", "lost node", "lost node before the merge"} {
+		t.Run(event, func(t *testing.T) {
+			c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(5, nodeConfig{roles: hotAndWarm})...)
+			c.assignFiveVoters()
+			c.simulator.SetFaults(objsim.Faults{ErrorRate: 1})
+			c.flush(0, c.buildBlock("a", 0, 100))
+			if event != "lost node before the merge" {
+				c.compact()
+			}
+			expectedTier, lostNode := model.Hot, model.NodeID(0)
+			if event == "age" {
+				expectedTier = model.Warm
+				c.advanceTime(7 * time.Hour)
+			} else {
+				lostNode = c.listLiveParts()[0].Locations[0].Node
+				c.destroyNodes(lostNode)
+			}
+			c.waitForAllParts("the part has three usable files", func(entry *catalog.Part) bool {
+				return !entry.IsLive() || entry.GetTier() == expectedTier && len(entry.Locations) == 3 &&
+					!slices.Contains(listNodeIDs(entry.Locations), lostNode)
+			})
+			c.destroyNodes(listNodeIDs(c.listLiveParts()[0].ListFiles()[:2])...)
+			c.getPlanner().store.ClearCaches()
+			c.verifyNewestRows(c.getPlanner())
+		})
+	}
+}
+
 func TestFlushNeedsOnlyTwoOfItsThreeFiles(t *testing.T) {
 	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(5, nodeConfig{roles: hotAndWarm})...)
 	c.assignFiveVoters()
@@ -309,6 +338,10 @@ func TestRefillsStartWithTheNewestPartAndKeepToTheirRate(t *testing.T) {
 		c.compact()
 	}
 	c.moverOptions.WarmAge, c.moverOptions.RebalanceBytesPerSecond = 14*day, 1
+	for _, node := range c.nodes { // As after a restore, no node knows that the parts have ever reached the warm age.
+		node.stop()
+		requireSuccess(t, os.RemoveAll(node.options.ColdHorizonPath))
+	}
 	c.restartWithObjectURL("", c.nodes...)
 	c.waitUntil("a part has returned", func() bool { return c.state.ComputeStatistics().Tiers[model.Warm].Files > 0 })
 	c.runPlannerPass()
