@@ -209,21 +209,25 @@ func (b *diskBackend) DeleteMulti(bucket string, keys ...string) (result gofakes
 func (b *diskBackend) removeSettledDeletes() {
 	buckets, _ := b.ListBuckets()
 	for _, bucket := range buckets {
-		contents, _ := b.listContents(bucket.Name, deletedDirectory, true)
+		contents, _ := b.listContents(bucket.Name, deletedDirectory, "", true)
 		for _, content := range contents {
 			_ = os.Remove(b.getPath(bucket.Name, deletedDirectory, content.Key))
 		}
 	}
 }
 
-// listContents returns the objects in a subdirectory for which isListingCurrent equals expectedCurrent.
-func (b *diskBackend) listContents(bucket, subdirectory string, expectedCurrent bool) ([]*gofakes3.Content, error) {
+// listContents returns the objects with keyPrefix in a subdirectory for which isListingCurrent equals expectedCurrent.
+func (b *diskBackend) listContents(
+	bucket, subdirectory, keyPrefix string, expectedCurrent bool,
+) ([]*gofakes3.Content, error) {
 	entries, err := os.ReadDir(filepath.Join(b.directory, bucket, subdirectory))
 	var contents []*gofakes3.Content
 	for _, entry := range entries {
-		info, infoErr := entry.Info()
 		key, keyErr := url.PathUnescape(entry.Name()[1:])
-		if infoErr == nil && keyErr == nil && b.isListingCurrent(info.ModTime()) == expectedCurrent {
+		if keyErr != nil || !strings.HasPrefix(key, keyPrefix) {
+			continue
+		}
+		if info, infoErr := entry.Info(); infoErr == nil && b.isListingCurrent(info.ModTime()) == expectedCurrent {
 			contents = append(contents, &gofakes3.Content{
 				Key: key, Size: info.Size() - md5.Size, LastModified: gofakes3.NewContentTime(info.ModTime()),
 			})
@@ -235,13 +239,13 @@ func (b *diskBackend) listContents(bucket, subdirectory string, expectedCurrent 
 func (b *diskBackend) ListBucket(
 	bucket string, prefix *gofakes3.Prefix, page gofakes3.ListBucketPage,
 ) (*gofakes3.ObjectList, error) {
-	live, liveErr := b.listContents(bucket, liveDirectory, true)
-	deletedContents, deletedErr := b.listContents(bucket, deletedDirectory, false)
-	if err := errors.Join(liveErr, deletedErr); err != nil {
-		return nil, err
-	}
 	if prefix == nil {
 		prefix = &gofakes3.Prefix{}
+	}
+	live, liveErr := b.listContents(bucket, liveDirectory, prefix.Prefix, true)
+	deletedContents, deletedErr := b.listContents(bucket, deletedDirectory, prefix.Prefix, false)
+	if err := errors.Join(liveErr, deletedErr); err != nil {
+		return nil, err
 	}
 	contents := slices.Concat(live, deletedContents)
 	slices.SortFunc(contents, func(left, right *gofakes3.Content) int { return strings.Compare(left.Key, right.Key) })
