@@ -22,7 +22,9 @@ const (
 	freeWait, targetWait = 2, 5
 	minRateFactor        = 0.5
 	// Limits.MergeUrgency rises from 0 to 1 between these waits, so that merges speed up before ingest slows down.
-	minUrgentWait, maxUrgentWait = 1.5, 3
+	minUrgentWait, maxUrgentWait = 1.5, 2.5
+	// A merge is measured only at its commit, so merges are assumed to sustain at least this fraction of the flushes.
+	minMergedFraction = 0.25
 
 	minNormalMergeWait = 10 * time.Second
 	normalRollupLag    = 2 * time.Second
@@ -44,7 +46,7 @@ type Sample struct {
 	MergeDelay time.Duration
 	// UnmergedParts has the flushed parts that a merge can replace, in the order of their commits.
 	UnmergedParts []*catalog.Part
-	// ToleratedBytes is the stored size of the oldest UnmergedParts whose wait does not count.
+	// ToleratedBytes is the stored size of UnmergedParts that causes no limit.
 	ToleratedBytes    int64
 	RollupLag         time.Duration
 	MinBytesPerSecond float64 // Of all tenants together.
@@ -82,13 +84,14 @@ func (e *Estimator) Update(sample Sample) Limits {
 	e.leaseTime, e.mergedBytes = sample.LeaseTime, 0
 	e.updateFlushRates(sample, elapsedSeconds)
 
-	// Old parts are no reason to slow ingest if the merges would soon be done with all parts, as beside one slow job.
-	mergeRate := max(e.mergeBytesPerSecond, sample.MinBytesPerSecond)
-	limit := mergeRate * computeRateFactor(min(waitSeconds, unmergedBytes/mergeRate)/normalSeconds)
 	var flushRate float64
 	for _, rate := range e.flushRates {
 		flushRate += rate.bytesPerSecond
 	}
+	// Old parts are no reason to slow ingest if the merges would soon be done with all parts, as beside one slow job.
+	mergeRate := max(e.mergeBytesPerSecond, minMergedFraction*flushRate, sample.MinBytesPerSecond)
+	drainSeconds := unmergedBytes * sample.measureExcessFraction() / mergeRate
+	limit := mergeRate * computeRateFactor(min(waitSeconds, drainSeconds)/normalSeconds)
 	rollupWait := sample.RollupLag.Seconds() / normalRollupLag.Seconds()
 	limit = min(limit, max(flushRate, sample.MinBytesPerSecond)*computeRateFactor(rollupWait))
 	return Limits{
@@ -97,15 +100,21 @@ func (e *Estimator) Update(sample Sample) Limits {
 	}
 }
 
-// measureMergeWait returns the age of the oldest part beyond s.ToleratedBytes, or zero.
+// measureMergeWait returns the age of the oldest part, or zero.
 func (s *Sample) measureMergeWait() time.Duration {
+	if len(s.UnmergedParts) == 0 {
+		return 0
+	}
+	return s.LeaseTime - s.UnmergedParts[0].CreatedAt
+}
+
+// measureExcessFraction returns the fraction of the unmerged bytes that is beyond s.ToleratedBytes.
+func (s *Sample) measureExcessFraction() float64 {
 	var sizeBytes int64
 	for _, entry := range s.UnmergedParts {
-		if sizeBytes += entry.SizeBytes; sizeBytes > s.ToleratedBytes {
-			return s.LeaseTime - entry.CreatedAt
-		}
+		sizeBytes += entry.SizeBytes
 	}
-	return 0
+	return float64(max(sizeBytes-s.ToleratedBytes, 0)) / float64(max(sizeBytes, 1))
 }
 
 // computeRateFactor falls from infinity at freeWait.
