@@ -33,8 +33,8 @@ func (f *follower) updateReplicas(ctx context.Context) (err error) {
 	var stale []*replica
 	for partition := range Partition(PartitionCount) {
 		r, period := f.replicas[partition].Load(), &f.tenures[partition]
-		switch rank := current.findRank(partition, f.self.ID); {
-		case rank < replicaCount:
+		switch {
+		case f.needsReplica(current, partition):
 			if r == nil {
 				r = newReplica(partition)
 				f.replicas[partition].Store(r)
@@ -68,6 +68,17 @@ func (f *follower) updateReplicas(ctx context.Context) (err error) {
 		err = errors.Join(err, groupErr)
 	}
 	return err
+}
+
+// needsReplica reports whether partition is assigned to this node, or all nodes that rank above it are down. Until
+// those are lost, such a replica fills only the gaps that reads need, which would otherwise each scan the rows.
+func (f *follower) needsReplica(current assignment, partition Partition) bool {
+	isUp := func(peer model.Peer) bool {
+		node := f.options.Catalog.State().GetNode(peer.ID)
+		return node != nil && node.Up
+	}
+	rank := current.findRank(partition, f.self.ID)
+	return rank < replicaCount || rank < rankedNodeCount && !slices.ContainsFunc(current.ranks[partition][:rank], isUp)
 }
 
 // isHandedOver reports whether r, which was assigned to this node for period, can be dropped.

@@ -297,3 +297,14 @@ func TestLateRecordDoesNotExtendTheGapToItsAge(t *testing.T) {
 		}
 	}
 }
+
+func TestThirdNodeDownloadsAPartitionWhoseReplicasAreDown(t *testing.T) {
+	c := newClusterWithUploads(t, 3)
+	for _, store := range c.stores[1:] {
+		c.downNodes[store.self.ID] = false
+		c.requireSuccess(store.options.Transport.Close())
+	}
+	c.sealEpoch()
+	c.updateOwners()
+	c.verifyStoredReads()
+}
