@@ -21,7 +21,8 @@ const (
 
 func main() {
 	suites := flag.String("collect", "",
-		"comma-separated suites whose tables to rebuild first: families,triggers,null,ambiguous,recorded,scoped,fleet")
+		"comma-separated suites whose tables to rebuild first: "+
+			"families,triggers,null,ambiguous,loadgen,injected,recorded,scoped,fleet")
 	// bench/accuracy scores seeds from 1, which are thus not fitted.
 	options := suite.Options{FirstSeed: 1000}
 	flag.Uint64Var(&options.SeedCount, "seeds", 12, "cases of each generated family")

@@ -15,14 +15,14 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// locateIncidents divides the symptoms into incidents. If the first one is a close call, it compares instances.
+// locateIncidents divides the symptoms into incidents. If no trace decides the first one, it compares instances.
 func (a *explanationStage) locateIncidents(ctx context.Context, callPaths []*localize.CallPath) ([]*explain.Incident, error) {
 	a.scope.ConfirmSilences(callPaths)
 	incidents := explain.Locate(a.scope, callPaths, nil, maxCandidates+1)
-	if len(incidents) == 0 || incidents[0].ListCloseRivals() == nil {
+	if len(incidents) == 0 || incidents[0].ListUntracedRivals() == nil {
 		return incidents, nil
 	}
-	rivals := incidents[0].ListCloseRivals()
+	rivals := incidents[0].ListUntracedRivals()
 	contrasts := make([]attribution.Contrast, len(rivals))
 	err := admission.ForEach(ctx, len(rivals), readConcurrency, func(ctx context.Context, index int) (err error) {
 		contrasts[index], err = a.contrasts.contrastCandidate(ctx, rivals[index])

@@ -119,3 +119,90 @@ func TestAnalyzeDoesNotRuleOutAReleaseThatBreaksItsCaller(t *testing.T) {
 		})
 	}
 }
+
+func TestAnalyzeFindsASlowHostOfACallerDuringAnInheritedDelay(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 4) {
+		gateway, payments := data.drawHop("gateway", 4, 0), data.drawHop("payments", 2, 0)
+		gateway.ownMillis = selectValue(seconds > -300 && gateway.index == 1, 300.0, 20)
+		payments.ownMillis = selectValue(seconds > -800, 1000.0, 20)
+		data.addRequest(seconds, gateway, payments)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "gateway host map[host.name:gateway-1]; "+paymentsCause)
+}
+
+func TestAnalyzeFindsOwnFailuresThatStartWithLargerInheritedOnes(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-900, 0, 6) {
+		data.addRequest(seconds, data.drawHop("payments", 2, selectValue(seconds > -240, 0.12, 0)),
+			data.drawHop("fraud", 2, selectValue(seconds > -240, 0.7, 0)))
+	}
+	checkPossibleSecondFault(t, data.analyze(t, Request{}), "fraud", "payments")
+}
+
+func TestAnalyzeBlamesAReleaseThatDropsItsCalls(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 4) {
+		hops := []testHop{data.drawHop("payments", 2, 0), data.drawHop("ledger", 2, 0)}
+		if seconds > -240 {
+			hops[0].version, hops = "v2", hops[:selectValue(data.IntN(20) == 0, 2, 1)]
+		}
+		data.addRequest(seconds, hops...)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "payments release map[service.version:v2]")
+}
+
+func TestAnalyzeNamesAZoneAtEitherEndOfSlowCalls(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	drawInstance := func(service string) testInstance {
+		index := data.IntN(9)
+		return testInstance{
+			service: service, index: index,
+			resource: blocktest.Row{"resource.cloud.availability_zone": fmt.Sprint("zone-", index%3)},
+		}
+	}
+	for pair := range 3 {
+		for seconds := range data.generateTimes(-900, 0, 2) {
+			caller, callee, delay := drawInstance(fmt.Sprint("web-", pair)), drawInstance(fmt.Sprint("api-", pair)), 0.001
+			if seconds > -240 && (caller.index%3 == 1 || callee.index%3 == 1) {
+				delay = 0.2
+			}
+			end := seconds + delay + 0.01 + 0.005*data.Float64()
+			request := data.addSpan(caller, nil, newHTTPSpan("GET /", semconv.KindServer, 200), seconds, end+0.005)
+			call := newHTTPSpan("GET", semconv.KindClient, 200)
+			call["attr.peer.service"] = callee.service
+			data.addSpan(callee, data.addSpan(caller, request, call, seconds, end),
+				newHTTPSpan("GET /", semconv.KindServer, 200), seconds+delay, end)
+		}
+	}
+	result := data.analyze(t, Request{})
+	if len(result.Causes) != 1 || fmt.Sprint(result.Causes[0].Attributes) != "map[cloud.availability_zone:zone-1]" {
+		t.Errorf("causes=%q, expected only zone-1", formatCauses(result))
+	}
+}
+
+// With these seeds, the new version fails a little more often by chance, so that the series shows no recovery.
+func TestAnalyzeBlamesNoVersionThatAHealthyOneHasReplaced(t *testing.T) {
+	for _, seed := range []uint64{11, 78, 98} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			data := newSeededTelemetry(seed)
+			for seconds := range data.generateTimes(-1500, 0, 4) {
+				hop := data.drawHop("payments", 6, 0.002)
+				if stopTime := -400 + 50*float64(hop.index); seconds > stopTime {
+					hop.version, hop.index = "v2", hop.index+6
+				} else if seconds > stopTime-5 {
+					hop.status = 500
+				}
+				data.addRequest(seconds, data.drawHop("gateway", 2, 0.001), hop)
+			}
+			if result := data.analyze(t, Request{}); len(result.Causes) > 0 {
+				t.Errorf("summary=%q, expected no cause", result.Summary)
+			}
+		})
+	}
+}

@@ -59,19 +59,6 @@ func TestKnownBugRelapseOfALongLossIsMissed(t *testing.T) {
 		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
 }
 
-func TestKnownBugSlowHostOfACallerIsHiddenByAnInheritedDelay(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-1500, 0, 4) {
-		gateway, payments := data.drawHop("gateway", 4, 0), data.drawHop("payments", 2, 0)
-		gateway.ownMillis = selectValue(seconds > -300 && gateway.index == 1, 300.0, 20)
-		payments.ownMillis = selectValue(seconds > -800, 1000.0, 20)
-		data.addRequest(seconds, gateway, payments)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_hidden_second_fault",
-		compareCauses(data.analyze(t, Request{}), paymentsCause+"; gateway host map[host.name:gateway-1]"))
-}
-
 func TestKnownBugStallsThatHaveRecurredForHoursAreMissed(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()

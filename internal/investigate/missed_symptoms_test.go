@@ -100,7 +100,7 @@ func TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne(t *testing.T) {
 		}
 		checkPossibleSecondFault(t, data.analyze(t, Request{}), "fraud", "payments")
 	})
-	for _, version := range []string{"v1", "v2"} {
+	for version, expected := range map[string]string{"v2": "payments release map[service.version:v2]", "v1": paymentsCause} {
 		t.Run("failures of "+version, func(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
@@ -109,11 +109,7 @@ func TestAnalyzeFindsAnOwnFaultDuringALargerInheritedOne(t *testing.T) {
 				payments.version = selectValue(seconds > -240, version, "v1")
 				data.addRequest(seconds, payments, data.drawHop("fraud", 2, selectValue(seconds > -700, 0.4, 0)))
 			}
-			if result := data.analyze(t, Request{}); version == "v1" { // Those failures can be a circuit breaker.
-				checkPossibleSecondFault(t, result, "fraud", "payments")
-			} else {
-				checkCauses(t, result, "fraud service map[]; payments release map[service.version:v2]")
-			}
+			checkCauses(t, data.analyze(t, Request{}), "fraud service map[]; "+expected)
 		})
 	}
 }

@@ -29,6 +29,8 @@ type Contrast struct {
 	// VersionCounts has the records of each version of Service.
 	VersionCounts map[string]Counts
 	Service       string
+	// CommonKeys have the zone or machine of nearly all bad spans as their EndValue. The good spans can have it too.
+	CommonKeys []Key
 	// HasLostTargets means that the server rejects URLs that it served in the baseline.
 	HasLostTargets bool
 }
@@ -60,7 +62,9 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
 	}
 	contrast.HasLostTargets = hasLostTargets(baseline, current)
-	for _, key := range selectKeys(current) {
+	endKeys, commonKeys := selectEndKeys(current)
+	contrast.CommonKeys = commonKeys
+	for _, key := range append(selectKeys(current), endKeys...) {
 		if !canSeparate(semconv.ClassifyKey(key.Name)) {
 			continue
 		}
@@ -282,6 +286,9 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 
 // newValueFinder returns a function that returns the first value that visitAttributes has for key, or nil.
 func newValueFinder(key Key) func(*callgraph.Span) any {
+	if key.EndValue != "" {
+		return newEndValueFinder(key)
+	}
 	if !key.IsResource {
 		finder := &spanValueFinder{key, map[*block.Block][]block.Column{}, map[string]any{}}
 		return finder.findValue

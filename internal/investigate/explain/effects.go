@@ -174,6 +174,9 @@ func canProduce(cause, consequence *detect.Symptom) bool {
 	if localize.IsLocal(consequence) || cause.IsWarning && !consequence.IsWarning {
 		return false
 	}
+	if cause.Kind == detect.Latency && 2*cause.Severity < consequence.Severity {
+		return false // A slight delay has no severe consequence.
+	}
 	switch consequence.Kind {
 	case detect.Throughput:
 		return true
@@ -183,6 +186,8 @@ func canProduce(cause, consequence *detect.Symptom) bool {
 		return cause.Kind == detect.Latency
 	case detect.Latency:
 		return slices.Contains([]detect.Kind{detect.Latency, detect.Saturation, detect.Unavailable}, cause.Kind)
+	case detect.Rejections:
+		return !isAbsence(cause) && cause.Kind != detect.Lag && cause.Kind != detect.Latency && cause.Kind != detect.ErrorLogs
 	default:
 		return !isAbsence(cause) && cause.Kind != detect.Lag &&
 			(cause.Kind != detect.ErrorLogs || consequence.Signal != model.Traces)

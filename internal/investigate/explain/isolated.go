@@ -50,6 +50,7 @@ func compareIsolatedLocations(scope *localize.Scope, locations []*Location) {
 			}
 		}
 	}
+	compareLosses(locations)
 	earliest := int64(math.MaxInt64)
 	for _, l := range locations {
 		for _, e := range l.listRequestEffects() {
@@ -72,6 +73,43 @@ func compareIsolatedLocations(scope *localize.Scope, locations []*Location) {
 			}
 			lag = min(lag, float64(scope.GetOnset(e.Symptom).Start-earliest)/float64(max(e.IntervalNanos, summary.BucketNanos)))
 			l.Features[parameters.OnsetLag] = compressValue(max(lag, 0))
+		}
+	}
+	compareExcesses(locations)
+}
+
+// compareExcesses sets parameters.ExcessDeficit, for the kind of the worst symptom of each of locations.
+func compareExcesses(locations []*Location) {
+	for _, kind := range [...]detect.Kind{detect.Failures, detect.Latency} {
+		excesses := make([]float64, len(locations))
+		for index, l := range locations {
+			for _, e := range l.own {
+				if e.Kind == kind && e.Excess > excesses[index] {
+					excesses[index] = min(e.Excess, math.MaxFloat32)
+				}
+			}
+		}
+		for index, l := range locations {
+			if largest := slices.Max(excesses); l.Links[0].Kind == kind && largest > 0 {
+				l.Features[parameters.ExcessDeficit] = convertBool(excesses[index] < largest) + 1 - excesses[index]/largest
+				delete(l.Features, parameters.BaselineExcess) // It only stands in for unknown request counts.
+			}
+		}
+	}
+}
+
+// compareLosses sets parameters.BaselineExcess for those of locations whose worst symptom is lost requests. Those are
+// most likely lost at the service through which most have entered.
+func compareLosses(locations []*Location) {
+	maxRates := map[string]float64{}
+	for _, l := range locations {
+		if loss := l.Links[0]; loss.Kind == detect.Throughput {
+			maxRates[loss.Name] = max(maxRates[loss.Name], loss.Baseline)
+		}
+	}
+	for _, l := range locations {
+		if loss := l.Links[0]; loss.Kind == detect.Throughput && loss.Baseline > 0 && len(l.listRequestEffects()) == 0 {
+			l.Features[parameters.BaselineExcess] = compressValue(portable.Log(maxRates[loss.Name] / loss.Baseline))
 		}
 	}
 }

@@ -22,6 +22,8 @@ type Location struct {
 	// own are the effects that it produces directly, and explained also has their consequences.
 	own       []*effect
 	explained map[*effect]bool
+	// inputs are the effects on which Features depend, unless the service is isolated.
+	inputs []*effect
 }
 
 // Incident is symptoms that one fault explains.
@@ -47,13 +49,14 @@ func Locate(
 	scope *localize.Scope, callPaths []*localize.CallPath, isConfined map[string]bool, maxCount int,
 ) (incidents []*Incident) {
 	effects := listEffects(scope, callPaths)
-	locations := listLocations(scope, effects, isConfined)
+	locations := listLocations(scope, effects, isConfined, nil)
 	for len(locations) > 0 && len(incidents) < maxCount {
 		incident := &Incident{Location: locations[0], Rivals: locations}
 		for _, e := range effects {
-			e.isExplained = e.isExplained || incident.explained[e] || incident.canReachUnseen(scope, e)
+			e.isExplained = e.isExplained || incident.explained[e] ||
+				!isConfined[e.Service] && incident.canReachUnseen(scope, e)
 		}
-		locations = listLocations(scope, effects, isConfined)
+		locations = listLocations(scope, effects, isConfined, locations)
 		isRemaining := map[string]bool{}
 		for _, location := range locations {
 			isRemaining[location.Service] = true
@@ -66,11 +69,11 @@ func Locate(
 	return incidents
 }
 
-// ListCloseRivals returns the best few locations of i, if they have no traces and parameters.Confined can reorder them.
-func (i *Incident) ListCloseRivals() (candidates []*localize.Candidate) {
-	const maxCount = 6
+// ListUntracedRivals returns the best few locations of i, if there are several and no trace leads to them.
+func (i *Incident) ListUntracedRivals() (candidates []*localize.Candidate) {
+	const maxCount = 8
 	for _, rival := range append([]*Location{i.Location}, i.victims...) {
-		if len(i.CallPaths)+len(rival.CallPaths) == 0 && rival.score+parameters.Weights[parameters.Confined] > i.score {
+		if len(i.CallPaths)+len(rival.CallPaths) == 0 && !rival.IsProvisional() {
 			candidates = append(candidates, rival.Candidate)
 		}
 	}
@@ -80,8 +83,17 @@ func (i *Incident) ListCloseRivals() (candidates []*localize.Candidate) {
 	return candidates[:min(len(candidates), maxCount)]
 }
 
-// listLocations returns the owners of the unexplained effects, by descending score.
-func listLocations(scope *localize.Scope, effects []*effect, isConfined map[string]bool) (locations []*Location) {
+// listLocations returns the owners of the unexplained effects, by descending score. It reuses those of previous that have
+// not changed.
+func listLocations(
+	scope *localize.Scope, effects []*effect, isConfined map[string]bool, previous []*Location,
+) (locations []*Location) {
+	unchanged := map[string]*Location{}
+	for _, l := range previous {
+		if !slices.ContainsFunc(l.inputs, func(e *effect) bool { return e.isExplained }) && !isIsolated(scope, l.Service) {
+			unchanged[l.Service] = l
+		}
+	}
 	effectsByOwner := map[string][]*effect{}
 	for _, e := range effects {
 		for _, owner := range e.owners {
@@ -91,6 +103,10 @@ func listLocations(scope *localize.Scope, effects []*effect, isConfined map[stri
 		}
 	}
 	for _, owner := range slices.Sorted(maps.Keys(effectsByOwner)) {
+		if unchanged[owner] != nil {
+			locations = append(locations, unchanged[owner])
+			continue
+		}
 		own := effectsByOwner[owner]
 		// A further step can be a second fault, so it waits until the first one is explained.
 		if slices.ContainsFunc(own, func(e *effect) bool { return e.isSampled && !e.IsEscalation && !e.IsProvisional }) {
@@ -102,8 +118,10 @@ func listLocations(scope *localize.Scope, effects []*effect, isConfined map[stri
 	}
 	compareIsolatedLocations(scope, locations)
 	for _, location := range locations {
-		location.Features[parameters.Confined] = convertBool(isConfined[location.Service])
-		location.score = location.Features.computeScore()
+		if unchanged[location.Service] == nil {
+			location.Features[parameters.Confined] = convertBool(isConfined[location.Service])
+			location.score = location.Features.computeScore()
+		}
 	}
 	slices.SortStableFunc(locations, func(left, right *Location) int { return cmp.Compare(right.score, left.score) })
 	return locations
@@ -127,12 +145,11 @@ func newLocation(scope *localize.Scope, service string, own []*effect) *Location
 		} else if !isOwn && isAbsence(e.Symptom) {
 			link.Share = absenceShare
 		}
-		l.explained[e], links, queue = true, append(links, link), append(queue, e.consequences...)
+		l.explained[e], l.inputs = true, append(l.inputs, e)
+		links, queue = append(links, link), append(queue, e.consequences...)
 	}
 	l.Candidate = scope.NewCandidate(service, links, callPaths)
-	l.Features = Features{
-		parameters.WorstSeverity: l.Links[0].GetWeight(), parameters.Traced: convertBool(len(l.CallPaths) > 0 && !l.IsProvisional()),
-	}
+	l.Features = Features{parameters.WorstSeverity: l.Links[0].GetWeight()}
 	l.measureOwnEffects()
 	l.measureBreadth()
 	if scope.SumRates(model.Traces, service) > 0 &&
@@ -202,7 +219,10 @@ func (l *Location) measureOwnEffects() {
 func (l *Location) canInherit(e *effect, isVisited map[*effect]bool) bool {
 	isVisited[e] = true
 	return slices.ContainsFunc(e.causes, func(cause *effect) bool {
-		return !cause.isExplained && !isVisited[cause] &&
-			(!slices.Contains(cause.owners, l.Service) || l.canInherit(cause, isVisited))
+		if cause.isExplained || isVisited[cause] {
+			return false
+		}
+		l.inputs = append(l.inputs, cause)
+		return !slices.Contains(cause.owners, l.Service) || l.canInherit(cause, isVisited)
 	})
 }

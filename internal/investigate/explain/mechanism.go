@@ -101,7 +101,7 @@ func IsPlain(scope *localize.Scope, candidate *localize.Candidate, contrast attr
 // ChooseMechanisms sets the Mechanisms of incidents. A value that several of them share gains with their number.
 func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 	for _, incident := range incidents {
-		incident.Mechanisms = listMechanisms(scope, incident.Candidate, incident.Contrast)
+		incident.Mechanisms = listMechanisms(scope, incident.Candidate, incident.addSharedSeparators(incidents))
 	}
 	for _, incident := range incidents {
 		for _, mechanism := range incident.Mechanisms {
@@ -113,6 +113,25 @@ func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 		}
 		incident.Mechanisms = rankMechanisms(incident.Mechanisms)
 	}
+}
+
+// addSharedSeparators returns the Contrast of i with those of its CommonKeys that separate the records of another of
+// incidents. That one then has the control group, which i can lack.
+func (i *Incident) addSharedSeparators(incidents []*Incident) attribution.Contrast {
+	contrast := i.Contrast
+	for _, other := range incidents {
+		for _, separator := range other.Contrast.Separators {
+			index := slices.IndexFunc(contrast.CommonKeys, func(key attribution.Key) bool {
+				return key.Name == separator.Name && separator.Values[0] == key.EndValue
+			})
+			if index >= 0 && len(i.Contrast.Separators) == 0 && !i.IsProvisional() &&
+				localize.Coincide(i.GetSymptom(), other.GetSymptom()) {
+				shared := *separator
+				shared.Key, contrast.Separators = contrast.CommonKeys[index], append(contrast.Separators, &shared)
+			}
+		}
+	}
+	return contrast
 }
 
 // findMechanism returns the hypothesis of i that names the cause of mechanism at the same time, or nil.
@@ -201,7 +220,7 @@ func (p *proposal) proposeBadRequests() []*Mechanism {
 		!slices.Contains([]int64{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusGone}, httpStatus) {
 		return p.proposeReleasesOf(caller)
 	}
-	if caller.Features[parameters.AbsentTarget] = 1; p.contrast.HasLostTargets {
+	if caller.Features[parameters.Control] = 0.25; p.contrast.HasLostTargets {
 		caller.Features[parameters.Control] = -1 // The same requests succeeded before.
 	}
 	releases := p.proposeReleasesOf(caller)

@@ -48,7 +48,10 @@ func (p *proposal) proposeReleases() (mechanisms []*Mechanism) {
 	for distance, services := range p.Graph.ListNeighbours(p.plain.Service, maxReleaseDistance) {
 		for _, service := range services {
 			base := &Mechanism{Diagnosis: p.plain, Features: Features{parameters.Distance: float64(distance)}}
-			base.Service = service
+			if base.Service = service; p.symptom.Kind == detect.Throughput &&
+				slices.Contains(p.Graph.ListCallers(p.plain.Service), service) {
+				clear(base.Features) // It is the caller that decides how many requests a service gets.
+			}
 			mechanisms = append(mechanisms, p.proposeReleasesOf(base)...)
 		}
 	}
@@ -69,8 +72,8 @@ func (p *proposal) proposeReleasesOf(base *Mechanism) (mechanisms []*Mechanism) 
 			control, delay, isRefuted = 1, 0, false
 		}
 		m.Kind, m.Rollout, m.IsOnlyCoincident = attribution.KindRelease, &rollout, control < 1
-		m.Features[parameters.Change], m.Features[parameters.ChangeRate] = 1, p.measureReleaseRate(base.Service, &rollout)
-		m.Features[parameters.Control], m.Features[parameters.Delay] = control, delay
+		m.Features[parameters.Change], m.Features[parameters.Control] = 1, m.Features[parameters.Control]+control
+		m.Features[parameters.Delay] = delay + float64(3*p.measureReleaseRate(base.Service, &rollout))
 		m.IsRefuted = isRefuted || control == -1
 		mechanisms = append(mechanisms, m)
 	}
@@ -87,8 +90,8 @@ func (p *proposal) compareVersions(service string, rollout *detect.Rollout) floa
 		return -0.5 // Older versions have served too, and nothing has set them apart.
 	}
 	level := own.Current.GetLevel()
-	if olderExcess := measureExcess(older.Baseline, older.Current, level/4); olderExcess > 0.5 {
-		return -olderExcess
+	if measureExcess(older.Baseline, older.Current, level/4) == 1 {
+		return -1
 	}
 	return measureExcess(older.Current, own.Current, level/2)
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
@@ -30,7 +31,7 @@ func SelectCauses(
 			continue
 		}
 		incident.FaultFeatures = incident.measureFault(scope, selected, incidents)
-		if hasVersionStopped(scope, incident.Mechanisms[0], sinceNanos) {
+		if incident.hasEndedWithVersion(scope, sinceNanos) {
 			incident.FaultFeatures[parameters.NoImpact] = 1
 		}
 		incident.FaultProbability = computeProbabilities(incident.FaultFeatures.computeScore(), 0)[0]
@@ -49,21 +50,22 @@ func SelectCauses(
 		selected, causes = append(selected, incident), append(causes, cause)
 	}
 	for index, incident := range selected {
-		// The locations of other causes do not exclude this one, and those that it has absorbed agree with it. Of two
-		// simultaneous slowdowns, however, one can be a wait for the other through a call without a span.
-		others := slices.DeleteFunc(slices.Clone(incidents), func(other *Incident) bool {
-			isLaterFault := other.FaultFeatures[parameters.Reaction] > 0 && other.FaultFeatures[parameters.Concurrent] == 0
-			return other == incident || incident.slowsDownWith(scope, other) ||
-				!isAbsorbed[other] && !isLaterFault && !slices.Contains(selected, other)
-		})
-		incident.addAlternatives(scope, causes[index], others)
+		rivals := append([]*Location{incident.Location}, incident.victims...)
+		if index == 0 {
+			// Other causes do not exclude this one, and absorbed incidents agree with it.
+			rivals = incident.listFirstRivals(scope, slices.DeleteFunc(slices.Clone(incidents), func(other *Incident) bool {
+				isLaterFault := other.GetSymptom().IsEscalation
+				return !isAbsorbed[other] && !isLaterFault && !slices.Contains(selected, other)
+			}))
+		}
+		incident.addAlternatives(scope, causes[index], rivals)
 	}
 	return causes, doubtful
 }
 
 // measureFault returns the FaultFeatures of i, which is one of incidents, given those that are selected as causes.
 func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*Incident) Features {
-	best, size := i.Mechanisms[0], i.Links[0].GetWeight()
+	best, size := i.Mechanisms[0], i.measureSize()
 	isConfirmed := i.Contrast.IsDegraded || best.Kind == attribution.KindTraffic ||
 		best.Mechanism != nil && best.Mechanism.Limit > 0
 	hasImpact := slices.ContainsFunc(i.Links, func(link localize.Link) bool {
@@ -80,23 +82,34 @@ func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*In
 	}
 	features[parameters.Contention] = compressValue(slowCount) * (1 - size)
 	isDeadline := len(i.CallPaths) > 0 && i.CallPaths[0].IsDeadline
+	hasOwnMechanism := best.Separator != nil || best.Rollout != nil && !isDeadline ||
+		best.Mechanism != nil && localize.IsLocal(best.Mechanism)
 	for _, cause := range selected {
-		if !localize.Coincide(i.GetSymptom(), cause.GetSymptom()) ||
-			best.Separator != nil || best.Rollout != nil && !isDeadline {
+		weakness := portable.Log(1 + cause.measureSize()/max(size, minAlternativeProbability))
+		if hasOwnMechanism && len(i.CallPaths) > 0 {
+			weakness = min(weakness, math.Ln2) // Traces set it apart, however small it is.
+		}
+		features[parameters.Weakness] = max(features[parameters.Weakness], weakness)
+		if !localize.Coincide(i.GetSymptom(), cause.GetSymptom()) || hasOwnMechanism {
 			continue
 		}
 		if startTogether(scope, i.GetSymptom(), cause.GetSymptom()) {
 			features[parameters.Concurrent] = 1
 		}
-		weakness := portable.Log(max(cause.Links[0].GetWeight()/max(size, minAlternativeProbability), 1))
-		features[parameters.Weakness] = max(features[parameters.Weakness], weakness)
-		if cause.Service == i.Service ||
-			slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service }) {
-			isSameFault := cause.Service == i.Service || isDeadline
-			features[parameters.Reaction] = max(features[parameters.Reaction], 1+convertBool(isSameFault))
+		isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
+		if cause.Service == i.Service || isCaller && isDeadline {
+			features[parameters.Reaction] = 2
+		} else if isCaller && cause.GetSymptom().Kind == detect.Latency {
+			features[parameters.Reaction] = max(features[parameters.Reaction], (1+features[parameters.Concurrent])/2)
 		}
 	}
 	return features
+}
+
+// measureSize returns the parameters.Size of i. A severity is logarithmic, so a share of a symptom has more than that
+// share of it.
+func (i *Incident) measureSize() float64 {
+	return i.Links[0].GetWeight() / math.Sqrt(i.Links[0].Share)
 }
 
 // measureEvidence returns the parameters.Evidence of i. How many spans are bad and which ones are bad are independent,
@@ -127,13 +140,16 @@ func (i *Incident) isPlainSlowdown() bool {
 	return best.Separator == nil && best.Rollout == nil && best.Mechanism == nil && i.Links[0].Kind == detect.Latency
 }
 
-// hasVersionStopped reports whether m blames a version that newer ones have replaced before sinceNanos.
-func hasVersionStopped(scope *localize.Scope, m *Mechanism, sinceNanos int64) bool {
-	if m.Kind != attribution.KindRelease || m.Rollout != nil || scope.Services[m.Service] == nil {
-		return false
-	}
-	return slices.ContainsFunc(scope.Services[m.Service].Rollouts, func(rollout detect.Rollout) bool {
-		return rollout.OthersEnd > 0 && rollout.OthersEnd < sinceNanos
+// hasEndedWithVersion reports whether the bad records of i are those of a version that a healthy one has replaced
+// before sinceNanos.
+func (i *Incident) hasEndedWithVersion(scope *localize.Scope, sinceNanos int64) bool {
+	best := i.Mechanisms[0]
+	return slices.ContainsFunc(listRollouts(scope, best.Service), func(rollout detect.Rollout) bool {
+		own, older := i.Contrast.DivideVersions(rollout.Version)
+		isHealthier := i.Contrast.Service == best.Service && measureExcess(older.Baseline, own.Current, 0) < 1 &&
+			measureExcess(own.Current, older.Current, older.Current.GetLevel()/2) > 0.5
+		return rollout.OthersEnd > 0 && rollout.OthersEnd < sinceNanos &&
+			(isHealthier || best.Kind == attribution.KindRelease && best.Rollout == nil)
 	})
 }
 
@@ -161,24 +177,31 @@ func absorbIncident(scope *localize.Scope, cause *attribution.Diagnosis, mechani
 	return true
 }
 
-// addAlternatives sets the probability of cause, which is that of i, and the hypotheses that compete with it.
-func (i *Incident) addAlternatives(scope *localize.Scope, cause *attribution.Diagnosis, others []*Incident) {
+// listFirstRivals returns the locations that compete with i as the first cause: its Rivals, apart from those of the
+// compatible incidents, and a last one without a Candidate, for parameters.Unlisted. Simultaneous slowdowns always
+// compete, because one can be a wait for the other through a call without a span.
+func (i *Incident) listFirstRivals(scope *localize.Scope, compatible []*Incident) []*Location {
 	isExcluded := map[string]bool{}
-	for _, other := range others {
+	for _, other := range compatible {
 		for _, location := range append([]*Location{other.Location}, other.victims...) {
-			isExcluded[location.Service] = location.Service != i.Service
+			isExcluded[location.Service] = other != i && location.Service != i.Service && !i.slowsDownWith(scope, other)
 		}
 	}
 	rivals := slices.DeleteFunc(slices.Clone(i.Rivals), func(rival *Location) bool { return isExcluded[rival.Service] })
+	return append(rivals, &Location{score: Features{parameters.Unlisted: 1}.computeScore()})
+}
+
+// addAlternatives sets the probability of cause, which is that of i, and the hypotheses that compete with it.
+func (i *Incident) addAlternatives(scope *localize.Scope, cause *attribution.Diagnosis, rivals []*Location) {
 	var scores []float64
 	for _, rival := range rivals {
 		scores = append(scores, rival.score)
 	}
-	probabilities := computeProbabilities(append(scores, Features{parameters.Unlisted: 1}.computeScore())...)
+	probabilities := computeProbabilities(scores...)
 	var hypotheses []*Mechanism
 	for index, rival := range rivals {
 		mechanisms := i.Mechanisms
-		if index > 0 && probabilities[index] < minAlternativeProbability {
+		if index > 0 && probabilities[index] < minAlternativeProbability || rival.Candidate == nil {
 			break
 		} else if index > 0 {
 			mechanisms = listMechanisms(scope, rival.Candidate, i.findContrast(rival))

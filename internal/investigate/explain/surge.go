@@ -20,9 +20,12 @@ func (p *proposal) proposeSurge() []*Mechanism {
 	m.Kind = attribution.KindTraffic
 	var surge *detect.Symptom
 	if p.origin.Type == localize.OriginRepeats || p.origin.Type == localize.OriginTimeout {
-		surge = p.findSurge(m.Service, p.origin.Peer)
+		surge, m.Features[parameters.Overload] = p.findSurge(m.Service, p.origin.Peer), 1
 	} else if surge = p.traceSurge(m.Service); surge != nil {
-		m.Features[parameters.Retries] = convertBool(p.canBeRetries(surge))
+		m.Features[parameters.Overload] = convertBool(p.plain.Kind == attribution.KindResource || p.hasOverloadStatus())
+		if p.canBeRetries(surge) {
+			m.Features[parameters.Overload], m.Features[parameters.Control] = 0, -1
+		}
 		m.Features[parameters.Delay] = p.measureSurgeDelay(surge)
 	}
 	if surge == nil && p.origin.Type != localize.OriginRepeats {
@@ -41,8 +44,12 @@ func (p *proposal) proposeSurge() []*Mechanism {
 // fault, unless something has run out. Nor has a modest difference to a distant baseline.
 func (p *proposal) measureSurgeDelay(surge *detect.Symptom) float64 {
 	const minUndatedRatio = 2.5
-	gap := max(measureLag(p.Scope, p.symptom, surge)-int64(time.Minute)+summary.BucketNanos, 0)
+	gap := measureLag(p.Scope, p.symptom, surge)
 	isSudden := p.symptom.HasOnset && !p.symptom.IsGradual && p.plain.Mechanism == nil && !p.hasOverloadStatus()
+	if isSudden {
+		gap += measureLag(p.Scope, surge, p.symptom) // The service has handled that load meanwhile.
+	}
+	gap = max(gap-int64(time.Minute)+summary.BucketNanos, 0)
 	if surge.IsGradual && isSudden || !surge.HasOnset &&
 		(surge.Current < minUndatedRatio*surge.Baseline || measureLag(p.Scope, surge, p.symptom) > 0) {
 		gap += int64(5 * time.Minute)

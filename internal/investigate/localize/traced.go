@@ -14,6 +14,8 @@ import (
 const (
 	// minShare is the part of a symptom's excess bad requests that an origin must account for.
 	minShare = 0.25
+	// From minOwnFailureCount spans, failures outside any call are an origin whatever their share.
+	minOwnFailureCount = 10
 	// minOriginDeviance is the squared z-score that the excess of an origin needs in the sample.
 	minOriginDeviance = 7
 )
@@ -52,7 +54,9 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 		slices.SortStableFunc(significant, func(left, right *CallPath) int { return cmp.Compare(right.Share, left.Share) })
 		for index, callPath := range significant {
 			callPath.SymptomIndex, callPath.Share = symptomIndex, callPath.Share/totalExcess
-			if index == 0 || callPath.Share >= minShare {
+			isOwnFailure := callPath.Type == OriginOwn && callPath.Kind == detect.Failures &&
+				len(callPath.spans) >= minOwnFailureCount
+			if index == 0 || callPath.Share >= minShare || isOwnFailure {
 				callPath.summarizeSpans()
 				callPath.UnrecordedCallees = unrecordedCallees[callPath.Service]
 				callPath.setStoppedCallee(baseline[callPath.Service], symptom.StoppedServices)

@@ -20,14 +20,15 @@ const (
 	Reach   Feature = "Reach"
 	// Inherited is the share of its symptoms that a known call to another location can explain.
 	Inherited Feature = "Inherited"
-	// Traced is 1 if sampled traces lead to it.
-	Traced Feature = "Traced"
 	// LocalFault is the severity of a symptom that no service can inherit, such as throttling or a restart.
 	LocalFault Feature = "LocalFault"
 	// CallerEnd is the share of its symptoms that are its calls to another traced service.
 	CallerEnd Feature = "CallerEnd"
 	// CallPartners is the logarithm of the number of services with which it has degraded calls.
 	CallPartners Feature = "CallPartners"
+	// ExcessDeficit is 0 for the service with the most additional failures or time, among those whose calls are unknown,
+	// and from 1 to 2 for the others. Each caller inherits only a part of what its callee adds.
+	ExcessDeficit Feature = "ExcessDeficit"
 	// Dilution, BaselineExcess and OnsetLag compare services whose calls are unknown. A caller has changed by a smaller
 	// factor than its callee, has always taken longer, and changes no earlier. Each is a logarithm, and 0 for the best.
 	Dilution       Feature = "Dilution"
@@ -48,20 +49,19 @@ const (
 	InstanceKey Feature = "InstanceKey"
 	// SharedServices is the logarithm of the number of locations whose bad records have the value.
 	SharedServices Feature = "SharedServices"
-	// Change is 1 for a change, such as a release, and ChangeRate the share of the other services that have one like it.
-	Change     Feature = "Change"
-	ChangeRate Feature = "ChangeRate"
-	// Control is 1 if the instances without the change are healthy, and -1 if they have the fault too.
+	// Change is 1 for a change, such as a release.
+	Change Feature = "Change"
+	// Control is 1 if the instances without a change are healthy, and -1 if they have the fault too. It is also -1 for
+	// a surge that can be retries, and for rejected requests that succeeded before, and 0.25 if that is unknown.
 	Control Feature = "Control"
-	// Delay grows with the logarithm of the time between a change or a surge and the onset.
+	// Delay grows with the logarithm of the time between a change or a surge and the onset, and with the share of
+	// the other services that have such a change too.
 	Delay Feature = "Delay"
 	// Distance is the number of calls between the blamed service and the location.
 	Distance Feature = "Distance"
-	// Surge is 1 for additional requests, and Retries is 1 if failures can have produced them.
-	Surge   Feature = "Surge"
-	Retries Feature = "Retries"
-	// AbsentTarget is 1 for a caller that asks for what is not known to have existed.
-	AbsentTarget Feature = "AbsentTarget"
+	// Surge is 1 for additional requests, and Overload is 1 if they exhaust a resource or traces show them.
+	Surge    Feature = "Surge"
+	Overload Feature = "Overload"
 )
 
 // The features of a fault, which competes with the hypothesis that its symptoms are harmless: chance, too small, or a
@@ -79,11 +79,11 @@ const (
 	NoImpact Feature = "NoImpact"
 	// Contention grows with the number of other services that are only a little slower since the same time.
 	Contention Feature = "Contention"
-	// Concurrent is 1 if it has no mechanism of its own, and coincides with a listed cause. Weakness is then the
-	// logarithm of the factor by which that is more severe.
+	// Weakness is 0 for the first cause. For a further one, it grows with the factor by which a listed one is more severe.
+	Weakness Feature = "Weakness"
+	// Concurrent is 1 if it has no mechanism of its own, and starts with a listed cause.
 	Concurrent Feature = "Concurrent"
-	Weakness   Feature = "Weakness"
-	// Reaction is 1 if its service also inherits the symptoms of that cause, which can fill its queues. It is 2 for
-	// a further step at the same location, and for requests that fail after a slow call.
+	// Reaction is 1 if its service also inherits the latency of that cause, which can fill its queues. It is 0.5 if
+	// it starts later, and 2 for a further step at the same location, and for requests that fail after a slow call.
 	Reaction Feature = "Reaction"
 )

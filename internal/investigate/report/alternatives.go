@@ -32,7 +32,7 @@ func listAlternatives(d *attribution.Diagnosis) []Alternative {
 	for _, other := range d.Alternatives {
 		alternatives = append(alternatives, Alternative{
 			Service: other.Service, Kind: string(other.Kind), Attributes: other.ListAttributes(),
-			Probability: roundProbability(other.Probability), Summary: describeFault(other) + ".",
+			Probability: roundProbability(other.Probability), Summary: describeRival(d, other) + ".",
 			Distinction: describeDistinction(d, other),
 		})
 	}
@@ -48,6 +48,14 @@ func listAlternatives(d *attribution.Diagnosis) []Alternative {
 		return cmp.Compare(right.Probability, left.Probability)
 	})
 	return alternatives
+}
+
+// describeRival returns the alternative other of cause as a short clause.
+func describeRival(cause, other *attribution.Diagnosis) string {
+	if other.Kind == attribution.KindService && other.Service == cause.Candidate.Service {
+		return describeFault(other) + " for another reason"
+	}
+	return describeFault(other)
 }
 
 const harmlessDistinction = "Run again in a few minutes: a fault persists."
@@ -86,7 +94,7 @@ func describeDoubt(d *attribution.Diagnosis) string {
 	var clauses []string
 	for index, other := range d.Alternatives {
 		if other.Probability >= minStatedProbability || d.Probability < 0.5 && index < 2 {
-			clauses = append(clauses, describeFault(other)+" ("+formatProbability(other.Probability)+")")
+			clauses = append(clauses, describeRival(d, other)+" ("+formatProbability(other.Probability)+")")
 		}
 	}
 	if len(clauses) == 0 {

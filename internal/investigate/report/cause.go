@@ -99,26 +99,30 @@ func (p *CausePlan) planOrigin(callPath *localize.CallPath) {
 		separator = nil
 	}
 	p.fault = p.planSpans(spans, callPath.Kind, windows, separator)
-	// No query joins spans, so the attribute of a related span is shown by such spans, and the resource of another
-	// service by the requests of that service.
-	if separator != nil && separator.IsIndirect && !separator.IsResource {
-		direct, related := *separator, spanSelection{service: separator.Service, field: separator.GetField()}
-		direct.IsIndirect = false
-		p.fault = append(p.fault, p.planSpans(related, callPath.Kind, windows, &direct)...)
-	} else if separator != nil && separator.Service != callPath.Service {
-		direct, kind, requests := *separator, detect.Throughput, selectRequests(p.scope, separator.Service)
-		direct.IsIndirect = false
-		for _, link := range slices.Backward(p.diagnosis.Links) {
-			if link.Service == separator.Service && link.IsTraceable() && !link.IsOutbound && !separator.IsMissing {
-				kind, requests.name = link.Kind, link.Name
-			}
-		}
-		p.fault = append(p.fault, p.planSpans(requests, kind, windows, &direct)...)
+	if separator != nil && separator.IsIndirect {
+		p.fault = append(p.fault, p.planIndirectSeparator(*separator, spans, callPath.Kind, windows)...)
 	}
 	adjectives := map[detect.Kind]string{
 		detect.Failures: "failed", detect.Rejections: "rejected", detect.Latency: "slow", detect.Traffic: "repeated",
 	}
 	p.exampleQuery = p.addSpanQuery("One of the "+adjectives[callPath.Kind]+" spans.", p.example)
+}
+
+// planIndirectSeparator measures the spans that have separator themselves, because no query joins them to spans.
+func (p *CausePlan) planIndirectSeparator(
+	separator attribution.Separator, spans spanSelection, kind detect.Kind, windows callgraph.Windows,
+) []measurement {
+	if separator.IsIndirect = false; !separator.IsResource {
+		spans = spanSelection{service: separator.Service, field: separator.GetField()}
+	} else if separator.Service != spans.service {
+		spans, kind = selectRequests(p.scope, separator.Service), detect.Throughput
+		for _, link := range slices.Backward(p.diagnosis.Links) {
+			if link.Service == separator.Service && link.IsTraceable() && !link.IsOutbound && !separator.IsMissing {
+				kind, spans.name = link.Kind, link.Name
+			}
+		}
+	}
+	return p.planSpans(spans, kind, windows, &separator)
 }
 
 // selectImpact returns the worst symptom of the investigated service, or else of the service furthest from the cause.

@@ -78,7 +78,7 @@ function listCauseFields({ kind, service, evidence }, { filter = [] }, key) {
   if (ownField) return filter.some(({ field, value }) => field === "service" && value === service) ? [ownField] : [];
   const candidates = [`attr.${key}`, `resource.${key}`];
   const used = evidence?.flatMap(({ query }) => query.aggregates ?? []).flatMap((aggregate) => aggregate.filter ?? [])
-    .find(({ field }) => candidates.includes(field));
+    .find(({ field }) => field === key || candidates.includes(field));
   return used ? [used.field] : candidates;
 }
 

@@ -1,0 +1,54 @@
+package attribution
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// networkKeys name the parts of a network, whose faults affect the calls from them and those to them.
+var networkKeys = [...]string{"cloud.availability_zone", "cloud.region", "k8s.node.name", semconv.HostName}
+
+// selectEndKeys returns, for each of networkKeys, the value that most bad spans have at one of their ends. common has
+// those that nearly all have.
+func selectEndKeys(spans []localize.LabeledSpan) (keys, common []Key) {
+	for _, name := range networkKeys {
+		key, counts, badCount := Key{Name: name, IsResource: true, IsIndirect: true}, map[string]int{}, 0
+		for _, span := range spans {
+			if !span.IsBad {
+				continue
+			}
+			caller, _ := findResourceValue(span.GetOrigin(), name).(string)
+			callee, _ := findResourceValue(cmp.Or(span.GetHandler(), span.Span).GetOrigin(), name).(string)
+			for _, value := range slices.Compact([]string{caller, callee}) {
+				if counts[value]++; value != "" && (key.EndValue == "" || counts[value] > counts[key.EndValue]) {
+					key.Service, key.EndValue = span.Service, value
+				}
+			}
+			badCount++
+		}
+		if key.EndValue != "" && slices.ContainsFunc(spans, func(span localize.LabeledSpan) bool { return span.GetHandler() != nil }) {
+			keys = append(keys, key)
+		}
+		if key.EndValue != "" && badCount >= minBadCount && 5*counts[key.EndValue] >= 4*badCount {
+			common = append(common, key)
+		}
+	}
+	return keys, common
+}
+
+// newEndValueFinder is newValueFinder for a key with an EndValue.
+func newEndValueFinder(key Key) func(*callgraph.Span) any {
+	var value any = key.EndValue
+	return func(span *callgraph.Span) any {
+		for _, end := range [...]*callgraph.Span{span, span.GetHandler()} {
+			if end != nil && findResourceValue(end.GetOrigin(), key.Name) == value {
+				return value
+			}
+		}
+		return nil
+	}
+}
