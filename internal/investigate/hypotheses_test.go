@@ -139,7 +139,7 @@ func TestAnalyzeFindsOwnFailuresThatStartWithLargerInheritedOnes(t *testing.T) {
 		data.addRequest(seconds, data.drawHop("payments", 2, selectValue(seconds > -240, 0.12, 0)),
 			data.drawHop("fraud", 2, selectValue(seconds > -240, 0.7, 0)))
 	}
-	checkPossibleSecondFault(t, data.analyze(t, Request{}), "fraud", "payments")
+	checkCauses(t, data.analyze(t, Request{}), "fraud service map[]; "+paymentsCause)
 }
 
 func TestAnalyzeBlamesAReleaseThatDropsItsCalls(t *testing.T) {
@@ -205,4 +205,23 @@ func TestAnalyzeBlamesNoVersionThatAHealthyOneHasReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnalyzeKeepsUnrelatedSimultaneousFaultsApart(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for _, service := range []string{"auth", "cart", "ledger", "search"} {
+		for seconds := range data.generateTimes(-900, 0, 3) {
+			hop := data.drawHop(service, 6, 0)
+			hop.resource = blocktest.Row{"resource.cloud.availability_zone": fmt.Sprint("zone-", hop.index%3)}
+			if seconds > -240 && service == "search" {
+				hop.ownMillis = 120
+			} else if seconds > -240 && hop.index == 1 && data.IntN(3) == 0 {
+				hop.status = 500
+			}
+			data.addRequest(seconds, hop)
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "auth host map[host.name:auth-1]; cart host map[host.name:cart-1]; "+
+		"ledger host map[host.name:ledger-1]; search service map[]")
 }

@@ -47,12 +47,13 @@ func listMechanisms(scope *localize.Scope, candidate *localize.Candidate, contra
 		p.origin = candidate.CallPaths[0].Origin
 	}
 	p.plain.Mechanism = findSaturation(scope, candidate.Service, p.symptom)
-	if scope.Services[candidate.Service] == nil && p.origin.Type != localize.OriginCall ||
-		p.origin.Type == localize.OriginDependency && p.origin.Peer != "" {
+	switch {
+	case scope.Services[candidate.Service] == nil && p.origin.Type != localize.OriginCall,
+		p.origin.Type == localize.OriginDependency && p.origin.Peer != "":
 		p.plain.Kind = attribution.KindDependency
-	} else if p.plain.Mechanism != nil || p.origin.Type == localize.OriginPool {
+	case p.plain.Mechanism != nil || p.origin.Type == localize.OriginPool:
 		p.plain.Kind = attribution.KindResource
-	} else if p.symptom.Kind == detect.Throughput && len(scope.Graph.ListCallers(candidate.Service)) == 0 {
+	case p.symptom.Kind == detect.Throughput && len(scope.Graph.ListCallers(candidate.Service)) == 0:
 		p.plain.Kind = attribution.KindTraffic
 	}
 	mechanisms := []*Mechanism{{Diagnosis: p.plain, Features: Features{}}}
@@ -105,14 +106,28 @@ func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 	}
 	for _, incident := range incidents {
 		for _, mechanism := range incident.Mechanisms {
-			var locationCount float64
+			locationCount := 1.0
 			for _, other := range incidents {
-				locationCount += convertBool(other == incident || mechanism.isShareable() && other.findMechanism(mechanism) != nil)
+				if other != incident && mechanism.isShareable() && incident.permitsSharing(mechanism) &&
+					other.permitsSharing(other.findMechanism(mechanism)) {
+					locationCount++
+				}
 			}
 			mechanism.Features[parameters.SharedServices] = portable.Log(locationCount)
 		}
 		incident.Mechanisms = rankMechanisms(incident.Mechanisms)
 	}
+}
+
+// maxSharedDeficit is the deviance by which a value can separate worse than the best one, and still count as shared.
+// There are few zones, so unrelated bad hosts and canaries are often in the same one.
+const maxSharedDeficit = 8
+
+// permitsSharing reports whether m, which is nil or a mechanism of i, fits about as well as any other, and no release or
+// flag does.
+func (i *Incident) permitsSharing(m *Mechanism) bool {
+	return m != nil && m.Features[parameters.SeparationDeficit] <= compressValue(maxSharedDeficit/2) &&
+		(i.Mechanisms[0] == m || i.Mechanisms[0].Features[parameters.ChangedKey] == 0)
 }
 
 // addSharedSeparators returns the Contrast of i with those of its CommonKeys that separate the records of another of
@@ -125,6 +140,7 @@ func (i *Incident) addSharedSeparators(incidents []*Incident) attribution.Contra
 				return key.Name == separator.Name && separator.Values[0] == key.EndValue
 			})
 			if index >= 0 && len(i.Contrast.Separators) == 0 && !i.IsProvisional() &&
+				separator.Deviance+maxSharedDeficit >= other.Contrast.Separators[0].Deviance &&
 				localize.Coincide(i.GetSymptom(), other.GetSymptom()) {
 				shared := *separator
 				shared.Key, contrast.Separators = contrast.CommonKeys[index], append(contrast.Separators, &shared)

@@ -81,29 +81,34 @@ func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*In
 		slowCount += convertBool(i.slowsDownWith(scope, other))
 	}
 	features[parameters.Contention] = compressValue(slowCount) * (1 - size)
+	for _, cause := range selected {
+		i.compareWithCause(scope, cause, features)
+	}
+	return features
+}
+
+// compareWithCause raises those of features that say whether i is a side effect of the listed cause.
+func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, features Features) {
+	raise := func(feature parameters.Feature, value float64) { features[feature] = max(features[feature], value) }
+	best, isConcurrent := i.Mechanisms[0], startTogether(scope, i.GetSymptom(), cause.GetSymptom())
 	isDeadline := len(i.CallPaths) > 0 && i.CallPaths[0].IsDeadline
 	hasOwnMechanism := best.Separator != nil || best.Rollout != nil && !isDeadline ||
 		best.Mechanism != nil && localize.IsLocal(best.Mechanism)
-	for _, cause := range selected {
-		weakness := portable.Log(1 + cause.measureSize()/max(size, minAlternativeProbability))
-		if hasOwnMechanism && len(i.CallPaths) > 0 {
-			weakness = min(weakness, math.Ln2) // Traces set it apart, however small it is.
-		}
-		features[parameters.Weakness] = max(features[parameters.Weakness], weakness)
-		if !localize.Coincide(i.GetSymptom(), cause.GetSymptom()) || hasOwnMechanism {
-			continue
-		}
-		if startTogether(scope, i.GetSymptom(), cause.GetSymptom()) {
-			features[parameters.Concurrent] = 1
-		}
-		isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
-		if cause.Service == i.Service || isCaller && isDeadline {
-			features[parameters.Reaction] = 2
-		} else if isCaller && cause.GetSymptom().Kind == detect.Latency {
-			features[parameters.Reaction] = max(features[parameters.Reaction], (1+features[parameters.Concurrent])/2)
-		}
+	// Traces can set a fault apart, however small it is beside the other.
+	isDistinct := len(i.CallPaths) > 0 && (hasOwnMechanism || i.Contrast.IsDegraded && !i.IsProvisional() ||
+		i.CallPaths[0].Kind == detect.Failures && !isDeadline && i.Contrast.GetEvidence() > changepoint.MinEvidence)
+	if !isDistinct {
+		raise(parameters.Weakness, compressValue(cause.measureSize()/max(i.measureSize(), 0.01)))
+		raise(parameters.Concurrent, convertBool(isConcurrent && !hasOwnMechanism))
 	}
-	return features
+	isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
+	switch {
+	case hasOwnMechanism || !localize.Coincide(i.GetSymptom(), cause.GetSymptom()):
+	case cause.Service == i.Service || isCaller && isDeadline:
+		raise(parameters.Reaction, 2)
+	case isCaller && cause.GetSymptom().Kind == detect.Latency:
+		raise(parameters.Reaction, 1+convertBool(isConcurrent)/2)
+	}
 }
 
 // measureSize returns the parameters.Size of i. A severity is logarithmic, so a share of a symptom has more than that
@@ -156,18 +161,18 @@ func (i *Incident) hasEndedWithVersion(scope *localize.Scope, sinceNanos int64) 
 // absorbIncident adds the symptoms of later to cause, and returns true, if mechanism, which is that of cause, explains
 // them. Of two services with the same attribute value, the cause is then the one that the other calls.
 func absorbIncident(scope *localize.Scope, cause *attribution.Diagnosis, mechanism *Mechanism, later *Incident) bool {
-	same, best := later.findMechanism(mechanism), later.Mechanisms[0]
+	best := later.Mechanisms[0]
 	shortage := cause.Mechanism
 	isItsMachine := shortage != nil && shortage.Host != "" && shortage.Service == later.Service &&
 		(best.Separator == nil || slices.Equal(best.Separator.Values, []any{shortage.Host}))
-	isShared := same != nil && same.isShareable()
+	isShared := best.isShareable() && best == later.findMechanism(mechanism)
 	if !isShared && !isItsMachine && (best.Service != cause.Service || best.Kind != cause.Kind) {
 		return false
 	}
 	candidate, services := *cause.Candidate, cause.OtherServices
-	if isShared && same.Service != cause.Service {
-		if services = append(services, same.Service); scope.Graph.FindPath(cause.Service, same.Service) != nil {
-			services[len(services)-1], *cause = cause.Service, same.Diagnosis
+	if isShared && best.Service != cause.Service {
+		if services = append(services, best.Service); scope.Graph.FindPath(cause.Service, best.Service) != nil {
+			services[len(services)-1], *cause = cause.Service, best.Diagnosis
 			candidate.Service, candidate.CallPaths = later.Service, later.CallPaths
 		}
 	}

@@ -79,11 +79,12 @@ const (
 	NoImpact Feature = "NoImpact"
 	// Contention grows with the number of other services that are only a little slower since the same time.
 	Contention Feature = "Contention"
-	// Weakness is 0 for the first cause. For a further one, it grows with the factor by which a listed one is more severe.
+	// Weakness is 0 for the first cause, and for one that traces set apart. Otherwise it grows with the factor by which a
+	// listed cause is more severe.
 	Weakness Feature = "Weakness"
-	// Concurrent is 1 if it has no mechanism of its own, and starts with a listed cause.
+	// Concurrent is 1 if it has Weakness and no mechanism of its own, and starts with a listed cause.
 	Concurrent Feature = "Concurrent"
-	// Reaction is 1 if its service also inherits the latency of that cause, which can fill its queues. It is 0.5 if
-	// it starts later, and 2 for a further step at the same location, and for requests that fail after a slow call.
+	// Reaction is 1 if its service also inherits the latency of that cause, which can fill its queues. It is 1.5 if
+	// both start together, and 2 for a further step at the same location, and for requests that fail after a slow call.
 	Reaction Feature = "Reaction"
 )
