@@ -14,9 +14,10 @@ import (
 // Redundant Prometheus servers, the replicas, send each series once each, at different times. All copies are stored.
 // A read takes the points of the replica whose name sorts first, and fills its gaps with those of the others.
 
-// SplitReplica returns the joined values of the replica labels of s, and its other attributes.
+// SplitReplica returns the joined values of the replica labels of s, and its other attributes. Deltas have no replica,
+// because those of two servers cover different intervals.
 func (s *Series) SplitReplica() (replica string, attributes []Attribute) {
-	isReplica := func(attribute Attribute) bool { return s.RemoteWrite && semconv.IsReplicaLabel(attribute.Key) }
+	isReplica := func(attribute Attribute) bool { return s.Temporality != Delta && semconv.IsReplicaLabel(attribute.Key) }
 	for _, attribute := range s.Attributes {
 		if isReplica(attribute) {
 			replica += attribute.Value.String() + "\x00"
@@ -52,20 +53,26 @@ func FindReplicaGaps(preferredTimes, otherTimes []int64) (gaps []model.TimeRange
 	if len(otherTimes) == 0 || interval == math.MaxInt64 {
 		return nil
 	}
-	// A point stands for half an interval on each side. At an end, a gap needs a point beyond the one that was due.
-	half, maxInterval := interval/2, interval+interval/8
-	if first := preferredTimes[0]; first-otherTimes[0] > maxInterval {
+	half := interval / 2 // A point stands for half an interval on each side.
+	innerLimit, outerLimit := GetReplicaGapLimits(interval)
+	if first := preferredTimes[0]; first-otherTimes[0] > outerLimit {
 		gaps = append(gaps, model.TimeRange{Start: model.AllTime.Start, End: first - half})
 	}
 	for index, end := range preferredTimes[1:] {
-		if start := preferredTimes[index]; end-start > interval+half {
+		if start := preferredTimes[index]; end-start > innerLimit {
 			gaps = append(gaps, model.TimeRange{Start: start + half, End: end - half})
 		}
 	}
-	if last := preferredTimes[len(preferredTimes)-1]; otherTimes[len(otherTimes)-1]-last > maxInterval {
+	if last := preferredTimes[len(preferredTimes)-1]; otherTimes[len(otherTimes)-1]-last > outerLimit {
 		gaps = append(gaps, model.TimeRange{Start: last + half, End: model.AllTime.End})
 	}
 	return gaps
+}
+
+// GetReplicaGapLimits returns the longest times that are no gap: between two points of the preferred replica, and from
+// its first or last point to that of another, which must be beyond the point that was due.
+func GetReplicaGapLimits(interval int64) (inner, outer int64) {
+	return interval + interval/2, interval + interval/8
 }
 
 // IsInGap reports whether a result of FindReplicaGaps contains timeNanos.

@@ -126,14 +126,16 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	defer c.memory.Close()
 	if namesTraces(requestShape.Signal, requestShape.Conditions) {
 		times, err = c.removeResentSpans(ctx, request.Filter, times, page)
-	} else if c.mergesReplicas() {
-		err = c.removeRedundantPoints(ctx, times)
-	}
-	if err != nil {
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
 	}
 	result := &Result{Snapshot: snapshot.ID}
-	result.Rows, next.afterKey, next.skipCount, err = c.assemblePage(ctx, times, page)
+	assemblePage := c.assemblePage
+	if c.mergesReplicas() {
+		assemblePage = c.assembleDeduplicatedPage
+	}
+	result.Rows, next.afterKey, next.skipCount, err = assemblePage(ctx, times, page)
 	if err != nil {
 		return nil, err
 	}

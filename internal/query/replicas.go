@@ -22,7 +22,7 @@ import (
 
 // An aggregate of metrics counts the series of redundant Prometheus servers once (see block.FindReplicaGaps). Their
 // copies can be on any nodes, so it first reads their times, and then sends its tasks with a scan.ReplicaSelection.
-// For a tenant without such series, the first step reads only series indexes.
+// Most aggregates select no such series, so a first attempt does without the selection, and fails if it needs one.
 
 const (
 	replicaSelectorName = "replica_times.v1"
@@ -46,8 +46,31 @@ func (c *coordinator) mergesReplicas() bool {
 	})
 }
 
-// removeRedundantPoints adds a scan.ReplicaSelection to c.program, if a series has several replicas in times.
-func (c *coordinator) removeRedundantPoints(ctx context.Context, times model.TimeRange) error {
+// assembleDeduplicatedPage is assemblePage without the redundant points of replicas.
+func (c *coordinator) assembleDeduplicatedPage(
+	ctx context.Context, times model.TimeRange, page kernel.Page,
+) (rows []Row, nextKey []byte, nextSkipCount int, err error) {
+	shape := c.program.Shape
+	shape.RejectsReplicas = true
+	if c.program, err = c.engine.compileShape(shape); err == nil {
+		rows, nextKey, nextSkipCount, err = c.assemblePage(ctx, times, page)
+	}
+	if !scan.NeedsReplicaSelection(err) {
+		return rows, nextKey, nextSkipCount, err
+	}
+	c.memory.ReleaseAll()
+	shape.RejectsReplicas = false
+	if shape.Replicas, err = c.selectReplicas(ctx, times); err == nil {
+		c.program, err = c.engine.compileShape(shape)
+	}
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	return c.assemblePage(ctx, times, page)
+}
+
+// selectReplicas returns nil unless a series has several replicas in times.
+func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange) (*scan.ReplicaSelection, error) {
 	var names []string // Other filters must not apply, or the points that they remove would be gaps.
 	for _, condition := range c.program.Conditions {
 		if condition.Field == "name" && (condition.Op == OpEqual || condition.Op == OpIn) {
@@ -66,17 +89,27 @@ func (c *coordinator) removeRedundantPoints(ctx context.Context, times model.Tim
 	if len(c.program.Services) > 0 {
 		request.Filter = []Filter{{Field: kernel.FieldService, Op: OpIn, Value: c.program.Services}}
 	}
+	// The result is cached under a program without the other filters and the grouping, which do not affect it.
+	program, err := c.engine.compileShape(scan.Shape{
+		Signal: model.Metrics, SelectorArgument: wire.Marshal([]any{replicaSelectorName, names, c.program.Services}),
+	})
+	if err != nil {
+		return nil, err
+	}
+	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
+	c = c.engine.newCoordinator(ctx, snapshot, program)
+	defer c.memory.Close()
 	units, release, err := c.planUnits(ctx, request.Times)
 	defer release()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	work := dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{request.Times}}
-	selection, err := getResult(ctx, c, &work, func(ctx context.Context) (*scan.ReplicaSelection, int64, error) {
+	return getResult(ctx, c, &work, func(ctx context.Context) (*scan.ReplicaSelection, int64, error) {
 		copies := replicaTimes{memory: admission.NewAccount(ctx), series: map[scan.ReplicaSeries][]uint32{}}
 		defer copies.memory.Close()
 		var selection *scan.ReplicaSelection
-		err := c.engine.ScanReduced(ctx, catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}, request, copies.addPartial)
+		err := c.engine.ScanReduced(ctx, snapshot, request, copies.addPartial)
 		if err == nil && len(copies.series) > 0 {
 			err = admission.Run(ctx, func(ctx context.Context) (err error) {
 				selection, err = copies.buildSelection(ctx)
@@ -86,13 +119,6 @@ func (c *coordinator) removeRedundantPoints(ctx context.Context, times model.Tim
 		const decodedSizeFactor = 4
 		return selection, decodedSizeFactor * int64(len(wire.Marshal(selection))), err
 	})
-	if err != nil || selection == nil {
-		return err
-	}
-	shape := c.program.Shape
-	shape.Replicas = selection
-	c.program, err = c.engine.compileShape(shape)
-	return err
 }
 
 // compileReplicaSelector selects the series with a replica label. Its argument is metric names, or none for all.

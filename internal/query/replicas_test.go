@@ -15,7 +15,7 @@ func TestAggregatesCountReplicasOnce(t *testing.T) {
 		var rows []blocktest.Row
 		for seconds := startSeconds; seconds < endSeconds; seconds += 15 {
 			rows = append(rows, blocktest.Row{
-				"time": seconds * 1e9, "name": "m", "value": value, "remote_write": true,
+				"time": seconds * 1e9, "name": "m", "value": value, "remote_write": region != "stop",
 				"attr.__replica__": replica, "attr.region": region,
 			})
 		}

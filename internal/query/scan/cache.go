@@ -22,6 +22,7 @@ const (
 	entryPartial                       // []byte: the aggregate of a chunk in a request's range, or nil if too large.
 	entryGroupIndex                    // *kernel.GroupIndex: of a batch of chunks, or nil if it would be too large.
 	entryRequest                       // bool: see recordRequest.
+	entryHasReplicas                   // bool: whether any series of the tenant in the part has a replica label.
 	entryPayload                       // []byte: the response to a task.
 )
 

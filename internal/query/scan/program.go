@@ -28,9 +28,11 @@ type Shape struct {
 	SelectsRecordedPoints bool `cbor:",omitempty"`
 	// SelectorRegexBytes is the memory of the regular expressions in SelectorArgument.
 	SelectorRegexBytes int64 `cbor:",omitempty"`
-	// Replicas, of an aggregate, and Subset, of a scan, need model.Version050.
-	Replicas *ReplicaSelection `cbor:",omitempty"`
-	Subset   *RowSubset        `cbor:",omitempty"`
+	// The following fields need model.Version050. RejectsReplicas fails an aggregate that selects a point with a replica
+	// label; see NeedsReplicaSelection. Replicas also belongs to an aggregate, and Subset to a scan.
+	RejectsReplicas bool              `cbor:",omitempty"`
+	Replicas        *ReplicaSelection `cbor:",omitempty"`
+	Subset          *RowSubset        `cbor:",omitempty"`
 }
 
 // Program is a compiled shape. It is immutable.

@@ -32,7 +32,11 @@ func (w *worker) selectRows(
 		rows = evaluator.FilterPoints(source, rows)
 	}
 	rows = applyPredicates(evaluator, p.columnPredicates, source, rows)
-	if p.Replicas != nil {
+	if p.RejectsReplicas && len(rows) > 0 {
+		if err := w.rejectReplicas(ctx, c, rows); err != nil {
+			return nil, nil, err
+		}
+	} else if p.Replicas != nil {
 		rows = p.Replicas.filterRows(source, rows)
 	}
 	if p.selector.MatchOrigin != nil && (c.memtable != nil || p.selector.Narrow == nil) {
