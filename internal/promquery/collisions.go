@@ -44,15 +44,20 @@ type stream struct {
 }
 
 // splitCollisions calls visit with the chunks of each series among members, which have the same labels so far.
+// The chunks are in the order of sortChunks.
 func splitCollisions(members []*chunk, visit func(members []*chunk)) {
 	var names []string
-	isListing := members[0].times == nil
-	if !isListing && slices.ContainsFunc(members[1:], func(other *chunk) bool { return !other.hasSameOrigin(members[0]) }) {
+	sortChunks(members)
+	for copies := range splitByReplica(members, (*chunk).getReplica) {
+		isListing := copies[0].times == nil
+		if isListing || !slices.ContainsFunc(copies[1:], func(other *chunk) bool { return !other.hasSameOrigin(copies[0]) }) {
+			continue
+		}
 		var streams []stream
-		splitByLabels(members, (*chunk).listOptionalLabels, func(chunks []*chunk) {
+		splitByLabels(slices.Clone(copies), (*chunk).listOptionalLabels, func(chunks []*chunk) {
 			streams = append(streams, stream{chunks[0].listOptionalLabels(), chunks})
 		})
-		names = listDistinguishingLabels(streams)
+		names = append(names, listDistinguishingLabels(streams)...)
 	}
 	if len(names) == 0 {
 		visit(members)
@@ -61,7 +66,8 @@ func splitCollisions(members []*chunk, visit func(members []*chunk)) {
 	if slices.Contains(names, scopeNameLabel) { // With the version too, each upgrade would start a series.
 		names = []string{scopeNameLabel}
 	}
-	adder := labelAdder{names: names}
+	slices.Sort(names)
+	adder := labelAdder{names: slices.Compact(names)}
 	for _, member := range members {
 		adder.addLabels(member)
 	}
@@ -79,7 +85,14 @@ func listDistinguishingLabels(streams []stream) []string {
 	names, samples := map[string]bool{}, listStreamSamples(streams)
 	// Two separate samples do not show whether one stream has replaced the other, but a new version suggests it.
 	isAmbiguous := len(samples) == 2 && samples[1].timeMillis-samples[0].timeMillis >= maxExportMillis
-	for pair := range findConcurrentPairs(samples) {
+	lastIndexes := make([]int, len(streams))
+	for index, current := range samples {
+		lastIndexes[current.streamIndex] = index
+	}
+	canResume := func(index int) bool {
+		return len(samples) == len(streams) || lastIndexes[samples[index].streamIndex] > index
+	}
+	for pair := range findConcurrentPairs(samples, canResume) {
 		for side, index := range pair {
 			streams[index].labels.Range(func(label labels.Label) {
 				if streams[pair[1-side]].labels.Get(label.Name) != label.Value &&
@@ -93,14 +106,15 @@ func listDistinguishingLabels(streams []stream) []string {
 }
 
 // findConcurrentPairs returns the indexes of streams that have samples in one export, or whose samples alternate.
-// Two samples alone count as alternating. samples is in order of time.
-func findConcurrentPairs(samples []streamSample) map[[2]int]bool {
+// Two samples alone count as alternating. samples is in order of time. canResume is false for the index of a sample
+// that ends its stream, as that of a process in a crash loop does.
+func findConcurrentPairs(samples []streamSample, canResume func(index int) bool) map[[2]int]bool {
 	pairs := map[[2]int]bool{}
 	for index := 1; index < len(samples); index++ {
 		previous, current := samples[index-1], samples[index]
 		if previous.streamIndex != current.streamIndex && (len(samples) == 2 ||
 			current.timeMillis-previous.timeMillis < maxExportMillis ||
-			index+1 < len(samples) && samples[index+1].streamIndex != current.streamIndex) {
+			index+1 < len(samples) && samples[index+1].streamIndex != current.streamIndex && canResume(index-1)) {
 			pairs[[2]int{previous.streamIndex, current.streamIndex}] = true
 		}
 	}
@@ -145,5 +159,5 @@ func hasConcurrentStreams(segments []segment) bool {
 			samples = append(samples, streamSample{current.lastMillis, streamIndex})
 		}
 	}
-	return len(findConcurrentPairs(samples)) > 0
+	return len(findConcurrentPairs(samples, func(int) bool { return true })) > 0
 }

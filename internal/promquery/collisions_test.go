@@ -57,10 +57,9 @@ func TestConcurrentStreamsStayDistinct(t *testing.T) {
 				"round(sum(rate(m[5m])))": "{} => 42",
 				"count(m)":                "{} => 2",
 				"round(rate(m[5m]))":      "{" + label + `="a"} => 30; {` + label + `="b"} => 12`,
-				"round(sum(rate(m{" + label + `!="a"}[5m])))`:                                       "{} => 12",
-				"count(m{" + label + `="a"} / m)`:                                                   "{} => 1",
-				"round(sum by (team) (rate(m[5m])))":                                                `{team="x"} => 42`,
-				`count without (team, ` + label + `) (label_replace(m, "t", "$1", "team", "(.*)"))`: `{t="x"} => 2`,
+				"round(sum(rate(m{" + label + `!="a"}[5m])))`:  "{} => 12",
+				"count(m{" + label + `="a"} / m)`:              "{} => 1",
+				`round(sum by (team) (rate(m{team!=""}[5m])))`: `{team="x"} => 42`,
 			})
 			for _, selectors := range [][][]*labels.Matcher{nil, {{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}}} {
 				values, err := newTestReader(newRowEngine(rows)).ListLabelValues(t.Context(),
@@ -90,4 +89,22 @@ func TestConsecutiveStreamsAreOneSeries(t *testing.T) {
 func TestJoinWithTargetInfoAddsNoOptionalLabel(t *testing.T) {
 	rows := buildCounter(blocktest.Row{"scope": "a", "resource.team": "x"}, 1, 0, 30)
 	checkResults(t, rows, 30_000, map[string]string{`m * on (job) group_left target_info{team="x"}`: "{} => 15"})
+}
+
+func TestQueriesThatRequireNoResourceAttributeKeepTheirLabels(t *testing.T) {
+	rows := slices.Concat(buildCounter(blocktest.Row{"resource.team": "x"}, 1, 0, 60),
+		buildCounter(blocktest.Row{"resource.team": "y"}, 1, 60, 120))
+	checkResults(t, rows, 120_000, map[string]string{
+		"sum by (team) (m) / sum(m)": "{} => 1",
+		`sum(m{team=~".*"})`:         "{} => 105",
+		"m * on (job) group_left (team) topk(1, max by (job, team) (timestamp(target_info))) ^ 0": `{team="y"} => 105`,
+	})
+}
+
+func TestProcessInACrashLoopIsOneSeries(t *testing.T) {
+	rows := buildCounter(blocktest.Row{"resource.k8s.container.restart_count": 0}, 1, 0, 60)
+	for count := 1; count < 4; count++ {
+		rows = append(rows, buildCounter(blocktest.Row{"resource.k8s.container.restart_count": count}, 1, 60*count, 60*count+1)...)
+	}
+	checkResults(t, rows, 200_000, map[string]string{"m": `{__name__="m"} => 180`})
 }

@@ -79,7 +79,7 @@ var grammar = map[string][]string{
 	"RATE":         {"rate", "increase"},
 	"OVER_TIME":    {"last_over_time", "max_over_time", "count_over_time", "sum_over_time"},
 	"AGGREGATION":  {"sum", "sum", "avg", "min", "max", "count", "group"},
-	"GROUPING":     {"", "by (job, instance)", "by (absent, __name__)", "without (code, instance)"},
+	"GROUPING":     {"", "by (job, instance)", "by (release, __name__)", "without (code, instance)"},
 	"SET_OPERATOR": {"or", "and on (job)", "unless on (instance)"},
 	"MODIFIER":     {"", "", "", "", "offset 4m", "offset -70s", "@ 900", "@ end()", "@ 1300 offset 1m"},
 	"EXTENSION":    {"anchored", "smoothed"},

@@ -22,7 +22,8 @@ func (e *evaluation) canUseDigests(s *seriesExpression) bool {
 }
 
 // aggregateDigests returns the groups of streamSeries with a.aggregatePartition, in other partitions. It returns
-// errUnsupported if a run has no digest, or if the segments of a series overlap in time or differ in outputs.
+// errUnsupported if a run has no digest, if the segments of a series overlap in time or differ in outputs,
+// or if its preferred replica can have a gap.
 func (e *evaluation) aggregateDigests(
 	ctx context.Context, a *streamedAggregation, expression *seriesExpression,
 ) (_ []map[string]*group, err error) {
@@ -99,34 +100,53 @@ func splitDigest(source *chunk) (outputIndexes, segments []byte) {
 	return reader.ReadBytes(), reader.ReadBytes()
 }
 
-// haveSameSeries reports whether the corresponding outputs of two chunks have the same labels and replica.
+// haveSameSeries reports whether the corresponding outputs of two chunks have the same labels.
 func haveSameSeries(a, b *chunk) bool {
-	if a.output.family.replica != b.output.family.replica {
-		return false
-	}
-	return a.target == b.target && a.output == b.output || labels.Equal(a.buildLabels(), b.buildLabels()) &&
+	return a.hasSameLabels(b) && (a.output == b.output ||
 		slices.EqualFunc(a.output.family.outputs, b.output.family.outputs, func(a, b output) bool {
 			return a.label == b.label
-		})
+		}))
+}
+
+func (s segment) getReplica() string { return s.source.getReplica() }
+
+// selectSegments returns those of p.segments that have the samples of the preferred replica, in order of time.
+func (p *digestPartition) selectSegments() (selected []segment, sampleCount int, err error) {
+	slices.SortFunc(p.segments, func(a, b segment) int {
+		if a.getReplica() != b.getReplica() {
+			return cmp.Compare(a.getReplica(), b.getReplica())
+		}
+		return cmp.Compare(a.firstMillis, b.firstMillis)
+	})
+	var preferred scrapeTimes
+	for segments := range splitByReplica(p.segments, segment.getReplica) {
+		var times scrapeTimes
+		for index := range segments {
+			current := &segments[index]
+			if index > 0 && current.firstMillis <= segments[index-1].lastMillis {
+				return nil, 0, errUnsupported
+			}
+			if current.sampleCount > 0 {
+				times.addSamples(current.firstMillis, current.lastMillis, current.sampleCount)
+			}
+		}
+		// A node of release 0.4.0 does not end a segment at a gap.
+		if hasConcurrentStreams(segments) || selected != nil && (!p.reader.hasOptionalLabels() || !preferred.covers(times)) {
+			return nil, 0, errUnsupported
+		}
+		if selected == nil {
+			selected, preferred = segments, times
+		}
+	}
+	return slices.DeleteFunc(selected, func(s segment) bool { return s.sampleCount == 0 }), preferred.sampleCount, nil
 }
 
 // addRates adds the rate of each output of p.segments to its element of groups.
 func (p *digestPartition) addRates(groups []*group) error {
-	segments, sampleCount := p.segments, 0
-	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(a.firstMillis, b.firstMillis) })
-	for index := range segments {
-		sampleCount += segments[index].sampleCount
-		if index > 0 && segments[index].firstMillis <= segments[index-1].lastMillis {
-			return errUnsupported
-		}
-	}
-	if hasConcurrentStreams(segments) {
-		return errUnsupported
-	}
+	segments, sampleCount, err := p.selectSegments()
 	if sampleCount < 2 {
-		return nil
+		return err
 	}
-	segments = slices.DeleteFunc(segments, func(current segment) bool { return current.sampleCount == 0 })
 	divisor, lastMillis := p.evaluator.rateDivisor, segments[len(segments)-1].lastMillis
 	times := p.evaluator.windows.extrapolate(0, segments[0].firstMillis, lastMillis, sampleCount, divisor)
 	for position, destination := range groups {

@@ -23,12 +23,18 @@ type floatSamples struct {
 
 	timeLists []*timeList // If not empty, millis is their concatenation.
 	iterator  sampleIterator
+
+	otherReplica *floatSamples // For decodePreferredReplica.
 }
 
 // decodeSeries sets millis and values. It returns false at a native histogram, a malformed chunk, or, if
 // rejectsStartTimes is true, a start time or a delta.
 func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool) bool {
-	if !series.hasReplicas() && f.concatenateValues(series.chunks) && f.concatenateTimes(series.chunks) {
+	if series.hasReplicas() {
+		if f.decodePreferredReplica(series.chunks) {
+			return true
+		}
+	} else if f.concatenateValues(series.chunks) && f.concatenateTimes(series.chunks) {
 		return true
 	}
 	series.Iterator(&f.iterator)
@@ -43,6 +49,38 @@ func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool
 		}
 	}
 	return f.iterator.err == nil
+}
+
+// decodePreferredReplica reports whether the chunks of the first replica can be concatenated, and need no other.
+func (f *floatSamples) decodePreferredReplica(chunks []*chunk) bool {
+	var preferred scrapeTimes
+	for copies := range splitByReplica(chunks, (*chunk).getReplica) {
+		if preferred.sampleCount == 0 {
+			if !f.concatenateValues(copies) || !f.concatenateTimes(copies) {
+				return false
+			}
+			preferred = f.summarizeTimes()
+			continue
+		}
+		if f.otherReplica == nil {
+			f.otherReplica = new(floatSamples)
+		}
+		hasFlags := slices.ContainsFunc(copies, func(source *chunk) bool {
+			flags, _ := source.openPayload()
+			return flags != 0
+		})
+		if hasFlags || !f.otherReplica.concatenateTimes(copies) || !preferred.covers(f.otherReplica.summarizeTimes()) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *floatSamples) summarizeTimes() (times scrapeTimes) {
+	for _, millis := range f.millis {
+		times.addSamples(millis, millis, 1)
+	}
+	return times
 }
 
 // concatenateValues reports whether the chunks have only floats that need no conversion.

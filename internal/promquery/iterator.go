@@ -27,7 +27,7 @@ func (s *storedSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
 	iterator := resetIterator(buffer)
 	samples, hasHistograms, hasReplicas := iterator.samples, false, s.hasReplicas()
 	if hasReplicas {
-		samples, iterator.err = s.mergeReplicas(&iterator.decoder)
+		samples, iterator.err = s.mergeReplicas(&iterator.decoder, samples)
 	}
 	for _, source := range s.chunks {
 		iterator.hasDeltas = iterator.hasDeltas || source.output.family.series.Temporality == block.Delta

@@ -37,6 +37,14 @@ func (s *storedSeries) Labels() labels.Labels {
 
 func (c *chunk) buildLabels() labels.Labels { return c.output.buildLabels(c.target) }
 
+// hasSameLabels compares the results of buildLabels, usually without building them.
+func (c *chunk) hasSameLabels(other *chunk) bool {
+	a, b := c.output, other.output
+	return c.target == other.target && (a == b || a.name == b.name && a.label == b.label && a.component == b.component &&
+		a.family.series.RemoteWrite == b.family.series.RemoteWrite && slices.Equal(a.family.labels, b.family.labels)) ||
+		labels.Equal(c.buildLabels(), other.buildLabels())
+}
+
 // getHistoryMillis returns for how long before its range a selector, which can be nil, needs samples. The engine warns
 // of conflicting counter resets only where it skips buckets, and the first histogram's reset depends on the one before.
 func getHistoryMillis(selector *parser.VectorSelector) int64 {
@@ -224,18 +232,13 @@ func (r *Reader) groupPartition(chunks []chunk, order []hashedChunk) []storedSer
 		}
 	}
 	seriesList := make([]storedSeries, 0, hashCount)
-	addSeries := func(members []*chunk) {
-		slices.SortFunc(members, compareFirstTimes)
-		seriesList = append(seriesList, storedSeries{reader: r, chunks: members})
-	}
+	addSeries := func(members []*chunk) { seriesList = append(seriesList, storedSeries{reader: r, chunks: members}) }
 	for first := 0; first < len(order); {
 		members := sortedChunks[first:findNextHash(order, first+1)]
-		if slices.ContainsFunc(members[1:], func(other *chunk) bool {
-			return other.target != members[0].target || other.output != members[0].output || other.scope != members[0].scope
-		}) {
+		if slices.ContainsFunc(members[1:], func(other *chunk) bool { return !other.hasSameLabels(members[0]) }) {
 			splitByLabels(members, (*chunk).buildLabels, func(members []*chunk) { splitCollisions(members, addSeries) })
 		} else {
-			addSeries(members)
+			splitCollisions(members, addSeries)
 		}
 		first += len(members)
 	}

@@ -9,11 +9,12 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // The resource attributes other than promotedKeys, and the scope, are the optional labels of an OTLP series. A series
-// has one only if the request names it, or if it tells apart series that would otherwise collide (see collisions.go).
+// has one only if listNamedLabels returns it, or if it tells apart series that would collide (see collisions.go).
 // All other results thus have the labels that Prometheus gives them.
 
 const (
@@ -78,12 +79,12 @@ func bindOptionalLabel(table *block.RunTable, name string) func(block.SeriesRun)
 	return func(run block.SeriesRun) string { return values.get(run.Resource) }
 }
 
-// listNamedLabels returns the labels that expression matches, groups by, joins on or reads. It omits the matchers of
-// info metrics, which do not concern the series that are joined with them.
+// listNamedLabels returns the result of listMatchedLabels for the selectors of expression, and the scope and replica
+// labels that it groups by, joins on or reads. For a resource attribute, those operations give Prometheus's result.
 func listNamedLabels(expression parser.Node) (names []string) {
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
-		names = listMatchedLabels(node.LabelMatchers)
+		return listMatchedLabels(node.LabelMatchers)
 	case *parser.AggregateExpr:
 		if !node.Without {
 			names = append(names, node.Grouping...)
@@ -108,6 +109,7 @@ func listNamedLabels(expression parser.Node) (names []string) {
 			}
 		}
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !isScopeLabel(name) && !semconv.IsReplicaLabel(name) })
 	for child := range parser.ChildrenIter(expression) {
 		names = append(names, listNamedLabels(child)...)
 	}
@@ -115,14 +117,17 @@ func listNamedLabels(expression parser.Node) (names []string) {
 	return slices.Compact(names)
 }
 
-// listMatchedLabels is listNamedLabels for selectors.
+// listMatchedLabels returns the labels that selectors require, and the replica labels that they name. It omits the
+// matchers of target_info, which do not concern the series that are joined with it.
 func listMatchedLabels(selectors ...[]*labels.Matcher) (names []string) {
 	for _, matchers := range selectors {
 		if findRequiredValue(matchers, nameLabel) == targetInfo {
 			continue
 		}
 		for _, matcher := range matchers {
-			names = append(names, matcher.Name)
+			if !matcher.Matches("") || semconv.IsReplicaLabel(matcher.Name) {
+				names = append(names, matcher.Name)
+			}
 		}
 	}
 	slices.Sort(names)

@@ -93,7 +93,8 @@ func (e *digestEncoder) appendSegments(run block.SeriesRun, metricFamily *select
 		outputs[0].component == componentQuantile || outputs[0].component == componentNativeHistogram {
 		return false
 	}
-	if e.appendWholeHistogram(run, outputs) {
+	hasReplica := metricFamily.withoutReplica != nil
+	if !hasReplica && e.appendWholeHistogram(run, outputs) {
 		return true
 	}
 	if !e.extractOutputs(run, outputs) {
@@ -101,7 +102,7 @@ func (e *digestEncoder) appendSegments(run block.SeriesRun, metricFamily *select
 	}
 	count, isSplit := len(e.times), mayBeInterleaved(e.times)
 	for first, end := 0, 1; first < count; first, end = end, end+1 {
-		for !isSplit && end < count && e.continuesSegment(end) {
+		for !isSplit && end < count && e.continuesSegment(end) && (!hasReplica || e.repeatsInterval(first, end)) {
 			end++
 		}
 		if isAbsent(e.samples.get(first)) {
@@ -141,6 +142,16 @@ func (e *digestEncoder) continuesSegment(index int) bool {
 		}
 	}
 	return e.times[index]-e.times[index-1] >= nanosPerMilli
+}
+
+// intervalJitterDivisor bounds the relative variation of the intervals in a segment of a replica, so that its ends and
+// its sample count show that it has no gap.
+const intervalJitterDivisor = 128
+
+// repeatsInterval reports whether the interval before the sample at index is that after the sample at firstIndex.
+func (e *digestEncoder) repeatsInterval(firstIndex, index int) bool {
+	expected, actual := e.times[firstIndex+1]-e.times[firstIndex], e.times[index]-e.times[index-1]
+	return max(actual-expected, expected-actual) <= expected/intervalJitterDivisor
 }
 
 // appendTimes starts a segment.

@@ -1,9 +1,12 @@
 package promquery
 
 import (
-	"maps"
+	"cmp"
+	"iter"
+	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -15,25 +18,84 @@ import (
 // maxReplicaSkew bounds the difference between the times that two replicas give to one value of a counter.
 const maxReplicaSkew = int64(time.Minute)
 
-// hasReplicas reports whether the chunks of s come from several redundant Prometheus servers.
-func (s *storedSeries) hasReplicas() bool {
-	return slices.ContainsFunc(s.chunks[1:], func(other *chunk) bool {
-		return other.output.family.replica != s.chunks[0].output.family.replica
+func (c *chunk) getReplica() string { return c.output.family.replica }
+
+// sortChunks sorts the chunks of a series by replica, in order of preference, and then by time.
+func sortChunks(chunks []*chunk) {
+	slices.SortFunc(chunks, func(a, b *chunk) int {
+		return cmp.Or(strings.Compare(a.getReplica(), b.getReplica()), compareFirstTimes(a, b))
 	})
 }
 
-// mergeReplicas returns one sample for each scrape interval in which any replica has one, with times in nanoseconds.
-func (s *storedSeries) mergeReplicas(decoder *sampleDecoder) (merged []sample, err error) {
-	samplesByName := map[string][]sample{}
-	for _, source := range s.chunks {
-		name := source.output.family.replica
-		if samplesByName[name], err = decoder.appendSamples(samplesByName[name], source); err != nil {
-			return nil, err
+// splitByReplica yields the elements of each replica. They must be sorted by replica.
+func splitByReplica[Element any](elements []Element, getReplica func(Element) string) iter.Seq[[]Element] {
+	return func(yield func([]Element) bool) {
+		for first, end := 0, 1; first < len(elements); first, end = end, end+1 {
+			for end < len(elements) && getReplica(elements[end]) == getReplica(elements[first]) {
+				end++
+			}
+			if !yield(elements[first:end]) {
+				return
+			}
 		}
 	}
+}
+
+// hasReplicas reports whether the chunks of s come from several redundant Prometheus servers.
+func (s *storedSeries) hasReplicas() bool {
+	return s.chunks[0].getReplica() != s.chunks[len(s.chunks)-1].getReplica()
+}
+
+// scrapeTimes summarizes the times of one replica's samples. It proves for most series that the preferred replica has
+// no gap, so that the values of the others need not be decoded.
+type scrapeTimes struct {
+	sampleCount                          int
+	firstMillis, lastMillis              int64
+	minIntervalMillis, maxIntervalMillis int64 // Bounds of the time between two samples.
+}
+
+// addSamples appends later samples, whose intervals are within 1/intervalJitterDivisor of the first.
+func (t *scrapeTimes) addSamples(firstMillis, lastMillis int64, sampleCount int) {
+	if t.sampleCount == 0 {
+		t.firstMillis, t.minIntervalMillis = firstMillis, math.MaxInt32
+	} else {
+		t.addInterval(firstMillis-t.lastMillis, 0)
+	}
+	if sampleCount > 1 {
+		meanMillis := (lastMillis - firstMillis) / int64(sampleCount-1)
+		t.addInterval(meanMillis, 3*meanMillis/intervalJitterDivisor)
+	}
+	t.lastMillis, t.sampleCount = lastMillis, t.sampleCount+sampleCount
+}
+
+func (t *scrapeTimes) addInterval(intervalMillis, errorMillis int64) {
+	const roundingMillis = 3
+	t.minIntervalMillis = min(t.minIntervalMillis, intervalMillis-errorMillis-roundingMillis)
+	t.maxIntervalMillis = max(t.maxIntervalMillis, intervalMillis+errorMillis+roundingMillis)
+}
+
+// covers is true only if block.FindReplicaGaps finds no gap in t for other.
+func (t *scrapeTimes) covers(other scrapeTimes) bool {
+	inner, outer := block.GetReplicaGapLimits(min(t.minIntervalMillis, other.minIntervalMillis))
+	return other.sampleCount == 0 || t.sampleCount > 0 && t.maxIntervalMillis <= inner &&
+		max(t.firstMillis-other.firstMillis, other.lastMillis-t.lastMillis) < outer
+}
+
+// mergeReplicas returns one sample for each scrape interval in which any replica has one, with times in nanoseconds.
+func (s *storedSeries) mergeReplicas(decoder *sampleDecoder, merged []sample) (_ []sample, err error) {
 	var replicas [][]sample
-	for index, name := range slices.Sorted(maps.Keys(samplesByName)) {
-		samples := samplesByName[name]
+	for chunks := range splitByReplica(s.chunks, (*chunk).getReplica) {
+		index := len(replicas)
+		if index == len(decoder.replicaBuffers) {
+			decoder.replicaBuffers = append(decoder.replicaBuffers, nil)
+		}
+		samples := decoder.replicaBuffers[index][:0]
+		for _, source := range chunks {
+			if samples, err = decoder.appendSamples(samples, source); err != nil {
+				return nil, err
+			}
+		}
+		decoder.replicaBuffers[index] = samples
 		slices.SortFunc(samples, compareSamples)
 		gaps := block.FindReplicaGaps(listValueTimes(merged), listValueTimes(samples))
 		for _, current := range samples {

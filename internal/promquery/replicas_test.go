@@ -1,8 +1,12 @@
 package promquery
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -57,4 +61,73 @@ func TestClockSkewOfAReplicaIsNoReset(t *testing.T) {
 	}
 	checkResults(t, slices.Concat(buildReplica("a", 1, 400), skewedRows), 600_000,
 		map[string]string{"resets(m[5m])": "{} => 0"})
+}
+
+func TestReplicasForwardedByOTLPCountOnce(t *testing.T) {
+	rows := slices.Concat(buildReplica("a", 1, 400), buildReplica("b", 8, 600))
+	for _, row := range rows { // The two Collectors differ in their version.
+		row["remote_write"], row["scope_version"] = false, row["attr.prometheus_replica"]
+	}
+	checkResults(t, rows, 600_000, map[string]string{
+		"round(sum(rate(m_total[5m])), 0.01)": "{} => 10", "count_over_time(m_total[5m])": "{} => 20",
+	})
+}
+
+func TestShortcutsForReplicasGiveTheResultsOfTheMerge(t *testing.T) {
+	digestCount := 0
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var rows []blocktest.Row
+		resetNanos := random.IntN(1200e9)
+		for _, name := range []string{"a", "b", "c"}[:2+seed%2] {
+			jitterNanos := []int{1, 2e6, 200e6, 9e9}[random.IntN(4)]
+			for _, row := range buildReplica(name, random.IntN(60), 400+random.IntN(400)) {
+				if row["time"].(int) > resetNanos {
+					row["value"] = (row["time"].(int) - resetNanos) / 1e8
+				}
+				if row["time"] = row["time"].(int) + random.IntN(jitterNanos); random.IntN(60) == 0 {
+					row["flags"] = block.FlagNoRecordedValue
+				}
+				if random.IntN(40) > 0 {
+					rows = append(rows, row)
+				}
+			}
+		}
+		engine := newRowEngine(rows)
+		for range 20 {
+			text, timeMillis := fmt.Sprintf("max(rate(m[%ds]))", 1+random.IntN(400)), random.Int64N(800_000)
+			steps := Steps{Start: timeMillis, End: timeMillis}
+			expected, _ := evaluateInstant(t, engine, text, steps, true)
+			actual, hasLoaded := evaluateInstant(t, engine, text, steps, false)
+			if actual != expected {
+				t.Fatalf("seed=%d: %s at %d ms = %s, expected %s", seed, text, timeMillis, actual, expected)
+			} else if !hasLoaded {
+				digestCount++
+			}
+			checkFloatSamples(t, engine, timeMillis-random.Int64N(400_000), timeMillis)
+		}
+	}
+	if digestCount < 600 {
+		t.Errorf("digests answered %d queries, expected at least 600", digestCount)
+	}
+}
+
+// checkFloatSamples compares decodeSeries with the iterator, which always calls mergeReplicas.
+func checkFloatSamples(t *testing.T, engine *Engine, startMillis, endMillis int64) {
+	t.Helper()
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}
+	seriesList, err := newTestReader(engine).loadSeries(t.Context(), matchers, startMillis, endMillis, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, series := range seriesList {
+		var expectedMillis []int64
+		for _, current := range series.Iterator(nil).(*sampleIterator).samples {
+			expectedMillis = append(expectedMillis, current.time)
+		}
+		actual := floatSamples{keepsStaleMarkers: true}
+		if !actual.decodeSeries(series.(*storedSeries), false) || !slices.Equal(actual.millis, expectedMillis) {
+			t.Fatalf("millis=%v, expected %v", actual.millis, expectedMillis)
+		}
+	}
 }

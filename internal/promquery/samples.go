@@ -59,6 +59,8 @@ func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []b
 
 // sampleDecoder reverses encodeSamples. It reuses its buffers.
 type sampleDecoder struct {
+	replicaBuffers [][]sample // For mergeReplicas.
+
 	decodedTimes              *timeList // Of times.
 	times, values, startTimes []int64
 }
