@@ -19,8 +19,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
-- [A PromQL graph outlasted its client, and held all slots](promql-long-window-outlasts-disconnect.md)
-- [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
@@ -41,6 +39,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
 - [Each side of a partition admitted a tenant's whole rate](partition-multiplies-tenant-rate.md)
+- [Small cases of the read APIs](read-api-small-cases.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
@@ -350,6 +349,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A resource with only an identity had a `target_info`](promql-invented-target-info.md)
 - [`irate` of two senders with equal schedules was 30,000 instead of 2](promql-irate-of-aligned-deltas.md)
 - [`irate` of deltas counted one sender several times](promql-irate-of-overlapping-starts.md)
+- [A PromQL graph outlasted its client, and held all slots](promql-long-window-outlasts-disconnect.md)
 - [A memory refusal depended on the layout of parts](promql-memory-refusal-depends-on-layout.md)
 - [PromQL missed a warning of conflicting counter resets](promql-missing-reset-warning.md)
 - [A zero threshold of NaN made PromQL loop for ever](promql-nan-zero-threshold-hangs-node.md)
