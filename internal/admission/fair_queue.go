@@ -26,6 +26,7 @@ type tenantQueue struct {
 	requests     map[turnKey]*requestQueue // Only those that wait.
 	turns        list.List                 // Of *requestQueue, in turn order.
 	waitingSince time.Time                 // Since when turns has not been empty.
+	isOldestNext bool                      // See getNextGrant.
 }
 
 // turnKey is equal for the requests that share a turn. One of its fields is set.
@@ -42,6 +43,7 @@ func (r *Request) getTurnKey() turnKey {
 }
 
 type requestQueue struct {
+	origin  originID
 	turn    *list.Element
 	waiters list.List // Of *waiter.
 }
@@ -63,6 +65,22 @@ func (q *tenantQueue) getNext() *waiter {
 		return nil
 	}
 	return q.turns.Front().Value.(*requestQueue).waiters.Front().Value.(*waiter)
+}
+
+// getNextGrant is getNext, but gives every second CPU slot to the oldest investigation. With equal turns alone, overload
+// would let each large one use CPU time until its deadline, and none finish.
+func (q *tenantQueue) getNextGrant() *waiter {
+	next := q.getNext()
+	if next == nil || !q.isOldestNext || next.slot == nil || next.request.origin == 0 {
+		return next
+	}
+	oldest := q.turns.Front().Value.(*requestQueue)
+	for turn := q.turns.Front(); turn != nil; turn = turn.Next() {
+		if candidate := turn.Value.(*requestQueue); candidate.origin < oldest.origin {
+			oldest = candidate
+		}
+	}
+	return oldest.waiters.Front().Value.(*waiter)
 }
 
 func (q *fairQueue) getTenant(tenant string) *tenantQueue {
@@ -129,7 +147,7 @@ func (q *fairQueue) push(addedWaiter *waiter, hasStarted bool) {
 		if queue.requests == nil {
 			queue.requests = map[turnKey]*requestQueue{}
 		}
-		request = &requestQueue{}
+		request = &requestQueue{origin: addedWaiter.request.origin}
 		queue.requests[addedWaiter.request.getTurnKey()], request.turn = request, queue.turns.PushBack(request)
 	}
 	addedWaiter.element = request.waiters.PushBack(addedWaiter)
@@ -152,12 +170,13 @@ func (q *fairQueue) peek() *waiter {
 			next = queue
 		}
 	}
-	return next.getNext()
+	return next.getNextGrant()
 }
 
 // pop removes and wakes the result of peek.
 func (q *fairQueue) pop(next *waiter) {
 	queue := q.tenants[next.tenant]
+	queue.isOldestNext = !queue.isOldestNext
 	queue.turns.MoveToBack(queue.requests[next.request.getTurnKey()].turn)
 	q.remove(next)
 	close(next.granted)

@@ -91,3 +91,20 @@ func TestRowBudgetRefusesOnlyYoungerInvestigationsDuringABacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestOldestInvestigationGetsEverySecondSlot(t *testing.T) {
+	const investigationCount, grantCount = 10, 40
+	queue, grantCounts := new(fairQueue), map[originID]int{}
+	for index := range investigationCount * grantCount {
+		request := &Request{origin: originID(investigationCount - index%investigationCount)}
+		queue.push(&waiter{request: request, slot: new(slot)}, false)
+	}
+	for range grantCount {
+		next := queue.peek()
+		grantCounts[next.request.origin]++
+		queue.pop(next)
+	}
+	if grantCounts[1] < grantCount/2 || len(grantCounts) != investigationCount {
+		t.Errorf("grants by origin=%v, expected half for the oldest and some for each", grantCounts)
+	}
+}

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -35,4 +36,41 @@ func runWithDeadline(
 		return nil, cause
 	}
 	return result, err
+}
+
+// maxAnalysisDelay leaves the admitted analyses most of analysisTimeout once new ones are refused.
+const maxAnalysisDelay = analysisTimeout / 3
+
+// delayedAnalyses has the analyses that have waited and run for maxAnalysisDelay. A CPU backlog beside several of them
+// is no burst, and a refusal then costs nothing, whereas a timeout wastes the work before it.
+type delayedAnalyses struct {
+	mutex  sync.Mutex
+	counts map[string]int // By tenant.
+}
+
+// trackAnalysis counts an analysis of tenant from maxAnalysisDelay until finish.
+func (d *delayedAnalyses) trackAnalysis(tenant string) (finish func()) {
+	timer := time.AfterFunc(maxAnalysisDelay, func() { d.addCount(tenant, 1) })
+	return func() {
+		if !timer.Stop() {
+			d.addCount(tenant, -1)
+		}
+	}
+}
+
+func (d *delayedAnalyses) addCount(tenant string, delta int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.counts == nil {
+		d.counts = map[string]int{}
+	}
+	if d.counts[tenant] += delta; d.counts[tenant] == 0 {
+		delete(d.counts, tenant)
+	}
+}
+
+func (d *delayedAnalyses) hasSeveral(tenant string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.counts[tenant] > 1
 }

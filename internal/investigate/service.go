@@ -52,6 +52,7 @@ type Service struct {
 	snapshots Snapshots
 	running   *admission.Semaphore
 	active    *admission.Semaphore
+	delayed   delayedAnalyses
 	durations *prometheus.HistogramVec
 }
 
@@ -99,6 +100,11 @@ func (s *Service) Investigate(
 	defer s.running.Release(tenant, 1)
 	ctx, admittedRequest := admission.Start(ctx, admission.Investigation, tenant)
 	defer admittedRequest.Finish()
+	if s.delayed.hasSeveral(tenant) {
+		if err := admittedRequest.CheckBacklog(); err != nil {
+			return nil, err
+		}
+	}
 	timer := s.startSteps()
 	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
 	if err != nil {
@@ -129,6 +135,7 @@ func (s *Service) Investigate(
 func (s *Service) analyzeInTurn(
 	ctx context.Context, snapshot catalog.Snapshot, request Request,
 ) (*report.Result, error) {
+	defer s.delayed.trackAnalysis(snapshot.Tenant)()
 	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
 		return nil, err
 	}
