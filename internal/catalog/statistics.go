@@ -34,13 +34,20 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 	var statistics Statistics
 	pins, pinnedEpochs := clonePins(s.pins), s.listPinnedEpochs()
 	parts, nodes, shards := s.parts.byID.Copy(), maps.Clone(s.nodes), slices.Clone(s.shards)
+	quorumSize := s.getQuorumSize()
 	s.mutex.Unlock()
 	for _, pinsOfTenant := range pins {
 		statistics.PinCount += pinsOfTenant.Count
 	}
 	isHealthy := func(id model.NodeID) bool { return observations.IsHealthy(nodes[id]) }
+	// Only the parts after the first with both an object and a file need a third file. That excludes a cluster without a
+	// bucket, and the parts of earlier releases, which are uploaded from the newest.
+	isWriteThrough := false
 	for _, part := range parts.Scan {
-		if !isReplicated(omitCopies(part, observations.DamagedCopies), isHealthy) {
+		isWriteThrough = isWriteThrough || part.HasObject() && len(part.Locations) > 1
+		intactPart := omitCopies(part, observations.DamagedCopies)
+		needsQuorum := isWriteThrough && !part.HasObject() && !part.IsMerged
+		if !isReplicated(intactPart, isHealthy) || needsQuorum && countFiles(intactPart, isHealthy) < quorumSize {
 			statistics.UnderReplicated++
 		}
 		if part.AwaitsUpload() {
@@ -75,6 +82,15 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 func (u *TierUsage) add(part *Part) {
 	u.Bytes += part.SizeBytes + part.Listed.Bytes
 	u.Files += 1 + part.Listed.Files
+}
+
+func countFiles(part *Part, isUsable func(model.NodeID) bool) (count int) {
+	for _, location := range part.Locations {
+		if isUsable(location.Node) {
+			count++
+		}
+	}
+	return count
 }
 
 func omitCopies(part *Part, copies map[model.CopyID]bool) *Part {

@@ -188,6 +188,19 @@ func TestPartWithoutAnObjectKeepsThreeFiles(t *testing.T) {
 	}
 }
 
+func TestMissingThirdFileCountsAsUnderReplicated(t *testing.T) {
+	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(5, nodeConfig{roles: hotAndWarm})...)
+	c.assignFiveVoters()
+	c.createRewrittenParts(1)
+	c.waitForAllParts("the first part is uploaded", hasFinalCopies)
+	entry := c.flush(0, c.buildBlock("a", 0, 10))
+	expectedCount := c.state.ComputeStatistics().UnderReplicated + 1
+	observations := catalog.Observations{DamagedCopies: map[model.CopyID]bool{entry.Locations[0].Copy: true}}
+	if count := c.state.ComputeObservedStatistics(observations).UnderReplicated; count != expectedCount {
+		t.Errorf("under_replicated=%d, expected %d", count, expectedCount)
+	}
+}
+
 func TestFlushNeedsOnlyTwoOfItsThreeFiles(t *testing.T) {
 	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(5, nodeConfig{roles: hotAndWarm})...)
 	c.assignFiveVoters()
