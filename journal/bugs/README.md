@@ -4,9 +4,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
-- [Log bodies that a merge of 0.2.0 replaced (open)](bodies-replaced-by-0-2-0.md)
-- [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
-- [`declare-lost` beside an old disk loses batches (open)](declare-lost-beside-old-disk.md)
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [The failure counter of one process was missed](investigation-failure-counter-of-one-process.md)
 - [Growing demand was blamed for an unrelated fault](investigation-fault-during-growth.md)
@@ -19,8 +16,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
-- [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
-- [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 
@@ -28,9 +23,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
 - [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
+- [Log bodies that a merge of 0.2.0 replaced (open)](bodies-replaced-by-0-2-0.md)
 - [Open: an anonymous closure does not end a stream that 0.3.0 let declare watermarks](closure-without-watermark-misses-upgraded-stream.md)
 - [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
+- [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
 - [A damaged cold object cannot be repaired](damaged-object-has-no-other-copy.md)
+- [`declare-lost` beside an old disk loses batches (open)](declare-lost-beside-old-disk.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
@@ -40,7 +38,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
 - [Each side of a partition admitted a tenant's whole rate](partition-multiplies-tenant-rate.md)
 - [Small cases of the read APIs](read-api-small-cases.md)
+- [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
+- [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)

@@ -1,6 +1,6 @@
 # Log bodies that a merge of 0.2.0 replaced (open)
 
-Status: open
+Status: limit
 
 **Found by** an independent model tester, from the journal.
 

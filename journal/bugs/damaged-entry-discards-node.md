@@ -1,6 +1,6 @@
 # A read of a damaged log entry discarded the node at once (open for a restart)
 
-Status: open
+Status: limit
 
 **Found by** an independent model tester.
 

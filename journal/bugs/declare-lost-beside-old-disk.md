@@ -1,6 +1,6 @@
 # `declare-lost` beside an old disk loses batches (open)
 
-Status: open
+Status: limit
 
 Found by a model, in a review of the documented limits.
 

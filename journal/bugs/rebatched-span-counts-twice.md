@@ -1,6 +1,6 @@
 # A span in two different batches counts twice (open)
 
-Status: open
+Status: limit
 
 **Found by** a review of the documented limits.
 

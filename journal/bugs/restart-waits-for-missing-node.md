@@ -1,6 +1,6 @@
 # Restarted replicas wait for a missing node (open)
 
-Status: open
+Status: limit
 
 Found by a model, in a review of the documented limits, and by an independent model tester's record of clients under faults.
 

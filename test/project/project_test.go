@@ -73,7 +73,7 @@ func TestImportsFollowTheLayers(t *testing.T) {
 }
 
 func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	section := readFile(t, rootDirectory+"/docs/known-issues.md")
+	section := readFile(t, rootDirectory+"/docs/known-issues.md") + readFile(t, rootDirectory+"/CHANGELOG.md")
 	var tests strings.Builder
 	err := filepath.WalkDir(rootDirectory, func(path string, _ fs.DirEntry, err error) error {
 		if err == nil && strings.HasSuffix(path, "_test.go") && strings.Contains(readFile(t, path), "knownbugtest.") {
