@@ -32,14 +32,18 @@ Neither was measured at the full load.
   both down. Batch indexes keep two, because ingest reads them.
 - A move to fewer files reads the whole object first. A lookup would save two reads of 113 MB/s, but would trade an intact file for a corrupt object.
 - A damaged object is rewritten under its key. A new key would leave each backup that lists the old one damaged, and the bytes are the same.
-- The third file of a part without an object is written if a node takes it, and is never repaired. Requiring it would have copied all 137 TB after
-  the upgrade, and would stop flushes with two usable disks.
+- The third file of a part without an object is written if a node takes it. Requiring it would stop flushes with two usable disks.
+- At first, no move kept that file and no repair restored it. An independent model tester then lost 70,018 rows with two machines during a bucket outage,
+  and the stream history of a pin in a second double loss. Both now do. A merged part is left to its upload while uploads succeed, or else the upgrade
+  would copy all 137 TB.
+- A batch index is uploaded after `tiers.merge_delay` or for a restore point, like the rows of its flush.
 
 ## Refills and eviction
 
 A lost node's files are replaced after 30 minutes, newest first, within the rebalancing rate, and only up to 60% of a disk. The same rule returns
-evicted and restored parts, because it compares a part's files with those that its age calls for. It therefore also returns cold parts after a raise
-of `tiers.warm`. [That was once a bug](bugs/operator-small-cases-tiers.md), because such rows left the backup; now they keep their object.
+evicted and restored parts, because it compares a part's files with those that its age calls for. At first it also returned cold parts after a raise
+of `tiers.warm`, but only those that were not archived, and [against a promise](bugs/operator-small-cases-tiers.md). Nodes now exchange and save the
+newest time that has reached that age. A flag on each part would be exact, but would change the formats of the catalog and of backups.
 
 Eviction used to end at 55%. A refill up to 60% would then have undone half of each eviction, so both now end at 60%. Parts younger than `tiers.warm`
 are not archived, because the planner does not see those in manifest files. The zone outage above now moves nothing and leaves no cold byte (2 runs).

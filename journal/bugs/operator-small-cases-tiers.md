@@ -12,6 +12,6 @@ shards.
 outage. A restore first waits up to 20 s for an epoch, and otherwise fails without effect. Its wait for current listings
 has a deadline too. The script's scrub case has [its own entry](object-scrub-skips-objects.md).
 
-Since [write-through](../write-through.md), such rows return to the disks on purpose, and keep their object.
+[Refills](../write-through.md#refills-and-eviction) do not return them either.
 
-**Test.** `TestMergeWithoutTheTierAgesKeepsTheTier`, `TestRestoreIntoAClusterWithoutShardsFailsWithoutEffect`.
+**Test.** `TestRaisedWarmAgeReturnsNoColdPart`, `TestMergeWithoutTheTierAgesKeepsTheTier`, `TestRestoreIntoAClusterWithoutShardsFailsWithoutEffect`.
