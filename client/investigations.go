@@ -111,7 +111,7 @@ type ServiceVerdict struct {
 	Unaccounted      []string `json:"unaccounted"`
 	UnaccountedCount int      `json:"unaccounted_count"`
 	// EarlierShare is the most that those had of the service's traffic, from 0 to 1. MissingShare is the most that they can
-	// still have, unless the demand has risen.
+	// still have, unless the demand or their share has risen.
 	EarlierShare float64 `json:"earlier_share"`
 	MissingShare float64 `json:"missing_share"`
 }

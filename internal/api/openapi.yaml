@@ -588,7 +588,7 @@ components:
         unaccounted: {type: array, items: {type: string}, description: "Instances that have stopped sending, and are not known to have ended."}
         unaccounted_count: {type: integer}
         earlier_share: {type: number, description: "The most that those had of the service's traffic, from 0 to 1."}
-        missing_share: {type: number, description: "The most that they can still have, unless the demand has risen."}
+        missing_share: {type: number, description: "The most that they can still have, unless the demand or their share has risen."}
         alerts: {type: array, items: {type: string}, description: "Names of firing alerts. Their conditions are not evaluated, so they exclude no_anomaly."}
     Coverage:
       type: object

@@ -101,8 +101,8 @@ type Stop struct {
 type TrafficBound struct {
 	// EarlierShare is the most that some instances had before they stopped.
 	EarlierShare float64 `cbor:"1,keyasint,omitempty"`
-	// MissingShare is the lower of EarlierShare and the fall of the service's rate. Unless the demand has risen, it is the
-	// most that they can still have.
+	// MissingShare is the lower of EarlierShare and the fall of the service's rate. Unless the demand or their share has
+	// risen, it is the most that they can still have.
 	MissingShare float64 `cbor:"2,keyasint,omitempty"`
 }
 

@@ -255,4 +255,11 @@ func TestWindowWithALossIsNeverCovered(t *testing.T) {
 			t.Errorf("read=%+v error=%v coverages=%+v, expected status=%s", read, err, coverages, expected)
 		}
 	}
+	lossStart := cluster.services[0].options.Catalog.State().ListLosses(after.Epoch, after.Tenant)[0].Start
+	for age, expected := range map[time.Duration]Status{10 * time.Minute: StatusLost, maxLostBacklog: StatusCovered} {
+		window := model.TimeRange{Start: lossStart - int64(age+time.Minute), End: lossStart - int64(age)}
+		if read, err := cluster.services[0].GetReadCoverage(t.Context(), after, model.Logs, nil, window); err != nil || read.Status != expected {
+			t.Errorf("a window of age=%s at the loss has read=%+v and error=%v, expected status=%s", age, read, err, expected)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -17,6 +18,9 @@ const (
 	// maxTimelySignals bounds, in each partition, the results without a lagging or unaccounted origin of a request for all
 	// services.
 	maxTimelySignals = 32
+	// maxLostBacklog is the assumed maximum age of a lost record at its arrival. A loss can have arrival times, and a sender can
+	// have been catching up after an outage.
+	maxLostBacklog = time.Hour
 )
 
 type checkParameters struct {
@@ -42,7 +46,7 @@ func (s *Service) GetWindowCoverage(
 // findLossTime returns the time from which a recovery can have lost records of window, or zero.
 func (s *Service) findLossTime(snapshot catalog.Snapshot, window model.TimeRange) int64 {
 	for _, period := range s.options.Catalog.State().ListLosses(snapshot.Epoch, snapshot.Tenant) {
-		if period.Start -= int64(LatenessBound); period.Overlaps(window) { // It can have arrival times.
+		if period.Start -= int64(maxLostBacklog); period.Overlaps(window) {
 			return max(period.Start, 1)
 		}
 	}

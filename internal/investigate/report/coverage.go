@@ -169,7 +169,7 @@ func (a *Analysis) describeHealthyScope(scope *scopeCoverage) string {
 		summary += ", whose sources have all covered the window"
 	}
 	if len(accepted) > 0 {
-		summary += fmt.Sprintf("; at most %s of a service's traffic can be missing with %s, unless the demand has risen",
+		summary += fmt.Sprintf("; at most %s of a service's traffic can be missing with %s, unless the demand or the unaccounted share has risen",
 			formatShare(accepted[0].settledBound.MissingShare), describeUnaccounted(accepted))
 	}
 	summary += "."
@@ -315,7 +315,7 @@ func (s *serviceCoverage) describeStops(bound coverage.TrafficBound) string {
 	if bound.EarlierShare == 0 {
 		return text
 	}
-	return text + fmt.Sprintf(" That was up to %s of the traffic. Unless the demand has risen, at most %s is missing.",
+	return text + fmt.Sprintf(" That was up to %s of the traffic. Unless the demand or that share has risen, at most %s is missing.",
 		formatShare(bound.EarlierShare), formatShare(bound.MissingShare))
 }
 
