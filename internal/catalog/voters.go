@@ -1,6 +1,6 @@
 package catalog
 
-// A Raft group has MaxVoterCount voters if the cluster can hold them, and otherwise MinVoterCount.
+// The limits of the number of voters of a Raft group.
 const (
 	MinVoterCount = 3
 	MaxVoterCount = 5

@@ -11,32 +11,41 @@ import (
 const (
 	// minZoneCount is the number of zones from which a group can outlast the loss of any one.
 	minZoneCount = 3
-	// maxVotersPerZone is a minority of catalog.MaxVoterCount.
-	maxVotersPerZone = catalog.MaxVoterCount / 2
 	// zoneReturnTimeout is how long a zone counts as failed after its first node is back. Without it, that node would
 	// receive the replicas of all those that are still starting.
 	zoneReturnTimeout = 5 * time.Minute
 )
 
 // ComputeVoterCount returns catalog.MaxVoterCount if the nodes with role can hold as many voters, and otherwise
-// catalog.MinVoterCount. From minZoneCount zones, five voters must outlast the loss of a zone, as three would.
+// catalog.MinVoterCount. While the fifth node is lost or draining, it returns four: that keeps the quorum, so a
+// restarted replica still waits for no single voter.
 func ComputeVoterCount(nodes []*catalog.Node, role catalog.Roles) int {
-	nodeCounts, nodeCount, capacity := map[string]int{}, 0, 0
+	usableCounts := map[string]int{} // By zone.
 	for _, node := range nodes {
 		if canStay(node, role) {
-			nodeCount++
-			if nodeCounts[node.Zone]++; nodeCounts[node.Zone] <= maxVotersPerZone {
-				capacity++
+			usableCounts[node.Zone]++
+		}
+	}
+	if countMatches(nodes, func(node *catalog.Node) bool { return node.Roles&role != 0 }) >= catalog.MaxVoterCount {
+		for voterCount := catalog.MaxVoterCount; voterCount > catalog.MinVoterCount; voterCount-- {
+			if canHoldVoters(usableCounts, voterCount) {
+				return voterCount
 			}
 		}
 	}
-	if len(nodeCounts) < minZoneCount {
-		capacity = nodeCount
+	return catalog.MinVoterCount
+}
+
+// canHoldVoters requires, from minZoneCount zones, that a majority outlasts the loss of any zone, as one of three would.
+func canHoldVoters(nodeCountsByZone map[string]int, voterCount int) bool {
+	capacity := 0
+	for _, nodeCount := range nodeCountsByZone {
+		if len(nodeCountsByZone) >= minZoneCount {
+			nodeCount = min(nodeCount, (voterCount-1)/2)
+		}
+		capacity += nodeCount
 	}
-	if capacity < catalog.MaxVoterCount {
-		return catalog.MinVoterCount
-	}
-	return catalog.MaxVoterCount
+	return capacity >= voterCount
 }
 
 // ZoneMonitor tells the failure of a zone from independent failures of nodes. The zero value is ready for use.
