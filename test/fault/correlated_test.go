@@ -61,8 +61,10 @@ func (c *cluster) destroyNodes(observer *node, nodes ...*node) {
 			c.require(os.RemoveAll(member.DataDirectory))
 		}
 		c.waitUntilServing(observer)
+		c.t.Logf("%.1fs: the other nodes serve", c.recorder.GetElapsed().Seconds())
 	}, nodes...)
 	c.waitUntilHealthy()
+	c.t.Logf("%.1fs: the cluster is repaired", c.recorder.GetElapsed().Seconds())
 }
 
 func TestTwoMachinesDestroyedTogetherLoseNothing(t *testing.T) {
@@ -124,5 +126,16 @@ func TestOldDiskDuringAZoneOutageLosesNothing(t *testing.T) {
 		for _, member := range failedZone {
 			c.require(member.Start())
 		}
+	})
+}
+
+func TestFaultsOfThreeOfFiveVotersLoseNothing(t *testing.T) {
+	runSingleFault(t, defaultLayout, func(c *cluster, nodes []*node) {
+		time.Sleep(fillTime)
+		c.restart(c.holdFault, nodes[:3]...)
+		c.waitUntilHealthy()
+		c.cutLinks(nodes[:2], nodes[2:], true)
+		time.Sleep(fillTime / 2) // The majority suspends the other two voters, and then divides too.
+		c.partition(nodes[2:3], nodes[3:], true)
 	})
 }

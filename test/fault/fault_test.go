@@ -28,8 +28,7 @@ var (
 	onlyFaults = flag.String("only", "", "comma-separated names of the faults to use (default: all)")
 	fleetScale = flag.Float64("scale", 0,
 		"scale of an unchecked `epochstore loadgen` beside the workload (default: none, or 0.01 with -failover)")
-	shardVoters = flag.Int("shard-voters", 5, "cluster.shard_voters of TestRandomFaults")
-	savedPath   = flag.String("save-executable", "", "path for a copy of the binary that obeys "+faultFileVariable)
+	savedPath = flag.String("save-executable", "", "path for a copy of the binary that obeys "+faultFileVariable)
 
 	executable string
 )
@@ -71,11 +70,17 @@ func (c *cluster) runFault(injectedFault fault, nodes []*node) {
 	c.recorder.Record(history.Event{Start: start, Fault: &history.Fault{Description: description}})
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runRandomFaults(t, defaultLayout) }
+
+// With three voters, two nodes are the majority of some shards, and replicas move between the nodes.
+func TestRandomFaultsWithThreeVoters(t *testing.T) { runRandomFaults(t, threeVoterLayout) }
+
+func runRandomFaults(t *testing.T, shape layout) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, workload.Options{Seed: seed}, layout{nodeCount: nodeCount, shardVoters: *shardVoters})
+			c := startCluster(t, workload.Options{Seed: seed}, shape)
 			if *fleetScale > 0 {
 				c.startFleet(*fleetScale)
 			}

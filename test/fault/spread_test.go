@@ -129,7 +129,14 @@ func (g *gatewaySender) sendDuringPartition(majority, minority *client.Client) (
 
 func TestSnapshotsHoldAPrefixOfASpreadSender(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, workload.Options{SourceCount: 1}, threeVoterLayout)
+	for _, shape := range []layout{threeVoterLayout, {nodeCount: 7, shardVoters: 5}} {
+		t.Run(fmt.Sprint("shard_voters=", shape.shardVoters), func(t *testing.T) { checkSpreadPrefix(t, shape) })
+	}
+}
+
+func checkSpreadPrefix(t *testing.T, shape layout) {
+	t.Parallel()
+	c := startCluster(t, workload.Options{SourceCount: 1}, shape)
 	isolatedNodes := c.selectShardMajority()
 	sender := &gatewaySender{cluster: c, startTime: time.Now().Truncate(time.Second)}
 	connectedNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *node) bool {

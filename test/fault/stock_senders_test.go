@@ -133,5 +133,26 @@ func TestOldAgentCompletesNoWindowEarly(t *testing.T) {
 	}
 }
 
-// selectShardMajority returns two of a shard's three voters, without which the catalog keeps three of its five.
-func (c *cluster) selectShardMajority() []*node { return c.listVotersOfFirstShard()[1:] }
+// selectShardMajority returns the smallest majority of a shard's voters, without which the catalog keeps three of its
+// five.
+func (c *cluster) selectShardMajority() []*node {
+	status, err := c.getStatus(c.t.Context(), c.nodes[0])
+	c.require(err)
+	catalogReplicaCounts := map[string]int{}
+	for _, member := range status.Nodes {
+		catalogReplicaCounts[member.Name] = member.Replicas
+	}
+	for _, shard := range status.Shards {
+		for _, name := range shard.Voters {
+			catalogReplicaCounts[name]--
+		}
+	}
+	for _, shard := range status.Shards {
+		slices.SortFunc(shard.Voters, func(a, b string) int { return catalogReplicaCounts[a] - catalogReplicaCounts[b] })
+		if names := shard.Voters[:len(shard.Voters)/2+1]; len(names) == 2 || catalogReplicaCounts[names[0]] == 0 {
+			return c.listNodesByName(names)
+		}
+	}
+	c.t.Fatalf("every shard has only catalog nodes in status=%s", status.Body)
+	return nil
+}

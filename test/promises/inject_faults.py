@@ -164,6 +164,14 @@ class Cluster:
         shutil.rmtree(node["data_dir"])
         start_process(node)
 
+    def inject_two_empty_disks(self, node: dict) -> None:
+        """Destroys as many of five voters as a zone has."""
+        nodes = [node, self.pick_other_node(node)] if len(self.nodes) >= 5 else [node]
+        for lost_node in nodes:
+            os.kill(lost_node["pid"], signal.SIGKILL)
+        for lost_node in nodes:
+            self.inject_empty_disk(lost_node)
+
     def inject_rolling_empty_disk(self, _):
         for node in random.sample(self.nodes, len(self.nodes)):
             wait_until(self.is_repaired, "repair")
