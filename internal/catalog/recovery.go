@@ -57,6 +57,8 @@ type RecoveryEffects struct {
 	LostParts       TierUsage // The live parts without a copy on another node.
 	LostRowCount    int64
 	LosesBatchIndex bool // A retry of an earlier batch can be stored again.
+	// LosesReadableParts also covers the parts that only earlier epochs read.
+	LosesReadableParts bool
 
 	discardedTimes []model.TimeRange
 }
@@ -71,6 +73,7 @@ func (s *State) PreviewRecovery(command *RecoverCommand) RecoveryEffects {
 func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEffects) {
 	var discarded []Loss
 	for _, part := range c.listLostParts(command.Nodes) {
+		effects.LosesReadableParts = effects.LosesReadableParts || !part.IsMerged
 		if !part.IsLive() {
 			continue
 		}

@@ -52,3 +52,15 @@ func TestRecoveryStatesTheLossOfPartsAndEndsAllSnapshots(t *testing.T) {
 		t.Errorf("copy=%d of a lost command counts as an orphan", unknownCopy)
 	}
 }
+
+func TestRecoveryIsNeededForALostPartThatOnlyAPinReads(t *testing.T) {
+	f := newFixture(t)
+	part := f.flushPart()
+	f.seal(time.Second)
+	f.pin(time.Hour)
+	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{part.ID}}})
+	effects := f.state.PreviewRecovery(&RecoverCommand{Nodes: []model.NodeID{1, 2, 3}})
+	if !effects.LosesReadableParts || len(effects.Losses) > 0 {
+		t.Errorf("effects=%+v, expected the end of the snapshots without a gap", effects)
+	}
+}

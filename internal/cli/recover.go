@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/ingest"
 )
 
 func newRecoverCommand(flags *connectionFlags) *cobra.Command {
@@ -65,10 +67,18 @@ func printRecoveryEffects(output io.Writer, recovery client.Recovery) {
 		rows := [][]string{{"TENANT", "START", "END"}}
 		for _, gap := range recovery.Gaps {
 			rows = append(rows, []string{
-				cmp.Or(gap.Tenant, "(all)"), formatTime(gap.Start), formatTime(gap.End.Add(time.Second - 1)),
+				describeGapTenant(gap.Tenant), formatTime(gap.Start), formatTime(gap.End.Add(time.Second - 1)),
 			})
 		}
 		printTable(output, rows)
 	}
 	fmt.Fprintln(output, "All snapshots end.")
+}
+
+// describeGapTenant names the owner of an internal tenant, which has the form "\x00<kind>/<tenant>".
+func describeGapTenant(tenant string) string {
+	if name, isInternal := strings.CutPrefix(tenant, ingest.InternalTenantPrefix); isInternal {
+		return "(" + strings.Replace(name, "/", " of ", 1) + ")"
+	}
+	return cmp.Or(tenant, "(all)")
 }

@@ -73,7 +73,7 @@ func (b *addressBook) findAddress(id model.NodeID) string {
 }
 
 // ResolveAddress returns the current RPC address of a node, or "" if it is unknown.
-func (c *Client) ResolveAddress(id model.NodeID) string {
+func (c *catalogAccess) ResolveAddress(id model.NodeID) string {
 	if address := c.addresses.findAddress(id); address != "" {
 		return address
 	}
@@ -84,11 +84,11 @@ func (c *Client) ResolveAddress(id model.NodeID) string {
 }
 
 // listSeedAddresses omits the catalog's former addresses, at which the original of a copied cluster can be running.
-func (c *Client) listSeedAddresses() []string {
+func (c *catalogAccess) listSeedAddresses() []string {
 	return slices.Concat(c.options.SeedAddresses, *c.savedAddresses.Load())
 }
 
-func (c *Client) createAnnouncement() announcement {
+func (c *membership) createAnnouncement() announcement {
 	ownAnnouncement := announcement{Peer: c.Self(), AwaitedName: c.findAwaitedName()}
 	if !c.isDuplicate.Load() {
 		ownAnnouncement.Name = c.options.Node.Name
@@ -96,14 +96,14 @@ func (c *Client) createAnnouncement() announcement {
 	return ownAnnouncement
 }
 
-func (c *Client) receiveAnnouncement(_ context.Context, peerAnnouncement announcement) ([]announcement, error) {
+func (c *membership) receiveAnnouncement(_ context.Context, peerAnnouncement announcement) ([]announcement, error) {
 	c.addresses.addAnnouncements(peerAnnouncement, c.createAnnouncement())
 	return c.addresses.listAnnouncements(), nil
 }
 
 // announceAddress exchanges announcements with the seeds while the catalog is unreachable or lacks this node.
 // The leader also does so while a member is down, which may know only a seed without a replica of the catalog.
-func (c *Client) announceAddress(ctx context.Context) {
+func (c *membership) announceAddress(ctx context.Context) {
 	runPeriodically(ctx, announcementInterval, func() {
 		isDown := func(node *catalog.Node) bool { return !node.Up }
 		if c.IsRegistered() && c.isFollowing() && (!c.IsLeader() || !slices.ContainsFunc(c.state.ListNodes(), isDown)) {

@@ -9,7 +9,7 @@ import (
 )
 
 // Clock returns this node's estimate of the cluster time. It is known once IsRegistered is true.
-func (c *Client) Clock() *model.ClusterClock { return &c.clock }
+func (c *catalogAccess) Clock() *model.ClusterClock { return &c.clock }
 
 // minClockStepDuration is the time for which a node's clock must stay behind before that counts as a backward step.
 const minClockStepDuration = time.Second
@@ -110,4 +110,4 @@ func (l *leader) computeClusterTimeLocked(now time.Time) (timeNanos int64, isDec
 }
 
 // readWallClock returns the time of the local wall clock at now, in Unix nanoseconds.
-func (c *Client) readWallClock(now time.Time) int64 { return now.Add(c.clockOffset).UnixNano() }
+func (c *catalogAccess) readWallClock(now time.Time) int64 { return now.Add(c.clockOffset).UnixNano() }

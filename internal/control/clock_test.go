@@ -58,7 +58,7 @@ func TestClusterTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
 			if hasClockReading {
 				client.clock.SetTime(now.UnixNano())
 			}
-			subject := newLeader(&replica{client: client, group: source.group, state: source.state}, nil)
+			subject := newLeader(&replica{client: client.catalogAccess, group: source.group, state: source.state}, nil)
 			for index, offset := range testCase.clockOffsets {
 				last := receivedHeartbeat{receivedAt: now}
 				if offset == down {

@@ -11,7 +11,7 @@ import (
 
 // submit commits command exactly once and waits until State has applied it, also if the catalog refused it.
 // After CodeUnavailable the command may still commit.
-func (c *Client) submit(ctx context.Context, command catalog.Command) (catalog.Result, error) {
+func (c *catalogAccess) submit(ctx context.Context, command catalog.Command) (catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	command.RequestID = rand.Uint64() | 1
@@ -27,50 +27,50 @@ func (c *Client) submit(ctx context.Context, command catalog.Command) (catalog.R
 	return result, err
 }
 
-func (c *Client) commit(ctx context.Context, command catalog.Command) error {
+func (c *catalogAccess) commit(ctx context.Context, command catalog.Command) error {
 	_, err := c.submit(ctx, command)
 	return err
 }
 
 // ReserveCopies returns locations with copy IDs. Each must be committed within catalog.ReservationLifetime,
 // or it becomes garbage.
-func (c *Client) ReserveCopies(ctx context.Context, locations []catalog.Location) ([]catalog.Location, error) {
+func (c *catalogAccess) ReserveCopies(ctx context.Context, locations []catalog.Location) ([]catalog.Location, error) {
 	result, err := c.submit(ctx, catalog.Command{Reserve: &catalog.ReserveCommand{Locations: locations}})
 	return result.Locations, err
 }
 
 // AbandonCopies turns reserved copies into garbage, except those that are already committed.
-func (c *Client) AbandonCopies(ctx context.Context, copies []model.CopyID) error {
+func (c *catalogAccess) AbandonCopies(ctx context.Context, copies []model.CopyID) error {
 	return c.commit(ctx, catalog.Command{Abandon: &catalog.AbandonCommand{Copies: copies}})
 }
 
 // CommitFlush adds a flushed part. It returns CodeConflict unless command.Log.After is the shard's flushed index.
-func (c *Client) CommitFlush(ctx context.Context, command catalog.FlushCommand) error {
+func (c *catalogAccess) CommitFlush(ctx context.Context, command catalog.FlushCommand) error {
 	return c.commit(ctx, catalog.Command{Flush: &command})
 }
 
 // CommitRewrite replaces inputs by outputs from the next epoch on. It returns CodeConflict if an input is not live.
-func (c *Client) CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error {
+func (c *catalogAccess) CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error {
 	return c.commit(ctx, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: inputs, Outputs: outputs}})
 }
 
 // CommitMerge is CommitRewrite for outputs that follow a catalog.MergePlan.
-func (c *Client) CommitMerge(ctx context.Context, command catalog.RewriteCommand) error {
+func (c *catalogAccess) CommitMerge(ctx context.Context, command catalog.RewriteCommand) error {
 	return c.commit(ctx, catalog.Command{Rewrite: &command})
 }
 
 // Relocate adds reserved copies to a part, and turns the copies in remove into garbage.
-func (c *Client) Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error {
+func (c *catalogAccess) Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error {
 	return c.commit(ctx, catalog.Command{Relocate: &catalog.RelocateCommand{Part: part, Add: add, Remove: remove}})
 }
 
 // CommitArchive replaces the entries of cold parts by the entry of the manifest file that lists them.
-func (c *Client) CommitArchive(ctx context.Context, inputs []catalog.Part, manifest catalog.Part) error {
+func (c *catalogAccess) CommitArchive(ctx context.Context, inputs []catalog.Part, manifest catalog.Part) error {
 	return c.commit(ctx, catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
 }
 
 // ImportParts adds the parts of an earlier cluster. It returns CodeConflict if that cluster was imported before.
-func (c *Client) ImportParts(ctx context.Context, whole catalog.ImportCommand) error {
+func (c *catalogAccess) ImportParts(ctx context.Context, whole catalog.ImportCommand) error {
 	for _, command := range catalog.SplitImport(whole) {
 		if err := c.commit(ctx, catalog.Command{Import: &command}); err != nil {
 			return err
@@ -80,26 +80,26 @@ func (c *Client) ImportParts(ctx context.Context, whole catalog.ImportCommand) e
 }
 
 // UpdateRestorePoint commits command.
-func (c *Client) UpdateRestorePoint(ctx context.Context, command catalog.RestorePointCommand) error {
+func (c *catalogAccess) UpdateRestorePoint(ctx context.Context, command catalog.RestorePointCommand) error {
 	return c.commit(ctx, catalog.Command{RestorePoint: &command})
 }
 
 // UpdateRollups commits command.
-func (c *Client) UpdateRollups(ctx context.Context, command catalog.RollupsCommand) error {
+func (c *catalogAccess) UpdateRollups(ctx context.Context, command catalog.RollupsCommand) error {
 	return c.commit(ctx, catalog.Command{Rollups: &command})
 }
 
 // ConfirmDeleted removes deleted copies from the garbage list.
-func (c *Client) ConfirmDeleted(ctx context.Context, copies []model.CopyID) error {
+func (c *catalogAccess) ConfirmDeleted(ctx context.Context, copies []model.CopyID) error {
 	return c.commit(ctx, catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})
 }
 
 // SetDraining starts or cancels the move of a node's replicas and copies to other nodes.
-func (c *Client) SetDraining(ctx context.Context, name string, isDraining bool) error {
+func (c *catalogAccess) SetDraining(ctx context.Context, name string, isDraining bool) error {
 	return c.commit(ctx, catalog.Command{DrainNode: &catalog.DrainNodeCommand{Name: name, Draining: isDraining}})
 }
 
 // RemoveNode removes a drained or lost node from the cluster.
-func (c *Client) RemoveNode(ctx context.Context, name string) error {
+func (c *catalogAccess) RemoveNode(ctx context.Context, name string) error {
 	return c.commit(ctx, catalog.Command{RemoveNode: &catalog.RemoveNodeCommand{Name: name}})
 }

@@ -41,7 +41,7 @@ func (r *creationReservation) reserve(_ context.Context, request creationRequest
 
 // reserveCreation returns CodeConflict if this node or a reachable seed belongs to a cluster, or another node is
 // creating one. The addresses are reserved in order, so that one of several concurrent calls succeeds.
-func (c *Client) reserveCreation(ctx context.Context) (err error) {
+func (c *membership) reserveCreation(ctx context.Context) (err error) {
 	addresses := slices.Sorted(slices.Values(append([]string{c.Self().Address}, c.listSeedAddresses()...)))
 	reserve := func(address string, isCanceled bool) (model.Peer, error) {
 		return rpc.Invoke[creationRequest, model.Peer](ctx, c.options.Transport, model.Peer{Address: address},

@@ -56,7 +56,7 @@ func (c *Client) registerHandlers() {
 }
 
 // getLocalLeader returns the leader if it is on this node, and otherwise CodeNotLeader with the best hint.
-func (c *Client) getLocalLeader() (*leader, error) {
+func (c *catalogAccess) getLocalLeader() (*leader, error) {
 	hint := *c.leaderHint.Load()
 	if local := c.replica.Load(); local != nil {
 		if current := local.leader.Load(); current != nil {
@@ -71,7 +71,7 @@ func (c *Client) getLocalLeader() (*leader, error) {
 	return nil, &model.Error{Code: model.CodeNotLeader, Message: message, Leader: hint}
 }
 
-func (c *Client) serveFeed(ctx context.Context, after uint64) (feedResponse, error) {
+func (c *catalogAccess) serveFeed(ctx context.Context, after uint64) (feedResponse, error) {
 	local, err := c.getLocalLeader()
 	if err != nil {
 		return feedResponse{}, err

@@ -24,7 +24,7 @@ type layoutHold struct {
 
 // HoldLayout keeps the files of a catalog.Plan until release is called. Only a read that outlasts holdRenewalInterval
 // costs catalog commands.
-func (c *Client) HoldLayout(layout catalog.Layout) (release func()) {
+func (c *snapshotService) HoldLayout(layout catalog.Layout) (release func()) {
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
 	hold := c.holds.byLayout[layout]
@@ -45,7 +45,7 @@ func (c *Client) HoldLayout(layout catalog.Layout) (release func()) {
 	}
 }
 
-func (c *Client) renewHold(layout catalog.Layout, hold *layoutHold) {
+func (c *snapshotService) renewHold(layout catalog.Layout, hold *layoutHold) {
 	delay := holdRenewalInterval
 	if err := c.commit(context.Background(), catalog.Command{Hold: &layout}); err != nil {
 		delay = time.Second

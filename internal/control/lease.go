@@ -49,7 +49,7 @@ func (l *leader) grantLeaseLocked(id model.NodeID) leaseGrant {
 	return leaseGrant{Index: l.replica.state.GetIndex(), Duration: max(remaining, 0)}
 }
 
-func (c *Client) renewLease(grant leaseGrant, requestedAt time.Time) {
+func (c *catalogAccess) renewLease(grant leaseGrant, requestedAt time.Time) {
 	renewedLease := &readLease{firstIndex: grant.Index, expiresAt: requestedAt.Add(grant.Duration)}
 	if current := c.lease.Load(); current.isValid() {
 		if current.expiresAt.After(renewedLease.expiresAt) {
@@ -61,10 +61,10 @@ func (c *Client) renewLease(grant leaseGrant, requestedAt time.Time) {
 }
 
 // HasReadLease reports whether this node has recently reached a catalog leader that commits.
-func (c *Client) HasReadLease() bool { return c.lease.Load().isValid() }
+func (c *catalogAccess) HasReadLease() bool { return c.lease.Load().isValid() }
 
 // confirmState returns once State has a recent epoch and every release that has been acknowledged.
-func (c *Client) confirmState(ctx context.Context) error {
+func (c *catalogAccess) confirmState(ctx context.Context) error {
 	if lease := c.lease.Load(); lease.isValid() && c.isFollowing() {
 		return c.WaitForIndex(ctx, lease.firstIndex)
 	}
@@ -72,7 +72,7 @@ func (c *Client) confirmState(ctx context.Context) error {
 }
 
 // waitForLeaseHolders waits until every node has applied index or is down. State must have applied index.
-func (c *Client) waitForLeaseHolders(ctx context.Context, index uint64) error {
+func (c *catalogAccess) waitForLeaseHolders(ctx context.Context, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -108,7 +108,7 @@ type nodeIndex struct {
 }
 
 // waitThroughLeader asks the leader once whether a node has applied an index.
-func (c *Client) waitThroughLeader(ctx context.Context, request nodeIndex) error {
+func (c *catalogAccess) waitThroughLeader(ctx context.Context, request nodeIndex) error {
 	_, err := rpc.Invoke[nodeIndex, struct{}](
 		ctx, c.options.Transport, c.chooseTarget(model.Peer{}), rpc.Control, methodWaitForNode, request)
 	return err
@@ -127,7 +127,7 @@ func (l *leader) waitForNode(ctx context.Context, request nodeIndex) error {
 }
 
 // Propagate waits briefly until every node that is up has applied index.
-func (c *Client) Propagate(ctx context.Context, index uint64) {
+func (c *catalogAccess) Propagate(ctx context.Context, index uint64) {
 	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
 	defer cancel()
 	_ = c.waitForLeaseHolders(ctx, index) // An unreachable node learns of the change when it reaches the feed.

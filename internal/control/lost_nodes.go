@@ -34,8 +34,14 @@ type AwaitedNode struct {
 	BlockedShards []model.ShardID `cbor:"4,keyasint" json:"blocked_shards"`
 }
 
+// lossTracker knows which nodes are lost, and which ones the replicas wait for.
+type lossTracker struct {
+	*membership
+	lossDeclarations sync.Map // By model.NodeID, the time.Time of the last.
+}
+
 // getNewestState returns State or, if that is behind as after a restart without a leader, the local replica's state.
-func (c *Client) getNewestState() *catalog.State {
+func (c *catalogAccess) getNewestState() *catalog.State {
 	if local := c.replica.Load(); local != nil && local.state.GetIndex() > c.state.GetIndex() {
 		return local.state
 	}
@@ -43,7 +49,7 @@ func (c *Client) getNewestState() *catalog.State {
 }
 
 // ListPeers returns the members of the cluster.
-func (c *Client) ListPeers() (peers []model.Peer) {
+func (c *catalogAccess) ListPeers() (peers []model.Peer) {
 	for _, node := range c.getNewestState().ListNodes() {
 		peers = append(peers, node.Peer)
 	}
@@ -51,18 +57,18 @@ func (c *Client) ListPeers() (peers []model.Peer) {
 }
 
 // IsNodeRetired reports whether the catalog has replaced or removed id, or declared it lost.
-func (c *Client) IsNodeRetired(id model.NodeID) bool {
+func (c *catalogAccess) IsNodeRetired(id model.NodeID) bool {
 	return c.getNewestState().GetRetirementReason(id) != catalog.NotRetired
 }
 
 // IsNodeFenced reports whether a recovery has given up id.
-func (c *Client) IsNodeFenced(id model.NodeID) bool {
+func (c *lossTracker) IsNodeFenced(id model.NodeID) bool {
 	return c.getNewestState().GetRetirementReason(id) == catalog.Fenced
 }
 
 // IsNodeLost reports whether id is retired, was just declared lost, or has a successor: another data directory that
 // runs under its name, and is neither retired nor a known duplicate.
-func (c *Client) IsNodeLost(id model.NodeID) bool {
+func (c *lossTracker) IsNodeLost(id model.NodeID) bool {
 	state := c.getNewestState()
 	if declaredAt, exists := c.lossDeclarations.Load(id); exists &&
 		time.Since(declaredAt.(time.Time)) < declarationLifetime {
@@ -79,13 +85,13 @@ func (c *Client) IsNodeLost(id model.NodeID) bool {
 	})
 }
 
-func (c *Client) receiveLossDeclaration(_ context.Context, id model.NodeID) (struct{}, error) {
+func (c *lossTracker) receiveLossDeclaration(_ context.Context, id model.NodeID) (struct{}, error) {
 	c.lossDeclarations.Store(id, time.Now())
 	return struct{}{}, nil
 }
 
 // listLocallyAwaitedNodes returns one element for each local replica and voter that it waits for.
-func (c *Client) listLocallyAwaitedNodes(context.Context, struct{}) (nodes []AwaitedNode, _ error) {
+func (c *lossTracker) listLocallyAwaitedNodes(context.Context, struct{}) (nodes []AwaitedNode, _ error) {
 	for _, group := range c.listGroups() {
 		for _, voter := range group.Status().AwaitedVoters {
 			awaitedNode := AwaitedNode{ID: voter.ID, BlocksCatalog: group.ID() == CatalogGroup}
@@ -102,7 +108,7 @@ func (c *Client) listLocallyAwaitedNodes(context.Context, struct{}) (nodes []Awa
 }
 
 // ListRejoiningReplicas returns the local replicas that have restarted and cannot vote yet.
-func (c *Client) ListRejoiningReplicas() (hasCatalog bool, shards []model.ShardID) {
+func (c *lossTracker) ListRejoiningReplicas() (hasCatalog bool, shards []model.ShardID) {
 	for _, group := range c.listGroups() {
 		switch {
 		case !group.Status().IsRejoining:
@@ -116,7 +122,7 @@ func (c *Client) ListRejoiningReplicas() (hasCatalog bool, shards []model.ShardI
 }
 
 // listGroups returns the local replicas, or none before Run.
-func (c *Client) listGroups() []*consensus.Group {
+func (c *lossTracker) listGroups() []*consensus.Group {
 	if host := c.host.Load(); host != nil {
 		return host.ListGroups()
 	}
@@ -124,7 +130,7 @@ func (c *Client) listGroups() []*consensus.Group {
 }
 
 // findAwaitedName returns a voter that the local replica of the catalog waits for, or "".
-func (c *Client) findAwaitedName() string {
+func (c *catalogAccess) findAwaitedName() string {
 	if local := c.replica.Load(); local != nil {
 		for _, voter := range local.group.Status().AwaitedVoters {
 			if node := c.getNewestState().GetNode(voter.ID); node != nil {
@@ -136,7 +142,7 @@ func (c *Client) findAwaitedName() string {
 }
 
 // describeAwaitedNode says which voter a replica of the catalog waits for. It makes no call, and returns "" for none.
-func (c *Client) describeAwaitedNode() string {
+func (c *catalogAccess) describeAwaitedNode() string {
 	name := c.findAwaitedName()
 	for _, peerAnnouncement := range c.addresses.listAnnouncements() {
 		if peerAnnouncement.Age <= announcementLifetime {
@@ -157,7 +163,7 @@ func DescribeWait(name string) string {
 }
 
 // invokeAll returns the responses of the reachable nodes. A node with several known addresses is called at each.
-func invokeAll[Request, Response any](ctx context.Context, c *Client, method string, request Request) []Response {
+func invokeAll[Request, Response any](ctx context.Context, c *catalogAccess, method string, request Request) []Response {
 	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
 	defer cancel()
 	addresses, hasLeader := []string{c.Self().Address}, c.HasReadLease()
@@ -186,9 +192,9 @@ func invokeAll[Request, Response any](ctx context.Context, c *Client, method str
 }
 
 // ListAwaitedNodes returns the nodes that the replicas of all reachable nodes wait for, sorted by name.
-func (c *Client) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
+func (c *lossTracker) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 	nodesByID := map[model.NodeID]AwaitedNode{}
-	responses := invokeAll[struct{}, []AwaitedNode](ctx, c, methodListAwaited, struct{}{})
+	responses := invokeAll[struct{}, []AwaitedNode](ctx, c.catalogAccess, methodListAwaited, struct{}{})
 	for _, awaitedNode := range slices.Concat(responses...) {
 		previous := nodesByID[awaitedNode.ID]
 		shards := append(append([]model.ShardID{}, previous.BlockedShards...), awaitedNode.BlockedShards...)
@@ -208,7 +214,7 @@ func (c *Client) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 
 // DeclareLost retires a node that is down, so that the replicas that wait for it continue. Unless abandonsData is true,
 // it refuses a node with the last copy of a part.
-func (c *Client) DeclareLost(ctx context.Context, name string, abandonsData bool) error {
+func (c *lossTracker) DeclareLost(ctx context.Context, name string, abandonsData bool) error {
 	var lostPeer model.Peer
 	for _, node := range c.getNewestState().ListNodes() {
 		if node.Name == name {
@@ -231,7 +237,7 @@ func (c *Client) DeclareLost(ctx context.Context, name string, abandonsData bool
 		return model.Errorf(model.CodeNotFound, "no node has name=%q", name)
 	}
 	// The replicas stop waiting before the catalog can commit, so every reachable node checks first.
-	verdicts := invokeAll[lossRequest, lossVerdict](ctx, c, methodCheckLoss,
+	verdicts := invokeAll[lossRequest, lossVerdict](ctx, c.catalogAccess, methodCheckLoss,
 		lossRequest{Peer: lostPeer, AbandonsData: abandonsData})
 	if slices.ContainsFunc(verdicts, func(verdict lossVerdict) bool { return verdict.IsReachable }) {
 		return catalog.NewRunningNodeError(&catalog.Node{Peer: lostPeer, Name: name})
@@ -245,7 +251,7 @@ func (c *Client) DeclareLost(ctx context.Context, name string, abandonsData bool
 			"permanently lost, run `epochstore admin recover %s`", strings.Join(blockingNames, " "))
 	}
 	if slices.Contains(blockingNames, name) {
-		invokeAll[model.NodeID, struct{}](ctx, c, methodDeclareLost, lostPeer.ID)
+		invokeAll[model.NodeID, struct{}](ctx, c.catalogAccess, methodDeclareLost, lostPeer.ID)
 	}
 	// The verdicts lack the latest commands, or all of them if no node with the catalog has answered in time.
 	if err := c.Sync(ctx); err != nil {
@@ -269,7 +275,7 @@ type lossVerdict struct {
 	Refusal     *model.Error `cbor:",omitempty"`
 }
 
-func (c *Client) checkLoss(ctx context.Context, request lossRequest) (lossVerdict, error) {
+func (c *lossTracker) checkLoss(ctx context.Context, request lossRequest) (lossVerdict, error) {
 	state := c.getNewestState()
 	verdict := lossVerdict{IsReachable: c.isReachable(ctx, request.Peer), Index: state.GetIndex()}
 	if err := c.checkRedundancyAfterLoss(state, request); err != nil {
@@ -278,7 +284,7 @@ func (c *Client) checkLoss(ctx context.Context, request lossRequest) (lossVerdic
 	return verdict, nil
 }
 
-func (c *Client) checkRedundancyAfterLoss(state *catalog.State, request lossRequest) error {
+func (c *lossTracker) checkRedundancyAfterLoss(state *catalog.State, request lossRequest) error {
 	node := state.GetNode(request.Peer.ID)
 	if node == nil {
 		return nil
@@ -293,7 +299,7 @@ func (c *Client) checkRedundancyAfterLoss(state *catalog.State, request lossRequ
 	return nil
 }
 
-func (c *Client) isReachable(ctx context.Context, peer model.Peer) bool {
+func (c *catalogAccess) isReachable(ctx context.Context, peer model.Peer) bool {
 	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout/2)
 	defer cancel()
 	peer.Address = cmp.Or(c.ResolveAddress(peer.ID), peer.Address)

@@ -7,14 +7,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
@@ -36,40 +34,21 @@ var (
 		"this node was removed from the cluster; start it with an empty data directory to add it again")
 )
 
-// Run joins the cluster and keeps this node a member, until ctx ends or the node is retired.
-func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
-	c.host.Store(host)
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return c.followFeed(ctx, host) })
-	tasks.Go(func() error {
-		c.announceAddress(ctx)
-		return nil
-	})
-	tasks.Go(func() error {
-		index, err := c.register(ctx)
-		if err != nil {
-			return err
-		}
-		tasks.Go(func() error {
-			c.sendHeartbeats(ctx, host)
-			return nil
-		})
-		tasks.Go(func() error {
-			c.restoreRegistration(ctx, host.GetIncomingPollTime)
-			return nil
-		})
-		c.raiseUnsupportedVersion(ctx)
-		c.completeRegistration(ctx, index)
-		reconciler := reconciler{client: c, host: host, transferableSince: map[model.ShardID]time.Time{}}
-		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
-		return nil
-	})
-	return tasks.Wait()
+// membership creates a cluster, or registers this node in one.
+type membership struct {
+	*catalogAccess
+	creation     creationReservation
+	registration atomic.Uint64 // Catalog index at which this process registered, or zero.
+	// registrationRefusal is why the last registration failed, or nil.
+	registrationRefusal atomic.Pointer[error]
+	isDuplicate         atomic.Bool
+	// duplicateTimeout is how long another node may keep running under this node's name before this is a duplicate.
+	duplicateTimeout time.Duration
 }
 
 // Initialize creates a new cluster with this node as its first member, or replaces shardCount and nodeCount if its
 // cluster has no shards yet. Otherwise it fails if this node or a reachable seed already belongs to a cluster.
-func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCount, nodeCount int) error {
+func (c *membership) Initialize(ctx context.Context, host *consensus.Host, shardCount, nodeCount int) error {
 	if shardCount < 1 || shardCount > maxShardCount || nodeCount < catalog.MinVoterCount {
 		return model.Errorf(model.CodeInvalidArgument,
 			"shard_count=%d must be 1 to %d, and node_count=%d must be at least %d",
@@ -100,75 +79,8 @@ func (c *Client) Initialize(ctx context.Context, host *consensus.Host, shardCoun
 	}})
 }
 
-func (c *Client) followFeed(ctx context.Context, host *consensus.Host) error {
-	for ctx.Err() == nil {
-		after, lane, requestedAt := c.state.GetIndex(), rpc.Control, time.Now()
-		if after == 0 {
-			lane = rpc.Bulk
-		}
-		response, err := invokeLeader[uint64, feedResponse](ctx, c, lane, methodFollow, after)
-		if err != nil {
-			if ctx.Err() == nil {
-				c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.listSeedAddresses(),
-					"error", err)
-			}
-			continue
-		}
-		if response.Checkpoint != nil {
-			if err := c.state.Restore(response.Checkpoint); err != nil {
-				return err
-			}
-		}
-		for offset, entry := range response.Entries {
-			if c.state.GetClusterVersion() <= model.MaxClusterVersion {
-				c.state.Apply(after+1+uint64(offset), entry)
-			}
-		}
-		if err := c.adoptClusterVersion(); err != nil {
-			return err
-		}
-		c.feedTime.Store(&requestedAt)
-		c.feedTerm.Store(max(c.feedTerm.Load(), response.Term))
-		c.changed.notify()
-		switch c.state.GetRetirementReason(c.Self().ID) {
-		case catalog.Replaced, catalog.DeclaredLost:
-			return c.explainRetirement(ctx, host)
-		case catalog.Fenced:
-			return consensus.ErrFenced
-		case catalog.Removed:
-			return ErrRemoved
-		}
-	}
-	return nil
-}
-
-// explainRetirement returns consensus.ErrDiverged, ErrReplaced or ErrRetired.
-func (c *Client) explainRetirement(ctx context.Context, host *consensus.Host) error {
-	checkContext, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	if err := host.CheckDivergence(checkContext); errors.Is(err, consensus.ErrDiverged) {
-		return err
-	}
-	if successor := c.state.GetNodeByName(c.options.Node.Name); successor != nil {
-		return fmt.Errorf("name=%q belongs to node id=%s at address=%s: %w",
-			successor.Name, successor.ID, successor.Address, ErrReplaced)
-	}
-	return ErrRetired
-}
-
-// adoptClusterVersion returns an error if this build cannot run at the cluster's version.
-func (c *Client) adoptClusterVersion() error {
-	version := c.state.GetClusterVersion()
-	if c.options.SaveClusterVersion != nil {
-		if err := c.options.SaveClusterVersion(max(version, model.MinClusterVersion)); err != nil {
-			c.options.Logger.Warn("the cluster version could not be saved", "cluster_version", version, "error", err)
-		}
-	}
-	return version.CheckSupported()
-}
-
 // register returns the catalog index of this process's registration, or zero if ctx ends.
-func (c *Client) register(ctx context.Context) (uint64, error) {
+func (c *membership) register(ctx context.Context) (uint64, error) {
 	if c.changed.waitUntil(ctx, func() bool { return c.state.GetCluster().ID != 0 }) != nil {
 		return 0, nil
 	}
@@ -214,7 +126,7 @@ func (c *Client) register(ctx context.Context) (uint64, error) {
 // restoreRegistration registers again whenever a copy of this data directory has registered at another address. The
 // other nodes reject one of the two once they reach it. A process that they have never reached may be the copy, so it
 // first waits for duplicateTimeout.
-func (c *Client) restoreRegistration(ctx context.Context, getIncomingPollTime func() time.Time) {
+func (c *membership) restoreRegistration(ctx context.Context, getIncomingPollTime func() time.Time) {
 	registeredAt := time.Now()
 	runPeriodically(ctx, heartbeatInterval, func() {
 		node := c.state.GetNode(c.Self().ID)
@@ -229,7 +141,7 @@ func (c *Client) restoreRegistration(ctx context.Context, getIncomingPollTime fu
 	})
 }
 
-func (c *Client) setDuplicate(isDuplicate bool) error {
+func (c *membership) setDuplicate(isDuplicate bool) error {
 	if c.isDuplicate.Swap(isDuplicate) == isDuplicate || c.options.SaveDuplicate == nil {
 		return nil
 	}
@@ -238,7 +150,7 @@ func (c *Client) setDuplicate(isDuplicate bool) error {
 
 // submitRegistration lets a duplicate register only under a free name, because it would otherwise displace the member at
 // that node's next pause or restart.
-func (c *Client) submitRegistration(ctx context.Context) (uint64, error) {
+func (c *membership) submitRegistration(ctx context.Context) (uint64, error) {
 	if holder := c.state.GetNodeByName(c.options.Node.Name); c.isDuplicate.Load() && holder != nil &&
 		holder.ID != c.Self().ID {
 		return 0, model.Errorf(model.CodeConflict, "node id=%s at address=%s has run under name=%q beside this one; "+
@@ -253,7 +165,7 @@ func (c *Client) submitRegistration(ctx context.Context) (uint64, error) {
 }
 
 // CheckRegistration returns nil if IsRegistered, and otherwise CodeUnavailable with what the node waits for.
-func (c *Client) CheckRegistration() error {
+func (c *membership) CheckRegistration() error {
 	if c.IsRegistered() {
 		return nil
 	}
@@ -264,7 +176,7 @@ func (c *Client) CheckRegistration() error {
 	return model.Errorf(model.CodeUnavailable, "%s", c.describeRegistrationWait())
 }
 
-func (c *Client) describeRegistrationWait() string {
+func (c *membership) describeRegistrationWait() string {
 	awaited, refusal := c.describeAwaitedNode(), c.registrationRefusal.Load()
 	switch {
 	case awaited != "":
@@ -282,7 +194,7 @@ func (c *Client) describeRegistrationWait() string {
 
 // completeRegistration makes IsRegistered true once the cluster time is known, and the newest epoch does not predate an
 // upgrade.
-func (c *Client) completeRegistration(ctx context.Context, index uint64) {
+func (c *membership) completeRegistration(ctx context.Context, index uint64) {
 	err := c.changed.waitUntil(ctx, func() bool {
 		epoch := c.state.GetNewestEpoch()
 		return c.clock.IsKnown() && (epoch == nil || epoch.ClusterVersion >= model.MinClusterVersion)
@@ -293,7 +205,7 @@ func (c *Client) completeRegistration(ctx context.Context, index uint64) {
 	}
 }
 
-func (c *Client) saveMembership(addresses []string) error {
+func (c *membership) saveMembership(addresses []string) error {
 	c.savedAddresses.Store(&addresses)
 	if c.options.SaveMembership == nil {
 		return nil
@@ -301,66 +213,12 @@ func (c *Client) saveMembership(addresses []string) error {
 	return c.options.SaveMembership(c.getClusterID(), addresses)
 }
 
-// buildHeartbeat dates each report at the last confirmation of its leadership.
-func (c *Client) buildHeartbeat(host *consensus.Host, now time.Time, reportTime int64) heartbeat {
-	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
-	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
-	c.addRefusals(&message)
-	if c.HasOtherRetention() {
-		message.Retention = &c.options.Retention
-	}
-	if c.options.ReportDisk != nil {
-		message.Disk = c.options.ReportDisk()
-	}
-	if c.options.CheckFailure != nil {
-		if err := c.options.CheckFailure(); err != nil {
-			message.Failure = err.Error()
-		}
-	}
-	c.fence.prepareHeartbeat(&message, func() (reports []ShardReport) {
-		if c.options.ReportShards == nil || reportTime == 0 {
-			return nil
-		}
-		statuses := map[consensus.GroupID]consensus.Status{}
-		for _, group := range host.ListGroups() {
-			statuses[group.ID()] = group.Status()
-		}
-		for _, report := range c.options.ReportShards() {
-			if status := statuses[GetShardGroup(report.Shard)]; status.IsLeader {
-				report.ReportedAt = reportTime - int64(max(now.Sub(status.ConfirmedAt), 0))
-				report.Leader, report.Voters = message.Node, listPeerIDs(status.Voters)
-				reports = append(reports, report)
-			}
-		}
-		return reports
-	})
-	if c.options.ListSpreadTenants != nil {
-		message.SpreadTenants = c.options.ListSpreadTenants()
-	}
-	return message
-}
+// IsRegistered reports whether State includes this process's registration, and so is no older than the process.
+func (c *membership) IsRegistered() bool { return c.registration.Load() != 0 }
 
-func (c *Client) sendHeartbeat(ctx context.Context, host *consensus.Host) {
-	if host.IsDiskHung() {
-		return // The node becomes down, so that no read or copy waits for its disk.
+func (c *membership) waitForRegistration(ctx context.Context) error {
+	if c.waitUntil(ctx, "this node has not registered", c.IsRegistered) != nil {
+		return c.CheckRegistration()
 	}
-	now, reportTime := time.Now(), c.clock.GetLowerBound()
-	message := c.buildHeartbeat(host, now, reportTime)
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	// The next heartbeat supersedes a lost one.
-	grant, err := invokeLeader[heartbeat, leaseGrant](ctx, c, rpc.Control, methodHeartbeat, message)
-	c.fence.finishHeartbeat(&message, grant, err)
-	if err != nil || time.Since(now) > livenessTimeout { // A pause of this process has outdated the response.
-		return
-	}
-	c.refusals.removeKeysBefore(now.Add(-livenessTimeout)) // A leader can fail before it seals them.
-	c.observations.Store(&grant.Observations)
-	c.renewLease(grant, now)
-	if grant.ClusterTime != 0 {
-		c.clock.SetTime(grant.ClusterTime)
-		if reportTime == 0 {
-			c.changed.notify()
-		}
-	}
+	return nil
 }

@@ -186,7 +186,9 @@ func TestUnreachedCopyOfADirectoryDelaysItsNextRegistration(t *testing.T) {
 	t.Parallel()
 	leader, followers := waitForRoles(t, startCatalog(t))
 	original := followers[0]
-	copied := &Client{options: original.options, state: original.state, duplicateTimeout: time.Hour}
+	copied := &membership{
+		catalogAccess: &catalogAccess{options: original.options, state: original.state}, duplicateTimeout: time.Hour,
+	}
 	copied.options.Node.Address = porttest.ReserveAddress(t)
 	var output bytes.Buffer
 	copied.options.Logger = slog.New(slog.NewTextHandler(&output, nil))

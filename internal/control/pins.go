@@ -49,7 +49,7 @@ func (q *pinQueues) dequeueAll(tenant string) []*pinRequest {
 }
 
 // Pin leases the newest epoch, once that includes commitTokens. Concurrent calls share catalog commands.
-func (c *Client) Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error) {
+func (c *snapshotService) Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error) {
 	getEpoch := func() *catalog.Epoch { return c.state.GetVisibleEpoch(tenant) }
 	if err := c.waitForEpoch(ctx, commitTokens, getEpoch); err != nil {
 		return catalog.Snapshot{}, err
@@ -72,7 +72,7 @@ func (c *Client) Pin(ctx context.Context, tenant string, commitTokens []model.Lo
 	return c.state.GetSnapshot(tenant, request.reference)
 }
 
-func (c *Client) drainPinQueue(tenant string) {
+func (c *snapshotService) drainPinQueue(tenant string) {
 	for requests := c.pins.dequeueAll(tenant); len(requests) > 0; requests = c.pins.dequeueAll(tenant) {
 		var commands sync.WaitGroup
 		for batch := range slices.Chunk(requests, catalog.MaxPinBatchSize) {
@@ -83,7 +83,7 @@ func (c *Client) drainPinQueue(tenant string) {
 }
 
 // submitPins queues the requests beyond the tenant's quota again, so that the next command refuses them.
-func (c *Client) submitPins(tenant string, batch []*pinRequest) {
+func (c *snapshotService) submitPins(tenant string, batch []*pinRequest) {
 	command := catalog.PinCommand{
 		Tenant: tenant, WallTime: c.clock.GetTime().UnixNano(), Lease: min(c.options.Lease, catalog.MaxLease),
 		MaxPins: math.MaxInt, Count: len(batch),

@@ -1,4 +1,4 @@
-// Package control runs the catalog on a cluster. Three nodes have a replica of its Raft group, whose leader
+// Package control runs the catalog on a cluster. Up to five nodes have a replica of its Raft group, whose leader
 // seals epochs and places shards. Client, on every node, follows the change feed into a local catalog.State,
 // proposes commands, sends heartbeats and applies the placement to the local replicas.
 package control

@@ -18,7 +18,7 @@ const (
 
 // reconciler applies the catalog's placement to the local replicas.
 type reconciler struct {
-	client            *Client
+	client            *membership
 	host              *consensus.Host
 	transferableSince map[model.ShardID]time.Time
 	savedAddresses    []string

@@ -49,11 +49,11 @@ type RecoveredShard struct {
 // recoverer restarts the groups that have lost their majority. The catalog commits what a shard gives up before the
 // shard restarts, and each step leaves a state from which a repeated request continues.
 type recoverer struct {
-	client *Client
+	client *catalogAccess
 	slot   chan struct{} // Has an element during a recovery.
 }
 
-func newRecoverer(client *Client) *recoverer {
+func newRecoverer(client *catalogAccess) *recoverer {
 	r, transport := &recoverer{client: client, slot: make(chan struct{}, 1)}, client.options.Transport
 	rpc.Register(transport, methodGetInventory, r.getInventory)
 	rpc.Register(transport, methodRecover, r.coordinateRecovery)
@@ -202,7 +202,7 @@ func (r *recoverer) describePlan(plan recoveryPlan) RecoveryReport {
 		report.Shards = append(report.Shards,
 			RecoveredShard{ID: getGroupShard(shard.Group), Source: getName(shard.Source), HasLog: !shard.UsesSnapshot})
 	}
-	report.EndsSnapshots = plan.catalog != nil || len(report.Losses) > 0 || report.LostParts.Files > 0
+	report.EndsSnapshots = plan.catalog != nil || len(report.Losses) > 0 || report.LosesReadableParts
 	return report
 }
 

@@ -20,14 +20,14 @@ type refusalSet struct {
 }
 
 // ReportAcceptance counts a batch that this node has acknowledged.
-func (c *Client) ReportAcceptance(tenant string, signal model.Signal) {
+func (c *reporter) ReportAcceptance(tenant string, signal model.Signal) {
 	c.batches.addBatch(time.Now(), catalog.RefusalKey{Tenant: tenant, Signal: signal}, false)
 }
 
 // ReportRefusal tells the catalog that this node has refused a batch that its sender will retry. Unless such refusals are
 // rare, the silence of that tenant and signal is then no evidence for coverage. The report lasts as long as retryAfter
 // exceeds the first backoff.
-func (c *Client) ReportRefusal(tenant string, signal model.Signal, retryAfter time.Duration) {
+func (c *reporter) ReportRefusal(tenant string, signal model.Signal, retryAfter time.Duration) {
 	key, now := catalog.RefusalKey{Tenant: tenant, Signal: signal}, time.Now()
 	key.IsRare = c.batches.addBatch(now, key, true) < catalog.MaxRareRefusalShare && c.state.GetClusterVersion() >= model.Version050
 	c.refusals.addKeys(now.Add(max(min(retryAfter, maxReportedRetryAfter)-catalog.MaxFirstBackoff, 0)), key)
@@ -38,7 +38,7 @@ type refusedBatch struct {
 	Key catalog.RefusalKey `cbor:"1,keyasint"`
 }
 
-func (c *Client) addRefusals(message *heartbeat) {
+func (c *reporter) addRefusals(message *heartbeat) {
 	message.Refusals = c.refusals.listKeys()
 	if c.state.GetClusterVersion() < model.Version050 {
 		for _, key := range message.Refusals {

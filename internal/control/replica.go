@@ -23,7 +23,7 @@ const (
 
 // replica is the consensus.StateMachine of the catalog.
 type replica struct {
-	client  *Client
+	client  *catalogAccess
 	group   *consensus.Group
 	state   *catalog.State
 	applied broadcast
@@ -40,7 +40,7 @@ type replica struct {
 }
 
 // NewStateMachine returns the state machine of the local replica of CatalogGroup.
-func (c *Client) NewStateMachine(group *consensus.Group) consensus.StateMachine {
+func (c *catalogAccess) NewStateMachine(group *consensus.Group) consensus.StateMachine {
 	catalogReplica := &replica{client: c, group: group, state: catalog.NewState()}
 	c.replica.Store(catalogReplica)
 	return catalogReplica

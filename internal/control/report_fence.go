@@ -7,9 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -58,7 +56,7 @@ type Leadership struct {
 
 // WaitForReport returns once this node, which has applied position during leadership, can acknowledge a batch of tenant
 // there.
-func (c *Client) WaitForReport(
+func (c *reporter) WaitForReport(
 	ctx context.Context, tenant string, isSpread bool, position model.LogPosition, leadership Leadership,
 ) error {
 	f, deadline := &c.fence, leadership.StartedAt.Add(fenceDuration)
@@ -121,23 +119,6 @@ func (f *reportFence) finishHeartbeat(message *heartbeat, grant leaseGrant, err 
 	}
 	for _, report := range message.Shards {
 		f.shards[report.Shard] = shardFence{f.shards[report.Shard].deadline, report.AppliedIndex}
-	}
-}
-
-// sendHeartbeats sends one every heartbeatInterval, and earlier for WaitForReport, until ctx ends.
-func (c *Client) sendHeartbeats(ctx context.Context, host *consensus.Host) {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	for spacing := time.Duration(0); ctx.Err() == nil; {
-		startedAt := time.Now()
-		c.sendHeartbeat(ctx, host)
-		select {
-		case <-ticker.C:
-			spacing = min(time.Duration(len(c.state.ListNodes()))*minHeartbeatSpacing, heartbeatInterval)
-		case <-c.fence.requested:
-			_ = admission.Sleep(ctx, spacing-time.Since(startedAt)) // The loop's condition sees the end of ctx.
-		case <-ctx.Done():
-		}
 	}
 }
 

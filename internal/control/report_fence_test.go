@@ -58,7 +58,7 @@ func TestSealHasTheLowestCatalogIndexOfTheCurrentLeaders(t *testing.T) {
 }
 
 func TestEveryBatchOfASpreadingTenantWaitsForItsReport(t *testing.T) {
-	client := &Client{state: catalog.NewState()}
+	client := &reporter{catalogAccess: newCatalogAccess(Options{})}
 	for index, command := range []catalog.Command{
 		{Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}}},
 		{RegisterNode: &catalog.Node{Peer: model.Peer{ID: 1}, Name: "a", MaxVersion: model.MaxClusterVersion}},
@@ -111,7 +111,7 @@ func transferShardLeadership(nodes []*testNode, target *testNode) bool {
 
 func TestLeaderWithoutFollowersDoesNotAdvanceItsReportTime(t *testing.T) {
 	t.Parallel()
-	nodes := startConfiguredCatalog(t, func(_ int, client *Client) {
+	nodes := startConfiguredCatalog(t, func(_ int, client *reporter) {
 		client.options.ReportShards = func() []ShardReport { return []ShardReport{{}} }
 	})
 	waitUntil(t, "the first node leads the shard", func() bool { return transferShardLeadership(nodes, nodes[0]) })

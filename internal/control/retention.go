@@ -7,7 +7,7 @@ import (
 )
 
 // HasOtherRetention reports whether this node's configuration differs from the catalog's retention policy.
-func (c *Client) HasOtherRetention() bool {
+func (c *catalogAccess) HasOtherRetention() bool {
 	return !c.options.Retention.Equal(c.state.GetRetention().Current)
 }
 

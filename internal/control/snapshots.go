@@ -14,12 +14,25 @@ import (
 // resolveTimeout lets a read without a quorum of the catalog fail before a client's usual timeout of 10 s.
 const resolveTimeout = 8 * time.Second
 
+// snapshotService pins, resolves and releases snapshots, once the node has registered.
+type snapshotService struct {
+	*membership
+	pins  pinQueues
+	holds holdTable
+}
+
+func newSnapshotService(member *membership) *snapshotService {
+	service := &snapshotService{membership: member}
+	service.pins.byTenant, service.holds.byLayout = map[string][]*pinRequest{}, map[catalog.Layout]*layoutHold{}
+	return service
+}
+
 // WaitForCommits waits until the newest epoch includes every position.
-func (c *Client) WaitForCommits(ctx context.Context, positions []model.LogPosition) error {
+func (c *snapshotService) WaitForCommits(ctx context.Context, positions []model.LogPosition) error {
 	return c.waitForEpoch(ctx, positions, c.state.GetNewestEpoch)
 }
 
-func (c *Client) waitForEpoch(
+func (c *snapshotService) waitForEpoch(
 	ctx context.Context, positions []model.LogPosition, getEpoch func() *catalog.Epoch,
 ) error {
 	if err := c.waitForRegistration(ctx); err != nil {
@@ -40,15 +53,8 @@ func (c *Client) waitForEpoch(
 	})
 }
 
-func (c *Client) waitForRegistration(ctx context.Context) error {
-	if c.waitUntil(ctx, "this node has not registered", c.IsRegistered) != nil {
-		return c.CheckRegistration()
-	}
-	return nil
-}
-
 // CheckCreator returns CodePermissionDenied if an API key other than that of ctx has created the pin id.
-func (c *Client) CheckCreator(ctx context.Context, tenant, id string) error {
+func (c *snapshotService) CheckCreator(ctx context.Context, tenant, id string) error {
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
 	if err == nil {
 		err = c.WaitForIndex(ctx, reference.CatalogIndex)
@@ -64,7 +70,7 @@ func (c *Client) CheckCreator(ctx context.Context, tenant, id string) error {
 }
 
 // Release ends a pin. Once it has returned nil or CodeGone, no node answers a new read under id.
-func (c *Client) Release(ctx context.Context, tenant, id string) error {
+func (c *snapshotService) Release(ctx context.Context, tenant, id string) error {
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
 	if err != nil {
 		return err
@@ -84,7 +90,7 @@ func (c *Client) Release(ctx context.Context, tenant, id string) error {
 	return cmp.Or(c.waitForLeaseHolders(ctx, result.Index), err)
 }
 
-func (c *Client) parseSnapshotID(ctx context.Context, tenant, id string) (catalog.SnapshotReference, error) {
+func (c *snapshotService) parseSnapshotID(ctx context.Context, tenant, id string) (catalog.SnapshotReference, error) {
 	if err := c.waitForRegistration(ctx); err != nil {
 		return catalog.SnapshotReference{}, err
 	}
@@ -92,7 +98,7 @@ func (c *Client) parseSnapshotID(ctx context.Context, tenant, id string) (catalo
 }
 
 // ResolveSnapshot returns the snapshot with the given ID, or an unpinned snapshot of the newest epoch for an empty ID.
-func (c *Client) ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error) {
+func (c *snapshotService) ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	if id == "" {

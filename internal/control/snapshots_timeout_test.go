@@ -5,13 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 func TestReadWithoutACatalogFailsBeforeTheTimeoutOfAClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client := &Client{state: catalog.NewState(), options: Options{Transport: &rpc.Transport{}}}
+		client := newSnapshotService(&membership{catalogAccess: newCatalogAccess(Options{Transport: &rpc.Transport{}})})
 		startTime := time.Now()
 		_, err := client.ResolveSnapshot(t.Context(), "tenant", "")
 		if elapsed := time.Since(startTime); err == nil || elapsed > 9*time.Second {

@@ -13,7 +13,7 @@ import (
 )
 
 // RaiseVersion finalizes an upgrade: it raises the cluster version to the one that every member supports.
-func (c *Client) RaiseVersion(ctx context.Context) error {
+func (c *catalogAccess) RaiseVersion(ctx context.Context) error {
 	if err := c.confirmUpgradedNodes(ctx); err != nil {
 		return err
 	}
@@ -30,7 +30,7 @@ func (c *Client) RaiseVersion(ctx context.Context) error {
 
 // confirmUpgradedNodes returns CodeConflict unless each upgraded member answers with its registered version. The
 // catalog learns only seconds later that one has stopped for a rollback.
-func (c *Client) confirmUpgradedNodes(ctx context.Context) error {
+func (c *catalogAccess) confirmUpgradedNodes(ctx context.Context) error {
 	if err := c.Sync(ctx); err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (c *Client) confirmUpgradedNodes(ctx context.Context) error {
 
 // raiseUnsupportedVersion finalizes the upgrade of a cluster below model.MinClusterVersion, at which this build does not
 // serve. It returns once every member runs this release, or ctx has ended.
-func (c *Client) raiseUnsupportedVersion(ctx context.Context) {
+func (c *catalogAccess) raiseUnsupportedVersion(ctx context.Context) {
 	for ctx.Err() == nil && c.state.GetClusterVersion() < model.MinClusterVersion && c.RaiseVersion(ctx) != nil {
 		select {
 		case <-time.After(sealInterval):
@@ -63,7 +63,7 @@ func (c *Client) raiseUnsupportedVersion(ctx context.Context) {
 	}
 }
 
-func (c *Client) describeUnsupportedVersion() string {
+func (c *catalogAccess) describeUnsupportedVersion() string {
 	var pendingNames []string
 	for _, node := range c.state.ListNodes() {
 		if !node.Up || node.MaxVersion < model.MaxClusterVersion {
