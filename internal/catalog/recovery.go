@@ -35,6 +35,8 @@ type ShardRecovery struct {
 	Shard       model.ShardID
 	CommitIndex uint64
 	LastIndex   uint64
+	// Watermarks has, by tenant, the oldest one of the open streams. Their lost batches can have records from then on.
+	Watermarks map[string]int64 `cbor:",omitempty"`
 }
 
 // RecoveryPoint is where the log of a shard continued after its last recovery. The zero value means none.
@@ -86,6 +88,7 @@ func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEff
 		}
 	}
 	epoch := c.getNewestEpoch()
+	end := max(command.WallTime, epoch.SealedAt+1)
 	addLogLoss := func(shard model.ShardID, lacksSealedEntries bool) {
 		start := cmp.Or(epoch.ReportedAt[shard], epoch.SealedAt-int64(epoch.LeaseTime))
 		// After a recovery the oldest time is unknown, but that recovery has stated the loss.
@@ -93,11 +96,13 @@ func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEff
 			start = min(start, oldest)
 			discarded = append(discarded, Loss{Times: model.TimeRange{Start: oldest, End: math.MaxInt64}})
 		}
-		end := max(command.WallTime, epoch.SealedAt+1)
 		effects.Losses = append(effects.Losses, Loss{Times: model.TimeRange{Start: start, End: end}})
 	}
 	for _, shard := range command.Shards {
 		addLogLoss(shard.Shard, shard.CommitIndex < epoch.Cuts[shard.Shard])
+		for tenant, watermark := range shard.Watermarks {
+			effects.Losses = append(effects.Losses, Loss{Tenant: tenant, Times: model.TimeRange{Start: watermark, End: end}})
+		}
 	}
 	for shard, index := range command.CompactedIndexes {
 		if index > c.shards[shard].FlushedIndex {

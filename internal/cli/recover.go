@@ -63,7 +63,8 @@ func printRecoveryEffects(output io.Writer, recovery client.Recovery) {
 		fmt.Fprintln(output, "They include batch indexes, so the retry of an earlier batch can be stored again or refused.")
 	}
 	if len(recovery.Gaps) > 0 {
-		fmt.Fprintln(output, "Acknowledged records of these periods can be lost. Coverage states them as gaps:")
+		fmt.Fprintln(output, "Records of these periods, and older ones that were acknowledged in them, can be lost.\n"+
+			"Coverage states the periods as gaps:")
 		rows := [][]string{{"TENANT", "START", "END"}}
 		for _, gap := range recovery.Gaps {
 			rows = append(rows, []string{

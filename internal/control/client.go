@@ -35,6 +35,8 @@ type Options struct {
 	ListSpreadTenants func() []string
 	// EncodeShardSnapshot returns the state of a shard that a recovery continues at index without a log.
 	EncodeShardSnapshot func(shard model.ShardID, index uint64) []byte
+	// ListOldestWatermarks returns the catalog.ShardRecovery.Watermarks of a local replica.
+	ListOldestWatermarks func(model.ShardID) map[string]int64
 	// ReportDisk returns the usage of the data directory. Optional.
 	ReportDisk func() catalog.DiskUsage
 	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.

@@ -101,6 +101,12 @@ func (r *recoverer) getInventory(ctx context.Context, lostPeers []model.Peer) (r
 	if err == nil {
 		result.Replicas, err = host.SummarizeReplicas(ctx)
 	}
+	result.Watermarks = map[model.ShardID]map[string]int64{}
+	for group := range result.Replicas {
+		if group != CatalogGroup {
+			result.Watermarks[getGroupShard(group)] = c.options.ListOldestWatermarks(getGroupShard(group))
+		}
+	}
 	return result, err
 }
 

@@ -12,8 +12,9 @@ import (
 
 // inventory is what one node has of the catalog and the shards.
 type inventory struct {
-	Node     model.Peer
-	Replicas map[consensus.GroupID]consensus.ReplicaSummary
+	Node       model.Peer
+	Replicas   map[consensus.GroupID]consensus.ReplicaSummary
+	Watermarks map[model.ShardID]map[string]int64 // See catalog.ShardRecovery.
 	// Copy has the LastTerm and LastIndex of the node's copy of the catalog.
 	Copy         consensus.ReplicaSummary
 	CatalogIndex uint64         // Of that copy, or of the replica if it is newer.
@@ -160,6 +161,7 @@ func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) er
 	if found.commitIndex < max(shard.FlushedIndex, 1) {
 		log, found.recovery.UsesSnapshot = catalog.ShardRecovery{Shard: shard.ID}, true
 	}
+	log.Watermarks = p.inventories[found.recovery.Source.ID].Watermarks[shard.ID]
 	if found.recovery.Source.ID == 0 {
 		candidates := slices.DeleteFunc(p.state.ListNodes(), func(node *catalog.Node) bool {
 			return p.inventories[node.ID].Node.ID == 0 || node.Roles&catalog.RoleHot == 0

@@ -186,8 +186,8 @@ func (a *attempt) decideBySequenceLocked() decision {
 			return decision{duplicateSequence: header.Sequence}
 		}
 		return decision{err: model.Errorf(model.CodeConflict,
-			"sequence=%d of source=%q session=%q signal=%s was used for a different payload",
-			header.Sequence, header.Stream.Source, header.Stream.Session, header.Stream.Signal)}
+			"sequence=%d of source=%q session=%q signal=%s was used for a different payload%s",
+			header.Sequence, header.Stream.Source, header.Stream.Session, header.Stream.Signal, a.describeSkippedSequences())}
 	}
 	expectedSequence := header.BaseSequence + 1
 	for _, other := range a.leader.listInFlight(a.batch) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,4 +62,39 @@ func (a *attempt) decideAfterLossLocked() decision {
 	}
 	header.BaseSequence = header.Sequence - 1
 	return decision{}
+}
+
+// describeSkippedSequences returns the other reason for which the batch index can lack a used sequence, or "".
+func (a *attempt) describeSkippedSequences() string {
+	if shard := a.manager.options.Catalog.State().GetShard(a.shard); shard == nil || shard.Recovery.Index == 0 {
+		return ""
+	}
+	return ", or was skipped after `admin recover` had lost its batch; to store that batch, send it in a new session"
+}
+
+// ListOldestWatermarks returns, by tenant, the oldest declared watermark of the open streams in the local replica of
+// shard. No later batch of those streams has an earlier record.
+func (m *Manager) ListOldestWatermarks(shard model.ShardID) map[string]int64 {
+	r, err := m.getReplica(shard, model.CodeMoved)
+	if err != nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	newestSessions := map[model.StreamKey]*Stream{}
+	for key, stream := range r.table.Streams {
+		if !stream.IsAnonymous {
+			key = getSourceKey(key)
+		}
+		if other := newestSessions[key]; stream.IsDeclared && (other == nil || other.FirstIndex < stream.FirstIndex) {
+			newestSessions[key] = stream
+		}
+	}
+	watermarks := map[string]int64{}
+	for key, stream := range newestSessions {
+		if !stream.IsClosed && stream.Watermark != 0 {
+			watermarks[key.Tenant] = min(cmp.Or(watermarks[key.Tenant], stream.Watermark), stream.Watermark)
+		}
+	}
+	return watermarks
 }

@@ -29,7 +29,7 @@ func (c *cluster) sendNumberedBatch(receiver *node, sequence uint64, start time.
 	requireSuccess(c.t, err)
 	batch := client.Batch{
 		StreamKey: client.StreamKey{Source: "numbered", Signal: client.Logs}, Sequence: sequence,
-		Payload: client.Payload{Body: body},
+		Payload: client.Payload{Body: body, Watermark: start},
 	}
 	c.waitForSuccess(func() error {
 		acknowledgement, err := connection.SendBatch(c.t.Context(), batch)
@@ -209,6 +209,11 @@ func TestRecoveredShardResumesItsStreams(t *testing.T) {
 			preview := c.recoverWithout(observer, lost...)
 			if preview.CatalogSource != "" || len(preview.Gaps) == 0 || preview.Gaps[0].Start.After(start.Add(6)) {
 				t.Errorf("preview=%+v, expected only shards, and a gap from time=%s", preview, start)
+			}
+			if testCase.hasSurvivor && !slices.ContainsFunc(preview.Gaps, func(gap client.RecoveryGap) bool {
+				return gap.Start.Equal(start)
+			}) {
+				t.Errorf("gaps=%+v, expected one from the stream's watermark=%s", preview.Gaps, start)
 			}
 			c.waitForRowCount(observer, testCase.expectedRowCount)
 			if !c.sendNumberedBatch(observer, uint64(testCase.expectedRowCount), start) {
