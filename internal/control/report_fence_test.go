@@ -111,7 +111,7 @@ func transferShardLeadership(nodes []*testNode, target *testNode) bool {
 
 func TestLeaderWithoutFollowersDoesNotAdvanceItsReportTime(t *testing.T) {
 	t.Parallel()
-	nodes := startConfiguredCatalog(t, func(_ int, client *reporter) {
+	nodes := startConfiguredCatalog(t, func(_ int, client *Client) {
 		client.options.ReportShards = func() []ShardReport { return []ShardReport{{}} }
 	})
 	waitUntil(t, "the first node leads the shard", func() bool { return transferShardLeadership(nodes, nodes[0]) })
@@ -133,7 +133,7 @@ func TestCatalogLeaderWithoutFollowersConfirmsNoReport(t *testing.T) {
 	nodes[1].stop()
 	nodes[2].stop()
 	time.Sleep(maxConfirmationAge)
-	source := &replica{client: nodes[0].Client, group: nodes[0].host.GetGroup(CatalogGroup), state: nodes[0].State()}
+	source := &replica{client: nodes[0].catalogAccess, group: nodes[0].host.GetGroup(CatalogGroup), state: nodes[0].State()}
 	message := heartbeat{Node: nodes[0].Self().ID}
 	var fence reportFence
 	fence.prepareHeartbeat(&message, func() []ShardReport { return []ShardReport{{AppliedIndex: 5}} })

@@ -305,6 +305,8 @@ func TestVoterCountFollowsTheSizeOfTheCluster(t *testing.T) {
 	c.defineNode("added", allRoles).start()
 	waitForVoters(5)
 	c.waitForSuccess(func() error { return observer.connect().SetDraining(t.Context(), c.nodes[1].Name, true) })
+	waitForVoters(4)
+	c.waitForSuccess(func() error { return observer.connect().RemoveNode(t.Context(), c.nodes[1].Name) })
 	waitForVoters(3)
 	c.waitForRecords(observer)
 }
