@@ -60,7 +60,7 @@ func TestOldBatchesDiluteNoRefusal(t *testing.T) {
 }
 
 func TestRefusalIsReportedDuringItsRetryAfter(t *testing.T) {
-	var client Client
+	client := &reporter{catalogAccess: newCatalogAccess(Options{})}
 	client.ReportRefusal("tenant", model.Logs, 4*time.Minute)
 	client.ReportRefusal("tenant", model.Logs, time.Second)
 	client.ReportRefusal("other", model.Logs, time.Second)

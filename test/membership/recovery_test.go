@@ -257,6 +257,14 @@ func TestOutdatedCatalogGivesUpTheFlushesThatItLacks(t *testing.T) {
 	writtenAt := time.Now()
 	c.compact(observer)
 	c.waitUntil("the logs are compacted", func() bool { return len(observer.listFiles("raft/*.snapshot")) == shardCount })
+	firstSnapshots := observer.listFiles("raft/*.snapshot")
+	c.writeLogs(observer, recordCount, 0)
+	c.compact(observer)
+	c.waitUntil("the second compactions are durable, and so have removed the first snapshots", func() bool {
+		return !slices.ContainsFunc(observer.listFiles("raft/*.snapshot"), func(path string) bool {
+			return slices.Contains(firstSnapshots, path)
+		})
+	})
 	killNodes(c.nodes...)
 	for _, member := range c.nodes[2:] {
 		member.start()
