@@ -31,7 +31,7 @@ func TestRatesOnFirstSeed(t *testing.T) {
 	}{
 		{score.Top1, 0.62, 1},
 		{score.Mechanism, 0.5, 1},
-		{score.FalseCause, 0, 0.25},
+		{score.FalseCause, 0, 0.15},
 		{score.Doubt, 1, 1},
 	} {
 		rate := score.ComputeRate(results, limit.measure)

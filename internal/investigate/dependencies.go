@@ -116,7 +116,7 @@ func (a *detectionStage) examineDependency(ctx context.Context, peer string, cal
 		} else {
 			calls := series.Sum(symptom.Cells)
 			failureCount, callCount = failureCount+calls.Sum, callCount+calls.Weight
-			excessCount += calls.Sum - series.Sum(symptom.BaselineCells).GetLevel()*calls.Weight
+			excessCount += calls.Sum - float64(series.Sum(symptom.BaselineCells).GetLevel()*calls.Weight)
 		}
 	}
 	if failureCount < minFailureCount || excessCount < (symptom.Current-symptom.Baseline)*callCount/3 {

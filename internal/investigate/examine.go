@@ -49,7 +49,7 @@ func (r reader) findSymptoms(
 		findMetricSymptoms = metrics.FindSymptomsBesideSpans
 	}
 	input := detect.Input{
-		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service],
+		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service], SkipsRecords: task.SkipsRecords,
 		ObservedTimes: model.TimeRange{
 			Start: cmp.Or(task.ObservedFromNanos, math.MaxInt64), End: r.snapshot.Epoch.SealedAt,
 		},

@@ -23,7 +23,7 @@ func setInstanceRates(instances []*instanceLevels, queries [2]report.MetricQuery
 			instance.levels[window], instance.weights[window] = queries[window].ComputeInstanceRate(rows)
 		}
 		instance.times = report.GetPointTimes(instance.rows[:]...)
-		baseline.Sum += instance.levels[0] * instance.weights[0]
+		baseline.Sum += float64(instance.levels[0] * instance.weights[0])
 		baseline.Weight += instance.weights[0]
 		maxBaselineSeconds = max(maxBaselineSeconds, instance.weights[0])
 	}

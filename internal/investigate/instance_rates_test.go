@@ -78,3 +78,18 @@ func TestAnalyzeBlamesNoHostForThePhaseOfItsPoints(t *testing.T) {
 		checkCauses(t, data.analyze(t, newNamedCounterRequest()), paymentsCause)
 	}
 }
+
+func TestAnalyzeNamesTheVersionOfACanaryThatAloneChangesACounter(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		data, labels := newSeededTelemetry(seed), blocktest.Row{"name": "orders_settled"}
+		interval, start, canaryRate := drawOne(data.Rand, 10.0, 15, 30, 60), -250-300*data.Float64(), drawOne(data.Rand, 0.2, 20)
+		for index := range 3 {
+			data.addSparseCounter(testInstance{service: "payments", index: index}, labels, interval*data.Float64()-2400,
+				selectValue(index == 0, start, 0), interval, func(float64) float64 { return 5 })
+		}
+		data.addSparseCounter(testInstance{service: "payments", index: 3 * data.IntN(2), version: "v2"}, labels, start, 0,
+			interval, func(float64) float64 { return canaryRate })
+		checkCauses(t, data.analyze(t, newNamedCounterRequest()), "payments release map[service.version:v2]")
+	}
+}

@@ -43,6 +43,7 @@ type servicesTask struct {
 	ObservedFromNanos int64 `cbor:"23,keyasint,omitempty"`
 	// HasOperations makes the healthStep read the operations too, which tell probes from other requests.
 	HasOperations bool `cbor:"24,keyasint,omitempty"`
+	SkipsRecords  bool `cbor:"25,keyasint,omitempty"` // See detect.Input.
 	// Argument is the task of an ownedRead.
 	Argument cbor.RawMessage `cbor:"21,keyasint,omitempty"`
 }

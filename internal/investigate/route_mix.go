@@ -86,7 +86,7 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 		routeMean, baselineCount := queries[0].ComputeLevel(rowsByRoute[0][route])
 		if baselineCount == 0 {
 			routeMean = usualMean
-		} else if currentRouteMean > routeMean*(maxRouteRatio+minZ*math.Sqrt(1/count+1/baselineCount)) {
+		} else if currentRouteMean > routeMean*(maxRouteRatio+float64(minZ*math.Sqrt(1/count+1/baselineCount))) {
 			return 0 // The deviation of a duration is taken to be its mean.
 		}
 		expectedMean += routeMean * count / currentCount

@@ -104,7 +104,7 @@ func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool 
 		for _, span := range spans {
 			raw, weighted := &rawLevels[window], &weightedLevels[window]
 			raw.Sum, raw.Weight = raw.Sum+span.harm, raw.Weight+1
-			weighted.Sum, weighted.Weight = weighted.Sum+span.weight*span.harm, weighted.Weight+span.weight
+			weighted.Sum, weighted.Weight = weighted.Sum+float64(span.weight*span.harm), weighted.Weight+span.weight
 		}
 	}
 	rawRise := rawLevels[1].GetLevel() - rawLevels[0].GetLevel()
@@ -143,15 +143,15 @@ func estimateWeightedShare(spans []weightedSpan, minHarm float64) (share, varian
 	for _, span := range spans {
 		total, maxWeight = total+span.weight, max(maxWeight, span.weight)
 		if span.harm >= minHarm {
-			badSum, badSquares = badSum+span.weight, badSquares+span.weight*span.weight
+			badSum, badSquares = badSum+span.weight, badSquares+float64(span.weight*span.weight)
 		} else {
-			goodSquares += span.weight * span.weight
+			goodSquares += float64(span.weight * span.weight)
 		}
 	}
 	share = badSum / total
 	// A sample without a good span can have missed one of the greatest weight.
 	goodSquares = max(goodSquares, maxWeight*maxWeight)
-	return share, (badSquares*(1-share)*(1-share) + goodSquares*share*share) / (total * total)
+	return share, (float64(badSquares*(1-share)*(1-share)) + float64(goodSquares*share*share)) / (total * total)
 }
 
 func isMeasured(symptom *detect.Symptom, span *callgraph.Span) bool {

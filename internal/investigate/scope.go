@@ -169,7 +169,7 @@ func (a *screenStage) widenScope(ctx context.Context) error {
 }
 
 func (a *screenStage) screenFleet(ctx context.Context) error {
-	services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Layout: a.layout})
+	services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Layout: a.layout, SkipsRecords: true})
 	a.isFleetWide = true
 	a.storeFleetHints(services)
 	a.scope.SetFleet(services)

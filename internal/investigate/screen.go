@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -88,18 +89,21 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 		if !findings.MissingSpans.IsEmpty() {
 			screening.Score = 1
 		}
+		if len(findings.SuspectPeers) > 0 || findings.HasNewSeries {
+			screening.Score = max(screening.Score, min(findings.Score, detect.MinSuspectScore))
+		}
 		for _, folded := range findings.Folded {
 			screening.Score = max(screening.Score, detect.MinSuspectScore, min(folded.Shift.GetStrength(), 1))
 		}
 		for _, symptom := range findings.Symptoms {
-			if symptom.NeedsOnset {
+			if symptom.NeedsOnset && (!timeline.IsOpen || timeline.GetDuration(symptom.Cells) > 4*time.Hour) {
 				continue
 			}
 			score := symptom.ComputeScore(task.MinEvidence)
 			screening.Score = max(screening.Score, score)
 			end := timeline.GetTimes(symptom.BaselineCells).End
 			isHarm := !symptom.IsProvisional || symptom.Kind == detect.Failures
-			if score >= 1 && isHarm && end != 0 && (screening.BaselineEnd == 0 || end < screening.BaselineEnd) {
+			if (score >= 1 || symptom.IsSignificant() && symptom.Kind == detect.Failures) && isHarm && end != 0 && (screening.BaselineEnd == 0 || end < screening.BaselineEnd) {
 				screening.BaselineEnd = end
 			}
 		}

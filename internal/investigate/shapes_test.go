@@ -196,3 +196,12 @@ func TestAnalyzeTakesASlowdownOfEachDayForUsual(t *testing.T) {
 		}
 	}
 }
+
+// The onset falls at each phase of the cells of an hour and of 6 hours.
+func TestAnalyzeFindsFailuresOfAnyAgeUpToADay(t *testing.T) {
+	t.Parallel()
+	for ageHours := 3.0; ageHours < 26; ageHours += 1.4 {
+		data := newTelemetry().addOutages("failures", -(ageHours+14)*3600, 0.02, [2]float64{-ageHours * 3600, 0})
+		checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+	}
+}

@@ -31,7 +31,17 @@ func (t *Test) hasZ(first, second Sample, minZ float64) bool {
 
 // canReachDeviance needs no logarithms: the deviance is at most twice Pearson's statistic.
 func (t *Test) canReachDeviance(first, second Sample, deviance float64) bool {
-	total, difference := first.add(second), first.Sum*second.Weight-second.Sum*first.Weight
+	total, difference := first.add(second), float64(first.Sum*second.Weight)-float64(second.Sum*first.Weight)
 	variance := t.getUnitVariance(total.GetLevel()) * total.Weight * first.Weight * second.Weight
 	return 2*difference*difference >= deviance*variance
+}
+
+// getMinExaminedZ returns the z-score under sampling noise alone below which a change is not examined. Below about 3.3
+// it has no MinEvidence, but the traces of a few failed or slow requests, or the reference of a missing statement,
+// can add some.
+func (t *Test) getMinExaminedZ() float64 {
+	if t.TailRate > 0 || t.IsDecrease {
+		return minExaminedZ
+	}
+	return minExaminedZ + 1
 }

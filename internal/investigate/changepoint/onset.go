@@ -39,13 +39,13 @@ func (s *scanner) fitOnset(shift *Shift) {
 	lackOfFit := residual - float64(unitVariance*float64(s.series.CountCells(span)+rampDeviance))
 	if gain >= rampDeviance*max(unitVariance, s.test.getUnitVariance(max(shift.Baseline, shift.Current))) &&
 		lackOfFit < gain {
-		times := s.GetTimes(ramp)
-		shift.Cells.First = s.series.trim(Interval{s.FindCell(Interval{ramp.First, onset}, times.Start+(times.End-times.Start)/3), onset + 1}).First
 		shift.OnsetCells.First = min(shift.OnsetCells.First, ramp.First)
 		// A step inside a long cell looks like a ramp over that cell.
 		shift.IsGradual = s.GetDuration(ramp) >= minGradualDuration+2*s.test.Interval && s.series.CountCells(ramp) > 3
 		if baseline := s.selectRecentCells(s.getHistory(ramp.First), shift.Cells); s.isMeasurable(baseline) &&
-			3*s.GetDuration(baseline) > s.GetDuration(shift.BaselineCells) {
+			3*s.sumCells(baseline).Weight > s.sumCells(shift.BaselineCells).Weight {
+			times := s.GetTimes(ramp)
+			shift.Cells.First = s.series.trim(Interval{s.FindCell(Interval{ramp.First, onset}, times.Start+(times.End-times.Start)/3), onset + 1}).First
 			shift.BaselineCells = baseline
 			s.measureLevels(shift)
 		}
@@ -172,4 +172,15 @@ func (t *Timeline) HasDataBefore(series Series, cell int) bool {
 		}
 	}
 	return false
+}
+
+// excludeOnsetCell removes a long last cell from the baseline of shift if that cell already has a part of it.
+func (s *scanner) excludeOnsetCell(shift *Shift) {
+	last := Interval{shift.BaselineCells.End - 1, shift.BaselineCells.End}
+	earlier := s.series.trim(Interval{shift.BaselineCells.First, last.First})
+	if last.End == shift.Cells.First && s.GetDuration(last) >= minHealthyDuration && s.isMeasurable(earlier) &&
+		s.test.ComputeEffect(s.sumCells(earlier).GetLevel(), s.sumCells(last).GetLevel()) >= minEffect {
+		shift.BaselineCells = earlier
+		s.measureLevels(shift)
+	}
 }

@@ -118,7 +118,7 @@ func (s *scanner) findClearestShift() Shift {
 	worst := s.findWorstEpisode(current)
 	during, after := s.sumCells(worst), s.sumCells(Interval{worst.End, data.End})
 	if after.Weight <= 0 || s.test.ComputeEffect(after.GetLevel(), during.GetLevel()) < minEffect ||
-		!s.test.hasZ(s.sumCells(data).subtract(during), during, minExaminedZ) {
+		!s.test.hasZ(s.sumCells(data).subtract(during), during, s.test.getMinExaminedZ()) {
 		return shift
 	}
 	if ended := s.findShiftUpTo(worst.End); ended.IsClearerThan(&shift) {
@@ -143,7 +143,8 @@ func (s *scanner) findShiftUpTo(end int) (clearest Shift) {
 		cells := s.series.trim(Interval{onset, end})
 		// The earlier onset fits better, so a later one replaces a significant shift only as a much larger one.
 		if shift := s.evaluateCells(cells); shift.IsClearerThan(&clearest) &&
-			(!clearest.IsSignificant() || !clearest.IsOngoing || shift.Effect > durationFactor*clearest.Effect) {
+			(!clearest.IsSignificant() || !clearest.IsOngoing ||
+				(shift.Current-shift.Baseline)/(clearest.Current-clearest.Baseline) > durationFactor) {
 			clearest = shift
 		}
 		first = max(onset+1, s.FindCell(cells, s.Cells[end-1].End-int64(s.GetDuration(cells))/durationFactor))
@@ -156,6 +157,7 @@ func (s *scanner) findShiftUpTo(end int) (clearest Shift) {
 func (s *scanner) scoreOnsets(end int) (firstScored int) {
 	s.scores = slices.Grow(s.scores[:0], end)[:end]
 	clear(s.scores)
+	minDeviance := s.test.getMinExaminedZ() * s.test.getMinExaminedZ()
 	firstScored, baseline, firstOnset := end, Interval{End: s.CurrentStart}, max(s.CurrentStart, 1)
 	if s.IsOpen {
 		baseline.First, firstOnset = end, 1
@@ -177,10 +179,10 @@ func (s *scanner) scoreOnsets(end int) (firstScored int) {
 		}
 		before, after := s.sumCells(baseline), s.sumCells(Interval{onset, end})
 		if before.Weight <= 0 || s.test.ComputeEffect(before.GetLevel(), after.GetLevel()) < minEffect ||
-			!s.test.canReachDeviance(before, after, minExaminedZ*minExaminedZ) {
+			!s.test.canReachDeviance(before, after, minDeviance) {
 			continue
 		}
-		if score := s.test.computeScore(before, after); s.test.Distribution == Normal || score >= minExaminedZ*minExaminedZ {
+		if score := s.test.computeScore(before, after); s.test.Distribution == Normal || score >= minDeviance {
 			s.scores[onset], firstScored = score, onset
 		}
 	}
@@ -222,9 +224,11 @@ func (s *scanner) evaluateCells(cells Interval) Shift {
 	}
 	episodeCount := s.fitEpisodes(&shift)
 	s.measureLevels(&shift)
-	if shift.Effect < minEffect {
+	if shift.Effect < minEffect ||
+		!s.test.hasZ(s.sumCells(shift.BaselineCells), s.sumCells(shift.Cells), s.test.getMinExaminedZ()) {
 		return Shift{}
 	}
+	s.excludeOnsetCell(&shift)
 	s.fitOnset(&shift)
 	s.measureEvidence(&shift)
 	// The prior divides its mass among the onsets, so the search is paid for.

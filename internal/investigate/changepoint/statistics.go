@@ -1,7 +1,6 @@
 package changepoint
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -73,18 +72,20 @@ func (t *Test) getSign() float64 {
 	return 1
 }
 
-// getMargin returns the distance from baseline to the threshold, which is positive.
+// getMargin returns the distance from baseline to the threshold, which is positive. It runs for most cells, so it
+// avoids min and max, which are slow for floats.
 func (t *Test) getMargin(baseline float64) float64 {
 	const minMargin = 1e-12
-	ratio := cmp.Or(t.MinRatio, 1)
-	if t.IsDecrease {
-		ratio = 1 / ratio
+	margin := t.MinDifference + minMargin
+	if t.MinRatio > 1 && t.IsDecrease {
+		margin += math.Abs(baseline - baseline/t.MinRatio)
+	} else if t.MinRatio > 1 {
+		margin += math.Abs((t.MinRatio - 1) * baseline)
 	}
-	margin := math.Abs((ratio-1)*baseline) + t.MinDifference
-	if t.MaxDifference > 0 {
-		margin = min(margin, t.MaxDifference)
+	if t.MaxDifference > 0 && margin > t.MaxDifference {
+		return t.MaxDifference
 	}
-	return max(margin, minMargin)
+	return margin
 }
 
 // ComputeEffect returns the change from baseline to level in units of the margin.

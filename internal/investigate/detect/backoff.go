@@ -51,7 +51,7 @@ func (c CallCounts) CanBeBackoff(timeline *changepoint.Timeline, baselineCells, 
 		}
 		return total
 	}
-	failoverCount := maxDemandRatio*sumCells(c.Other, baselineCells) + sumCells(c.Peer, baselineCells)/2
+	failoverCount := float64(maxDemandRatio*sumCells(c.Other, baselineCells)) + sumCells(c.Peer, baselineCells)/2
 	return timeline.GetDuration(idleCells) < maxBackoffDuration &&
 		sumCells(c.Other, idleCells)*timeline.GetDuration(baselineCells).Seconds() <=
 			failoverCount*timeline.GetDuration(idleCells).Seconds()

@@ -76,6 +76,8 @@ type Input struct {
 	Progress Progress
 	// ObservedTimes is the time from which the scope has records until the seal. Silence means nothing outside it.
 	ObservedTimes model.TimeRange
+	// SkipsRecords leaves out the symptoms of spans and logs, which a later pass with their details finds.
+	SkipsRecords bool
 	// MetricSymptoms and GetMetricTraffic have the results of the package metrics.
 	MetricSymptoms   []Symptom
 	GetMetricTraffic func() changepoint.Series
@@ -170,14 +172,16 @@ func FindSymptoms(input Input) *Findings {
 	d.findOverflowMetrics()
 	d.separateProbes()
 	if d.hasRecords(model.Traces) {
-		d.examineSpans()
 		d.measureDetectionLimits()
+	}
+	if d.findings.HasCalls = hasSpans(d.Summary.Calls); d.hasRecords(model.Traces) && !d.SkipsRecords {
+		d.examineSpans()
 		d.measureHarm()
 		d.examineTraffic()
-	} else if d.hasRecords(model.Metrics) {
+	} else if !d.hasRecords(model.Traces) && d.hasRecords(model.Metrics) {
 		d.examineSilence()
 	}
-	if d.hasRecords(model.Logs) {
+	if d.hasRecords(model.Logs) && !d.SkipsRecords {
 		d.examineLogs()
 	}
 	d.examineInstances()

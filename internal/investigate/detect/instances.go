@@ -148,6 +148,9 @@ func (d *detector) findStandingFailures(group *summary.Instance) changepoint.Shi
 
 // scanGroupLatency returns the rise of the typical duration of group over that of the others in the same cells.
 func (d *detector) scanGroupLatency(group *summary.Instance, test changepoint.Test) changepoint.Shift {
+	if !canHaveLatencyShift(group, d.Summary.Requests, test.MinDifference) {
+		return changepoint.Shift{}
+	}
 	firstCell := findFirstRequest(group)
 	shift := d.Timeline.Scan(d.fillSeries(func(cell int) (float64, float64) {
 		all := &d.Summary.Requests[cell]
@@ -173,6 +176,19 @@ func (d *detector) scanGroupLatency(group *summary.Instance, test changepoint.Te
 	}
 	shift.Effect = min(shift.Effect, (shift.Current-usual)/test.MinDifference) // The others can have become faster.
 	return convertToMillis(shift, GroupLatencyRatio, latencyFloorMillis)
+}
+
+// canHaveLatencyShift reports whether the level of group, relative to all requests, varies by a good part of margin. It
+// spares the scan of the whole timeline for each of thousands of short-lived instances.
+func canHaveLatencyShift(group *summary.Instance, all []summary.SpanCell, margin float64) bool {
+	var minOffset, maxOffset float64
+	for cell := group.FirstCell; cell < group.EndCell; cell++ {
+		if own := &group.Cells[cell]; own.RequestCount > 0 && own.RequestCount < all[cell].Count {
+			offset := getTypicalLevel(own) - float64(all[cell].LevelSum-own.LevelSum)/float64(all[cell].Count-own.RequestCount)
+			minOffset, maxOffset = min(minOffset, offset), max(maxOffset, offset)
+		}
+	}
+	return maxOffset-minOffset >= MinSuspectScore*margin
 }
 
 func getTypicalLevel(requests *summary.InstanceCell) float64 {

@@ -56,7 +56,7 @@ func (d *detector) scanDurations(spans *stratum, ratio, floorMillis float64) cha
 			return count * levelsPerLog * portable.Log(1+float64(spans.cells[cell].DurationMicros)/count), count
 		}), test)
 		// The current failures need not be fast.
-		shift.Effect = min(shift.Effect, test.ComputeEffect(shift.Baseline, levelsPerLog*portable.Log(1+meanMicros)))
+		shift.Effect = min(shift.Effect, test.ComputeEffect(shift.Baseline, float64(levelsPerLog*portable.Log(1+meanMicros))))
 	}
 	shift.Discount(shift.Baseline + spans.estimateMixRise(&shift, getLevelSum))
 	shift.PayForSearch(spans.peerCount)
@@ -125,6 +125,7 @@ func (d *detector) examineSlowShare(spans *stratum) {
 	shift.Effect = max(riseMillis/(shift.Baseline+degradedMillis), 1)
 	symptom.IsProvisional = shift.Effect == 1 &&
 		(slowShare < outageShare/2 || riseMillis/slowShare < float64(degradedRatio*shift.Baseline)+degradedMillis)
+	shift.CanBeBurst = shift.CanBeBurst && slowShare >= 2*outageShare // A pause of one process delays fewer spans.
 	// The typical duration of the same spans can have a weaker symptom.
 	last := len(d.findings.Symptoms) - 1
 	if last >= 0 && d.findings.Symptoms[last].HasSameSeries(&symptom) && !d.findings.Symptoms[last].IsProvisional {
@@ -142,7 +143,8 @@ func (d *detector) scanSlowShares(spans *stratum) (clearest changepoint.Shift) {
 	const minSlowCount = 5
 	current := sumCells(spans.cells, d.Timeline.GetCurrent())
 	var slowCount, scannedCount int64
-	scanCount := 0
+	scanCount, addedOctave := 0, summary.SlowOctaveCount
+	clear(d.series)
 	for octave := summary.SlowOctaveCount - 1; octave >= 0 && 2*scannedCount <= current.Count; octave-- {
 		if slowCount += current.SlowCounts[octave]; slowCount < scannedCount+minSlowCount {
 			continue
@@ -153,11 +155,17 @@ func (d *detector) scanSlowShares(spans *stratum) (clearest changepoint.Shift) {
 			}
 			return total
 		}
-		shift := d.Timeline.Scan(d.fillSeries(func(cell int) (float64, float64) {
-			all := &spans.cells[cell]
-			count := getSlowCount(all)
-			return float64(count), float64(max(all.Count-all.FailureCount-all.RejectionCount, count))
-		}), slowShareTest)
+		for cell := range d.series {
+			all, count := &spans.cells[cell], int64(d.series[cell].Sum)
+			for _, octaveCount := range all.SlowCounts[octave:addedOctave] {
+				count += octaveCount
+			}
+			d.series[cell] = changepoint.Sample{
+				Sum: float64(count), Weight: float64(max(all.Count-all.FailureCount-all.RejectionCount, count)),
+			}
+		}
+		addedOctave = octave
+		shift := d.Timeline.Scan(d.series, slowShareTest)
 		if scannedCount, scanCount = slowCount, scanCount+1; shift.IsClearerThan(&clearest) {
 			shift.Discount(shift.Baseline + spans.estimateMixRise(&shift, getSlowCount))
 		}

@@ -87,7 +87,7 @@ func fitLine(
 	var sumXX, sumYY, sumXY float64
 	for cell := cells.First; cell < cells.End; cell++ {
 		x, y, weight := getPredictor(cell)-meanX, series[cell].GetLevel()-total.GetLevel(), series[cell].Weight
-		sumXX, sumYY, sumXY = sumXX+weight*x*x, sumYY+weight*y*y, sumXY+weight*x*y
+		sumXX, sumYY, sumXY = sumXX+float64(weight*x*x), sumYY+float64(weight*y*y), sumXY+float64(weight*x*y)
 	}
 	if !(sumXX*sumYY > 0) {
 		return 0, 1

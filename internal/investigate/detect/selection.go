@@ -115,7 +115,7 @@ func (f *Findings) findClearestSymptom() Symptom {
 
 // isTooRecent reports whether s is large, far beyond the noise and going on, so that only its duration is in doubt.
 func (s *Symptom) isTooRecent() bool {
-	return s.CanBeBurst && !s.IsWarning && !s.IsProvisional && s.Effect >= 2 && s.Z*s.Z >= 2*ClearEvidence &&
+	return s.CanBeBurst && s.Host == "" && !s.IsWarning && !s.IsProvisional && s.Effect >= 2 && s.Z*s.Z >= 2*ClearEvidence &&
 		2*s.MaxEvidence >= ComputeMinEvidence(1)
 }
 

@@ -74,7 +74,7 @@ func (d *detector) separateProbes() {
 
 // examineSpans scans all requests together, each operation, each probe, and the calls to each peer.
 func (d *detector) examineSpans() {
-	d.findings.HasInternalRequests, d.findings.HasCalls = d.hasInternalRequests(), hasSpans(d.Summary.Calls)
+	d.findings.HasInternalRequests = d.hasInternalRequests()
 	requests := stratum{Symptom: Symptom{Signal: model.Traces, IsInternal: d.findings.HasInternalRequests}, cells: d.requests}
 	if len(d.operations) > 1 {
 		requests.operations = d.operations

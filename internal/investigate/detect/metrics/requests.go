@@ -77,7 +77,7 @@ func rateFailures(symptom *detect.Symptom, shift *changepoint.Shift, shares chan
 	const minBaselineShare = 0.002
 	excess := shift.Current - shift.Baseline
 	size := math.Sqrt(portable.Log(1 + excess/(shift.Baseline+minBaselineShare)))
-	symptom.Excess = excess * shares.Sum(shift.Cells).Weight
+	symptom.Excess = float64(excess * shares.Sum(shift.Cells).Weight)
 	symptom.Severity = computeRequestSeverity(shares, shift, size*portable.Log(1+symptom.Excess)/math.Ln10)
 }
 
@@ -117,6 +117,9 @@ func (d *detector) detectFailures(f *family) {
 	rates, requestRate := d.buildSparseRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()
 	test := detect.ErrorRateTest
 	test.MinDifference = max(test.MinDifference, 2*detect.FailureTest.MinDifference*requestRate)
+	if test.IsSteady(rates) {
+		return
+	}
 	// Without the requests, nothing bounds the events of a burst, such as that of clients that reconnect.
 	test = test.WithInterval(2 * d.getInterval(f))
 	if shift := d.scan(f, rates, test); shift.IsSignificant() {

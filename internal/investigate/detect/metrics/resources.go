@@ -111,7 +111,7 @@ func (d *detector) findLimit(f *family) (limit float64) {
 			usedSeries, free := d.buildMaxima(f), d.buildMaxima(other)
 			limit = max(limit, findMaxLevel(d.buildSeries(func(cell int) (sum, weight float64) {
 				// A container without a limit reports that nothing is available.
-				return usedSeries[cell].Sum + scale*free[cell].Sum, min(usedSeries[cell].Weight, free[cell].Sum)
+				return usedSeries[cell].Sum + float64(scale*free[cell].Sum), min(usedSeries[cell].Weight, free[cell].Sum)
 			})))
 		}
 	}
@@ -255,7 +255,7 @@ func (d *detector) projectShare(f *family, shares changepoint.Series, shift *cha
 		f.Resource == semconv.ResourceDescriptors ||
 		f.Resource == semconv.ResourceMemory && f.Pool == ""
 	if growth := final - shift.Baseline; canLeak && isGrowing(shares, shift) {
-		return final + growth*max(1, minHorizon.Seconds()/d.timeline.GetDuration(shift.Cells).Seconds())
+		return final + float64(growth*max(1, minHorizon.Seconds()/d.timeline.GetDuration(shift.Cells).Seconds()))
 	}
 	return final
 }

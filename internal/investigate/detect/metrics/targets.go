@@ -38,7 +38,7 @@ func (d *detector) detectUnavailableTargets(f *family) {
 	isPartialOutage := !isCount && (lostShare > maxRolloutShare && duration >= minPartialOutage ||
 		shift.IsOngoing && duration >= minSingleOutage)
 	if isPartialOutage || lostShare > 0.9 && duration >= minOutage {
-		shift.Effect = 1 + 30*lostShare*lostShare
+		shift.Effect = 1 + float64(30*lostShare*lostShare)
 		d.addSymptom(f, detect.Unavailable, shift, measure, values).Severity = detect.ComputeSeverity(&shift, 1)
 	}
 }
