@@ -106,7 +106,7 @@ func (s *storedSeries) mergeReplicas(decoder *sampleDecoder, merged []sample) (_
 		slices.SortFunc(merged, compareSamples)
 		replicas = append(replicas, samples)
 	}
-	merged = removeFalseResets(merged, slices.ContainsFunc(s.chunks, func(source *chunk) bool {
+	merged = removeFalseResets(merged, replicas, slices.ContainsFunc(s.chunks, func(source *chunk) bool {
 		return source.output.family.series.Monotonic
 	}))
 	// A replica that fails to scrape a target sends a marker too, so only that of the last one ends the series.
@@ -142,19 +142,44 @@ func isCurrentAt(samples []sample, timeNanos int64) bool {
 }
 
 // removeFalseResets removes the samples of a counter that are below a recent one of another replica, whose clock can
-// be behind.
-func removeFalseResets(samples []sample, isCounter bool) []sample {
+// be behind. replicas has all samples of each.
+func removeFalseResets(samples []sample, replicas [][]sample, isCounter bool) []sample {
 	kept := samples[:min(len(samples), 1)]
 	for _, current := range samples[len(kept):] {
-		previous := &kept[len(kept)-1]
-		isDecrease := isCounter && current.value < previous.value
-		if current.histogram != nil && previous.histogram != nil {
-			isDecrease = current.histogram.CounterResetHint != histogram.GaugeType &&
-				current.histogram.Count < previous.histogram.Count
+		previous, canReset := &kept[len(kept)-1], isCounter
+		if current.histogram != nil {
+			canReset = current.histogram.CounterResetHint != histogram.GaugeType
 		}
-		if !isDecrease || current.replicaIndex == previous.replicaIndex || current.time-previous.time > maxReplicaSkew {
+		if !canReset || current.replicaIndex == previous.replicaIndex ||
+			!isClockSkew(previous, &current, replicas[current.replicaIndex]) {
 			kept = append(kept, current)
 		}
 	}
 	return kept
+}
+
+// isClockSkew reports whether a counter decreases from previous to current by less than half, although ownSamples, those
+// of the replica of current, show no reset.
+func isClockSkew(previous, current *sample, ownSamples []sample) bool {
+	total := current.getTotal()
+	if current.time-previous.time > maxReplicaSkew || !(previous.getTotal()/2 <= total && total < previous.getTotal()) {
+		return false
+	}
+	end := sort.Search(len(ownSamples), func(index int) bool { return ownSamples[index].time >= current.time })
+	for _, earlier := range slices.Backward(ownSamples[:end]) {
+		if earlier.getTotal() > total {
+			return false
+		} else if earlier.time <= previous.time && !earlier.isMarker() {
+			break
+		}
+	}
+	return true
+}
+
+// getTotal returns the value of a float, or the count of a histogram.
+func (s *sample) getTotal() float64 {
+	if s.histogram != nil {
+		return s.histogram.Count
+	}
+	return s.value
 }

@@ -131,3 +131,20 @@ func checkFloatSamples(t *testing.T, engine *Engine, startMillis, endMillis int6
 		}
 	}
 }
+
+func TestResetDuringAFailoverKeepsItsSamples(t *testing.T) {
+	for name, testCase := range map[string]struct{ secondStartSeconds, decrease int }{
+		"the second server sees the reset": {8, 1000},
+		"the second server starts later":   {413, 4000},
+	} {
+		rows := slices.Concat(buildReplica("a", 1, 400), buildReplica("b", testCase.secondStartSeconds, 600))
+		for _, row := range rows {
+			if row["time"].(int) > 400e9 {
+				row["value"] = row["value"].(int) - testCase.decrease
+			}
+		}
+		t.Run(name, func(t *testing.T) {
+			checkResults(t, rows, 445_000, map[string]string{"resets(m[5m])": "{} => 1", "irate(m[5m])": "{} => 10"})
+		})
+	}
+}

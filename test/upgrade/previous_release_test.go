@@ -137,7 +137,7 @@ var changedReadPattern = regexp.MustCompile(`/origins|/coverage|/services|/prome
 
 // listPinnedReads starts with the counts of each service.
 func listPinnedReads(snapshot string) []read {
-	return []read{
+	return append([]read{
 		{Method: http.MethodPost, Path: "/api/v1/query", Request: fmt.Appendf(nil,
 			`{"snapshot": %q, "signal": "logs", "group_by": ["service"], "aggregates": [{"op": "count"}]}`, snapshot)},
 		{Method: http.MethodGet, Path: "/api/v1/origins?snapshot=" + snapshot},
@@ -145,7 +145,7 @@ func listPinnedReads(snapshot string) []read {
 			Request: fmt.Appendf(nil, `{"snapshot": %q, "signal": "logs", "limit": 5}`, snapshot)},
 		{Method: http.MethodGet, Path: "/loki/api/v1/query_range?limit=5&snapshot=" + snapshot + "&query=" +
 			url.QueryEscape(`{service_name="sender-0"}`)},
-	}
+	}, listReinterpretedReads(snapshot)...)
 }
 
 // checkSnapshots pins a snapshot on one node and expects exact counts in it. Every node must return the first bytes of
@@ -196,6 +196,7 @@ func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
 		store:          store, batches: make([][]client.Batch, len(senderKinds)),
 		pinnedReads: map[string][]read{}, issuers: map[string]string{},
 	}
+	c.sendReinterpretedRecords()
 	c.runUnderLoad(func() { time.Sleep(loadTimePerStep) })
 	c.checkSnapshots(0)
 	for _, executable := range []string{current, previous, current} {
@@ -210,6 +211,7 @@ func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
 		requireSuccess(t, store.Compact(t.Context()))
 	})
 	c.checkSnapshots(0)
+	c.checkReinterpretedMetrics()
 	for id := range c.pinnedReads {
 		requireSuccess(t, store.ReleaseSnapshot(t.Context(), id))
 	}
