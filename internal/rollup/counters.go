@@ -125,6 +125,22 @@ func (c *counterState) listUpgradeGaps(latest *catalog.Epoch, getView func() vie
 	return gaps
 }
 
+// isUpgradingReplicas reports whether other nodes can have cells of service, which can be segment.AllServices, in which
+// release 0.4.0 has counted each of its replicas.
+func (c *counterState) isUpgradingReplicas(tenant, service string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.oldVersionTime == 0 {
+		return false
+	}
+	for key, counters := range c.services {
+		if key.tenant == tenant && (service == segment.AllServices || service == key.service) && len(counters.Replicas) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // raiseHorizons states that each tenant can have unseen points before its element of horizons.
 func (c *counterState) raiseHorizons(horizons map[string]int64) {
 	c.mutex.Lock()

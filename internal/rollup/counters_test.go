@@ -91,7 +91,13 @@ func TestReplicasOfASeriesSurviveARestartAndAnUpgrade(t *testing.T) {
 	r.counters.oldVersionTime = c.nowNanos
 	gaps := r.counters.listUpgradeGaps(finalizedEpoch, r.getNewestView)
 	if len(gaps) != 1 || gaps[0].Service != "api" || !gaps[0].Times.GetBounds().Contains(c.nowNanos-int64(time.Minute)) {
-		t.Errorf("gaps=%v after the upgrade, expected the earlier cells of the service with replicas", gaps)
+		t.Fatalf("gaps=%v after the upgrade, expected the earlier cells of the service with replicas", gaps)
+	}
+	planner := rebuildPlanner{rebuilder: c.stores[0].rebuilder, peers: map[Partition][]peerReplica{
+		r.partition: {{node: model.Peer{ID: 2}, floors: c.stores[0].floors.Load()}},
+	}}
+	if jobs := planner.planGap(r.partition, gaps, gaps[0], segment.FinestLayers); len(jobs) != 1 || !jobs[0].usesRows {
+		t.Errorf("jobs=%+v, expected one that reads rows, because the peer's cells can count both replicas", jobs)
 	}
 	if gaps := r.counters.listUpgradeGaps(finalizedEpoch, r.getNewestView); len(gaps) > 0 {
 		t.Errorf("gaps=%v in the next epoch, expected none", gaps)

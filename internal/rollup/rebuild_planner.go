@@ -97,6 +97,15 @@ func (p *rebuildPlanner) planGap(
 	return jobs
 }
 
+// listSourcePeers returns the other replicas from which the cells of gap may be copied.
+func (p *rebuildPlanner) listSourcePeers(partition Partition, gap gapLayer) []peerReplica {
+	r := p.replicas[partition].Load()
+	if r != nil && gap.layer.GetTable() == summary.HealthMetrics && r.counters.isUpgradingReplicas(gap.Tenant, gap.Service) {
+		return nil
+	}
+	return p.peers[partition]
+}
+
 // assignSources prefers the next finer layer, then another replica, and then the rows.
 func (p *rebuildPlanner) assignSources(
 	partition Partition, gaps segment.Regions, gap gapLayer, assign func(rebuildSource, segment.TimeSet),
@@ -118,7 +127,7 @@ func (p *rebuildPlanner) assignSources(
 	if !isFinest {
 		takeTimes(rebuildSource{}, remaining.Subtract(gap.findLackingCells(gaps, &floors, gap.layer-1)))
 	}
-	for _, peer := range p.peers[partition] {
+	for _, peer := range p.listSourcePeers(partition, gap) {
 		lacking := gap.findLackingCells(peer.gaps, peer.floors, gap.layer)
 		takeTimes(rebuildSource{node: peer.node}, remaining.Subtract(lacking))
 		isLeftToPeer = isLeftToPeer || peer.isPreferred && !p.isExhaustive && p.demand == nil
