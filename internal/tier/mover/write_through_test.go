@@ -350,12 +350,15 @@ func TestRefillsStartWithTheNewestPartAndKeepToTheirRate(t *testing.T) {
 		c.flush(0, c.buildBlock("a", age*day, 100))
 		c.compact()
 	}
-	c.moverOptions.WarmAge, c.moverOptions.RebalanceBytesPerSecond = 14*day, 1
-	for _, node := range c.nodes { // As after a restore, no node knows that the parts have ever reached the warm age.
+	c.simulator.SetFaults(objsim.Faults{}) // A failed refill would use up the rate.
+	for _, node := range c.nodes {
 		node.stop()
-		requireSuccess(t, os.RemoveAll(node.options.ColdHorizonPath))
+		c.setLiveness(node, false, false)
 	}
-	c.restartWithObjectURL("", c.nodes...)
+	// As after a restore, the only running node does not know that the parts have ever reached the warm age.
+	requireSuccess(t, os.RemoveAll(c.nodes[0].options.ColdHorizonPath))
+	c.moverOptions.WarmAge, c.moverOptions.RebalanceBytesPerSecond = 14*day, 1
+	c.startNode(c.nodes[0], nodeConfig{roles: hotAndWarm})
 	c.waitUntil("a part has returned", func() bool { return c.state.ComputeStatistics().Tiers[model.Warm].Files > 0 })
 	c.runPlannerPass()
 	var tiers []model.Tier
