@@ -79,7 +79,10 @@ func labelIncidents(incidents []*explain.Incident, causes []score.Expected) (cho
 			continue
 		}
 		location := labelLocations(incident, remaining)
-		causeIndex := slices.IndexFunc(remaining, func(cause score.Expected) bool { return hasLocation(incident, cause) })
+		causeIndex := slices.IndexFunc(
+			remaining,
+			func(cause score.Expected) bool { return hasLocation(incident, cause) },
+		)
 		if index == 0 && len(causes) > 0 {
 			choices = append(choices, location)
 			if causeIndex < 0 {
@@ -93,7 +96,10 @@ func labelIncidents(incidents []*explain.Incident, causes []score.Expected) (cho
 		if causeIndex >= 0 {
 			mechanism := choice{Decision: decisionMechanism}
 			for _, hypothesis := range incident.Mechanisms {
-				mechanism.addHypothesis(hypothesis.Features, remaining[causeIndex].MatchesMechanism(convertMechanism(hypothesis)))
+				mechanism.addHypothesis(
+					hypothesis.Features,
+					remaining[causeIndex].MatchesMechanism(convertMechanism(hypothesis)),
+				)
 			}
 			choices, remaining = append(choices, mechanism), slices.Delete(remaining, causeIndex, causeIndex+1)
 		}

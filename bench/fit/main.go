@@ -1,5 +1,5 @@
-// Command fit writes the weights of package parameters from the feature tables in bench/fit/tables. Run it from the root
-// of the repository. After a change to detection or to a feature, first rebuild the tables with -collect.
+// Command fit writes the weights of package parameters from the feature tables in bench/fit/tables. Run it from the
+// root of the repository. After a change to detection or to a feature, first rebuild the tables with -collect.
 package main
 
 import (

@@ -32,8 +32,6 @@ var priors = map[parameters.Feature]prior{
 	parameters.Control:           {4, 0.5},
 	parameters.Delay:             {-2, 0.1},
 	parameters.Distance:          {-3, 0.2},
-	parameters.Surge:             {2, 0.2},
-	parameters.Overload:          {2, 0.5},
 
 	parameters.Fault:       {0, 0.5},
 	parameters.Evidence:    {1, 0.3},

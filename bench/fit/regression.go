@@ -95,7 +95,10 @@ func joinTables(tables map[string][]choice, omittedName string) (choices []choic
 
 // writeValidation scores each table with weights, and with those that are fitted on the other tables.
 func writeValidation(output io.Writer, tables map[string][]choice, weights []float64) error {
-	fmt.Fprintln(output, "| Table | Decision | Choices | Right, log loss | Fitted on the others |\n|---|---|---|---|---|")
+	fmt.Fprintln(
+		output,
+		"| Table | Decision | Choices | Right, log loss | Fitted on the others |\n|---|---|---|---|---|",
+	)
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		otherWeights, err := fitWeights(joinTables(tables, name))
 		if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// removeEndedOrigins removes a candidate that has started the harm of a caller and has recovered, if another one
-// continues that harm. The caller's series has one shift for both, which is sampled at its onset.
+// removeEndedOrigins removes a candidate that has started the degradation of a caller and has recovered, if another one
+// continues that degradation. The caller's series has one shift for both, which is sampled at its onset.
 func (a *explanationStage) removeEndedOrigins(
 	ctx context.Context, candidates []*localize.Candidate,
 ) (remaining []*localize.Candidate, _ error) {
@@ -49,21 +49,21 @@ func (a *explanationStage) selectRecoveryCells(later *detect.Symptom) changepoin
 	return cells
 }
 
-// hasRecovered reports whether the current requests have little of the harm of kind that those since the onset have,
-// and less than a symptom needs.
+// hasRecovered reports whether the current requests have little of the degradation of kind that those since the onset
+// have, and less than a symptom needs.
 func hasRecovered(kind detect.Kind, baseline, sinceOnset, current *summary.SpanCell) bool {
 	const minRequestCount, maxRemainingShare, maxUsualLatencyRatio = 30, 0.2, 1.35
-	measureHarm := func(requests *summary.SpanCell) float64 {
+	measureDegradation := func(requests *summary.SpanCell) float64 {
 		if kind == detect.Latency {
 			return float64(requests.DurationMicros) / float64(requests.Count)
 		}
 		return float64(requests.FailureCount+requests.RejectionCount) / float64(requests.Count)
 	}
-	usual := measureHarm(baseline)
+	usual := measureDegradation(baseline)
 	threshold := 2*usual + minHarmfulShare
 	if kind == detect.Latency {
 		threshold = maxUsualLatencyRatio * usual
 	}
-	return current.Count >= minRequestCount && measureHarm(sinceOnset) > 2*usual && measureHarm(current) < threshold &&
-		measureHarm(current)-usual < maxRemainingShare*(measureHarm(sinceOnset)-usual)
+	return current.Count >= minRequestCount && measureDegradation(sinceOnset) > 2*usual && measureDegradation(current) < threshold &&
+		measureDegradation(current)-usual < maxRemainingShare*(measureDegradation(sinceOnset)-usual)
 }

@@ -16,7 +16,10 @@ import (
 )
 
 // locateIncidents divides the symptoms into incidents. If no trace decides the first one, it compares instances.
-func (a *explanationStage) locateIncidents(ctx context.Context, callPaths []*localize.CallPath) ([]*explain.Incident, error) {
+func (a *explanationStage) locateIncidents(
+	ctx context.Context,
+	callPaths []*localize.CallPath,
+) ([]*explain.Incident, error) {
 	a.scope.ConfirmSilences(callPaths)
 	incidents := explain.Locate(a.scope, callPaths, nil, maxCandidates+1)
 	if len(incidents) == 0 || incidents[0].ListUntracedRivals() == nil {
@@ -89,8 +92,14 @@ func (a *explanationStage) selectExaminedIncidents(
 		}
 	}
 	if provisionalCount > maxProvisionalCount {
-		a.notes = append(a.notes,
-			fmt.Sprintf("Only the strongest %d of %d weak changes were examined.", maxProvisionalCount, provisionalCount))
+		a.notes = append(
+			a.notes,
+			fmt.Sprintf(
+				"Only the strongest %d of %d weak changes were examined.",
+				maxProvisionalCount,
+				provisionalCount,
+			),
+		)
 	}
 	for _, filter := range [...]func(context.Context, []*localize.Candidate) ([]*localize.Candidate, error){
 		a.removeUndeliveredCandidates, a.removeInheritedLosses, a.removeEndedOrigins,
@@ -104,7 +113,7 @@ func (a *explanationStage) selectExaminedIncidents(
 	}), a.refineOnsets(ctx, candidates)
 }
 
-// addUnexplainedSymptoms records the harm that none of diagnoses explains, which forbids the verdict no_anomaly.
+// addUnexplainedSymptoms records the degradation that none of diagnoses explains, which forbids the verdict no_anomaly.
 // Whatever step has dropped it on the way, only its end or a measurement of the same records refutes it.
 func (a *explanationStage) addUnexplainedSymptoms(diagnoses []*attribution.Diagnosis) {
 	isExplained := map[*detect.Symptom]bool{}
@@ -116,8 +125,9 @@ func (a *explanationStage) addUnexplainedSymptoms(diagnoses []*attribution.Diagn
 	for _, symptom := range a.scope.ListSymptoms() {
 		isGoingOn := symptom.Kind == detect.Failures && symptom.Signal == model.Traces &&
 			symptom.IsOngoing && symptom.IsSignificant() && !symptom.BaselineCells.IsEmpty()
-		isHarm := !symptom.IsWarning && (!symptom.IsProvisional || symptom.IsTooRecent || isGoingOn && a.scope.IsClear(symptom))
-		if symptom.IsSilence() || isHarm && !isExplained[symptom] {
+		isDegradation := !symptom.IsWarning &&
+			(!symptom.IsProvisional || symptom.IsTooRecent || isGoingOn && a.scope.IsClear(symptom))
+		if symptom.IsSilence() || isDegradation && !isExplained[symptom] {
 			a.unexplained = append(a.unexplained, symptom)
 		}
 	}

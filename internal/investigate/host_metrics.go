@@ -21,7 +21,7 @@ func (a *contrastStage) findHostMechanism(ctx context.Context, d *attribution.Di
 	if d == nil || d.Kind != attribution.KindHost || d.Mechanism != nil {
 		return nil
 	}
-	harm := d.GetSymptom()
+	degradation := d.GetSymptom()
 	// The instance of a Prometheus target has a port, and can have a domain.
 	pattern := "^" + regexp.QuoteMeta(strings.ToValidUTF8(fmt.Sprint(d.Separator.Values[0]), "")) +
 		`(\.[a-zA-Z][^:]*)?(:\d+)?$`
@@ -31,8 +31,8 @@ func (a *contrastStage) findHostMechanism(ctx context.Context, d *attribution.Di
 			filterIn("service", semconv.HostServices), {Field: "host", Op: query.OpRegex, Value: pattern},
 		},
 		Aggregates: []query.Aggregate{{Op: query.OpCount}},
-	}, a.scope.SelectWindows(harm, 1, 0).Current))
-	if err != nil || a.scope.GetBaselineTimes(harm).IsEmpty() {
+	}, a.scope.SelectWindows(degradation, 1, 0).Current))
+	if err != nil || a.scope.GetBaselineTimes(degradation).IsEmpty() {
 		return err
 	}
 	for _, series := range semconv.HostMetrics {
@@ -40,7 +40,7 @@ func (a *contrastStage) findHostMechanism(ctx context.Context, d *attribution.Di
 		if index < 0 {
 			continue
 		}
-		mechanism := newHostSymptom(series, harm)
+		mechanism := newHostSymptom(series, degradation)
 		mechanism.Service, mechanism.Host = fmt.Sprint(rows[0][index].Group[1]), fmt.Sprint(rows[0][index].Group[2])
 		if err := a.measureLevels(ctx, mechanism); err != nil {
 			return err
@@ -53,9 +53,9 @@ func (a *contrastStage) findHostMechanism(ctx context.Context, d *attribution.Di
 	return nil
 }
 
-func newHostSymptom(series semconv.HostSeries, harm *detect.Symptom) *detect.Symptom {
+func newHostSymptom(series semconv.HostSeries, degradation *detect.Symptom) *detect.Symptom {
 	symptom := &detect.Symptom{
-		Shift: harm.Shift, Kind: detect.Saturation, Signal: model.Metrics, Name: series.Name, Resource: series.Resource,
+		Shift: degradation.Shift, Kind: detect.Saturation, Signal: model.Metrics, Name: series.Name, Resource: series.Resource,
 		Unit: "By",
 	}
 	if series.LabelKey != "" {

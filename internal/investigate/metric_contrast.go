@@ -144,7 +144,7 @@ func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.S
 }
 
 // verifyMechanism turns the saturated resource of candidate into an observation, unless it rose on the instances that
-// have the harm: on those that contrast names, or else on at least half of all.
+// have the degradation: on those that contrast names, or else on at least half of all.
 func (a *contrastStage) verifyMechanism(
 	ctx context.Context, candidate *localize.Candidate, contrast attribution.Contrast,
 ) error {
@@ -154,24 +154,24 @@ func (a *contrastStage) verifyMechanism(
 		return nil
 	}
 	instances, err := a.readInstanceLevels(ctx, &findings.Mechanisms[0])
-	var harmedCount, saturatedCount int
+	var degradedCount, saturatedCount int
 	for _, instance := range instances {
-		if instance.weights[1] > 0 && isHarmed(instance, contrast) {
-			harmedCount++
+		if instance.weights[1] > 0 && isDegraded(instance, contrast) {
+			degradedCount++
 			if instance.change >= minAffectedChange {
 				saturatedCount++
 			}
 		}
 	}
 	for index := range findings.Mechanisms {
-		if 2*saturatedCount < harmedCount && findings.Mechanisms[index].Resource == findings.Mechanisms[0].Resource {
+		if 2*saturatedCount < degradedCount && findings.Mechanisms[index].Resource == findings.Mechanisms[0].Resource {
 			findings.Mechanisms[index].Kind = detect.Usage
 		}
 	}
 	return err
 }
 
-func isHarmed(instance *instanceLevels, contrast attribution.Contrast) bool {
+func isDegraded(instance *instanceLevels, contrast attribution.Contrast) bool {
 	if len(contrast.Separators) == 0 {
 		return true
 	}

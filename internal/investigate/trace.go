@@ -14,7 +14,7 @@ import (
 )
 
 // traceSymptoms follows the symptoms of requests to their origins. For each group of related symptoms it samples the
-// services at which the harm enters and, only if that is inconclusive, whole traces.
+// services at which the degradation enters and, only if that is inconclusive, whole traces.
 func (a *traceStage) traceSymptoms(ctx context.Context) ([]*localize.CallPath, error) {
 	groups := a.scope.GroupSymptoms(traceSampleSize)
 	if len(groups) > maxSampleCount {

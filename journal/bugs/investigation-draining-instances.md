@@ -1,6 +1,6 @@
 # A finished rollout was the cause
 
-Status: open
+Status: limit
 
 - **Found by** an independent model tester.
 - **Symptom.** Each old pod failed its last 5 s of requests. Minutes after the rollout, the old version was the cause, or the verdict
@@ -14,3 +14,4 @@ Status: open
   It also ended a crash loop during its back-off, so it now needs a version that has stopped, without earlier pauses
   (`TestAnalyzeTakesNoBackoffOfACrashLoopForItsEnd`).
 - **Limit.** 1 of 56 simulations still names the old version. By chance, its later requests failed four times as often as usual.
+- **With [competing hypotheses](../competing-hypotheses.md).** Bad records of a version that a healthy one has replaced now count as harmless (`TestAnalyzeBlamesNoVersionThatAHealthyOneHasReplaced`). Of 120 simulations none names the old version, 9 are `inconclusive`, and 1 names the service at 71%: 2 failures in 677 new requests cannot be told from 26 in 2,685.

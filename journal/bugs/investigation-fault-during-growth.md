@@ -1,6 +1,6 @@
 # Growing demand was blamed for an unrelated fault
 
-Status: open
+Status: fixed
 
 - **Found by** an independent model tester.
 - **Symptom.** While the demand tripled in an hour, a step from 20 to 320 ms was attributed to the traffic, "since" the time of the fault.
@@ -10,3 +10,4 @@ Status: open
 - **Test.** `TestAnalyzeBlamesGradualGrowthOnlyForGradualHarm`.
 - **Open.** For failures, that rule named the service in 18 of 28 runs in which growth had exceeded its capacity, because their share rises
   within minutes. It was undone for them (`TestKnownBugGradualRiseOfDemandIsBlamedForFailures`).
+- **With [competing hypotheses](../competing-hypotheses.md).** Growth now competes with the plain service for failures too, and wins only with an exhausted resource, a status that sheds load or a gradual onset (`TestAnalyzeBlamesNoGradualGrowthForSuddenFailures`).

@@ -1,6 +1,6 @@
 # Recorded faults with a wrong first cause
 
-Status: open
+Status: limit
 
 - **Found by** an independent model tester.
 - **Symptom.** Four Nezha faults, and two recordings of the model-written fleet.
@@ -16,3 +16,4 @@ Status: open
 - **Failed attempts for the unrecorded call.** Ranking simultaneous slowdowns by their factor changed no recording. Halving the score of own time
   beside a simultaneous callee that is slow to reach put the right service first in that one recording (2 of 4 instead of 1), and changed no other Nezha or
   RCABench case. It was not kept: the caller stays a cause, and a starved caller has exactly that pattern, with the opposite answer.
+- **With [competing hypotheses](../competing-hypotheses.md).** The caller with the unrecorded call and its callee are now alternatives of each other (`TestAnalyzeStatesThatOwnTimeCanBeAnUnrecordedCall`).

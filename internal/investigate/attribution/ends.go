@@ -30,7 +30,8 @@ func selectEndKeys(spans []localize.LabeledSpan) (keys, common []Key) {
 			}
 			badCount++
 		}
-		if key.EndValue != "" && slices.ContainsFunc(spans, func(span localize.LabeledSpan) bool { return span.GetHandler() != nil }) {
+		if key.EndValue != "" &&
+			slices.ContainsFunc(spans, func(span localize.LabeledSpan) bool { return span.GetHandler() != nil }) {
 			keys = append(keys, key)
 		}
 		if key.EndValue != "" && badCount >= minBadCount && 5*counts[key.EndValue] >= 4*badCount {

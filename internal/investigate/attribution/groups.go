@@ -133,8 +133,8 @@ func findMissingValues(key Key, countsByValue map[any]Counts) *Separator {
 	return separator
 }
 
-// FindConfinedGroup returns the host or version to which the rollups confine the own harm of candidate, or nil. A
-// sample can have too few of its requests to separate them from the usual bad ones.
+// FindConfinedGroup returns the host or version to which the rollups confine the own degradation of candidate, or nil.
+// A sample can have too few of its requests to separate them from the usual bad ones.
 func FindConfinedGroup(candidate *localize.Candidate) *Separator {
 	callPath := candidate.CallPaths[0]
 	index := slices.IndexFunc(candidate.Links, func(link localize.Link) bool {

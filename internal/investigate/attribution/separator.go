@@ -106,7 +106,10 @@ func (t *Table) ListSeparators() (distinct []*Separator) {
 		}
 	}
 	slices.SortFunc(separators, func(left, right *Separator) int {
-		return cmp.Or(cmp.Compare(right.Deviance, left.Deviance), cmp.Compare(fmt.Sprint(left.Key), fmt.Sprint(right.Key)))
+		return cmp.Or(
+			cmp.Compare(right.Deviance, left.Deviance),
+			cmp.Compare(fmt.Sprint(left.Key), fmt.Sprint(right.Key)),
+		)
 	})
 	for _, separator := range separators {
 		if !slices.ContainsFunc(distinct, separator.isAliasOf) {
@@ -121,7 +124,8 @@ func (k Key) IsNode() bool { return strings.HasPrefix(k.Name, "k8s.node.") }
 
 // isAliasOf reports whether s is another name for the instances, the release or the zone of other.
 func (s *Separator) isAliasOf(other *Separator) bool {
-	return s.IsResource && other.IsResource && s.Service == other.Service && s.Affected.Current == other.Affected.Current &&
+	return s.IsResource && other.IsResource && s.Service == other.Service &&
+		s.Affected.Current == other.Affected.Current &&
 		(s.Class == other.Class && s.IsNode() == other.IsNode() || s.Class == semconv.KeyOther)
 }
 

@@ -21,8 +21,8 @@ import (
 // Contrast is what distinguishes the bad records of a candidate from its good ones.
 type Contrast struct {
 	Separators []*Separator // By descending deviance.
-	// IsDegraded means that the records of the first separator, or without one all, are clearly degraded, however little
-	// that adds to the requests of their service.
+	// IsDegraded means that the records of the first separator, or without one all, are clearly degraded, however
+	// little that adds to the requests of their service.
 	IsDegraded bool
 	// Deviance is that between the shares of bad spans in both windows, if there is no separator.
 	Deviance float64
@@ -184,7 +184,8 @@ func selectKeys(spans []localize.LabeledSpan) (keys []Key) {
 	}
 	for candidate, difference := range differences {
 		isVersion := candidate.key.IsResource && semconv.ClassifyKey(candidate.key.Name) == semconv.KeyVersion
-		if (difference >= minDifference || isVersion) && candidate.value != nil && !slices.Contains(keys, candidate.key) {
+		if (difference >= minDifference || isVersion) && candidate.value != nil &&
+			!slices.Contains(keys, candidate.key) {
 			keys = append(keys, candidate.key)
 		}
 	}
@@ -262,14 +263,20 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 			continue
 		}
 		for _, attribute := range owner.GetOrigin().Attributes {
-			visit(Key{Service: owner.Service, Name: attribute.Key, IsResource: true, IsIndirect: owner != span}, attribute.Value)
+			visit(
+				Key{Service: owner.Service, Name: attribute.Key, IsResource: true, IsIndirect: owner != span},
+				attribute.Value,
+			)
 		}
 	}
 	visitedServices := []string{span.Service, cmp.Or(getCounterpart(span), span).Service}
 	for _, owner := range appendNeighbours(nil, span) {
 		version, isFound := block.FindAttribute(owner.GetOrigin().Attributes, semconv.ServiceVersion)
 		if isFound && !slices.Contains(visitedServices, owner.Service) {
-			visit(Key{Service: owner.Service, Name: semconv.ServiceVersion, IsResource: true, IsIndirect: true}, version)
+			visit(
+				Key{Service: owner.Service, Name: semconv.ServiceVersion, IsResource: true, IsIndirect: true},
+				version,
+			)
 			visitedServices = append(visitedServices, owner.Service)
 		}
 	}
@@ -278,7 +285,12 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 			visit(Key{Service: owner.Service, Name: attribute.Key, IsIndirect: owner != span}, attribute.Value)
 		}
 		block.VisitFeatureFlags(owner.GetExtra(), func(flag, variant string) {
-			key := Key{Service: owner.Service, Name: kernel.FeatureFlagPrefix + flag, IsIndirect: owner != span, IsEvent: true}
+			key := Key{
+				Service:    owner.Service,
+				Name:       kernel.FeatureFlagPrefix + flag,
+				IsIndirect: owner != span,
+				IsEvent:    true,
+			}
 			visit(key, block.NewString(variant))
 		})
 	}

@@ -74,7 +74,11 @@ type effectIndex struct {
 }
 
 // selectEffects returns the effects of services that coincide with consequence, and that isCause accepts.
-func (x *effectIndex) selectEffects(consequence *effect, services []string, isCause func(*effect) bool) (causes []*effect) {
+func (x *effectIndex) selectEffects(
+	consequence *effect,
+	services []string,
+	isCause func(*effect) bool,
+) (causes []*effect) {
 	for _, service := range services {
 		for _, cause := range x.byService[service] {
 			if cause.Symptom != consequence.Symptom && !cause.IsProvisional &&
@@ -187,7 +191,8 @@ func canProduce(cause, consequence *detect.Symptom) bool {
 	case detect.Latency:
 		return slices.Contains([]detect.Kind{detect.Latency, detect.Saturation, detect.Unavailable}, cause.Kind)
 	case detect.Rejections:
-		return !isAbsence(cause) && cause.Kind != detect.Lag && cause.Kind != detect.Latency && cause.Kind != detect.ErrorLogs
+		return !isAbsence(cause) && cause.Kind != detect.Lag && cause.Kind != detect.Latency &&
+			cause.Kind != detect.ErrorLogs
 	default:
 		return !isAbsence(cause) && cause.Kind != detect.Lag &&
 			(cause.Kind != detect.ErrorLogs || consequence.Signal != model.Traces)

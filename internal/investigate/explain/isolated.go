@@ -22,7 +22,8 @@ func isIsolated(scope *localize.Scope, service string) bool {
 // canReachUnseen reports whether l can produce e through calls that nothing records.
 func (l *Location) canReachUnseen(scope *localize.Scope, e *effect) bool {
 	return isIsolated(scope, e.Service) && slices.ContainsFunc(l.own, func(cause *effect) bool {
-		return !cause.IsProvisional && canProduce(cause.Symptom, e.Symptom) && startTogether(scope, cause.Symptom, e.Symptom)
+		return !cause.IsProvisional && canProduce(cause.Symptom, e.Symptom) &&
+			startTogether(scope, cause.Symptom, e.Symptom)
 	})
 }
 
@@ -41,7 +42,10 @@ func measureLag(scope *localize.Scope, earlier, later *detect.Symptom) int64 {
 // compareIsolatedLocations sets the features that tell a callee from its callers if their calls are unknown. It
 // compares only series of the same metric.
 func compareIsolatedLocations(scope *localize.Scope, locations []*Location) {
-	locations = slices.DeleteFunc(slices.Clone(locations), func(l *Location) bool { return !isIsolated(scope, l.Service) })
+	locations = slices.DeleteFunc(
+		slices.Clone(locations),
+		func(l *Location) bool { return !isIsolated(scope, l.Service) },
+	)
 	largest, minBaselines := map[string]*effect{}, map[string]float64{}
 	for _, l := range locations {
 		for _, e := range l.listRequestEffects() {
@@ -67,11 +71,18 @@ func compareIsolatedLocations(scope *localize.Scope, locations []*Location) {
 		effects, lag := l.listRequestEffects(), math.Inf(1)
 		for _, e := range effects {
 			share := 1 / float64(len(effects))
-			l.Features[parameters.Dilution] += float64(share * compressValue(measureChange(largest[e.Name])-measureChange(e)))
+			l.Features[parameters.Dilution] += float64(
+				share * compressValue(measureChange(largest[e.Name])-measureChange(e)),
+			)
 			if baseline := minBaselines[e.Name]; e.Kind == detect.Latency && baseline > 0 && e.Baseline > baseline {
-				l.Features[parameters.BaselineExcess] += float64(share * compressValue(portable.Log(e.Baseline/baseline)))
+				l.Features[parameters.BaselineExcess] += float64(
+					share * compressValue(portable.Log(e.Baseline/baseline)),
+				)
 			}
-			lag = min(lag, float64(scope.GetOnset(e.Symptom).Start-earliest)/float64(max(e.IntervalNanos, summary.BucketNanos)))
+			lag = min(
+				lag,
+				float64(scope.GetOnset(e.Symptom).Start-earliest)/float64(max(e.IntervalNanos, summary.BucketNanos)),
+			)
 			l.Features[parameters.OnsetLag] = compressValue(max(lag, 0))
 		}
 	}
@@ -91,7 +102,9 @@ func compareExcesses(locations []*Location) {
 		}
 		for index, l := range locations {
 			if largest := slices.Max(excesses); l.Links[0].Kind == kind && largest > 0 {
-				l.Features[parameters.ExcessDeficit] = convertBool(excesses[index] < largest) + 1 - excesses[index]/largest
+				l.Features[parameters.ExcessDeficit] = convertBool(
+					excesses[index] < largest,
+				) + 1 - excesses[index]/largest
 				delete(l.Features, parameters.BaselineExcess) // It only stands in for unknown request counts.
 			}
 		}

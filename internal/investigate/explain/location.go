@@ -83,14 +83,15 @@ func (i *Incident) ListUntracedRivals() (candidates []*localize.Candidate) {
 	return candidates[:min(len(candidates), maxCount)]
 }
 
-// listLocations returns the owners of the unexplained effects, by descending score. It reuses those of previous that have
-// not changed.
+// listLocations returns the owners of the unexplained effects, by descending score. It reuses those of previous that
+// have not changed.
 func listLocations(
 	scope *localize.Scope, effects []*effect, isConfined map[string]bool, previous []*Location,
 ) (locations []*Location) {
 	unchanged := map[string]*Location{}
 	for _, l := range previous {
-		if !slices.ContainsFunc(l.inputs, func(e *effect) bool { return e.isExplained }) && !isIsolated(scope, l.Service) {
+		if !slices.ContainsFunc(l.inputs, func(e *effect) bool { return e.isExplained }) &&
+			!isIsolated(scope, l.Service) {
 			unchanged[l.Service] = l
 		}
 	}
@@ -109,7 +110,10 @@ func listLocations(
 		}
 		own := effectsByOwner[owner]
 		// A further step can be a second fault, so it waits until the first one is explained.
-		if slices.ContainsFunc(own, func(e *effect) bool { return e.isSampled && !e.IsEscalation && !e.IsProvisional }) {
+		if slices.ContainsFunc(
+			own,
+			func(e *effect) bool { return e.isSampled && !e.IsEscalation && !e.IsProvisional },
+		) {
 			own = slices.DeleteFunc(own, func(e *effect) bool { return e.IsEscalation })
 		}
 		if slices.ContainsFunc(own, func(e *effect) bool { return e.Kind != detect.Throughput || !e.IsProvisional }) {

@@ -54,7 +54,11 @@ func TestLocate(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			scope := newTestScope()
-			testCase.modify(scope, addSymptom(scope, "api", detect.Latency, 40), addSymptom(scope, "store", detect.Latency, 40))
+			testCase.modify(
+				scope,
+				addSymptom(scope, "api", detect.Latency, 40),
+				addSymptom(scope, "store", detect.Latency, 40),
+			)
 			var services []string
 			for _, incident := range Locate(scope, nil, nil, 10) {
 				services = append(services, incident.Service)

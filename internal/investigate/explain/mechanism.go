@@ -40,8 +40,15 @@ var proposers = [...]func(*proposal) []*Mechanism{
 // listMechanisms returns the hypotheses for candidate, the most likely first.
 func listMechanisms(scope *localize.Scope, candidate *localize.Candidate, contrast attribution.Contrast) []*Mechanism {
 	p := &proposal{
-		Scope: scope, symptom: candidate.GetSymptom(), origin: localize.Origin{Service: candidate.Service}, contrast: contrast,
-		plain: attribution.Diagnosis{Candidate: candidate, Service: candidate.Service, Kind: attribution.KindService},
+		Scope:    scope,
+		symptom:  candidate.GetSymptom(),
+		origin:   localize.Origin{Service: candidate.Service},
+		contrast: contrast,
+		plain: attribution.Diagnosis{
+			Candidate: candidate,
+			Service:   candidate.Service,
+			Kind:      attribution.KindService,
+		},
 	}
 	if len(candidate.CallPaths) > 0 {
 		p.origin = candidate.CallPaths[0].Origin
@@ -123,8 +130,8 @@ func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 // There are few zones, so unrelated bad hosts and canaries are often in the same one.
 const maxSharedDeficit = 8
 
-// permitsSharing reports whether m, which is nil or a mechanism of i, fits about as well as any other, and no release or
-// flag does.
+// permitsSharing reports whether m, which is nil or a mechanism of i, fits about as well as any other, and no release
+// or flag does.
 func (i *Incident) permitsSharing(m *Mechanism) bool {
 	return m != nil && m.Features[parameters.SeparationDeficit] <= compressValue(maxSharedDeficit/2) &&
 		(i.Mechanisms[0] == m || i.Mechanisms[0].Features[parameters.ChangedKey] == 0)

@@ -33,9 +33,10 @@ func ListReleasedNeighbours(scope *localize.Scope, candidate *localize.Candidate
 	const maxCount = 4
 	times := scope.Timeline.GetTimes(candidate.GetSymptom().Cells)
 	for _, service := range slices.Concat(scope.Graph.ListNeighbours(candidate.Service, maxReleaseDistance)[1:]...) {
-		if len(services) < maxCount && slices.ContainsFunc(listRollouts(scope, service), func(rollout detect.Rollout) bool {
-			return rollout.Times.Start < times.End && rollout.OthersEnd > times.Start
-		}) {
+		if len(services) < maxCount &&
+			slices.ContainsFunc(listRollouts(scope, service), func(rollout detect.Rollout) bool {
+				return rollout.Times.Start < times.End && rollout.OthersEnd > times.Start
+			}) {
 			services = append(services, service)
 		}
 	}
@@ -72,7 +73,8 @@ func (p *proposal) proposeReleasesOf(base *Mechanism) (mechanisms []*Mechanism) 
 			control, delay, isRefuted = 1, 0, false
 		}
 		m.Kind, m.Rollout, m.IsOnlyCoincident = attribution.KindRelease, &rollout, control < 1
-		m.Features[parameters.Change], m.Features[parameters.Control] = 1, m.Features[parameters.Control]+control
+		m.Features[parameters.Change]++
+		m.Features[parameters.Control] += control
 		m.Features[parameters.Delay] = delay + float64(3*p.measureReleaseRate(base.Service, &rollout))
 		m.IsRefuted = isRefuted || control == -1
 		mechanisms = append(mechanisms, m)
@@ -96,8 +98,8 @@ func (p *proposal) compareVersions(service string, rollout *detect.Rollout) floa
 	return measureExcess(older.Current, own.Current, level/2)
 }
 
-// measureExcess returns the certainty, from 0 to 1 at three standard deviations, that the share of bad records in sample
-// exceeds that in reference. It is 0 for a difference of at most minDifference.
+// measureExcess returns the certainty, from 0 to 1 at three standard deviations, that the share of bad records in
+// sample exceeds that in reference. It is 0 for a difference of at most minDifference.
 func measureExcess(reference, sample changepoint.Sample, minDifference float64) float64 {
 	if reference.Weight == 0 || sample.GetLevel()-reference.GetLevel() <= minDifference {
 		return 0
@@ -153,9 +155,11 @@ func (p *proposal) measureReleaseRate(service string, rollout *detect.Rollout) f
 	var examinedCount, releasedCount float64
 	for name, findings := range p.Services {
 		examinedCount += convertBool(findings.HasDetails)
-		releasedCount += convertBool(name != service && slices.ContainsFunc(findings.Rollouts, func(other detect.Rollout) bool {
-			return other.HasOnset == rollout.HasOnset && (!other.HasOnset || other.Times.Overlaps(rollout.Times))
-		}))
+		releasedCount += convertBool(
+			name != service && slices.ContainsFunc(findings.Rollouts, func(other detect.Rollout) bool {
+				return other.HasOnset == rollout.HasOnset && (!other.HasOnset || other.Times.Overlaps(rollout.Times))
+			}),
+		)
 	}
 	return releasedCount / max(examinedCount, 1)
 }

@@ -53,10 +53,13 @@ func SelectCauses(
 		rivals := append([]*Location{incident.Location}, incident.victims...)
 		if index == 0 {
 			// Other causes do not exclude this one, and absorbed incidents agree with it.
-			rivals = incident.listFirstRivals(scope, slices.DeleteFunc(slices.Clone(incidents), func(other *Incident) bool {
-				isLaterFault := other.GetSymptom().IsEscalation
-				return !isAbsorbed[other] && !isLaterFault && !slices.Contains(selected, other)
-			}))
+			rivals = incident.listFirstRivals(
+				scope,
+				slices.DeleteFunc(slices.Clone(incidents), func(other *Incident) bool {
+					isLaterFault := other.GetSymptom().IsEscalation
+					return !isAbsorbed[other] && !isLaterFault && !slices.Contains(selected, other)
+				}),
+			)
 		}
 		incident.addAlternatives(scope, causes[index], rivals)
 	}
@@ -101,6 +104,9 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 		raise(parameters.Weakness, compressValue(cause.measureSize()/max(i.measureSize(), 0.01)))
 		raise(parameters.Concurrent, convertBool(isConcurrent && !hasOwnMechanism))
 	}
+	if len(i.CallPaths) == 0 && i.GetSymptom().IsTraceable() {
+		raise(parameters.Unconfirmed, 0.25)
+	}
 	isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
 	switch {
 	case hasOwnMechanism || !localize.Coincide(i.GetSymptom(), cause.GetSymptom()):
@@ -124,9 +130,15 @@ func (i *Incident) measureEvidence(scope *localize.Scope) float64 {
 	evidence := 0.0
 	minEvidence := changepoint.MinEvidence + portable.Log(float64(len(scope.Services)))
 	for _, link := range i.Links {
-		own := max(link.Evidence+separation*convertBool(link.Host+link.Version == ""), separation, i.Contrast.GetEvidence())
+		own := max(
+			link.Evidence+separation*convertBool(link.Host+link.Version == ""),
+			separation,
+			i.Contrast.GetEvidence(),
+		)
 		evidence = max(evidence, link.Evidence, min(own, link.MaxEvidence)) // The spans of a burst also stand out.
-		if scope.IsClear(link.Symptom) {                                    // A restart, for example, has no noise to measure.
+		if scope.IsClear(
+			link.Symptom,
+		) { // A restart, for example, has no noise to measure.
 			evidence = max(evidence, minEvidence+1)
 		}
 	}
@@ -220,7 +232,10 @@ func (i *Incident) addAlternatives(scope *localize.Scope, cause *attribution.Dia
 		}
 	}
 	cause.Probability, cause.HarmlessProbability = hypotheses[0].Probability, 1-i.FaultProbability
-	slices.SortStableFunc(hypotheses[1:], func(left, right *Mechanism) int { return cmp.Compare(right.Probability, left.Probability) })
+	slices.SortStableFunc(
+		hypotheses[1:],
+		func(left, right *Mechanism) int { return cmp.Compare(right.Probability, left.Probability) },
+	)
 	for _, hypothesis := range hypotheses[1:] {
 		if hypothesis.Probability >= minAlternativeProbability && len(cause.Alternatives) < maxAlternatives {
 			cause.Alternatives = append(cause.Alternatives, &hypothesis.Diagnosis)

@@ -16,15 +16,17 @@ import (
 
 // proposeSurge returns the hypothesis of additional requests, at the service where they enter or that multiplies them.
 func (p *proposal) proposeSurge() []*Mechanism {
-	m := &Mechanism{Diagnosis: p.plain, Features: Features{parameters.Surge: 1}}
+	m := &Mechanism{Diagnosis: p.plain, Features: Features{parameters.Change: 1}}
 	m.Kind = attribution.KindTraffic
 	var surge *detect.Symptom
 	if p.origin.Type == localize.OriginRepeats || p.origin.Type == localize.OriginTimeout {
-		surge, m.Features[parameters.Overload] = p.findSurge(m.Service, p.origin.Peer), 1
+		surge, m.Features[parameters.Control] = p.findSurge(m.Service, p.origin.Peer), 0.5
 	} else if surge = p.traceSurge(m.Service); surge != nil {
-		m.Features[parameters.Overload] = convertBool(p.plain.Kind == attribution.KindResource || p.hasOverloadStatus())
+		m.Features[parameters.Control] = convertBool(
+			p.plain.Kind == attribution.KindResource || p.hasOverloadStatus(),
+		) / 2
 		if p.canBeRetries(surge) {
-			m.Features[parameters.Overload], m.Features[parameters.Control] = 0, -1
+			m.Features[parameters.Control] = -1
 		}
 		m.Features[parameters.Delay] = p.measureSurgeDelay(surge)
 	}
@@ -71,7 +73,10 @@ func (p *proposal) hasOverloadStatus() bool {
 func (p *proposal) canBeRetries(surge *detect.Symptom) bool {
 	const minRetriedShare = 0.2
 	if !surge.IsOutbound && len(p.Graph.ListCallers(surge.Service)) == 0 {
-		isSlow := slices.ContainsFunc(p.plain.Links, func(link localize.Link) bool { return link.Kind == detect.Latency })
+		isSlow := slices.ContainsFunc(
+			p.plain.Links,
+			func(link localize.Link) bool { return link.Kind == detect.Latency },
+		)
 		return len(p.plain.CallPaths) > 0 && p.plain.CallPaths[0].Kind != detect.Latency && !isSlow &&
 			p.symptom.Current >= minRetriedShare && p.plain.Mechanism == nil && !p.hasOverloadStatus()
 	}
@@ -103,11 +108,13 @@ func (p *proposal) traceSurge(service string) *detect.Symptom {
 	return surge
 }
 
-// findSurge returns the increase of the requests of service during the fault or, with a callee, of its calls per request.
+// findSurge returns the increase of the requests of service during the fault or, with a callee, of its calls per
+// request.
 func (p *proposal) findSurge(service, callee string) *detect.Symptom {
 	observations := cmp.Or(p.Services[service], &detect.Findings{}).Observations
 	index := slices.IndexFunc(observations, func(surge detect.Symptom) bool {
-		return surge.Kind == detect.Traffic && surge.IsOutbound == (callee != "") && localize.Coincide(&surge, p.symptom) &&
+		return surge.Kind == detect.Traffic && surge.IsOutbound == (callee != "") &&
+			localize.Coincide(&surge, p.symptom) &&
 			(surge.Peer == "" || p.ResolvePeerName(service, surge.Peer) == callee)
 	})
 	if index < 0 {

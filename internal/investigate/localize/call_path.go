@@ -11,8 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// CallPath is the sampled evidence that a symptom comes from one Origin. It does not refer to its sample, which stays on
-// another node.
+// CallPath is the sampled evidence that a symptom comes from one Origin. It does not refer to its sample, which stays
+// on another node.
 type CallPath struct {
 	Origin `cbor:"1,keyasint"`
 	// SymptomIndex is that of Symptom in the TraceRequest. The sender of the request sets Symptom.
@@ -25,7 +25,7 @@ type CallPath struct {
 	Operations     []*callgraph.Operation `cbor:"5,keyasint"`
 	SpanCount      int                    `cbor:"6,keyasint"`
 	MedianOwnNanos int64                  `cbor:"7,keyasint"`
-	// Example has the median own time among those of the operation with the most harm.
+	// Example has the median own time among those of the operation with the most degradation.
 	Example *callgraph.Span `cbor:"8,keyasint"`
 	// Request is one of the bad spans that Symptom measures.
 	Request *callgraph.Span `cbor:"9,keyasint"`
@@ -41,7 +41,8 @@ type CallPath struct {
 	IsHandlerMissing bool `cbor:"14,keyasint,omitempty"`
 	// IsCallerSlow means that the origin's service is slow to reach nearly all of its callees, not only Peer.
 	IsCallerSlow bool `cbor:"15,keyasint,omitempty"`
-	// IsTruncated means that the harm is in calls to a service outside the sample. The sender of the request sets it.
+	// IsTruncated means that the degradation is in calls to a service outside the sample. The sender of the request
+	// sets it.
 	IsTruncated bool `cbor:"-"`
 
 	spans        []*callgraph.Span
@@ -169,7 +170,7 @@ func (t *CallPath) ListServices() []string {
 	return services
 }
 
-// HasUnrecordedCalls reports whether harm counts as the service's own only because no callee's span shows it.
+// HasUnrecordedCalls reports whether degradation counts as the service's own only because no callee's span shows it.
 func (t *CallPath) HasUnrecordedCalls() bool {
 	return t.Type == OriginOwn && len(t.UnrecordedCallees) > 0 || t.Type == OriginDependency && t.Peer == ""
 }

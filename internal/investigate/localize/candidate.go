@@ -21,7 +21,7 @@ type Candidate struct {
 	Service string
 	// Links is sorted by descending weight. It includes the symptoms that other services inherit.
 	Links []Link
-	// CallPaths share the Origin that accounts for the most harm. They are empty if no trace leads to Service.
+	// CallPaths share the Origin that accounts for the most degradation. They are empty if no trace leads to Service.
 	CallPaths []*CallPath
 }
 
@@ -63,7 +63,8 @@ func (s *Scope) NewCandidate(service string, links []Link, callPaths []*CallPath
 	return candidate
 }
 
-// keepMainOrigin removes the call paths of all but the origin and kind with the most weight, and sorts the rest by weight.
+// keepMainOrigin removes the call paths of all but the origin and kind with the most weight, and sorts the rest by
+// weight.
 func (c *Candidate) keepMainOrigin() {
 	getCallPathWeight := func(callPath *CallPath) float64 { return getWeight(callPath.Symptom) * callPath.Share }
 	var main Origin
@@ -85,7 +86,8 @@ func (c *Candidate) keepMainOrigin() {
 	}
 }
 
-// SelectCallers returns the last few services on the longest path of harm to candidate, or else a few of its callers.
+// SelectCallers returns the last few services on the longest path of degradation to candidate, or else a few of its
+// callers.
 func (s *Scope) SelectCallers(candidate *Candidate) (callers []string) {
 	const maxCallerCount = 4
 	for _, link := range candidate.Links {

@@ -17,7 +17,7 @@ func (s *Scope) HaveSameOnset(first, second *detect.Symptom) bool {
 	return time.Duration(max(firstCell.Start-secondCell.End, secondCell.Start-firstCell.End)) <= maxOnsetDifference
 }
 
-// GroupEscalations returns a group for each of the clearest escalations that no callee's harm starts with.
+// GroupEscalations returns a group for each of the clearest escalations that no callee's degradation starts with.
 func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
 	const maxGroupCount = 8
 	for _, name := range s.ListServices() {

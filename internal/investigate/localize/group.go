@@ -51,7 +51,7 @@ func (s *Scope) GroupSymptoms(maxSpanCount float64) (groups []Group) {
 			return symptom.Host == "" && slices.ContainsFunc(group.Symptoms, func(member *detect.Symptom) bool {
 				isLater := symptom.Z >= minOnsetZ && symptom.HasOnset && symptom.Cells.First > member.Cells.First &&
 					!s.HaveSameOnset(symptom, member)
-				return isSameHarm(member, symptom) && getWeight(member) >= getWeight(symptom) && !isLater
+				return isSameDegradation(member, symptom) && getWeight(member) >= getWeight(symptom) && !isLater
 			})
 		})
 		groups = append(groups, group)
@@ -94,7 +94,7 @@ func (s *Scope) GroupUntracedSymptoms(sampledGroups []Group, callPaths []*CallPa
 }
 
 // IsWorthSampling is false if each symptom of group is provisional, and is either a burst that has ended, or coincides
-// with clear harm of its kind in a service that it calls.
+// with clear degradation of its kind in a service that it calls.
 func (s *Scope) IsWorthSampling(group *Group) bool {
 	return slices.ContainsFunc(group.Symptoms, func(symptom *detect.Symptom) bool {
 		if !symptom.IsProvisional {
@@ -103,17 +103,17 @@ func (s *Scope) IsWorthSampling(group *Group) bool {
 		if !symptom.IsOngoing && s.Timeline.GetDuration(symptom.Cells) < s.Timeline.LimitDuration(time.Minute) {
 			return false
 		}
-		hasClearHarm := func(callee string) bool {
-			harm := s.FindSymptom(callee, symptom, symptom.Kind)
-			return harm != nil && !harm.IsProvisional
+		hasClearDegradation := func(callee string) bool {
+			degradation := s.FindSymptom(callee, symptom, symptom.Kind)
+			return degradation != nil && !degradation.IsProvisional
 		}
 		return symptom.Host+symptom.Version != "" ||
-			!slices.ContainsFunc(s.Graph.ListDownstream(symptom.Service)[1:], hasClearHarm)
+			!slices.ContainsFunc(s.Graph.ListDownstream(symptom.Service)[1:], hasClearDegradation)
 	})
 }
 
-// isSameHarm reports whether two symptoms are of one kind in the requests of one service at the same time.
-func isSameHarm(first, second *detect.Symptom) bool {
+// isSameDegradation reports whether two symptoms are of one kind in the requests of one service at the same time.
+func isSameDegradation(first, second *detect.Symptom) bool {
 	return first.Service == second.Service && first.Kind == second.Kind && first.Signal == second.Signal &&
 		first.IsOutbound == second.IsOutbound && first.Peer == second.Peer && Coincide(first, second)
 }
@@ -151,14 +151,14 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 	group.Windows.Current = delayToMinute(group.Windows.Current, s.Timeline.GetTimes(lead.Cells).End)
 }
 
-// EnlargeSample returns group with a larger sample if callPaths, which are of its present sample, omit its lead symptom.
-// That sample is compared with the baseline of the detection, because a gradual fault also affects the time before its
-// onset.
+// EnlargeSample returns group with a larger sample if callPaths, which are of its present sample, omit its lead
+// symptom. That sample is compared with the baseline of the detection, because a gradual fault also affects the time
+// before its onset.
 func (s *Scope) EnlargeSample(group Group, callPaths []*CallPath) (_ Group, isNeeded bool) {
 	const growthFactor = 4
 	lead := group.Symptoms[0]
 	if lead.IsProvisional || slices.ContainsFunc(callPaths, func(callPath *CallPath) bool {
-		return isSameHarm(callPath.Symptom, lead)
+		return isSameDegradation(callPath.Symptom, lead)
 	}) {
 		return group, false
 	}

@@ -10,7 +10,8 @@ import (
 )
 
 // RemoveUnreachedNamespaces removes the symptoms of a callee that only shares its name with the one that Root calls,
-// and returns the remaining callPaths. Logs and metrics belong to that namespace only if they start with its harm.
+// and returns the remaining callPaths. Logs and metrics belong to that namespace only if they start with its
+// degradation.
 func (s *Scope) RemoveUnreachedNamespaces(callPaths []*CallPath) []*CallPath {
 	isReached, tracedSymptoms := map[string]bool{}, map[string][]*detect.Symptom{}
 	for _, callPath := range callPaths {

@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// OriginType is the way in which a span adds harm.
+// OriginType is the way in which a span adds degradation.
 type OriginType uint8
 
 // The origin types.
@@ -24,7 +24,7 @@ const (
 	OriginTimeout                      // The service abandons a call that is no slower than usual.
 )
 
-// Origin is where harm enters traces.
+// Origin is where degradation enters traces.
 type Origin struct {
 	Type    OriginType
 	Service string // The service that recorded the span.

@@ -9,17 +9,17 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// ConfirmSilences takes the end of the metrics of a service for an outage if failures began at that time in a caller or,
-// without known callers, in any service. Several services that end together have more likely lost their collector.
+// ConfirmSilences takes the end of the metrics of a service for an outage if failures began at that time in a caller
+// or, without known callers, in any service. Several services that end together have more likely lost their collector.
 // A backlog confirms the silence of a consumer, unless it is older.
 func (s *Scope) ConfirmSilences(callPaths []*CallPath) {
 	const maxOffset = 90 * time.Second
 	symptoms := s.ListSymptoms()
 	for _, silence := range symptoms {
 		if silence.IsSilence() && s.Services[silence.Service].IsConsumer &&
-			slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
-				lead := s.Timeline.Cells[silence.Cells.First].Start - s.Timeline.Cells[harm.Cells.First].End
-				return harm.Kind == detect.Lag && Coincide(harm, silence) && time.Duration(lead) <= maxOffset
+			slices.ContainsFunc(symptoms, func(degradation *detect.Symptom) bool {
+				lead := s.Timeline.Cells[silence.Cells.First].Start - s.Timeline.Cells[degradation.Cells.First].End
+				return degradation.Kind == detect.Lag && Coincide(degradation, silence) && time.Duration(lead) <= maxOffset
 			}) {
 			ConfirmOutage(silence)
 			silence.IsConfirmedByBacklog = true
@@ -30,32 +30,32 @@ func (s *Scope) ConfirmSilences(callPaths []*CallPath) {
 	})
 	for _, silence := range silences {
 		callers, onset := s.Graph.ListCallers(silence.Service), s.Timeline.Cells[silence.Cells.First].Start
-		if slices.ContainsFunc(symptoms, func(harm *detect.Symptom) bool {
-			isFailure := (harm.Kind == detect.Failures || harm.Kind == detect.ErrorLogs) && !harm.IsWarning
-			return isFailure && !harm.IsProvisional && !s.hasWorkingCalls(harm, silence.Service, callPaths) &&
-				time.Duration(s.Timeline.Cells[harm.Cells.First].Start-onset).Abs() <= maxOffset &&
-				(slices.Contains(callers, harm.Service) ||
-					len(callers) == 0 && len(silences) == 1 && s.SumRates(model.Traces, harm.Service) == 0)
+		if slices.ContainsFunc(symptoms, func(degradation *detect.Symptom) bool {
+			isFailure := (degradation.Kind == detect.Failures || degradation.Kind == detect.ErrorLogs) && !degradation.IsWarning
+			return isFailure && !degradation.IsProvisional && !s.hasWorkingCalls(degradation, silence.Service, callPaths) &&
+				time.Duration(s.Timeline.Cells[degradation.Cells.First].Start-onset).Abs() <= maxOffset &&
+				(slices.Contains(callers, degradation.Service) ||
+					len(callers) == 0 && len(silences) == 1 && s.SumRates(model.Traces, degradation.Service) == 0)
 		}) {
 			ConfirmOutage(silence)
 		}
 	}
 }
 
-// ConfirmOutage turns silence into harm.
+// ConfirmOutage turns silence into degradation.
 func ConfirmOutage(silence *detect.Symptom) {
 	const outageSeverity = 0.7
 	silence.Kind, silence.IsProvisional, silence.Severity = detect.Unavailable, false, outageSeverity
 }
 
-// hasWorkingCalls reports whether the service of harm has spans of calls to callee, and those do not fail.
-func (s *Scope) hasWorkingCalls(harm *detect.Symptom, callee string, callPaths []*CallPath) bool {
-	caller := s.Services[harm.Service]
+// hasWorkingCalls reports whether the service of degradation has spans of calls to callee, and those do not fail.
+func (s *Scope) hasWorkingCalls(degradation *detect.Symptom, callee string, callPaths []*CallPath) bool {
+	caller := s.Services[degradation.Service]
 	isCalled := slices.ContainsFunc(caller.Peers, func(peer summary.Peer) bool { return s.ResolvePeer(peer) == callee })
 	return caller.HasCalls && isCalled &&
 		!slices.ContainsFunc(callPaths, func(callPath *CallPath) bool { return callPath.ListEnds()[0] == callee }) &&
 		!slices.ContainsFunc(caller.Symptoms, func(calls detect.Symptom) bool {
 			return calls.Kind == detect.Failures && calls.Peer != "" &&
-				s.ResolvePeerName(harm.Service, calls.Peer) == callee
+				s.ResolvePeerName(degradation.Service, calls.Peer) == callee
 		})
 }

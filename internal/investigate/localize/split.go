@@ -13,13 +13,13 @@ import (
 const (
 	// maxUnsplitServices is the number of services up to which the sample of a Group costs no more than its parts.
 	maxUnsplitServices = 2
-	// A service inherits a symptom if the calls that are explained have this share of its harm. A greater share comes
-	// from retries, or from calls that the service tolerates, which can hide a fault of its own.
+	// A service inherits a symptom if the calls that are explained have this share of its degradation. A greater share
+	// comes from retries, or from calls that the service tolerates, which can hide a fault of its own.
 	minInheritedShare, maxInheritedShare = 0.7, 1.5
 )
 
-// Split divides a Group into the few services at which, according to the rollups, harm enters the traces. The sample of
-// such a service is small, and is the same for all requests, whichever of its callers they include.
+// Split divides a Group into the few services at which, according to the rollups, degradation enters the traces. The
+// sample of such a service is small, and is the same for all requests, whichever of its callers they include.
 type Split struct {
 	Parts []Group
 
@@ -39,7 +39,7 @@ func (s *Scope) SplitGroup(group *Group) *Split {
 		return nil
 	}
 	split := &Split{scope: s, group: group, sources: map[*detect.Symptom]string{}}
-	observers := map[string]string{} // The first service with a part that shows the harm of each dependency.
+	observers := map[string]string{} // The first service with a part that shows the degradation of each dependency.
 	for _, symptom := range group.Symptoms {
 		source, unexplainedCallees := s.findSource(symptom, observers)
 		if source != "" {
@@ -78,11 +78,11 @@ func (s *Split) findFailingCaller(part *Group) (worst string) {
 		return ""
 	}
 	failures, largest := part.Symptoms[index], 0.0
-	if harm := s.scope.findHarm(failures.Service, failures); harm != nil {
-		largest = harm.Requests / 2 // A caller with fewer cannot be the main origin.
+	if degradation := s.scope.findDegradation(failures.Service, failures); degradation != nil {
+		largest = degradation.Requests / 2 // A caller with fewer cannot be the main origin.
 	}
 	for _, caller := range s.scope.Graph.ListCallers(failures.Service) {
-		calls := cmp.Or(s.scope.findHarm(caller, failures), &detect.Harm{}).Calls
+		calls := cmp.Or(s.scope.findDegradation(caller, failures), &detect.Harm{}).Calls
 		for peer, excess := range calls {
 			if excess > largest && s.scope.ResolvePeerName(caller, peer) == failures.Service {
 				worst, largest = caller, excess
@@ -112,8 +112,8 @@ func (s *Split) getPart(service string) *Group {
 	return &s.Parts[index]
 }
 
-// findHarm returns the harm of the requests of service that has the kind and the time of symptom, or nil.
-func (s *Scope) findHarm(service string, symptom *detect.Symptom) *detect.Harm {
+// findDegradation returns the degradation of the requests of service that has the kind and the time of symptom, or nil.
+func (s *Scope) findDegradation(service string, symptom *detect.Symptom) *detect.Harm {
 	if findings := s.Services[service]; findings != nil {
 		for index := range findings.Symptoms {
 			other := &findings.Symptoms[index]
@@ -125,25 +125,25 @@ func (s *Scope) findHarm(service string, symptom *detect.Symptom) *detect.Harm {
 	return nil
 }
 
-// findSource returns the callee or dependency from which symptom is inherited, if any, and those whose harm is
+// findSource returns the callee or dependency from which symptom is inherited, if any, and those whose degradation is
 // unexplainedCallees. A callee's own requests explain the calls to it, and another service's part those to a
 // dependency.
 func (s *Scope) findSource(
 	symptom *detect.Symptom, observers map[string]string,
 ) (source string, unexplainedCallees []string) {
-	harm := s.findHarm(symptom.Service, symptom)
+	degradation := s.findDegradation(symptom.Service, symptom)
 	if symptom.IsOutbound && symptom.Kind == detect.Failures {
-		harm = &detect.Harm{Requests: symptom.BadRate, Calls: map[string]float64{symptom.Peer: symptom.BadRate}}
+		degradation = &detect.Harm{Requests: symptom.BadRate, Calls: map[string]float64{symptom.Peer: symptom.BadRate}}
 	}
-	if harm == nil || symptom.Host != "" {
+	if degradation == nil || symptom.Host != "" {
 		return "", nil
 	}
 	var inheritedExcess, largest float64
-	for _, peer := range slices.Sorted(maps.Keys(harm.Calls)) {
-		callee, excess := s.ResolvePeerName(symptom.Service, peer), harm.Calls[peer]
-		calleeHarm, observer := s.findHarm(callee, symptom), cmp.Or(observers[callee], symptom.Service)
+	for _, peer := range slices.Sorted(maps.Keys(degradation.Calls)) {
+		callee, excess := s.ResolvePeerName(symptom.Service, peer), degradation.Calls[peer]
+		calleeDegradation, observer := s.findDegradation(callee, symptom), cmp.Or(observers[callee], symptom.Service)
 		if callee == symptom.Service ||
-			observer == symptom.Service && (calleeHarm == nil || calleeHarm.Requests < minInheritedShare*excess) {
+			observer == symptom.Service && (calleeDegradation == nil || calleeDegradation.Requests < minInheritedShare*excess) {
 			unexplainedCallees = append(unexplainedCallees, callee)
 			continue
 		}
@@ -152,27 +152,27 @@ func (s *Scope) findSource(
 			source, largest = callee, excess
 		}
 	}
-	if inheritedExcess < minInheritedShare*harm.Requests || inheritedExcess > maxInheritedShare*harm.Requests {
+	if inheritedExcess < minInheritedShare*degradation.Requests || inheritedExcess > maxInheritedShare*degradation.Requests {
 		return "", unexplainedCallees
 	}
 	return source, unexplainedCallees
 }
 
-// InheritsAllHarm reports whether the spans of service show harm, and its callees explain all of it.
-func (s *Scope) InheritsAllHarm(service *detect.Findings) (hasHarm bool) {
+// InheritsAllHarm reports whether the spans of service show degradation, and its callees explain all of it.
+func (s *Scope) InheritsAllHarm(service *detect.Findings) (hasDegradation bool) {
 	for index := range service.Symptoms {
 		if symptom := &service.Symptoms[index]; symptom.Signal == model.Traces || IsLocal(symptom) {
 			if source, _ := s.findSource(symptom, nil); source == "" {
 				return false
 			}
-			hasHarm = true
+			hasDegradation = true
 		}
 	}
-	return hasHarm
+	return hasDegradation
 }
 
-// JoinCallPaths returns the call paths of the group, given those of the parts of all splits and of the groups without one. It
-// returns false if they contradict the rollups, or depend on spans outside their samples.
+// JoinCallPaths returns the call paths of the group, given those of the parts of all splits and of the groups without
+// one. It returns false if they contradict the rollups, or depend on spans outside their samples.
 func (s *Split) JoinCallPaths(splits []*Split, sampledCallPaths []*CallPath) (callPaths []*CallPath, isConclusive bool) {
 	for _, symptom := range s.group.Symptoms {
 		if source := s.sources[symptom]; source != "" {
@@ -200,7 +200,8 @@ func (s *Split) JoinCallPaths(splits []*Split, sampledCallPaths []*CallPath) (ca
 	return callPaths, true
 }
 
-// findOrigin follows the harm of symptom from the callee or dependency source to a sampled callPath, or returns nil.
+// findOrigin follows the degradation of symptom from the callee or dependency source to a sampled callPath, or returns
+// nil.
 func findOrigin(splits []*Split, sampledCallPaths []*CallPath, source string, symptom *detect.Symptom) *CallPath {
 	const maxDepth = 16
 	isAlike := func(other *detect.Symptom) bool { return other.Kind == symptom.Kind && Coincide(other, symptom) }

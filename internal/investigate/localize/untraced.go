@@ -12,7 +12,7 @@ import (
 // of the same requests, or of another caller of the same dependency. It returns nil if there is none.
 func (s *Scope) FindSimilarCallPath(symptom *detect.Symptom, callPaths []*CallPath) *CallPath {
 	index := slices.IndexFunc(callPaths, func(callPath *CallPath) bool {
-		return isSameHarm(callPath.Symptom, symptom) && !callPath.Symptom.IsEscalation
+		return isSameDegradation(callPath.Symptom, symptom) && !callPath.Symptom.IsEscalation
 	})
 	if index < 0 {
 		index = slices.IndexFunc(callPaths, func(callPath *CallPath) bool {
@@ -30,7 +30,7 @@ func (s *Scope) FindSimilarCallPath(symptom *detect.Symptom, callPaths []*CallPa
 // FindUntracedOrigin returns the service or dependency that the series of symptom measures. It returns "" if the
 // rollups show that the symptom is in calls to other services.
 func (s *Scope) FindUntracedOrigin(symptom *detect.Symptom) string {
-	switch callee := s.findHarmfulCallee(symptom); {
+	switch callee := s.findDegradedCallee(symptom); {
 	case symptom.Peer != "":
 		return s.ResolvePeerName(symptom.Service, symptom.Peer)
 	case callee != "" && s.Services[callee] == nil:
@@ -42,15 +42,15 @@ func (s *Scope) FindUntracedOrigin(symptom *detect.Symptom) string {
 	}
 }
 
-// findHarmfulCallee returns the callee or dependency whose calls have most of the harm of symptom, or "".
-func (s *Scope) findHarmfulCallee(symptom *detect.Symptom) string {
-	harm := s.findHarm(symptom.Service, symptom)
-	if harm == nil || !symptom.IsTraceable() || symptom.IsOutbound {
+// findDegradedCallee returns the callee or dependency whose calls have most of the degradation of symptom, or "".
+func (s *Scope) findDegradedCallee(symptom *detect.Symptom) string {
+	degradation := s.findDegradation(symptom.Service, symptom)
+	if degradation == nil || !symptom.IsTraceable() || symptom.IsOutbound {
 		return ""
 	}
-	for _, peer := range slices.Sorted(maps.Keys(harm.Calls)) {
-		if excess := harm.Calls[peer]; peer != "" && excess >= minInheritedShare*harm.Requests &&
-			excess <= maxInheritedShare*harm.Requests {
+	for _, peer := range slices.Sorted(maps.Keys(degradation.Calls)) {
+		if excess := degradation.Calls[peer]; peer != "" && excess >= minInheritedShare*degradation.Requests &&
+			excess <= maxInheritedShare*degradation.Requests {
 			return s.ResolvePeerName(symptom.Service, peer)
 		}
 	}

@@ -125,11 +125,11 @@ func (s *Scope) NeedsEarlierCells(symptom *detect.Symptom) bool {
 }
 
 // findTimeBeforeOnset returns an empty range if the onset is unknown or uncertain. It uses the clearest series with the
-// harm of symptom, because noise can delay the onset of a sparse one.
+// degradation of symptom, because noise can delay the onset of a sparse one.
 func (s *Scope) findTimeBeforeOnset(symptom *detect.Symptom) model.TimeRange {
 	clearest := symptom
 	for index := range s.Services[symptom.Service].Symptoms {
-		if other := &s.Services[symptom.Service].Symptoms[index]; other.Z > clearest.Z && isSameHarm(other, symptom) {
+		if other := &s.Services[symptom.Service].Symptoms[index]; other.Z > clearest.Z && isSameDegradation(other, symptom) {
 			clearest = other
 		}
 	}

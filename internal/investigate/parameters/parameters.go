@@ -26,8 +26,8 @@ const (
 	CallerEnd Feature = "CallerEnd"
 	// CallPartners is the logarithm of the number of services with which it has degraded calls.
 	CallPartners Feature = "CallPartners"
-	// ExcessDeficit is 0 for the service with the most additional failures or time, among those whose calls are unknown,
-	// and from 1 to 2 for the others. Each caller inherits only a part of what its callee adds.
+	// ExcessDeficit is 0 for the service with the most additional failures or time, among those whose calls are
+	// unknown, and from 1 to 2 for the others. Each caller inherits only a part of what its callee adds.
 	ExcessDeficit Feature = "ExcessDeficit"
 	// Dilution, BaselineExcess and OnsetLag compare services whose calls are unknown. A caller has changed by a smaller
 	// factor than its callee, has always taken longer, and changes no earlier. Each is a logarithm, and 0 for the best.
@@ -49,19 +49,17 @@ const (
 	InstanceKey Feature = "InstanceKey"
 	// SharedServices is the logarithm of the number of locations whose bad records have the value.
 	SharedServices Feature = "SharedServices"
-	// Change is 1 for a change, such as a release.
+	// Change is the number of changes that it names, such as a release or additional requests.
 	Change Feature = "Change"
-	// Control is 1 if the instances without a change are healthy, and -1 if they have the fault too. It is also -1 for
-	// a surge that can be retries, and for rejected requests that succeeded before, and 0.25 if that is unknown.
+	// Control is how far a measurement other than time confirms it, from -1 to 1. For a release, that is the health of
+	// the other versions. For a surge, it is 0.5 if a resource is exhausted, and -1 if it can be retries. For a
+	// caller's rejected requests, it is -1 if they succeeded before, and otherwise 0.25.
 	Control Feature = "Control"
 	// Delay grows with the logarithm of the time between a change or a surge and the onset, and with the share of
 	// the other services that have such a change too.
 	Delay Feature = "Delay"
 	// Distance is the number of calls between the blamed service and the location.
 	Distance Feature = "Distance"
-	// Surge is 1 for additional requests, and Overload is 1 if they exhaust a resource or traces show them.
-	Surge    Feature = "Surge"
-	Overload Feature = "Overload"
 )
 
 // The features of a fault, which competes with the hypothesis that its symptoms are harmless: chance, too small, or a
@@ -69,18 +67,20 @@ const (
 const (
 	// Fault is 1.
 	Fault Feature = "Fault"
-	// Evidence is the compressed log Bayes factor of the clearest symptom, less the logarithm of the number of services.
+	// Evidence is the compressed log Bayes factor of the clearest symptom, less the logarithm of the number of
+	// services.
 	Evidence Feature = "Evidence"
 	// Size is the severity of the worst symptom.
 	Size Feature = "Size"
-	// Unconfirmed is 1 if every symptom is provisional, and neither the spans nor a mechanism confirm one.
+	// Unconfirmed is 1 if every symptom is provisional, and neither the spans nor a mechanism confirm one. It is 0.25
+	// for a further cause whose sampled traces show no origin.
 	Unconfirmed Feature = "Unconfirmed"
 	// NoImpact is 1 if the symptoms are only warnings, or belong to a version that has stopped.
 	NoImpact Feature = "NoImpact"
 	// Contention grows with the number of other services that are only a little slower since the same time.
 	Contention Feature = "Contention"
-	// Weakness is 0 for the first cause, and for one that traces set apart. Otherwise it grows with the factor by which a
-	// listed cause is more severe.
+	// Weakness is 0 for the first cause, and for one that traces set apart. Otherwise it grows with the factor by which
+	// a listed cause is more severe.
 	Weakness Feature = "Weakness"
 	// Concurrent is 1 if it has Weakness and no mechanism of its own, and starts with a listed cause.
 	Concurrent Feature = "Concurrent"

@@ -80,8 +80,11 @@ func describeDistinction(cause, other *attribution.Diagnosis) string {
 		return "Metrics of the CPU, the pools and the queues of " + cause.Candidate.Service +
 			" would show whether it is at its capacity."
 	case len(cause.CallPaths) > 0 && len(other.CallPaths) > 0 && cause.CallPaths[0].Origin == other.CallPaths[0].Origin:
-		return fmt.Sprintf("The fault is between a call and its handler. Other calls of %s, or other callers of %s, would decide.",
-			cause.CallPaths[0].Service, cause.CallPaths[0].Peer)
+		return fmt.Sprintf(
+			"The fault is between a call and its handler. Other calls of %s, or other callers of %s, would decide.",
+			cause.CallPaths[0].Service,
+			cause.CallPaths[0].Peer,
+		)
 	default:
 		return fmt.Sprintf("Client spans, or client metrics with a peer label, would show whether %s or %s "+
 			"waits for the other. If neither does, they can share a machine or a dependency.",

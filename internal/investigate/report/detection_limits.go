@@ -28,7 +28,9 @@ func describeDetectionLimits(scope *localize.Scope) (text string) {
 	if slices.Contains(names, scope.Root) {
 		typical = scope.Root
 	}
-	text = " The smallest detectable change was " + formatLimits(scope.Services[typical].MinDetectable) + " in " + typical
+	text = " The smallest detectable change was " + formatLimits(
+		scope.Services[typical].MinDetectable,
+	) + " in " + typical
 	if worst != typical {
 		text += ", and " + formatLimits(scope.Services[worst].MinDetectable) + " in " + worst + ", the least sensitive"
 	}
