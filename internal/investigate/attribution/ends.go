@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -17,12 +18,13 @@ var networkKeys = [...]string{"cloud.availability_zone", "cloud.region", "k8s.no
 func selectEndKeys(spans []localize.LabeledSpan) (keys, common []Key) {
 	for _, name := range networkKeys {
 		key, counts, badCount := Key{Name: name, IsResource: true, IsIndirect: true}, map[string]int{}, 0
+		values := resourceValues{}
 		for _, span := range spans {
 			if !span.IsBad {
 				continue
 			}
-			caller, _ := findResourceValue(span.GetOrigin(), name).(string)
-			callee, _ := findResourceValue(cmp.Or(span.GetHandler(), span.Span).GetOrigin(), name).(string)
+			caller, _ := values.findValue(span.GetOrigin(), name).(string)
+			callee, _ := values.findValue(cmp.Or(span.GetHandler(), span.Span).GetOrigin(), name).(string)
 			for _, value := range slices.Compact([]string{caller, callee}) {
 				if counts[value]++; value != "" && (key.EndValue == "" || counts[value] > counts[key.EndValue]) {
 					key.Service, key.EndValue = span.Service, value
@@ -43,13 +45,25 @@ func selectEndKeys(spans []localize.LabeledSpan) (keys, common []Key) {
 
 // newEndValueFinder is newValueFinder for a key with an EndValue.
 func newEndValueFinder(key Key) func(*callgraph.Span) any {
-	var value any = key.EndValue
+	value, values := any(key.EndValue), resourceValues{}
 	return func(span *callgraph.Span) any {
 		for _, end := range [...]*callgraph.Span{span, span.GetHandler()} {
-			if end != nil && findResourceValue(end.GetOrigin(), key.Name) == value {
+			if end != nil && values.findValue(end.GetOrigin(), key.Name) == value {
 				return value
 			}
 		}
 		return nil
 	}
+}
+
+// resourceValues caches findResourceValue for one name, because thousands of spans have a few origins.
+type resourceValues map[*block.Origin]any
+
+func (v resourceValues) findValue(origin *block.Origin, name string) any {
+	value, isKnown := v[origin]
+	if !isKnown {
+		value = findResourceValue(origin, name)
+		v[origin] = value
+	}
+	return value
 }

@@ -305,7 +305,7 @@ func newValueFinder(key Key) func(*callgraph.Span) any {
 		finder := &spanValueFinder{key, map[*block.Block][]block.Column{}, map[string]any{}}
 		return finder.findValue
 	}
-	values := map[*block.Origin]any{}
+	values := resourceValues{}
 	return func(span *callgraph.Span) any {
 		if key.IsIndirect {
 			span = findNeighbour(span, key.Service)
@@ -313,12 +313,7 @@ func newValueFinder(key Key) func(*callgraph.Span) any {
 		if span == nil || span.Service != key.Service {
 			return nil
 		}
-		value, isKnown := values[span.GetOrigin()]
-		if !isKnown {
-			value = findResourceValue(span.GetOrigin(), key.Name)
-			values[span.GetOrigin()] = value
-		}
-		return value
+		return values.findValue(span.GetOrigin(), key.Name)
 	}
 }
 
