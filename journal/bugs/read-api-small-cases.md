@@ -13,12 +13,10 @@ Status: limit
 | A CSV row whose only column is null was an empty line, which readers skip. | It is now `""`. | `TestCSVRowWithOnlyANullIsNoEmptyLine` |
 | `POST /api/v1/investigations` lacked `X-Snapshot-Id`. | It is now set. The body states a delay. | `TestInvestigationsOnACluster` |
 | Without a quorum of the catalog, a read got its 503 after 10.1 s. | It waited as long as a command. It now waits 8 s, so a longer failover also gives 503. | `TestReadWithoutACatalogFailsBeforeTheTimeoutOfAClient` |
+| If a rollup's owner could reach no copy of a gap's rows, the standby was not asked. | A full second attempt would double the wait in a real outage. The standby now gets 1 s, and its rebuild outlasts that. | `TestStandbyFillsTheGapWhoseRowsTheOwnerCannotReach` |
 
 Left as they are:
 
-- If a rollup's primary replica cannot reach any copy of the rows that fill a gap, the standby is not asked, although an asymmetric partition
-  may let it reach them. The read gets 503 within 9 s, and a second attempt elsewhere would double that for every real outage. Counts then use
-  the rows.
 - In 300 seeds of `TestRandomQueriesAgreeWithPrometheus`, 4 of 180,000 queries differ. Two are a warning of conflicting resets for a reset at the
   first sample of the range, which Prometheus sees only if its chunks include the sample before. Two have `@` in a subquery that starts when
   its parent does, where Prometheus's `runSubquery` does not adjust the offset.
