@@ -70,6 +70,8 @@ type rowsID struct {
 	tenant   string
 	rowCount int64        // Unlike stored, it outlasts flushes and merges.
 	stored   query.RowsID // Set instead of tenant and rowCount if the rollups lack the count.
+	// clusterVersion selects the query rules, such as whether a pair of Prometheus servers counts once.
+	clusterVersion model.ClusterVersion
 }
 
 func (r reader) identifyRows(
@@ -86,6 +88,7 @@ func (r reader) identifyRows(
 	if err == nil && id == (rowsID{}) {
 		id.stored, err = r.Queries.IdentifyRows(ctx, r.snapshot, signal, services, times)
 	}
+	id.clusterVersion = r.snapshot.Epoch.ClusterVersion
 	return id, err
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// RowsID identifies the stored rows that a request reads. A request has the same result under all snapshots that give
-// it the same RowsID.
+// RowsID identifies the stored rows that a request reads. A request has the same result under all snapshots of one
+// cluster version that give it the same RowsID.
 type RowsID struct {
 	tenant string
 	units  dispatch.UnitsHash
