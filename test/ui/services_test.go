@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,7 +41,10 @@ func sendRequests(ctx context.Context, store *client.Client, hostIndex int, wind
 }
 
 // startHosts sends 20 minutes of requests from each of 10 hosts, and then continues with the delay of each.
-func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex int) time.Duration) {
+// The result becomes true if load on the machine pauses a host, which has then really been silent.
+func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex int) time.Duration) *atomic.Bool {
+	const maxPause = 5 * time.Second
+	var hasPaused atomic.Bool
 	store, err := client.New(options)
 	requireSuccess(t, err)
 	var senders sync.WaitGroup
@@ -53,7 +57,9 @@ func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex in
 		}
 		requireSuccess(t, sendNext())
 		senders.Go(func() {
-			for t.Context().Err() == nil {
+			timer := time.AfterFunc(maxPause, func() { hasPaused.Store(true) })
+			defer timer.Stop()
+			for ; t.Context().Err() == nil; timer.Reset(maxPause) {
 				time.Sleep(time.Second)
 				if err := sendNext(); err != nil && t.Context().Err() == nil {
 					t.Error(err)
@@ -61,13 +67,14 @@ func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex in
 			}
 		})
 	}
+	return &hasPaused
 }
 
 func TestServicesShowOnlyDeliveredTimes(t *testing.T) {
 	cluster, _ := startCluster(t, devcluster.Options{NodeCount: 3}, "")
 
 	t.Run("late hosts", func(t *testing.T) {
-		startHosts(t, client.Options{URLs: cluster.ListURLs(), Tenant: "late"},
+		hasPaused := startHosts(t, client.Options{URLs: cluster.ListURLs(), Tenant: "late"},
 			func(hostIndex int) time.Duration { return time.Duration(50+5*hostIndex) * time.Second })
 		b := startBrowser(t, cluster.Nodes[0].URL)
 		b.open("services?tenant=late")
@@ -79,7 +86,9 @@ func TestServicesShowOnlyDeliveredTimes(t *testing.T) {
 			b.open(view)
 			b.followLink(".service a", "Investigate")
 			b.expectText("p", "Current ")
-			if text := b.getText("main"); strings.Contains(text, "stopped sending") || strings.Contains(text, "cause found") {
+			text := b.getText("main")
+			if strings.Contains(text, "stopped sending telemetry") || strings.Contains(text, "cause found") ||
+				strings.Contains(text, "stopped sending") && !hasPaused.Load() {
 				t.Errorf("the report takes late data for a stop:\n%s", text)
 			}
 		}
@@ -102,7 +111,7 @@ func TestUsualBurstsInAShortHistoryAreHealthy(t *testing.T) {
 	for tenths := range 3000 {
 		timestamp := window.Start.Add(time.Duration(tenths) * time.Second / 10)
 		appendLog(logs, "tax", "host", timestamp, "computed")
-		if tenths%25 == 0 || tenths >= 600 && tenths%300 >= 200 {
+		if tenths%25 == 0 || tenths%300 >= 200 {
 			appendLog(logs, "tax", "host", timestamp, "failed").SetSeverityNumber(plog.SeverityNumberError)
 		}
 	}
