@@ -53,3 +53,13 @@ latency added nothing.
 
 `BenchmarkExplain`: 0.4 ms for 8 degraded services. For 256 that all fail, 9 ms without known calls, and 130 ms in a tree of calls (220 ms before unchanged
 locations were reused between rounds), on a loaded machine.
+
+## Result
+
+Without the four regression cases, 89 of 107 public faults are right, against 87: Nezha 33 (35), RCABench 14 (15), Cloud-OpsBench 21 (23) and PetShop 21 (14).
+These recordings are in the fit, and the whole gain is that of PetShop. 1 of 28 controls has a cause, against 3.
+
+The held-out families were scored once, one refit before the last, with 15 seeds. The location is right in 140 of 150 faults and 114 of 150 triggers, and 8 of
+120 healthy cases have a cause. Of the first causes from 0.9, 162 of 186 have the right kind and attribute, and 66% of those with the right location reach 0.9.
+
+There are 32 fitted weights. Detection has 33 set parameters, so the total misses the target of 60.
