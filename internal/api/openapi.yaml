@@ -881,7 +881,8 @@ components:
       additionalProperties: false
       required: [cluster_id, files, bytes]
       properties:
-        restore_point: {type: string, description: "An RFC 3339 time. Every batch that was acknowledged before it is restored. A backup without batch identities has none."}
+        restore_point: {type: string, description: "An RFC 3339 time. Every batch that the old cluster had before it is restored. A backup without batch identities has none."}
+        earlier_gaps: {type: array, items: {$ref: '#/components/schemas/RecoveryGap'}, description: The losses of earlier restores and recoveries.}
         cluster_id: {type: string}
         files: {type: integer, format: int64}
         bytes: {type: integer, format: int64}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -125,7 +126,7 @@ func TestRestoreSelectsNewestBackupAndTakesItOver(t *testing.T) {
 
 	summary, err := restoredCluster.Restore(t.Context(), formatClusterID(1))
 	expected := client.RestoreResult{ClusterID: formatClusterID(1), TierUsage: client.TierUsage{Files: 3, Bytes: 300}}
-	if err != nil || summary != expected {
+	if err != nil || !reflect.DeepEqual(summary, expected) {
 		t.Fatalf("summary=%+v, error=%v, expected %+v", summary, err, expected)
 	}
 	plan, err := restoredCluster.state.BuildPlan(restoredCluster.state.GetNewestEpoch(),

@@ -81,6 +81,11 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 	summary := client.RestoreResult{ClusterID: formatClusterID(selected.getNewest().clusterID)}
 	if selected.point != nil {
 		summary.RestorePoint = time.Unix(0, selected.point.Metadata.Sharding.EndTime).UTC()
+		for _, loss := range selected.point.Metadata.Losses {
+			summary.EarlierGaps = append(summary.EarlierGaps, client.RecoveryGap{
+				Tenant: loss.Tenant, Start: time.Unix(0, loss.Times.Start).UTC(), End: time.Unix(0, loss.Times.End).UTC(),
+			})
+		}
 	}
 	for _, entry := range selected.parts {
 		summary.Files += 1 + entry.Listed.Files

@@ -217,3 +217,18 @@ func BenchmarkEncodeMillionParts(b *testing.B) {
 		b.ReportMetric(float64(len(encodePoint(&listing, nil))), "file-bytes")
 	}
 }
+
+func TestSecondRestoreListsTheGapOfTheFirst(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	first := newPointCluster(t, objects, 1)
+	first.uploadPart(first.flushEntry())
+	requireSuccess(t, first.Write(t.Context()))
+	for expectedCount, id := range []uint64{2, 3} {
+		c := newPointCluster(t, objects, id)
+		requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{WallTime: 1e9, Elapsed: time.Second}}))
+		result, err := c.Restore(t.Context(), "")
+		if err != nil || len(result.EarlierGaps) != expectedCount {
+			t.Fatalf("cluster id=%d has result=%+v and error=%v, expected %d earlier gaps", id, result, err, expectedCount)
+		}
+	}
+}

@@ -133,8 +133,13 @@ func newRestoreCommand(flags *connectionFlags) *cobra.Command {
 				if result.RestorePoint.IsZero() {
 					command.Println("The backup has no restore point: it lacks batch identities, and all data without an object.")
 				} else {
-					command.Printf("Resend the batches that were acknowledged from %s on. Earlier ones are duplicates.\n",
+					command.Printf("Resend the batches that were acknowledged from %s on.\n",
 						result.RestorePoint.Format(time.RFC3339))
+				}
+				for _, gap := range result.EarlierGaps {
+					command.Printf("An earlier restore or recovery lost batches of %q from %s to %s. Resend those too, "+
+						"unless the old cluster got them before the restore point.\n",
+						cmp.Or(gap.Tenant, "all tenants"), gap.Start.Format(time.RFC3339), gap.End.Format(time.RFC3339))
 				}
 			})
 		}),
