@@ -21,8 +21,20 @@ type fallenTemplate struct {
 func (d *detector) findMissingTemplate() {
 	var fallen []fallenTemplate
 	var steadyCounts, reducedCounts [][]int64
+	var requestCount float64
+	for _, exposure := range d.logExposures {
+		requestCount += exposure.requestCount
+	}
 	for _, template := range d.Summary.Templates {
 		if template.Severity != summary.SeverityInfo || template.IsOverflow {
+			continue
+		}
+		// Most statements are too rare for minSkippedShare, even if they have been missing for most of the time.
+		if 4*sumCounts(template.Cells) < minSkippedShare*requestCount {
+			continue
+		}
+		if !d.canHaveFallen(template.Cells) {
+			steadyCounts = append(steadyCounts, template.Cells)
 			continue
 		}
 		shift := d.scanSinceIntroduction(d.fillPerRequest(template.Cells), missingLogTest)
@@ -68,6 +80,39 @@ func (d *detector) findMissingTemplate() {
 	d.addSymptom(clearest, clearest.Shift, missingLogSeverity)
 }
 
+func sumCounts(counts []int64) float64 {
+	var total int64
+	for _, count := range counts {
+		total += count
+	}
+	return float64(total)
+}
+
+// canHaveFallen reports whether any run of cells that reaches into the current window lacks a good part of its records,
+// by a cumulative sum. It costs a tenth of a scan.
+func (d *detector) canHaveFallen(counts []int64) bool {
+	// A record counts as the log likelihood ratio of half of the usual level.
+	const minLogRatio = 2.5
+	var usual changepoint.Sample
+	var logRatio float64
+	for cell, count := range counts {
+		requestCount := d.logExposures[cell].requestCount
+		if requestCount == 0 || usual.Sum == 0 && count == 0 {
+			continue
+		}
+		logRatio += usual.GetLevel()*requestCount/2 - float64(math.Ln2*float64(count))
+		if logRatio >= minLogRatio && cell >= d.Timeline.CurrentStart {
+			return true
+		} else if logRatio < 0 || cell < d.Timeline.CurrentStart && !d.Timeline.IsOpen {
+			logRatio = 0
+		}
+		if cell < d.Timeline.CurrentStart || usual.Sum == 0 {
+			usual.Sum, usual.Weight = usual.Sum+float64(count), usual.Weight+requestCount
+		}
+	}
+	return false
+}
+
 func listSpanCounts(cells []summary.SpanCell) []int64 {
 	counts := make([]int64, len(cells))
 	for cell := range counts {
@@ -81,6 +126,15 @@ func listSpanCounts(cells []summary.SpanCell) []int64 {
 func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]int64) (_ changepoint.Shift, linkEvidence float64) {
 	const minCorrelation, minUnconditionalShare = 0.9, 0.95
 	counts, shift, isUnconditional := template.Template.Cells, template.Shift, false
+	if shift.Baseline < minSkippedShare {
+		return changepoint.Shift{}, 0
+	} else if !shift.IsSignificant() || !isMostlyLost(&shift) { // Only a reference with about the same records can help.
+		baseline := shift.BaselineCells
+		total := sumCounts(counts[baseline.First:baseline.End])
+		references = slices.DeleteFunc(slices.Clone(references), func(reference []int64) bool {
+			return math.Abs(sumCounts(reference[baseline.First:baseline.End])-total) > total/4
+		})
+	}
 	link := d.findLink(counts, references, shift.BaselineCells)
 	if link.correlation >= minCorrelation {
 		// Each record of the reference is a trial, which the template follows or not.
@@ -96,9 +150,12 @@ func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]
 	} else if ratio := d.getRate(counts, shift.Cells) / d.getRate(counts, shift.BaselineCells); LossRatio*ratio > 1 {
 		return changepoint.Shift{}, 0 // Other requests have grown.
 	}
-	if !isUnconditional && !isMostlyLost(&shift) || template.Baseline < minSkippedShare ||
+	if !isUnconditional && !isMostlyLost(&shift) || !shift.IsSignificant() ||
 		!d.Timeline.IsLasting(&shift) || d.hasNewTemplate(&template.Shift) {
 		return changepoint.Shift{}, 0
+	}
+	if 20*shift.Current > shift.Baseline {
+		return shift, link.evidence // A background task can have become slower.
 	}
 	// The runs of background tasks have a Pareto distribution, whose scale is a minute.
 	return shift, link.evidence + float64(changepoint.MinEvidence*portable.Log(1+min(d.Timeline.GetDuration(shift.BaselineCells).Minutes(), 6)))
