@@ -40,7 +40,7 @@ func (t *Test) canReachDeviance(first, second Sample, deviance float64) bool {
 // it has no MinEvidence, but the traces of a few failed or slow requests, or the reference of a missing statement,
 // can add some.
 func (t *Test) getMinExaminedZ() float64 {
-	if t.TailRate > 0 || t.IsDecrease {
+	if t.IsFailureShare || t.IsDecrease || t.Distribution == Normal {
 		return minExaminedZ
 	}
 	return minExaminedZ + 1

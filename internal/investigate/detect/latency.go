@@ -97,7 +97,9 @@ func FindDurationShift(
 
 // estimateLevelVariance returns the variance of summary.GetLevel within each of cells.
 func estimateLevelVariance(cells []summary.SpanCell) float64 {
-	var squares changepoint.Sample
+	// A few spans can all have taken the same path, so the estimate starts from a deviation of a factor of e.
+	const priorSpanCount = 3
+	squares := changepoint.Sample{Sum: priorSpanCount * levelsPerLog * levelsPerLog, Weight: priorSpanCount}
 	for cell := range cells {
 		if spans := &cells[cell]; spans.Count > 1 {
 			sum, count := float64(spans.LevelSum), float64(spans.Count)

@@ -92,7 +92,7 @@ func sumCounts(counts []int64) float64 {
 // by a cumulative sum. It costs a tenth of a scan.
 func (d *detector) canHaveFallen(counts []int64) bool {
 	// A record counts as the log likelihood ratio of half of the usual level.
-	const minLogRatio = 2.5
+	minLogRatio := 1 + portable.Log(1+sumCounts(counts)/10) // More records have more runs.
 	var usual changepoint.Sample
 	var logRatio float64
 	for cell, count := range counts {
@@ -147,8 +147,9 @@ func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]
 			return float64(min(counts[cell], link.reference[cell])), float64(link.reference[cell])
 		}), test)
 		isUnconditional = shift.Baseline >= minUnconditionalShare
-	} else if ratio := d.getRate(counts, shift.Cells) / d.getRate(counts, shift.BaselineCells); LossRatio*ratio > 1 {
-		return changepoint.Shift{}, 0 // Other requests have grown.
+	} else if ratio := d.getRate(counts, shift.Cells) / d.getRate(counts, shift.BaselineCells); LossRatio*ratio > 1 ||
+		d.hasLostOperation(counts, &shift) {
+		return changepoint.Shift{}, 0 // The mix of the requests has changed.
 	}
 	if !isUnconditional && !isMostlyLost(&shift) || !shift.IsSignificant() ||
 		!d.Timeline.IsLasting(&shift) || d.hasNewTemplate(&template.Shift) {
@@ -159,6 +160,17 @@ func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]
 	}
 	// The runs of background tasks have a Pareto distribution, whose scale is a minute.
 	return shift, link.evidence + float64(changepoint.MinEvidence*portable.Log(1+min(d.Timeline.GetDuration(shift.BaselineCells).Minutes(), 6)))
+}
+
+// hasLostOperation reports whether an operation with enough requests to account for counts has lost most of them
+// during shift.
+func (d *detector) hasLostOperation(counts []int64, shift *changepoint.Shift) bool {
+	recordCount := sumCounts(counts[shift.BaselineCells.First:shift.BaselineCells.End])
+	return slices.ContainsFunc(d.operations, func(operation summary.Operation) bool {
+		requestCounts, usual := listSpanCounts(operation.Cells), sumCells(operation.Cells, shift.BaselineCells)
+		return 2*usual.GetAdjustedCount() >= recordCount &&
+			LossRatio*d.getRate(requestCounts, shift.Cells) <= d.getRate(requestCounts, shift.BaselineCells)
+	})
 }
 
 // link is the series of counts that another one follows most closely.

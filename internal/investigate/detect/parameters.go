@@ -47,7 +47,7 @@ var (
 	}
 	slowShareTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: failureFloor, MaxDifference: 2 * outageShare,
-		BurstFactor: 2,
+		BurstFactor: 2, TailRate: 1,
 	}
 	ErrorRateTest = changepoint.Test{
 		Distribution: changepoint.Poisson, MinRatio: 3, MinDifference: errorRateFloor, BurstFactor: 2, IsEpisodic: true,
