@@ -149,7 +149,7 @@ func TestAnalyzeNamesNoCauseAfterARollback(t *testing.T) {
 	}
 	result := data.analyze(t, Request{})
 	if checkCauses(t, result, ""); !strings.Contains(result.Summary, "Earlier, payments fails requests") {
-		t.Errorf("summary=%q, expected the ended harm", result.Summary)
+		t.Errorf("summary=%q, expected the ended degradation", result.Summary)
 	}
 }
 

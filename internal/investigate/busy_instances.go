@@ -13,7 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// verifyBusiestInstances keeps a symptom with IsOfBusiestInstance only if one process has had the harm for minutes.
+// verifyBusiestInstances keeps a symptom with IsOfBusiestInstance only if one process has had the degradation for minutes.
 // The rollups have only sums, and maxima that can pass from each process to the next, as during a rolling restart.
 func (a *detectionStage) verifyBusiestInstances(ctx context.Context) error {
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
@@ -37,7 +37,7 @@ func (a *detectionStage) verifyBusiestInstances(ctx context.Context) error {
 	return err
 }
 
-// confirmBusiestInstance reports whether one process has the harm of symptom in the last minutes of its cells.
+// confirmBusiestInstance reports whether one process has the degradation of symptom in the last minutes of its cells.
 func (a *detectionStage) confirmBusiestInstance(ctx context.Context, symptom *detect.Symptom) (bool, error) {
 	const minShiftShare, minLatencyRatio = 0.85, 2.5
 	readLevel := func(times model.TimeRange, lengthNanos int64) (changepoint.Sample, error) {

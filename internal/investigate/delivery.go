@@ -30,7 +30,7 @@ func convertCoverage(coverages []coverage.Coverage, services []string) map[strin
 	return result
 }
 
-// removeUndeliveredCandidates returns those of candidates that no late record can refute. The harm of the others is
+// removeUndeliveredCandidates returns those of candidates that no late record can refute. The degradation of the others is
 // unexplained.
 func (a *coverageStage) removeUndeliveredCandidates(
 	ctx context.Context, candidates []*localize.Candidate,
@@ -56,7 +56,7 @@ func (a *coverageStage) removeUndeliveredCandidates(
 }
 
 // listUndelivered returns those of coverages whose missing records can refute candidate. An accepted stop counts if the
-// candidate follows from traces, and the traffic of the stopped instances can account for its harm.
+// candidate follows from traces, and the traffic of the stopped instances can account for its degradation.
 func listUndelivered(candidate *localize.Candidate, coverages []coverage.Coverage) (incomplete []coverage.Coverage) {
 	const maxHiddenShare = 2 * coverage.MaxMissingShare // Allows for the noise of the bound.
 	symptom := candidate.GetSymptom()
@@ -84,7 +84,7 @@ func hasLateHandler(candidate *localize.Candidate, incomplete []coverage.Coverag
 	})
 }
 
-// hasUnseenCallee reports whether the harm of candidate can come from a callee whose records of that time are missing.
+// hasUnseenCallee reports whether the degradation of candidate can come from a callee whose records of that time are missing.
 // A missing span can be that of the failed call. Other signals show the callee's health unless most origins lack them.
 func (a *coverageStage) hasUnseenCallee(candidate *localize.Candidate, incomplete []coverage.Coverage) bool {
 	symptom, service := candidate.GetSymptom(), a.scope.Services[candidate.Service]

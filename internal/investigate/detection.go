@@ -8,7 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 )
 
-// detectSymptoms finds the symptoms to explain. Without a current window, it also returns the harm that is over.
+// detectSymptoms finds the symptoms to explain. Without a current window, it also returns the degradation that is over.
 func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
 		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.weighRawRecords, a.dateOnsets, a.examineDependencies,

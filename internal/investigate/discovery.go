@@ -27,9 +27,9 @@ func (a *screenStage) hasUnknownCallees(service *detect.Findings) bool {
 	isUnresolved := func(peer summary.Peer) bool {
 		return peer.Kind == semconv.PeerAddress && a.scope.Services[a.scope.ResolvePeer(peer)] == nil
 	}
-	hasHarm := hasDefiniteSymptom(service)
-	return service.HasUnnamedCalls || len(service.Peers) == 0 && (service.HasCalls || hasHarm) ||
-		hasHarm && slices.ContainsFunc(service.Peers, isUnresolved)
+	hasDegradation := hasDefiniteSymptom(service)
+	return service.HasUnnamedCalls || len(service.Peers) == 0 && (service.HasCalls || hasDegradation) ||
+		hasDegradation && slices.ContainsFunc(service.Peers, isUnresolved)
 }
 
 func isBroker(peer summary.Peer) bool { return peer.Kind == semconv.PeerMessaging }

@@ -60,7 +60,7 @@ func hasRecovered(kind detect.Kind, baseline, sinceOnset, current *summary.SpanC
 		return float64(requests.FailureCount+requests.RejectionCount) / float64(requests.Count)
 	}
 	usual := measureDegradation(baseline)
-	threshold := 2*usual + minHarmfulShare
+	threshold := 2*usual + minDegradedShare
 	if kind == detect.Latency {
 		threshold = maxUsualLatencyRatio * usual
 	}

@@ -94,8 +94,8 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 		findings := r.findSymptoms(timeline, task, rollups)
 		findings.HasDetails = true
 		findings.DropWeakSymptoms(task.MinEvidence)
-		if harm := findings.FindWorstHarm(); harm != nil {
-			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, harm)
+		if degradation := findings.FindWorstDegradation(); degradation != nil {
+			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, degradation)
 		}
 		return findings
 	}

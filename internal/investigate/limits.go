@@ -9,11 +9,11 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// addComparisonOmissions records the comparisons that can hide harm: that of overlapping windows, of spans with a
+// addComparisonOmissions records the comparisons that can hide degradation: that of overlapping windows, of spans with a
 // baseline that has none, and of metrics whose series the rollups have merged.
 func (a *detectionStage) addComparisonOmissions() {
 	if a.windows.baseline.Overlaps(a.windows.current) {
-		a.omissions = append(a.omissions, "The baseline overlaps the current window, so it can contain the same harm.")
+		a.omissions = append(a.omissions, "The baseline overlaps the current window, so it can contain the same degradation.")
 	}
 	var hasBaselineSpans, hasCurrentSpans bool
 	for name, service := range a.scope.Services {

@@ -36,7 +36,7 @@ func (a *detectionStage) dateOnsets(ctx context.Context) error {
 	if err := a.adoptOnsets(ctx, detailPrecision, a.selectUndatedTables); err != nil {
 		return err
 	}
-	// A release that is older than that timeline can be blamed only if its onset is that of the harm.
+	// A release that is older than that timeline can be blamed only if its onset is that of the degradation.
 	distance := a.windows.current.End - a.windows.baseline.End
 	return a.adoptOnsets(ctx, detailPrecision.extendTo(distance), func(service *detect.Findings) summary.Tables {
 		if !slices.ContainsFunc(service.Rollouts, func(rollout detect.Rollout) bool { return !rollout.HasOnset }) {
@@ -111,19 +111,19 @@ func (a *detectionStage) removeLossesOfCallees(ctx context.Context) (err error) 
 	return nil
 }
 
-// selectUndatedTables returns the tables that show those changes of service whose onset is unknown and can matter. Harm
-// in its spans takes precedence over its logs and metrics, and harm that it inherits is dated at its origin.
+// selectUndatedTables returns the tables that show those changes of service whose onset is unknown and can matter. Degradation
+// in its spans takes precedence over its logs and metrics, and degradation that it inherits is dated at its origin.
 func (a *detectionStage) selectUndatedTables(service *detect.Findings) (tables summary.Tables) {
 	if len(service.Symptoms)+len(service.Observations) == 0 ||
-		len(service.Observations) == 0 && a.scope.InheritsAllHarm(service) {
+		len(service.Observations) == 0 && a.scope.InheritsAllDegradation(service) {
 		return 0
 	}
-	hasTracedHarm := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool {
+	hasTracedDegradation := slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 		return symptom.IsTraceable() && !symptom.IsProvisional
 	})
 	for _, change := range slices.Concat(service.Symptoms, service.Observations) {
 		if change.HasOnset && !a.scope.NeedsEarlierCells(&change) ||
-			hasTracedHarm && change.Signal != model.Traces && change.Kind != detect.Traffic {
+			hasTracedDegradation && change.Signal != model.Traces && change.Kind != detect.Traffic {
 			continue
 		}
 		tables |= selectTables(&change)

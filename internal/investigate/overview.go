@@ -34,7 +34,7 @@ type OverviewRequest struct {
 	Offset, Limit int
 }
 
-// Overview is the requests and logs of services over time, the most harmed service first and then by name.
+// Overview is the requests and logs of services over time, the most degraded service first and then by name.
 type Overview struct {
 	Snapshot    string            `json:"snapshot"`
 	SealedAt    model.Time        `json:"sealed_at"` // Of the snapshot. Later steps have no data yet.
@@ -61,7 +61,7 @@ type ServiceOverview struct {
 	LateSince model.Time `json:"late_since,omitzero"`
 }
 
-// OverviewSymptom is one kind of harm in the totals of a service.
+// OverviewSymptom is one kind of degradation in the totals of a service.
 type OverviewSymptom struct {
 	Kind  detect.Kind `json:"kind"`
 	Onset model.Time  `json:"onset"`
@@ -193,8 +193,8 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 				return other.Kind == symptom.Kind
 			})
 			// A silent service is unhealthy, whether it or only its telemetry has stopped.
-			isHarm := (!symptom.IsProvisional || symptom.IsSilence()) && !symptom.NeedsOnset
-			if symptom.IsOngoing && isHarm && !isListed {
+			isDegraded := (!symptom.IsProvisional || symptom.IsSilence()) && !symptom.NeedsOnset
+			if symptom.IsOngoing && isDegraded && !isListed {
 				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
 				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
 				service.Severity = max(service.Severity, report.RoundFigure(symptom.Severity))
@@ -255,7 +255,7 @@ func (r reader) readOngoingHealth(
 	return services, task.Layout, err
 }
 
-// rankOutagesFirst raises the severity of a service that has stopped above that of the harm that began with it. Its
+// rankOutagesFirst raises the severity of a service that has stopped above that of the degradation that began with it. Its
 // callers record their failures, but it records nothing.
 func rankOutagesFirst(services []*detect.Findings) {
 	const margin, maxSeverity = 0.01, 0.99

@@ -14,7 +14,7 @@ import (
 func TestAnalyzeTakesNoPeriodicBacklogForHarm(t *testing.T) {
 	for name, test := range map[string]struct {
 		period, start, lastFactor float64
-		isHarm                    bool
+		isDegraded                bool
 	}{
 		"every 20 minutes": {1200, -9000, 1, false}, "hourly": {3600, -9000, 1, false},
 		"higher than before": {1200, -9000, 5, true}, "since 45 minutes": {1200, -2700, 1, true},
@@ -27,7 +27,7 @@ func TestAnalyzeTakesNoPeriodicBacklogForHarm(t *testing.T) {
 			t.Parallel()
 			data := newTelemetry()
 			data.addDelayedMessages(-9000, func(seconds float64) float64 { return 40 * getLevel(seconds) })
-			checkCauses(t, data.analyze(t, Request{}), selectValue(test.isHarm, "mailer service map[]", ""))
+			checkCauses(t, data.analyze(t, Request{}), selectValue(test.isDegraded, "mailer service map[]", ""))
 		})
 		t.Run("metric "+name, func(t *testing.T) {
 			t.Parallel()
@@ -36,7 +36,7 @@ func TestAnalyzeTakesNoPeriodicBacklogForHarm(t *testing.T) {
 				data.addRow(model.Metrics, testInstance{service: "kafka"}, seconds,
 					blocktest.Row{"name": "kafka_consumergroup_lag", "value": 3000 * getLevel(seconds)})
 			}
-			checkCauses(t, data.analyze(t, Request{}), selectValue(test.isHarm, "kafka service map[]", ""))
+			checkCauses(t, data.analyze(t, Request{}), selectValue(test.isDegraded, "kafka service map[]", ""))
 		})
 	}
 }

@@ -40,7 +40,7 @@ func (a *detectionStage) removeSamplingArtifacts(ctx context.Context) error {
 	})
 }
 
-// confirmByWeights reports whether the weighted spans show the harm of symptom. Harm can also start long after the
+// confirmByWeights reports whether the weighted spans show the degradation of symptom. Degradation can also start long after the
 // change of sampling, so if only the last minutes of symptom show it, it restricts symptom to those.
 func (a *detectionStage) confirmByWeights(ctx context.Context, symptom *detect.Symptom) (bool, error) {
 	const lastNanos = 2 * minute
@@ -67,8 +67,8 @@ func (a *detectionStage) confirmByWeights(ctx context.Context, symptom *detect.S
 	return true, nil
 }
 
-// weightedSpan is the harm of a span, which is its duration or else 1 if it is bad, and the requests that it stands for.
-type weightedSpan struct{ harm, weight float64 }
+// weightedSpan is the degradation of a span, which is its duration or else 1 if it is bad, and the requests that it stands for.
+type weightedSpan struct{ degradation, weight float64 }
 
 // listWeightedSpans returns the spans that symptom measures, of the baseline and of the current window. The baseline
 // of a new host or version is that of its service.
@@ -82,16 +82,16 @@ func listWeightedSpans(symptom *detect.Symptom, sample *callgraph.Sample) (windo
 			if !isMeasured(&series, span) {
 				continue
 			}
-			var harm float64
+			var degradation float64
 			switch {
 			case symptom.Kind == detect.Latency:
-				harm = float64(span.Duration)
+				degradation = float64(span.Duration)
 			case symptom.Kind == detect.Failures && span.Outcome == semconv.OutcomeFailed,
 				symptom.Kind == detect.Rejections && span.Outcome == semconv.OutcomeRejected:
-				harm = 1
+				degradation = 1
 			}
 			weight := semconv.GetSamplingWeight(block.GetTraceState(span.GetExtra()))
-			windows[window] = append(windows[window], weightedSpan{harm, weight})
+			windows[window] = append(windows[window], weightedSpan{degradation, weight})
 		}
 	}
 	return windows
@@ -103,46 +103,46 @@ func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool 
 	for window, spans := range listWeightedSpans(symptom, sample) {
 		for _, span := range spans {
 			raw, weighted := &rawLevels[window], &weightedLevels[window]
-			raw.Sum, raw.Weight = raw.Sum+span.harm, raw.Weight+1
-			weighted.Sum, weighted.Weight = weighted.Sum+float64(span.weight*span.harm), weighted.Weight+span.weight
+			raw.Sum, raw.Weight = raw.Sum+span.degradation, raw.Weight+1
+			weighted.Sum, weighted.Weight = weighted.Sum+float64(span.weight*span.degradation), weighted.Weight+span.weight
 		}
 	}
 	rawRise := rawLevels[1].GetLevel() - rawLevels[0].GetLevel()
 	weightedRise := weightedLevels[1].GetLevel() - weightedLevels[0].GetLevel()
-	return rawRise > 0 && weightedRise < min(rawRise/2, weightedLevels[0].GetLevel()+minHarmfulShare)
+	return rawRise > 0 && weightedRise < min(rawRise/2, weightedLevels[0].GetLevel()+minDegradedShare)
 }
 
-// minHarmfulShare is the rise of a share of bad requests, beyond its doubling, from which it is harm.
-const minHarmfulShare = 0.005
+// minDegradedShare is the rise of a share of bad requests, beyond its doubling, from which it is degradation.
+const minDegradedShare = 0.005
 
 // hasWeightedRise reports whether the weighted share of the bad spans in sample has doubled beyond chance. For latency,
 // the spans beyond any of several durations are bad, because a slow minority hardly moves the mean.
 func hasWeightedRise(symptom *detect.Symptom, sample *callgraph.Sample) bool {
 	const minZ = 4
-	windows, minHarm := listWeightedSpans(symptom, sample), 1.0
+	windows, minDegradation := listWeightedSpans(symptom, sample), 1.0
 	if len(windows[0]) == 0 || len(windows[1]) == 0 {
 		return false
 	}
 	if symptom.Kind == detect.Latency {
-		minHarm = float64(time.Millisecond)
+		minDegradation = float64(time.Millisecond)
 	}
-	for ; ; minHarm *= math.Sqrt2 {
-		before, beforeVariance := estimateWeightedShare(windows[0], minHarm)
-		after, afterVariance := estimateWeightedShare(windows[1], minHarm)
-		if after < minHarmfulShare {
+	for ; ; minDegradation *= math.Sqrt2 {
+		before, beforeVariance := estimateWeightedShare(windows[0], minDegradation)
+		after, afterVariance := estimateWeightedShare(windows[1], minDegradation)
+		if after < minDegradedShare {
 			return false
-		} else if after-before >= max(before+minHarmfulShare, minZ*math.Sqrt(beforeVariance+afterVariance)) {
+		} else if after-before >= max(before+minDegradedShare, minZ*math.Sqrt(beforeVariance+afterVariance)) {
 			return true
 		}
 	}
 }
 
-// estimateWeightedShare returns the weighted share of spans with at least minHarm, and the variance of that estimate.
-func estimateWeightedShare(spans []weightedSpan, minHarm float64) (share, variance float64) {
+// estimateWeightedShare returns the weighted share of spans with at least minDegradation, and the variance of that estimate.
+func estimateWeightedShare(spans []weightedSpan, minDegradation float64) (share, variance float64) {
 	var total, badSum, badSquares, goodSquares, maxWeight float64
 	for _, span := range spans {
 		total, maxWeight = total+span.weight, max(maxWeight, span.weight)
-		if span.harm >= minHarm {
+		if span.degradation >= minDegradation {
 			badSum, badSquares = badSum+span.weight, badSquares+float64(span.weight*span.weight)
 		} else {
 			goodSquares += float64(span.weight * span.weight)

@@ -310,7 +310,7 @@ func (a *detectionStage) endRetiredFailures() {
 	}
 }
 
-// removeEndedSymptoms leaves only the harm that is going on, and returns the rest.
+// removeEndedSymptoms leaves only the degradation that is going on, and returns the rest.
 func (a *detectionStage) removeEndedSymptoms() (endedSymptoms []*detect.Symptom) {
 	for _, symptom := range a.scope.ListSymptoms() {
 		if !symptom.IsOngoing && !symptom.IsProvisional {

@@ -23,7 +23,7 @@ type detailScreening struct {
 	SuspectPeers []string `cbor:"5,keyasint,omitempty"`
 }
 
-// screenDetails tests the operations, templates and instances of all services in scope on the coarse timeline. Harm to
+// screenDetails tests the operations, templates and instances of all services in scope on the coarse timeline. Degradation to
 // one of those can be too diluted for the totals, or older than the finer timeline. It raises the Score of each
 // service, and returns the earliest end of the baseline of a symptom.
 func (a *detectionStage) screenDetails(ctx context.Context, observedFromNanos int64) (baselineEnd int64, _ error) {
@@ -102,8 +102,8 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 			score := symptom.ComputeScore(task.MinEvidence)
 			screening.Score = max(screening.Score, score)
 			end := timeline.GetTimes(symptom.BaselineCells).End
-			isHarm := !symptom.IsProvisional || symptom.Kind == detect.Failures
-			if (score >= 1 || symptom.IsSignificant() && symptom.Kind == detect.Failures) && isHarm && end != 0 && (screening.BaselineEnd == 0 || end < screening.BaselineEnd) {
+			isDegraded := !symptom.IsProvisional || symptom.Kind == detect.Failures
+			if (score >= 1 || symptom.IsSignificant() && symptom.Kind == detect.Failures) && isDegraded && end != 0 && (screening.BaselineEnd == 0 || end < screening.BaselineEnd) {
 				screening.BaselineEnd = end
 			}
 		}

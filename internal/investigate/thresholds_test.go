@@ -211,7 +211,7 @@ func TestFiguresCountInternalRootSpansAsRequests(t *testing.T) {
 
 func TestAnalyzeTakesNoErrorLogsThatFollowTheRequestsForHarm(t *testing.T) {
 	t.Parallel()
-	for finalShare, isHarm := range map[float64]bool{0.3: false, 0.9: true} {
+	for finalShare, isDegraded := range map[float64]bool{0.3: false, 0.9: true} {
 		data := newTelemetry()
 		for seconds := range data.generateTimes(-1500, 0, 6) {
 			if hop := data.drawHop("payments", 2, 0); seconds > -300 || data.IntN(6) == 0 {
@@ -221,7 +221,7 @@ func TestAnalyzeTakesNoErrorLogsThatFollowTheRequestsForHarm(t *testing.T) {
 			}
 		}
 		result := data.analyze(t, Request{})
-		if hasCause := len(result.Causes) > 0; hasCause != isHarm {
+		if hasCause := len(result.Causes) > 0; hasCause != isDegraded {
 			t.Errorf("final_share=%g: summary=%q", finalShare, result.Summary)
 		}
 	}

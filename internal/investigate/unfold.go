@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// unfoldedKeyCount is the number of members of an overflow series that are restored for each kind of harm.
+	// unfoldedKeyCount is the number of members of an overflow series that are restored for each kind of degradation.
 	unfoldedKeyCount = 16
 	// maxRankingNanos limits each window whose rows rank those members.
 	maxRankingNanos = 15 * minute

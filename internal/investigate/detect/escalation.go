@@ -67,36 +67,36 @@ func (d *detector) addEscalation(symptom Symptom, shift changepoint.Shift) {
 	}
 }
 
-// examineOwnEscalations searches the harm of all requests for a later step in their part outside any call. A much
-// larger inherited harm hides such a step in the totals.
+// examineOwnEscalations searches the degradation of all requests for a later step in their part outside any call. A much
+// larger inherited degradation hides such a step in the totals.
 func (d *detector) examineOwnEscalations() {
 	for _, first := range d.findings.Symptoms {
 		if first.Name != "" || first.IsOutbound || first.IsProvisional || first.Kind == Rejections ||
 			slices.ContainsFunc(d.findings.Escalations, func(other Symptom) bool { return other.Kind == first.Kind }) {
 			continue
 		}
-		test, getHarm := FailureTest, func(cell *summary.SpanCell) float64 { return float64(cell.FailureCount) }
+		test, getDegradation := FailureTest, func(cell *summary.SpanCell) float64 { return float64(cell.FailureCount) }
 		if first.Kind == Latency {
 			test = changepoint.Test{MinRatio: 2, MinDifference: float64((latencyRatio-1)*first.Baseline) + degradedMillis}
-			getHarm = func(cell *summary.SpanCell) float64 { return float64(cell.DurationMicros) / 1000 }
+			getDegradation = func(cell *summary.SpanCell) float64 { return float64(cell.DurationMicros) / 1000 }
 		}
 		test.BurstFactor = 3 // The new instances of a release warm up.
 		measureTotal := func(cells changepoint.Interval) float64 {
 			total := summary.SumSpanCells(d.Summary.Requests[cells.First:cells.End])
-			return getHarm(&total) / float64(total.Count)
+			return getDegradation(&total) / float64(total.Count)
 		}
 		own := d.fillSeries(func(cell int) (float64, float64) {
-			harm := getHarm(&d.Summary.Requests[cell]) - getHarm(&d.Summary.Calls[cell])
+			degradation := getDegradation(&d.Summary.Requests[cell]) - getDegradation(&d.Summary.Calls[cell])
 			if first.Kind == Failures {
-				harm = max(harm, 0)
+				degradation = max(degradation, 0)
 			}
-			return harm, float64(d.Summary.Requests[cell].Count)
+			return degradation, float64(d.Summary.Requests[cell].Count)
 		})
 		symptom := Symptom{Kind: first.Kind, Signal: first.Signal, Unit: first.Unit, IsInternal: first.IsInternal, IsOwn: true}
 		d.examineEscalation(symptom, own, &first.Shift,
 			func(timeline *changepoint.Timeline, series changepoint.Series) changepoint.Shift {
 				shift := timeline.Scan(series, test)
-				// A circuit breaker or a queue only moves the inherited harm out of the calls.
+				// A circuit breaker or a queue only moves the inherited degradation out of the calls.
 				if 3*(measureTotal(shift.Cells)-measureTotal(shift.BaselineCells)) < shift.Current-shift.Baseline {
 					return changepoint.Shift{}
 				}

@@ -90,8 +90,8 @@ type Progress struct {
 	DeliveredThrough [model.SignalCount]int64 `cbor:"2,keyasint"`
 }
 
-// FindWorstHarm returns the most severe symptom other than a saturated resource, or nil.
-func (f *Findings) FindWorstHarm() (worst *Symptom) {
+// FindWorstDegradation returns the most severe symptom other than a saturated resource, or nil.
+func (f *Findings) FindWorstDegradation() (worst *Symptom) {
 	for index, symptom := range f.Symptoms {
 		if symptom.Kind != Saturation && (worst == nil || symptom.Severity > worst.Severity) {
 			worst = &f.Symptoms[index]
@@ -176,7 +176,7 @@ func FindSymptoms(input Input) *Findings {
 	}
 	if d.findings.HasCalls = hasSpans(d.Summary.Calls); d.hasRecords(model.Traces) && !d.SkipsRecords {
 		d.examineSpans()
-		d.measureHarm()
+		d.measureDegradation()
 		d.examineTraffic()
 	} else if !d.hasRecords(model.Traces) && d.hasRecords(model.Metrics) {
 		d.examineSilence()
@@ -196,7 +196,7 @@ func FindSymptoms(input Input) *Findings {
 			continue // Spans show these for each operation.
 		}
 		if symptom.Kind == Latency && symptom.IsOutbound && symptom.Peer == "" {
-			continue // Slow calls are no harm by themselves, and these name no candidate cause.
+			continue // Slow calls are no degradation by themselves, and these name no candidate cause.
 		}
 		if !d.verifyOngoing(&symptom, &symptom.Shift) || !d.isAbsenceDelivered(&symptom) {
 			continue
@@ -327,7 +327,7 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 		}
 		symptom.IsProvisional = true
 	}
-	// Harm counts fully once it has lasted for fullDuration, or for the whole current window.
+	// Degradation counts fully once it has lasted for fullDuration, or for the whole current window.
 	const fullDuration = 3 * time.Minute
 	duration := min(fullDuration, d.Timeline.GetDuration(d.Timeline.GetCurrent()))
 	maxSeverity *= portable.Exp(portable.Log(min(1, d.Timeline.GetDuration(shift.Cells).Seconds()/duration.Seconds())) / 3)

@@ -8,7 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// The tests of an overflow series accept a small change, because it dilutes the harm of one of its members.
+// The tests of an overflow series accept a small change, because it dilutes the degradation of one of its members.
 var (
 	foldedShareTest = changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 1.05}
 	foldedRateTest  = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: 1.02}
@@ -18,7 +18,7 @@ var (
 type FoldedTable struct {
 	// Shift is the clearest change of their sum, if that has any.
 	Shift changepoint.Shift
-	// EarlyCells, if not empty, are compared with the current window, for harm that does not move the sum.
+	// EarlyCells, if not empty, are compared with the current window, for degradation that does not move the sum.
 	EarlyCells changepoint.Interval
 }
 

@@ -1,4 +1,4 @@
-// Package detect finds the symptoms of one service in its rollups. A symptom is harm; any other change is at most an
+// Package detect finds the symptoms of one service in its rollups. A symptom is degradation; any other change is at most an
 // observation or the mechanism of a symptom. The package does no I/O.
 package detect
 
@@ -15,7 +15,7 @@ import (
 // Kind is the kind of a change. The values appear in results.
 type Kind string
 
-// The kinds of harm.
+// The kinds of degradation.
 const (
 	Failures    Kind = "failures"    // Failed requests or calls, or a failure counter.
 	Rejections  Kind = "rejections"  // HTTP 4xx and the equivalent gRPC codes.
@@ -30,7 +30,7 @@ const (
 	Named       Kind = "named"        // The request defined the symptom.
 )
 
-// The kinds of changes that are no harm by themselves.
+// The kinds of changes that are no degradation by themselves.
 const (
 	Traffic Kind = "traffic" // More requests, or more calls per request.
 	Usage   Kind = "usage"   // More use of a resource, or another change of a metric.
@@ -71,14 +71,14 @@ type Symptom struct {
 	Limit    float64              `cbor:"36,keyasint,omitzero"`
 	// Unit is "ratio" for a share, "ms", "1/s", or the unit of a metric.
 	Unit string `cbor:"37,keyasint,omitzero"`
-	// Severity, in [0, 1], compares harm across kinds and services. See ComputeSeverity.
+	// Severity, in [0, 1], compares degradation across kinds and services. See ComputeSeverity.
 	Severity float64 `cbor:"38,keyasint,omitzero"`
-	// IsProvisional marks a shift that is too small to be harm, unless it is concentrated on a few hosts or requests.
+	// IsProvisional marks a shift that is too small to be degradation, unless it is concentrated on a few hosts or requests.
 	IsProvisional bool `cbor:"39,keyasint,omitzero"`
 	// IsTooRecent marks a provisional shift that is large and going on, but still as brief as a harmless burst.
 	IsTooRecent bool `cbor:"40,keyasint,omitzero"`
-	// Harm is set for the most severe failures and latency in the spans of the requests of Service.
-	Harm *Harm `cbor:"41,keyasint,omitzero"`
+	// Degradation is set for the most severe failures and latency in the spans of the requests of Service.
+	Degradation *Degradation `cbor:"41,keyasint,omitzero"`
 	// NeedsOnset marks lost throughput that the time of day can account for, unless it has a visible onset.
 	NeedsOnset bool `cbor:"42,keyasint,omitzero"`
 	// HasSamplingChange means that the share of the spans that sampling keeps differs from that in the baseline.
@@ -180,7 +180,7 @@ const (
 	MeasureShare
 )
 
-// ComputeSeverity returns a Severity below maxSeverity, which is 1 for harm to requests and less for indirect signs. It
+// ComputeSeverity returns a Severity below maxSeverity, which is 1 for degradation to requests and less for indirect signs. It
 // is a third of maxSeverity for a shift at its threshold, and grows with the logarithm of the effect, so that no series
 // wins by its scale. A weak z-score limits it, and a shift that has ended counts half.
 func ComputeSeverity(shift *changepoint.Shift, maxSeverity float64) float64 {

@@ -21,7 +21,7 @@ func isMostlyLost(shift *changepoint.Shift) bool {
 	return LossRatio*shift.Current <= shift.Baseline || shift.IsGradual && shift.Effect >= 1
 }
 
-// examineTraffic tests the request rate. A sharp fall is harm, and a rise is an observation.
+// examineTraffic tests the request rate. A sharp fall is degradation, and a rise is an observation.
 func (d *detector) examineTraffic() {
 	symptom := Symptom{Service: d.findings.Service, Kind: Traffic, Signal: model.Traces, Unit: UnitPerSecond}
 	symptom.IsInternal = d.findings.HasInternalRequests

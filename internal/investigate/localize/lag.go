@@ -36,7 +36,7 @@ func JoinDeliveries(consumers, producers []*callgraph.Span) (deliveries []Delive
 	return deliveries
 }
 
-// A queue delay is harm from minDelayRatio times the baseline plus delayMargin. minDelay hides the skew between the
+// A queue delay is degradation from minDelayRatio times the baseline plus delayMargin. minDelay hides the skew between the
 // clocks of both ends.
 const minDelayRatio, delayMargin, minDelay = 3, 2 * time.Second, 100 * time.Millisecond
 
@@ -45,12 +45,12 @@ func CanHaveBacklog(deliveries []Delivery) bool {
 	return len(deliveries) == 0 || ComputeMedianDelay(deliveries) >= int64(delayMargin)
 }
 
-// IsDelayedBeyond reports whether the delay of d is harm, compared with that of baseline.
+// IsDelayedBeyond reports whether the delay of d is degradation, compared with that of baseline.
 func (d Delivery) IsDelayedBeyond(baseline Delivery) bool {
 	return d.GetDelay() >= minDelayRatio*baseline.GetDelay()+int64(delayMargin)
 }
 
-// HasLongerDelay reports whether the median delay of the later deliveries is harm, compared with that of the earlier.
+// HasLongerDelay reports whether the median delay of the later deliveries is degradation, compared with that of the earlier.
 func HasLongerDelay(deliveries [2][]Delivery) bool {
 	return min(len(deliveries[0]), len(deliveries[1])) > 0 &&
 		findMedianDelivery(deliveries[1]).IsDelayedBeyond(findMedianDelivery(deliveries[0]))

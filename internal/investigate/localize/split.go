@@ -82,7 +82,7 @@ func (s *Split) findFailingCaller(part *Group) (worst string) {
 		largest = degradation.Requests / 2 // A caller with fewer cannot be the main origin.
 	}
 	for _, caller := range s.scope.Graph.ListCallers(failures.Service) {
-		calls := cmp.Or(s.scope.findDegradation(caller, failures), &detect.Harm{}).Calls
+		calls := cmp.Or(s.scope.findDegradation(caller, failures), &detect.Degradation{}).Calls
 		for peer, excess := range calls {
 			if excess > largest && s.scope.ResolvePeerName(caller, peer) == failures.Service {
 				worst, largest = caller, excess
@@ -113,12 +113,12 @@ func (s *Split) getPart(service string) *Group {
 }
 
 // findDegradation returns the degradation of the requests of service that has the kind and the time of symptom, or nil.
-func (s *Scope) findDegradation(service string, symptom *detect.Symptom) *detect.Harm {
+func (s *Scope) findDegradation(service string, symptom *detect.Symptom) *detect.Degradation {
 	if findings := s.Services[service]; findings != nil {
 		for index := range findings.Symptoms {
 			other := &findings.Symptoms[index]
-			if other.Harm != nil && other.Kind == symptom.Kind && Coincide(other, symptom) {
-				return other.Harm
+			if other.Degradation != nil && other.Kind == symptom.Kind && Coincide(other, symptom) {
+				return other.Degradation
 			}
 		}
 	}
@@ -133,7 +133,7 @@ func (s *Scope) findSource(
 ) (source string, unexplainedCallees []string) {
 	degradation := s.findDegradation(symptom.Service, symptom)
 	if symptom.IsOutbound && symptom.Kind == detect.Failures {
-		degradation = &detect.Harm{Requests: symptom.BadRate, Calls: map[string]float64{symptom.Peer: symptom.BadRate}}
+		degradation = &detect.Degradation{Requests: symptom.BadRate, Calls: map[string]float64{symptom.Peer: symptom.BadRate}}
 	}
 	if degradation == nil || symptom.Host != "" {
 		return "", nil
@@ -158,8 +158,8 @@ func (s *Scope) findSource(
 	return source, unexplainedCallees
 }
 
-// InheritsAllHarm reports whether the spans of service show degradation, and its callees explain all of it.
-func (s *Scope) InheritsAllHarm(service *detect.Findings) (hasDegradation bool) {
+// InheritsAllDegradation reports whether the spans of service show degradation, and its callees explain all of it.
+func (s *Scope) InheritsAllDegradation(service *detect.Findings) (hasDegradation bool) {
 	for index := range service.Symptoms {
 		if symptom := &service.Symptoms[index]; symptom.Signal == model.Traces || IsLocal(symptom) {
 			if source, _ := s.findSource(symptom, nil); source == "" {

@@ -50,7 +50,7 @@ func (d *detector) release() {
 	detectorPool.Put(d)
 }
 
-// FindSymptoms returns the harm that series show, most severe first.
+// FindSymptoms returns the degradation that series show, most severe first.
 func FindSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
 	return findSymptoms(timeline, service, series, false)
 }

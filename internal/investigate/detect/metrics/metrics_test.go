@@ -160,13 +160,13 @@ func TestFindSymptoms(t *testing.T) {
 }
 
 func TestFindMechanisms(t *testing.T) {
-	harm := &detect.Symptom{Shift: changepoint.Shift{
+	degradation := &detect.Symptom{Shift: changepoint.Shift{
 		Cells:         changepoint.Interval{First: onsetCell, End: cellCount},
 		BaselineCells: changepoint.Interval{End: cellCount / 2},
 	}}
 	cpu := newCounter("process_cpu_seconds_total", newStep(0.2, 0.9))
 	for _, testCase := range []testCase{
-		newCase("CPU follows the harm", "saturation 0.2 0.9", cpu),
+		newCase("CPU follows the degradation", "saturation 0.2 0.9", cpu),
 		newCase("CPU follows the traffic", "", cpu, newCounter("requests_total", newStep(10, 40))),
 		newCase("CPU far from its limit", "", cpu, newGauge("k8s.container.cpu_limit", newConstant(8))),
 		newCase("pool at its limit", "saturation 2 20",
@@ -176,7 +176,7 @@ func TestFindMechanisms(t *testing.T) {
 			newGauge("db.client.connection.count state=used", addNoise(newStep(2, 20)))),
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			mechanisms := slices.DeleteFunc(FindMechanisms(newTimeline(false), "web", testCase.series, harm),
+			mechanisms := slices.DeleteFunc(FindMechanisms(newTimeline(false), "web", testCase.series, degradation),
 				func(symptom detect.Symptom) bool { return symptom.Kind == detect.Usage })
 			if actual := formatSymptoms(mechanisms); actual != testCase.expected {
 				t.Errorf("mechanisms=%q, expected %q", actual, testCase.expected)

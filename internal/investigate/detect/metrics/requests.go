@@ -64,7 +64,7 @@ func (d *detector) countRequests(f *family, cell int) float64 {
 
 // computeRequestSeverity returns the Severity of a shift of series, from a score of about 1 to 10.
 func computeRequestSeverity(series changepoint.Series, shift *changepoint.Shift, score float64) float64 {
-	// Harm that is complete in the first cell after a gap can be older than the incident.
+	// Degradation that is complete in the first cell after a gap can be older than the incident.
 	if !shift.HasOnset && series[shift.Cells.First].GetLevel()-shift.Baseline > 0.8*(shift.Current-shift.Baseline) {
 		score /= 2
 	}

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// exhaustedShare is the share of its limit from which a resource is a symptom even if nothing is harmed yet.
+	// exhaustedShare is the share of its limit from which a resource is a symptom even if nothing is degraded yet.
 	exhaustedShare = 0.88
-	// contendedShare is the share from which a resource explains harm.
+	// contendedShare is the share from which a resource explains degradation.
 	contendedShare = 0.7
 	// minProjectedShare is the share from which continued growth counts as reaching the limit.
 	minProjectedShare = 0.4
@@ -300,10 +300,10 @@ func (d *detector) addLoad(f *family, kind detect.Kind, shift changepoint.Shift,
 	return symptom
 }
 
-// FindMechanisms returns the resources whose use rose during harm, strongest first. One with the Kind
-// detect.Saturation can explain the harm, and one with detect.Usage is only an observation.
+// FindMechanisms returns the resources whose use rose during degradation, strongest first. One with the Kind
+// detect.Saturation can explain the degradation, and one with detect.Usage is only an observation.
 func FindMechanisms(
-	timeline *changepoint.Timeline, service string, series []summary.Metric, harm *detect.Symptom,
+	timeline *changepoint.Timeline, service string, series []summary.Metric, degradation *detect.Symptom,
 ) []detect.Symptom {
 	d := acquireDetector(timeline, service, series)
 	defer d.release()
@@ -313,20 +313,20 @@ func FindMechanisms(
 		if f.Class != semconv.ClassResource || f.Measure == semconv.MeasureLimit {
 			continue
 		}
-		if !d.addContention(f, harm) {
+		if !d.addContention(f, degradation) {
 			withoutLimit = append(withoutLimit, f)
 		} else if !f.IsHost && f.Measure != semconv.MeasureSaturation {
 			hasLimit[f.Resource] = true
 		}
 	}
 	for _, f := range withoutLimit {
-		d.addCorrelatedUsage(f, harm, hasLimit[f.Resource])
+		d.addCorrelatedUsage(f, degradation, hasLimit[f.Resource])
 	}
 	return d.sortSymptoms()
 }
 
-// addContention adds f if it is near its limit or has waiters during harm. It reports whether f can tell.
-func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
+// addContention adds f if it is near its limit or has waiters during degradation. It reports whether f can tell.
+func (d *detector) addContention(f *family, degradation *detect.Symptom) bool {
 	for _, selection := range [...]instanceSelection{averageInstance, extremePoint} {
 		current := d.measureLoad(f, selection)
 		series, test := current.shares, getShareTest(f)
@@ -335,7 +335,7 @@ func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
 		} else if series == nil {
 			return false
 		}
-		shift := d.timeline.Compare(series, test, &harm.Shift)
+		shift := d.timeline.Compare(series, test, &degradation.Shift)
 		share := max(shift.Current, d.projectShare(f, series, &shift))
 		// Disk space and descriptors slow nothing until they run out.
 		isContended := share >= exhaustedShare || share >= contendedShare && f.Resource != semconv.ResourceDisk &&
@@ -348,10 +348,10 @@ func (d *detector) addContention(f *family, harm *detect.Symptom) bool {
 	return true
 }
 
-// addCorrelatedUsage adds f if it has grown during harm by more than the traffic has. That explains the harm only if
+// addCorrelatedUsage adds f if it has grown during degradation by more than the traffic has. That explains the degradation only if
 // the limit of the resource is unknown. Slow requests hold more connections and threads whatever their cause, so a pool
 // must also have stopped at a plateau.
-func (d *detector) addCorrelatedUsage(f *family, harm *detect.Symptom, hasLimit bool) {
+func (d *detector) addCorrelatedUsage(f *family, degradation *detect.Symptom, hasLimit bool) {
 	isPause := f.Resource == semconv.ResourceGarbageCollection && f.IsTime && f.Instrument == semconv.Counter &&
 		f.Statistic != semconv.StatisticCount
 	if f.IsUnused || f.Measure != semconv.MeasureUsage && !isPause {
@@ -370,8 +370,8 @@ func (d *detector) addCorrelatedUsage(f *family, harm *detect.Symptom, hasLimit 
 	case isPool(f):
 		test.MinDifference = 2
 	}
-	test.MinRatio *= d.getTrafficGrowth(&harm.Shift)
-	shift := d.timeline.Compare(current.values, test, &harm.Shift)
+	test.MinRatio *= d.getTrafficGrowth(&degradation.Shift)
+	shift := d.timeline.Compare(current.values, test, &degradation.Shift)
 	if !shift.IsSignificant() {
 		return
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// Harm is the additional failures, or microseconds, per second in the spans of a service during a symptom.
-type Harm struct {
+// Degradation is the additional failures, or microseconds, per second in the spans of a service during a symptom.
+type Degradation struct {
 	Requests float64 `cbor:"1,keyasint"` // Positive.
 	// Calls has, by peer name, the calls that have at least minCallShare of Requests.
 	Calls map[string]float64 `cbor:"2,keyasint,omitempty"`
@@ -17,8 +17,8 @@ type Harm struct {
 
 const minCallShare = 0.15
 
-// measureHarm sets the Harm of the most severe failures, and of the most severe latency, of the requests.
-func (d *detector) measureHarm() {
+// measureDegradation sets the Degradation of the most severe failures, and of the most severe latency, of the requests.
+func (d *detector) measureDegradation() {
 	for _, kind := range [...]Kind{Failures, Latency} {
 		var worst *Symptom
 		for index := range d.findings.Symptoms {
@@ -28,23 +28,23 @@ func (d *detector) measureHarm() {
 			}
 		}
 		if worst != nil && d.Summary.Operations != nil {
-			worst.Harm = d.computeHarm(worst)
+			worst.Degradation = d.computeDegradation(worst)
 		}
 	}
 }
 
-// computeHarm returns nil if all requests together are no worse during symptom.
-func (d *detector) computeHarm(symptom *Symptom) *Harm {
-	sumCells := func(cells []summary.SpanCell, interval changepoint.Interval) (harm, spanCount float64) {
+// computeDegradation returns nil if all requests together are no worse during symptom.
+func (d *detector) computeDegradation(symptom *Symptom) *Degradation {
+	sumCells := func(cells []summary.SpanCell, interval changepoint.Interval) (degradation, spanCount float64) {
 		for cell := interval.First; cell < interval.End; cell++ {
 			spanCount += float64(cells[cell].Count)
 			if symptom.Kind == Failures {
-				harm += float64(cells[cell].FailureCount)
+				degradation += float64(cells[cell].FailureCount)
 			} else {
-				harm += float64(cells[cell].DurationMicros)
+				degradation += float64(cells[cell].DurationMicros)
 			}
 		}
-		return harm, spanCount
+		return degradation, spanCount
 	}
 	_, baselineCount := sumCells(d.Summary.Requests, symptom.BaselineCells)
 	_, currentCount := sumCells(d.Summary.Requests, symptom.Cells)
@@ -53,15 +53,15 @@ func (d *detector) computeHarm(symptom *Symptom) *Harm {
 		current, _ := sumCells(cells, symptom.Cells)
 		return (current - baseline*currentCount/max(baselineCount, 1)) / d.Timeline.GetDuration(symptom.Cells).Seconds()
 	}
-	harm := &Harm{Requests: computeExcess(d.Summary.Requests), Calls: map[string]float64{}}
-	if harm.Requests <= 0 || baselineCount == 0 {
+	degradation := &Degradation{Requests: computeExcess(d.Summary.Requests), Calls: map[string]float64{}}
+	if degradation.Requests <= 0 || baselineCount == 0 {
 		return nil
 	}
 	for _, operation := range d.Summary.Operations {
 		if operation.Role == semconv.RoleOutbound {
-			harm.Calls[operation.Peer.Name] += computeExcess(operation.Cells)
+			degradation.Calls[operation.Peer.Name] += computeExcess(operation.Cells)
 		}
 	}
-	maps.DeleteFunc(harm.Calls, func(_ string, excess float64) bool { return excess < minCallShare*harm.Requests })
-	return harm
+	maps.DeleteFunc(degradation.Calls, func(_ string, excess float64) bool { return excess < minCallShare*degradation.Requests })
+	return degradation
 }
