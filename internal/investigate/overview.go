@@ -183,6 +183,7 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 		symptoms[findings.Service] = findings.Symptoms
 	}
 	rankOutagesFirst(health)
+	timeline := layout.buildTimeline()
 	for _, name := range slices.Sorted(maps.Keys(symptoms)) {
 		service := ServiceOverview{Service: name, Symptoms: []OverviewSymptom{}}
 		slices.SortStableFunc(symptoms[name], func(left, right detect.Symptom) int {
@@ -194,7 +195,10 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 			})
 			// A silent service is unhealthy, whether it or only its telemetry has stopped.
 			isDegraded := (!symptom.IsProvisional || symptom.IsSilence()) && !symptom.NeedsOnset
-			if symptom.IsOngoing && isDegraded && !isListed {
+			// The total of error logs mixes bursty templates, and a shorter baseline can fall between their bursts.
+			canBeUsual := symptom.Kind == detect.ErrorLogs && symptom.Evidence < detect.ClearEvidence &&
+				timeline.GetDuration(symptom.BaselineCells) < timeline.GetDuration(symptom.Cells)
+			if symptom.IsOngoing && isDegraded && !isListed && !canBeUsual {
 				onset := model.Time(layout.Grids.GetCellTimes(symptom.Cells.First).Start)
 				service.Symptoms = append(service.Symptoms, OverviewSymptom{symptom.Kind, onset})
 				service.Severity = max(service.Severity, report.RoundFigure(symptom.Severity))
