@@ -1,6 +1,7 @@
 # Design journal
 
 One entry per decision, with the options, their numbers and the failures. Entries describe the code of their day.
+[Status](status.md) has the state of the work on 0.5.0.
 
 ## Log, catalog and durability
 
@@ -22,6 +23,9 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Leaving a machine that has vanished](silent-machines.md)
 - [When the client retries, and where](client-retries.md)
 - [100 nodes on one machine](hundred-nodes.md)
+- [Five voters](five-voters.md)
+- [A reboot during a zone outage](reboot-during-a-zone-outage.md)
+- [Recovering a group without a majority](quorum-recovery.md)
 
 ## Ingest and coverage
 
@@ -49,6 +53,10 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [One admission controller per node](admission-controller.md)
 - [The cost of ingest at full load](full-load-ingest.md)
 - [Group commit for periodic senders](group-commit.md)
+- [Bounds instead of successors](coverage-bounds.md)
+- [Catching up is no burst](catch-up.md)
+- [Gradual backpressure](gradual-backpressure.md)
+- [The memory of a refused burst](refused-burst-memory.md)
 
 ## Parts and tiers
 
@@ -62,6 +70,8 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Reading and backing up through an eventually consistent store](object-store-client.md)
 - [Verifying files after a restart, and scrubbing objects](start-verification-and-scrubbing.md) ([partly superseded](remaining-limits.md))
 - [Noticing a bucket that does not work](object-store-probes.md)
+- [Every merged part is written through to the bucket](write-through.md)
+- [Restore to one consistent point](restore-points.md)
 
 ## Queries
 
@@ -75,6 +85,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Executing LogQL and trace search](logql-execution.md)
 - [Exporting records](export-slices.md)
 - [The web UI for on-call use](web-ui.md)
+- [Distinct series stay apart, and redundant Prometheus servers count once](distinct-and-redundant-series.md)
 
 ## Investigations
 
@@ -95,6 +106,10 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [200 investigations at once](investigation-latency.md) ([superseded](shared-raw-reads.md))
 - [The critical path of one investigation](investigation-critical-path.md) ([superseded](shared-raw-reads.md))
 - [Investigations in a fleet of 4,000 services](investigation-scale.md) ([superseded](rollups.md))
+- [One scan with measured noise detects every family of symptoms](investigation-scan.md)
+- [Causes are chosen by competing hypotheses](competing-hypotheses.md)
+- [Rollups survive a zone](rollups-survive-a-zone.md)
+- [Overloaded investigations](investigation-overload.md)
 
 ## Tests and measurements
 
@@ -109,6 +124,8 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Measuring accuracy on a live fleet](live-fleet.md)
 - [Unshared requests at full load](unshared-requests.md) ([superseded](sustained-full-load.md))
 - [Sustaining the full load](sustained-full-load.md)
+- [Evaluating investigations](accuracy-evaluation.md)
+- [Independent check for 0.5.0](independent-check-for-0.5.0.md)
 
 ## Bugs
 

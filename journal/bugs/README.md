@@ -4,19 +4,10 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
-- [A finished rollout was the cause](investigation-draining-instances.md)
-- [The failure counter of one process was missed](investigation-failure-counter-of-one-process.md)
-- [Growing demand was blamed for an unrelated fault](investigation-fault-during-growth.md)
-- [An inherited fault hid a later one of the service itself](investigation-hidden-second-fault.md)
 - [A new pod or a harmless release was blamed for the change of a counter](investigation-instance-rates.md)
-- [Lost requests were missed, and rates misstated, with a point every minute](investigation-loss-with-uneven-phases.md)
-- [CPU contention is reported as a service's fault (open)](investigation-machine-contention.md)
 - [Wrong answers of investigations that remain](investigation-open-findings.md)
 - [Periodic backlogs and memory were causes](investigation-periodic-load.md)
-- [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
-- [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
-- [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 
 ## Limits
@@ -32,7 +23,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
+- [A finished rollout was the cause](investigation-draining-instances.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
+- [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
@@ -207,11 +200,14 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rolled-back release stayed a cause beside a new fault](investigation-ended-origin-in-current-window.md)
 - [An outage that had ended was the cause now](investigation-ended-outage-is-ongoing.md)
 - [Error logs that followed the traffic were a cause](investigation-error-logs-follow-traffic.md)
+- [The failure counter of one process was missed](investigation-failure-counter-of-one-process.md)
+- [Growing demand was blamed for an unrelated fault](investigation-fault-during-growth.md)
 - [The caller of a flapping service was blamed](investigation-flapping-callee.md)
 - [The fault of one process "ended" between its exports](investigation-harm-ends-between-points.md)
 - [Another incident hid ongoing harm](investigation-harm-hidden-by-other-incident.md)
 - [Faults of the rules for partial losses, single processes and fast failures](investigation-harmless-changes.md)
 - [A harmless release was blamed](investigation-harmless-release-blamed.md)
+- [An inherited fault hid a later one of the service itself](investigation-hidden-second-fault.md)
 - [Requests that hung lost their cause](investigation-hung-requests-lose-cause.md)
 - [A stalled callee left the scope](investigation-lagging-callee-leaves-scope.md)
 - [Queue delay and missing spans vanished above 64 services](investigation-large-fleet-no-anomaly.md)
@@ -219,7 +215,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Late records became a cause](investigation-late-signal-false-cause.md)
 - [Two limits gave no_anomaly without a gap](investigation-limits-without-gap.md)
 - [Turning debug logs off was a cause](investigation-log-level-change.md)
+- [Lost requests were missed, and rates misstated, with a point every minute](investigation-loss-with-uneven-phases.md)
 - [The loss of a third of the requests was missed](investigation-lost-throughput.md)
+- [CPU contention is reported as a service's fault (open)](investigation-machine-contention.md)
 - [A canary was missed above 64 services](investigation-missed-canary-large-fleet.md)
 - [The fall of a named counter was missed, or its release ruled out](investigation-named-counter.md)
 - [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
@@ -240,6 +238,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Report search and baseline charts](investigation-report-search-and-charts.md)
 - [Different causes under one snapshot after spans were resent](investigation-resent-span-order.md)
 - [A rolling release was not named](investigation-rolling-release-missed.md)
+- [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A scale-down during rising demand stayed inconclusive](investigation-scale-down-during-growth.md)
 - [A bad release was ruled out](investigation-second-incident-ruled-out.md)
 - [The second wave of an overload was not blamed on the traffic](investigation-second-overload.md)
@@ -415,6 +414,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A large rollup gap was never rebuilt](rollup-gap-never-rebuilt.md)
 - [The rollup journal and manifest were outside the disk limit](rollup-journal-outside-disk-limit.md)
 - [An overflow series hid the fault of a neighbor](rollup-overflow-hides-neighbor.md)
+- [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
 - [Rows of one nanosecond must fit the limit of one read](rows-of-one-nanosecond-exceed-read-limit.md)
 - [Large responses between nodes were outside the memory budget](rpc-buffers-are-unreserved.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)

@@ -1,6 +1,6 @@
 # Lost requests were missed, and rates misstated, with a point every minute
 
-Status: open
+Status: fixed
 
 - **Found by** an independent model tester.
 - **Symptom.** Three hosts had lost 50 to 95% of their requests for 4 minutes, and the verdict was `no_anomaly` in 19 of 36 runs. Another summary gave 244/s for a rate of 80/s.
@@ -12,3 +12,5 @@ Status: open
 - **Open.** The mean stream still varies if streams with very different rates have different phases. In the tester's scenario, where each route has its own, losses of
   80% and 95% are now found in 16 of 16 runs, but one of 50% in 0 of 8 after 4 minutes (`investigation_recent_loss_in_sparse_points`).
 - **Test.** `TestAnalyzeFindsLostRequestsWithUnevenPhases`, `TestAnalyzeMeasuresTheRateOfACounterOverWholeIntervals`.
+
+**0.5.0.** With [the scan](../investigation-scan.md) and [competing hypotheses](../competing-hypotheses.md), its test is no longer an expected failure.

@@ -1,6 +1,6 @@
 # CPU contention is reported as a service's fault (open)
 
-Status: open
+Status: fixed
 
 Found by replays of the [live fleet](../../docs/live-fleet.md)'s healthy scenario, which was recorded on an overloaded machine.
 They named a cause in 4 of 120 checks on bcba921 and in 12 on a65109a, which looked like a regression. The target is 2%.
@@ -21,3 +21,5 @@ Second attempt: no cause if all causes are simultaneous slowdowns below 1.35 tim
 answer `inconclusive`, and the public recordings kept 87 of 107 and their 3 controls with a cause. It was not kept: it covers only two or more
 causes, so one slowed series would still be named, and it gives up a slow configuration that is pushed to two services. A later live run of the
 healthy scenario had no cause in 120 checks without it.
+
+**0.5.0.** With [the scan](../investigation-scan.md) and [competing hypotheses](../competing-hypotheses.md), its test is no longer an expected failure.

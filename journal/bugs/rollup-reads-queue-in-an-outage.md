@@ -1,6 +1,6 @@
 # Reads of all services waited for the end of an outage
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -13,3 +13,5 @@ Status: open
 **Limit.** Reads of other tenants or times still make their own attempts in turn. A timeout of the queue was rejected, because a healthy rebuild can take minutes.
 
 **Test.** `TestWaitingReadsShareTheFailureToReadTheRowsOfAGap`.
+
+**0.5.0.** Other tenants share the failure too: `TestWaitingReadsDoNotRepeatAFailedRebuildInTurn`.
