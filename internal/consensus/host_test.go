@@ -104,8 +104,8 @@ func TestLaggingFollowerReceivesSnapshot(t *testing.T) {
 	index := c.commit(testGroup, "compacted")
 	c.waitForEntry(testGroup, "compacted", c.nodes[:2]...)
 	for _, node := range c.nodes[:2] {
-		node.getMachine(testGroup).compact()
 		c.waitUntil("the log is compacted", func() bool {
+			node.getMachine(testGroup).compact() // A retry can have committed the same data before index.
 			return node.getGroup(testGroup).Status().SnapshotIndex >= index
 		})
 	}
