@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +40,9 @@ func TestMain(m *testing.M) {
 	if err == nil {
 		defer os.RemoveAll(directory)
 		executable, err = buildExecutable(directory)
+	}
+	if err == nil { // Each test runs up to nine nodes, and all share one disk. -parallel overrides this default.
+		err = flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/4, 2)))
 	}
 	flag.Parse()
 	if err == nil && *savedPath != "" {
