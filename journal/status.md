@@ -57,4 +57,4 @@ pass only with `cluster.shard_voters: 3`. `agent_pending_close_retires_running_s
 
 No full run has passed on the final commit. The last one ran beside the reproductions, and eleven tests failed, most by timeouts; its extended tests did not run. The fault suite alone
 started 29 clusters at once, which saturated the disk. It now runs one test for every four cores, and `go test` eight packages at once. That change
-has had no independent review. `TestRandomFaultsWithThreeVoters` has never passed for all seeds in one run.
+has had no independent review. In a rerun before it, `TestAllDisksFullIsReportedOnEveryInterface`, `TestOldAgentCompletesNoWindowEarly` and `late_hosts` failed again, and the others passed.
