@@ -5,6 +5,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,9 +35,12 @@ type Fleet struct {
 	// Dimensions are the attributes that every request draws.
 	Dimensions []Dimension
 	OnRequest  []func(*Request)
+	// ListPodResource, if set, returns the Instance.Resource of each server and consumer.
+	ListPodResource func(*Instance) []string
 
 	random *Random
 	logs   []scheduledLog
+	series []Series
 }
 
 // Dimension is a request attribute. Earlier values are more frequent.
@@ -60,6 +64,8 @@ type Load struct {
 // Service is a set of instances with the same operations.
 type Service struct {
 	Name       string
+	Address    string // The name that callers use. Default: Name.
+	System     string // The db.system of a RoleDatabase. Default: postgresql.
 	Role       Role
 	Operations []*Operation
 	Instances  []*Instance
@@ -105,6 +111,7 @@ type Instance struct {
 	Node     *Node
 	Lifetime Interval
 	Outages  Intervals // Each ends with a restart.
+	Resource []string  // If set, the alternating keys and values of all resource attributes.
 
 	instanceState
 }
@@ -252,6 +259,9 @@ func (s *Service) ListCalls(callee *Service) (calls []*Call) {
 	}
 	return calls
 }
+
+// GetAddress returns the name of s in the spans, logs and metrics of its callers.
+func (s *Service) GetAddress() string { return cmp.Or(s.Address, s.Name) }
 
 // CallsRole reports whether s calls a service with role.
 func (s *Service) CallsRole(role Role) bool {

@@ -111,7 +111,7 @@ func (s *simulator) measureVisit(v *Visit) {
 
 func (s *simulator) measureAttempt(a *runningAttempt, status int) {
 	if s.Telemetry.HasClientMetrics && !a.IsUnrecorded {
-		a.Caller.Instance.instruments.observeDuration(durationKey{peer: a.Callee.Name, status: status}, s.now-a.Time)
+		a.Caller.Instance.instruments.observeDuration(durationKey{peer: a.Callee.GetAddress(), status: status}, s.now-a.Time)
 	}
 }
 

@@ -213,9 +213,9 @@ func (s *simulator) finishAttempt(a *runningAttempt, status int, transportError 
 	} else {
 		s.recordAttempt(a, status, transportError)
 		if transportError != "" {
-			failure = fmt.Sprintf("call to %s failed: %s", a.Callee.Name, transportError)
+			failure = fmt.Sprintf("call to %s failed: %s", a.Callee.GetAddress(), transportError)
 		} else if status >= http.StatusInternalServerError {
-			failure = fmt.Sprintf("call to %s failed with code %d", a.Callee.Name, status)
+			failure = fmt.Sprintf("call to %s failed with code %d", a.Callee.GetAddress(), status)
 		}
 	}
 	if a.hasConnection && !a.LeaksConnection {

@@ -53,6 +53,9 @@ func (f *Fleet) Run(end time.Time, exportRandom *Random) (Output, error) {
 			s.scheduleAfter(log.time, func() { s.emitLog(log.instance, nil, log.severity, log.body, log.attributes...) })
 		}
 	}
+	for _, series := range f.series {
+		s.startSeries(series, exportRandom)
+	}
 	for _, load := range f.Loads {
 		s.startLoad(load)
 	}

@@ -78,17 +78,29 @@ func (s *simulator) reserveRecord(instance *Instance) *recordBuffers {
 		spans, logs := b.traces.ResourceSpans().AppendEmpty(), b.logs.ResourceLogs().AppendEmpty()
 		metrics := b.metrics.ResourceMetrics().AppendEmpty()
 		for _, resource := range []pcommon.Resource{spans.Resource(), logs.Resource(), metrics.Resource()} {
-			putAttributes(resource.Attributes(), "service.name", instance.Service.Name, "host.name", instance.GetName())
-			if instance.Service.Role <= RoleConsumer {
-				putAttributes(resource.Attributes(), "service.version", instance.Version,
-					"k8s.node.name", instance.Node.Name, "cloud.availability_zone", instance.Node.Zone)
-			}
+			putAttributes(resource.Attributes(), s.listResource(instance)...)
 		}
 		b.spans, b.logRecords = spans.ScopeSpans().AppendEmpty().Spans(), logs.ScopeLogs().AppendEmpty().LogRecords()
 		b.metricSlice, instance.buffers = metrics.ScopeMetrics().AppendEmpty().Metrics(), b
 	}
 	instance.buffers.recordCount++
 	return instance.buffers
+}
+
+// listResource returns the alternating keys and values of the resource attributes of instance.
+func (f *Fleet) listResource(instance *Instance) []string {
+	names := []string{"service.name", instance.Service.Name, "host.name", instance.GetName()}
+	switch {
+	case instance.Resource != nil:
+		return instance.Resource
+	case instance.Service.Role > RoleConsumer:
+		return names
+	case f.ListPodResource != nil:
+		return f.ListPodResource(instance)
+	default:
+		return append(names, "service.version", instance.Version,
+			"k8s.node.name", instance.Node.Name, "cloud.availability_zone", instance.Node.Zone)
+	}
 }
 
 func (s *simulator) flushRecords(instance *Instance) {
@@ -237,12 +249,12 @@ func (s *simulator) recordAttempt(a *runningAttempt, status int, failure string)
 	attributes := s.emitSpan(a.Caller.Instance, a.span, a.Caller.span, ptrace.SpanKindClient, a.Operation.Name, a.Time, failure)
 	switch a.Callee.Role {
 	case RoleDatabase:
-		putAttributes(attributes, "db.system", "postgresql", "server.address", a.Callee.Name)
+		putAttributes(attributes, "db.system", cmp.Or(a.Callee.System, "postgresql"), "server.address", a.Callee.GetAddress())
 	case RoleCache:
-		putAttributes(attributes, "db.system", "redis", "server.address", a.Callee.Name)
+		putAttributes(attributes, "db.system", "redis", "server.address", a.Callee.GetAddress())
 	default:
 		attributes.EnsureCapacity(2)
-		attributes.PutStr(s.Telemetry.PeerKey, a.Callee.Name)
+		attributes.PutStr(s.Telemetry.PeerKey, a.Callee.GetAddress())
 		if status != 0 {
 			attributes.PutInt("http.response.status_code", int64(status))
 		}

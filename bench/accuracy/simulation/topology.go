@@ -29,15 +29,8 @@ func DrawFleet(random, nameRandom *Random, namePrefix string, serverCount int, d
 	}
 	nounIndexes, suffix := nameRandom.Perm(len(serviceNouns)), DrawElement(nameRandom, serviceSuffixes...)
 	addService := func(suffix string, role Role, instanceCount int, work float64, operationNames ...string) *Service {
-		service := f.AddService(namePrefix+serviceNouns[nounIndexes[len(f.Services)]]+suffix, role, instanceCount)
-		failureShare := DrawElement(random, 0, 0, random.DrawLogUniform(0.0003, 0.008))
-		for _, name := range operationNames {
-			service.Operations = append(service.Operations, &Operation{
-				Name: name, Work: work * random.DrawLogNormal(0.5), WorkSigma: random.DrawUniform(0.2, 0.7),
-				FailureShare: failureShare,
-			})
-		}
-		return service
+		name := namePrefix + serviceNouns[nounIndexes[len(f.Services)]] + suffix
+		return f.drawService(random, name, role, instanceCount, work, operationNames)
 	}
 	for index := range serverCount {
 		firstRoute := random.IntN(3)
@@ -58,12 +51,32 @@ func DrawFleet(random, nameRandom *Random, namePrefix string, serverCount int, d
 	connectServices(random, servers, addService("-cache", RoleCache, 1, 0.0005, "GET"))
 	connectServices(random, servers, addService(".example.com", RoleExternal, 1, random.DrawLogUniform(0.02, 0.12), "POST"))
 	connectServices(random, servers, addService("-worker", RoleConsumer, 2, random.DrawLogUniform(0.005, 0.03), "process"))
-	for _, operation := range servers[0].Operations {
+	f.drawDemand(random)
+	return f
+}
+
+// drawService adds a service whose operations each take about work.
+func (f *Fleet) drawService(
+	random *Random, name string, role Role, instanceCount int, work float64, operationNames []string,
+) *Service {
+	service := f.AddService(name, role, instanceCount)
+	failureShare := DrawElement(random, 0, 0, random.DrawLogUniform(0.0003, 0.008))
+	for _, name := range operationNames {
+		service.Operations = append(service.Operations, &Operation{
+			Name: name, Work: work * random.DrawLogNormal(0.5), WorkSigma: random.DrawUniform(0.2, 0.7),
+			FailureShare: failureShare,
+		})
+	}
+	return service
+}
+
+// drawDemand sends one request per second to the entry, in a random mix of its operations.
+func (f *Fleet) drawDemand(random *Random) {
+	for _, operation := range f.Services[0].Operations {
 		operation.Rate = random.DrawLogUniform(1, 5)
 	}
-	f.Loads = []*Load{{Service: servers[0]}}
+	f.Loads = []*Load{{Service: f.Services[0]}}
 	f.SetRate(1)
-	return f
 }
 
 func drawDimensions(random *Random) []Dimension {

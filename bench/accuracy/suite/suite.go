@@ -67,7 +67,7 @@ func List(options Options) (cases []Case, _ error) {
 // Names has the name of each suite.
 var Names = []string{
 	"families", "triggers", "null", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
-	"injected", "loadgen", "heldout-faults", "heldout-triggers", "heldout-null",
+	"injected", "loadgen", "cluster", "heldout-faults", "heldout-triggers", "heldout-null",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -76,6 +76,8 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listGenerated(slices.Concat(family.Faults, family.Obscured)), nil
 	case "triggers":
 		return o.listGenerated(family.Triggers), nil
+	case "cluster":
+		return o.listGenerated(slices.Concat(family.Infrastructure, family.Components, family.HealthyClusters)), nil
 	case "null":
 		return o.listGenerated(family.ListHealthy()), nil
 	case "large":
