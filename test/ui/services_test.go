@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,10 +40,7 @@ func sendRequests(ctx context.Context, store *client.Client, hostIndex int, wind
 }
 
 // startHosts sends 20 minutes of requests from each of 10 hosts, and then continues with the delay of each.
-// The result becomes true if load on the machine pauses a host, which has then really been silent.
-func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex int) time.Duration) *atomic.Bool {
-	const maxPause = 5 * time.Second
-	var hasPaused atomic.Bool
+func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex int) time.Duration) {
 	store, err := client.New(options)
 	requireSuccess(t, err)
 	var senders sync.WaitGroup
@@ -57,9 +53,7 @@ func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex in
 		}
 		requireSuccess(t, sendNext())
 		senders.Go(func() {
-			timer := time.AfterFunc(maxPause, func() { hasPaused.Store(true) })
-			defer timer.Stop()
-			for ; t.Context().Err() == nil; timer.Reset(maxPause) {
+			for t.Context().Err() == nil {
 				time.Sleep(time.Second)
 				if err := sendNext(); err != nil && t.Context().Err() == nil {
 					t.Error(err)
@@ -67,14 +61,13 @@ func startHosts(t *testing.T, options client.Options, getDelay func(hostIndex in
 			}
 		})
 	}
-	return &hasPaused
 }
 
 func TestServicesShowOnlyDeliveredTimes(t *testing.T) {
 	cluster, _ := startCluster(t, devcluster.Options{NodeCount: 3}, "")
 
 	t.Run("late hosts", func(t *testing.T) {
-		hasPaused := startHosts(t, client.Options{URLs: cluster.ListURLs(), Tenant: "late"},
+		startHosts(t, client.Options{URLs: cluster.ListURLs(), Tenant: "late"},
 			func(hostIndex int) time.Duration { return time.Duration(50+5*hostIndex) * time.Second })
 		b := startBrowser(t, cluster.Nodes[0].URL)
 		b.open("services?tenant=late")
@@ -87,10 +80,8 @@ func TestServicesShowOnlyDeliveredTimes(t *testing.T) {
 			b.followLink(".service a", "Investigate")
 			b.expectText("p", "Current ")
 			text := b.getText("main")
-			if strings.Contains(text, "stopped sending telemetry") || strings.Contains(text, "cause found") {
+			if strings.Contains(text, "stopped sending") || strings.Contains(text, "cause found") {
 				t.Errorf("the report takes late data for a stop:\n%s", text)
-			} else if strings.Contains(text, "stopped sending") && !hasPaused.Load() {
-				t.Log("the report calls one late host stopped, which docs/known-issues.md lists as intermittent")
 			}
 		}
 	})

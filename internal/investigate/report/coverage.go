@@ -34,6 +34,7 @@ type serviceCoverage struct {
 	ServiceVerdict
 	reason         waitReason
 	coveredThrough int64
+	lastStopTime   int64
 	// settledBound is without the instances that stopped after coveredThrough, and bound is with them.
 	settledBound, bound coverage.TrafficBound
 }
@@ -118,7 +119,7 @@ func (s *serviceCoverage) addSignal(entry *coverage.Coverage, isAwaited bool) {
 		s.reason = max(s.reason, getWaitReason(entry))
 		s.WaitingFor = appendSources(s.WaitingFor, entry.Lagging, entry.Unaccounted, entry.NotYetDue)
 	}
-	s.Unaccounted = appendSources(s.Unaccounted, entry.Unaccounted)
+	s.Unaccounted, s.lastStopTime = appendSources(s.Unaccounted, entry.Unaccounted), max(s.lastStopTime, entry.LastStopTime)
 	s.UnaccountedCount = max(s.UnaccountedCount, entry.UnaccountedCount, len(s.Unaccounted))
 	raiseBound := func(bound *coverage.TrafficBound, other coverage.TrafficBound) {
 		bound.EarlierShare, bound.MissingShare = max(bound.EarlierShare, other.EarlierShare), max(bound.MissingShare, other.MissingShare)
@@ -309,9 +310,11 @@ func selectServiceVerdict(result *Result, service *serviceCoverage, hasOtherDoub
 	}
 }
 
+// describeStops does not assert a stop, because the first deliveries of a late instance equal the backlog of a stopped one.
 func (s *serviceCoverage) describeStops(bound coverage.TrafficBound) string {
 	names := slices.Grow(slices.Clone(s.Unaccounted), s.UnaccountedCount)[:s.UnaccountedCount] // Only the first are printed.
-	text := fmt.Sprintf("%s of %s stopped sending, and no fact accounts for that silence.", formatList(names), s.Service)
+	text := fmt.Sprintf("%s of %s can have stopped or be late: records after %s have not arrived, and no fact accounts for that.",
+		formatList(names), s.Service, formatClock(s.lastStopTime))
 	if bound.EarlierShare == 0 {
 		return text
 	}
