@@ -48,7 +48,8 @@ func (f *fleet) startPostgres(ctx context.Context) error {
 	postgres := f.getServer("postgres")
 	// Without fsync, the fleets and the cluster do not wait for each other's writes to the one disk.
 	err = postgres.startCommand(ctx, append(prefix, f.programs["postgres"], "-D", dataDirectory, "-h", "127.0.0.1",
-		"-p", strconv.Itoa(postgres.port), "--unix_socket_directories=", "--fsync=off")...)
+		"-p", strconv.Itoa(postgres.port), "--unix_socket_directories=", "--fsync=off",
+		"--log_lock_waits=on", "--log_statement=ddl")...)
 	if err != nil {
 		return err
 	}

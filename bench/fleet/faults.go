@@ -19,6 +19,11 @@ func (e expectedCause) withAttribute(key, value string) *expectedCause {
 	return &e
 }
 
+func (e expectedCause) withTrigger(text string) *expectedCause {
+	e.trigger = text
+	return &e
+}
+
 // developmentFaults were available while the engine's rules were written.
 var developmentFaults = []scenario{
 	{
@@ -36,7 +41,10 @@ var developmentFaults = []scenario{
 	{
 		name:     "throttled-host",
 		expected: expectCause("catalog", "host").withAttribute("host.name", "catalog-2"),
-		inject:   throttleHost,
+		inject: func(ctx context.Context, f *fleet) error {
+			throttleProcess(ctx, f.getServer("catalog-2"))
+			return nil
+		},
 	},
 	{
 		name:     "expensive-flag",
@@ -176,12 +184,11 @@ func killServers(hosts ...string) injector {
 	}
 }
 
-// throttleHost lets one process run for a tenth of the time, as cpulimit does.
-func throttleHost(ctx context.Context, f *fleet) error {
-	for process := f.getServer("catalog-2"); ctx.Err() == nil; time.Sleep(15 * time.Millisecond) {
+// throttleProcess lets process run for a tenth of the time, as cpulimit does.
+func throttleProcess(ctx context.Context, process *server) {
+	for ; ctx.Err() == nil; time.Sleep(15 * time.Millisecond) {
 		process.SendSignal(syscall.SIGSTOP)
 		time.Sleep(135 * time.Millisecond)
 		process.SendSignal(syscall.SIGCONT)
 	}
-	return nil
 }

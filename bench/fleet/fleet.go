@@ -27,6 +27,7 @@ type fleet struct {
 	cleanups  []func()
 
 	settings      settings
+	auditLog      *log.Logger
 	bank, mail    externalAPI
 	trafficFactor atomic.Int64
 	hasAndroidBug atomic.Bool // Android clients encode userId as a string.
@@ -85,6 +86,12 @@ func (f *fleet) start(ctx context.Context, clusterURL, tenant string) (*recorder
 	if err := f.startTelemetryPipeline(ctx, proxy.server.URL); err != nil {
 		return nil, err
 	}
+	if err := f.startLogForwarder("postgres", "postgres-1", f.getServer("postgres").LogFile); err != nil {
+		return nil, err
+	}
+	if err := f.startConfigServer(); err != nil {
+		return nil, err
+	}
 	return proxy, f.startServices(ctx)
 }
 
@@ -102,6 +109,7 @@ func (f *fleet) runScenario(ctx context.Context, current scenario, proxy *record
 	var responses responseLog
 	f.trafficFactor.Store(1)
 	background.Go(func() { f.generateTraffic(ctx, &responses) })
+	background.Go(func() { cancel(f.pushHarmlessSettings(ctx)) })
 	if admission.Sleep(ctx, scores.warmupDuration) != nil {
 		return context.Cause(ctx)
 	}

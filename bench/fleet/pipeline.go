@@ -60,3 +60,14 @@ func (f *fleet) startTelemetryPipeline(ctx context.Context, destinationURL strin
 	}
 	return f.getServer("collector").startCommand(ctx, f.programs["collector"], "--config="+collectorFile)
 }
+
+// startLogForwarder sends the lines of the file at path to the Collector, as the logs of service.
+func (f *fleet) startLogForwarder(service, host, path string) error {
+	process := f.getServer(service + "-forwarder")
+	process.Argv = []string{f.programs["goservices"]}
+	process.Environment = []string{
+		"OTEL_SERVICE_NAME=" + service, "OTEL_RESOURCE_ATTRIBUTES=host.name=" + host,
+		"OTEL_EXPORTER_OTLP_ENDPOINT=http://" + f.getAddress("collector"), "LOG_FILE=" + path, "GOMAXPROCS=2",
+	}
+	return process.Start()
+}

@@ -26,7 +26,7 @@ type scenario struct {
 type injector func(ctx context.Context, f *fleet) error
 
 func listScenarios() []scenario {
-	return slices.Concat(developmentFaults, heldOutFaults, []scenario{{name: "healthy", inject: runMaintenance}})
+	return slices.Concat(developmentFaults, triggerFaults, heldOutFaults, []scenario{{name: "healthy", inject: runMaintenance}})
 }
 
 func (s scenario) getSetName() string {

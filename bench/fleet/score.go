@@ -29,11 +29,12 @@ const (
 	gradeError        grade = "error"
 )
 
-// expectedCause is the first cause of a correct result.
+// expectedCause is the first cause of a correct result. An empty field accepts any value.
 type expectedCause struct {
 	services []string // Alternative names: spans and Prometheus name a database differently.
 	kinds    []string // Alternatives, where the definitions of two kinds apply.
-	// Without an attributeKey, any attributes are accepted.
+	trigger  string   // A part of the summary.
+
 	attributeKey, attributeValue string
 }
 
@@ -48,9 +49,9 @@ func gradeResult(result client.Investigation, expected *expectedCause) grade {
 		return gradeInconclusive
 	}
 	switch cause := result.Causes[0]; {
-	case expected == nil || !slices.Contains(expected.services, cause.Service):
+	case expected == nil || len(expected.services) > 0 && !slices.Contains(expected.services, cause.Service):
 		return gradeWrongCause
-	case !slices.Contains(expected.kinds, cause.Kind),
+	case len(expected.kinds) > 0 && !slices.Contains(expected.kinds, cause.Kind), !strings.Contains(cause.Summary, expected.trigger),
 		expected.attributeKey != "" && fmt.Sprint(cause.Attributes[expected.attributeKey]) != expected.attributeValue:
 		return gradeServiceOnly
 	case result.Verdict != client.VerdictCauseFound:

@@ -12,7 +12,7 @@ func TestGradeResult(t *testing.T) {
 	release := expectCause("payments", "release").withAttribute("service.version", "2")
 	newResult := func(service, kind, version string) client.Investigation {
 		return client.Investigation{Verdict: client.VerdictCauseFound, Causes: []client.Cause{
-			{Service: service, Kind: kind, Attributes: map[string]any{"service.version": version}},
+			{Service: service, Kind: kind, Attributes: map[string]any{"service.version": version}, Summary: "limit=" + version},
 			{Service: "payments", Kind: "release", Attributes: map[string]any{"service.version": "2"}},
 		}}
 	}
@@ -25,6 +25,8 @@ func TestGradeResult(t *testing.T) {
 		{"all fields match", newResult("payments", "release", "2"), release, gradeCorrect},
 		{"other attribute", newResult("payments", "release", "1"), release, gradeServiceOnly},
 		{"other kind", newResult("payments", "host", "2"), release, gradeServiceOnly},
+		{"trigger", newResult("orders", "change", "2"), expectCause("orders").withTrigger("limit=2"), gradeCorrect},
+		{"other trigger", newResult("orders", "change", "1"), expectCause("orders").withTrigger("limit=2"), gradeServiceOnly},
 		{"match at rank 2", newResult("orders", "release", "2"), release, gradeWrongCause},
 		{"missed fault", client.Investigation{Verdict: client.VerdictNoAnomaly}, release, gradeMissed},
 		{"healthy", client.Investigation{Verdict: client.VerdictNoAnomaly}, nil, gradeCorrect},

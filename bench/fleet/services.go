@@ -20,6 +20,7 @@ const (
 	entryService   = "storefront"
 	initialVersion = "1.4.2"
 	drainDuration  = 2 * time.Second
+	nodeCount      = 4
 )
 
 // instance is one process of an instrumented service.
@@ -29,6 +30,10 @@ type instance struct {
 }
 
 func (i instance) getHost() string { return fmt.Sprintf("%s-%d", i.service, i.number) }
+
+func (i instance) getNode() string {
+	return fmt.Sprint("worker-", slices.Index(instances, i)%nodeCount)
+}
 
 var (
 	instances = []instance{
@@ -40,12 +45,13 @@ var (
 
 // settings is the service registry and the dynamic configuration, which the services read from a file.
 type settings struct {
-	Ports               map[string][]int `json:"ports"`
-	FuzzyRankerPercent  int              `json:"fuzzyRankerPercent"`
-	ExportWorkerCount   int              `json:"exportWorkerCount"`
-	TokenIterationCount int              `json:"tokenIterationCount"`
-	ChargeTimeoutMillis int              `json:"chargeTimeoutMillis"`
-	AuditPercent        int              `json:"auditPercent"`
+	Ports               map[string][]int  `json:"ports"`
+	Revisions           map[string]string `json:"revisions"` // By service.
+	FuzzyRankerPercent  int               `json:"fuzzyRankerPercent"`
+	ExportWorkerCount   int               `json:"exportWorkerCount"`
+	TokenIterationCount int               `json:"tokenIterationCount"`
+	ChargeTimeoutMillis int               `json:"chargeTimeoutMillis"`
+	AuditPercent        int               `json:"auditPercent"`
 
 	mutex sync.Mutex
 	path  string
@@ -74,6 +80,7 @@ func pickRandom[Value any](values ...Value) Value { return values[rand.IntN(len(
 func (f *fleet) startServices(ctx context.Context) error {
 	f.settings.path, f.settings.ExportWorkerCount = filepath.Join(f.directory, "settings.json"), 1
 	f.settings.TokenIterationCount, f.settings.ChargeTimeoutMillis, f.bank.declinedRatio = 100, 4000, 0.03
+	f.settings.Revisions = map[string]string{}
 	f.settings.Ports = map[string][]int{
 		"api.bank.example": {f.startExternalAPI(&f.bank, 40*time.Millisecond)},
 		"api.mail.example": {f.startExternalAPI(&f.mail, 25*time.Millisecond)},
@@ -91,7 +98,8 @@ func (f *fleet) startInstance(ctx context.Context, target instance, version stri
 	process := f.getServer(target.getHost())
 	process.Environment = []string{
 		"OTEL_SERVICE_NAME=" + target.service,
-		"OTEL_RESOURCE_ATTRIBUTES=host.name=" + target.getHost() + ",service.version=" + version,
+		"OTEL_RESOURCE_ATTRIBUTES=host.name=" + target.getHost() + ",k8s.node.name=" + target.getNode() +
+			",service.version=" + version,
 		"OTEL_EXPORTER_OTLP_ENDPOINT=http://" + f.getAddress("collector"),
 		// The default list includes cloud detectors, which connect to metadata addresses.
 		"OTEL_NODE_RESOURCE_DETECTORS=host,os,process,serviceinstance,env",

@@ -1,4 +1,5 @@
 // Command goservices runs one of the live fleet's Go services: catalog, orders or mailer. OTEL_SERVICE_NAME selects it.
+// With LOG_FILE, it forwards that file under the name of another program instead.
 package main
 
 import (
@@ -18,6 +19,7 @@ import (
 	"github.com/redis/go-redis/extra/redisotel/v9"
 	"github.com/redis/go-redis/v9"
 	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
+	"go.opentelemetry.io/contrib/instrumentation/runtime"
 	"go.opentelemetry.io/otel/attribute"
 )
 
@@ -43,6 +45,10 @@ func runService(name string) error {
 	if err != nil {
 		return err
 	}
+	if path := os.Getenv("LOG_FILE"); path != "" {
+		return forwardLogFile(ctx, path)
+	}
+	go logReloads(ctx, name)
 	app, err := newApplication()
 	if err != nil {
 		return err
@@ -84,5 +90,5 @@ func newApplication() (*application, error) {
 	_, err = otelsql.RegisterDBStatsMetrics(database, system)
 	cache := redis.NewClient(&redis.Options{Addr: os.Getenv("REDIS_ADDRESS")})
 	return &application{version: os.Getenv("VERSION"), database: database, redis: cache},
-		errors.Join(err, redisotel.InstrumentTracing(cache), redisotel.InstrumentMetrics(cache))
+		errors.Join(err, redisotel.InstrumentTracing(cache), redisotel.InstrumentMetrics(cache), runtime.Start())
 }

@@ -28,7 +28,7 @@ class RejectionError extends Error {
 
 /**
  * Reads the service registry and the dynamic configuration.
- * @returns {{ports: Record<string, number[]>, tokenIterationCount: number, auditPercent: number}}
+ * @returns {{ports: Record<string, number[]>, revisions: Record<string, string>, tokenIterationCount: number, auditPercent: number}}
  */
 function readSettings() {
   return JSON.parse(fs.readFileSync(String(process.env.SETTINGS_FILE), "utf8"));
