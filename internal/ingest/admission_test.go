@@ -239,3 +239,18 @@ func TestRetryJitterGrowsWithALastingStorm(t *testing.T) {
 		}
 	})
 }
+
+func TestRaisedRateRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rate := int64(1000)
+		limiter := newRateLimiter(sustainedRateFormat, func(string) int64 { return rate }, func() float64 { return 1 },
+			func(usageReport) {})
+		for _, rate = range []int64{1000, 20_000, 1000, 50_000} {
+			for signal, rowCount := range map[model.Signal]int64{model.Metrics: 300, model.Logs: 100} {
+				if err := limiter.consume("payments", signal, rowCount); err != nil {
+					t.Errorf("row_count=%d at rate=%d: %v", rowCount, rate, err)
+				}
+			}
+		}
+	})
+}

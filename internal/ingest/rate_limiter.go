@@ -101,6 +101,10 @@ func (l *rateLimiter) update(tenant string, visit func(*tokenBucket) error) erro
 		bucket = &tokenBucket{tokens: rate * burstSeconds, updatedAt: now}
 		l.buckets[tenant] = bucket
 	}
+	// The reserve of a signal grows with the rate, so the tokens must too.
+	if bucket.tokens > 0 && bucket.rate > 0 {
+		bucket.tokens *= max(rate*bucket.share/bucket.rate, 1)
+	}
 	bucket.share = l.getShare()
 	bucket.rate = rate * bucket.share
 	bucket.refill(now)
