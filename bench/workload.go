@@ -23,7 +23,7 @@ import (
 const (
 	// windowMargin is the data beyond the window length, within which the requests shift their windows.
 	windowMargin     = time.Minute
-	progressInterval = 15 * time.Second
+	progressInterval = 10 * time.Second
 	// minDefaultServiceCount leaves room for a dozen independent incidents.
 	minDefaultServiceCount = 480
 	// minIncidentRequestRate, per second, gives a fault on one host of the service enough requests to be observable.
@@ -217,8 +217,9 @@ func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
 		var retryCount int64
 		for admission.Sleep(logContext, progressInterval) == nil {
 			report := runner.GetReport()
-			log.Printf("  load: generated %s; backlog %d batches",
-				time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches)
+			log.Printf("  load: generated %s; backlog %d batches; lag %.1f s; acknowledgement %s",
+				time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches,
+				runner.GetMaxLag().Seconds(), runner.TakeRecentLatency())
 			if report.Retries > retryCount {
 				log.Printf("  load: %d retries; the last: %s", report.Retries-retryCount, report.LastRetryError)
 			}
@@ -233,6 +234,7 @@ func newLoadCommand() *cobra.Command {
 	var partitionText, outputFile, session string
 	var sendsBaselines bool
 	var duration, resendOffset time.Duration
+	var maxBacklogBytes int64
 	command := &cobra.Command{
 		Use:   "load",
 		Short: `Send one partition of the main job's data to an existing cluster, for "investigations --external-load"`,
@@ -251,7 +253,7 @@ func newLoadCommand() *cobra.Command {
 			}
 			options := load.newLiveOptions(partition)
 			options.Times.End, options.FreshnessInterval = load.liveStart.Add(duration).UnixNano(), time.Second
-			options.Session = session
+			options.Session, options.MaxBacklogBytes = session, maxBacklogBytes
 			if resendOffset > 0 {
 				options.ResendTime = load.liveStart.Add(resendOffset)
 			}
@@ -275,6 +277,8 @@ func newLoadCommand() *cobra.Command {
 	command.Flags().DurationVar(&duration, "duration", 25*time.Minute, "length of the live range")
 	command.Flags().DurationVar(&resendOffset, "resend-after", 0,
 		"time after --start at which every source resends its last 10 s at once")
+	command.Flags().Int64Var(&maxBacklogBytes, "max-backlog-bytes", 4<<30,
+		"limit of unacknowledged batches, at which one slow shard delays all sources")
 	command.Flags().StringVar(&session, "session", "", "source session; that of an interrupted run resumes it")
 	command.Flags().StringVar(&outputFile, "output", "", "write the report to this JSON file")
 	command.MarkFlagsRequiredTogether("url", "start")

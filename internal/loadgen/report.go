@@ -69,6 +69,19 @@ func (l *LatencyRecorder) Record(latency time.Duration) {
 func (l *LatencyRecorder) Summarize() LatencySummary {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.summarizeLocked()
+}
+
+// takeSummary returns the summary of the recorded durations and discards them.
+func (l *LatencyRecorder) takeSummary() LatencySummary {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	summary := l.summarizeLocked()
+	l.histogram, l.summary = exact.Histogram{}, LatencySummary{}
+	return summary
+}
+
+func (l *LatencyRecorder) summarizeLocked() LatencySummary {
 	summary := l.summary
 	if summary.Count > 0 {
 		summary.P50Milliseconds = min(summary.MaxMilliseconds, l.histogram.GetQuantile(0.5))
@@ -79,6 +92,7 @@ func (l *LatencyRecorder) Summarize() LatencySummary {
 
 type statistics struct {
 	acknowledgementLatency LatencyRecorder
+	recentLatency          LatencyRecorder // Of the acknowledgements since TakeRecentLatency.
 	freshness              LatencyRecorder
 
 	mutex         sync.Mutex
@@ -100,6 +114,9 @@ func (r *Runner) GetReport() Report {
 	}
 	return report
 }
+
+// TakeRecentLatency returns the latency of the acknowledgements since its previous call.
+func (r *Runner) TakeRecentLatency() LatencySummary { return r.statistics.recentLatency.takeSummary() }
 
 func (s *statistics) recordProgress(timeNanos int64) {
 	s.mutex.Lock()
@@ -132,6 +149,7 @@ func (s *statistics) recordAcknowledged(
 	batch *Batch, sentBytes int, acknowledgement client.Acknowledgement, latency time.Duration,
 ) {
 	s.acknowledgementLatency.Record(latency)
+	s.recentLatency.Record(latency)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.report.BacklogBatches--

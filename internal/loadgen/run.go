@@ -265,6 +265,23 @@ func (r *Runner) sendRequest(ctx context.Context, batch *Batch, request client.B
 	return nil
 }
 
+// GetMaxLag returns how far the slowest sender is behind: the time since the oldest unacknowledged batch was due,
+// whether or not it has been generated. It omits the batches in gateways. Run must be in progress.
+func (r *Runner) GetMaxLag() time.Duration {
+	oldestNanos := int64(r.GetReport().End)
+	for sourceIndex := range r.streams {
+		for _, signal := range model.Signals {
+			queue := &r.streams[sourceIndex][signal]
+			queue.mutex.Lock()
+			if len(queue.batches) > 0 {
+				oldestNanos = min(oldestNanos, queue.batches[0].SendTime)
+			}
+			queue.mutex.Unlock()
+		}
+	}
+	return max(0, time.Since(time.Unix(0, oldestNanos)))
+}
+
 // WaitUntilLive returns once the backfill is over: generation has reached the present, and the backlog is less than one
 // flush interval of batches. Run must be in progress.
 func (r *Runner) WaitUntilLive(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
@@ -86,4 +88,18 @@ func TestRunnerRequiresResentBatchesToBeDuplicates(t *testing.T) {
 	if err := runner.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "twice") {
 		t.Errorf("error=%v from a store without deduplication, expected a batch that was accepted twice", err)
 	}
+}
+
+func TestGracePeriodStartsAtTheEndOfItsParent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		parent, cancelParent := context.WithTimeout(t.Context(), time.Hour)
+		defer cancelParent()
+		startTime := time.Now()
+		ctx, cancel := withGracePeriod(parent, time.Minute)
+		defer cancel()
+		<-ctx.Done()
+		if elapsedTime := time.Since(startTime); elapsedTime != time.Hour+time.Minute {
+			t.Errorf("the context ended after elapsed_time=%s, expected 1h1m", elapsedTime)
+		}
+	})
 }

@@ -68,17 +68,26 @@ func (r *Runner) runProbe(ctx context.Context, probe freshnessProbe) error {
 func (r *Runner) withSnapshot(ctx context.Context, commitTokens []string, use func(client.Snapshot) error) error {
 	const releaseTimeout = 30 * time.Second
 	// A request that is abandoned can still pin, and nothing would release that pin.
-	createContext, cancelCreate := context.WithCancel(context.WithoutCancel(ctx))
+	createContext, cancelCreate := withGracePeriod(ctx, releaseTimeout/3)
 	defer cancelCreate()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(releaseTimeout/3, cancelCreate) })()
 	snapshot, err := r.client.CreateSnapshot(createContext, commitTokens...)
 	if err != nil {
 		return fmt.Errorf("create a snapshot: %w", err)
 	}
 	err = use(snapshot)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-	defer cancel()
-	return errors.Join(err, r.client.ReleaseSnapshot(ctx, snapshot.ID))
+	releaseContext, cancelRelease := withGracePeriod(ctx, releaseTimeout)
+	defer cancelRelease()
+	return errors.Join(err, r.client.ReleaseSnapshot(releaseContext, snapshot.ID))
+}
+
+// withGracePeriod returns a context that is canceled gracePeriod after parent.
+func withGracePeriod(parent context.Context, gracePeriod time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	stop := context.AfterFunc(parent, func() { time.AfterFunc(gracePeriod, cancel) })
+	return ctx, func() {
+		stop()
+		cancel()
+	}
 }
 
 // ListCommitTokens returns tokens that together cover every batch acknowledged so far.
