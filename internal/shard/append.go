@@ -91,6 +91,8 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 			err = batch.RefusalIfNew
 		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
 			err = a.waitLocked(ctx, outcome.err != nil)
+		case model.HasCode(outcome.err, model.CodeConflict) && r.table.Streams[header.Stream].hasSkipped(header.Sequence):
+			return a.appendAsResentLocked(ctx)
 		case outcome.err != nil:
 			err = outcome.err
 		case outcome.duplicateSequence != 0:

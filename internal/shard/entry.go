@@ -35,11 +35,12 @@ func (e *entry) isEffective(term uint64, table *Table) bool {
 	}
 	lastSequence := e.header.BaseSequence
 	if stream := table.Streams[e.header.Stream]; stream != nil {
-		lastSequence = max(lastSequence, stream.Sequence) // See decideAfterLossLocked.
+		lastSequence = stream.Sequence
 	} else if table.SpillIndex > e.checkedIndex {
 		return false // The stream can have advanced past BaseSequence before it was spilled.
 	}
-	return e.header.Sequence == 0 || e.header.Sequence == lastSequence+1
+	return e.header.Sequence == 0 || e.header.Sequence == lastSequence+1 ||
+		e.header.SkipsSequences && e.header.Sequence > lastSequence
 }
 
 // Payload is a request body as sent, and the options with which every replica decodes it.

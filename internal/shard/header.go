@@ -27,7 +27,9 @@ type Header struct {
 	IsLate       bool // LateCount is positive. It is false before cluster version 4.
 	// IsAnonymous marks a numbered batch without a stated source. It is false before cluster version 4.
 	IsAnonymous bool
-	Delivery    progress.Tick
+	// SkipsSequences lets Sequence leave a gap, whose batches a recovery has lost. It needs model.Version050.
+	SkipsSequences bool
+	Delivery       progress.Tick
 
 	Times     model.TimeRange // Of the stored records. Empty if there are none.
 	IndexTime int64           // The time under which the batch index files the batch, or untimed.
@@ -76,8 +78,8 @@ func appendHeader(buffer []byte, header *Header) []byte {
 		return wire.AppendBytes(buffer, wire.Marshal(header.Command))
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
-	buffer = append(buffer,
-		wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate, header.IsAnonymous))
+	buffer = append(buffer, wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate,
+		header.IsAnonymous, false, header.SkipsSequences))
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -163,7 +165,7 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 func readHeaderPrefix(reader *wire.Reader) (header *Header, hasServiceHosts bool) {
 	header = &Header{Stream: readStreamKey(reader)}
 	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate, &header.IsAnonymous,
-		&hasServiceHosts)
+		&hasServiceHosts, &header.SkipsSequences)
 	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
 	header.LateCount = reader.ReadUvarint()
 	return header, hasServiceHosts

@@ -145,9 +145,9 @@ func readRunList(reader *wire.Reader) (list *RunList) {
 
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
-	buffer = append(buffer, wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
-		stream.LateDelivery != 0, stream.IsAnonymous))
-	buffer = wire.AppendUvarints(buffer,
+	flags := wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
+		stream.LateDelivery != 0, stream.IsAnonymous, false, len(stream.skippedSequences) > 0)
+	buffer = wire.AppendUvarints(buffer, uint64(flags),
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
 	if stream.LateDelivery != 0 {
@@ -158,14 +158,20 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	for _, service := range stream.Services {
 		buffer = binary.AppendVarint(wire.AppendBytes(buffer, service.Name), service.FirstTime)
 	}
+	if len(stream.skippedSequences) > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(len(stream.skippedSequences)))
+		for _, skipped := range stream.skippedSequences {
+			buffer = wire.AppendUvarints(buffer, skipped.first, skipped.last)
+		}
+	}
 	return appendRunList(buffer, stream.Origins)
 }
 
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
-	var hasLateDelivery, hasFirstHosts bool
+	var hasLateDelivery, hasFirstHosts, hasSkippedSequences bool
 	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery,
-		&stream.IsAnonymous, &hasFirstHosts)
+		&stream.IsAnonymous, &hasFirstHosts, &hasSkippedSequences)
 	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
 	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {
@@ -184,6 +190,11 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 			reader.ReadUvarint() // Only release 0.4.0 wrote this hash.
 		}
 		stream.Services = append(stream.Services, service)
+	}
+	if hasSkippedSequences {
+		for range reader.ReadCount() {
+			stream.skippedSequences = append(stream.skippedSequences, sequenceRange{reader.ReadUvarint(), reader.ReadUvarint()})
+		}
 	}
 	stream.Origins = readRunList(reader)
 	return stream

@@ -13,6 +13,8 @@ const (
 	unknownStreamResumeTimeout = 10 * time.Minute
 	// maxIndexTimeLead exceeds the time by which the records of a stored batch can be ahead of the cluster's clock.
 	maxIndexTimeLead = 2 * time.Hour
+	// maxBackfillPause is the time without a batch after which a backfill counts as finished.
+	maxBackfillPause = time.Minute
 )
 
 // EncodeRecoverySnapshot returns the state from which a shard without a usable log continues at index. It has the
@@ -60,20 +62,23 @@ func (a *attempt) decideAfterLossLocked() decision {
 	if !isNext && (!a.isGapFinal || slices.ContainsFunc(a.leader.listWaiting(a.batch), isPredecessor)) {
 		return decision{mustWait: true, err: newGapError(header, header.BaseSequence+1)}
 	}
-	header.BaseSequence = header.Sequence - 1
+	header.SkipsSequences = !isNext
 	return decision{}
 }
 
-// describeSkippedSequences returns the other reason for which the batch index can lack a used sequence, or "".
+// describeSkippedSequences returns the other reason for which the batch index can lack a used sequence, or "". A stream
+// forgets its skipped sequences when it is spilled.
 func (a *attempt) describeSkippedSequences() string {
-	if shard := a.manager.options.Catalog.State().GetShard(a.shard); shard == nil || shard.Recovery.Index == 0 {
+	shard, stream := a.manager.options.Catalog.State().GetShard(a.shard), a.table.Streams[a.header.Stream]
+	if shard == nil || shard.Recovery.Index == 0 || a.table.SpillIndex <= shard.Recovery.Index ||
+		stream != nil && stream.FirstIndex < a.table.SpillIndex {
 		return ""
 	}
-	return ", or was skipped after `admin recover` had lost its batch; to store that batch, send it in a new session"
+	return ", unless `admin recover` lost that batch and the stream has been idle since; then send it in a new session"
 }
 
-// ListOldestWatermarks returns, by tenant, the oldest declared watermark of the open streams in the local replica of
-// shard. No later batch of those streams has an earlier record.
+// ListOldestWatermarks returns, by tenant, the time from which the senders of the local replica of shard were about to
+// continue: the oldest declared watermark of the open streams, or the progress of a backfill without declarations.
 func (m *Manager) ListOldestWatermarks(shard model.ShardID) map[string]int64 {
 	r, err := m.getReplica(shard, model.CodeMoved)
 	if err != nil {
@@ -82,7 +87,12 @@ func (m *Manager) ListOldestWatermarks(shard model.ShardID) map[string]int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	newestSessions := map[model.StreamKey]*Stream{}
+	var lastReceiveTime int64
+	if epoch := m.options.Catalog.State().GetNewestEpoch(); epoch != nil {
+		lastReceiveTime = epoch.ReportedAt[shard]
+	}
 	for key, stream := range r.table.Streams {
+		lastReceiveTime = max(lastReceiveTime, stream.ReceiveTime)
 		if !stream.IsAnonymous {
 			key = getSourceKey(key)
 		}
@@ -91,9 +101,17 @@ func (m *Manager) ListOldestWatermarks(shard model.ShardID) map[string]int64 {
 		}
 	}
 	watermarks := map[string]int64{}
+	addWatermark := func(tenant string, watermark int64) {
+		watermarks[tenant] = min(cmp.Or(watermarks[tenant], watermark), watermark)
+	}
 	for key, stream := range newestSessions {
 		if !stream.IsClosed && stream.Watermark != 0 {
-			watermarks[key.Tenant] = min(cmp.Or(watermarks[key.Tenant], stream.Watermark), stream.Watermark)
+			addWatermark(key.Tenant, stream.Watermark)
+		}
+	}
+	for key, stream := range r.table.Streams {
+		if stream.IsDelayed && !stream.IsClosed && lastReceiveTime-stream.ReceiveTime < int64(maxBackfillPause) {
+			addWatermark(key.Tenant, stream.NewestRecordTime)
 		}
 	}
 	return watermarks

@@ -40,7 +40,17 @@ type Stream struct {
 	// has not transferred.
 	Origins *RunList
 
-	maxIndexTime int64
+	maxIndexTime     int64
+	skippedSequences []sequenceRange // See Header.SkipsSequences.
+}
+
+// sequenceRange is the sequence numbers in [first, last].
+type sequenceRange struct{ first, last uint64 }
+
+func (s *Stream) hasSkipped(sequence uint64) bool {
+	return s != nil && slices.ContainsFunc(s.skippedSequences, func(skipped sequenceRange) bool {
+		return skipped.first <= sequence && sequence <= skipped.last
+	})
 }
 
 // ServiceProgress describes the records of one service in a stream.
@@ -131,6 +141,9 @@ func (s *Stream) Advance(header *Header) *Stream {
 
 // addBatch updates all fields but Services and Origins.
 func (s *Stream) addBatch(header *Header) {
+	if header.SkipsSequences {
+		s.skippedSequences = append(slices.Clip(s.skippedSequences), sequenceRange{s.Sequence + 1, header.Sequence - 1})
+	}
 	s.Sequence = max(s.Sequence+1, header.Sequence)
 	s.LateCount += header.LateCount
 	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared

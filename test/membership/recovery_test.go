@@ -226,6 +226,14 @@ func TestRecoveredShardResumesItsStreams(t *testing.T) {
 			for _, reader := range c.nodes {
 				c.waitForRowCount(reader, testCase.expectedRowCount+2)
 			}
+			for _, storedCount := range []int{testCase.expectedRowCount, 7} {
+				for sequence := 1; sequence <= 7; sequence++ {
+					if isDuplicate := c.sendNumberedBatch(observer, uint64(sequence), start); isDuplicate != (sequence <= storedCount) {
+						t.Errorf("the resend of sequence=%d has is_duplicate=%t at stored_count=%d", sequence, isDuplicate, storedCount)
+					}
+				}
+			}
+			c.waitForRowCount(observer, 9)
 		})
 	}
 }
