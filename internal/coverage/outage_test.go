@@ -1,14 +1,12 @@
 package coverage
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 )
@@ -266,21 +264,23 @@ func TestWindowWithALossIsNeverCovered(t *testing.T) {
 	}
 }
 
-func TestLossOfAnOldBackfillIsAGap(t *testing.T) {
+func TestNoWindowBeforeALossIsProvenComplete(t *testing.T) {
 	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests)})
-	cluster.sealEpoch(getTime(2010))
-	// The lost entries of the shard can have had records of any age.
+	before := cluster.sealEpoch(getTime(2010))
+	// The lost entries of the shard can have had a backfill of any age.
 	cluster.apply(catalog.Command{Recover: &catalog.RecoverCommand{WallTime: getTime(2010), Shards: []catalog.ShardRecovery{{Shard: 3}}}})
-	snapshot := cluster.sealEpoch(getTime(2020))
-	snapshot.Epoch.Cuts[3] = 0 // The log of the test is still empty.
+	after := cluster.sealEpoch(getTime(2020))
+	after.Epoch.Cuts[3] = 0 // The log of the test is still empty.
 	window := model.TimeRange{Start: getTime(-20_000), End: getTime(-19_000)}
-	read, err := cluster.services[0].GetReadCoverage(t.Context(), snapshot, model.Logs, nil, window)
-	if err != nil {
-		t.Fatal(err)
+	for snapshot, expected := range map[*catalog.Snapshot]string{&before: "complete", &after: "estimated"} {
+		read, err := cluster.services[0].GetReadCoverage(t.Context(), *snapshot, model.Logs, nil, window)
+		if err != nil || read.String() != expected {
+			t.Errorf("read=%s error=%v, expected %s", read, err, expected)
+		}
+		coverages, err := cluster.services[0].GetWindowCoverage(t.Context(), *snapshot, nil, window)
+		isEstimated := slices.ContainsFunc(coverages, func(entry Coverage) bool { return entry.IsEstimated })
+		if err != nil || isEstimated != (expected == "estimated") {
+			t.Errorf("coverages=%+v error=%v, expected %s", coverages, err, expected)
+		}
 	}
-	var violation error
-	if read.Status == StatusCovered {
-		violation = fmt.Errorf("read=%+v states no doubt", read)
-	}
-	knownbugtest.ExpectFailure(t, "lost_old_backfill_is_no_gap", violation)
 }

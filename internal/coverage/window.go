@@ -24,9 +24,10 @@ const (
 )
 
 type checkParameters struct {
-	Window     model.TimeRange `cbor:"1,keyasint"`
-	IsDetailed bool            `cbor:"2,keyasint,omitempty"`
-	LossTime   int64           `cbor:"3,keyasint,omitempty"` // See findLossTime.
+	Window       model.TimeRange `cbor:"1,keyasint"`
+	IsDetailed   bool            `cbor:"2,keyasint,omitempty"`
+	LossTime     int64           `cbor:"3,keyasint,omitempty"` // See findLoss, also for PrecedesLoss.
+	PrecedesLoss bool            `cbor:"4,keyasint,omitempty"`
 }
 
 // GetWindowCoverage returns the coverage of window for each signal that each of services has sent, sorted by service
@@ -35,7 +36,8 @@ type checkParameters struct {
 func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
-	parameters := checkParameters{window, len(services) > 0 && len(services) <= MaxDetailedServices, s.findLossTime(snapshot, window)}
+	parameters := checkParameters{Window: window, IsDetailed: len(services) > 0 && len(services) <= MaxDetailedServices}
+	parameters.LossTime, parameters.PrecedesLoss = s.findLoss(snapshot, window)
 	responses, err := callPartitions(ctx, s, checkMethod, snapshot, services, parameters)
 	if err != nil {
 		return nil, err
@@ -43,14 +45,16 @@ func (s *Service) GetWindowCoverage(
 	return decodeCoverages(responses, window.End)
 }
 
-// findLossTime returns the time from which a recovery can have lost records of window, or zero.
-func (s *Service) findLossTime(snapshot catalog.Snapshot, window model.TimeRange) int64 {
+// findLoss returns the time from which a recovery or a restore can have lost records of window, or zero. If window only
+// precedes a loss, it lacks records if they were of a backfill of which nothing is left, so no watermark proves it complete.
+func (s *Service) findLoss(snapshot catalog.Snapshot, window model.TimeRange) (lossTime int64, precedesLoss bool) {
 	for _, period := range s.options.Catalog.State().ListLosses(snapshot.Epoch, snapshot.Tenant) {
 		if period.Start -= int64(maxLostBacklog); period.Overlaps(window) {
-			return max(period.Start, 1)
+			return max(period.Start, 1), false
 		}
+		precedesLoss = window.End <= period.Start
 	}
-	return 0
+	return 0, precedesLoss
 }
 
 func (c *Coverage) markLost(lossTime int64) {
@@ -80,12 +84,13 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 		if lossTime != 0 {
 			coverage.markLost(lossTime)
 		}
+		coverage.IsEstimated = coverage.IsEstimated || request.Parameters.PrecedesLoss
 		buffer = coverage.appendEncoded(buffer[:0], window.End)
 		response = wire.AppendBytes(wire.AppendBytes(response, summary.service), buffer)
 	}
 	err := request.visitPartitions(ctx, s, func(view *partitionView, services []string) {
 		if len(services) == 0 {
-			view.getSignalIndex().visitIncomplete(window, lossTime != 0, appendCoverage)
+			view.getSignalIndex().visitIncomplete(request.Parameters, appendCoverage)
 			return
 		}
 		view.visitServices(services, func(service *serviceView) {
@@ -100,7 +105,8 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 
 // visitIncomplete calls visit for each overdue signal, and for up to maxTimelySignals others that do not cover window. If
 // any of the others is estimated, it visits one that is.
-func (x *signalIndex) visitIncomplete(window model.TimeRange, hasLoss bool, visit func(summary *signalSummary, omittedCount int)) {
+func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(summary *signalSummary, omittedCount int)) {
+	window, hasLoss := parameters.Window, parameters.LossTime != 0
 	for _, summary := range x.overdue {
 		visit(summary, 0)
 	}
@@ -113,6 +119,8 @@ func (x *signalIndex) visitIncomplete(window model.TimeRange, hasLoss bool, visi
 	isEstimated := func(summary *signalSummary) bool { return summary.isEstimated(window) }
 	if x.lastEstimated != nil && isEstimated(x.lastEstimated) && !slices.ContainsFunc(x.timely[:min(count, maxTimelySignals)], isEstimated) {
 		visit(x.lastEstimated, 0)
+	} else if parameters.PrecedesLoss && count == 0 && len(x.timely) > 0 {
+		visit(x.timely[0], 0)
 	}
 }
 
