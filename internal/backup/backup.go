@@ -45,6 +45,9 @@ type Catalog interface {
 
 // Service writes and restores backups. It is safe for concurrent use.
 type Service struct {
+	// WarmAge is the age at which parts become cold. It must not change after the first call.
+	WarmAge time.Duration
+
 	catalog      Catalog
 	shards       Shards
 	objects      *objstore.Client

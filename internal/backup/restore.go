@@ -248,7 +248,25 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 	if err := s.markSource(ctx, cluster); err != nil {
 		return err
 	}
-	return s.catalog.ImportParts(ctx, cluster.newImportCommand())
+	command := cluster.newImportCommand()
+	if cluster.point == nil && state.GetClusterVersion() >= model.Version050 {
+		var err error
+		if command.LostSince, err = s.findColdHorizon(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	return s.catalog.ImportParts(ctx, command)
+}
+
+// findColdHorizon returns the record time from which a backup without a restore point can lack rows, because they were
+// not cold when it was written. Its newest row alone does not tell: eviction makes single parts cold early.
+func (s *Service) findColdHorizon(ctx context.Context, cluster *source) (int64, error) {
+	writtenAt, times := time.Now(), model.TimeRange{}
+	err := s.objects.List(ctx, cluster.getNewest().getKey(), func(object objstore.Object) { writtenAt = object.ModifiedAt })
+	for index := range cluster.parts {
+		times = times.Union(cluster.parts[index].Times)
+	}
+	return max(min(writtenAt.Add(-s.WarmAge).UnixNano(), times.End), 1), err
 }
 
 // markSource writes the marker that stops the backups and deletions of cluster if that still runs. Until listings show

@@ -232,3 +232,30 @@ func TestSecondRestoreListsTheGapOfTheFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreOfABackupWithoutAPointStatesTheTimeThatWasNotCold(t *testing.T) {
+	const warmAge = 14 * 24 * time.Hour
+	for name, testCase := range map[string]struct{ newestPartAge, expectedAge time.Duration }{
+		"the old cluster had a longer warm age": {2 * warmAge, 2 * warmAge},
+		"a recent part was evicted":             {time.Hour, warmAge},
+	} {
+		objects, now := startReliableObjectStore(t), time.Now()
+		original, restored := newTestCluster(t, objects, 1), newPointCluster(t, objects, 2)
+		times := model.TimeRange{Start: 1, End: now.Add(-testCase.newestPartAge).UnixNano()}
+		requireSuccess(t, original.ImportParts(t.Context(), catalog.ImportCommand{SourceCluster: 3, Parts: []catalog.Part{{
+			ID: 1, Kind: catalog.Rewritten, Times: times, Locations: []catalog.Location{{Copy: 1, Tier: model.Cold}},
+		}}}))
+		requireSuccess(t, original.Write(t.Context()))
+		restored.WarmAge = warmAge
+		requireSuccess(t, restored.commit(catalog.Command{Seal: &catalog.SealCommand{
+			WallTime: now.UnixNano(), Elapsed: time.Duration(now.UnixNano()),
+		}}))
+		_, err := restored.Restore(t.Context(), "")
+		requireSuccess(t, err)
+		losses := restored.state.ListLosses(restored.state.GetNewestEpoch(), "tenant")
+		if len(losses) != 1 || losses[0].End < now.UnixNano() ||
+			now.Sub(time.Unix(0, losses[0].Start)).Round(time.Hour) != testCase.expectedAge {
+			t.Errorf("%s: losses=%v, expected the last %s", name, losses, testCase.expectedAge)
+		}
+	}
+}

@@ -35,11 +35,15 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 	}
 }
 
-func (c *contents) importMetadata(metadata *BackupMetadata) {
-	importTime := c.RetentionTime
+func (c *contents) getImportTime() int64 {
 	if epoch := c.getNewestEpoch(); epoch != nil {
-		importTime = max(importTime, epoch.SealedAt)
+		return max(c.RetentionTime, epoch.SealedAt)
 	}
+	return c.RetentionTime
+}
+
+func (c *contents) importMetadata(metadata *BackupMetadata) {
+	importTime := c.getImportTime()
 	// Nothing tells when the source cluster ended, or whether its senders will resend all that it has lost.
 	lostTimes := model.TimeRange{Start: metadata.Sharding.EndTime, End: importTime}
 	c.addLosses(append(slices.Clip(metadata.Losses), Loss{Times: lostTimes})...)

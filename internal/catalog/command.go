@@ -203,6 +203,8 @@ type ImportCommand struct {
 	// Metadata and File are set in the last command for the backup of a RestorePoint. File has its streams.
 	Metadata *BackupMetadata `cbor:",omitempty"`
 	File     *BackupFile     `cbor:",omitempty"`
+	// LostSince is set in the last command for any other backup: the record time from which that can lack rows.
+	LostSince int64 `cbor:",omitempty"`
 	// The remaining fields are those of SplitImport. A ChunkIndex of zero discards the chunks of any earlier import.
 	StagingID  uint64 `cbor:",omitempty"`
 	ChunkIndex int    `cbor:",omitempty"`

@@ -29,7 +29,7 @@ func SplitImport(command ImportCommand) (commands []ImportCommand) {
 		})
 	}
 	last := &commands[len(commands)-1]
-	last.IsPartial, last.Metadata, last.File = false, command.Metadata, command.File
+	last.IsPartial, last.Metadata, last.File, last.LostSince = false, command.Metadata, command.File, command.LostSince
 	return commands
 }
 
@@ -85,6 +85,9 @@ func (c *contents) importParts(command *ImportCommand) error {
 		c.importMetadata(command.Metadata)
 		c.Backups.RequiresPoint, c.Backups.UnfinishedImport = true, command.File
 		isIndexed = !command.Metadata.HasUnindexedRows
+	}
+	if command.LostSince != 0 {
+		c.addLosses(Loss{Times: model.TimeRange{Start: command.LostSince, End: c.getImportTime()}})
 	}
 	if isIndexed {
 		c.IndexedImportCount++

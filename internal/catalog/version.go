@@ -23,7 +23,8 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Pin != nil && len(c.Pin.Creators) > 0 || c.Recover != nil || c.Rollups != nil {
 		return model.Version050
 	}
-	if c.RestorePoint != nil || c.Import != nil && (c.Import.Metadata != nil || c.Import.File != nil) {
+	if c.RestorePoint != nil ||
+		c.Import != nil && (c.Import.Metadata != nil || c.Import.File != nil || c.Import.LostSince != 0) {
 		return model.Version050
 	}
 	if c.Seal != nil && slices.ContainsFunc(c.Seal.Refusals, func(key RefusalKey) bool { return key.IsRare }) {

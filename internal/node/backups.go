@@ -22,6 +22,7 @@ func (n *node) connectBackups() {
 		return
 	}
 	n.backups.SetShards(backupShards{n.shards, n.coverage})
+	n.backups.WarmAge = max(n.options.Config.Tiers.Hot, n.options.Config.Tiers.Warm)
 	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "epochstore_backup_restore_point_timestamp_seconds",
 		Help: "Unix time of the newest restore point that this node has backed up, or 0.",

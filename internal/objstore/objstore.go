@@ -10,6 +10,7 @@
 //	                                             A marker: another cluster has adopted that backup's objects.
 //	backups/<cluster ID>/running-<predecessor's ID>
 //	                                             A marker: the restored cluster has run after the restore.
+//	backups/<cluster ID>/fenced-<node ID>        A marker: a recovery has given up that node.
 //	abandoned-backups/<cluster ID>/<catalog index>-<XXH3>
 //	                                             A copy of a backup that is later than the cluster's data directories.
 //	clusters/<cluster ID>/nodes/<random text>    A marker by which nodes with different host names compare locations.
@@ -69,8 +70,9 @@ type Client struct {
 
 // Object is an entry of a listing.
 type Object struct {
-	Key       string
-	SizeBytes int64
+	Key        string
+	SizeBytes  int64
+	ModifiedAt time.Time
 }
 
 // New returns a Client. It sends no request.
@@ -224,7 +226,7 @@ func (c *Client) List(ctx context.Context, prefix string, visit func(Object)) er
 						return info.Err
 					}
 					options.StartAfter = info.Key
-					visit(Object{Key: strings.TrimPrefix(info.Key, target.prefix), SizeBytes: info.Size})
+					visit(Object{strings.TrimPrefix(info.Key, target.prefix), info.Size, info.LastModified})
 					objectCount++
 					if objectCount == listPageSize {
 						return nil
