@@ -26,6 +26,12 @@ type Recovery struct {
 	// LosesBatchIndex means that the retry of an earlier batch can be stored again, or get 409.
 	LosesBatchIndex bool          `json:"loses_batch_index"`
 	Gaps            []RecoveryGap `json:"gaps"`
+	// SilentHolders are further nodes that do not answer, and without which some parts are unreadable.
+	SilentHolders []string `json:"silent_holders,omitempty"`
+	// LaterRestorePoint is that of a backup that the lost nodes have written since their last contact, or zero.
+	LaterRestorePoint time.Time `json:"later_restore_point,omitzero"`
+	// BucketError is why the bucket could not be checked or fenced. The next backup then writes the fence.
+	BucketError string `json:"bucket_error,omitempty"`
 }
 
 // RecoveredShard is a shard that has lost its majority.

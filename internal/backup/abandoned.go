@@ -23,8 +23,6 @@ const (
 // objectOwners has, for each object of a backup, the entry with which it expires: its own or its manifest file's.
 type objectOwners map[model.CopyID]*catalog.Part
 
-func getObjectID(entry *catalog.Part) model.CopyID { return entry.Locations[0].Copy }
-
 func (s *Service) getExpiry() catalog.Expiry {
 	return s.catalog.State().GetExpiry(time.Now().UnixNano())
 }
@@ -54,7 +52,7 @@ func (s *Service) readListedParts(
 }
 
 func (s *Service) readManifest(ctx context.Context, entry *catalog.Part) ([]catalog.Part, error) {
-	return s.readListedParts(ctx, bucket.GetObjectKey(getObjectID(entry)), entry.SizeBytes, entry.Checksum)
+	return s.readListedParts(ctx, bucket.GetObjectKey(bucket.GetObjectID(entry)), entry.SizeBytes, entry.Checksum)
 }
 
 // hasForeignObject reports whether a backup lists an existing object that this catalog has never had. A catalog
@@ -65,7 +63,7 @@ func (s *Service) hasForeignObject(ctx context.Context, backupFile file) (bool, 
 	isUnknown, isListed := map[model.CopyID]bool{}, map[model.CopyID]bool{}
 	for index := range parts {
 		entry := &parts[index]
-		if id := getObjectID(entry); entry.Kind == catalog.Manifest && state.GetPart(entry.ID) != nil {
+		if id := bucket.GetObjectID(entry); entry.Kind == catalog.Manifest && state.GetPart(entry.ID) != nil {
 			isListed[id] = true
 		} else if (!state.IsCopyIssued(id) || !state.IsCopyKnown(id)) && !expiry.Includes(entry) {
 			isUnknown[id] = true
@@ -75,14 +73,14 @@ func (s *Service) hasForeignObject(ctx context.Context, backupFile file) (bool, 
 		return false, err
 	}
 	for _, manifest := range state.ListParts(func(entry *catalog.Part) bool {
-		return entry.Kind == catalog.Manifest && !isListed[getObjectID(entry)]
+		return entry.Kind == catalog.Manifest && !isListed[bucket.GetObjectID(entry)]
 	}) {
 		archivedParts, err := s.readManifest(ctx, manifest)
 		if err != nil {
 			return false, err
 		}
 		for index := range archivedParts {
-			delete(isUnknown, getObjectID(&archivedParts[index]))
+			delete(isUnknown, bucket.GetObjectID(&archivedParts[index]))
 		}
 	}
 	if exists, err := s.hasAnyObject(ctx, isUnknown); err != nil || !exists {
@@ -153,9 +151,11 @@ func (s *Service) retainAbandonedBackup(
 	}
 	isOnlyOwn, expiry := map[model.CopyID]bool{}, s.getExpiry()
 	for _, entry := range ownParts {
-		isOnlyOwn[getObjectID(entry)] = true
+		isOnlyOwn[bucket.GetObjectID(entry)] = true
 	}
-	isUnlisted := func(entry catalog.Part) bool { return !isOnlyOwn[getObjectID(&entry)] && !expiry.Includes(&entry) }
+	isUnlisted := func(entry catalog.Part) bool {
+		return !isOnlyOwn[bucket.GetObjectID(&entry)] && !expiry.Includes(&entry)
+	}
 	if !slices.ContainsFunc(abandoned.parts, isUnlisted) {
 		return retainedFiles, nil
 	}
@@ -166,7 +166,7 @@ func (s *Service) retainAbandonedBackup(
 		retainedFiles = append(retainedFiles, abandoned.getNewest())
 	}
 	for index := range abandoned.parts {
-		delete(isOnlyOwn, getObjectID(&abandoned.parts[index]))
+		delete(isOnlyOwn, bucket.GetObjectID(&abandoned.parts[index]))
 	}
 	if exists, err := s.hasAnyObject(ctx, isOnlyOwn); err != nil || exists {
 		return retainedFiles, err
@@ -217,7 +217,7 @@ func (s *Service) readObjectOwners(ctx context.Context, retainedFile file) (obje
 		retainedFile.checksum)
 	state, owners := s.catalog.State(), objectOwners{}
 	addObject := func(entry, owner *catalog.Part) {
-		if id := getObjectID(entry); state.IsCopyKnown(id) {
+		if id := bucket.GetObjectID(entry); state.IsCopyKnown(id) {
 			owners[id] = owner
 		}
 	}

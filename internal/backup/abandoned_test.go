@@ -70,7 +70,7 @@ func startObjectStoreWithStaleAnswer(
 
 func (c *testCluster) getManifestKey() string {
 	manifests := c.state.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Manifest })
-	return bucket.GetObjectKey(getObjectID(manifests[0]))
+	return bucket.GetObjectKey(bucket.GetObjectID(manifests[0]))
 }
 
 // addObjects adds cold parts whose objects exist.
@@ -89,7 +89,7 @@ func (c *testCluster) archivePart(t *testing.T, id model.PartID) {
 	reservation := catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: model.Cold}}}}
 	manifest.Locations = c.state.Apply(c.state.GetIndex()+1, catalog.EncodeCommand(reservation)).Locations
 	manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
-	requireSuccess(t, c.objects.Put(t.Context(), bucket.GetObjectKey(getObjectID(&manifest)), data))
+	requireSuccess(t, c.objects.Put(t.Context(), bucket.GetObjectKey(bucket.GetObjectID(&manifest)), data))
 	requireSuccess(t, c.commit(catalog.Command{
 		Archive: &catalog.ArchiveCommand{Inputs: []catalog.Part{*parts[0]}, Manifest: manifest},
 	}))

@@ -35,6 +35,7 @@ const (
 
 // Catalog is the subset of *control.Client that a Service uses.
 type Catalog interface {
+	Self() model.Peer
 	State() *catalog.State
 	Sync(ctx context.Context) error
 	WaitForIndex(ctx context.Context, index uint64) error
@@ -104,7 +105,8 @@ func (s *Service) listFiles(ctx context.Context, prefix string) (files []file, m
 			&backupFile.catalogIndex, &backupFile.checksum)
 		if err == nil {
 			files = append(files, backupFile)
-		} else if strings.Contains(object.Key, restoredKeyInfix) || strings.Contains(object.Key, runningKeyInfix) {
+		} else if strings.Contains(object.Key, restoredKeyInfix) || strings.Contains(object.Key, runningKeyInfix) ||
+			isFenceKey(object.Key) {
 			markerKeys = append(markerKeys, object.Key)
 		}
 	})
@@ -137,8 +139,11 @@ func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) err
 	if err := s.checkBucket(ctx); err != nil {
 		return err
 	}
-	ownPrefix := keyPrefix + formatClusterID(state.GetCluster().ID) + "/"
+	ownPrefix := getClusterPrefix(state.GetCluster().ID)
 	ownFiles, markerKeys, err := s.listFiles(ctx, ownPrefix)
+	if err == nil {
+		markerKeys, err = s.reconcileFence(ctx, markerKeys)
+	}
 	if err != nil {
 		return err
 	}

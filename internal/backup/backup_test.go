@@ -23,6 +23,7 @@ import (
 type testCluster struct {
 	*Service
 	state          *catalog.State
+	nodeID         model.NodeID
 	afterImport    func()       // Optional.
 	syncLeaders    func() error // Optional.
 	restoredTables [][]byte     // The argument of the last RestoreStreams.
@@ -66,6 +67,7 @@ func (c *testCluster) commit(command catalog.Command) error {
 	return nil
 }
 
+func (c *testCluster) Self() model.Peer                  { return model.Peer{ID: c.nodeID} }
 func (c *testCluster) State() *catalog.State             { return c.state }
 func (c *testCluster) Sync(context.Context) error        { return nil }
 func (c *testCluster) Propagate(context.Context, uint64) {}

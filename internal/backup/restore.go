@@ -25,6 +25,10 @@ const (
 	defaultEpochTimeout = 20 * time.Second
 )
 
+func newListingMarkerPrefix(clusterID uint64) string {
+	return fmt.Sprintf("%s%016x/%s-", listingMarkerPrefix, clusterID, rand.Text())
+}
+
 // source is a cluster with backups.
 type source struct {
 	files        []file   // From the oldest to the newest.
@@ -278,7 +282,7 @@ func (s *Service) markSource(ctx context.Context, cluster *source) error {
 		markerKey := marked.getMarkerKey(ownID)
 		err := s.objects.Put(ctx, markerKey, []byte(markerKey))
 		if err == nil {
-			err = s.objects.WaitForCurrentListings(ctx, fmt.Sprintf("%s%016x/%s-", listingMarkerPrefix, ownID, rand.Text()))
+			err = s.objects.WaitForCurrentListings(ctx, newListingMarkerPrefix(ownID))
 		}
 		if err == nil && previousKey != "" {
 			err = s.objects.Delete(ctx, previousKey)
@@ -286,7 +290,7 @@ func (s *Service) markSource(ctx context.Context, cluster *source) error {
 		if err != nil {
 			return err
 		}
-		files, _, err := s.listFiles(ctx, keyPrefix+formatClusterID(marked.clusterID)+"/")
+		files, _, err := s.listFiles(ctx, getClusterPrefix(marked.clusterID))
 		files = slices.DeleteFunc(files, func(listed file) bool { return listed.catalogIndex <= marked.catalogIndex })
 		if err != nil || len(files) == 0 {
 			return err

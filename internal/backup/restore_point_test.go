@@ -98,7 +98,7 @@ func (c pointCluster) rewritePart(entry *catalog.Part) *catalog.Part {
 	requireSuccess(c.t, c.commit(catalog.Command{Rewrite: &catalog.RewriteCommand{
 		Inputs: []model.PartID{entry.ID}, Outputs: []catalog.Part{c.reservePart()},
 	}}))
-	return c.state.GetPart(entry.ID + 1)
+	return c.state.GetPart(c.state.NextPartID - 1)
 }
 
 // requireBackup checks the newest backup. An empty expectedTable is that of a backup without a restore point.

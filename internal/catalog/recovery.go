@@ -27,6 +27,8 @@ type RecoverCommand struct {
 	// CompactedIndexes has the index through which a replica has discarded the log of a shard. Above the shard's
 	// FlushedIndex, the catalog has lost the commit of a flush.
 	CompactedIndexes map[model.ShardID]uint64 `cbor:",omitempty"`
+	// DeletedObjects are those that Nodes have deleted after commands that the catalog has lost.
+	DeletedObjects []model.CopyID `cbor:",omitempty"`
 }
 
 // ShardRecovery describes the log from which a shard without a majority continues. The indexes are zero if it continues
@@ -74,7 +76,7 @@ func (s *State) PreviewRecovery(command *RecoverCommand) RecoveryEffects {
 
 func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEffects) {
 	var discarded []Loss
-	for _, part := range c.listLostParts(command.Nodes) {
+	for _, part := range c.listLostParts(command) {
 		effects.LosesReadableParts = effects.LosesReadableParts || !part.IsMerged
 		if !part.IsLive() {
 			continue
@@ -116,13 +118,45 @@ func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEff
 	return effects
 }
 
-// listLostParts returns the parts that have neither an object nor a copy outside lostNodes.
-func (c *contents) listLostParts(lostNodes []model.NodeID) []*Part {
+// newLossFilter returns a function that reports whether r gives up a copy.
+func (r *RecoverCommand) newLossFilter() func(Location) bool {
+	deletedIDs := slices.Sorted(slices.Values(r.DeletedObjects))
+	return func(location Location) bool {
+		_, isDeleted := slices.BinarySearch(deletedIDs, location.Copy)
+		return isDeleted || slices.Contains(r.Nodes, location.Node)
+	}
+}
+
+// listLostParts returns the parts of which command leaves no copy.
+func (c *contents) listLostParts(command *RecoverCommand) []*Part {
+	isLost := command.newLossFilter()
 	return selectParts(c.parts.byID, func(part *Part) bool {
-		return !slices.ContainsFunc(part.Locations, func(location Location) bool {
-			return !slices.Contains(lostNodes, location.Node)
-		})
+		return !slices.ContainsFunc(part.Locations, func(location Location) bool { return !isLost(location) })
 	})
+}
+
+// removeDeletedObjects lets the mover upload the files of such a part again.
+func (c *contents) removeDeletedObjects(command *RecoverCommand) {
+	isLost := command.newLossFilter()
+	for _, part := range selectParts(c.parts.byID, func(part *Part) bool {
+		return slices.ContainsFunc(part.Locations, isLost)
+	}) {
+		updatedPart := *part
+		updatedPart.Locations = slices.DeleteFunc(slices.Clone(part.Locations), isLost)
+		c.parts.replace(&updatedPart)
+	}
+}
+
+// ListFencedNodes returns the nodes that recoveries have given up.
+func (s *State) ListFencedNodes() (ids []model.NodeID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for id, reason := range s.retiredNodes {
+		if reason == Fenced {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (c *contents) validateRecovery(command *RecoverCommand) error {
@@ -146,7 +180,8 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 	for _, id := range command.Nodes {
 		c.retireNode(id, Fenced)
 	}
-	for _, part := range c.listLostParts(nil) {
+	c.removeDeletedObjects(command)
+	for _, part := range c.listLostParts(command) {
 		c.deletePart(part)
 	}
 	epoch := c.recoverShards(command)

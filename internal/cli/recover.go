@@ -18,7 +18,7 @@ func newRecoverCommand(flags *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "recover [NODE]...", Short: "Restart the shards and the catalog that lost nodes have left without a majority",
 		Long: "Restart the shards and the catalog that lost nodes have left without a majority. Name every node that is " +
-			"permanently lost, and make sure that none still runs behind a partition. Without --accept-loss, the " +
+			"permanently lost. One that still runs exits once it reaches the bucket or a member. Without --accept-loss, the " +
 			"command only says what would be lost. Without names, it finishes an interrupted recovery.",
 		Args: cobra.ArbitraryArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
@@ -34,8 +34,23 @@ func newRecoverCommand(flags *connectionFlags) *cobra.Command {
 func printRecovery(output io.Writer, recovery client.Recovery) {
 	if recovery.EndsSnapshots {
 		printRecoveryEffects(output, recovery)
-	} else {
+	} else if len(recovery.SilentHolders) == 0 {
 		fmt.Fprintln(output, "Every group has a majority and every part a copy, so no data is lost.")
+	}
+	if len(recovery.SilentHolders) > 0 {
+		fmt.Fprintf(output, "Some parts are only on nodes that do not answer: %s. Start them or, if they are lost, name them too.\n",
+			strings.Join(recovery.SilentHolders, ", "))
+	}
+	if !recovery.LaterRestorePoint.IsZero() {
+		fmt.Fprintf(output, "The lost nodes have run on, and have backed up what they had acknowledged until %s.\n",
+			formatTime(recovery.LaterRestorePoint))
+		if !recovery.Applied {
+			fmt.Fprintln(output, `To keep that, reconnect them, or run "admin restore" in a new cluster instead.`)
+		}
+	}
+	if recovery.BucketError != "" {
+		fmt.Fprintf(output, "Power the lost nodes off, because the bucket cannot fence them until it answers: %s\n",
+			recovery.BucketError)
 	}
 	if recovery.Applied {
 		fmt.Fprintln(output, `The lost nodes are removed. Add replacements, and follow the repair with "admin status".`)

@@ -20,7 +20,7 @@ const (
 	methodRecoverGroup = "catalog.recover_group"
 	methodSetLeader    = "catalog.set_leader"
 	// recoveryTimeout bounds a recovery, which continues if its caller disconnects.
-	recoveryTimeout = 2 * time.Minute
+	recoveryTimeout = 3 * time.Minute
 )
 
 // RecoveryRequest asks to continue without the named nodes. Without names, it finishes an interrupted recovery, and gives
@@ -33,6 +33,9 @@ type RecoveryRequest struct {
 // RecoveryReport describes a recovery.
 type RecoveryReport struct {
 	catalog.RecoveryEffects
+	BucketFindings
+	// SilentHolders are the names of further nodes that do not answer, and without which parts are unreadable.
+	SilentHolders []string
 	CatalogSource string // The name of the node from which the catalog restarts, or "" if it has a majority.
 	Shards        []RecoveredShard
 	// EndsSnapshots is false if the cluster can do without the nodes, which are then only declared lost.
@@ -50,7 +53,8 @@ type RecoveredShard struct {
 // shard restarts, and each step leaves a state from which a repeated request continues.
 type recoverer struct {
 	client *catalogAccess
-	slot   chan struct{} // Has an element during a recovery.
+	bucket RecoveryBucket // Nil without an object store.
+	slot   chan struct{}  // Has an element during a recovery.
 }
 
 func newRecoverer(client *catalogAccess) *recoverer {
@@ -157,7 +161,17 @@ func (r *recoverer) coordinateRecovery(ctx context.Context, request RecoveryRequ
 	if err != nil {
 		return RecoveryReport{}, err
 	}
+	findings, err := r.prepareBucket(ctx, &plan, request.AcceptsLoss && r.describePlan(plan).EndsSnapshots)
+	if deletedObjects := plan.command.DeletedObjects; err == nil && request.AcceptsLoss && r.bucket != nil {
+		// The survivors can have had contact with a lost node during the fencing.
+		plan, err = r.planRecovery(ctx, lostPeers, r.client.HasReadLease())
+		plan.command.DeletedObjects = deletedObjects
+	}
+	if err != nil {
+		return RecoveryReport{}, err
+	}
 	preview := r.describePlan(plan)
+	preview.BucketFindings = findings
 	if !request.AcceptsLoss {
 		return preview, nil
 	}
@@ -165,7 +179,7 @@ func (r *recoverer) coordinateRecovery(ctx context.Context, request RecoveryRequ
 		return RecoveryReport{}, fmt.Errorf("restart the catalog: %w", err)
 	}
 	report, err := r.restartShards(ctx, lostPeers)
-	report.CatalogSource = preview.CatalogSource
+	report.CatalogSource, report.BucketFindings = preview.CatalogSource, findings
 	if plan.catalog != nil { // Its first command has already given up the parts.
 		report.RecoveryEffects, report.EndsSnapshots = preview.RecoveryEffects, true
 	}
@@ -200,7 +214,7 @@ func (r *recoverer) describePlan(plan recoveryPlan) RecoveryReport {
 		}
 		return peer.Address
 	}
-	report := RecoveryReport{RecoveryEffects: state.PreviewRecovery(&plan.command)}
+	report := RecoveryReport{RecoveryEffects: state.PreviewRecovery(&plan.command), SilentHolders: plan.silentHolders}
 	if plan.catalog != nil {
 		report.CatalogSource = getName(plan.catalog.Source)
 	}
@@ -223,7 +237,7 @@ func (r *recoverer) restartCatalog(ctx context.Context, plan recoveryPlan) error
 	}
 	command := catalog.Command{Recover: &catalog.RecoverCommand{
 		Nodes: plan.command.Nodes, WallTime: plan.command.WallTime, IsCatalogRecovered: true,
-		CompactedIndexes: plan.command.CompactedIndexes,
+		CompactedIndexes: plan.command.CompactedIndexes, DeletedObjects: plan.command.DeletedObjects,
 	}}
 	plan.catalog.Entry = catalog.EncodeCommand(command)
 	if err := r.invokeSource(ctx, *plan.catalog); err != nil {

@@ -41,6 +41,9 @@ type recoveryPlan struct {
 	catalog *groupRecovery // Nil if the catalog has a majority.
 	shards  []groupRecovery
 	command catalog.RecoverCommand
+
+	survivors     []model.NodeID
+	silentHolders []string // See RecoveryReport.
 }
 
 func compareLogs(a, b consensus.ReplicaSummary) int {
@@ -108,6 +111,7 @@ func (p *recoveryPlanner) requireAnswers(subject string, nodes []model.NodeID) e
 
 func (p *recoveryPlanner) buildPlan() (plan recoveryPlan, err error) {
 	plan.command = catalog.RecoverCommand{Nodes: slices.Clone(p.lostNodes), CompactedIndexes: map[model.ShardID]uint64{}}
+	plan.survivors, plan.silentHolders = slices.Collect(maps.Keys(p.inventories)), p.listSilentHolders()
 	if plan.catalog, err = p.planCatalog(); err != nil {
 		return plan, err
 	}
@@ -117,6 +121,22 @@ func (p *recoveryPlanner) buildPlan() (plan recoveryPlan, err error) {
 		}
 	}
 	return plan, nil
+}
+
+func (p *recoveryPlanner) listSilentHolders() []string {
+	names := map[string]bool{}
+	for _, part := range p.state.ListParts(func(part *catalog.Part) bool {
+		return !part.IsMerged && !slices.ContainsFunc(part.Locations, func(location catalog.Location) bool {
+			return location.IsObject() || p.inventories[location.Node].Node.ID != 0
+		})
+	}) {
+		for _, location := range part.Locations {
+			if node := p.state.GetNode(location.Node); node != nil && p.isSilent(node.ID) {
+				names[node.Name] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
 }
 
 // planCatalog chooses a state that includes the copy of every node, because a node never takes back a command.

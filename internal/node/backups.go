@@ -1,11 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/backup"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -22,6 +29,7 @@ func (n *node) connectBackups() {
 		return
 	}
 	n.backups.SetShards(backupShards{n.shards, n.coverage})
+	n.control.SetRecoveryBucket(n.backups)
 	n.backups.WarmAge = max(n.options.Config.Tiers.Hot, n.options.Config.Tiers.Warm)
 	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "epochstore_backup_restore_point_timestamp_seconds",
@@ -40,4 +48,22 @@ func (n *node) moveRestorePoint(ctx context.Context) {
 	if err := n.backups.BeginPoint(ctx); err != nil {
 		n.options.Logger.Info("the compaction will not merge parts across the restore point", "cause", err)
 	}
+}
+
+// watchFence returns consensus.ErrFenced once the bucket says that members that this node does not reach have recovered
+// without it. savedClusterID is that of the data directory, or zero.
+func (n *node) watchFence(ctx context.Context, savedClusterID uint64) error {
+	for n.backups != nil && admission.Sleep(ctx, backup.FencePollInterval) == nil {
+		state := n.control.State()
+		clusterID := cmp.Or(savedClusterID, state.GetCluster().ID)
+		reachesAllMembers := n.control.HasReadLease() &&
+			!slices.ContainsFunc(state.ListNodes(), func(member *catalog.Node) bool { return !member.Up })
+		if clusterID == 0 || reachesAllMembers {
+			continue
+		}
+		if err := n.backups.CheckFence(ctx, clusterID); errors.Is(err, consensus.ErrFenced) {
+			return err
+		}
+	}
+	return nil
 }

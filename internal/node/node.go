@@ -88,6 +88,8 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 	backgroundContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTasks()
 	tasks, backgroundContext := errgroup.WithContext(backgroundContext)
+	savedClusterID := n.directory.identity.ClusterID
+	tasks.Go(func() error { return n.watchFence(backgroundContext, savedClusterID) })
 	tasks.Go(func() error { return n.control.Run(backgroundContext, n.host) })
 	tasks.Go(func() error {
 		n.runServices(backgroundContext)

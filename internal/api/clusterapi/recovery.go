@@ -23,6 +23,10 @@ func (h handlers) recoverCluster(writer http.ResponseWriter, request *http.Reque
 		Applied: body.AcceptLoss, EndsSnapshots: report.EndsSnapshots, CatalogSource: report.CatalogSource,
 		LostParts: client.TierUsage(report.LostParts), LostPartRows: report.LostRowCount,
 		LosesBatchIndex: report.LosesBatchIndex, Shards: []client.RecoveredShard{}, Gaps: []client.RecoveryGap{},
+		SilentHolders: report.SilentHolders, BucketError: report.BucketError,
+	}
+	if report.LaterPointTime != 0 {
+		response.LaterRestorePoint = report.LaterPointTime.UTC()
 	}
 	for _, shard := range report.Shards {
 		response.Shards = append(response.Shards,
