@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -145,6 +147,51 @@ type Cause struct {
 	Path           []string       `json:"path"`   // The services from the symptom to the cause.
 	Figures        []Figure       `json:"figures"`
 	Evidence       []Evidence     `json:"evidence"`
+	Chain          []ChainLink    `json:"chain,omitempty"` // Triggers, then mechanisms, then impacts.
+}
+
+// The values of ChainLink.Role.
+const (
+	RoleTrigger   = "trigger"   // What changed.
+	RoleMechanism = "mechanism" // How that harms requests.
+	RoleImpact    = "impact"    // The harm to the investigated service, or to an entry service.
+)
+
+// ChainLink is one step from the trigger of a Cause to its impact. A step that the data does not show has no link.
+type ChainLink struct {
+	Role     string        `json:"role"`
+	Service  string        `json:"service"`
+	Time     time.Time     `json:"time,omitzero"` // When it happened or began, if that is known.
+	Summary  string        `json:"summary"`
+	Evidence []int         `json:"evidence"`           // At least one index into Cause.Evidence.
+	Requests *RequestCount `json:"requests,omitempty"` // Only for RoleImpact.
+}
+
+// FormatEvidenceNumbers returns l.Evidence as a list that counts from 1, such as "1, 2, 5".
+func (l ChainLink) FormatEvidenceNumbers() string {
+	numbers := make([]string, len(l.Evidence))
+	for position, index := range l.Evidence {
+		numbers[position] = strconv.Itoa(index + 1)
+	}
+	return strings.Join(numbers, ", ")
+}
+
+// The values of RequestCount.Basis.
+const (
+	BasisCounter       = "counter"        // A metric, which sampling does not affect.
+	BasisWeightedSpans = "weighted_spans" // Spans, divided by the sampling probability that a bad one states.
+	BasisSpans         = "spans"          // Spans that state no probability. If they are sampled, the counts are too low.
+)
+
+// RequestCount is the number of requests of a service during an impact, whatever made them fail.
+type RequestCount struct {
+	Window   Window `json:"window"`
+	Total    int64  `json:"total"`
+	Failed   int64  `json:"failed"`
+	Rejected int64  `json:"rejected"`
+	Basis    string `json:"basis"`
+	// IsExtrapolated means that only the start of Window was counted, because it has too many records.
+	IsExtrapolated bool `json:"extrapolated,omitempty"`
 }
 
 // Alternative is another explanation of the symptoms of a Cause. Its Kind can also be "harmless".

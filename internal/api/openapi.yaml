@@ -665,6 +665,29 @@ components:
         path: {type: array, items: {type: string}}
         figures: {type: array, items: {$ref: '#/components/schemas/Figure'}}
         evidence: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
+        chain: {type: array, items: {$ref: '#/components/schemas/ChainLink'}, description: "Triggers, then mechanisms, then impacts."}
+    ChainLink:
+      type: object
+      additionalProperties: false
+      required: [role, service, summary, evidence]
+      properties:
+        role: {type: string, enum: [trigger, mechanism, impact]}
+        service: {type: string}
+        time: {$ref: '#/components/schemas/Time'}
+        summary: {type: string}
+        evidence: {type: array, items: {type: integer, format: int64}, description: "Indexes into the evidence of the cause."}
+        requests: {$ref: '#/components/schemas/RequestCount'}
+    RequestCount:
+      type: object
+      additionalProperties: false
+      required: [window, total, failed, rejected, basis]
+      properties:
+        window: {$ref: '#/components/schemas/Window'}
+        total: {type: integer, format: int64}
+        failed: {type: integer, format: int64}
+        rejected: {type: integer, format: int64}
+        basis: {type: string, enum: [counter, weighted_spans, spans], description: "With spans, sampling makes the counts too low."}
+        extrapolated: {type: boolean, description: "Only the start of the window was counted."}
     Alternative:
       type: object
       additionalProperties: false

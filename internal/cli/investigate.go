@@ -118,6 +118,9 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 		printLine("%d. %s in %s%s%s", cause.Rank, cause.Kind, cause.Service, formatAttributes(cause.Attributes),
 			formatProbability(cause.Probability))
 		printLine("   %s", cause.Summary)
+		for _, link := range cause.Chain {
+			printLine("   -> %-9s  %s [%s]", link.Role, link.Summary, link.FormatEvidenceNumbers())
+		}
 		for _, alternative := range cause.Alternatives {
 			printLine("   Alternative%s: %s %s", formatProbability(alternative.Probability), alternative.Summary,
 				alternative.Distinction)
@@ -142,8 +145,8 @@ func printInvestigation(output io.Writer, result client.Investigation) {
 			printLine("   %s: %s -> %.4g %s", figure.Name, baseline, figure.Current, figure.Unit)
 		}
 		printLine("   Evidence:")
-		for _, evidence := range cause.Evidence {
-			printLine("     %-7s  %s (rows: %d)", evidence.Signal, evidence.Summary, len(evidence.Rows))
+		for index, evidence := range cause.Evidence {
+			printLine("     [%d] %-7s  %s (rows: %d)", index+1, evidence.Signal, evidence.Summary, len(evidence.Rows))
 		}
 	}
 	printSection := func(title string, items []string) {

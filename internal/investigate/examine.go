@@ -96,6 +96,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 		findings.DropWeakSymptoms(task.MinEvidence)
 		if degradation := findings.FindWorstDegradation(); degradation != nil {
 			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, degradation)
+			findings.RequestCounter = metrics.FindRequestCounter(timeline, rollups.Service, rollups.HealthMetrics)
 		}
 		return findings
 	}

@@ -46,8 +46,9 @@ interface Cause {
   rank: number; service: string; kind: string; attributes: RecordRow | null; onset: string; score: number;
   summary: string; path: string[] | null; figures: Figure[] | null; evidence: Evidence[] | null;
   already_present?: boolean; detail?: string; example_trace_id?: string; events?: ReportEvent[];
-  probability?: number; alternatives?: Alternative[];
+  probability?: number; alternatives?: Alternative[]; chain?: ChainLink[];
 }
+interface ChainLink { role: string; service: string; time?: string; summary: string; evidence: number[] }
 interface Alternative { service: string; kind: string; probability: number; summary: string; distinction: string }
 interface Investigation {
   id: string; snapshot: string; service?: string; current: TimeWindow; baseline: TimeWindow; verdict: string;

@@ -92,6 +92,15 @@ func TestOnCallWorkflow(t *testing.T) {
 	b.checkLayout("report")
 	reportView := runAction(b, chromedp.Evaluate[string](`location.hash.slice(2)`))
 
+	b.expectText(".chain li:first-child:has([data-value=trigger]) p", headline+" appears")
+	b.expectText(".chain li:has([data-value=mechanism]) p", headline)
+	b.expectText(".chain li:last-child:has([data-value=impact]) p", cause.Service+" failed ")
+	b.clickElement(".chain li:first-child summary", "Evidence")
+	b.expectText(".chain .evidence", "by version, at the start of the rollout")
+	b.checkLayout("chain")
+	b.open("investigate")
+	b.open(reportView)
+
 	checkEvidence := func() {
 		for _, signal := range []string{"traces", "logs", "metrics"} {
 			b.clickElement(".evidence > summary .badge", signal)

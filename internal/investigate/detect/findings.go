@@ -46,6 +46,8 @@ type Findings struct {
 	// Mechanisms are the changes of resources during the worst symptom, the strongest first.
 	Mechanisms []Symptom `cbor:"16,keyasint,omitempty"`
 	HasDetails bool      `cbor:"17,keyasint,omitempty"`
+	// RequestCounter selects the metric that counts the requests of a degraded service by outcome. It has no Shift.
+	RequestCounter *Symptom `cbor:"60,keyasint,omitempty"`
 	// Escalations has the clearest Symptom with IsEscalation of each Kind.
 	Escalations []Symptom `cbor:"31,keyasint,omitempty"`
 	// Folded stays on the node that read the rollups.

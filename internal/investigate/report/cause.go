@@ -31,6 +31,7 @@ type CausePlan struct {
 	example        *callgraph.Span
 	exampleQuery   *Query
 	logExamples    *Query
+	links          []linkPlan
 }
 
 // PlanOptions is what the evidence of all causes of a result has in common.
@@ -43,6 +44,7 @@ type PlanOptions struct {
 // PlanCause returns the queries for diagnosis. Unless isDetailed, they show only the fault itself.
 func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, options PlanOptions, isDetailed bool) *CausePlan {
 	p := &CausePlan{PlanOptions: options, scope: scope, diagnosis: diagnosis, impactSymptom: diagnosis.GetSymptom()}
+	defer p.planChain(isDetailed)
 	measurementsBySymptom := map[*detect.Symptom]measurement{}
 	planOnce := func(symptom *detect.Symptom) measurement {
 		if _, isPlanned := measurementsBySymptom[symptom]; !isPlanned {
@@ -59,7 +61,7 @@ func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, options 
 	if !isDetailed {
 		return p
 	}
-	p.impactSymptom = p.selectImpact()
+	p.impactSymptom = p.rankImpacts()[0].Symptom
 	p.impact = planOnce(p.impactSymptom)
 	if mechanism := diagnosis.Mechanism; mechanism != nil && mechanism.Name+string(mechanism.Kind) !=
 		diagnosis.GetSymptom().Name+string(diagnosis.GetSymptom().Kind) {
@@ -125,28 +127,6 @@ func (p *CausePlan) planIndirectSeparator(
 	return p.planSpans(spans, kind, windows, &separator)
 }
 
-// selectImpact returns the worst symptom of the investigated service, or else of the service furthest from the cause.
-// Degradation of requests takes precedence over its other signs.
-func (p *CausePlan) selectImpact() *detect.Symptom {
-	getRank := func(link localize.Link) (rank float64) {
-		const requestRank, rootRank, minShare = 1000, 100, 0.5
-		if link.Service == p.scope.Root || link.Kind == detect.Named {
-			rank += rootRank
-		}
-		isOfRequests := link.Signal == model.Traces && !link.IsOutbound || link.Kind == detect.Named
-		if isOfRequests && link.Share >= minShare && !link.IsProvisional {
-			rank += requestRank
-		}
-		if link.Kind == detect.Failures && link.Current >= 0.05 {
-			rank += 0.5
-		}
-		return rank + float64(len(p.scope.Graph.FindPath(link.Service, p.diagnosis.Candidate.Service)))
-	}
-	return slices.MaxFunc(p.diagnosis.Links, func(left, right localize.Link) int {
-		return cmp.Compare(getRank(left), getRank(right))
-	}).Symptom
-}
-
 // BuildCause returns the cause and its impact, once the queries have their rows.
 func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, err error) {
 	d, symptom := p.diagnosis, p.diagnosis.GetSymptom()
@@ -160,7 +140,8 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	if p.example != nil {
 		cause.ExampleTraceID = p.example.GetTraceID()
 	}
-	sentences := []string{p.describeOnset(&cause)}
+	chain, sentences := p.buildChain()
+	cause.Chain, sentences = chain, slices.Insert(sentences, 0, p.describeOnset(&cause))
 	for index, causeMeasurement := range slices.Concat(p.fault, []measurement{p.impact}, p.support) {
 		figure, clause := causeMeasurement.evaluate()
 		if clause == "" || slices.Contains(cause.Figures, figure) {
@@ -247,10 +228,7 @@ func (p *CausePlan) isRefuted() bool {
 }
 
 func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ error) {
-	for _, q := range p.Queries {
-		if len(q.Rows) == 0 {
-			continue
-		}
+	for _, q := range p.listEvidenceQueries() {
 		request := q.Request
 		request.Snapshot = snapshotID
 		encodedRequest, err := json.Marshal(request)

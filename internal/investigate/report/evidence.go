@@ -32,7 +32,11 @@ type Query struct {
 func (q *Query) getSeconds() float64 { return time.Duration(q.Request.End - q.Request.Start).Seconds() }
 
 func (q *Query) formatTimes() string {
-	start, end := formatClock(int64(q.Request.Start)), formatClock(int64(q.Request.End))
+	return formatTimes(model.TimeRange{Start: int64(q.Request.Start), End: int64(q.Request.End)})
+}
+
+func formatTimes(times model.TimeRange) string {
+	start, end := formatClock(times.Start), formatClock(times.End)
 	return "from " + start + " to " + strings.TrimPrefix(end, start[:len(time.DateOnly)+1])
 }
 

@@ -70,6 +70,13 @@ func FormatMarkdown(result *Result) []byte {
 		if cause.Detail != "" {
 			writeLine("> %s\n", cause.Detail)
 		}
+		for index, link := range cause.Chain {
+			writeLine("%d. **%s** in %s: %s (Evidence %s)", index+1, link.Role, link.Service, link.Summary,
+				link.FormatEvidenceNumbers())
+		}
+		if len(cause.Chain) > 0 {
+			writeLine("")
+		}
 		if cause.ExampleTraceID != "" {
 			writeLine("- Example trace: %s", cause.ExampleTraceID)
 		}
@@ -93,8 +100,8 @@ func FormatMarkdown(result *Result) []byte {
 			writeLine("| %s | %s | %s | %s |", figure.Signal, figure.Name, baseline,
 				formatQuantity(figure.Current, figure.Unit))
 		}
-		for _, evidence := range cause.Evidence {
-			writeLine("\n**%s.** %s\n\n```json", evidence.Signal, evidence.Summary)
+		for index, evidence := range cause.Evidence {
+			writeLine("\n**Evidence %d, %s.** %s\n\n```json", index+1, evidence.Signal, evidence.Summary)
 			// Compact JSON has no line break, so it cannot close the code block.
 			for _, line := range append([]json.RawMessage{evidence.Query}, evidence.Rows...) {
 				report.WriteString(escapeControlCharacters(string(line)) + "\n")

@@ -231,15 +231,19 @@ func (m MetricQuery) computeTotalLevel(rows []query.Row) (level, weight float64)
 	}
 }
 
-func (m MetricQuery) hasOutcome(row *query.Row) bool {
+func (m MetricQuery) getOutcome(row *query.Row) semconv.Outcome {
 	var series semconv.Series
 	for index, key := range m.Symptom.OutcomeKeys {
 		if value := row.Group[streamGroupCount+index]; value != nil {
 			series.AddLabel(key, fmt.Sprint(value))
 		}
 	}
-	return series.Outcome != semconv.OutcomeOK &&
-		(series.Outcome == semconv.OutcomeRejected) == (m.Symptom.Kind == detect.Rejections)
+	return series.Outcome
+}
+
+func (m MetricQuery) hasOutcome(row *query.Row) bool {
+	outcome := m.getOutcome(row)
+	return outcome != semconv.OutcomeOK && (outcome == semconv.OutcomeRejected) == (m.Symptom.Kind == detect.Rejections)
 }
 
 func (m MetricQuery) computeGaugeLevel(rows []query.Row) (level, pointCount float64) {
@@ -267,6 +271,11 @@ var measureNames = map[detect.Measure]string{
 	detect.MeasureIncrease: "increase",
 }
 
+func describeSeriesRows(symptom *detect.Symptom) string {
+	return "Each series of " + formatMetric(symptom) +
+		", with the sum, minimum, maximum, first-half minimum and second-half maximum of its value, count and sum"
+}
+
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	queries := PlanMetricQueries(p.scope, symptom)
 	windows := p.fitWindows(symptom, callgraph.Windows{Baseline: queries[0].Times, Current: queries[1].Times})
@@ -277,9 +286,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by " +
 		getGaugeGroup(symptom)
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
-		subject = "Each series of " + formatMetric(symptom) +
-			", with the sum, minimum, maximum, first-half minimum and " +
-			"second-half maximum of its value, count and sum"
+		subject = describeSeriesRows(symptom)
 	}
 	addWindow := func(text string, times model.TimeRange) *Query {
 		request := MetricQuery{symptom, times}.BuildRequest()

@@ -17,16 +17,18 @@ const (
 
 // The messages of the HTTP API. Apart from its ID, a Result is a function of the snapshot and the request.
 type (
-	Result      = client.Investigation
-	Symptom     = client.Symptom
-	Event       = client.Event
-	Coverage    = client.WindowCoverage
-	Cause       = client.Cause
-	Alternative = client.Alternative
-	Figure      = client.Figure
-	Evidence    = client.Evidence
-	RuledOut    = client.RuledOut
-	Window      = client.Window
+	Result       = client.Investigation
+	Symptom      = client.Symptom
+	Event        = client.Event
+	Coverage     = client.WindowCoverage
+	Cause        = client.Cause
+	Alternative  = client.Alternative
+	ChainLink    = client.ChainLink
+	RequestCount = client.RequestCount
+	Figure       = client.Figure
+	Evidence     = client.Evidence
+	RuledOut     = client.RuledOut
+	Window       = client.Window
 )
 
 // NewWindow returns the Window of times.

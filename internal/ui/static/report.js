@@ -43,6 +43,21 @@ function createMeasurements(report, cause) {
   return details;
 }
 
+/** @param {Investigation} report @param {Cause} cause @returns {Child} */
+function createChain(report, cause) {
+  const items = (cause.chain ?? []).map(({ role, service, time, summary, evidence: indexes }) => {
+    const details = createElement("details", {}, createElement("summary", { className: "muted" }, "Evidence"));
+    details.addEventListener("toggle", () => appendChild(details, cause.evidence?.map((evidence, index) =>
+      indexes.includes(index) && createEvidence(report, cause, evidence))), { once: true });
+    return createElement("li", {},
+      createBox("toolbar", createBadge(role), createElement("strong", {}, service),
+        time && createElement("time", { className: "muted" }, formatTime(time))),
+      createElement("p", {}, summary), details);
+  });
+  return items.length > 0 &&
+    createSection("From trigger to impact", createElement("ol", { className: "chain" }, items));
+}
+
 /** @param {Cause} cause @returns {Child} */
 function createAlternatives({ alternatives }) {
   const rows = (alternatives ?? []).map(({ probability, kind, summary, distinction }) =>
@@ -70,6 +85,7 @@ function createCause(report, cause) {
         traceID && createElement("p", {}, createLink(traceLink, "Example trace")),
         path.length > 1 && createElement("p", { className: "path" }, path)),
       createBox("timeline", createSection("What changed when", createTimeline(cause.events)))),
+    createChain(report, cause),
     createAlternatives(cause),
     createMeasurements(report, cause));
 }

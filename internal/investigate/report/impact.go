@@ -1,0 +1,88 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// maxImpactCount limits the entry services in one chain.
+const maxImpactCount = 3
+
+// isOfRequests reports whether link is mostly due to its cause, and measures the requests that its service handles.
+func isOfRequests(link localize.Link) bool {
+	const minShare = 0.5
+	isRequestMetric := link.Signal == model.Metrics &&
+		slices.Contains([]detect.Kind{detect.Failures, detect.Rejections, detect.Latency}, link.Kind)
+	return ((link.Signal == model.Traces || isRequestMetric) && !link.IsOutbound || link.Kind == detect.Named) &&
+		link.Share >= minShare && !link.IsProvisional
+}
+
+// rankImpacts returns the links of the cause, first those of the investigated service, or else of the service furthest
+// from the cause. Degradation of requests takes precedence over its other signs.
+func (p *CausePlan) rankImpacts() []localize.Link {
+	ranks := map[*detect.Symptom]float64{}
+	for _, link := range p.diagnosis.Links {
+		const requestRank, rootRank = 1000, 100
+		rank := float64(len(p.scope.Graph.FindPath(link.Service, p.diagnosis.Candidate.Service)))
+		if link.Service == p.scope.Root || link.Kind == detect.Named {
+			rank += rootRank
+		}
+		if isOfRequests(link) {
+			rank += requestRank
+		}
+		if link.Kind == detect.Failures && link.Current >= 0.05 {
+			rank += 0.25
+		}
+		if link.Signal == model.Traces || link.Kind == detect.Named {
+			rank += 0.5
+		}
+		ranks[link.Symptom] = max(ranks[link.Symptom], rank)
+	}
+	return slices.SortedStableFunc(slices.Values(p.diagnosis.Links), func(left, right localize.Link) int {
+		return cmp.Compare(ranks[right.Symptom], ranks[left.Symptom])
+	})
+}
+
+// planImpactLinks adds the impact on the investigated service or, without one, on the entry services.
+func (p *CausePlan) planImpactLinks() {
+	var services []string
+	for index, link := range p.rankImpacts() {
+		isOtherEntry := p.scope.Root == "" && isOfRequests(link) && !slices.Contains(services, link.Service) &&
+			len(p.scope.Graph.ListCallers(link.Service)) == 0 && len(p.scope.Graph.ListCallees(link.Service)) > 0
+		if index > 0 && !isOtherEntry || len(services) == maxImpactCount {
+			continue
+		}
+		impact := p.impact
+		if services = append(services, link.Service); index > 0 {
+			impact = p.planSymptom(link.Symptom)
+		}
+		requests := p.planRequestCount(link.Symptom)
+		p.addLink(linkPlan{
+			role: roleImpact, service: link.Service, timeNanos: p.findOnsetTime(link.Symptom), requests: requests,
+			queries:  append(listQueries(impact), requests.counter, requests.spans, requests.weightedSpan),
+			describe: func() string { return describeImpact(link, impact) },
+		})
+	}
+}
+
+func describeImpact(link localize.Link, impact measurement) string {
+	const maxStatedShare = 0.8
+	text := describeMeasurements(impact)
+	if text != "" && link.Share < maxStatedShare {
+		text += fmt.Sprintf(" Traces lead from about %.0f%% of that change to this cause.", 100*link.Share)
+	}
+	return text
+}
+
+// findOnsetTime returns 0 if symptom was already present.
+func (p *CausePlan) findOnsetTime(symptom *detect.Symptom) int64 {
+	if !symptom.HasOnset {
+		return 0
+	}
+	return getOnsetTime(p.scope, symptom)
+}

@@ -1,0 +1,190 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+const minuteNanos = int64(time.Minute)
+
+// maxCountedRecords is about the most records of a service that a request count reads.
+const maxCountedRecords = 100_000
+
+// requestCountPlan is a RequestCount before its queries have run.
+type requestCountPlan struct {
+	service string
+	times   model.TimeRange // Those of the impact. A query covers their start if they have too many records.
+	metric  MetricQuery
+	// counter reads metric, spans counts the requests by status, and weightedSpan states weight. Each can be nil.
+	counter, spans, weightedSpan *Query
+	weight                       float64
+}
+
+// outcomeCounts is the number of requests in times, by semconv.Outcome.
+type outcomeCounts struct {
+	byOutcome map[semconv.Outcome]float64
+	total     float64
+	times     model.TimeRange
+}
+
+func (c *outcomeCounts) addRequests(outcome semconv.Outcome, count float64) {
+	c.byOutcome[outcome] += count
+	c.total += count
+}
+
+func (c *outcomeCounts) getRate() float64 {
+	return c.total / float64(max(c.times.End-c.times.Start, 1))
+}
+
+// planRequestCount counts the requests of the service of symptom while that lasts.
+func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan {
+	service := symptom.Service
+	plan := &requestCountPlan{service: service, weight: 1, times: model.TimeRange{
+		Start: max(getOnsetTime(p.scope, symptom), p.Windows.Current.Start),
+		End:   min(p.scope.Timeline.GetTimes(symptom.Cells).End, p.Windows.Current.End),
+	}}
+	limitTimes := func(signal model.Signal) model.TimeRange {
+		times, rate := plan.times, p.scope.SumRates(signal, service)
+		if rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
+			times.Start = min(-model.FloorTime(-times.Start, minuteNanos), max(times.Start, times.End-minuteNanos))
+			times.End = min(times.End, times.Start+minuteNanos*max(int64(anomalyRecordCount/rate/60), 1))
+		}
+		return times
+	}
+	if counter := p.scope.Services[service].RequestCounter; counter != nil {
+		plan.metric = MetricQuery{counter, limitTimes(model.Metrics)}
+		request := plan.metric.buildCountRequest()
+		plan.counter = p.addQuery(describeSeriesRows(counter)+", and its earlier points, for the number of requests.",
+			model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, request)
+	}
+	if p.scope.SumRates(model.Traces, service) == 0 {
+		return plan
+	}
+	subject := "Count of the requests of " + service + " by status, during the impact."
+	plan.spans = p.addQuery(subject, limitTimes(model.Traces), query.Request{
+		Signal: model.Traces, Filter: FilterRequests(p.scope, service),
+		GroupBy: listStatusFields(), Aggregates: []query.Aggregate{countRows},
+	})
+	span := p.example // The spans of a trace inherit its trace state.
+	for _, callPath := range p.diagnosis.CallPaths {
+		if callPath.Request != nil && callPath.Request.Service == service {
+			span = callPath.Request
+		}
+	}
+	if span != nil {
+		plan.weight = semconv.GetSamplingWeight(block.GetTraceState(span.GetExtra()))
+	}
+	if plan.weight > 1 {
+		plan.weightedSpan = p.addSpanQuery("A bad span, whose trace state has its sampling probability.", span)
+	}
+	return plan
+}
+
+// buildCountRequest is BuildRequest with two last aggregates: the points before m.Times, and those of a stream that
+// has started since the request's start.
+func (m MetricQuery) buildCountRequest(extraFields ...string) query.Request {
+	request := m.BuildRequest(extraFields...)
+	request.Aggregates = append(request.Aggregates,
+		query.Aggregate{Op: query.OpCount, Filter: []query.Filter{
+			{Field: "time", Op: query.OpLess, Value: model.Time(m.Times.Start)},
+		}},
+		query.Aggregate{Op: query.OpCount, Filter: []query.Filter{
+			{Field: "start_time", Op: query.OpGreaterOrEqual, Value: request.Start},
+		}})
+	return request
+}
+
+// listIncreases returns the events of each row of buildCountRequest. A cumulative stream starts from 0 if it is new,
+// or if only other streams of its process have earlier points: libraries create a series with its first event.
+func (m MetricQuery) listIncreases(rows []query.Row) []float64 {
+	hasEarlierPoints, increases := map[any]bool{}, make([]float64, len(rows))
+	for _, row := range rows {
+		hasEarlierPoints[row.Group[0]] = hasEarlierPoints[row.Group[0]] || row.Values[len(row.Values)-2] > 0
+	}
+	for index, row := range rows {
+		isNew := row.Group[groupTemporality] != "delta" && row.Values[len(row.Values)-2] == 0 &&
+			(hasEarlierPoints[row.Group[0]] || row.Values[len(row.Values)-1] > 0)
+		for fieldIndex := 0; fieldIndex < 2 && row.Group[groupName] != m.Symptom.Name+"_sum"; fieldIndex++ {
+			increases[index] += getIncrease(&row, fieldIndex)
+			if first := row.Values[fieldIndex*aggregatesPerField+offsetMin]; isNew && first > 0 {
+				increases[index] += first
+			}
+		}
+	}
+	return increases
+}
+
+func (r *requestCountPlan) countByMetric() outcomeCounts {
+	counts := outcomeCounts{byOutcome: map[semconv.Outcome]float64{}, times: r.metric.Times}
+	if r.counter != nil && len(r.counter.Rows) < maxStreamRows {
+		for index, increase := range r.metric.listIncreases(r.counter.Rows) {
+			counts.addRequests(r.metric.getOutcome(&r.counter.Rows[index]), increase)
+		}
+	}
+	return counts
+}
+
+func (r *requestCountPlan) countBySpans() outcomeCounts {
+	counts := outcomeCounts{byOutcome: map[semconv.Outcome]float64{}}
+	if r.spans != nil {
+		counts.times = model.TimeRange{Start: int64(r.spans.Request.Start), End: int64(r.spans.Request.End)}
+		for _, row := range r.spans.Rows {
+			counts.addRequests(getRowOutcome(r.spans.Request.GroupBy, row), row.Values[0])
+		}
+	}
+	return counts
+}
+
+// evaluate returns the count and a sentence that states it, or nil and "" if no query has a request.
+func (r *requestCountPlan) evaluate() (*RequestCount, string) {
+	// A counter with far fewer requests than the spans stand for is that of a part, or is computed from sampled spans.
+	const minCounterShare = 0.5
+	counts, spanCounts, weight := r.countByMetric(), r.countBySpans(), 1.0
+	basis, source := client.BasisSpans, "by its spans. If those are sampled, the true numbers are greater"
+	switch {
+	case counts.total > 0 && counts.getRate() >= minCounterShare*spanCounts.getRate()*r.weight &&
+		counts.total-counts.byOutcome[semconv.OutcomeOK] >=
+			minCounterShare*(spanCounts.total-spanCounts.byOutcome[semconv.OutcomeOK]):
+		basis, source = client.BasisCounter, "by the exported points of "+formatMetric(r.metric.Symptom)
+	case r.weightedSpan != nil && len(r.weightedSpan.Rows) > 0:
+		counts, weight, basis = spanCounts, r.weight, client.BasisWeightedSpans
+		source = "by spans that are sampled at " + formatQuantity(1/weight, detect.UnitRatio)
+	default:
+		counts = spanCounts
+	}
+	if counts.total == 0 || r.times.IsEmpty() {
+		return nil, ""
+	}
+	scale := weight * float64(r.times.End-r.times.Start) / float64(counts.times.End-counts.times.Start)
+	convertCount := func(count float64) int64 {
+		if scale != 1 {
+			count = RoundFigure(count * scale)
+		}
+		return int64(math.Round(min(count, 1<<53)))
+	}
+	result := &RequestCount{
+		Window: NewWindow(r.times), Total: convertCount(counts.total), Basis: basis,
+		Failed:   convertCount(counts.byOutcome[semconv.OutcomeFailed]),
+		Rejected: convertCount(counts.byOutcome[semconv.OutcomeRejected]), IsExtrapolated: counts.times != r.times,
+	}
+	if result.IsExtrapolated {
+		source = "extrapolated from the count " + formatTimes(counts.times) + ", " + source
+	}
+	var qualifier, rejections string
+	if scale != 1 {
+		qualifier = "about "
+	}
+	if result.Rejected > 0 {
+		rejections = fmt.Sprintf(" and rejected %d", result.Rejected)
+	}
+	return result, toSentence(fmt.Sprintf("%s, %s failed %s%d%s of %d requests, %s",
+		formatTimes(r.times), r.service, qualifier, result.Failed, rejections, result.Total, source))
+}
