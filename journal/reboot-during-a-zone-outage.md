@@ -35,3 +35,10 @@ need B or C, which trades one triple fault for another.
 
 If B and C both fail before a1 and a2 return, the three running voters wait for one of them. That takes four failed voters at once. With three
 voters the same would follow from two, so they do not suspend.
+
+That was less rare than it looked: an independent test cut off one zone as another returned, and 47 of 71 streams stalled for 42 s. If neither
+B nor C is in X's zone, X therefore adds a node of that zone as a third witness. All three must confirm, and any can release.
+
+That is safe because the confirming set contains every releasing one. The third witness's report must be kept whole: X can learn afterwards that the
+node has become a voter, and an emptied report would then pass for an empty log. The price is that X waits if that witness fails while X is down.
+A zone with one node has no such witness, so five nodes in zones of 2, 2 and 1 can still stall.

@@ -89,7 +89,8 @@ type testNode struct {
 	listenAddress atomic.Value
 	host          atomic.Pointer[Host] // Nil while the node is stopped.
 	machines      sync.Map
-	spareBytesSum atomic.Int64 // Of all calls of Options.OnSpareChange.
+	zonePeer      atomic.Pointer[model.Peer] // The other node of its zone, or nil.
+	spareBytesSum atomic.Int64               // Of all calls of Options.OnSpareChange.
 }
 
 type testCluster struct {
@@ -168,6 +169,12 @@ func (n *testNode) open() (*Host, error) {
 		ElectionTimeout: n.cluster.electionTimeout, StampPath: n.getStampPath(),
 		IsNodeLost: isLost, IsNodeRetired: isLost,
 		OnSpareChange: func(sizeBytes int64) { n.spareBytesSum.Add(sizeBytes) },
+		ListZoneNodes: func() []model.Peer {
+			if peer := n.zonePeer.Load(); peer != nil {
+				return []model.Peer{*peer}
+			}
+			return nil
+		},
 		ListNodes: func() (peers []model.Peer) {
 			for peer := range n.cluster.witnessedPeers.Range {
 				peers = append(peers, peer.(model.Peer))

@@ -48,8 +48,8 @@ func (n *testNode) waitForSuspension(witnesses ...*testNode) {
 			}
 			return id.BootNumber != 0 && r.suspensionPhase == suspensionAnnounced
 		}) && !slices.ContainsFunc(witnesses, func(witness *testNode) bool {
-			return witness.checkReplica(func(r *replica) bool {
-				return r.host.getHeldSuspension(replicaKey{n.peer.ID, testGroup}) != id
+			return witness.checkReplica(func(*replica) bool {
+				return witness.host.Load().getHeldSuspension(replicaKey{n.peer.ID, testGroup}) != id
 			})
 		})
 	})
@@ -201,4 +201,70 @@ func TestCorruptLogBesideADownVoterStopsNoGroupOfFive(t *testing.T) {
 	c.commit(testGroup, "after")
 	c.reconfigure(testGroup, c.nodes...)
 	c.waitForEntry(testGroup, corruptibleData, corrupt)
+}
+
+// isolateFirstZone returns six nodes in three zones. The last shares the zone of the third, and is no voter. The third
+// has suspended the first two.
+func isolateFirstZone(t *testing.T) *testCluster {
+	c := startCluster(t, 6)
+	firstZone, survivor := c.nodes[:2], c.nodes[2]
+	survivor.zonePeer.Store(&c.nodes[5].peer)
+	c.reconfigure(testGroup, c.nodes[:5]...)
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes[:5]...)
+	for _, node := range firstZone {
+		c.partitionNode(node, c.nodes[2:]...)
+	}
+	survivor.waitForSuspension(c.nodes[3:]...)
+	return c
+}
+
+func TestOneZoneCanFailAsAnotherReturns(t *testing.T) {
+	c := isolateFirstZone(t)
+	firstZone, survivor, secondZone := c.nodes[:2], c.nodes[2], c.nodes[3:5]
+	survivor.reboot()
+	c.commit(testGroup, "without the first zone")
+	survivor.waitForSuspension(c.nodes[3:]...)
+	stopNodes(secondZone...)
+	c.network.Heal()
+	c.commit(testGroup, "without the second zone")
+	c.waitForEntry(testGroup, "without the first zone", firstZone...)
+}
+
+func TestOldDiskWhoseSuspensionOnlyItsZoneHasReleasedLosesNoEntry(t *testing.T) {
+	c := isolateFirstZone(t)
+	firstZone, rolledBack, secondZone, zoneWitness := c.nodes[:2], c.nodes[2], c.nodes[3:5], c.nodes[5]
+	oldDisk, key := rolledBack.disk.CloneAfterPowerLoss(c.random), replicaKey{rolledBack.peer.ID, testGroup}
+	var announcement suspendRequest
+	secondZone[0].checkReplica(func(r *replica) bool {
+		announcement = r.host.witnessedSuspensions[key]
+		return true
+	})
+	stopNodes(secondZone...)
+	c.network.Heal()
+	c.commit(testGroup, "acknowledged")
+	stopNodes(firstZone[0], firstZone[1], rolledBack, zoneWitness)
+
+	// The second zone returns as from a partition: with the suspension, and without a later stamp.
+	startNodes(secondZone...)
+	clearStamps(secondZone...)
+	for _, witness := range secondZone {
+		witness.checkReplica(func(r *replica) bool {
+			r.host.witnessedSuspensions[key] = announcement
+			return true
+		})
+	}
+	rolledBack.disk = oldDisk
+	rolledBack.reboot()
+	c.waitUntil("both voters have confirmed the suspension", func() bool {
+		return rolledBack.checkReplica(func(r *replica) bool {
+			return !r.rejoin.isWaiting || !slices.ContainsFunc(secondZone, func(witness *testNode) bool {
+				return r.rejoin.reports[witness.peer.ID].HeldSuspension != announcement.ID
+			})
+		})
+	})
+	c.expectNoCommit()
+	if !rolledBack.checkReplica(func(r *replica) bool { return r.rejoin.isWaiting }) {
+		t.Error("the old disk has rejoined without the witness that had released its suspension")
+	}
 }

@@ -64,6 +64,8 @@ type Options struct {
 	ResolveAddress func(model.NodeID) string
 	// ListNodes returns the nodes to witness besides the voters of the local replicas. Optional.
 	ListNodes func() []model.Peer
+	// ListZoneNodes returns the other nodes in the zone of this one. Optional.
+	ListZoneNodes func() []model.Peer
 	// IsNodeLost reports whether the disk of a node is known never to return. Silence is no such knowledge. Optional.
 	IsNodeLost func(model.NodeID) bool
 	// IsNodeRetired reports whether the cluster has committed that a node is no member any more. Optional.

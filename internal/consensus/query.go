@@ -36,7 +36,11 @@ type report struct {
 
 func (r *replica) sendQueries() {
 	h, minTerm := r.host, r.rejoin.fenceTerm
-	for _, peer := range r.listOtherVoters() {
+	peers := r.listOtherVoters()
+	if current := r.store.state.Suspension; current != nil && r.rejoin.isWaiting {
+		peers = append(peers, current.Witnesses...)
+	}
+	for _, peer := range peers {
 		if r.rejoin.isQueryInFlight[peer.ID] {
 			continue
 		}

@@ -21,13 +21,13 @@ import (
 //     has released the suspension or is lost.
 //   - Only the boot that created a suspension announces it, and never after the start of its release. A witness keeps it
 //     in memory only.
-//   - So if both witnesses hold the suspension on a replica's disk, that disk has everything that the replica ever did
+//   - So if all witnesses hold the suspension on a replica's disk, that disk has everything that the replica ever did
 //     with the suspended voters.
 
 const (
 	methodSuspend = "consensus.suspend"
-	// suspendedVoterCount is also the number of witnesses. With one of each, the failure of that witness would keep the
-	// replica from the only other voter.
+	// suspendedVoterCount is also the number of voters that witness. With one of each, the failure of that witness would
+	// keep the replica from the only other voter.
 	suspendedVoterCount = 2
 	// voterSilenceTimeout has passed once a poll is overdue.
 	voterSilenceTimeout = pollInterval * 3 / 2
@@ -42,7 +42,7 @@ type suspensionID struct {
 type suspension struct {
 	ID        suspensionID
 	Voters    []model.Peer
-	Witnesses []model.Peer
+	Witnesses []model.Peer // The other two voters, and then the node of addZoneWitness, if any.
 }
 
 // suspensionPhase is the volatile state of replicaState.Suspension.
@@ -119,10 +119,17 @@ func (r *replica) tickSuspension() {
 	}
 }
 
-// isSuspensionObsolete reports whether a suspended voter is back, or one of the four nodes has left the group.
+// isSuspensionObsolete reports whether a suspended voter is back, one of the four voters has left the group, or the
+// further witness has failed.
 func (r *replica) isSuspensionObsolete(current *suspension) bool {
+	for _, zoneWitness := range current.Witnesses[suspendedVoterCount:] {
+		if r.suspensionPhase == suspensionAnnounced && r.host.isPeerSilent(zoneWitness.ID) &&
+			time.Since(r.host.witness.startTime) > voterSilenceTimeout {
+			return true
+		}
+	}
 	voters := r.store.getLatestMembership().listPeers(false)
-	return !containsAllNodes(voters, slices.Concat(current.Voters, current.Witnesses)) ||
+	return !containsAllNodes(voters, slices.Concat(current.Voters, current.Witnesses[:suspendedVoterCount])) ||
 		slices.ContainsFunc(current.Voters, func(peer model.Peer) bool { return !r.host.isPeerSilent(peer.ID) })
 }
 
@@ -135,8 +142,14 @@ func (r *replica) suspendSilentVoters() {
 	} else if time.Since(h.witness.startTime) < voterSilenceTimeout {
 		return
 	}
-	if r.rejoin.reports != nil || len(silent) != suspendedVoterCount || len(witnesses) != suspendedVoterCount {
+	if r.rejoin.reports != nil {
 		return
+	}
+	if state.Suspension == nil {
+		if len(silent) != suspendedVoterCount || len(witnesses) != suspendedVoterCount {
+			return
+		}
+		witnesses = h.addZoneWitness(witnesses)
 	}
 	if r.processReady(); r.isStopped { // The effects of the messages so far must precede the suspension in the log.
 		return
@@ -153,6 +166,19 @@ func (r *replica) suspendSilentVoters() {
 			r.notifyWitnesses()
 		}
 	})
+}
+
+// addZoneWitness adds a responding node of this node's zone unless witnesses has one. It can release the suspension if
+// the zone of the other witnesses fails as that of the suspended voters returns.
+func (h *Host) addZoneWitness(witnesses []model.Peer) []model.Peer {
+	if h.options.ListZoneNodes == nil {
+		return witnesses
+	}
+	zoneNodes := slices.DeleteFunc(h.options.ListZoneNodes(), func(peer model.Peer) bool { return h.isPeerSilent(peer.ID) })
+	if slices.ContainsFunc(zoneNodes, func(peer model.Peer) bool { return containsNode(witnesses, peer.ID) }) {
+		return witnesses
+	}
+	return append(witnesses, zoneNodes[:min(len(zoneNodes), 1)]...)
 }
 
 // notifyWitnesses announces or releases the suspension. tickSuspension repeats it.
@@ -205,7 +231,7 @@ func (h *Host) getHeldSuspension(key replicaKey) suspensionID {
 	return suspensionID{}
 }
 
-// confirmSuspension sets rejoin.suspendedVoters if both witnesses have reported the suspension on disk.
+// confirmSuspension sets rejoin.suspendedVoters if all witnesses have reported the suspension on disk.
 func (r *replica) confirmSuspension() {
 	current := r.store.state.Suspension
 	if current != nil && !slices.ContainsFunc(current.Witnesses, func(peer model.Peer) bool {

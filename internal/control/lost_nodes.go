@@ -56,6 +56,16 @@ func (c *catalogAccess) ListPeers() (peers []model.Peer) {
 	return peers
 }
 
+// ListZonePeers returns the other members in the zone of this node.
+func (c *catalogAccess) ListZonePeers() (peers []model.Peer) {
+	for _, node := range c.getNewestState().ListNodes() {
+		if node.Zone == c.options.Node.Zone && node.ID != c.Self().ID {
+			peers = append(peers, node.Peer)
+		}
+	}
+	return peers
+}
+
 // IsNodeRetired reports whether the catalog has replaced or removed id, or declared it lost.
 func (c *catalogAccess) IsNodeRetired(id model.NodeID) bool {
 	return c.getNewestState().GetRetirementReason(id) != catalog.NotRetired

@@ -210,6 +210,7 @@ func (n *node) openHost() error {
 		},
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
+		ListZoneNodes: n.control.ListZonePeers,
 		OnSpareChange: n.store.SetSpareLogBytes,
 	}
 	return retryRead(context.Background(), func() (err error) {
