@@ -36,12 +36,8 @@ func (t *Test) canReachDeviance(first, second Sample, deviance float64) bool {
 	return 2*difference*difference >= deviance*variance
 }
 
-// getMinExaminedZ returns the z-score under sampling noise alone below which a change is not examined. Below about 3.3
-// it has no MinEvidence, but the traces of a few failed or slow requests, or the reference of a missing statement,
-// can add some.
+// getMinExaminedZ returns the z-score under sampling noise alone below which a change is not examined. It inverts
+// computeNormalEvidence, whose second term exceeds 1 from minExaminedZ on.
 func (t *Test) getMinExaminedZ() float64 {
-	if t.IsFailureShare || t.IsDecrease || t.Distribution == Normal {
-		return minExaminedZ
-	}
-	return minExaminedZ + 1
+	return math.Sqrt(max(minExaminedZ*minExaminedZ, 2*(t.MinUsefulEvidence+1)))
 }

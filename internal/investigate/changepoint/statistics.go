@@ -44,6 +44,8 @@ type Test struct {
 	RecurrenceEvidence float64
 	// GradualFactor multiplies the margin of a gradual shift. Zero selects 1.
 	GradualFactor float64
+	// MinUsefulEvidence lets the scan skip a change whose sampling noise alone leaves it less evidence.
+	MinUsefulEvidence float64
 }
 
 // WithInterval returns t for observations that each cover interval. One of those can hold a whole burst, although the size of

@@ -78,6 +78,8 @@ type Input struct {
 	Progress Progress
 	// ObservedTimes is the time from which the scope has records until the seal. Silence means nothing outside it.
 	ObservedTimes model.TimeRange
+	// MinEvidence is what the scope needs of one symptom. Zero selects that of a single service.
+	MinEvidence float64
 	// SkipsRecords leaves out the symptoms of spans and logs, which a later pass with their details finds.
 	SkipsRecords bool
 	// MetricSymptoms and GetMetricTraffic have the results of the package metrics.
@@ -153,6 +155,8 @@ type detector struct {
 	// requests is the sum of operations, which are those with semconv.RoleEntry other than probes.
 	requests, requestBuffer []summary.SpanCell
 	operations, probes      []summary.Operation
+	// minTraceableEvidence is that from which the attributes of its spans can confirm a symptom.
+	minTraceableEvidence float64
 }
 
 var detectorPool = sync.Pool{New: func() any { return new(detector) }}
@@ -168,6 +172,7 @@ func FindSymptoms(input Input) *Findings {
 		detectorPool.Put(d)
 	}()
 	d.Input, d.series = input, slices.Grow(d.series, cellCount)[:cellCount]
+	d.minTraceableEvidence = min(max(d.MinEvidence, ComputeMinEvidence(1))-maxMissingEvidence, changepoint.MinEvidence)
 	d.findings.Service = input.Summary.Service
 	d.findings.Peers = append(d.findings.Peers, input.Summary.Peers...)
 	d.countRecords()
@@ -312,6 +317,12 @@ func (d *detector) isDelivered(signal model.Signal, cell int) bool {
 	return !d.Progress.IsIncomplete[signal] || d.Timeline.Cells[cell].End <= d.Progress.DeliveredThrough[signal]
 }
 
+// limitSearch returns test for one of seriesCount series of spans, without the changes that cannot pay for that search.
+func (d *detector) limitSearch(test changepoint.Test, seriesCount int) changepoint.Test {
+	test.MinUsefulEvidence = max(test.MinUsefulEvidence, d.minTraceableEvidence+portable.Log(float64(max(seriesCount, 1))))
+	return test
+}
+
 // addSymptom records symptom with shift, and reports whether that is significant.
 func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSeverity float64) bool {
 	if shift.Effect <= 0 || !d.verifyOngoing(&symptom, &shift) {
@@ -320,11 +331,13 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	if !symptom.NeedsOnset {
 		d.findings.Score = max(d.findings.Score, shift.GetStrength())
 	}
-	if symptom.Shift = shift; !shift.IsSignificant() && !symptom.isTooRecent() && (!shift.CanBeChronic || shift.Effect < 1) &&
-		symptom.EvidenceIfTraced == 0 {
+	if symptom.Shift = shift; max(shift.Evidence, symptom.EvidenceIfTraced) < d.minTraceableEvidence && !symptom.isTooRecent() &&
+		!shift.CanBeChronic {
+		return false
+	}
+	if !shift.IsSignificant() && !symptom.isTooRecent() && (!shift.CanBeChronic || shift.Effect < 1) && symptom.EvidenceIfTraced == 0 {
 		// The attributes of its spans can supply the rest of the evidence.
-		if !symptom.IsTraceable() || symptom.IsOutbound || d.Summary.Operations == nil || shift.Effect < 1 ||
-			shift.Evidence < ComputeMinEvidence(1)-maxMissingEvidence {
+		if !symptom.IsTraceable() || symptom.IsOutbound || d.Summary.Operations == nil || shift.Effect < 1 {
 			return false
 		}
 		symptom.IsProvisional = true

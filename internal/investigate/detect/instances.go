@@ -46,8 +46,8 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	for index := range groups {
 		if group := &groups[index]; group.Host+group.Version != "" &&
 			sumInstanceCells(group, d.Timeline.GetCurrent()).RequestCount > 0 {
-			d.addGroupShift(&failures, group, d.scanGroupFailures(group))
-			d.addGroupShift(&latency, group, d.scanGroupLatency(group, test))
+			d.addGroupShift(&failures, group, d.scanGroupFailures(group, d.limitSearch(FailureTest, len(groups))))
+			d.addGroupShift(&latency, group, d.scanGroupLatency(group, d.limitSearch(test, len(groups))))
 		}
 	}
 	for index := 0; index < len(groups) && !failures.IsSignificant() && d.Timeline.IsOpen; index++ {
@@ -93,12 +93,12 @@ func (d *detector) splitFailures(group *summary.Instance, cells changepoint.Inte
 }
 
 // scanGroupFailures returns the rise of the failures of group. Before its first request, its baseline is the service.
-func (d *detector) scanGroupFailures(group *summary.Instance) changepoint.Shift {
+func (d *detector) scanGroupFailures(group *summary.Instance, test changepoint.Test) changepoint.Shift {
 	if !slices.ContainsFunc(group.Cells[d.Timeline.CurrentStart:group.EndCell],
 		func(cell summary.InstanceCell) bool { return cell.FailureCount > 0 }) {
 		return changepoint.Shift{}
 	}
-	firstCell, test := findFirstRequest(group), FailureTest
+	firstCell := findFirstRequest(group)
 	test.BurstFactor = 2 // A process fails requests while it starts or stops.
 	shares := d.fillSeries(func(cell int) (float64, float64) {
 		own, others := d.splitFailures(group, changepoint.Interval{First: cell, End: cell + 1})

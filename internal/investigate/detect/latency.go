@@ -36,7 +36,7 @@ func (d *detector) examineLatency(spans *stratum) {
 // scanDurations returns the rise of the typical duration of spans to ratio times its baseline plus floorMillis. It
 // leaves the scanned levels in d.series.
 func (d *detector) scanDurations(spans *stratum, ratio, floorMillis float64) changepoint.Shift {
-	test := newDurationTest(estimateLevelVariance(spans.cells[:d.Timeline.CurrentStart]), ratio)
+	test := d.limitSearch(newDurationTest(estimateLevelVariance(spans.cells[:d.Timeline.CurrentStart]), ratio), spans.peerCount)
 	shift := d.Timeline.Scan(d.fillMeans(spans.cells, getLevelSum), test)
 	if shift.Cells.IsEmpty() {
 		return shift
@@ -145,7 +145,7 @@ func (d *detector) scanSlowShares(spans *stratum) (clearest changepoint.Shift) {
 	const minSlowCount = 5
 	current := sumCells(spans.cells, d.Timeline.GetCurrent())
 	var slowCount, scannedCount int64
-	scanCount, addedOctave := 0, summary.SlowOctaveCount
+	scanCount, addedOctave, test := 0, summary.SlowOctaveCount, d.limitSearch(slowShareTest, spans.peerCount)
 	clear(d.series)
 	for octave := summary.SlowOctaveCount - 1; octave >= 0 && 2*scannedCount <= current.Count; octave-- {
 		if slowCount += current.SlowCounts[octave]; slowCount < scannedCount+minSlowCount {
@@ -167,7 +167,7 @@ func (d *detector) scanSlowShares(spans *stratum) (clearest changepoint.Shift) {
 			}
 		}
 		addedOctave = octave
-		shift := d.Timeline.Scan(d.series, slowShareTest)
+		shift := d.Timeline.Scan(d.series, test)
 		if scannedCount, scanCount = slowCount, scanCount+1; shift.IsClearerThan(&clearest) {
 			shift.Discount(shift.Baseline + spans.estimateMixRise(&shift, getSlowCount))
 		}

@@ -91,22 +91,25 @@ func sumCounts(counts []int64) float64 {
 // canHaveFallen reports whether any run of cells that reaches into the current window lacks a good part of its records,
 // by a cumulative sum. It costs a tenth of a scan.
 func (d *detector) canHaveFallen(counts []int64) bool {
-	// A record counts as the log likelihood ratio of half of the usual level.
-	minLogRatio := 1 + portable.Log(1+sumCounts(counts)/10) // More records have more runs.
+	// A record counts as the log likelihood ratio of half of the usual level. More records, and more services, have more
+	// runs. In a small scope, a reference can confirm the absence of a few records.
+	minLogRatio := portable.Log(1+sumCounts(counts)/10) + max(2*(d.minTraceableEvidence-1), 0)
 	var usual changepoint.Sample
 	var logRatio float64
 	for cell, count := range counts {
-		requestCount := d.logExposures[cell].requestCount
+		requestCount, isCurrent := d.logExposures[cell].requestCount, cell >= d.Timeline.CurrentStart
 		if requestCount == 0 || usual.Sum == 0 && count == 0 {
 			continue
 		}
-		logRatio += usual.GetLevel()*requestCount/2 - float64(math.Ln2*float64(count))
-		if logRatio >= minLogRatio && cell >= d.Timeline.CurrentStart {
-			return true
-		} else if logRatio < 0 || cell < d.Timeline.CurrentStart && !d.Timeline.IsOpen {
-			logRatio = 0
+		if usual.Sum > 0 && (isCurrent || d.Timeline.IsOpen) {
+			minUsualLevel := (usual.Sum - math.Sqrt(usual.Sum)) / usual.Weight
+			if logRatio += minUsualLevel*requestCount/2 - float64(math.Ln2*float64(count)); logRatio < 0 {
+				logRatio = 0
+			} else if logRatio >= minLogRatio && isCurrent {
+				return true
+			}
 		}
-		if cell < d.Timeline.CurrentStart || usual.Sum == 0 {
+		if !isCurrent || usual.Sum == 0 {
 			usual.Sum, usual.Weight = usual.Sum+float64(count), usual.Weight+requestCount
 		}
 	}
@@ -167,9 +170,11 @@ func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]
 func (d *detector) hasLostOperation(counts []int64, shift *changepoint.Shift) bool {
 	recordCount := sumCounts(counts[shift.BaselineCells.First:shift.BaselineCells.End])
 	return slices.ContainsFunc(d.operations, func(operation summary.Operation) bool {
-		requestCounts, usual := listSpanCounts(operation.Cells), sumCells(operation.Cells, shift.BaselineCells)
-		return 2*usual.GetAdjustedCount() >= recordCount &&
-			LossRatio*d.getRate(requestCounts, shift.Cells) <= d.getRate(requestCounts, shift.BaselineCells)
+		if usual := sumField(operation.Cells, shift.BaselineCells, getExtraWeight); 2*(usual.Weight+usual.Sum/summary.WeightScale) < recordCount {
+			return false
+		}
+		requestCounts := listSpanCounts(operation.Cells)
+		return LossRatio*d.getRate(requestCounts, shift.Cells) <= d.getRate(requestCounts, shift.BaselineCells)
 	})
 }
 

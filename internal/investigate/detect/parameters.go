@@ -44,16 +44,19 @@ var (
 	}
 	RejectionTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: rejectionFloor, MaxDifference: 2 * outageShare,
+		MinUsefulEvidence: changepoint.MinEvidence,
 	}
 	slowShareTest = changepoint.Test{
 		Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: failureFloor, MaxDifference: 2 * outageShare,
-		BurstFactor: 2, TailRate: 1,
+		BurstFactor: 2, TailRate: 1, MinUsefulEvidence: changepoint.MinEvidence,
 	}
 	ErrorRateTest = changepoint.Test{
 		Distribution: changepoint.Poisson, MinRatio: 3, MinDifference: errorRateFloor, BurstFactor: 2, IsEpisodic: true,
+		MinUsefulEvidence: changepoint.MinEvidence,
 	}
 	warningTest = changepoint.Test{
 		Distribution: changepoint.Poisson, MinRatio: 3, MinDifference: 10 * errorRateFloor, BurstFactor: 2,
+		MinUsefulEvidence: changepoint.MinEvidence,
 	}
 	missingLogTest = changepoint.Test{
 		Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: partialLossRatio, GradualFactor: LossTest.GradualFactor,
@@ -61,6 +64,7 @@ var (
 	LossTest = changepoint.Test{
 		Distribution: changepoint.Poisson, IsDecrease: true, MinRatio: partialLossRatio, BurstFactor: 1.5, IsEpisodic: true,
 		RecurrenceEvidence: 2, GradualFactor: (1 - 1/LossRatio) / (1 - 1/partialLossRatio),
+		MinUsefulEvidence: changepoint.MinEvidence,
 	}
-	SurgeTest = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: surgeRatio}
+	SurgeTest = changepoint.Test{Distribution: changepoint.Poisson, MinRatio: surgeRatio, MinUsefulEvidence: changepoint.MinEvidence}
 )

@@ -119,14 +119,6 @@ func (s *Symptom) isTooRecent() bool {
 		2*s.MaxEvidence >= ComputeMinEvidence(1)
 }
 
-// DropWeakSymptoms removes early the symptoms that SelectSymptoms never keeps in a scope that needs minEvidence.
-func (f *Findings) DropWeakSymptoms(minEvidence float64) {
-	f.Symptoms = slices.DeleteFunc(f.Symptoms, func(symptom Symptom) bool {
-		return max(symptom.Evidence, symptom.EvidenceIfTraced) < min(minEvidence-maxMissingEvidence, changepoint.MinEvidence) && !symptom.isTooRecent() &&
-			!symptom.CanBeChronic
-	})
-}
-
 // ComputeScore returns a number that reaches 1 where s is degradation in a scope that needs minEvidence, and
 // MinSuspectScore where its traces can confirm it. A provisional delay can be harmless however clear it is, and late
 // records must displace no other service.
@@ -148,5 +140,13 @@ func (s *Symptom) startsWith(other *Symptom) bool {
 	const maxCellCount = 9
 	return s.OnsetCells.Overlaps(changepoint.Interval{
 		First: other.OnsetCells.First - maxCellCount, End: other.OnsetCells.End + maxCellCount,
+	})
+}
+
+// DropWeakSymptoms removes early the symptoms that SelectSymptoms never keeps in a scope that needs minEvidence.
+func (f *Findings) DropWeakSymptoms(minEvidence float64) {
+	f.Symptoms = slices.DeleteFunc(f.Symptoms, func(symptom Symptom) bool {
+		return max(symptom.Evidence, symptom.EvidenceIfTraced) < min(minEvidence-maxMissingEvidence, changepoint.MinEvidence) && !symptom.isTooRecent() &&
+			!symptom.CanBeChronic
 	})
 }

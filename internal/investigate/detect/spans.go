@@ -40,6 +40,7 @@ type spanSum func(*summary.SpanCell) int64
 
 func getFailureCount(cell *summary.SpanCell) int64   { return cell.FailureCount }
 func getRejectionCount(cell *summary.SpanCell) int64 { return cell.RejectionCount }
+func getExtraWeight(cell *summary.SpanCell) int64    { return cell.ExtraWeight }
 func getLevelSum(cell *summary.SpanCell) int64       { return cell.LevelSum }
 func getDurationMicros(cell *summary.SpanCell) int64 { return cell.DurationMicros }
 
@@ -135,7 +136,14 @@ func (d *detector) examineCalls(calls *stratum) {
 		return other.Kind == Latency && !other.IsProvisional && other.Evidence >= ClearEvidence
 	}) {
 		symptom, shift := calls.Symptom, d.scanDurations(calls, latencyRatio, degradedMillis/2)
-		symptom.Kind, symptom.Unit, symptom.IsProvisional = Latency, UnitMillis, true
+		symptom.Kind, symptom.Unit, symptom.IsProvisional, symptom.Shift = Latency, UnitMillis, true, shift
+		// A delay that the requests dilute is degradation if it is large at its origin.
+		for _, requests := range d.findings.Symptoms {
+			if requests.Kind == Latency && !requests.IsOutbound && requests.IsSignificant() && shift.IsSignificant() &&
+				requests.startsWith(&symptom) && shift.Current >= GroupLatencyRatio*shift.Baseline {
+				symptom.IsProvisional, shift.Evidence = false, max(shift.Evidence, requests.Evidence)
+			}
+		}
 		symptom.BadRate, shift.CanBeBurst = d.getSpanRate(calls.cells, &shift), false
 		d.addSymptom(symptom, shift, requestSeverity)
 	}
@@ -184,6 +192,9 @@ func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test
 		getCount = getRejectionCount
 	}
 	shares := d.fillMeans(spans.cells, getCount)
+	if spans.Peer == "" || kind != Failures { // The few failed calls of several callers can add up.
+		test = d.limitSearch(test, spans.peerCount)
+	}
 	shift := d.Timeline.Scan(shares, test)
 	if shift.Cells.IsEmpty() {
 		return
@@ -204,15 +215,22 @@ func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test
 // baseline. That includes a few average spans, so that a new operation has one.
 func (s *stratum) estimateMixRise(shift *changepoint.Shift, getSum spanSum) float64 {
 	const priorSpanCount = 2
-	all := sumCells(s.cells, shift.BaselineCells)
-	usual := float64(getSum(&all)) / float64(max(all.Count, 1))
+	usual := sumField(s.cells, shift.BaselineCells, getSum).GetLevel()
 	var rise changepoint.Sample
 	for _, operation := range s.operations {
-		before, count := sumCells(operation.Cells, shift.BaselineCells), float64(sumCells(operation.Cells, shift.Cells).Count)
-		rise.Sum += count * (float64(getSum(&before)) - float64(usual*float64(before.Count))) / float64(before.Count+priorSpanCount)
+		before, count := sumField(operation.Cells, shift.BaselineCells, getSum), sumField(operation.Cells, shift.Cells, getSum).Weight
+		rise.Sum += count * (before.Sum - float64(usual*before.Weight)) / (before.Weight + priorSpanCount)
 		rise.Weight += count
 	}
 	return rise.GetLevel()
+}
+
+// sumField returns the sum of getSum in interval, with the number of spans as its weight.
+func sumField(cells []summary.SpanCell, interval changepoint.Interval, getSum spanSum) (total changepoint.Sample) {
+	for cell := interval.First; cell < interval.End; cell++ {
+		total.Sum, total.Weight = total.Sum+float64(getSum(&cells[cell])), total.Weight+float64(cells[cell].Count)
+	}
+	return total
 }
 
 func sumCells(cells []summary.SpanCell, interval changepoint.Interval) summary.SpanCell {

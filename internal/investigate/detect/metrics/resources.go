@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -156,15 +157,13 @@ func (d *detector) detectSaturation(f *family) {
 		d.detectUnreportedLimit(f, busiestInstance)
 		return
 	}
-	const truncationFactor = 1.001 // Of summary.FindMax.
-	if f.Measure == semconv.MeasureUsage && f.Instrument == semconv.Gauge &&
-		truncationFactor*summary.FindMax(f.cells) < minProjectedShare*d.getLimit(f) {
-		return
-	}
 	// One instance that is briefly busy, as each is when it starts, is not a symptom.
-	selection := extremePoint
+	selection, minShare := extremePoint, minProjectedShare
 	if f.Resource == semconv.ResourceCPU || isPool(f) {
-		selection = averageInstance
+		selection, minShare = averageInstance, exhaustedShare
+	}
+	if d.staysBelowShare(f, minShare) {
+		return
 	}
 	// One of several heaps is always about to be collected, so their maximum hardly rises when all stay full.
 	if hasShift := d.detectExhaustion(f, selection); !hasShift && f.Resource == semconv.ResourceMemory && f.Pool != "" {
@@ -172,6 +171,19 @@ func (d *detector) detectSaturation(f *family) {
 	}
 	if f.Instrument != semconv.Distribution {
 		d.detectExhaustion(f, busiestInstance)
+	}
+}
+
+// staysBelowShare reports whether f is a gauge whose points are all below share of its limit, as most are.
+func (d *detector) staysBelowShare(f *family, share float64) bool {
+	const truncationFactor = 1.001 // Of summary.FindMax.
+	switch {
+	case f.Instrument != semconv.Gauge:
+		return false
+	case f.Measure == semconv.MeasureUtilization && !f.IsUnused:
+		return truncationFactor*summary.FindMax(f.cells)*cmp.Or(f.Scale, 1) < share
+	default:
+		return f.Measure == semconv.MeasureUsage && truncationFactor*summary.FindMax(f.cells) < share*d.getLimit(f)
 	}
 }
 
