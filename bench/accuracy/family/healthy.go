@@ -47,7 +47,7 @@ func ListHealthy() []Family {
 			confounder.add(s, s.DrawServer(), s.Onset)
 		}})
 	}
-	return families
+	return append(families, routine...)
 }
 
 // Large are healthy tenants with many services.
