@@ -50,6 +50,7 @@ func (r reader) findSymptoms(
 	}
 	input := detect.Input{
 		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service], SkipsRecords: task.SkipsRecords,
+		MinEvidence: task.MinEvidence,
 		ObservedTimes: model.TimeRange{
 			Start: cmp.Or(task.ObservedFromNanos, math.MaxInt64), End: r.snapshot.Epoch.SealedAt,
 		},
@@ -93,7 +94,6 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 	examineService := func(rollups *summary.Summary) *detect.Findings {
 		findings := r.findSymptoms(timeline, task, rollups)
 		findings.HasDetails = true
-		findings.DropWeakSymptoms(task.MinEvidence)
 		if degradation := findings.FindWorstDegradation(); degradation != nil {
 			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, degradation)
 			findings.RequestCounter = metrics.FindRequestCounter(timeline, rollups.Service, rollups.HealthMetrics)

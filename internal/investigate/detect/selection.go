@@ -142,11 +142,3 @@ func (s *Symptom) startsWith(other *Symptom) bool {
 		First: other.OnsetCells.First - maxCellCount, End: other.OnsetCells.End + maxCellCount,
 	})
 }
-
-// DropWeakSymptoms removes early the symptoms that SelectSymptoms never keeps in a scope that needs minEvidence.
-func (f *Findings) DropWeakSymptoms(minEvidence float64) {
-	f.Symptoms = slices.DeleteFunc(f.Symptoms, func(symptom Symptom) bool {
-		return max(symptom.Evidence, symptom.EvidenceIfTraced) < min(minEvidence-maxMissingEvidence, changepoint.MinEvidence) && !symptom.isTooRecent() &&
-			!symptom.CanBeChronic
-	})
-}
