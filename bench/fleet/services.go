@@ -85,6 +85,9 @@ func (f *fleet) startServices(ctx context.Context) error {
 		"api.bank.example": {f.startExternalAPI(&f.bank, 40*time.Millisecond)},
 		"api.mail.example": {f.startExternalAPI(&f.mail, 25*time.Millisecond)},
 	}
+	if err := f.settings.publishChange(func(*settings) {}); err != nil {
+		return err
+	}
 	for _, target := range instances {
 		if err := f.startInstance(ctx, target, initialVersion); err != nil {
 			return err
