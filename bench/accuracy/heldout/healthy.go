@@ -15,6 +15,9 @@ var Healthy = []family.Family{
 	{Name: "zone_evacuation", Plan: planZoneEvacuation},
 	{Name: "old_hardware", Plan: planOldHardware},
 	{Name: "new_customer", Plan: planNewCustomer},
+	{Name: "harmless_changes", Plan: planHarmlessChanges},
+	{Name: "online_index", Plan: planOnlineIndex},
+	{Name: "harmless_crawler", Plan: func(s *family.Scenario) { addCrawler(s, s.DrawUniform(0.3, 1)) }},
 }
 
 func planNewSlowRoute(s *family.Scenario) {

@@ -20,6 +20,18 @@ var Triggers = []family.Family{
 	{Name: "release_overloads_callee", Plan: planReleaseOverloadsCallee, Needs: family.Traces},
 	{Name: "node_network", Plan: planNodeNetwork, Needs: family.Traces},
 	{Name: "declines_of_pair", Plan: planDeclinesOfPair, Needs: family.Metrics},
+	{Name: "rotated_secret", Plan: planRotatedSecret},
+	{Name: "network_policy", Plan: planNetworkPolicy, Needs: family.Traces},
+	{Name: "rule_bundle", Plan: planRuleBundle},
+	{Name: "changed_environment", Plan: planChangedEnvironment},
+	{Name: "global_file", Plan: planGlobalFile},
+	{Name: "read_only_database", Plan: planReadOnlyDatabase},
+	{Name: "vacuum", Plan: planVacuum},
+	{Name: "conntrack", Plan: planConntrack, Needs: family.Traces},
+	{Name: "hot_zone", Plan: planHotZone, Needs: family.Traces},
+	{Name: "expensive_customer", Plan: planExpensiveCustomer, Needs: family.Traces},
+	{Name: "crawler", Plan: planCrawler, Needs: family.Traces},
+	{Name: "failed_challenges", Plan: planFailedChallenges, Needs: family.Traces | family.Logs},
 }
 
 func logFlagChange(s *family.Scenario, service *sim.Service, at float64) string {
