@@ -242,6 +242,11 @@ func (s *objectScrubber) restoreMissingObjects(ctx context.Context) error {
 			if err != nil || exists {
 				return err
 			}
+			if !hasMissingObject.Load() { // A new object can get a 404 even after it has been read back.
+				if damage, err := s.findDamage(ctx, object); damage == nil {
+					return err
+				}
+			}
 			hasMissingObject.Store(true)
 			if !s.restoreFromFile(ctx, object, objstore.ErrMissing) {
 				s.bucket.QueueObjectVerification(batch[index])

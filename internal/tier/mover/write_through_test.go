@@ -484,3 +484,20 @@ func TestSmallPartsOfADownNodeAreNotMergedFromTheirObjects(t *testing.T) {
 		t.Errorf("parts=%v after a compaction, expected one", listPartIDs(c.listLiveParts()))
 	}
 }
+
+func TestScrubDoesNotTakeAnObjectThatIsNotVisibleYetForDamaged(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(1)
+	c.waitForAllParts("the part is uploaded", hasFinalCopies)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	c.simulator.SetFaults(objsim.Faults{VisibilityDelay: 400 * time.Millisecond})
+	for _, node := range c.nodes {
+		requireSuccess(t, os.Chtimes(c.getObjectPath(c.listLiveParts()[0]), time.Time{}, time.Now()))
+		requireSuccess(t, node.objectScrubber.restoreMissingObjects(t.Context()))
+	}
+	if count := c.sumCounters(func(m *metrics) prometheus.Counter { return m.restoredObjects }); count != 0 {
+		t.Errorf("restored_object_count=%v, expected 0", count)
+	}
+}
