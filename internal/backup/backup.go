@@ -57,8 +57,6 @@ type Service struct {
 
 	streams      atomic.Pointer[pointStreams] // Of the restore point that this node has last prepared.
 	writtenPoint atomic.Pointer[writtenPoint]
-	// hasWriteFailed makes the restore point of the next Write urgent, because the newest backup can be old.
-	hasWriteFailed atomic.Bool
 
 	mutex sync.Mutex // Serializes writeFile.
 	// lastWritten is the last backup that this node wrote, or zero.
@@ -191,6 +189,11 @@ func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) err
 	}
 	if next.point != nil {
 		s.writtenPoint.Store(&writtenPoint{next.point, len(next.parts), next.isOfPoint})
+	}
+	if next.point != nil && !next.point.IsBackedUp {
+		if err := s.catalog.UpdateRestorePoint(ctx, catalog.RestorePointCommand{BackedUpEpoch: next.point.Epoch}); err != nil {
+			return err
+		}
 	}
 	// The last of ownFiles stays, so that a restore finds one while the listing omits the new one.
 	err = s.deleteFiles(ctx, slices.Concat(abandonedFiles, ownFiles[:max(len(ownFiles)-1, 0)]))

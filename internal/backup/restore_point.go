@@ -16,9 +16,11 @@ const (
 	// minPointAge is the age of a restore point from which a Write begins the next. With a Write every 30 s, they are
 	// up to 2 minutes apart.
 	minPointAge = 90 * time.Second
-	// pointTimeout is the age at which a restore point without a backup is an error, because the previous one is then 5
-	// minutes old.
-	pointTimeout      = 3 * time.Minute
+	// pointTimeout is the time after RestorePoint.DueAt at which the lack of its backup is an error, because the previous
+	// one is then almost 5 minutes old.
+	pointTimeout = 3 * time.Minute
+	// minPointWait lets a restore point that begins after pointTimeout, as after an outage, end without an error.
+	minPointWait      = time.Minute
 	pointPollInterval = 200 * time.Millisecond
 	// A listing of the catalog is not repeated within this multiple of its duration.
 	pausePerListingDuration = 20
@@ -76,18 +78,17 @@ func (s *Service) GetPointTime() model.Time {
 // deletes any.
 func (s *Service) Write(ctx context.Context) error {
 	var minEpoch model.EpochNumber
-	if written := s.writtenPoint.Load(); written != nil {
-		remainingTime := written.LeaseTime + minPointAge - s.catalog.State().GetLeaseTime()
-		if remainingTime <= 0 || written.partCount > maxRewrittenPartCount {
+	state, written := s.catalog.State(), s.writtenPoint.Load()
+	if point := state.GetRestorePoint(); point != nil && point.IsBackedUp {
+		remainingTime := point.LeaseTime + minPointAge - state.GetLeaseTime()
+		if remainingTime <= 0 || written != nil && written.partCount > maxRewrittenPartCount {
 			if err := admission.Sleep(ctx, remainingTime); err != nil {
 				return err
 			}
-			minEpoch = written.Epoch + 1
+			minEpoch = point.Epoch + 1
 		}
 	}
-	err := s.writePoint(ctx, minEpoch, s.hasWriteFailed.Load())
-	s.hasWriteFailed.Store(err != nil)
-	return err
+	return s.writePoint(ctx, minEpoch, false)
 }
 
 // WriteNow is Write for a restore point with every batch that was acknowledged before the call. It returns the time of
@@ -176,7 +177,8 @@ func (s *Service) waitForPoint(
 		if listing.Point != nil {
 			startTime = min(startTime, listing.Point.LeaseTime)
 		}
-		if age := state.GetLeaseTime() - startTime; age > pointTimeout {
+		isLate := !isUrgent && listing.Point != nil && state.GetLeaseTime()-listing.Point.DueAt > pointTimeout
+		if age := state.GetLeaseTime() - startTime; age > pointTimeout || age > minPointWait && isLate {
 			return model.Errorf(model.CodeUnavailable, "the restore point of age=%s waits for the flush of shards=%v and "+
 				"the upload of part_count=%d; a restore would return to the previous one",
 				age.Round(time.Second), listing.UnflushedShards, listing.PendingPartCount)

@@ -259,3 +259,26 @@ func TestRestoreOfABackupWithoutAPointStatesTheTimeThatWasNotCold(t *testing.T) 
 		}
 	}
 }
+
+func TestNewWriterBeginsALatePointThatIsAlreadyOverdue(t *testing.T) {
+	c := newPointCluster(t, startReliableObjectStore(t), 1)
+	c.uploadPart(c.flushEntry())
+	requireSuccess(t, c.Write(t.Context()))
+	entry := c.flushEntry()
+	c.uploadPart(entry)
+	c.advanceTime(minPointAge)
+	c.Service = New(c, c.objects, c.checkBucket)
+	c.SetShards(c)
+	requireSuccess(t, c.Write(t.Context()))
+	c.requireBackup(2, "2")
+
+	c.advanceTime(200 * time.Second)
+	requireSuccess(t, c.BeginPoint(t.Context()))
+	if !c.state.IsInOverduePoint(entry) {
+		t.Errorf("point=%+v is not overdue 200 s after the last one", c.state.GetRestorePoint())
+	}
+	requireSuccess(t, c.Write(t.Context()))
+	if c.state.IsInOverduePoint(entry) {
+		t.Errorf("point=%+v is overdue after its backup", c.state.GetRestorePoint())
+	}
+}

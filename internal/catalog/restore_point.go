@@ -1,14 +1,20 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// FlushUploadDelay is the age of a RestorePoint from which its flushed parts get objects instead of awaiting a merge.
-const FlushUploadDelay = 90 * time.Second
+const (
+	// FlushUploadDelay is the time after RestorePoint.DueAt from which its flushed parts get objects instead of awaiting a
+	// merge.
+	FlushUploadDelay = 90 * time.Second
+	// restorePointPeriod is the time from a RestorePoint with a backup until the next is due.
+	restorePointPeriod = 100 * time.Second
+)
 
 // RestorePoint is an epoch whose rows and batch index records are kept in other parts than later ones, so that a backup
 // can list exactly them. The catalog has at most one. It is immutable, and its methods accept nil.
@@ -19,6 +25,9 @@ type RestorePoint struct {
 	Time      int64
 	LeaseTime time.Duration
 	IsUrgent  bool `cbor:",omitempty"` // Its flushes and uploads start at once.
+	// DueAt is the lease time from which its delays count. It precedes LeaseTime if a fault has delayed or replaced it.
+	DueAt      time.Duration
+	IsBackedUp bool `cbor:",omitempty"`
 }
 
 // RestorePointCommand changes the state of backups. Any of its fields can be set.
@@ -29,6 +38,8 @@ type RestorePointCommand struct {
 	IsUrgent bool `cbor:",omitempty"`
 	// ConfirmsBackup precedes the first backup of a RestorePoint. See BackupState.RequiresPoint.
 	ConfirmsBackup bool `cbor:",omitempty"`
+	// BackedUpEpoch is that of a RestorePoint whose backup is written.
+	BackedUpEpoch model.EpochNumber `cbor:",omitempty"`
 	// FinishedImportKey clears the BackupState.UnfinishedImport with that key. The newest epoch must have its streams.
 	FinishedImportKey string `cbor:",omitempty"`
 }
@@ -37,6 +48,8 @@ type RestorePointCommand struct {
 type BackupState struct {
 	Point     *RestorePoint        `cbor:",omitempty"`
 	Requested *RestorePointCommand `cbor:",omitempty"` // The RestorePoint that is about to begin.
+	// NextDueAt is the latest DueAt of the next RestorePoint, or zero before the first backup.
+	NextDueAt time.Duration `cbor:",omitempty"`
 	// RequiresPoint forbids a backup of just the parts that have an object, which would replace one of a RestorePoint.
 	RequiresPoint bool `cbor:",omitempty"`
 	// RestoredThrough is the latest RestorePoint.Time of an imported backup.
@@ -87,9 +100,18 @@ func (p *RestorePoint) IsCrossedBy(log model.LogRange) bool {
 	return log.After < p.GetCut(log.Shard) && p.GetCut(log.Shard) < log.Through
 }
 
-// HasWaited reports whether p is urgent, or has the age delay at leaseTime.
+// HasWaited reports whether p is urgent, or has been due for delay at leaseTime.
 func (p *RestorePoint) HasWaited(delay, leaseTime time.Duration) bool {
-	return p != nil && (p.IsUrgent || leaseTime-p.LeaseTime >= delay)
+	return p != nil && (p.IsUrgent || leaseTime-p.DueAt >= delay)
+}
+
+// IsInOverduePoint reports whether the backup that will list part is so late that no merge should replace part by one
+// without an object. The backup needs a moment without any such part, which a series of merges can postpone indefinitely.
+func (s *State) IsInOverduePoint(part *Part) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	point := s.Backups.Point
+	return point.Includes(part) && !point.IsBackedUp && point.HasWaited(FlushUploadDelay, s.LeaseTime)
 }
 
 // IsFlushed reports whether shards are flushed through the cuts of p.
@@ -105,6 +127,10 @@ func (c *contents) updateRestorePoint(command *RestorePointCommand) {
 	if file := backups.UnfinishedImport; file != nil && file.Key == command.FinishedImportKey {
 		backups.UnfinishedImport = nil
 		c.cancelRestorePoint() // One that began since the import can lack its streams.
+	}
+	if backups.Point != nil && backups.Point.Epoch == command.BackedUpEpoch {
+		point := *backups.Point
+		point.IsBackedUp, backups.Point, backups.NextDueAt = true, &point, point.LeaseTime+restorePointPeriod
 	}
 	switch {
 	case command.Begins || backups.Requested != nil:
@@ -128,7 +154,7 @@ func (c *contents) beginRestorePoint(epoch *Epoch) {
 	}
 	point := &RestorePoint{
 		Epoch: epoch.Number, Cuts: epoch.Cuts, Time: epoch.SealedAt, LeaseTime: epoch.LeaseTime,
-		IsUrgent: c.Backups.Requested.IsUrgent,
+		IsUrgent: c.Backups.Requested.IsUrgent, DueAt: min(cmp.Or(c.Backups.NextDueAt, epoch.LeaseTime), epoch.LeaseTime),
 	}
 	for _, reportedAt := range epoch.ReportedAt {
 		if reportedAt != 0 {

@@ -90,13 +90,19 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 	})
 }
 
-// runBackups retries a failed backup early, so that the status does not report a fault long after its end.
+// runBackups retries a failed backup early, so that the status does not report a fault long after its end. A
+// new planner starts as early, because that of its predecessor can be overdue.
 func (m *Mover) runBackups(ctx context.Context) {
-	for delay := m.options.BackupInterval; admission.Sleep(ctx, delay) == nil; {
-		delay = m.options.BackupInterval
+	delay := m.options.BackupInterval
+	if m.Catalog.State().GetBackupState().NextDueAt != 0 {
+		delay /= backupRetryDivisor
+	}
+	for admission.Sleep(ctx, delay) == nil {
+		delay = m.options.BackupInterval / backupRetryDivisor
 		if err := m.writeBackup(ctx); err != nil && ctx.Err() == nil {
-			delay /= backupRetryDivisor
 			m.Logger.Warn("cannot back up the catalog", "error", err)
+		} else if m.lastBackupLeaseTime.Load() != 0 {
+			delay = m.options.BackupInterval
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (p *pass) planMerges() {
 	p.planFlushedMerges(partsBySide[true])
 	p.planFlushedMerges(partsBySide[false])
 	for group, parts := range p.groupSmallParts() {
-		if len(parts) > 1 {
+		if len(parts) > 1 && (len(p.compactions) > 0 || !p.Catalog.State().IsInOverduePoint(parts[0])) {
 			p.planSmallMerges(group.window, p.selectMergeable(parts))
 		}
 	}

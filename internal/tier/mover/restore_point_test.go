@@ -53,3 +53,18 @@ func TestFlushesThatDelayARestorePointAreUploaded(t *testing.T) {
 		t.Errorf("uploaded_parts=%+v, expected only the 2 flushes of the restore point", uploadedParts)
 	}
 }
+
+func TestMergeBacklogGivesAnOverdueRestorePointNoPartWithoutAnObject(t *testing.T) {
+	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	c.flushAroundRestorePoint()
+	c.advanceTime(catalog.FlushUploadDelay)
+	owner := c.nodes[0].planner
+	requireSuccess(t, owner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed, isOverdue: true},
+		c.state.ListBackup().Parts, owner.getAgePolicy()))
+	if listing := c.state.ListBackup(); !listing.IsComplete() {
+		t.Errorf("pending_part_count=%d, expected 0", listing.PendingPartCount)
+	}
+}

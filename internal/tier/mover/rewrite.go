@@ -38,8 +38,9 @@ func (p *planner) rewriteParts(ctx context.Context, class jobClass, inputs []*ca
 				return err
 			})
 	})
+	defersUploads := class.isOverdue && !p.Catalog.State().IsInOverduePoint(inputs[0])
 	for index, task := range tasks {
-		task.Horizon, task.CommitEpochs, task.DefersUploads = plan.Horizon, plan.CommitEpochs, class.isOverdue
+		task.Horizon, task.CommitEpochs, task.DefersUploads = plan.Horizon, plan.CommitEpochs, defersUploads
 		group.Go(func() (err error) {
 			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)))
 			return err
