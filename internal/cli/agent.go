@@ -41,6 +41,7 @@ func newAgentCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer logging.output.close()
 			options.Client, err = connection.resolveOptions()
 			if err != nil {
 				return err

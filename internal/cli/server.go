@@ -15,6 +15,7 @@ import (
 type logFlags struct {
 	format string
 	level  slog.Level
+	output *logOutput
 }
 
 func (f *logFlags) register(command *cobra.Command) {
@@ -22,16 +23,16 @@ func (f *logFlags) register(command *cobra.Command) {
 	command.Flags().TextVar(&f.level, "log-level", slog.LevelInfo, "minimum `level`: debug, info, warn or error")
 }
 
-// installLogger sets and returns the default logger.
+// installLogger sets and returns the default logger. After a success, the caller must call f.output.close.
 func (f *logFlags) installLogger(command *cobra.Command) (*slog.Logger, error) {
-	options := &slog.HandlerOptions{Level: f.level}
-	switch f.format {
-	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)))
-	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)))
-	default:
+	if f.format != "text" && f.format != "json" {
 		return nil, fmt.Errorf("--log-format=%q is not one of text, json", f.format)
+	}
+	f.output = newLogOutput(command.ErrOrStderr())
+	if options := (&slog.HandlerOptions{Level: f.level}); f.format == "text" {
+		slog.SetDefault(slog.New(slog.NewTextHandler(f.output, options)))
+	} else {
+		slog.SetDefault(slog.New(slog.NewJSONHandler(f.output, options)))
 	}
 	return slog.Default(), nil
 }
@@ -51,6 +52,7 @@ func newServerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer logging.output.close()
 			options.Config, err = config.Load(configFile)
 			if err != nil {
 				return err
