@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its log, has a damaged one, or is reached by no other node."
           description: "epochstore admin status has the reason."
+      - alert: EpochstoreNodeDegraded
+        expr: max by (name, reason) (epochstore_node_degraded) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.name }} is degraded: {{ $labels.reason }}."
+          description: "Other nodes have taken its work. Remove the cause, or replace the machine."
       - alert: EpochstoreCredentialsFailing
         expr: epochstore_credentials_failing == 1
         for: 2m

@@ -774,6 +774,7 @@ components:
         zone: {type: string}
         roles: {type: array, items: {type: string, enum: [catalog, hot, warm]}}
         draining: {type: boolean}
+        degraded: {type: string, description: Why the node gets no leaderships and reads. Absent unless it is degraded.}
         drain_blockers: {type: array, items: {type: string}, description: Why the drain cannot finish.}
         max_version: {type: integer}
         replicas: {type: integer, format: int64}

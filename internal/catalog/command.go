@@ -32,6 +32,7 @@ type Command struct {
 	DrainNode      *DrainNodeCommand      `cbor:",omitempty"`
 	RemoveNode     *RemoveNodeCommand     `cbor:",omitempty"`
 	Place          *PlaceCommand          `cbor:",omitempty"`
+	Degrade        *DegradeCommand        `cbor:",omitempty"`
 	Seal           *SealCommand           `cbor:",omitempty"`
 	Reserve        *ReserveCommand        `cbor:",omitempty"`
 	Abandon        *AbandonCommand        `cbor:",omitempty"`

@@ -170,6 +170,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.removeNode(command.RemoveNode)
 	case command.Place != nil:
 		err = c.placeShards(command.Place)
+	case command.Degrade != nil:
+		c.degradeNodes(command.Degrade)
 	case command.Seal != nil:
 		c.sealEpoch(command.Seal)
 	case command.Reserve != nil:

@@ -27,8 +27,9 @@ type Node struct {
 	Draining bool // Its replicas and copies are being moved to other nodes.
 	Up       bool // It sent a heartbeat recently.
 	// Lost is true once it has been down or failing for the replacement delay. Its replicas and copies are then replaced.
-	Lost bool
-	Disk DiskUsage
+	Lost        bool
+	Disk        DiskUsage
+	Degradation Degradation `cbor:",omitzero"`
 	// MaxVersion is the highest cluster version that the node's build supports.
 	MaxVersion model.ClusterVersion `cbor:"MaxSemanticsVersion"`
 }

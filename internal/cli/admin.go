@@ -194,6 +194,9 @@ func printStatus(output io.Writer, status client.Status) {
 		if node.Up {
 			state = "up"
 		}
+		if node.Degraded != "" {
+			state += ",degraded"
+		}
 		if node.Draining {
 			state += ",draining"
 		}

@@ -75,8 +75,11 @@ type Options struct {
 	ElectionTimeout time.Duration         // Default 1 s. An election starts after 1 to 1.5 times this, or later under overload.
 	SegmentBytes    int64                 // Size of a log segment. Default 64 MiB.
 	OnSpareChange   func(sizeBytes int64) // See wal.Options.
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// OnSync and OnPoll receive each durable batch of the log and each answered poll. Optional.
+	OnSync     func(sizeBytes int, latency time.Duration)
+	OnPoll     func(peer model.NodeID, latency time.Duration)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Host is the replicas of one node. Its methods are safe for concurrent use.

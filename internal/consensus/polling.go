@@ -75,8 +75,12 @@ func (h *Host) runPollers() {
 // pollPeer returns the delay before the next poll.
 func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 	request := pollRequest{From: h.options.Transport.Self(), Stamp: h.witness.getStamp()}
+	startTime := time.Now()
 	response, err := rpc.Invoke[pollRequest, pollResponse](
 		ctx, h.options.Transport, peer, rpc.Control, methodPoll, request)
+	if err == nil && h.options.OnPoll != nil {
+		h.options.OnPoll(peer.ID, time.Since(startTime))
+	}
 	if response.IsCallerFenced {
 		h.fail(ErrFenced)
 	}

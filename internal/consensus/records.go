@@ -159,6 +159,9 @@ func (h *Host) recoverFromDisk() (err error) {
 			h.metrics.writtenBytes.Add(float64(sizeBytes))
 			h.metrics.syncSeconds.Observe(elapsedTime.Seconds())
 			h.inbox.wake()
+			if h.options.OnSync != nil {
+				h.options.OnSync(sizeBytes, elapsedTime)
+			}
 		},
 	}, replayState.addRecord)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/outlier"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -39,6 +40,8 @@ type Options struct {
 	ListOldestWatermarks func(model.ShardID) map[string]int64
 	// ReportDisk returns the usage of the data directory. Optional.
 	ReportDisk func() catalog.DiskUsage
+	// ReportLatencies returns what the leader compares between nodes. Without it, no node becomes degraded.
+	ReportLatencies func() outlier.Report
 	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.
 	CheckFailure func() error
 	// IsDuplicate is the last value of SaveDuplicate. A duplicate takes its name from no member.
@@ -81,6 +84,7 @@ func NewClient(options Options) *Client {
 		reporter:      &reporter{catalogAccess: access, fence: reportFence{requested: make(chan struct{}, 1)}},
 		recoverer:     newRecoverer(access),
 	}
+	client.links.access = access
 	client.snapshotService = newSnapshotService(client.membership)
 	client.lossTracker = &lossTracker{membership: client.membership}
 	client.isDuplicate.Store(options.IsDuplicate)
@@ -110,9 +114,15 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			c.restoreRegistration(ctx, host.GetIncomingPollTime)
 			return nil
 		})
+		tasks.Go(func() error {
+			c.links.run(ctx, host.GetOutgoingPollTime)
+			return nil
+		})
 		c.raiseUnsupportedVersion(ctx)
 		c.completeRegistration(ctx, index)
-		reconciler := reconciler{client: c.membership, host: host, transferableSince: map[model.ShardID]time.Time{}}
+		reconciler := reconciler{
+			client: c.membership, host: host, links: &c.links, transferableSince: map[model.ShardID]time.Time{},
+		}
 		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
 		return nil
 	})

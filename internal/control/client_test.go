@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/placement"
 	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
@@ -204,9 +205,9 @@ func TestLeaderHandsOverWhileItsDiskIsFull(t *testing.T) {
 		}) &&
 			state.GetNode(preferredNode.Self().ID).Disk.IsFull()
 	})
-	shard := state.GetShard(0)
-	if successor, _ := chooseSuccessor(state, shard, shard.DesiredNodes[1], shard.DesiredNodes); successor != 0 {
-		t.Errorf("the new leader hands over to node=%s, expected none", successor)
+	isCandidate := func(id model.NodeID) bool { return canLead(state.GetNode(id)) }
+	if successor := placement.ChooseLeaders(state.ListShards(), isCandidate)[0]; successor == preferredNode.Self().ID {
+		t.Errorf("the new leader hands over to node=%s, whose disk is full", successor)
 	}
 
 	preferredNode.isDiskFull.Store(false)

@@ -50,6 +50,7 @@ func (c *Client) registerHandlers() {
 	rpc.Register(transport, methodGetMaxVersion, func(context.Context, struct{}) (model.ClusterVersion, error) {
 		return model.MaxClusterVersion, nil
 	})
+	rpc.Register(transport, methodHasLease, func(context.Context, struct{}) (bool, error) { return c.HasReadLease(), nil })
 	rpc.Register(transport, methodGetClusterID, func(context.Context, struct{}) (uint64, error) {
 		return c.getClusterID(), nil
 	})

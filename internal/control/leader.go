@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/outlier"
 	"github.com/epochstore/epochstore/internal/placement"
 )
 
@@ -60,6 +61,8 @@ type receivedHeartbeat struct {
 	disk         catalog.DiskUsage
 	catalogIndex uint64
 	failure      string
+	latencies    outlier.Report
+	unreachable  []model.NodeID
 	retention    *catalog.RetentionPolicy
 	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
 }
@@ -74,6 +77,14 @@ func newLeader(replica *replica, stop context.CancelFunc) *leader {
 }
 
 func (l *leader) run(ctx context.Context) {
+	var comparisons sync.WaitGroup
+	defer comparisons.Wait()
+	comparisons.Go(func() { // They must not wait for the seals of a leader that is slow itself.
+		runPeriodically(ctx, sealInterval, func() {
+			l.updateDegradations(ctx)
+			l.yieldIfDegraded()
+		})
+	})
 	runPeriodically(ctx, sealInterval, func() {
 		if l.replica.state.GetCluster().ID == 0 {
 			return
@@ -132,6 +143,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	received := previous.advance(&message, time.Now())
 	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
 	received.soundAt, received.retention = received.receivedAt, message.Retention
+	received.latencies, received.unreachable = message.Latencies, message.Unreachable
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
 	}

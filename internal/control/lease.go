@@ -19,6 +19,7 @@ import (
 //   - A lease ends at most livenessTimeout after the proposal of a committed seal. A later leader was elected after
 //     that proposal, and marks no node as down for livenessTimeout.
 //   - A node whose lease had ended applies the leader's index before it reads again.
+//   - The lease of a degraded node permits no read. No release waits for such a node once its earlier leases have ended.
 
 // propagationTimeout bounds Propagate.
 const propagationTimeout = 500 * time.Millisecond
@@ -32,30 +33,37 @@ type leaseGrant struct {
 	Observations catalog.Observations `cbor:"4,keyasint"`
 	// CanBeDeposed means that the leader can have a successor, which lacks the reports of the heartbeat.
 	CanBeDeposed bool `cbor:"5,keyasint,omitempty"`
+	IsDegraded   bool `cbor:"6,keyasint,omitempty"`
 }
 
 type readLease struct {
 	firstIndex uint64
 	expiresAt  time.Time
+	isDegraded bool
 }
 
 func (l *readLease) isValid() bool { return l != nil && time.Now().Before(l.expiresAt) }
 
 func (l *leader) grantLeaseLocked(id model.NodeID) leaseGrant {
-	if node := l.replica.state.GetNode(id); node == nil || !node.Up || l.isSealedAsDown[id] {
+	node := l.replica.state.GetNode(id)
+	if node == nil || !node.Up || l.isSealedAsDown[id] {
 		return leaseGrant{}
 	}
 	remaining := time.Until(l.committedSealTime.Add(livenessTimeout))
-	return leaseGrant{Index: l.replica.state.GetIndex(), Duration: max(remaining, 0)}
+	return leaseGrant{Index: l.replica.state.GetIndex(), Duration: max(remaining, 0), IsDegraded: node.IsDegraded()}
 }
 
 func (c *catalogAccess) renewLease(grant leaseGrant, requestedAt time.Time) {
-	renewedLease := &readLease{firstIndex: grant.Index, expiresAt: requestedAt.Add(grant.Duration)}
+	renewedLease := &readLease{
+		firstIndex: grant.Index, expiresAt: requestedAt.Add(grant.Duration), isDegraded: grant.IsDegraded,
+	}
 	if current := c.lease.Load(); current.isValid() {
 		if current.expiresAt.After(renewedLease.expiresAt) {
 			return
 		}
-		renewedLease.firstIndex = current.firstIndex
+		if !current.isDegraded {
+			renewedLease.firstIndex = current.firstIndex
+		}
 	}
 	c.lease.Store(renewedLease)
 }
@@ -65,20 +73,27 @@ func (c *catalogAccess) HasReadLease() bool { return c.lease.Load().isValid() }
 
 // confirmState returns once State has a recent epoch and every release that has been acknowledged.
 func (c *catalogAccess) confirmState(ctx context.Context) error {
-	if lease := c.lease.Load(); lease.isValid() && c.isFollowing() {
+	if lease := c.lease.Load(); lease.isValid() && !lease.isDegraded && c.isFollowing() {
 		return c.WaitForIndex(ctx, lease.firstIndex)
 	}
 	return c.Sync(ctx)
 }
 
-// waitForLeaseHolders waits until every node has applied index or is down. State must have applied index.
+// canReadUnderLease reports whether node, which can be nil, can have a lease that permits reads.
+func (c *catalogAccess) canReadUnderLease(node *catalog.Node) bool {
+	return node != nil && node.Up &&
+		(!node.IsDegraded() || c.state.GetNewestEpoch().LeaseTime-node.Degradation.ChangedAt <= livenessTimeout)
+}
+
+// waitForLeaseHolders waits until every node that passes canReadUnderLease has applied index. State must have applied
+// index.
 func (c *catalogAccess) waitForLeaseHolders(ctx context.Context, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, listedNode := range c.state.ListNodes() {
 		calls.Go(func() {
-			for node := listedNode; node != nil && node.Up && ctx.Err() == nil; node = c.state.GetNode(node.ID) {
+			for node := listedNode; c.canReadUnderLease(node) && ctx.Err() == nil; node = c.state.GetNode(node.ID) {
 				changeSignal := c.Changed()
 				_, err := rpc.Invoke[uint64, struct{}](
 					ctx, c.options.Transport, node.Peer, rpc.Control, methodWaitForIndex, index)
@@ -126,7 +141,7 @@ func (l *leader) waitForNode(ctx context.Context, request nodeIndex) error {
 	return nil
 }
 
-// Propagate waits briefly until every node that is up has applied index.
+// Propagate waits briefly until every node that is up and not degraded has applied index.
 func (c *catalogAccess) Propagate(ctx context.Context, index uint64) {
 	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/outlier"
 )
 
 // CatalogGroup is the Raft group of the catalog.
@@ -36,6 +37,7 @@ const (
 	methodGetMaxVersion   = "catalog.get_max_version"
 	methodCheckLoss       = "catalog.check_loss"
 	methodReserveCreation = "catalog.reserve_creation"
+	methodHasLease        = "catalog.has_lease"
 	methodWaitForNode     = "catalog.wait_for_node"
 )
 
@@ -69,6 +71,9 @@ type heartbeat struct {
 	Failure       string   `cbor:",omitempty"` // See Options.CheckFailure.
 	// Retention is the sender's configuration, unless that equals the catalog's policy.
 	Retention *catalog.RetentionPolicy `cbor:",omitempty"`
+	// See outlier.Member.
+	Latencies   outlier.Report `cbor:",omitempty"`
+	Unreachable []model.NodeID `cbor:",omitempty"`
 }
 
 // feedResponse continues the feed after the requested index with either entries or a checkpoint.

@@ -7,26 +7,35 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/placement"
 )
 
 const (
 	// leaderTransferDelay is how long the preferred leader of a shard must be healthy before it takes over.
 	leaderTransferDelay = 5 * time.Second
-	// fullDiskTransferDelay separates the attempts of a leader that refuses every batch to hand over.
-	fullDiskTransferDelay = 500 * time.Millisecond
+	// urgentTransferDelay separates the attempts of a node that must not lead to hand over.
+	urgentTransferDelay = 500 * time.Millisecond
 )
 
 // reconciler applies the catalog's placement to the local replicas.
 type reconciler struct {
 	client            *membership
 	host              *consensus.Host
+	links             *linkMonitor
 	transferableSince map[model.ShardID]time.Time
 	savedAddresses    []string
+	degradedNodeIDs   []model.NodeID
 }
 
 func (r *reconciler) reconcile() {
-	for _, shard := range r.client.state.ListShards() {
-		r.reconcileShard(shard)
+	r.abortDegradedCalls()
+	shards, connectedPeers := r.client.state.ListShards(), r.links.listConnectedPeers()
+	isCandidate := func(id model.NodeID) bool {
+		// A leader that is cut off from the catalog commits batches that no epoch includes.
+		return canLead(r.client.state.GetNode(id)) && (len(connectedPeers) == 0 || slices.Contains(connectedPeers, id))
+	}
+	for index, desiredLeader := range placement.ChooseLeaders(shards, isCandidate) {
+		r.reconcileShard(shards[index], desiredLeader, isCandidate)
 	}
 	var addresses []string
 	for _, node := range r.client.state.ListNodes() {
@@ -39,7 +48,9 @@ func (r *reconciler) reconcile() {
 	}
 }
 
-func (r *reconciler) reconcileShard(shard *catalog.Shard) {
+func (r *reconciler) reconcileShard(
+	shard *catalog.Shard, desiredLeader model.NodeID, isCandidate func(model.NodeID) bool,
+) {
 	self, state := r.client.Self().ID, r.client.state
 	group := r.host.GetGroup(GetShardGroup(shard.ID))
 	if group == nil {
@@ -54,7 +65,13 @@ func (r *reconciler) reconcileShard(shard *catalog.Shard) {
 	if status.IsLeader && len(desiredNodes) == len(shard.DesiredNodes) {
 		group.Reconfigure(desiredNodes)
 	}
-	successor, delay := chooseSuccessor(state, shard, self, status.CaughtUp)
+	successor, delay := desiredLeader, leaderTransferDelay
+	switch preferredNode := state.GetNode(shard.DesiredNodes[0]); {
+	case !isCandidate(self):
+		successor, delay = chooseUrgentSuccessor(shard, desiredLeader, status.CaughtUp, isCandidate), urgentTransferDelay
+	case successor == self || preferredNode == nil || !preferredNode.Up: // It returns or is replaced soon.
+		successor = 0
+	}
 	since, isWaiting := r.transferableSince[shard.ID]
 	switch {
 	case !status.IsLeader || successor == 0:
@@ -67,22 +84,18 @@ func (r *reconciler) reconcileShard(shard *catalog.Shard) {
 	}
 }
 
-// chooseSuccessor returns the node to which leader should hand over the shard and after what delay, or zero.
-func chooseSuccessor(
-	state *catalog.State, shard *catalog.Shard, leader model.NodeID, caughtUp []model.NodeID,
-) (model.NodeID, time.Duration) {
-	canLead := func(id model.NodeID) bool {
-		node := state.GetNode(id)
-		return id != leader && node != nil && node.Up && !node.Lost && !node.Disk.IsFull()
-	}
-	if node := state.GetNode(leader); node != nil && node.Disk.IsFull() {
-		for _, id := range shard.DesiredNodes {
-			if canLead(id) && slices.Contains(caughtUp, id) {
-				return id, fullDiskTransferDelay
-			}
+// chooseUrgentSuccessor returns desiredLeader if that is caught up, else another candidate that is, or zero.
+func chooseUrgentSuccessor(
+	shard *catalog.Shard, desiredLeader model.NodeID, caughtUp []model.NodeID, isCandidate func(model.NodeID) bool,
+) model.NodeID {
+	for _, id := range slices.Concat([]model.NodeID{desiredLeader}, shard.DesiredNodes) {
+		if isCandidate(id) && slices.Contains(caughtUp, id) {
+			return id
 		}
-	} else if preferredNode := shard.DesiredNodes[0]; canLead(preferredNode) {
-		return preferredNode, leaderTransferDelay
 	}
-	return 0, 0
+	return 0
+}
+
+func canLead(node *catalog.Node) bool {
+	return node != nil && node.Up && !node.Lost && !node.Disk.IsFull() && !node.IsDegraded()
 }

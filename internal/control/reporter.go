@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -15,6 +16,7 @@ type reporter struct {
 	fence    reportFence
 	refusals refusalSet
 	batches  batchCounter
+	links    linkMonitor
 }
 
 // buildHeartbeat dates each report at the last confirmation of its leadership.
@@ -27,6 +29,9 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 	}
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()
+	}
+	if c.options.ReportLatencies != nil && c.state.GetClusterVersion() >= model.Version050 {
+		message.Latencies, message.Unreachable = c.options.ReportLatencies(), c.links.listUnreachableNodes()
 	}
 	if c.options.CheckFailure != nil {
 		if err := c.options.CheckFailure(); err != nil {

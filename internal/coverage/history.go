@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -117,25 +118,24 @@ func (s *Service) readLocalHistory(ctx context.Context, request historyRequest) 
 	return history.TrimThrough(request.KnownIndex), nil
 }
 
-// listReplicas returns the nodes that can have a replica of a shard: those that are up first, and the leader first
-// among them.
+// listReplicas returns the nodes that can have a replica of a shard: the leader first, but degraded and
+// unreachable nodes last.
 func (s *Service) listReplicas(id model.ShardID) []model.Peer {
 	state := s.options.Catalog.State()
 	entry := state.GetShard(id)
 	if entry == nil {
 		return nil
 	}
-	var up, down []model.Peer
+	var peers []model.Peer
+	penalties := map[model.NodeID]avoidance.Penalty{}
 	for _, nodeID := range slices.Concat([]model.NodeID{entry.Leader}, entry.Voters, entry.DesiredNodes) {
-		switch node := state.GetNode(nodeID); {
-		case node == nil || slices.Contains(up, node.Peer) || slices.Contains(down, node.Peer):
-		case node.Up:
-			up = append(up, node.Peer)
-		default:
-			down = append(down, node.Peer)
+		if node := state.GetNode(nodeID); node != nil && !slices.Contains(peers, node.Peer) {
+			peers = append(peers, node.Peer)
+			penalties[nodeID] = max(node.GetPenalty(s.options.Transport.GetAvoidanceList()), avoidance.Failing)
 		}
 	}
-	return append(up, down...)
+	slices.SortStableFunc(peers, func(a, b model.Peer) int { return int(penalties[a.ID]) - int(penalties[b.ID]) })
+	return peers
 }
 
 func (s *Service) handleHistory(ctx context.Context, _ model.Peer, data []byte) ([]byte, error) {

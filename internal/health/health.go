@@ -106,11 +106,14 @@ func (a *assessment) addProblem(
 }
 
 func (a *assessment) assessNodes(inputs Inputs) {
-	var downNames, unreachableNames, failures, fullNames, pressureNames []string
+	var downNames, unreachableNames, failures, degradations, fullNames, pressureNames []string
 	for _, node := range inputs.Nodes {
 		if !node.Up {
 			downNames = append(downNames, node.Name)
 			continue
+		}
+		if node.IsDegraded() {
+			degradations = append(degradations, fmt.Sprintf("%s (%s)", node.Name, node.Degradation.Reason))
 		}
 		replicaFailure := cmp.Or(inputs.Observations.Failures[node.ID], inputs.Failures[node.Name].Replicas)
 		if replicaFailure != "" {
@@ -138,6 +141,9 @@ func (a *assessment) assessNodes(inputs Inputs) {
 		"Check their --advertise-host and certificates, and the network.")
 	a.addProblem(client.SeverityCritical, "node_failing", failures, "Nodes whose replicas and copies do not count: %s.",
 		"Remove the cause, or replace the node. Other nodes take over after cluster.replacement_delay if they can.")
+	a.addProblem(client.SeverityWarning, "node_degraded", degradations,
+		"Degraded nodes, whose leaderships and reads move to others: %s.",
+		"Remove the cause, or replace the machine. A node returns by itself once it has recovered.")
 	a.addProblem(client.SeverityCritical, "disk_full", fullNames, "Nodes whose disk is full: %s.", diskAction)
 	a.addProblem(client.SeverityWarning, "disk_pressure", pressureNames,
 		"Nodes whose disk is over 85%% full: %s.", diskAction)

@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
@@ -139,7 +140,7 @@ func (s remoteStep[Element]) runPart(ctx context.Context, r reader, part *taskPa
 	elements, err := rpc.Invoke[servicesTask, []Element](
 		ctx, r.Transport, part.node, rpc.Bulk, s.method, part.servicesTask)
 	if err != nil && ctx.Err() == nil && isUnreachable(err) {
-		r.Rollups.ReportFailure(part.node.ID)
+		r.Transport.GetAvoidanceList().Avoid(part.node.ID, avoidance.Unreachable, avoidance.DefaultDuration)
 	}
 	return elements, err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/investigate/resultstore"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 const (
@@ -40,6 +41,8 @@ type ServiceOptions struct {
 	Engine    *Engine
 	Snapshots Snapshots
 	Clock     *model.ClusterClock // Optional.
+	// ChooseCoordinator returns the node that runs an investigation instead of this one, or the zero Peer. Optional.
+	ChooseCoordinator func() model.Peer
 	// Write is ingest.Service.Write.
 	Write      func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	Registerer prometheus.Registerer // Optional.
@@ -54,6 +57,8 @@ type Service struct {
 	active    *admission.Semaphore
 	delayed   delayedAnalyses
 	durations *prometheus.HistogramVec
+
+	chooseCoordinator func() model.Peer // Can be nil.
 }
 
 // NewService returns a Service.
@@ -69,8 +74,8 @@ func NewService(options ServiceOptions) *Service {
 		}
 		return maxRunningCount / 2
 	}
-	return &Service{
-		Engine: options.Engine, snapshots: options.Snapshots,
+	service := &Service{
+		Engine: options.Engine, snapshots: options.Snapshots, chooseCoordinator: options.ChooseCoordinator,
 		Results: &resultstore.Store{
 			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write, Clock: options.Clock,
 		},
@@ -85,10 +90,14 @@ func NewService(options ServiceOptions) *Service {
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
 		}, []string{"verdict"}),
 	}
+	if service.Transport != nil {
+		rpc.Register(service.Transport, forwardMethod, service.handleForwardedRequest)
+	}
+	return service
 }
 
-// Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
-func (s *Service) Investigate(
+// coordinateInvestigation is Investigate on this node.
+func (s *Service) coordinateInvestigation(
 	ctx context.Context, tenant string, request Request,
 ) (encodedMessage json.RawMessage, err error) {
 	if err := validateRequest(&request); err != nil {

@@ -71,6 +71,10 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 		if !member.Up {
 			downCount++
 		}
+		if member.IsDegraded() {
+			emit("node_degraded", "Is 1 for each member that is far slower than its peers, or lacks a link to some.", 1,
+				prometheus.Labels{"name": member.Name, "reason": member.Degradation.Reason})
+		}
 	}
 	emit("nodes_down", "Members without a recent heartbeat.", float64(downCount), nil)
 	now := n.control.Clock().GetTime()

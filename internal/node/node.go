@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/outlier"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -39,6 +40,7 @@ type node struct {
 
 	keyring      atomic.Pointer[auth.Keyring] // Nil without keys.
 	contact      contactMonitor
+	latencies    outlier.Recorder
 	mutualTLS    *tls.Config           // Nil without node_tls.
 	damage       atomic.Pointer[error] // Of the Raft state on disk, or nil.
 	isReconciled atomic.Bool
@@ -103,6 +105,10 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 	})
 	tasks.Go(func() error {
 		n.monitorContact(backgroundContext)
+		return nil
+	})
+	tasks.Go(func() error {
+		n.latencies.Run(backgroundContext, func() bool { return n.control.CheckDegradation() != nil })
 		return nil
 	})
 	servers.start(tasks)
@@ -185,7 +191,8 @@ func (n *node) createControl() error {
 		EncodeShardSnapshot: func(shard model.ShardID, index uint64) []byte {
 			return n.shards.EncodeRecoverySnapshot(shard, index)
 		},
-		ReportDisk: func() catalog.DiskUsage { return n.store.GetDiskUsage() },
+		ReportDisk:      func() catalog.DiskUsage { return n.store.GetDiskUsage() },
+		ReportLatencies: n.latencies.GetReport,
 		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.archive.ExpandManifests(ctx, plan, selector)
 		},
@@ -211,7 +218,7 @@ func (n *node) openHost() error {
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
 		ListZoneNodes: n.control.ListZonePeers,
-		OnSpareChange: n.store.SetSpareLogBytes,
+		OnSpareChange: n.store.SetSpareLogBytes, OnSync: n.latencies.RecordSync, OnPoll: n.latencies.RecordRoundTrip,
 	}
 	return retryRead(context.Background(), func() (err error) {
 		n.host, err = consensus.Open(options)

@@ -107,7 +107,7 @@ func (n *node) checkReady() error {
 	if n.contact.isolatedCount.Load() >= contactTimeoutPolls {
 		return errIsolated
 	}
-	return nil
+	return n.control.CheckDegradation()
 }
 
 // checkCaughtUp returns nil once the next node can be restarted or replaced.

@@ -113,6 +113,7 @@ func (n *node) createServices() error {
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
 		Snapshots: n.control, Write: n.ingest.Write, Clock: n.control.Clock(), Registerer: n.registry,
+		ChooseCoordinator: n.control.ChooseSubstitute,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
@@ -138,7 +139,7 @@ func (n *node) createStorage() (err error) {
 	}
 	n.store, err = tier.OpenStore(tier.Options{
 		Directory: n.directory.getPath(partsDirectoryName), Catalog: n.control,
-		Transport: n.transport, Objects: objects,
+		Transport: n.transport, Objects: objects, OnDiskRead: n.latencies.RecordRead,
 		ListManifestParts: func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error) {
 			return n.archive.ListParts(ctx, manifest)
 		},

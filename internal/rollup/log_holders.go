@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -20,9 +21,9 @@ func (s *replicaSet) callLogHolders(
 	ctx context.Context, ranges []epochRange, excludedNodeIDs []model.NodeID,
 	call func(context.Context, model.Peer, []epochRange) error,
 ) error {
-	byNode, unhealthy := map[model.Peer][]epochRange{}, s.placement.getAssignment().unhealthy
+	byNode := map[model.Peer][]epochRange{}
 	for _, next := range ranges {
-		node, exists := s.chooseNode(next.entries, unhealthy, excludedNodeIDs)
+		node, exists := s.chooseNode(next.entries, excludedNodeIDs)
 		if !exists {
 			return model.Errorf(model.CodeUnavailable, "no reachable node has the log range=%+v", next.entries)
 		}
@@ -51,17 +52,17 @@ func listEntries(ranges []epochRange) []model.LogRange {
 }
 
 // chooseNode prefers the leader, which alone has the rows decoded. This node can read any flush.
-func (s *replicaSet) chooseNode(entries model.LogRange, unhealthy, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
+func (s *replicaSet) chooseNode(entries model.LogRange, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
 	state := s.options.Catalog.State()
 	shard := state.GetShard(entries.Shard)
 	candidates := slices.Concat([]model.NodeID{shard.Leader}, shard.Voters)
 	if shard.FlushedIndex >= entries.Through {
 		candidates = append(candidates, s.self.ID)
 	}
-	for _, avoidedNodeIDs := range [][]model.NodeID{unhealthy, nil} {
+	for _, maxPenalty := range []avoidance.Penalty{avoidance.Failing, avoidance.Degraded, avoidance.Unreachable} {
 		for _, id := range candidates {
 			node := state.GetNode(id)
-			if node != nil && !slices.Contains(excludedNodeIDs, id) && !slices.Contains(avoidedNodeIDs, id) {
+			if node != nil && !slices.Contains(excludedNodeIDs, id) && node.GetPenalty(s.placement.avoided) <= maxPenalty {
 				return node.Peer, true
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -19,8 +20,6 @@ const (
 	replicaCount = 2
 	// rankedNodeCount also includes the nodes that maintained a partition before others joined.
 	rankedNodeCount = 6
-	// failureBackoff is how long a node is avoided after a failed call. The catalog reports a dead node sooner.
-	failureBackoff = 3 * time.Second
 )
 
 // Partition is a fixed share of the services of all tenants.
@@ -44,13 +43,13 @@ func ListPartitions() []Partition {
 // compute the same ranks from the catalog. They need not agree on the owners, because any node returns the same cells.
 type placement struct {
 	catalog Catalog
+	avoided *avoidance.List
 
-	mutex    sync.Mutex
-	failures map[model.NodeID]time.Time
-	members  []member
-	ranks    *[PartitionCount][]model.Peer
-	reports  map[model.NodeID]readinessReport // Immutable.
-	readAt   time.Time                        // Of the last FindPartitionOwners.
+	mutex   sync.Mutex
+	members []member
+	ranks   *[PartitionCount][]model.Peer
+	reports map[model.NodeID]readinessReport // Immutable.
+	readAt  time.Time                        // Of the last FindPartitionOwners.
 }
 
 type member struct {
@@ -62,23 +61,15 @@ type member struct {
 // assignment is the placement at one moment. It is immutable.
 type assignment struct {
 	ranks     *[PartitionCount][]model.Peer
-	unhealthy []model.NodeID
+	penalties map[model.NodeID]avoidance.Penalty
 	reports   map[model.NodeID]readinessReport // Nil before the first pollReadiness.
-}
-
-func (p *placement) reportFailure(node model.NodeID) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.failures == nil {
-		p.failures = map[model.NodeID]time.Time{}
-	}
-	p.failures[node] = time.Now()
 }
 
 func (p *placement) getAssignment() (current assignment) {
 	state := p.catalog.State()
 	nodes, usesZones := state.ListNodes(), state.GetClusterVersion() >= model.Version050
 	members := make([]member, 0, len(nodes))
+	current.penalties = map[model.NodeID]avoidance.Penalty{}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, node := range nodes {
@@ -89,8 +80,8 @@ func (p *placement) getAssignment() (current assignment) {
 			}
 			members = append(members, added)
 		}
-		if failedAt, exists := p.failures[node.ID]; !node.Up || exists && time.Since(failedAt) < failureBackoff {
-			current.unhealthy = append(current.unhealthy, node.ID)
+		if penalty := node.GetPenalty(p.avoided); penalty != avoidance.None {
+			current.penalties[node.ID] = penalty
 		}
 	}
 	if p.ranks == nil || !slices.Equal(members, p.members) {
@@ -166,15 +157,25 @@ func (a assignment) getReadiness(partition Partition, node model.NodeID) readine
 	return replicaAbsent
 }
 
-// listHealthyNodes returns the healthy nodes of partition, by descending readiness and then by rank.
+// listHealthyNodes returns the reachable nodes of partition, by descending getPriority and then by rank.
 func (a assignment) listHealthyNodes(partition Partition) []model.Peer {
 	nodes := slices.DeleteFunc(slices.Clone(a.ranks[partition]), func(node model.Peer) bool {
-		return slices.Contains(a.unhealthy, node.ID)
+		return a.penalties[node.ID] == avoidance.Unreachable
 	})
 	slices.SortStableFunc(nodes, func(left, right model.Peer) int {
-		return cmp.Compare(a.getReadiness(partition, right.ID), a.getReadiness(partition, left.ID))
+		return a.getPriority(partition, right.ID) - a.getPriority(partition, left.ID)
 	})
 	return nodes
+}
+
+// getPriority ascends with readiness. The complete replica of a degraded node follows all other complete ones, but
+// precedes those that would have to scan rows.
+func (a assignment) getPriority(partition Partition, node model.NodeID) int {
+	level := a.getReadiness(partition, node)
+	if a.penalties[node] == avoidance.Degraded {
+		return 2*int(min(level, replicaLagging)) - 1
+	}
+	return 2 * int(level)
 }
 
 // findRank returns the index of node among those of partition, or rankedNodeCount.
@@ -188,14 +189,14 @@ func (a assignment) findRank(partition Partition, node model.NodeID) int {
 }
 
 // findOwner returns the first of listHealthyNodes, or the zero Peer. It skips avoidedNodeIDs only for a replica without
-// gaps.
+// gaps, and a slow node only for one that is also current.
 func (a assignment) findOwner(partition Partition, avoidedNodeIDs ...model.NodeID) model.Peer {
 	minReadiness := replicaReady
 	if len(avoidedNodeIDs) > 0 {
 		minReadiness = replicaLagging
 	}
 	for _, node := range a.listAssignedNodes(partition) {
-		isAvoided := slices.Contains(a.unhealthy, node.ID) || slices.Contains(avoidedNodeIDs, node.ID)
+		isAvoided := a.penalties[node.ID] != avoidance.None || slices.Contains(avoidedNodeIDs, node.ID)
 		if !isAvoided && a.getReadiness(partition, node.ID) >= minReadiness {
 			return node
 		}
@@ -233,11 +234,4 @@ func (r *Reader) FindPartitionOwners(partitions []Partition, avoidedNodeIDs ...m
 		owners[index] = current.findOwner(partition, avoidedNodeIDs...)
 	}
 	return owners
-}
-
-// ReportFailure makes this node prefer the standbys of node for a few seconds.
-func (r *Reader) ReportFailure(node model.NodeID) {
-	if r.store != nil {
-		r.store.placement.reportFailure(node)
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -96,7 +97,7 @@ func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []
 	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
 	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil && !query.IsUnreadable(err) {
 		if !usesRows { // Otherwise the object store can be the cause.
-			p.ReportFailure(node.ID)
+			p.store.placement.avoided.Avoid(node.ID, avoidance.Unreachable, avoidance.DefaultDuration)
 		}
 		return scopes, nil
 	}

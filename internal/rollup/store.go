@@ -98,7 +98,10 @@ type Store struct {
 // NewStore returns a Store and registers its RPC methods. Reads work before Run, from other nodes or from rows.
 func NewStore(options Options) *Store {
 	options.MemoryBytes, options.Logger = cmp.Or(options.MemoryBytes, 1<<30), cmp.Or(options.Logger, slog.Default())
-	set := &replicaSet{options: options, self: options.Transport.Self(), placement: &placement{catalog: options.Catalog}}
+	set := &replicaSet{
+		options: options, self: options.Transport.Self(),
+		placement: &placement{catalog: options.Catalog, avoided: options.Transport.GetAvoidanceList()},
+	}
 	set.directory = segment.NewDirectory(options.Directory, set.getMemoryShare(indexPercent))
 	set.dividedFlushes = cache.New[model.PartID, *catalog.Part](set.getMemoryShare(extentPercent))
 	set.floors.Store(newLayerFloors())

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/workers"
 )
@@ -89,6 +90,7 @@ type Transport struct {
 	goroutines     sync.WaitGroup
 	handlerWorkers *workers.Pool
 	payloadBytes   *prometheus.CounterVec
+	avoidanceList  avoidance.List
 
 	handshakeFailure atomic.Pointer[handshakeFailure]
 
@@ -140,6 +142,9 @@ func NewTransport(options Options) *Transport {
 // Self returns the identity and advertised address of this node.
 func (t *Transport) Self() model.Peer { return t.options.Self }
 
+// GetAvoidanceList returns the list that all callers on this node share. It receives the latencies of their reads.
+func (t *Transport) GetAvoidanceList() *avoidance.List { return &t.avoidanceList }
+
 // SetClusterID makes new connections fail unless the peer has the same cluster ID, or none yet.
 func (t *Transport) SetClusterID(clusterID uint64) { t.clusterID.Store(clusterID) }
 
@@ -188,7 +193,11 @@ func (t *Transport) Call(ctx context.Context, to model.Peer, lane Lane, method s
 		return nil, err
 	}
 	defer admission.Suspend(ctx).Resume()
+	startTime := time.Now()
 	response, err := client.call(ctx, lane, method, request)
+	if lane == Bulk && admission.IsQuery(ctx) {
+		t.avoidanceList.RecordRead(to.ID, method, time.Since(startTime))
+	}
 	t.payloadBytes.WithLabelValues(method).Add(float64(len(request) + len(response)))
 	return response, err
 }
@@ -207,6 +216,15 @@ func (t *Transport) Send(to model.Peer, lane Lane, method string, segments ...[]
 	client.isAwaitingBytes.Store(true)
 	t.payloadBytes.WithLabelValues(method).Add(float64(sumLengths(segments)))
 	return client.tryWriteFrame(frameHeader{kind: frameMessage, method: method}, segments...)
+}
+
+// AbortCalls fails the running calls of one lane to a peer with CodeUnavailable and cause. Later calls connect again.
+func (t *Transport) AbortCalls(to model.Peer, lane Lane, cause error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if client := t.clients[connectionKey{to, lane}]; client != nil {
+		client.close(cause)
+	}
 }
 
 // Close closes every connection, cancels the running handlers and waits for them.

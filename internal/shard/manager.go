@@ -75,11 +75,9 @@ type Manager struct {
 	clock         deliveryClock
 	metrics       metrics
 
-	mutex        sync.RWMutex
-	replicas     map[model.ShardID]*replica
-	leaderHints  map[model.ShardID]model.Peer // The last node that answered as the leader.
-	avoidedNode  model.NodeID                 // The last node whose call timed out.
-	avoidedUntil time.Time
+	mutex       sync.RWMutex
+	replicas    map[model.ShardID]*replica
+	leaderHints map[model.ShardID]model.Peer // The last node that answered as the leader.
 }
 
 // maxMemtableBytes keeps the unflushed values of one column, whose offsets have 32 bits, below 4 GiB while flushes

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -47,7 +48,7 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 			triedNodeIDs = append(triedNodeIDs, target.ID)
 			if time.Since(startedAt) > slowFailureTime {
 				silentNodeIDs = append(silentNodeIDs[:0], target.ID)
-				m.avoidNode(target.ID)
+				m.options.Transport.GetAvoidanceList().Avoid(target.ID, avoidance.Unreachable, avoidanceTime)
 			}
 			if reason := err.Error(); !slices.Contains(reasons, reason) {
 				reasons = append(reasons, reason)
@@ -82,12 +83,6 @@ func (m *Manager) setLeaderHint(shard model.ShardID, leader model.Peer) {
 	m.leaderHints[shard] = leader
 }
 
-func (m *Manager) avoidNode(id model.NodeID) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.avoidedNode, m.avoidedUntil = id, time.Now().Add(avoidanceTime)
-}
-
 // chooseTarget returns the likeliest leader of shard that is not in triedNodeIDs, or zero. redirect can be zero.
 func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, triedNodeIDs []model.NodeID) model.Peer {
 	isCandidate := func(id model.NodeID) bool { return id != 0 && !slices.Contains(triedNodeIDs, id) }
@@ -95,10 +90,7 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, triedNo
 		return redirect
 	}
 	m.mutex.RLock()
-	local, hint, avoidedNodeID := m.replicas[shard], m.leaderHints[shard], m.avoidedNode
-	if time.Now().After(m.avoidedUntil) {
-		avoidedNodeID = 0
-	}
+	local, hint := m.replicas[shard], m.leaderHints[shard]
 	m.mutex.RUnlock()
 	if local != nil {
 		if leader := local.log.Status().Leader; isCandidate(leader.ID) {
@@ -110,16 +102,15 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, triedNo
 	if entry == nil {
 		return model.Peer{}
 	}
-	isUp := func(id model.NodeID) bool {
-		node := state.GetNode(id)
-		return node != nil && node.Up
+	isReachable := func(id model.NodeID) bool {
+		return state.GetNode(id).GetPenalty(m.options.Transport.GetAvoidanceList()) < avoidance.Unreachable
 	}
 	// Replicas that are all cut off from the catalog still commit, and none is left to redirect to their leader.
-	isAnyUp := slices.ContainsFunc(entry.Voters, isUp) || slices.ContainsFunc(entry.DesiredNodes, isUp)
+	isAnyReachable := slices.ContainsFunc(entry.Voters, isReachable) || slices.ContainsFunc(entry.DesiredNodes, isReachable)
 	for _, ids := range [...][]model.NodeID{{hint.ID, entry.Leader}, entry.Voters, entry.DesiredNodes} {
 		for _, id := range ids {
-			// A node that the catalog marks as down is still called if another replica redirects to it.
-			if node := state.GetNode(id); node != nil && (node.Up || !isAnyUp) && id != avoidedNodeID && isCandidate(id) {
+			// An unreachable node is still called if another replica redirects to it.
+			if node := state.GetNode(id); node != nil && isCandidate(id) && (!isAnyReachable || isReachable(id)) {
 				return node.Peer
 			}
 		}

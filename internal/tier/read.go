@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -265,19 +266,19 @@ func (p *partSource) readAnyCopy(
 	})
 }
 
-// getReadCost orders the copies: this node's zone, other zones, the object, and last the nodes that are down.
+// getReadCost orders the copies: this node's zone, other zones, avoided nodes, the object, and last the nodes
+// that are degraded or unreachable.
 func (p *partSource) getReadCost(location catalog.Location) int {
 	state := p.store.Catalog.State()
 	holder, self := state.GetNode(location.Node), state.GetNode(p.store.NodeID)
+	cost := 3 * int(holder.GetPenalty(p.store.Transport.GetAvoidanceList()))
 	switch {
 	case location.IsObject():
-		return 2
-	case holder == nil || !holder.Up:
-		return 3
-	case self == nil || holder.Zone != self.Zone:
-		return 1
+		return 3*int(avoidance.Failing) + 2
+	case holder == nil || self == nil || holder.Zone != self.Zone:
+		return cost + 1
 	default:
-		return 0
+		return cost
 	}
 }
 

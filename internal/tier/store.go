@@ -28,10 +28,9 @@ type Store struct {
 	Bucket *bucket.Bucket
 	Disk   *disk.Directory
 
-	readBytes     [model.TierCount]prometheus.Counter
-	readers       *cache.Cache[model.PartID, *part.Reader]
-	coldRanges    *RangeCache
-	writeFailures sync.Map // By NodeID, the time.Time at which the write of a new part has last timed out.
+	readBytes  [model.TierCount]prometheus.Counter
+	readers    *cache.Cache[model.PartID, *part.Reader]
+	coldRanges *RangeCache
 
 	rowSearchSlots *admission.Semaphore
 	absentObjects  sync.Map // By CopyID, the time.Time at which lookUpSearchedObject has first missed an object.
@@ -45,6 +44,7 @@ func OpenStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open part directory=%s: %w", options.Directory, err)
 	}
+	directory.OnRead = options.OnDiskRead
 	node := &member.Node{
 		NodeID: options.Transport.Self().ID, Catalog: options.Catalog, Transport: options.Transport,
 		Logger: cmp.Or(options.Logger, slog.Default()), Registerer: options.Registerer,

@@ -29,6 +29,7 @@ type Options struct {
 	CacheBytes int64
 	// DiskTimeout, plus the transfer time at 2 MiB/s, limits each read and write of a file. The default is 10 s.
 	DiskTimeout time.Duration
+	OnDiskRead  func(sizeBytes int, latency time.Duration) // See disk.Directory.OnRead.
 	// ListManifestParts returns the parts that a manifest file lists. It is optional without such files.
 	ListManifestParts func(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error)
 	Registerer        prometheus.Registerer // Nil disables self-metrics.

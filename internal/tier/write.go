@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
@@ -22,7 +23,7 @@ import (
 
 const (
 	abandonTimeout = 2 * time.Second
-	// failedNodeExpiry is how long new parts avoid a node after a write to it has timed out.
+	// failedNodeExpiry is how long a node is avoided after a write to it has timed out.
 	failedNodeExpiry = 30 * time.Second
 )
 
@@ -129,7 +130,7 @@ func (s *Store) putFilesWithoutObject(
 func (s *Store) putFiles(ctx context.Context, file part.File, request placer.Request) ([]catalog.Location, error) {
 	placement := placer.New(s.Catalog.State().ListNodes())
 	request.SizeBytes, request.Preferred = int64(len(file.Data)), []model.NodeID{s.NodeID}
-	request.FailureCounts = s.countWriteFailures()
+	request.FailureCounts = s.listAvoidedNodes()
 	var failures error
 	for {
 		targets := placement.ChooseLocations(request)
@@ -155,14 +156,12 @@ func (s *Store) putFiles(ctx context.Context, file part.File, request placer.Req
 	}
 }
 
-// countWriteFailures returns Request.FailureCounts for a new part.
-func (s *Store) countWriteFailures() map[model.NodeID]int {
+// listAvoidedNodes returns Request.FailureCounts for a new part. A failed read says nothing about writes.
+func (s *Store) listAvoidedNodes() map[model.NodeID]int {
 	counts := map[model.NodeID]int{}
-	for id, failureTime := range s.writeFailures.Range {
-		if time.Since(failureTime.(time.Time)) < failedNodeExpiry {
-			counts[id.(model.NodeID)] = 1
-		} else {
-			s.writeFailures.Delete(id)
+	for _, node := range s.Catalog.State().ListNodes() {
+		if penalty := node.GetPenalty(s.Transport.GetAvoidanceList()); penalty > avoidance.Failing {
+			counts[node.ID] = int(penalty - avoidance.Failing)
 		}
 	}
 	return counts
@@ -177,7 +176,7 @@ func (s *Store) writeNewFile(ctx context.Context, location catalog.Location, fil
 	}
 	err := s.WriteCopy(ctx, location, file.Data, file.Checksum)
 	if err != nil && ctx.Err() == nil && time.Since(start) >= disk.DefaultTimeout {
-		s.writeFailures.Store(location.Node, time.Now())
+		s.Transport.GetAvoidanceList().Avoid(location.Node, avoidance.Degraded, failedNodeExpiry)
 	}
 	return err
 }

@@ -79,6 +79,7 @@ interface ClusterStatus {
   nodes: {
     name: string; up: boolean; draining: boolean; zone: string; roles: string[]; replicas: number; leaders: number;
     part_copies: number; disk_used_bytes: number; disk_capacity_bytes: number; disk_pressure: boolean;
+    degraded?: string;
     drain_blockers?: string[];
   }[];
   shards: { id: number; leader: string; voters: string[]; cut: number; flushed_index: number; reported_at: string }[];

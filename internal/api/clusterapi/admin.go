@@ -91,7 +91,7 @@ func listNodeStatuses(state *catalog.State, observations catalog.Observations) [
 	for _, node := range state.ListNodes() {
 		status := client.NodeStatus{
 			Name: node.Name, Up: node.Up, ID: node.ID.String(), URL: node.URL, Zone: node.Zone,
-			Roles: node.Roles.ListNames(), Draining: node.Draining,
+			Roles: node.Roles.ListNames(), Draining: node.Draining, Degraded: node.GetDegradationReason(),
 			MaxVersion: int(node.MaxVersion), DrainBlockers: listDrainBlockers(state, node),
 			PartCopies: copyCounts[node.ID], DiskUsedBytes: node.Disk.UsedBytes,
 			DiskCapacityBytes: node.Disk.CapacityBytes, DiskPressure: node.Disk.Pressure,

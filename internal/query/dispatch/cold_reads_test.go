@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -30,6 +31,8 @@ type coldCluster struct {
 	reportTime, recoveryTime time.Time
 	failsProbes              bool
 }
+
+func (c *coldCluster) GetAvoidanceList() *avoidance.List { return &avoidance.List{} }
 
 func (c *coldCluster) State() *catalog.State { return c.state }
 func (c *coldCluster) Self() model.Peer      { return model.Peer{} }
@@ -113,7 +116,7 @@ func TestBucketOutageMarksNoNodeAsFailed(t *testing.T) {
 		t.Fatal("the read succeeded during the outage")
 	}
 	for _, node := range dispatcher.placement.listCandidates(nil) {
-		if !node.isHealthy {
+		if node.penalty != avoidance.None {
 			t.Errorf("node=%s is avoided", node.ID)
 		}
 	}

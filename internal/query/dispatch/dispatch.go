@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -27,6 +28,7 @@ const maxNodesPerAttempt = 3
 // Transport is the part of rpc.Transport that queries use.
 type Transport interface {
 	Self() model.Peer
+	GetAvoidanceList() *avoidance.List
 	Call(ctx context.Context, to model.Peer, lane rpc.Lane, method string, request []byte) ([]byte, error)
 	Handle(method string, handler rpc.Handler)
 }
@@ -50,7 +52,8 @@ type Dispatcher struct {
 // NewDispatcher returns a Dispatcher.
 func NewDispatcher(options Options) *Dispatcher {
 	return &Dispatcher{
-		options: options, placement: newPlacement(options.Catalog), probeLimiter: rate.Sometimes{Interval: probeInterval},
+		options: options, placement: newPlacement(options.Catalog, options.Transport.GetAvoidanceList()),
+		probeLimiter: rate.Sometimes{Interval: probeInterval},
 	}
 }
 
@@ -183,7 +186,7 @@ func (f fanOut) callWithFailover(
 		}
 		// An outage of the object store must not move all other work away from the nodes that report it.
 		if err != nil && shouldTryAgain(ctx, err) && !slices.ContainsFunc(work.Units, f.isCold) {
-			f.placement.reportFailure(node.ID)
+			f.placement.avoided.Avoid(node.ID, avoidance.Failing, avoidance.DefaultDuration)
 		}
 		return responses, err
 	}
@@ -233,6 +236,6 @@ func (f fanOut) callNode(ctx context.Context, node model.Peer, work Task) ([]Res
 	if err != nil {
 		return nil, err
 	}
-	payload, err := GetStatistics(ctx).mergeTrailer(data)
+	payload, err := GetStatistics(ctx).MergeTrailer(data)
 	return []Response{{work.Units, payload}}, err
 }

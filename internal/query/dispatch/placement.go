@@ -7,12 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
-
-// avoidanceDuration is how long a node is avoided after a failed call. The catalog reports a dead node before it ends.
-const avoidanceDuration = 3 * time.Second
 
 // outageAvoidanceDuration is how long a node is the last choice for objects after it has reported a bucket outage. It
 // outlasts the read that has seen it, so that the client's retry tries other nodes.
@@ -21,24 +19,17 @@ const outageAvoidanceDuration = 15 * time.Second
 // placement chooses the node for a unit. All nodes choose alike, so that each value is cached once.
 type placement struct {
 	catalog Catalog
+	avoided *avoidance.List
 
 	mutex    sync.Mutex
-	failures map[model.NodeID]time.Time
 	outages  map[model.NodeID]time.Time // Of the object store.
 	accesses map[model.NodeID]time.Time // The successful probes of nodes that are not in outages.
 }
 
-func newPlacement(source Catalog) *placement {
+func newPlacement(source Catalog, avoided *avoidance.List) *placement {
 	return &placement{
-		catalog: source, failures: map[model.NodeID]time.Time{}, outages: map[model.NodeID]time.Time{},
-		accesses: map[model.NodeID]time.Time{},
+		catalog: source, avoided: avoided, outages: map[model.NodeID]time.Time{}, accesses: map[model.NodeID]time.Time{},
 	}
-}
-
-func (p *placement) reportFailure(node model.NodeID) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.failures[node] = time.Now()
 }
 
 func (p *placement) reportOutage(node model.NodeID) {
@@ -71,7 +62,7 @@ func deleteExpiredReports(reports map[model.NodeID]time.Time, lifetime time.Dura
 // candidate is a node that can execute tasks.
 type candidate struct {
 	model.Peer
-	isHealthy bool
+	penalty   avoidance.Penalty
 	hasOutage bool // It has recently failed to reach the object store.
 	hasAccess bool // It has recently reached the object store in a probe.
 }
@@ -82,28 +73,28 @@ func (p *placement) listCandidates(excludedNodes []model.NodeID) []candidate {
 	candidates := make([]candidate, 0, len(nodes))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	deleteExpiredReports(p.failures, avoidanceDuration)
 	deleteExpiredReports(p.outages, outageAvoidanceDuration)
 	deleteExpiredReports(p.accesses, probeLifetime)
 	for _, node := range nodes {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excludedNodes, node.ID) {
-			_, hasFailed := p.failures[node.ID]
 			_, hasOutage := p.outages[node.ID]
 			_, hasAccess := p.accesses[node.ID]
-			candidates = append(candidates, candidate{node.Peer, node.Up && !hasFailed, hasOutage, hasAccess})
+			candidates = append(candidates, candidate{node.Peer, node.GetPenalty(p.avoided), hasOutage, hasAccess})
 		}
 	}
 	return candidates
 }
 
-// computeScore is the rendezvous hash of key on the node, with a bit above it for each of health and preference.
+// computeScore is the rendezvous hash of key on the node, below the bits of its penalty and preference. A slow node
+// loses only among preferred ones, because any other node would have to decode or fetch the rows.
 func (c candidate) computeScore(key uint64, isPreferred bool) uint64 {
-	score := c.ID.ComputeRendezvousHash(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), key)) >> 2
-	if c.isHealthy {
-		score |= 1 << 63
-	}
+	score := c.ID.ComputeRendezvousHash(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), key)) >> 4
+	score |= uint64(avoidance.Unreachable-max(c.penalty, avoidance.Slow)) << 62
 	if isPreferred {
-		score |= 1 << 62
+		score |= 1 << 61
+	}
+	if c.penalty == avoidance.None {
+		score |= 1 << 60
 	}
 	return score
 }
@@ -141,6 +132,9 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer mode
 			return location.Node == node.ID
 		})
 		if hasCopy || hasObject {
+			if isReadFromObject && node.penalty == avoidance.Slow { // The bucket can be the cause.
+				node.penalty = avoidance.None
+			}
 			canReachBucket := node.hasAccess || (!hasProbedNode && !node.hasOutage)
 			// If running nodes have copies too, only those are preferred.
 			consider(node, uint64(u.Part), hasCopy || (isReadFromObject && canReachBucket))

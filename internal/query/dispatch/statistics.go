@@ -59,8 +59,8 @@ func (s *Statistics) AppendTrailer(payload []byte) []byte {
 	return payload
 }
 
-// mergeTrailer adds the counters at the end of a task's response and returns the payload before them.
-func (s *Statistics) mergeTrailer(data []byte) ([]byte, error) {
+// MergeTrailer adds the counters at the end of a task's response and returns the payload before them.
+func (s *Statistics) MergeTrailer(data []byte) ([]byte, error) {
 	payloadBytes := len(data) - 8*int(counterCount)
 	if payloadBytes < 0 {
 		return nil, model.Errorf(model.CodeCorrupt, "task response of size_bytes=%d has no statistics", len(data))

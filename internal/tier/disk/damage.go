@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -15,9 +16,12 @@ func (d *Directory) ReadCopy(id model.CopyID, offset int64, buffer []byte, accep
 		return nil, model.Errorf(model.CodeCorrupt, "copy=%d is damaged and awaits repair", id)
 	}
 	err := d.reads.run(int64(len(buffer)), func() error {
+		startTime := time.Now()
 		_, err := d.readRange(id, offset, buffer)
 		if err != nil {
 			d.copiesToVerify.Store(id, struct{}{})
+		} else if d.OnRead != nil {
+			d.OnRead(len(buffer), time.Since(startTime))
 		}
 		return err
 	})

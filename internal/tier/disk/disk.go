@@ -40,6 +40,9 @@ const (
 // Directory is the directory of this node's copies. A copy is written under a temporary name and renamed once it is
 // verified and synced, so a file with CopySuffix was complete when it was written.
 type Directory struct {
+	// OnRead, if it is set before the first read, receives each successful ReadCopy.
+	OnRead func(sizeBytes int, latency time.Duration)
+
 	directory  string
 	limitBytes int64
 	// spareLogBytes is the space that the log holds and can still fill.

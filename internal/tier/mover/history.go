@@ -14,7 +14,7 @@ const historyMethod = "tier.history"
 func (m *Mover) requestHistory(ctx context.Context, flushedPart *catalog.Part) (catalog.Part, error) {
 	executor := m.NodeID
 	for _, location := range flushedPart.Locations {
-		if node := m.Catalog.State().GetNode(location.Node); node != nil && node.Up {
+		if node := m.Catalog.State().GetNode(location.Node); node != nil && node.Up && !node.IsDegraded() {
 			executor = node.ID
 		}
 	}

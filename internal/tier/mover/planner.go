@@ -128,10 +128,10 @@ func newPlanner(mover *Mover) *planner {
 	}
 }
 
-// getPlannerID returns the lowest ID of the nodes that are up and not lost, or 0.
+// getPlannerID returns the lowest ID of the nodes that are up, and neither lost nor degraded, or 0.
 func (m *Mover) getPlannerID() (id model.NodeID) {
 	for _, node := range m.Catalog.State().ListNodes() {
-		if node.Up && !node.Lost && (id == 0 || node.ID < id) {
+		if node.Up && !node.Lost && !node.IsDegraded() && (id == 0 || node.ID < id) {
 			id = node.ID
 		}
 	}
@@ -254,7 +254,8 @@ func (p *pass) findReadableNode(entry *catalog.Part) (best *catalog.Node) {
 	failureCounts := p.getFailureCounts(entry)
 	for _, location := range entry.Locations {
 		node := p.placement.NodesByID[location.Node]
-		if node != nil && node.Up && (best == nil || failureCounts[node.ID] < failureCounts[best.ID]) {
+		if node != nil && node.Up && (best == nil || failureCounts[node.ID] < failureCounts[best.ID] ||
+			failureCounts[node.ID] == failureCounts[best.ID] && best.IsDegraded()) {
 			best = node
 		}
 	}

@@ -170,7 +170,7 @@ type workerLoad struct {
 // assignWorker returns the node with the least running work, and among those the one that has had the least, or 0.
 func (p *planner) assignWorker(excludedNode model.NodeID, sizeBytes int64) model.NodeID {
 	nodes := slices.DeleteFunc(p.Catalog.State().ListNodes(), func(node *catalog.Node) bool {
-		return !node.IsEligible(catalog.RoleHot|catalog.RoleWarm) || node.ID == excludedNode
+		return !node.IsEligible(catalog.RoleHot|catalog.RoleWarm) || node.IsDegraded() || node.ID == excludedNode
 	})
 	if len(nodes) == 0 {
 		return 0

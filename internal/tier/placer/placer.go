@@ -134,8 +134,8 @@ func (p *Placer) ChooseLocations(request Request) []catalog.Location {
 	return locations[len(request.Kept):]
 }
 
-// ChooseNode ranks by failures, by fitness, by staying below EvictionFraction and by preference. It breaks ties at
-// random, in proportion to free space.
+// ChooseNode ranks by failures, by fitness, by staying below EvictionFraction, by not being degraded and by
+// preference. It breaks ties at random, in proportion to free space.
 func (p *Placer) ChooseNode(request Request, others []catalog.Location) (best *catalog.Node) {
 	var bestRank int
 	var bestWeight float64
@@ -147,8 +147,11 @@ func (p *Placer) ChooseNode(request Request, others []catalog.Location) (best *c
 			(request.RequiresRole && node.Roles&GetRole(request.Tier) == 0) {
 			continue
 		}
-		rank := 4*p.ScoreNode(node, request.Tier, others) - 16*request.FailureCounts[node.ID]
+		rank := 8*p.ScoreNode(node, request.Tier, others) - 32*request.FailureCounts[node.ID]
 		if load <= EvictionFraction {
+			rank += 4
+		}
+		if !node.IsDegraded() {
 			rank += 2
 		}
 		if slices.Contains(request.Preferred, node.ID) {

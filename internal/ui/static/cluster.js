@@ -42,8 +42,10 @@ function createNodeTable(nodes) {
   const headings = ["Name", "State", "Zone", "Roles", "Replicas", "Leaders", "Part copies", "Disk"];
   return createTable(headings, nodes.toSorted((left, right) => Number(left.up) - Number(right.up)).map((node) => [
     node.name,
-    [node.up ? "up" : "down", node.draining && "draining", node.disk_pressure && "disk_pressure"]
-      .map((state) => state && createBadge(state)),
+    [
+      node.up ? "up" : "down", node.degraded && "degraded", node.draining && "draining",
+      node.disk_pressure && "disk_pressure",
+    ].map((state) => state && createBadge(state)),
     node.zone, node.roles.join(", "), String(node.replicas), String(node.leaders), String(node.part_copies),
     `${formatBytes(node.disk_used_bytes)} of ${formatBytes(node.disk_capacity_bytes)}`,
   ]));

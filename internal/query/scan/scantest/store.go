@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -74,6 +75,9 @@ func (s *Store) AddPart(isPartial bool, blocks ...*block.Block) error {
 
 // Self implements dispatch.Transport.
 func (s *Store) Self() model.Peer { return model.Peer{ID: nodeID, Address: "memory"} }
+
+// GetAvoidanceList returns an empty list.
+func (s *Store) GetAvoidanceList() *avoidance.List { return &avoidance.List{} }
 
 // Call implements dispatch.Transport.
 func (s *Store) Call(_ context.Context, to model.Peer, _ rpc.Lane, _ string, _ []byte) ([]byte, error) {

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/outlier"
+)
+
+func (n *testNode) leadsGroup(id consensus.GroupID) bool {
+	group := n.host.GetGroup(id)
+	return group != nil && group.Status().IsLeader
+}
+
+func waitForGroupLeader(t *testing.T, nodes []*testNode, id consensus.GroupID) *testNode {
+	index := -1
+	waitUntil(t, "a leader", func() bool {
+		index = slices.IndexFunc(nodes, func(node *testNode) bool { return node.leadsGroup(id) })
+		return index >= 0
+	})
+	return nodes[index]
+}
+
+// startCatalogWithSlowNode returns nodes, of which the one whose ID is in slowNodeID reports slow disk syncs.
+func startCatalogWithSlowNode(t *testing.T) (nodes []*testNode, slowNodeID *atomic.Uint64) {
+	slowNodeID = new(atomic.Uint64)
+	return startConfiguredCatalog(t, func(_ int, client *Client) {
+		client.options.ReportLatencies = func() outlier.Report {
+			if uint64(client.Self().ID) == slowNodeID.Load() {
+				return outlier.Report{outlier.DiskSync: {Latency: 2 * time.Second}}
+			}
+			return outlier.Report{outlier.DiskSync: {Latency: time.Millisecond}}
+		}
+	}), slowNodeID
+}
+
+func TestDegradedNodeHandsOverAndRecovers(t *testing.T) {
+	for name, group := range map[string]consensus.GroupID{"catalog": CatalogGroup, "shard": GetShardGroup(0)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes, slowNodeID := startCatalogWithSlowNode(t)
+			slowNode := waitForGroupLeader(t, nodes, group)
+			slowNodeID.Store(uint64(slowNode.Self().ID))
+			waitUntil(t, "a substitute", func() bool {
+				substitute := slowNode.ChooseSubstitute()
+				return substitute.ID != 0 && substitute != slowNode.Self()
+			})
+			waitForGroupLeader(t, slices.DeleteFunc(nodes, func(node *testNode) bool { return node == slowNode }), group)
+			slowNodeID.Store(0)
+			waitUntil(t, "the recovery", func() bool { return slowNode.HasReadLease() && slowNode.CheckDegradation() == nil })
+		})
+	}
+}
+
+func TestReleaseSkipsADegradedNodeWhichStillRefusesTheSnapshot(t *testing.T) {
+	t.Parallel()
+	nodes, slowNodeID := startCatalogWithSlowNode(t)
+	releaser, slowNode := nodes[0], nodes[2]
+	slowNodeID.Store(uint64(slowNode.Self().ID))
+	waitUntil(t, "the end of the slow node's lease", func() bool {
+		node := releaser.State().GetNode(slowNode.Self().ID)
+		return node.IsDegraded() && !releaser.canReadUnderLease(node)
+	})
+	if lease := slowNode.lease.Load(); lease.isValid() && !lease.isDegraded {
+		t.Fatal("a node for which no release waits has a lease that permits reads")
+	}
+	snapshot, err := releaser.Pin(t.Context(), "tenant", nil)
+	requireSuccess(t, err)
+	requireSuccess(t, releaser.Release(t.Context(), "tenant", snapshot.ID))
+	if _, err := slowNode.ResolveSnapshot(t.Context(), "tenant", snapshot.ID); !model.HasCode(err, model.CodeGone) {
+		t.Errorf("error=%v after the release, expected code=%s", err, model.CodeGone)
+	}
+}
+
+// selectNodeRoles moves the catalog's leadership away from the shard's leader, and returns the three nodes by role.
+func selectNodeRoles(t *testing.T, nodes []*testNode) (shardLeader, catalogLeader, follower *testNode) {
+	waitUntil(t, "the placement of the shard", func() bool { return nodes[0].State().GetShardCount() > 0 })
+	index := int(nodes[0].State().GetShard(0).DesiredNodes[0] - 1)
+	shardLeader, catalogLeader, follower = nodes[index], nodes[(index+1)%3], nodes[(index+2)%3]
+	waitUntil(t, "separate leaders", func() bool {
+		waitForGroupLeader(t, nodes, CatalogGroup).host.GetGroup(CatalogGroup).TransferLeadership(catalogLeader.Self().ID)
+		return catalogLeader.leadsGroup(CatalogGroup) && shardLeader.leadsGroup(GetShardGroup(0))
+	})
+	return shardLeader, catalogLeader, follower
+}
+
+func TestShardLeaderWithoutLinkToTheCatalogLeaderHandsOver(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startCatalogWithSlowNode(t)
+	shardLeader, catalogLeader, follower := selectNodeRoles(t, nodes)
+	shardLeader.network.Cut(shardLeader.Self().Address, catalogLeader.Self().Address)
+	waitUntil(t, "the handover", func() bool {
+		return follower.leadsGroup(GetShardGroup(0)) && shardLeader.ChooseSubstitute() == follower.Self()
+	})
+	shardLeader.network.Heal()
+	waitUntil(t, "the return", func() bool {
+		return shardLeader.leadsGroup(GetShardGroup(0)) && shardLeader.CheckDegradation() == nil
+	})
+}
+
+func TestCutLinkBetweenFollowersOfTheCatalogDegradesOneEnd(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startCatalogWithSlowNode(t)
+	shardLeader, _, follower := selectNodeRoles(t, nodes)
+	follower.network.Cut(follower.Self().Address, shardLeader.Self().Address)
+	waitUntil(t, "every ready node reaches the shard's leader", func() bool {
+		if follower.CheckDegradation() != nil {
+			return shardLeader.CheckDegradation() == nil
+		}
+		return shardLeader.CheckDegradation() != nil && !shardLeader.leadsGroup(GetShardGroup(0))
+	})
+}

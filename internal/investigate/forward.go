@@ -1,0 +1,99 @@
+package investigate
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/avoidance"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/rpc"
+)
+
+const (
+	forwardMethod = "investigate.forward.1"
+	// coordinatorCheckInterval is how soon a running investigation leaves a node that becomes degraded.
+	coordinatorCheckInterval = 500 * time.Millisecond
+)
+
+// forwardedRequest is an investigation that a degraded node has received and authorized.
+type forwardedRequest struct {
+	Tenant  string     `cbor:"1,keyasint"`
+	KeyID   auth.KeyID `cbor:"2,keyasint"` // The creator of the pin.
+	Request []byte     `cbor:"3,keyasint"` // JSON, which keeps the digits of times and of numbers in filters.
+}
+
+// forwardedResponse includes the investigation's error, so that an error of the call is always a transport failure.
+type forwardedResponse struct {
+	Result []byte       `cbor:"1,keyasint,omitempty"` // JSON, followed by the trailer of dispatch.Statistics.
+	Error  *model.Error `cbor:"2,keyasint,omitempty"`
+}
+
+// Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
+func (s *Service) Investigate(ctx context.Context, tenant string, request Request) (json.RawMessage, error) {
+	if s.chooseCoordinator == nil {
+		return s.coordinateInvestigation(ctx, tenant, request)
+	}
+	if s.chooseCoordinator().ID == 0 {
+		localContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			// A second attempt would wait for MaxWait again.
+			for request.MaxWait == "" && admission.Sleep(localContext, coordinatorCheckInterval) == nil {
+				if s.chooseCoordinator().ID != 0 {
+					cancel()
+				}
+			}
+		}()
+		result, err := s.coordinateInvestigation(localContext, tenant, request)
+		if err == nil || localContext.Err() == nil || ctx.Err() != nil {
+			return result, err
+		}
+	}
+	return s.forwardInvestigation(ctx, tenant, request)
+}
+
+// forwardInvestigation runs the investigation on this node if it reaches no other.
+func (s *Service) forwardInvestigation(ctx context.Context, tenant string, request Request) (json.RawMessage, error) {
+	coordinator := s.chooseCoordinator()
+	if coordinator.ID == 0 {
+		return s.coordinateInvestigation(ctx, tenant, request)
+	}
+	encodedRequest, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := rpc.Invoke[forwardedRequest, forwardedResponse](
+		ctx, s.Transport, coordinator, rpc.Bulk, forwardMethod, forwardedRequest{tenant, auth.GetKeyID(ctx), encodedRequest})
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return nil, err
+	case err != nil:
+		s.Transport.GetAvoidanceList().Avoid(coordinator.ID, avoidance.Unreachable, avoidance.DefaultDuration)
+		return s.coordinateInvestigation(ctx, tenant, request)
+	case response.Error != nil:
+		return nil, response.Error
+	}
+	return dispatch.GetStatistics(ctx).MergeTrailer(response.Result)
+}
+
+func (s *Service) handleForwardedRequest(ctx context.Context, forwarded forwardedRequest) (forwardedResponse, error) {
+	var request Request
+	decoder := json.NewDecoder(bytes.NewReader(forwarded.Request))
+	decoder.UseNumber()
+	if err := decoder.Decode(&request); err != nil {
+		return forwardedResponse{}, err
+	}
+	statistics := &dispatch.Statistics{}
+	ctx = dispatch.WithStatistics(auth.WithKeyID(ctx, forwarded.KeyID), statistics)
+	result, err := s.coordinateInvestigation(ctx, forwarded.Tenant, request)
+	if err != nil {
+		return forwardedResponse{Error: model.AsError(err)}, nil
+	}
+	return forwardedResponse{Result: statistics.AppendTrailer(slices.Clip(result))}, nil
+}

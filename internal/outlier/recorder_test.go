@@ -1,0 +1,65 @@
+package outlier
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestReportHasOnlyRepeatedLatencies(t *testing.T) {
+	const fast, slow = time.Millisecond, 2 * time.Second
+	testCases := []struct {
+		name     string
+		isSlow   func(intervalIndex int) bool
+		expected time.Duration
+	}{
+		{"one stall", func(index int) bool { return index == 30 }, fast},
+		{"the last 8 s", func(index int) bool { return index >= 28 }, slow},
+		{"a stall every 8 s", func(index int) bool { return index%4 == 0 }, slow},
+		{"recovered", func(index int) bool { return index < 19 }, fast},
+	}
+	for _, testCase := range testCases {
+		var recorder Recorder
+		for index := range 2 * windowLength {
+			latency := fast
+			if testCase.isSlow(index) {
+				latency = slow
+			}
+			recorder.RecordSync(1, latency)
+			recorder.RecordRead(4*readUnitBytes, 4*latency)
+			recorder.endInterval(0)
+		}
+		for _, signal := range []Signal{DiskSync, DiskRead} {
+			if actual := recorder.GetReport()[signal].Latency; actual != testCase.expected {
+				t.Errorf("%s: signal=%d has latency=%s, expected %s", testCase.name, signal, actual, testCase.expected)
+			}
+		}
+	}
+}
+
+func TestSlowPeerDoesNotRaiseTheNetworkLatency(t *testing.T) {
+	for _, peerCount := range []model.NodeID{2, 5, 23} {
+		var recorder Recorder
+		for range windowLength {
+			recorder.RecordRoundTrip(peerCount, time.Second)
+			for peer := range peerCount - 1 {
+				recorder.RecordRoundTrip(peer, time.Millisecond)
+			}
+			recorder.endInterval(0)
+		}
+		if actual := recorder.GetReport()[Network].Latency; actual != time.Millisecond {
+			t.Errorf("peer_count=%d: latency=%s, expected 1ms", peerCount, actual)
+		}
+	}
+}
+
+func TestOwnWorkIsNoSchedulingDelay(t *testing.T) {
+	probe, minDelay := cpuProbe{processorCount: 4}, policies[Scheduling].minLatency
+	if delay := probe.computeDelay(100*time.Millisecond, 40*time.Millisecond); delay < 2*minDelay {
+		t.Errorf("a quota of a tenth gives delay=%s, expected at least %s", delay, 2*minDelay)
+	}
+	if delay := probe.computeDelay(100*time.Millisecond, 200*time.Millisecond); delay != 0 {
+		t.Errorf("two busy processors of four give delay=%s, expected none", delay)
+	}
+}
