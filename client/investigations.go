@@ -136,10 +136,11 @@ type Cause struct {
 	Kind           string         `json:"kind"`
 	Attributes     map[string]any `json:"attributes"` // Keys and typed values as sent.
 	Onset          time.Time      `json:"onset"`
-	AlreadyPresent bool           `json:"already_present"` // The fault began at an unknown time before Onset.
-	Score          float64        `json:"score"`           // Equal to Probability, except in results that 0.4.0 stored.
-	Probability    float64        `json:"probability"`     // That Service, Kind and Attributes are right. From 0.01 to 0.99.
-	Alternatives   []Alternative  `json:"alternatives"`    // By descending probability.
+	AlreadyPresent bool           `json:"already_present"`   // The fault began at an unknown time before Onset.
+	Score          float64        `json:"score"`             // Equal to Probability, except in results that 0.4.0 stored.
+	Probability    float64        `json:"probability"`       // That Service, Kind and Attributes are right. From 0.01 to 0.99.
+	Alternatives   []Alternative  `json:"alternatives"`      // By descending probability.
+	Triggers       []Trigger      `json:"triggers,omitzero"` // By descending probability.
 	Summary        string         `json:"summary"`
 	Detail         string         `json:"detail,omitempty"` // The error message, log record or slow statement.
 	ExampleTraceID string         `json:"example_trace_id,omitempty"`

@@ -666,6 +666,38 @@ components:
         figures: {type: array, items: {$ref: '#/components/schemas/Figure'}}
         evidence: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
         chain: {type: array, items: {$ref: '#/components/schemas/ChainLink'}, description: "Triggers, then mechanisms, then impacts."}
+        triggers: {type: array, items: {$ref: '#/components/schemas/Change'}, description: "Up to 2, by descending probability."}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [time, end, kind, services, hosts, host_count, summary, records, record_count]
+      properties:
+        time: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        kind: {$ref: '#/components/schemas/ChangeKind'}
+        id: {type: string, description: "The version, revision, flag or migration."}
+        services: {type: array, items: {type: string}, description: "Empty if no record names one."}
+        hosts: {type: array, items: {type: string}, description: "Up to 8 of host_count."}
+        host_count: {type: integer, format: int64}
+        summary: {type: string}
+        records:
+          type: array
+          description: Up to 3 of record_count, with different templates. A version that has only appeared has none.
+          items:
+            type: object
+            additionalProperties: false
+            required: [time, service, text, query]
+            properties:
+              time: {$ref: '#/components/schemas/Time'}
+              service: {type: string, description: That has logged it.}
+              text: {type: string, description: The message and the attributes.}
+              query: {type: object, description: "For POST /api/v1/query, which returns the whole record."}
+        record_count: {type: integer, format: int64}
+        probability: {type: number, description: "Only of a trigger: that it has started the fault, if the cause is right."}
+        link: {type: string, enum: [time, term, hosts], description: "Only of a trigger: what links it to the fault."}
+    ChangeKind:
+      type: string
+      enum: [release, flag, configuration, migration, credential, scaling, infrastructure, job, restart, kubernetes, other, message]
     ChainLink:
       type: object
       additionalProperties: false

@@ -77,6 +77,9 @@ func NewEngine(options EngineOptions) *Engine {
 		callsRead.register(e)
 		tenantSizeRead.register(e)
 		queueRead.register(e)
+		changeIndexStep.register(e)
+		changeRead.register(e)
+		releaseRead.register(e)
 	}
 	return e
 }

@@ -56,6 +56,12 @@ func (a *explanationStage) explainIncidents(
 	if err != nil {
 		return nil, err
 	}
+	if err := (&changeStage{a.screenStage}).loadChanges(ctx, incidents); err != nil {
+		return nil, err
+	}
+	if err := a.contrastReleases(ctx, incidents); err != nil {
+		return nil, err
+	}
 	explain.ChooseMechanisms(a.scope, incidents)
 	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) error {
 		best := &incidents[index].Mechanisms[0].Diagnosis

@@ -44,6 +44,16 @@ type instanceLevels struct {
 	change float64
 }
 
+func (l *instanceLevels) getHost() string {
+	var resource semconv.Resource
+	for index, value := range l.attributes {
+		if field := resource.FindField([]byte(semconv.PlacementKeys[index])); field != nil && value != nil {
+			*field = fmt.Append(nil, value)
+		}
+	}
+	return string(resource.GetIdentity().Host)
+}
+
 // readInstanceLevels returns the instances that have points of symptom, in a fixed order.
 func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.Symptom) ([]*instanceLevels, error) {
 	var fields []string
@@ -113,7 +123,7 @@ func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.S
 	// An instance counts as instanceWeight records, unless the metric counts failed requests.
 	const instanceWeight = 10
 	instances, err := a.readInstanceLevels(ctx, symptom)
-	var table, versions attribution.Table
+	var table, versions, hosts attribution.Table
 	for _, instance := range instances {
 		var samples [2]changepoint.Sample
 		for window, weight := range instance.weights {
@@ -128,6 +138,7 @@ func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.S
 		counts := attribution.Counts{Baseline: samples[0], Current: samples[1]}
 		table.AddTotal(counts)
 		versions.AddCounts(attribution.Key{}, instance.version, counts)
+		hosts.AddCounts(attribution.Key{}, instance.getHost(), counts)
 		for index, value := range instance.attributes {
 			if _, isText := value.(string); isText {
 				key := attribution.Key{Service: symptom.Service, Name: semconv.PlacementKeys[index], IsResource: true}
@@ -138,6 +149,10 @@ func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.S
 	contrast := attribution.Contrast{Service: symptom.Service, VersionCounts: map[string]attribution.Counts{}}
 	for version, counts := range versions.Values[attribution.Key{}] {
 		contrast.VersionCounts[fmt.Sprint(version)] = counts
+	}
+	contrast.HostCounts = map[string]attribution.Counts{}
+	for host, counts := range hosts.Values[attribution.Key{}] {
+		contrast.HostCounts[fmt.Sprint(host)] = counts
 	}
 	contrast.Separators = table.ListSeparators()
 	return contrast, err

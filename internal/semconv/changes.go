@@ -145,3 +145,33 @@ func ClassifyKubernetesChange(objectKind, reason string) ChangeKind {
 	}
 	return ChangeKubernetes
 }
+
+var commonWords = strings.Fields(`after before from with without into this that will have been were when while where
+	error failed failure fail exception request response service server client internal status message value name type
+	info warn true false null none total count http grpc state change changed update updated version revision apply
+	applied start started select table event reason result code unknown invalid cannot could usage`)
+
+// ListDistinctiveWords returns the lowercase words of text, in the singular, that say what it is about.
+func ListDistinctiveWords(text string) (distinctive []string) {
+	const minLength = 4
+	for word := range strings.SplitSeq(parseName(text).String(), "_") {
+		singular := word
+		if !strings.HasSuffix(word, "ss") && !strings.HasSuffix(word, "is") {
+			singular = strings.TrimSuffix(word, "s")
+		}
+		if len(singular) >= minLength && !strings.ContainsAny(word, decimalDigits) &&
+			!slices.Contains(commonWords, word) && !slices.Contains(commonWords, singular) {
+			distinctive = append(distinctive, singular)
+		}
+	}
+	return distinctive
+}
+
+var formatErrorPhrases = compilePhrases(`unmarshal* deserializ* decod* pars* schema malformed unexpected_token
+	unknown_field unrecognized_field missing_field required_field is_required unknown_enum invalid_type`)
+
+// IsFormatError reports whether message says that a request or a response did not have the expected form.
+func IsFormatError(message string) bool {
+	name := string(parseName(message))
+	return slices.ContainsFunc(formatErrorPhrases, func(phrase string) bool { return strings.Contains(name, phrase) })
+}

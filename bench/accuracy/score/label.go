@@ -25,6 +25,8 @@ type Expected struct {
 	Kinds     []string `json:"kinds,omitempty"`
 	Values    []string `json:"values,omitempty"`   // The value of an attribute.
 	Triggers  []string `json:"triggers,omitempty"` // A part of Cause.Text.
+	// HasNoTrigger means that the cause must not have a trigger that is more likely than not.
+	HasNoTrigger bool `json:"no_trigger,omitempty"`
 	// IsServiceOnly means that no attribute counts as a location, as in the public data sets.
 	IsServiceOnly bool `json:"service_only,omitempty"`
 }
@@ -39,7 +41,8 @@ type Cause struct {
 	Attributes             map[string]any
 	Probability            float64 // In a release without probabilities, the score.
 	Alternatives           []Cause
-	Text                   string `json:"-"` // The JSON of all fields except the evidence and the alternatives.
+	Triggers               []struct{ Probability float64 }
+	Text                   string `json:"-"` // The JSON of its summary, detail, attributes and chain.
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -56,9 +59,7 @@ func (c *Cause) UnmarshalJSON(data []byte) error {
 	if fields["probability"] == nil {
 		c.Probability = decodedCause.Score
 	}
-	delete(fields, "evidence")
-	delete(fields, "alternatives")
-	text, err := json.Marshal(fields)
+	text, err := json.Marshal([]json.RawMessage{fields["summary"], fields["detail"], fields["attributes"], fields["chain"]})
 	c.Text = string(text)
 	return err
 }
@@ -85,6 +86,9 @@ func (e Expected) MatchesMechanism(cause Cause) bool {
 
 // MatchesTrigger reports whether cause has the mechanism, and also mentions the trigger.
 func (e Expected) MatchesTrigger(cause Cause) bool {
+	if e.HasNoTrigger && len(cause.Triggers) > 0 && cause.Triggers[0].Probability >= 0.5 {
+		return false
+	}
 	return e.MatchesMechanism(cause) && (len(e.Triggers) == 0 ||
 		slices.ContainsFunc(e.Triggers, func(trigger string) bool { return strings.Contains(cause.Text, trigger) }))
 }

@@ -75,11 +75,11 @@ func (o Options) listSuite(name string) ([]Case, error) {
 	case "families":
 		return o.listGenerated(slices.Concat(family.Faults, family.Obscured)), nil
 	case "triggers":
-		return o.listGenerated(family.Triggers), nil
+		return o.listGenerated(slices.Concat(family.Triggers, family.Changes)), nil
 	case "cluster":
 		return o.listGenerated(slices.Concat(family.Infrastructure, family.Components, family.HealthyClusters)), nil
 	case "null":
-		return o.listGenerated(family.ListHealthy()), nil
+		return o.listGenerated(append(family.ListHealthy(), family.HarmlessChanges)), nil
 	case "large":
 		return o.listGenerated(family.Large), nil
 	case "ambiguous":

@@ -38,12 +38,20 @@ type Diagnosis struct {
 	RejectingService string
 	// IsRefuted means that older versions have the fault too, or that it did not start with Rollout.
 	IsRefuted bool
+	// IsTraced means that the first bad traces have passed through the version of Rollout.
+	IsTraced bool
+	// IsChangedNeighbour means that Service is blamed because of a change other than a release.
+	IsChangedNeighbour bool
 	// Probability is that of Service, Kind and Separator together.
 	Probability float64
 
 	// The remaining fields are set only for a cause.
 
 	HarmlessProbability float64
+	// Triggers are by descending probability.
+	Triggers []*Trigger
+	// TriggeredServices have a fault of their own with the same trigger.
+	TriggeredServices []string
 	// Alternatives are the likeliest other hypotheses, and Releases all of them that have a Rollout.
 	Alternatives, Releases []*Diagnosis
 	// OtherServices have the fault with the same value of Separator.

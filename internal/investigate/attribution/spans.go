@@ -28,7 +28,12 @@ type Contrast struct {
 	Deviance float64
 	// VersionCounts has the records of each version of Service.
 	VersionCounts map[string]Counts
+	HostCounts    map[string]Counts // The same for its hosts.
 	Service       string
+	// Onset, if not empty, is the range in which the first bad records date the fault.
+	Onset model.TimeRange
+	// Releases are those around the onset, of any service on the bad traces.
+	Releases []ReleaseContrast
 	// CommonKeys have the zone or machine of nearly all bad spans as their EndValue. The good spans can have it too.
 	CommonKeys []Key
 	// HasLostTargets means that the server rejects URLs that it served in the baseline.
@@ -53,13 +58,15 @@ const minMedianCount = 8
 
 // ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
 func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
-	contrast, windows := Contrast{VersionCounts: map[string]Counts{}}, [...][]localize.LabeledSpan{baseline, current}
+	contrast := Contrast{VersionCounts: map[string]Counts{}, HostCounts: map[string]Counts{}}
+	windows := [...][]localize.LabeledSpan{baseline, current}
 	table := Table{Values: map[Key]map[any]Counts{}}
 	countsByOrigin := countSpans(windows, (*callgraph.Span).GetOrigin)
 	for origin, counts := range countsByOrigin {
 		table.AddTotal(counts)
 		contrast.Service = origin.Service
 		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
+		contrast.HostCounts[origin.Host] = contrast.HostCounts[origin.Host].add(counts, 1)
 	}
 	contrast.HasLostTargets = hasLostTargets(baseline, current)
 	endKeys, commonKeys := selectEndKeys(current)

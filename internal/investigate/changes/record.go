@@ -1,7 +1,7 @@
 // Package changes finds releases, configuration pushes and other changes in log records. It does no I/O.
 //
 // The log templates of the rollups are the index. IndexService selects those that can be changes, PlanReads turns
-// them into a bounded number of queries, ParseRecord interprets their rows, and GroupRecords joins the records of one
+// them into a bounded number of queries, ParseRecord interprets their rows, and ListChanges joins the records of one
 // change.
 //
 // Invariants:
@@ -90,7 +90,7 @@ func (r *Record) parseMessage(members members) {
 		r.Kind, r.ID = semconv.ChangeFlag, strings.TrimSuffix(flag+"="+members.getAttribute(semconv.FlagVariantKeys...), "=")
 	case isDeployment:
 		r.Kind = semconv.ChangeRelease
-	case r.Severity == "error" || r.Severity == "fatal":
+	case r.IsError():
 		r.Kind = semconv.ChangeMessage
 	default:
 		if r.Kind = semconv.ClassifyChange(message); r.Kind == semconv.ChangeMessage {
@@ -101,6 +101,12 @@ func (r *Record) parseMessage(members members) {
 		r.ID = findID(r.Kind, truncateText(r.Text, 2*maxTextBytes))
 	}
 }
+
+// IsProblem reports whether r is a warning or worse.
+func (r *Record) IsProblem() bool { return r.Severity == "warn" || r.IsError() }
+
+// IsError reports whether r is an error or worse.
+func (r *Record) IsError() bool { return r.Severity == "error" || r.Severity == "fatal" }
 
 // BuildQuery returns a query whose rows include r.
 func (r *Record) BuildQuery() query.Request {

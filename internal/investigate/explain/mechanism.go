@@ -34,11 +34,10 @@ type proposal struct {
 // proposers each return the hypotheses of one kind, with their features. They decide nothing.
 var proposers = [...]func(*proposal) []*Mechanism{
 	(*proposal).proposeAttributeValues, (*proposal).proposeReleases, (*proposal).proposeSurge,
-	(*proposal).proposeBadRequests,
+	(*proposal).proposeBadRequests, (*proposal).proposeChanges,
 }
 
-// listMechanisms returns the hypotheses for candidate, the most likely first.
-func listMechanisms(scope *localize.Scope, candidate *localize.Candidate, contrast attribution.Contrast) []*Mechanism {
+func newProposal(scope *localize.Scope, candidate *localize.Candidate, contrast attribution.Contrast) *proposal {
 	p := &proposal{
 		Scope:    scope,
 		symptom:  candidate.GetSymptom(),
@@ -63,6 +62,12 @@ func listMechanisms(scope *localize.Scope, candidate *localize.Candidate, contra
 	case p.symptom.Kind == detect.Throughput && len(scope.Graph.ListCallers(candidate.Service)) == 0:
 		p.plain.Kind = attribution.KindTraffic
 	}
+	return p
+}
+
+// listMechanisms returns the hypotheses for candidate, the most likely first.
+func listMechanisms(scope *localize.Scope, candidate *localize.Candidate, contrast attribution.Contrast) []*Mechanism {
+	p := newProposal(scope, candidate, contrast)
 	mechanisms := []*Mechanism{{Diagnosis: p.plain, Features: Features{}}}
 	for _, propose := range proposers {
 		mechanisms = append(mechanisms, propose(p)...)
@@ -123,6 +128,7 @@ func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 			mechanism.Features[parameters.SharedServices] = portable.Log(locationCount)
 		}
 		incident.Mechanisms = rankMechanisms(incident.Mechanisms)
+		incident.chooseTriggers(scope)
 	}
 }
 

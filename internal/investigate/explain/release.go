@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/parameters"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // A fault shows within maxDelay of the first instance that has it, and its onset is known within maxLead.
@@ -55,6 +56,35 @@ func (p *proposal) proposeReleases() (mechanisms []*Mechanism) {
 			}
 			mechanisms = append(mechanisms, p.proposeReleasesOf(base)...)
 		}
+	}
+	return append(mechanisms, p.proposeTracedReleases()...)
+}
+
+// proposeTracedReleases returns a hypothesis for each release through whose version the first bad traces have passed.
+func (p *proposal) proposeTracedReleases() (mechanisms []*Mechanism) {
+	const decisiveLogBayesFactor = 4
+	neighbours := p.Graph.ListNeighbours(p.plain.Service, 1)
+	for _, release := range p.contrast.Releases {
+		distance := slices.IndexFunc(neighbours, func(names []string) bool { return slices.Contains(names, release.Service) })
+		if distance < 0 {
+			distance = maxReleaseDistance
+		}
+		if release.LogBayesFactor <= 0 || distance == 0 && !release.IsControlled() {
+			continue
+		}
+		// Releases are frequent, so the time of one counts only once something else points to it.
+		support := min(release.ControlDeviance/2+convertBool(semconv.IsFormatError(getErrorText(&p.plain))), 1)
+		m := &Mechanism{Diagnosis: p.plain, Features: Features{
+			parameters.Change: 1, parameters.Control: support * min(release.LogBayesFactor/decisiveLogBayesFactor, 1),
+			parameters.Distance: float64(min(distance, 1)),
+		}}
+		if !release.IsControlled() {
+			m.Features[parameters.Distance] = (1 + float64(distance)) / 2
+			m.Features[parameters.Delay] = 3 * p.measureReleaseRate(release.Service, &release.Rollout)
+		}
+		m.Service, m.Kind, m.Rollout = release.Service, attribution.KindRelease, &release.Rollout
+		m.IsOnlyCoincident, m.IsTraced = !release.IsControlled(), true
+		mechanisms = append(mechanisms, m)
 	}
 	return mechanisms
 }
@@ -120,10 +150,14 @@ func (p *proposal) measureReleaseDelay(rollout *detect.Rollout) (delay float64, 
 	case rollout.Times.Start >= starts.End:
 		return measureDelay(int64(time.Hour)), true
 	}
-	canAccumulate := p.plain.Mechanism != nil || p.symptom.Kind == detect.Lag || p.symptom.Kind == detect.Restarts
 	uncertainty := max(onset.End-onset.Start, rollout.Times.End-rollout.Times.Start) - summary.BucketNanos
 	return measureDelay(max(starts.Start-rollout.Times.Start, 0) + max(uncertainty, 0)),
-		isDated && max(rollout.Times.End, rollout.OthersEnd) <= starts.Start && !canAccumulate
+		isDated && max(rollout.Times.End, rollout.OthersEnd) <= starts.Start && !p.canAccumulate()
+}
+
+// canAccumulate reports whether the fault is of a kind that can show long after its trigger, such as a leak.
+func (p *proposal) canAccumulate() bool {
+	return p.plain.Mechanism != nil || p.symptom.Kind == detect.Lag || p.symptom.Kind == detect.Restarts
 }
 
 // measureDelay returns the parameters.Delay of a change that is gapNanos further from an onset than expected.

@@ -178,7 +178,11 @@ func absorbIncident(scope *localize.Scope, cause *attribution.Diagnosis, mechani
 	isItsMachine := shortage != nil && shortage.Host != "" && shortage.Service == later.Service &&
 		(best.Separator == nil || slices.Equal(best.Separator.Values, []any{shortage.Host}))
 	isShared := best.isShareable() && best == later.findMechanism(mechanism)
-	if !isShared && !isItsMachine && (best.Service != cause.Service || best.Kind != cause.Kind) {
+	isTriggered := sharesTrigger(cause, &best.Diagnosis)
+	if isTriggered && !isShared && best.Service != cause.Service {
+		cause.TriggeredServices = append(cause.TriggeredServices, best.Service)
+	}
+	if !isShared && !isItsMachine && !isTriggered && (best.Service != cause.Service || best.Kind != cause.Kind) {
 		return false
 	}
 	candidate, services := *cause.Candidate, cause.OtherServices

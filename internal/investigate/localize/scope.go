@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/changes"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -26,6 +27,8 @@ type Scope struct {
 	Deliveries map[string][2]Delivery
 	// MinEvidence is the detect.Symptom.Evidence that is beyond chance. SelectSymptoms sets it.
 	MinEvidence float64
+	// Changes are those of all services of the tenant before the incidents.
+	Changes []changes.Change
 
 	sortedNames atomic.Pointer[[]string] // The last result of ListServices.
 }

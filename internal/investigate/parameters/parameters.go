@@ -60,6 +60,12 @@ const (
 	Delay Feature = "Delay"
 	// Distance is the number of calls between the blamed service and the location.
 	Distance Feature = "Distance"
+	// Coincidence is the logarithm of the likelihood of the time of a logged change if it is the trigger, over that at
+	// its usual rate. It is 0 for a rare change just before the onset, and otherwise negative.
+	Coincidence Feature = "Coincidence"
+	// Incidental is 0 for a deliberate change, and grows as it can rather be an effect: 0.25 for scaling, 1 for a restart
+	// or a rare message, and 2 for an error.
+	Incidental Feature = "Incidental"
 )
 
 // The features of a fault, which competes with the hypothesis that its symptoms are harmless: chance, too small, or a

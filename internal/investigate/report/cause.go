@@ -131,7 +131,7 @@ func (p *CausePlan) planIndirectSeparator(
 func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, err error) {
 	d, symptom := p.diagnosis, p.diagnosis.GetSymptom()
 	cause = Cause{
-		Service: d.Service, Kind: string(d.Kind), Attributes: d.ListAttributes(),
+		Service: d.Service, Kind: string(d.Kind), Attributes: d.AddTriggerAttributes(d.ListAttributes()),
 		Probability: roundProbability(d.Probability), Score: roundProbability(d.Probability), Alternatives: listAlternatives(d),
 		Path:  p.findPath(),
 		Onset: model.Time(getOnsetTime(p.scope, symptom)).UTC(), AlreadyPresent: !symptom.HasOnset,
@@ -141,7 +141,7 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 		cause.ExampleTraceID = p.example.GetTraceID()
 	}
 	chain, sentences := p.buildChain()
-	cause.Chain, sentences = chain, slices.Insert(sentences, 0, p.describeOnset(&cause))
+	cause.Chain, sentences = chain, slices.Concat([]string{p.describeOnset(&cause)}, describeTriggerDetails(d), sentences)
 	for index, causeMeasurement := range slices.Concat(p.fault, []measurement{p.impact}, p.support) {
 		figure, clause := causeMeasurement.evaluate()
 		if clause == "" || slices.Contains(cause.Figures, figure) {
@@ -164,6 +164,9 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	if len(d.OtherServices) > 0 {
 		sentences = append(sentences, fmt.Sprintf("The fault is also confined to %s in %s.",
 			formatSeparator(d.Separator), formatList(d.OtherServices)))
+	}
+	if cause.Triggers, err = p.listTriggers(snapshotID); err != nil {
+		return cause, impact, err
 	}
 	cause.Summary = strings.Join(sentences, " ")
 	impact = Symptom{
@@ -196,7 +199,7 @@ func (p *CausePlan) describeOnset(cause *Cause) string {
 		since = ", already present at "
 	}
 	return describeFault(p.diagnosis) + since + formatClock(cause.Onset.UnixNano()) + "." + p.describeAlternative() +
-		describeDoubt(p.diagnosis)
+		describeLikelyTrigger(p.diagnosis) + describeDoubt(p.diagnosis)
 }
 
 // describeAlternative returns a space and a sentence if another explanation gives the same data, and otherwise "".
@@ -204,6 +207,8 @@ func (p *CausePlan) describeAlternative() string {
 	switch d := p.diagnosis; {
 	case d.IsOnlyCoincident:
 		return " Only the time links this to the release: no other version was measured to be healthy meanwhile."
+	case d.IsTraced:
+		return " During the rollout, the traces through this version were bad, and those through older ones were not."
 	case d.RejectingService != "":
 		return fmt.Sprintf(" The data does not show whether those requests are wrong or %s has lost what they ask for.",
 			d.RejectingService)
@@ -302,8 +307,8 @@ func describeFault(d *attribution.Diagnosis) string {
 	}
 	peer := cmp.Or(origin.Peer, "a callee")
 	switch {
-	case d.Kind == attribution.KindRelease && d.Service != d.Candidate.Service && d.Service != origin.Service &&
-		d.GetSymptom().Kind != detect.Rejections:
+	case (d.Kind == attribution.KindRelease || d.IsChangedNeighbour) && d.Service != d.Candidate.Service &&
+		d.Service != origin.Service && d.GetSymptom().Kind != detect.Rejections:
 		phrase = "affects " + d.Candidate.Service + ", which " + phrase
 	case origin.Type == localize.OriginTimeout && d.Kind == attribution.KindTraffic:
 		phrase = "abandons its calls to " + peer + " too early and repeats them"
@@ -413,6 +418,9 @@ func (p *CausePlan) listEvents() (events []Event) {
 				events = append(events, newRolloutEvent(service.Service, rollout))
 			}
 		}
+	}
+	for _, trigger := range p.diagnosis.Triggers {
+		events = append(events, newChangeEvent(trigger.Records[0].Service, trigger.Change))
 	}
 	if p.diagnosis.Mechanism != nil {
 		events = append(events, newEvent(p.scope, p.diagnosis.Mechanism))

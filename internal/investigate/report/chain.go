@@ -33,6 +33,7 @@ type linkPlan struct {
 // planChain lets each kind of hypothesis call addLink. Links of one role keep the order of these calls, which is from
 // the origin of the incident to its effect. The fault itself, which describeFault words, is the last mechanism.
 func (p *CausePlan) planChain(isDetailed bool) {
+	p.planTriggerLinks()
 	p.planReleaseLink()
 	p.planFaultLink()
 	if isDetailed {

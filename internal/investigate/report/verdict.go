@@ -57,7 +57,8 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	}
 	causeSentence += a.describeCommonSlowdown(diagnoses)
 	ruledOut, undecidedReleases := a.listRuledOut(diagnoses)
-	result.RuledOut, result.Observations = ruledOut, a.listObservations(undecidedReleases)
+	result.RuledOut, result.Observations = ruledOut, a.listObservations(
+		append(undecidedReleases, a.listChangeEvents(diagnoses)...))
 	scope, reason := a.summarizeCoverage(), a.findInconclusiveReason()
 	result.Verdict, result.Summary = a.selectVerdict(result, scope, causeSentence, reason)
 	if result.Verdict == VerdictNoAnomaly {

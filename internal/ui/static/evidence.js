@@ -85,7 +85,7 @@ function listCauseFields({ kind, service, evidence }, { filter = [] }, key) {
 /** @param {Cause} cause @param {Query} query @returns {Breakdown} The groups that separate the cause from the rest. */
 function chooseBreakdown(cause, query) {
   const { signal, group_by = [] } = query;
-  const [key, value] = Object.entries(cause.attributes ?? {})[0] ?? [];
+  const [key, value] = Object.entries(cause.attributes ?? {}).find(([name]) => !name.startsWith("change.")) ?? [];
   const causeFields = key ? listCauseFields(cause, query, key) : [];
   // The evidence of a counter has a row for each stream, with the attributes that tell the outcome.
   const isCounter = group_by.includes("process");

@@ -1,0 +1,68 @@
+package investigate
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/changes"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+var (
+	changeIndexStep = remoteStep[changes.ServiceIndex]{"investigate.change_index.1", reader.indexChanges}
+	changeRead      = ownedRead[changes.Lookup, changeList]{"investigate.changes.1", reader.searchChanges}
+)
+
+// changeList is the result of a changes.Search.
+type changeList struct {
+	Changes     []changes.Change
+	IsTruncated bool
+	Tools       []string // See changes.Search.ListTools.
+}
+
+// readChanges returns the changes of lookup in all services. Equal lookups run on the same node, and share one search.
+func (r reader) readChanges(ctx context.Context, lookup changes.Lookup) (changeList, error) {
+	return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.Times), lookup)
+}
+
+func (r reader) indexChanges(ctx context.Context, task servicesTask) ([]changes.ServiceIndex, error) {
+	var lookup changes.Lookup
+	if err := wire.Unmarshal(task.Argument, &lookup); err != nil {
+		return nil, err
+	}
+	return mapRollups(ctx, r, task, changes.IndexTables, lookup.IndexService)
+}
+
+func (r reader) searchChanges(ctx context.Context, lookup changes.Lookup) (cbor.RawMessage, error) {
+	key := readKey{request: r.hashWithEpoch("changes", lookup)}
+	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+		indexes, err := changeIndexStep.runOnOwners(ctx, r,
+			servicesTask{Layout: cellLayout{Grids: lookup.ListGrids()}, Argument: wire.Marshal(lookup)})
+		if err != nil {
+			return nil, err
+		}
+		search := changes.NewSearch(lookup, indexes)
+		reads := search.PlanReads()
+		if err := r.executeChangeReads(ctx, reads); err != nil {
+			return nil, err
+		}
+		namedReads := search.PlanNamedReads(reads)
+		if err := r.executeChangeReads(ctx, namedReads); err != nil {
+			return nil, err
+		}
+		return changeList{search.ListChanges(append(reads, namedReads...)), search.IsTruncated, search.ListTools()}, nil
+	})
+}
+
+func (r reader) executeChangeReads(ctx context.Context, reads []*changes.Read) error {
+	return admission.ForEach(ctx, len(reads), readConcurrency, func(ctx context.Context, index int) error {
+		rows, err := r.queryOwner(ctx, reads[index].Service, reads[index].Request)
+		if err == nil {
+			reads[index].Rows = rows[0]
+		}
+		return err
+	})
+}

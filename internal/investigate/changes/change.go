@@ -1,0 +1,287 @@
+package changes
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Change is the records of one release, configuration push or other event.
+type Change struct {
+	// Times encloses its records.
+	Times model.TimeRange
+	Kind  semconv.ChangeKind
+	ID    string
+	// Services are the sorted services and dependencies that it has changed. A dependency has its GetShortName.
+	Services []string
+	// IsUntargeted means that a tool has logged it without naming a service, so that it can have reached any.
+	IsUntargeted bool
+	// Hosts are the sorted instances that have logged it, or that its records name.
+	Hosts []string
+	// Records has the first record of each of a few templates, the most informative first.
+	Records     []Record
+	RecordCount int
+	// UsualRate is about how many such changes of Services there are each second.
+	UsualRate float64
+}
+
+// GetText returns the texts of c.Records.
+func (c *Change) GetText() string {
+	texts := make([]string, len(c.Records))
+	for index := range c.Records {
+		texts[index] = c.Records[index].Text
+	}
+	return strings.Join(texts, "\n")
+}
+
+// Records belong to one change if they share an identifier, a template or a kind, and are at most this far apart.
+const (
+	maxIdentifierGap = int64(10 * time.Minute)
+	maxTemplateGap   = int64(time.Minute)
+	maxKindGap       = int64(15 * time.Second)
+)
+
+// group is a Change while its records are added.
+type group struct {
+	Change
+	// countsBySource has the number of records of each service, host and template.
+	countsBySource map[[3]string]int
+	first          Record
+	// isNamed means that a record has named Services, or that they have logged it themselves.
+	isNamed bool
+}
+
+// link is a value that the records of a group have in common.
+type link struct {
+	value       string
+	maxGapNanos int64
+}
+
+func (s *Search) groupRecords(records []Record) []Change {
+	var groups []*group
+	groupsByLink, firstNanosByTemplate := map[link]*group{}, map[[2]string]int64{}
+	for _, record := range records {
+		key := [2]string{record.Service, record.Template}
+		firstNanosByTemplate[key] = cmp.Or(firstNanosByTemplate[key], record.changeNanos)
+		added := s.newGroup(record)
+		links := s.listLinks(added)
+		index := slices.IndexFunc(links, func(l link) bool { return groupsByLink[l].canInclude(added, l) })
+		if index < 0 {
+			groups = append(groups, added)
+		} else {
+			added = groupsByLink[links[index]].includeGroup(added)
+			added.adoptIdentifier(&record, links[index], s.indexes[added.first.Service].IsTool)
+		}
+		for _, l := range links {
+			groupsByLink[l] = added
+		}
+	}
+	return s.measureRates(slices.DeleteFunc(groups, func(g *group) bool {
+		return s.isRoutine(g, firstNanosByTemplate[[2]string{g.first.Service, g.first.Template}])
+	}))
+}
+
+// newGroup returns the change that record alone describes.
+func (s *Search) newGroup(record Record) *group {
+	g := &group{first: record, isNamed: true, Change: Change{
+		Times: model.TimeRange{Start: record.changeNanos, End: record.changeNanos + 1}, Kind: record.Kind, ID: record.ID,
+		Services: record.targets, Hosts: record.hosts, Records: []Record{record}, RecordCount: 1,
+	}}
+	g.countsBySource = map[[3]string]int{{record.Service, record.Host + strings.Join(record.hosts, ""), record.Template}: 1}
+	if !record.isDeclared {
+		if g.Services = s.services.FindMentions(strings.Join(record.targets, " ")); len(g.Services) == 0 {
+			g.Services = slices.DeleteFunc(s.services.FindMentions(truncateText(record.mentionText, 4*maxTextBytes)),
+				func(name string) bool { return name == record.Service })
+		}
+	}
+	switch isTool := s.indexes[record.Service].IsTool; {
+	case record.isDeclared || record.isKubernetes:
+		g.IsUntargeted = len(g.Services)+len(g.Hosts) == 0
+	case !isTool:
+		g.Services, g.Hosts = append(g.Services, record.Service), splitList(record.Host)
+	case len(g.Services) == 0:
+		// The name of a job often has that of its service.
+		g.Services, g.Hosts = append(s.findOwners(record.Service), record.Service), splitList(record.Host)
+		g.IsUntargeted = true
+	}
+	g.Services, g.isNamed = sortDistinct(slices.Clone(g.Services)), !g.IsUntargeted
+	return g
+}
+
+// findOwners returns the services whose names are a proper part of service.
+func (s *Search) findOwners(service string) []string {
+	segments := splitSegments(service)
+	if len(segments) < 2 || semconv.ClassifyChange(service+" run") == semconv.ChangeMessage {
+		return nil
+	}
+	return s.services.FindMentions(strings.Join(segments[1:], "-") + " " + strings.Join(segments[:len(segments)-1], "-"))
+}
+
+// listLinks returns the links of a result of newGroup, the strongest first.
+func (s *Search) listLinks(g *group) (links []link) {
+	const minUniqueLength = 5
+	record, family := &g.first, string(g.Kind)
+	if g.Kind.IsLifecycle() {
+		family = string(semconv.ChangeRelease)
+	}
+	if isVersion := strings.Contains(g.ID, ".") && g.Kind != semconv.ChangeFlag; len(g.ID) >= minUniqueLength && !isVersion {
+		links = append(links, link{g.ID, maxIdentifierGap})
+	}
+	if !record.isKubernetes && g.ID == "" || !g.Kind.IsLifecycle() {
+		for _, identifier := range listIdentifiers(record.Text) {
+			if len(s.services.FindMentions(identifier)) == 0 {
+				links = append(links, link{identifier, maxIdentifierGap})
+			}
+		}
+	}
+	for _, service := range g.Services {
+		if g.ID != "" {
+			links = append(links, link{service + "\x00" + g.ID, maxIdentifierGap})
+		}
+	}
+	if g.ID != "" {
+		links = append(links, link{family + "\x00" + g.ID, maxKindGap})
+	}
+	links = append(links, link{strings.Join(append([]string{record.Service, record.Template, family}, g.Services...), "\x00"),
+		maxTemplateGap})
+	for _, service := range g.Services {
+		if g.Kind != semconv.ChangeMessage {
+			links = append(links, link{service + "\x00" + family, maxKindGap})
+		}
+	}
+	return links
+}
+
+// canInclude reports whether added, a result of newGroup that shares l with g, belongs to the same change.
+func (g *group) canInclude(added *group, l link) bool {
+	if g == nil || added.Times.Start-g.Times.End > l.maxGapNanos ||
+		g.ID != added.ID && g.ID != "" && added.ID != "" && (l.maxGapNanos < maxIdentifierGap || g.hasTemplate(added)) {
+		return false
+	}
+	// A later statement of the same process with other values is the next change, such as a further step of a flag.
+	return added.Times.Start-g.Times.End <= maxKindGap || !slices.ContainsFunc(g.Records, func(record Record) bool {
+		return record.Kind.IsDeliberate() && !record.isKubernetes && record.Service == added.first.Service &&
+			record.Host == added.first.Host && record.Template == added.first.Template && record.Text != added.first.Text
+	})
+}
+
+func (g *group) hasTemplate(added *group) bool {
+	return slices.ContainsFunc(g.Records, func(record Record) bool {
+		return record.Service == added.first.Service && record.Template == added.first.Template
+	})
+}
+
+// includeGroup adds a result of newGroup to g, and returns g.
+func (g *group) includeGroup(added *group) *group {
+	const maxRecordCount = 3
+	if g.Kind.IsLifecycle() && added.Kind == semconv.ChangeRelease || !g.Kind.IsDeliberate() && added.Kind.IsDeliberate() {
+		g.Kind, g.ID = added.Kind, cmp.Or(added.ID, g.ID)
+	}
+	g.Times.End, g.ID, g.RecordCount = added.Times.End, cmp.Or(g.ID, added.ID), g.RecordCount+1
+	if isOwn := slices.Contains(added.Services, g.first.Service); added.isNamed && !g.isNamed && !isOwn {
+		g.Services, g.Hosts = nil, nil // They were those of the tool.
+	}
+	if added.isNamed || !g.isNamed || slices.Contains(g.Services, added.first.Service) {
+		g.Services, g.Hosts = sortDistinct(append(g.Services, added.Services...)), append(g.Hosts, added.Hosts...)
+	}
+	g.isNamed = g.isNamed || added.isNamed
+	g.IsUntargeted = !g.isNamed && g.IsUntargeted && added.first.Host == g.first.Host
+	for source := range added.countsBySource {
+		g.countsBySource[source]++
+	}
+	if !slices.ContainsFunc(g.Records, func(record Record) bool { return record.Template == added.first.Template }) {
+		g.Records = append(g.Records, added.first)
+		slices.SortStableFunc(g.Records, func(left, right Record) int { return g.rankRecord(&right) - g.rankRecord(&left) })
+		g.Records = g.Records[:min(len(g.Records), maxRecordCount)]
+	}
+	return g
+}
+
+// adoptIdentifier takes the ID of g from the link by which record has joined it. An identifier that spreads from a tool,
+// or over the instances of a service, shows a change whatever the words are.
+func (g *group) adoptIdentifier(record *Record, l link, isFromTool bool) {
+	isOfInstances := record.Service == g.first.Service && record.Template == g.first.Template
+	if strings.Contains(l.value, "\x00") || record.Host == g.first.Host && record.Service == g.first.Service ||
+		!isFromTool && !isOfInstances {
+		return
+	}
+	if g.ID = cmp.Or(g.ID, l.value); g.Kind == semconv.ChangeMessage && !record.IsProblem() && !g.first.IsProblem() {
+		g.Kind = semconv.ChangeOther
+	}
+}
+
+// rankRecord is greater for a record that tells more about g.
+func (g *group) rankRecord(record *Record) (rank int) {
+	for _, isInformative := range [...]bool{record.Kind == g.Kind, record.ID != "", record.Severity == "warn"} {
+		if isInformative {
+			rank++
+		}
+	}
+	return rank
+}
+
+// isRoutine reports whether g is a statement that a process repeats. That is a change only if it has a new ID.
+// templateNanos is the time of the first record with its template.
+func (s *Search) isRoutine(g *group, templateNanos int64) bool {
+	const maxRepeatCount = 2
+	repeatCount := 0
+	for _, count := range g.countsBySource {
+		repeatCount = max(repeatCount, count)
+	}
+	statement := s.indexes[g.first.Service].findStatement(g.first.Template)
+	switch {
+	case g.first.isDeclared || g.first.isKubernetes:
+		return false
+	case g.Kind == semconv.ChangeMessage:
+		isOwn := slices.Contains(g.Services, g.first.Service)
+		return repeatCount > maxRepeatCount || isOwn && statement.LaterCount >= max(statement.Count, maxRepeatCount)
+	case repeatCount <= maxRepeatCount:
+		return false
+	}
+	observedNanos := templateNanos
+	if statement.HistoryCount == 0 && statement.Count < maxRowsPerRead {
+		observedNanos = max(s.indexes[g.first.Service].FirstNanos+maxTemplateGap, s.Times.Start)
+	}
+	return g.Times.Start-observedNanos < 5*(g.Times.End-g.Times.Start)/int64(repeatCount-1)
+}
+
+// measureRates returns the changes of groups. The UsualRate of one is that of its template for its services, times the
+// number of templates with its kind. A routine statement thus hides no new one.
+func (s *Search) measureRates(groups []*group) []Change {
+	type class struct {
+		services string
+		kind     semconv.ChangeKind
+	}
+	counts := map[class]map[[2]string]float64{}
+	getCounts := func(g *group) map[[2]string]float64 {
+		key := class{strings.Join(g.Services, "\x00"), g.Kind}
+		if len(g.Services) == 0 && len(g.Hosts) > 0 {
+			key.services = g.Hosts[0]
+		}
+		if counts[key] == nil {
+			counts[key] = map[[2]string]float64{}
+		}
+		return counts[key]
+	}
+	for _, g := range groups {
+		g.Hosts = sortDistinct(g.Hosts)
+		statement := s.indexes[g.first.Service].findStatement(g.first.Template)
+		getCounts(g)[[2]string{g.first.Service, g.first.Template}] +=
+			1 + float64(statement.HistoryCount)/float64(max(statement.Count, 1))
+	}
+	changes := make([]Change, len(groups))
+	for index, g := range groups {
+		templateCounts := getCounts(g)
+		g.UsualRate = templateCounts[[2]string{g.first.Service, g.first.Template}] * float64(len(templateCounts)) /
+			max(time.Duration(s.Times.End-s.firstNanos), time.Minute).Seconds()
+		changes[index] = g.Change
+	}
+	return changes
+}
+
+// IsPeriodic reports whether changes like c occur every few minutes.
+func (c *Change) IsPeriodic() bool { return c.ID == "" && c.UsualRate > 1.0/200 }

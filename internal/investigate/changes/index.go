@@ -1,0 +1,165 @@
+package changes
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+const (
+	// historyNanos is the time before a Lookup that tells how frequent a template usually is.
+	historyNanos = int64(2 * time.Hour)
+	// laterNanos is the time after a Lookup that tells whether a new template goes on.
+	laterNanos = int64(3 * time.Minute)
+)
+
+// Lookup selects changes.
+type Lookup struct {
+	Times model.TimeRange
+	// Names are the services, hosts and other values whose changes are read first. They are sorted.
+	Names []string
+}
+
+// ListGrids returns the cells of l.Times, preceded by its history and followed by the later time.
+func (l Lookup) ListGrids() summary.Grids {
+	const maxCellCount = 240
+	stepNanos := summary.HourNanos
+	for _, shorterNanos := range [...]int64{summary.FiveMinuteNanos, summary.MinuteNanos} {
+		if l.Times.End-l.Times.Start <= maxCellCount*shorterNanos {
+			stepNanos = shorterNanos
+		}
+	}
+	historyStepNanos := max(stepNanos, summary.FiveMinuteNanos)
+	start := model.FloorTime(l.Times.Start, historyStepNanos)
+	return summary.Grids{
+		summary.NewGrid(model.TimeRange{Start: start - historyNanos, End: start}, historyStepNanos),
+		summary.NewGrid(model.TimeRange{Start: start, End: l.Times.End + laterNanos}, stepNanos),
+	}
+}
+
+// IndexTables are the tables that IndexService needs.
+const IndexTables = summary.Activity | summary.Peers | summary.Templates
+
+// ServiceIndex is what the rollups of one service tell about a Lookup.
+type ServiceIndex struct {
+	Service string   `cbor:"1,keyasint"`
+	Peers   []string `cbor:"2,keyasint,omitempty"`
+	// FirstNanos is the start of its first cell with a record.
+	FirstNanos int64 `cbor:"3,keyasint"`
+	// IsTool means that it has no spans, and no metrics or few log records. Any of those can be about another service.
+	IsTool bool `cbor:"4,keyasint,omitempty"`
+	// LogRate is its log records per second, which a read has to scan.
+	LogRate float64 `cbor:"5,keyasint,omitempty"`
+	// Statements can be changes. The rarest is first.
+	Statements []Statement `cbor:"6,keyasint,omitempty"`
+	// RoutineTemplates are the other templates, if one of Statements is an overflow.
+	RoutineTemplates []string `cbor:"7,keyasint,omitempty"`
+	// HasLoggedChange means that one of its templates, also of the history, suggests a change.
+	HasLoggedChange bool `cbor:"8,keyasint,omitempty"`
+}
+
+// Statement is a log template.
+type Statement struct {
+	Template string `cbor:"1,keyasint,omitempty"`
+	// Count is its records in the Lookup, and Times encloses them.
+	Count        int64           `cbor:"2,keyasint"`
+	Times        model.TimeRange `cbor:"3,keyasint"`
+	HistoryCount int64           `cbor:"4,keyasint,omitempty"`
+	LaterCount   int64           `cbor:"5,keyasint,omitempty"`
+	// SuggestsChange means that semconv.ClassifyChange gives Template a kind.
+	SuggestsChange bool `cbor:"6,keyasint,omitempty"`
+	// IsOverflow marks the sum of all templates beyond the limits of the rollups.
+	IsOverflow bool `cbor:"7,keyasint,omitempty"`
+
+	cellCount int
+}
+
+var changeSuggestions = block.NewParseCache(8<<20, func(template []byte) bool {
+	return semconv.ClassifyChange(string(template)) != semconv.ChangeMessage
+})
+
+// IndexService returns the index of rollups, which has the cells of l.ListGrids.
+func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
+	const maxToolLogRate = 1
+	index, grids := ServiceIndex{Service: rollups.Service}, l.ListGrids()
+	var total summary.ActivityCell
+	var activeCellCount int
+	for cell, activity := range slices.Backward(rollups.Activity) {
+		if times := grids.GetCellTimes(cell); activity != (summary.ActivityCell{}) {
+			if index.FirstNanos = times.Start; times.Overlaps(l.Times) {
+				total.Add(&activity)
+				activeCellCount++
+			}
+		}
+	}
+	index.LogRate = float64(total.LogCount) / time.Duration(int64(max(activeCellCount, 1))*grids[1].StepNanos).Seconds()
+	index.IsTool = total.SpanCount == 0 && (total.PointCount == 0 || index.LogRate <= maxToolLogRate)
+	for _, peer := range rollups.Peers {
+		index.Peers = append(index.Peers, peer.Name)
+	}
+	index.HasLoggedChange = slices.ContainsFunc(rollups.Templates, func(template summary.Template) bool {
+		return changeSuggestions.Get([]byte(template.Text))
+	})
+	for _, statement := range l.listStatements(rollups.Templates, grids) {
+		statement.SuggestsChange = changeSuggestions.Get([]byte(statement.Template))
+		if isRare := 2*statement.cellCount <= activeCellCount; isRare || statement.SuggestsChange || index.IsTool ||
+			statement.Template == "" {
+			index.Statements = append(index.Statements, *statement)
+		} else {
+			index.RoutineTemplates = append(index.RoutineTemplates, statement.Template)
+		}
+	}
+	if !slices.ContainsFunc(index.Statements, func(statement Statement) bool { return statement.IsOverflow }) {
+		index.RoutineTemplates = nil
+	}
+	slices.SortStableFunc(index.Statements, func(left, right Statement) int { return cmp.Compare(left.Count, right.Count) })
+	return index
+}
+
+// listStatements sums the severities of each of templates, and returns those with a record in l.Times.
+func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids) (statements []*Statement) {
+	statementsByKey := map[Statement]*Statement{}
+	for _, template := range templates {
+		key := Statement{Template: template.Text}
+		if template.IsOverflow {
+			key = Statement{IsOverflow: true}
+		}
+		statement := statementsByKey[key]
+		if statement == nil {
+			statement = new(key)
+			statementsByKey[key], statements = statement, append(statements, statement)
+		}
+		for cell, count := range template.Cells {
+			if count == 0 {
+				continue
+			}
+			switch times := grids.GetCellTimes(cell); {
+			case times.End <= l.Times.Start:
+				statement.HistoryCount += count
+			case times.Start >= l.Times.End:
+				statement.LaterCount += count
+			default:
+				statement.Count, statement.Times = statement.Count+count, statement.Times.Union(times.Intersect(l.Times))
+				statement.cellCount++
+			}
+		}
+	}
+	return slices.DeleteFunc(statements, func(statement *Statement) bool { return statement.Count == 0 })
+}
+
+// findStatement returns the statement that counts the records with template.
+func (s *ServiceIndex) findStatement(template string) (found Statement) {
+	for _, statement := range s.Statements {
+		if statement.IsOverflow {
+			found = statement
+		} else if statement.Template == template {
+			return statement
+		}
+	}
+	return found
+}

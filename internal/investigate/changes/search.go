@@ -1,0 +1,210 @@
+package changes
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// The bounds of the reads of one Search.
+const (
+	maxReadCount, maxRowsPerRead = 128, 1000
+	maxRowCount, maxScannedCount = 8000, 20_000_000
+)
+
+// Search plans the reads of a Lookup, and interprets their rows.
+type Search struct {
+	Lookup
+	// IsTruncated means that the bounds have excluded records of a tool, or records whose words suggest a change.
+	IsTruncated bool
+
+	indexes  map[string]*ServiceIndex
+	services Names // With the dependencies, by their short names.
+	// firstNanos is the time from which the tenant has records.
+	firstNanos int64
+}
+
+// Read is a query of the records of one service. The caller sets Rows.
+type Read struct {
+	Service string
+	Request query.Request
+	Rows    []query.Row
+
+	priority     readPriority
+	rowCount     int64
+	scannedCount float64
+}
+
+type readPriority int
+
+const (
+	priorityNamed  readPriority = iota // The service or a template has one of Lookup.Names.
+	priorityChange                     // The service is a tool, or a template suggests a change.
+	priorityRare
+)
+
+// NewSearch returns the search of lookup, given the indexes of all services.
+func NewSearch(lookup Lookup, indexes []ServiceIndex) *Search {
+	s := &Search{Lookup: lookup, indexes: map[string]*ServiceIndex{}, firstNanos: lookup.Times.End}
+	var peers []string
+	for position := range indexes {
+		index := &indexes[position]
+		s.indexes[index.Service], s.firstNanos = index, min(s.firstNanos, index.FirstNanos)
+		for _, peer := range index.Peers {
+			peers = append(peers, GetShortName(peer))
+		}
+	}
+	s.services = NewNames(append(slices.Sorted(maps.Keys(s.indexes)), sortDistinct(peers)...)...)
+	return s
+}
+
+// ListTools returns the first sorted tools whose records, also those of the history, suggest changes.
+func (s *Search) ListTools() (tools []string) {
+	for _, service := range slices.Sorted(maps.Keys(s.indexes)) {
+		if index := s.indexes[service]; index.IsTool && index.HasLoggedChange && len(tools) < maxReadCount {
+			tools = append(tools, service)
+		}
+	}
+	return tools
+}
+
+// PlanReads returns the reads that fit the bounds, by priority and then by cost.
+func (s *Search) PlanReads() (selected []*Read) {
+	var reads []*Read
+	names := NewNames(s.Names...)
+	for _, service := range slices.Sorted(maps.Keys(s.indexes)) {
+		// Frequent statements have a read of their own, so that they displace no rare one.
+		index, rareCount, rowCount := s.indexes[service], 0, int64(0)
+		for _, statement := range index.Statements {
+			if rowCount += statement.Count; rowCount < maxRowsPerRead {
+				rareCount++
+			}
+		}
+		for _, statements := range [...][]Statement{index.Statements[:rareCount], index.Statements[rareCount:]} {
+			if len(statements) > 0 {
+				reads = append(reads, planRead(index, statements, names))
+			}
+		}
+	}
+	slices.SortStableFunc(reads, func(left, right *Read) int {
+		return cmp.Or(cmp.Compare(left.priority, right.priority), cmp.Compare(left.scannedCount, right.scannedCount))
+	})
+	var rowCount int64
+	var scannedCount float64
+	for _, read := range reads {
+		if len(selected) == maxReadCount || rowCount >= maxRowCount || scannedCount >= maxScannedCount {
+			s.IsTruncated = s.IsTruncated || read.priority < priorityRare
+			continue
+		}
+		s.IsTruncated = s.IsTruncated || read.priority < priorityRare && read.rowCount > maxRowsPerRead
+		rowCount, scannedCount = rowCount+min(read.rowCount, maxRowsPerRead), scannedCount+read.scannedCount
+		selected = append(selected, read)
+	}
+	return selected
+}
+
+func planRead(index *ServiceIndex, statements []Statement, names Names) *Read {
+	read := &Read{Service: index.Service, priority: priorityRare}
+	var templates []string
+	var times model.TimeRange
+	for _, statement := range statements {
+		read.rowCount, times = read.rowCount+statement.Count, times.Union(statement.Times)
+		if templates = append(templates, statement.Template); statement.SuggestsChange || index.IsTool {
+			read.priority = priorityChange
+		}
+	}
+	if len(names.FindMentions(index.Service)) > 0 ||
+		read.priority == priorityChange && len(names.FindMentions(strings.Join(templates, " "))) > 0 {
+		read.priority = priorityNamed
+	}
+	maxSeconds := min(maxScannedCount/4/index.LogRate, time.Duration(times.End-times.Start).Seconds()+1)
+	times.Start = max(times.Start, times.End-int64(maxSeconds*float64(time.Second)))
+	read.scannedCount = index.LogRate * time.Duration(times.End-times.Start).Seconds()
+	read.Request = buildQuery(index.Service, templates, times)
+	if slices.ContainsFunc(statements, func(statement Statement) bool { return statement.IsOverflow }) {
+		others := slices.Clone(index.RoutineTemplates)
+		for _, statement := range index.Statements {
+			if !slices.Contains(templates, statement.Template) {
+				others = append(others, statement.Template)
+			}
+		}
+		read.Request = buildQuery(index.Service, others, times)
+		if read.Request.Filter[1].Op = query.OpNotIn; len(others) == 0 {
+			read.Request.Filter = read.Request.Filter[:1]
+		}
+	}
+	read.Request.Order, read.Request.Limit = query.OrderDescending, maxRowsPerRead
+	return read
+}
+
+// PlanNamedReads returns, for those of reads that have reached their limit, the reads of only the records with one of
+// s.Names. The rows so far tell in which fields a tool names services.
+func (s *Search) PlanNamedReads(reads []*Read) (namedReads []*Read) {
+	const maxFieldCount, sampleSize = 3, 100
+	var patterns []string
+	for _, name := range s.Names {
+		patterns = append(patterns, regexp.QuoteMeta(name))
+	}
+	for _, read := range reads {
+		if len(read.Rows) < maxRowsPerRead || len(patterns) == 0 {
+			continue
+		}
+		mentionCounts := map[string]int{}
+		for position := range sampleSize {
+			for key, text := range decodeMembers(read.Rows[position*maxRowsPerRead/sampleSize].JSON) {
+				if strings.HasPrefix(key, "body.") {
+					key = "body"
+				}
+				if key != "template" && slices.ContainsFunc(s.services.FindMentions(truncateText(text, maxTextBytes)),
+					func(name string) bool { return name != read.Service }) {
+					mentionCounts[key]++
+				}
+			}
+		}
+		fields := slices.SortedFunc(maps.Keys(mentionCounts), func(left, right string) int {
+			return cmp.Or(cmp.Compare(mentionCounts[right], mentionCounts[left]), cmp.Compare(left, right))
+		})
+		for _, field := range fields[:min(len(fields), maxFieldCount)] {
+			request := read.Request
+			request.End = read.Rows[len(read.Rows)-1].Time + 1
+			request.Filter = append(slices.Clip(request.Filter),
+				query.Filter{Field: field, Op: query.OpRegex, Value: strings.Join(patterns, "|")})
+			namedReads = append(namedReads, &Read{Service: read.Service, Request: request})
+		}
+	}
+	return namedReads
+}
+
+// ListChanges returns the changes in the rows of reads, in time order.
+func (s *Search) ListChanges(reads []*Read) []Change {
+	var records []Record
+	for _, read := range reads {
+		for _, row := range read.Rows {
+			record := ParseRecord(row)
+			isOfRequest := record.Kind == semconv.ChangeMessage && record.hasTrace
+			if record.Kind != "" && !isOfRequest && s.Times.Contains(record.changeNanos) {
+				records = append(records, record)
+			}
+		}
+	}
+	slices.SortStableFunc(records, compareRecords)
+	// A receiver that polls sends an event again, and two reads can overlap.
+	type identity struct {
+		timeNanos           int64
+		service, host, text string
+	}
+	isSeen := map[identity]bool{}
+	return s.groupRecords(slices.DeleteFunc(records, func(r Record) bool {
+		key := identity{r.changeNanos, r.Service, r.Host, r.Text}
+		wasSeen := isSeen[key]
+		isSeen[key] = true
+		return wasSeen
+	}))
+}

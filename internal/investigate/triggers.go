@@ -1,0 +1,133 @@
+package investigate
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/changes"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/explain"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// changeStage reads the changes that can have triggered incidents.
+type changeStage struct{ *screenStage }
+
+// loadChanges sets the Changes of the scope, and the Contrast.Onset of the first few of incidents.
+func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Incident) error {
+	const maxDatedCount = 8
+	incidents = incidents[:min(len(incidents), maxDatedCount)]
+	for _, lookup := range a.planLookups(incidents) {
+		list, err := a.readChanges(ctx, lookup)
+		if err != nil {
+			return err
+		}
+		a.scope.Changes = append(a.scope.Changes, list.Changes...)
+		if len(incidents) > 0 {
+			if err := a.addChangeNotes(ctx, lookup, list); err != nil {
+				return err
+			}
+		}
+	}
+	if len(a.scope.Changes) == 0 {
+		return nil
+	}
+	return admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) (err error) {
+		incidents[index].Contrast.Onset, err = a.findExactOnset(ctx, incidents[index])
+		return err
+	})
+}
+
+// addChangeNotes records why list, the result of lookup, can lack a trigger. The scope has its own coverage.
+func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup, list changeList) error {
+	if list.IsTruncated {
+		a.notes = append(a.notes, "Too many records before the onset can be changes, so only the likeliest were read.")
+	}
+	tools := slices.DeleteFunc(list.Tools, func(name string) bool { return a.scope.Services[name] != nil })
+	if len(tools) == 0 {
+		return nil
+	}
+	times := model.TimeRange{Start: lookup.Times.Start, End: min(lookup.Times.End, a.windows.current.End)}
+	entries, err := a.GetCoverage(ctx, a.snapshot, tools, times)
+	for _, entry := range entries {
+		if entry.Signal == model.Logs && report.IsLate(&entry, times.End) {
+			a.notes = append(a.notes, report.DescribeLateTool(entry.Service, entry.DeliveredWithoutStops))
+		}
+	}
+	return err
+}
+
+// planLookups returns a few disjoint lookups of the times before incidents or, without any, one of the current window.
+func (a *changeStage) planLookups(incidents []*explain.Incident) (lookups []changes.Lookup) {
+	const maxLookupCount = 3
+	if len(incidents) == 0 {
+		times := summary.AlignTimes(a.windows.current, minute)
+		times.Start = max(times.Start, times.End-int64(explain.MaxTriggerDelay))
+		return []changes.Lookup{{Times: times}}
+	}
+	for _, incident := range incidents {
+		onset := a.scope.GetOnset(incident.GetSymptom())
+		added := changes.Lookup{Names: incident.ListTriggerNames(a.scope), Times: summary.AlignTimes(
+			model.TimeRange{Start: onset.Start - int64(explain.MaxTriggerDelay), End: onset.End + minute}, minute)}
+		lookups = slices.DeleteFunc(lookups, func(lookup changes.Lookup) bool {
+			isMerged := lookup.Times.Overlaps(added.Times)
+			if isMerged {
+				added = changes.Lookup{Times: added.Times.Union(lookup.Times), Names: append(added.Names, lookup.Names...)}
+			}
+			return isMerged
+		})
+		if slices.Sort(added.Names); len(lookups) < maxLookupCount {
+			lookups = append(lookups, changes.Lookup{Times: added.Times, Names: slices.Compact(added.Names)})
+		}
+	}
+	return lookups
+}
+
+// findExactOnset dates incident from the times of its first bad records, or returns an empty range.
+func (a *changeStage) findExactOnset(ctx context.Context, incident *explain.Incident) (model.TimeRange, error) {
+	const maxRecordCount = 400
+	symptom := incident.GetSymptom()
+	request, service := query.Request{Signal: model.Traces, Fields: []string{"duration_ns"}}, symptom.Service
+	switch {
+	case !symptom.HasOnset && symptom.Onset.IsEmpty() || incident.IsProvisional():
+		return model.TimeRange{}, nil
+	case len(incident.CallPaths) > 0:
+		request.Filter, service = report.FilterBadSpans(incident.CallPaths[0]), incident.CallPaths[0].Service
+	case symptom.Kind == detect.ErrorLogs && symptom.Signal == model.Logs:
+		request = query.Request{Signal: model.Logs, Fields: []string{"severity"},
+			Filter: append(report.FilterRecords(symptom, nil), report.FilterEqual("service", service))}
+	}
+	if request.Limit = maxRecordCount; request.Filter == nil {
+		return model.TimeRange{}, nil
+	}
+	onset := a.scope.GetOnset(symptom)
+	times := model.TimeRange{Start: onset.Start - 2*minute, End: min(onset.End+minute, a.windows.current.End)}
+	rows, err := a.queryOwner(ctx, service, setTimes(request, times))
+	if err != nil {
+		return model.TimeRange{}, err
+	}
+	if len(rows[0]) == maxRecordCount {
+		times.End = int64(rows[0][maxRecordCount-1].Time)
+	}
+	startTimes := make([]int64, len(rows[0]))
+	for index, row := range rows[0] {
+		var span struct {
+			DurationNanos int64 `json:"duration_ns"`
+		}
+		if json.Unmarshal(row.JSON, &span) != nil {
+			return model.TimeRange{}, nil // A duration beyond 2^53 is a string, and dates nothing.
+		}
+		startTimes[index] = int64(row.Time) - span.DurationNanos
+	}
+	slices.Sort(startTimes)
+	if step := attribution.FindRateStep(times, startTimes); step.End > onset.Start-minute {
+		return step, nil
+	}
+	return model.TimeRange{}, nil
+}
