@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -18,6 +19,9 @@ import (
 
 // sumOverTime is the engine's own function, without the hooks.
 var sumOverTime = promql.FunctionCalls["sum_over_time"]
+
+var errInexactSenders = fmt.Errorf("%w: irate can miscount a series with several senders whose start times are not their previous ends; use rate",
+	annotations.PromQLWarning)
 
 // withDeltas returns function, or for rate, increase and irate one that adds up a window that has only deltas.
 func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
@@ -41,11 +45,13 @@ func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
 		getWeight := func(index int) float64 {
 			return deltas.getShare(index, startMillis, endMillis, selector.Smoothed)
 		}
+		isAmbiguous := false
 		switch {
 		case name == "irate":
 			deltas.keepLatest()
 			deltas = deltas.splitSums(selector.UnexpandedSeriesSet.(*seriesSet).selector.iterator.coincidentDeltas)
-			weights := deltas.listInstantWeights()
+			weights, hasSeveralSenders := deltas.listInstantWeights()
+			isAmbiguous = hasSeveralSenders && deltas.hasUnmatchedStart()
 			getWeight = func(index int) float64 { return weights[index] }
 		case !selector.Anchored && !selector.Smoothed:
 			factor = deltas.computeCoverageFactor(startMillis, endMillis)
@@ -63,6 +69,9 @@ func withDeltas(name string, function promql.FunctionCall) promql.FunctionCall {
 				result[index].H = result[index].H.Mul(factor).Div(divisor).Compact(0)
 				result[index].H.CounterResetHint = histogram.GaugeType
 			}
+		}
+		if isAmbiguous {
+			notes.Add(errInexactSenders)
 		}
 		return result, notes
 	}
@@ -289,6 +298,16 @@ func (d *deltaWindow) matchStarts(hasSuccessor []bool) {
 	}
 }
 
+// hasUnmatchedStart reports whether matchStarts has found no predecessor for a delta that starts after the first has ended.
+func (d *deltaWindow) hasUnmatchedStart() bool {
+	for index, predecessor := range d.predecessors {
+		if predecessor < 0 && d.startTimes[index] >= d.getTime(0) {
+			return true
+		}
+	}
+	return false
+}
+
 // matchStart is matchStarts for one delta. Of several candidates, it takes that with the nearest duration and value.
 func (d *deltaWindow) matchStart(index int, isRounded bool, hasSuccessor []bool) (predecessor int) {
 	startMillis := d.startTimes[index]
@@ -372,11 +391,11 @@ func (d *deltaWindow) findPredecessor(index int, hasSuccessor []bool) (predecess
 // listInstantWeights returns the weight of each delta in irate, per second. That is the last delta over the time since
 // the previous one or, with several senders, the sum of their latest rates. Another sender's last delta ends during the
 // last of all, or overlaps another and has no successor due yet.
-func (d *deltaWindow) listInstantWeights() []float64 {
+func (d *deltaWindow) listInstantWeights() (weights []float64, hasSeveralSenders bool) {
 	last := d.getLast()
 	weights, hasSuccessor := make([]float64, last+1), make([]bool, last+1)
 	if last == 0 {
-		return weights
+		return weights, false
 	}
 	d.matchStarts(hasSuccessor)
 	_, lastStart := d.findPredecessor(last, hasSuccessor)
@@ -409,7 +428,7 @@ func (d *deltaWindow) listInstantWeights() []float64 {
 		clear(weights)
 		weights[last] = 1000 / float64(d.getTime(last)-d.getTime(last-1))
 	}
-	return weights
+	return weights, hasSeveralSenders
 }
 
 // applyWeights returns the deltas whose weight is not zero, multiplied by it.

@@ -186,7 +186,8 @@ func TestInstantRateCountsEachJitteredSenderOnce(t *testing.T) {
 			window.startTimes = append(window.startTimes, interval[0])
 			window.Floats = append(window.Floats, promql.FPoint{T: interval[1]})
 		}
-		weights := slices.DeleteFunc(window.listInstantWeights(), func(weight float64) bool { return weight == 0 })
+		weights, _ := window.listInstantWeights()
+		weights = slices.DeleteFunc(weights, func(weight float64) bool { return weight == 0 })
 		if len(weights) != senderCount {
 			t.Fatalf("intervals=%v give sender_count=%d, expected %d", intervals, len(weights), senderCount)
 		}

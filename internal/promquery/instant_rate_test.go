@@ -157,10 +157,13 @@ func TestInstantRateOfAnInexactStartAtAnotherEnd(t *testing.T) {
 	firstRows, _ := sender.buildRows(random, 1)
 	sender.phaseNanos = second / 5
 	secondRows, _ := sender.buildRows(random, 10)
-	value, _, err := newTestReader(newRowEngine(append(firstRows, secondRows...))).Evaluate(t.Context(),
+	value, notes, err := newTestReader(newRowEngine(append(firstRows, secondRows...))).Evaluate(t.Context(),
 		"round(irate(calls_total[5m]))", Steps{Start: 1_000_100, End: 1_000_100}, 0)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if _, hasWarning := notes[errInexactSenders.Error()]; !hasWarning {
+		t.Errorf("annotations=%v, expected the warning about inexact starts", notes)
 	}
 	var violation error
 	if actual := value.(promql.Vector)[0].F; actual != 11 {

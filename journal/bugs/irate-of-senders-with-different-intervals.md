@@ -33,8 +33,8 @@ senders twice. A repeated start that continues the schedule is now one sender's,
 
 `rate` and `increase` are unchanged. Only the last four intervals are matched, which takes 0.5 s for 720 steps of 100 senders.
 
-**Open** (`irate_of_inexact_starts`). No sender with exact starts is miscounted in 600 seeds. With inexact starts, up to 1% of the seeds have a wrong step.
+**Limit** (`irate_of_inexact_starts`). No sender with exact starts is miscounted in 600 seeds. With inexact starts, up to 1% of the seeds have a wrong step.
 A point has no identity of its sender, so such a start can be nearer to another sender's end than to its own. Senders that all repeat their start times, or send none,
-cannot be told apart either. `TestInstantRateOfAnInexactStartAtAnotherEnd` is expected to fail.
+cannot be told apart either. A result with several senders and an unmatched start has a warning. `TestInstantRateOfAnInexactStartAtAnotherEnd` is expected to fail.
 
 **Tests.** `TestInstantRateOfRandomSenders`, `TestInstantRateCountsSendersThatEndInOneMillisecond`.
