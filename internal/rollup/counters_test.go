@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -102,4 +104,22 @@ func TestReplicasOfASeriesSurviveARestartAndAnUpgrade(t *testing.T) {
 	if gaps := r.counters.listUpgradeGaps(finalizedEpoch, r.getNewestView); len(gaps) > 0 {
 		t.Errorf("gaps=%v in the next epoch, expected none", gaps)
 	}
+}
+
+// The cells and the counter state of release 0.4.0 do not tell which series have replicas.
+func TestUpgradeDiscardsDoubledCellsBeforeTheNextScrape(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.appendReplicaPoints(-2 * time.Minute)
+	c.appendReplicaPoints(-time.Minute)
+	c.completeAll()
+	r := c.stores[0].replicas[GetPartition(testTenants[0], "api")].Load()
+	oldState := r.counters.captureState()
+	oldState.OldVersionTime, oldState.Services[0].Replicas = c.nowNanos, nil
+	var counters counterState
+	counters.restoreState(oldState)
+	var violation error
+	if len(counters.listUpgradeGaps(&catalog.Epoch{ClusterVersion: model.Version050}, r.getNewestView)) == 0 {
+		violation = errors.New("the cells that count both replicas stay in use")
+	}
+	knownbugtest.ExpectFailure(t, "upgraded_pair_counts_twice", violation)
 }
