@@ -11,8 +11,8 @@ import (
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the degradation that is over.
 func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
-		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.weighRawRecords, a.dateOnsets, a.examineDependencies,
-		a.examineNamedFilter, a.measureQueueDelays, a.weighQueueRecurrences, a.weighDailyRecurrences,
+		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.weighRawRecords, a.weighClientErrors, a.dateOnsets,
+		a.examineDependencies, a.examineNamedFilter, a.measureQueueDelays, a.weighQueueRecurrences, a.weighDailyRecurrences,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -35,8 +35,8 @@ func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*d
 		return nil, err
 	}
 	if a.request.Current.IsZero() {
-		a.endRetiredFailures()
-		endedSymptoms = a.removeEndedSymptoms()
+		a.shareRecoveries()
+		endedSymptoms = a.separateEndedSymptoms()
 	}
 	a.scope.ConnectLogMentions()
 	if a.isFleetWide {

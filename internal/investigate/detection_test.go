@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -20,4 +22,91 @@ func TestAnalyzeFindsADependencyWhoseDelayTheRequestsDilute(t *testing.T) {
 		}
 	}
 	checkCauses(t, data.analyze(t, Request{}), "mail-relay dependency map[]")
+}
+
+func TestAnalyzeTakesOnlyAdditionalInvalidRequestsForHarmless(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		status       int
+		isAdditional bool
+	}{"crawler": {404, true}, "rate limit": {429, true}, "usual requests": {401, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-900, 0, 4) {
+				hop, isSelected := data.drawHop("payments", 2, 0), data.IntN(2) == 0
+				if isSelected && seconds > -200 {
+					hop.status = testCase.status
+				} else if isSelected && testCase.isAdditional {
+					continue
+				}
+				data.addRequest(seconds, hop)
+			}
+			if result := data.analyze(t, Request{}); (result.Verdict == report.VerdictNoAnomaly) != (name == "crawler") {
+				t.Errorf("verdict=%s summary=%q", result.Verdict, result.Summary)
+			}
+		})
+	}
+}
+
+func TestAnalyzeTakesNoRewordedErrorForANewOne(t *testing.T) {
+	t.Parallel()
+	for _, isReworded := range []bool{true, false} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-1200, 0, 1) {
+			instance := testInstance{service: "payments", version: selectValue(seconds > -300, "v2", "v1")}
+			if data.addRequest(seconds, testHop{testInstance: instance}); seconds > -300 {
+				data.addLog(instance, seconds, "geocoder returned no match", true)
+			}
+			if seconds <= -300 || !isReworded {
+				data.addLog(instance, seconds, "address could not be normalized", true)
+			}
+		}
+		if result := data.analyze(t, Request{}); (result.Verdict == report.VerdictNoAnomaly) != isReworded {
+			t.Errorf("is_reworded=%t: summary=%q", isReworded, result.Summary)
+		}
+	}
+}
+
+func TestAnalyzeTakesASlowOperationForHarmlessOnlyIfItIsAnAddition(t *testing.T) {
+	t.Parallel()
+	for earlierName, expected := range map[string]string{"POST /pay": "", "POST /v1/export": paymentsCause} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-900, 0, 3) {
+			hop := data.drawHop("payments", 2, 0)
+			if isExport := data.IntN(4) == 0; isExport && seconds > -300 {
+				hop.name, hop.ownMillis = "POST /exports", 400
+			} else if isExport {
+				hop.name = earlierName
+			}
+			data.addRequest(seconds, hop)
+		}
+		checkCauses(t, data.analyze(t, Request{}), expected)
+	}
+}
+
+func TestAnalyzeTakesNoErrorLogsThatFollowARequestCounterForHarm(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	data.addCounter(instance, -1500, requestCounter, func(seconds float64) float64 { return selectValue(seconds > -300, 500.0, 100) })
+	for seconds := range data.generateTimes(-1500, 0, 2) {
+		if seconds > -300 || data.IntN(5) == 0 {
+			data.addLog(instance, seconds, "coupon lookup failed", true)
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeEndsTheDilutedFailuresOfACallerWithThoseOfItsCallee(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for service, failureInterval := range map[string]int{"payments": 1, "gateway": 3} {
+		for _, status := range []string{"200", "500"} {
+			labels := blocktest.Row{"name": "http_requests_total", "attr.code": status}
+			data.addCounter(testInstance{service: service}, -1500, labels, func(seconds float64) float64 {
+				hasFailure := -600 < seconds && seconds < -70 && int(-seconds/10)%failureInterval == 0
+				return selectValue(status == "200", 20, selectValue(hasFailure, selectValue(service == "payments", 10.0, 1), 0))
+			})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
 }

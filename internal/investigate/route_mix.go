@@ -78,7 +78,7 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 			rowsByRoute[window][route] = append(rowsByRoute[window][route], row)
 		}
 	}
-	usualMean, _ := queries[0].ComputeLevel(rows[0])
+	usualMean, usualCount := queries[0].ComputeLevel(rows[0])
 	currentMean, currentCount := queries[1].ComputeLevel(rows[1])
 	var expectedMean float64
 	for _, route := range slices.Sorted(maps.Keys(rowsByRoute[1])) {
@@ -86,6 +86,9 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 		routeMean, baselineCount := queries[0].ComputeLevel(rowsByRoute[0][route])
 		if baselineCount == 0 {
 			routeMean = usualMean
+			if len(rowsByRoute[1]) > len(rowsByRoute[0]) && detect.IsNewOperation(count/currentCount, usualCount) {
+				routeMean = currentRouteMean
+			}
 		} else if currentRouteMean > routeMean*(maxRouteRatio+float64(minZ*math.Sqrt(1/count+1/baselineCount))) {
 			return 0 // The deviation of a duration is taken to be its mean.
 		}

@@ -233,10 +233,7 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, symptom := range a.scope.ListSymptoms() {
-		baselineEnd = min(baselineEnd, a.scope.Timeline.GetTimes(symptom.BaselineCells).End)
-	}
-	a.layout = detailPrecision.extendTo(2 * (a.windows.current.End - baselineEnd)).layOutCells(a.windows)
+	a.layout = a.selectDetailPrecision(baselineEnd).layOutCells(a.windows)
 	a.scope.Timeline = a.layout.buildTimeline()
 	task := servicesTask{Services: a.selectDetailedServices(), Layout: a.layout, ObservedFromNanos: observedFromNanos}
 	for _, service := range a.scope.Services {
@@ -283,44 +280,4 @@ func (a *detectionStage) findObservedStart() int64 {
 		}
 	}
 	return 0
-}
-
-// endRetiredFailures ends the failures and error logs, of a service and of its callers, that began with its
-// RetiredFailures.
-func (a *detectionStage) endRetiredFailures() {
-	for name, service := range a.scope.Services {
-		retired := service.RetiredFailures
-		if retired.IsEmpty() {
-			continue
-		}
-		for _, caller := range a.scope.Graph.ListUpstream(name) {
-			findings := cmp.Or(a.scope.Services[caller], &detect.Findings{})
-			for _, symptoms := range [...][]detect.Symptom{findings.Symptoms, findings.Escalations} {
-				for index := range symptoms {
-					symptom := &symptoms[index]
-					hasEnded := caller == name && symptom.Kind == detect.Failures && symptom.IsTraceable() && !symptom.IsOutbound ||
-						(symptom.Kind == detect.Failures || symptom.Kind == detect.ErrorLogs) &&
-							symptom.LikelyEnd <= retired.End/2+a.windows.current.End/2
-					if hasEnded && a.scope.Timeline.GetTimes(symptom.Cells).Overlaps(retired) {
-						symptom.IsOngoing, symptom.Cells.End = false, a.scope.Timeline.FindCell(symptom.Cells, retired.End)
-					}
-				}
-			}
-		}
-	}
-}
-
-// removeEndedSymptoms leaves only the degradation that is going on, and returns the rest.
-func (a *detectionStage) removeEndedSymptoms() (endedSymptoms []*detect.Symptom) {
-	for _, symptom := range a.scope.ListSymptoms() {
-		if !symptom.IsOngoing && !symptom.IsProvisional {
-			endedSymptoms = append(endedSymptoms, new(*symptom))
-		}
-	}
-	for _, service := range a.scope.Services {
-		hasEnded := func(symptom detect.Symptom) bool { return !symptom.IsOngoing }
-		service.Symptoms = slices.DeleteFunc(service.Symptoms, hasEnded)
-		service.Escalations = slices.DeleteFunc(service.Escalations, hasEnded)
-	}
-	return endedSymptoms
 }

@@ -178,6 +178,7 @@ func FindSymptoms(input Input) *Findings {
 	d.countRecords()
 	d.findOverflowMetrics()
 	d.separateProbes()
+	d.findRollouts()
 	if d.hasRecords(model.Traces) {
 		d.measureDetectionLimits()
 	}

@@ -9,10 +9,9 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// examineInstances finds rollouts, and degradation of a few instances that is too diluted to show in the totals.
+// examineInstances finds degradation of a few instances that is too diluted to show in the totals.
 func (d *detector) examineInstances() {
 	instances := d.Summary.Instances
-	d.findRollouts()
 	d.findings.IsShared = slices.ContainsFunc(instances, func(instance summary.Instance) bool {
 		return instance.Namespace != instances[0].Namespace
 	})

@@ -20,6 +20,7 @@ func getDegradedMillis(baselineMillis float64) float64 {
 
 // examineLatency scans the geometric mean of the durations and, if that has not shifted, the share of slow spans.
 func (d *detector) examineLatency(spans *stratum) {
+	spans.Kind = Latency
 	if shift := d.scanDurations(spans, latencyRatio, latencyFloorMillis); shift.Effect > 0 {
 		symptom := spans.Symptom
 		symptom.Kind, symptom.Unit, symptom.BadRate = Latency, UnitMillis, d.getSpanRate(spans.cells, &shift)/3

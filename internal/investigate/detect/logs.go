@@ -40,8 +40,9 @@ func (d *detector) examineSeverity(
 		if template.Severity == severity && !template.IsOverflow {
 			shift := d.scanLogRate(test, func(cell int) int64 { return template.Cells[cell] })
 			shift.PayForSearch(templateCount)
-			symptom.Name = template.Text
-			hasTemplate = d.addSymptom(symptom, shift, maxSeverity) || hasTemplate
+			own := symptom
+			own.Name, own.IsWarning = template.Text, own.IsWarning || shift.Effect >= 1 && d.canBeReworded(&shift, getTotal)
+			hasTemplate = d.addSymptom(own, shift, maxSeverity) || hasTemplate
 		}
 	}
 	if !hasTemplate && (severity == summary.SeverityError || d.Summary.Templates == nil) {
@@ -73,12 +74,39 @@ func (d *detector) scanLogRate(test changepoint.Test, getCount func(cell int) in
 		return float64(count), exposure.seconds
 	}), test)
 	if shift.Effect > 0 {
-		requestRates := d.fillSeries(func(cell int) (float64, float64) {
-			return d.requests[cell].GetAdjustedCount(), d.logExposures[cell].seconds
-		})
-		shift.Discount(shift.Baseline * requestRates.ComputeRatio(&shift))
+		shift.Discount(shift.Baseline * d.measureDemandRatio(&shift))
 	}
 	return shift
+}
+
+// measureDemandRatio returns the rate of the requests during shift, relative to its baseline. Without spans or request
+// counters, the informational records stand for the requests.
+func (d *detector) measureDemandRatio(shift *changepoint.Shift) float64 {
+	hasRequests := hasSpans(d.requests)
+	if !hasRequests {
+		if rates := d.GetMetricTraffic(); rates != nil {
+			return rates.ComputeRatio(shift)
+		}
+	}
+	return d.fillSeries(func(cell int) (float64, float64) {
+		if activity := &d.Summary.Activity[cell]; !hasRequests {
+			return float64(activity.LogCount - activity.WarningLogCount - activity.ErrorLogCount), d.logExposures[cell].seconds
+		}
+		return d.requests[cell].GetAdjustedCount(), d.logExposures[cell].seconds
+	}).ComputeRatio(shift)
+}
+
+// canBeReworded reports whether a version has appeared since the baseline of shift, which is that of a template, and
+// the total of its severity has not risen as a new statement would make it.
+func (d *detector) canBeReworded(shift *changepoint.Shift, getTotal func(cell int) int64) bool {
+	start := d.Timeline.GetTimes(shift.BaselineCells).Start
+	if !slices.ContainsFunc(d.findings.Rollouts, func(rollout Rollout) bool { return rollout.Times.Start > start }) {
+		return false
+	}
+	demandRatio := d.measureDemandRatio(shift)
+	totals := d.fillSeries(func(cell int) (float64, float64) { return float64(getTotal(cell)), d.logExposures[cell].seconds })
+	expectedRate := float64(demandRatio * totals.Sum(shift.BaselineCells).GetLevel())
+	return 2*(totals.Sum(shift.Cells).GetLevel()-expectedRate) < shift.Current-shift.Baseline
 }
 
 // logExposure is what the log records of one cell are divided by.

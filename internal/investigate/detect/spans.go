@@ -140,7 +140,7 @@ func (d *detector) examineCalls(calls *stratum) {
 		// A delay that the requests dilute is degradation if it is large at its origin.
 		for _, requests := range d.findings.Symptoms {
 			if requests.Kind == Latency && !requests.IsOutbound && requests.IsSignificant() && shift.IsSignificant() &&
-				requests.startsWith(&symptom) && shift.Current >= GroupLatencyRatio*shift.Baseline {
+				requests.startsWith(&symptom) && shift.MaxEvidence >= ClearEvidence && shift.Current >= GroupLatencyRatio*shift.Baseline {
 				symptom.IsProvisional, shift.Evidence = false, max(shift.Evidence, requests.Evidence)
 			}
 		}
@@ -188,7 +188,7 @@ func (d *detector) fillMeans(cells []summary.SpanCell, getSum spanSum) changepoi
 // examineShare scans the share of spans that have the outcome of kind, which is Failures or Rejections.
 func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test, maxSeverity float64) {
 	getCount := getFailureCount
-	if kind == Rejections {
+	if spans.Kind = kind; kind == Rejections {
 		getCount = getRejectionCount
 	}
 	shares := d.fillMeans(spans.cells, getCount)
@@ -208,22 +208,40 @@ func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test
 		d.findings.SuspectPeers = append(d.findings.SuspectPeers, symptom.Peer)
 	}
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(spans.cells, &shift)
+	symptom.IsAdditional = kind == Rejections && AreAdditional(&shift, d.fillSeries(func(cell int) (float64, float64) {
+		if !d.isActive(cell) {
+			return 0, 0
+		}
+		return spans.cells[cell].GetAdjustedCount(), d.Timeline.GetSeconds(cell)
+	}).ComputeRatio(&shift))
 	d.addSymptom(symptom, shift, maxSeverity)
 }
 
 // estimateMixRise returns the rise of the mean of getSum during shift if each operation had kept the mean of its
-// baseline. That includes a few average spans, so that a new operation has one.
+// baseline. That includes a few average spans, so that a rare operation has one.
 func (s *stratum) estimateMixRise(shift *changepoint.Shift, getSum spanSum) float64 {
 	const priorSpanCount = 2
-	usual := sumField(s.cells, shift.BaselineCells, getSum).GetLevel()
-	var rise changepoint.Sample
+	all, currentCount := sumField(s.cells, shift.BaselineCells, getSum), sumField(s.cells, shift.Cells, getSum).Weight
+	var rise, newRise float64
+	addedCount := 0 // Of operations. One that replaces another is no addition.
 	for _, operation := range s.operations {
-		before, count := sumField(operation.Cells, shift.BaselineCells, getSum), sumField(operation.Cells, shift.Cells, getSum).Weight
-		rise.Sum += count * (before.Sum - float64(usual*before.Weight)) / (before.Weight + priorSpanCount)
-		rise.Weight += count
+		before, after := sumField(operation.Cells, shift.BaselineCells, getSum), sumField(operation.Cells, shift.Cells, getSum)
+		rise += after.Weight * (before.Sum - float64(all.GetLevel()*before.Weight)) / (before.Weight + priorSpanCount)
+		if before.Weight == 0 && IsNewOperation(after.Weight/currentCount, all.Weight) {
+			newRise, addedCount = newRise+after.Sum-float64(all.GetLevel()*after.Weight), addedCount+1
+		} else if after.Weight == 0 && IsNewOperation(before.Weight/all.Weight, currentCount) {
+			addedCount--
+		}
 	}
-	return rise.GetLevel()
+	if s.Kind == Latency && addedCount > 0 { // A new operation can take any time, but should not fail.
+		rise += newRise
+	}
+	return rise / max(currentCount, 1)
 }
+
+// IsNewOperation reports whether an operation that has share of the requests is absent from requestCount others beyond
+// chance.
+func IsNewOperation(share, requestCount float64) bool { return share*requestCount >= ClearEvidence }
 
 // sumField returns the sum of getSum in interval, with the number of spans as its weight.
 func sumField(cells []summary.SpanCell, interval changepoint.Interval, getSum spanSum) (total changepoint.Sample) {

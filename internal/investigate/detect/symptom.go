@@ -54,7 +54,7 @@ type Symptom struct {
 	Version string `cbor:"27,keyasint,omitzero"`
 	// BadRate is about the number of affected spans per second, or 0 if that is unknown.
 	BadRate float64 `cbor:"28,keyasint,omitzero"`
-	// IsWarning marks ErrorLogs whose level is only a warning.
+	// IsWarning marks a change that harms no request by itself, such as ErrorLogs whose level is only a warning.
 	IsWarning bool `cbor:"29,keyasint,omitzero"`
 	// Labels select the series of a metric.
 	Labels []Label `cbor:"30,keyasint,omitzero"`
@@ -108,6 +108,8 @@ type Symptom struct {
 	IsSelected bool `cbor:"-"`
 	// HasFailedCalls marks failed requests during which Service has had about as many failed calls.
 	HasFailedCalls bool `cbor:"54,keyasint,omitzero"`
+	// IsAdditional marks Rejections that have come on top of the usual requests, which succeed as before.
+	IsAdditional bool `cbor:"70,keyasint,omitzero"`
 	// IsConfirmedByBacklog marks a silent consumer that counts as Unavailable, but can be slow and have late records.
 	IsConfirmedByBacklog bool `cbor:"-"`
 	// Onset, if not empty, is the part of a long first cell in which the shift starts.

@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -254,4 +256,18 @@ func (d *detector) examineSilence() {
 		d.addSymptom(Symptom{Kind: Throughput, Signal: model.Metrics, Unit: UnitPerSecond, IsProvisional: true},
 			shift, requestSeverity)
 	}
+}
+
+// AreAdditional reports whether the requests that shift, which is that of their share, has gained are additional ones.
+// demandRatio is the rate of all requests relative to the baseline. It must have risen by more than demand varies.
+func AreAdditional(shift *changepoint.Shift, demandRatio float64) bool {
+	addedShare := float64(demandRatio*shift.Current) - shift.Baseline
+	return addedShare >= 1-1/partialLossRatio && 2*math.Abs(demandRatio-1-addedShare) < addedShare
+}
+
+// IsInvalidRequest reports whether httpStatus rejects a request for what it is, unlike a decline or a rate limit.
+func IsInvalidRequest(httpStatus string) bool {
+	return slices.Contains([]int64{
+		http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed,
+	}, semconv.ParseHTTPStatus([]byte(httpStatus)))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/portable"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -101,9 +102,26 @@ func (d *detector) detectOutcomes(f *family) {
 			symptom := d.addSymptom(f, kind, shift, detect.MeasureShare, shares)
 			symptom.Unit, symptom.IsOfBusiestInstance = detect.UnitRatio, isDiluted
 			symptom.IsProvisional = symptom.IsProvisional || isDiluted
+			symptom.IsAdditional = kind == detect.Rejections && f.hasInvalidRequests(shift.Cells) &&
+				detect.AreAdditional(&shift, d.buildRates(f).ComputeRatio(&shift))
 			rateFailures(symptom, &shift, shares)
 		}
 	}
+}
+
+// hasInvalidRequests reports whether the labels of most rejections in cells state an invalid request.
+func (f *family) hasInvalidRequests(cells changepoint.Interval) bool {
+	var balance float64
+	for _, m := range f.members {
+		sign := -1.0
+		if slices.ContainsFunc(m.Labels, func(label summary.Label) bool { return detect.IsInvalidRequest(label.Value) }) {
+			sign = 1
+		}
+		for cell := cells.First; cell < cells.End && m.outcome == semconv.OutcomeRejected; cell++ {
+			balance += float64(sign * m.countEvents(cell))
+		}
+	}
+	return balance > 0
 }
 
 // detectFailures scans a metric that has only failures. They must be a noticeable share of the service's requests.
