@@ -59,13 +59,13 @@ func TestKnownBugRelapseOfALongLossIsMissed(t *testing.T) {
 		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
 }
 
-func TestKnownBugStallsThatHaveRecurredForHoursAreMissed(t *testing.T) {
+func TestKnownBugStallsThatHaveRecurredForAnHourAreMissed(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()
-	for seconds := -30_000.0; seconds < 0; seconds += 30 {
-		isStalled := seconds > -15_000 && math.Mod(seconds+36200, 1800) < 300
+	for seconds := -4000.0; seconds < 0; seconds += 15 {
+		isStalled := math.Mod(seconds+6200, 1200) < 300
 		data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
-			blocktest.Row{"name": "kafka_consumergroup_lag", "value": selectValue(isStalled, 30_000.0, 5)})
+			blocktest.Row{"name": "kafka_consumergroup_lag", "value": selectValue(isStalled, 3000.0, 3)})
 	}
 	knownbugtest.ExpectFailure(t, "investigation_periodic_load", compareCauses(data.analyze(t, Request{}), paymentsCause))
 }

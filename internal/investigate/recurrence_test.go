@@ -211,6 +211,12 @@ func TestAnalyzeFindsHarmThatIsUnlikeTheEarlierEpisodes(t *testing.T) {
 		"stalls since 2 hours": {lag, lagCause, func(seconds float64, _ int) float64 {
 			return selectValue(seconds > -7600 && isPeriodic(seconds), 30_000.0, 5)
 		}},
+		"stalls since 4 hours": {lag, lagCause, func(seconds float64, _ int) float64 {
+			return selectValue(seconds > -15_000 && isPeriodic(seconds), 30_000.0, 5)
+		}},
+		"stalls since 4 hours and one earlier backlog": {lag, lagCause, func(seconds float64, _ int) float64 {
+			return selectValue((seconds > -15_000 || seconds < -28_500) && isPeriodic(seconds), 30_000.0, 5)
+		}},
 		"usual for 8 hours": {lag, "", func(seconds float64, _ int) float64 {
 			return selectValue(isPeriodic(seconds), 30_000.0, 5)
 		}},

@@ -1,11 +1,9 @@
 package investigate
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -198,86 +196,4 @@ func (a *screenStage) screenDownstream(ctx context.Context, names []string) erro
 	}
 	a.scope.ConnectPeers()
 	return nil
-}
-
-// selectDetailedServices returns the services whose details are read on the finer timeline.
-func (a *detectionStage) selectDetailedServices() []string {
-	names := a.scope.ListServices()
-	if len(names) <= smallScopeSize {
-		return names
-	}
-	getScore := func(name string) float64 {
-		if name == a.scope.Root || slices.Contains(a.namedServices, name) {
-			return math.Inf(1)
-		}
-		return a.scope.Services[name].Score
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < detect.MinSuspectScore })
-	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
-	if len(names) > maxDetailedServices && getScore(names[maxDetailedServices]) >= 1 {
-		a.omissions = append(a.omissions,
-			fmt.Sprintf("The health of %d services has moved, and only the worst %d were examined.",
-				len(names), maxDetailedServices))
-	}
-	return names[:min(len(names), maxDetailedServices)]
-}
-
-// examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
-func (a *detectionStage) examineScope(ctx context.Context) error {
-	if err := a.findTenantStart(ctx); err != nil {
-		return err
-	}
-	observedFromNanos := a.findObservedStart()
-	a.historyStart = a.getExtent().Start
-	baselineEnd, err := a.screenDetails(ctx, observedFromNanos)
-	if err != nil {
-		return err
-	}
-	a.layout = a.selectDetailPrecision(baselineEnd).layOutCells(a.windows)
-	a.scope.Timeline = a.layout.buildTimeline()
-	task := servicesTask{Services: a.selectDetailedServices(), Layout: a.layout, ObservedFromNanos: observedFromNanos}
-	for _, service := range a.scope.Services {
-		service.Symptoms, service.Observations, service.MissingSpans = nil, nil, model.TimeRange{}
-	}
-	if len(task.Services) == 0 {
-		return nil
-	}
-	task.MinEvidence = detect.ComputeMinEvidence(len(a.scope.Services))
-	services, err := a.readDetails(ctx, task)
-	for _, service := range services {
-		a.scope.Services[service.Service] = service
-	}
-	return err
-}
-
-// readDetails runs the detailStep with the request's metric and the progress of the services of task.
-func (a *detectionStage) readDetails(ctx context.Context, task servicesTask) (_ []*detect.Findings, err error) {
-	task.Metric = a.request.Symptom.Metric
-	if task.Progress, err = a.loadProgress(ctx, task.Services); err != nil {
-		return nil, err
-	}
-	return detailStep.runOnOwners(ctx, a.reader, task)
-}
-
-// findTenantStart sets a.tenantStart if the scope has only logs, which start inside the timeline. A service
-// that logs only errors is silent while it is healthy, and only the records of others show that it was observed.
-func (a *detectionStage) findTenantStart(ctx context.Context) (err error) {
-	services := a.scope.ListServices()
-	times := model.TimeRange{Start: a.scope.Timeline.Cells[0].Start, End: a.getExtent().Start}
-	if a.scope.Root != "" && !times.IsEmpty() &&
-		a.scope.SumRates(model.Traces, services...)+a.scope.SumRates(model.Metrics, services...) == 0 {
-		a.tenantStart, err = a.findRecordTime(ctx, times, query.OrderAscending)
-	}
-	return err
-}
-
-// findObservedStart returns the time from which the tenant has records, to the precision of a long cell.
-func (a *detectionStage) findObservedStart() int64 {
-	start := cmp.Or(a.tenantStart, a.getExtent().Start)
-	for _, times := range a.scope.Timeline.Cells {
-		if times.Contains(start) {
-			return times.End
-		}
-	}
-	return 0
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -52,24 +51,6 @@ func (a *detectionStage) screenDetails(ctx context.Context, observedFromNanos in
 		return 0, err
 	}
 	return baselineEnd, a.screenLateServices(ctx, task)
-}
-
-// selectDetailPrecision returns cells that cover the history of the symptoms of the health screen, and that of a baseline
-// that ends at baselineEnd.
-func (a *detectionStage) selectDetailPrecision(baselineEnd int64) precision {
-	for _, symptom := range a.scope.ListSymptoms() {
-		baselineEnd = min(baselineEnd, getComparedTime(a.scope.Timeline, symptom))
-	}
-	return detailPrecision.extendTo(2 * (a.windows.current.End - baselineEnd))
-}
-
-// getComparedTime returns the end of the baseline of symptom, or an earlier time if it can depend on the time of day.
-func getComparedTime(timeline *changepoint.Timeline, symptom *detect.Symptom) int64 {
-	end := timeline.GetTimes(symptom.BaselineCells).End
-	if symptom.Kind == detect.Lag || symptom.Kind == detect.Throughput {
-		return min(end, timeline.GetTimes(symptom.Cells).End-recurrenceLookbackNanos)
-	}
-	return end
 }
 
 // screenLateServices scores the selected services again in the cells that they have delivered, if the late ones are
@@ -120,7 +101,7 @@ func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detail
 			}
 			score := symptom.ComputeScore(task.MinEvidence)
 			screening.Score = max(screening.Score, score)
-			end := getComparedTime(timeline, &symptom)
+			end := timeline.GetTimes(symptom.BaselineCells).End
 			isDegraded := !symptom.IsProvisional || symptom.Kind == detect.Failures
 			if (score >= 1 || symptom.IsSignificant() && symptom.Kind == detect.Failures) && isDegraded && end != 0 && (screening.BaselineEnd == 0 || end < screening.BaselineEnd) {
 				screening.BaselineEnd = end

@@ -1,0 +1,118 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+// selectDetailedServices returns the services whose details are read on the finer timeline.
+func (a *detectionStage) selectDetailedServices() []string {
+	names := a.scope.ListServices()
+	if len(names) <= smallScopeSize {
+		return names
+	}
+	getScore := func(name string) float64 {
+		if name == a.scope.Root || slices.Contains(a.namedServices, name) {
+			return math.Inf(1)
+		}
+		return a.scope.Services[name].Score
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < detect.MinSuspectScore })
+	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
+	if len(names) > maxDetailedServices && getScore(names[maxDetailedServices]) >= 1 {
+		a.omissions = append(a.omissions,
+			fmt.Sprintf("The health of %d services has moved, and only the worst %d were examined.",
+				len(names), maxDetailedServices))
+	}
+	return names[:min(len(names), maxDetailedServices)]
+}
+
+// examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
+func (a *detectionStage) examineScope(ctx context.Context) error {
+	if err := a.findTenantStart(ctx); err != nil {
+		return err
+	}
+	observedFromNanos := a.findObservedStart()
+	a.historyStart = a.getExtent().Start
+	baselineEnd, err := a.screenDetails(ctx, observedFromNanos)
+	if err != nil {
+		return err
+	}
+	for _, symptom := range a.scope.ListSymptoms() {
+		baselineEnd = min(baselineEnd, a.scope.Timeline.GetTimes(symptom.BaselineCells).End)
+	}
+	task := servicesTask{
+		Services: a.selectDetailedServices(), ObservedFromNanos: observedFromNanos,
+		MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)),
+	}
+	for _, service := range a.scope.Services {
+		service.Symptoms, service.Observations, service.MissingSpans = nil, nil, model.TimeRange{}
+	}
+	lookbackNanos := 2 * (a.windows.current.End - baselineEnd)
+	if err := a.examineServices(ctx, task, lookbackNanos); err != nil || lookbackNanos > recurrenceLookbackNanos ||
+		!a.needsDailyHistory() {
+		return err
+	}
+	return a.examineServices(ctx, task, day)
+}
+
+// examineServices replaces the findings of the services of task, and the timeline, which then covers lookbackNanos.
+func (a *detectionStage) examineServices(ctx context.Context, task servicesTask, lookbackNanos int64) error {
+	a.layout = detailPrecision.extendTo(lookbackNanos).layOutCells(a.windows)
+	if task.Layout, a.scope.Timeline = a.layout, a.layout.buildTimeline(); len(task.Services) == 0 {
+		return nil
+	}
+	services, err := a.readDetails(ctx, task)
+	for _, service := range services {
+		a.scope.Services[service.Service] = service
+	}
+	return err
+}
+
+// needsDailyHistory reports whether a symptom is of a kind that follows schedules, and the timeline omits older records.
+func (a *detectionStage) needsDailyHistory() bool {
+	return a.layout.IsOpen && a.historyStart < a.scope.Timeline.Cells[0].Start &&
+		slices.ContainsFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
+			return symptom.IsOngoing && (symptom.Kind == detect.Lag && symptom.CanBeChronic ||
+				symptom.Kind == detect.Throughput && !symptom.IsSilence() && a.scope.IsClear(symptom))
+		})
+}
+
+// readDetails runs the detailStep with the request's metric and the progress of the services of task.
+func (a *detectionStage) readDetails(ctx context.Context, task servicesTask) (_ []*detect.Findings, err error) {
+	task.Metric = a.request.Symptom.Metric
+	if task.Progress, err = a.loadProgress(ctx, task.Services); err != nil {
+		return nil, err
+	}
+	return detailStep.runOnOwners(ctx, a.reader, task)
+}
+
+// findTenantStart sets a.tenantStart if the scope has only logs, which start inside the timeline. A service
+// that logs only errors is silent while it is healthy, and only the records of others show that it was observed.
+func (a *detectionStage) findTenantStart(ctx context.Context) (err error) {
+	services := a.scope.ListServices()
+	times := model.TimeRange{Start: a.scope.Timeline.Cells[0].Start, End: a.getExtent().Start}
+	if a.scope.Root != "" && !times.IsEmpty() &&
+		a.scope.SumRates(model.Traces, services...)+a.scope.SumRates(model.Metrics, services...) == 0 {
+		a.tenantStart, err = a.findRecordTime(ctx, times, query.OrderAscending)
+	}
+	return err
+}
+
+// findObservedStart returns the time from which the tenant has records, to the precision of a long cell.
+func (a *detectionStage) findObservedStart() int64 {
+	start := cmp.Or(a.tenantStart, a.getExtent().Start)
+	for _, times := range a.scope.Timeline.Cells {
+		if times.Contains(start) {
+			return times.End
+		}
+	}
+	return 0
+}
