@@ -1,6 +1,7 @@
 package coldtier
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -8,13 +9,54 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
+	for _, hasRestorePoint := range []bool{true, false} {
+		t.Run(fmt.Sprint("has_restore_point=", hasRestorePoint), func(t *testing.T) {
+			t.Parallel()
+			verifyRetriesAfterRestore(t, hasRestorePoint)
+		})
+	}
+}
+
+// removeRestorePoints replaces each backup by the one that release 0.4.0 would have written: a list of the cold parts.
+func removeRestorePoints(t *testing.T, url string) {
+	objects, err := objstore.New(objstore.Options{URL: url})
+	requireSuccess(t, err)
+	var backups []objstore.Object
+	requireSuccess(t, objects.List(t.Context(), "backups/", func(object objstore.Object) { backups = append(backups, object) }))
+	for _, backup := range backups {
+		data, err := objects.ReadRange(t.Context(), backup.Key, 0, backup.SizeBytes)
+		requireSuccess(t, err)
+		reader := wire.NewReader(bytes.TrimPrefix(data, []byte("ESRP\x01")))
+		reader.ReadBytes() // The streams and the other metadata.
+		entries, _, err := archive.DecodeBackup(reader.Remaining())
+		requireSuccess(t, err)
+		var coldParts []*catalog.Part
+		for _, entry := range entries {
+			if entry.Kind == catalog.Rewritten && time.Since(time.Unix(0, entry.Times.End)) > 14*model.Day {
+				coldParts = append(coldParts, &entry)
+			}
+		}
+		data = archive.EncodeManifest(coldParts)
+		keyPrefix, _, _ := strings.Cut(backup.Key, "-")
+		requireSuccess(t, objects.Put(t.Context(), fmt.Sprintf("%s-%016x", keyPrefix, xxh3.Hash(data)), data))
+		requireSuccess(t, objects.Delete(t.Context(), backup.Key))
+	}
+}
+
+func verifyRetriesAfterRestore(t *testing.T, hasRestorePoint bool) {
 	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
 	requireSuccess(t, err)
 	server := httptest.NewServer(simulator)
@@ -55,13 +97,17 @@ func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
 	for _, node := range original.Nodes {
 		node.Kill()
 	}
+	if !hasRestorePoint {
+		removeRestorePoints(t, server.URL+"/telemetry")
+	}
 	_, connection = startCluster(t, server.URL+"/telemetry")
 	_, err = connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/restore", struct{}{}, nil)
 	requireSuccess(t, err)
 
 	commitTokens = nil
-	if !sendLogs(connection, "3", "xy", partlyColdOffsets...) {
-		t.Error("the retry of a partly cold batch is stored again")
+	if sendLogs(connection, "3", "xy", partlyColdOffsets...) != hasRestorePoint ||
+		!sendLogs(connection, "3", "xy", partlyColdOffsets...) {
+		t.Error("a partly cold batch is not stored once")
 	}
 	for _, rowTime := range []time.Time{start, start.Add(partlyColdOffsets[1])} {
 		rows := readRows(t, connection, rowTime, commitTokens...)
@@ -81,7 +127,8 @@ func TestRestoredClusterLosesNoBatchThatResemblesARetry(t *testing.T) {
 	if sendLogs(connection, "second c", "c", time.Nanosecond) {
 		t.Error("a new batch is a duplicate of cold rows that no backup had")
 	}
-	if !sendLogs(connection, "2", "a", time.Second) || sendLogs(connection, "equal to 2", "a", time.Second) {
+	// Without batch identities, another sender can have produced rows with times in whole seconds.
+	if sendLogs(connection, "2", "a", time.Second) != hasRestorePoint || sendLogs(connection, "equal to 2", "a", time.Second) {
 		t.Error("the ID does not decide whether a batch with times in whole seconds is a retry")
 	}
 }
