@@ -23,8 +23,9 @@ var priors = map[parameters.Feature]prior{
 	parameters.OnsetLag:       {-0.5, 0.5},
 	parameters.Unlisted:       {0, 1},
 
-	parameters.Separation:        {2, 0.2},
+	parameters.Separation:        {2.3, 0.3},
 	parameters.SeparationDeficit: {-2.5, 0.3},
+	parameters.Leakage:           {-14, 2},
 	parameters.ChangedKey:        {6, 0.5},
 	parameters.InstanceKey:       {2.5, 0.5},
 	parameters.SharedServices:    {5, 0.5},

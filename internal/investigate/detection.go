@@ -28,9 +28,6 @@ func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*d
 	if err := a.removeLossesOfCallees(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.removeSamplingArtifacts(ctx); err != nil {
-		return nil, err
-	}
 	if err := a.confirmStoppedConsumers(ctx); err != nil {
 		return nil, err
 	}
@@ -48,7 +45,15 @@ func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*d
 // weighRawRecords weighs the symptoms against the harmless hypotheses that the rollups cannot tell.
 func (a *detectionStage) weighRawRecords(ctx context.Context) error {
 	symptoms := a.scope.ListSymptoms()
+	for _, service := range a.scope.Services {
+		for index := range service.Escalations {
+			if escalation := &service.Escalations[index]; escalation.HasSamplingChange {
+				symptoms = append(symptoms, escalation)
+			}
+		}
+	}
 	return admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
-		return cmp.Or(a.weighLogRecords(ctx, symptoms[index]), a.weighRouteMix(ctx, symptoms[index]))
+		return cmp.Or(a.weighLogRecords(ctx, symptoms[index]), a.weighRouteMix(ctx, symptoms[index]),
+			a.weighSampling(ctx, symptoms[index]))
 	})
 }

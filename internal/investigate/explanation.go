@@ -51,7 +51,7 @@ func (a *explanationStage) explainIncidents(
 	}
 	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) (err error) {
 		incidents[index].Contrast, err = a.contrasts.contrastCandidate(ctx, incidents[index].Candidate)
-		return err
+		return cmp.Or(err, a.measureRecovery(ctx, incidents[index], incidents))
 	})
 	if err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func (a *explanationStage) selectExaminedIncidents(
 		)
 	}
 	for _, filter := range [...]func(context.Context, []*localize.Candidate) ([]*localize.Candidate, error){
-		a.removeUndeliveredCandidates, a.removeInheritedLosses, a.removeEndedOrigins,
+		a.removeUndeliveredCandidates, a.removeInheritedLosses,
 	} {
 		if candidates, err = filter(ctx, candidates); err != nil {
 			return nil, err

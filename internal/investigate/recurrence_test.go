@@ -261,7 +261,7 @@ func TestOriginHasRecoveredOnlyBelowTheThresholdOfASymptom(t *testing.T) {
 	baseline, sinceOnset := summary.SpanCell{Count: 1000, FailureCount: 1}, summary.SpanCell{Count: 1000, FailureCount: 600}
 	for failureCount, expected := range map[int64]bool{3: true, 100: false} {
 		current := summary.SpanCell{Count: 1000, FailureCount: failureCount}
-		if actual := hasRecovered(detect.Failures, &baseline, &sinceOnset, &current); actual != expected {
+		if actual := computeRecovery(detect.Failures, &baseline, &sinceOnset, &current) > 0.5; actual != expected {
 			t.Errorf("failure_count=%d: has_recovered=%t, expected %t", failureCount, actual, expected)
 		}
 	}

@@ -62,7 +62,7 @@ func (a *contrastStage) contrastRecords(
 			explain.ListReleasedNeighbours(a.scope, candidate))
 		wider, err = a.contrastSpans(ctx, candidate, services, 4)
 	}
-	contrast.Separators = wider.Separators
+	contrast.Separators, contrast.WeakSeparators = wider.Separators, append(wider.WeakSeparators, contrast.WeakSeparators...)
 	if separator := attribution.FindConfinedGroup(candidate); separator != nil && len(wider.Separators) == 0 {
 		contrast.Separators = []*attribution.Separator{separator}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -15,56 +14,30 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// removeSamplingArtifacts removes the symptoms that a change of sampling accounts for. The rollups lack the weights of
-// the bad spans, which a tail sampler keeps more often than the others.
-func (a *detectionStage) removeSamplingArtifacts(ctx context.Context) error {
-	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-		return !slices.ContainsFunc(a.scope.Services[name].Symptoms, func(symptom detect.Symptom) bool {
-			return symptom.HasSamplingChange
-		})
-	})
-	return admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) error {
-		service := a.scope.Services[names[index]]
-		for _, symptoms := range [...]*[]detect.Symptom{&service.Symptoms, &service.Escalations} {
-			var confirmedSymptoms []detect.Symptom
-			for _, symptom := range *symptoms {
-				if isConfirmed, err := a.confirmByWeights(ctx, &symptom); err != nil {
-					return err
-				} else if isConfirmed {
-					confirmedSymptoms = append(confirmedSymptoms, symptom)
-				}
-			}
-			*symptoms = confirmedSymptoms
-		}
-		return nil
-	})
-}
-
-// confirmByWeights reports whether the weighted spans show the degradation of symptom. Degradation can also start long after the
-// change of sampling, so if only the last minutes of symptom show it, it restricts symptom to those.
-func (a *detectionStage) confirmByWeights(ctx context.Context, symptom *detect.Symptom) (bool, error) {
+// weighSampling weighs symptom against the hypothesis that only the sampling has changed. The rollups lack the weights
+// of the bad spans, which a tail sampler keeps more often than the others. Degradation can also start long after that
+// change, so symptom is restricted to its last minutes if only those show it.
+func (a *detectionStage) weighSampling(ctx context.Context, symptom *detect.Symptom) error {
 	const lastNanos = 2 * minute
 	if !symptom.HasSamplingChange {
-		return true, nil
+		return nil
 	}
-	timeline := a.scope.Timeline
+	timeline, minEvidence := a.scope.Timeline, detect.ComputeMinEvidence(len(a.scope.Services))
 	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Traces, symptom.Service), traceSampleSize)
 	sample, err := a.loadSample(ctx, a.selectTraces([]string{symptom.Service}, windows, traceSampleSize))
-	if err != nil || !isSamplingArtifact(symptom, sample) || hasWeightedRise(symptom, sample) {
-		return true, err
-	}
-	last := symptom.Cells
+	evidence, last := measureWeightedEvidence(symptom, sample), symptom.Cells
 	last.First = timeline.FindCell(last, timeline.GetTimes(last).End-lastNanos)
-	if last == symptom.Cells {
-		return false, nil
+	if err == nil && evidence < min(minEvidence, symptom.Evidence/2) && last != symptom.Cells {
+		windows.Current = timeline.GetTimes(last)
+		sample, err = a.loadSample(ctx, a.selectTraces([]string{symptom.Service}, windows, traceSampleSize))
+		if lastEvidence := measureWeightedRise(symptom, listWeightedSpans(symptom, sample)); lastEvidence > evidence {
+			evidence, symptom.Cells, symptom.HasOnset, symptom.Onset = lastEvidence, last, false, model.TimeRange{}
+		}
 	}
-	windows.Current = timeline.GetTimes(last)
-	sample, err = a.loadSample(ctx, a.selectTraces([]string{symptom.Service}, windows, traceSampleSize))
-	if err != nil || !hasWeightedRise(symptom, sample) {
-		return false, err
+	if evidence < symptom.Evidence {
+		symptom.LimitEvidence(evidence)
 	}
-	symptom.Cells, symptom.HasOnset, symptom.Onset = last, false, model.TimeRange{}
-	return true, nil
+	return err
 }
 
 // weightedSpan is the degradation of a span, which is its duration or else 1 if it is bad, and the requests that it stands for.
@@ -97,10 +70,12 @@ func listWeightedSpans(symptom *detect.Symptom, sample *callgraph.Sample) (windo
 	return windows
 }
 
-// isSamplingArtifact reports whether the weights of the spans in sample remove most of the rise of symptom.
-func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool {
+// measureWeightedEvidence returns the log Bayes factor of symptom over a change of sampling: that of the part of its
+// rise that remains with the weights of the spans in sample, or that of those spans alone.
+func measureWeightedEvidence(symptom *detect.Symptom, sample *callgraph.Sample) float64 {
+	windows, remainder := listWeightedSpans(symptom, sample), symptom.Shift
 	var rawLevels, weightedLevels [2]changepoint.Sample
-	for window, spans := range listWeightedSpans(symptom, sample) {
+	for window, spans := range windows {
 		for _, span := range spans {
 			raw, weighted := &rawLevels[window], &weightedLevels[window]
 			raw.Sum, raw.Weight = raw.Sum+span.degradation, raw.Weight+1
@@ -109,19 +84,21 @@ func isSamplingArtifact(symptom *detect.Symptom, sample *callgraph.Sample) bool 
 	}
 	rawRise := rawLevels[1].GetLevel() - rawLevels[0].GetLevel()
 	weightedRise := weightedLevels[1].GetLevel() - weightedLevels[0].GetLevel()
-	return rawRise > 0 && weightedRise < min(rawRise/2, weightedLevels[0].GetLevel()+minDegradedShare)
+	if rawRise > 0 {
+		remainder.Discount(symptom.Current - float64(weightedRise/rawRise*(symptom.Current-symptom.Baseline)))
+	}
+	if remainder.Effect < min(1, symptom.Effect/2) {
+		remainder.Evidence = 0
+	}
+	return max(remainder.Evidence, measureWeightedRise(symptom, windows))
 }
 
-// minDegradedShare is the rise of a share of bad requests, beyond its doubling, from which it is degradation.
-const minDegradedShare = 0.005
-
-// hasWeightedRise reports whether the weighted share of the bad spans in sample has doubled beyond chance. For latency,
-// the spans beyond any of several durations are bad, because a slow minority hardly moves the mean.
-func hasWeightedRise(symptom *detect.Symptom, sample *callgraph.Sample) bool {
-	const minZ = 4
-	windows, minDegradation := listWeightedSpans(symptom, sample), 1.0
+// measureWeightedRise returns the evidence that the weighted share of the bad spans has risen by its margin. For
+// latency, the spans beyond any of several durations are bad, because a slow minority hardly moves the mean.
+func measureWeightedRise(symptom *detect.Symptom, windows [2][]weightedSpan) (evidence float64) {
+	minDegradation := 1.0
 	if len(windows[0]) == 0 || len(windows[1]) == 0 {
-		return false
+		return 0
 	}
 	if symptom.Kind == detect.Latency {
 		minDegradation = float64(time.Millisecond)
@@ -129,10 +106,10 @@ func hasWeightedRise(symptom *detect.Symptom, sample *callgraph.Sample) bool {
 	for ; ; minDegradation *= math.Sqrt2 {
 		before, beforeVariance := estimateWeightedShare(windows[0], minDegradation)
 		after, afterVariance := estimateWeightedShare(windows[1], minDegradation)
-		if after < minDegradedShare {
-			return false
-		} else if after-before >= max(before+minDegradedShare, minZ*math.Sqrt(beforeVariance+afterVariance)) {
-			return true
+		if after == 0 {
+			return evidence
+		} else if detect.FailureTest.ComputeEffect(before, after) >= 1 && after >= 2*before {
+			evidence = max(evidence, (after-before)*(after-before)/(beforeVariance+afterVariance)/2)
 		}
 	}
 }

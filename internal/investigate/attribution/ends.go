@@ -16,6 +16,7 @@ var networkKeys = [...]string{"cloud.availability_zone", "cloud.region", "k8s.no
 // selectEndKeys returns, for each of networkKeys, the value that most bad spans have at one of their ends. common has
 // those that nearly all have.
 func selectEndKeys(spans []localize.LabeledSpan) (keys, common []Key) {
+	const minBadCount = 4
 	for _, name := range networkKeys {
 		key, counts, badCount := Key{Name: name, IsResource: true, IsIndirect: true}, map[string]int{}, 0
 		values := resourceValues{}

@@ -5,11 +5,12 @@ package attribution
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/parameters"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -81,27 +82,61 @@ type Separator struct {
 	IsNew bool
 	// Deviance is that between Affected and Others, less the cost of selecting Values.
 	Deviance float64
+	// Leakage is the parameters.Leakage of Values.
+	Leakage float64
 }
 
 const (
 	maxSeparatorValues = 3
-	// The other records can have maxOtherExcess times the values' excess bad records, at maxOtherRatio times their
-	// rate.
-	maxOtherExcess, maxOtherRatio = 0.43, 0.25
-	// From clearDeviance, both limits are clearTolerance times as high, which allows for unrelated noise.
-	clearDeviance, clearTolerance = 50, 1.6
-	minSeparatorDeviance          = 16
+	// chanceDeviance is about what the best of all keys and values reaches without a fault.
+	chanceDeviance = 14
+	// minSeparatorDeviance is that of a value that a test of other records has found.
+	minSeparatorDeviance = chanceDeviance + 2
 	// extraValuePenalty is the deviance that each value after the first must add.
 	extraValuePenalty = 8
 	usualValueCount   = 20
-	minBadCount       = 4
 )
 
-// ListSeparators returns the keys that separate the bad records, by descending deviance, without their aliases.
-func (t *Table) ListSeparators() (distinct []*Separator) {
+// GetSeparation returns the parameters.Separation of s.
+func (s *Separator) GetSeparation() float64 {
+	logRatio := (s.Deviance - chanceDeviance) / 2
+	if logRatio < 0 {
+		return logRatio
+	}
+	return portable.Log(1 + logRatio)
+}
+
+// computeLogOdds returns those of s against a fault of all records, if its key is like any other.
+func (s *Separator) computeLogOdds() float64 {
+	return float64(parameters.Weights[parameters.Separation]*s.GetSeparation()) +
+		float64(parameters.Weights[parameters.Leakage]*s.Leakage)
+}
+
+// ListSeparators returns the values that are more likely at fault than all records, by descending deviance.
+func (t *Table) ListSeparators() []*Separator {
+	likely, _ := divideSeparators(t.listHypotheses())
+	return likely
+}
+
+// divideSeparators returns Contrast.Separators and Contrast.WeakSeparators.
+func divideSeparators(separators []*Separator) (likely, weak []*Separator) {
+	for _, separator := range separators {
+		if separator.computeLogOdds() > 0 {
+			likely = append(likely, separator)
+		} else {
+			weak = append(weak, separator)
+		}
+	}
+	return likely, weak
+}
+
+// listHypotheses returns the best values of each key, by descending deviance. It omits aliases, and those that would
+// lose against a fault of all records even with the prior of a new version.
+func (t *Table) listHypotheses() (distinct []*Separator) {
 	var separators []*Separator
 	for key, values := range t.Values {
-		if separator := t.findSeparator(key, values); separator != nil {
+		if separator := t.findSeparator(key, values); separator != nil &&
+			separator.computeLogOdds()+parameters.Weights[parameters.ChangedKey] > 0 {
 			separators = append(separators, separator)
 		}
 	}
@@ -180,22 +215,15 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 	}
 	values := t.listWorstValues(countsByValue)
 	// cardinalityPenalty corrects for selecting the best of len(countsByValue) values.
-	cardinalityPenalty := 2 * math.Log(max(float64(len(countsByValue))/usualValueCount, 1))
+	cardinalityPenalty := 2 * portable.Log(max(float64(len(countsByValue))/usualValueCount, 1))
 	var affectedCounts Counts
 	for index, value := range values {
 		affectedCounts = affectedCounts.add(countsByValue[value], 1)
 		others := t.Total.add(affectedCounts, -1)
-		excess, otherExcess := t.getExcess(affectedCounts), t.getExcess(others)
 		score := changepoint.ComputeBinomialDeviance(affectedCounts.Current,
 			others.Current) - extraValuePenalty*float64(index) - cardinalityPenalty*float64(index+1)
-		tolerance := 1.0
-		if score >= clearDeviance {
-			tolerance = clearTolerance
-		}
-		if score < minSeparatorDeviance || excess < affectedCounts.Current.Sum/2 ||
-			affectedCounts.Current.Sum < minBadCount ||
-			otherExcess > tolerance*maxOtherExcess*excess ||
-			otherExcess/others.Current.Weight > tolerance*maxOtherRatio*excess/affectedCounts.Current.Weight {
+		if t.getExcess(affectedCounts) <= 0 || others.Current.Weight <= 0 ||
+			affectedCounts.Current.GetLevel() <= others.Current.GetLevel() {
 			continue
 		}
 		// Among keys that divide the records alike, a conventional one of the records themselves comes first.
@@ -206,14 +234,23 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		case class != semconv.KeyOther:
 			score += 0.01
 		}
-		if best == nil || score > best.Deviance {
-			best = &Separator{
-				Key: key, Class: class, Values: values[:index+1], Affected: affectedCounts,
-				Others: others, Deviance: score, IsNew: t.isNew(affectedCounts),
-			}
+		separator := &Separator{
+			Key: key, Class: class, Values: values[:index+1], Affected: affectedCounts,
+			Others: others, Deviance: score, IsNew: t.isNew(affectedCounts), Leakage: t.measureLeakage(affectedCounts, others),
+		}
+		if best == nil || separator.computeLogOdds() > best.computeLogOdds() {
+			best = separator
 		}
 	}
 	return best
+}
+
+// measureLeakage returns the parameters.Leakage of the values with the counts affected, which have an excess.
+func (t *Table) measureLeakage(affected, others Counts) float64 {
+	excess, otherExcess := t.getExcess(affected), max(t.getExcess(others), 0)
+	commonExcess := otherExcess / others.Current.Weight * affected.Current.Weight
+	odds := max(otherExcess/excess, commonExcess/max(excess-commonExcess, excess/100), (affected.Current.Sum-excess+1)/(2*excess))
+	return odds * odds
 }
 
 // GetEvidence returns about the log Bayes factor of s, which pays for the best of many attribute values and for a

@@ -20,7 +20,9 @@ import (
 
 // Contrast is what distinguishes the bad records of a candidate from its good ones.
 type Contrast struct {
-	Separators []*Separator // By descending deviance.
+	// Separators are more likely at fault than all records. WeakSeparators are so only with the prior of their key, or
+	// with the records of other services. Both are sorted by descending deviance.
+	Separators, WeakSeparators []*Separator
 	// IsDegraded means that the records of the first separator, or without one all, are clearly degraded, however
 	// little that adds to the requests of their service.
 	IsDegraded bool
@@ -84,7 +86,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		}
 		delete(table.Values[key], nil)
 	}
-	contrast.Separators = slices.DeleteFunc(table.ListSeparators(), func(separator *Separator) bool {
+	separators := slices.DeleteFunc(table.listHypotheses(), func(separator *Separator) bool {
 		affectedSpans, others := separator.divideSpans(current)
 		earlier, _ := separator.divideSpans(baseline)
 		// A value of another service needs a control group from that service, or all of its attributes would qualify.
@@ -94,7 +96,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		return separator.isOutcome(append(earlier, affectedSpans...), others) ||
 			!hasConcurrentControl(affectedSpans, others)
 	})
-	if len(contrast.Separators) > 0 {
+	if contrast.Separators, contrast.WeakSeparators = divideSeparators(separators); len(contrast.Separators) > 0 {
 		contrast.IsDegraded = isDegraded(contrast.Separators[0].divideSpans(current))
 	} else if min(len(baseline), len(current)) >= minMedianCount {
 		// A process that is warming up slows its own code more than its calls.

@@ -190,13 +190,14 @@ func (p *proposal) proposeAttributeValues() (mechanisms []*Mechanism) {
 	for _, separator := range p.contrast.Separators {
 		maxDeviance = max(maxDeviance, separator.Deviance)
 	}
-	for _, separator := range p.contrast.Separators {
+	for _, separator := range slices.Concat(p.contrast.Separators, p.contrast.WeakSeparators) {
 		if p.origin.Type == localize.OriginPool && separator.IsResource && separator.Class != semconv.KeyVersion {
 			continue // Each process has its own pool, so one is the first to exhaust it.
 		}
 		mechanisms = append(mechanisms, &Mechanism{Diagnosis: p.describeSeparator(separator), Features: Features{
-			parameters.Separation:        portable.Log(separator.Deviance),
-			parameters.SeparationDeficit: compressValue((maxDeviance - separator.Deviance) / 2),
+			parameters.Separation:        separator.GetSeparation(),
+			parameters.Leakage:           separator.Leakage,
+			parameters.SeparationDeficit: compressValue(max(maxDeviance-separator.Deviance, 0) / 2),
 			parameters.ChangedKey: convertBool(separator.Class == semconv.KeyFlag ||
 				separator.Class == semconv.KeyVersion && separator.IsNew),
 			parameters.InstanceKey: convertBool(separator.Class == semconv.KeyInstance && !separator.IsNode()),

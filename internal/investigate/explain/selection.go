@@ -77,7 +77,7 @@ func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*In
 	features := Features{
 		parameters.Fault: 1, parameters.Size: size, parameters.Evidence: i.measureEvidence(scope),
 		parameters.Unconfirmed: convertBool(i.IsProvisional() && !isConfirmed),
-		parameters.NoImpact:    convertBool(!hasImpact),
+		parameters.NoImpact:    max(convertBool(!hasImpact), i.Recovery),
 	}
 	var slowCount float64
 	for _, other := range incidents {

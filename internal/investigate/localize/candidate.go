@@ -58,7 +58,6 @@ func (c *Candidate) GetSymptom() *detect.Symptom {
 func (s *Scope) NewCandidate(service string, links []Link, callPaths []*CallPath) *Candidate {
 	candidate := &Candidate{Service: service, Links: links, CallPaths: callPaths}
 	slices.SortStableFunc(links, func(left, right Link) int { return cmp.Compare(right.GetWeight(), left.GetWeight()) })
-	s.removeWeakLinks(candidate)
 	candidate.keepMainOrigin()
 	return candidate
 }

@@ -31,7 +31,7 @@ func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
 							s.HaveSameOnset(&other, escalation)
 					})
 			})
-			if !isInherited {
+			if !isInherited && escalation.Evidence >= detect.ComputeMinEvidence(1) {
 				groups = append(groups, Group{Symptoms: []*detect.Symptom{escalation}})
 			}
 		}

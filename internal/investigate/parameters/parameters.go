@@ -40,10 +40,13 @@ const (
 
 // The features of a mechanism, which competes with the others at its location. The plain service has none.
 const (
-	// Separation is the logarithm of the deviance by which an attribute value separates bad from good records, and
-	// SeparationDeficit the log likelihood by which another does so better.
+	// Separation is the compressed log likelihood, beyond chance, by which an attribute value separates bad from good
+	// records, and SeparationDeficit that by which another does so better.
 	Separation        Feature = "Separation"
 	SeparationDeficit Feature = "SeparationDeficit"
+	// Leakage is the square of the bad records that the value leaves unexplained for each that it explains: those
+	// without it, those that it would have at the rate of the others, or half of its usual ones.
+	Leakage Feature = "Leakage"
 	// ChangedKey is 1 for a feature flag or a new version, and InstanceKey for a host or a pod.
 	ChangedKey  Feature = "ChangedKey"
 	InstanceKey Feature = "InstanceKey"
