@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"slices"
@@ -91,40 +90,4 @@ func joinTables(tables map[string][]choice, omittedName string) (choices []choic
 		}
 	}
 	return choices
-}
-
-// writeValidation scores each table with weights, and with those that are fitted on the other tables.
-func writeValidation(output io.Writer, tables map[string][]choice, weights []float64) error {
-	fmt.Fprintln(
-		output,
-		"| Table | Decision | Choices | Right, log loss | Fitted on the others |\n|---|---|---|---|---|",
-	)
-	for _, name := range slices.Sorted(maps.Keys(tables)) {
-		otherWeights, err := fitWeights(joinTables(tables, name))
-		if err != nil {
-			return err
-		}
-		for _, decision := range [...]string{decisionLocation, decisionMechanism, decisionFault} {
-			examples := convertChoices(slices.DeleteFunc(slices.Clone(tables[name]), func(c choice) bool {
-				return c.Decision != decision
-			}))
-			if len(examples) > 0 {
-				fmt.Fprintf(output, "| %s | %s | %d | %s | %s |\n", name, decision, len(examples),
-					formatAccuracy(examples, weights), formatAccuracy(examples, otherWeights))
-			}
-		}
-	}
-	return nil
-}
-
-func formatAccuracy(examples []example, weights []float64) string {
-	var rightCount int
-	var loss float64
-	for _, e := range examples {
-		if scores := e.computeScores(weights); slices.Max(scores[:e.rightCount]) > slices.Max(scores[e.rightCount:]) {
-			rightCount++
-		}
-		loss += e.computeLoss(weights, make([]float64, len(weights)))
-	}
-	return fmt.Sprintf("%d, %.2f", rightCount, loss/float64(len(examples)))
 }

@@ -66,6 +66,8 @@ type Symptom struct {
 	IntervalNanos int64 `cbor:"33,keyasint,omitzero"`
 	// Excess is the number of additional failures or rejections, or the total additional latency, if metrics give it.
 	Excess float64 `cbor:"34,keyasint,omitzero"`
+	// SlowedRate is the least number of the usual requests per second that must be slow to raise a quantile of a metric.
+	SlowedRate float64 `cbor:"70,keyasint,omitzero"`
 	// Resource is set if the metric measures one. Limit is its limit in Unit, or 0 if that is unknown.
 	Resource semconv.ResourceKind `cbor:"35,keyasint,omitzero"`
 	Limit    float64              `cbor:"36,keyasint,omitzero"`

@@ -46,19 +46,22 @@ func listEffects(scope *localize.Scope, callPaths []*localize.CallPath) (effects
 		}
 		effects = append(effects, added)
 	}
-	index := effectIndex{scope, map[string][]*effect{}, nil}
+	index := effectIndex{Scope: scope, byService: map[string][]*effect{}}
 	for _, added := range effects {
 		index.byService[added.Service] = append(index.byService[added.Service], added)
 		if len(added.owners) == 1 && scope.Services[added.owners[0]] == nil {
 			index.ofDependencies = append(index.ofDependencies, added)
+		}
+		if added.isSampled && !added.IsProvisional && isLocalDelay(scope, added.callPath) {
+			index.ofLocalDelays = append(index.ofLocalDelays, added)
 		}
 	}
 	for _, consequence := range effects {
 		for _, listCauses := range relations {
 			for _, cause := range listCauses(&index, consequence) {
 				consequence.causes = append(consequence.causes, cause)
-				// Failures after a slow call stay unexplained until their attributes are compared.
-				if consequence.callPath == nil || !consequence.callPath.IsDeadline {
+				// What can follow from a slow call stays unexplained until its attributes are compared.
+				if origin := consequence.callPath; origin == nil || !origin.IsDeadline && !isOwnDelay(origin) {
 					cause.consequences = append(cause.consequences, consequence)
 				}
 			}
@@ -71,6 +74,7 @@ type effectIndex struct {
 	*localize.Scope
 	byService      map[string][]*effect
 	ofDependencies []*effect
+	ofLocalDelays  []*effect
 }
 
 // selectEffects returns the effects of services that coincide with consequence, and that isCause accepts.
@@ -94,7 +98,7 @@ func (x *effectIndex) selectEffects(
 var relations = [...]func(*effectIndex, *effect) []*effect{
 	(*effectIndex).listCalleeEffects, (*effectIndex).listOwnCalls, (*effectIndex).listUpstreamFaults,
 	(*effectIndex).listSkippedSteps, (*effectIndex).listRelayedRejections,
-	(*effectIndex).listDelaysBeforeDeadline, (*effectIndex).listExportedDependencies,
+	(*effectIndex).listDelaysBeforeDeadline, (*effectIndex).listExportedDependencies, (*effectIndex).listUnrecordedWaits,
 }
 
 // listCalleeEffects relates a symptom that no trace explains to those of the services that are called.
@@ -147,6 +151,38 @@ func (x *effectIndex) listDelaysBeforeDeadline(e *effect) []*effect {
 		return nil
 	}
 	return x.selectEffects(e, e.owners, func(cause *effect) bool { return cause.Kind == detect.Latency })
+}
+
+// listUnrecordedWaits relates the own time of a service to services that it can call without a span.
+func (x *effectIndex) listUnrecordedWaits(e *effect) (causes []*effect) {
+	for _, cause := range x.ofLocalDelays {
+		if e.callPath != nil && canAwait(x.Scope, e.callPath, cause.callPath) {
+			causes = append(causes, cause)
+		}
+	}
+	return causes
+}
+
+func isOwnDelay(origin *localize.CallPath) bool {
+	return origin.Type == localize.OriginOwn && origin.Kind == detect.Latency
+}
+
+// isLocalDelay reports whether origin is a delay that is itself no wait for another service: one between a call and
+// its handler, or one of a service that has run out of a resource.
+func isLocalDelay(scope *localize.Scope, origin *localize.CallPath) bool {
+	if !isOwnDelay(origin) {
+		return origin.Type == localize.OriginCall && origin.Kind == detect.Latency
+	}
+	saturation := findSaturation(scope, origin.Service, origin.Symptom)
+	return saturation != nil && localize.IsLocal(saturation)
+}
+
+// canAwait reports whether the own time of waiter can be a call without a span to the service of origin. Both then
+// start together, and the waiter takes about as long or longer.
+func canAwait(scope *localize.Scope, waiter, origin *localize.CallPath) bool {
+	return isOwnDelay(waiter) && 2*waiter.MedianOwnNanos >= origin.MedianOwnNanos &&
+		startTogether(scope, waiter.Symptom, origin.Symptom) && isLocalDelay(scope, origin) && !isLocalDelay(scope, waiter) &&
+		!slices.Contains(scope.Graph.ListDownstream(origin.ListEnds()[0]), waiter.Service)
 }
 
 // listRelayedRejections relates requests that are rejected after their calls to a callee whose metrics count

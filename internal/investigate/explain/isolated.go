@@ -39,90 +39,94 @@ func measureLag(scope *localize.Scope, earlier, later *detect.Symptom) int64 {
 	return max(scope.GetOnset(later).Start-scope.GetOnset(earlier).End, 0)
 }
 
-// compareIsolatedLocations sets the features that tell a callee from its callers if their calls are unknown. It
-// compares only series of the same metric.
+// compareIsolatedLocations sets the features that tell a callee from its callers if their calls are unknown.
 func compareIsolatedLocations(scope *localize.Scope, locations []*Location) {
-	locations = slices.DeleteFunc(
-		slices.Clone(locations),
-		func(l *Location) bool { return !isIsolated(scope, l.Service) },
-	)
-	largest, minBaselines := map[string]*effect{}, map[string]float64{}
-	for _, l := range locations {
-		for _, e := range l.listRequestEffects() {
-			if largest[e.Name] == nil || measureChange(e) > measureChange(largest[e.Name]) {
-				largest[e.Name] = e
-			}
-		}
-	}
+	locations = slices.DeleteFunc(slices.Clone(locations), func(l *Location) bool { return !isIsolated(scope, l.Service) })
 	compareLosses(locations)
-	earliest := int64(math.MaxInt64)
+	compareSeries(scope, locations)
+	compareExtents(locations, detect.Failures)
+	compareExtents(locations, detect.Latency)
+}
+
+// compareSeries sets parameters.OnsetLag, and parameters.Dilution from the usual latencies of the same metric.
+func compareSeries(scope *localize.Scope, locations []*Location) {
+	maxChanges, minBaselines, earliest := map[string]float64{}, map[string]float64{}, int64(math.MaxInt64)
+	var allEffects []*effect
 	for _, l := range locations {
-		for _, e := range l.listRequestEffects() {
-			// Only a service with a comparable change can be the callee.
-			if 2*measureChange(e) >= measureChange(largest[e.Name]) {
-				minBaselines[e.Name] = min(cmp.Or(minBaselines[e.Name], e.Baseline), e.Baseline)
-				if e.HasOnset {
-					earliest = min(earliest, scope.GetOnset(e.Symptom).Start)
-				}
+		allEffects = append(allEffects, l.listRequestEffects()...)
+	}
+	for _, e := range allEffects {
+		maxChanges[e.Name] = max(maxChanges[e.Name], measureChange(e))
+	}
+	for _, e := range allEffects {
+		if 2*measureChange(e) >= maxChanges[e.Name] { // Only a service with a comparable change can be the callee.
+			minBaselines[e.Name] = min(cmp.Or(minBaselines[e.Name], e.Baseline), e.Baseline)
+			if e.HasOnset {
+				earliest = min(earliest, scope.GetOnset(e.Symptom).Start)
 			}
 		}
 	}
 	for _, l := range locations {
 		effects, lag := l.listRequestEffects(), math.Inf(1)
 		for _, e := range effects {
-			share := 1 / float64(len(effects))
-			l.Features[parameters.Dilution] += float64(
-				share * compressValue(measureChange(largest[e.Name])-measureChange(e)),
-			)
 			if baseline := minBaselines[e.Name]; e.Kind == detect.Latency && baseline > 0 && e.Baseline > baseline {
-				l.Features[parameters.BaselineExcess] += float64(
-					share * compressValue(portable.Log(e.Baseline/baseline)),
-				)
+				l.Features[parameters.Dilution] += compressValue(portable.Log(e.Baseline/baseline)) / float64(len(effects))
 			}
-			lag = min(
-				lag,
-				float64(scope.GetOnset(e.Symptom).Start-earliest)/float64(max(e.IntervalNanos, summary.BucketNanos)),
-			)
+			lag = min(lag, float64(scope.GetOnset(e.Symptom).Start-earliest)/float64(max(e.IntervalNanos, summary.BucketNanos)))
 			l.Features[parameters.OnsetLag] = compressValue(max(lag, 0))
 		}
 	}
-	compareExcesses(locations)
 }
 
-// compareExcesses sets parameters.ExcessDeficit, for the kind of the worst symptom of each of locations.
-func compareExcesses(locations []*Location) {
-	for _, kind := range [...]detect.Kind{detect.Failures, detect.Latency} {
-		excesses := make([]float64, len(locations))
-		for index, l := range locations {
-			for _, e := range l.own {
-				if e.Kind == kind && e.Excess > excesses[index] {
-					excesses[index] = min(e.Excess, math.MaxFloat32)
-				}
+// compareExtents sets parameters.ExcessDeficit for those of locations whose worst symptom has kind. If the metrics give
+// totals, the excess of each request replaces their parameters.Dilution.
+func compareExtents(locations []*Location, kind detect.Kind) {
+	const tolerance = 0.2 // The share by which the noise of a caller can raise its total over that of its callee.
+	excesses, rises, slowedRates := make([]float64, len(locations)), make([]float64, len(locations)), make([]float64, len(locations))
+	var maxExcess, maxRise, maxSlowedRate float64
+	for index, l := range locations {
+		for _, e := range l.own {
+			if e.Kind == kind && e.Excess > excesses[index] {
+				excesses[index], rises[index] = min(e.Excess, math.MaxFloat32), min(math.Abs(e.Current-e.Baseline), math.MaxFloat32)
+			}
+			if e.Kind == kind && e.SlowedRate > slowedRates[index] {
+				slowedRates[index] = min(e.SlowedRate, math.MaxFloat32)
 			}
 		}
-		for index, l := range locations {
-			if largest := slices.Max(excesses); l.Links[0].Kind == kind && largest > 0 {
-				l.Features[parameters.ExcessDeficit] = convertBool(
-					excesses[index] < largest,
-				) + 1 - excesses[index]/largest
-				delete(l.Features, parameters.BaselineExcess) // It only stands in for unknown request counts.
-			}
+		maxExcess, maxSlowedRate = max(maxExcess, excesses[index]), max(maxSlowedRate, slowedRates[index])
+	}
+	for index, excess := range excesses {
+		if excess >= (1-tolerance)*maxExcess {
+			maxRise = max(maxRise, rises[index])
+		}
+	}
+	for index, l := range locations {
+		if l.Links[0].Kind == kind && maxRise > 0 {
+			share, dilution := excesses[index]/maxExcess, max(1-rises[index]/maxRise, 0)
+			l.Features[parameters.ExcessDeficit] = 1 - share + float64(tolerance*convertBool(share < 0.9999))
+			l.Features[parameters.Dilution] = dilution * dilution
+		} else if l.Links[0].Kind == kind && maxSlowedRate > 0 { // A slow median allows twice its SlowedRate.
+			l.Features[parameters.ExcessDeficit] = max(1-2*slowedRates[index]/maxSlowedRate, 0)
 		}
 	}
 }
 
-// compareLosses sets parameters.BaselineExcess for those of locations whose worst symptom is lost requests. Those are
-// most likely lost at the service through which most have entered.
+// compareLosses sets parameters.Dilution for those of locations whose worst symptom is lost requests. Those are
+// most likely lost at the service through which most have entered, unless another fails or delays them.
 func compareLosses(locations []*Location) {
-	maxRates := map[string]float64{}
+	maxRates, maxSeverity := map[string]float64{}, 0.0
 	for _, l := range locations {
+		for _, e := range l.listRequestEffects() {
+			maxSeverity = max(maxSeverity, e.GetWeight())
+		}
 		if loss := l.Links[0]; loss.Kind == detect.Throughput {
 			maxRates[loss.Name] = max(maxRates[loss.Name], loss.Baseline)
 		}
 	}
 	for _, l := range locations {
 		if loss := l.Links[0]; loss.Kind == detect.Throughput && loss.Baseline > 0 && len(l.listRequestEffects()) == 0 {
-			l.Features[parameters.BaselineExcess] = compressValue(portable.Log(maxRates[loss.Name] / loss.Baseline))
+			l.Features[parameters.Dilution] = compressValue(portable.Log(maxRates[loss.Name] / loss.Baseline))
+			l.Features[parameters.ExcessDeficit] = maxSeverity
 		}
 	}
 }

@@ -45,8 +45,8 @@ type Incident struct {
 	victims []*Location
 }
 
-// Locate divides the symptoms of scope into at most maxCount incidents, the most likely first. isConfined has
-// parameters.Confined by service, as far as it is known.
+// Locate divides the symptoms of scope into at most maxCount incidents, the most likely first. isConfined has the
+// services of which only some hosts or versions are known to have the symptom.
 func Locate(
 	scope *localize.Scope, callPaths []*localize.CallPath, isConfined map[string]bool, maxCount int,
 ) (incidents []*Incident) {
@@ -125,7 +125,7 @@ func listLocations(
 	compareIsolatedLocations(scope, locations)
 	for _, location := range locations {
 		if unchanged[location.Service] == nil {
-			location.Features[parameters.Confined] = convertBool(isConfined[location.Service])
+			location.Features[parameters.LocalFault] += convertBool(isConfined[location.Service])
 			location.score = location.Features.computeScore()
 		}
 	}
@@ -184,7 +184,7 @@ func (l *Location) measureBreadth() {
 		}
 	}
 	support *= 1 - l.Features[parameters.CallerEnd] // A caller logs and counts its failed calls, whichever end is at fault.
-	l.Features[parameters.Support], l.Features[parameters.Reach] = compressValue(support), compressValue(reach)
+	l.Features[parameters.Support] = compressValue(support) + compressValue(reach)
 }
 
 func (l *Location) measureOwnEffects() {
@@ -216,7 +216,7 @@ func (l *Location) measureOwnEffects() {
 	if total > 0 {
 		l.Features[parameters.Inherited], l.Features[parameters.CallerEnd] = 1-worstUninherited/worst, callerEnd/total
 	}
-	const maxTrustedZ = 100
+	const maxTrustedZ = 20
 	l.Features[parameters.LocalFault], l.Features[parameters.Clarity] = local, compressValue(min(maxZ, maxTrustedZ))
 	l.Features[parameters.CallPartners] = portable.Log(float64(max(len(partners)-1, 1)))
 }

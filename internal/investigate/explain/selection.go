@@ -81,7 +81,9 @@ func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*In
 	}
 	var slowCount float64
 	for _, other := range incidents {
-		slowCount += convertBool(i.slowsDownWith(scope, other))
+		if i.slowsDownWith(scope, other) { // Contention slows all of them alike.
+			slowCount += min(other.measureSize()/max(size, 0.01), 1)
+		}
 	}
 	features[parameters.Contention] = compressValue(slowCount) * (1 - size)
 	for _, cause := range selected {
@@ -102,7 +104,7 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 		i.CallPaths[0].Kind == detect.Failures && !isDeadline && i.Contrast.GetEvidence() > changepoint.MinEvidence)
 	if !isDistinct {
 		raise(parameters.Weakness, compressValue(cause.measureSize()/max(i.measureSize(), 0.01)))
-		raise(parameters.Concurrent, convertBool(isConcurrent && !hasOwnMechanism))
+		raise(parameters.Reaction, convertBool(isConcurrent && !hasOwnMechanism)/2)
 	}
 	if len(i.CallPaths) == 0 && i.GetSymptom().IsTraceable() {
 		raise(parameters.Unconfirmed, 0.25)
@@ -110,7 +112,8 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 	isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
 	switch {
 	case hasOwnMechanism || !localize.Coincide(i.GetSymptom(), cause.GetSymptom()):
-	case cause.Service == i.Service || isCaller && isDeadline:
+	case cause.Service == i.Service || isCaller && isDeadline,
+		min(len(i.CallPaths), len(cause.CallPaths)) > 0 && canAwait(scope, i.CallPaths[0], cause.CallPaths[0]):
 		raise(parameters.Reaction, 2)
 	case isCaller && cause.GetSymptom().Kind == detect.Latency:
 		raise(parameters.Reaction, 1+convertBool(isConcurrent)/2)

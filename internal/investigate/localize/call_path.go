@@ -47,6 +47,7 @@ type CallPath struct {
 
 	spans        []*callgraph.Span
 	delayedCount int
+	harm         float64 // The sum of profile.measureHarm over the bad requests.
 }
 
 // ListEnds returns the services or the dependency that can be responsible for the origin of t. For the time or the

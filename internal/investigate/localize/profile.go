@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 )
 
 // site is the spans that should take alike: those of one operation that, for a call, have the same handler.
@@ -167,4 +168,14 @@ func (p profile) isSlow(span *callgraph.Span) bool {
 // getExcess returns the time that span took beyond its median.
 func (p profile) getExcess(span *callgraph.Span) int64 {
 	return span.Duration - getQuantile(p.findUsual(span).durations, 0.5)
+}
+
+// measureHarm returns the weight of a request that is bad in the way of kind. A slow one counts by the logarithm of its
+// slowdown, as in the symptom, so that many slight delays do not outweigh the few that make up that symptom.
+func (p profile) measureHarm(request *callgraph.Span, kind detect.Kind) float64 {
+	median := getQuantile(p.findUsual(request).durations, 0.5)
+	if kind != detect.Latency || median <= 0 {
+		return 1
+	}
+	return portable.Log(max(float64(request.Duration)/float64(median), 1))
 }

@@ -38,16 +38,17 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 		var totalExcess float64
 		var significant []*CallPath
 		for _, callPath := range after {
-			expected := changepoint.Sample{Weight: baselineCount}
+			expected, usualHarm := changepoint.Sample{Weight: baselineCount}, 0.0
 			if earlier := findCallPath(before, callPath.Origin, callPath.Kind); earlier != nil {
-				expected.Sum = float64(len(earlier.spans))
+				expected.Sum, usualHarm = float64(len(earlier.spans)), earlier.harm/baselineCount
 			} else if baselineCount == 0 {
 				expected.Weight = currentCount
 			}
 			observedSample := changepoint.Sample{Sum: float64(len(callPath.spans)), Weight: currentCount}
-			callPath.Share = max(0, observedSample.GetLevel()-expected.GetLevel())
+			callPath.Share = max(0, callPath.harm/currentCount-usualHarm)
 			totalExcess += callPath.Share
-			if callPath.Share > 0 && changepoint.ComputeBinomialDeviance(expected, observedSample) >= minOriginDeviance {
+			if callPath.Share > 0 && observedSample.GetLevel() > expected.GetLevel() &&
+				changepoint.ComputeBinomialDeviance(expected, observedSample) >= minOriginDeviance {
 				significant = append(significant, callPath)
 			}
 		}
@@ -145,7 +146,7 @@ func (r *TraceRequest) collectCallPaths(
 			callPath = &CallPath{Origin: origin, Kind: source.kind, Request: span}
 			callPaths = append(callPaths, callPath)
 		}
-		callPath.spans = append(callPath.spans, source.span)
+		callPath.spans, callPath.harm = append(callPath.spans, source.span), callPath.harm+usual.measureHarm(span, symptom.Kind)
 		if source.kind == detect.Failures && usual.isSlow(source.span) &&
 			usual.traceLatency(source.span).span != source.span {
 			callPath.delayedCount++

@@ -13,27 +13,23 @@ const (
 	WorstSeverity Feature = "WorstSeverity"
 	// Clarity is the logarithm of the greatest z-score of its own symptoms.
 	Clarity Feature = "Clarity"
-	// Confined is 1 if only some of its hosts or versions have the symptom. An inherited one would reach all.
-	Confined Feature = "Confined"
-	// Support grows with its other kinds of symptoms, and Reach with the other services whose symptoms it explains.
+	// Support grows with its other kinds of symptoms, and with the other services whose symptoms it explains.
 	Support Feature = "Support"
-	Reach   Feature = "Reach"
 	// Inherited is the share of its symptoms that a known call to another location can explain.
 	Inherited Feature = "Inherited"
-	// LocalFault is the severity of a symptom that no service can inherit, such as throttling or a restart.
+	// LocalFault is the severity of a symptom that no service can inherit, such as throttling or a restart. It is
+	// greater by 1 if only some hosts or versions have the symptom, because an inherited one would reach all.
 	LocalFault Feature = "LocalFault"
 	// CallerEnd is the share of its symptoms that are its calls to another traced service.
 	CallerEnd Feature = "CallerEnd"
 	// CallPartners is the logarithm of the number of services with which it has degraded calls.
 	CallPartners Feature = "CallPartners"
-	// ExcessDeficit is 0 for the service with the most additional failures or time, among those whose calls are
-	// unknown, and from 1 to 2 for the others. Each caller inherits only a part of what its callee adds.
+	// ExcessDeficit, Dilution and OnsetLag compare services whose calls are unknown, and are 0 for the best. A caller
+	// inherits only a part of the failures, the time or the slow requests that its callee adds. It has other requests
+	// or work of its own, and it changes no earlier.
 	ExcessDeficit Feature = "ExcessDeficit"
-	// Dilution, BaselineExcess and OnsetLag compare services whose calls are unknown. A caller has changed by a smaller
-	// factor than its callee, has always taken longer, and changes no earlier. Each is a logarithm, and 0 for the best.
-	Dilution       Feature = "Dilution"
-	BaselineExcess Feature = "BaselineExcess"
-	OnsetLag       Feature = "OnsetLag"
+	Dilution      Feature = "Dilution"
+	OnsetLag      Feature = "OnsetLag"
 	// Unlisted is 1 for the hypothesis that the fault is at none of the locations.
 	Unlisted Feature = "Unlisted"
 )
@@ -91,9 +87,8 @@ const (
 	// Weakness is 0 for the first cause, and for one that traces set apart. Otherwise it grows with the factor by which
 	// a listed cause is more severe.
 	Weakness Feature = "Weakness"
-	// Concurrent is 1 if it has Weakness and no mechanism of its own, and starts with a listed cause.
-	Concurrent Feature = "Concurrent"
-	// Reaction is 1 if its service also inherits the latency of that cause, which can fill its queues. It is 1.5 if
-	// both start together, and 2 for a further step at the same location, and for requests that fail after a slow call.
+	// Reaction is 1 if its service also inherits the latency of that cause, which can fill its queues, and 0.5 more if
+	// both start together. It is 2 for a further step at the same location, for requests that fail after a slow call,
+	// and for a possible wait for that cause.
 	Reaction Feature = "Reaction"
 )

@@ -79,8 +79,21 @@ func (d *detector) detectLatency() {
 		symptom := d.addSymptom(f, detect.Latency, shift, measure, means)
 		symptom.IsOfBusiestInstance, symptom.IsProvisional = isDiluted, symptom.IsProvisional || isDiluted
 		symptom.Severity = computeRequestSeverity(logarithms, &shift, d.measureSlowdown(f, &shift))
-		if f.Quantile == 0 && d.traffic != nil && !f.IsClient {
-			symptom.Excess = (symptom.Current - symptom.Baseline) * d.traffic.Sum(shift.Cells).Sum
+		if d.traffic != nil && !f.IsClient {
+			d.measureExtent(f, symptom, means)
+		}
+	}
+}
+
+// measureExtent sets the SlowedRate of a quantile, or the Excess of a mean. means are the levels of f.
+func (d *detector) measureExtent(f *family, symptom *detect.Symptom, means changepoint.Series) {
+	if f.Quantile > 0 {
+		symptom.SlowedRate = (1 - f.Quantile) * d.traffic.Sum(symptom.BaselineCells).GetLevel()
+		return
+	}
+	for cell := min(symptom.Cells.First, d.timeline.CurrentStart); cell < len(means); cell++ {
+		if means[cell].Sum > 0 {
+			symptom.Excess += float64((means[cell].GetLevel() - symptom.Baseline) * d.traffic[cell].Sum)
 		}
 	}
 }

@@ -65,11 +65,17 @@ func (d *detector) countRequests(f *family, cell int) float64 {
 
 // computeRequestSeverity returns the Severity of a shift of series, from a score of about 1 to 10.
 func computeRequestSeverity(series changepoint.Series, shift *changepoint.Shift, score float64) float64 {
-	// Degradation that is complete in the first cell after a gap can be older than the incident.
-	if !shift.HasOnset && series[shift.Cells.First].GetLevel()-shift.Baseline > 0.8*(shift.Current-shift.Baseline) {
-		score /= 2
-	}
+	score *= measureNovelty(series, shift)
 	return maxRequestSeverity * score / (score + 2)
+}
+
+// measureNovelty returns the probability that shift belongs to the incident. Degradation that is complete in the first
+// cell after a gap can be older.
+func measureNovelty(series changepoint.Series, shift *changepoint.Shift) float64 {
+	if !shift.HasOnset && series[shift.Cells.First].GetLevel()-shift.Baseline > 0.8*(shift.Current-shift.Baseline) {
+		return 0.5
+	}
+	return 1
 }
 
 // rateFailures sets a Severity that grows mainly with the number of failures. An origin has at least as many as any
@@ -78,7 +84,7 @@ func rateFailures(symptom *detect.Symptom, shift *changepoint.Shift, shares chan
 	const minBaselineShare = 0.002
 	excess := shift.Current - shift.Baseline
 	size := math.Sqrt(portable.Log(1 + excess/(shift.Baseline+minBaselineShare)))
-	symptom.Excess = float64(excess * shares.Sum(shift.Cells).Weight)
+	symptom.Excess = float64(excess * shares.Sum(shift.Cells).Weight * measureNovelty(shares, shift))
 	symptom.Severity = computeRequestSeverity(shares, shift, size*portable.Log(1+symptom.Excess)/math.Ln10)
 }
 
