@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
 
 // The response headers of a query that QueryResult.GetCoverage reads.
 const (
@@ -11,9 +14,13 @@ const (
 // GetCoverage tells whether the selected services have delivered the query's signal and time range. status is "complete",
 // "estimated", "not_yet_due", "unaccounted", "lagging", "lost" or "unknown". coveredThrough is zero if it is unknown.
 func (r *QueryResult) GetCoverage() (status string, coveredThrough time.Time) {
-	coveredThrough, err := time.Parse(time.RFC3339Nano, r.Header.Get(HeaderCoveredThrough))
+	return parseCoverage(r.Header)
+}
+
+func parseCoverage(header http.Header) (status string, coveredThrough time.Time) {
+	coveredThrough, err := time.Parse(time.RFC3339Nano, header.Get(HeaderCoveredThrough))
 	if err != nil {
 		return "unknown", time.Time{}
 	}
-	return r.Header.Get(HeaderCoverage), coveredThrough
+	return header.Get(HeaderCoverage), coveredThrough
 }

@@ -109,6 +109,36 @@ paths:
       responses:
         '200': {description: Success., content: {application/jsonl: {}, text/csv: {}, application/vnd.apache.parquet: {}, application/x-protobuf: {}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/changes:
+    post:
+      operationId: recordChange
+      summary: Store a change as a log record
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ChangeRequest'}}}}
+      responses:
+        '200': {description: The record is durable., content: {application/json: {schema: {$ref: '#/components/schemas/ChangeReceipt'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listChanges
+      summary: List the changes in at most 7 days, by default the last hour, the newest first
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+        - {name: start, in: query, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: end, in: query, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: service, in: query, schema: {type: array, maxItems: 256, items: {type: string}}}
+        - name: kind
+          in: query
+          description: "Default: all but message, without periodic changes."
+          schema: {type: array, items: {$ref: '#/components/schemas/ChangeKind'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 200}}
+      responses:
+        '200':
+          description: Success. The coverage is that of the logs of all services.
+          headers:
+            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, unknown]}}
+            X-Covered-Through: {schema: {type: string, format: date-time}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/ChangeList'}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/services:
     get:
       operationId: getOverview
@@ -430,7 +460,7 @@ components:
         watermark: {$ref: '#/components/schemas/Time'}
         watermark_kind: {type: string, enum: [declared, estimated]}
         delay_seconds: {type: number}
-        covered_through: {$ref: '#/components/schemas/Time'}
+        covered_through: {type: string, format: date-time, nullable: true}
     LifecycleRequest:
       type: object
       additionalProperties: false
@@ -676,7 +706,7 @@ components:
         end: {$ref: '#/components/schemas/Time'}
         kind: {$ref: '#/components/schemas/ChangeKind'}
         id: {type: string, description: "The version, revision, flag or migration."}
-        services: {type: array, items: {type: string}, description: "Empty if no record names one."}
+        services: {type: array, items: {type: string}, description: "They have logged it, or its records name them."}
         hosts: {type: array, items: {type: string}, description: "Up to 8 of host_count."}
         host_count: {type: integer, format: int64}
         summary: {type: string}
@@ -695,6 +725,35 @@ components:
         record_count: {type: integer, format: int64}
         probability: {type: number, description: "Only of a trigger: that it has started the fault, if the cause is right."}
         link: {type: string, enum: [time, term, hosts], description: "Only of a trigger: what links it to the fault."}
+    ChangeRequest:
+      type: object
+      additionalProperties: false
+      required: [kind]
+      description: It also needs id or summary, and has at most 32 KiB. The kind cannot be message.
+      properties:
+        kind: {$ref: '#/components/schemas/ChangeKind'}
+        id: {type: string, description: "What to revert: the version, revision, flag or migration."}
+        services: {type: array, items: {type: string}, description: "Empty means that it can reach any."}
+        hosts: {type: array, items: {type: string}, description: "Set if it reaches only these hosts, pods or nodes."}
+        summary: {type: string}
+        attributes: {type: object, additionalProperties: {type: string}}
+        time: {$ref: '#/components/schemas/Time'}
+    ChangeReceipt:
+      type: object
+      additionalProperties: false
+      required: [time, duplicate, commit_token]
+      properties:
+        time: {$ref: '#/components/schemas/Time'}
+        duplicate: {type: boolean, description: An equal request with the same time has stored it.}
+        commit_token: {type: string}
+    ChangeList:
+      type: object
+      additionalProperties: false
+      required: [snapshot, changes, truncated]
+      properties:
+        snapshot: {type: string}
+        changes: {type: array, items: {$ref: '#/components/schemas/Change'}}
+        truncated: {type: boolean, description: "The limit, or the bound on the records that are read, can have excluded changes."}
     ChangeKind:
       type: string
       enum: [release, flag, configuration, migration, credential, scaling, infrastructure, job, restart, kubernetes, other, message]

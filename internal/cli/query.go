@@ -69,10 +69,7 @@ func newQueryCommand() *cobra.Command {
 			result, err := connection.Query(command.Context(), request)
 			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
 				printRows(command.OutOrStdout(), request, aggregates, result.Rows)
-				if status, coveredThrough := result.GetCoverage(); status == "lagging" || status == "unaccounted" {
-					command.PrintErrf("Records after %s can be missing. See: epochstore origins list --state %s\n",
-						formatTime(coveredThrough), status)
-				}
+				printCoverageWarning(command, &result)
 				if result.NextCursor != "" {
 					command.PrintErrf(
 						"More rows match. Raise --limit, or continue with: --start %s --end %s --cursor %s\n",
@@ -167,4 +164,11 @@ func flattenRow(rowJSON json.RawMessage, aggregateNames []string) map[string]jso
 		}
 	}
 	return fields
+}
+
+func printCoverageWarning(command *cobra.Command, result interface{ GetCoverage() (string, time.Time) }) {
+	if status, coveredThrough := result.GetCoverage(); status == "lagging" || status == "unaccounted" {
+		command.PrintErrf("Records after %s can be missing. See: epochstore origins list --state %s\n",
+			formatTime(coveredThrough), status)
+	}
 }

@@ -45,15 +45,14 @@ func (r reader) searchChanges(ctx context.Context, lookup changes.Lookup) (cbor.
 			return nil, err
 		}
 		search := changes.NewSearch(lookup, indexes)
-		reads := search.PlanReads()
-		if err := r.executeChangeReads(ctx, reads); err != nil {
-			return nil, err
+		var reads []*changes.Read
+		for next := search.PlanReads(); len(next) > 0; next = search.PlanFurtherReads(next) {
+			if err := r.executeChangeReads(ctx, next); err != nil {
+				return nil, err
+			}
+			reads = append(reads, next...)
 		}
-		namedReads := search.PlanNamedReads(reads)
-		if err := r.executeChangeReads(ctx, namedReads); err != nil {
-			return nil, err
-		}
-		return changeList{search.ListChanges(append(reads, namedReads...)), search.IsTruncated, search.ListTools()}, nil
+		return changeList{search.ListChanges(reads), search.IsTruncated, search.ListTools()}, nil
 	})
 }
 

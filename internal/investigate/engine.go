@@ -79,6 +79,7 @@ func NewEngine(options EngineOptions) *Engine {
 		queueRead.register(e)
 		changeIndexStep.register(e)
 		changeRead.register(e)
+		versionStep.register(e)
 		releaseRead.register(e)
 	}
 	return e

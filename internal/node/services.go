@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/backupapi"
+	"github.com/epochstore/epochstore/internal/api/changeapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
 	"github.com/epochstore/epochstore/internal/api/investigateapi"
 	"github.com/epochstore/epochstore/internal/api/jaegerapi"
@@ -180,6 +181,8 @@ func (n *node) registerInterfaces(router *api.Router) {
 	lokiapi.Register(router.WithReadKind(catalog.ReadLogQL), logql.NewEngine(n.queries, promQL))
 	jaegerapi.Register(router.WithReadKind(catalog.ReadJaeger), n.queries)
 	investigateapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.investigations)
+	changeapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.ingest, n.investigations.Engine,
+		n.coverage.GetReadCoverage)
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
 	}

@@ -38,6 +38,14 @@ const (
 	ChangeHostsKey    = "change.hosts"
 )
 
+// ChangeService is the service of the records that POST /api/v1/changes stores.
+const ChangeService = "epochstore-changes"
+
+// IsChangeKey reports whether key is one of the attributes that describe a change explicitly.
+func IsChangeKey(key string) bool {
+	return key == ChangeKindKey || key == ChangeIDKey || key == ChangeServicesKey || key == ChangeHostsKey
+}
+
 // IsLifecycle reports whether k starts or stops instances. One rollout has records of all these kinds.
 func (k ChangeKind) IsLifecycle() bool {
 	return k == ChangeRelease || k == ChangeScaling || k == ChangeRestart || k == ChangeKubernetes
@@ -98,6 +106,19 @@ func ClassifyChange(text string) ChangeKind {
 		}
 	}
 	return ChangeMessage
+}
+
+// StatesChange reports whether text has an old and a new value, or a phrase that hardly occurs outside changes. Nouns
+// such as "release" or "policy" also occur in the logs of requests.
+func StatesChange(text string) bool {
+	name := string(parseName(text))
+	_, afterFrom, _ := strings.Cut(name, "_from_")
+	isStated := strings.Contains(afterFrom, "_to_") || strings.Contains(text, "->") || strings.Contains(text, "→") ||
+		strings.Contains(name, "_old_") && strings.Contains(name, "_new_")
+	for _, entry := range changePhrases {
+		isStated = isStated || slices.ContainsFunc(entry.phrases, func(phrase string) bool { return strings.Contains(name, phrase) })
+	}
+	return isStated
 }
 
 // IsDeploymentKey reports whether key belongs to OpenTelemetry's conventions for CI/CD pipelines and deployments.

@@ -46,7 +46,11 @@ interface Cause {
   rank: number; service: string; kind: string; attributes: RecordRow | null; onset: string; score: number;
   summary: string; path: string[] | null; figures: Figure[] | null; evidence: Evidence[] | null;
   already_present?: boolean; detail?: string; example_trace_id?: string; events?: ReportEvent[];
-  probability?: number; alternatives?: Alternative[]; chain?: ChainLink[];
+  probability?: number; alternatives?: Alternative[]; chain?: ChainLink[]; triggers?: Change[];
+}
+/** Only a trigger has a probability. */
+interface Change {
+  time: string; end: string; services: string[]; summary: string; records: { text: string }[]; probability?: number;
 }
 interface ChainLink { role: string; service: string; time?: string; summary: string; evidence: number[] }
 interface Alternative { service: string; kind: string; probability: number; summary: string; distinction: string }
@@ -111,5 +115,6 @@ interface ChartOptions {
   minAxisValue?: number;
   uncoveredFrom?: number;
   onset?: number;
+  changes?: Promise<Change[] | null>;
   onSelect?: (window: TimeWindow) => void;
 }

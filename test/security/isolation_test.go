@@ -41,6 +41,7 @@ func (c *secureCluster) postJSON(path, body string) (fields struct{ ID string })
 func (c *secureCluster) storeOwnerData() ownerData {
 	recordTime := time.Now().UTC().Truncate(time.Minute).Add(-2 * time.Minute)
 	data := ownerData{start: recordTime.Add(-time.Minute), end: recordTime.Add(time.Minute)}
+	c.postJSON("/api/v1/changes", `{"kind": "flag", "id": "`+marker+`", "time": "-1m"}`)
 	for index, service := range []string{"checkout", marker} {
 		expand := strings.NewReplacer(
 			"RESOURCE",

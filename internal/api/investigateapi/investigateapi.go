@@ -89,7 +89,7 @@ func (h handlers) listInvestigations(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	limit, err := parseIntegerParameter(request, "limit", resultstore.DefaultListLimit)
+	limit, err := ParseIntegerParameter(request, "limit", resultstore.DefaultListLimit)
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,8 @@ func (h handlers) listInvestigations(writer http.ResponseWriter, request *http.R
 	return api.WriteJSON(writer, http.StatusOK, map[string]any{"investigations": entries})
 }
 
-func parseRangeParameters(request *http.Request, now model.Time) (model.TimeRange, error) {
+// ParseRangeParameters returns the query parameters start and end, which default to the hour before now.
+func ParseRangeParameters(request *http.Request, now model.Time) (model.TimeRange, error) {
 	end, endErr := parseTimeParameter(request, "end", now, now)
 	start, startErr := parseTimeParameter(request, "start", now, end-model.Time(defaultOverviewRange))
 	return model.TimeRange{Start: int64(start), End: int64(end)}, cmp.Or(endErr, startErr)
@@ -113,7 +114,7 @@ func (h handlers) listServiceNames(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	api.SetSnapshotHeaders(writer.Header(), snapshot)
-	times, err := parseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
+	times, err := ParseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,7 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	api.SetSnapshotHeaders(writer.Header(), snapshot)
-	times, err := parseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
+	times, err := ParseRangeParameters(request, model.Time(snapshot.Epoch.SealedAt))
 	if err != nil {
 		return err
 	}
@@ -141,8 +142,8 @@ func (h handlers) getOverview(writer http.ResponseWriter, request *http.Request)
 			return model.Errorf(model.CodeInvalidArgument, "step=%q is not a duration such as 30s", text)
 		}
 	}
-	offset, offsetErr := parseIntegerParameter(request, "offset", 0)
-	limit, limitErr := parseIntegerParameter(request, "limit", 0)
+	offset, offsetErr := ParseIntegerParameter(request, "offset", 0)
+	limit, limitErr := ParseIntegerParameter(request, "limit", 0)
 	if err := cmp.Or(offsetErr, limitErr); err != nil {
 		return err
 	}

@@ -66,8 +66,8 @@ func parseTimeParameter(request *http.Request, name string, now, defaultTime mod
 	return parsedTime, nil
 }
 
-// parseIntegerParameter returns a query parameter, or defaultValue if it is absent.
-func parseIntegerParameter(request *http.Request, name string, defaultValue int) (int, error) {
+// ParseIntegerParameter returns a query parameter, or defaultValue if it is absent.
+func ParseIntegerParameter(request *http.Request, name string, defaultValue int) (int, error) {
 	text := request.URL.Query().Get(name)
 	if text == "" {
 		return defaultValue, nil

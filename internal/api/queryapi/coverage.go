@@ -23,10 +23,10 @@ type CoverageReader func(
 	ctx context.Context, snapshot catalog.Snapshot, signal model.Signal, services []string, window model.TimeRange,
 ) (coverage.ReadCoverage, error)
 
-// setCoverageHeaders reports the coverage of what request reads. It needs every shard, which the query does not, so it can be
+// SetHeaders reports the coverage of what request reads. It needs every shard, which the query does not, so it can be
 // unknown, and therefore is no part of the repeatable body.
-func (h *handler) setCoverageHeaders(ctx context.Context, header http.Header, snapshot catalog.Snapshot, request *query.Request) {
-	if result, err := h.readCoverage(ctx, snapshot, request); err != nil {
+func (r CoverageReader) SetHeaders(ctx context.Context, header http.Header, snapshot catalog.Snapshot, request *query.Request) {
+	if result, err := r.readCoverage(ctx, snapshot, request); err != nil {
 		header.Set(client.HeaderCoverage, "unknown")
 	} else {
 		header.Set(client.HeaderCoverage, result.String())
@@ -34,7 +34,7 @@ func (h *handler) setCoverageHeaders(ctx context.Context, header http.Header, sn
 	}
 }
 
-func (h *handler) readCoverage(
+func (r CoverageReader) readCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, request *query.Request,
 ) (result coverage.ReadCoverage, err error) {
 	defer admission.RecoverPanic(&err)
@@ -44,7 +44,7 @@ func (h *handler) readCoverage(
 	if err != nil {
 		return result, err
 	}
-	return h.getCoverage(ctx, snapshot, request.Signal, services, model.TimeRange{
+	return r(ctx, snapshot, request.Signal, services, model.TimeRange{
 		Start: int64(request.Start), End: cmp.Or(int64(request.End), math.MaxInt64),
 	})
 }

@@ -67,7 +67,7 @@ func (h *handler) serveQuery(writer http.ResponseWriter, httpRequest *http.Reque
 		return err
 	}
 	api.SetSnapshotHeaders(writer.Header(), snapshot)
-	h.setCoverageHeaders(httpRequest.Context(), writer.Header(), snapshot, &request)
+	h.getCoverage.SetHeaders(httpRequest.Context(), writer.Header(), snapshot, &request)
 	SetStatisticsHeaders(writer.Header(), &statistics, time.Since(startedAt))
 	api.WriteEncodedJSON(writer, http.StatusOK, body)
 	return nil

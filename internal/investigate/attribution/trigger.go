@@ -13,6 +13,8 @@ import (
 // Trigger is a change that can have started a fault.
 type Trigger struct {
 	*changes.Change
+	// Service is the changed one that is nearest to the fault, or else the one that has logged the change.
+	Service string
 	// Probability is that it has, if the rest of the Diagnosis is right.
 	Probability float64
 	// SharedTerm, if set, is a name that both its records and the bad records have.

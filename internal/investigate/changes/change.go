@@ -27,6 +27,8 @@ type Change struct {
 	RecordCount int
 	// UsualRate is about how many such changes of Services there are each second.
 	UsualRate float64
+	// IsPeriodic means that it has no ID, and that its statement recurs every few minutes.
+	IsPeriodic bool
 }
 
 // GetText returns the texts of c.Records.
@@ -53,6 +55,8 @@ type group struct {
 	first          Record
 	// isNamed means that a record has named Services, or that they have logged it themselves.
 	isNamed bool
+	// isConfirmed means that another service, or another host with the same text, has logged it too.
+	isConfirmed bool
 }
 
 // link is a value that the records of a group have in common.
@@ -81,6 +85,7 @@ func (s *Search) groupRecords(records []Record) []Change {
 		}
 	}
 	return s.measureRates(slices.DeleteFunc(groups, func(g *group) bool {
+		s.finishChange(g)
 		return s.isRoutine(g, firstNanosByTemplate[[2]string{g.first.Service, g.first.Template}])
 	}))
 }
@@ -92,14 +97,15 @@ func (s *Search) newGroup(record Record) *group {
 		Services: record.targets, Hosts: record.hosts, Records: []Record{record}, RecordCount: 1,
 	}}
 	g.countsBySource = map[[3]string]int{{record.Service, record.Host + strings.Join(record.hosts, ""), record.Template}: 1}
-	if !record.isDeclared {
+	hasExactTargets := record.isDeclared && (len(record.targets) > 0 || record.Service == semconv.ChangeService)
+	if !hasExactTargets {
 		if g.Services = s.services.FindMentions(strings.Join(record.targets, " ")); len(g.Services) == 0 {
 			g.Services = slices.DeleteFunc(s.services.FindMentions(truncateText(record.mentionText, 4*maxTextBytes)),
 				func(name string) bool { return name == record.Service })
 		}
 	}
 	switch isTool := s.indexes[record.Service].IsTool; {
-	case record.isDeclared || record.isKubernetes:
+	case hasExactTargets || record.isKubernetes:
 		g.IsUntargeted = len(g.Services)+len(g.Hosts) == 0
 	case !isTool:
 		g.Services, g.Hosts = append(g.Services, record.Service), splitList(record.Host)
@@ -146,7 +152,7 @@ func (s *Search) listLinks(g *group) (links []link) {
 	if g.ID != "" {
 		links = append(links, link{family + "\x00" + g.ID, maxKindGap})
 	}
-	links = append(links, link{strings.Join(append([]string{record.Service, record.Template, family}, g.Services...), "\x00"),
+	links = append(links, link{strings.Join([]string{record.Service, record.Template, family, g.getTargetKey()}, "\x00"),
 		maxTemplateGap})
 	for _, service := range g.Services {
 		if g.Kind != semconv.ChangeMessage {
@@ -161,6 +167,10 @@ func (g *group) canInclude(added *group, l link) bool {
 	if g == nil || added.Times.Start-g.Times.End > l.maxGapNanos ||
 		g.ID != added.ID && g.ID != "" && added.ID != "" && (l.maxGapNanos < maxIdentifierGap || g.hasTemplate(added)) {
 		return false
+	}
+	if g.first.isDeclared && added.first.isDeclared {
+		return added.Times.Start-g.Times.End <= maxTemplateGap && g.first.Text == added.first.Text &&
+			g.first.Kind == added.Kind && g.ID == added.ID
 	}
 	// A later statement of the same process with other values is the next change, such as a further step of a flag.
 	return added.Times.Start-g.Times.End <= maxKindGap || !slices.ContainsFunc(g.Records, func(record Record) bool {
@@ -188,6 +198,8 @@ func (g *group) includeGroup(added *group) *group {
 	if added.isNamed || !g.isNamed || slices.Contains(g.Services, added.first.Service) {
 		g.Services, g.Hosts = sortDistinct(append(g.Services, added.Services...)), append(g.Hosts, added.Hosts...)
 	}
+	g.isConfirmed = g.isConfirmed || added.first.Service != g.first.Service ||
+		added.first.Host != g.first.Host && added.first.Text == g.first.Text
 	g.isNamed = g.isNamed || added.isNamed
 	g.IsUntargeted = !g.isNamed && g.IsUntargeted && added.first.Host == g.first.Host
 	for source := range added.countsBySource {
@@ -214,9 +226,33 @@ func (g *group) adoptIdentifier(record *Record, l link, isFromTool bool) {
 	}
 }
 
+// getTargetKey identifies the services of g or, without any, its nodes.
+func (g *group) getTargetKey() string {
+	return cmp.Or(strings.Join(g.Services, "\x00"), strings.Join(g.first.hosts, "\x00"))
+}
+
+// finishChange removes what only all records together show to be no part of the change.
+func (s *Search) finishChange(g *group) {
+	isOnlySuggested := !g.isConfirmed && g.ID == "" && !g.first.isDeclared && !g.first.isKubernetes
+	if isOnlySuggested && !s.indexes[g.first.Service].IsTool && !semconv.StatesChange(g.GetText()) {
+		g.Kind = semconv.ChangeMessage
+	}
+	isSingleSource := true
+	for source := range g.countsBySource {
+		isSingleSource = isSingleSource && (source[0] != g.first.Service || source[1] == g.first.Host)
+	}
+	if isAnnounced := !g.isNamed && !g.IsUntargeted && isSingleSource; isAnnounced { // By a tool, to services without spans.
+		g.Services = slices.DeleteFunc(g.Services, func(name string) bool { return name == g.first.Service })
+		g.Hosts = slices.DeleteFunc(g.Hosts, func(name string) bool { return name == g.first.Host })
+	}
+	if g.Hosts = sortDistinct(g.Hosts); g.Kind.IsLifecycle() && g.Kind != semconv.ChangeRelease && !g.Records[0].isDeclared {
+		g.ID = "" // It is the version that the instances have anyway.
+	}
+}
+
 // rankRecord is greater for a record that tells more about g.
 func (g *group) rankRecord(record *Record) (rank int) {
-	for _, isInformative := range [...]bool{record.Kind == g.Kind, record.ID != "", record.Severity == "warn"} {
+	for _, isInformative := range [...]bool{record.Kind == g.Kind, record.ID != "", record.IsProblem(), record.isDeclared} {
 		if isInformative {
 			rank++
 		}
@@ -238,7 +274,8 @@ func (s *Search) isRoutine(g *group, templateNanos int64) bool {
 		return false
 	case g.Kind == semconv.ChangeMessage:
 		isOwn := slices.Contains(g.Services, g.first.Service)
-		return repeatCount > maxRepeatCount || isOwn && statement.LaterCount >= max(statement.Count, maxRepeatCount)
+		return g.first.hasTrace || repeatCount > maxRepeatCount ||
+			isOwn && statement.LaterCount >= max(statement.Count, maxRepeatCount)
 	case repeatCount <= maxRepeatCount:
 		return false
 	}
@@ -253,35 +290,31 @@ func (s *Search) isRoutine(g *group, templateNanos int64) bool {
 // number of templates with its kind. A routine statement thus hides no new one.
 func (s *Search) measureRates(groups []*group) []Change {
 	type class struct {
-		services string
-		kind     semconv.ChangeKind
+		targetKey string
+		kind      semconv.ChangeKind
 	}
 	counts := map[class]map[[2]string]float64{}
 	getCounts := func(g *group) map[[2]string]float64 {
-		key := class{strings.Join(g.Services, "\x00"), g.Kind}
-		if len(g.Services) == 0 && len(g.Hosts) > 0 {
-			key.services = g.Hosts[0]
-		}
+		key := class{g.getTargetKey(), g.Kind}
 		if counts[key] == nil {
 			counts[key] = map[[2]string]float64{}
 		}
 		return counts[key]
 	}
 	for _, g := range groups {
-		g.Hosts = sortDistinct(g.Hosts)
 		statement := s.indexes[g.first.Service].findStatement(g.first.Template)
 		getCounts(g)[[2]string{g.first.Service, g.first.Template}] +=
 			1 + float64(statement.HistoryCount)/float64(max(statement.Count, 1))
 	}
 	changes := make([]Change, len(groups))
 	for index, g := range groups {
-		templateCounts := getCounts(g)
-		g.UsualRate = templateCounts[[2]string{g.first.Service, g.first.Template}] * float64(len(templateCounts)) /
-			max(time.Duration(s.Times.End-s.firstNanos), time.Minute).Seconds()
+		const minPeriodicCount, maxPeriodSeconds = 4, 600
+		count := getCounts(g)[[2]string{g.first.Service, g.first.Template}]
+		rate := count / max(time.Duration(s.Times.End-s.firstNanos), time.Minute).Seconds()
+		g.UsualRate = rate * float64(len(getCounts(g)))
+		g.IsPeriodic = g.ID == "" && !g.first.isDeclared && !g.first.isKubernetes &&
+			count >= minPeriodicCount && rate*maxPeriodSeconds > 1
 		changes[index] = g.Change
 	}
 	return changes
 }
-
-// IsPeriodic reports whether changes like c occur every few minutes.
-func (c *Change) IsPeriodic() bool { return c.ID == "" && c.UsualRate > 1.0/200 }

@@ -60,8 +60,13 @@ func findID(kind semconv.ChangeKind, text string) (id string) {
 			id, bestRank = values[0], rank
 		}
 	}
+	if index := slices.IndexFunc(tokens, versionPattern.MatchString); id == "" && kind == semconv.ChangeRelease && index >= 0 {
+		return tokens[index]
+	}
 	return id
 }
+
+var versionPattern = regexp.MustCompile(`^(v[0-9]+(\.[0-9]+)*|[0-9]+\.[0-9]+\.[0-9]+)(-.+)?$`)
 
 // identifierPattern matches a hash, or a numbered name such as r1842 or cfg-20391.
 var identifierPattern = regexp.MustCompile(`^([0-9a-f]{7,}|[0-9a-f-]{36}|[A-Za-z]{1,8}[-_]?[0-9]{4,}[-_.0-9a-z]*)$`)

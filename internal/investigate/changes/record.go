@@ -43,6 +43,7 @@ type Record struct {
 	// isDeclared means that the record has semconv.ChangeKindKey, so that targets are exact.
 	isDeclared   bool
 	isKubernetes bool
+	isEvaluation bool // Of a feature flag.
 	hasTrace     bool
 }
 
@@ -65,9 +66,12 @@ func (r *Record) parseMessage(members members) {
 	messageKey := members.findKey("body", "body.msg", "body.message", "body.Message", "body.@m", "body.log")
 	message := truncateText(members[messageKey], maxTextBytes)
 	texts, mentions, isDeployment := []string{message}, []string{message}, false
+	declaredKind := semconv.ChangeKind(members.getAttribute(semconv.ChangeKindKey))
+	r.isDeclared = slices.Contains(semconv.ChangeKinds, declaredKind)
 	for _, key := range members.listKeys() {
 		source, name, _ := strings.Cut(key, ".")
-		if key == messageKey || source != "body" && source != "attr" || semconv.IsLogMetadata(name) {
+		if key == messageKey || source != "body" && source != "attr" || semconv.IsLogMetadata(name) ||
+			r.isDeclared && semconv.IsChangeKey(name) {
 			continue
 		}
 		isDeployment = isDeployment || semconv.IsDeploymentKey(name)
@@ -80,14 +84,15 @@ func (r *Record) parseMessage(members members) {
 		texts = slices.Insert(texts, 1, name)
 	}
 	r.Text, r.mentionText = strings.TrimSpace(strings.Join(texts, " ")), strings.Join(mentions, " ")
-	declaredKind := semconv.ChangeKind(members.getAttribute(semconv.ChangeKindKey))
 	switch flag := members.getAttribute(semconv.FlagKeyKeys...); {
-	case slices.Contains(semconv.ChangeKinds, declaredKind):
-		r.Kind, r.ID, r.isDeclared = declaredKind, members.getAttribute(semconv.ChangeIDKey), true
+	case r.isDeclared:
+		r.Kind, r.ID = declaredKind, members.getAttribute(semconv.ChangeIDKey)
 		r.targets = splitList(members.getAttribute(semconv.ChangeServicesKey))
 		r.hosts = splitList(members.getAttribute(semconv.ChangeHostsKey))
 	case flag != "":
 		r.Kind, r.ID = semconv.ChangeFlag, strings.TrimSuffix(flag+"="+members.getAttribute(semconv.FlagVariantKeys...), "=")
+		r.isEvaluation = strings.Contains(strings.ToLower(r.Text), "evaluat") ||
+			r.ID != flag && (message == "" || message == "feature_flag" || r.hasTrace && !semconv.StatesChange(r.Text))
 	case isDeployment:
 		r.Kind = semconv.ChangeRelease
 	case r.IsError():

@@ -22,7 +22,7 @@ const (
 // Search plans the reads of a Lookup, and interprets their rows.
 type Search struct {
 	Lookup
-	// IsTruncated means that the bounds have excluded records of a tool, or records whose words suggest a change.
+	// IsTruncated means that the bounds have excluded recorded changes, or records whose words suggest a change.
 	IsTruncated bool
 
 	indexes  map[string]*ServiceIndex
@@ -38,8 +38,11 @@ type Read struct {
 	Rows    []query.Row
 
 	priority     readPriority
-	rowCount     int64
+	rowCount     int64 // Zero for a result of PlanFurtherReads.
 	scannedCount float64
+	// hasChanges means that the index alone shows changes among its records.
+	hasChanges     bool
+	isOfNewVariant bool
 }
 
 type readPriority int
@@ -100,10 +103,10 @@ func (s *Search) PlanReads() (selected []*Read) {
 	var scannedCount float64
 	for _, read := range reads {
 		if len(selected) == maxReadCount || rowCount >= maxRowCount || scannedCount >= maxScannedCount {
-			s.IsTruncated = s.IsTruncated || read.priority < priorityRare
+			s.IsTruncated = s.IsTruncated || read.hasChanges
 			continue
 		}
-		s.IsTruncated = s.IsTruncated || read.priority < priorityRare && read.rowCount > maxRowsPerRead
+		s.IsTruncated = s.IsTruncated || read.hasChanges && read.rowCount > maxRowsPerRead
 		rowCount, scannedCount = rowCount+min(read.rowCount, maxRowsPerRead), scannedCount+read.scannedCount
 		selected = append(selected, read)
 	}
@@ -120,7 +123,9 @@ func planRead(index *ServiceIndex, statements []Statement, names Names) *Read {
 			read.priority = priorityChange
 		}
 	}
-	if len(names.FindMentions(index.Service)) > 0 ||
+	read.hasChanges = index.Service == semconv.ChangeService || (index.IsTool || read.rowCount < maxRowsPerRead) &&
+		slices.ContainsFunc(statements, func(statement Statement) bool { return statement.SuggestsChange })
+	if index.Service == semconv.ChangeService || len(names.FindMentions(index.Service)) > 0 ||
 		read.priority == priorityChange && len(names.FindMentions(strings.Join(templates, " "))) > 0 {
 		read.priority = priorityNamed
 	}
@@ -144,40 +149,56 @@ func planRead(index *ServiceIndex, statements []Statement, names Names) *Read {
 	return read
 }
 
-// PlanNamedReads returns, for those of reads that have reached their limit, the reads of only the records with one of
-// s.Names. The rows so far tell in which fields a tool names services.
-func (s *Search) PlanNamedReads(reads []*Read) (namedReads []*Read) {
+// PlanFurtherReads returns the reads that reads need if they have evaluations of flags, or have reached their limit. The caller
+// repeats it with its result, which is empty from the third call on.
+func (s *Search) PlanFurtherReads(reads []*Read) (furtherReads []*Read) {
+	for _, read := range reads {
+		if len(read.Request.Aggregates) > 0 {
+			furtherReads = append(furtherReads, planNewVariants(read)...)
+		}
+		if read.rowCount == 0 {
+			continue
+		}
+		if counts := planVariantCount(read); counts != nil {
+			furtherReads = append(furtherReads, counts)
+		}
+		if len(s.Names) > 0 && len(read.Rows) == maxRowsPerRead {
+			furtherReads = append(furtherReads, s.planNamedReads(read)...)
+		}
+	}
+	return furtherReads
+}
+
+// planNamedReads selects the earlier records of read that have one of s.Names, in the fields in which its rows name services.
+func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 	const maxFieldCount, sampleSize = 3, 100
 	var patterns []string
 	for _, name := range s.Names {
-		patterns = append(patterns, regexp.QuoteMeta(name))
+		patterns = append(patterns, regexp.QuoteMeta(strings.ToValidUTF8(name[:min(len(name), maxValueBytes)], "")))
 	}
-	for _, read := range reads {
-		if len(read.Rows) < maxRowsPerRead || len(patterns) == 0 {
-			continue
-		}
-		mentionCounts := map[string]int{}
-		for position := range sampleSize {
-			for key, text := range decodeMembers(read.Rows[position*maxRowsPerRead/sampleSize].JSON) {
-				if strings.HasPrefix(key, "body.") {
-					key = "body"
-				}
-				if key != "template" && slices.ContainsFunc(s.services.FindMentions(truncateText(text, maxTextBytes)),
+	mentionCounts := map[string]int{}
+	for position := range sampleSize {
+		for key, text := range decodeMembers(read.Rows[position*maxRowsPerRead/sampleSize].JSON) {
+			source, _, _ := strings.Cut(key, ".")
+			if source == "body" {
+				key = source
+			}
+			if (source == "body" || source == "attr" || source == "resource") &&
+				slices.ContainsFunc(s.services.FindMentions(truncateText(text, maxTextBytes)),
 					func(name string) bool { return name != read.Service }) {
-					mentionCounts[key]++
-				}
+				mentionCounts[key]++
 			}
 		}
-		fields := slices.SortedFunc(maps.Keys(mentionCounts), func(left, right string) int {
-			return cmp.Or(cmp.Compare(mentionCounts[right], mentionCounts[left]), cmp.Compare(left, right))
-		})
-		for _, field := range fields[:min(len(fields), maxFieldCount)] {
-			request := read.Request
-			request.End = read.Rows[len(read.Rows)-1].Time + 1
-			request.Filter = append(slices.Clip(request.Filter),
-				query.Filter{Field: field, Op: query.OpRegex, Value: strings.Join(patterns, "|")})
-			namedReads = append(namedReads, &Read{Service: read.Service, Request: request})
-		}
+	}
+	fields := slices.SortedFunc(maps.Keys(mentionCounts), func(left, right string) int {
+		return cmp.Or(cmp.Compare(mentionCounts[right], mentionCounts[left]), cmp.Compare(left, right))
+	})
+	for _, field := range fields[:min(len(fields), maxFieldCount)] {
+		request := read.Request
+		request.End = read.Rows[len(read.Rows)-1].Time + 1
+		request.Filter = append(slices.Clip(request.Filter),
+			query.Filter{Field: field, Op: query.OpRegex, Value: strings.Join(patterns, "|")})
+		namedReads = append(namedReads, &Read{Service: read.Service, Request: request})
 	}
 	return namedReads
 }
@@ -186,9 +207,13 @@ func (s *Search) PlanNamedReads(reads []*Read) (namedReads []*Read) {
 func (s *Search) ListChanges(reads []*Read) []Change {
 	var records []Record
 	for _, read := range reads {
+		if len(read.Request.Aggregates) > 0 {
+			continue
+		}
 		for _, row := range read.Rows {
 			record := ParseRecord(row)
-			isOfRequest := record.Kind == semconv.ChangeMessage && record.hasTrace
+			isOfRequest := record.Kind == semconv.ChangeMessage && record.hasTrace ||
+				record.isEvaluation && !read.isOfNewVariant
 			if record.Kind != "" && !isOfRequest && s.Times.Contains(record.changeNanos) {
 				records = append(records, record)
 			}

@@ -90,7 +90,11 @@ func (t faultTerms) findValue(change *changes.Change) string {
 	if len(t.values) == 0 {
 		return ""
 	}
-	return append(t.values.FindMentions(change.GetText()), "")[0]
+	text := change.GetText()
+	if len(change.Services) == 0 {
+		text += " " + strings.Join(change.Hosts, " ")
+	}
+	return append(t.values.FindMentions(text+" "+change.ID), "")[0]
 }
 
 // findWord returns the longest of t.words in the records of change, or "".

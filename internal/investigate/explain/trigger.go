@@ -3,7 +3,6 @@ package explain
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
@@ -48,7 +47,7 @@ func (p *proposal) newTriggerChoice(d *attribution.Diagnosis) *triggerChoice {
 		}
 	}
 	for index := range p.Changes {
-		if change := &p.Changes[index]; change.Kind.IsDeliberate() && !change.IsPeriodic() {
+		if change := &p.Changes[index]; change.Kind.IsDeliberate() && !change.IsPeriodic {
 			if distance := c.getDistance(change); distance >= 0 || change.IsUntargeted {
 				c.changeCounts[distance]++
 			}
@@ -116,8 +115,10 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 		change := &scope.Changes[index]
 		if best.Kind == attribution.KindRelease {
 			if best.Triggers == nil && change.Kind == semconv.ChangeRelease && slices.Contains(change.Services, best.Service) &&
-				strings.Contains(change.GetText(), best.GetVersion()) {
-				best.Triggers = []*attribution.Trigger{{Change: change, Probability: 1, SharedTerm: best.GetVersion()}}
+				change.MentionsVersion(best.GetVersion()) {
+				best.Triggers = []*attribution.Trigger{
+					{Change: change, Service: best.Service, Probability: 1, SharedTerm: best.GetVersion()},
+				}
 			}
 			continue
 		}
@@ -180,7 +181,7 @@ func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigge
 		return nil, nil
 	}
 	trigger := &attribution.Trigger{
-		Change: change, SharedTerm: c.terms.findValue(change),
+		Change: change, Service: cmp.Or(service, change.Records[0].Service), SharedTerm: c.terms.findValue(change),
 		OnsetNanos: cmp.Or(c.contrast.Onset.Start/2+c.contrast.Onset.End/2, c.GetOnset(c.symptom).Start),
 	}
 	features := Features{
@@ -213,12 +214,13 @@ func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigge
 
 // measureIncidental returns the parameters.Incidental of change.
 func measureIncidental(change *changes.Change) float64 {
-	isPropagated := len(change.Hosts) > 1 || !slices.Contains(change.Services, change.Records[0].Service)
+	resemblesChange := change.Records[0].Kind.IsDeliberate() || len(change.Hosts) > 1 ||
+		!slices.Contains(change.Services, change.Records[0].Service)
 	switch {
 	case change.Kind == semconv.ChangeMessage && change.Records[0].IsError():
 		return 2
 	case change.Kind == semconv.ChangeMessage:
-		return 1 + (convertBool(change.Records[0].IsProblem())-convertBool(isPropagated))/2
+		return 1 + (convertBool(change.Records[0].IsProblem())-convertBool(resemblesChange))/2
 	case !change.Kind.IsDeliberate():
 		return 1
 	default:

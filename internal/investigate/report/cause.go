@@ -420,7 +420,7 @@ func (p *CausePlan) listEvents() (events []Event) {
 		}
 	}
 	for _, trigger := range p.diagnosis.Triggers {
-		events = append(events, newChangeEvent(trigger.Records[0].Service, trigger.Change))
+		events = append(events, newChangeEvent(trigger.Service, trigger.Change))
 	}
 	if p.diagnosis.Mechanism != nil {
 		events = append(events, newEvent(p.scope, p.diagnosis.Mechanism))

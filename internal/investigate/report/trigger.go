@@ -66,8 +66,8 @@ func quoteRecords(records []changes.Record) string {
 	var sentences []string
 	for _, record := range records {
 		source := record.Service + " logged"
-		if record.Service == semconv.UnknownService {
-			source = "A record says"
+		if record.Service == semconv.UnknownService || record.Service == semconv.ChangeService {
+			source = "The record says"
 		}
 		sentences = append(sentences, source+` "`+record.Text+`".`)
 	}
@@ -82,9 +82,6 @@ func ConvertChange(change *changes.Change, snapshotID string) (client.Change, er
 		Kind: string(change.Kind), ID: change.ID, Services: append([]string{}, change.Services...),
 		Hosts: append([]string{}, change.Hosts[:min(len(change.Hosts), maxHostCount)]...), HostCount: len(change.Hosts),
 		Summary: toSentence(describeChange(change)), Records: []client.ChangeRecord{}, RecordCount: change.RecordCount,
-	}
-	if change.IsUntargeted {
-		converted.Services, converted.Hosts, converted.HostCount = []string{}, []string{}, 0
 	}
 	for _, record := range change.Records {
 		request := record.BuildQuery()
@@ -114,7 +111,7 @@ func (p *CausePlan) planTriggerLinks() {
 		p.planReleaseTraces(d)
 	}
 	for _, trigger := range d.Triggers {
-		link := linkPlan{role: roleTrigger, service: trigger.Records[0].Service, timeNanos: trigger.Times.Start}
+		link := linkPlan{role: roleTrigger, service: trigger.Service, timeNanos: trigger.Times.Start}
 		for _, record := range trigger.Records {
 			link.queries = append(link.queries,
 				&Query{Request: record.BuildQuery(), summary: "A record of the " + describeChange(trigger.Change) + "."})
@@ -228,7 +225,7 @@ func (a *Analysis) listChangeEvents(diagnoses []*attribution.Diagnosis) (events 
 			return service != nil && (len(service.Rollouts) == 0 || !change.Kind.IsLifecycle())
 		})
 		if serviceIndex >= 0 && change.Kind.IsDeliberate() && change.Times.Overlaps(times) && !isTrigger[change] &&
-			!change.IsPeriodic() && len(events) < maxCount {
+			!change.IsPeriodic && len(events) < maxCount {
 			events = append(events, newChangeEvent(change.Services[serviceIndex], change))
 		}
 	}

@@ -4,6 +4,9 @@ import { formatQuantity, formatTime, formatTimestamp } from "./format.js";
 const margin = { left: 54, right: 6, top: 8, bottom: 18 };
 const minDragPixels = 5;
 const maxListedSeriesCount = 8;
+/** The tooltip lists up to maxListedChangeCount changes within this distance of the pointer. */
+const markerPixels = 6;
+const maxListedChangeCount = 3;
 
 /**
  * @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text]
@@ -33,6 +36,13 @@ class Chart {
     this.low = values.reduce((left, right) => Math.min(left, right), 0);
     this.high = magnitude * Math.ceil(maximum / magnitude);
     new ResizeObserver(() => this.svg.isConnected && this.drawChart()).observe(this.svg);
+    /** @type {Change[] | null} */
+    this.changes = [];
+    options.changes?.then((changes) => {
+      this.changes = changes?.filter(({ time, end }) =>
+        Date.parse(end) >= options.start && Date.parse(time) < options.end) ?? null;
+      if (this.svg.isConnected) this.drawChart();
+    });
     this.svg.onpointerdown = (event) => this.startDrag(event);
     this.svg.onpointermove = (event) => this.showCursor(event);
     this.svg.onpointerup = (event) => this.finishDrag(event);
@@ -83,6 +93,17 @@ class Chart {
     }
   }
 
+  drawChanges() {
+    if (!this.changes) {
+      this.svg.append(createShape("text", { x: margin.left + 3, y: margin.top + 11 }, "changes are unavailable"));
+    }
+    for (const { time, probability } of this.changes ?? []) {
+      const x = this.getX(Date.parse(time));
+      const points = [[x, this.getY(this.low)], [x, margin.top], [x - 4, 1], [x + 4, 1], [x, margin.top]].join(" ");
+      this.svg.append(createShape("polygon", { class: probability ? "change trigger" : "change", points }));
+    }
+  }
+
   drawChart() {
     const { start, end, series, uncoveredFrom, onset } = this.options;
     this.svg.replaceChildren(this.overlay);
@@ -92,6 +113,7 @@ class Chart {
         createShape("text", { x: this.getX(end) - 3, y: margin.top + 11, "text-anchor": "end" }, "not covered"));
     }
     if (onset !== undefined && onset >= start && onset < end) this.svg.append(this.createBand("onset", onset, onset));
+    this.drawChanges();
     for (const { points, style } of series.toReversed()) {
       const commands = points.map(([time, value], index) => {
         const command = (points[index - 1]?.[1] ?? null) === null ? "M" : "L";
@@ -110,10 +132,14 @@ class Chart {
       const nearest = points.toSorted(([left], [right]) => Math.abs(left - time) - Math.abs(right - time))[0];
       return typeof nearest?.[1] === "number" ? [{ label, style, value: nearest[1] }] : [];
     }).sort((left, right) => right.value - left.value).slice(0, maxListedSeriesCount);
+    const nearChanges = (this.changes ?? [])
+      .filter((change) => Math.abs(this.getX(Date.parse(change.time)) - this.getX(time)) <= markerPixels)
+      .sort((left, right) => (right.probability ?? 0) - (left.probability ?? 0)).slice(0, maxListedChangeCount);
     this.overlay.replaceChildren(this.createBand("selection", this.dragStartTime ?? time, time));
     this.tooltip.classList.toggle("left", time > (start + end) / 2);
     this.tooltip.replaceChildren(formatTime(formatTimestamp(time)),
-      ...entries.map(({ label, style, value }) => createBox(style, `${label}: ${formatQuantity(value, unit)}`)));
+      ...entries.map(({ label, style, value }) => createBox(style, `${label}: ${formatQuantity(value, unit)}`)),
+      ...nearChanges.map(({ summary, records }) => createBox("change", `${summary} ${records[0]?.text ?? ""}`)));
   }
 
   hideCursor() {

@@ -1,6 +1,7 @@
 // The charts and the evidence of a report.
 
 import { fetchOverview, maxOverviewMillis } from "./api.js";
+import { addTriggers, fetchChanges } from "./changes.js";
 import { createChart, getAxisRange } from "./chart.js";
 import { appendChild, createBadge, createBox, createElement, createLink, createNote } from "./dom.js";
 import { buildExplorerLink } from "./explorer.js";
@@ -51,6 +52,7 @@ export async function loadServiceCharts(report, service, cause) {
   const [axis, baseline] = [window, report.baseline].map(getAxisRange);
   const isShifted = baseline.start < baseline.end && baseline.end <= axis.start;
   const windows = isShifted ? [window, limitWindow(report.baseline)] : [window];
+  const changes = addTriggers(fetchChanges(window, [service], report.snapshot), cause?.triggers ?? []);
   const overviews = await Promise.all(windows.map((times) =>
     fetchOverview(times, { service, snapshot: report.snapshot })));
   const shift = axis.end - baseline.end;
@@ -65,7 +67,7 @@ export async function loadServiceCharts(report, service, cause) {
     const gap = report.coverage?.find((entry) =>
       entry.service === service && entry.signal === measure.signal && !entry.complete);
     const uncoveredFrom = gap && Date.parse(gap.covered_through);
-    return createChart({ ...measure, ...axis, series, uncoveredFrom, onset: getOnset(cause) });
+    return createChart({ ...measure, ...axis, series, uncoveredFrom, changes, onset: getOnset(cause) });
   }));
 }
 

@@ -1,6 +1,7 @@
 // The search pages of logs, spans and metrics.
 
 import { APIError, InputError, fetchJSON, readWithFallback, runQuery } from "./api.js";
+import { fetchChanges } from "./changes.js";
 import { createBox, createCard, createElement, createLink, createPager, createTable, createToolbar } from "./dom.js";
 import { listFormFilters, parseCondition } from "./filters.js";
 import { capitalizeText, formatFilter, formatValue } from "./format.js";
@@ -153,8 +154,9 @@ class Explorer {
     if (signal === "metrics" && !filter.some(({ field }) => field === "name")) return this.loadMetricNames(selection);
     const isCounter = counter ? counter === "true" : undefined;
     const breakdown = { fields: splitFields(group), causeValue: cause, isCounter };
+    const changes = parameters.service ? fetchChanges(selection, [parameters.service], snapshot) : undefined;
     return [
-      createPanels(selection, breakdown, { onSelect: (window) => openLink(this.buildLink(window)) }),
+      createPanels(selection, breakdown, { changes, onSelect: (window) => openLink(this.buildLink(window)) }),
       createAsyncBox(() => this.loadRecords(selection)),
     ];
   }

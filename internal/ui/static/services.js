@@ -1,4 +1,5 @@
 import { InputError, fetchJSON, fetchOverview, maxOverviewMillis } from "./api.js";
+import { fetchChanges, selectChanges } from "./changes.js";
 import { createChart, getAxisRange } from "./chart.js";
 import { createBadge, createBox, createElement, createLink, createNote, createPager, createToolbar } from "./dom.js";
 import { formatQuantity, formatTime, formatTimestamp, formatWindow } from "./format.js";
@@ -34,9 +35,9 @@ function getLastMinute(window) {
 /**
  * @param {Overview} overview @param {ServiceSeries} series @param {TimeWindow} window
  * @param {ViewParameters} range The range that the user chose, if any. @param {RecentOverview[]} recents
- * @returns {HTMLElement}
+ * @param {Promise<Change[] | null>} changes Those of all services of overview. @returns {HTMLElement}
  */
-function createServiceCard(overview, series, window, range, recents) {
+function createServiceCard(overview, series, window, range, recents, changes) {
   const { service, symptoms } = series;
   const deliveredWindow = getDeliveredWindow(window, series);
   const [recent] = recents.filter((other) => other.window.end === getLastMinute(deliveredWindow).end);
@@ -51,6 +52,7 @@ function createServiceCard(overview, series, window, range, recents) {
     return createChart({
       ...measure, ...getAxisRange(window), onset: symptoms[0] && Date.parse(symptoms[0].onset),
       uncoveredFrom: series.late_since ? Date.parse(series.late_since) : undefined,
+      changes: selectChanges(changes, service),
       figure: recentValue === null ? "no data" : formatQuantity(recentValue, measure.unit),
       series: [{ label: measure.title, style: isHarmed ? "harmed" : "series-0", points }],
       onSelect: (selection) => openLink(buildLink("investigate", { service, ...selection })),
@@ -102,13 +104,14 @@ async function loadServices(parameters) {
   if (serviceCount === 0) return createBox("state empty", `No matching service has data in ${formatWindow(window)}.`);
   const offset = Number(parameters.offset ?? 0);
   const chartWindow = { ...window, end: formatTimestamp(Math.min(Date.parse(window.end), getNewestTime(overview))) };
+  const changes = fetchChanges(chartWindow, services.map(({ service }) => service), overview.snapshot);
   const recents = await fetchRecentOverviews(overview, chartWindow);
   /** @param {number} pageOffset */
   const buildPageLink = (pageOffset) => buildLink("services", { ...parameters, offset: `${Math.max(0, pageOffset)}` });
   return [
     createNote(createElement("strong", {}, `${unhealthyCount} unhealthy of ${serviceCount}.`),
       " Figures are of the last minute of the range whose data has arrived. Drag over a chart to investigate that time."),
-    services.map((series) => createServiceCard(overview, series, chartWindow, { start, end }, recents)),
+    services.map((series) => createServiceCard(overview, series, chartWindow, { start, end }, recents, changes)),
     createPager({
       "Previous page": offset > 0 && buildPageLink(offset - pageSize),
       "Next page": offset + pageSize < serviceCount && buildPageLink(offset + pageSize),
