@@ -202,6 +202,25 @@ func TestCongestionWindow(t *testing.T) {
 	}
 }
 
+func TestWindowAdmitsTheUsualRateUnderOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchesPerSecond, overloadLatency = 250, 300 * time.Millisecond
+		window := newCongestionWindow(new(delayedTenants))
+		window.isProcessorBound = func() bool { return true }
+		for _, latency := range []time.Duration{10 * time.Millisecond, overloadLatency} {
+			for range 12 * batchesPerSecond {
+				window.observeCommit("heavy", 50_000, shard.Receipt{CommitLatency: latency, Term: 1}, true)
+				window.bursts.observeCommit("heavy", commitSample{sizeBytes: 50_000, latency: latency, term: 1, isShared: true})
+				time.Sleep(time.Second / batchesPerSecond)
+			}
+		}
+		neededCount := int(batchesPerSecond * overloadLatency.Seconds())
+		if size := window.tenants["heavy"].window; size < neededCount || size > 2*neededCount {
+			t.Errorf("window=%d, expected %d to %d", size, neededCount, 2*neededCount)
+		}
+	})
+}
+
 func TestActiveTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var active activeTenants

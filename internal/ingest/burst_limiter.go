@@ -101,6 +101,16 @@ func (r *tenantRate) getGuaranteedRate() float64 {
 	return max(guaranteedRateFactor*r.established, minGuaranteedRate)
 }
 
+// getEstablishedRate returns zero for an unknown tenant.
+func (l *burstLimiter) getEstablishedRate(tenant string) float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if rate := l.tenants[tenant]; rate != nil {
+		return rate.established
+	}
+	return 0
+}
+
 // check returns a CodeRateLimited error if tenant has a limit and exceeds it.
 func (l *burstLimiter) check(tenant string) error {
 	l.mutex.Lock()

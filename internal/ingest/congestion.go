@@ -23,6 +23,8 @@ const (
 	// goroutines wait for a processor. If a disk is slow instead, more batches per fsync are what keeps the rate up.
 	overloadDelay     = 100 * time.Millisecond
 	minOverloadWindow = 8
+	// A window has room for the batches that its tenant usually sends in usualWindowSeconds.
+	usualWindowSeconds = 0.5
 	// minRecentBytes is the decayed usage below which an idle tenant is forgotten.
 	minRecentBytes = 1 << 10
 )
@@ -30,8 +32,8 @@ const (
 // congestionWindow limits each tenant's batches between decoding and commit in one shard, so that excess load waits in
 // the queue of its own tenant and not in those of the processors, connections and disks, which all tenants share.
 //
-// The window of the heaviest tenant shrinks only under overload, and only while another tenant is active. It cannot
-// limit the rate of a shard that is not overloaded, because even one slot commits hundreds of batches per second.
+// The window of the heaviest tenant shrinks only under overload, and only while another tenant is active. It admits
+// the tenant's usual rate unless commits take over usualWindowSeconds.
 type congestionWindow struct {
 	queue            *admission.Semaphore
 	bursts           burstLimiter
@@ -50,8 +52,9 @@ type congestionWindow struct {
 
 type tenantUsage struct {
 	window           int
-	peakRunningCount int     // In the current interval.
-	recentBytes      float64 // An exponentially decayed sum.
+	peakRunningCount int // In the current interval.
+	// Exponentially decayed sums.
+	recentBytes, recentCount float64
 }
 
 // commitSample describes a committed batch.
@@ -111,6 +114,7 @@ func (w *congestionWindow) observeCommit(tenant string, sizeBytes int64, receipt
 		w.tenants[tenant] = usage
 	}
 	usage.recentBytes += float64(sizeBytes)
+	usage.recentCount++
 	usage.peakRunningCount = max(usage.peakRunningCount, runningCount)
 	w.lowestLatencies[0] = min(w.lowestLatencies[0], latency)
 	w.commitCount++
@@ -130,12 +134,14 @@ func (w *congestionWindow) adjustLocked(now time.Time, isShared bool) {
 	decay := math.Exp(-now.Sub(w.intervalStart).Seconds() / recentRateSeconds)
 	for name, usage := range w.tenants {
 		if usage == heaviest && isShared && 2*w.overloadedCount > w.commitCount && w.isProcessorBound() {
-			usage.window = max(min(usage.window, usage.peakRunningCount)*3/4, minOverloadWindow)
+			usualCount := usualWindowSeconds * w.bursts.getEstablishedRate(name) * usage.recentCount / max(usage.recentBytes, 1)
+			usage.window = max(min(usage.window, usage.peakRunningCount)*3/4, int(min(usualCount, maxWindow)), minOverloadWindow)
 		} else {
 			usage.window = min(usage.window+1+usage.window/4, maxWindow)
 		}
 		usage.peakRunningCount = 0
 		usage.recentBytes *= decay
+		usage.recentCount *= decay
 		if usage.recentBytes < minRecentBytes {
 			delete(w.tenants, name)
 		}
