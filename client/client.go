@@ -222,7 +222,10 @@ func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Resp
 		case <-ctx.Done():
 			return Response{}, fmt.Errorf("%w; the last attempt failed: %w", context.Cause(ctx), err)
 		}
-		nodeIndex++
+		// Another node would only forward the batch to the leader that has refused it.
+		if !hasAffinity || !HasStatus(err, http.StatusTooManyRequests) {
+			nodeIndex++
+		}
 	}
 }
 

@@ -265,6 +265,28 @@ func TestSourceFollowsPreferredNodeAmongConfiguredURLs(t *testing.T) {
 	}
 }
 
+func TestRefusedBatchIsRetriedOnTheNodeOfItsSource(t *testing.T) {
+	var hosts sync.Map
+	var requestCount, hostCount atomic.Int64
+	handler := func(writer http.ResponseWriter, request *http.Request) {
+		if _, exists := hosts.LoadOrStore(request.Host, true); !exists {
+			hostCount.Add(1)
+		}
+		if requestCount.Add(1) == 2 {
+			writer.WriteHeader(http.StatusTooManyRequests)
+		}
+	}
+	c := newTestClient(t, Options{URLs: []string{startServer(t, handler), startServer(t, handler)}})
+	for range 2 {
+		if _, err := c.SendBatch(t.Context(), Batch{StreamKey: StreamKey{Signal: Logs, Source: "host-1"}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if requestCount.Load() != 3 || hostCount.Load() != 1 {
+		t.Errorf("request_count=%d, host_count=%d; expected 3 and 1", requestCount.Load(), hostCount.Load())
+	}
+}
+
 func TestMisconfigurationIsNotRetried(t *testing.T) {
 	url := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"error": {"code": "misconfigured"}}`, http.StatusServiceUnavailable)
