@@ -84,12 +84,15 @@ func (s Suspension) Resume() {
 }
 
 // GetContext returns a context for work during the suspension, in which Run acquires slots of its own.
-func (s Suspension) GetContext() context.Context {
-	if s.slot == nil {
-		return s.ctx
+func (s Suspension) GetContext() context.Context { return DetachSlot(s.ctx) }
+
+// DetachSlot returns ctx without its CPU slot, for a goroutine that runs beside the holder.
+func DetachSlot(ctx context.Context) context.Context {
+	if getScope(ctx).slot == nil {
+		return ctx
 	}
-	detachedScope := *getScope(s.ctx)
-	detachedScope.Context, detachedScope.slot = s.ctx, nil
+	detachedScope := *getScope(ctx)
+	detachedScope.Context, detachedScope.slot = ctx, nil
 	return &detachedScope
 }
 

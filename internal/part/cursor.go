@@ -30,6 +30,9 @@ type cursor struct {
 	reservedBytes int64
 	isDeferred    bool // It has finished this pass early, because its next block did not fit.
 
+	prefetcher *prefetcher
+	prefetched *prefetchedBlock // Nil if there is none.
+
 	filters [][filterCount][]byte // Of reader. Nil until a block is copied.
 
 	// block is the rows of decoded before decodedEnd: all of them, or the last piece if it is oversized.
@@ -72,10 +75,21 @@ func (c *cursor) getOldestTime() int64 {
 	return slices.Min(c.oldestTimes)
 }
 
-// start moves to the first run of a partition that has not been read. Partitions must not descend.
-func (c *cursor) start(ctx context.Context, times model.TimeRange) error {
+// startPass moves before the first run of a partition that has not been read. Partitions must not descend.
+func (c *cursor) startPass(times model.TimeRange) {
 	c.times, c.nextBlock, c.block, c.isDeferred = times, 0, nil, false
-	return c.advance(ctx)
+	c.prefetchBlock()
+}
+
+func (c *cursor) shouldCopy(blockIndex int) bool {
+	info := &c.reader.blocks[blockIndex]
+	return isWorthCopying(info, c.blockBytes[blockIndex]) && info.Times.Intersect(c.times) == info.Times
+}
+
+func (c *cursor) selectMergedColumns(info *BlockInfo) []uint32 {
+	return slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
+		return isPositionColumn(info.Columns[index]) && !c.reader.KeepsCommitEpochs
+	})
 }
 
 func (c *cursor) isAtBlockEnd() bool {
@@ -99,7 +113,7 @@ func (c *cursor) advance(ctx context.Context) error {
 		if c.oldestTimes[blockIndex] >= c.times.End {
 			continue
 		}
-		c.isCopy = isWorthCopying(info, c.blockBytes[blockIndex]) && info.Times.Intersect(c.times) == info.Times
+		c.isCopy = c.shouldCopy(blockIndex)
 		if c.isCopy {
 			c.key, c.timeNanos = rowKey{info.Tenant, info.Signal, info.Services[0].Service}, info.Times.Start
 			return nil
@@ -143,10 +157,8 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	if isReserved, err := c.reserveBlock(c.blockBytes[blockIndex]); !isReserved { // As known from an earlier pass.
 		return err
 	}
-	columnIndexes := slices.DeleteFunc(slices.Clone(selectColumns(info, nil)), func(index uint32) bool {
-		return isPositionColumn(info.Columns[index]) && !c.reader.KeepsCommitEpochs
-	})
-	chunks, err := c.reader.readChunks(ctx, info, columnIndexes)
+	columnIndexes := c.selectMergedColumns(info)
+	chunks, err := c.loadChunks(ctx)
 	if err == nil {
 		c.blockBytes[blockIndex], err = estimateBlockBytes(info, columnIndexes, chunks)
 	}
@@ -163,7 +175,7 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	if c.memory.spareBodies == nil && info.Signal == model.Logs {
 		c.memory.spareBodies, _ = mergedBodies.Get().(*logbody.Bodies)
 	}
-	rows, err := c.selectRows(ctx, blockIndex)
+	rows, err := c.selectRows(blockIndex, columnIndexes, chunks)
 	if err != nil || len(rows) == 0 {
 		return err
 	}
@@ -187,7 +199,7 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 }
 
 // selectRows returns the rows of a block that are selected and in the partition, and updates its oldest time.
-func (c *cursor) selectRows(ctx context.Context, blockIndex int) ([]uint32, error) {
+func (c *cursor) selectRows(blockIndex int, columnIndexes []uint32, chunks [][]byte) ([]uint32, error) {
 	info := &c.reader.blocks[blockIndex]
 	rows := c.memory.indexes.take(info.RowCount)[:0]
 	for _, service := range c.selectServices(info) {
@@ -197,7 +209,12 @@ func (c *cursor) selectRows(ctx context.Context, blockIndex int) ([]uint32, erro
 	if info.Times.Intersect(c.times) == info.Times {
 		return rows, nil
 	}
-	source, err := c.reader.ReadBlock(ctx, blockIndex, []string{block.ColumnTime})
+	timeIndexes := selectColumns(info, []string{block.ColumnTime})
+	timeChunks := make([][]byte, len(timeIndexes))
+	for position, index := range timeIndexes {
+		timeChunks[position] = chunks[slices.Index(columnIndexes, index)]
+	}
+	source, _, err := c.reader.decodeRows(blockIndex, timeIndexes, timeChunks, block.GetRowSequence(info.RowCount), c.memory)
 	if err != nil {
 		return nil, err
 	}

@@ -69,13 +69,16 @@ type MergeOptions struct {
 
 // Merge rewrites the rows of inputs, without sections, as parts of one tenant, signal and time
 // partition each, and passes each to emit, which can retain it. It holds at most one decoded block per input,
-// 64 MiB of pending rows and one output in memory. It copies large blocks of logs and spans without decoding them, and
-// reads any other block once for each partition in which the block has rows.
+// MaxPrefetchedBytes, 64 MiB of pending rows and one output in memory. It copies large blocks of logs and spans without
+// decoding them, and reads any other block once for each partition in which the block has rows.
 func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit func(File) error) error {
 	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
 	cursors, memory := make([]*cursor, len(inputs)), &inputMemory{reserve: options.Reserve}
+	reads := newPrefetcher(ctx)
+	defer reads.close()
 	for index, input := range inputs {
 		cursors[index] = newCursor(input, &options, memory)
+		cursors[index].prefetcher = reads
 		cursors[index].bodiesID, cursors[index].inputCount = uint32(index), uint32(len(inputs))
 	}
 	defer func() {
@@ -136,7 +139,10 @@ type merger struct {
 func (m *merger) mergePass(ctx context.Context, times model.TimeRange) error {
 	var queue cursorQueue
 	for _, current := range m.cursors {
-		if err := current.start(ctx, times); err != nil {
+		current.startPass(times)
+	}
+	for _, current := range m.cursors {
+		if err := current.advance(ctx); err != nil {
 			return err
 		}
 		if !current.isFinished {

@@ -1,10 +1,12 @@
 package part
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -193,4 +195,23 @@ func TestMergeKeepsPendingBodiesWhenTheNextRowsHaveNone(t *testing.T) {
 		return model.TimeRange{Start: timeNanos, End: timeNanos + 100}
 	}}, encodeBlocks(t, source))
 	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, outputs...)))
+}
+
+// delayedSource takes one second for each read.
+type delayedSource struct{ Source }
+
+func (s delayedSource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
+	time.Sleep(time.Second)
+	return s.Source.ReadRange(ctx, offset, length)
+}
+
+func TestMergeReadsItsInputsConcurrently(t *testing.T) {
+	file := encodeBlocks(t, blocktest.Build("tenant", model.Logs, blocktest.Row{block.ColumnBody: "line"}))
+	mergeFiles(t, MergeOptions{}, file) // It creates the channels of the shared codecs outside the bubble.
+	input := MergeInput{Reader: openFile(t, file).WithSource(delayedSource{MemorySource(file.Data)})}
+	synctest.Test(t, func(t *testing.T) {
+		startTime, inputs := time.Now(), slices.Repeat([]MergeInput{input}, 3*maxConcurrentPrefetches)
+		checkNoError(t, Merge(t.Context(), inputs, MergeOptions{}, func(File) error { return nil }))
+		checkEqual(t, "seconds", []float64{3}, []float64{time.Since(startTime).Seconds()})
+	})
 }

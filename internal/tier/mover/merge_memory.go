@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 )
 
 const (
@@ -37,8 +38,8 @@ func (m *Mover) estimateMergeBytes(task *mergeTask) (totalBytes, blockBytes int6
 		}
 	}
 	outputBytes := 2 * min(sumSizes(task.Inputs), m.options.TargetPartBytes)
-	return blockBytes + indexBytes + 2*min(rawBytes, pendingBytes) + min(cachedBytes, m.getTaskBytes()) + outputBytes,
-		blockBytes
+	cachedBytes = max(min(cachedBytes, m.getTaskBytes()), min(sumSizes(task.Inputs), part.MaxPrefetchedBytes))
+	return blockBytes + indexBytes + 2*min(rawBytes, pendingBytes) + cachedBytes + outputBytes, blockBytes
 }
 
 // getMaxTailBytes limits the stored indexes of the inputs of a rewrite, all of which its planner and workers open.
