@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
@@ -42,6 +43,8 @@ type Options struct {
 	ReportDisk func() catalog.DiskUsage
 	// ReportLatencies returns what the leader compares between nodes. Without it, no node becomes degraded.
 	ReportLatencies func() outlier.Report
+	// ReportLoad is optional. Without it, every node leads an equal share of the shards.
+	ReportLoad func() admission.Load
 	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.
 	CheckFailure func() error
 	// IsDuplicate is the last value of SaveDuplicate. A duplicate takes its name from no member.

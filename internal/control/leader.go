@@ -32,6 +32,7 @@ type leader struct {
 	catalogMembers    []model.NodeID
 	catalogVoterCount atomic.Int64 // The length that catalogMembers should have.
 	zones             placement.ZoneMonitor
+	shedder           placement.LeaderShedder
 
 	// barrierSlot is held while a barrier commits. It guards confirmedBarrier, the number of the last that did.
 	barrierSlot      *semaphore.Weighted
@@ -62,6 +63,7 @@ type receivedHeartbeat struct {
 	catalogIndex uint64
 	failure      string
 	latencies    outlier.Report
+	writeLoad    float64
 	unreachable  []model.NodeID
 	retention    *catalog.RetentionPolicy
 	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
@@ -143,7 +145,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	received := previous.advance(&message, time.Now())
 	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
 	received.soundAt, received.retention = received.receivedAt, message.Retention
-	received.latencies, received.unreachable = message.Latencies, message.Unreachable
+	received.latencies, received.unreachable, received.writeLoad = message.Latencies, message.Unreachable, message.WriteLoad
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
 	}

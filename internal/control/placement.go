@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/placement"
@@ -54,11 +55,12 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 	current := make([][]model.NodeID, cluster.ShardCount)
 	options.MoveLimit = rebalanceMoveLimit
 	for index, shard := range shards {
-		current[index] = shard.DesiredNodes
+		current[index], options.Leaders = shard.DesiredNodes, append(options.Leaders, shard.Leader)
 		if !haveSameNodes(shard.Voters, shard.DesiredNodes) {
 			options.MoveLimit--
 		}
 	}
+	options.ShedCounts = l.shedder.UpdateShedCounts(l.computeOverloads(nodes), options.Leaders, time.Now())
 	changes := map[model.ShardID][]model.NodeID{}
 	for index, desiredNodes := range placement.PlaceGroups(nodes, current, options) {
 		if len(shards) == 0 && (len(nodes) < cluster.InitialNodeCount || len(desiredNodes) < catalog.MinVoterCount) {
@@ -71,4 +73,15 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 	if len(changes) > 0 {
 		l.propose(ctx, catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: changes}})
 	}
+}
+
+// computeOverloads compares the nodes that can lead shards.
+func (l *leader) computeOverloads(nodes []*catalog.Node) map[model.NodeID]float64 {
+	writeLoads := map[model.NodeID]float64{}
+	for _, node := range nodes {
+		if node.IsEligible(catalog.RoleHot) && canLead(node) {
+			writeLoads[node.ID] = l.getHeartbeat(node.ID).writeLoad
+		}
+	}
+	return admission.ComputeOverloads(writeLoads)
 }

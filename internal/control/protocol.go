@@ -71,6 +71,7 @@ type heartbeat struct {
 	Failure       string   `cbor:",omitempty"` // See Options.CheckFailure.
 	// Retention is the sender's configuration, unless that equals the catalog's policy.
 	Retention *catalog.RetentionPolicy `cbor:",omitempty"`
+	WriteLoad float64                  `cbor:",omitempty"` // See admission.Load.
 	// See outlier.Member.
 	Latencies   outlier.Report `cbor:",omitempty"`
 	Unreachable []model.NodeID `cbor:",omitempty"`

@@ -33,6 +33,9 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 	if c.options.ReportLatencies != nil && c.state.GetClusterVersion() >= model.Version050 {
 		message.Latencies, message.Unreachable = c.options.ReportLatencies(), c.links.listUnreachableNodes()
 	}
+	if c.options.ReportLoad != nil && c.state.GetClusterVersion() >= model.Version050 {
+		message.WriteLoad = c.options.ReportLoad().Write
+	}
 	if c.options.CheckFailure != nil {
 		if err := c.options.CheckFailure(); err != nil {
 			message.Failure = err.Error()

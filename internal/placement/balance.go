@@ -2,7 +2,10 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // move replaces one member of a group.
@@ -56,31 +59,56 @@ func (p *planner) listMoves(groupIndex int) (moves []move) {
 	return moves
 }
 
-// balanceLeaders moves leaderships along chains of groups from a node to one that leads at least two fewer.
-func (p *planner) balanceLeaders() {
+// adoptLeader makes the elected leader of members the preferred one, if that is lost or its zone has failed. After the
+// failure of one node, its few leaderships need no balancing.
+func (p *planner) adoptLeader(members group, leader model.NodeID) {
+	index := slices.IndexFunc(members, func(member *plannedNode) bool { return member.ID == leader && member.isEligible })
+	if index > 0 && (members[0].Lost || !members[0].Up && slices.Contains(p.options.FailedZones, members[0].Zone)) {
+		members[0], members[index] = members[index], members[0]
+	}
+}
+
+// leaderships has the groups that each node leads.
+type leaderships map[*plannedNode][]group
+
+// getWeight returns the number of groups of node, plus enough to make it shed shedCount of them although a difference
+// of one is balanced.
+func (l leaderships) getWeight(node *plannedNode) int {
+	return len(l[node]) + node.shedCount + min(node.shedCount, 1)
+}
+
+func (l leaderships) compareWeights(a, b *plannedNode) int { return l.getWeight(a) - l.getWeight(b) }
+
+// balanceLeaders moves leaderships along chains of groups from a node to one with a lower weight.
+func (p *planner) balanceLeaders(hasFinalMembers bool) {
 	for isChanged := true; isChanged; {
-		ledGroups := map[*plannedNode][]group{}
+		ledGroups := leaderships{}
 		for _, members := range p.groups {
 			if len(members) > 0 {
 				ledGroups[members[0]] = append(ledGroups[members[0]], members)
 			}
 		}
 		busiestFirst := slices.SortedStableFunc(slices.Values(p.candidates), func(a, b *plannedNode) int {
-			return len(ledGroups[b]) - len(ledGroups[a])
+			return ledGroups.compareWeights(b, a)
 		})
 		isChanged = slices.ContainsFunc(busiestFirst, func(node *plannedNode) bool {
-			return shiftLeadership(ledGroups, node)
+			return shiftLeadership(ledGroups, node, hasFinalMembers)
 		})
 	}
 }
 
-// shiftLeadership moves one leadership of source to a node that leads at least two fewer groups. Each step of the chain
-// is an election, so it takes the shortest, to the node with the fewest leaderships.
-func shiftLeadership(ledGroups map[*plannedNode][]group, source *plannedNode) bool {
+// shiftLeadership moves one leadership of source to a node whose weight is at least two less. Each step of the chain
+// is an election, so it takes the shortest, to the node with the least weight. A change of the members could move a leader
+// again, so until hasFinalMembers it makes only single steps that correct a larger difference.
+func shiftLeadership(ledGroups leaderships, source *plannedNode, hasFinalMembers bool) bool {
+	minDifference, maxStepCount := 3, 1
+	if hasFinalMembers {
+		minDifference, maxStepCount = 2, math.MaxInt
+	}
 	reachedThrough := map[*plannedNode]group{source: nil}
-	for frontier := []*plannedNode{source}; len(frontier) > 0; {
-		target := slices.MinFunc(frontier, func(a, b *plannedNode) int { return len(ledGroups[a]) - len(ledGroups[b]) })
-		if len(ledGroups[target]) <= len(ledGroups[source])-2 {
+	for frontier, stepCount := []*plannedNode{source}, 0; len(frontier) > 0 && stepCount <= maxStepCount; stepCount++ {
+		target := slices.MinFunc(frontier, ledGroups.compareWeights)
+		if ledGroups.compareWeights(source, target) >= minDifference {
 			for target != source {
 				members := reachedThrough[target]
 				previousLeader := members[0]

@@ -19,12 +19,17 @@ type Options struct {
 	// MoveLimit is the number of healthy replicas that may move to improve zone diversity or balance.
 	MoveLimit   int
 	FailedZones []string // See ZoneMonitor.
+	// Leaders has the elected leader of each group, which succeeds a preferred one that has failed. It is optional.
+	Leaders []model.NodeID
+	// ShedCounts has the number of groups by which a node should lead fewer than its share. See LeaderShedder.
+	ShedCounts map[model.NodeID]int
 }
 
 type plannedNode struct {
 	*catalog.Node
 	zoneIndex    int
 	replicaCount int
+	shedCount    int // See Options.ShedCounts.
 	isEligible   bool
 	mustLeave    bool
 	// isInFailedZone is set if the node must leave only because it is lost together with its zone.
@@ -47,13 +52,14 @@ type planner struct {
 func PlaceGroups(nodes []*catalog.Node, groups [][]model.NodeID, options Options) [][]model.NodeID {
 	p := newPlanner(nodes, groups, options)
 	for index, members := range p.groups {
+		if index < len(options.Leaders) {
+			p.adoptLeader(members, options.Leaders[index])
+		}
 		p.setGroup(index, p.repairGroup(members))
 	}
-	// Leaders move last, because each later change of the members could move them again.
 	isCreation := len(groups) > 0 && len(groups[0]) == 0
-	if isFinal := p.zoneRepairLimit > 0 && p.moveReplicas(); isFinal || isCreation {
-		p.balanceLeaders()
-	}
+	isFinal := p.zoneRepairLimit > 0 && p.moveReplicas()
+	p.balanceLeaders(isFinal || isCreation)
 	desiredGroups := make([][]model.NodeID, len(groups))
 	for index, members := range p.groups {
 		for _, member := range members {
@@ -68,6 +74,7 @@ func newPlanner(nodes []*catalog.Node, groups [][]model.NodeID, options Options)
 	for _, node := range nodes {
 		nodesByID[node.ID] = &plannedNode{
 			Node: node, isEligible: node.IsEligible(options.Role), mustLeave: !canStay(node, options.Role),
+			shedCount:      options.ShedCounts[node.ID],
 			zoneIndex:      slices.IndexFunc(nodes, func(other *catalog.Node) bool { return other.Zone == node.Zone }),
 			isInFailedZone: node.Lost && !node.Draining && slices.Contains(options.FailedZones, node.Zone),
 		}

@@ -34,6 +34,8 @@ type simulation struct {
 	maxVoterCount int
 	zones         ZoneMonitor
 	now           time.Time
+	leaders       []model.NodeID
+	shedCounts    map[model.NodeID]int
 }
 
 type changeCounts struct{ roundCount, moveCount, electionCount int }
@@ -43,7 +45,7 @@ func (s *simulation) converge(t rapid.TB) (changes changeCounts) {
 	for ; changes.roundCount < 1000; changes.roundCount++ {
 		next := PlaceGroups(s.nodes, s.groups, Options{
 			Role: catalog.RoleHot, VoterCount: min(ComputeVoterCount(s.nodes, catalog.RoleHot), s.maxVoterCount),
-			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now),
+			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now), Leaders: s.leaders, ShedCounts: s.shedCounts,
 		})
 		if reflect.DeepEqual(next, s.groups) {
 			return changes

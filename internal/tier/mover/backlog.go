@@ -25,6 +25,14 @@ const (
 type lagReport struct {
 	Node      model.NodeID
 	RollupLag time.Duration
+	WriteLoad float64 // See admission.Load.
+}
+
+// getLagReport returns the zero value if node has sent none.
+func (p *planner) getLagReport(node model.NodeID) lagReport {
+	value, _ := p.lagReports.Load(node)
+	report, _ := value.(lagReport)
+	return report
 }
 
 // rollupProgress has the lag of rollups as of their last advance. Rollups that do not advance at all wait for a node or
@@ -54,9 +62,7 @@ func (p *pass) getMedianRollupLag() time.Duration {
 	var lags []time.Duration
 	for _, node := range p.placement.Nodes {
 		if node.IsEligible(catalog.RoleHot | catalog.RoleWarm) {
-			value, _ := p.rollupLags.Load(node.ID)
-			lag, _ := value.(time.Duration) // Zero without a report.
-			lags = append(lags, lag)
+			lags = append(lags, p.getLagReport(node.ID).RollupLag)
 		}
 	}
 	if len(lags) == 0 {
@@ -72,11 +78,11 @@ func (p *planner) resetLimits() {
 	defer p.mutex.Unlock()
 	p.estimator = pacing.Estimator{}
 	p.plannedLimits.Store(nil)
-	p.rollupLags.Clear()
+	p.lagReports.Clear()
 }
 
 func (p *planner) exchangeLimits(_ context.Context, report lagReport) (pacing.Limits, error) {
-	p.rollupLags.Store(report.Node, report.RollupLag)
+	p.lagReports.Store(report.Node, report)
 	if limits := p.plannedLimits.Load(); limits != nil {
 		return *limits, nil
 	}
@@ -90,7 +96,7 @@ func (m *Mover) fetchLimits(ctx context.Context) error {
 	if newest := m.Catalog.State().GetNewestEpoch(); newest != nil && m.options.GetRollupLag != nil {
 		m.rollupProgress.observeLag(newest.LeaseTime, m.options.GetRollupLag())
 	}
-	report := lagReport{Node: m.NodeID, RollupLag: m.rollupProgress.lag}
+	report := lagReport{Node: m.NodeID, RollupLag: m.rollupProgress.lag, WriteLoad: admission.GetLoad(ctx).Write}
 	var limits pacing.Limits
 	if node := m.Catalog.State().GetNode(m.getPlannerID()); node != nil {
 		limits, _ = rpc.Invoke[lagReport, pacing.Limits](ctx, m.Transport, node.Peer, rpc.Control, pacingMethod, report)

@@ -95,7 +95,7 @@ type planner struct {
 	wakeups       chan struct{}
 	jobGroup      sync.WaitGroup
 	plannedLimits atomic.Pointer[pacing.Limits] // The last result of computeLimits.
-	rollupLags    sync.Map                      // By NodeID, the last lagReport.RollupLag.
+	lagReports    sync.Map                      // By NodeID, the last lagReport.
 
 	mutex        sync.Mutex
 	running      map[partKey]*job

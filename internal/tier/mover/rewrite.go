@@ -175,6 +175,7 @@ func (p *planner) assignWorker(excludedNode model.NodeID, sizeBytes int64) model
 	if len(nodes) == 0 {
 		return 0
 	}
+	nodes = p.omitOverloadedNodes(nodes)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	worker := slices.MinFunc(nodes, func(left, right *catalog.Node) int {
@@ -187,6 +188,18 @@ func (p *planner) assignWorker(excludedNode model.NodeID, sizeBytes int64) model
 		runningBytes: load.runningBytes + sizeBytes, totalBytes: load.totalBytes + sizeBytes,
 	}
 	return worker
+}
+
+// omitOverloadedNodes filters nodes in place. A job commits only after its slowest task.
+func (p *planner) omitOverloadedNodes(nodes []*catalog.Node) []*catalog.Node {
+	writeLoads := map[model.NodeID]float64{}
+	for _, node := range nodes {
+		if node.Roles&catalog.RoleHot != 0 {
+			writeLoads[node.ID] = p.getLagReport(node.ID).WriteLoad
+		}
+	}
+	overloads := admission.ComputeOverloads(writeLoads)
+	return slices.DeleteFunc(nodes, func(node *catalog.Node) bool { return overloads[node.ID] >= 1 })
 }
 
 func (p *planner) releaseWorker(worker model.NodeID, sizeBytes int64) {

@@ -1,0 +1,65 @@
+package placement
+
+import (
+	"maps"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// sheddingInterval covers a transfer, and its effect on the load. Each costs an election, and the new leader decodes
+	// the unflushed log, so a node takes leaderships back more slowly.
+	sheddingInterval, restoringInterval = 15 * time.Second, time.Minute
+	// minOverloadTime exceeds the time for which a new leader decodes.
+	minOverloadTime = 5 * time.Second
+	// Below maxRestoringOverload, a node has room for another leadership.
+	maxRestoringOverload = 0.75
+)
+
+// LeaderShedder moves leaderships away from the nodes that their share overloads, such as those with older processors
+// while a zone is down. The zero value is ready for use.
+type LeaderShedder struct {
+	nodes map[model.NodeID]sheddingState
+}
+
+type sheddingState struct {
+	shedCount int
+	changedAt time.Time
+	// When the overload was last below 1, and last at least maxRestoringOverload.
+	normalAt, busyAt time.Time
+}
+
+// UpdateShedCounts returns Options.ShedCounts. overloads is from admission.ComputeOverloads, and leaders has the current
+// leader of each group. A node keeps its last leadership.
+func (s *LeaderShedder) UpdateShedCounts(
+	overloads map[model.NodeID]float64, leaders []model.NodeID, now time.Time,
+) map[model.NodeID]int {
+	if s.nodes == nil {
+		s.nodes = map[model.NodeID]sheddingState{}
+	}
+	maps.DeleteFunc(s.nodes, func(id model.NodeID, _ sheddingState) bool {
+		_, exists := overloads[id]
+		return !exists
+	})
+	shedCounts := map[model.NodeID]int{}
+	for id, overload := range overloads {
+		state, exists := s.nodes[id]
+		if overload < 1 || !exists {
+			state.normalAt = now
+		}
+		if overload >= maxRestoringOverload {
+			state.busyAt = now
+		}
+		leaderCount := countMatches(leaders, func(leader model.NodeID) bool { return leader == id })
+		switch {
+		case now.Sub(state.normalAt) >= minOverloadTime && now.Sub(state.changedAt) >= sheddingInterval && leaderCount > 1:
+			excessCount := max(int(float64(leaderCount)*(1-1/overload)), 1)
+			state.shedCount, state.changedAt = min(state.shedCount+excessCount, max(len(leaders)/len(overloads)-1, 0)), now
+		case now.Sub(state.busyAt) >= restoringInterval && state.shedCount > 0:
+			state.shedCount, state.busyAt = state.shedCount-1, now
+		}
+		s.nodes[id], shedCounts[id] = state, state.shedCount
+	}
+	return shedCounts
+}
