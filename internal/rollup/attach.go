@@ -29,6 +29,7 @@ type tenure struct{ start, end time.Time }
 func (f *follower) updateReplicas(ctx context.Context) (err error) {
 	f.attachMutex.Lock()
 	defer f.attachMutex.Unlock()
+	defer func() { f.hasAttachFailed.Store(err != nil) }()
 	current, now := f.placement.getAssignment(), time.Now()
 	var stale []*replica
 	for partition := range Partition(PartitionCount) {
@@ -104,7 +105,7 @@ func (f *follower) resumeReplicas(ctx context.Context, replicas []*replica) (boo
 	previous, _ := replicas[0].getPosition()
 	newest := f.getNewestPosition()
 	if newest == nil || newest.Epoch < previous.Epoch || !previous.canReach(newest, catalog.RecentEpochLifetime) ||
-		!previous.canReach(newest, maxResumeLag) && len(f.listPeerReplicas(ctx, replicas)) == len(replicas) {
+		!previous.canReach(newest, maxResumeLag) && f.canCopyAll(ctx, replicas) {
 		return false, nil
 	}
 	if err := f.catchUp(ctx, replicas, newest); model.HasCode(err, model.CodeGone) {
@@ -116,6 +117,15 @@ func (f *follower) resumeReplicas(ctx context.Context, replicas []*replica) (boo
 		r.setCurrent(true)
 	}
 	return true, nil
+}
+
+// canCopyAll reports whether each of replicas has a complete peer. After a restart of all nodes, the only current peer can
+// be an empty one that a third node has started meanwhile.
+func (f *follower) canCopyAll(ctx context.Context, replicas []*replica) bool {
+	peers := f.listPeerReplicas(ctx, replicas)
+	return !slices.ContainsFunc(replicas, func(r *replica) bool {
+		return !slices.ContainsFunc(peers[r.partition], func(peer peerReplica) bool { return !f.hasRecentPartitionGap(peer.gaps) })
+	})
 }
 
 func groupByEpoch(replicas []*replica) [][]*replica {

@@ -27,7 +27,7 @@ func TestAvoidedOwnerYieldsOnlyToAUsableStandby(t *testing.T) {
 			ranks:     &[PartitionCount][]model.Peer{{{ID: owner}, {ID: standby}}},
 			penalties: map[model.NodeID]avoidance.Penalty{owner: testCase.penalty},
 			reports: map[model.NodeID]readinessReport{
-				owner: {levels: []readiness{replicaReady}}, standby: {levels: []readiness{testCase.standbyReadiness}},
+				owner: {Levels: []readiness{replicaReady}}, standby: {Levels: []readiness{testCase.standbyReadiness}},
 			},
 		}
 		if actual := current.findOwner(0).ID; actual != testCase.expected {

@@ -183,7 +183,7 @@ func (s *Store) handleStoredTimes(ctx context.Context, request piecesRequest) (t
 	defer admission.RecoverPanic(&err)
 	read, err := s.newRemoteRead(ctx, &request)
 	if err == nil {
-		err = s.waitForEpoch(ctx, request.Scopes, request.Epoch)
+		err = s.waitForEpoch(ctx, request.Scopes, request.Epoch, maxEpochWait)
 	}
 	if err != nil {
 		return timesResponse, err

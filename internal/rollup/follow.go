@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxEpochWait is how long a read waits for a replica before it uses another one or the rows.
+	// maxEpochWait is how long a read waits for a replica before it uses another one, and for one that fails to advance.
 	maxEpochWait = 10 * time.Second
 	// catchUpStride limits the epochs of one advance.
 	catchUpStride = 16
@@ -27,8 +27,9 @@ type follower struct {
 	checkpoints         *checkpointer
 	isRunning, isLoaded atomic.Bool
 
-	attachMutex sync.Mutex // Guards tenures, and the positions of the replicas that are not current.
-	tenures     [PartitionCount]tenure
+	attachMutex     sync.Mutex // Guards tenures, and the positions of the replicas that are not current.
+	tenures         [PartitionCount]tenure
+	hasAttachFailed atomic.Bool // In the last updateReplicas.
 
 	followMutex    sync.Mutex // Guards the positions of the current replicas.
 	followRequests chan struct{}
@@ -121,9 +122,9 @@ func (f *follower) anticipateReads(ctx context.Context) {
 	}
 }
 
-// waitForEpoch waits until the current replicas of scopes have reached epoch, or gives up after maxEpochWait.
-func (f *follower) waitForEpoch(ctx context.Context, scopes []scope, epoch model.EpochNumber) error {
-	return f.waitWhileBehind(ctx, scopes, func(selectedScope scope) bool {
+// waitForEpoch waits until the current replicas of scopes have reached epoch, or gives up after timeout.
+func (f *follower) waitForEpoch(ctx context.Context, scopes []scope, epoch model.EpochNumber, timeout time.Duration) error {
+	return f.waitWhileBehind(ctx, scopes, timeout, func(selectedScope scope) bool {
 		r := f.replicas[selectedScope.Partition].Load()
 		if r == nil {
 			return false
@@ -133,32 +134,34 @@ func (f *follower) waitForEpoch(ctx context.Context, scopes []scope, epoch model
 	})
 }
 
-// waitForAttachment waits until the replicas of scopes are loaded and current, or gives up after maxEpochWait.
-func (f *follower) waitForAttachment(ctx context.Context, scopes []scope) error {
-	return f.waitWhileBehind(ctx, scopes, func(selectedScope scope) bool {
+// waitForAttachment waits until the replicas of scopes are loaded and current, or gives up after timeout.
+func (f *follower) waitForAttachment(ctx context.Context, scopes []scope, timeout time.Duration) error {
+	return f.waitWhileBehind(ctx, scopes, timeout, func(selectedScope scope) bool {
 		r := f.replicas[selectedScope.Partition].Load()
 		return f.isRunning.Load() && (!f.isLoaded.Load() || r != nil && r.isAttaching())
 	})
 }
 
-func (f *follower) waitWhileBehind(ctx context.Context, scopes []scope, isBehind func(scope) bool) error {
-	progress := f.progress.Load()
-	if f.directory.IsStalled() || !slices.ContainsFunc(scopes, isBehind) {
-		return nil
-	}
-	start := time.Now()
-	if failingSince := f.failingSince.Load(); failingSince != nil {
-		start = *failingSince
-	}
-	waitContext, cancel := context.WithDeadline(ctx, start.Add(maxEpochWait))
-	defer cancel()
-	for ; !f.directory.IsStalled() && slices.ContainsFunc(scopes, isBehind); progress = f.progress.Load() {
-		wakeTask(f.followRequests)
-		if admission.WaitForClose(waitContext, *progress) != nil {
-			break
+func (f *follower) waitWhileBehind(
+	ctx context.Context, scopes []scope, timeout time.Duration, isBehind func(scope) bool,
+) error {
+	startTime := time.Now()
+	for progress := f.progress.Load(); !f.directory.IsStalled() && slices.ContainsFunc(scopes, isBehind); {
+		deadline := startTime.Add(timeout)
+		if failingSince := f.failingSince.Load(); failingSince != nil {
+			deadline = failingSince.Add(maxEpochWait)
+		} else if f.hasAttachFailed.Load() {
+			deadline = startTime.Add(maxEpochWait)
 		}
+		wakeTask(f.followRequests)
+		waitContext, cancel := context.WithDeadline(ctx, deadline)
+		err := admission.WaitForClose(waitContext, *progress)
+		if cancel(); err != nil {
+			return ctx.Err()
+		}
+		progress = f.progress.Load()
 	}
-	return ctx.Err()
+	return nil
 }
 
 // GetFollowLag returns how far the slowest current replica is behind the newest epoch. Gaps do not count.

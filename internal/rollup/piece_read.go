@@ -114,7 +114,7 @@ func (p *pieceRead) needsRows() bool {
 
 // readStored reads the scopes for which a replica of this node has no gap, and returns the others.
 func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining []scope, err error) {
-	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
+	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number, maxEpochWait); err != nil {
 		return nil, err
 	}
 	local, remaining := p.selectLocalScopes(scopes)
@@ -241,10 +241,11 @@ func (p *pieceRead) planAfterFill(
 	if p.store == nil || p.isRebuild {
 		return planScopes(), nil
 	}
-	if err := p.store.waitForAttachment(ctx, scopes); err != nil {
+	// A replica that is behind for lack of CPU time would fall further behind if each read scanned its rows.
+	if err := p.store.waitForAttachment(ctx, scopes, maxFollowLag); err != nil {
 		return nil, err
 	}
-	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number); err != nil {
+	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number, maxFollowLag); err != nil {
 		return nil, err
 	}
 	return p.store.fillGaps(ctx, p.snapshot.Tenant, planScopes)

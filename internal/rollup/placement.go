@@ -20,6 +20,9 @@ const (
 	replicaCount = 2
 	// rankedNodeCount also includes the nodes that maintained a partition before others joined.
 	rankedNodeCount = 6
+	// An owner leaves the first of its partitions to a standby whose admission.Load is lower by minLoadDifference, and the
+	// last at maxLoadDifference. The order is fixed, so that few partitions change between caches.
+	minLoadDifference, maxLoadDifference = 0.15, 0.5
 )
 
 // Partition is a fixed share of the services of all tenants.
@@ -151,7 +154,7 @@ func (a assignment) getReadiness(partition Partition, node model.NodeID) readine
 	if a.reports == nil {
 		return replicaReady
 	}
-	if levels := a.reports[node].levels; int(partition) < len(levels) {
+	if levels := a.reports[node].Levels; int(partition) < len(levels) {
 		return levels[partition]
 	}
 	return replicaAbsent
@@ -195,13 +198,27 @@ func (a assignment) findOwner(partition Partition, avoidedNodeIDs ...model.NodeI
 	if len(avoidedNodeIDs) > 0 {
 		minReadiness = replicaLagging
 	}
-	for _, node := range a.listAssignedNodes(partition) {
+	for _, node := range a.listNodesByLoad(partition) {
 		isAvoided := a.penalties[node.ID] != avoidance.None || slices.Contains(avoidedNodeIDs, node.ID)
 		if !isAvoided && a.getReadiness(partition, node.ID) >= minReadiness {
 			return node
 		}
 	}
 	return cmp.Or(a.listHealthyNodes(partition)...)
+}
+
+// listNodesByLoad is listAssignedNodes, with the standby first if the other node is far busier.
+func (a assignment) listNodesByLoad(partition Partition) []model.Peer {
+	getLoad := func(node model.Peer) float64 {
+		load := a.reports[node.ID].Load
+		return load.Write + load.Investigation
+	}
+	nodes := a.listAssignedNodes(partition)
+	threshold := minLoadDifference + (maxLoadDifference-minLoadDifference)*float64(partition)/PartitionCount
+	if len(nodes) == replicaCount && getLoad(nodes[0])-getLoad(nodes[1]) > threshold {
+		return []model.Peer{nodes[1], nodes[0]}
+	}
+	return nodes
 }
 
 // listAssignedNodes returns the nodes that must maintain a replica of partition.

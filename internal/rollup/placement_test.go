@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -136,4 +137,19 @@ func TestReturnedZoneOwnsOnlyCompleteReplicas(t *testing.T) {
 		t.Error("the complete replicas of the returned zone have not become owners again")
 	}
 	c.verifyStoredReads()
+}
+
+func TestBusyOwnerLeavesPartitionsToStandbysGradually(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.updateOwners()
+	var ownedCounts []int
+	for _, load := range []float64{0, minLoadDifference / 2, (minLoadDifference + maxLoadDifference) / 2, maxLoadDifference} {
+		c.stores[0].load.Store(&admission.Load{Write: load})
+		c.updateOwners()
+		owners := c.stores[1].FindPartitionOwners(ListPartitions())
+		ownedCounts = append(ownedCounts, len(slices.DeleteFunc(owners, func(owner model.Peer) bool { return owner != c.stores[0].self })))
+	}
+	if all := ownedCounts[0]; ownedCounts[1] != all || ownedCounts[2] < all/4 || ownedCounts[2] > all*3/4 || ownedCounts[3] != 0 {
+		t.Errorf("owned_counts=%v, expected all twice, about half and none", ownedCounts)
+	}
 }

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	readinessMethod  = "rollup.readiness.v1"
+	readinessMethod  = "rollup.readiness.v2"
 	readinessTimeout = 2 * time.Second
 	// Each node polls each other one, so it does so often only while it routes reads or awaits a change.
 	activePollInterval = time.Second
@@ -26,33 +28,44 @@ const (
 type readiness uint8
 
 const (
-	replicaAbsent     readiness = iota // Or not current, or on a stalled disk.
+	replicaAbsent     readiness = iota // Or on a stalled disk, or neither current nor resuming.
 	replicaIncomplete                  // All its services have a gap within eagerRebuildNanos.
+	replicaResuming                    // It has no such gap, and is not yet current after a restart or a long lag.
 	replicaLagging                     // It is more than maxRebuildLag behind the newest epoch.
 	replicaReady
 )
 
 // readinessReport is a node's last response to readinessMethod.
 type readinessReport struct {
-	levels     []readiness // By partition.
+	Levels []readiness    `cbor:"1,keyasint"` // By partition.
+	Load   admission.Load `cbor:"2,keyasint"`
+
 	receivedAt time.Time
 }
 
 func (s *replicaSet) assessReplica(r *replica) readiness {
 	current, isCurrent := r.getPosition()
-	if !isCurrent || s.directory.IsStalled() {
-		return replicaAbsent
-	}
 	newest := s.options.Catalog.State().GetNewestEpoch()
-	for gap := range s.iteratePartitionGaps(r.getNewestView().gaps) {
-		if gap.Times.GetBounds().End > newest.SealedAt-eagerRebuildNanos {
-			return replicaIncomplete
-		}
-	}
-	if newest.LeaseTime-current.LeaseTime > maxRebuildLag {
+	switch {
+	case newest == nil || current.Epoch == 0 || !isCurrent && !r.isAttaching() || s.directory.IsStalled():
+		return replicaAbsent
+	case s.hasRecentPartitionGap(r.getNewestView().gaps):
+		return replicaIncomplete
+	case !isCurrent:
+		return replicaResuming
+	case newest.LeaseTime-current.LeaseTime > maxRebuildLag:
 		return replicaLagging
 	}
 	return replicaReady
+}
+
+func (s *replicaSet) hasRecentPartitionGap(gaps segment.Regions) bool {
+	for gap := range s.iteratePartitionGaps(gaps) {
+		if gap.Times.GetBounds().End > s.options.Catalog.State().GetNewestEpoch().SealedAt-eagerRebuildNanos {
+			return true
+		}
+	}
+	return false
 }
 
 // iteratePartitionGaps yields each layer of the gaps of all services, as a new region of whole cells above the floors.
@@ -74,12 +87,12 @@ func (s *replicaSet) iteratePartitionGaps(gaps segment.Regions) iter.Seq[gapLaye
 	}
 }
 
-func (s *replicaSet) handleReadiness(context.Context, struct{}) ([]readiness, error) {
+func (s *replicaSet) handleReadiness(context.Context, struct{}) (readinessReport, error) {
 	levels := make([]readiness, PartitionCount)
 	for _, r := range s.listReplicas() {
 		levels[r.partition] = s.assessReplica(r)
 	}
-	return levels, nil
+	return readinessReport{Levels: levels, Load: *cmp.Or(s.load.Load(), &admission.Load{})}, nil
 }
 
 func (p *placement) recordRead() {
@@ -109,6 +122,7 @@ func (p *placement) selectFreshReports(current assignment) map[model.NodeID]read
 }
 
 func (s *replicaSet) pollReadiness(ctx context.Context) error {
+	s.load.Store(new(admission.GetLoad(ctx)))
 	s.renewReports(ctx, s.placement.selectFreshReports(s.placement.getAssignment()))
 	return nil
 }
@@ -133,10 +147,11 @@ func (s *replicaSet) renewReports(ctx context.Context, freshReports map[model.No
 			continue
 		}
 		calls.Go(func() {
-			levels, err := rpc.Invoke[struct{}, []readiness](
+			report, err := rpc.Invoke[struct{}, readinessReport](
 				ctx, s.options.Transport, node.Peer, rpc.Bulk, readinessMethod, struct{}{})
 			if err == nil {
-				reports[index] = readinessReport{levels, time.Now()}
+				report.receivedAt = time.Now()
+				reports[index] = report
 			}
 		})
 	}

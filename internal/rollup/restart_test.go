@@ -173,3 +173,21 @@ func TestSlowReadKeepsTheFilesOfItsPlan(t *testing.T) {
 			retainedCount, len(store.obsoleteFiles))
 	}
 }
+
+func TestStaggeredRestartResumesBesideEmptyReplicas(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.ingestInOrder(20)
+	c.runOnAll((*Store).writeCheckpoint)
+	c.ingestWhileStopped(2 * maxResumeLag)
+	emptyOptions := c.stores[1].options
+	emptyOptions.Directory = t.TempDir()
+	c.startStore(1, emptyOptions)
+	c.startStore(0, c.stores[0].options)
+	c.requireSuccess(c.stores[1].updateReplicas(t.Context()))
+	c.stores[1].renewReports(t.Context(), nil)
+	if slices.Contains(c.stores[1].FindOwners(testTenants[0], testServices), c.stores[1].self) {
+		t.Error("the empty replica is the owner while the complete one resumes")
+	}
+	c.requireSuccess(c.stores[0].updateReplicas(t.Context()))
+	c.verifyStoredReads()
+}
