@@ -110,6 +110,18 @@ func (q *fairQueue) getBacklog(tenant string) (requestCount int, duration time.D
 	return 0, 0
 }
 
+// countOriginsBefore returns the number of waiting investigations of tenant that are older than origin.
+func (q *fairQueue) countOriginsBefore(tenant string, origin originID) (count int) {
+	if queue := q.tenants[tenant]; queue != nil {
+		for key := range queue.requests {
+			if key.origin != 0 && key.origin < origin {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func (q *fairQueue) getStandingDelay(tenant string) time.Duration {
 	if next := q.tenants[tenant].getNext(); next != nil {
 		return time.Since(next.queuedAt)

@@ -9,7 +9,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/model"
@@ -51,8 +50,8 @@ func (o ownedRead[Task, Result]) runOnOwner(
 	ctx context.Context, r reader, service string, task Task,
 ) (decodedResult Result, err error) {
 	request := servicesTask{Services: []string{service}, Argument: wire.Marshal(task)}
-	options := admission.HedgeOptions{Delay: time.Second, IsCPUBound: true} // The standby has to read the rows again.
-	encodedMessages, err := o.getStep().dispatchTask(ctx, r, request, options)
+	const hedgeDelay = time.Second // The standby has to read the rows again.
+	encodedMessages, err := o.getStep().dispatchTask(ctx, r, request, hedgeDelay)
 	if err == nil {
 		err = wire.Unmarshal(encodedMessages[0], &decodedResult)
 	}

@@ -87,13 +87,13 @@ func (s remoteStep[Element]) runOnOwners(ctx context.Context, r reader, task ser
 	if len(task.Services)+len(task.Partitions) == 0 {
 		task.Partitions = rollup.ListPartitions()
 	}
-	return s.dispatchTask(ctx, r, task, admission.HedgeOptions{Delay: stragglerDelay})
+	return s.dispatchTask(ctx, r, task, stragglerDelay)
 }
 
 // dispatchTask runs each part of task on its owner. It also sends the part of an owner that is unreachable or a
 // straggler to the standbys, which are spread over all other nodes, and lastly runs it on this node.
 func (s remoteStep[Element]) dispatchTask(
-	ctx context.Context, r reader, task servicesTask, options admission.HedgeOptions,
+	ctx context.Context, r reader, task servicesTask, hedgeDelay time.Duration,
 ) ([]Element, error) {
 	if r.Transport == nil || r.snapshot.ID == "" {
 		return s.run(r, ctx, task)
@@ -101,12 +101,13 @@ func (s remoteStep[Element]) dispatchTask(
 	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	parts := r.divideTask(task)
 	elements := make([][]Element, len(parts))
-	var finishedCount atomic.Int64
-	options.AttemptCount, options.IsFinal = 2, func(err error) bool { return !isUnreachable(err) }
-	// While many parts are pending, the standbys are as busy as the owner.
-	options.ShouldHedge = func() bool { return int(finishedCount.Load()) >= len(parts)*3/4 }
+	stragglers := stragglerDetector{startTime: time.Now(), quorumCount: int64(len(parts) * 3 / 4)}
 	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
-		defer finishedCount.Add(1)
+		defer stragglers.recordFinish()
+		options := admission.HedgeOptions{
+			AttemptCount: 2, Delay: hedgeDelay, IsCPUBound: true, IsFinal: func(err error) bool { return !isUnreachable(err) },
+			ShouldHedge: func() bool { return stragglers.isLate() && r.hasStandbys(parts[index]) },
+		}
 		runAttempt := func(ctx context.Context, attempt admission.Attempt) ([]Element, error) {
 			if attempt.Index == 0 {
 				return s.runPart(ctx, r, parts[index])
@@ -120,6 +121,31 @@ func (s remoteStep[Element]) dispatchTask(
 		return err
 	})
 	return slices.Concat(elements...), err
+}
+
+// stragglerDetector tells when the remaining parts of a task have taken twice as long as the first quorumCount. Before that,
+// a repeat on the standbys, which are as busy, would only add load.
+type stragglerDetector struct {
+	startTime                  time.Time
+	quorumCount                int64
+	finishedCount, quorumNanos atomic.Int64
+}
+
+func (d *stragglerDetector) recordFinish() {
+	if d.finishedCount.Add(1) == d.quorumCount {
+		d.quorumNanos.Store(int64(time.Since(d.startTime)))
+	}
+}
+
+func (d *stragglerDetector) isLate() bool {
+	return d.finishedCount.Load() >= d.quorumCount && int64(time.Since(d.startTime)) >= 2*d.quorumNanos.Load()
+}
+
+// hasStandbys reports whether other nodes can run all of part. While a zone is down, most partitions have one replica.
+func (r reader) hasStandbys(part *taskPart) bool {
+	return !slices.ContainsFunc(r.divideTask(part.servicesTask, part.node.ID), func(other *taskPart) bool {
+		return other.node == part.node
+	})
 }
 
 func (s remoteStep[Element]) runOnStandbys(ctx context.Context, r reader, part *taskPart) ([]Element, error) {
