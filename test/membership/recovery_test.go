@@ -326,3 +326,36 @@ func TestVoterCountFollowsTheSizeOfTheCluster(t *testing.T) {
 	waitForVoters(3)
 	c.waitForRecords(observer)
 }
+
+func TestRecoveryGivesUpAPinnedPartForWhichAReplacementIsRefused(t *testing.T) {
+	c := startCluster(t, "cluster: {flush_interval: 1h, replacement_delay: 1h}\ntiers: {hot: 0s, warm: 45s, retention: 45s}",
+		"catalog,hot", "catalog,hot", "catalog,hot", "warm", "warm")
+	observer, lost := c.nodes[0], c.nodes[3:]
+	connection := observer.connect()
+	c.writeLogs(observer, recordCount, 0)
+	c.waitForRecords(observer)
+	snapshot, err := connection.CreateSnapshot(t.Context())
+	requireSuccess(t, err)
+	c.compact(observer)
+	c.waitForStatus(observer, func(status client.Status) bool {
+		return status.Tiers["hot"].Files+status.Tiers["warm"].Files == 0 && status.PinnedOnlyBytes > 0
+	})
+	killNodes(lost...)
+	c.waitUntilDown(observer, lost...)
+	preview, err := connection.Recover(t.Context(), client.RecoveryRequest{})
+	if err != nil || !slices.Equal(preview.SilentHolders, listNames(lost)) {
+		t.Errorf("preview=%+v error=%v, expected silent_holders=%v", preview, err, listNames(lost))
+	}
+	requireSuccess(t, os.RemoveAll(lost[0].DataDirectory))
+	lost[0].start()
+	c.waitForRefusal("has the last copy", lost[0].connect().CheckReady)
+	if preview := c.recoverWithout(observer, lost...); !preview.EndsSnapshots || len(preview.Gaps) > 0 {
+		t.Errorf("preview=%+v, expected the end of the snapshots without a gap", preview)
+	}
+	c.waitUntilReady(lost[0])
+	c.waitUntilReplicated(observer)
+	_, err = connection.Query(t.Context(), client.QueryRequest{Signal: client.Logs, Snapshot: snapshot.ID})
+	if !client.HasStatus(err, http.StatusGone) {
+		t.Errorf("a read under the snapshot returned error=%v, expected status=410", err)
+	}
+}
