@@ -1,7 +1,10 @@
 package investigate
 
 import (
+	"fmt"
 	"math"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
@@ -109,4 +112,60 @@ func TestAnalyzeEndsTheDilutedFailuresOfACallerWithThoseOfItsCallee(t *testing.T
 		}
 	}
 	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+// The data of each case is also that of a harmless change, so the report names no cause, but must state its doubt.
+func TestAnalyzeStatesWhatTheDataCannotDecide(t *testing.T) {
+	for expected, generate := range map[string]func() *testTelemetry{
+		"too few to tell a fault from chance": newFewBadRequests,
+		"can be skipping a step":              newOldPartlySkippedStep,
+		"a fault that has recurred":           newRelapseOfALongLoss,
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			if result := generate().analyze(t, Request{}); !strings.Contains(strings.Join(result.Gaps, " "), expected) {
+				t.Errorf("gaps=%q summary=%q", result.Gaps, result.Summary)
+			}
+		})
+	}
+}
+
+func TestAnalyzeFindsAChangeAsLargeAsTheStatedLimit(t *testing.T) {
+	const caseCount, minFoundCount = 6, 5
+	limits := regexp.MustCompile(`([0-9.]+) points more failures or ([0-9.]+) times the latency in payments`)
+	for _, rate := range []float64{0.2, 3} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			analyze := func(seed uint64, addedShare, latencyRatio float64) *report.Result {
+				data := newSeededTelemetry(seed)
+				for seconds := range data.generateTimes(-1200, 0, rate) {
+					hop := data.drawHop("payments", 2, 0.01+selectValue(seconds > -300, addedShare, 0))
+					hop.ownMillis = 200 * math.Exp(0.6*data.NormFloat64()) * selectValue(seconds > -300, latencyRatio, 1)
+					data.addRequest(seconds, hop)
+				}
+				return data.analyze(t, Request{})
+			}
+			var foundCounts [2]int
+			for seed := range uint64(caseCount) {
+				var points, ratio float64
+				summary := analyze(seed, 0, 1).Summary
+				if _, err := fmt.Sscanf(limits.FindString(summary), "%g points more failures or %g", &points, &ratio); err != nil {
+					t.Fatalf("summary=%q states no limits", summary)
+				}
+				foundCounts[0] += len(analyze(seed, points/100, 1).Causes)
+				foundCounts[1] += len(analyze(seed, 0, ratio).Causes)
+			}
+			if min(foundCounts[0], foundCounts[1]) < minFoundCount {
+				t.Errorf("found_counts=%v of %d failures and delays, expected at least %d", foundCounts, caseCount, minFoundCount)
+			}
+		})
+	}
+}
+
+func TestAnalyzeFindsTheRelapseOfALongLossThatBeganInTheData(t *testing.T) {
+	t.Parallel()
+	data := newVaryingTraffic(true, -9000, func(seconds float64) float64 {
+		return selectValue(seconds < -6600 || -1200 < seconds && seconds < -300, 1, 0.2)
+	})
+	checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
 }

@@ -27,36 +27,39 @@ func compareCauses(result *report.Result, expected string) error {
 	return nil
 }
 
-func TestKnownBugFewBadRequestsAreMissed(t *testing.T) {
-	t.Parallel()
+func newFewBadRequests() *testTelemetry {
 	data := newTelemetry()
 	for seconds := -600; seconds < 0; seconds += 8 {
 		hop := data.drawHop("payments", 1, selectValue(seconds > -300 && seconds%64 == 0, 1.0, 0))
 		data.addRequest(float64(seconds), hop)
 	}
-	knownbugtest.ExpectFailure(t, "investigation_few_bad_requests",
-		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+	return data
 }
 
-func TestKnownBugOldPartlySkippedStepIsMissed(t *testing.T) {
-	t.Parallel()
+func newOldPartlySkippedStep() *testTelemetry {
 	data, instance := newTelemetry(), testInstance{service: "payments"}
 	for seconds := range data.generateTimes(-3600, 0, 3) {
 		if data.addLog(instance, seconds, "request received", false); seconds < -1200 || data.IntN(2) == 0 {
 			data.addLog(instance, seconds, "ledger entry written", false)
 		}
 	}
-	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
-		compareFirstCause(data.analyze(t, Request{}), "payments service"))
+	return data
 }
 
-func TestKnownBugRelapseOfALongLossIsMissed(t *testing.T) {
-	t.Parallel()
-	data := newVaryingTraffic(true, -9000, func(seconds float64) float64 {
-		return selectValue(seconds < -6600 || -1200 < seconds && seconds < -300, 1, 0.2)
+func newRelapseOfALongLoss() *testTelemetry {
+	return newVaryingTraffic(false, -3000, func(seconds float64) float64 {
+		return selectValue(-1200 < seconds && seconds < -300, 0.5, 0.1)
 	})
+}
+
+func TestKnownBugUndecidableFaultsAreNoCauses(t *testing.T) {
+	t.Parallel()
+	knownbugtest.ExpectFailure(t, "investigation_few_bad_requests",
+		compareFirstCause(newFewBadRequests().analyze(t, Request{}), "payments service"))
+	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
+		compareFirstCause(newOldPartlySkippedStep().analyze(t, Request{}), "payments service"))
 	knownbugtest.ExpectFailure(t, "investigation_relapse_of_long_loss",
-		compareFirstCause(data.analyze(t, Request{}), "payments traffic"))
+		compareFirstCause(newRelapseOfALongLoss().analyze(t, Request{}), "payments traffic"))
 }
 
 func TestKnownBugStallsThatHaveRecurredForAnHourAreMissed(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -33,22 +34,24 @@ func (a *detectionStage) dateOnsets(ctx context.Context) error {
 		return nil
 	}
 	a.scope.SelectSymptoms()
-	if err := a.adoptOnsets(ctx, detailPrecision, a.selectUndatedTables); err != nil {
+	if err := a.readLookback(ctx, detailPrecision, a.selectUndatedTables, (*detect.Findings).AdoptOnsets); err != nil {
 		return err
 	}
 	// A release that is older than that timeline can be blamed only if its onset is that of the degradation.
 	distance := a.windows.current.End - a.windows.baseline.End
-	return a.adoptOnsets(ctx, detailPrecision.extendTo(distance), func(service *detect.Findings) summary.Tables {
+	return a.readLookback(ctx, detailPrecision.extendTo(distance), func(service *detect.Findings) summary.Tables {
 		if !slices.ContainsFunc(service.Rollouts, func(rollout detect.Rollout) bool { return !rollout.HasOnset }) {
 			return 0
 		}
 		return a.selectUndatedTables(service)
-	})
+	}, (*detect.Findings).AdoptOnsets)
 }
 
-// adoptOnsets dates the changes of each service for which getTables returns any, on an open timeline of cells.
-func (a *detectionStage) adoptOnsets(
+// readLookback examines each service for which getTables returns any on an open timeline of cells, and passes its
+// present and new findings to adopt.
+func (a *detectionStage) readLookback(
 	ctx context.Context, cells precision, getTables func(*detect.Findings) summary.Tables,
+	adopt func(*detect.Findings, *changepoint.Timeline, *detect.Findings, *changepoint.Timeline),
 ) error {
 	task := servicesTask{Layout: cells.layOutCells(windowPair{current: a.windows.current})}
 	task.Omitted = map[string]summary.Tables{}
@@ -62,7 +65,7 @@ func (a *detectionStage) adoptOnsets(
 	}
 	services, err := a.readDetails(ctx, task)
 	for _, adjacent := range services {
-		a.scope.Services[adjacent.Service].AdoptOnsets(a.scope.Timeline, adjacent, task.Layout.buildTimeline())
+		adopt(a.scope.Services[adjacent.Service], a.scope.Timeline, adjacent, task.Layout.buildTimeline())
 	}
 	return err
 }

@@ -1,11 +1,8 @@
 package investigate
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -27,8 +24,11 @@ var comparedDays = [...]int64{1, 2, 7}
 // weighDailyRecurrences repeats the detection for the same time of earlier days. The hypothesis that a symptom is the
 // effect of a schedule competes with that of a fault if the day before has the symptom too, and most other days.
 func (a *detectionStage) weighDailyRecurrences(ctx context.Context) error {
+	if !a.scope.Timeline.IsOpen {
+		return a.weighEarlierEpisodes(ctx)
+	}
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
-		return !a.scope.Timeline.IsOpen || !symptom.IsSignificant() || symptom.IsSilence() || symptom.Kind == detect.Named ||
+		return !symptom.IsSignificant() || symptom.IsSilence() || symptom.Kind == detect.Named ||
 			a.scope.Timeline.GetDuration(symptom.Cells) > time.Duration(recurrenceLookbackNanos) ||
 			a.historyStart > a.windows.current.Start-day
 	})
@@ -76,6 +76,21 @@ func (a *detectionStage) weighDailyRecurrences(ctx context.Context) error {
 	return nil
 }
 
+// weighEarlierEpisodes examines the last hours of the few services whose symptoms are not beyond doubt, because a given
+// baseline can fall between two usual bursts.
+func (a *detectionStage) weighEarlierEpisodes(ctx context.Context) error {
+	a.scope.SelectSymptoms()
+	return a.readLookback(ctx, detailPrecision, func(service *detect.Findings) (tables summary.Tables) {
+		if len(service.Symptoms) == 0 || service.ComputeEvidence() >= detect.ClearEvidence || a.scope.InheritsAllDegradation(service) {
+			return 0
+		}
+		for index := range service.Symptoms {
+			tables |= selectTables(&service.Symptoms[index])
+		}
+		return tables
+	}, (*detect.Findings).AdoptRecurrences)
+}
+
 // weighQueueRecurrences reads what the rollups lack to tell a usual backlog: the delays of the last hours, or the
 // backlog of each partition.
 func (a *detectionStage) weighQueueRecurrences(ctx context.Context) error {
@@ -83,6 +98,11 @@ func (a *detectionStage) weighQueueRecurrences(ctx context.Context) error {
 		return !a.scope.Timeline.IsOpen || symptom.Kind != detect.Lag ||
 			symptom.Signal == model.Metrics && (!symptom.CanBeChronic || symptom.Measure != detect.MeasureMean)
 	})
+	isRecurring := map[string]bool{} // The sampled deliveries can miss the earlier slowdowns of a consumer.
+	for _, symptom := range a.scope.ListSymptoms() {
+		isRecurring[symptom.Service] = isRecurring[symptom.Service] ||
+			symptom.Kind == detect.Latency && symptom.CanBeChronic && symptom.Effect >= 2
+	}
 	return admission.ForEach(ctx, min(len(symptoms), maxCandidates), readConcurrency, func(ctx context.Context, index int) error {
 		symptom := symptoms[index]
 		times := a.scope.Timeline.GetTimes(symptom.Cells)
@@ -94,7 +114,7 @@ func (a *detectionStage) weighQueueRecurrences(ctx context.Context) error {
 			return err
 		}
 		deliveries, err := a.readEarlierDeliveries(ctx, symptom.Service, times)
-		if shift := localize.ScanDelays(a.scope.Timeline, deliveries, 1); shift.CanBeChronic &&
+		if shift := localize.ScanDelays(a.scope.Timeline, deliveries, 1); isRecurring[symptom.Service] || shift.CanBeChronic &&
 			slices.ContainsFunc(deliveries, func(earlier localize.Delivery) bool {
 				return earlier.Consumer.EndNanos < times.Start-minute && float64(2*earlier.GetDelay()) > symptom.Current*1e6
 			}) {
@@ -148,20 +168,4 @@ func (a *detectionStage) readEarlierDeliveries(
 		deliveries = append(deliveries, slices.Concat(result.Deliveries[:]...)...)
 	}
 	return deliveries, err
-}
-
-// addRecurrenceNotes names the degradation that is no symptom because it is usual.
-func (a *detectionStage) addRecurrenceNotes() {
-	const maxNoteCount = 5
-	var notes []string
-	for _, symptom := range a.scope.ListSymptoms() {
-		if symptom.CanBeChronic && symptom.IsOngoing && !symptom.IsProvisional && symptom.Kind != detect.MissingLogs &&
-			symptom.Evidence < detect.ComputeMinEvidence(len(a.scope.Services)) {
-			notes = append(notes, fmt.Sprintf("The %s of %s are at a level that they have had before, so they count as usual.",
-				cmp.Or(map[detect.Kind]string{detect.Lag: "backlogs", detect.Latency: "latencies", detect.Saturation: "resources",
-					detect.Throughput: "request rates"}[symptom.Kind], strings.ReplaceAll(string(symptom.Kind), "_", " ")), symptom.Service))
-		}
-	}
-	notes = slices.Compact(slices.Sorted(slices.Values(notes)))
-	a.notes = append(a.notes, notes[:min(len(notes), maxNoteCount)]...)
 }

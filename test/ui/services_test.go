@@ -103,7 +103,7 @@ func TestUsualBurstsInAShortHistoryAreHealthy(t *testing.T) {
 	for tenths := range 3000 {
 		timestamp := window.Start.Add(time.Duration(tenths) * time.Second / 10)
 		appendLog(logs, "tax", "host", timestamp, "computed")
-		if tenths%25 == 0 || tenths%300 >= 200 {
+		if tenths%25 == 0 || tenths >= 600 && tenths%300 >= 200 {
 			appendLog(logs, "tax", "host", timestamp, "failed").SetSeverityNumber(plog.SeverityNumberError)
 		}
 	}

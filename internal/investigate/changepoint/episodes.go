@@ -155,7 +155,9 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	seconds := max(s.GetDuration(shift.Cells), s.test.Interval).Seconds()
 	mass := s.test.getSign() * (shift.Current - shift.Baseline) * seconds / float64(max(episodeCount, 1))
 	earlier := slices.DeleteFunc(s.listEpisodes(s.original, history, shift), func(other episode) bool {
-		return other.mass < likeMassShare*mass
+		// The night lowers the demand for hours, but by less.
+		return other.mass < likeMassShare*mass || s.test.IsDecrease && s.GetSeconds(other.First) >= time.Hour.Seconds() &&
+			s.test.ComputeEffect(s.original.Sum(other.Interval).GetLevel(), shift.Current) >= 1
 	})
 
 	// The durations of bursts are exponential, and the larger ones are briefer.
@@ -191,13 +193,18 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 			(s.GetDuration(history).Seconds()+seconds)/EpisodeSeconds - 1)
 	}
 	isInitialLevel := len(earlier) == 1 && s.GetDuration(Interval{history.First, earlier[0].First}) < minHealthyDuration &&
-		4*s.GetDuration(earlier[0].Interval) > s.GetDuration(history) &&
-		s.test.ComputeEffect(s.original.Sum(earlier[0].Interval).GetLevel(), shift.Current) < 1
+		4*s.GetDuration(earlier[0].Interval) > s.GetDuration(history)
+	if isInitialLevel {
+		initialLevel := s.original.Sum(earlier[0].Interval).GetLevel()
+		if isInitialLevel = s.test.ComputeEffect(initialLevel, shift.Current) < 1; !isInitialLevel {
+			shift.Discount(initialLevel)
+		}
+	}
 	if len(earlier) >= 2 || len(earlier) == 1 && episodeCount > 2 || isInitialLevel || s.isDailyLevel(shift) {
 		shift.WeighRecurrences(&s.test, size, len(earlier))
 	} else if episodeCount > 2 { // Episodes that have always occurred are all this recent only by chance.
 		shift.LimitEvidence(MinEvidence + float64(s.test.RecurrenceEvidence*portable.Log(1+size)) +
-			float64(float64(episodeCount)*portable.Log(1+s.GetDuration(history).Seconds()/seconds)))
+			float64(float64(episodeCount-1)*portable.Log(1+s.GetDuration(history).Seconds()/seconds)))
 	}
 }
 

@@ -95,7 +95,7 @@ func TestOnsetCellsAndDetectionLimitHoldForSteps(t *testing.T) {
 	timeline, foundCount, containedCount := newFamilyTimeline(), 0, 0
 	for seed := range uint64(caseCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		limit := timeline.FindDetectionLimit(drawCounts(random, func(int) float64 { return usualRate }), errorTest)
+		limit := timeline.FindDetectionLimit(drawCounts(random, func(int) float64 { return usualRate }), errorTest, 7, 1)
 		shift := timeline.Scan(drawCounts(random, func(cell int) float64 {
 			return usualRate + limit*float64(cell/timeline.CurrentStart)
 		}), errorTest)

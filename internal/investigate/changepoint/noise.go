@@ -98,17 +98,42 @@ func (s *scanner) getExcessVariance(n noise, first, second Interval, level float
 	return variance + float64(s.test.SlowDeviation*s.test.SlowDeviation*slowShare)
 }
 
+// addOverdispersion returns samplingVariance with the variance that the few events of baseline cannot reveal. Their rate
+// varies by up to the margin, or by its own order of magnitude, which at most doubles samplingVariance.
+func (t *Test) addOverdispersion(samplingVariance float64, baseline Sample) float64 {
+	if t.Distribution == Normal || t.IsDecrease {
+		return samplingVariance
+	}
+	deviation := min(t.getMargin(baseline.GetLevel()), 10*(baseline.Sum+1)/baseline.Weight)
+	priorShare := priorDegrees / (priorDegrees + baseline.Sum/minWindowCount)
+	return samplingVariance + priorShare/(1/samplingVariance+1/(deviation*deviation))
+}
+
 // measureEvidence sets the Z of shift, and its Evidence over the hypothesis that the level has only varied as usual.
 func (s *scanner) measureEvidence(shift *Shift) {
-	before, after := s.sumCells(shift.BaselineCells), s.sumCells(shift.Cells)
+	n := s.measureNoise(s.getHistory(shift.BaselineCells.End), s.GetDuration(shift.Cells))
+	if s.test.SlowDeviation > 0 && s.IsOpen && s.GetDuration(shift.Cells).Seconds() > n.historySeconds {
+		// The baseline can be the episode, in a series that varies as it has since.
+		later := s.measureNoise(shift.Cells, s.GetDuration(shift.BaselineCells))
+		later.variance = min(later.variance, 16*s.test.SlowDeviation*s.test.SlowDeviation) // More is the fault's own.
+		if later.variance*math.Sqrt(later.windowSeconds) > n.variance*math.Sqrt(n.windowSeconds) {
+			later.historySeconds = n.historySeconds
+			n = later
+		}
+	}
+	s.weighNoise(shift, n, s.sumCells(shift.Cells))
+}
+
+// weighNoise is measureEvidence for the noise n, if the cells of shift sum to after.
+func (s *scanner) weighNoise(shift *Shift, n noise, after Sample) {
+	before := s.sumCells(shift.BaselineCells)
 	difference, deviance := after.GetLevel()-before.GetLevel(), s.test.computeDeviance(before, after)
 	if deviance == 0 {
 		return
 	}
-	n := s.measureNoise(s.getHistory(shift.BaselineCells.End), s.GetDuration(shift.Cells))
-	drift := driftShare * s.test.getMargin(shift.Baseline)
+	drift := driftShare * s.test.getMargin(before.GetLevel())
 	excess := s.getExcessVariance(n, shift.BaselineCells, shift.Cells, before.add(after).GetLevel()) + float64(drift*drift)
-	variance := difference*difference/deviance + excess
+	variance := s.test.addOverdispersion(difference*difference/deviance, before) + excess
 	squaredZ := difference * difference / variance
 	// Only the excess is estimated, so by Satterthwaite's rule the tails are lighter the more sampling contributes.
 	const maxDegrees = 1e6
@@ -119,29 +144,29 @@ func (s *scanner) measureEvidence(shift *Shift) {
 	shift.Evidence = float64((degrees+1)/2*portable.Log(1+squaredZ/degrees)) - portable.Log(1+shift.Z)
 }
 
-// FindDetectionLimit returns about the least change of level that Scan finds if it lasts for the whole current window.
-// It returns 0 if either window has no data.
-func (t *Timeline) FindDetectionLimit(series Series, test Test) float64 {
-	const z = 6 // With the search, that gives the evidence that a scope of about 50 services needs.
+// FindDetectionLimit returns the least change of level to which Scan gives minEvidence in about 9 of 10 cases, if it
+// lasts for the whole current window. It returns 0 if either window has no data, or no change up to maxChange does.
+func (t *Timeline) FindDetectionLimit(series Series, test Test, minEvidence, maxChange float64) float64 {
+	const stepFactor, powerZ = 1.2, 1.3
 	s := t.acquireScanner(series, test)
 	defer s.release()
-	current := series.trim(t.GetCurrent())
-	history := s.getHistory(t.CurrentStart)
-	if current.IsEmpty() || history.IsEmpty() {
+	shift, history := Shift{Cells: series.trim(t.GetCurrent())}, s.getHistory(t.CurrentStart)
+	if shift.Cells.IsEmpty() || history.IsEmpty() {
 		return 0
 	}
-	baseline := s.selectRecentCells(history, current)
-	before, after, n := s.sumCells(baseline), s.sumCells(current), s.measureNoise(history, t.GetDuration(current))
-	margin := test.getMargin(before.GetLevel())
-	limit, drift := margin, driftShare*margin
-	for range 6 { // The variance of counts depends on the level that is sought.
-		level := before.GetLevel() + test.getSign()*limit/2
-		if test.Distribution == Binomial {
-			level = min(level, 0.5)
+	shift.BaselineCells = s.selectRecentCells(history, shift.Cells)
+	usual, weight := s.sumCells(shift.BaselineCells).GetLevel(), s.sumCells(shift.Cells).Weight
+	n := s.measureNoise(history, t.GetDuration(shift.Cells))
+	minEvidence += portable.Log(float64(len(t.Cells) - t.CurrentStart))
+	for change := test.getMargin(usual); change < maxChange; change *= stepFactor {
+		level := usual + float64(test.getSign()*change)
+		if test.Distribution == Binomial && level > 1 {
+			break
 		}
-		variance := float64(test.getUnitVariance(level)*(1/before.Weight+1/after.Weight)) +
-			s.getExcessVariance(n, baseline, current, level) + float64(drift*drift)
-		limit = max(margin, z*math.Sqrt(max(variance, 0)))
+		s.weighNoise(&shift, n, Sample{level * weight, weight})
+		if shift.Evidence >= minEvidence && (test.TailRate == 0 || test.TailRate*change*weight >= minEvidence) {
+			return min(change*(1+powerZ/shift.Z), maxChange)
+		}
 	}
-	return limit
+	return 0
 }

@@ -245,15 +245,18 @@ func (s *scanner) evaluateCells(cells Interval) Shift {
 }
 
 // isMeasurable reports whether baseline is long enough to be the normal level. One cell shows no variance, so it is a
-// baseline only if the request names it, or if it is long and its records have a known variance.
+// baseline only if the request names it, or if it is long and its records have a known variance. A shorter cell in which
+// a metric starts can have only its first point.
 func (s *scanner) isMeasurable(baseline Interval) bool {
 	if !s.IsOpen {
-		return !baseline.IsEmpty()
+		return !baseline.IsEmpty() &&
+			s.GetDuration(baseline) >= min(s.test.Interval, s.GetDuration(s.original.trim(Interval{End: s.CurrentStart})))
 	} else if baseline.End-baseline.First >= 2 {
 		return s.GetDuration(baseline) >= max(minHealthyDuration, 2*s.test.Interval)
 	}
 	return s.test.IsFailureShare && s.GetDuration(baseline) >= minHealthyDuration ||
-		s.GetDuration(baseline) >= minSingleCellBaseline && (s.test.Distribution == Binomial || s.test.UnitVariance > 0)
+		s.GetDuration(baseline) >= minSingleCellBaseline && (s.test.Distribution == Binomial ||
+			s.test.UnitVariance > 0 && (s.test.Interval == 0 || baseline.First == 0 || s.GetDuration(baseline) >= time.Hour))
 }
 
 func (s *scanner) measureLevels(shift *Shift) {

@@ -146,6 +146,20 @@ func (f *Findings) AdoptOnsets(
 	}
 }
 
+// AdoptRecurrences limits the evidence of the symptoms of f that longer, the findings of a longer timeline, sees recur.
+func (f *Findings) AdoptRecurrences(timeline *changepoint.Timeline, longer *Findings, longerTimeline *changepoint.Timeline) {
+	for index := range f.Symptoms {
+		symptom := &f.Symptoms[index]
+		for _, other := range longer.Symptoms {
+			if other.CanBeChronic && other.Evidence < symptom.Evidence && other.HasSameSeries(symptom) &&
+				longerTimeline.GetTimes(other.Cells).Overlaps(timeline.GetTimes(symptom.Cells)) {
+				symptom.CanBeChronic, symptom.CanBeBurst, symptom.IsSelected, symptom.IsTooRecent = true, false, false, false
+				symptom.LimitEvidence(other.Evidence)
+			}
+		}
+	}
+}
+
 type detector struct {
 	Input
 	findings     Findings

@@ -115,10 +115,13 @@ func (d *detector) scanGroupFailures(group *summary.Instance, test changepoint.T
 		return changepoint.Shift{}
 	}
 	weighControl := func(shift changepoint.Shift) changepoint.Shift {
-		_, usualOthers := d.splitFailures(group, shift.BaselineCells)
+		usualOwn, usualOthers := d.splitFailures(group, shift.BaselineCells)
 		own, others := d.splitFailures(group, shift.Cells)
 		if others.Weight > 0 { // The others have risen too, or have lost the failures that group has gained.
 			change := others.GetLevel() - usualOthers.GetLevel()
+			if changepoint.CompareSamples(usualOwn, usualOthers, test).Evidence < ClearEvidence { // It was better by chance.
+				change += max(usualOthers.GetLevel()-shift.Baseline, 0)
+			}
 			shift.Discount(shift.Baseline + max(change, min(-change*others.Weight/own.Weight, others.GetLevel()-shift.Baseline)))
 		}
 		return shift

@@ -197,4 +197,5 @@ func (d *detector) weighDrift(spans *stratum, shift *changepoint.Shift) {
 	inverseOdds := (1/usual - 1) * portable.Exp(oddsPerDeviation*(typical.Baseline-typical.Current)/math.Sqrt(variance))
 	remainder.Discount(1 / (1 + float64(inverseOdds)))
 	shift.Evidence = min(shift.Evidence, max(remainder.Evidence, typical.Evidence))
+	shift.Effect = min(shift.Effect, max(remainder.Effect, typical.Effect))
 }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -255,13 +256,14 @@ func sumCells(cells []summary.SpanCell, interval changepoint.Interval) summary.S
 	return summary.SumSpanCells(cells[interval.First:interval.End])
 }
 
+// measureDetectionLimits sets MinDetectable. Without Input.MinEvidence, the limits hold in a scope of any size.
 func (d *detector) measureDetectionLimits() {
-	limits := &d.findings.MinDetectable
-	limits.FailureShare = min(1, d.Timeline.FindDetectionLimit(d.fillMeans(d.requests, getFailureCount), FailureTest))
-	if limits.FailureShare > 0 {
-		levels := d.fillMeans(d.requests, getLevelSum)
-		rise := d.Timeline.FindDetectionLimit(levels, newDurationTest(estimateLevelVariance(d.requests), latencyRatio))
-		usualMillis := getLevelMillis(levels.Sum(changepoint.Interval{End: d.Timeline.CurrentStart}).GetLevel())
+	const maxOctaveCount = 7
+	limits, minEvidence := &d.findings.MinDetectable, cmp.Or(d.MinEvidence, ClearEvidence)
+	limits.FailureShare = d.Timeline.FindDetectionLimit(d.fillMeans(d.requests, getFailureCount), FailureTest, minEvidence, 1)
+	levels, test := d.fillMeans(d.requests, getLevelSum), newDurationTest(estimateLevelVariance(d.requests), latencyRatio)
+	usualMillis := getLevelMillis(levels.Sum(changepoint.Interval{End: d.Timeline.CurrentStart}).GetLevel())
+	if rise := d.Timeline.FindDetectionLimit(levels, test, minEvidence, maxOctaveCount*summary.LevelsPerOctave); rise > 0 {
 		limits.LatencyRatio = max(getLevelMillis(rise)/getLevelMillis(0), getDegradedMillis(usualMillis)/usualMillis)
 	}
 }

@@ -49,14 +49,14 @@ func (d *detector) examineTraffic() {
 		drop.SetEvidence(ClearEvidence)
 		d.addSymptom(symptom, ScaleLoss(drop), throughputSeverity)
 		return
-	} else if !drop.IsSignificant() || isPartial && d.isWaitingForMessages(drop.Cells) {
+	} else if !drop.IsSignificant() && !drop.CanBeChronic || isPartial && d.isWaitingForMessages(drop.Cells) {
 		return
 	}
 	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
 	remainingShare, isKnown := d.measureOtherTraffic(&drop)
 	const minUnchangedShare, minMissingZ = 0.7, 7
 	if isKnown && remainingShare >= max(minUnchangedShare, (1+drop.Current/drop.Baseline)/2) {
-		if drop.Z >= minMissingZ && !isPartial {
+		if drop.IsSignificant() && drop.Z >= minMissingZ && !isPartial {
 			d.findings.MissingSpans = d.Timeline.GetTimes(drop.Cells)
 		}
 		return
@@ -168,7 +168,9 @@ func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare 
 		}
 		before, after := series.Sum(drop.BaselineCells), series.Sum(drop.Cells)
 		if before.GetLevel() > minRateRatio*drop.Baseline && after.Weight > 0 {
-			return after.GetLevel() / before.GetLevel(), true
+			// Counters include the probes, which go on.
+			probeShare := 1 - float64(sumCells(d.requests, drop.BaselineCells).Count)/float64(sumCells(d.Summary.Requests, drop.BaselineCells).Count)
+			return (after.GetLevel()/before.GetLevel() - probeShare) / (1 - probeShare), true
 		}
 	}
 	return 0, false

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -115,7 +116,11 @@ func (d *detector) weighKnownIncreases(f *family, rates changepoint.Series, cycl
 	knownRates := d.averageOverCycle(d.buildSeries(func(cell int) (sum, weight float64) {
 		return float64(f.cells[cell].IntervalCount), exposure[cell].Weight
 	}), cycle)
+	firstCell := slices.IndexFunc(f.cells, func(cell summary.MetricCell) bool { return cell.Count > 0 })
 	return d.buildSeries(func(cell int) (sum, weight float64) {
+		if cell == firstCell && cell > 0 && d.timeline.GetSeconds(cell) > cycle.Seconds() {
+			return 0, 0 // The points start inside it.
+		}
 		times, marginNanos := d.timeline.Cells[cell], replacementCycles*int64(cycle)
 		earlierRate := findMaxLevel(pointRates[min(d.timeline.FindCell(all, times.End-marginNanos), cell) : cell+1])
 		laterRate := findMaxLevel(pointRates[cell:max(d.timeline.FindCell(all, times.Start+marginNanos), cell+1)])

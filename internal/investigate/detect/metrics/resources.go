@@ -279,7 +279,7 @@ func isGrowing(series changepoint.Series, shift *changepoint.Shift) bool {
 	if series.CountCells(firstHalf) < 2 {
 		return hasFinalRises(series[:shift.Cells.End], (final-shift.Baseline)/10)
 	}
-	return final-getFinalLevel(series, firstHalf) > (final-shift.Baseline)/4
+	return final-findMaxLevel(series[firstHalf.First:firstHalf.End]) > (final-shift.Baseline)/4
 }
 
 // hasFinalRises reports whether the last cell with data exceeds the one before it by minRise, and the next by twice that.
