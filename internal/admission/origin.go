@@ -177,7 +177,7 @@ func CheckOverload(ctx context.Context) error {
 		return nil
 	}
 	origins.overloadRefusalCount.Add(1)
-	return model.Errorf(model.CodeRateLimited, "tenant=%q has investigation_count=%d waiting on a node; retry, or name a service",
+	return model.Errorf(model.CodeRateLimited, "tenant=%q has investigation_count=%d waiting on a node",
 		request.tenant, waitingCount)
 }
 

@@ -51,12 +51,13 @@ type ServiceOptions struct {
 // Service pins snapshots, runs investigations and stores their results. It is safe for concurrent use.
 type Service struct {
 	*Engine
-	Results   *resultstore.Store
-	snapshots Snapshots
-	running   *admission.Semaphore
-	active    *admission.Semaphore
-	delayed   delayedAnalyses
-	durations *prometheus.HistogramVec
+	Results      *resultstore.Store
+	snapshots    Snapshots
+	running      *admission.Semaphore
+	active       *admission.Semaphore
+	delayed      delayedAnalyses
+	fleetBackoff fleetBackoff
+	durations    *prometheus.HistogramVec
 
 	chooseCoordinator func() model.Peer // Can be nil.
 }
@@ -103,6 +104,11 @@ func (s *Service) coordinateInvestigation(
 	if err := validateRequest(&request); err != nil {
 		return nil, err
 	}
+	if request.Service == "" {
+		if err := s.fleetBackoff.checkTenant(tenant); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.running.Acquire(ctx, tenant, 1); err != nil {
 		return nil, err
 	}
@@ -131,6 +137,9 @@ func (s *Service) coordinateInvestigation(
 	defer admission.RecoverPanic(&err)
 	startTime := time.Now()
 	result, err := s.analyzeInTurn(ctx, snapshot, request)
+	if request.Service == "" {
+		s.fleetBackoff.recordAnalysis(tenant, time.Since(startTime), err)
+	}
 	if err != nil {
 		return nil, err
 	}
