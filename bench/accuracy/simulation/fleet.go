@@ -45,8 +45,9 @@ type Fleet struct {
 
 // Dimension is a request attribute. Earlier values are more frequent.
 type Dimension struct {
-	Key    string
-	Values []string
+	Key          string
+	Values       []string
+	IsUnrecorded bool // No span has it.
 }
 
 // Node is a machine.
@@ -146,21 +147,25 @@ type Visit struct {
 	Caller    *Visit // Nil at the entry.
 	Operation *Operation
 
-	Work, Wait float64 // The time on a core, and the time after that without one.
-	Status     int     // An HTTP status. With 400 or more, the calls are skipped.
-	Message    string  // Logged as an error if Status is 500 or more, and otherwise as a warning.
-	Attributes []string
-	Calls      []*Call
-	Logs       []Log
-	Outcome    []string // If set, the attributes with which the visit counts in OutcomeMetric.
+	Work, Wait  float64 // The time on a core, and the time after that without one.
+	Status      int     // An HTTP status. With 400 or more, the calls are skipped.
+	Message     string  // Logged as an error if Status is 500 or more, and otherwise as a warning.
+	Attributes  []string
+	Calls       []*Call
+	Logs        []Log
+	Outcome     []string // If set, the attributes with which the visit counts in OutcomeName.
+	OutcomeName string   // Default: OutcomeMetric.
+	SizeKey     string   // If set, the span attribute that has Size.
+	Size        int64
 
 	visitState
 }
 
 // Log is a statement that a visit logs when it ends.
 type Log struct {
-	Severity plog.SeverityNumber
-	Body     string
+	Severity   plog.SeverityNumber
+	Body       string
+	Attributes []string // Alternating keys and values.
 }
 
 // Attempt is one try of a call. An OnCall hook can change it before it is sent.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"slices"
@@ -72,6 +73,7 @@ type histogram struct {
 }
 
 type outcomeCounter struct {
+	name       string
 	attributes []string
 	count      float64
 }
@@ -101,9 +103,11 @@ func (s *simulator) measureVisit(v *Visit) {
 	i := &v.Instance.instruments
 	i.observeDuration(durationKey{route: v.Operation.GetRoute(), status: v.Status}, s.now-v.Time)
 	if v.Outcome != nil {
-		index := slices.IndexFunc(i.outcomes, func(c *outcomeCounter) bool { return slices.Equal(c.attributes, v.Outcome) })
+		index := slices.IndexFunc(i.outcomes, func(c *outcomeCounter) bool {
+			return c.name == v.OutcomeName && slices.Equal(c.attributes, v.Outcome)
+		})
 		if index < 0 {
-			index, i.outcomes = len(i.outcomes), append(i.outcomes, &outcomeCounter{attributes: v.Outcome})
+			index, i.outcomes = len(i.outcomes), append(i.outcomes, &outcomeCounter{name: v.OutcomeName, attributes: v.Outcome})
 		}
 		i.outcomes[index].count++
 	}
@@ -162,7 +166,7 @@ func (s *simulator) exportMetrics(reading Reading) {
 		s.emitGauge(instance, gauge.Name, gauge.Value)
 	}
 	for _, outcome := range i.outcomes {
-		s.emitCounter(instance, OutcomeMetric, i.startTime, outcome.count, outcome.attributes...)
+		s.emitCounter(instance, cmp.Or(outcome.name, OutcomeMetric), i.startTime, outcome.count, outcome.attributes...)
 	}
 	if names.isAggregated {
 		s.exportAggregates(instance)

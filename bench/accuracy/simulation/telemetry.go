@@ -200,8 +200,13 @@ func (s *simulator) recordVisit(v *Visit) {
 	attributes.PutInt("http.response.status_code", int64(v.Status))
 	if s.Telemetry.HasDimensions || v.Caller == nil {
 		for index, value := range v.Request.Values {
-			attributes.PutStr(s.Dimensions[index].Key, value)
+			if !s.Dimensions[index].IsUnrecorded {
+				attributes.PutStr(s.Dimensions[index].Key, value)
+			}
 		}
+	}
+	if v.SizeKey != "" {
+		attributes.PutInt(v.SizeKey, v.Size)
 	}
 	putAttributes(attributes, v.Attributes...)
 }
@@ -211,7 +216,7 @@ func (o *Operation) GetRoute() string { return o.Name[strings.IndexByte(o.Name, 
 
 func (s *simulator) logVisit(v *Visit) {
 	for _, log := range v.Logs {
-		s.emitLog(v.Instance, v, log.Severity, log.Body+" id="+strconv.Itoa(s.random.IntN(1e6)))
+		s.emitLog(v.Instance, v, log.Severity, log.Body+" id="+strconv.Itoa(s.random.IntN(1e6)), log.Attributes...)
 	}
 	if v.Message != "" {
 		severity := plog.SeverityNumberWarn

@@ -86,10 +86,10 @@ func drawDimensions(random *Random) []Dimension {
 	}
 	return []Dimension{
 		customers,
-		DrawElement(random, Dimension{"payment.method", []string{"upi", "card", "netbanking", "voucher"}},
-			Dimension{"client.platform", []string{"android", "ios", "browser"}}),
-		DrawElement(random, Dimension{"card.issuer", []string{"northbank", "unionbank", "metrobank", "coastbank"}},
-			Dimension{"app.partner", []string{"acme", "globex", "initech", "hooli", "umbrella"}}),
+		DrawElement(random, Dimension{Key: "payment.method", Values: []string{"upi", "card", "netbanking", "voucher"}},
+			Dimension{Key: "client.platform", Values: []string{"android", "ios", "browser"}}),
+		DrawElement(random, Dimension{Key: "card.issuer", Values: []string{"northbank", "unionbank", "metrobank", "coastbank"}},
+			Dimension{Key: "app.partner", Values: []string{"acme", "globex", "initech", "hooli", "umbrella"}}),
 	}
 }
 
