@@ -31,6 +31,7 @@ var priors = map[parameters.Feature]prior{
 	parameters.Delay:             {-2, 0.1},
 	parameters.Coincidence:       {1, 0.05},
 	parameters.Incidental:        {-3.5, 0.2},
+	parameters.LoadSource:        {3, 0.5},
 	parameters.Distance:          {-3, 0.2},
 
 	parameters.Fault:       {0, 0.5},

@@ -62,6 +62,9 @@ func (a *explanationStage) explainIncidents(
 	if err := a.contrastReleases(ctx, incidents); err != nil {
 		return nil, err
 	}
+	if err := a.findLoads(ctx, incidents); err != nil {
+		return nil, err
+	}
 	explain.ChooseMechanisms(a.scope, incidents)
 	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) error {
 		best := &incidents[index].Mechanisms[0].Diagnosis

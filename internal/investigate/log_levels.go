@@ -22,7 +22,7 @@ func (a *detectionStage) weighLogRecords(ctx context.Context, symptom *detect.Sy
 		return nil
 	}
 	windows := a.scope.SelectWindows(symptom, a.scope.SumRates(model.Logs, symptom.Service), recordCount)
-	template, isTraced := report.FilterRecords(symptom, nil), query.Filter{Field: "trace_id", Op: query.OpExists}
+	template, isTraced := report.FilterRecords(symptom), query.Filter{Field: "trace_id", Op: query.OpExists}
 	request := query.Request{
 		Signal: model.Logs, Filter: []query.Filter{report.FilterEqual("service", symptom.Service)},
 		GroupBy: []string{"severity"},

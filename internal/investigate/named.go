@@ -21,8 +21,6 @@ import (
 // filter.
 const namedLookbackNanos = hour
 
-func (a *screenStage) getNamedFilter() []query.Filter { return a.request.Symptom.Filter }
-
 func getNamedSignal(symptom client.NamedSymptom) model.Signal {
 	switch {
 	case symptom.Metric != "":
@@ -84,21 +82,45 @@ func (a *detectionStage) findNamedServices(ctx context.Context) error {
 
 // examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields.
 func (a *detectionStage) examineNamedFilter(ctx context.Context) error {
-	filter, timeline := a.getNamedFilter(), a.scope.Timeline
+	filter, signal, timeline := a.request.Symptom.Filter, getNamedSignal(a.request.Symptom), a.scope.Timeline
 	if len(filter) == 0 || len(a.namedServices) == 0 {
 		return nil
 	}
+	seriesByService, err := a.readShares(ctx, signal, a.namedServices, filter, report.ListPopulationFilters("", filter)...)
+	if err != nil {
+		return err
+	}
+	for _, name := range a.namedServices {
+		allShares := seriesByService[name][1]
+		symptom := detect.FindNamedShare(timeline, seriesByService[name][0], allShares)
+		symptom.Service, symptom.Signal, symptom.Filter = name, signal, filter
+		if symptom.Name = formatNamedSymptom(a.request.Symptom); symptom.IsSignificant() {
+			symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
+			a.scope.Services[name].Symptoms = append(a.scope.Services[name].Symptoms, symptom)
+		} else if allShares.Sum(changepoint.Interval{End: timeline.CurrentStart}).Weight == 0 &&
+			allShares.Sum(timeline.GetCurrent()).Sum > 0 {
+			a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s has no baseline in %s.", symptom.Name, name))
+		}
+	}
+	return nil
+}
+
+// readShares returns, for each of services, the share of the records that match filter: among those that match
+// population, and then among all.
+func (a *detectionStage) readShares(
+	ctx context.Context, signal model.Signal, services []string, filter []query.Filter, population ...query.Filter,
+) (map[any][2]changepoint.Series, error) {
+	timeline := a.scope.Timeline
 	request := query.Request{
-		Signal: getNamedSignal(a.request.Symptom), GroupBy: []string{"service"}, Limit: query.MaxLimit,
-		Filter: []query.Filter{filterIn("service", a.namedServices)},
+		Signal: signal, GroupBy: []string{"service"}, Limit: query.MaxLimit,
+		Filter: []query.Filter{filterIn("service", services)},
 		Aggregates: []query.Aggregate{
-			{Op: query.OpCount, Filter: filter}, {Op: query.OpCount, Filter: report.ListPopulationFilters("", filter)},
+			{Op: query.OpCount, Filter: filter}, {Op: query.OpCount, Filter: population},
 			{Op: query.OpCount},
 		},
 	}
-	// Each service has the share among the records with the fields, and then among all.
 	seriesByService, firstCell := map[any][2]changepoint.Series{}, 0
-	for _, name := range a.namedServices {
+	for _, name := range services {
 		seriesByService[name] = [2]changepoint.Series{
 			make(changepoint.Series, len(timeline.Cells)), make(changepoint.Series, len(timeline.Cells)),
 		}
@@ -112,7 +134,7 @@ func (a *detectionStage) examineNamedFilter(ctx context.Context) error {
 		request.Step = time.Duration(grid.StepNanos).String()
 		rows, err := a.queryRows(ctx, request, times)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, row := range rows {
 			cell := firstCell + int((int64(row.Time)-grid.StartNanos)/grid.StepNanos)
@@ -122,33 +144,5 @@ func (a *detectionStage) examineNamedFilter(ctx context.Context) error {
 		}
 		firstCell += grid.CellCount
 	}
-	for _, name := range a.namedServices {
-		a.examineNamedShare(name, seriesByService[name][0], seriesByService[name][1])
-	}
-	return nil
-}
-
-// examineNamedShare tests shares, which are among the records of service with the filter's fields. If hardly any
-// record without the symptom has those, it tests allShares, which are among all its records.
-func (a *detectionStage) examineNamedShare(service string, shares, allShares changepoint.Series) {
-	const minSelectiveShare = 0.9
-	timeline := a.scope.Timeline
-	symptom := detect.Symptom{
-		Shift: timeline.Scan(shares, detect.NamedShareTest), Service: service, Kind: detect.Named,
-		Signal: getNamedSignal(a.request.Symptom), Name: formatNamedSymptom(a.request.Symptom), Unit: detect.UnitRatio,
-	}
-	if !symptom.IsSignificant() {
-		symptom.Shift, symptom.IsOfAllRecords = timeline.Scan(allShares, detect.NamedShareTest), true
-		if usual := shares.Sum(symptom.BaselineCells); usual.Sum < minSelectiveShare*usual.Weight {
-			return
-		}
-	}
-	if symptom.IsSignificant() {
-		symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
-		a.scope.Services[service].Symptoms = append(a.scope.Services[service].Symptoms, symptom)
-	} else if allShares.Sum(changepoint.Interval{End: timeline.CurrentStart}).Weight == 0 &&
-		allShares.Sum(timeline.GetCurrent()).Sum > 0 {
-		a.omissions = append(a.omissions,
-			fmt.Sprintf("The symptom %s has no baseline in %s.", symptom.Name, service))
-	}
+	return seriesByService, nil
 }

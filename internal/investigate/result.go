@@ -37,7 +37,7 @@ func (a *reportStage) collectEvidence(
 	ctx context.Context, diagnoses []*attribution.Diagnosis, windows callgraph.Windows,
 ) ([]*report.CausePlan, error) {
 	options := report.PlanOptions{
-		Windows: windows, NamedFilters: a.getNamedFilter(),
+		Windows:        windows,
 		CanQueryEvents: a.snapshot.Epoch.ClusterVersion >= model.Version050,
 	}
 	plans := make([]*report.CausePlan, len(diagnoses))

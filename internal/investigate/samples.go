@@ -134,12 +134,12 @@ func (a *contrastStage) contrastGroups(ctx context.Context, symptom *detect.Symp
 		Signal: symptom.Signal, Filter: report.ListPopulationFilters(symptom.Service, nil),
 		GroupBy: []string{"resource.*"},
 		Aggregates: []query.Aggregate{
-			{Op: query.OpCount, Filter: report.FilterRecords(symptom, a.getNamedFilter())}, {Op: query.OpCount},
+			{Op: query.OpCount, Filter: report.FilterRecords(symptom)}, {Op: query.OpCount},
 		},
 		Limit: query.MaxLimit,
 	}
 	if symptom.Kind == detect.Named {
-		request.Filter = report.FilterPopulation(symptom, a.getNamedFilter())
+		request.Filter = report.FilterPopulation(symptom)
 		request.GroupBy = append(request.GroupBy, "attr.*")
 	}
 	rate := a.scope.SumRates(symptom.Signal, symptom.Service)

@@ -58,7 +58,7 @@ func TestANamedFilterIsASymptom(t *testing.T) {
 		}
 	})
 	request := fleet.newRequest("storefront")
-	checkCauses(t, fleet.analyzeRows(t, request), "")
+	checkCauses(t, fleet.analyzeRows(t, request), "cart attribute map[country:DE]")
 	request.Symptom = client.NamedSymptom{
 		Filter: []query.Filter{report.FilterEqual("attr.payment.outcome", "declined")},
 	}

@@ -101,7 +101,7 @@ func (a *changeStage) findExactOnset(ctx context.Context, incident *explain.Inci
 		request.Filter, service = report.FilterBadSpans(incident.CallPaths[0]), incident.CallPaths[0].Service
 	case symptom.Kind == detect.ErrorLogs && symptom.Signal == model.Logs:
 		request = query.Request{Signal: model.Logs, Fields: []string{"severity"},
-			Filter: append(report.FilterRecords(symptom, nil), report.FilterEqual("service", service))}
+			Filter: append(report.FilterRecords(symptom), report.FilterEqual("service", service))}
 	}
 	if request.Limit = maxRecordCount; request.Filter == nil {
 		return model.TimeRange{}, nil

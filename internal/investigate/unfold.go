@@ -103,7 +103,7 @@ func (u *unfolding) scanMembers(
 	}
 	if u.table == summary.Templates {
 		request.Signal, request.Columns = model.Logs, []string{block.ColumnTemplate}
-		request.Filter = append(request.Filter, report.FilterRecords(&detect.Symptom{}, nil)...)
+		request.Filter = append(request.Filter, report.FilterRecords(&detect.Symptom{})...)
 	}
 	return u.Queries.Scan(ctx, u.snapshot, request, func(rows *block.Block) error {
 		if u.table == summary.Templates {

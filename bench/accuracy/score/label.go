@@ -27,12 +27,14 @@ type Expected struct {
 	Triggers  []string `json:"triggers,omitempty"` // A part of Cause.Text.
 	// HasNoTrigger means that the cause must not have a trigger that is more likely than not.
 	HasNoTrigger bool `json:"no_trigger,omitempty"`
+	// AllValues must each be the value of an attribute.
+	AllValues []string `json:"all_values,omitempty"`
 	// IsServiceOnly means that no attribute counts as a location, as in the public data sets.
 	IsServiceOnly bool `json:"service_only,omitempty"`
 }
 
 func (e Expected) String() string {
-	return strings.Join(slices.Concat(e.Locations, e.Kinds, e.Values, e.Triggers), "|")
+	return strings.Join(slices.Concat(e.Locations, e.Kinds, e.Values, e.AllValues, e.Triggers), "|")
 }
 
 // Cause is what the scorer reads of a cause or of an alternative, in the report of any release.
@@ -81,7 +83,8 @@ func (e Expected) MatchesLocation(cause Cause) bool {
 // MatchesMechanism reports whether cause has the location, the kind and the attribute.
 func (e Expected) MatchesMechanism(cause Cause) bool {
 	return e.MatchesLocation(cause) && (len(e.Kinds) == 0 || slices.Contains(e.Kinds, cause.Kind)) &&
-		(len(e.Values) == 0 || cause.hasValue(e.Values))
+		(len(e.Values) == 0 || cause.hasValue(e.Values)) &&
+		!slices.ContainsFunc(e.AllValues, func(value string) bool { return !cause.hasValue([]string{value}) })
 }
 
 // MatchesTrigger reports whether cause has the mechanism, and also mentions the trigger.

@@ -67,7 +67,7 @@ func List(options Options) (cases []Case, _ error) {
 // Names has the name of each suite.
 var Names = []string{
 	"families", "triggers", "null", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
-	"injected", "loadgen", "cluster", "heldout-faults", "heldout-triggers", "heldout-null",
+	"injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -78,6 +78,8 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listGenerated(slices.Concat(family.Triggers, family.Changes)), nil
 	case "cluster":
 		return o.listGenerated(slices.Concat(family.Infrastructure, family.Components, family.HealthyClusters)), nil
+	case "sources":
+		return o.listGenerated(slices.Concat(family.Loads, family.Outcomes)), nil
 	case "null":
 		return o.listGenerated(append(family.ListHealthy(), family.HarmlessChanges)), nil
 	case "large":

@@ -32,6 +32,11 @@ type Diagnosis struct {
 	Rollout   *detect.Rollout
 	// Mechanism is the saturated resource or the additional traffic.
 	Mechanism *detect.Symptom
+	// Load is the blamed source of additional work. Retries are additional calls that only follow the fault.
+	Load    *Load
+	Retries *detect.Flow
+	// Outcome is the symptom whose Segments have a business failure.
+	Outcome *detect.Symptom
 	// IsOnlyCoincident means that nothing but its time links the fault to Rollout.
 	IsOnlyCoincident bool
 	// RejectingService, if set, has answered that what Service asks for does not exist. It can have lost that data.
@@ -74,12 +79,11 @@ func (d *Diagnosis) GetVersion() string {
 
 // ListAttributes returns the attribute value that d blames, if any.
 func (d *Diagnosis) ListAttributes() map[string]any {
-	switch {
-	case d.Separator != nil:
-		return map[string]any{d.Separator.Name: d.Separator.Values[0]}
-	case d.Rollout != nil:
-		return map[string]any{semconv.ServiceVersion: d.Rollout.Version}
-	default:
-		return map[string]any{}
+	attributes := d.listSegmentAttributes()
+	if d.Separator != nil {
+		attributes[d.Separator.Name] = d.Separator.Values[0]
+	} else if d.Rollout != nil {
+		attributes[semconv.ServiceVersion] = d.Rollout.Version
 	}
+	return attributes
 }

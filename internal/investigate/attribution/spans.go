@@ -40,6 +40,8 @@ type Contrast struct {
 	CommonKeys []Key
 	// HasLostTargets means that the server rejects URLs that it served in the baseline.
 	HasLostTargets bool
+	// Load is the additional work that reaches the candidate, or nil.
+	Load *Load `cbor:"-"`
 }
 
 // GetEvidence returns about the log Bayes factor of c.Deviance.

@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/investigate/breakdown"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -114,6 +116,12 @@ type Symptom struct {
 	IsAdditional bool `cbor:"70,keyasint,omitzero"`
 	// IsConfirmedByBacklog marks a silent consumer that counts as Unavailable, but can be slow and have late records.
 	IsConfirmedByBacklog bool `cbor:"-"`
+	// Filter selects the records of a Named share. BadValues are the outcomes that it or a counter's share was found for.
+	Filter    []query.Filter        `cbor:"-"`
+	BadValues []breakdown.Condition `cbor:"-"`
+	// Segments have most of the added bad outcomes. IsDiluted means that the rise is too small to count without any.
+	Segments  []breakdown.Segment `cbor:"-"`
+	IsDiluted bool                `cbor:"70,keyasint,omitzero"`
 	// Onset, if not empty, is the part of a long first cell in which the shift starts.
 	Onset model.TimeRange `cbor:"-"`
 	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.

@@ -68,6 +68,7 @@ func newProposal(scope *localize.Scope, candidate *localize.Candidate, contrast 
 // listMechanisms returns the hypotheses for candidate, the most likely first.
 func listMechanisms(scope *localize.Scope, candidate *localize.Candidate, contrast attribution.Contrast) []*Mechanism {
 	p := newProposal(scope, candidate, contrast)
+	p.addLoadAndSegments()
 	mechanisms := []*Mechanism{{Diagnosis: p.plain, Features: Features{}}}
 	for _, propose := range proposers {
 		mechanisms = append(mechanisms, propose(p)...)

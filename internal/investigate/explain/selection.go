@@ -69,8 +69,7 @@ func SelectCauses(
 // measureFault returns the FaultFeatures of i, which is one of incidents, given those that are selected as causes.
 func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*Incident) Features {
 	best, size := i.Mechanisms[0], i.measureSize()
-	isConfirmed := i.Contrast.IsDegraded || best.Kind == attribution.KindTraffic ||
-		best.Mechanism != nil && best.Mechanism.Limit > 0
+	isConfirmed := i.Contrast.IsDegraded || best.Mechanism != nil && best.Mechanism.Limit > 0
 	hasImpact := slices.ContainsFunc(i.Links, func(link localize.Link) bool {
 		return !link.IsWarning && (!link.IsProvisional || i.Contrast.IsDegraded || i.IsProvisional())
 	})
@@ -157,7 +156,8 @@ func (i *Incident) slowsDownWith(scope *localize.Scope, other *Incident) bool {
 
 func (i *Incident) isPlainSlowdown() bool {
 	best := i.Mechanisms[0]
-	return best.Separator == nil && best.Rollout == nil && best.Mechanism == nil && i.Links[0].Kind == detect.Latency
+	return best.Separator == nil && best.Rollout == nil && best.Mechanism == nil && best.Load == nil &&
+		i.Links[0].Kind == detect.Latency
 }
 
 // hasEndedWithVersion reports whether the bad records of i are those of a version that a healthy one has replaced
@@ -188,6 +188,7 @@ func absorbIncident(scope *localize.Scope, cause *attribution.Diagnosis, mechani
 	if !isShared && !isItsMachine && !isTriggered && (best.Service != cause.Service || best.Kind != cause.Kind) {
 		return false
 	}
+	adoptLoad(cause, best)
 	candidate, services := *cause.Candidate, cause.OtherServices
 	if isShared && best.Service != cause.Service {
 		if services = append(services, best.Service); scope.Graph.FindPath(cause.Service, best.Service) != nil {

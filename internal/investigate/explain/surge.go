@@ -12,34 +12,113 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/parameters"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// proposeSurge returns the hypothesis of additional requests, at the service where they enter or that multiplies them.
+// CanBeLoad is false if no load could outweigh what the Contrast of i shows, or produce its symptom.
+func (i *Incident) CanBeLoad() bool {
+	return !isAbsence(i.GetSymptom()) && !slices.ContainsFunc(i.Contrast.Separators, func(s *attribution.Separator) bool {
+		return s.Class == semconv.KeyFlag || s.Class == semconv.KeyVersion && s.IsNew
+	})
+}
+
+// IsSlow reports whether the requests of i wait, or a resource has run out.
+func (i *Incident) IsSlow() bool { return isSlow(i.Candidate) }
+
+func isSlow(candidate *localize.Candidate) bool {
+	return len(candidate.CallPaths) > 0 && candidate.CallPaths[0].Kind == detect.Latency ||
+		slices.ContainsFunc(candidate.Links, func(link localize.Link) bool {
+			return link.Kind == detect.Latency || link.Kind == detect.Lag || link.Kind == detect.Saturation ||
+				link.Kind == detect.Restarts
+		})
+}
+
+// proposeSurge returns the hypotheses of additional work, at the service where it enters or that multiplies it.
 func (p *proposal) proposeSurge() []*Mechanism {
-	m := &Mechanism{Diagnosis: p.plain, Features: Features{parameters.Change: 1}}
-	m.Kind = attribution.KindTraffic
-	var surge *detect.Symptom
-	if p.origin.Type == localize.OriginRepeats || p.origin.Type == localize.OriginTimeout {
-		surge, m.Features[parameters.Control] = p.findSurge(m.Service, p.origin.Peer), 0.5
-	} else if surge = p.traceSurge(m.Service); surge != nil {
-		m.Features[parameters.Control] = convertBool(
-			p.plain.Kind == attribution.KindResource || p.hasOverloadStatus(),
-		) / 2
-		if p.canBeRetries(surge) {
-			m.Features[parameters.Control] = -1
-		}
-		m.Features[parameters.Delay] = p.measureSurgeDelay(surge)
-	}
-	if surge == nil && p.origin.Type != localize.OriginRepeats {
+	isOwnCalls := p.origin.Type == localize.OriginRepeats || p.origin.Type == localize.OriginTimeout
+	load := p.contrast.Load
+	if isOwnCalls && (load == nil || load.Cache == nil && load.SizeKey == "") {
+		return p.proposeRepeatedCalls()
+	} else if load == nil {
 		return nil
 	}
-	if surge != nil {
-		m.Service, m.Mechanism = surge.Service, surge
+	m := &Mechanism{Diagnosis: p.plain, Features: p.measureLoad(load)}
+	m.Service, m.Kind, m.Load, m.Retries = load.Service, attribution.KindTraffic, new(*load), nil
+	m.Load.ComponentKind = p.plain.Kind
+	var releases []*Mechanism
+	if load.Cache != nil && load.Cache.Failures == nil || len(load.Flows) > 0 && load.Flows[0].IsOutbound && load.Cache == nil {
+		releases = p.proposeReleasesOf(m)
 	}
-	if surge == nil || surge.IsOutbound {
-		return append(p.proposeReleasesOf(m), m)
+	if load.Cache != nil && load.Cache.Name != "" {
+		m.Service, m.Kind = p.ResolvePeerName(load.Service, load.Cache.Name), attribution.KindDependency
 	}
-	return []*Mechanism{m}
+	return append(releases, m)
+}
+
+// proposeRepeatedCalls returns the hypotheses for requests whose own additional calls slow them down.
+func (p *proposal) proposeRepeatedCalls() []*Mechanism {
+	m := &Mechanism{Diagnosis: p.plain, Features: Features{parameters.Change: 1, parameters.Control: 0.5}}
+	m.Kind, m.Retries = attribution.KindTraffic, nil
+	observations := cmp.Or(p.Services[m.Service], &detect.Findings{}).Observations
+	index := slices.IndexFunc(observations, func(surge detect.Symptom) bool {
+		return surge.IsOutbound && localize.Coincide(&surge, p.symptom) &&
+			(surge.Peer == "" || p.ResolvePeerName(m.Service, surge.Peer) == p.origin.Peer)
+	})
+	if index >= 0 {
+		m.Mechanism = &observations[index]
+	} else if p.origin.Type != localize.OriginRepeats {
+		return nil
+	}
+	return append(p.proposeReleasesOf(m), m)
+}
+
+// measureLoad returns the features of the hypothesis that load is the cause. Load harms requests only through a queue
+// or a limit, and a small rise only if something has visibly run out.
+func (p *proposal) measureLoad(load *attribution.Load) Features {
+	const minGrowth = 0.15
+	isExhausted := p.plain.Kind == attribution.KindResource || p.plain.Mechanism != nil || p.symptom.Kind == detect.Lag
+	isAtLimit := isExhausted || p.hasOverloadStatus()
+	control := convertBool(isAtLimit)/2 - convertBool(!isAtLimit && !isSlow(p.plain.Candidate))/4
+	features := Features{parameters.Change: 1}
+	hasSource := load.Cache != nil || load.Sender != nil && load.Sender.Segment != nil
+	if len(load.Flows) > 0 {
+		origin := load.Flows[0]
+		control -= convertBool(load.Growth < minGrowth || !slices.ContainsFunc(load.Flows, (*detect.Flow).IsLarge)) / 2
+		if hasSource = hasSource || origin.UsualRate == 0; !hasSource && p.canBeRetries(origin, control) {
+			control = measureRetryLoop(load, isExhausted)
+		}
+		features[parameters.Delay] = p.measureSurgeDelay(&origin.Symptom)
+	}
+	features[parameters.Control], features[parameters.LoadSource] = control, convertBool(hasSource && control >= 0)
+	return features
+}
+
+// canBeRetries reports whether failures can have produced origin. The clients of an entry service can also retry, or
+// wait less for a failure, so their added requests need a sign of overload, which gives them a control of at least 0.
+func (p *proposal) canBeRetries(origin *detect.Flow, control float64) bool {
+	const minRetriedShare = 0.2
+	if !origin.IsOutbound && len(p.Graph.ListCallers(origin.Service)) == 0 && control >= 0 {
+		return false
+	}
+	return origin.CanBeRetries || origin.Signal == model.Metrics &&
+		slices.ContainsFunc(p.plain.Links, func(link localize.Link) bool {
+			return link.Kind == detect.Failures && link.Unit == detect.UnitRatio && link.Current >= minRetriedShare
+		})
+}
+
+// measureRetryLoop returns the parameters.Control of retries. They sustain an overload if the exhausted component
+// completes more requests than before, for callers that no longer wait: it has then lost no capacity. A tripled load
+// leaves that open.
+func measureRetryLoop(load *attribution.Load, isExhausted bool) float64 {
+	const minSuccessRatio, minLoadRatio = 1.5, 3
+	switch {
+	case isExhausted && load.Flows[len(load.Flows)-1].SuccessRatio >= minSuccessRatio:
+		return 0.5
+	case isExhausted && load.Flows[0].GetRatio() >= minLoadRatio:
+		return 0
+	default:
+		return -1
+	}
 }
 
 // measureSurgeDelay returns the parameters.Delay of surge. Gradual growth has no time that could link it to a sudden
@@ -69,56 +148,25 @@ func (p *proposal) hasOverloadStatus() bool {
 	})
 }
 
-// canBeRetries reports whether failures can have produced surge, through retries or through clients that wait less.
-func (p *proposal) canBeRetries(surge *detect.Symptom) bool {
-	const minRetriedShare = 0.2
-	if !surge.IsOutbound && len(p.Graph.ListCallers(surge.Service)) == 0 {
-		isSlow := slices.ContainsFunc(
-			p.plain.Links,
-			func(link localize.Link) bool { return link.Kind == detect.Latency },
-		)
-		return len(p.plain.CallPaths) > 0 && p.plain.CallPaths[0].Kind != detect.Latency && !isSlow &&
-			p.symptom.Current >= minRetriedShare && p.plain.Mechanism == nil && !p.hasOverloadStatus()
+// addLoadAndSegments adds what holds whichever mechanism is right: the retries that follow the fault, and the narrowest
+// segments of a business failure.
+func (p *proposal) addLoadAndSegments() {
+	if load := p.contrast.Load; load.IsRetries() && load.Flows[0].IsLarge() {
+		p.plain.Retries = load.Flows[0]
 	}
-	symptoms := slices.Concat(p.Services[p.symptom.Service].Symptoms, p.Services[surge.Service].Symptoms)
-	return slices.ContainsFunc(symptoms, func(failures detect.Symptom) bool {
-		return (failures.Kind == detect.Failures || failures.Kind == detect.Rejections && !p.hasOverloadStatus()) &&
-			failures.Unit == detect.UnitRatio && failures.Current >= minRetriedShare && localize.Coincide(&failures, p.symptom)
-	})
+	for _, link := range p.plain.Links {
+		if known := p.plain.Outcome; link.Segments != nil && (known == nil || len(link.Segments[0]) > len(known.Segments[0])) {
+			p.plain.Outcome = link.Symptom
+		}
+	}
 }
 
-// traceSurge returns the outermost increase of traffic that reaches service, or nil. If a caller has more requests
-// itself, those can be of a route that makes more calls, so they take precedence over its calls per request.
-func (p *proposal) traceSurge(service string) *detect.Symptom {
-	const maxDepth = 16
-	surge := p.findSurge(service, "")
-	for depth := 0; depth < maxDepth && (surge == nil || !surge.IsOutbound); depth++ {
-		var outer *detect.Symptom
-		for _, caller := range p.Graph.ListCallers(service) {
-			if surge != nil || p.SumRates(model.Traces, service) == 0 {
-				outer = cmp.Or(outer, p.findSurge(caller, ""))
-			}
-			outer = cmp.Or(outer, p.findSurge(caller, service))
-		}
-		if outer == nil {
-			break
-		}
-		surge, service = outer, outer.Service
+// adoptLoad makes cause, such as a failing cache, the source of the load of the incident that it absorbs with m.
+func adoptLoad(cause *attribution.Diagnosis, m *Mechanism) {
+	if cause.Load == nil && m.Load != nil {
+		candidate := *m.Candidate
+		candidate.Links = slices.Concat(m.Links[:1], cause.Links)
+		*cause = m.Diagnosis
+		cause.Candidate = &candidate
 	}
-	return surge
-}
-
-// findSurge returns the increase of the requests of service during the fault or, with a callee, of its calls per
-// request.
-func (p *proposal) findSurge(service, callee string) *detect.Symptom {
-	observations := cmp.Or(p.Services[service], &detect.Findings{}).Observations
-	index := slices.IndexFunc(observations, func(surge detect.Symptom) bool {
-		return surge.Kind == detect.Traffic && surge.IsOutbound == (callee != "") &&
-			localize.Coincide(&surge, p.symptom) &&
-			(surge.Peer == "" || p.ResolvePeerName(service, surge.Peer) == callee)
-	})
-	if index < 0 {
-		return nil
-	}
-	return &observations[index]
 }

@@ -59,6 +59,8 @@ const (
 	Delay Feature = "Delay"
 	// Distance is the number of calls between the blamed service and the location.
 	Distance Feature = "Distance"
+	// LoadSource is 1 if one sender, a new caller or a lost cache accounts for additional work.
+	LoadSource Feature = "LoadSource"
 	// Coincidence is the logarithm of the likelihood of the time of a logged change if it is the trigger, over that at
 	// its usual rate. It is 0 for a rare change just before the onset, and otherwise negative.
 	Coincidence Feature = "Coincidence"

@@ -22,6 +22,7 @@ var Weights = map[Feature]float64{
 	Inherited:         -5.43,
 	InstanceKey:       1.80,
 	Leakage:           -12.94,
+	LoadSource:        3.00,
 	LocalFault:        3.71,
 	NoImpact:          -8.50,
 	OnsetLag:          -1.02,

@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -28,6 +27,7 @@ type CausePlan struct {
 	impactSymptom  *detect.Symptom
 	impact         measurement
 	fault, support []measurement
+	sources        []measurement // Of the load.
 	example        *callgraph.Span
 	exampleQuery   *Query
 	logExamples    *Query
@@ -37,7 +37,6 @@ type CausePlan struct {
 // PlanOptions is what the evidence of all causes of a result has in common.
 type PlanOptions struct {
 	Windows        callgraph.Windows // Those of the result.
-	NamedFilters   []query.Filter    // Those of the request's symptom.
 	CanQueryEvents bool              // False while nodes of 0.4.0 can run.
 }
 
@@ -58,6 +57,9 @@ func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, options 
 		p.fault = []measurement{planOnce(diagnosis.GetSymptom())}
 	}
 	p.impact = p.fault[0]
+	if diagnosis.Outcome != nil {
+		p.fault = append(p.fault, p.planSegments(diagnosis.Outcome)...)
+	}
 	if !isDetailed {
 		return p
 	}
@@ -131,7 +133,7 @@ func (p *CausePlan) planIndirectSeparator(
 func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, err error) {
 	d, symptom := p.diagnosis, p.diagnosis.GetSymptom()
 	cause = Cause{
-		Service: d.Service, Kind: string(d.Kind), Attributes: d.AddTriggerAttributes(d.ListAttributes()),
+		Service: d.Service, Kind: formatKind(d), Attributes: d.AddTriggerAttributes(d.ListAttributes()),
 		Probability: roundProbability(d.Probability), Score: roundProbability(d.Probability), Alternatives: listAlternatives(d),
 		Path:  p.findPath(),
 		Onset: model.Time(getOnsetTime(p.scope, symptom)).UTC(), AlreadyPresent: !symptom.HasOnset,
@@ -142,13 +144,13 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	}
 	chain, sentences := p.buildChain()
 	cause.Chain, sentences = chain, slices.Concat([]string{p.describeOnset(&cause)}, describeTriggerDetails(d), sentences)
-	for index, causeMeasurement := range slices.Concat(p.fault, []measurement{p.impact}, p.support) {
+	for index, causeMeasurement := range slices.Concat(p.fault, p.sources, []measurement{p.impact}, p.support) {
 		figure, clause := causeMeasurement.evaluate()
 		if clause == "" || slices.Contains(cause.Figures, figure) {
 			continue
 		}
 		cause.Figures = append(cause.Figures, figure)
-		if index < len(p.fault) {
+		if index < len(p.fault)+len(p.sources) {
 			sentences = append(sentences, toSentence(clause))
 		}
 	}
@@ -170,7 +172,8 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	}
 	cause.Summary = strings.Join(sentences, " ")
 	impact = Symptom{
-		Service: p.impactSymptom.Service, Kind: string(p.impactSymptom.Kind), Ongoing: p.impactSymptom.IsOngoing,
+		Service: p.impactSymptom.Service, Kind: string(getReportedKind(p.impactSymptom)),
+		Ongoing: p.impactSymptom.IsOngoing,
 	}
 	if p.impactSymptom.IsConfirmedByBacklog {
 		impact.Kind = string(detect.Lag)
@@ -279,7 +282,7 @@ func getSymptomPhrase(symptom *detect.Symptom) string {
 	if symptom.IsConfirmedByBacklog {
 		return "has stopped sending telemetry while a backlog grows"
 	}
-	return symptomPhrases[symptom.Kind]
+	return symptomPhrases[getReportedKind(symptom)]
 }
 
 func describeSymptom(symptom *detect.Symptom) string {
@@ -301,6 +304,11 @@ func describeSymptom(symptom *detect.Symptom) string {
 
 // describeFault returns the cause as a short clause.
 func describeFault(d *attribution.Diagnosis) string {
+	if d.Load != nil {
+		return describeLoad(d)
+	} else if d.Outcome != nil {
+		return describeOutcome(d)
+	}
 	phrase, origin := getSymptomPhrase(d.GetSymptom()), localize.Origin{}
 	if len(d.CallPaths) > 0 {
 		phrase, origin = symptomPhrases[d.CallPaths[0].Kind], d.CallPaths[0].Origin

@@ -35,7 +35,9 @@ type linkPlan struct {
 func (p *CausePlan) planChain(isDetailed bool) {
 	p.planTriggerLinks()
 	p.planReleaseLink()
+	p.planLoadLinks()
 	p.planFaultLink()
+	p.planRetryLink()
 	if isDetailed {
 		p.planImpactLinks()
 	}
@@ -96,8 +98,10 @@ func (p *CausePlan) planReleaseLink() {
 func (p *CausePlan) planFaultLink() {
 	p.addLink(linkPlan{
 		role: roleMechanism, service: p.diagnosis.Candidate.Service, timeNanos: p.findOnsetTime(p.diagnosis.GetSymptom()),
-		queries:  append(listQueries(p.fault...), p.exampleQuery, p.logExamples),
-		describe: func() string { return joinSentences(describeFault(p.diagnosis)+".", describeMeasurements(p.fault...)) },
+		queries: append(listQueries(p.fault...), p.exampleQuery, p.logExamples),
+		describe: func() string {
+			return joinSentences(describeFault(removeSource(p.diagnosis))+".", describeMeasurements(p.fault...))
+		},
 	})
 }
 

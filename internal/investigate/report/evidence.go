@@ -131,10 +131,10 @@ func (p *CausePlan) planSymptom(symptom *detect.Symptom) measurement {
 }
 
 // FilterRecords selects, among the records of its service, those that a symptom of logs or a named one counts.
-func FilterRecords(symptom *detect.Symptom, namedFilters []query.Filter) []query.Filter {
+func FilterRecords(symptom *detect.Symptom) []query.Filter {
 	switch {
 	case symptom.Kind == detect.Named:
-		return namedFilters
+		return symptom.Filter
 	case symptom.Name == "":
 		return []query.Filter{{Field: "severity", Op: query.OpGreaterOrEqual, Value: "error"}}
 	default:
@@ -157,7 +157,7 @@ func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 	if symptom.Name != "" {
 		name = fmt.Sprintf("%s logs %q", symptom.Service, shortenText(symptom.Name, maxTemplateRunes))
 	}
-	filters := append([]query.Filter{FilterEqual("service", symptom.Service)}, FilterRecords(symptom, nil)...)
+	filters := append([]query.Filter{FilterEqual("service", symptom.Service)}, FilterRecords(symptom)...)
 	request := query.Request{Signal: model.Logs, Filter: filters}
 	if separator := p.diagnosis.Separator; separator != nil && separator.IsResource &&
 		separator.Service == symptom.Service {
@@ -175,13 +175,13 @@ func (p *CausePlan) planLogs(symptom *detect.Symptom) measurement {
 
 func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
 	request := query.Request{
-		Signal: symptom.Signal, Filter: FilterPopulation(symptom, p.NamedFilters),
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: p.NamedFilters}, countRows},
+		Signal: symptom.Signal, Filter: FilterPopulation(symptom),
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: symptom.Filter}, countRows},
 	}
 	if separator := p.diagnosis.Separator; separator != nil && separator.Service == symptom.Service {
 		affectedFilters := listGroups(separator)[0].filters
 		request.Aggregates = append(request.Aggregates,
-			query.Aggregate{Op: query.OpCount, Filter: slices.Concat(p.NamedFilters, affectedFilters)},
+			query.Aggregate{Op: query.OpCount, Filter: slices.Concat(symptom.Filter, affectedFilters)},
 			query.Aggregate{Op: query.OpCount, Filter: affectedFilters})
 	}
 	comparisonMeasurement := p.addComparison(
@@ -195,11 +195,16 @@ func (p *CausePlan) planNamed(symptom *detect.Symptom) measurement {
 }
 
 // FilterPopulation selects the records among which the named symptom is a share.
-func FilterPopulation(symptom *detect.Symptom, namedFilters []query.Filter) []query.Filter {
-	if symptom.IsOfAllRecords {
-		namedFilters = nil
+func FilterPopulation(symptom *detect.Symptom) []query.Filter {
+	filters := ListPopulationFilters(symptom.Service, nil)
+	switch {
+	case symptom.IsOfAllRecords:
+		return filters
+	case symptom.BadValues != nil:
+		return append(filters, symptom.BadValues[0].FilterKey())
+	default:
+		return ListPopulationFilters(symptom.Service, symptom.Filter)
 	}
-	return ListPopulationFilters(symptom.Service, namedFilters)
 }
 
 // ListPopulationFilters selects the records of service, or of any if it is empty, that have the fields of namedFilters.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/investigate/breakdown"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
@@ -70,6 +71,7 @@ var gaugeOperations = map[detect.Measure]string{
 const (
 	groupName = iota + 1
 	groupTemporality
+	groupLabels
 	streamGroupCount = 6
 )
 
@@ -113,7 +115,7 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	request.Filter[1].Value = []string{symptom.Name, symptom.Name + "_sum", symptom.Name + "_count"}
 	request.Start -= model.Time(symptom.IntervalNanos) // The first increase needs the preceding point.
 	request.GroupBy = []string{
-		"process", groupName: "name", groupTemporality: "temporality", "labels", "reset_time", "resource_hash",
+		"process", groupName: "name", groupTemporality: "temporality", groupLabels: "labels", "reset_time", "resource_hash",
 	}
 	for _, key := range symptom.OutcomeKeys {
 		request.GroupBy = append(request.GroupBy, "attr."+key)
@@ -242,6 +244,11 @@ func (m MetricQuery) getOutcome(row *query.Row) semconv.Outcome {
 }
 
 func (m MetricQuery) hasOutcome(row *query.Row) bool {
+	if m.Symptom.BadValues != nil {
+		return slices.ContainsFunc(m.Symptom.BadValues, func(label breakdown.Condition) bool {
+			return label.Value == fmt.Sprint(row.Group[streamGroupCount])
+		})
+	}
 	outcome := m.getOutcome(row)
 	return outcome != semconv.OutcomeOK && (outcome == semconv.OutcomeRejected) == (m.Symptom.Kind == detect.Rejections)
 }

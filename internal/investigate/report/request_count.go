@@ -61,7 +61,7 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	}
 	if counter := p.scope.Services[service].RequestCounter; counter != nil {
 		plan.metric = MetricQuery{counter, limitTimes(model.Metrics)}
-		request := plan.metric.buildCountRequest()
+		request := plan.metric.BuildCountRequest()
 		plan.counter = p.addQuery(describeSeriesRows(counter)+", and its earlier points, for the number of requests.",
 			model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, request)
 	}
@@ -88,9 +88,9 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	return plan
 }
 
-// buildCountRequest is BuildRequest with two last aggregates: the points before m.Times, and those of a stream that
+// BuildCountRequest is BuildRequest with two last aggregates: the points before m.Times, and those of a stream that
 // has started since the request's start.
-func (m MetricQuery) buildCountRequest(extraFields ...string) query.Request {
+func (m MetricQuery) BuildCountRequest(extraFields ...string) query.Request {
 	request := m.BuildRequest(extraFields...)
 	request.Aggregates = append(request.Aggregates,
 		query.Aggregate{Op: query.OpCount, Filter: []query.Filter{
@@ -102,7 +102,7 @@ func (m MetricQuery) buildCountRequest(extraFields ...string) query.Request {
 	return request
 }
 
-// listIncreases returns the events of each row of buildCountRequest. A cumulative stream starts from 0 if it is new,
+// listIncreases returns the events of each row of BuildCountRequest. A cumulative stream starts from 0 if it is new,
 // or if only other streams of its process have earlier points: libraries create a series with its first event.
 func (m MetricQuery) listIncreases(rows []query.Row) []float64 {
 	hasEarlierPoints, increases := map[any]bool{}, make([]float64, len(rows))

@@ -112,6 +112,9 @@ func (d *detector) detectOutcomes(f *family) {
 				detect.AreAdditional(&shift, d.buildRates(f).ComputeRatio(&shift))
 			rateFailures(symptom, &shift, shares)
 		}
+		if !shift.IsSignificant() || isDiluted {
+			d.detectDilutedOutcome(f, kind, shares)
+		}
 	}
 }
 

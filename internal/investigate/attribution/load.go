@@ -1,0 +1,64 @@
+package attribution
+
+import (
+	"github.com/epochstore/epochstore/internal/investigate/breakdown"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+// Load is additional work that reaches the component of a candidate, and what is known of its source.
+type Load struct {
+	// Service is where the work enters, or the caller that multiplies it.
+	Service string
+	// Flows lead from Service to the component. They are empty if each request needs more work instead.
+	Flows []*detect.Flow
+	// Growth is the added work of Flows, relative to all the usual work of the component.
+	Growth float64
+	// Sender has the added requests, or the larger ones.
+	Sender *RecordGroup
+	// SizeKey is the attribute of Sender that has grown.
+	SizeKey string
+	Cache   *CacheLoss
+	// ComponentKind is the Kind that the component would have without a source.
+	ComponentKind Kind
+}
+
+// RecordGroup is a segment of the records that Filters select.
+type RecordGroup struct {
+	Service string
+	Signal  model.Signal
+	Filters []query.Filter
+	Windows callgraph.Windows // In which it was found.
+	Segment breakdown.Segment // Nil selects all.
+}
+
+// CacheLoss is the signs that a service has lost the hits of its cache. One of the last three fields is set.
+type CacheLoss struct {
+	Name string // Of the cache server, or empty.
+	// Failures are those of the calls to it, Metric counts misses or has the hit ratio, and Spans state a miss.
+	Failures, Metric *detect.Symptom
+	Spans            *RecordGroup
+}
+
+// IsRetries reports whether l is calls that can all be retries.
+func (l *Load) IsRetries() bool {
+	return l != nil && l.Cache == nil && len(l.Flows) > 0 && l.Flows[0].IsOutbound && l.Flows[0].CanBeRetries &&
+		l.Flows[0].Baseline > 0
+}
+
+// listSegmentAttributes returns the values of the sender of d.Load, or of the first segment of d.Outcome.
+func (d *Diagnosis) listSegmentAttributes() map[string]any {
+	var segment breakdown.Segment
+	if d.Load != nil && d.Load.Sender != nil {
+		segment = d.Load.Sender.Segment
+	} else if d.Outcome != nil {
+		segment = d.Outcome.Segments[0]
+	}
+	attributes := map[string]any{}
+	for _, condition := range segment {
+		attributes[condition.Key] = condition.Value
+	}
+	return attributes
+}

@@ -1,0 +1,145 @@
+// Package breakdown finds the attribute values that account for a rise of records, or of the share of bad ones. It does
+// no I/O.
+//
+// Invariant: no result depends on the order of the records, whose counts are whole numbers.
+package breakdown
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/query"
+)
+
+// Condition is one value of an attribute: a string, an int64 or a bool.
+type Condition struct {
+	Key   string `cbor:"1,keyasint"`
+	Value any    `cbor:"2,keyasint"`
+	// Text is set if the attribute is that part of a log's text, and IsInBody if it is a member of a structured body.
+	Text     string `cbor:"3,keyasint,omitempty"`
+	IsInBody bool   `cbor:"4,keyasint,omitempty"`
+}
+
+func (c Condition) String() string { return fmt.Sprintf("%s=%v", c.Key, c.Value) }
+
+// GetField returns the name of the attribute in a query.
+func (c Condition) GetField() string {
+	switch {
+	case c.Text != "":
+		return "body"
+	case c.IsInBody:
+		return "body." + c.Key
+	default:
+		return "attr." + c.Key
+	}
+}
+
+// FilterAny selects the spans or log records with any of conditions, which have one key.
+func FilterAny(conditions ...Condition) query.Filter {
+	var values []any
+	var patterns []string
+	for _, c := range conditions {
+		values, patterns = append(values, c.Value), append(patterns, regexp.QuoteMeta(c.Text))
+	}
+	if conditions[0].Text == "" {
+		return query.Filter{Field: conditions[0].GetField(), Op: query.OpIn, Value: values}
+	}
+	pattern := `(^|[^\w.-])(` + strings.Join(patterns, "|") + `)($|[` + valueEnds + `])`
+	return query.Filter{Field: "body", Op: query.OpRegex, Value: pattern}
+}
+
+// FilterKey selects the spans or log records with any value of the key of c.
+func (c Condition) FilterKey() query.Filter {
+	if c.Text != "" {
+		return query.Filter{Field: "body", Op: query.OpContains, Value: c.Text[:len(c.Key)+1]}
+	}
+	return query.Filter{Field: c.GetField(), Op: query.OpExists}
+}
+
+// ListFilters selects the spans or log records with all of conditions.
+func ListFilters(conditions []Condition) (filters []query.Filter) {
+	for _, c := range conditions {
+		filters = append(filters, FilterAny(c))
+	}
+	return filters
+}
+
+func compareConditions(left, right Condition) int {
+	return cmp.Compare(fmt.Sprintf("%#v", left), fmt.Sprintf("%#v", right))
+}
+
+// Record is a span, a log record or the increase of a metric stream.
+type Record struct {
+	Conditions      []Condition
+	Count, BadCount float64
+}
+
+// Windows is the records of the baseline, and then those of the anomaly.
+type Windows [2][]Record
+
+func (r *Record) hasAll(conditions []Condition) bool {
+	return !slices.ContainsFunc(conditions, func(c Condition) bool { return !slices.Contains(r.Conditions, c) })
+}
+
+// A record has up to maxConditions, each with up to maxValueBytes, from its attributes and maxBodyBytes of its body.
+const maxConditions, maxValueBytes, maxBodyBytes = 48, 200, 1024
+
+const valueEnds = `\s,;"})\]`
+
+// pairPattern matches a field of logfmt or JSON.
+var pairPattern = regexp.MustCompile(`([A-Za-z_][\w.-]*)(?:=|": ?)(?:"([^"\\]*)"|([^{\[` + valueEnds + `]+))`)
+
+// NewRecord returns the Record of a span or of a log record.
+func NewRecord(source *block.Block, row int) Record {
+	record := Record{Count: 1}
+	for _, attribute := range source.ListAttributes(row) {
+		record.addValue(Condition{Key: attribute.Key}, attribute.Value)
+	}
+	switch body, _ := source.FindValue(block.ColumnBody, row); {
+	case body.Type == block.String:
+		text := string(body.Bytes[:min(len(body.Bytes), maxBodyBytes)])
+		for _, match := range pairPattern.FindAllStringSubmatch(text, maxConditions) {
+			record.addValue(Condition{Key: match[1], Text: match[0]}, block.NewString(match[2]+match[3]))
+		}
+	case body.IsMap():
+		for key, value := range body.Fields() {
+			record.addValue(Condition{Key: string(key), IsInBody: true}, value)
+		}
+	}
+	return record
+}
+
+func (r *Record) addValue(c Condition, value block.Value) {
+	switch {
+	case len(r.Conditions) == maxConditions ||
+		slices.ContainsFunc(r.Conditions, func(other Condition) bool { return other.Key == c.Key }):
+		return
+	case value.Type == block.String && len(value.Bytes) <= maxValueBytes && utf8.Valid(value.Bytes):
+		c.Value = string(value.Bytes)
+	case value.Type == block.Int:
+		c.Value = value.Int
+	case value.Type == block.Bool:
+		c.Value = value.Int != 0
+	default:
+		return
+	}
+	r.Conditions = append(r.Conditions, c)
+}
+
+// ParseLabels returns the conditions in the query field labels.
+func ParseLabels(text string) (conditions []Condition) {
+	for part := range strings.SplitSeq(text, ",") {
+		if key, value, isPair := strings.Cut(part, "="); isPair {
+			conditions = append(conditions, Condition{Key: key, Value: value})
+		} else if len(conditions) > 0 {
+			last := &conditions[len(conditions)-1]
+			last.Value = fmt.Sprint(last.Value, ",", part)
+		}
+	}
+	return conditions
+}

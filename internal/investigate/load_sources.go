@@ -1,0 +1,217 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/explain"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// maxLoadIncidents limits the incidents whose load is followed to its source.
+const maxLoadIncidents = 8
+
+// loadStage follows the load of one incident to its source. It reads rows of at most three services.
+type loadStage struct {
+	flowTracer
+	incident *explain.Incident
+}
+
+// findLoads sets the Contrast.Load of the first incidents.
+func (a *screenStage) findLoads(ctx context.Context, incidents []*explain.Incident) error {
+	count := min(len(incidents), maxLoadIncidents)
+	return admission.ForEach(ctx, count, readConcurrency, func(ctx context.Context, index int) (err error) {
+		incidents[index].Contrast.Load, err = a.findLoad(ctx, incidents[index])
+		return err
+	})
+}
+
+// findLoad returns the additional work that reaches the component of incident, or nil.
+func (a *screenStage) findLoad(ctx context.Context, incident *explain.Incident) (_ *attribution.Load, err error) {
+	symptom := incident.GetSymptom()
+	if symptom.Cells.First == 0 || !incident.CanBeLoad() {
+		return nil, nil
+	}
+	s := &loadStage{flowTracer{a, symptom, map[string][]*detect.Flow{}}, incident}
+	load := &attribution.Load{Service: incident.Service}
+	for _, component := range s.listComponents() {
+		if load.Flows, load.Growth, err = s.traceFlows(ctx, component); err != nil {
+			return nil, err
+		} else if len(load.Flows) > 0 {
+			load.Service = load.Flows[0].Service
+			break
+		}
+	}
+	if len(load.Flows) > 0 && !load.Flows[0].IsOutbound {
+		load.Sender, err = s.findSender(ctx, load.Flows)
+		return load, err
+	}
+	if len(load.Flows) > 0 || incident.IsSlow() {
+		load.Cache, err = s.findCacheLoss(ctx, load)
+	}
+	if err == nil && load.Cache == nil && incident.IsSlow() {
+		err = s.findLargerRequests(ctx, load)
+	}
+	if len(load.Flows) == 0 && load.Cache == nil && load.Sender == nil {
+		return nil, err
+	}
+	return load, err
+}
+
+// listComponents returns what can be saturated: the location, and the callees for whose connections it waits or whose
+// calls it repeats.
+func (s *loadStage) listComponents() []string {
+	components := []string{s.incident.Service}
+	if len(s.incident.CallPaths) == 0 {
+		return components
+	}
+	switch origin := s.incident.CallPaths[0].Origin; {
+	case origin.Type == localize.OriginPool:
+		components = append(components, s.listDatastores(origin.Service)...)
+	case origin.Type == localize.OriginRepeats && origin.Peer != "":
+		components = []string{origin.Peer}
+	}
+	return components
+}
+
+// listDatastores returns the first few databases and caches that service calls.
+func (s *loadStage) listDatastores(service string) (names []string) {
+	const maxCount = 8
+	for _, peer := range cmp.Or(s.scope.Services[service], &detect.Findings{}).Peers {
+		if peer.Kind == semconv.PeerDatabase && peer.Name != "" && len(names) < maxCount {
+			names = append(names, peer.Name)
+		}
+	}
+	return names
+}
+
+// findSender breaks down the added requests where they enter, and else further down: by spans, and then by logs.
+func (s *loadStage) findSender(ctx context.Context, flows []*detect.Flow) (*attribution.RecordGroup, error) {
+	flows = slices.DeleteFunc(slices.Clone(flows), func(flow *detect.Flow) bool { return flow.IsOutbound })
+	if flows[0].UsualRate == 0 || flows[0].CanBeRetries && len(s.scope.Graph.ListCallers(flows[0].Service)) > 0 {
+		return nil, nil // A new service is itself the sender, and retries have the values of the requests that fail.
+	} else if len(flows) > 3 {
+		flows = append(flows[:2], flows[len(flows)-1])
+	}
+	for _, signal := range [...]model.Signal{model.Traces, model.Logs} {
+		for _, flow := range flows {
+			rate := s.scope.SumRates(signal, flow.Service)
+			group := &attribution.RecordGroup{
+				Service: flow.Service, Signal: signal, Filters: []query.Filter{report.FilterEqual("service", flow.Service)},
+			}
+			if signal == model.Traces && flow.Signal == model.Traces {
+				group.Filters, rate = report.FilterFlow(flow), min(flow.Current, cmp.Or(rate, flow.Current))
+			}
+			if rate == 0 {
+				continue
+			}
+			group.Windows = report.SelectLoadWindows(s.scope, s.symptom, &flow.Symptom, rate, breakdownSampleSize)
+			if _, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionSender}); err != nil || group.Segment != nil {
+				return group, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// selectSpans returns the spans of service around the onset that filters select, and the rate of all its spans.
+func (s *loadStage) selectSpans(service string, filters []query.Filter) (*attribution.RecordGroup, float64) {
+	rate := s.scope.SumRates(model.Traces, service)
+	group := &attribution.RecordGroup{Service: service, Signal: model.Traces, Filters: filters}
+	if rate > 0 {
+		group.Windows = s.scope.SelectWindows(s.symptom, rate, breakdownSampleSize)
+	}
+	return group, rate
+}
+
+// findLargerRequests searches the requests of the service that shows the fault, and then those of the entry.
+func (s *loadStage) findLargerRequests(ctx context.Context, load *attribution.Load) error {
+	observer := s.symptom.Service
+	if len(s.incident.CallPaths) > 0 {
+		observer = s.incident.CallPaths[0].Service
+	}
+	services := []string{observer}
+	for _, caller := range s.scope.Graph.ListUpstream(observer)[1:] {
+		if len(services) == 1 && len(s.scope.Graph.ListCallers(caller)) == 0 {
+			services = append(services, caller)
+		}
+	}
+	for _, service := range services {
+		group, rate := s.selectSpans(service, report.FilterRequests(s.scope, service))
+		result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionSize})
+		if err != nil {
+			return err
+		}
+		if result.Name != "" && (load.Sender == nil || load.Sender.Segment == nil && group.Segment != nil) {
+			load.Service, load.Sender, load.SizeKey, load.Flows = service, group, result.Name, nil
+		}
+	}
+	return nil
+}
+
+// findCacheLoss returns the first sign that load.Service misses its cache, or nil.
+func (s *loadStage) findCacheLoss(ctx context.Context, load *attribution.Load) (_ *attribution.CacheLoss, err error) {
+	service := s.scope.Services[load.Service]
+	if service == nil {
+		return nil, nil
+	}
+	group, rate := s.selectSpans(load.Service, []query.Filter{report.FilterEqual("service", load.Service)})
+	result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionCache, Peers: s.listDatastores(load.Service)})
+	if err != nil || result.Name == s.incident.Service {
+		return nil, err
+	}
+	loss := &attribution.CacheLoss{Name: result.Name}
+	for index, calls := range service.Symptoms {
+		if loss.Name != "" && calls.Peer == loss.Name && calls.Kind == detect.Failures && len(load.Flows) > 0 &&
+			localize.Coincide(&calls, s.symptom) {
+			loss.Failures = &service.Symptoms[index]
+			return loss, nil
+		}
+	}
+	if group.Segment != nil {
+		loss.Spans = group
+		return loss, nil
+	}
+	if loss.Metric, err = s.findMissMetric(ctx, load, loss.Name); loss.Metric == nil {
+		return nil, err
+	}
+	return loss, err
+}
+
+// findMissMetric returns a metric of the source of load, or of its cache, by which the misses have at least doubled.
+func (s *loadStage) findMissMetric(ctx context.Context, load *attribution.Load, cache string) (*detect.Symptom, error) {
+	const minShare = 0.25 // Of the added calls, or else of the requests, that added misses must account for.
+	services, addedRate := []string{load.Service}, s.getRequests(load.Service).UsualRate
+	if len(load.Flows) > 0 {
+		addedRate = load.Flows[0].GetAddedRate()
+		for _, name := range append([]string{cmp.Or(cache, "cache")}, semconv.CacheProducts...) {
+			services = append(services, name, name+"-exporter")
+		}
+	}
+	times := s.scope.SelectWindows(s.symptom, 1, 120).Current
+	symptoms, err := s.discoverMetrics(ctx, services, missPattern, times, selectMisses)
+	for _, metric := range symptoms {
+		metric.Shift, metric.Onset, metric.Kind = s.symptom.Shift, s.symptom.Onset, detect.Usage
+		queries := report.PlanMetricQueries(s.scope, metric)
+		rows, err := s.queryOwner(ctx, metric.Service, queries[0].BuildRequest(), queries[1].BuildRequest())
+		if err != nil {
+			return nil, err
+		}
+		metric.Baseline, _ = queries[0].ComputeLevel(rows[0])
+		metric.Current, _ = queries[1].ComputeLevel(rows[1])
+		if metric.Measure == detect.MeasureRate && metric.Current > 2*metric.Baseline &&
+			metric.Current-metric.Baseline >= minShare*cmp.Or(addedRate, 1) ||
+			hitRatioPattern.MatchString(metric.Name) && metric.Current < (1-minShare)*metric.Baseline {
+			return metric, nil
+		}
+	}
+	return nil, err
+}
