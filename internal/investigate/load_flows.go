@@ -146,7 +146,7 @@ func (t *flowTracer) findInflow(ctx context.Context, callee string) (_ *detect.F
 	}
 	requests := t.getRequests(callee)
 	inflow, usualRate := selectInflow(t.listInflows(callee, callers), requests)
-	if inflow != nil || t.isFleetWide || !requests.IsSurge && requests.UsualRate > 0 {
+	if inflow != nil && !inflow.CanBeRetries || t.isFleetWide || !requests.IsSurge && requests.UsualRate > 0 {
 		return inflow, usualRate, nil
 	}
 	end := model.FloorTime(t.scope.Timeline.GetTimes(t.symptom.Cells).End-1, minute)
@@ -166,15 +166,18 @@ func selectInflow(inflows []*detect.Flow, requests *detect.Flow) (best *detect.F
 		usualRate += flow.UsualRate
 		isMinor := requests.IsSurge && flow.IsOutbound && flow.GetAddedRate() < minShare*requests.GetAddedRate()
 		isRefuted := !requests.IsSurge && requests.UsualRate > 0 && !flow.IsOutbound
-		if flow.IsSurge && !isMinor && !isRefuted && (best == nil || flow.AddedWork > best.AddedWork) {
+		if flow.IsSurge && !isMinor && !isRefuted && (best == nil || best.CanBeRetries && !flow.CanBeRetries ||
+			best.CanBeRetries == flow.CanBeRetries && flow.AddedWork > best.AddedWork) {
 			best = flow
 		}
 	}
 	return best, usualRate
 }
 
-// traceFlows returns the attribution.Load.Flows and Growth of component.
-func (t *flowTracer) traceFlows(ctx context.Context, component string) (flows []*detect.Flow, growth float64, _ error) {
+// traceFlows returns the attribution.Load.Flows and Growth of component, whose degraded operations have degradedNames.
+func (t *flowTracer) traceFlows(
+	ctx context.Context, component string, degradedNames []string,
+) (flows []*detect.Flow, growth float64, _ error) {
 	if t.scope.Services[component] != nil {
 		if err := t.readFlows(ctx, component); err != nil {
 			return nil, 0, err
@@ -204,10 +207,28 @@ func (t *flowTracer) traceFlows(ctx context.Context, component string) (flows []
 		}
 		visited = append(visited, inflow.Service)
 	}
-	if len(flows) > 0 && flows[0].Service == component && flows[0].Baseline == 0 &&
-		(flows[0].UsualRate == 0 || flows[0].Name == t.symptom.Name) {
-		return nil, 0, nil // The degraded requests are new themselves, so nothing shows that fewer of them are healthy.
+	if len(flows) == 1 && !flows[0].IsOutbound && (flows[0].Service == component && t.symptom.Kind == detect.Lag ||
+		flows[0].IsNew() && slices.Contains(degradedNames, flows[0].Name) && len(degradedNames) == 1) {
+		// A consumer's own rate is not that of its producers, and nothing shows that fewer new requests are healthy.
+		return nil, 0, nil
 	}
+	flows = trimRetries(flows)
 	slices.Reverse(flows)
 	return flows, growth, nil
+}
+
+// trimRetries removes the retries at the upstream end of flows, which start at the component: those follow its overload.
+// If all can be retries, it keeps them up to the first caller.
+func trimRetries(flows []*detect.Flow) []*detect.Flow {
+	end := len(flows)
+	if end == 0 || !flows[end-1].IsOutbound {
+		return flows
+	}
+	for end > 1 && flows[end-1].CanBeRetries {
+		end--
+	}
+	for !flows[end-1].IsOutbound {
+		end++
+	}
+	return flows[:end]
 }

@@ -28,58 +28,74 @@ type loadStage struct {
 // findLoads sets the Contrast.Load of the first incidents.
 func (a *screenStage) findLoads(ctx context.Context, incidents []*explain.Incident) error {
 	count := min(len(incidents), maxLoadIncidents)
-	return admission.ForEach(ctx, count, readConcurrency, func(ctx context.Context, index int) (err error) {
+	err := admission.ForEach(ctx, count, readConcurrency, func(ctx context.Context, index int) (err error) {
 		incidents[index].Contrast.Load, err = a.findLoad(ctx, incidents[index])
 		return err
 	})
+	explain.InheritLoads(a.scope, incidents)
+	return err
 }
 
-// findLoad returns the additional work that reaches the component of incident, or nil.
-func (a *screenStage) findLoad(ctx context.Context, incident *explain.Incident) (_ *attribution.Load, err error) {
+// findLoad returns the additional work that reaches a component of incident, or nil. Retries are the last choice.
+func (a *screenStage) findLoad(ctx context.Context, incident *explain.Incident) (best *attribution.Load, err error) {
 	symptom := incident.GetSymptom()
 	if symptom.Cells.First == 0 || !incident.CanBeLoad() {
 		return nil, nil
 	}
 	s := &loadStage{flowTracer{a, symptom, map[string][]*detect.Flow{}}, incident}
-	load := &attribution.Load{Service: incident.Service}
 	for _, component := range s.listComponents() {
-		if load.Flows, load.Growth, err = s.traceFlows(ctx, component); err != nil {
-			return nil, err
-		} else if len(load.Flows) > 0 {
-			load.Service = load.Flows[0].Service
-			break
+		load, err := s.findAddedRequests(ctx, component)
+		if err != nil || load != nil && !load.IsRetries() {
+			return load, err
 		}
+		best = cmp.Or(best, load)
 	}
-	if len(load.Flows) > 0 && !load.Flows[0].IsOutbound {
-		load.Sender, err = s.findSender(ctx, load.Flows)
-		return load, err
+	if !incident.IsSlow(a.scope) {
+		return best, nil
 	}
-	if len(load.Flows) > 0 || incident.IsSlow() {
-		load.Cache, err = s.findCacheLoss(ctx, load)
-	}
-	if err == nil && load.Cache == nil && incident.IsSlow() {
+	load := &attribution.Load{Service: incident.Service}
+	if load.Cache, err = s.findCacheLoss(ctx, load); err == nil && load.Cache == nil {
 		err = s.findLargerRequests(ctx, load)
 	}
-	if len(load.Flows) == 0 && load.Cache == nil && load.Sender == nil {
-		return nil, err
+	if load.Cache == nil && load.Sender == nil {
+		return best, err
 	}
 	return load, err
 }
 
-// listComponents returns what can be saturated: the location, and the callees for whose connections it waits or whose
-// calls it repeats.
+// findAddedRequests returns the load of the flows to component, or nil if none has risen.
+func (s *loadStage) findAddedRequests(ctx context.Context, component string) (*attribution.Load, error) {
+	var degradedNames []string
+	for _, link := range s.incident.Links {
+		if link.Service == component && link.IsTraceable() && link.Name != "" && !slices.Contains(degradedNames, link.Name) {
+			degradedNames = append(degradedNames, link.Name)
+		}
+	}
+	if degradedNames == nil && len(s.incident.CallPaths) > 0 {
+		degradedNames = []string{s.incident.CallPaths[0].Example.Name}
+	}
+	flows, growth, err := s.traceFlows(ctx, component, degradedNames)
+	if err != nil || len(flows) == 0 {
+		return nil, err
+	}
+	load := &attribution.Load{Service: flows[0].Service, Flows: flows, Growth: growth}
+	if flows[0].IsOutbound {
+		load.Cache, err = s.findCacheLoss(ctx, load)
+	} else {
+		load.Sender, err = s.findSender(ctx, flows)
+	}
+	return load, err
+}
+
+// listComponents returns what can be saturated: the callee whose calls the location repeats, or else the datastores for
+// whose connections it waits, and the location.
 func (s *loadStage) listComponents() []string {
-	components := []string{s.incident.Service}
-	if len(s.incident.CallPaths) == 0 {
-		return components
+	if paths := s.incident.CallPaths; len(paths) > 0 && paths[0].Type == localize.OriginRepeats && paths[0].Peer != "" {
+		return []string{paths[0].Peer}
+	} else if s.incident.WaitsForPool(s.scope) {
+		return append(s.listDatastores(s.incident.Service), s.incident.Service)
 	}
-	switch origin := s.incident.CallPaths[0].Origin; {
-	case origin.Type == localize.OriginPool:
-		components = append(components, s.listDatastores(origin.Service)...)
-	case origin.Type == localize.OriginRepeats && origin.Peer != "":
-		components = []string{origin.Peer}
-	}
-	return components
+	return []string{s.incident.Service}
 }
 
 // listDatastores returns the first few databases and caches that service calls.
@@ -94,7 +110,8 @@ func (s *loadStage) listDatastores(service string) (names []string) {
 }
 
 // findSender breaks down the added requests where they enter, and else further down: by spans, and then by logs.
-func (s *loadStage) findSender(ctx context.Context, flows []*detect.Flow) (*attribution.RecordGroup, error) {
+// A value that has always been frequent, such as a platform, counts only if no rarer one is found.
+func (s *loadStage) findSender(ctx context.Context, flows []*detect.Flow) (best *attribution.RecordGroup, _ error) {
 	flows = slices.DeleteFunc(slices.Clone(flows), func(flow *detect.Flow) bool { return flow.IsOutbound })
 	if flows[0].UsualRate == 0 || flows[0].CanBeRetries && len(s.scope.Graph.ListCallers(flows[0].Service)) > 0 {
 		return nil, nil // A new service is itself the sender, and retries have the values of the requests that fail.
@@ -114,12 +131,15 @@ func (s *loadStage) findSender(ctx context.Context, flows []*detect.Flow) (*attr
 				continue
 			}
 			group.Windows = report.SelectLoadWindows(s.scope, s.symptom, &flow.Symptom, rate, breakdownSampleSize)
-			if _, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionSender}); err != nil || group.Segment != nil {
+			result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionSender})
+			if err != nil || result.IsRare {
 				return group, err
+			} else if group.Segment != nil {
+				best = cmp.Or(best, group)
 			}
 		}
 	}
-	return nil, nil
+	return best, nil
 }
 
 // selectSpans returns the spans of service around the onset that filters select, and the rate of all its spans.

@@ -48,6 +48,7 @@ type breakdownTask struct {
 type breakdownResult struct {
 	Segment breakdown.Segment `cbor:"1,keyasint,omitempty"`
 	Name    string            `cbor:"2,keyasint,omitempty"`
+	IsRare  bool              `cbor:"5,keyasint,omitempty"` // In the baseline, for questionSender.
 	// Segments and MixShare answer questionSegments.
 	Segments []breakdown.Segment `cbor:"3,keyasint,omitempty"`
 	MixShare float64             `cbor:"4,keyasint,omitempty"`
@@ -100,6 +101,7 @@ func (r reader) answerBreakdown(ctx context.Context, task breakdownTask) (_ cbor
 			switch task.Question {
 			case questionSender:
 				result.Segment = windows.FindSender(seconds)
+				result.IsRare = result.Segment != nil && windows.IsRare(result.Segment)
 			case questionSize:
 				result.Name, result.Segment = windows.FindLargerRequests()
 			case questionCache:

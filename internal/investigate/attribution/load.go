@@ -21,6 +21,8 @@ type Load struct {
 	// SizeKey is the attribute of Sender that has grown.
 	SizeKey string
 	Cache   *CacheLoss
+	// IsInherited means that the candidate only waits for the component, which is another incident.
+	IsInherited bool
 	// ComponentKind is the Kind that the component would have without a source.
 	ComponentKind Kind
 }
@@ -44,8 +46,7 @@ type CacheLoss struct {
 
 // IsRetries reports whether l is calls that can all be retries.
 func (l *Load) IsRetries() bool {
-	return l != nil && l.Cache == nil && len(l.Flows) > 0 && l.Flows[0].IsOutbound && l.Flows[0].CanBeRetries &&
-		l.Flows[0].Baseline > 0
+	return l != nil && l.Cache == nil && len(l.Flows) > 0 && l.Flows[0].IsOutbound && l.Flows[0].CanBeRetries
 }
 
 // listSegmentAttributes returns the values of the sender of d.Load, or of the first segment of d.Outcome.

@@ -112,7 +112,6 @@ func (s *search) measureRise(counts Counts) (deviance, excess float64) {
 
 type candidate struct {
 	segment       Segment
-	counts        Counts
 	score, excess float64
 	cost          float64 // The deviance that selecting segment among many gives by chance.
 }
@@ -130,7 +129,7 @@ func (s *search) listExtensions(w Windows, base candidate, minExcess float64) (c
 		}
 		if deviance, excess := s.measureRise(*counts); excess >= minExcess {
 			cost := base.cost + float64(2*portable.Log(2*valueCounts[c.Key]*float64(len(valueCounts))))
-			candidates = append(candidates, candidate{append(slices.Clip(base.segment), c), *counts, deviance - cost, excess, cost})
+			candidates = append(candidates, candidate{append(slices.Clip(base.segment), c), deviance - cost, excess, cost})
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int {
@@ -176,7 +175,7 @@ func (w Windows) FindSegments(exposures [2]float64) (segments []Segment) {
 // FindSender returns the value that accounts for most of the added records, and up to two other rare values that those
 // records have too, such as the address of a customer. seconds has the length of each window.
 func (w Windows) FindSender(seconds [2]float64) (sender Segment) {
-	const maxConditionCount, minShare, minCommonShare, maxUsualShare = 3, 0.5, 0.8, 0.25
+	const maxConditionCount, minShare, minCommonShare = 3, 0.5, 0.8
 	w = w.markRecords(func(*Record) bool { return true })
 	s := newSearch(w, seconds)
 	totalDeviance, totalExcess := s.measureRise(s.total)
@@ -189,12 +188,16 @@ func (w Windows) FindSender(seconds [2]float64) (sender Segment) {
 	sender = candidates[0].segment
 	for _, other := range candidates[1:] {
 		if both := slices.Concat(sender, other.segment); len(both) <= maxConditionCount &&
-			other.counts[0].Weight <= maxUsualShare*s.total[0].Weight &&
-			w.CountRecords(both)[1].Weight >= minCommonShare*candidates[0].excess {
+			w.IsRare(other.segment) && w.CountRecords(both)[1].Weight >= minCommonShare*candidates[0].excess {
 			sender = both
 		}
 	}
 	return sender
+}
+
+// IsRare reports whether segment has at most a sixth of the baseline.
+func (w Windows) IsRare(segment Segment) bool {
+	return 6*w.CountRecords(segment)[0].Weight <= w.CountRecords(nil)[0].Weight
 }
 
 // markRecords returns a copy of w in which the records that isBad accepts are bad.

@@ -34,6 +34,9 @@ func (f *Flow) GetAddedRate() float64 { return f.Current - f.Baseline }
 // GetRatio returns the factor of the rise, which is at most 100.
 func (f *Flow) GetRatio() float64 { return f.Current / max(f.Baseline, f.Current/100) }
 
+// IsNew reports whether the baseline has hardly any of the spans, so that no retries could multiply them as much.
+func (f *Flow) IsNew() bool { return f.GetRatio() >= 30 }
+
 // IsLarge reports whether f would be an observation without a symptom.
 func (f *Flow) IsLarge() bool { return f.GetRatio() >= surgeRatio }
 
@@ -133,7 +136,7 @@ func (d *detector) measureFlow(peer summary.Peer, operations []summary.Operation
 	}
 	if flow.IsSurge {
 		current := sumCells(cells, flow.Cells)
-		flow.AddedWork, flow.CanBeRetries = cost*flow.GetAddedRate(), d.canBeRetries(cells, &flow.Shift)
+		flow.AddedWork, flow.CanBeRetries = cost*flow.GetAddedRate(), !flow.IsNew() && d.canBeRetries(cells, &flow.Shift)
 		flow.SuccessRatio = flow.GetRatio() * (1 - float64(current.FailureCount+current.RejectionCount)/float64(current.Count))
 	}
 	return flow

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/breakdown"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/parameters"
@@ -23,7 +24,40 @@ func (i *Incident) CanBeLoad() bool {
 }
 
 // IsSlow reports whether the requests of i wait, or a resource has run out.
-func (i *Incident) IsSlow() bool { return isSlow(i.Candidate) }
+func (i *Incident) IsSlow(scope *localize.Scope) bool {
+	return isSlow(i.Candidate) && i.GetSymptom().Kind != detect.Unavailable ||
+		findSaturation(scope, i.Service, i.GetSymptom()) != nil
+}
+
+// WaitsForPool reports whether the location of i has run out of its connections to a database.
+func (i *Incident) WaitsForPool(scope *localize.Scope) bool {
+	return newProposal(scope, i.Candidate, i.Contrast).waitsForPool()
+}
+
+func (p *proposal) waitsForPool() bool {
+	return p.origin.Type == localize.OriginPool ||
+		p.plain.Mechanism != nil && p.plain.Mechanism.Resource == semconv.ResourceConnections
+}
+
+// InheritLoads gives the load of an incident to the simultaneous ones of its callers, whose queues it fills.
+func InheritLoads(scope *localize.Scope, incidents []*Incident) {
+	for _, callee := range incidents {
+		load := callee.Contrast.Load
+		if load == nil || load.IsInherited || load.IsRetries() || callee.IsProvisional() || !callee.IsSlow(scope) ||
+			listMechanisms(scope, callee.Candidate, callee.Contrast)[0].Load == nil {
+			continue
+		}
+		for _, caller := range incidents {
+			if own := caller.Contrast.Load; (own == nil || own.IsRetries()) && caller.CanBeLoad() &&
+				localize.Coincide(caller.GetSymptom(), callee.GetSymptom()) &&
+				scope.Graph.FindPath(caller.Service, callee.Service) != nil &&
+				(caller.IsSlow(scope) || newProposal(scope, caller.Candidate, caller.Contrast).hasOverloadStatus()) {
+				caller.Contrast.Load = new(*load)
+				caller.Contrast.Load.IsInherited = true
+			}
+		}
+	}
+}
 
 func isSlow(candidate *localize.Candidate) bool {
 	return len(candidate.CallPaths) > 0 && candidate.CallPaths[0].Kind == detect.Latency ||
@@ -45,6 +79,11 @@ func (p *proposal) proposeSurge() []*Mechanism {
 	m := &Mechanism{Diagnosis: p.plain, Features: p.measureLoad(load)}
 	m.Service, m.Kind, m.Load, m.Retries = load.Service, attribution.KindTraffic, new(*load), nil
 	m.Load.ComponentKind = p.plain.Kind
+	for _, other := range p.proposeAttributeValues() {
+		if explainsSeparator(load, other.Separator) {
+			m.Features[parameters.Separation] = max(m.Features[parameters.Separation], other.Features[parameters.Separation])
+		}
+	}
 	var releases []*Mechanism
 	if load.Cache != nil && load.Cache.Failures == nil || len(load.Flows) > 0 && load.Flows[0].IsOutbound && load.Cache == nil {
 		releases = p.proposeReleasesOf(m)
@@ -53,6 +92,14 @@ func (p *proposal) proposeSurge() []*Mechanism {
 		m.Service, m.Kind = p.ResolvePeerName(load.Service, load.Cache.Name), attribution.KindDependency
 	}
 	return append(releases, m)
+}
+
+// explainsSeparator reports whether the bad records of separator are the cache misses or the requests of load.
+func explainsSeparator(load *attribution.Load, separator *attribution.Separator) bool {
+	condition := breakdown.Condition{Key: separator.Name, Value: separator.Values[0]}
+	return load.Cache != nil && semconv.IsCacheMiss(condition.Key, condition.Value) ||
+		load.Sender != nil && slices.Contains(load.Sender.Segment, condition) &&
+			(len(load.Flows) == 0 || !load.Flows[0].CanBeRetries)
 }
 
 // proposeRepeatedCalls returns the hypotheses for requests whose own additional calls slow them down.
@@ -84,8 +131,8 @@ func (p *proposal) measureLoad(load *attribution.Load) Features {
 	if len(load.Flows) > 0 {
 		origin := load.Flows[0]
 		control -= convertBool(load.Growth < minGrowth || !slices.ContainsFunc(load.Flows, (*detect.Flow).IsLarge)) / 2
-		if hasSource = hasSource || origin.UsualRate == 0; !hasSource && p.canBeRetries(origin, control) {
-			control = measureRetryLoop(load, isExhausted)
+		if hasSource = hasSource || origin.IsNew(); !hasSource && p.canBeRetries(origin, control) {
+			control = measureRetryLoop(load, isExhausted && !p.waitsForPool())
 		}
 		features[parameters.Delay] = p.measureSurgeDelay(&origin.Symptom)
 	}
@@ -163,7 +210,7 @@ func (p *proposal) addLoadAndSegments() {
 
 // adoptLoad makes cause, such as a failing cache, the source of the load of the incident that it absorbs with m.
 func adoptLoad(cause *attribution.Diagnosis, m *Mechanism) {
-	if cause.Load == nil && m.Load != nil {
+	if (cause.Load == nil || cause.Load.IsInherited) && m.Load != nil && !m.Load.IsInherited {
 		candidate := *m.Candidate
 		candidate.Links = slices.Concat(m.Links[:1], cause.Links)
 		*cause = m.Diagnosis
