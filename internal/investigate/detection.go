@@ -13,6 +13,7 @@ func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*d
 	for _, step := range [...]func(context.Context) error{
 		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.weighRawRecords, a.weighClientErrors, a.dateOnsets,
 		a.examineDependencies, a.examineNamedFilter, a.examineOutcomes, a.measureQueueDelays, a.weighQueueRecurrences, a.weighDailyRecurrences,
+		a.weighEarlierEpisodes,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -23,7 +24,7 @@ func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*d
 	a.addHeldEpochOmission()
 	a.addRefusalNotes()
 	a.removeSymptomsOfEmptyWindow()
-	a.addRecurrenceNotes()
+	a.addDoubts()
 	a.scope.SelectSymptoms()
 	if err := a.removeLossesOfCallees(ctx); err != nil {
 		return nil, err

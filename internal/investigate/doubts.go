@@ -9,8 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 )
 
-// addRecurrenceNotes states the changes that a fault would give, but that a harmless explanation fits as well.
-func (a *detectionStage) addRecurrenceNotes() {
+// addDoubts states the changes that a fault would give, but that a harmless explanation fits as well.
+func (a *detectionStage) addDoubts() {
 	const maxNoteCount = 5
 	var notes []string
 	var fewFailures []*detect.Symptom

@@ -62,11 +62,11 @@ func TestKnownBugUndecidableFaultsAreNoCauses(t *testing.T) {
 		compareFirstCause(newRelapseOfALongLoss().analyze(t, Request{}), "payments traffic"))
 }
 
-func TestKnownBugStallsThatHaveRecurredForAnHourAreMissed(t *testing.T) {
+func TestKnownBugStallsAsOldAsTheDataAreMissed(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()
-	for seconds := -4000.0; seconds < 0; seconds += 15 {
-		isStalled := math.Mod(seconds+6200, 1200) < 300
+	for seconds := -9000.0; seconds < 0; seconds += 15 {
+		isStalled := math.Mod(seconds+12200, 1200) < 300
 		data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
 			blocktest.Row{"name": "kafka_consumergroup_lag", "value": selectValue(isStalled, 3000.0, 3)})
 	}

@@ -25,7 +25,7 @@ var comparedDays = [...]int64{1, 2, 7}
 // effect of a schedule competes with that of a fault if the day before has the symptom too, and most other days.
 func (a *detectionStage) weighDailyRecurrences(ctx context.Context) error {
 	if !a.scope.Timeline.IsOpen {
-		return a.weighEarlierEpisodes(ctx)
+		return nil
 	}
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !symptom.IsSignificant() || symptom.IsSilence() || symptom.Kind == detect.Named ||
@@ -79,6 +79,9 @@ func (a *detectionStage) weighDailyRecurrences(ctx context.Context) error {
 // weighEarlierEpisodes examines the last hours of the few services whose symptoms are not beyond doubt, because a given
 // baseline can fall between two usual bursts.
 func (a *detectionStage) weighEarlierEpisodes(ctx context.Context) error {
+	if a.scope.Timeline.IsOpen {
+		return nil
+	}
 	a.scope.SelectSymptoms()
 	return a.readLookback(ctx, detailPrecision, func(service *detect.Findings) (tables summary.Tables) {
 		if len(service.Symptoms) == 0 || service.ComputeEvidence() >= detect.ClearEvidence || a.scope.InheritsAllDegradation(service) {

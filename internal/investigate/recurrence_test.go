@@ -324,3 +324,14 @@ func TestAnalyzeTakesNoPeriodicBacklogForHarmIfItsMetricIsYoungerThanTheService(
 	}
 	checkCauses(t, data.analyze(t, Request{}), "")
 }
+
+func TestAnalyzeTakesNoBacklogForUsualWithAnHourOfData(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := -4000.0; seconds < 0; seconds += 15 {
+		data.addRow(model.Metrics, testInstance{service: "payments"}, seconds, blocktest.Row{
+			"name": "kafka_consumergroup_lag", "value": selectValue(math.Mod(seconds+6200, 1200) < 300, 3000.0, 3),
+		})
+	}
+	checkCauses(t, data.analyze(t, Request{}), paymentsCause)
+}

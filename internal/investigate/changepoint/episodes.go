@@ -189,7 +189,7 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	shift.LimitEvidence(evidence)
 
 	if s.test.IsEpisodic { // A short history can fall between two episodes.
-		shift.LimitEvidence(MinEvidence + float64(episodeTailIndex*portable.Log(1+size)) +
+		shift.LimitEvidence(MinEvidence + float64(TailIndex*portable.Log(1+size)) +
 			(s.GetDuration(history).Seconds()+seconds)/EpisodeSeconds - 1)
 	}
 	isInitialLevel := len(earlier) == 1 && s.GetDuration(Interval{history.First, earlier[0].First}) < minHealthyDuration &&

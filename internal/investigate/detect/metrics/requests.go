@@ -3,6 +3,7 @@ package metrics
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -205,7 +206,7 @@ func (d *detector) detectLostThroughput() {
 		return
 	}
 	shift := detect.DateLoss(d.timeline, d.scanPoints(f, rates, detect.LossTest, true))
-	if !shift.IsSignificant() || !d.timeline.IsLasting(&shift) {
+	if !shift.IsSignificant() && !shift.CanBeChronic || !d.timeline.IsLasting(&shift) {
 		return
 	}
 	var symptom *detect.Symptom
@@ -235,6 +236,13 @@ func (d *detector) detectLag(f *family) {
 		test.MinDifference = minAddedSeconds / f.Scale
 	}
 	means, measure := d.buildMeans(f)
+	// A fault can have lasted for all of a short history, so only a longer one shows that large stalls are usual.
+	const minScheduleAge = 2 * time.Hour
+	all := changepoint.Interval{End: len(means)}
+	if means.CountCells(changepoint.Interval{End: d.timeline.FindCell(all, d.timeline.GetTimes(all).End-int64(minScheduleAge))}) == 0 &&
+		d.timeline.IsOpen {
+		test.RecurrenceEvidence = 2 * changepoint.TailIndex
+	}
 	if shift := d.scan(f, means, test); shift.IsSignificant() || shift.CanBeChronic {
 		d.addSymptom(f, detect.Lag, shift, measure, means)
 	}
