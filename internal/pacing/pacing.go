@@ -65,8 +65,10 @@ type Estimator struct {
 	mergedBytes         float64 // Since the last sample.
 }
 
-// ObserveMerge records the commit of a merge of flushed parts.
-func (e *Estimator) ObserveMerge(inputs []*catalog.Part) { e.mergedBytes += sumRawBytes(inputs) }
+// ObserveMerge records that a task has merged a fraction of the flushed parts inputs.
+func (e *Estimator) ObserveMerge(inputs []*catalog.Part, fraction float64) {
+	e.mergedBytes += fraction * sumRawBytes(inputs)
+}
 
 // Update records sample and returns the limits for it.
 func (e *Estimator) Update(sample Sample) Limits {

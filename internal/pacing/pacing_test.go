@@ -48,7 +48,7 @@ func (s *simulation) mergeParts(firstIndex int, rowCount float64) float64 {
 			return rowCount
 		}
 		rowCount -= sumRawBytes(inputs) / rowBytes
-		s.estimator.ObserveMerge(inputs)
+		s.estimator.ObserveMerge(inputs, 1)
 		s.sample.UnmergedParts = slices.Delete(s.sample.UnmergedParts, firstIndex, firstIndex+1)
 	}
 	return 0

@@ -96,6 +96,7 @@ type planner struct {
 	jobGroup      sync.WaitGroup
 	plannedLimits atomic.Pointer[pacing.Limits] // The last result of computeLimits.
 	lagReports    sync.Map                      // By NodeID, the last lagReport.
+	splitMutex    sync.Mutex                    // See splitInTurn.
 
 	mutex        sync.Mutex
 	running      map[partKey]*job
@@ -303,9 +304,6 @@ func (p *planner) finishJob(finishedJob *job, sizeBytes int64, err error) {
 				countsByNode: p.failures[key].countNodes(finishedJob, err),
 			}
 		}
-	}
-	if finishedJob.reason == reasonFlushed && err == nil {
-		p.estimator.ObserveMerge(finishedJob.inputs)
 	}
 	if finishedJob.usesBucket {
 		p.hasBucketJobFailed = err != nil

@@ -23,7 +23,7 @@ func (p *planner) rewriteParts(ctx context.Context, class jobClass, inputs []*ca
 		return model.Errorf(model.CodeUnavailable, "some of parts=%v are lost, and are not merged again",
 			listPartIDs(inputs))
 	}
-	tasks, err := p.splitRewrite(ctx, inputs, policy)
+	tasks, err := p.splitInTurn(ctx, class, inputs, policy)
 	if err != nil {
 		return err
 	}
@@ -43,6 +43,11 @@ func (p *planner) rewriteParts(ctx context.Context, class jobClass, inputs []*ca
 		task.Horizon, task.CommitEpochs, task.DefersUploads = plan.Horizon, plan.CommitEpochs, defersUploads
 		group.Go(func() (err error) {
 			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)))
+			if err == nil && class.reason == reasonFlushed {
+				p.mutex.Lock()
+				defer p.mutex.Unlock()
+				p.estimator.ObserveMerge(inputs, 1/float64(len(tasks)))
+			}
 			return err
 		})
 	}
@@ -86,6 +91,19 @@ func (p *planner) expireTenants(ctx context.Context, task mergeTask) error {
 		p.abandonParts(ctx, outputs)
 	}
 	return err
+}
+
+// splitInTurn calls splitRewrite for one large merge of flushed files at a time, so that all workers queue the jobs in the
+// same order. Otherwise each job of a backlog would have a task near the end of some queue, and none would commit early.
+func (p *planner) splitInTurn(
+	ctx context.Context, class jobClass, inputs []*catalog.Part, policy agePolicy,
+) ([]mergeTask, error) {
+	if class.reason == reasonFlushed && p.computeTaskCount(inputs, policy) > 1 &&
+		!slices.ContainsFunc(inputs, p.Catalog.State().IsReadFromObject) {
+		p.splitMutex.Lock()
+		defer p.splitMutex.Unlock()
+	}
+	return p.splitRewrite(ctx, inputs, policy)
 }
 
 // splitRewrite divides the keys of inputs into consecutive ranges of similar size. Inputs without rows need no task.
