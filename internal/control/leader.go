@@ -63,7 +63,7 @@ type receivedHeartbeat struct {
 	catalogIndex uint64
 	failure      string
 	latencies    outlier.Report
-	writeLoad    float64
+	load         admission.Load
 	unreachable  []model.NodeID
 	retention    *catalog.RetentionPolicy
 	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
@@ -145,7 +145,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	received := previous.advance(&message, time.Now())
 	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
 	received.soundAt, received.retention = received.receivedAt, message.Retention
-	received.latencies, received.unreachable, received.writeLoad = message.Latencies, message.Unreachable, message.WriteLoad
+	received.latencies, received.unreachable, received.load = message.Latencies, message.Unreachable, message.Load
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
 	}

@@ -60,7 +60,9 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 			options.MoveLimit--
 		}
 	}
-	options.ShedCounts = l.shedder.UpdateShedCounts(l.computeOverloads(nodes), options.Leaders, time.Now())
+	writeLoads, meanLoad := l.measureLoads(nodes)
+	options.ShedCounts = l.shedder.UpdateShedCounts(admission.ComputeOverloads(writeLoads), options.Leaders, time.Now())
+	options.DelaysZoneRepair = l.zones.ShouldDelayRepair(meanLoad, time.Now())
 	changes := map[model.ShardID][]model.NodeID{}
 	for index, desiredNodes := range placement.PlaceGroups(nodes, current, options) {
 		if len(shards) == 0 && (len(nodes) < cluster.InitialNodeCount || len(desiredNodes) < catalog.MinVoterCount) {
@@ -75,13 +77,13 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 	}
 }
 
-// computeOverloads compares the nodes that can lead shards.
-func (l *leader) computeOverloads(nodes []*catalog.Node) map[model.NodeID]float64 {
-	writeLoads := map[model.NodeID]float64{}
+// measureLoads returns the write load of each node that can lead shards, and the mean of their whole loads.
+func (l *leader) measureLoads(nodes []*catalog.Node) (writeLoads map[model.NodeID]float64, meanLoad float64) {
+	writeLoads = map[model.NodeID]float64{}
 	for _, node := range nodes {
-		if node.IsEligible(catalog.RoleHot) && canLead(node) {
-			writeLoads[node.ID] = l.getHeartbeat(node.ID).writeLoad
+		if load := l.getHeartbeat(node.ID).load; node.IsEligible(catalog.RoleHot) && canLead(node) {
+			writeLoads[node.ID], meanLoad = load.Write, meanLoad+load.Write+load.Investigation
 		}
 	}
-	return admission.ComputeOverloads(writeLoads)
+	return writeLoads, meanLoad / float64(max(len(writeLoads), 1))
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
@@ -71,7 +72,7 @@ type heartbeat struct {
 	Failure       string   `cbor:",omitempty"` // See Options.CheckFailure.
 	// Retention is the sender's configuration, unless that equals the catalog's policy.
 	Retention *catalog.RetentionPolicy `cbor:",omitempty"`
-	WriteLoad float64                  `cbor:",omitempty"` // See admission.Load.
+	Load      admission.Load           `cbor:",omitzero"`
 	// See outlier.Member.
 	Latencies   outlier.Report `cbor:",omitempty"`
 	Unreachable []model.NodeID `cbor:",omitempty"`

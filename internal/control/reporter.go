@@ -34,7 +34,7 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 		message.Latencies, message.Unreachable = c.options.ReportLatencies(), c.links.listUnreachableNodes()
 	}
 	if c.options.ReportLoad != nil && c.state.GetClusterVersion() >= model.Version050 {
-		message.WriteLoad = c.options.ReportLoad().Write
+		message.Load = c.options.ReportLoad()
 	}
 	if c.options.CheckFailure != nil {
 		if err := c.options.CheckFailure(); err != nil {

@@ -17,8 +17,9 @@ type Options struct {
 	Role       catalog.Roles
 	VoterCount int // See ComputeVoterCount.
 	// MoveLimit is the number of healthy replicas that may move to improve zone diversity or balance.
-	MoveLimit   int
-	FailedZones []string // See ZoneMonitor.
+	MoveLimit        int
+	FailedZones      []string // See ZoneMonitor.
+	DelaysZoneRepair bool     // See ZoneMonitor.ShouldDelayRepair.
 	// Leaders has the elected leader of each group, which succeeds a preferred one that has failed. It is optional.
 	Leaders []model.NodeID
 	// ShedCounts has the number of groups by which a node should lead fewer than its share. See LeaderShedder.
@@ -158,7 +159,7 @@ func (p *planner) repairGroup(members group) group {
 		usableCount--
 	}
 	if len(newMembers) < usableCount && len(newMembers)+len(failedMembers) == voterCount && len(members) == voterCount {
-		if p.zoneRepairLimit == 0 {
+		if p.zoneRepairLimit == 0 || p.options.DelaysZoneRepair {
 			return members
 		}
 		p.zoneRepairLimit--

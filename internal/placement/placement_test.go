@@ -35,6 +35,7 @@ type simulation struct {
 	zones         ZoneMonitor
 	now           time.Time
 	leaders       []model.NodeID
+	meanLoad      float64
 	shedCounts    map[model.NodeID]int
 }
 
@@ -46,6 +47,7 @@ func (s *simulation) converge(t rapid.TB) (changes changeCounts) {
 		next := PlaceGroups(s.nodes, s.groups, Options{
 			Role: catalog.RoleHot, VoterCount: min(ComputeVoterCount(s.nodes, catalog.RoleHot), s.maxVoterCount),
 			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now), Leaders: s.leaders, ShedCounts: s.shedCounts,
+			DelaysZoneRepair: s.zones.ShouldDelayRepair(s.meanLoad, s.now),
 		})
 		if reflect.DeepEqual(next, s.groups) {
 			return changes

@@ -14,6 +14,10 @@ const (
 	// zoneReturnTimeout is how long a zone counts as failed after its first node is back. Without it, that node would
 	// receive the replicas of all those that are still starting.
 	zoneReturnTimeout = 5 * time.Minute
+	// The repair of a failed zone waits for at most maxRepairDelay, until the mean admission.Load has been below minBusyLoad
+	// for minIdleTime.
+	maxRepairDelay, minIdleTime = 5 * time.Minute, time.Minute
+	minBusyLoad                 = 0.35
 )
 
 // ComputeVoterCount returns catalog.MaxVoterCount if the nodes with role can hold as many voters, and otherwise
@@ -51,6 +55,8 @@ func canHoldVoters(nodeCountsByZone map[string]int, voterCount int) bool {
 // ZoneMonitor tells the failure of a zone from independent failures of nodes. The zero value is ready for use.
 type ZoneMonitor struct {
 	failureTimes map[string]time.Time // When all nodes of each failed zone were last seen down.
+	// When no zone had last failed, and when the load last reached minBusyLoad.
+	healthyAt, busyAt time.Time
 }
 
 // ListFailedZones returns the zones whose nodes are all down, or were so recently and have not all returned. A cluster
@@ -74,4 +80,17 @@ func (m *ZoneMonitor) ListFailedZones(nodes []*catalog.Node, now time.Time) []st
 	}
 	m.failureTimes = failureTimes
 	return slices.Sorted(maps.Keys(failureTimes))
+}
+
+// ShouldDelayRepair reports whether the voters in the zones of the last ListFailedZones should stay for now. Each further
+// running voter adds a tenth to the cost of ingest, on nodes that already have half as much work again.
+func (m *ZoneMonitor) ShouldDelayRepair(meanLoad float64, now time.Time) bool {
+	if len(m.failureTimes) == 0 {
+		m.healthyAt = now
+		return false
+	}
+	if meanLoad >= minBusyLoad {
+		m.busyAt = now
+	}
+	return now.Sub(m.healthyAt) < maxRepairDelay && !m.busyAt.IsZero() && now.Sub(m.busyAt) < minIdleTime
 }

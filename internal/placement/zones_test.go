@@ -78,3 +78,18 @@ func TestFirstNodeOfAReturningZoneReceivesReplicasOnlyAfterATimeout(t *testing.T
 	}
 	s.checkZones(t, 2)
 }
+
+func TestOnlyABusyClusterDelaysTheRepairOfAZone(t *testing.T) {
+	for load, expectedDelay := range map[float64]time.Duration{minBusyLoad / 2: time.Minute, minBusyLoad: maxRepairDelay} {
+		startTime := time.Unix(1e9, 0)
+		s := &simulation{nodes: newNodes(9, 3), groups: make([][]model.NodeID, 18), maxVoterCount: 5, now: startTime, meanLoad: load}
+		s.converge(t)
+		s.setFirstZone(false, true)
+		for moveCount := 0; moveCount == 0 && s.now.Sub(startTime) < time.Hour; moveCount = s.converge(t).moveCount {
+			s.now = s.now.Add(time.Minute)
+		}
+		if delay := s.now.Sub(startTime); delay != expectedDelay {
+			t.Errorf("load=%v: delay=%s, expected %s", load, delay, expectedDelay)
+		}
+	}
+}
