@@ -19,6 +19,9 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
+// maxOnsetErrorNanos is by how much the onset of a fault that grows with a rollout can be estimated too late.
+const maxOnsetErrorNanos = 5 * minute
+
 var releaseRead = ownedRead[releaseTask, []attribution.ReleaseContrast]{"investigate.releases.1", reader.measureReleases}
 
 type releaseTask struct {
@@ -112,7 +115,7 @@ func (a *detectionStage) findNearReleases(
 	times := a.getReleaseWindow(symptom)
 	for _, service := range findings {
 		for _, rollout := range service.Rollouts {
-			if rollout.HasOnset && rollout.Times.Start < times.End && max(rollout.Times.End, rollout.OthersEnd) > times.Start {
+			if rollout.HasOnset && rollout.Times.Start < times.End && max(rollout.Times.End, rollout.OthersEnd) > times.Start-maxOnsetErrorNanos {
 				releases = append(releases, attribution.ReleaseContrast{Service: service.Service, Rollout: rollout})
 			}
 		}
@@ -155,6 +158,11 @@ func (a *screenStage) compareReleaseTraces(ctx context.Context, incident *explai
 	}
 	windows := a.scope.SelectSampleWindows(symptom, rate, contrastSampleSize/4)
 	windows.Current = a.getReleaseWindow(symptom)
+	earliest := windows.Current.Start - maxOnsetErrorNanos
+	for _, release := range releases {
+		windows.Current.Start = min(windows.Current.Start,
+			max(model.FloorTime(release.Rollout.Times.Start-minute/2, minute), earliest))
+	}
 	task.Contrast = contrastTask{
 		Sample: selectSample(services, windows, [2]float64{contrastSampleSize / 4 / rate, traceSampleSize / rate}),
 		Fault:  localize.DescribeFault(incident.CallPaths),

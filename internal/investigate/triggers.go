@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // changeStage reads the changes that can have triggered incidents.
@@ -35,13 +37,31 @@ func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Inci
 			}
 		}
 	}
-	if len(a.scope.Changes) == 0 {
+	if a.scope.Changes = changes.AddVersions(a.scope.Changes, a.listReleases(incidents)); len(a.scope.Changes) == 0 {
 		return nil
 	}
 	return admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) (err error) {
 		incidents[index].Contrast.Onset, err = a.findExactOnset(ctx, incidents[index])
 		return err
 	})
+}
+
+// listReleases returns the rollouts of the services of incidents, and of their callers.
+func (a *changeStage) listReleases(incidents []*explain.Incident) (releases []changes.Change) {
+	var names []string
+	for _, incident := range incidents {
+		names = append(append(names, incident.Service), a.scope.Graph.ListCallers(incident.Service)...)
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		for _, rollout := range cmp.Or(a.scope.Services[name], &detect.Findings{}).Rollouts {
+			if times := rollout.Times; rollout.HasOnset {
+				times.End = max(times.End, min(rollout.OthersEnd, times.Start+5*minute))
+				releases = append(releases,
+					changes.Change{Times: times, Kind: semconv.ChangeRelease, ID: rollout.Version, Services: []string{name}})
+			}
+		}
+	}
+	return releases
 }
 
 // addChangeNotes records why list, the result of lookup, can lack a trigger. The scope has its own coverage.

@@ -18,6 +18,8 @@ var Changes = []Family{
 	{Name: "change_by_migration_job", Plan: planMigrationJob, Needs: Traces},
 	{Name: "change_of_node", Plan: planNodeEvent, Needs: Traces},
 	{Name: "change_of_flag_share", Plan: planFlagShare, Needs: Traces},
+	{Name: "change_of_whole_flag", Plan: planSwitchedFlag, Needs: Traces},
+	{Name: "change_of_client", Plan: planClientChange, Needs: Traces},
 	{Name: "change_of_replicas", Plan: planReplicaChange},
 	{Name: "change_unrelated", Plan: planUnrelatedChanges},
 	{Name: "neighbour_release_completed", Plan: planCompletedRelease, Needs: Traces},
@@ -127,6 +129,31 @@ func planFlagShare(s *Scenario) {
 	s.AddLog(s.GetReporter("flag-audit"), s.Onset-s.DrawUniform(0, 30), Info, "targeting of "+flag+" edited", "ticket", ticket)
 	s.drawChangeLog().addHarmlessChanges()
 	s.Expect(service.Name).Triggers = []string{ticket}
+}
+
+// planSwitchedFlag turns a flag on for all requests, which only their spans show. Another one was turned on earlier.
+func planSwitchedFlag(s *Scenario) {
+	service, keys := s.DrawServer(), [...]string{"feature_flag." + drawFlag(s.Random), "feature_flag." + drawFlag(s.Random)}
+	s.Inject(service, s.GetStep, s.DrawHarm(service), nil)
+	for index, start := range [...]float64{s.Onset, s.Onset * s.DrawUniform(0.1, 0.7)} {
+		s.ChangeVisits(service, 0, func(visit *sim.Visit) {
+			visit.Attributes = append(visit.Attributes, keys[index], fmt.Sprint(visit.Time >= start))
+		})
+	}
+	s.Expect(service.Name).Triggers = []string{keys[0]}
+}
+
+// planClientChange gives a caller a wrong address, credential or timeout for a healthy callee.
+func planClientChange(s *Scenario) {
+	caller, callee := s.DrawEdge(sim.RoleServer, sim.RoleDatabase, sim.RoleExternal)
+	s.MakeRequired(callee)
+	share, message := s.DrawUniform(0.3, 1), sim.DrawElement(s.Random, "no such host", "authentication failed", "deadline exceeded")
+	s.ChangeCalls(caller, callee, func(attempt *sim.Attempt) {
+		if s.DrawBool(share) {
+			attempt.Error, attempt.Caller.Request.IsAffected = message, true
+		}
+	})
+	s.Expect(caller.Name).Triggers = s.drawChangeLog().addTrigger(caller, caller.Instances, s.Onset)
 }
 
 func planReplicaChange(s *Scenario) {

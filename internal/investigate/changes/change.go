@@ -31,6 +31,14 @@ type Change struct {
 	IsPeriodic bool
 }
 
+// GetMainRecord returns the first of c.Records, or an empty record for a version that has only appeared.
+func (c *Change) GetMainRecord() *Record {
+	if len(c.Records) == 0 {
+		return &Record{}
+	}
+	return &c.Records[0]
+}
+
 // GetText returns the texts of c.Records.
 func (c *Change) GetText() string {
 	texts := make([]string, len(c.Records))

@@ -23,6 +23,8 @@ type Lookup struct {
 	Times model.TimeRange
 	// Names are the services, hosts and other values whose changes are read first. They are sorted.
 	Names []string
+	// HasAllMessages selects the rare messages, restarts and Kubernetes events of all services, not only of Names.
+	HasAllMessages bool
 }
 
 // ListGrids returns the cells of l.Times, preceded by its history and followed by the later time.

@@ -96,6 +96,9 @@ func (s *Search) PlanReads() (selected []*Read) {
 			}
 		}
 	}
+	if len(s.Names) == 0 && !s.HasAllMessages {
+		reads = slices.DeleteFunc(reads, func(read *Read) bool { return read.priority == priorityRare })
+	}
 	slices.SortStableFunc(reads, func(left, right *Read) int {
 		return cmp.Or(cmp.Compare(left.priority, right.priority), cmp.Compare(left.scannedCount, right.scannedCount))
 	})
@@ -226,10 +229,14 @@ func (s *Search) ListChanges(reads []*Read) []Change {
 		service, host, text string
 	}
 	isSeen := map[identity]bool{}
-	return s.groupRecords(slices.DeleteFunc(records, func(r Record) bool {
+	changes, names := s.groupRecords(slices.DeleteFunc(records, func(r Record) bool {
 		key := identity{r.changeNanos, r.Service, r.Host, r.Text}
 		wasSeen := isSeen[key]
 		isSeen[key] = true
 		return wasSeen
-	}))
+	})), NewNames(s.Names...)
+	return slices.DeleteFunc(changes, func(change Change) bool {
+		return !s.HasAllMessages && !change.Kind.IsDeliberate() && !change.IsUntargeted && len(change.Services) > 0 &&
+			len(names.FindMentions(strings.Join(change.Services, " "))) == 0
+	})
 }

@@ -30,10 +30,8 @@ func newFaultTerms(scope *localize.Scope, d *attribution.Diagnosis) faultTerms {
 	if len(d.CallPaths) > 0 {
 		callPath := d.CallPaths[0]
 		texts = append(texts, originWords[callPath.Type])
-		for _, key := range semconv.SpanKeys[semconv.FieldStatement] {
-			if value, isFound := callPath.Example.Block.FindValue(block.AttributePrefix+key, callPath.Example.Row); isFound {
-				texts = append(texts, value.String())
-			}
+		if callPath.Type == localize.OriginDependency {
+			texts = append(texts, callPath.Example.Name) // That of a statement has its table.
 		}
 		if node, isFound := block.FindAttribute(callPath.Example.GetOrigin().Attributes, "k8s.node.name"); isFound &&
 			d.Kind == attribution.KindHost && d.Separator != nil && !d.Separator.IsIndirect {
@@ -54,7 +52,8 @@ func newFaultTerms(scope *localize.Scope, d *attribution.Diagnosis) faultTerms {
 func getErrorText(d *attribution.Diagnosis) string {
 	var texts []string
 	if len(d.CallPaths) > 0 {
-		texts = append(texts, d.CallPaths[0].Example.GetErrorMessage())
+		_, errorType := d.CallPaths[0].Example.FindField(semconv.FieldErrorType)
+		texts = append(texts, d.CallPaths[0].Example.GetErrorMessage(), errorType)
 	}
 	for _, link := range d.Links {
 		if link.Kind == detect.ErrorLogs && link.Service == d.GetSymptom().Service {

@@ -2,10 +2,12 @@ package explain
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changes"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
@@ -77,24 +79,25 @@ func (i *Incident) ListTriggerNames(scope *localize.Scope) (names []string) {
 	return names
 }
 
-// proposeChanges returns a hypothesis for each change of the location or of a neighbour, other than a release.
+// proposeChanges returns a hypothesis for each change of the location other than a release.
 func (p *proposal) proposeChanges() (mechanisms []*Mechanism) {
+	for _, flag := range p.contrast.SwitchedFlags {
+		m := &Mechanism{Diagnosis: p.describeSeparator(flag), Features: Features{parameters.Change: 1}}
+		m.IsOnlyCoincident, m.Features[parameters.Distance] = true, convertBool(flag.Service != p.origin.Service)/2
+		mechanisms = append(mechanisms, m)
+	}
 	if len(p.Changes) == 0 {
-		return nil
+		return mechanisms
 	}
 	choice := p.newTriggerChoice(&p.plain)
 	for index := range p.Changes {
 		change := &p.Changes[index]
 		service := choice.findNearestService(change)
-		if !change.Kind.IsDeliberate() || service == "" || findRollout(p.Scope, service, change) != nil {
+		if !change.Kind.IsDeliberate() || choice.getDistance(change) != 0 || findRollout(p.Scope, service, change) != nil {
 			continue
 		}
 		if _, features := choice.weighChange(change); features != nil {
-			m := &Mechanism{Diagnosis: p.plain, Features: features}
-			if choice.distances[service] > 0 && p.SumRates(model.Traces, service)+p.SumRates(model.Metrics, service) > 0 {
-				m.Service, m.Kind, m.IsChangedNeighbour = service, attribution.KindService, true
-			}
-			mechanisms = append(mechanisms, m)
+			mechanisms = append(mechanisms, &Mechanism{Diagnosis: p.plain, Features: features})
 		}
 	}
 	return mechanisms
@@ -115,7 +118,7 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 		change := &scope.Changes[index]
 		if best.Kind == attribution.KindRelease {
 			if best.Triggers == nil && change.Kind == semconv.ChangeRelease && slices.Contains(change.Services, best.Service) &&
-				change.MentionsVersion(best.GetVersion()) {
+				len(change.Records) > 0 && change.MentionsVersion(best.GetVersion()) {
 				best.Triggers = []*attribution.Trigger{
 					{Change: change, Service: best.Service, Probability: 1, SharedTerm: best.GetVersion()},
 				}
@@ -126,14 +129,9 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 		if features == nil {
 			continue
 		}
-		service := choice.findNearestService(change)
-		if rollout := findRollout(scope, service, change); rollout != nil {
-			// The release has competed as a mechanism already, with the comparison of its versions.
-			if !slices.ContainsFunc(i.Mechanisms, func(m *Mechanism) bool {
-				return m.Service == service && m.GetVersion() == rollout.Version && m.probability >= minTriggerProbability
-			}) || change.Kind != semconv.ChangeRelease {
-				continue
-			}
+		rollout := findRollout(scope, trigger.Service, change)
+		if rollout != nil && (change.Kind != semconv.ChangeRelease || !i.canFollowRelease(trigger.Service, rollout)) {
+			continue
 		}
 		triggers, scores = append(triggers, trigger), append(scores, features.computeScore())
 	}
@@ -146,6 +144,51 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 		return cmp.Compare(right.Probability, left.Probability)
 	})
 	best.Triggers = best.Triggers[:min(len(best.Triggers), maxTriggerCount)]
+	i.blameChangedNeighbour(scope, choice)
+}
+
+// blameChangedNeighbour moves a part of the probability of the best mechanism of i, if that is plain, to the service
+// whose change has likely triggered it. The rest is that the change has only exposed a fault of the location.
+func (i *Incident) blameChangedNeighbour(scope *localize.Scope, choice *triggerChoice) {
+	best := i.Mechanisms[0]
+	trigger := best.GetTrigger()
+	isPlain := best.Separator == nil && (best.Kind == attribution.KindService || best.Kind == attribution.KindDependency)
+	if !isPlain || trigger == nil || choice.getDistance(trigger.Change) <= 0 || !trigger.Kind.IsDeliberate() ||
+		trigger.Kind == semconv.ChangeMigration || scope.SumRates(model.Traces, trigger.Service) == 0 {
+		return
+	}
+	share := trigger.Probability
+	if !choice.isCallerOfFailedCalls(trigger.Service) {
+		share *= 0.55
+	}
+	neighbour := new(*best)
+	neighbour.Service, neighbour.Kind, neighbour.IsChangedNeighbour = trigger.Service, attribution.KindService, true
+	neighbour.probability, best.probability = best.probability*share, best.probability*(1-share)
+	i.Mechanisms = slices.Insert(i.Mechanisms, int(convertBool(share < 0.5)), neighbour)
+}
+
+// isCallerOfFailedCalls reports whether calls of service fail, for which a wrong address, credential or timeout suffices.
+func (p *proposal) isCallerOfFailedCalls(service string) bool {
+	return service == p.origin.Service && p.origin.Type != localize.OriginOwn && p.plain.CallPaths[0].Kind != detect.Latency &&
+		!hasServerError(p.plain.CallPaths[0].Example)
+}
+
+func hasServerError(call *callgraph.Span) bool {
+	httpStatus, _ := call.GetStatusCodes()
+	return httpStatus >= http.StatusInternalServerError
+}
+
+// canFollowRelease reports whether rollout of service, which has lost as a mechanism of i, can have started the best one.
+// A new version can fail only for one attribute value, or add calls that slow the older versions too.
+func (i *Incident) canFollowRelease(service string, rollout *detect.Rollout) bool {
+	best := i.Mechanisms[0]
+	isPossible := slices.ContainsFunc(i.Mechanisms, func(m *Mechanism) bool {
+		return m.Service == service && m.GetVersion() == rollout.Version && !m.IsRefuted && m.Features[parameters.Control] >= 0
+	})
+	addsCalls := best.Mechanism != nil && best.Mechanism.IsOutbound ||
+		len(i.CallPaths) > 0 && i.CallPaths[0].Type == localize.OriginRepeats
+	return service == best.Service && (best.Kind == attribution.KindTraffic && addsCalls ||
+		best.Kind == attribution.KindAttribute && isPossible && best.Separator.Class == semconv.KeyOther)
 }
 
 // findRollout returns the rollout of service that change is a part of, such as the start of its instances, or nil.
@@ -154,7 +197,7 @@ func findRollout(scope *localize.Scope, service string, change *changes.Change) 
 		times := model.TimeRange{
 			Start: rollout.Times.Start - int64(2*time.Minute), End: max(rollout.Times.End, rollout.OthersEnd) + maxDelay,
 		}
-		isAtStartup := change.Records[0].Version == rollout.Version && change.Times.Start < rollout.Times.End &&
+		isAtStartup := change.GetMainRecord().Version == rollout.Version && change.Times.Start < rollout.Times.End &&
 			change.Kind != semconv.ChangeMigration
 		if isAtStartup || change.Kind.IsLifecycle() && times.Contains(change.Times.Start) {
 			return &rollout
@@ -175,13 +218,17 @@ func (c *triggerChoice) findNearestService(change *changes.Change) (nearest stri
 
 // weighChange returns nil features if change cannot have reached the fault, or has followed its start.
 func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigger, Features) {
-	onset, service := c.getPossibleOnsets(), c.findNearestService(change)
-	timingRatio := c.computeTimingRatio(change, onset)
+	service := c.findNearestService(change)
+	timingRatio := c.computeTimingRatio(change, cmp.Or(c.contrast.Onset, c.getPossibleOnsets(c.symptom)))
+	// The load or the use of a resource can rise well before any request is harmed.
+	if mechanism := c.diagnosis.Mechanism; mechanism != nil && mechanism.HasOnset && timingRatio > 0 {
+		timingRatio = max(timingRatio, c.computeTimingRatio(change, c.getPossibleOnsets(mechanism)))
+	}
 	if timingRatio == 0 {
 		return nil, nil
 	}
 	trigger := &attribution.Trigger{
-		Change: change, Service: cmp.Or(service, change.Records[0].Service), SharedTerm: c.terms.findValue(change),
+		Change: change, Service: cmp.Or(service, change.GetMainRecord().Service), SharedTerm: c.terms.findValue(change),
 		OnsetNanos: cmp.Or(c.contrast.Onset.Start/2+c.contrast.Onset.End/2, c.GetOnset(c.symptom).Start),
 	}
 	features := Features{
@@ -193,10 +240,12 @@ func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigge
 		!change.Kind.IsLifecycle() && change.Kind != semconv.ChangeMessage):
 		features[parameters.Distance], features[parameters.Control] = 0, 0.75
 		return trigger, features
-	case service == "" && !change.IsUntargeted:
+	case service == "" && !change.IsUntargeted, c.isOfFlag() && change.Kind != semconv.ChangeFlag:
 		return nil, nil
 	case service == "":
 		features[parameters.Distance] = 1
+	case c.isCallerOfFailedCalls(service):
+		features[parameters.Distance] *= convertBool(c.origin.Type != localize.OriginCall) / 2
 	}
 	if trigger.SharedTerm = c.terms.findWord(change); trigger.SharedTerm != "" && change.Kind.IsDeliberate() {
 		features[parameters.Control] = 0.5
@@ -212,15 +261,19 @@ func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigge
 	return trigger, features
 }
 
+func (c *triggerChoice) isOfFlag() bool {
+	return c.diagnosis.Separator != nil && c.diagnosis.Separator.Class == semconv.KeyFlag && c.diagnosis.Separator.IsNew
+}
+
 // measureIncidental returns the parameters.Incidental of change.
 func measureIncidental(change *changes.Change) float64 {
-	resemblesChange := change.Records[0].Kind.IsDeliberate() || len(change.Hosts) > 1 ||
-		!slices.Contains(change.Services, change.Records[0].Service)
+	resemblesChange := change.GetMainRecord().Kind.IsDeliberate() || len(change.Hosts) > 1 ||
+		!slices.Contains(change.Services, change.GetMainRecord().Service)
 	switch {
-	case change.Kind == semconv.ChangeMessage && change.Records[0].IsError():
+	case change.Kind == semconv.ChangeMessage && change.GetMainRecord().IsError():
 		return 2
 	case change.Kind == semconv.ChangeMessage:
-		return 1 + (convertBool(change.Records[0].IsProblem())-convertBool(resemblesChange))/2
+		return 1 + (convertBool(change.GetMainRecord().IsProblem())-convertBool(resemblesChange))/2
 	case !change.Kind.IsDeliberate():
 		return 1
 	default:
@@ -245,17 +298,17 @@ func (c *triggerChoice) compareHosts(hosts []string) float64 {
 	}
 }
 
-// getPossibleOnsets returns the times at which the fault can have started.
-func (p *proposal) getPossibleOnsets() model.TimeRange {
-	onset := p.GetOnset(p.symptom)
-	switch {
-	case !p.contrast.Onset.IsEmpty():
-		return p.contrast.Onset
-	case !p.symptom.HasOnset && p.symptom.Onset.IsEmpty():
+// getPossibleOnsets returns the times at which the fault of symptom can have started, by its cells.
+func (p *proposal) getPossibleOnsets(symptom *detect.Symptom) model.TimeRange {
+	onset := p.GetOnset(symptom)
+	if !symptom.HasOnset && symptom.Onset.IsEmpty() {
 		return model.TimeRange{Start: onset.Start - int64(MaxTriggerDelay), End: onset.End}
-	default:
-		return model.TimeRange{Start: onset.Start - p.estimateDetectionDelay(), End: onset.End + maxLead}
 	}
+	delay := p.estimateDetectionDelay()
+	if symptom.BadRate > 0 {
+		delay = max(delay, int64(min(1/symptom.BadRate, MaxTriggerDelay.Seconds())*float64(time.Second)))
+	}
+	return model.TimeRange{Start: onset.Start - delay, End: onset.End + maxLead}
 }
 
 // computeTimingRatio returns the likelihood of the time of change if it is the trigger, divided by that if it is one of
@@ -282,7 +335,12 @@ func (c *triggerChoice) computeTimingRatio(change *changes.Change, onset model.T
 
 // sharesTrigger reports whether one deliberate change has reached both cause and later, and has triggered them.
 func sharesTrigger(cause, later *attribution.Diagnosis) bool {
-	first, second := cause.GetTrigger(), later.GetTrigger()
-	return first != nil && second != nil && first.Change == second.Change && measureIncidental(first.Change) < 1 &&
-		(first.IsUntargeted || slices.Contains(first.Services, later.Service) && slices.Contains(first.Services, cause.Service))
+	if len(cause.Triggers) == 0 || !slices.ContainsFunc(later.Triggers, func(trigger *attribution.Trigger) bool {
+		return trigger.Change == cause.Triggers[0].Change && measureIncidental(trigger.Change) < 1
+	}) {
+		return false
+	}
+	shared := cause.Triggers[0]
+	return shared.IsUntargeted && cause.GetTrigger() != nil ||
+		slices.Contains(shared.Services, later.Service) && slices.Contains(shared.Services, cause.Service)
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -100,7 +101,7 @@ func ConvertChange(change *changes.Change, snapshotID string) (client.Change, er
 func newChangeEvent(service string, change *changes.Change) Event {
 	return Event{
 		Time: model.Time(change.Times.Start).UTC(), Service: service,
-		Summary: toSentence(describeChange(change)) + " " + quoteRecords(change.Records[:1]),
+		Summary: joinSentences(toSentence(describeChange(change)), quoteRecords(change.Records[:min(len(change.Records), 1)])),
 	}
 }
 
@@ -116,6 +117,9 @@ func (p *CausePlan) planTriggerLinks() {
 			link.queries = append(link.queries,
 				&Query{Request: record.BuildQuery(), summary: "A record of the " + describeChange(trigger.Change) + "."})
 		}
+		if len(trigger.Records) == 0 {
+			link.queries = append(link.queries, p.buildVersionQuery(trigger.Service, trigger.Times))
+		}
 		if faultQuery := p.fault[0].current; trigger.IsConfined && len(d.CallPaths) > 0 && faultQuery != nil {
 			request := faultQuery.Request
 			request.GroupBy = append([]string{"host"}, request.GroupBy...)
@@ -126,6 +130,19 @@ func (p *CausePlan) planTriggerLinks() {
 			p.addLink(link)
 		}
 	}
+}
+
+// buildVersionQuery counts the records of service in times, and for at least a minute.
+func (p *CausePlan) buildVersionQuery(service string, times model.TimeRange) *Query {
+	signal := slices.MaxFunc(model.Signals[:], func(left, right model.Signal) int {
+		return cmp.Compare(p.scope.SumRates(left, service), p.scope.SumRates(right, service))
+	})
+	return &Query{summary: "Count of the records of " + service + " by version, at the start of the rollout.",
+		Request: query.Request{
+			Signal: signal, Filter: []query.Filter{FilterEqual("service", service)}, Limit: maxEvidenceRows,
+			Start: model.Time(times.Start), End: model.Time(max(times.End, times.Start+minuteNanos)),
+			GroupBy: []string{"version"}, Aggregates: []query.Aggregate{countRows},
+		}}
 }
 
 // planReleaseTraces shows the spread of the blamed version, and that the example trace has passed through it.
@@ -179,9 +196,11 @@ func describeTriggerDetails(d *attribution.Diagnosis) (sentences []string) {
 		if trigger != d.GetTrigger() {
 			sentences = append(sentences, describeTrigger(d, trigger))
 		}
-		sentences = append(sentences, quoteRecords(trigger.Records))
-		if trigger == d.GetTrigger() && len(d.TriggeredServices) > 0 {
-			sentences = append(sentences, "The same change also harms "+formatList(d.TriggeredServices)+".")
+		if len(trigger.Records) > 0 {
+			sentences = append(sentences, quoteRecords(trigger.Records))
+		}
+		if trigger == d.Triggers[0] && len(d.TriggeredServices) > 0 {
+			sentences = append(sentences, "Faults of "+formatList(d.TriggeredServices)+" follow the same change.")
 		}
 	}
 	return sentences
