@@ -39,8 +39,7 @@ func (r reader) indexChanges(ctx context.Context, task servicesTask) ([]changes.
 func (r reader) searchChanges(ctx context.Context, lookup changes.Lookup) (cbor.RawMessage, error) {
 	key := readKey{request: r.hashWithEpoch("changes", lookup)}
 	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
-		indexes, err := changeIndexStep.runOnOwners(ctx, r,
-			servicesTask{Layout: cellLayout{Grids: lookup.ListGrids()}, Argument: wire.Marshal(lookup)})
+		indexes, err := r.readChangeIndexes(ctx, changes.Lookup{Times: lookup.Times, Sources: lookup.Sources})
 		if err != nil {
 			return nil, err
 		}
@@ -52,8 +51,27 @@ func (r reader) searchChanges(ctx context.Context, lookup changes.Lookup) (cbor.
 			}
 			reads = append(reads, next...)
 		}
-		return changeList{search.ListChanges(reads), search.IsTruncated, search.ListTools()}, nil
+		list := changeList{IsTruncated: search.IsTruncated, Tools: search.ListTools()}
+		err = admission.Run(ctx, func(context.Context) error {
+			list.Changes = search.ListChanges(reads)
+			return nil
+		})
+		return list, err
 	})
+}
+
+// readChangeIndexes reads only rollups. The searches of all incidents with the same times share its result.
+func (r reader) readChangeIndexes(ctx context.Context, lookup changes.Lookup) (indexes []changes.ServiceIndex, _ error) {
+	key := readKey{request: r.hashWithEpoch("change indexes", lookup)}
+	encodedIndexes, err := r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+		return changeIndexStep.runOnOwners(ctx, r, servicesTask{
+			Services: lookup.Sources, Layout: cellLayout{Grids: lookup.ListGrids()}, Argument: wire.Marshal(lookup),
+		})
+	})
+	if err == nil {
+		err = wire.Unmarshal(encodedIndexes, &indexes)
+	}
+	return indexes, err
 }
 
 func (r reader) executeChangeReads(ctx context.Context, reads []*changes.Read) error {

@@ -25,7 +25,16 @@ type changeStage struct{ *screenStage }
 func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Incident) error {
 	const maxDatedCount = 8
 	incidents = incidents[:min(len(incidents), maxDatedCount)]
+	isSmall, err := a.isSmallTenant(ctx)
+	if err != nil {
+		return err
+	}
+	// Observations and weak symptoms are not worth a search of a large tenant.
+	isWorthSearch := isSmall || slices.ContainsFunc(incidents, func(i *explain.Incident) bool { return !i.IsProvisional() })
 	for _, lookup := range a.planLookups(incidents) {
+		if !isWorthSearch {
+			lookup.Sources = slices.Compact(slices.Sorted(slices.Values(slices.Concat(changes.DedicatedSources, lookup.Names))))
+		}
 		list, err := a.readChanges(ctx, lookup)
 		if err != nil {
 			return err

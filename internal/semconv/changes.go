@@ -97,11 +97,10 @@ func compilePhrases(list string) (phrases []string) {
 
 // ClassifyChange returns the kind of change that the words of text suggest, or ChangeMessage. It allocates.
 func ClassifyChange(text string) ChangeKind {
-	name := string(parseName(text))
-	hasPhrase := func(phrase string) bool { return strings.Contains(name, phrase) }
-	hasVerb := slices.ContainsFunc(changeVerbs, hasPhrase)
+	name := parseName(text)
+	hasVerb := containsPhrase(name, changeVerbs)
 	for _, entry := range changePhrases {
-		if slices.ContainsFunc(entry.phrases, hasPhrase) || hasVerb && slices.ContainsFunc(entry.nouns, hasPhrase) {
+		if containsPhrase(name, entry.phrases) || hasVerb && containsPhrase(name, entry.nouns) {
 			return entry.kind
 		}
 	}
@@ -116,9 +115,19 @@ func StatesChange(text string) bool {
 	isStated := strings.Contains(afterFrom, "_to_") || strings.Contains(text, "->") || strings.Contains(text, "→") ||
 		strings.Contains(name, "_old_") && strings.Contains(name, "_new_")
 	for _, entry := range changePhrases {
-		isStated = isStated || slices.ContainsFunc(entry.phrases, func(phrase string) bool { return strings.Contains(name, phrase) })
+		isStated = isStated || containsPhrase(words(name), entry.phrases)
 	}
 	return isStated
+}
+
+var toolPhrases = compilePhrases(`config* settings flag* unleash deploy* argocd argo flux* spinnaker jenkins operator
+	controller apiserver vault consul control_plane`)
+
+// IsToolName reports whether the name of service suggests that it changes other services.
+func IsToolName(service string) bool { return containsPhrase(parseName(service), toolPhrases) }
+
+func containsPhrase(name words, phrases []string) bool {
+	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(string(name), phrase) })
 }
 
 // IsDeploymentKey reports whether key belongs to OpenTelemetry's conventions for CI/CD pipelines and deployments.
@@ -193,6 +202,5 @@ var formatErrorPhrases = compilePhrases(`unmarshal* deserializ* decod* pars* sch
 
 // IsFormatError reports whether message says that a request or a response did not have the expected form.
 func IsFormatError(message string) bool {
-	name := string(parseName(message))
-	return slices.ContainsFunc(formatErrorPhrases, func(phrase string) bool { return strings.Contains(name, phrase) })
+	return containsPhrase(parseName(message), formatErrorPhrases)
 }

@@ -36,6 +36,8 @@ type Contrast struct {
 	Onset model.TimeRange
 	// Releases are those around the onset, of any service on the bad traces.
 	Releases []ReleaseContrast
+	// SwitchedFlags have a new variant in nearly all spans.
+	SwitchedFlags []*Separator
 	// CommonKeys have the zone or machine of nearly all bad spans as their EndValue. The good spans can have it too.
 	CommonKeys []Key
 	// HasLostTargets means that the server rejects URLs that it served in the baseline.
@@ -72,6 +74,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
 		contrast.HostCounts[origin.Host] = contrast.HostCounts[origin.Host].add(counts, 1)
 	}
+	contrast.SwitchedFlags = listSwitchedFlags(baseline, current)
 	contrast.HasLostTargets = hasLostTargets(baseline, current)
 	endKeys, commonKeys := selectEndKeys(current)
 	contrast.CommonKeys = commonKeys

@@ -283,7 +283,7 @@ func (s *Search) isRoutine(g *group, templateNanos int64) bool {
 	case g.Kind == semconv.ChangeMessage:
 		isOwn := slices.Contains(g.Services, g.first.Service)
 		return g.first.hasTrace || repeatCount > maxRepeatCount ||
-			isOwn && statement.LaterCount >= max(statement.Count, maxRepeatCount)
+			isOwn && statement.isOngoing()
 	case repeatCount <= maxRepeatCount:
 		return false
 	}

@@ -25,6 +25,8 @@ type Lookup struct {
 	Names []string
 	// HasAllMessages selects the rare messages, restarts and Kubernetes events of all services, not only of Names.
 	HasAllMessages bool
+	// Sources, if set, are the only services whose records are searched.
+	Sources []string
 }
 
 // ListGrids returns the cells of l.Times, preceded by its history and followed by the later time.
@@ -53,7 +55,8 @@ type ServiceIndex struct {
 	Peers   []string `cbor:"2,keyasint,omitempty"`
 	// FirstNanos is the start of its first cell with a record.
 	FirstNanos int64 `cbor:"3,keyasint"`
-	// IsTool means that it has no spans, and no metrics or few log records. Any of those can be about another service.
+	// IsTool means that it has no spans, and no metrics or few log records, or that its name says so. Any of its
+	// records can be about another service.
 	IsTool bool `cbor:"4,keyasint,omitempty"`
 	// LogRate is its log records per second, which a read has to scan.
 	LogRate float64 `cbor:"5,keyasint,omitempty"`
@@ -77,6 +80,8 @@ type Statement struct {
 	SuggestsChange bool `cbor:"6,keyasint,omitempty"`
 	// IsOverflow marks the sum of all templates beyond the limits of the rollups.
 	IsOverflow bool `cbor:"7,keyasint,omitempty"`
+	// IsSteady means that it occurs in most cells in which its service has records.
+	IsSteady bool `cbor:"8,keyasint,omitempty"`
 
 	cellCount int
 }
@@ -84,6 +89,8 @@ type Statement struct {
 var changeSuggestions = block.NewParseCache(8<<20, func(template []byte) bool {
 	return semconv.ClassifyChange(string(template)) != semconv.ChangeMessage
 })
+
+var toolNames = block.NewParseCache(4<<20, func(name []byte) bool { return semconv.IsToolName(string(name)) })
 
 // IndexService returns the index of rollups, which has the cells of l.ListGrids.
 func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
@@ -100,7 +107,8 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 		}
 	}
 	index.LogRate = float64(total.LogCount) / time.Duration(int64(max(activeCellCount, 1))*grids[1].StepNanos).Seconds()
-	index.IsTool = total.SpanCount == 0 && (total.PointCount == 0 || index.LogRate <= maxToolLogRate)
+	index.IsTool = total.SpanCount == 0 && (total.PointCount == 0 || index.LogRate <= maxToolLogRate) ||
+		slices.Contains(DedicatedSources, index.Service) || toolNames.Get([]byte(index.Service))
 	for _, peer := range rollups.Peers {
 		index.Peers = append(index.Peers, peer.Name)
 	}
@@ -109,8 +117,7 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 	})
 	for _, statement := range l.listStatements(rollups.Templates, grids) {
 		statement.SuggestsChange = changeSuggestions.Get([]byte(statement.Template))
-		if isRare := 2*statement.cellCount <= activeCellCount; isRare || statement.SuggestsChange || index.IsTool ||
-			statement.Template == "" {
+		if statement.IsSteady = 2*statement.cellCount > activeCellCount; index.canBeChange(statement) {
 			index.Statements = append(index.Statements, *statement)
 		} else {
 			index.RoutineTemplates = append(index.RoutineTemplates, statement.Template)
@@ -122,6 +129,22 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 	slices.SortStableFunc(index.Statements, func(left, right Statement) int { return cmp.Compare(left.Count, right.Count) })
 	return index
 }
+
+// canBeChange is false for the statements of requests and of background tasks.
+func (s *ServiceIndex) canBeChange(statement *Statement) bool {
+	const maxRareCellCount, maxToolCount = 4, 300
+	switch {
+	case slices.Contains(DedicatedSources, s.Service) || statement.Template == "" && !statement.IsOverflow:
+		return true
+	case s.IsTool:
+		return statement.SuggestsChange || statement.IsOverflow || statement.Count <= maxToolCount
+	default:
+		return statement.SuggestsChange || !statement.IsSteady && statement.cellCount <= maxRareCellCount
+	}
+}
+
+// DedicatedSources have the recorded changes, and the Kubernetes events of a Collector that names no service.
+var DedicatedSources = []string{semconv.ChangeService, semconv.UnknownService}
 
 // listStatements sums the severities of each of templates, and returns those with a record in l.Times.
 func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids) (statements []*Statement) {
@@ -153,6 +176,9 @@ func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids
 	}
 	return slices.DeleteFunc(statements, func(statement *Statement) bool { return statement.Count == 0 })
 }
+
+// isOngoing reports whether s continues after the Lookup, as the symptom of a fault does.
+func (s *Statement) isOngoing() bool { return s.LaterCount >= max(s.Count, 2) }
 
 // findStatement returns the statement that counts the records with template.
 func (s *ServiceIndex) findStatement(template string) (found Statement) {

@@ -32,7 +32,7 @@ func (r *Record) parseKubernetes(m members) bool {
 		text := m.getText(object+"series.lastObservedTime", object+"lastTimestamp", object+"deprecatedLastTimestamp",
 			object+"eventTime")
 		if eventTime, err := time.Parse(time.RFC3339, text); err == nil && eventTime.Unix() > 0 {
-			r.changeNanos = min(eventTime.UnixNano(), r.TimeNanos)
+			r.changeNanos = eventTime.UnixNano()
 		}
 	default:
 		// The contents of the object are not quoted, because it can be a Secret.

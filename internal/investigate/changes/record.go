@@ -11,10 +11,12 @@ package changes
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -49,9 +51,18 @@ type Record struct {
 
 // ParseRecord interprets a whole record of a query of logs.
 func ParseRecord(row query.Row) Record {
-	members := decodeMembers(row.JSON)
-	r := Record{
-		TimeNanos: int64(row.Time), changeNanos: int64(row.Time), Service: members.getText("service"),
+	r := *parsedRecords.Get(row.JSON)
+	r.TimeNanos, r.changeNanos = int64(row.Time), min(r.changeNanos, int64(row.Time))
+	return r
+}
+
+// parsedRecords lets the searches of later snapshots, and of other incidents, parse only their new records.
+var parsedRecords = block.NewParseCache(32<<20, parseRecord)
+
+func parseRecord(data []byte) *Record {
+	members := decodeMembers(data)
+	r := &Record{
+		changeNanos: math.MaxInt64, Service: members.getText("service"),
 		Host: members.getText("host"), Version: members.getText("version"), Template: members.getText("template"),
 		Severity: members.getText("severity"), hasTrace: members.getText("trace_id") != "",
 	}

@@ -83,21 +83,19 @@ func (s *Search) PlanReads() (selected []*Read) {
 	var reads []*Read
 	names := NewNames(s.Names...)
 	for _, service := range slices.Sorted(maps.Keys(s.indexes)) {
-		// Frequent statements have a read of their own, so that they displace no rare one.
 		index, rareCount, rowCount := s.indexes[service], 0, int64(0)
-		for _, statement := range index.Statements {
+		statements := s.selectStatements(index, names)
+		// Frequent statements have a read of their own, so that they displace no rare one.
+		for _, statement := range statements {
 			if rowCount += statement.Count; rowCount < maxRowsPerRead {
 				rareCount++
 			}
 		}
-		for _, statements := range [...][]Statement{index.Statements[:rareCount], index.Statements[rareCount:]} {
-			if len(statements) > 0 {
-				reads = append(reads, planRead(index, statements, names))
+		for _, part := range [...][]Statement{statements[:rareCount], statements[rareCount:]} {
+			if len(part) > 0 {
+				reads = append(reads, planRead(index, part, names))
 			}
 		}
-	}
-	if len(s.Names) == 0 && !s.HasAllMessages {
-		reads = slices.DeleteFunc(reads, func(read *Read) bool { return read.priority == priorityRare })
 	}
 	slices.SortStableFunc(reads, func(left, right *Read) int {
 		return cmp.Or(cmp.Compare(left.priority, right.priority), cmp.Compare(left.scannedCount, right.scannedCount))
@@ -114,6 +112,31 @@ func (s *Search) PlanReads() (selected []*Read) {
 		selected = append(selected, read)
 	}
 	return selected
+}
+
+// selectStatements returns the statements of index that are worth their rows. A service with spans seldom logs the change
+// of another, so unless it is named, its statements count only in a small tenant or by their words.
+func (s *Search) selectStatements(index *ServiceIndex, names Names) []Statement {
+	const maxSmallServiceCount, maxUnnamedCount, maxSteadyCount = 100, 50, 200
+	if index.IsTool || len(index.Statements) == 0 {
+		return index.Statements
+	}
+	isNamed := len(names.FindMentions(index.Service)) > 0
+	return slices.DeleteFunc(slices.Clone(index.Statements), func(statement Statement) bool {
+		isOfFlags := statement.Template == "" || strings.Contains(statement.Template, "flag")
+		switch {
+		case !statement.SuggestsChange && statement.isOngoing() && !isOfFlags:
+			return true
+		case isNamed:
+			return statement.IsSteady && statement.Count > maxSteadyCount && !isOfFlags
+		case len(s.Names) == 0:
+			return statement.IsSteady && statement.Count > maxUnnamedCount && !(isOfFlags && s.HasAllMessages) ||
+				!statement.SuggestsChange && !s.HasAllMessages
+		default:
+			return statement.Count > maxUnnamedCount ||
+				len(s.indexes) > maxSmallServiceCount && (!statement.SuggestsChange || len(names.FindMentions(statement.Template)) == 0)
+		}
+	})
 }
 
 func planRead(index *ServiceIndex, statements []Statement, names Names) *Read {

@@ -208,6 +208,8 @@ func (p *CausePlan) describeOnset(cause *Cause) string {
 // describeAlternative returns a space and a sentence if another explanation gives the same data, and otherwise "".
 func (p *CausePlan) describeAlternative() string {
 	switch d := p.diagnosis; {
+	case d.IsOnlyCoincident && d.Rollout == nil:
+		return " Only the time links this to the flag: it was switched for all requests."
 	case d.IsOnlyCoincident:
 		return " Only the time links this to the release: no other version was measured to be healthy meanwhile."
 	case d.IsTraced:

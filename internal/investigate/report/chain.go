@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -74,15 +73,8 @@ func (p *CausePlan) planReleaseLink() {
 	if rollout == nil {
 		return
 	}
-	signal := slices.MaxFunc(model.Signals[:], func(left, right model.Signal) int {
-		return cmp.Compare(p.scope.SumRates(left, service), p.scope.SumRates(right, service))
-	})
-	times := model.TimeRange{Start: rollout.Times.Start, End: max(rollout.Times.End, rollout.Times.Start+minuteNanos)}
-	records := p.addQuery("Count of the records of "+service+" by version, at the start of the rollout.", times,
-		query.Request{
-			Signal: signal, Filter: []query.Filter{FilterEqual("service", service)},
-			GroupBy: []string{"version"}, Aggregates: []query.Aggregate{countRows},
-		})
+	records := p.buildVersionQuery(service, rollout.Times)
+	p.Queries = append(p.Queries, records)
 	link := linkPlan{role: roleTrigger, service: service, queries: []*Query{records}, describe: func() string {
 		if !slices.ContainsFunc(records.Rows, func(row query.Row) bool { return row.Group[0] == rollout.Version }) {
 			return ""

@@ -72,7 +72,8 @@ func hasServedBefore(rollout detect.Rollout, onsetNanos int64) bool {
 
 func isBlamed(diagnoses []*attribution.Diagnosis, rollout detect.Rollout) bool {
 	return slices.ContainsFunc(diagnoses, func(diagnosis *attribution.Diagnosis) bool {
-		return diagnosis.Rollout != nil && diagnosis.Rollout.Version == rollout.Version
+		return diagnosis.Rollout != nil && diagnosis.Rollout.Version == rollout.Version ||
+			slices.ContainsFunc(diagnosis.Triggers, func(t *attribution.Trigger) bool { return t.MentionsVersion(rollout.Version) })
 	})
 }
 
