@@ -25,7 +25,8 @@ import (
 // hasUnknownCallees reports whether the peer attributes of a service show that they omit a service that it calls.
 func (a *screenStage) hasUnknownCallees(service *detect.Findings) bool {
 	isUnresolved := func(peer summary.Peer) bool {
-		return peer.Kind == semconv.PeerAddress && a.scope.Services[a.scope.ResolvePeer(peer)] == nil
+		callee := a.scope.ResolvePeer(peer)
+		return peer.Kind == semconv.PeerAddress && a.scope.Services[callee] == nil || a.scope.CanHideCalls(callee)
 	}
 	hasDegradation := hasDefiniteSymptom(service)
 	return service.HasUnnamedCalls || len(service.Peers) == 0 && (service.HasCalls || hasDegradation) ||
@@ -94,9 +95,17 @@ func (r reader) estimateServiceCount(ctx context.Context, grid summary.Grid) (cb
 	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch(grid)}, estimate)
 }
 
-// discoverCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
-// Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
+// discoverCalls adds the calls that no peer attribute states, and the services that they reach.
 func (a *screenStage) discoverCalls(ctx context.Context) error {
+	if err := a.discoverTracedCalls(ctx); err != nil {
+		return err
+	}
+	return a.discoverHiddenCalls(ctx)
+}
+
+// discoverTracedCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
+// Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
+func (a *screenStage) discoverTracedCalls(ctx context.Context) error {
 	var tracedServices, names, producers []string
 	for _, name := range a.scope.ListServices() {
 		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 &&

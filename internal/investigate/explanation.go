@@ -66,9 +66,15 @@ func (a *explanationStage) explainIncidents(
 		return nil, err
 	}
 	explain.ChooseMechanisms(a.scope, incidents)
+	if incidents, err = (sharedFaultStage{a.contrasts}).mergeSharedFault(ctx, incidents); err != nil {
+		return nil, err
+	}
+	if incidents, err = (componentStage{a.screenStage}).examineComponents(ctx, incidents); err != nil {
+		return nil, err
+	}
 	err = admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) error {
 		best := &incidents[index].Mechanisms[0].Diagnosis
-		return cmp.Or(a.contrasts.findHostMechanism(ctx, best), a.contrasts.findReleaseStart(ctx, best))
+		return a.contrasts.findReleaseStart(ctx, best)
 	})
 	sinceNanos := a.windows.current.Start
 	if a.request.Current.IsZero() {

@@ -118,24 +118,29 @@ func normalizeChanges(instances []*instanceLevels, sign float64) (totalChange fl
 // minAffectedChange is the instanceLevels.change from which an instance has the symptom.
 const minAffectedChange = 0.2
 
-// contrastInstances finds the hosts, versions or zones to which a metric symptom is confined.
-func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
+// countRecords returns the bad and all records of i, which has the levels of symptom.
+func (i *instanceLevels) countRecords(symptom *detect.Symptom) attribution.Counts {
 	// An instance counts as instanceWeight records, unless the metric counts failed requests.
 	const instanceWeight = 10
+	var samples [2]changepoint.Sample
+	for window, weight := range i.weights {
+		samples[window] = changepoint.Sample{Sum: i.levels[window] * weight, Weight: weight}
+		if symptom.Measure != detect.MeasureShare && weight > 0 {
+			samples[window] = changepoint.Sample{Weight: instanceWeight}
+		}
+	}
+	if symptom.Measure != detect.MeasureShare && i.change >= minAffectedChange {
+		samples[1].Sum = samples[1].Weight
+	}
+	return attribution.Counts{Baseline: samples[0], Current: samples[1]}
+}
+
+// contrastInstances finds the hosts, versions or zones to which a metric symptom is confined.
+func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.Symptom) (attribution.Contrast, error) {
 	instances, err := a.readInstanceLevels(ctx, symptom)
 	var table, versions, hosts attribution.Table
 	for _, instance := range instances {
-		var samples [2]changepoint.Sample
-		for window, weight := range instance.weights {
-			samples[window] = changepoint.Sample{Sum: instance.levels[window] * weight, Weight: weight}
-			if symptom.Measure != detect.MeasureShare && weight > 0 {
-				samples[window] = changepoint.Sample{Weight: instanceWeight}
-			}
-		}
-		if symptom.Measure != detect.MeasureShare && instance.change >= minAffectedChange {
-			samples[1].Sum = samples[1].Weight
-		}
-		counts := attribution.Counts{Baseline: samples[0], Current: samples[1]}
+		counts := instance.countRecords(symptom)
 		table.AddTotal(counts)
 		versions.AddCounts(attribution.Key{}, instance.version, counts)
 		hosts.AddCounts(attribution.Key{}, instance.getHost(), counts)

@@ -105,7 +105,7 @@ func (c *Cluster) drawPodResource() {
 
 // AddSender adds a source of logs and metrics with the alternating keys and values of resource.
 func (c *Cluster) AddSender(service string, resource ...string) *sim.Instance {
-	sender := c.AddInstance(c.GetReporter(service).Service, "", 0)
+	sender := c.AddInstance(c.GetReporter("senders").Service, "", 0)
 	sender.Resource = append([]string{"service.name", service}, resource...)
 	return sender
 }

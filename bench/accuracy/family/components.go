@@ -147,7 +147,7 @@ func planDatastoreFault(s *Scenario) {
 // planPoolBehindLock blocks statements for so long that most requests fail or wait in the pools of the callers.
 func planPoolBehindLock(s *Scenario) {
 	c := s.DrawCluster()
-	store, delay := c.addDatastoreFault(datastoreFaults[c.IntN(2)]), c.DrawLogUniform(5, 30)
+	store, delay := c.addDatastoreFault(datastoreFaults[c.IntN(2)]), sim.DrawElement(c.Random, c.DrawLogUniform(5, 30), c.DrawLogUniform(5, 3000))
 	operation, timeout := sim.DrawElement(c.Random, store.Operations...), delay*c.DrawUniform(1, 2)
 	for _, caller := range c.ListCallers(store) {
 		caller.PoolSize, caller.WorkerCount = 2, 1000

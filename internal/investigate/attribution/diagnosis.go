@@ -3,7 +3,9 @@ package attribution
 import (
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/investigate/component"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/infrastructure"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -37,6 +39,14 @@ type Diagnosis struct {
 	Retries *detect.Flow
 	// Outcome is the symptom whose Segments have a business failure.
 	Outcome *detect.Symptom
+	// Shared, if set, is the fault of several services that Separator names.
+	Shared *infrastructure.Fault
+	// Signs, if set, is what has changed in the own telemetry of the blamed machine or dependency.
+	Signs *component.Signs
+	// Mention is set if only the log of the Candidate, which has no spans, shows that it calls Service.
+	Mention *component.Mention
+	// IsAwaited means that only Signs show the Candidate to wait for Service, because those calls have not ended.
+	IsAwaited bool
 	// IsOnlyCoincident means that nothing but its time links the fault to Rollout.
 	IsOnlyCoincident bool
 	// RejectingService, if set, has answered that what Service asks for does not exist. It can have lost that data.

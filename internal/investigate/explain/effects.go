@@ -99,6 +99,7 @@ var relations = [...]func(*effectIndex, *effect) []*effect{
 	(*effectIndex).listCalleeEffects, (*effectIndex).listOwnCalls, (*effectIndex).listUpstreamFaults,
 	(*effectIndex).listSkippedSteps, (*effectIndex).listRelayedRejections,
 	(*effectIndex).listDelaysBeforeDeadline, (*effectIndex).listExportedDependencies, (*effectIndex).listUnrecordedWaits,
+	(*effectIndex).listSharedDependencies, (*effectIndex).listHiddenCallees,
 }
 
 // listCalleeEffects relates a symptom that no trace explains to those of the services that are called.

@@ -32,8 +32,9 @@ type tracedSymptom struct {
 }
 
 type namedCallee struct {
-	Service  string `cbor:"1,keyasint"`
-	IsTraced bool   `cbor:"2,keyasint,omitempty"`
+	Service      string `cbor:"1,keyasint"`
+	IsTraced     bool   `cbor:"2,keyasint,omitempty"`
+	CanHideCalls bool   `cbor:"3,keyasint,omitempty"` // See Scope.CanHideCalls.
 }
 
 // BuildTraceRequest returns the request for the symptoms of group, and those in its order, which ignores their
@@ -63,8 +64,8 @@ func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom
 		for _, peer := range s.Services[service].Peers {
 			name := s.ResolvePeer(peer)
 			isTraced := s.Services[name] != nil && s.Services[name].BaselineRecords[model.Traces] > 0
-			if isTraced || name != peer.Name {
-				request.Callees[peer.Name] = namedCallee{name, isTraced}
+			if callee := (namedCallee{name, isTraced, s.CanHideCalls(name)}); callee != (namedCallee{Service: peer.Name}) {
+				request.Callees[peer.Name] = callee
 			}
 		}
 	}

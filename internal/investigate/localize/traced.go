@@ -59,6 +59,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 				len(callPath.spans) >= minOwnFailureCount
 			if index == 0 || callPath.Share >= minShare || isOwnFailure {
 				callPath.summarizeSpans()
+				r.followConnectionHolders(callPath, usual, baseline[callPath.Service], current[callPath.Service])
 				callPath.UnrecordedCallees = unrecordedCallees[callPath.Service]
 				callPath.setStoppedCallee(baseline[callPath.Service], symptom.StoppedServices)
 				callPath.setIsHandlerMissing(baseline[callPath.Service], current[callPath.Service])
@@ -180,6 +181,9 @@ func (r *TraceRequest) resolveOrigin(usual profile, source contribution) Origin 
 
 // findCallee names the target of call by its handler, by its usual handler, or by its peer attribute.
 func (r *TraceRequest) findCallee(usual profile, call *callgraph.Span) (name string, isTraced bool) {
+	if callee := r.Callees[call.Peer.Name]; callee.CanHideCalls {
+		return callee.Service, false // A handler is that of its callee, to which it has passed the trace context.
+	}
 	if handler := call.GetHandler(); handler != nil {
 		return handler.Service, true
 	}

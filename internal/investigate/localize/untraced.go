@@ -1,10 +1,12 @@
 package localize
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -63,4 +65,23 @@ func IsLocal(symptom *detect.Symptom) bool {
 	ownResources := []semconv.ResourceKind{semconv.ResourceCPU, semconv.ResourceMemory, semconv.ResourceDisk}
 	return symptom.Kind == detect.Unavailable || symptom.Kind == detect.Restarts ||
 		symptom.Kind == detect.Saturation && slices.Contains(ownResources, symptom.Resource)
+}
+
+// FindPeerKind returns the kind of peer as which a caller names service, or semconv.PeerNone.
+func (s *Scope) FindPeerKind(service string) semconv.PeerKind {
+	for _, caller := range s.Graph.ListCallers(service) {
+		for _, peer := range cmp.Or(s.Services[caller], &detect.Findings{}).Peers {
+			if s.ResolvePeer(peer) == service {
+				return peer.Kind
+			}
+		}
+	}
+	return semconv.PeerNone
+}
+
+// CanHideCalls reports whether service has telemetry but no spans, is no datastore, and has a caller with spans.
+func (s *Scope) CanHideCalls(service string) bool {
+	return s.Services[service] != nil && s.SumRates(model.Traces, service) == 0 &&
+		s.SumRates(model.Traces, s.Graph.ListCallers(service)...) > 0 &&
+		slices.Contains([]semconv.PeerKind{semconv.PeerService, semconv.PeerAddress}, s.FindPeerKind(service))
 }

@@ -98,7 +98,7 @@ func (p *CausePlan) planOrigin(callPath *localize.CallPath) {
 		service: callPath.Service, name: p.example.Name, isOutbound: !p.example.IsEntry, peer: p.example.Peer,
 		example: p.example,
 	}
-	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), callPath.Service), p.diagnosis.Separator
+	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), callPath.Service), getMeasurableSeparator(p.diagnosis)
 	if separator != nil && separator.IsEvent && !p.CanQueryEvents {
 		separator = nil
 	}
@@ -306,6 +306,9 @@ func describeSymptom(symptom *detect.Symptom) string {
 
 // describeFault returns the cause as a short clause.
 func describeFault(d *attribution.Diagnosis) string {
+	if d.Shared != nil {
+		return describeSharedFault(d)
+	}
 	if d.Load != nil {
 		return describeLoad(d)
 	} else if d.Outcome != nil {
@@ -351,11 +354,11 @@ func describeFault(d *attribution.Diagnosis) string {
 	case d.Kind == attribution.KindRelease:
 		return fmt.Sprintf("Version %s of %s %s", formatValues(d.Separator), d.Service, phrase)
 	case d.Kind == attribution.KindHost:
-		if d.Mechanism != nil && d.Mechanism.Host != "" {
-			return fmt.Sprintf("%s %s on host %s, which is short of %s (%s)", d.Service, phrase,
-				formatValues(d.Separator), d.Mechanism.Resource, d.Mechanism.Name)
-		}
-		return fmt.Sprintf("%s %s on host %s", d.Service, phrase, formatValues(d.Separator))
+		return fmt.Sprintf("%s %s on host %s%s", d.Service, phrase, formatValues(d.Separator), describeShortage(d.Signs))
+	case d.IsAwaited:
+		return fmt.Sprintf("%s waits for connections that the dependency %s holds", d.Candidate.Service, d.Service)
+	case d.Mention != nil:
+		return fmt.Sprintf("%s %s, and its log blames the dependency %s,", d.Candidate.Service, phrase, d.Service)
 	case d.Separator != nil:
 		return fmt.Sprintf("%s %s with %s", d.Service, phrase, formatSeparator(d.Separator))
 	case d.Kind == attribution.KindDependency:

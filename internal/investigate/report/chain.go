@@ -35,6 +35,8 @@ func (p *CausePlan) planChain(isDetailed bool) {
 	p.planTriggerLinks()
 	p.planReleaseLink()
 	p.planLoadLinks()
+	p.planComponentLinks()
+	p.planSharedFaultLink()
 	p.planFaultLink()
 	p.planRetryLink()
 	if isDetailed {

@@ -1,0 +1,115 @@
+package component
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changes"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Signs is what has changed in the telemetry of a component with a fault.
+type Signs struct {
+	Component
+	// Messages are in time order. They are rare in MessageWindows.Baseline, and counted in MessageWindows.Current.
+	Messages       []Message
+	MessageWindows callgraph.Windows
+	Metrics        []Series
+	// BusyPod, if set, is the usage of the pod that loads a machine.
+	BusyPod *Series
+}
+
+// Message is a log template of a component.
+type Message struct {
+	changes.RareMessage
+	// Filters select the records of the component among those of the service.
+	Filters []query.Filter
+}
+
+// minRepeatedCount is the Count from which a message describes a state instead of an event.
+const minRepeatedCount = 5
+
+// ListServices returns those that have sent s.
+func (s *Signs) ListServices() (services []string) {
+	for _, message := range s.Messages {
+		services = append(services, message.Service)
+	}
+	for _, series := range s.Metrics {
+		services = append(services, series.Service)
+	}
+	return services
+}
+
+// MeasureSupport returns how well s shows that its component, which no span names, degrades the calls of many services.
+// From 2 on it is their likely cause: that takes a lasting change, and a second one or a name like that of a DNS server.
+func (s *Signs) MeasureSupport() (support float64) {
+	if len(s.Metrics) > 0 {
+		support++
+	}
+	if len(s.Messages) > 0 {
+		support += 0.5
+	}
+	if slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Count >= minRepeatedCount }) {
+		support++
+	}
+	if semconv.IsNetworkService(s.Name) {
+		support += 1.5
+	}
+	return support
+}
+
+// MeasureBlocking returns, from 0 to 1, how well s shows that a database blocks statements: half for a new message that
+// repeats, and a quarter each for a migration and for more locks.
+func (s *Signs) MeasureBlocking() (support float64) {
+	if slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Count >= minRepeatedCount*(1+m.UsualCount) }) {
+		support += 0.5
+	}
+	if slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Kind == semconv.ChangeMigration }) {
+		support += 0.25
+	}
+	if slices.ContainsFunc(s.Metrics, func(series Series) bool { return series.isLockIncrease() }) {
+		support += 0.25
+	}
+	return support
+}
+
+// SelectMessages returns, in time order, the two new messages that began nearest to onset, and the one whose number has
+// risen most. The former tell what has happened, and the latter what it does to requests.
+func SelectMessages(messages []Message, onset model.TimeRange) (selected []Message) {
+	const maxNewCount, maxDistance = 2, int64(5 * time.Minute)
+	getDistance := func(m Message) int64 {
+		distance := max(onset.Start-m.TimeNanos, 2*(m.TimeNanos-onset.End), 0)
+		if m.Kind == semconv.ChangeMessage && !isProblem(m.Severity) {
+			return 4*distance + int64(10*time.Second)
+		}
+		return distance
+	}
+	add := func(m Message) {
+		if !slices.ContainsFunc(selected, func(other Message) bool { return other.Template == m.Template }) {
+			selected = append(selected, m)
+		}
+	}
+	slices.SortStableFunc(messages, func(left, right Message) int {
+		return cmp.Compare(right.Count-right.UsualCount, left.Count-left.UsualCount)
+	})
+	if len(messages) > 0 && messages[0].Count >= minRepeatedCount {
+		add(messages[0])
+	}
+	maxCount := len(selected) + maxNewCount
+	slices.SortStableFunc(messages, func(left, right Message) int { return cmp.Compare(getDistance(left), getDistance(right)) })
+	for _, m := range messages {
+		if len(selected) < maxCount && (m.UsualCount == 0 && getDistance(m) <= maxDistance || m.Count >= minRepeatedCount) {
+			add(m)
+		}
+	}
+	slices.SortStableFunc(selected, func(left, right Message) int { return cmp.Compare(left.TimeNanos, right.TimeNanos) })
+	return selected
+}
+
+func isProblem(severity string) bool {
+	return severity == "warn" || severity == "error" || severity == "fatal"
+}

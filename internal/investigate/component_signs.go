@@ -1,0 +1,172 @@
+package investigate
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/component"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// signReader reads what has changed in the telemetry of components at one onset.
+type signReader struct {
+	reader
+	senders []sender
+	onset   model.TimeRange
+	// messageWindows starts before the onset, which follows its trigger. metricWindows omits that time.
+	messageWindows, metricWindows callgraph.Windows
+}
+
+// newSignReader returns nil if no time before the onset of symptom is known.
+func (r reader) newSignReader(ctx context.Context, scope *localize.Scope, symptom *detect.Symptom) (_ *signReader, err error) {
+	const historyNanos, leadNanos, durationNanos = 30 * minute, 3 * minute, 5 * minute
+	s, baseline := &signReader{reader: r, onset: scope.GetOnset(symptom)}, scope.GetBaselineTimes(symptom)
+	onset := model.FloorTime(s.onset.Start, summary.BucketNanos)
+	start := model.FloorTime(max(scope.Services[symptom.Service].Extent.Start, onset-historyNanos), minute)
+	lead := model.FloorTime(min(leadNanos, (onset-start)/3), summary.BucketNanos)
+	end := min(onset+durationNanos, scope.Timeline.GetTimes(scope.Timeline.GetCurrent()).End)
+	if baseline.IsEmpty() || lead <= 0 || end <= onset {
+		return nil, nil
+	}
+	history := model.TimeRange{Start: start, End: onset - lead}
+	s.messageWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: history.End, End: end}}
+	history.Start = max(start, history.End-historyNanos/2)
+	s.metricWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: onset, End: end}}
+	s.senders, err = r.listSenders(ctx, onset)
+	return s, err
+}
+
+// recordSource is the records of some services that one filter selects.
+type recordSource struct {
+	services []string
+	filter   query.Filter
+}
+
+func (s recordSource) listFilters() []query.Filter {
+	return []query.Filter{filterIn("service", s.services), s.filter}
+}
+
+// findSources returns the records of signal that describe c. In services with too many records to search all
+// attributes, it searches only for the service's name, or for the host of a machine's metrics.
+func (s *signReader) findSources(ctx context.Context, c component.Component, signal model.Signal) (sources []recordSource, _ error) {
+	small, large := divideSenders(slices.DeleteFunc(slices.Clone(s.senders), func(other sender) bool {
+		return other.isTraced() && (!c.IsMachine || signal != model.Metrics)
+	}), signal)
+	name := regexp.QuoteMeta(strings.ToValidUTF8(c.Name, ""))
+	large = slices.DeleteFunc(large, func(service string) bool { return !slices.Contains(semconv.HostServices, service) })
+	if len(large) > 0 && c.IsMachine && signal == model.Metrics {
+		// The instance of a Prometheus target has a port, and can have a domain.
+		sources = append(sources, recordSource{large, query.Filter{
+			Field: "host", Op: query.OpRegex, Value: "^" + name + `(\.[a-zA-Z][^:]*)?(:\d+)?$`,
+		}})
+	}
+	if !slices.Contains(small, c.Name) && signal == model.Logs && s.isService(c.Name) {
+		sources = append(sources, selectService(c.Name)) // The rollups count its templates.
+	}
+	if len(small) == 0 {
+		return sources, nil
+	}
+	rows, err := s.queryOwner(ctx, s.snapshot.Tenant, setTimes(query.Request{
+		Signal: signal, Filter: []query.Filter{filterIn("service", small)}, GroupBy: []string{"resource.*", "attr.*"},
+		Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: query.MaxLimit,
+	}, s.messageWindows.Current))
+	if err != nil {
+		return nil, err
+	}
+	for _, filter := range c.ListFilters(rows[0]) {
+		sources = append(sources, recordSource{small, filter})
+	}
+	if c.IsMachine && signal == model.Logs {
+		sources = append(sources, recordSource{small, query.Filter{
+			Field: "body", Op: query.OpRegex, Value: `(^|[^\w-])` + name + `($|[^\w-])`,
+		}})
+	}
+	return sources, nil
+}
+
+func selectService(service string) recordSource {
+	return recordSource{[]string{service}, filterIn("service", []string{service})}
+}
+
+func (s *signReader) isService(name string) bool {
+	_, isFound := slices.BinarySearchFunc(s.senders, name, func(other sender, name string) int {
+		return strings.Compare(other.Service, name)
+	})
+	return isFound
+}
+
+// readSigns finds the records of c, and returns what has changed in them.
+func (s *signReader) readSigns(ctx context.Context, c component.Component) (*component.Signs, error) {
+	signs := &component.Signs{Component: c, MessageWindows: s.messageWindows}
+	return signs, admission.CallAll(ctx,
+		func(ctx context.Context) error { return s.readMessages(ctx, signs) },
+		func(ctx context.Context) error { return s.readMetrics(ctx, signs) })
+}
+
+// readMessages sets signs.Messages.
+func (s *signReader) readMessages(ctx context.Context, signs *component.Signs) error {
+	const maxServiceCount = 6
+	sources, err := s.findSources(ctx, signs.Component, model.Logs)
+	if err != nil {
+		return err
+	}
+	messages := make([][]component.Message, len(sources))
+	err = admission.ForEach(ctx, len(sources), readConcurrency, func(ctx context.Context, index int) error {
+		rows, err := s.queryOwner(ctx, signs.Name, setTimes(query.Request{
+			Signal: model.Logs, Filter: sources[index].listFilters(), GroupBy: []string{"service"},
+			Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: maxServiceCount,
+		}, s.messageWindows.Current))
+		for _, row := range slices.Concat(rows...) {
+			filters := []query.Filter{sources[index].filter}
+			rareMessages, err := s.findRareMessages(ctx, fmt.Sprint(row.Group[0]), filters,
+				s.messageWindows.Baseline, s.messageWindows.Current)
+			if err != nil {
+				return err
+			}
+			for _, message := range rareMessages {
+				messages[index] = append(messages[index], component.Message{RareMessage: message, Filters: filters})
+			}
+		}
+		return err
+	})
+	signs.Messages = component.SelectMessages(slices.Concat(messages...), s.onset)
+	return err
+}
+
+// readMetrics sets signs.Metrics and signs.BusyPod.
+func (s *signReader) readMetrics(ctx context.Context, signs *component.Signs) error {
+	sources, err := s.findSources(ctx, signs.Component, model.Metrics)
+	if err != nil || len(sources) == 0 {
+		return err
+	}
+	var requests []query.Request
+	for _, source := range sources {
+		requests = append(requests, component.BuildSeriesRequest(s.metricWindows, source.listFilters()...))
+	}
+	rows, err := s.queryOwner(ctx, signs.Name, requests...)
+	isListed := map[string]bool{}
+	series := component.ParseSeries(slices.DeleteFunc(slices.Concat(rows...), func(row query.Row) bool {
+		isRepeated := isListed[string(row.JSON)]
+		isListed[string(row.JSON)] = true
+		return isRepeated
+	}), s.metricWindows)
+	if signs.IsMachine {
+		signs.BusyPod = component.FindBusyPod(series)
+	}
+	isTraced := map[string]bool{}
+	for _, other := range s.senders {
+		isTraced[other.Service] = other.isTraced()
+	}
+	signs.Metrics = signs.SelectChangedSeries(series, isTraced)
+	return err
+}

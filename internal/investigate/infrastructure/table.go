@@ -1,0 +1,215 @@
+// Package infrastructure finds the node, zone or other shared value that explains the degradation of several services.
+// It does no I/O.
+//
+// Within one service, the pod, the node and the zone divide the records alike. Across services they do not: each also
+// predicts degradation in the other services that have it. A shared value therefore competes with the best set of
+// faults of single services, by the likelihood of all records.
+//
+// Invariant: a result is a function of the Table, and is the same on every CPU.
+package infrastructure
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// Edge identifies the requests of Service or, with IsCall, its calls to Callee.
+type Edge struct {
+	Service, Callee string
+	IsCall          bool
+}
+
+// instance is a process. That of a callee without spans has no attributes.
+type instance struct {
+	service    string
+	attributes map[string]string
+}
+
+// unknownInstance is the index of the instance at an end that no span shows.
+const unknownInstance = 0
+
+// ends has the indexes of the instances that send and that handle a request.
+type ends struct{ client, server int }
+
+// cell is the current records between two instances. In each Sample, Sum counts the bad records and Weight all.
+type cell struct {
+	ends
+	changepoint.Sample
+}
+
+// group is the records of one Edge.
+type group struct {
+	Edge
+	calleeClass CalleeClass
+	baseline    changepoint.Sample
+	cells       []cell
+	cellIndexes map[ends]int
+	servers     []int // The instances that have handled a call in either window.
+}
+
+// CalleeClass is a set of kinds of callees.
+type CalleeClass uint8
+
+// The kinds of callees.
+const (
+	InternalServices CalleeClass = 1 << iota
+	ExternalServices
+	Datastores
+)
+
+// Table has the bad and the good records of several services. The zero value is empty.
+type Table struct {
+	instances       []instance
+	groups          []*group
+	instanceIndexes map[string]int
+	groupsByEdge    map[Edge]*group
+}
+
+func (t *Table) internInstance(service string, attributes map[string]string) int {
+	if t.instanceIndexes == nil {
+		t.instances, t.instanceIndexes = []instance{unknownInstance: {}}, map[string]int{}
+	}
+	key := fmt.Sprintf("%q%q", service, attributes)
+	if t.instanceIndexes[key] == unknownInstance {
+		t.instanceIndexes[key], t.instances = len(t.instances), append(t.instances, instance{service, attributes})
+	}
+	return t.instanceIndexes[key]
+}
+
+func (t *Table) internGroup(edge Edge) *group {
+	if t.groupsByEdge == nil {
+		t.groupsByEdge = map[Edge]*group{}
+	}
+	if t.groupsByEdge[edge] == nil {
+		t.groupsByEdge[edge] = &group{Edge: edge, cellIndexes: map[ends]int{}}
+		t.groups = append(t.groups, t.groupsByEdge[edge])
+	}
+	return t.groupsByEdge[edge]
+}
+
+func addSample(total *changepoint.Sample, sample changepoint.Sample) {
+	total.Sum, total.Weight = total.Sum+sample.Sum, total.Weight+sample.Weight
+}
+
+func (g *group) addRecords(key ends, sample changepoint.Sample) {
+	index, isKnown := g.cellIndexes[key]
+	if !isKnown {
+		index, g.cellIndexes[key], g.cells = len(g.cells), len(g.cells), append(g.cells, cell{ends: key})
+	}
+	addSample(&g.cells[index].Sample, sample)
+}
+
+// AddInstance adds the requests of one process of service, whose resource has attributes.
+func (t *Table) AddInstance(service string, attributes map[string]string, baseline, current changepoint.Sample) {
+	g := t.internGroup(Edge{Service: service})
+	addSample(&g.baseline, baseline)
+	g.addRecords(ends{server: t.internInstance(service, attributes)}, current)
+}
+
+// AddSpans adds the spans of the baseline and of the current window.
+func (t *Table) AddSpans(windows [2][]localize.ResolvedSpan) {
+	indexesByOrigin := map[*block.Origin]int{}
+	findInstance := func(span *callgraph.Span) int {
+		if span == nil {
+			return unknownInstance
+		}
+		origin := span.GetOrigin()
+		if indexesByOrigin[origin] == unknownInstance {
+			indexesByOrigin[origin] = t.internInstance(span.Service, listTextAttributes(origin))
+		}
+		return indexesByOrigin[origin]
+	}
+	for window, spans := range windows {
+		for _, span := range spans {
+			g, sample := t.internGroup(Edge{span.Service, span.Callee, !span.IsEntry}), changepoint.Sample{Weight: 1}
+			if span.IsBad {
+				sample.Sum = 1
+			}
+			key := ends{findInstance(span.Span), findInstance(span.GetHandler())}
+			switch g.calleeClass = classifyCallee(&span); {
+			case span.IsEntry:
+				key = ends{findInstance(span.Parent), key.client}
+			case !span.IsCalleeTraced && len(g.servers) > 0:
+				key.server = g.servers[0]
+			case !span.IsCalleeTraced:
+				key.server = t.internInstance(span.Callee, nil)
+			}
+			if key.server != unknownInstance && !slices.Contains(g.servers, key.server) {
+				g.servers = append(g.servers, key.server)
+			}
+			if window == 0 {
+				addSample(&g.baseline, sample)
+			} else {
+				g.addRecords(key, sample)
+			}
+		}
+	}
+	for _, g := range t.groups {
+		g.assignLostCalls()
+	}
+}
+
+func listTextAttributes(origin *block.Origin) map[string]string {
+	attributes := map[string]string{}
+	for _, attribute := range origin.Attributes {
+		if attribute.Value.Type == block.String && len(attribute.Value.Bytes) > 0 {
+			attributes[attribute.Key] = string(attribute.Value.Bytes)
+		}
+	}
+	return attributes
+}
+
+func classifyCallee(span *localize.ResolvedSpan) CalleeClass {
+	switch {
+	case span.IsEntry:
+		return 0
+	case span.Peer.Kind == semconv.PeerDatabase || span.Peer.Kind == semconv.PeerMessaging:
+		return Datastores
+	case !span.IsCalleeTraced && semconv.IsPublicAddress(span.Callee):
+		return ExternalServices
+	default:
+		return InternalServices
+	}
+}
+
+// assignLostCalls divides the failed calls that reached no handler among the servers, by the number of calls that each
+// lacks from an even share of those of the client. The less that number can exceed its noise, the more it divides them
+// like the calls that have arrived.
+func (g *group) assignLostCalls() {
+	var totalCount, totalLostCount float64
+	counts := map[int]float64{}
+	for _, c := range g.cells {
+		if counts[c.client], totalCount = counts[c.client]+c.Weight, totalCount+c.Weight; c.server == unknownInstance {
+			totalLostCount += c.Weight
+		}
+	}
+	reliability := totalLostCount / (totalLostCount + totalCount/totalLostCount)
+	for _, client := range slices.Sorted(maps.Keys(counts)) {
+		index, hasLostCalls := g.cellIndexes[ends{client: client}]
+		if !hasLostCalls || len(g.servers) == 0 {
+			continue
+		}
+		serverCount := float64(len(g.servers))
+		lostCount, arrivedCounts, totalDeficit := g.cells[index].Weight, make([]float64, len(g.servers)), 0.0
+		g.cells[index].Sample = changepoint.Sample{}
+		for position, server := range g.servers {
+			if index, isKnown := g.cellIndexes[ends{client, server}]; isKnown {
+				arrivedCounts[position] = g.cells[index].Weight
+			}
+			totalDeficit += max(counts[client]/serverCount-arrivedCounts[position], 0)
+		}
+		for position, server := range g.servers {
+			share := reliability*max(counts[client]/serverCount-arrivedCounts[position], 0)/totalDeficit +
+				(1-reliability)*(arrivedCounts[position]+1)/(counts[client]-lostCount+serverCount)
+			count := float64(lostCount * share)
+			g.addRecords(ends{client, server}, changepoint.Sample{Sum: count, Weight: count})
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// sender is a service of the tenant, in scope or not.
+type sender struct {
+	Service      string              `cbor:"1,keyasint"`
+	RecordCounts detect.RecordCounts `cbor:"2,keyasint"`
+}
+
+func (s sender) isTraced() bool { return s.RecordCounts[model.Traces] > 0 }
+
+var (
+	senderStep = remoteStep[sender]{"investigate.senders.1", reader.countRecordsBySender}
+	senderRead = ownedRead[summary.Grid, []sender]{"investigate.tenant_senders.1", reader.collectSenders}
+)
+
+// listSenders returns the sorted services that have records within about 5 minutes of timeNanos.
+func (r reader) listSenders(ctx context.Context, timeNanos int64) ([]sender, error) {
+	grid := summary.NewGrid(model.TimeRange{Start: timeNanos - 2*minute, End: timeNanos + 3*minute}, 5*minute)
+	return senderRead.runOnOwner(ctx, r, r.snapshot.Tenant, grid)
+}
+
+func (r reader) collectSenders(ctx context.Context, grid summary.Grid) (cbor.RawMessage, error) {
+	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch("senders", grid)}, func(ctx context.Context) (any, error) {
+		senders, err := senderStep.runOnOwners(ctx, r, servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}})
+		slices.SortFunc(senders, func(left, right sender) int { return cmp.Compare(left.Service, right.Service) })
+		return senders, err
+	})
+}
+
+func (r reader) countRecordsBySender(ctx context.Context, task servicesTask) ([]sender, error) {
+	return mapRollups(ctx, r, task, summary.Activity, func(rollups *summary.Summary) sender {
+		s := sender{Service: rollups.Service}
+		for _, cell := range rollups.Activity {
+			for _, signal := range model.Signals {
+				s.RecordCounts[signal] += cell.CountRecords(signal)
+			}
+		}
+		return s
+	})
+}
+
+// divideSenders returns the services of senders whose records of signal can be searched within a fixed number of rows,
+// those without traces first, and the others without traces.
+func divideSenders(senders []sender, signal model.Signal) (small, large []string) {
+	const maxServiceCount, maxRowCount = 256, 500_000
+	var rowCount int64
+	senders = slices.SortedStableFunc(slices.Values(senders), func(left, right sender) int {
+		return cmp.Or(cmp.Compare(min(left.RecordCounts[model.Traces], 1), min(right.RecordCounts[model.Traces], 1)),
+			cmp.Compare(left.RecordCounts[signal], right.RecordCounts[signal]))
+	})
+	for _, s := range senders {
+		switch count := s.RecordCounts[signal]; {
+		case count == 0:
+		case rowCount+count <= maxRowCount && len(small) < maxServiceCount:
+			small, rowCount = append(small, s.Service), rowCount+count
+		case !s.isTraced() && len(large) < maxServiceCount:
+			large = append(large, s.Service)
+		}
+	}
+	slices.Sort(small)
+	slices.Sort(large)
+	return small, large
+}
