@@ -35,7 +35,7 @@ func collectTables(ctx context.Context, cases []suite.Case, directory string) er
 	tables := map[string][]choice{}
 	for index, c := range cases {
 		name := c.Suite
-		if name == "recorded" || name == "scoped" { // Two requests about the same recordings.
+		if name == "recorded" || name == "scoped" || name == "shortened" { // Several requests about the same recordings.
 			name = c.Family
 		}
 		tables[name] = append(tables[name], choices[index]...)
@@ -91,7 +91,9 @@ func labelIncidents(incidents []*explain.Incident, causes []score.Expected) (cho
 		}
 		fault := choice{Decision: decisionFault}
 		fault.addHypothesis(incident.FaultFeatures, causeIndex >= 0)
-		fault.addHypothesis(nil, causeIndex < 0)
+		for _, features := range incident.HarmlessFeatures {
+			fault.addHypothesis(features, causeIndex < 0)
+		}
 		choices = append(choices, fault)
 		if causeIndex >= 0 {
 			mechanism := choice{Decision: decisionMechanism}

@@ -40,6 +40,7 @@ var priors = map[parameters.Feature]prior{
 	parameters.Unconfirmed: {-7, 0.5},
 	parameters.NoImpact:    {-9, 0.5},
 	parameters.Contention:  {-2, 1},
-	parameters.Weakness:    {-2, 0.5},
-	parameters.Reaction:    {-3, 0.5},
+	parameters.Weakness:    {2, 0.5},
+	parameters.SideEffect:  {-2.5, 0.5},
+	parameters.Reaction:    {3, 0.5},
 }

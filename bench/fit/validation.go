@@ -13,9 +13,9 @@ import (
 // foldCount is the number of parts into which the cross-validation divides the cases.
 const foldCount = 5
 
-// getFold ignores the suite, so that both requests about one recording are in the same fold.
+// getFold ignores the suite and the variant, so that all requests about one recording are in the same fold.
 func (c *choice) getFold() int {
-	_, name, _ := strings.Cut(c.Case, "/")
+	name := strings.Join(strings.Split(c.Case, "/")[1:3], "/")
 	return int(xxh3.HashString(name) % foldCount)
 }
 

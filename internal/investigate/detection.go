@@ -12,8 +12,8 @@ import (
 func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
 	for _, step := range [...]func(context.Context) error{
 		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.weighRawRecords, a.weighClientErrors, a.dateOnsets,
-		a.examineDependencies, a.examineNamedFilter, a.examineOutcomes, a.measureQueueDelays, a.weighQueueRecurrences, a.weighDailyRecurrences,
-		a.weighEarlierEpisodes,
+		a.examineDependencies, a.examineNamedFilter, a.examineOutcomes, a.measureQueueDelays, a.measureTransitTimes,
+		a.weighQueueRecurrences, a.weighDailyRecurrences, a.weighEarlierEpisodes,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

@@ -67,7 +67,7 @@ func List(options Options) (cases []Case, _ error) {
 // Names has the name of each suite.
 var Names = []string{
 	"families", "triggers", "null", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
-	"injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
+	"shortened", "injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -92,6 +92,8 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listVariants(), nil
 	case "recorded", "scoped":
 		return o.listRecorded(name == "scoped")
+	case "shortened":
+		return o.listShortened()
 	case "fleet":
 		return o.listReplays()
 	case "injected":

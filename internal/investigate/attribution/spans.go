@@ -23,9 +23,9 @@ type Contrast struct {
 	// Separators are more likely at fault than all records. WeakSeparators are so only with the prior of their key, or
 	// with the records of other services. Both are sorted by descending deviance.
 	Separators, WeakSeparators []*Separator
-	// IsDegraded means that the records of the first separator, or without one all, are clearly degraded, however
+	// Degradation reaches 1 where the records of the first separator, or without one all, are clearly degraded, however
 	// little that adds to the requests of their service.
-	IsDegraded bool
+	Degradation float64
 	// Deviance is that between the shares of bad spans in both windows, if there is no separator.
 	Deviance float64
 	// VersionCounts has the records of each version of Service.
@@ -58,9 +58,6 @@ func (c *Contrast) DivideVersions(version string) (own, others Counts) {
 	}
 	return c.VersionCounts[version], others
 }
-
-// minMedianCount is the number of spans whose median is trusted.
-const minMedianCount = 8
 
 // ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
 func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
@@ -102,15 +99,15 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 			!hasConcurrentControl(affectedSpans, others)
 	})
 	if contrast.Separators, contrast.WeakSeparators = divideSeparators(separators); len(contrast.Separators) > 0 {
-		contrast.IsDegraded = isDegraded(contrast.Separators[0].divideSpans(current))
-	} else if min(len(baseline), len(current)) >= minMedianCount {
+		contrast.Degradation = measureDegradation(contrast.Separators[0].divideSpans(current))
+	} else if min(len(baseline), len(current)) > 0 {
 		// A process that is warming up slows its own code more than its calls.
 		minRatio := int64(3)
 		if current[0].IsEntry {
 			minRatio = 5
 		}
 		contrast.Deviance = changepoint.ComputeBinomialDeviance(table.Total.Baseline, table.Total.Current)
-		contrast.IsDegraded = contrast.Deviance >= minSeparatorDeviance && isMuchSlower(current, baseline, minRatio)
+		contrast.Degradation = min(contrast.Deviance/minSeparatorDeviance, measureSlowdown(current, baseline, minRatio))
 	}
 	return contrast
 }
@@ -463,9 +460,9 @@ func hasConcurrentControl(affectedSpans, others []localize.LabeledSpan) bool {
 	return expectedCount >= minExpectedCount && badCount <= expectedCount/2
 }
 
-// isDegraded reports whether affectedSpans fail often, or take much longer than others, for longer than a process needs
-// to warm up.
-func isDegraded(affectedSpans, others []localize.LabeledSpan) bool {
+// measureDegradation returns 1 if affectedSpans fail often, or take much longer than others, for longer than a process
+// needs to warm up. It is less by the share that is missing.
+func measureDegradation(affectedSpans, others []localize.LabeledSpan) float64 {
 	const minFailureShare, minRatio, minDuration = 0.03, 2, 25 * time.Second
 	var badTimes []int64
 	failureCount := 0.0
@@ -481,19 +478,19 @@ func isDegraded(affectedSpans, others []localize.LabeledSpan) bool {
 	for _, span := range others {
 		sampledRange = sampledRange.Union(model.TimeRange{Start: span.EndNanos, End: span.EndNanos + 1})
 	}
-	return slices.Max(badTimes)-slices.Min(badTimes) >= min(int64(minDuration),
-		(sampledRange.End-sampledRange.Start)/2) &&
-		(failureCount >= minFailureShare*float64(len(affectedSpans)) || isMuchSlower(affectedSpans, others, minRatio))
+	return min(float64(slices.Max(badTimes)-slices.Min(badTimes))/float64(1+min(int64(minDuration), (sampledRange.End-sampledRange.Start)/2)),
+		max(failureCount/float64(len(affectedSpans))/minFailureShare, measureSlowdown(affectedSpans, others, minRatio)), 1)
 }
 
-// isMuchSlower reports whether the median of spans is minRatio times that of others, plus a margin: a small one in
-// their duration, or a larger one in their own time.
-func isMuchSlower(spans, others []localize.LabeledSpan, minRatio int64) bool {
+// measureSlowdown rises from 0 to 1 as the median of spans reaches minRatio times that of others, plus a margin: a
+// small one in their duration, or a larger one in their own time.
+func measureSlowdown(spans, others []localize.LabeledSpan, minRatio int64) float64 {
 	const durationMargin, ownMargin = int64(3 * time.Millisecond), int64(25 * time.Millisecond)
 	duration, ownTime := getMedianTimes(spans)
 	otherDuration, otherOwnTime := getMedianTimes(others)
-	return duration >= minRatio*otherDuration+min(durationMargin, minRatio*otherDuration+durationMargin/3) ||
-		ownTime >= (minRatio/2+1)*otherOwnTime+ownMargin
+	durationRise := (minRatio-1)*otherDuration + min(durationMargin, minRatio*otherDuration+durationMargin/3)
+	return min(max(float64(duration-otherDuration)/float64(durationRise),
+		float64(ownTime-otherOwnTime)/float64(minRatio/2*otherOwnTime+ownMargin), 0), 1)
 }
 
 func getMedianTimes(spans []localize.LabeledSpan) (duration, ownTime int64) {

@@ -51,6 +51,8 @@ type Symptom struct {
 	Peer string `cbor:"24,keyasint,omitzero"`
 	// IsOutbound is set if the series measures calls of Service, to a known Peer or not.
 	IsOutbound bool `cbor:"25,keyasint,omitzero"`
+	// Callee is set instead of Peer if the series is the time outside its handlers, of the calls that it handles.
+	Callee string `cbor:"71,keyasint,omitzero"`
 	// Host or Version is set if the series measures only the requests of that host or version.
 	Host    string `cbor:"26,keyasint,omitzero"`
 	Version string `cbor:"27,keyasint,omitzero"`

@@ -20,7 +20,7 @@ func FindTransitDelay(timeline *changepoint.Timeline, cellsByCallee map[string][
 		}
 		shift := FindDurationShift(timeline, levels, estimateLevelVariance(cells[:timeline.CurrentStart]), degradedRatio, degradedMillis)
 		if shift.PayForSearch(len(cellsByCallee)); shift.IsClearerThan(&symptom.Shift) {
-			symptom.Shift, symptom.Severity = shift, ComputeSeverity(&shift, requestSeverity)
+			symptom.Shift, symptom.Callee, symptom.Severity = shift, callee, ComputeSeverity(&shift, requestSeverity)
 			symptom.BadRate = levels.Sum(shift.Cells).Weight / timeline.GetDuration(shift.Cells).Seconds()
 		}
 	}

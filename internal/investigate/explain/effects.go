@@ -61,7 +61,7 @@ func listEffects(scope *localize.Scope, callPaths []*localize.CallPath) (effects
 			for _, cause := range listCauses(&index, consequence) {
 				consequence.causes = append(consequence.causes, cause)
 				// What can follow from a slow call stays unexplained until its attributes are compared.
-				if origin := consequence.callPath; origin == nil || !origin.IsDeadline && !isOwnDelay(origin) {
+				if origin := consequence.callPath; origin == nil || !origin.IsDeadline && !isOwnFault(origin) {
 					cause.consequences = append(cause.consequences, consequence)
 				}
 			}
@@ -103,8 +103,11 @@ var relations = [...]func(*effectIndex, *effect) []*effect{
 }
 
 // listCalleeEffects relates a symptom that no trace explains to those of the services that are called.
+// So it does for failed calls whose target no span names.
 func (x *effectIndex) listCalleeEffects(e *effect) []*effect {
-	if e.callPath != nil || isAbsence(e.Symptom) {
+	if origin := e.callPath; origin != nil && origin.Type == localize.OriginDependency && origin.Peer == "" && origin.Kind == detect.Failures {
+		return x.selectEffects(e, x.Graph.ListCallees(origin.Service), func(cause *effect) bool { return cause.Kind == detect.Failures })
+	} else if origin != nil || isAbsence(e.Symptom) {
 		return nil
 	}
 	callees := x.Graph.ListCallees(e.Service)
@@ -164,14 +167,15 @@ func (x *effectIndex) listUnrecordedWaits(e *effect) (causes []*effect) {
 	return causes
 }
 
-func isOwnDelay(origin *localize.CallPath) bool {
-	return origin.Type == localize.OriginOwn && origin.Kind == detect.Latency
+// isOwnFault reports whether the requests of origin are slow or fail outside their recorded calls.
+func isOwnFault(origin *localize.CallPath) bool {
+	return origin.Type == localize.OriginOwn && origin.Kind != detect.Rejections
 }
 
 // isLocalDelay reports whether origin is a delay that is itself no wait for another service: one between a call and
 // its handler, or one of a service that has run out of a resource.
 func isLocalDelay(scope *localize.Scope, origin *localize.CallPath) bool {
-	if !isOwnDelay(origin) {
+	if origin.Type != localize.OriginOwn || origin.Kind != detect.Latency {
 		return origin.Type == localize.OriginCall && origin.Kind == detect.Latency
 	}
 	saturation := findSaturation(scope, origin.Service, origin.Symptom)
@@ -179,9 +183,9 @@ func isLocalDelay(scope *localize.Scope, origin *localize.CallPath) bool {
 }
 
 // canAwait reports whether the own time of waiter can be a call without a span to the service of origin. Both then
-// start together, and the waiter takes about as long or longer.
+// start together, and the waiter takes as long or times out after a good part of that.
 func canAwait(scope *localize.Scope, waiter, origin *localize.CallPath) bool {
-	return isOwnDelay(waiter) && 2*waiter.MedianOwnNanos >= origin.MedianOwnNanos &&
+	return isOwnFault(waiter) && 4*waiter.MedianOwnNanos >= origin.MedianOwnNanos &&
 		startTogether(scope, waiter.Symptom, origin.Symptom) && isLocalDelay(scope, origin) && !isLocalDelay(scope, waiter) &&
 		!slices.Contains(scope.Graph.ListDownstream(origin.ListEnds()[0]), waiter.Service)
 }

@@ -83,7 +83,7 @@ func compareSeries(scope *localize.Scope, locations []*Location) {
 func compareExtents(locations []*Location, kind detect.Kind) {
 	const tolerance = 0.2 // The share by which the noise of a caller can raise its total over that of its callee.
 	excesses, rises, slowedRates := make([]float64, len(locations)), make([]float64, len(locations)), make([]float64, len(locations))
-	var maxExcess, maxRise, maxSlowedRate float64
+	var maxExcess, maxSlowedRate float64
 	for index, l := range locations {
 		for _, e := range l.own {
 			if e.Kind == kind && e.Excess > excesses[index] {
@@ -95,15 +95,16 @@ func compareExtents(locations []*Location, kind detect.Kind) {
 		}
 		maxExcess, maxSlowedRate = max(maxExcess, excesses[index]), max(maxSlowedRate, slowedRates[index])
 	}
-	for index, excess := range excesses {
-		if excess >= (1-tolerance)*maxExcess {
-			maxRise = max(maxRise, rises[index])
-		}
-	}
 	for index, l := range locations {
-		if l.Links[0].Kind == kind && maxRise > 0 {
-			share, dilution := excesses[index]/maxExcess, max(1-rises[index]/maxRise, 0)
-			l.Features[parameters.ExcessDeficit] = 1 - share + float64(tolerance*convertBool(share < 0.9999))
+		if l.Links[0].Kind == kind && maxExcess > 0 {
+			share, dilution := excesses[index]/maxExcess, 0.0
+			for callee, other := range locations {
+				if excesses[callee] >= (1-tolerance)*maxExcess && rises[callee] > rises[index] && other.Links[0].GetWeight() > l.Links[0].GetWeight() {
+					dilution = max(dilution, 1-rises[index]/rises[callee])
+				}
+			}
+			// Sums of durations are exact enough for their order to count.
+			l.Features[parameters.ExcessDeficit] = 1 - share + float64(tolerance*convertBool(kind == detect.Latency && share < 1))
 			l.Features[parameters.Dilution] = dilution * dilution
 		} else if l.Links[0].Kind == kind && maxSlowedRate > 0 { // A slow median allows twice its SlowedRate.
 			l.Features[parameters.ExcessDeficit] = max(1-2*slowedRates[index]/maxSlowedRate, 0)

@@ -39,6 +39,7 @@ type Incident struct {
 	Recovery float64
 	// FaultFeatures and FaultProbability are set by SelectCauses, unless the incident is a part of an earlier one.
 	FaultFeatures    Features
+	HarmlessFeatures []Features // Of the hypotheses that compete with a fault.
 	FaultProbability float64
 
 	// victims are those of Rivals that have no unexplained symptom left.
@@ -206,7 +207,7 @@ func (l *Location) measureOwnEffects() {
 		if caller == l.Service {
 			callerEnd += weight
 		}
-		if e.IsSignificant() {
+		if e.IsSignificant() && (caller != l.Service || e.callPath.HasHandler) {
 			partners[callee], partners[caller] = true, true
 		}
 		if caller == l.Service && e.callPath.IsCallerSlow {

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -30,11 +31,15 @@ func SelectCauses(
 		if isAbsorbed[incident] {
 			continue
 		}
-		incident.FaultFeatures = incident.measureFault(scope, selected, incidents)
+		incident.FaultFeatures = incident.measureFault(scope, incidents)
 		if incident.hasEndedWithVersion(scope, sinceNanos) {
 			incident.FaultFeatures[parameters.NoImpact] = 1
 		}
-		incident.FaultProbability = computeProbabilities(incident.FaultFeatures.computeScore(), 0)[0]
+		var scores []float64
+		for _, features := range incident.listHarmlessHypotheses(scope, selected) {
+			incident.HarmlessFeatures, scores = append(incident.HarmlessFeatures, features), append(scores, features.computeScore())
+		}
+		incident.FaultProbability = computeProbabilities(append(scores, incident.FaultFeatures.computeScore())...)[len(scores)]
 		cause := new(incident.Mechanisms[0].Diagnosis)
 		if cause.Probability = incident.FaultProbability; cause.Probability < 0.5 {
 			if !incident.IsProvisional() && cause.Probability >= minDoubtfulProbability {
@@ -66,16 +71,16 @@ func SelectCauses(
 	return causes, doubtful
 }
 
-// measureFault returns the FaultFeatures of i, which is one of incidents, given those that are selected as causes.
-func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*Incident) Features {
+// measureFault returns the FaultFeatures of i, which is one of incidents.
+func (i *Incident) measureFault(scope *localize.Scope, incidents []*Incident) Features {
 	best, size := i.Mechanisms[0], i.measureSize()
-	isConfirmed := i.Contrast.IsDegraded || best.Mechanism != nil && best.Mechanism.Limit > 0
+	isConfirmed := best.Mechanism != nil && best.Mechanism.Limit > 0
 	hasImpact := slices.ContainsFunc(i.Links, func(link localize.Link) bool {
-		return !link.IsWarning && (!link.IsProvisional || i.Contrast.IsDegraded || i.IsProvisional())
+		return !link.IsWarning && (!link.IsProvisional || i.Contrast.Degradation == 1 || i.IsProvisional())
 	})
 	features := Features{
 		parameters.Fault: 1, parameters.Size: size, parameters.Evidence: i.measureEvidence(scope),
-		parameters.Unconfirmed: convertBool(i.IsProvisional() && !isConfirmed),
+		parameters.Unconfirmed: convertBool(i.IsProvisional() && !isConfirmed) * (1 - float64(i.Contrast.Degradation*i.Contrast.Degradation)),
 		parameters.NoImpact:    max(convertBool(!hasImpact), i.Recovery),
 	}
 	var slowCount float64
@@ -85,10 +90,26 @@ func (i *Incident) measureFault(scope *localize.Scope, selected, incidents []*In
 		}
 	}
 	features[parameters.Contention] = compressValue(slowCount) * (1 - size)
-	for _, cause := range selected {
-		i.compareWithCause(scope, cause, features)
+	if len(i.CallPaths) > 0 { // A busy machine delays a span by a few periods of the scheduler at most.
+		const periodNanos = 100e6
+		ownNanos := float64(i.CallPaths[0].MedianOwnNanos)
+		features[parameters.Contention] *= 1 - float64(i.Contrast.Degradation*ownNanos/(ownNanos+periodNanos))
 	}
 	return features
+}
+
+// listHarmlessHypotheses returns the features of chance and, if there is any, of a side effect of the selected causes.
+// A side effect is as real a change as a fault, so it has the FaultFeatures too.
+func (i *Incident) listHarmlessHypotheses(scope *localize.Scope, selected []*Incident) []Features {
+	if len(selected) == 0 {
+		return []Features{{}}
+	}
+	sideEffect := maps.Clone(i.FaultFeatures)
+	sideEffect[parameters.SideEffect] = 1
+	for _, cause := range selected {
+		i.compareWithCause(scope, cause, sideEffect)
+	}
+	return []Features{{}, sideEffect}
 }
 
 // compareWithCause raises those of features that say whether i is a side effect of the listed cause.
@@ -99,16 +120,19 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 	hasOwnMechanism := best.Separator != nil || best.Rollout != nil && !isDeadline ||
 		best.Mechanism != nil && localize.IsLocal(best.Mechanism)
 	// Traces can set a fault apart, however small it is beside the other.
-	isDistinct := len(i.CallPaths) > 0 && (hasOwnMechanism || i.Contrast.IsDegraded && !i.IsProvisional() ||
+	isDistinct := len(i.CallPaths) > 0 && (hasOwnMechanism || i.Contrast.Degradation == 1 && !i.IsProvisional() ||
 		i.CallPaths[0].Kind == detect.Failures && !isDeadline && i.Contrast.GetEvidence() > changepoint.MinEvidence)
-	if !isDistinct {
-		raise(parameters.Weakness, compressValue(cause.measureSize()/max(i.measureSize(), 0.01)))
+	isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
+	ratio := cause.measureSize() / max(i.measureSize(), 0.01)
+	if !isCaller && i.isMeasuredAtBothEnds() {
+		raise(parameters.Weakness, portable.Log(max(ratio, 1)))
+	} else if !isDistinct {
+		raise(parameters.Weakness, compressValue(ratio))
 		raise(parameters.Reaction, convertBool(isConcurrent && !hasOwnMechanism)/2)
 	}
 	if len(i.CallPaths) == 0 && i.GetSymptom().IsTraceable() {
-		raise(parameters.Unconfirmed, 0.25)
+		raise(parameters.Reaction, 1)
 	}
-	isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
 	switch {
 	case hasOwnMechanism || !localize.Coincide(i.GetSymptom(), cause.GetSymptom()):
 	case cause.Service == i.Service || isCaller && isDeadline,
@@ -116,7 +140,17 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 		raise(parameters.Reaction, 2)
 	case isCaller && cause.GetSymptom().Kind == detect.Latency:
 		raise(parameters.Reaction, 1+convertBool(isConcurrent)/2)
+	case isCaller && isConcurrent && len(i.CallPaths) > 0 &&
+		(i.CallPaths[0].Type != localize.OriginOwn || i.CallPaths[0].Kind != detect.Failures):
+		raise(parameters.Reaction, 1.5) // A proxy retries and relays failures without recording that.
 	}
+}
+
+// isMeasuredAtBothEnds reports whether no trace leads to i, but the metrics of both its service and a caller show it.
+func (i *Incident) isMeasuredAtBothEnds() bool {
+	effects := i.listRequestEffects()
+	return len(i.CallPaths) == 0 && slices.ContainsFunc(effects, func(e *effect) bool { return e.Peer != "" }) &&
+		slices.ContainsFunc(effects, func(e *effect) bool { return e.Service == i.Service })
 }
 
 // measureSize returns the parameters.Size of i. A severity is logarithmic, so a share of a symptom has more than that

@@ -41,6 +41,8 @@ type CallPath struct {
 	IsHandlerMissing bool `cbor:"14,keyasint,omitempty"`
 	// IsCallerSlow means that the origin's service is slow to reach nearly all of its callees, not only Peer.
 	IsCallerSlow bool `cbor:"15,keyasint,omitempty"`
+	// HasHandler means that Example is a call whose handler has a span. Otherwise the fault can be inside the callee.
+	HasHandler bool `cbor:"30,keyasint,omitempty"`
 	// IsTruncated means that the degradation is in calls to a service outside the sample. The sender of the request
 	// sets it.
 	IsTruncated bool `cbor:"-"`
@@ -87,6 +89,7 @@ func (t *CallPath) summarizeSpans() {
 	}
 	t.SpanCount, t.MedianOwnNanos = len(t.spans), t.spans[len(t.spans)/2].OwnNanos
 	t.Example, t.IsDeadline = largest[len(largest)/2], 5*t.delayedCount >= 4*len(t.spans)
+	t.HasHandler = t.Example.GetHandler() != nil
 }
 
 // setIsHandlerMissing sets that field from the spans of the origin's service. A callee that is down neither has

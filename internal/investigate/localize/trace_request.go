@@ -27,6 +27,7 @@ type tracedSymptom struct {
 	IsShared   bool            `cbor:"8,keyasint,omitempty"` // As in detect.Findings.
 	Version    string          `cbor:"10,keyasint,omitempty"`
 	IsOwn      bool            `cbor:"11,keyasint,omitempty"` // As in detect.Symptom.
+	Callee     string          `cbor:"12,keyasint,omitempty"`
 	// StoppedServices have nearly no requests during the symptom.
 	StoppedServices []string `cbor:"9,keyasint,omitempty"`
 }
@@ -50,7 +51,7 @@ func (s *Scope) BuildTraceRequest(group *Group) (TraceRequest, []*detect.Symptom
 			Service: symptom.Service, Kind: symptom.Kind, Name: symptom.Name, Peer: symptom.Peer, Host: symptom.Host,
 			IsOutbound: symptom.IsOutbound, IsShared: s.Services[symptom.Service].IsShared,
 			Times: s.Timeline.GetTimes(symptom.Cells).Intersect(group.Windows.Current), Version: symptom.Version,
-			IsOwn: symptom.IsOwn,
+			IsOwn: symptom.IsOwn, Callee: symptom.Callee,
 		}
 		for _, service := range group.Services {
 			drop := s.FindSymptom(service, symptom, detect.Throughput)

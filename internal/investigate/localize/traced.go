@@ -119,7 +119,8 @@ func (r *TraceRequest) collectCallPaths(
 	for _, span := range spans {
 		isMeasured := span.IsEntry && (symptom.Name == "" || span.Name == symptom.Name)
 		if symptom.IsOutbound {
-			isMeasured = span.Role == semconv.RoleOutbound && span.Peer.Name == symptom.Peer
+			isMeasured = span.Role == semconv.RoleOutbound && span.Peer.Name == symptom.Peer &&
+				(symptom.Callee == "" || cmp.Or(span.GetHandler(), span).Service == symptom.Callee)
 		} else if span.Role == semconv.RoleEntry && span.Name == symptom.Name {
 			isMeasured = true // A call without a span kind counts as a request in rollups.
 		}
@@ -129,7 +130,7 @@ func (r *TraceRequest) collectCallPaths(
 		spanCount++
 		var source contribution
 		switch {
-		case symptom.Kind == detect.Latency && symptom.IsOwn:
+		case symptom.Kind == detect.Latency && (symptom.IsOwn || symptom.Callee != ""):
 			if span.OwnNanos <= getSlowThreshold(usual.findUsual(span).ownTimes) {
 				continue
 			}
@@ -148,7 +149,7 @@ func (r *TraceRequest) collectCallPaths(
 			callPaths = append(callPaths, callPath)
 		}
 		callPath.spans, callPath.harm = append(callPath.spans, source.span), callPath.harm+usual.measureHarm(span, symptom.Kind)
-		if source.kind == detect.Failures && usual.isSlow(source.span) &&
+		if source.kind == detect.Failures && usual.isSlow(source.span) && usual.measureHarm(source.span, detect.Latency) >= 1 &&
 			usual.traceLatency(source.span).span != source.span {
 			callPath.delayedCount++
 		}

@@ -33,6 +33,8 @@ func (s *Scope) FindSimilarCallPath(symptom *detect.Symptom, callPaths []*CallPa
 // rollups show that the symptom is in calls to other services.
 func (s *Scope) FindUntracedOrigin(symptom *detect.Symptom) string {
 	switch callee := s.findDegradedCallee(symptom); {
+	case symptom.Callee != "":
+		return symptom.Callee
 	case symptom.Peer != "":
 		return s.ResolvePeerName(symptom.Service, symptom.Peer)
 	case callee != "" && s.Services[callee] == nil:

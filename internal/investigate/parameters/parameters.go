@@ -69,8 +69,7 @@ const (
 	Incidental Feature = "Incidental"
 )
 
-// The features of a fault, which competes with the hypothesis that its symptoms are harmless: chance, too small, or a
-// side effect of a cause that is already listed.
+// The features of a fault, which competes with the hypothesis that its symptoms are chance or too small.
 const (
 	// Fault is 1.
 	Fault Feature = "Fault"
@@ -79,18 +78,23 @@ const (
 	Evidence Feature = "Evidence"
 	// Size is the severity of the worst symptom.
 	Size Feature = "Size"
-	// Unconfirmed is 1 if every symptom is provisional, and neither the spans nor a mechanism confirm one. It is 0.25
-	// for a further cause whose sampled traces show no origin.
+	// Unconfirmed is 1 if every symptom is provisional, and falls as the spans or a resource confirm one.
 	Unconfirmed Feature = "Unconfirmed"
 	// NoImpact is 1 if the symptoms are only warnings, or belong to a version that has stopped.
 	NoImpact Feature = "NoImpact"
 	// Contention grows with the number of other services that are only a little slower since the same time.
 	Contention Feature = "Contention"
-	// Weakness is 0 for the first cause, and for one that traces set apart. Otherwise it grows with the factor by which
+)
+
+// The further features of the hypothesis that symptoms are a side effect of a cause that is already listed.
+const (
+	// SideEffect is 1.
+	SideEffect Feature = "SideEffect"
+	// Weakness is 0 for symptoms that traces set apart. Otherwise it grows with the factor by which
 	// a listed cause is more severe.
 	Weakness Feature = "Weakness"
 	// Reaction is 1 if its service also inherits the latency of that cause, which can fill its queues, and 0.5 more if
 	// both start together. It is 2 for a further step at the same location, for requests that fail after a slow call,
-	// and for a possible wait for that cause.
+	// and for a possible wait for that cause. It is 1 if the sampled traces show no origin.
 	Reaction Feature = "Reaction"
 )

@@ -26,7 +26,7 @@ var Weights = map[Feature]float64{
 	LocalFault:        3.71,
 	NoImpact:          -8.50,
 	OnsetLag:          -1.02,
-	Reaction:          -2.61,
+	Reaction:          2.6,
 	Separation:        2.00,
 	SeparationDeficit: -2.50,
 	SharedServices:    5.03,
@@ -34,6 +34,7 @@ var Weights = map[Feature]float64{
 	Support:           1.38,
 	Unconfirmed:       -6.06,
 	Unlisted:          1.77,
-	Weakness:          -2.43,
+	Weakness:          2.4,
+	SideEffect:        -2.5,
 	WorstSeverity:     7.19,
 }
