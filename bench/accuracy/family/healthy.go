@@ -13,6 +13,7 @@ func ListHealthy() []Family {
 		{Name: "services_5", Plan: planWholeTenant, ServiceCount: 5},
 		{Name: "services_40", Plan: planWholeTenant, ServiceCount: 40, History: Range{600, sim.Hour}},
 		{Name: "eight_days", Plan: func(*Scenario) {}, History: Range{8 * sim.Day, 8 * sim.Day}},
+		{Name: "unnamed_calls", Plan: planUnnamedCalls, Needs: Traces},
 		{Name: "sparse_points", Plan: func(*Scenario) {}, Needs: NoTraces | SparsePoints},
 		{Name: "bursty_error_log", Plan: planBurstyErrorLog, Needs: Logs, History: Range{2400, 3 * sim.Hour}},
 		{Name: "bursty_log_short_history", Plan: planBurstyInfoLogs, Needs: Logs, History: Range{480, 900}},

@@ -34,6 +34,7 @@ var Obscured = []Family{
 	{Name: "release_drops_calls", Plan: planReleaseDropsCalls, Needs: Traces},
 	{Name: "fault_during_growth", Plan: func(s *Scenario) { planGrowth(s); planServiceFailures(s) }, History: Range{sim.Hour, 2 * sim.Hour}},
 	{Name: "flapping_fault", Plan: planFlappingFault, History: Range{sim.Hour, 3 * sim.Hour}, Age: Range{480, 1200}},
+	{Name: "delay_of_unnamed_calls", Plan: func(s *Scenario) { planUnnamedCalls(s); planNetworkDelay(s) }, Needs: Traces},
 	{Name: "unrecorded_call", Plan: planUnrecordedCall, Needs: Traces | Metrics},
 	{Name: "fault_after_harmless_change", Plan: planFaultAfterHarmlessChange, History: Range{2400, 2 * sim.Hour}},
 	{
@@ -47,6 +48,9 @@ var Obscured = []Family{
 
 // shortHistory is that of typical fault injection experiments.
 var shortHistory = Range{180, 400}
+
+// planUnnamedCalls records client spans without a peer attribute.
+func planUnnamedCalls(s *Scenario) { s.Telemetry.HasClientSpans, s.Telemetry.PeerKey = true, "" }
 
 func planAnyFault(s *Scenario) {
 	sim.DrawElement(s.Random, planServiceFault, planCPUExhaustion, planServiceDown, planNetworkDelay)(s)

@@ -259,7 +259,7 @@ func (s *simulator) recordAttempt(a *runningAttempt, status int, failure string)
 		putAttributes(attributes, "db.system", "redis", "server.address", a.Callee.GetAddress())
 	default:
 		attributes.EnsureCapacity(2)
-		attributes.PutStr(s.Telemetry.PeerKey, a.Callee.GetAddress())
+		putAttributes(attributes, s.Telemetry.PeerKey, a.Callee.GetAddress())
 		if status != 0 {
 			attributes.PutInt("http.response.status_code", int64(status))
 		}

@@ -18,18 +18,21 @@ import (
 )
 
 // listLoadScenarios has the incidents of the load generator, whose answers the benchmarks require to be right.
-func (o Options) listLoadScenarios() (cases []Case) {
-	for _, scenario := range slices.Concat(loadgen.FaultScenarios, loadgen.ControlScenarios) {
+// With a lag, one signal of half or all of the services lacks that much time, which can hold all of the fault.
+func (o Options) listLoadScenarios(scenarios []loadgen.Scenario, lag time.Duration) (cases []Case) {
+	for _, scenario := range scenarios {
 		for seed := o.FirstSeed; seed < o.FirstSeed+o.SeedCount; seed++ {
 			cases = append(cases, Case{Family: string(scenario), ID: fmt.Sprint(seed), Load: func() (*store.Input, score.Label, error) {
-				return generateLoad(scenario, simulation.NewRandom(seed, xxh3.HashString(string(scenario))), o.getEndTime(seed))
+				return generateLoad(scenario, simulation.NewRandom(seed, xxh3.HashString(string(scenario))), o.getEndTime(seed), lag)
 			}})
 		}
 	}
 	return cases
 }
 
-func generateLoad(scenario loadgen.Scenario, random *simulation.Random, now time.Time) (_ *store.Input, label score.Label, _ error) {
+func generateLoad(
+	scenario loadgen.Scenario, random *simulation.Random, now time.Time, lag time.Duration,
+) (_ *store.Input, label score.Label, _ error) {
 	const flushDelay = 10 * time.Second
 	serviceCount := simulation.DrawElement(random, 6, 8, 12)
 	recordRate := float64(serviceCount * simulation.DrawElement(random, 20, 40))
@@ -42,9 +45,14 @@ func generateLoad(scenario loadgen.Scenario, random *simulation.Random, now time
 	}
 	length, end := simulation.DrawElement(random, 3*time.Minute, 5*time.Minute), now.Add(-flushDelay).Truncate(time.Second)
 	start := end.Add(-length)
-	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{
+	options := loadgen.IncidentOptions{
 		Scenario: scenario, Seed: random.Uint64(), Onset: model.Time(start.UnixNano() + random.Int64N(int64(length/3))),
-	})
+	}
+	lateSignal, lateDivisor := simulation.DrawElement(random, model.Signals[:]...), simulation.DrawElement[uint64](random, 1, 2)
+	if label.IsLate = lag > 0; label.IsLate && random.DrawBool(0.5) && scenario != loadgen.ScenarioMemoryLeak {
+		options.Onset = model.Time(end.Add(-lag).UnixNano() + random.Int64N(int64(flushDelay)))
+	}
+	incident, err := fleet.PlanIncident(options)
 	if err != nil {
 		return nil, label, err
 	}
@@ -67,6 +75,10 @@ func generateLoad(scenario loadgen.Scenario, random *simulation.Random, now time
 		Incidents: []*loadgen.Incident{incident}, WorkerCount: 1,
 	}, func(batch *loadgen.Batch) error {
 		stream := store.Stream{Service: batch.Service, Signal: batch.Signal}
+		if label.IsLate && batch.Signal == lateSignal && batch.Watermark > now.Add(-lag).UnixNano() &&
+			(xxh3.HashString(batch.Service)%lateDivisor == 0 || batch.Service == incident.SymptomService) {
+			return nil
+		}
 		input.Watermarks[stream] = time.Unix(0, batch.Watermark)
 		// Concatenated OTLP requests are one request, which saves round trips to a cluster.
 		index, exists := lastIndexes[stream]

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/bench/accuracy/heldout"
 	"github.com/epochstore/epochstore/bench/accuracy/score"
 	"github.com/epochstore/epochstore/bench/accuracy/store"
+	"github.com/epochstore/epochstore/internal/loadgen"
 )
 
 // Options selects cases.
@@ -87,7 +88,7 @@ func (o Options) listSuite(name string) ([]Case, error) {
 	case "ambiguous":
 		return o.listGenerated(family.Ambiguous), nil
 	case "late":
-		return o.listGenerated(family.Late), nil
+		return append(o.listGenerated(family.Late), o.listLoadScenarios(loadgen.FaultScenarios, 40*time.Second)...), nil
 	case "invariance":
 		return o.listVariants(), nil
 	case "recorded", "scoped":
@@ -99,7 +100,7 @@ func (o Options) listSuite(name string) ([]Case, error) {
 	case "injected":
 		return o.listInjected()
 	case "loadgen":
-		return o.listLoadScenarios(), nil
+		return o.listLoadScenarios(slices.Concat(loadgen.FaultScenarios, loadgen.ControlScenarios), 0), nil
 	case "heldout-faults":
 		return o.listHeldOut(heldout.Faults), nil
 	case "heldout-triggers":

@@ -20,6 +20,8 @@ type effect struct {
 	// causes are the effects that can produce this one, and consequences the reverse.
 	causes, consequences []*effect
 	isExplained          bool
+	// hasShorterRival means that another service has had a much shorter own delay since the same time.
+	hasShorterRival bool
 }
 
 // listEffects returns the effects of all symptoms of scope, linked by relations.
@@ -54,7 +56,15 @@ func listEffects(scope *localize.Scope, callPaths []*localize.CallPath) (effects
 		}
 		if added.isSampled && !added.IsProvisional && isLocalDelay(scope, added.callPath) {
 			index.ofLocalDelays = append(index.ofLocalDelays, added)
+		} else if added.isSampled && !added.IsProvisional && isOwnFault(added.callPath) && added.callPath.Kind == detect.Latency {
+			index.ofOwnDelays = append(index.ofOwnDelays, added)
 		}
+	}
+	for _, e := range index.ofOwnDelays {
+		e.hasShorterRival = slices.ContainsFunc(index.ofOwnDelays, func(other *effect) bool {
+			return 2*other.callPath.MedianOwnNanos < e.callPath.MedianOwnNanos && other.owners[0] != e.owners[0] &&
+				startTogether(scope, other.Symptom, e.Symptom)
+		})
 	}
 	for _, consequence := range effects {
 		for _, listCauses := range relations {
@@ -75,6 +85,7 @@ type effectIndex struct {
 	byService      map[string][]*effect
 	ofDependencies []*effect
 	ofLocalDelays  []*effect
+	ofOwnDelays    []*effect
 }
 
 // selectEffects returns the effects of services that coincide with consequence, and that isCause accepts.

@@ -195,7 +195,8 @@ func (l *Location) measureOwnEffects() {
 		weight := e.GetWeight()
 		total, worst, maxZ = total+weight, max(worst, weight), max(maxZ, e.Z)
 		if !l.canInherit(e, map[*effect]bool{}) {
-			worstUninherited = max(worstUninherited, weight)
+			const unrecordedCallShare = 0.2 // The prior of a wait for that rival, which cannot wait for a longer delay.
+			worstUninherited = max(worstUninherited, weight*(1-float64(unrecordedCallShare*convertBool(e.hasShorterRival))))
 		}
 		if localize.IsLocal(e.Symptom) {
 			local = max(local, weight)

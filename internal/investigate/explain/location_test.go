@@ -48,6 +48,12 @@ func TestLocate(t *testing.T) {
 			func(_ *localize.Scope, api, store *detect.Symptom) { api.Excess, store.Excess = 100, 300 }, "[store]"},
 		{"without request counts the lower latency is the callee",
 			func(_ *localize.Scope, api, _ *detect.Symptom) { api.Baseline, api.Current = 40, 2000 }, "[store]"},
+		{"a service with few requests cannot slow the median of a busy one",
+			func(_ *localize.Scope, api, store *detect.Symptom) { api.SlowedRate, store.SlowedRate = 0.5, 4 }, "[store]"},
+		{"of equal numbers of failures the greater share is at the callee", func(_ *localize.Scope, api, store *detect.Symptom) {
+			api.Kind, api.Baseline, api.Current, api.Excess, api.Severity = detect.Failures, 0, 0.04, 66, 0.68
+			store.Kind, store.Baseline, store.Current, store.Excess = detect.Failures, 0, 0.2, 63
+		}, "[store]"},
 		{"a much later onset is another incident",
 			func(_ *localize.Scope, api, _ *detect.Symptom) { api.Cells.First = 80 }, "[store api]"},
 	}

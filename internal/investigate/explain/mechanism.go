@@ -200,7 +200,7 @@ func (p *proposal) proposeAttributeValues() (mechanisms []*Mechanism) {
 			parameters.Leakage:           separator.Leakage,
 			parameters.SeparationDeficit: compressValue(max(maxDeviance-separator.Deviance, 0) / 2),
 			parameters.ChangedKey: convertBool(separator.Class == semconv.KeyFlag ||
-				separator.Class == semconv.KeyVersion && separator.IsNew),
+				separator.Class == semconv.KeyVersion && separator.IsNew) + convertBool(separator.Class == semconv.KeyEnvironment)/2,
 			parameters.InstanceKey: convertBool(separator.Class == semconv.KeyInstance && !separator.IsNode()),
 		}})
 	}

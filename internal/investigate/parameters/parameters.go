@@ -43,7 +43,8 @@ const (
 	// Leakage is the square of the bad records that the value leaves unexplained for each that it explains: those
 	// without it, those that it would have at the rate of the others, or half of its usual ones.
 	Leakage Feature = "Leakage"
-	// ChangedKey is 1 for a feature flag or a new version, and InstanceKey for a host or a pod.
+	// ChangedKey is 1 for a feature flag or a new version, and 0.5 for an environment, which has its own
+	// configuration. InstanceKey is 1 for a host or a pod.
 	ChangedKey  Feature = "ChangedKey"
 	InstanceKey Feature = "InstanceKey"
 	// SharedServices is the logarithm of the number of locations whose bad records have the value.
