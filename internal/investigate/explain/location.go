@@ -159,10 +159,6 @@ func newLocation(scope *localize.Scope, service string, own []*effect) *Location
 	l.Features = Features{parameters.WorstSeverity: l.Links[0].GetWeight()}
 	l.measureOwnEffects()
 	l.measureBreadth()
-	if scope.SumRates(model.Traces, service) > 0 &&
-		!slices.ContainsFunc(l.Links, func(link localize.Link) bool { return link.Signal == model.Traces }) {
-		delete(l.Features, parameters.LocalFault) // The spans show that it degrades no request.
-	}
 	return l
 }
 

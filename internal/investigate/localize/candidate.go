@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
-	"github.com/epochstore/epochstore/internal/model"
 )
 
 // Link is a symptom and the share of it that a Candidate accounts for.
@@ -86,10 +85,13 @@ func (c *Candidate) keepMainOrigin() {
 	}
 }
 
-// SelectCallers returns the last few services on the longest path of degradation to candidate, or else a few of its
-// callers.
+// SelectCallers returns the services upstream of candidate, because the attributes of a request are often only on its
+// first span. Of many, it returns the last few on the longest path of degradation, or else a few direct callers.
 func (s *Scope) SelectCallers(candidate *Candidate) (callers []string) {
 	const maxCallerCount = 8
+	if upstream := s.Graph.ListUpstream(candidate.Service)[1:]; len(upstream) <= 2*maxCallerCount {
+		return upstream
+	}
 	for _, link := range candidate.Links {
 		if path := s.Graph.FindPath(link.Service, candidate.Service); link.IsTraceable() && len(path) > len(callers)+1 {
 			callers = path[:len(path)-1]
@@ -97,16 +99,6 @@ func (s *Scope) SelectCallers(candidate *Candidate) (callers []string) {
 	}
 	if len(callers) == 0 {
 		callers = s.Graph.ListCallers(candidate.Service)
-	}
-	// The attributes of a request are often only on its first span, in a service whose totals hardly show the fault.
-	for len(callers) > 0 && len(callers) < maxCallerCount {
-		outer := slices.DeleteFunc(slices.Clone(s.Graph.ListCallers(callers[0])), func(name string) bool {
-			return slices.Contains(callers, name) || s.SumRates(model.Traces, name) == 0
-		})
-		if len(outer) == 0 {
-			break
-		}
-		callers = slices.Concat(outer[:1], callers)
 	}
 	return callers[max(0, len(callers)-maxCallerCount):]
 }
