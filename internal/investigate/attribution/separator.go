@@ -5,6 +5,7 @@ package attribution
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -213,15 +214,30 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 	if !canSeparate(class) {
 		return nil
 	}
-	values := t.listWorstValues(countsByValue)
+	values, currentValueCount, keyBadCount, keyCount := t.listWorstValues(countsByValue), 0, 0.0, 0.0
+	for _, counts := range countsByValue {
+		// Sums of whole numbers do not depend on their order.
+		keyBadCount, keyCount = keyBadCount+math.Round(counts.Current.Sum), keyCount+math.Round(counts.Current.Weight)
+		if counts.Current.Weight > 0 {
+			currentValueCount++
+		}
+	}
+	// All values together say only that the records have the key.
+	values = values[:min(len(values), max(currentValueCount-1, 1))]
 	// cardinalityPenalty corrects for selecting the best of len(countsByValue) values.
 	cardinalityPenalty := 2 * portable.Log(max(float64(len(countsByValue))/usualValueCount, 1))
 	var affectedCounts Counts
 	for index, value := range values {
 		affectedCounts = affectedCounts.add(countsByValue[value], 1)
 		others := t.Total.add(affectedCounts, -1)
-		score := changepoint.ComputeBinomialDeviance(affectedCounts.Current,
-			others.Current) - extraValuePenalty*float64(index) - cardinalityPenalty*float64(index+1)
+		deviance := changepoint.ComputeBinomialDeviance(affectedCounts.Current, others.Current)
+		if len(values) > 1 { // The other values are the control group for the hypothesis that having the key is what matters.
+			keyBadCount, keyCount = keyBadCount-math.Round(countsByValue[value].Current.Sum), keyCount-math.Round(countsByValue[value].Current.Weight)
+			if keyCount > 0 && (index > 0 || keyBadCount > 0) {
+				deviance = min(deviance, changepoint.ComputeBinomialDeviance(affectedCounts.Current, changepoint.Sample{Sum: keyBadCount, Weight: keyCount}))
+			}
+		}
+		score := deviance - float64(extraValuePenalty*float64(index)) - float64(cardinalityPenalty*float64(index+1))
 		if t.getExcess(affectedCounts) <= 0 || others.Current.Weight <= 0 ||
 			affectedCounts.Current.GetLevel() <= others.Current.GetLevel() {
 			continue

@@ -59,6 +59,9 @@ func (c *Contrast) DivideVersions(version string) (own, others Counts) {
 	return c.VersionCounts[version], others
 }
 
+// minMedianCount is the number of spans whose median is trusted.
+const minMedianCount = 8
+
 // ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
 func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	contrast := Contrast{VersionCounts: map[string]Counts{}, HostCounts: map[string]Counts{}}
