@@ -180,6 +180,7 @@ func (l ChainLink) FormatEvidenceNumbers() string {
 // The values of RequestCount.Basis.
 const (
 	BasisCounter       = "counter"        // A metric, which sampling does not affect.
+	BasisLogs          = "logs"           // Log records with the outcome of each request.
 	BasisWeightedSpans = "weighted_spans" // Spans, divided by the sampling probability that a bad one states.
 	BasisSpans         = "spans"          // Spans that state no probability. If they are sampled, the counts are too low.
 )

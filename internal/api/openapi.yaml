@@ -777,7 +777,7 @@ components:
         total: {type: integer, format: int64}
         failed: {type: integer, format: int64}
         rejected: {type: integer, format: int64}
-        basis: {type: string, enum: [counter, weighted_spans, spans], description: "With spans, sampling makes the counts too low."}
+        basis: {type: string, enum: [counter, logs, weighted_spans, spans], description: "With spans, sampling makes the counts too low."}
         extrapolated: {type: boolean, description: "Only the start of the window was counted."}
     Alternative:
       type: object

@@ -50,7 +50,9 @@ func (a *screenStage) findLoad(ctx context.Context, incident *explain.Incident) 
 		}
 		best = cmp.Or(best, load)
 	}
-	if !incident.IsSlow(a.scope) {
+	// More work for each request reaches all instances, and shows only in rows.
+	if !incident.IsSlow(a.scope) || incident.IsProvisional() ||
+		slices.ContainsFunc(incident.Contrast.Separators, func(s *attribution.Separator) bool { return s.IsResource }) {
 		return best, nil
 	}
 	load := &attribution.Load{Service: incident.Service}
@@ -81,10 +83,27 @@ func (s *loadStage) findAddedRequests(ctx context.Context, component string) (*a
 	load := &attribution.Load{Service: flows[0].Service, Flows: flows, Growth: growth}
 	if flows[0].IsOutbound {
 		load.Cache, err = s.findCacheLoss(ctx, load)
+		err = cmp.Or(err, s.compareCallRatios(ctx, load))
 	} else {
 		load.Sender, err = s.findSender(ctx, flows)
 	}
 	return load, err
+}
+
+// compareCallRatios sets load.VersionCounts.
+func (s *loadStage) compareCallRatios(ctx context.Context, load *attribution.Load) error {
+	service := s.scope.Services[load.Service]
+	if service == nil || len(service.Rollouts) == 0 {
+		return nil
+	}
+	request := report.BuildFlowRatioRequest(s.scope, load.Flows[0])
+	request.GroupBy = []string{"version"}
+	windows := s.scope.SelectSampleWindows(&load.Flows[0].Symptom, service.Rates[model.Traces], contrastSampleSize, load.Service)
+	rows, err := s.queryOwner(ctx, load.Service, setTimes(request, windows.Baseline), setTimes(request, windows.Current))
+	if err == nil {
+		load.VersionCounts = attribution.CountRepeatingVersions(rows[0], rows[1])
+	}
+	return err
 }
 
 // listComponents returns what can be saturated: the callee whose calls the location repeats, or else the datastores for
@@ -164,14 +183,18 @@ func (s *loadStage) findLargerRequests(ctx context.Context, load *attribution.Lo
 			services = append(services, caller)
 		}
 	}
+	question := questionSize
+	if s.incident.IsExhausted(s.scope) {
+		question = questionWork
+	}
 	for _, service := range services {
 		group, rate := s.selectSpans(service, report.FilterRequests(s.scope, service))
-		result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionSize})
+		result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: question})
 		if err != nil {
 			return err
 		}
 		if result.Name != "" && (load.Sender == nil || load.Sender.Segment == nil && group.Segment != nil) {
-			load.Service, load.Sender, load.SizeKey, load.Flows = service, group, result.Name, nil
+			load.Service, load.Sender, load.SizeField, load.Flows = service, group, result.Name, nil
 		}
 	}
 	return nil
@@ -180,7 +203,7 @@ func (s *loadStage) findLargerRequests(ctx context.Context, load *attribution.Lo
 // findCacheLoss returns the first sign that load.Service misses its cache, or nil.
 func (s *loadStage) findCacheLoss(ctx context.Context, load *attribution.Load) (_ *attribution.CacheLoss, err error) {
 	service := s.scope.Services[load.Service]
-	if service == nil {
+	if service == nil || len(load.Flows) == 0 && !s.incident.IsExhausted(s.scope) {
 		return nil, nil
 	}
 	group, rate := s.selectSpans(load.Service, []query.Filter{report.FilterEqual("service", load.Service)})

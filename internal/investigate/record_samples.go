@@ -29,6 +29,7 @@ type breakdownQuestion uint8
 const (
 	questionSender breakdownQuestion = iota
 	questionSize
+	questionWork // questionSize or, without a segment, the duration.
 	questionCache
 	questionBadValues
 	questionSegments
@@ -44,7 +45,7 @@ type breakdownTask struct {
 	BadValues []breakdown.Condition `cbor:"6,keyasint,omitempty"` // For questionSegments.
 }
 
-// breakdownResult has the segments that answer a question, and the attribute with the size or the name of the cache.
+// breakdownResult has the segments that answer a question, and the field with the size or the name of the cache.
 type breakdownResult struct {
 	Segment breakdown.Segment `cbor:"1,keyasint,omitempty"`
 	Name    string            `cbor:"2,keyasint,omitempty"`
@@ -102,8 +103,13 @@ func (r reader) answerBreakdown(ctx context.Context, task breakdownTask) (_ cbor
 			case questionSender:
 				result.Segment = windows.FindSender(seconds)
 				result.IsRare = result.Segment != nil && windows.IsRare(result.Segment)
-			case questionSize:
+			case questionSize, questionWork:
 				result.Name, result.Segment = windows.FindLargerRequests()
+				if task.Question == questionWork && result.Segment == nil {
+					if result.Segment = windows.FindLongerRequests(); result.Segment != nil {
+						result.Name = breakdown.DurationField
+					}
+				}
 			case questionCache:
 				result.Name, result.Segment = windows.FindCache(task.Peers), windows.FindMisses()
 			case questionBadValues:
@@ -126,7 +132,7 @@ type scannedRow struct {
 
 // scanFirstRows returns the oldest request.Limit rows and those that tie with them, with their attributes and body.
 func (r reader) scanFirstRows(ctx context.Context, request query.ScanRequest) (rows []scannedRow, _ error) {
-	request.Columns = []string{block.AttributePrefix + "*", block.ColumnBody}
+	request.Columns = []string{block.AttributePrefix + "*", block.ColumnBody, block.ColumnDuration}
 	memory := admission.NewAccount(ctx)
 	defer memory.Close()
 	err := r.Queries.Scan(ctx, r.snapshot, request, func(source *block.Block) error {

@@ -280,10 +280,10 @@ func planCacheMisses(s *Scenario, isDown, isHarmful bool) {
 	}
 }
 
-// planLargePayloads lets one customer send much larger requests, but no more of them.
+// planLargePayloads lets one customer send much larger requests, but no more of them. Spans can lack the size.
 func planLargePayloads(s *Scenario, isHarmful bool) {
 	bottleneck, customer := s.DrawServer(), s.Dimensions[0].Values[s.IntN(3)]
-	key, factor := sim.DrawElement(s.Random, "http.request.body.size", "app.batch.items", "order.lines"), s.DrawUniform(25, 45)
+	key, factor := sim.DrawElement(s.Random, "http.request.body.size", "app.batch.items", "order.lines", ""), s.DrawUniform(25, 45)
 	if isHarmful {
 		s.SetUtilization(bottleneck, s.DrawUniform(0.28, 0.35))
 		s.expectLoad(customer, s.Entry, bottleneck)

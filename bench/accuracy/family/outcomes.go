@@ -3,6 +3,7 @@ package family
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	sim "github.com/epochstore/epochstore/bench/accuracy/simulation"
 )
@@ -102,6 +103,7 @@ func planDeclineMix(s *Scenario) {
 		}
 		return usualShare
 	})
+	s.Require(!strings.Contains(s.Label.Description, "own_counter")) // It lacks the requests of each value.
 	s.Loads = append(s.Loads, &sim.Load{
 		Service: s.Entry, Rate: s.Entry.GetRate() * s.DrawUniform(0.2, 1), Factors: []sim.Curve{s.GetStep},
 		Attributes: map[string]string{dimension.Key: value},

@@ -18,9 +18,11 @@ type Load struct {
 	Growth float64
 	// Sender has the added requests, or the larger ones.
 	Sender *RecordGroup
-	// SizeKey is the attribute of Sender that has grown.
-	SizeKey string
-	Cache   *CacheLoss
+	// SizeField is the attribute of Sender that has grown, or its duration.
+	SizeField string
+	// VersionCounts compares the calls per request of the versions of Service, if that multiplies them in a rollout.
+	VersionCounts map[string]Counts
+	Cache         *CacheLoss
 	// IsInherited means that the candidate only waits for the component, which is another incident.
 	IsInherited bool
 	// ComponentKind is the Kind that the component would have without a source.
@@ -62,4 +64,10 @@ func (d *Diagnosis) listSegmentAttributes() map[string]any {
 		attributes[condition.Key] = condition.Value
 	}
 	return attributes
+}
+
+// IsExternal reports whether l is more or larger requests from outside graph, which no change of a service produces.
+func (l *Load) IsExternal(graph *callgraph.Graph) bool {
+	return l != nil && l.Cache == nil && len(graph.ListCallers(l.Service)) == 0 &&
+		(l.Sender != nil || len(l.Flows) > 0 && !l.Flows[0].IsOutbound && !l.Flows[0].IsInternal && !l.Flows[0].IsNew())
 }

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -77,6 +78,7 @@ func compareConditions(left, right Condition) int {
 type Record struct {
 	Conditions      []Condition
 	Count, BadCount float64
+	DurationMicros  float64 // Of a span.
 }
 
 // Windows is the records of the baseline, and then those of the anomaly.
@@ -96,7 +98,8 @@ var pairPattern = regexp.MustCompile(`([A-Za-z_][\w.-]*)(?:=|": ?)(?:"([^"\\]*)"
 
 // NewRecord returns the Record of a span or of a log record.
 func NewRecord(source *block.Block, row int) Record {
-	record := Record{Count: 1}
+	duration, _ := source.FindValue(block.ColumnDuration, row)
+	record := Record{Count: 1, DurationMicros: float64(min(max(time.Duration(duration.Int), 0), time.Hour).Microseconds())}
 	for _, attribute := range source.ListAttributes(row) {
 		record.addValue(Condition{Key: attribute.Key}, attribute.Value)
 	}

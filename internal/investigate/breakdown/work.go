@@ -8,9 +8,9 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// FindLargerRequests returns an integer attribute whose mean has at least doubled, and the segment that has the large
+// FindLargerRequests returns the field of an integer whose mean has at least doubled, and the segment that has the large
 // values, if one does. Unless the key names a size, there must be one: an effect of a slowdown would reach all records.
-func (w Windows) FindLargerRequests() (key string, segment Segment) {
+func (w Windows) FindLargerRequests() (field string, segment Segment) {
 	const minRatio, usualQuantile, minCount = 2, 0.98, 20
 	valuesByKey := map[string]*[2][]int64{}
 	for window, records := range w {
@@ -46,12 +46,41 @@ func (w Windows) FindLargerRequests() (key string, segment Segment) {
 		}
 		segments := marked.removeKey(name).FindSegments([2]float64{})
 		if len(segments) == 1 {
-			key, segment, maxDeviance = name, segments[0], deviance
+			field, segment, maxDeviance = "attr."+name, segments[0], deviance
 		} else if isSize {
-			key, segment, maxDeviance = name, nil, deviance
+			field, segment, maxDeviance = "attr."+name, nil, deviance
 		}
 	}
-	return key, segment
+	return field, segment
+}
+
+// DurationField is the name of a span's duration in a query.
+const DurationField = "duration_ns"
+
+// FindLongerRequests returns the value whose spans have come to take much of the time of all, because each takes far
+// longer than the others. A queue alone would delay all alike.
+func (w Windows) FindLongerRequests() (segment Segment) {
+	const minShare, minRatio, minCount = 0.4, 3, 10
+	s := newSearch(w, [2]float64{1, 1})
+	for window := range w {
+		w[window] = slices.Clone(w[window])
+		for index := range w[window] {
+			w[window][index].BadCount = w[window][index].DurationMicros
+		}
+	}
+	total, maxGain := w.CountRecords(nil), 0.0
+	for c, times := range w.countConditions(nil) {
+		others := changepoint.Sample{Sum: total[1].Sum - times[1].Sum, Weight: total[1].Weight - times[1].Weight}
+		share, usualShare := times[1].Sum/total[1].Sum, times[0].Sum/total[0].Sum
+		if !s.isInput[c.Key] || min(times[1].Weight, others.Weight) < minCount || share < max(minShare, 2*usualShare) ||
+			times[1].GetLevel() < minRatio*others.GetLevel() {
+			continue
+		}
+		if gain := share - times[1].Weight/total[1].Weight; gain > maxGain || gain == maxGain && compareConditions(c, segment[0]) < 0 {
+			segment, maxGain = Segment{c}, gain
+		}
+	}
+	return segment
 }
 
 // computeSortedMean sorts values, so that their order does not affect the rounding.

@@ -25,8 +25,12 @@ func (i *Incident) CanBeLoad() bool {
 
 // IsSlow reports whether the requests of i wait, or a resource has run out.
 func (i *Incident) IsSlow(scope *localize.Scope) bool {
-	return isSlow(i.Candidate) && i.GetSymptom().Kind != detect.Unavailable ||
-		findSaturation(scope, i.Service, i.GetSymptom()) != nil
+	return isSlow(i.Candidate) && i.GetSymptom().Kind != detect.Unavailable || i.IsExhausted(scope)
+}
+
+// IsExhausted reports whether a metric shows that a resource of the location of i has run out.
+func (i *Incident) IsExhausted(scope *localize.Scope) bool {
+	return findSaturation(scope, i.Service, i.GetSymptom()) != nil
 }
 
 // WaitsForPool reports whether the location of i has run out of its connections to a database.
@@ -71,7 +75,7 @@ func isSlow(candidate *localize.Candidate) bool {
 func (p *proposal) proposeSurge() []*Mechanism {
 	isOwnCalls := p.origin.Type == localize.OriginRepeats || p.origin.Type == localize.OriginTimeout
 	load := p.contrast.Load
-	if isOwnCalls && (load == nil || load.Cache == nil && load.SizeKey == "") {
+	if isOwnCalls && (load == nil || load.Cache == nil && load.SizeField == "") {
 		return p.proposeRepeatedCalls()
 	} else if load == nil {
 		return nil
@@ -86,7 +90,12 @@ func (p *proposal) proposeSurge() []*Mechanism {
 	}
 	var releases []*Mechanism
 	if load.Cache != nil && load.Cache.Failures == nil || len(load.Flows) > 0 && load.Flows[0].IsOutbound && load.Cache == nil {
-		releases = p.proposeReleasesOf(m)
+		source := *p // A release starts the calls, and their effect can follow later.
+		source.contrast = attribution.Contrast{Service: load.Service, VersionCounts: load.VersionCounts}
+		if len(load.Flows) > 0 {
+			source.symptom = &load.Flows[0].Symptom
+		}
+		releases = source.proposeReleasesOf(m)
 	}
 	if load.Cache != nil && load.Cache.Name != "" {
 		m.Service, m.Kind = p.ResolvePeerName(load.Service, load.Cache.Name), attribution.KindDependency
@@ -130,7 +139,9 @@ func (p *proposal) measureLoad(load *attribution.Load) Features {
 	hasSource := load.Cache != nil || load.Sender != nil && load.Sender.Segment != nil
 	if len(load.Flows) > 0 {
 		origin := load.Flows[0]
-		control -= convertBool(load.Growth < minGrowth || !slices.ContainsFunc(load.Flows, (*detect.Flow).IsLarge)) / 2
+		// New calls, such as the queries of a report, can be few and expensive.
+		isSmall := load.Growth < minGrowth && !origin.IsNew() || !slices.ContainsFunc(load.Flows, (*detect.Flow).IsLarge)
+		control -= convertBool(isSmall) / 2
 		if hasSource = hasSource || origin.IsNew(); !hasSource && p.canBeRetries(origin, control) {
 			control = measureRetryLoop(load, isExhausted && !p.waitsForPool())
 		}

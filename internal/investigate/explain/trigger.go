@@ -126,7 +126,7 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 			continue
 		}
 		trigger, features := choice.weighChange(change)
-		if features == nil {
+		if features == nil || trigger.SharedTerm == "" && best.Load.IsExternal(&scope.Graph) {
 			continue
 		}
 		rollout := findRollout(scope, trigger.Service, change)

@@ -54,7 +54,9 @@ func (p *CausePlan) planImpactLinks() {
 	for index, link := range p.rankImpacts() {
 		isOtherEntry := p.scope.Root == "" && isOfRequests(link) && !slices.Contains(services, link.Service) &&
 			len(p.scope.Graph.ListCallers(link.Service)) == 0 && len(p.scope.Graph.ListCallees(link.Service)) > 0
-		if index > 0 && !isOtherEntry || len(services) == maxImpactCount {
+		isRoot := link.Service == p.scope.Root && !slices.Contains(services, link.Service) && !link.IsOutbound &&
+			(link.IsTraceable() || isOfRequests(link))
+		if index > 0 && !isOtherEntry && !isRoot || len(services) == maxImpactCount {
 			continue
 		}
 		impact := p.impact
@@ -64,7 +66,7 @@ func (p *CausePlan) planImpactLinks() {
 		requests := p.planRequestCount(link.Symptom)
 		p.addLink(linkPlan{
 			role: roleImpact, service: link.Service, timeNanos: p.findOnsetTime(link.Symptom), requests: requests,
-			queries:  append(listQueries(impact), requests.counter, requests.spans, requests.weightedSpan),
+			queries:  append(listQueries(impact), requests.counter, requests.records, requests.weightedSpan),
 			describe: func() string { return describeImpact(link, impact) },
 		})
 	}

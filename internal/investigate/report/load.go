@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/breakdown"
@@ -21,8 +22,15 @@ func selectFlow(flow *detect.Flow) spanSelection {
 	}
 }
 
-// FilterFlow selects the spans of flow, which is one of requests.
+// FilterFlow selects the spans of flow, whatever their peer.
 func FilterFlow(flow *detect.Flow) []query.Filter { return selectFlow(flow).listFilters() }
+
+// BuildFlowRatioRequest is BuildCallRatioRequest for the calls of flow, by their name if they have one.
+func BuildFlowRatioRequest(scope *localize.Scope, flow *detect.Flow) query.Request {
+	request := BuildCallRatioRequest(scope, flow.Service, nil)
+	request.Aggregates[0].Filter = FilterFlow(flow)[1:]
+	return request
+}
 
 // SelectLoadWindows returns a baseline before both symptom and surge, and a current window in which both have begun.
 func SelectLoadWindows(scope *localize.Scope, symptom, surge *detect.Symptom, rate, recordCount float64) callgraph.Windows {
@@ -55,8 +63,10 @@ func describeSource(load *attribution.Load) string {
 		return fmt.Sprintf("The cache %s fails the calls of %s, whose lookups become misses", cache.Name, load.Service)
 	case cache != nil:
 		return strings.TrimSpace(load.Service + " has more misses in its cache " + cache.Name)
-	case load.SizeKey != "":
-		return fmt.Sprintf("%s gets larger requests (%s)%s", load.Service, load.SizeKey, sender)
+	case load.SizeField == breakdown.DurationField:
+		return load.Service + " gets more expensive requests" + sender
+	case load.SizeField != "":
+		return fmt.Sprintf("%s gets larger requests (%s)%s", load.Service, strings.TrimPrefix(load.SizeField, "attr."), sender)
 	}
 	first := load.Flows[0]
 	if first.UsualRate == 0 && len(load.Flows) > 1 && load.Flows[1].Service == first.Service {
@@ -115,8 +125,8 @@ func (p *CausePlan) planLoadLinks() {
 		source = p.planGroupRates(cache.Spans)[:1]
 	case load.Cache != nil:
 		source = append(source, p.planSymptom(cmp.Or(cache.Failures, cache.Metric)))
-	case load.SizeKey != "":
-		source = append(source, p.planMeanSize(load.Sender, load.SizeKey))
+	case load.SizeField != "":
+		source = append(source, p.planMeanSize(load.Sender, load.SizeField))
 	default:
 		source, flows = append(source, p.planFlow(flows[0])), flows[1:]
 		if calls := load.Flows[0]; calls.IsOutbound && calls.UsualRate > 0 && p.scope.Services[calls.Service] != nil {
@@ -196,15 +206,19 @@ func formatRecords(group *attribution.RecordGroup) string {
 	return group.Service + " spans"
 }
 
-func (p *CausePlan) planMeanSize(group *attribution.RecordGroup, key string) measurement {
-	name := "mean " + key + " of " + group.Service + " requests"
+func (p *CausePlan) planMeanSize(group *attribution.RecordGroup, field string) measurement {
+	name := "mean " + strings.TrimSuffix(strings.TrimPrefix(field, "attr."), "_ns") + " of " + group.Service + " requests"
 	if group.Segment != nil {
 		name += " with " + formatSegment(group.Segment)
 	}
 	size := p.addComparison("Count and "+name, p.fitWindows(p.diagnosis.GetSymptom(), group.Windows), query.Request{
 		Signal: group.Signal, Filter: slices.Concat(group.Filters, breakdown.ListFilters(group.Segment)),
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Field: "attr." + key}, {Op: query.OpAvg, Field: "attr." + key}},
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Field: field}, {Op: query.OpAvg, Field: field}},
 	})
-	size.figure.Name, size.computeLevel = name, func(q *Query) float64 { return computeMean(q, 0, 1) }
+	scale := 1.0
+	if field == breakdown.DurationField {
+		size.figure.Unit, scale = detect.UnitMillis, float64(time.Millisecond)
+	}
+	size.figure.Name, size.computeLevel = name, func(q *Query) float64 { return computeMean(q, 0, 1) / scale }
 	return size
 }

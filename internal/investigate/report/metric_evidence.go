@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/investigate/breakdown"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
@@ -234,6 +233,11 @@ func (m MetricQuery) computeTotalLevel(rows []query.Row) (level, weight float64)
 }
 
 func (m MetricQuery) getOutcome(row *query.Row) semconv.Outcome {
+	for _, label := range m.Symptom.BadValues {
+		if label.Value == fmt.Sprint(row.Group[streamGroupCount]) {
+			return semconv.OutcomeRejected
+		}
+	}
 	var series semconv.Series
 	for index, key := range m.Symptom.OutcomeKeys {
 		if value := row.Group[streamGroupCount+index]; value != nil {
@@ -244,11 +248,6 @@ func (m MetricQuery) getOutcome(row *query.Row) semconv.Outcome {
 }
 
 func (m MetricQuery) hasOutcome(row *query.Row) bool {
-	if m.Symptom.BadValues != nil {
-		return slices.ContainsFunc(m.Symptom.BadValues, func(label breakdown.Condition) bool {
-			return label.Value == fmt.Sprint(row.Group[streamGroupCount])
-		})
-	}
 	outcome := m.getOutcome(row)
 	return outcome != semconv.OutcomeOK && (outcome == semconv.OutcomeRejected) == (m.Symptom.Kind == detect.Rejections)
 }

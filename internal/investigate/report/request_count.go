@@ -23,9 +23,9 @@ type requestCountPlan struct {
 	service string
 	times   model.TimeRange // Those of the impact. A query covers their start if they have too many records.
 	metric  MetricQuery
-	// counter reads metric, spans counts the requests by status, and weightedSpan states weight. Each can be nil.
-	counter, spans, weightedSpan *Query
-	weight                       float64
+	// counter reads metric, records counts spans or logs, and weightedSpan states weight. Each can be nil.
+	counter, records, weightedSpan *Query
+	weight                         float64
 }
 
 // outcomeCounts is the number of requests in times, by semconv.Outcome.
@@ -59,17 +59,28 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 		}
 		return times
 	}
-	if counter := p.scope.Services[service].RequestCounter; counter != nil {
+	counter := p.scope.Services[service].RequestCounter
+	if symptom.IsOutcome() || symptom.Filter != nil {
+		counter = p.findOutcomeCounter(service)
+	}
+	if counter != nil {
 		plan.metric = MetricQuery{counter, limitTimes(model.Metrics)}
 		request := plan.metric.BuildCountRequest()
 		plan.counter = p.addQuery(describeSeriesRows(counter)+", and its earlier points, for the number of requests.",
 			model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, request)
 	}
-	if p.scope.SumRates(model.Traces, service) == 0 {
+	if symptom.Filter != nil {
+		plan.records = p.addQuery("Count of the records with "+symptom.Name+" and of all, during the impact.",
+			limitTimes(symptom.Signal), query.Request{
+				Signal: symptom.Signal, Filter: FilterPopulation(symptom),
+				Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: symptom.Filter}, countRows},
+			})
+	}
+	if p.scope.SumRates(model.Traces, service) == 0 || symptom.IsOutcome() || symptom.Filter != nil {
 		return plan
 	}
 	subject := "Count of the requests of " + service + " by status, during the impact."
-	plan.spans = p.addQuery(subject, limitTimes(model.Traces), query.Request{
+	plan.records = p.addQuery(subject, limitTimes(model.Traces), query.Request{
 		Signal: model.Traces, Filter: FilterRequests(p.scope, service),
 		GroupBy: listStatusFields(), Aggregates: []query.Aggregate{countRows},
 	})
@@ -86,6 +97,16 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 		plan.weightedSpan = p.addSpanQuery("A bad span, whose trace state has its sampling probability.", span)
 	}
 	return plan
+}
+
+// findOutcomeCounter returns the counter of service whose share of bad outcomes the cause raises, or nil.
+func (p *CausePlan) findOutcomeCounter(service string) *detect.Symptom {
+	for _, link := range p.diagnosis.Links {
+		if link.Service == service && link.Measure == detect.MeasureShare && link.IsOutcome() {
+			return link.Symptom
+		}
+	}
+	return nil
 }
 
 // BuildCountRequest is BuildRequest with two last aggregates: the points before m.Times, and those of a stream that
@@ -132,12 +153,17 @@ func (r *requestCountPlan) countByMetric() outcomeCounts {
 	return counts
 }
 
-func (r *requestCountPlan) countBySpans() outcomeCounts {
+func (r *requestCountPlan) countByRecords() outcomeCounts {
 	counts := outcomeCounts{byOutcome: map[semconv.Outcome]float64{}}
-	if r.spans != nil {
-		counts.times = model.TimeRange{Start: int64(r.spans.Request.Start), End: int64(r.spans.Request.End)}
-		for _, row := range r.spans.Rows {
-			counts.addRequests(getRowOutcome(r.spans.Request.GroupBy, row), row.Values[0])
+	if r.records != nil {
+		counts.times = model.TimeRange{Start: int64(r.records.Request.Start), End: int64(r.records.Request.End)}
+		for _, row := range r.records.Rows {
+			if fields := r.records.Request.GroupBy; fields != nil {
+				counts.addRequests(getRowOutcome(fields, row), row.Values[0])
+			} else {
+				counts.addRequests(semconv.OutcomeRejected, row.Values[0])
+				counts.addRequests(semconv.OutcomeOK, row.Values[1]-row.Values[0])
+			}
 		}
 	}
 	return counts
@@ -147,13 +173,15 @@ func (r *requestCountPlan) countBySpans() outcomeCounts {
 func (r *requestCountPlan) evaluate() (*RequestCount, string) {
 	// A counter with far fewer requests than the spans stand for is that of a part, or is computed from sampled spans.
 	const minCounterShare = 0.5
-	counts, spanCounts, weight := r.countByMetric(), r.countBySpans(), 1.0
+	counts, spanCounts, weight := r.countByMetric(), r.countByRecords(), 1.0
 	basis, source := client.BasisSpans, "by its spans. If those are sampled, the true numbers are greater"
 	switch {
 	case counts.total > 0 && counts.getRate() >= minCounterShare*spanCounts.getRate()*r.weight &&
 		counts.total-counts.byOutcome[semconv.OutcomeOK] >=
 			minCounterShare*(spanCounts.total-spanCounts.byOutcome[semconv.OutcomeOK]):
 		basis, source = client.BasisCounter, "by the exported points of "+formatMetric(r.metric.Symptom)
+	case r.records != nil && r.records.Request.Signal == model.Logs:
+		counts, basis, source = spanCounts, client.BasisLogs, "by its logs"
 	case r.weightedSpan != nil && len(r.weightedSpan.Rows) > 0:
 		counts, weight, basis = spanCounts, r.weight, client.BasisWeightedSpans
 		source = "by spans that are sampled at " + formatQuantity(1/weight, detect.UnitRatio)
