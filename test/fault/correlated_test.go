@@ -139,3 +139,17 @@ func TestFaultsOfThreeOfFiveVotersLoseNothing(t *testing.T) {
 		c.partition(nodes[2:3], nodes[3:], true)
 	})
 }
+
+// Slow fsyncs widen the time in which a crash finds an entry or a file on only some of its nodes.
+func TestCrashesOnSlowDisksLoseNothing(t *testing.T) {
+	runSingleFault(t, defaultLayout, func(c *cluster, nodes []*node) {
+		for _, member := range nodes {
+			c.setSystemFaults(member, systemFaults{syncDelay: 200 * time.Millisecond})
+			defer c.setSystemFaults(member, systemFaults{})
+		}
+		time.Sleep(fillTime)
+		c.restart(c.holdFault, nodes[:3]...)
+		c.waitUntilHealthy()
+		c.destroyNodes(nodes[0], nodes[3:]...)
+	})
+}

@@ -23,6 +23,7 @@ type systemFaults struct {
 	clockOffset time.Duration // Of the wall clock. The monotonic clock is unaffected, as after a real jump.
 	syncError   syscall.Errno
 	writeError  syscall.Errno
+	syncDelay   time.Duration
 }
 
 // writeFile updates the file in place, because the process has mapped it.
@@ -31,7 +32,7 @@ func (f systemFaults) writeFile(path string) error {
 	if err != nil {
 		return err
 	}
-	fields := []int64{int64(f.clockOffset / time.Second), int64(f.syncError), int64(f.writeError)}
+	fields := []int64{int64(f.clockOffset / time.Second), int64(f.syncError), int64(f.writeError), int64(f.syncDelay)}
 	return errors.Join(binary.Write(file, binary.NativeEndian, fields), file.Close())
 }
 
@@ -49,7 +50,7 @@ func buildExecutable(directory string) (string, error) {
 	}
 	sourceRoot := filepath.Join(goRoot, "src")
 	const (
-		failSync  = "if errno := getInjectedSyncError(); errno != 0 { return errno }"
+		failSync  = "if errno := runInjectedSync(); errno != 0 { return errno }"
 		failWrite = "if errno := getInjectedWriteError(fd); errno != 0 { return -1, errno }"
 	)
 	insertions := map[string][][2]string{ // For each file, pairs of a line and the code that is appended to it.

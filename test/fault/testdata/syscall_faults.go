@@ -13,7 +13,7 @@ var injectedFaults = new(faultState)
 func init() { injectedFaults = mapInjectedFaults() }
 
 type faultState struct {
-	clockOffsetSeconds, syncErrno, writeErrno atomic.Int64
+	clockOffsetSeconds, syncErrno, writeErrno, syncDelayNanos atomic.Int64
 }
 
 func mapInjectedFaults() *faultState {
@@ -35,7 +35,14 @@ func mapInjectedFaults() *faultState {
 // GetInjectedClockOffset returns the seconds that time.Now adds to the wall clock.
 func GetInjectedClockOffset() int64 { return injectedFaults.clockOffsetSeconds.Load() }
 
-func getInjectedSyncError() Errno { return Errno(injectedFaults.syncErrno.Load()) }
+// runInjectedSync waits for the injected delay of an fsync, and returns its injected error.
+func runInjectedSync() Errno {
+	if delayNanos := injectedFaults.syncDelayNanos.Load(); delayNanos > 0 {
+		for remaining := NsecToTimespec(delayNanos); Nanosleep(&remaining, &remaining) == EINTR; {
+		}
+	}
+	return Errno(injectedFaults.syncErrno.Load())
+}
 
 // getInjectedWriteError affects only regular files other than the standard streams.
 func getInjectedWriteError(fd int) Errno {
