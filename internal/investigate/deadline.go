@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -15,13 +15,13 @@ import (
 const analysisTimeout = 30 * time.Second
 
 var errAnalysisTimeout = model.Errorf(model.CodeUnavailable,
-	"the investigation exceeded timeout=%s beside others of its tenant; a retry reuses the rebuilt rollups", analysisTimeout)
+	"the analysis exceeded timeout=%s beside others of its tenant; a retry reuses the rebuilt rollups", analysisTimeout)
 
 // runWithDeadline cancels analyze after analysisTimeout, and then returns no result. It extends the deadline while
 // isAlone, so that an investigation that always needs longer can succeed.
-func runWithDeadline(
-	ctx context.Context, isAlone func() bool, analyze func(context.Context) (*report.Result, error),
-) (*report.Result, error) {
+func runWithDeadline[Result any](
+	ctx context.Context, isAlone func() bool, analyze func(context.Context) (*Result, error),
+) (*Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(analysisTimeout, func() {
@@ -38,12 +38,31 @@ func runWithDeadline(
 	return result, err
 }
 
+// runOverview is runWithDeadline among the overviews of tenant. After restarts, those under earlier snapshots need rows in
+// place of rollups, and the ones that have gathered during the fault would delay each other and all reads for minutes.
+func (s *Service) runOverview(
+	ctx context.Context, tenant string, compute func(context.Context) (*Overview, error),
+) (*Overview, error) {
+	s.overviews.addCount(tenant, 1)
+	defer s.overviews.addCount(tenant, -1)
+	return runWithDeadline(ctx, func() bool { return !s.overviews.hasSeveral(tenant) }, compute)
+}
+
+// GetOverview is Engine.GetOverview with a deadline.
+func (s *Service) GetOverview(ctx context.Context, snapshot catalog.Snapshot, request OverviewRequest) (*Overview, error) {
+	return s.runOverview(ctx, snapshot.Tenant, func(ctx context.Context) (*Overview, error) {
+		return s.Engine.GetOverview(ctx, snapshot, request)
+	})
+}
+
 // maxAnalysisDelay leaves the admitted analyses most of analysisTimeout once new ones are refused.
 const maxAnalysisDelay = analysisTimeout / 3
 
 // delayedAnalyses has the analyses that have waited and run for maxAnalysisDelay. A CPU backlog beside several of them
 // is no burst, and a refusal then costs nothing, whereas a timeout wastes the work before it.
-type delayedAnalyses struct {
+type delayedAnalyses struct{ tenantCounts }
+
+type tenantCounts struct {
 	mutex  sync.Mutex
 	counts map[string]int // By tenant.
 }
@@ -58,7 +77,7 @@ func (d *delayedAnalyses) trackAnalysis(tenant string) (finish func()) {
 	}
 }
 
-func (d *delayedAnalyses) addCount(tenant string, delta int) {
+func (d *tenantCounts) addCount(tenant string, delta int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.counts == nil {
@@ -69,7 +88,7 @@ func (d *delayedAnalyses) addCount(tenant string, delta int) {
 	}
 }
 
-func (d *delayedAnalyses) hasSeveral(tenant string) bool {
+func (d *tenantCounts) hasSeveral(tenant string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.counts[tenant] > 1

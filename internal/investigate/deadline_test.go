@@ -3,6 +3,7 @@ package investigate
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,5 +47,24 @@ func TestAnalysesAreDelayedFromTheLimitUntilTheyFinish(t *testing.T) {
 		if expected := []bool{false, true, false, false}; !slices.Equal(actual, expected) {
 			t.Errorf("has_several=%v, expected %v", actual, expected)
 		}
+	})
+}
+
+func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var service Service
+		var requests sync.WaitGroup
+		for index, tenant := range []string{"busy", "other", "busy"} {
+			time.Sleep(time.Second)
+			requests.Go(func() {
+				_, err := service.runOverview(t.Context(), tenant, func(ctx context.Context) (*Overview, error) {
+					return new(Overview), admission.Sleep(ctx, 2*analysisTimeout)
+				})
+				if model.HasCode(err, model.CodeUnavailable) != (index == 0) {
+					t.Errorf("index=%d has error=%v, expected a timeout of only the first", index, err)
+				}
+			})
+		}
+		requests.Wait()
 	})
 }

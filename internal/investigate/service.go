@@ -56,6 +56,7 @@ type Service struct {
 	running      *admission.Semaphore
 	active       *admission.Semaphore
 	delayed      delayedAnalyses
+	overviews    tenantCounts // The running ones.
 	fleetBackoff fleetBackoff
 	durations    *prometheus.HistogramVec
 
