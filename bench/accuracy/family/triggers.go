@@ -18,6 +18,11 @@ var Triggers = []Family{
 	{Name: "release_breaks_callee", Plan: planReleaseBreaksCallee, Needs: Traces},
 	{Name: "behind_untraced_service", Plan: planBehindUntracedService, Needs: Traces | Logs},
 	{Name: "business_failure", Plan: planBusinessFailure, Needs: Metrics},
+	{Name: "rejected_handshakes", Plan: planRejectedHandshakes, Needs: Logs},
+	{Name: "release_overloads_callee", Plan: planReleaseOverloadsCallee, Needs: Traces},
+	{Name: "kernel_message", Plan: planKernelMessage, Needs: Traces},
+	{Name: "costlier_requests", Plan: planCostlierRequests, Needs: Traces},
+	{Name: "changed_environment", Plan: planChangedEnvironment},
 }
 
 func planConfigurationPush(s *Scenario) {

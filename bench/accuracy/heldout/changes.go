@@ -3,6 +3,7 @@ package heldout
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/epochstore/epochstore/bench/accuracy/family"
 	sim "github.com/epochstore/epochstore/bench/accuracy/simulation"
@@ -81,14 +82,6 @@ func planRuleBundle(s *family.Scenario) {
 	s.Expect(service.Name).Triggers = []string{changeLogger(logRuleBundle).logAmongOthers(s, service, s.Onset)}
 }
 
-// planChangedEnvironment replaces the pods of a service without a new version.
-func planChangedEnvironment(s *family.Scenario) {
-	service := s.DrawServer()
-	s.ReplaceInstances(service.ListInstances(s.Onset), service.Instances[0].Version, s.Onset, s.GetAge()*s.DrawUniform(0.1, 0.6))
-	s.Inject(service, s.GetStep, s.DrawHarm(service), func(v *sim.Visit) bool { return v.Instance.Lifetime.Start >= s.Onset })
-	s.Expect(service.Name).Triggers = []string{changeLogger(logHelmUpgrade).logAmongOthers(s, service, s.Onset-s.DrawUniform(3, 25))}
-}
-
 func planGlobalFile(s *family.Scenario) {
 	name, harm := drawName(s, "features", "geoip"), s.DrawFailures(0.15)
 	s.AddLog(s.GetReporter("distributor"), s.Onset-3, family.Info, "propagating "+name+".bin to all subscribers")
@@ -108,4 +101,28 @@ func planHarmlessChanges(s *family.Scenario) {
 	for _, logChange := range []changeLogger{logSecretRotation, logNetworkPolicy, logRuleBundle, logHelmUpgrade} {
 		logChange.logAmongOthers(s, sim.DrawElement(s.Random, s.ListServers()...), s.Onset)
 	}
+}
+
+func planReleaseOverloadsDatabase(s *family.Scenario) {
+	caller, database := s.DrawEdge(sim.RoleDatabase)
+	s.SetUtilization(database, s.DrawUniform(0.25, 0.4))
+	s.InjectRelease(caller, func(visit *sim.Visit, _ float64) {
+		visit.Calls = slices.Concat(visit.Calls, slices.Repeat(caller.ListCalls(database)[:1], 8))
+	})
+}
+
+func planNodeUpgrade(s *family.Scenario) {
+	node, harm, name := s.DrawSharedNode(), s.DrawHarm(s.Entry), drawName(s, "systemd", "containerd")
+	for _, service := range s.ListServers() {
+		s.Inject(service, s.GetStep, harm, func(v *sim.Visit) bool { return v.Instance.Node == node })
+	}
+	s.AddLog(s.GetReporter("patch-manager"), s.Onset-s.DrawUniform(2, 20), family.Info, "installed "+name+" on "+node.Name)
+	s.MinAffectedCount = 60
+	s.Expect(node.Name).Triggers = []string{name}
+}
+
+func planPartialFlag(s *family.Scenario) {
+	service, customers := s.DrawServer(), s.Dimensions[0].Values[1:4]
+	s.Inject(service, s.GetStep, s.DrawFailures(0.6), func(v *sim.Visit) bool { return slices.Contains(customers, v.Request.Values[0]) })
+	s.Expect(service.Name).Triggers = []string{changeLogger(logFlagChange).logAmongOthers(s, service, s.Onset-s.DrawUniform(5, 60))}
 }

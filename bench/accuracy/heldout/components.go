@@ -29,19 +29,6 @@ func planVacuum(s *family.Scenario) {
 	s.Expect(database.Name).Triggers = []string{"wraparound"}
 }
 
-func planConntrack(s *family.Scenario) {
-	node, share := s.DrawSharedNode(), s.DrawUniform(0.3, 0.7)
-	kernel := s.GetReporter("node-problem-detector")
-	kernel.Node, s.Telemetry.HasClientSpans, s.MinAffectedCount = node, true, 60
-	s.AddLogs(kernel, s.GetFaultTimes(), 5, family.Warn, "[%d.1] nf_conntrack: table full, dropping packet")
-	s.ChangeCalls(nil, nil, func(attempt *sim.Attempt) {
-		if attempt.Caller.Instance.Node == node && s.DrawBool(share) {
-			attempt.AddDelay(1)
-		}
-	})
-	s.Expect(node.Name).Triggers = []string{"conntrack"}
-}
-
 func planHotZone(s *family.Scenario) {
 	zone, delay := s.DrawSharedNode().Zone, s.DrawUniform(0.05, 0.3)
 	for _, service := range s.ListServers() {
@@ -50,20 +37,6 @@ func planHotZone(s *family.Scenario) {
 	}
 	s.MinAffectedCount = 60
 	s.Expect(zone)
-}
-
-// planExpensiveCustomer lets one customer's requests need far more work, at their usual rate.
-func planExpensiveCustomer(s *family.Scenario) {
-	service, customer := s.DrawServer(), s.Dimensions[0].Values[s.IntN(3)]
-	s.SetUtilization(service, s.DrawUniform(0.25, 0.35))
-	s.Telemetry.HasDimensions = true
-	s.ChangeVisits(service, s.Onset, func(visit *sim.Visit) {
-		if visit.Request.Values[0] == customer {
-			visit.Work *= 30
-		}
-	})
-	expected := s.Expect(customer)
-	expected.Locations, expected.Triggers = []string{s.Entry.Name, service.Name, customer}, []string{customer}
 }
 
 func addCrawler(s *family.Scenario, factor float64) string {
@@ -106,4 +79,22 @@ func planFailedChallenges(s *family.Scenario) {
 
 func planOnlineIndex(s *family.Scenario) {
 	s.AddLog(s.AddDatabaseLogs(s.DrawRole(sim.RoleDatabase)), s.Onset, family.Info, "statement: CREATE INDEX CONCURRENTLY ON entries (day)")
+}
+
+func planExhaustedQuota(s *family.Scenario) {
+	caller, callee := s.DrawEdge(sim.RoleExternal)
+	s.MakeRequired(callee)
+	s.AddLog(caller.Instances[0], s.Onset-s.DrawUniform(20, 90), family.Warn, "monthly quota of "+callee.Name+" is 99% used")
+	s.ChangeCalls(nil, callee, func(attempt *sim.Attempt) { failAttempt(attempt, "RESOURCE_EXHAUSTED: quota") })
+	expected := s.Expect(callee.Name)
+	expected.Locations, expected.Triggers = []string{caller.Name, callee.Name}, []string{"quota"}
+}
+
+func planReportingQuery(s *family.Scenario) {
+	database := s.DrawRole(sim.RoleDatabase)
+	instance := s.AddDatabaseLogs(database)
+	s.AddLog(instance, s.Onset-3, family.Info, "connection authorized: user=metabase pid=7711")
+	s.AddLogs(instance, s.GetFaultTimes(), 15, family.Info, "user=metabase temporary file: path pgsql_tmp7711.%d, size 1073741824")
+	s.Inject(database, s.DrawShape(), s.DrawSlowdown(database), nil)
+	s.Expect(database.Name).Triggers = []string{"metabase"}
 }

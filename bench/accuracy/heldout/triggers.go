@@ -2,7 +2,6 @@ package heldout
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/epochstore/epochstore/bench/accuracy/family"
 	sim "github.com/epochstore/epochstore/bench/accuracy/simulation"
@@ -11,25 +10,25 @@ import (
 // Triggers are scored like family.Triggers.
 var Triggers = []family.Family{
 	{Name: "flag_in_audit_log", Plan: planFlagInAuditLog},
-	{Name: "expired_certificate", Plan: planExpiredCertificate, Needs: family.Logs},
 	{Name: "dropped_index", Plan: planDroppedIndex},
 	{Name: "full_cache", Plan: planFullCache},
 	{Name: "flushed_cache", Plan: planFlushedCache, Needs: family.Traces},
 	{Name: "scale_down", Plan: planScaleDown},
 	{Name: "backfill_job", Plan: planBackfillJob, Needs: family.Traces},
-	{Name: "release_overloads_callee", Plan: planReleaseOverloadsCallee, Needs: family.Traces},
 	{Name: "node_network", Plan: planNodeNetwork, Needs: family.Traces},
 	{Name: "declines_of_pair", Plan: planDeclinesOfPair, Needs: family.Metrics},
 	{Name: "rotated_secret", Plan: planRotatedSecret},
 	{Name: "network_policy", Plan: planNetworkPolicy, Needs: family.Traces},
 	{Name: "rule_bundle", Plan: planRuleBundle},
-	{Name: "changed_environment", Plan: planChangedEnvironment},
 	{Name: "global_file", Plan: planGlobalFile},
 	{Name: "read_only_database", Plan: planReadOnlyDatabase},
 	{Name: "vacuum", Plan: planVacuum},
-	{Name: "conntrack", Plan: planConntrack, Needs: family.Traces},
 	{Name: "hot_zone", Plan: planHotZone, Needs: family.Traces},
-	{Name: "expensive_customer", Plan: planExpensiveCustomer, Needs: family.Traces},
+	{Name: "exhausted_quota", Plan: planExhaustedQuota, Needs: family.Logs},
+	{Name: "release_overloads_database", Plan: planReleaseOverloadsDatabase, Needs: family.Traces},
+	{Name: "node_upgrade", Plan: planNodeUpgrade},
+	{Name: "reporting_query", Plan: planReportingQuery},
+	{Name: "partial_flag", Plan: planPartialFlag},
 	{Name: "crawler", Plan: planCrawler, Needs: family.Traces},
 	{Name: "failed_challenges", Plan: planFailedChallenges, Needs: family.Traces | family.Logs},
 }
@@ -52,16 +51,6 @@ func planFlagInAuditLog(s *family.Scenario) {
 	addOtherFlagChanges(s)
 	s.Inject(service, s.GetStep, s.DrawHarm(service), nil)
 	s.Expect(service.Name).Triggers = []string{logFlagChange(s, service, s.Onset-s.DrawUniform(1, 15))}
-}
-
-func planExpiredCertificate(s *family.Scenario) {
-	_, service := s.DrawEdge(sim.RoleServer, sim.RoleExternal)
-	s.Telemetry.HasClientSpans = true
-	s.ChangeCalls(nil, service, func(attempt *sim.Attempt) { failAttempt(attempt, "x509: certificate has expired") })
-	if service.Role == sim.RoleServer {
-		s.AddLogs(service.Instances[0], s.GetFaultTimes(), 2, family.Info, "TLS handshake error from port %d: bad certificate")
-	}
-	s.Expect(service.Name).Triggers = []string{"certificate"}
 }
 
 func planDroppedIndex(s *family.Scenario) {
@@ -127,18 +116,6 @@ func planBackfillJob(s *family.Scenario) {
 	})
 	expected := s.Expect(caller.Name)
 	expected.Locations, expected.Triggers = []string{caller.Name, callee.Name}, []string{"backfill"}
-}
-
-func planReleaseOverloadsCallee(s *family.Scenario) {
-	caller, callee := s.DrawEdge(sim.RoleServer)
-	s.Require(len(s.ListCallers(callee)) == 1)
-	s.SetUtilization(callee, s.DrawUniform(0.2, 0.3))
-	repeatCount := 4 + s.IntN(4)
-	s.InjectRelease(caller, func(visit *sim.Visit, _ float64) {
-		if index := slices.IndexFunc(visit.Calls, func(call *sim.Call) bool { return call.Callee == callee }); index >= 0 {
-			visit.Calls = slices.Concat(visit.Calls, slices.Repeat(visit.Calls[index:index+1], repeatCount))
-		}
-	})
 }
 
 func planNodeNetwork(s *family.Scenario) {
