@@ -269,6 +269,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A large resource was stored once for each day of its records](large-resource-is-stored-once-per-day.md)
 - [Healthy peers counted as silent during large responses](large-rpc-payload-counts-as-silence.md)
 - [A new instance whose first batch lacked a watermark was no successor](late-first-watermark-is-no-successor.md)
+- [A report said that a late host had stopped sending](late-host-called-stopped.md)
 - [The agent's watermark passed a new process that was 40 s late](late-process-behind-agent.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
