@@ -108,7 +108,7 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 		return nil
 	})
 	tasks.Go(func() error {
-		n.latencies.Run(backgroundContext, func() bool { return n.control.CheckDegradation() != nil })
+		n.measureLatencies(backgroundContext)
 		return nil
 	})
 	servers.start(tasks)

@@ -55,6 +55,9 @@ func compareSignal(signal Signal, member *Member, members []*Member) finding {
 	// Queues grow faster than their load.
 	loadRatio := max((own.Load+policy.baseLoad)/(computeMedian(loads)+policy.baseLoad), 1)
 	threshold := float64(max(policy.minLatency, minLatencyRatio*peerLatency)) * loadRatio * loadRatio
+	if peerLatency > policy.minLatency { // All nodes are slow, so they vary more, and none has capacity to spare.
+		threshold *= 2
+	}
 	return finding{
 		score: float64(own.Latency) / threshold,
 		reason: fmt.Sprintf("%s %s, against %s on its peers",

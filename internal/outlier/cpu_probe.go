@@ -10,8 +10,9 @@ import (
 
 const (
 	probeInterval = 20 * time.Millisecond
-	// computationStepCount takes about 5 µs.
-	computationStepCount = 2048
+	// The fixed computation takes about 8 ms, so it spans several time slices of the kernel. A shorter one, like a timer,
+	// would be scheduled ahead of competing processes.
+	computationStepCount, computationChunkCount = 2048, 2000
 	// A process that has used a third of its processors has delayed the probe by its own work.
 	busyDivisor = 3
 	// A CPU quota delays nothing once a node has lost its work. A node that is degraded for its CPU therefore runs a
@@ -21,25 +22,28 @@ const (
 
 // cpuProbe measures the Scheduling and Processor signals.
 type cpuProbe struct {
-	processorCount  int           // At the start of the process. The runtime lowers GOMAXPROCS with a CPU quota.
-	computationTime time.Duration // The shortest since the start of the interval.
+	processorCount int           // At the start of the process. The runtime lowers GOMAXPROCS with a CPU quota.
+	maxDelay       time.Duration // The longest wait of a probe since the start of the interval.
 }
 
 // Run measures the CPU and updates the report until ctx ends. isDegraded returns the state of this node.
 func (r *Recorder) Run(ctx context.Context, isDegraded func() bool) {
 	probe := cpuProbe{processorCount: runtime.GOMAXPROCS(0)}
 	wasDelayed, undelayedCount := false, 0
+	var previousComputationTime time.Duration
 	for ctx.Err() == nil {
 		startTime, startCPUTime := time.Now(), readCPUTime()
 		var delay time.Duration
-		probe.computationTime = intervalDuration
+		probe.maxDelay = 0
 		if undelayedCount++; wasDelayed && undelayedCount%loadTestPeriod == 0 {
 			delay = probe.runLoadTest(ctx)
 		}
 		delay = max(delay, probe.measureDelay(ctx, startTime.Add(intervalDuration)))
 		r.addSample(Scheduling, max(delay, 1), 1, 0)
-		r.addSample(Processor, max(probe.computationTime, 1), 1, 0)
-		r.endInterval(readCPUTime() - startCPUTime)
+		computationTime := probe.measureComputation()
+		r.addSample(Processor, min(computationTime, previousComputationTime), 1, 0) // One of them can span a pause.
+		previousComputationTime = computationTime
+		r.endInterval(readCPUTime()-startCPUTime, probe.maxDelay)
 		minDelay := policies[Scheduling].minLatency
 		if delay >= minDelay {
 			undelayedCount = 0
@@ -51,14 +55,13 @@ func (r *Recorder) Run(ctx context.Context, isDegraded func() bool) {
 // measureDelay returns the mean time for which work that arrived until deadline would have waited for a processor.
 func (p *cpuProbe) measureDelay(ctx context.Context, deadline time.Time) time.Duration {
 	var mean weightedMean
-	for previousTime, previousCPUTime := time.Now(), readCPUTime(); previousTime.Before(deadline) && ctx.Err() == nil; {
+	for time.Now().Before(deadline) && ctx.Err() == nil {
+		startTime, startCPUTime := time.Now(), readCPUTime()
 		time.Sleep(probeInterval)
-		cpuTime, now := readCPUTime(), time.Now()
-		runComputation()
-		p.computationTime = min(p.computationTime, time.Since(now))
-		elapsedTime := now.Sub(previousTime)
-		mean.addSample(p.computeDelay(elapsedTime, cpuTime-previousCPUTime), elapsedTime.Seconds())
-		previousTime, previousCPUTime = now, cpuTime
+		elapsedTime := time.Since(startTime)
+		mean.addSample(p.computeDelay(elapsedTime, readCPUTime()-startCPUTime), elapsedTime.Seconds())
+		runtime.Gosched() // A timer wakes its goroutine ahead of the run queue.
+		p.maxDelay = max(p.maxDelay, time.Since(startTime)-probeInterval)
 	}
 	return mean.getValue()
 }
@@ -70,6 +73,20 @@ func (p *cpuProbe) computeDelay(elapsedTime, cpuTime time.Duration) time.Duratio
 	}
 	stallNanos := float64(elapsedTime - probeInterval)
 	return time.Duration(stallNanos / 2 * stallNanos / float64(elapsedTime))
+}
+
+// measureComputation returns the duration of the fixed computation. The share of its processors that the process has
+// used meanwhile bounds the result, so that interruptions by its own work do not count.
+func (p *cpuProbe) measureComputation() time.Duration {
+	startTime, startCPUTime, shortestChunkTime := time.Now(), readCPUTime(), intervalDuration
+	for range computationChunkCount {
+		chunkStartTime := time.Now()
+		runComputation()
+		shortestChunkTime = min(shortestChunkTime, time.Since(chunkStartTime))
+	}
+	elapsedTime := time.Since(startTime)
+	slowdown := float64(p.processorCount) * float64(elapsedTime) / float64(max(readCPUTime()-startCPUTime, time.Millisecond))
+	return min(elapsedTime, time.Duration(max(slowdown, 1)*computationChunkCount*float64(shortestChunkTime)))
 }
 
 // runLoadTest returns measureDelay while half of the processors are busy.

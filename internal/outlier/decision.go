@@ -12,8 +12,8 @@ import (
 const (
 	// A node becomes degraded at a score of 1, and recovers below recoveryScore.
 	recoveryScore = 0.5
-	// nodesPerSlowNode caps the nodes that are degraded for their latencies, whose work the others must take.
-	nodesPerSlowNode = 4
+	// nodesPerSlowNode caps the nodes that are degraded for their latencies, to the share of one zone.
+	nodesPerSlowNode = 3
 	// A node stays degraded for minDuration, times backoffFactor for each relapse within relapsePeriod of a recovery.
 	minDuration, maxDuration = 10 * time.Second, 10 * time.Minute
 	backoffFactor            = 4

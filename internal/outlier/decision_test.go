@@ -47,12 +47,12 @@ func TestListChangesSelectsOutliers(t *testing.T) {
 		{"slow disk", newMembers(DiskSync, 2, 2000, 3), []int{1}},
 		{"slow network", newMembers(Network, 1, 1, 1, 60), []int{3}},
 		{"harmless latency", newMembers(DiskSync, 1, 50, 1), nil},
-		{"uniform overload", newMembers(Scheduling, 80, 200, 120, 90, 300, 100), nil},
-		{"processors that differ twofold", newMembers(Processor, 1, 1, 2), nil},
+		{"uniform overload", newMembers(Scheduling, 80, 200, 120, 90, 700, 100), nil},
+		{"processors that differ twofold", newMembers(Processor, 30, 30, 60), nil},
 		{"busier node", busier, nil},
 		{"warm node with another kind of disk", otherDisk, nil},
 		{"one peer has a report", newMembers(DiskSync, 2000, 1, 0), nil},
-		{"cap of six nodes", newMembers(DiskSync, 1000, 2000, 1, 1, 1, 1), []int{1}},
+		{"cap of five nodes", newMembers(DiskSync, 1000, 2000, 1, 1, 1), []int{1}},
 		{"cap of eight nodes", newMembers(DiskSync, 1000, 2000, 3000, 1, 1, 1, 1, 1), []int{1, 2}},
 	}
 	for _, testCase := range testCases {

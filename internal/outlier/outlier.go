@@ -18,7 +18,7 @@ const (
 	Processor                // The duration of a fixed computation.
 	DiskSync                 // The write and fsync of one batch of the log.
 	DiskRead                 // The read of up to 1 MiB of a part.
-	Network                  // The round trip of a poll.
+	Network                  // The part of a poll's round trip that no wait for a CPU explains.
 	signalCount
 )
 
@@ -31,11 +31,11 @@ type signalPolicy struct {
 }
 
 var policies = [signalCount]signalPolicy{
-	Scheduling: {subject: "waits for a CPU take", minLatency: 10 * time.Millisecond, baseLoad: 0.2},
-	Processor:  {subject: "a fixed computation takes", minLatency: 20 * time.Microsecond, baseLoad: 0.2},
+	Scheduling: {subject: "waits for a CPU take", minLatency: 15 * time.Millisecond, baseLoad: 0.2},
+	Processor:  {subject: "a fixed computation takes", minLatency: 40 * time.Millisecond, baseLoad: 0.2},
 	DiskSync:   {subject: "disk syncs take", minLatency: 200 * time.Millisecond, baseLoad: 4 << 20, isDisk: true},
 	DiskRead:   {subject: "disk reads take", minLatency: 100 * time.Millisecond, baseLoad: 4 << 20, isDisk: true},
-	Network:    {subject: "network round trips take", minLatency: 15 * time.Millisecond, baseLoad: 0.2},
+	Network:    {subject: "network round trips take", minLatency: 10 * time.Millisecond, baseLoad: 0.2},
 }
 
 // Measurement describes one signal of one node during the last window.

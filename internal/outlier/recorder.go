@@ -1,8 +1,6 @@
 package outlier
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +14,6 @@ const (
 	// count like constant slowness.
 	windowLength, sustainedCount = 16, 4
 	readUnitBytes                = 1 << 20
-	// maxRoundTrip bounds the weight of a poll that has waited through a pause.
-	maxRoundTrip = time.Second
 )
 
 // weightedMean is in nanoseconds.
@@ -36,9 +32,10 @@ func (m weightedMean) getValue() time.Duration {
 
 // interval has the samples of the operations that ended during intervalDuration.
 type interval struct {
-	latencies  [signalCount]weightedMean
-	work       [signalCount]float64 // In bytes or CPU seconds.
-	roundTrips map[model.NodeID]weightedMean
+	latencies     [signalCount]weightedMean
+	work          [signalCount]float64 // In bytes or CPU seconds.
+	roundTrips    []roundTrip
+	maxProbeDelay time.Duration // Including the wait behind this node's own work.
 }
 
 // Recorder collects the latencies of one node. It is safe for concurrent use, and the zero value is ready.
@@ -47,6 +44,8 @@ type Recorder struct {
 	current interval
 	window  []interval // Oldest first.
 	report  Report
+
+	retransmittedAt time.Time
 }
 
 // RecordSync adds a write and fsync of the log.
@@ -64,12 +63,10 @@ func (r *Recorder) RecordRead(sizeBytes int, latency time.Duration) {
 func (r *Recorder) RecordRoundTrip(peer model.NodeID, latency time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.current.roundTrips == nil {
-		r.current.roundTrips = map[model.NodeID]weightedMean{}
+	r.current.roundTrips = append(r.current.roundTrips, roundTrip{peer, min(latency, maxRoundTrip)})
+	if latency >= minRetransmissionDelay {
+		r.retransmittedAt = time.Now()
 	}
-	mean := r.current.roundTrips[peer]
-	mean.addSample(min(latency, maxRoundTrip), 1)
-	r.current.roundTrips[peer] = mean
 }
 
 func (r *Recorder) addSample(signal Signal, latency time.Duration, weight, work float64) {
@@ -86,10 +83,12 @@ func (r *Recorder) GetReport() Report {
 	return r.report
 }
 
-// endInterval updates the report. The process has used cpuTime during the interval.
-func (r *Recorder) endInterval(cpuTime time.Duration) {
+// endInterval updates the report. The process has used cpuTime during the interval, and its probe has waited
+// for up to maxProbeDelay.
+func (r *Recorder) endInterval(cpuTime, maxProbeDelay time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.current.maxProbeDelay = maxProbeDelay
 	for signal, policy := range policies {
 		if !policy.isDisk {
 			r.current.work[signal] = cpuTime.Seconds()
@@ -110,25 +109,5 @@ func (r *Recorder) endInterval(cpuTime time.Duration) {
 		r.report[signal] = Measurement{
 			Latency: means[len(means)-sustainedCount], Load: totalWork / float64(len(means)) / intervalDuration.Seconds(),
 		}
-	}
-}
-
-// combineRoundTrips sets the Network latency of each interval. It omits the quarter of the peers that are slowest over
-// the whole window, which can be the outliers themselves.
-func combineRoundTrips(window []interval) {
-	totals := map[model.NodeID]time.Duration{}
-	for _, samples := range window {
-		for peer, mean := range samples.roundTrips {
-			totals[peer] += mean.getValue()
-		}
-	}
-	peers := slices.SortedFunc(maps.Keys(totals), func(a, b model.NodeID) int { return cmp.Compare(totals[a], totals[b]) })
-	for index := range window {
-		var combined weightedMean
-		for _, peer := range peers[:len(peers)*3/4] {
-			mean := window[index].roundTrips[peer]
-			combined.addSample(mean.getValue(), mean.weight)
-		}
-		window[index].latencies[Network] = combined
 	}
 }

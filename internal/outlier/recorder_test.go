@@ -28,7 +28,7 @@ func TestReportHasOnlyRepeatedLatencies(t *testing.T) {
 			}
 			recorder.RecordSync(1, latency)
 			recorder.RecordRead(4*readUnitBytes, 4*latency)
-			recorder.endInterval(0)
+			recorder.endInterval(0, 0)
 		}
 		for _, signal := range []Signal{DiskSync, DiskRead} {
 			if actual := recorder.GetReport()[signal].Latency; actual != testCase.expected {
@@ -38,18 +38,33 @@ func TestReportHasOnlyRepeatedLatencies(t *testing.T) {
 	}
 }
 
-func TestSlowPeerDoesNotRaiseTheNetworkLatency(t *testing.T) {
-	for _, peerCount := range []model.NodeID{2, 5, 23} {
-		var recorder Recorder
-		for range windowLength {
-			recorder.RecordRoundTrip(peerCount, time.Second)
-			for peer := range peerCount - 1 {
-				recorder.RecordRoundTrip(peer, time.Millisecond)
+func TestNetworkLatencyExcludesWaitsForACPU(t *testing.T) {
+	testCases := []struct {
+		name                             string
+		roundTripMillis                  []int // To each peer but one, which is always slow.
+		probeDelayMillis, expectedMillis int
+	}{
+		{"healthy", []int{1, 1}, 0, 1},
+		{"busy peers", []int{1, 80}, 0, 1},
+		{"busy node", []int{90, 300}, 100, 1},
+		{"delay", []int{100, 110}, 0, 100},
+		{"packet loss", []int{1, 1, 1, 200}, 5, 51},
+	}
+	for _, testCase := range testCases {
+		for _, peerCount := range []model.NodeID{2, 5, 23} {
+			var recorder Recorder
+			for range windowLength {
+				recorder.RecordRoundTrip(peerCount, time.Second)
+				for peer := range peerCount - 1 {
+					for _, latencyMillis := range testCase.roundTripMillis {
+						recorder.RecordRoundTrip(peer, time.Duration(latencyMillis)*time.Millisecond)
+					}
+				}
+				recorder.endInterval(0, time.Duration(testCase.probeDelayMillis)*time.Millisecond)
 			}
-			recorder.endInterval(0)
-		}
-		if actual := recorder.GetReport()[Network].Latency; actual != time.Millisecond {
-			t.Errorf("peer_count=%d: latency=%s, expected 1ms", peerCount, actual)
+			if actual := recorder.GetReport()[Network].Latency; int(actual.Milliseconds()) != testCase.expectedMillis {
+				t.Errorf("%s, peer_count=%d: latency=%s, expected %d ms", testCase.name, peerCount, actual, testCase.expectedMillis)
+			}
 		}
 	}
 }
