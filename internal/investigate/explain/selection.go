@@ -84,6 +84,9 @@ func (i *Incident) measureFault(scope *localize.Scope, incidents []*Incident) Fe
 		parameters.NoImpact:    max(convertBool(!hasImpact), i.Recovery),
 	}
 	var slowCount float64
+	if best.Shared != nil && i.isPlainSlowdown() { // No node or zone sets them apart from a busy cluster.
+		slowCount = float64(len(best.Shared.Services))
+	}
 	for _, other := range incidents {
 		if i.slowsDownWith(scope, other) { // Contention slows all of them alike.
 			slowCount += min(other.measureSize()/max(size, 0.01), 1)
