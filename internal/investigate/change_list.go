@@ -40,7 +40,9 @@ func (e *Engine) ListChanges(ctx context.Context, snapshot catalog.Snapshot, fil
 			filter.Limit, maxListedChanges, len(filter.Services), maxChangeServices)
 	}
 	r, lookup := reader{e, snapshot}, changes.Lookup{Times: filter.Times, Names: filter.Services}
-	lookup.HasAllMessages = len(filter.Services) == 0
+	if lookup.HasMessages = true; len(filter.Services) == 0 {
+		lookup.Extent = changes.AllServices
+	}
 	logged, err := r.readChanges(ctx, lookup)
 	if err != nil {
 		return nil, err

@@ -1,17 +1,22 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/changes"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 var (
+	directoryStep   = remoteStep[changes.DirectoryEntry]{"investigate.directory.1", reader.listDirectoryEntries}
 	changeIndexStep = remoteStep[changes.ServiceIndex]{"investigate.change_index.1", reader.indexChanges}
 	changeRead      = ownedRead[changes.Lookup, changeList]{"investigate.changes.1", reader.searchChanges}
 )
@@ -23,9 +28,15 @@ type changeList struct {
 	Tools       []string // See changes.Search.ListTools.
 }
 
-// readChanges returns the changes of lookup in all services. Equal lookups run on the same node, and share one search.
+// readChanges returns the changes of lookup. Lookups of similar times run on the same node, and share their reads.
 func (r reader) readChanges(ctx context.Context, lookup changes.Lookup) (changeList, error) {
-	return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.Times), lookup)
+	return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.GetDirectoryGrid()), lookup)
+}
+
+func (r reader) listDirectoryEntries(ctx context.Context, task servicesTask) ([]changes.DirectoryEntry, error) {
+	return mapRollups(ctx, r, task, summary.Activity, func(rollups *summary.Summary) changes.DirectoryEntry {
+		return changes.NewDirectoryEntry(rollups, task.Layout.Grids[0])
+	})
 }
 
 func (r reader) indexChanges(ctx context.Context, task servicesTask) ([]changes.ServiceIndex, error) {
@@ -36,50 +47,62 @@ func (r reader) indexChanges(ctx context.Context, task servicesTask) ([]changes.
 	return mapRollups(ctx, r, task, changes.IndexTables, lookup.IndexService)
 }
 
+// readDirectory returns the encoded changes.Directory of lookup. It is the only read of all services.
+func (r reader) readDirectory(ctx context.Context, lookup changes.Lookup) (cbor.RawMessage, error) {
+	if lookup.Extent == changes.OnlyRecorded {
+		return wire.Marshal(changes.Directory{}), nil
+	}
+	task := servicesTask{Layout: cellLayout{Grids: summary.Grids{lookup.GetDirectoryGrid()}}}
+	key := readKey{request: r.hashWithEpoch("directory", task.Layout.Grids)}
+	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+		entries, err := directoryStep.runOnOwners(ctx, r, task)
+		return changes.NewDirectory(entries), err
+	})
+}
+
 func (r reader) searchChanges(ctx context.Context, lookup changes.Lookup) (cbor.RawMessage, error) {
 	key := readKey{request: r.hashWithEpoch("changes", lookup)}
 	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
-		indexes, err := r.readChangeIndexes(ctx, changes.Lookup{Times: lookup.Times, Sources: lookup.Sources})
+		encodedDirectory, err := r.readDirectory(ctx, lookup)
 		if err != nil {
 			return nil, err
 		}
-		search := changes.NewSearch(lookup, indexes)
-		var reads []*changes.Read
-		for next := search.PlanReads(); len(next) > 0; next = search.PlanFurtherReads(next) {
-			if err := r.executeChangeReads(ctx, next); err != nil {
-				return nil, err
-			}
-			reads = append(reads, next...)
+		var directory changes.Directory
+		if err := wire.Unmarshal(encodedDirectory, &directory); err != nil {
+			return nil, err
 		}
-		list := changeList{IsTruncated: search.IsTruncated, Tools: search.ListTools()}
-		err = admission.Run(ctx, func(context.Context) error {
-			list.Changes = search.ListChanges(reads)
-			return nil
+		indexes, err := changeIndexStep.runOnOwners(ctx, r, servicesTask{
+			Services: directory.SelectSources(lookup), Layout: cellLayout{Grids: lookup.ListGrids()},
+			Argument: wire.Marshal(changes.Lookup{Times: lookup.Times}),
 		})
-		return list, err
+		if err != nil {
+			return nil, err
+		}
+		// The indexes count all records that are read, and epochs only add rows, so later snapshots share the result.
+		slices.SortFunc(indexes, func(left, right changes.ServiceIndex) int { return cmp.Compare(left.Service, right.Service) })
+		key := readKey{request: xxh3.Hash128(wire.Marshal([]any{r.snapshot.Tenant, lookup, encodedDirectory, indexes}))}
+		return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+			return r.executeSearch(ctx, changes.NewSearch(lookup, directory, indexes))
+		})
 	})
 }
 
-// readChangeIndexes reads only rollups. The searches of all incidents with the same times share its result.
-func (r reader) readChangeIndexes(ctx context.Context, lookup changes.Lookup) (indexes []changes.ServiceIndex, _ error) {
-	key := readKey{request: r.hashWithEpoch("change indexes", lookup)}
-	encodedIndexes, err := r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
-		return changeIndexStep.runOnOwners(ctx, r, servicesTask{
-			Services: lookup.Sources, Layout: cellLayout{Grids: lookup.ListGrids()}, Argument: wire.Marshal(lookup),
+func (r reader) executeSearch(ctx context.Context, search *changes.Search) (changeList, error) {
+	var reads []*changes.Read
+	for next := search.PlanReads(); len(next) > 0; next = search.PlanFurtherReads(next) {
+		err := admission.ForEach(ctx, len(next), readConcurrency, func(ctx context.Context, index int) error {
+			rows, err := r.queryOwner(ctx, next[index].Service, next[index].Request)
+			next[index].Rows = slices.Concat(rows...)
+			return err
 		})
-	})
-	if err == nil {
-		err = wire.Unmarshal(encodedIndexes, &indexes)
+		if reads = append(reads, next...); err != nil {
+			return changeList{}, err
+		}
 	}
-	return indexes, err
-}
-
-func (r reader) executeChangeReads(ctx context.Context, reads []*changes.Read) error {
-	return admission.ForEach(ctx, len(reads), readConcurrency, func(ctx context.Context, index int) error {
-		rows, err := r.queryOwner(ctx, reads[index].Service, reads[index].Request)
-		if err == nil {
-			reads[index].Rows = rows[0]
-		}
-		return err
+	list := changeList{IsTruncated: search.IsTruncated, Tools: search.ListTools()}
+	err := admission.Run(ctx, func(context.Context) error {
+		list.Changes = search.ListChanges(reads)
+		return nil
 	})
+	return list, err
 }

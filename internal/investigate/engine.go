@@ -85,6 +85,7 @@ func NewEngine(options EngineOptions) *Engine {
 		tenantCallersRead.register(e)
 		breakdownRead.register(e)
 		outcomeProbeRead.register(e)
+		directoryStep.register(e)
 		changeIndexStep.register(e)
 		changeRead.register(e)
 		versionStep.register(e)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/changes"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/explain"
@@ -25,26 +26,23 @@ type changeStage struct{ *screenStage }
 func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Incident) error {
 	const maxDatedCount = 8
 	incidents = incidents[:min(len(incidents), maxDatedCount)]
-	isSmall, err := a.isSmallTenant(ctx)
+	lookups, err := a.planLookups(ctx, incidents)
 	if err != nil {
 		return err
 	}
-	// Observations and weak symptoms are not worth a search of a large tenant.
-	isWorthSearch := isSmall || slices.ContainsFunc(incidents, func(i *explain.Incident) bool { return !i.IsProvisional() })
-	for _, lookup := range a.planLookups(incidents) {
-		if !isWorthSearch {
-			lookup.Sources = slices.Compact(slices.Sorted(slices.Values(slices.Concat(changes.DedicatedSources, lookup.Names))))
-		}
-		list, err := a.readChanges(ctx, lookup)
-		if err != nil {
-			return err
-		}
-		a.scope.Changes = append(a.scope.Changes, list.Changes...)
-		if len(incidents) > 0 {
-			if err := a.addChangeNotes(ctx, lookup, list); err != nil {
-				return err
-			}
-		}
+	lists := make([]changeList, len(lookups))
+	err = admission.ForEach(ctx, len(lookups), readConcurrency, func(ctx context.Context, index int) (err error) {
+		lists[index], err = a.readChanges(ctx, lookups[index])
+		return err
+	})
+	if err == nil && len(incidents) > 0 {
+		err = a.addChangeNotes(ctx, lookups[0], lists[0])
+	}
+	if err != nil {
+		return err
+	}
+	for _, list := range lists {
+		a.scope.Changes = changes.MergeLists(a.scope.Changes, list.Changes)
 	}
 	if a.scope.Changes = changes.AddVersions(a.scope.Changes, a.listReleases(incidents)); len(a.scope.Changes) == 0 {
 		return nil
@@ -92,30 +90,30 @@ func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup,
 	return err
 }
 
-// planLookups returns a few disjoint lookups of the times before incidents or, without any, one of the current window.
-func (a *changeStage) planLookups(incidents []*explain.Incident) (lookups []changes.Lookup) {
-	const maxLookupCount = 3
-	if len(incidents) == 0 {
-		times := summary.AlignTimes(a.windows.current, minute)
-		times.Start = max(times.Start, times.End-int64(explain.MaxTriggerDelay))
-		return []changes.Lookup{{Times: times}}
-	}
+// planLookups returns a lookup for each of incidents, which depends only on that incident. Without a definite one, it
+// returns a cheaper lookup of the current window, for the observations.
+func (a *changeStage) planLookups(ctx context.Context, incidents []*explain.Incident) (lookups []changes.Lookup, _ error) {
 	for _, incident := range incidents {
-		onset := a.scope.GetOnset(incident.GetSymptom())
-		added := changes.Lookup{Names: incident.ListTriggerNames(a.scope), Times: summary.AlignTimes(
-			model.TimeRange{Start: onset.Start - int64(explain.MaxTriggerDelay), End: onset.End + minute}, minute)}
-		lookups = slices.DeleteFunc(lookups, func(lookup changes.Lookup) bool {
-			isMerged := lookup.Times.Overlaps(added.Times)
-			if isMerged {
-				added = changes.Lookup{Times: added.Times.Union(lookup.Times), Names: append(added.Names, lookup.Names...)}
-			}
-			return isMerged
-		})
-		if slices.Sort(added.Names); len(lookups) < maxLookupCount {
-			lookups = append(lookups, changes.Lookup{Times: added.Times, Names: slices.Compact(added.Names)})
+		if incident.IsProvisional() && len(incident.Contrast.Separators) == 0 &&
+			incident.Contrast.GetEvidence() < changepoint.MinEvidence {
+			continue
 		}
+		onset, lookup := a.scope.GetOnset(incident.GetSymptom()), changes.Lookup{HasMessages: true}
+		lookup.Times = summary.AlignTimes(
+			model.TimeRange{Start: onset.Start - int64(explain.MaxTriggerDelay), End: onset.End + minute/2}, minute)
+		lookup.Names, lookup.Neighbours = incident.ListTriggerNames(a.scope)
+		lookups = append(lookups, lookup)
 	}
-	return lookups
+	if len(lookups) > 0 {
+		return lookups, nil
+	}
+	end := summary.AlignTimes(a.windows.current, summary.FiveMinuteNanos).End
+	lookup := changes.Lookup{Times: model.TimeRange{Start: end - int64(explain.MaxTriggerDelay), End: end}}
+	isSmall, err := a.isSmallTenant(ctx)
+	if !isSmall {
+		lookup.Extent = changes.OnlyRecorded
+	}
+	return []changes.Lookup{lookup}, err
 }
 
 // findExactOnset dates incident from the times of its first bad records, or returns an empty range.

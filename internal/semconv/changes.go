@@ -121,7 +121,7 @@ func StatesChange(text string) bool {
 }
 
 var toolPhrases = compilePhrases(`config* settings flag* unleash deploy* argocd argo flux* spinnaker jenkins operator
-	controller apiserver vault consul control_plane`)
+	controller apiserver k8s kube* vault consul control_plane`)
 
 // IsToolName reports whether the name of service suggests that it changes other services.
 func IsToolName(service string) bool { return containsPhrase(parseName(service), toolPhrases) }

@@ -33,9 +33,11 @@ func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789")
 var idLabels = strings.Fields(`migration revision rev commit sha version release tag image generation serial changeset
 	checksum etag hash build deployment change`)
 
+var arrowReplacer = strings.NewReplacer("->", " to ", "→", " to ", "=>", " to ")
+
 // findID returns the identifier that text gives to a change of kind, or "".
 func findID(kind semconv.ChangeKind, text string) (id string) {
-	tokens := listTokens(strings.NewReplacer("->", " to ", "→", " to ", "=>", " to ").Replace(text))
+	tokens := listTokens(arrowReplacer.Replace(text))
 	bestRank := len(idLabels)
 	for index := 0; index+1 < len(tokens); index++ {
 		label, values := splitSegments(tokens[index]), tokens[index+1:]

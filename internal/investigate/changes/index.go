@@ -3,6 +3,7 @@ package changes
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -21,13 +22,24 @@ const (
 // Lookup selects changes.
 type Lookup struct {
 	Times model.TimeRange
-	// Names are the services, hosts and other values whose changes are read first. They are sorted.
-	Names []string
-	// HasAllMessages selects the rare messages, restarts and Kubernetes events of all services, not only of Names.
-	HasAllMessages bool
-	// Sources, if set, are the only services whose records are searched.
-	Sources []string
+	// Names are the services, hosts and other values whose changes are read first, and then those of Neighbours.
+	Names, Neighbours []string
+	Extent            Extent
+	// HasMessages also selects the statements of services with spans whose words suggest no change.
+	HasMessages bool
 }
+
+// Extent is the services whose records a Lookup searches.
+type Extent uint8
+
+// The extents.
+const (
+	NamedAndTools Extent = iota // In a small tenant, all services.
+	AllServices
+	OnlyRecorded // Only semconv.ChangeService.
+)
+
+func (l Lookup) listNames() []string { return slices.Concat(l.Names, l.Neighbours) }
 
 // ListGrids returns the cells of l.Times, preceded by its history and followed by the later time.
 func (l Lookup) ListGrids() summary.Grids {
@@ -55,8 +67,7 @@ type ServiceIndex struct {
 	Peers   []string `cbor:"2,keyasint,omitempty"`
 	// FirstNanos is the start of its first cell with a record.
 	FirstNanos int64 `cbor:"3,keyasint"`
-	// IsTool means that it has no spans, and no metrics or few log records, or that its name says so. Any of its
-	// records can be about another service.
+	// IsTool is as in a Directory.
 	IsTool bool `cbor:"4,keyasint,omitempty"`
 	// LogRate is its log records per second, which a read has to scan.
 	LogRate float64 `cbor:"5,keyasint,omitempty"`
@@ -66,6 +77,8 @@ type ServiceIndex struct {
 	RoutineTemplates []string `cbor:"7,keyasint,omitempty"`
 	// HasLoggedChange means that one of its templates, also of the history, suggests a change.
 	HasLoggedChange bool `cbor:"8,keyasint,omitempty"`
+
+	hasSpans bool
 }
 
 // Statement is a log template.
@@ -82,6 +95,8 @@ type Statement struct {
 	IsOverflow bool `cbor:"7,keyasint,omitempty"`
 	// IsSteady means that it occurs in most cells in which its service has records.
 	IsSteady bool `cbor:"8,keyasint,omitempty"`
+	// IsBurst means that it has several records in each of its cells, as if each instance logged it once.
+	IsBurst bool `cbor:"9,keyasint,omitempty"`
 
 	cellCount int
 }
@@ -90,11 +105,8 @@ var changeSuggestions = block.NewParseCache(8<<20, func(template []byte) bool {
 	return semconv.ClassifyChange(string(template)) != semconv.ChangeMessage
 })
 
-var toolNames = block.NewParseCache(4<<20, func(name []byte) bool { return semconv.IsToolName(string(name)) })
-
 // IndexService returns the index of rollups, which has the cells of l.ListGrids.
 func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
-	const maxToolLogRate = 1
 	index, grids := ServiceIndex{Service: rollups.Service}, l.ListGrids()
 	var total summary.ActivityCell
 	var activeCellCount int
@@ -107,8 +119,7 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 		}
 	}
 	index.LogRate = float64(total.LogCount) / time.Duration(int64(max(activeCellCount, 1))*grids[1].StepNanos).Seconds()
-	index.IsTool = total.SpanCount == 0 && (total.PointCount == 0 || index.LogRate <= maxToolLogRate) ||
-		slices.Contains(DedicatedSources, index.Service) || toolNames.Get([]byte(index.Service))
+	index.IsTool, index.hasSpans = rankTool(index.Service, &total, index.LogRate) > 0, total.SpanCount > 0
 	for _, peer := range rollups.Peers {
 		index.Peers = append(index.Peers, peer.Name)
 	}
@@ -117,6 +128,7 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 	})
 	for _, statement := range l.listStatements(rollups.Templates, grids) {
 		statement.SuggestsChange = changeSuggestions.Get([]byte(statement.Template))
+		statement.IsBurst = statement.Count >= 2*int64(statement.cellCount)
 		if statement.IsSteady = 2*statement.cellCount > activeCellCount; index.canBeChange(statement) {
 			index.Statements = append(index.Statements, *statement)
 		} else {
@@ -132,19 +144,16 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 
 // canBeChange is false for the statements of requests and of background tasks.
 func (s *ServiceIndex) canBeChange(statement *Statement) bool {
-	const maxRareCellCount, maxToolCount = 4, 300
+	const maxRareCellCount, maxToolCount = 4, 100
 	switch {
-	case slices.Contains(DedicatedSources, s.Service) || statement.Template == "" && !statement.IsOverflow:
+	case slices.Contains(dedicatedSources, s.Service) || statement.canBeEvaluation():
 		return true
-	case s.IsTool:
+	case s.IsTool && !s.hasSpans:
 		return statement.SuggestsChange || statement.IsOverflow || statement.Count <= maxToolCount
 	default:
 		return statement.SuggestsChange || !statement.IsSteady && statement.cellCount <= maxRareCellCount
 	}
 }
-
-// DedicatedSources have the recorded changes, and the Kubernetes events of a Collector that names no service.
-var DedicatedSources = []string{semconv.ChangeService, semconv.UnknownService}
 
 // listStatements sums the severities of each of templates, and returns those with a record in l.Times.
 func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids) (statements []*Statement) {
@@ -179,6 +188,10 @@ func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids
 
 // isOngoing reports whether s continues after the Lookup, as the symptom of a fault does.
 func (s *Statement) isOngoing() bool { return s.LaterCount >= max(s.Count, 2) }
+
+func (s *Statement) canBeEvaluation() bool {
+	return s.Template == "" && !s.IsOverflow || strings.Contains(s.Template, "flag")
+}
 
 // findStatement returns the statement that counts the records with template.
 func (s *ServiceIndex) findStatement(template string) (found Statement) {

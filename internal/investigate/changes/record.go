@@ -57,7 +57,7 @@ func ParseRecord(row query.Row) Record {
 }
 
 // parsedRecords lets the searches of later snapshots, and of other incidents, parse only their new records.
-var parsedRecords = block.NewParseCache(32<<20, parseRecord)
+var parsedRecords = block.NewParseCache(16<<20, parseRecord)
 
 func parseRecord(data []byte) *Record {
 	members := decodeMembers(data)

@@ -17,6 +17,8 @@ import (
 const (
 	maxReadCount, maxRowsPerRead = 128, 1000
 	maxRowCount, maxScannedCount = 8000, 20_000_000
+	// maxRowsPerService replaces maxRowsPerRead for a service that is neither named nor a tool.
+	maxRowsPerService, evaluationSampleSize = 100, 8
 )
 
 // Search plans the reads of a Lookup, and interprets their rows.
@@ -53,18 +55,18 @@ const (
 	priorityRare
 )
 
-// NewSearch returns the search of lookup, given the indexes of all services.
-func NewSearch(lookup Lookup, indexes []ServiceIndex) *Search {
+// NewSearch returns the search of lookup, given the indexes of its sources.
+func NewSearch(lookup Lookup, directory Directory, indexes []ServiceIndex) *Search {
 	s := &Search{Lookup: lookup, indexes: map[string]*ServiceIndex{}, firstNanos: lookup.Times.End}
 	var peers []string
 	for position := range indexes {
 		index := &indexes[position]
-		s.indexes[index.Service], s.firstNanos = index, min(s.firstNanos, index.FirstNanos)
+		s.indexes[index.Service], s.firstNanos = index, min(s.firstNanos, cmp.Or(index.FirstNanos, s.firstNanos))
 		for _, peer := range index.Peers {
 			peers = append(peers, GetShortName(peer))
 		}
 	}
-	s.services = NewNames(append(slices.Sorted(maps.Keys(s.indexes)), sortDistinct(peers)...)...)
+	s.services = NewNames(slices.Concat(directory.Services, sortDistinct(peers))...)
 	return s
 }
 
@@ -81,20 +83,39 @@ func (s *Search) ListTools() (tools []string) {
 // PlanReads returns the reads that fit the bounds, by priority and then by cost.
 func (s *Search) PlanReads() (selected []*Read) {
 	var reads []*Read
-	names := NewNames(s.Names...)
+	names, allNames := NewNames(s.Names...), NewNames(s.listNames()...)
 	for _, service := range slices.Sorted(maps.Keys(s.indexes)) {
-		index, rareCount, rowCount := s.indexes[service], 0, int64(0)
-		statements := s.selectStatements(index, names)
+		index, rowLimit := s.indexes[service], maxRowsPerService
+		isNamed := len(names.FindMentions(service)) > 0
+		if index.IsTool || isNamed || s.Extent == AllServices {
+			rowLimit = maxRowsPerRead
+		}
 		// Frequent statements have a read of their own, so that they displace no rare one.
-		for _, statement := range statements {
-			if rowCount += statement.Count; rowCount < maxRowsPerRead {
-				rareCount++
+		var rare, frequent []Statement
+		var rowCount int64
+		for _, statement := range s.selectStatements(index, isNamed) {
+			if isRoutine := statement.IsSteady && !index.IsTool && (!isNamed || statement.Count > maxRowsPerService); isRoutine ||
+				rowCount+statement.Count >= int64(rowLimit) {
+				frequent = append(frequent, statement)
+			} else {
+				rare, rowCount = append(rare, statement), rowCount+statement.Count
 			}
 		}
-		for _, part := range [...][]Statement{statements[:rareCount], statements[rareCount:]} {
-			if len(part) > 0 {
-				reads = append(reads, planRead(index, part, names))
-			}
+		if len(rare) > 0 {
+			reads = append(reads, planRead(index, rare, allNames, rowLimit))
+		}
+		// A push to many instances is frequent but not steady. Of a steady statement, a few rows tell evaluations of flags.
+		bursts := slices.DeleteFunc(slices.Clone(frequent), func(statement Statement) bool { return statement.IsSteady })
+		if !index.IsTool && len(bursts) > 0 {
+			reads = append(reads, planRead(index, bursts, allNames, rowLimit))
+		}
+		if !index.IsTool {
+			frequent, rowLimit = slices.DeleteFunc(frequent, func(statement Statement) bool {
+				return !statement.IsSteady || !statement.canBeEvaluation() || !isNamed && s.Extent != AllServices
+			}), evaluationSampleSize
+		}
+		if len(frequent) > 0 {
+			reads = append(reads, planRead(index, frequent, allNames, rowLimit))
 		}
 	}
 	slices.SortStableFunc(reads, func(left, right *Read) int {
@@ -107,39 +128,34 @@ func (s *Search) PlanReads() (selected []*Read) {
 			s.IsTruncated = s.IsTruncated || read.hasChanges
 			continue
 		}
-		s.IsTruncated = s.IsTruncated || read.hasChanges && read.rowCount > maxRowsPerRead
-		rowCount, scannedCount = rowCount+min(read.rowCount, maxRowsPerRead), scannedCount+read.scannedCount
+		s.IsTruncated = s.IsTruncated || read.hasChanges && read.rowCount > maxRowsPerRead && read.Request.Limit == maxRowsPerRead
+		rowCount, scannedCount = rowCount+min(read.rowCount, int64(read.Request.Limit)), scannedCount+read.scannedCount
 		selected = append(selected, read)
 	}
 	return selected
 }
 
-// selectStatements returns the statements of index that are worth their rows. A service with spans seldom logs the change
-// of another, so unless it is named, its statements count only in a small tenant or by their words.
-func (s *Search) selectStatements(index *ServiceIndex, names Names) []Statement {
-	const maxSmallServiceCount, maxUnnamedCount, maxSteadyCount = 100, 50, 200
-	if index.IsTool || len(index.Statements) == 0 {
-		return index.Statements
-	}
-	isNamed := len(names.FindMentions(index.Service)) > 0
-	return slices.DeleteFunc(slices.Clone(index.Statements), func(statement Statement) bool {
-		isOfFlags := statement.Template == "" || strings.Contains(statement.Template, "flag")
+// selectStatements returns the statements of index that are worth their rows. Of a service with requests, those are the
+// ones whose words suggest a change, and the last few that are new. Unless isNamed, several instances must log those.
+func (s *Search) selectStatements(index *ServiceIndex, isNamed bool) (selected []Statement) {
+	const maxMessageCount = 8
+	var messages []Statement
+	for _, statement := range index.Statements {
 		switch {
-		case !statement.SuggestsChange && statement.isOngoing() && !isOfFlags:
-			return true
-		case isNamed:
-			return statement.IsSteady && statement.Count > maxSteadyCount && !isOfFlags
-		case len(s.Names) == 0:
-			return statement.IsSteady && statement.Count > maxUnnamedCount && !(isOfFlags && s.HasAllMessages) ||
-				!statement.SuggestsChange && !s.HasAllMessages
-		default:
-			return statement.Count > maxUnnamedCount ||
-				len(s.indexes) > maxSmallServiceCount && (!statement.SuggestsChange || len(names.FindMentions(statement.Template)) == 0)
+		case index.IsTool || statement.SuggestsChange || statement.canBeEvaluation():
+			selected = append(selected, statement)
+		case s.HasMessages && !statement.isOngoing() && (isNamed || statement.IsBurst || s.Extent == AllServices):
+			messages = append(messages, statement)
 		}
+	}
+	slices.SortStableFunc(messages, func(left, right Statement) int {
+		return cmp.Or(cmp.Compare(min(left.HistoryCount, 1), min(right.HistoryCount, 1)),
+			cmp.Compare(right.Times.End, left.Times.End))
 	})
+	return append(selected, messages[:min(len(messages), maxMessageCount)]...)
 }
 
-func planRead(index *ServiceIndex, statements []Statement, names Names) *Read {
+func planRead(index *ServiceIndex, statements []Statement, names Names, rowLimit int) *Read {
 	read := &Read{Service: index.Service, priority: priorityRare}
 	var templates []string
 	var times model.TimeRange
@@ -171,7 +187,7 @@ func planRead(index *ServiceIndex, statements []Statement, names Names) *Read {
 			read.Request.Filter = read.Request.Filter[:1]
 		}
 	}
-	read.Request.Order, read.Request.Limit = query.OrderDescending, maxRowsPerRead
+	read.Request.Order, read.Request.Limit = query.OrderDescending, rowLimit
 	return read
 }
 
@@ -188,7 +204,7 @@ func (s *Search) PlanFurtherReads(reads []*Read) (furtherReads []*Read) {
 		if counts := planVariantCount(read); counts != nil {
 			furtherReads = append(furtherReads, counts)
 		}
-		if len(s.Names) > 0 && len(read.Rows) == maxRowsPerRead {
+		if len(s.listNames()) > 0 && len(read.Rows) == maxRowsPerRead {
 			furtherReads = append(furtherReads, s.planNamedReads(read)...)
 		}
 	}
@@ -199,7 +215,7 @@ func (s *Search) PlanFurtherReads(reads []*Read) (furtherReads []*Read) {
 func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 	const maxFieldCount, sampleSize = 3, 100
 	var patterns []string
-	for _, name := range s.Names {
+	for _, name := range s.listNames() {
 		patterns = append(patterns, regexp.QuoteMeta(strings.ToValidUTF8(name[:min(len(name), maxValueBytes)], "")))
 	}
 	mentionCounts := map[string]int{}
@@ -257,9 +273,9 @@ func (s *Search) ListChanges(reads []*Read) []Change {
 		wasSeen := isSeen[key]
 		isSeen[key] = true
 		return wasSeen
-	})), NewNames(s.Names...)
+	})), NewNames(s.listNames()...)
 	return slices.DeleteFunc(changes, func(change Change) bool {
-		return !s.HasAllMessages && !change.Kind.IsDeliberate() && !change.IsUntargeted && len(change.Services) > 0 &&
+		return s.Extent != AllServices && !change.Kind.IsDeliberate() && !change.IsUntargeted && len(change.Services) > 0 &&
 			len(names.FindMentions(strings.Join(change.Services, " "))) == 0
 	})
 }

@@ -68,3 +68,24 @@ func (c *Change) MentionsVersion(version string) bool {
 		return strings.TrimPrefix(token, "v") == strings.TrimPrefix(version, "v")
 	})
 }
+
+// MergeLists adds the changes of another search to known. Each search can have seen only some services of a change.
+func MergeLists(known, added []Change) []Change {
+	knownCount := len(known)
+	for _, change := range added {
+		index := slices.IndexFunc(known[:knownCount], func(other Change) bool {
+			gapNanos := max(other.Times.Start-change.Times.Start, change.Times.Start-other.Times.Start)
+			return other.ID == change.ID && change.ID != "" && other.Kind == change.Kind && gapNanos <= maxKindGap ||
+				gapNanos == 0 && other.Records[0].Text == change.Records[0].Text
+		})
+		if index < 0 {
+			known = append(known, change)
+		} else if merged := &known[index]; merged.IsUntargeted && !change.IsUntargeted {
+			*merged = change
+		} else if !change.IsUntargeted {
+			merged.Services = sortDistinct(append(merged.Services, change.Services...))
+			merged.Hosts = sortDistinct(append(merged.Hosts, change.Hosts...))
+		}
+	}
+	return known
+}

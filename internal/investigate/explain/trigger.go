@@ -66,17 +66,24 @@ func (c *triggerChoice) getDistance(change *changes.Change) int {
 	return -1
 }
 
-// ListTriggerNames returns the services and attribute values whose changes are the most likely triggers of i.
-func (i *Incident) ListTriggerNames(scope *localize.Scope) (names []string) {
-	const maxServiceCount = 16
-	services := slices.Concat(scope.Graph.ListNeighbours(i.Service, 1)...)
-	for _, service := range services[:min(len(services), maxServiceCount)] {
-		names = append(names, changes.GetShortName(service))
+// ListTriggerNames returns the location of i with the values that its bad records have, and a few of its neighbours.
+func (i *Incident) ListTriggerNames(scope *localize.Scope) (names, neighbours []string) {
+	const maxNeighbourCount = 12
+	names = []string{changes.GetShortName(i.Service)}
+	if scope.Services[i.Service] != nil {
+		names[0] = i.Service
+	}
+	if len(i.CallPaths) > 0 {
+		names = append(names, i.CallPaths[0].Service)
 	}
 	for _, separator := range i.Contrast.Separators {
 		names = append(names, listSeparatorNames(separator)...)
 	}
-	return names
+	for _, service := range slices.Concat(scope.Graph.ListCallers(i.Service), scope.Graph.ListCallees(i.Service)) {
+		neighbours = append(neighbours, changes.GetShortName(service))
+	}
+	slices.Sort(names)
+	return slices.Compact(names), neighbours[:min(len(neighbours), maxNeighbourCount)]
 }
 
 // proposeChanges returns a hypothesis for each change of the location other than a release.
@@ -185,8 +192,10 @@ func (i *Incident) canFollowRelease(service string, rollout *detect.Rollout) boo
 	isPossible := slices.ContainsFunc(i.Mechanisms, func(m *Mechanism) bool {
 		return m.Service == service && m.GetVersion() == rollout.Version && !m.IsRefuted && m.Features[parameters.Control] >= 0
 	})
-	addsCalls := best.Mechanism != nil && best.Mechanism.IsOutbound ||
-		len(i.CallPaths) > 0 && i.CallPaths[0].Type == localize.OriginRepeats
+	addsCalls := best.Mechanism != nil && best.Mechanism.IsOutbound
+	if len(i.CallPaths) > 0 && i.CallPaths[0].Type == localize.OriginRepeats {
+		addsCalls = isPossible // The calls of each version were counted.
+	}
 	return service == best.Service && (best.Kind == attribution.KindTraffic && addsCalls ||
 		best.Kind == attribution.KindAttribute && isPossible && best.Separator.Class == semconv.KeyOther)
 }
