@@ -208,7 +208,7 @@ func (t *flowTracer) traceFlows(
 		visited = append(visited, inflow.Service)
 	}
 	if len(flows) == 1 && !flows[0].IsOutbound && (flows[0].Service == component && t.symptom.Kind == detect.Lag ||
-		flows[0].IsNew() && slices.Contains(degradedNames, flows[0].Name) && len(degradedNames) == 1) {
+		flows[0].Baseline == 0 && slices.Contains(degradedNames, flows[0].Name) && len(degradedNames) == 1) {
 		// A consumer's own rate is not that of its producers, and nothing shows that fewer new requests are healthy.
 		return nil, 0, nil
 	}

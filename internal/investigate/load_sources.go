@@ -166,7 +166,13 @@ func (s *loadStage) selectSpans(service string, filters []query.Filter) (*attrib
 	rate := s.scope.SumRates(model.Traces, service)
 	group := &attribution.RecordGroup{Service: service, Signal: model.Traces, Filters: filters}
 	if rate > 0 {
-		group.Windows = s.scope.SelectWindows(s.symptom, rate, breakdownSampleSize)
+		first := s.symptom // Failures can follow long after a queue has begun to grow.
+		for _, link := range s.incident.Links {
+			if link.IsTraceable() && link.HasOnset && !link.IsProvisional && link.Cells.First < first.Cells.First {
+				first = link.Symptom
+			}
+		}
+		group.Windows = report.SelectLoadWindows(s.scope, s.symptom, first, rate, breakdownSampleSize)
 	}
 	return group, rate
 }

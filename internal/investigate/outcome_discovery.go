@@ -151,7 +151,9 @@ func (a *detectionStage) discoverRecordOutcomes(
 		symptoms[index] = symptom
 		return nil
 	}))
-	return slices.DeleteFunc(symptoms, func(symptom detect.Symptom) bool { return !symptom.IsSignificant() }), err
+	return slices.DeleteFunc(symptoms, func(symptom detect.Symptom) bool {
+		return !detect.NeedsBreakdown(&symptom.Shift)
+	}), err
 }
 
 var outcomePattern = regexp.MustCompile("(?i)" + strings.Join(slices.Concat(semconv.DeclineWords, semconv.DecisionWords), "|"))

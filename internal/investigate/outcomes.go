@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/breakdown"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -31,7 +32,8 @@ func (a *detectionStage) examineOutcomes(ctx context.Context) error {
 		return err
 	})
 	for index, result := range results {
-		symptoms[index].Segments = result.Segments
+		symptom := symptoms[index]
+		symptom.Segments, symptom.Evidence = result.Segments, max(symptom.Evidence, min(result.Evidence, symptom.MaxEvidence))
 	}
 	for _, symptom := range symptoms {
 		var mixShare float64
@@ -91,6 +93,10 @@ func findSegments(windows breakdown.Windows, exposures [2]float64) (result break
 		counts := windows.CountRecords(segment)
 		if !isShare || detect.RejectionTest.ComputeEffect(counts[0].GetLevel(), counts[1].GetLevel()) >= 1 {
 			result.Segments = append(result.Segments, segment)
+		}
+		if isShare { // The share of one segment can be clear although that of all is not.
+			separator := attribution.Separator{Deviance: changepoint.ComputeBinomialDeviance(counts[0], counts[1])}
+			result.Evidence = max(result.Evidence, separator.GetEvidence())
 		}
 	}
 	if isShare && result.Segments == nil {

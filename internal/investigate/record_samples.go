@@ -50,8 +50,9 @@ type breakdownResult struct {
 	Segment breakdown.Segment `cbor:"1,keyasint,omitempty"`
 	Name    string            `cbor:"2,keyasint,omitempty"`
 	IsRare  bool              `cbor:"5,keyasint,omitempty"` // In the baseline, for questionSender.
-	// Segments and MixShare answer questionSegments.
+	// Segments, their Evidence and MixShare answer questionSegments.
 	Segments []breakdown.Segment `cbor:"3,keyasint,omitempty"`
+	Evidence float64             `cbor:"6,keyasint,omitempty"`
 	MixShare float64             `cbor:"4,keyasint,omitempty"`
 }
 

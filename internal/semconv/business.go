@@ -39,7 +39,10 @@ func IsDecline(key string, value any) bool {
 }
 
 // IsSuccess reports whether the value of an attribute with StatesDecision is known to be a good outcome.
-func IsSuccess(value any) bool { return parseName(fmt.Sprint(value)).is(successWords...) }
+func IsSuccess(value any) bool {
+	const iso8583Approved = "00"
+	return value == iso8583Approved || parseName(fmt.Sprint(value)).is(successWords...)
+}
 
 // CanBeDecline is false for a value that states a success, an HTTP status, or a step that a request has not needed.
 func CanBeDecline(value any) bool {

@@ -44,3 +44,11 @@ func IsCacheProduct(value any) bool {
 	text, _ := value.(string)
 	return slices.Contains(CacheProducts, text)
 }
+
+// IsConnectionSetup reports whether a client span's name is a step of opening or checking a connection. Clients repeat
+// those once their calls fail.
+func IsConnectionSetup(spanName string) bool {
+	name := parseName(spanName)
+	return !strings.Contains(spanName, "/") &&
+		(name.has("connect", "dial", "handshake", "reset_session") || name.is("hello", "auth", "ping", "client"))
+}

@@ -22,7 +22,7 @@ type outcomeKey struct {
 }
 
 // listOutcomeKeys returns the keys with a bad value, in a fixed order. A value is bad if it says so. Under a key that
-// states a decision, so is any other than the most frequent one of the baseline.
+// states a decision, and has a known success, so is a value of unknown meaning.
 func (w Windows) listOutcomeKeys() (keys []outcomeKey) {
 	const maxValueCount = 32
 	table, valuesByKey := w.countConditions(nil), map[string][]Condition{}
@@ -38,14 +38,12 @@ func (w Windows) listOutcomeKeys() (keys []outcomeKey) {
 			key.counts[0].Weight += table[c][0].Weight
 			key.counts[1].Weight += table[c][1].Weight
 		}
-		// A usual value that has vanished can have been renamed.
-		usual := slices.IndexFunc(values, func(c Condition) bool {
-			return 2*table[c][0].Weight > key.counts[0].Weight && table[c][1].Weight > 0 &&
-				semconv.StatesDecision(c.Key) && !semconv.IsDecline(c.Key, c.Value)
+		// A success that has vanished can have been renamed.
+		hasSuccess := semconv.StatesDecision(values[0].Key) && slices.ContainsFunc(values, func(c Condition) bool {
+			return semconv.IsSuccess(c.Value) && table[c][0].Weight > 0 && table[c][1].Weight > 0
 		})
-		hasSuccess := slices.ContainsFunc(values, func(c Condition) bool { return semconv.IsSuccess(c.Value) })
 		for _, c := range values {
-			if semconv.IsDecline(c.Key, c.Value) || usual >= 0 && (hasSuccess || c != values[usual]) && semconv.CanBeDecline(c.Value) {
+			if semconv.IsDecline(c.Key, c.Value) || hasSuccess && semconv.CanBeDecline(c.Value) {
 				key.badValues = append(key.badValues, c)
 				key.counts[0].Sum += table[c][0].Weight
 				key.counts[1].Sum += table[c][1].Weight

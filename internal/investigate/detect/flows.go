@@ -34,8 +34,8 @@ func (f *Flow) GetAddedRate() float64 { return f.Current - f.Baseline }
 // GetRatio returns the factor of the rise, which is at most 100.
 func (f *Flow) GetRatio() float64 { return f.Current / max(f.Baseline, f.Current/100) }
 
-// IsNew reports whether the baseline has hardly any of the spans, so that no retries could multiply them as much.
-func (f *Flow) IsNew() bool { return f.GetRatio() >= 30 }
+// IsNew reports whether the baseline has hardly any spans of any operation, so that no retries multiply them as much.
+func (f *Flow) IsNew() bool { return f.Current >= 30*f.UsualRate }
 
 // IsLarge reports whether f would be an observation without a symptom.
 func (f *Flow) IsLarge() bool { return f.GetRatio() >= surgeRatio }
@@ -48,7 +48,8 @@ func FindFlows(input Input, reference *changepoint.Shift) (flows []*Flow) {
 	var peers []summary.Peer
 	callsByPeer := map[summary.Peer][]summary.Operation{}
 	for _, operation := range d.Summary.Operations {
-		if operation.Role == semconv.RoleOutbound && operation.Peer.Name != "" {
+		if operation.Role == semconv.RoleOutbound && operation.Peer.Name != "" &&
+			!semconv.IsConnectionSetup(operation.Name) {
 			if callsByPeer[operation.Peer] == nil {
 				peers = append(peers, operation.Peer)
 			}

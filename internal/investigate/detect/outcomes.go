@@ -29,7 +29,7 @@ func (s *Symptom) IsRequested() bool { return s.Kind == Named && s.BadValues == 
 // SetBadValues makes s, which is a shift of NamedShareTest, the share of the records with any of values.
 func (s *Symptom) SetBadValues(values []breakdown.Condition) {
 	effect := RejectionTest.ComputeEffect(s.Baseline, s.Current)
-	s.BadValues, s.IsDiluted, s.Effect = values, effect < 1, min(s.Effect, max(effect, 1))
+	s.BadValues, s.IsDiluted, s.Effect = values, effect < 1 || !s.IsSignificant(), min(s.Effect, max(effect, 1))
 	s.Severity = ComputeSeverity(&s.Shift, requestSeverity)
 	if s.Signal != model.Metrics {
 		s.Name = values[0].String()
@@ -37,6 +37,11 @@ func (s *Symptom) SetBadValues(values []breakdown.Condition) {
 			s.Name += fmt.Sprint(" or ", other.Value)
 		}
 	}
+}
+
+// NeedsBreakdown reports whether shift, of NamedShareTest, can be significant in one segment.
+func NeedsBreakdown(shift *changepoint.Shift) bool {
+	return shift.IsSignificant() || shift.Effect >= 1 && shift.Z*shift.Z >= 2*ComputeMinEvidence(1) && !shift.CanBeChronic
 }
 
 // MoveCells adapts s to a timeline that has cellCount more cells at its start.
@@ -54,11 +59,12 @@ func FindNamedShare(timeline *changepoint.Timeline, shares, allShares changepoin
 	symptom := Symptom{Shift: timeline.Scan(shares, NamedShareTest), Kind: Named, Unit: UnitRatio}
 	if !symptom.IsSignificant() {
 		shift := timeline.Scan(allShares, NamedShareTest)
-		if usual := shares.Sum(shift.BaselineCells); usual.Sum >= minSelectiveShare*usual.Weight {
+		if usual := shares.Sum(shift.BaselineCells); NeedsBreakdown(&shift) &&
+			usual.Sum >= minSelectiveShare*usual.Weight {
 			symptom.Shift, symptom.IsOfAllRecords = shift, true
 		}
 	}
-	if symptom.IsSignificant() {
+	if NeedsBreakdown(&symptom.Shift) {
 		symptom.BadRate = shares.Sum(symptom.Cells).Sum / timeline.GetDuration(symptom.Cells).Seconds()
 	}
 	return symptom

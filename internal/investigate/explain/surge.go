@@ -11,7 +11,6 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/parameters"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -134,18 +133,21 @@ func (p *proposal) measureLoad(load *attribution.Load) Features {
 	const minGrowth = 0.15
 	isExhausted := p.plain.Kind == attribution.KindResource || p.plain.Mechanism != nil || p.symptom.Kind == detect.Lag
 	isAtLimit := isExhausted || p.hasOverloadStatus()
-	control := convertBool(isAtLimit)/2 - convertBool(!isAtLimit && !isSlow(p.plain.Candidate))/4
+	control := convertBool(isAtLimit) / 2
+	if !isAtLimit && !isSlow(p.plain.Candidate) {
+		control = -0.25 - convertBool(load.Service != p.plain.Service)/4
+	}
 	features := Features{parameters.Change: 1}
 	hasSource := load.Cache != nil || load.Sender != nil && load.Sender.Segment != nil
 	if len(load.Flows) > 0 {
-		origin := load.Flows[0]
+		origin, last := load.Flows[0], load.Flows[len(load.Flows)-1]
 		// New calls, such as the queries of a report, can be few and expensive.
-		isSmall := load.Growth < minGrowth && !origin.IsNew() || !slices.ContainsFunc(load.Flows, (*detect.Flow).IsLarge)
+		isSmall := load.Growth < minGrowth && !origin.IsNew() || !last.IsLarge()
 		control -= convertBool(isSmall) / 2
 		if hasSource = hasSource || origin.IsNew(); !hasSource && p.canBeRetries(origin, control) {
 			control = measureRetryLoop(load, isExhausted && !p.waitsForPool())
 		}
-		features[parameters.Delay] = p.measureSurgeDelay(&origin.Symptom)
+		features[parameters.Delay] = max(p.measureSurgeDelay(&origin.Symptom), p.measureSurgeDelay(&last.Symptom))
 	}
 	features[parameters.Control], features[parameters.LoadSource] = control, convertBool(hasSource && control >= 0)
 	return features
@@ -158,7 +160,7 @@ func (p *proposal) canBeRetries(origin *detect.Flow, control float64) bool {
 	if !origin.IsOutbound && len(p.Graph.ListCallers(origin.Service)) == 0 && control >= 0 {
 		return false
 	}
-	return origin.CanBeRetries || origin.Signal == model.Metrics &&
+	return origin.CanBeRetries || !origin.IsOutbound && p.plain.Mechanism == nil &&
 		slices.ContainsFunc(p.plain.Links, func(link localize.Link) bool {
 			return link.Kind == detect.Failures && link.Unit == detect.UnitRatio && link.Current >= minRetriedShare
 		})

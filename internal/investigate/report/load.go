@@ -161,11 +161,11 @@ func (p *CausePlan) planRetryLink() {
 	}
 }
 
-// addMeasuredLink adds link with the sentence claim, unless the first of measurements has no level. The sentences of
+// addMeasuredLink adds link with the sentence claim, unless the first of measurements shows no change. The sentences of
 // measurements follow it, and are also in the summary of the cause.
 func (p *CausePlan) addMeasuredLink(link linkPlan, claim string, measurements ...measurement) {
 	link.queries, link.describe = listQueries(measurements...), func() string {
-		if describeMeasurements(measurements[0]) == "" {
+		if figure, clause := measurements[0].evaluate(); clause == "" || figure.Current == figure.Baseline {
 			return ""
 		}
 		return joinSentences(claim, describeMeasurements(measurements...))

@@ -67,7 +67,11 @@ func describeOutcome(d *attribution.Diagnosis) string {
 	if whole.Outcome = nil; d.Separator != nil && strings.Contains(formatSegments(d.Outcome.Segments), d.Separator.Name+"=") {
 		whole.Separator, whole.Kind = nil, attribution.KindService
 	}
-	return describeFault(&whole) + " with " + formatSegments(d.Outcome.Segments)
+	text := describeFault(&whole)
+	if !d.GetSymptom().IsOutcome() {
+		text += ", and " + describeSymptom(d.Outcome)
+	}
+	return text + " with " + formatSegments(d.Outcome.Segments)
 }
 
 // getReportedKind returns the kind of symptom in a result, in which only the request's own symptom is named.

@@ -67,7 +67,7 @@ func FindUnknownOutcomes(timeline *changepoint.Timeline, rollups *summary.Summar
 		}
 	}
 	shares := d.buildShares(f, semconv.OutcomeRejected)
-	if shift := d.scan(f, shares, detect.NamedShareTest); shift.IsSignificant() {
+	if shift := d.scan(f, shares, detect.NamedShareTest); detect.NeedsBreakdown(&shift) {
 		symptom := d.addSymptom(f, detect.Rejections, shift, detect.MeasureShare, shares)
 		symptom.Unit, symptom.OutcomeKeys = detect.UnitRatio, []string{badValues[0].Key}
 		symptom.SetBadValues(badValues)
@@ -98,7 +98,7 @@ func (d *detector) detectDilutedOutcome(f *family, kind detect.Kind, shares chan
 		!detect.IsBusinessMetric(f.name, f.outcomeKeys) {
 		return
 	}
-	if shift := d.scan(f, shares, detect.NamedShareTest); shift.IsSignificant() {
+	if shift := d.scan(f, shares, detect.NamedShareTest); detect.NeedsBreakdown(&shift) {
 		symptom := d.addSymptom(f, kind, shift, detect.MeasureShare, shares)
 		symptom.Unit, symptom.IsDiluted = detect.UnitRatio, true
 		rateFailures(symptom, &shift, shares)
