@@ -51,7 +51,7 @@ func (a *screenStage) findLoad(ctx context.Context, incident *explain.Incident) 
 		best = cmp.Or(best, load)
 	}
 	// More work for each request reaches all instances, and shows only in rows.
-	if !incident.IsSlow(a.scope) || incident.IsProvisional() ||
+	if !incident.IsSlow(a.scope) || incident.IsProvisional() || !incident.IsExhausted(a.scope) &&
 		slices.ContainsFunc(incident.Contrast.Separators, func(s *attribution.Separator) bool { return s.IsResource }) {
 		return best, nil
 	}

@@ -100,7 +100,7 @@ func TestFindSender(t *testing.T) {
 }
 
 func TestFindLargerRequestsNeedsASegmentUnderAnUnknownKey(t *testing.T) {
-	for expected, issuerCount := range map[string]int{"weight [[issuer=0]]": 1, " [[]]": 8} {
+	for expected, issuerCount := range map[string]int{"attr.weight [[issuer=0]]": 1, " [[]]": 8} {
 		w := drawWindows([2]int{1000, 1000}, func(request *testRequest, isCurrent bool, _ *rand.Rand) float64 {
 			if isCurrent && request.issuer < issuerCount {
 				request.size *= 30

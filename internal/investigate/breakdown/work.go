@@ -60,7 +60,7 @@ const DurationField = "duration_ns"
 // FindLongerRequests returns the value whose spans have come to take much of the time of all, because each takes far
 // longer than the others. A queue alone would delay all alike.
 func (w Windows) FindLongerRequests() (segment Segment) {
-	const minShare, minRatio, minCount = 0.4, 3, 10
+	const minShare, minRatio, minCount = 0.3, 2.5, 10
 	s := newSearch(w, [2]float64{1, 1})
 	for window := range w {
 		w[window] = slices.Clone(w[window])

@@ -72,7 +72,8 @@ func FindFlows(input Input, reference *changepoint.Shift) (flows []*Flow) {
 func (d *detector) isOnlySampledMore(shift *changepoint.Shift) bool {
 	const maxUnchangedRatio = 1.15
 	counted := d.GetMetricTraffic()
-	return counted != nil && counted.CountCells(shift.Cells) > 2 && counted.Sum(shift.BaselineCells).Sum > 0 &&
+	return counted != nil && counted.CountCells(shift.Cells) > 2 &&
+		counted.Sum(shift.BaselineCells).GetLevel()*maxUnchangedRatio > shift.Current &&
 		counted.ComputeRatio(shift) < maxUnchangedRatio && d.fillFlowRates(d.requests, shift).ComputeRatio(shift) >= surgeRatio
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/parameters"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -83,8 +84,10 @@ func (p *proposal) proposeSurge() []*Mechanism {
 	m.Service, m.Kind, m.Load, m.Retries = load.Service, attribution.KindTraffic, new(*load), nil
 	m.Load.ComponentKind = p.plain.Kind
 	for _, other := range p.proposeAttributeValues() {
-		if explainsSeparator(load, other.Separator) {
-			m.Features[parameters.Separation] = max(m.Features[parameters.Separation], other.Features[parameters.Separation])
+		if other.Features.computeScore() > 0 && m.Features[parameters.Control] >= 0 && explainsSeparator(load, other.Separator) &&
+			other.Features[parameters.Separation] > m.Features[parameters.Separation] {
+			m.Features[parameters.Separation] = other.Features[parameters.Separation]
+			m.Features[parameters.Leakage] = other.Features[parameters.Leakage]
 		}
 	}
 	var releases []*Mechanism
@@ -103,8 +106,13 @@ func (p *proposal) proposeSurge() []*Mechanism {
 }
 
 // explainsSeparator reports whether the bad records of separator are the cache misses or the requests of load.
+// Near their capacity, the queues of like instances also differ for minutes.
 func explainsSeparator(load *attribution.Load, separator *attribution.Separator) bool {
 	condition := breakdown.Condition{Key: separator.Name, Value: separator.Values[0]}
+	if separator.IsResource {
+		return separator.Class != semconv.KeyVersion && len(load.Flows) > 0 && !load.IsRetries() &&
+			3*separator.Affected.Current.Weight >= separator.Others.Current.Weight
+	}
 	return load.Cache != nil && semconv.IsCacheMiss(condition.Key, condition.Value) ||
 		load.Sender != nil && slices.Contains(load.Sender.Segment, condition) &&
 			(len(load.Flows) == 0 || !load.Flows[0].CanBeRetries)
@@ -130,21 +138,19 @@ func (p *proposal) proposeRepeatedCalls() []*Mechanism {
 // measureLoad returns the features of the hypothesis that load is the cause. Load harms requests only through a queue
 // or a limit, and a small rise only if something has visibly run out.
 func (p *proposal) measureLoad(load *attribution.Load) Features {
-	const minGrowth = 0.15
+	const minGrowth, maxUsualRatio = 0.15, 3
 	isExhausted := p.plain.Kind == attribution.KindResource || p.plain.Mechanism != nil || p.symptom.Kind == detect.Lag
-	isAtLimit := isExhausted || p.hasOverloadStatus()
-	control := convertBool(isAtLimit) / 2
-	if !isAtLimit && !isSlow(p.plain.Candidate) {
-		control = -0.25 - convertBool(load.Service != p.plain.Service)/4
-	}
-	features := Features{parameters.Change: 1}
+	isAtLimit, isQueued := isExhausted || p.hasOverloadStatus(), isSlow(p.plain.Candidate)
+	control, features := convertBool(isAtLimit)/2-convertBool(!isAtLimit && !isQueued)/4, Features{parameters.Change: 1}
 	hasSource := load.Cache != nil || load.Sender != nil && load.Sender.Segment != nil
 	if len(load.Flows) > 0 {
 		origin, last := load.Flows[0], load.Flows[len(load.Flows)-1]
-		// New calls, such as the queries of a report, can be few and expensive.
-		isSmall := load.Growth < minGrowth && !origin.IsNew() || !last.IsLarge()
-		control -= convertBool(isSmall) / 2
-		if hasSource = hasSource || origin.IsNew(); !hasSource && p.canBeRetries(origin, control) {
+		hasSource = hasSource || origin.IsNew()
+		// Demand often doubles by chance. New calls, such as the queries of a report, can be few and expensive.
+		canBeChance := !isAtLimit && !hasSource && !origin.IsOutbound && load.Service != p.plain.Service &&
+			(!isQueued || origin.GetRatio() < maxUsualRatio && p.plain.Kind != attribution.KindDependency)
+		control -= convertBool(load.Growth < minGrowth && !origin.IsNew() || !last.IsLarge() || canBeChance) / 2
+		if !hasSource && p.canBeRetries(origin, control) {
 			control = measureRetryLoop(load, isExhausted && !p.waitsForPool())
 		}
 		features[parameters.Delay] = max(p.measureSurgeDelay(&origin.Symptom), p.measureSurgeDelay(&last.Symptom))
@@ -157,7 +163,8 @@ func (p *proposal) measureLoad(load *attribution.Load) Features {
 // wait less for a failure, so their added requests need a sign of overload, which gives them a control of at least 0.
 func (p *proposal) canBeRetries(origin *detect.Flow, control float64) bool {
 	const minRetriedShare = 0.2
-	if !origin.IsOutbound && len(p.Graph.ListCallers(origin.Service)) == 0 && control >= 0 {
+	isEntry := !origin.IsOutbound && len(p.Graph.ListCallers(origin.Service)) == 0
+	if isEntry && (control >= 0 || origin.Signal == model.Traces && !origin.CanBeRetries) {
 		return false
 	}
 	return origin.CanBeRetries || !origin.IsOutbound && p.plain.Mechanism == nil &&
@@ -167,10 +174,10 @@ func (p *proposal) canBeRetries(origin *detect.Flow, control float64) bool {
 }
 
 // measureRetryLoop returns the parameters.Control of retries. They sustain an overload if the exhausted component
-// completes more requests than before, for callers that no longer wait: it has then lost no capacity. A tripled load
-// leaves that open.
+// completes more requests than before, for callers that no longer wait: it has then lost no capacity. More load than three attempts
+// give leaves that open.
 func measureRetryLoop(load *attribution.Load, isExhausted bool) float64 {
-	const minSuccessRatio, minLoadRatio = 1.5, 3
+	const minSuccessRatio, minLoadRatio = 1.5, 3.3
 	switch {
 	case isExhausted && load.Flows[len(load.Flows)-1].SuccessRatio >= minSuccessRatio:
 		return 0.5
