@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -84,7 +85,8 @@ func (a *detectionStage) weighEarlierEpisodes(ctx context.Context) error {
 	}
 	a.scope.SelectSymptoms()
 	return a.readLookback(ctx, detailPrecision, func(service *detect.Findings) (tables summary.Tables) {
-		if len(service.Symptoms) == 0 || service.ComputeEvidence() >= detect.ClearEvidence || a.scope.InheritsAllDegradation(service) {
+		if len(service.Symptoms) == 0 || service.ComputeEvidence() >= max(detect.ClearEvidence, a.scope.MinEvidence+2*changepoint.MinEvidence) ||
+			a.scope.InheritsAllDegradation(service) {
 			return 0
 		}
 		for index := range service.Symptoms {

@@ -34,6 +34,9 @@ func (a *detectionStage) screenDetails(ctx context.Context, observedFromNanos in
 	task := servicesTask{
 		Layout: a.layout, MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)), ObservedFromNanos: observedFromNanos,
 	}
+	for _, service := range a.scope.Services { // The health screen did not know the size of the scope.
+		service.Score = service.ComputeScore(task.MinEvidence)
+	}
 	if a.scope.Root != "" {
 		task.Services = a.scope.ListServices()
 	}

@@ -177,7 +177,7 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	}
 	evidence, last := float64(burstCount*(1+portable.Log(max(size, 1)))), s.series[shift.Cells.End-1]
 	if s.test.TailRate > 0 {
-		evidence = min(evidence, s.test.TailRate*(shift.Current-shift.Baseline)*s.sumCells(shift.Cells).Weight)
+		evidence = min(evidence, s.test.TailRate*(shift.Current-shift.Baseline)*max(s.sumCells(shift.Cells).Weight-1, 0))
 	}
 	if s.test.IsFailureShare && s.test.Interval.Seconds() > burstSeconds && 4*activeSeconds < 7*s.test.Interval.Seconds() {
 		// One observation can hold an outage of all requests, which is briefer by their share.
@@ -203,6 +203,7 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	if len(earlier) >= 2 || len(earlier) == 1 && episodeCount > 2 || isInitialLevel || s.isDailyLevel(shift) {
 		shift.WeighRecurrences(&s.test, size, len(earlier))
 	} else if episodeCount > 2 { // Episodes that have always occurred are all this recent only by chance.
+		shift.CanBeBurst = false
 		shift.LimitEvidence(MinEvidence + float64(s.test.RecurrenceEvidence*portable.Log(1+size)) +
 			float64(float64(episodeCount-1)*portable.Log(1+s.GetDuration(history).Seconds()/seconds)))
 	}

@@ -52,8 +52,8 @@ type Findings struct {
 	Escalations []Symptom `cbor:"31,keyasint,omitempty"`
 	// Folded stays on the node that read the rollups.
 	Folded map[summary.Tables]FoldedTable `cbor:"-"`
-	// HasNewSeries means that the rows have first values of counters that the rollups lack. It stays there too.
-	HasNewSeries bool `cbor:"-"`
+	// HasNewSeries means that the rows have first values of counters that the rollups lack.
+	HasNewSeries bool `cbor:"70,keyasint,omitempty"`
 	// IsFolded means that a current operation, error template or host is only part of an overflow series.
 	IsFolded bool `cbor:"33,keyasint,omitempty"`
 	// SuspectPeers have more failed calls, which can be too few for a symptom.
@@ -151,8 +151,10 @@ func (f *Findings) AdoptRecurrences(timeline *changepoint.Timeline, longer *Find
 	for index := range f.Symptoms {
 		symptom := &f.Symptoms[index]
 		for _, other := range longer.Symptoms {
-			if other.CanBeChronic && other.Evidence < symptom.Evidence && other.HasSameSeries(symptom) &&
-				longerTimeline.GetTimes(other.Cells).Overlaps(timeline.GetTimes(symptom.Cells)) {
+			times := longerTimeline.GetTimes(other.Cells)
+			isRecurring := other.CanBeChronic || times.Start < timeline.GetTimes(symptom.BaselineCells).Start
+			if isRecurring && other.Evidence < symptom.Evidence && other.HasSameSeries(symptom) &&
+				times.Overlaps(timeline.GetTimes(symptom.Cells)) {
 				symptom.CanBeChronic, symptom.CanBeBurst, symptom.IsSelected, symptom.IsTooRecent = true, false, false, false
 				symptom.LimitEvidence(other.Evidence)
 			}

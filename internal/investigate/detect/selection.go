@@ -50,8 +50,13 @@ func SelectSymptoms(services []*Findings, serviceCount int) (minEvidence float64
 	}
 	slices.SortStableFunc(services, func(left, right *Findings) int { return cmp.Compare(evidence[right], evidence[left]) })
 	minEvidence = ComputeMinEvidence(serviceCount)
-	for index, service := range services {
-		if threshold := ComputeMinEvidence(serviceCount) - portable.Log(float64(index+1)); evidence[service] >= threshold {
+	rank := 0.0
+	for _, service := range services {
+		if !slices.ContainsFunc(service.Symptoms, func(symptom Symptom) bool { return !symptom.IsWarning }) {
+			continue // An observation is no discovery.
+		}
+		rank++
+		if threshold := ComputeMinEvidence(serviceCount) - portable.Log(rank); evidence[service] >= threshold {
 			minEvidence = threshold
 		}
 	}
@@ -84,7 +89,7 @@ func (s *selection) keepSymptoms(service *Findings, isSelected bool) {
 		case symptom.Evidence >= s.minEvidence, startsWithLead && symptom.IsSignificant(), s.joinsIncident(&symptom),
 			symptom.Kind == Named && symptom.IsSignificant() && symptom.Z*symptom.Z >= 2*ClearEvidence:
 			symptom.IsSelected = true
-		case symptom.isTooRecent():
+		case symptom.isTooRecent() && symptom.MaxEvidence >= s.minEvidence-maxMissingEvidence:
 			symptom.IsProvisional, symptom.IsTooRecent = true, true
 		case symptom.IsTraceable() && (startsWithLead || !hasLead && s.weakServiceCount < maxWeakServiceCount) &&
 			symptom.Evidence >= s.minEvidence-maxMissingEvidence && symptom.MaxEvidence >= s.minEvidence/2:
@@ -117,6 +122,19 @@ func (f *Findings) findClearestSymptom() Symptom {
 func (s *Symptom) isTooRecent() bool {
 	return s.CanBeBurst && s.Host == "" && !s.IsWarning && !s.IsProvisional && s.Effect >= 2 && s.Z*s.Z >= 2*ClearEvidence &&
 		2*s.MaxEvidence >= ComputeMinEvidence(1)
+}
+
+// ComputeScore returns the greatest score of the symptoms of f. New series need a closer look in any case.
+func (f *Findings) ComputeScore(minEvidence float64) (score float64) {
+	if f.HasNewSeries {
+		score = MinSuspectScore
+	}
+	for index := range f.Symptoms {
+		if symptom := &f.Symptoms[index]; !symptom.NeedsOnset {
+			score = max(score, symptom.ComputeScore(minEvidence))
+		}
+	}
+	return score
 }
 
 // ComputeScore returns a number that reaches 1 where s is degradation in a scope that needs minEvidence, and

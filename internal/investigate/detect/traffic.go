@@ -53,13 +53,15 @@ func (d *detector) examineTraffic() {
 		return
 	}
 	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
-	remainingShare, isKnown := d.measureOtherTraffic(&drop)
-	const minUnchangedShare, minMissingZ = 0.7, 7
-	if isKnown && remainingShare >= max(minUnchangedShare, (1+drop.Current/drop.Baseline)/2) {
+	other, isKnown := d.compareOtherTraffic(&drop)
+	const minMissingZ = 7
+	if isKnown && 2*other.Current/other.Baseline >= 1+drop.Current/drop.Baseline {
 		if drop.IsSignificant() && drop.Z >= minMissingZ && !isPartial {
 			d.findings.MissingSpans = d.Timeline.GetTimes(drop.Cells)
 		}
 		return
+	} else if isKnown {
+		drop.LimitEvidence(ComputeMinEvidence(1) + other.Evidence)
 	}
 	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
 	// Against a distant baseline, a tenth of the rate can still be the time of day.
@@ -148,11 +150,11 @@ func (d *detector) fillRequestRates() changepoint.Series {
 	})
 }
 
-// measureOtherTraffic returns the ratio of the request counters, or else the logs, during drop to their baseline. That
-// is unknown if the service has neither, or if it sends nothing at all during drop.
-func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare float64, isKnown bool) {
+// compareOtherTraffic compares the request counters, or else the logs, during drop with their baseline. The result is
+// unknown if the service has neither, or if it sends nothing at all during drop.
+func (d *detector) compareOtherTraffic(drop *changepoint.Shift) (other changepoint.Shift, isKnown bool) {
 	if d.findings.Extent.End <= d.Timeline.Cells[drop.Cells.First].End {
-		return 0, false
+		return other, false
 	}
 	logs := d.fillSeries(func(cell int) (float64, float64) {
 		if !d.isDelivered(model.Logs, cell) || !d.isActive(cell) {
@@ -170,10 +172,13 @@ func (d *detector) measureOtherTraffic(drop *changepoint.Shift) (remainingShare 
 		if before.GetLevel() > minRateRatio*drop.Baseline && after.Weight > 0 {
 			// Counters include the probes, which go on.
 			probeShare := 1 - float64(sumCells(d.requests, drop.BaselineCells).Count)/float64(sumCells(d.Summary.Requests, drop.BaselineCells).Count)
-			return (after.GetLevel()/before.GetLevel() - probeShare) / (1 - probeShare), true
+			other = changepoint.CompareSamples(before, after, LossTest)
+			probeRate := float64(probeShare * other.Baseline)
+			other.Baseline, other.Current = other.Baseline-probeRate, other.Current-probeRate
+			return other, true
 		}
 	}
-	return 0, false
+	return other, false
 }
 
 // examineCallRatio tests the number of calls to one peer for each request.
@@ -248,7 +253,9 @@ func (d *detector) examineSilence() {
 			baseline.First, cellCount = cell, cellCount+1
 		}
 	}
-	if cellCount >= minCellCount {
+	// The points of several instances can come close together, once in a long interval.
+	if cellCount >= minCellCount && (d.Timeline.GetDuration(baseline) >= min(2*duration, maxAge/2) ||
+		d.Timeline.Cells[baseline.First].Start <= d.findings.Extent.Start) {
 		// Points are periodic, so their absence is no chance.
 		shift := ScaleLoss(changepoint.Shift{
 			Cells: silence, BaselineCells: baseline, OnsetCells: changepoint.Interval{First: silence.First, End: silence.First + 1},
