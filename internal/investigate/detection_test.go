@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -168,4 +169,37 @@ func TestAnalyzeFindsTheRelapseOfALongLossThatBeganInTheData(t *testing.T) {
 		return selectValue(seconds < -6600 || -1200 < seconds && seconds < -300, 1, 0.2)
 	})
 	checkCauses(t, data.analyze(t, Request{}), "payments traffic map[]")
+}
+
+func TestAnalyzeTakesNoPauseOfARareOperationForASkippedStep(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	addRequest := func(seconds float64, name string, recordCount int) {
+		span := data.addRequest(seconds, testHop{testInstance: instance, name: name})
+		for range recordCount {
+			data.addRow(model.Logs, instance, seconds, blocktest.Row{"body": name + " step done", "trace_id": span["trace_id"]})
+		}
+	}
+	for seconds := range data.generateTimes(-600, 0, 2) {
+		addRequest(seconds, "pay", 1)
+	}
+	for seconds := -595.0; seconds < -100; seconds += 10 {
+		addRequest(seconds, "refund", 6)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestAnalyzeTakesNoIntervalBetweenRarePointsForASilence(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	data.addHealthyServices(1, -1800)
+	for seconds := -1700.0; seconds < 0; seconds += 300 {
+		for index := range 4 {
+			data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds+10*float64(index),
+				blocktest.Row{"name": "process.cpu.utilization", "value": 0.1})
+		}
+	}
+	if result := data.analyze(t, Request{}); result.Verdict != report.VerdictNoAnomaly {
+		t.Errorf("verdict=%s summary=%q", result.Verdict, result.Summary)
+	}
 }

@@ -8,9 +8,10 @@ const (
 	priorDegrees = 10.0
 	// burstSeconds is the mean duration of a harmless burst that reaches the margin.
 	burstSeconds = 10.0
-	// EpisodeSeconds is the mean time between the harmless episodes of a series that has any, and TailIndex the
-	// index of the Pareto distribution of their sizes.
-	EpisodeSeconds, TailIndex = 180.0, 2.5
+	// EpisodeSeconds is the mean time between the harmless episodes of a series that has any.
+	EpisodeSeconds = 180.0
+	// TailIndex is that of the Pareto distributions of the sizes of harmless episodes, and of single durations.
+	TailIndex = 1.5
 	// likeMassShare is the share of the excess of a shift from which another episode is like it.
 	likeMassShare = 0.4
 	// ageGrowth is the growth of the margin of a gradual shift for each doubling of its age.

@@ -80,7 +80,7 @@ func (d *detector) examineOwnEscalations() {
 			test = changepoint.Test{MinRatio: 2, MinDifference: float64((latencyRatio-1)*first.Baseline) + degradedMillis}
 			getDegradation = func(cell *summary.SpanCell) float64 { return float64(cell.DurationMicros) / 1000 }
 		}
-		test.BurstFactor = 3 // The new instances of a release warm up.
+		test.BurstFactor = WarmUpFactor // The new instances of a release warm up.
 		measureTotal := func(cells changepoint.Interval) float64 {
 			total := summary.SumSpanCells(d.Summary.Requests[cells.First:cells.End])
 			return getDegradation(&total) / float64(total.Count)

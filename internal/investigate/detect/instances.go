@@ -38,8 +38,8 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	failures := groupSymptom{Symptom: Symptom{Kind: Failures, Unit: UnitRatio}, groupCount: len(groups)}
 	latency := groupSymptom{Symptom: Symptom{Kind: Latency, Unit: UnitMillis}, groupCount: len(groups)}
 	test := newDurationTest(estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart]), GroupLatencyRatio)
-	test.BurstFactor, test.SlowDeviation = 2, test.SlowDeviation/2 // A process warms up, and all share most of the drift.
-	if shared := d.findRequestSymptom(Latency); shared != nil {    // A delay of all groups dilutes that of one.
+	test.BurstFactor, test.SlowDeviation = LongBurstFactor, test.SlowDeviation/2 // A process warms up, and all share most of the drift.
+	if shared := d.findRequestSymptom(Latency); shared != nil {                  // A delay of all groups dilutes that of one.
 		test.MinDifference *= max(shared.Baseline/shared.Current, 0.25)
 	}
 	for index := range groups {
@@ -98,7 +98,7 @@ func (d *detector) scanGroupFailures(group *summary.Instance, test changepoint.T
 		return changepoint.Shift{}
 	}
 	firstCell := findFirstRequest(group)
-	test.BurstFactor = 2 // A process fails requests while it starts or stops.
+	test.BurstFactor = LongBurstFactor // A process fails requests while it starts or stops.
 	shares := d.fillSeries(func(cell int) (float64, float64) {
 		own, others := d.splitFailures(group, changepoint.Interval{First: cell, End: cell + 1})
 		if cell < firstCell {
@@ -143,7 +143,7 @@ func (d *detector) findStandingFailures(group *summary.Instance) changepoint.Shi
 	}
 	own, others := d.splitFailures(group, current)
 	shift := changepoint.CompareSamples(others, own,
-		changepoint.Test{Distribution: changepoint.Binomial, MinRatio: 2, MinDifference: outageShare / 2})
+		changepoint.Test{Distribution: changepoint.Binomial, MinRatio: shareRatio, MinDifference: outageShare / 2})
 	shift.Cells, shift.IsOngoing = current, true
 	return shift
 }

@@ -77,7 +77,7 @@ func newDurationTest(variance, ratio float64) changepoint.Test {
 	return changepoint.Test{
 		UnitVariance: max(variance, minDeviation*minDeviation), MinDifference: levelsPerLog * portable.Log(ratio),
 		SlowDeviation: LatencyDrift * levelsPerLog,
-		TailRate:      1.5 / levelsPerLog, // A few spans can all have taken a rare path.
+		TailRate:      changepoint.TailIndex / levelsPerLog, // A few spans can all have taken a rare path.
 	}
 }
 

@@ -149,10 +149,13 @@ func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]
 			}
 			return float64(min(counts[cell], link.reference[cell])), float64(link.reference[cell])
 		}), test)
+		// A few cells can correlate by chance, and the records are then independent.
+		shift.LimitEvidence(template.Evidence + link.evidence)
 		isUnconditional = shift.Baseline >= minUnconditionalShare
-	} else if ratio := d.getRate(counts, shift.Cells) / d.getRate(counts, shift.BaselineCells); LossRatio*ratio > 1 ||
-		d.hasLostOperation(counts, &shift) {
-		return changepoint.Shift{}, 0 // The mix of the requests has changed.
+	} else if RateRatio*d.getRate(counts, shift.Cells) > d.getRate(counts, shift.BaselineCells) {
+		return changepoint.Shift{}, 0 // Other requests have become more frequent.
+	} else {
+		shift.Discount(shift.Baseline * d.findLowestOperationRatio(counts, &shift))
 	}
 	if !isUnconditional && !isMostlyLost(&shift) || !shift.IsSignificant() ||
 		!d.Timeline.IsLasting(&shift) || d.hasNewTemplate(&template.Shift) {
@@ -165,17 +168,24 @@ func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]
 	return shift, link.evidence + float64(changepoint.MinEvidence*portable.Log(1+min(d.Timeline.GetDuration(shift.BaselineCells).Minutes(), 6)))
 }
 
-// hasLostOperation reports whether an operation with enough requests to account for counts has lost most of them
-// during shift.
-func (d *detector) hasLostOperation(counts []int64, shift *changepoint.Shift) bool {
-	recordCount := sumCounts(counts[shift.BaselineCells.First:shift.BaselineCells.End])
-	return slices.ContainsFunc(d.operations, func(operation summary.Operation) bool {
-		if usual := sumField(operation.Cells, shift.BaselineCells, getExtraWeight); 2*(usual.Weight+usual.Sum/summary.WeightScale) < recordCount {
-			return false
+// findLowestOperationRatio returns the lowest rate during shift, relative to its baseline, of an operation that can have
+// logged counts: it has enough requests, or some in nearly all cells with such records. One request can log many.
+func (d *detector) findLowestOperationRatio(counts []int64, shift *changepoint.Shift) float64 {
+	const minSharedShare = 0.9
+	lowestRatio, baseline := 1.0, shift.BaselineCells
+	for _, operation := range d.operations {
+		var sharedCount int64
+		for cell, count := range counts {
+			sharedCount += count * min(operation.Cells[cell].Count, 1)
 		}
-		requestCounts := listSpanCounts(operation.Cells)
-		return LossRatio*d.getRate(requestCounts, shift.Cells) <= d.getRate(requestCounts, shift.BaselineCells)
-	})
+		usual := sumField(operation.Cells, baseline, getExtraWeight)
+		if usual.Weight > 0 && (float64(sharedCount) >= minSharedShare*sumCounts(counts) ||
+			2*(usual.Weight+usual.Sum/summary.WeightScale) >= sumCounts(counts[baseline.First:baseline.End])) {
+			requestCounts := listSpanCounts(operation.Cells)
+			lowestRatio = min(lowestRatio, d.getRate(requestCounts, shift.Cells)/d.getRate(requestCounts, baseline))
+		}
+	}
+	return lowestRatio
 }
 
 // link is the series of counts that another one follows most closely.

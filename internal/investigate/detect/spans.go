@@ -95,7 +95,7 @@ func (d *detector) examineSpans() {
 	}
 	for _, probe := range d.probes {
 		// An instance fails its probes while it starts or stops, so most of them must fail.
-		test := changepoint.Test{Distribution: changepoint.Binomial, MinDifference: 0.5, BurstFactor: 3}
+		test := changepoint.Test{Distribution: changepoint.Binomial, MinDifference: 0.5, BurstFactor: WarmUpFactor}
 		requests.Name, requests.cells, requests.peerCount = probe.Name, probe.Cells, len(d.probes)
 		d.examineShare(&requests, Failures, test, callSeverityFactor*requestSeverity)
 	}

@@ -18,9 +18,9 @@ const (
 	minAbsence = 30 * time.Second
 )
 
-// isMostlyLost reports whether shift is a fall to 1 / LossRatio or less. A gradual one counts by its final level.
+// isMostlyLost reports whether shift is a fall to 1 / RateRatio or less. A gradual one counts by its final level.
 func isMostlyLost(shift *changepoint.Shift) bool {
-	return LossRatio*shift.Current <= shift.Baseline || shift.IsGradual && shift.Effect >= 1
+	return RateRatio*shift.Current <= shift.Baseline || shift.IsGradual && shift.Effect >= 1
 }
 
 // examineTraffic tests the request rate. A sharp fall is degradation, and a rise is an observation.
@@ -127,7 +127,7 @@ func DateLoss(timeline *changepoint.Timeline, drop changepoint.Shift) changepoin
 
 // ScaleLoss returns a shift of LossTest with an Effect of 1 for any partial loss, for its severity.
 func ScaleLoss(drop changepoint.Shift) changepoint.Shift {
-	drop.Effect = max(1, (1-drop.Current/drop.Baseline)/(1-1/LossRatio))
+	drop.Effect = max(1, (1-drop.Current/drop.Baseline)/(1-1/RateRatio))
 	return drop
 }
 

@@ -11,14 +11,14 @@ import (
 const minSlowdown = 0.1
 
 // dilutedLatencyTest finds a rise that one slow instance of many can account for.
-var dilutedLatencyTest = changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(1.15), BurstFactor: warmUpFactor}
+var dilutedLatencyTest = changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(1.15), BurstFactor: detect.WarmUpFactor}
 
 // getLatencyTest returns a test of logarithms, because latencies have a long tail and faults multiply them.
 func getLatencyTest(f *family) changepoint.Test {
 	if f.Quantile > 0.5 {
-		return changepoint.Test{UnitVariance: 0.1 / (1 - f.Quantile), MinDifference: portable.Log(3), BurstFactor: 2}
+		return changepoint.Test{UnitVariance: 0.1 / (1 - f.Quantile), MinDifference: portable.Log(3), BurstFactor: detect.LongBurstFactor}
 	}
-	return changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(detect.GroupLatencyRatio), BurstFactor: 2}
+	return changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(detect.GroupLatencyRatio), BurstFactor: detect.LongBurstFactor}
 }
 
 // buildLogarithms returns the logarithms of the latencies of f, weighted by their requests.

@@ -15,13 +15,10 @@ import (
 // assumedRequestCount stands for the requests that one point of a gauge summarizes, if no metric counts them.
 const assumedRequestCount = 100
 
-// warmUpFactor is the changepoint.Test.BurstFactor of what one process can do while it starts.
-const warmUpFactor = 4
-
 // dilutedFailureTest finds a rise that the failures of one of many instances can account for.
 var dilutedFailureTest = changepoint.Test{
 	Distribution: changepoint.Binomial, MinRatio: 1.1, MinDifference: detect.FailureTest.MinDifference / 10,
-	BurstFactor: warmUpFactor,
+	BurstFactor: detect.WarmUpFactor,
 }
 
 // selectTraffic returns the family that counts the most requests that the service handles, and its rates.
@@ -145,6 +142,7 @@ func (d *detector) detectFailures(f *family) {
 	rates, requestRate := d.buildSparseRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()
 	test := detect.ErrorRateTest
 	test.MinDifference = max(test.MinDifference, 2*detect.FailureTest.MinDifference*requestRate)
+	test.IsEpisodic = test.MinDifference == detect.ErrorRateTest.MinDifference // Otherwise they must be a share of the requests.
 	if test.IsSteady(rates) {
 		return
 	}
@@ -231,7 +229,7 @@ func (d *detector) detectLostThroughput() {
 
 func (d *detector) detectLag(f *family) {
 	const minAddedMessages, minAddedSeconds = 50, 5
-	test := changepoint.Test{MinRatio: 3, MinDifference: minAddedMessages, BurstFactor: 2}
+	test := changepoint.Test{MinRatio: detect.RateRatio, MinDifference: minAddedMessages, BurstFactor: detect.LongBurstFactor}
 	if f.IsTime {
 		test.MinDifference = minAddedSeconds / f.Scale
 	}
@@ -241,7 +239,7 @@ func (d *detector) detectLag(f *family) {
 	all := changepoint.Interval{End: len(means)}
 	if means.CountCells(changepoint.Interval{End: d.timeline.FindCell(all, d.timeline.GetTimes(all).End-int64(minScheduleAge))}) == 0 &&
 		d.timeline.IsOpen {
-		test.RecurrenceEvidence = 2 * changepoint.TailIndex
+		test.RecurrenceEvidence = detect.FailureTest.RecurrenceEvidence + changepoint.TailIndex
 	}
 	if shift := d.scan(f, means, test); shift.IsSignificant() || shift.CanBeChronic {
 		d.addSymptom(f, detect.Lag, shift, measure, means)

@@ -240,7 +240,7 @@ func (d *detector) detectExhaustion(f *family, selection instanceSelection) (has
 // scanLoad returns the shift of series, which derives from current, if it is going on or has lasted.
 func (d *detector) scanLoad(f *family, current *load, series changepoint.Series, test changepoint.Test) changepoint.Shift {
 	if current.isOfBusiestInstance {
-		test.BurstFactor = warmUpFactor
+		test.BurstFactor = detect.WarmUpFactor
 	}
 	if shift := d.scan(f, series, test); d.timeline.IsLasting(&shift) {
 		shift.CanBeBurst = false // A resource that is briefly busy is no reason for doubt.
