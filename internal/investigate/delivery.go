@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -47,7 +48,9 @@ func (a *coverageStage) removeUndeliveredCandidates(
 	}
 	return slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
 		incomplete := listUndelivered(candidate, coverages)
-		isUncertain := hasLateHandler(candidate, incomplete) || a.hasUnseenCallee(candidate, incomplete)
+		isInherited, inheritedErr := a.canInheritLateLoss(ctx, candidate)
+		err = cmp.Or(err, inheritedErr)
+		isUncertain := isInherited || hasLateHandler(candidate, incomplete) || a.hasUnseenCallee(candidate, incomplete)
 		if isUncertain && !candidate.IsProvisional() {
 			a.unexplained = append(a.unexplained, candidate.GetSymptom())
 		}

@@ -116,12 +116,8 @@ func (a *explanationStage) selectExaminedIncidents(
 			),
 		)
 	}
-	for _, filter := range [...]func(context.Context, []*localize.Candidate) ([]*localize.Candidate, error){
-		a.removeUndeliveredCandidates, a.removeInheritedLosses,
-	} {
-		if candidates, err = filter(ctx, candidates); err != nil {
-			return nil, err
-		}
+	if candidates, err = a.removeUndeliveredCandidates(ctx, candidates); err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(incidents), func(incident *explain.Incident) bool {
 		return !slices.Contains(candidates, incident.Candidate)

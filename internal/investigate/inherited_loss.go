@@ -13,33 +13,22 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// removeInheritedLosses removes the candidates that have only lost requests, and whose callers seem to have lost theirs
-// too, but lack that symptom because their records are late. Their loss is then unexplained.
-func (a *coverageStage) removeInheritedLosses(
-	ctx context.Context, candidates []*localize.Candidate,
-) (remaining []*localize.Candidate, _ error) {
+// canInheritLateLoss reports whether candidate has only lost requests, and its callers seem to have lost theirs too,
+// but lack that symptom because their records are late.
+func (a *coverageStage) canInheritLateLoss(ctx context.Context, candidate *localize.Candidate) (bool, error) {
 	const maxRemainingShare = 1.0 / 3
-	for index, candidate := range candidates {
-		loss, share := candidate.GetSymptom(), math.NaN()
-		if index < maxCandidates && loss.Kind == detect.Throughput && loss.Signal == model.Traces &&
-			loss.GradualVersion == "" && !slices.ContainsFunc(candidate.Links, func(link localize.Link) bool {
-			return link.Kind != detect.Throughput && !link.IsProvisional
-		}) {
-			callers := a.scope.Graph.ListCallers(candidate.Service)
-			callers = callers[:min(len(callers), maxPooledCallers)]
-			isLate, err := a.hasLateCaller(ctx, callers, loss)
-			if isLate && err == nil {
-				share, err = a.measureRemainingRequests(ctx, callers, loss)
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		if math.IsNaN(share) || share > maxRemainingShare {
-			remaining = append(remaining, candidate)
-		}
+	loss := candidate.GetSymptom()
+	if loss.Kind != detect.Throughput || loss.Signal != model.Traces || loss.GradualVersion != "" ||
+		slices.ContainsFunc(candidate.Links, func(link localize.Link) bool { return link.Kind != detect.Throughput && !link.IsProvisional }) {
+		return false, nil
 	}
-	return remaining, nil
+	callers := a.scope.Graph.ListCallers(candidate.Service)
+	callers = callers[:min(len(callers), maxPooledCallers)]
+	if isLate, err := a.hasLateCaller(ctx, callers, loss); !isLate || err != nil {
+		return false, err
+	}
+	share, err := a.measureRemainingRequests(ctx, callers, loss)
+	return share <= maxRemainingShare, err
 }
 
 // hasLateCaller reports whether loss is recent, and one of callers has no such symptom, but has yet to deliver its time.

@@ -83,13 +83,10 @@ func (i *Incident) measureFault(scope *localize.Scope, incidents []*Incident) Fe
 		parameters.Unconfirmed: convertBool(i.IsProvisional() && !isConfirmed) * (1 - float64(i.Contrast.Degradation*i.Contrast.Degradation)),
 		parameters.NoImpact:    max(convertBool(!hasImpact), i.Recovery),
 	}
-	var slowCount float64
-	if best.Shared != nil && i.isPlainSlowdown() { // No node or zone sets them apart from a busy cluster.
-		slowCount = float64(len(best.Shared.Services))
-	}
+	slowCount := i.countSharedSlowdowns()
 	for _, other := range incidents {
 		if i.slowsDownWith(scope, other) { // Contention slows all of them alike.
-			slowCount += min(other.measureSize()/max(size, 0.01), 1)
+			slowCount += float64(min(other.measureSize()/max(size, 0.01), 1) * max(other.countSharedSlowdowns(), 1))
 		}
 	}
 	features[parameters.Contention] = compressValue(slowCount) * (1 - size)
@@ -183,6 +180,14 @@ func (i *Incident) measureEvidence(scope *localize.Scope) float64 {
 	}
 	const maxEvidence = 30 // The noise models are not exact enough to tell larger values apart.
 	return compressValue(min(evidence-minEvidence, maxEvidence))
+}
+
+// countSharedSlowdowns returns the number of services that i slows down, if no node or zone tells that from a busy cluster.
+func (i *Incident) countSharedSlowdowns() float64 {
+	if shared := i.Mechanisms[0].Shared; shared != nil && i.isPlainSlowdown() {
+		return float64(len(shared.Services))
+	}
+	return 0
 }
 
 // slowsDownWith reports whether both are different slowdowns without a mechanism, which start together.
