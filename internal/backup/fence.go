@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,8 +48,7 @@ func (s *Service) CheckFence(ctx context.Context, clusterID uint64) error {
 // FenceNodes implements control.RecoveryBucket.
 func (s *Service) FenceNodes(ctx context.Context, clusterID uint64, nodes []model.NodeID, canBeRunning bool) error {
 	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
-		key := getFenceKey(clusterID, nodes[index])
-		return s.objects.Put(ctx, key, []byte(key))
+		return s.objects.EnsureMarker(ctx, getFenceKey(clusterID, nodes[index]))
 	})
 	if err != nil || !canBeRunning {
 		return err
@@ -56,7 +56,7 @@ func (s *Service) FenceNodes(ctx context.Context, clusterID uint64, nodes []mode
 	if err := admission.Sleep(ctx, 2*FencePollInterval); err != nil {
 		return err
 	}
-	return s.objects.WaitForCurrentListings(ctx, newListingMarkerPrefix(clusterID))
+	return s.objects.WaitForCurrentListings(ctx, getListingMarkerPrefix(clusterID, rand.Text()))
 }
 
 // checkFenceMarkers fails if markerKeys fence one of nodes.

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,8 +24,9 @@ const (
 	defaultEpochTimeout = 20 * time.Second
 )
 
-func newListingMarkerPrefix(clusterID uint64) string {
-	return fmt.Sprintf("%s%016x/%s-", listingMarkerPrefix, clusterID, rand.Text())
+// getListingMarkerPrefix returns an argument for WaitForCurrentListings. A repeat with the same name continues the wait.
+func getListingMarkerPrefix(clusterID uint64, name string) string {
+	return fmt.Sprintf("%s%016x/%s-", listingMarkerPrefix, clusterID, name)
 }
 
 // source is a cluster with backups.
@@ -55,6 +55,9 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 		return client.RestoreResult{}, err
 	}
 	selected, err := selectSource(sources, clusterID)
+	if importedIDs := s.catalog.State().ListImportedClusters(); model.HasCode(err, model.CodeNotFound) && len(importedIDs) > 0 {
+		err = model.Errorf(model.CodeNotFound, "%v; this cluster has already restored %016x", err, importedIDs)
+	}
 	if err != nil {
 		return client.RestoreResult{}, err
 	}
@@ -128,7 +131,7 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 	}
 	ownID := s.catalog.State().GetCluster().ID
 	// After an import, the listings must also show which backups that restore has deleted.
-	markerPrefix := fmt.Sprintf("%s%016x/%d-", listingMarkerPrefix, ownID, s.catalog.State().CountImports())
+	markerPrefix := getListingMarkerPrefix(ownID, fmt.Sprint(s.catalog.State().CountImports()))
 	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
 		return nil, err
 	}
@@ -280,9 +283,9 @@ func (s *Service) markSource(ctx context.Context, cluster *source) error {
 	for previousKey := ""; ; {
 		marked := cluster.getNewest()
 		markerKey := marked.getMarkerKey(ownID)
-		err := s.objects.Put(ctx, markerKey, []byte(markerKey))
+		err := s.objects.EnsureMarker(ctx, markerKey)
 		if err == nil {
-			err = s.objects.WaitForCurrentListings(ctx, newListingMarkerPrefix(ownID))
+			err = s.objects.WaitForCurrentListings(ctx, getListingMarkerPrefix(ownID, fmt.Sprintf("%016x", xxh3.HashString(markerKey))))
 		}
 		if err == nil && previousKey != "" {
 			err = s.objects.Delete(ctx, previousKey)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -281,4 +282,31 @@ func TestNewWriterBeginsALatePointThatIsAlreadyOverdue(t *testing.T) {
 	if c.state.IsInOverduePoint(entry) {
 		t.Errorf("point=%+v is overdue after its backup", c.state.GetRestorePoint())
 	}
+}
+
+// The waits for listings together can exceed the timeout of a client or a proxy.
+func TestRepeatedRestoreWritesNoMarkerAgain(t *testing.T) {
+	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+	requireSuccess(t, err)
+	var interrupt atomic.Pointer[context.CancelFunc]
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		simulator.ServeHTTP(writer, request)
+		if path := request.URL.Path; request.Method == http.MethodPut &&
+			(strings.Contains(path, restoredKeyInfix) || strings.Contains(path, listingMarkerPrefix)) {
+			(*interrupt.Load())()
+		}
+	}))
+	t.Cleanup(server.Close)
+	objects, err := objstore.New(objstore.Options{URL: server.URL})
+	requireSuccess(t, err)
+	original, restored := newPointCluster(t, objects, 1), newPointCluster(t, objects, 2)
+	original.uploadPart(original.flushEntry())
+	requireSuccess(t, original.Write(t.Context()))
+	const markerCount = 3
+	for range markerCount + 1 {
+		ctx, cancel := context.WithCancel(t.Context())
+		interrupt.Store(&cancel)
+		_, err = restored.Restore(ctx, "")
+	}
+	requireSuccess(t, err)
 }

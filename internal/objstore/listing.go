@@ -21,7 +21,7 @@ const (
 func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string) error {
 	startTime, unlistedKeys := time.Now(), c.listKeyPerEndpoint(markerPrefix)
 	err := admission.ForEach(ctx, len(unlistedKeys), len(unlistedKeys), func(ctx context.Context, index int) error {
-		return c.Put(ctx, unlistedKeys[index], []byte(unlistedKeys[index]))
+		return c.EnsureMarker(ctx, unlistedKeys[index])
 	})
 	if err != nil {
 		return err

@@ -44,6 +44,15 @@ func (c *Client) PutMarkers(ctx context.Context, keys []string) error {
 	})
 }
 
+// EnsureMarker returns once key has been read. It writes only a missing one, because a second write could hide it again, so
+// that an operation that is interrupted and repeated would never see it.
+func (c *Client) EnsureMarker(ctx context.Context, key string) error {
+	if exists, err := c.HasObject(ctx, key, 0); err != nil || exists {
+		return err
+	}
+	return c.Put(ctx, key, []byte(key))
+}
+
 // VerifyMarkers reads the objects of PutMarkers.
 func (c *Client) VerifyMarkers(ctx context.Context, keys []string) error {
 	return admission.ForEach(ctx, len(keys), len(keys), func(ctx context.Context, index int) error {

@@ -17,7 +17,7 @@
 //	clusters/<cluster ID>/accept-missing-objects The operator's confirmation of a location without the objects.
 //	clusters/<cluster ID>/<URL count>-<number>   A marker at each URL: this location holds the cluster's objects.
 //	restores/<cluster ID>/<import count>-<n>     A marker; once it is listed, so is the newest backup.
-//	restores/<cluster ID>/<random text>-<n>      A marker; once it is listed, so is that of the restore.
+//	restores/<cluster ID>/<other text>-<n>       A marker; once it is listed, so is that of a restore or a recovery.
 //	rollups/<cluster ID>/<node ID>/<random text>.pack, .manifest
 //	                                             A copy of the rollups of a node.
 //	probes/<random text>                         An object of Monitor.
