@@ -19,3 +19,27 @@
 - A lost part that only a pin reads was no reason for a recovery, so that snapshot failed for its whole lease.
 
 In that test, on nine machines, the catalog and the shards restarted in 1 s, and no row was doubled.
+
+## Fencing the bucket
+
+Lost nodes that run on behind a partition have a catalog that merges parts and deletes their objects. With three of five nodes cut off for 330 s and a
+hot tier of 40 s, the survivors lacked 74 parts, against 5 after 10 s. Their catalog would have listed the deleted objects without a gap.
+
+| Option | Decision |
+|---|---|
+| A new cluster ID, as in a restore | Rejected. It is in every data directory and connection. |
+| Conditional writes | Rejected. They guard no deletion of another key, and the store can be eventually consistent. |
+| A marker per recovery that fails the old side's backups | Not enough. That side would still acknowledge batches. |
+| **A marker per lost node, at which it exits** | Chosen. A node looks only while it misses a member, which a fenced one always does. |
+
+The fence cannot undo earlier deletions. Each follows two backups, so a backup beyond the survivors' index reveals them, and only the objects that it omits
+need a lookup. In that run, the recovery took 34 s instead of 2 s, and all three nodes had exited when checked 30 s later. Their merged objects still have those rows.
+Adopting them would need to know which inputs each has replaced, which no backup records, so the command points to a restore instead.
+
+## Resends and backfills
+
+A stream records the ranges that it has skipped, and their resends go to the session that already stores expired batches again. Accepting every unknown payload under
+a used sequence would have needed no format change, but would have ended the 409 for real conflicts on that shard for good.
+
+Nothing bounds the times of a backfill that was lost whole. Calling all earlier windows `lost` would leave no baseline for investigations, so they are `estimated`.
+A backfill of which a survivor has a recent batch extends the gap itself.

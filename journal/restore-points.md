@@ -62,3 +62,19 @@ With a node killed about every minute, `TestRestoreWithDefaultSettingsLosesAtMos
 - **An idle shard can wait like a busy one.** Its log has the entry of an election but no batch, so no flush came, and the first backup was missing after 65 s.
 - **Two backups before a deletion still protect a restore from a source that runs on.** That relied on merged parts leaving the backups 2 minutes before they become garbage. Indexes become garbage at once.
   A restore now waits until listings show its marker, and then takes the newest backup.
+
+## After node faults
+
+An independent test saw a point wait 196 s for 30 uploads with a healthy bucket. Two replays of that test's kind did not repeat it: the newest backup's point was at most
+130 s old across a recovery, and 171 s under nine kills and pauses of 35 s. The code allowed such a wait in two ways, each now with a test:
+
+- **The delays restarted.** They counted from the point, and only the planner's memory knew whether that had a backup. A new planner waited 30 s, wrote the old point again
+  and waited 30 s more. The catalog now has the time at which the next point is due, so its flushes are uploaded 190 s after the last point at the latest.
+- **Completeness did not last.** A backlog's merge commits without objects, and so did merges of indexes. Each replaced uploaded parts of the point. Once that is overdue, the
+  first kind uploads before its commit, and the other merges wait.
+
+A restore also has two waits for listings, of 45 s each if they lag by 30 s. Every attempt began both anew, so a client with a timeout of 60 s never finished. A repeat now
+finds its markers. A restore that outlives its request was rejected, because the repeat can reach another node.
+
+A backup of 0.4.0 has no time at which it is consistent. Its newest row would understate the loss after an eviction, and the object's date after a copy of the bucket, so
+the gap starts at the earlier of that row and `tiers.warm` before that date.

@@ -63,4 +63,6 @@ files every minute.
   capacity, so that it never failed and the hot disks filled. Any failed job that uses the bucket now has that effect.
 - Merges of small parts at first read the objects of a down node, and would hold a merge slot through a bucket outage.
 - Every uploaded buffer would have been lost to the pool, because an HTTP client can read a body after the response. The body is now detached.
+- The scrub took one 404 for damage. The simulator's visibility is not monotonic, so it "restored" new objects, and each rewrite hid them again. The first
+  miss of a round must now last for the retry timeout.
 - A bucket without versioning is a field of the status, not a problem: it never clears by itself, and replication is as good.

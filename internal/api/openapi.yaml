@@ -975,6 +975,9 @@ components:
         lost_part_rows: {type: integer, format: int64}
         loses_batch_index: {type: boolean, description: The retry of an earlier batch can be stored again or refused.}
         gaps: {type: array, items: {$ref: '#/components/schemas/RecoveryGap'}}
+        silent_holders: {type: array, items: {type: string}, description: Further nodes that do not answer and have the only copies of parts.}
+        later_restore_point: {type: string, format: date-time, description: Of a backup that the lost nodes have written since their last contact.}
+        bucket_error: {type: string, description: Why the bucket could not be checked or fenced. The next backup then writes the fence.}
     RecoveredShard:
       type: object
       additionalProperties: false
