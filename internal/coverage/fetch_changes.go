@@ -65,9 +65,10 @@ func (s *Service) handleChanges(ctx context.Context, _ model.Peer, data []byte) 
 	}
 	key, changes := request.Partition, make([][]byte, len(request.Ranges))
 	newest := s.options.Catalog.State().GetNewestEpoch()
-	isOld := newest != nil && newest.Number > key.Epoch+maxRecentEpochAge
+	isOldEpoch := newest != nil && newest.Number > key.Epoch+maxRecentEpochAge
 	err := admission.ForEach(ctx, len(changes), len(changes), func(ctx context.Context, index int) error {
 		logRange := request.Ranges[index]
+		isOld := isOldEpoch && s.options.Catalog.State().FindHistoryPart(logRange.Shard, logRange.Through) != nil
 		lock := s.getLock(lockKey{logRange.Shard, isOld})
 		if err := lock.Acquire(ctx, 1); err != nil {
 			return err
@@ -88,11 +89,25 @@ func (s *Service) getChangeLogLocked(
 	ctx context.Context, partition partitionKey, position model.LogPosition, isOld bool,
 ) (*changeLog, error) {
 	key := changeLogKey{partition.Tenant, model.LogPosition{Shard: position.Shard}, partition.RecoveryEpoch}
-	log, exists := s.changeLogs.Get(key)
-	if isOld || (exists && position.Index < log.tableIndex) {
-		key.position = position
-		log, exists = s.changeLogs.Get(key)
+	if log, exists := s.changeLogs.Get(key); !isOld && (!exists || log.tableIndex <= position.Index) {
+		return s.extendChangeLog(ctx, partition, key, position)
 	}
+	// All epochs within a flush share a changeLog. One for each would cost more CPU time than the reads that are late.
+	if flush := s.options.Catalog.State().FindHistoryPart(position.Shard, position.Index); flush != nil {
+		key.position.Index = flush.Log.Through - 1
+		if log, err := s.extendChangeLog(ctx, partition, key, key.position); err != nil || log.tableIndex <= position.Index {
+			return log, err
+		}
+	}
+	key.position = position
+	return s.extendChangeLog(ctx, partition, key, position)
+}
+
+// extendChangeLog returns the changeLog of key, after adding the entries through position.
+func (s *Service) extendChangeLog(
+	ctx context.Context, partition partitionKey, key changeLogKey, position model.LogPosition,
+) (*changeLog, error) {
+	log, exists := s.changeLogs.Get(key)
 	if exists && position.Index <= log.lastIndex {
 		return log, nil
 	}
