@@ -41,7 +41,8 @@ const (
 	fastCommitWeight, minDelayedScore, maxSlowScore = 0.1, 3, 4
 
 	// maxLastingDelay is the most by which a burst can keep delaying other tenants, and still become the normal load.
-	maxLastingDelay = 25 * time.Millisecond
+	// It is the target for acknowledgements. Group commits alone add 30 ms once a node is busy.
+	maxLastingDelay = 250 * time.Millisecond
 
 	limitGrowthPerSecond = 0.2
 	limitBucketSeconds   = 1
