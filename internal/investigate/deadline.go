@@ -55,26 +55,9 @@ func (s *Service) GetOverview(ctx context.Context, snapshot catalog.Snapshot, re
 	})
 }
 
-// maxAnalysisDelay leaves the admitted analyses most of analysisTimeout once new ones are refused.
-const maxAnalysisDelay = analysisTimeout / 3
-
-// delayedAnalyses has the analyses that have waited and run for maxAnalysisDelay. A CPU backlog beside several of them
-// is no burst, and a refusal then costs nothing, whereas a timeout wastes the work before it.
-type delayedAnalyses struct{ tenantCounts }
-
 type tenantCounts struct {
 	mutex  sync.Mutex
 	counts map[string]int // By tenant.
-}
-
-// trackAnalysis counts an analysis of tenant from maxAnalysisDelay until finish.
-func (d *delayedAnalyses) trackAnalysis(tenant string) (finish func()) {
-	timer := time.AfterFunc(maxAnalysisDelay, func() { d.addCount(tenant, 1) })
-	return func() {
-		if !timer.Stop() {
-			d.addCount(tenant, -1)
-		}
-	}
 }
 
 func (d *tenantCounts) addCount(tenant string, delta int) {

@@ -2,7 +2,6 @@ package investigate
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -32,22 +31,6 @@ func TestDeadlineEndsAnAnalysisOnlyBesideOthers(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAnalysesAreDelayedFromTheLimitUntilTheyFinish(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var delayed delayedAnalyses
-		defer delayed.trackAnalysis("tenant")()
-		finishSecond := delayed.trackAnalysis("tenant")
-		actual := []bool{delayed.hasSeveral("tenant")}
-		time.Sleep(maxAnalysisDelay + time.Second)
-		actual = append(actual, delayed.hasSeveral("tenant"), delayed.hasSeveral("other"))
-		finishSecond()
-		actual = append(actual, delayed.hasSeveral("tenant"))
-		if expected := []bool{false, true, false, false}; !slices.Equal(actual, expected) {
-			t.Errorf("has_several=%v, expected %v", actual, expected)
-		}
-	})
 }
 
 func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenant(t *testing.T) {

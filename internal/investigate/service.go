@@ -55,7 +55,7 @@ type Service struct {
 	snapshots    Snapshots
 	running      *admission.Semaphore
 	active       *admission.Semaphore
-	delayed      delayedAnalyses
+	limits       concurrencyLimits
 	overviews    tenantCounts // The running ones.
 	fleetBackoff fleetBackoff
 	durations    *prometheus.HistogramVec
@@ -116,10 +116,8 @@ func (s *Service) coordinateInvestigation(
 	defer s.running.Release(tenant, 1)
 	ctx, admittedRequest := admission.Start(ctx, admission.Investigation, tenant)
 	defer admittedRequest.Finish()
-	if s.delayed.hasSeveral(tenant) {
-		if err := admittedRequest.CheckBacklog(); err != nil {
-			return nil, err
-		}
+	if err := s.limits.checkTenant(tenant); err != nil {
+		return nil, err
 	}
 	timer := s.startSteps()
 	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
@@ -153,8 +151,9 @@ func (s *Service) coordinateInvestigation(
 
 func (s *Service) analyzeInTurn(
 	ctx context.Context, snapshot catalog.Snapshot, request Request,
-) (*report.Result, error) {
-	defer s.delayed.trackAnalysis(snapshot.Tenant)()
+) (_ *report.Result, err error) {
+	finish := s.limits.startAnalysis(snapshot.Tenant, func() bool { return admission.GetLoad(ctx).IsHigh() })
+	defer func() { finish(err) }()
 	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
 		return nil, err
 	}
