@@ -110,16 +110,14 @@ func (q *fairQueue) getBacklog(tenant string) (requestCount int, duration time.D
 	return 0, 0
 }
 
-// countOriginsBefore returns the number of waiting investigations of tenant that are older than origin.
-func (q *fairQueue) countOriginsBefore(tenant string, origin originID) (count int) {
+// listOrigins returns the investigations of tenant that wait.
+func (q *fairQueue) listOrigins(tenant string) (origins []originID) {
 	if queue := q.tenants[tenant]; queue != nil {
 		for key := range queue.requests {
-			if key.origin != 0 && key.origin < origin {
-				count++
-			}
+			origins = append(origins, key.origin)
 		}
 	}
-	return count
+	return origins
 }
 
 func (q *fairQueue) getStandingDelay(tenant string) time.Duration {

@@ -13,8 +13,11 @@ import (
 const (
 	// loadAveragingTime spans the flushes of several shards.
 	loadAveragingTime = 8 * time.Second
+	// MinHighLoad is the Load.GetTotal of a node with little spare capacity. Replication, merges and the network take the
+	// rest of its processors.
+	MinHighLoad = 0.35
 	// A node is overloaded once its Load.Write reaches both minOverload and overloadRatio times the median.
-	minOverload, overloadRatio = 0.3, 1.4
+	minOverload, overloadRatio = 0.45, 1.6
 )
 
 // Load is the recent number of held CPU slots for each processor. It counts wall time, so it also rises if the
@@ -23,6 +26,12 @@ type Load struct {
 	Write         float64 `cbor:"1,keyasint,omitempty"` // Of Ingest and Flush.
 	Investigation float64 `cbor:"2,keyasint,omitempty"`
 }
+
+// GetTotal returns the sum of the fields.
+func (l Load) GetTotal() float64 { return l.Write + l.Investigation }
+
+// IsHigh reports whether further work would mostly wait for a processor.
+func (l Load) IsHigh() bool { return l.GetTotal() >= MinHighLoad }
 
 // loadAverage is the exponential moving average of the slots of one class.
 type loadAverage struct {

@@ -20,10 +20,6 @@ const (
 	// minOverloadDuration. They are the oldest, so all nodes choose alike and one investigation always finishes.
 	maxOverBudgetCount  = 2
 	minOverloadDuration = 2 * time.Second
-	// A tenant is overloaded once two of its investigations that wait for a slot are overloadDelay older than a new one,
-	// and until overloadDelay after the last refusal. Meanwhile maxWaitingCount of them keep the slots in use.
-	overloadDelay   = 5 * time.Second
-	maxWaitingCount = 12
 	// originLifetime is how long a node remembers an investigation after its last task.
 	originLifetime = time.Minute
 )
@@ -34,6 +30,11 @@ type originID uint64
 
 // randomBitCount is the number of bits of an originID below its milliseconds.
 const randomBitCount = 20
+
+// subtractTime returns the ID of an investigation that is older by age.
+func (id originID) subtractTime(age time.Duration) originID {
+	return id - originID(age.Milliseconds())<<randomBitCount
+}
 
 func newOriginID() originID {
 	return originID(time.Now().UnixMilli())<<randomBitCount | rand.N[originID](1<<randomBitCount) | 1
@@ -54,14 +55,12 @@ type tenantOrigins struct {
 
 // originTable has the usage of the recent investigations. The zero value is empty.
 type originTable struct {
-	taskRefusalCount, rowRefusalCount, overloadRefusalCount atomic.Int64
+	taskRefusalCount, rowRefusalCount atomic.Int64
 
 	mutex   sync.Mutex
 	usages  map[originID]*originUsage
 	tenants map[string]*tenantOrigins
 	sweptAt time.Time
-
-	overloadedAt map[string]time.Time // By tenant. See overloadDelay.
 }
 
 // StartTask counts a read of rows as a task of the investigation of ctx, if there is one, until finish. It returns
@@ -158,40 +157,4 @@ func (t *originTable) addRows(request *Request, rowCount int64) (olderCount int)
 		}
 	}
 	return olderCount
-}
-
-// CheckOverload precedes the first read of all services by the investigation of ctx. It returns CodeRateLimited while older
-// ones of its tenant overload this node. If all were admitted, each would use CPU time until its deadline.
-func CheckOverload(ctx context.Context) error {
-	request := getScope(ctx).request
-	if request.origin == 0 || request.controller == nil {
-		return nil
-	}
-	origins, slots := &request.controller.origins, request.controller.scheduler
-	slots.mutex.Lock()
-	queue := &slots.classes[request.class]
-	waitingCount := queue.countOriginsBefore(request.tenant, request.origin)
-	delayedCount := queue.countOriginsBefore(request.tenant, request.origin-originID(overloadDelay.Milliseconds())<<randomBitCount)
-	slots.mutex.Unlock()
-	if waitingCount < maxWaitingCount || !origins.extendOverload(request.tenant, delayedCount > 1) {
-		return nil
-	}
-	origins.overloadRefusalCount.Add(1)
-	return model.Errorf(model.CodeRateLimited, "tenant=%q has investigation_count=%d waiting on a node",
-		request.tenant, waitingCount)
-}
-
-// extendOverload reports whether tenant is overloaded, as isDelayed or an earlier call shows.
-func (t *originTable) extendOverload(tenant string, isDelayed bool) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.overloadedAt, func(_ string, last time.Time) bool { return time.Since(last) > overloadDelay })
-	if _, isOverloaded := t.overloadedAt[tenant]; !isOverloaded && !isDelayed {
-		return false
-	}
-	if t.overloadedAt == nil {
-		t.overloadedAt = map[string]time.Time{}
-	}
-	t.overloadedAt[tenant] = time.Now()
-	return true
 }

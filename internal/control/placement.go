@@ -82,7 +82,7 @@ func (l *leader) measureLoads(nodes []*catalog.Node) (writeLoads map[model.NodeI
 	writeLoads = map[model.NodeID]float64{}
 	for _, node := range nodes {
 		if load := l.getHeartbeat(node.ID).load; node.IsEligible(catalog.RoleHot) && canLead(node) {
-			writeLoads[node.ID], meanLoad = load.Write, meanLoad+load.Write+load.Investigation
+			writeLoads[node.ID], meanLoad = load.Write, meanLoad+load.GetTotal()
 		}
 	}
 	return writeLoads, meanLoad / float64(max(len(writeLoads), 1))

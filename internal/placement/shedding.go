@@ -10,11 +10,11 @@ import (
 const (
 	// sheddingInterval covers a transfer, and its effect on the load. Each costs an election, and the new leader decodes
 	// the unflushed log, so a node takes leaderships back more slowly.
-	sheddingInterval, restoringInterval = 15 * time.Second, time.Minute
-	// minOverloadTime exceeds the time for which a new leader decodes.
-	minOverloadTime = 5 * time.Second
-	// Below maxRestoringOverload, a node has room for another leadership.
-	maxRestoringOverload = 0.75
+	sheddingInterval, restoringInterval = 30 * time.Second, time.Minute
+	// minOverloadTime exceeds the time for which a new leader decodes, or several flushes coincide.
+	minOverloadTime = 10 * time.Second
+	// A node has room for another leadership if it would stay below maxRestoringOverload.
+	maxRestoringOverload = 0.85
 )
 
 // LeaderShedder moves leaderships away from the nodes that their share overloads, such as those with older processors
@@ -26,7 +26,7 @@ type LeaderShedder struct {
 type sheddingState struct {
 	shedCount int
 	changedAt time.Time
-	// When the overload was last below 1, and last at least maxRestoringOverload.
+	// When the overload was last below 1, and when the node last had no room for another leadership.
 	normalAt, busyAt time.Time
 }
 
@@ -48,10 +48,10 @@ func (s *LeaderShedder) UpdateShedCounts(
 		if overload < 1 || !exists {
 			state.normalAt = now
 		}
-		if overload >= maxRestoringOverload {
+		leaderCount := countMatches(leaders, func(leader model.NodeID) bool { return leader == id })
+		if overload*float64(leaderCount+1) >= maxRestoringOverload*float64(max(leaderCount, 1)) {
 			state.busyAt = now
 		}
-		leaderCount := countMatches(leaders, func(leader model.NodeID) bool { return leader == id })
 		switch {
 		case now.Sub(state.normalAt) >= minOverloadTime && now.Sub(state.changedAt) >= sheddingInterval && leaderCount > 1:
 			excessCount := max(int(float64(leaderCount)*(1-1/overload)), 1)

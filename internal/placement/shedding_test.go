@@ -66,7 +66,7 @@ func TestOverloadedNodeShedsLeadershipsAndTakesThemBack(t *testing.T) {
 		{"a slow node with spare capacity", 0.01, 2, 60, 6, 0},
 		{"equally overloaded nodes", 0.2, 1, 60, 6, 0},
 		{"a short peak", 0.05, 2, 3, 6, 0},
-		{"a slow node under load", 0.05, 2, 30, 4, 3},
+		{"a slow node under load", 0.05, 2, 60, 4, 3},
 		{"a steady state", 0.05, 2, 600, 4, 0},
 		{"a recovered node", 0.05, 1, 180, 6, 3},
 	} {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 )
 
@@ -14,10 +15,9 @@ const (
 	// zoneReturnTimeout is how long a zone counts as failed after its first node is back. Without it, that node would
 	// receive the replicas of all those that are still starting.
 	zoneReturnTimeout = 5 * time.Minute
-	// The repair of a failed zone waits for at most maxRepairDelay, until the mean admission.Load has been below minBusyLoad
+	// The repair of a failed zone waits for at most maxRepairDelay, until the mean load has not been high
 	// for minIdleTime.
 	maxRepairDelay, minIdleTime = 5 * time.Minute, time.Minute
-	minBusyLoad                 = 0.35
 )
 
 // ComputeVoterCount returns catalog.MaxVoterCount if the nodes with role can hold as many voters, and otherwise
@@ -55,7 +55,7 @@ func canHoldVoters(nodeCountsByZone map[string]int, voterCount int) bool {
 // ZoneMonitor tells the failure of a zone from independent failures of nodes. The zero value is ready for use.
 type ZoneMonitor struct {
 	failureTimes map[string]time.Time // When all nodes of each failed zone were last seen down.
-	// When no zone had last failed, and when the load last reached minBusyLoad.
+	// When no zone had last failed, and when the load last reached admission.MinHighLoad.
 	healthyAt, busyAt time.Time
 }
 
@@ -89,7 +89,7 @@ func (m *ZoneMonitor) ShouldDelayRepair(meanLoad float64, now time.Time) bool {
 		m.healthyAt = now
 		return false
 	}
-	if meanLoad >= minBusyLoad {
+	if meanLoad >= admission.MinHighLoad {
 		m.busyAt = now
 	}
 	return now.Sub(m.healthyAt) < maxRepairDelay && !m.busyAt.IsZero() && now.Sub(m.busyAt) < minIdleTime

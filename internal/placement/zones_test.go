@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -80,7 +81,7 @@ func TestFirstNodeOfAReturningZoneReceivesReplicasOnlyAfterATimeout(t *testing.T
 }
 
 func TestOnlyABusyClusterDelaysTheRepairOfAZone(t *testing.T) {
-	for load, expectedDelay := range map[float64]time.Duration{minBusyLoad / 2: time.Minute, minBusyLoad: maxRepairDelay} {
+	for load, expectedDelay := range map[float64]time.Duration{admission.MinHighLoad / 2: time.Minute, admission.MinHighLoad: maxRepairDelay} {
 		startTime := time.Unix(1e9, 0)
 		s := &simulation{nodes: newNodes(9, 3), groups: make([][]model.NodeID, 18), maxVoterCount: 5, now: startTime, meanLoad: load}
 		s.converge(t)

@@ -209,10 +209,7 @@ func (a assignment) findOwner(partition Partition, avoidedNodeIDs ...model.NodeI
 
 // listNodesByLoad is listAssignedNodes, with the standby first if the other node is far busier.
 func (a assignment) listNodesByLoad(partition Partition) []model.Peer {
-	getLoad := func(node model.Peer) float64 {
-		load := a.reports[node.ID].Load
-		return load.Write + load.Investigation
-	}
+	getLoad := func(node model.Peer) float64 { return a.reports[node.ID].Load.GetTotal() }
 	nodes := a.listAssignedNodes(partition)
 	threshold := minLoadDifference + (maxLoadDifference-minLoadDifference)*float64(partition)/PartitionCount
 	if len(nodes) == replicaCount && getLoad(nodes[0])-getLoad(nodes[1]) > threshold {
