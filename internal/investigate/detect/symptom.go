@@ -71,7 +71,7 @@ type Symptom struct {
 	// Excess is the number of additional failures or rejections, or the total additional latency, if metrics give it.
 	Excess float64 `cbor:"34,keyasint,omitzero"`
 	// SlowedRate is the least number of the usual requests per second that must be slow to raise a quantile of a metric.
-	SlowedRate float64 `cbor:"70,keyasint,omitzero"`
+	SlowedRate float64 `cbor:"80,keyasint,omitzero"`
 	// Resource is set if the metric measures one. Limit is its limit in Unit, or 0 if that is unknown.
 	Resource semconv.ResourceKind `cbor:"35,keyasint,omitzero"`
 	Limit    float64              `cbor:"36,keyasint,omitzero"`
@@ -123,7 +123,7 @@ type Symptom struct {
 	BadValues []breakdown.Condition `cbor:"-"`
 	// Segments have most of the added bad outcomes. IsDiluted means that the rise is too small to count without any.
 	Segments  []breakdown.Segment `cbor:"-"`
-	IsDiluted bool                `cbor:"70,keyasint,omitzero"`
+	IsDiluted bool                `cbor:"81,keyasint,omitzero"`
 	// Onset, if not empty, is the part of a long first cell in which the shift starts.
 	Onset model.TimeRange `cbor:"-"`
 	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.
