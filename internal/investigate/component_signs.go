@@ -28,7 +28,21 @@ type signReader struct {
 }
 
 // newSignReader returns nil if no time before the onset of symptom is known.
-func (r reader) newSignReader(ctx context.Context, scope *localize.Scope, symptom *detect.Symptom) (_ *signReader, err error) {
+func (r reader) newSignReader(ctx context.Context, scope *localize.Scope, symptom *detect.Symptom) (*signReader, error) {
+	s := newSignWindows(r, scope, symptom)
+	if s == nil {
+		return nil, nil
+	}
+	return s, s.loadSenders(ctx)
+}
+
+func (s *signReader) loadSenders(ctx context.Context) (err error) {
+	s.senders, err = s.listSenders(ctx, s.metricWindows.Current.Start)
+	return err
+}
+
+// newSignWindows is newSignReader without the senders.
+func newSignWindows(r reader, scope *localize.Scope, symptom *detect.Symptom) *signReader {
 	const historyNanos, leadNanos, durationNanos = 30 * minute, 3 * minute, 5 * minute
 	s, baseline := &signReader{reader: r, onset: scope.GetOnset(symptom)}, scope.GetBaselineTimes(symptom)
 	onset := model.FloorTime(s.onset.Start, summary.BucketNanos)
@@ -36,14 +50,13 @@ func (r reader) newSignReader(ctx context.Context, scope *localize.Scope, sympto
 	lead := model.FloorTime(min(leadNanos, (onset-start)/3), summary.BucketNanos)
 	end := min(onset+durationNanos, scope.Timeline.GetTimes(scope.Timeline.GetCurrent()).End)
 	if baseline.IsEmpty() || lead <= 0 || end <= onset {
-		return nil, nil
+		return nil
 	}
 	history := model.TimeRange{Start: start, End: onset - lead}
 	s.messageWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: history.End, End: end}}
 	history.Start = max(start, history.End-historyNanos/2)
 	s.metricWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: onset, End: end}}
-	s.senders, err = r.listSenders(ctx, onset)
-	return s, err
+	return s
 }
 
 // recordSource is the records of some services that one filter selects.
@@ -60,11 +73,11 @@ func (s recordSource) listFilters() []query.Filter {
 // attributes, it searches only for the service's name, or for the host of a machine's metrics.
 func (s *signReader) findSources(ctx context.Context, c component.Component, signal model.Signal) (sources []recordSource, _ error) {
 	small, large := divideSenders(slices.DeleteFunc(slices.Clone(s.senders), func(other sender) bool {
-		return other.isTraced() && (!c.IsMachine || signal != model.Metrics)
+		return other.isTraced() && (!c.IsMachine || c.IsGroup || signal != model.Metrics)
 	}), signal)
 	name := regexp.QuoteMeta(strings.ToValidUTF8(c.Name, ""))
 	large = slices.DeleteFunc(large, func(service string) bool { return !slices.Contains(semconv.HostServices, service) })
-	if len(large) > 0 && c.IsMachine && signal == model.Metrics {
+	if len(large) > 0 && c.IsMachine && !c.IsGroup && signal == model.Metrics {
 		// The instance of a Prometheus target has a port, and can have a domain.
 		sources = append(sources, recordSource{large, query.Filter{
 			Field: "host", Op: query.OpRegex, Value: "^" + name + `(\.[a-zA-Z][^:]*)?(:\d+)?$`,
@@ -126,21 +139,31 @@ func (s *signReader) readMessages(ctx context.Context, signs *component.Signs) e
 			Signal: model.Logs, Filter: sources[index].listFilters(), GroupBy: []string{"service"},
 			Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: maxServiceCount,
 		}, s.messageWindows.Current))
-		for _, row := range slices.Concat(rows...) {
-			filters := []query.Filter{sources[index].filter}
-			rareMessages, err := s.findRareMessages(ctx, fmt.Sprint(row.Group[0]), filters,
-				s.messageWindows.Baseline, s.messageWindows.Current)
-			if err != nil {
-				return err
-			}
-			for _, message := range rareMessages {
-				messages[index] = append(messages[index], component.Message{RareMessage: message, Filters: filters})
-			}
+		if err != nil {
+			return err
 		}
+		var services []string
+		for _, row := range rows[0] {
+			services = append(services, fmt.Sprint(row.Group[0]))
+		}
+		messages[index], err = s.readServiceMessages(ctx, services, sources[index].filter)
 		return err
 	})
 	signs.Messages = component.SelectMessages(slices.Concat(messages...), s.onset)
 	return err
+}
+
+// readServiceMessages returns the rare messages of services among the records that filters select.
+func (s *signReader) readServiceMessages(ctx context.Context, services []string, filters ...query.Filter) ([]component.Message, error) {
+	messages := make([][]component.Message, len(services))
+	err := admission.ForEach(ctx, len(services), readConcurrency, func(ctx context.Context, index int) error {
+		rareMessages, err := s.findRareMessages(ctx, services[index], filters, s.messageWindows.Baseline, s.messageWindows.Current)
+		for _, message := range rareMessages {
+			messages[index] = append(messages[index], component.Message{RareMessage: message, Filters: filters})
+		}
+		return err
+	})
+	return slices.Concat(messages...), err
 }
 
 // readMetrics sets signs.Metrics and signs.BusyPod.
@@ -160,7 +183,7 @@ func (s *signReader) readMetrics(ctx context.Context, signs *component.Signs) er
 		isListed[string(row.JSON)] = true
 		return isRepeated
 	}), s.metricWindows)
-	if signs.IsMachine {
+	if signs.IsMachine && !signs.IsGroup {
 		signs.BusyPod = component.FindBusyPod(series)
 	}
 	isTraced := map[string]bool{}

@@ -3,57 +3,141 @@ package investigate
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/component"
 	"github.com/epochstore/epochstore/internal/investigate/explain"
-	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // componentStage joins what the incidents blame with its own telemetry.
 type componentStage struct{ *screenStage }
 
-// examineComponents adds their signs to the first few of incidents. It returns incidents without those that are only
-// such signs.
+// examineComponents adds their signs to the first few of incidents. It returns incidents without those that the blamed
+// components explain.
 func (a componentStage) examineComponents(ctx context.Context, incidents []*explain.Incident) ([]*explain.Incident, error) {
-	const maxCount = detailedCauseCount + 1
-	err := admission.ForEach(ctx, min(len(incidents), maxCount), maxCount, func(ctx context.Context, index int) error {
-		defer incidents[index].AddRareMessages(a.scope)
-		return a.examineComponent(ctx, incidents[index])
+	examined := incidents[:min(len(incidents), detailedCauseCount+1)]
+	err := admission.ForEach(ctx, len(examined), len(examined), func(ctx context.Context, index int) error {
+		return a.examineComponent(ctx, examined[index])
 	})
-	return explain.MergeSigns(a.scope, incidents), err
+	for _, incident := range examined {
+		incident.AdoptChanges(a.scope)
+	}
+	if simultaneous := explain.ListSimultaneousIncidents(a.scope, incidents); err == nil && len(simultaneous) > 0 {
+		var signs *component.Signs
+		signs, err = a.findNetworkService(ctx, simultaneous[0], false)
+		incidents = explain.BlameNetworkService(a.scope, incidents, simultaneous, signs)
+	}
+	if incidents = explain.MergeComponents(a.scope, incidents); err == nil && len(incidents) > 0 {
+		err = a.addRareMessages(ctx, incidents[0])
+	}
+	return incidents, err
 }
 
-func (a componentStage) examineComponent(ctx context.Context, incident *explain.Incident) error {
+// addRareMessages gives incident, if it has no messages yet, the new ones of the blamed service. For a machine or a
+// dependency, it takes the lasting problem of any agent, because those records can lack the name that would join them.
+func (a componentStage) addRareMessages(ctx context.Context, incident *explain.Incident) error {
 	d := &incident.Mechanisms[0].Diagnosis
-	c, databases := a.identifyComponent(incident), incident.ListAwaitedDatabases(a.scope)
-	if c.Name == "" && len(databases) == 0 || incident.IsProvisional() && !c.IsMachine {
+	if d.Signs != nil && len(d.Signs.Messages) > 0 || d.Kind == attribution.KindRelease || incident.IsProvisional() {
 		return nil
 	}
-	signs, err := a.newSignReader(ctx, a.scope, incident.FindDatingSymptom())
-	if signs == nil || err != nil {
-		return err
+	reader := newSignWindows(a.reader, a.scope, incident.FindDatingSymptom())
+	if reader == nil {
+		return nil
 	}
-	if c.Name == "" {
-		return a.examineDatabases(ctx, signs, incident, databases)
+	services, isOwn := []string{d.Service}, d.Shared == nil && d.Kind != attribution.KindDependency
+	if !isOwn {
+		if err := reader.loadSenders(ctx); err != nil {
+			return err
+		}
+		services = a.listAgents(reader.senders, true)
 	}
-	if d.Shared != nil && d.Separator == nil {
-		return a.findNetworkService(ctx, signs, d)
+	messages, err := reader.readServiceMessages(ctx, services)
+	messages = component.SelectMessages(slices.DeleteFunc(messages, func(m component.Message) bool {
+		return m.Kind != semconv.ChangeMessage || !isOwn && !m.IsLastingProblem()
+	}), reader.onset)
+	if len(messages) > 0 {
+		d.Signs = cmp.Or(d.Signs, &component.Signs{MessageWindows: reader.messageWindows})
+		d.Signs.Messages, d.Signs.IsOnlyCoincident = messages, !isOwn
 	}
-	if d.Signs, err = signs.readSigns(ctx, c); err != nil || c.IsMachine || !a.scope.CanHideCalls(d.Service) {
-		return err
-	}
-	mention, err := signs.findBlamedCallee(ctx, a.scope, d.Service)
-	incident.ProposeBlamedCallee(a.scope, mention)
 	return err
 }
 
+// listAgents returns a few of senders without spans that have the name of a DNS server or a proxy and, with
+// includesOthers, those that nothing is known to call.
+func (a componentStage) listAgents(senders []sender, includesOthers bool) []string {
+	const maxCount = 12
+	var likely, others []string
+	for _, s := range senders {
+		switch {
+		case s.isTraced():
+		case semconv.IsNetworkService(s.Service):
+			likely = append(likely, s.Service)
+		case includesOthers && len(a.scope.Graph.ListCallers(s.Service)) == 0:
+			others = append(others, s.Service)
+		}
+	}
+	return slices.Concat(likely, others)[:min(len(likely)+len(others), maxCount)]
+}
+
+func (a componentStage) examineComponent(ctx context.Context, incident *explain.Incident) (err error) {
+	if d := &incident.Mechanisms[0].Diagnosis; d.Shared != nil && d.Separator == nil {
+		if d.Signs, err = a.findNetworkService(ctx, incident, true); d.Signs != nil {
+			d.Service = d.Signs.Name
+		}
+		return err
+	}
+	c := incident.IdentifyComponent(a.scope)
+	if c.Name == "" && len(incident.ListAwaitedDatabases(a.scope)) == 0 || incident.IsProvisional() && !c.IsMachine {
+		return nil
+	}
+	reader, err := a.newSignReader(ctx, a.scope, incident.FindDatingSymptom())
+	if reader == nil || err != nil {
+		return err
+	}
+	if c.Name != "" {
+		err = a.followComponents(ctx, reader, incident, c)
+	}
+	return cmp.Or(err, a.examineDatabases(ctx, reader, incident, incident.ListAwaitedDatabases(a.scope)))
+}
+
+// followComponents reads the signs of c, and then those of the callee without spans that its log blames, and so on.
+func (a componentStage) followComponents(
+	ctx context.Context, reader *signReader, incident *explain.Incident, c component.Component,
+) error {
+	const maxCalleeCount = 2
+	signs, err := reader.readSigns(ctx, c)
+	if err != nil {
+		return err
+	}
+	incident.SetSigns(a.scope, signs)
+	for range maxCalleeCount {
+		service := signs.Name
+		if !reader.isService(service) && len(signs.Messages) > 0 {
+			service = signs.Messages[0].Service
+		}
+		if !signs.CanCall() || !reader.isService(service) {
+			return nil
+		}
+		mention, err := reader.findBlamedCallee(ctx, service, a.scope.Graph.ListUpstream(incident.Service, signs.Name, service))
+		if err != nil || mention == nil || a.scope.SumRates(model.Traces, mention.Callee) > 0 {
+			return err
+		}
+		signs, err = reader.readSigns(ctx, component.Component{Name: mention.Callee, Kind: semconv.PeerAddress})
+		if err != nil || !incident.ProposeBlamedCallee(a.scope, mention, signs) {
+			return err
+		}
+	}
+	return nil
+}
+
 // examineDatabases proposes a few of databases as the cause of incident.
-func (a componentStage) examineDatabases(ctx context.Context, reader *signReader, incident *explain.Incident, databases []string) error {
+func (a componentStage) examineDatabases(
+	ctx context.Context, reader *signReader, incident *explain.Incident, databases []string,
+) error {
 	const maxCount = 3
 	for _, name := range databases[:min(len(databases), maxCount)] {
 		signs, err := reader.readSigns(ctx, component.Component{Name: name, Kind: semconv.PeerDatabase})
@@ -65,58 +149,29 @@ func (a componentStage) examineDatabases(ctx context.Context, reader *signReader
 	return nil
 }
 
-// identifyComponent returns the machine, dependency or service without traces that incident blames, or the zero value.
-func (a componentStage) identifyComponent(incident *explain.Incident) component.Component {
-	d := &incident.Mechanisms[0].Diagnosis
-	switch {
-	case d.Kind == attribution.KindHost:
-		machine := d.Separator
-		for _, separator := range incident.Contrast.Separators {
-			if d.Shared == nil && separator.IsNode() && separator.Service == d.Service {
-				machine = separator
-			}
-		}
-		return component.Component{Name: fmt.Sprint(machine.Values[0]), IsMachine: true, Workload: d.Service}
-	case d.Kind != attribution.KindDependency && (d.Kind != attribution.KindService || !a.scope.CanHideCalls(d.Service)):
-		return component.Component{}
+// findNetworkService returns the signs of the DNS server or proxy whose own telemetry has changed most with incident, or
+// nil. If isOfAllCalls, the spans have shown such a fault, so that any service without spans or callers can be it.
+func (a componentStage) findNetworkService(
+	ctx context.Context, incident *explain.Incident, isOfAllCalls bool,
+) (*component.Signs, error) {
+	reader, err := a.newSignReader(ctx, a.scope, incident.FindDatingSymptom())
+	if reader == nil || err != nil {
+		return nil, err
 	}
-	c := component.Component{Name: d.Service, Kind: a.scope.FindPeerKind(d.Service)}
-	if len(d.CallPaths) > 0 && d.CallPaths[0].Type == localize.OriginDependency {
-		_, database := d.CallPaths[0].Example.FindField(semconv.FieldDatabaseSystem)
-		_, broker := d.CallPaths[0].Example.FindField(semconv.FieldMessagingSystem)
-		c.System = cmp.Or(database, broker)
-	}
-	return c
-}
-
-// findNetworkService blames d, which is a fault of the calls of many services, on the service without spans or callers
-// whose own telemetry has changed most, if any has.
-func (a componentStage) findNetworkService(ctx context.Context, reader *signReader, d *attribution.Diagnosis) error {
-	const maxCandidateCount, minSupport = 12, 2
-	var likely, others []string
-	for _, s := range reader.senders {
-		switch {
-		case s.isTraced():
-		case semconv.IsNetworkService(s.Service):
-			likely = append(likely, s.Service)
-		case len(a.scope.Graph.ListCallers(s.Service)) == 0:
-			others = append(others, s.Service)
-		}
-	}
-	names := slices.Concat(likely, others)
-	signs := make([]*component.Signs, min(len(names), maxCandidateCount))
-	err := admission.ForEach(ctx, len(signs), readConcurrency, func(ctx context.Context, index int) (err error) {
+	names := a.listAgents(reader.senders, isOfAllCalls)
+	signs := make([]*component.Signs, len(names))
+	err = admission.ForEach(ctx, len(signs), readConcurrency, func(ctx context.Context, index int) (err error) {
 		signs[index], err = reader.readSigns(ctx, component.Component{Name: names[index]})
 		return err
 	})
 	if err != nil || len(signs) == 0 {
-		return err
+		return nil, err
 	}
 	best := slices.MaxFunc(signs, func(left, right *component.Signs) int {
 		return cmp.Compare(left.MeasureSupport(), right.MeasureSupport())
 	})
-	if best.MeasureSupport() >= minSupport {
-		d.Service, d.Signs = best.Name, best
+	if support := best.MeasureSupport(); support < component.MinSupport || support == component.MinSupport && !isOfAllCalls {
+		return nil, nil
 	}
-	return nil
+	return best, nil
 }

@@ -80,6 +80,20 @@ func TestAnalyzeTellsALockFromALeakWithoutEndedCalls(t *testing.T) {
 	}
 }
 
+func TestAnalyzeNamesTheBrokersOfOneClusterOnce(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-900, -1, 3) {
+		data.addDependencyCall(seconds, 0, selectValue(seconds > -240, 0.8, 0.005),
+			blocktest.Row{"attr.messaging.system": "kafka", "attr.server.address": fmt.Sprint("broker-", data.IntN(2))})
+	}
+	data.addStepGauge(testInstance{service: "notifier"}, "kafka.consumer_group.lag", 5, 90_000)
+	for seconds := range data.generateTimes(-900, -1, 1) {
+		data.addRequest(seconds, data.drawHop("notifier", 1, 0))
+	}
+	checkOnlyCause(t, data.analyze(t, Request{}), "broker-0", "broker-1")
+}
+
 func TestAnalyzeFollowsTheLogOfAServiceWithoutSpans(t *testing.T) {
 	for expected, upstreamMillis := range map[string]int{"api.acquirer.com dependency map[]": 900, "adapter dependency map[]": 40} {
 		t.Run(expected, func(t *testing.T) {

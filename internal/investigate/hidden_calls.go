@@ -57,7 +57,7 @@ func (a *screenStage) listHiddenCallees(
 	if signs == nil || err != nil {
 		return nil, err
 	}
-	mention, err := signs.findBlamedCallee(ctx, a.scope, service)
+	mention, err := signs.findBlamedCallee(ctx, service, a.scope.Graph.ListUpstream(service))
 	if err == nil && includesUncalled && len(signs.senders) <= 2*smallScopeSize {
 		callees, err = a.listUncalledServices(ctx, signs.senders, symptom)
 	}
@@ -92,8 +92,9 @@ func (a *screenStage) listUncalledServices(ctx context.Context, senders []sender
 	}), err
 }
 
-// findBlamedCallee returns what the additional problems in a sample of the log of service name, or nil.
-func (s *signReader) findBlamedCallee(ctx context.Context, scope *localize.Scope, service string) (*component.Mention, error) {
+// findBlamedCallee returns what the additional problems in a sample of the log of service name, or nil. That is
+// none of upstream.
+func (s *signReader) findBlamedCallee(ctx context.Context, service string, upstream []string) (*component.Mention, error) {
 	const sampleSize = 200
 	var requests []query.Request
 	for _, times := range [...]model.TimeRange{s.metricWindows.Baseline, s.metricWindows.Current} {
@@ -119,7 +120,6 @@ func (s *signReader) findBlamedCallee(ctx context.Context, scope *localize.Scope
 			})
 		}
 	}
-	upstream := scope.Graph.ListUpstream(service)
 	return component.FindBlamedCallee(records[0], records[1], s.isService, func(name string) bool {
 		return !slices.Contains(upstream, name) && name != semconv.UnknownService
 	}), err

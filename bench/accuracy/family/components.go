@@ -17,6 +17,7 @@ var Components = []Family{
 	{Name: "cluster_rare_log", Plan: planRareLog},
 	{Name: "cluster_untraced_third_party", Plan: planUntracedThirdParty},
 	{Name: "cluster_untraced_release", Plan: planUntracedRelease},
+	{Name: "cluster_untraced_database", Plan: planUntracedDatabase},
 	{Name: "cluster_untraced_own_fault", Plan: planUntracedOwnFault},
 }
 
@@ -69,7 +70,8 @@ func (c *Cluster) addDatastoreTelemetry(system string) (logs, metrics map[*sim.S
 			product = strings.Replace(system, "redis", "postgresql", 1)
 		}
 		store.System = product
-		service, ip, resource := product, fmt.Sprint("10.4.0.", 1+10*index), []string(nil)
+		service, ip := product, fmt.Sprint("10.4.0.", 1+10*index)
+		var resource []string
 		switch style {
 		case 0:
 			service, resource = store.Name, []string{"host.name", store.Name + "-0"}
@@ -258,7 +260,19 @@ func planUntracedRelease(s *Scenario) {
 	c.Expect(callee.Name, "release").Values = []string{version}
 }
 
-// planUntracedOwnFault is the opposite of the two above. The service names its healthy callee in its logs.
+// planUntracedDatabase locks a database whose only caller has no spans.
+func planUntracedDatabase(s *Scenario) {
+	c := s.DrawCluster()
+	store := c.addDatastoreFault(datastoreFaults[c.IntN(2)])
+	callers := c.ListCallers(store)
+	if c.Require(len(callers) == 1 && callers[0] != c.Entry); !c.isRejected {
+		callers[0].IsUntraced = true
+		c.MakeRequired(callers[0])
+		c.Inject(store, c.GetStep, func(v *sim.Visit, _ float64) { v.AddWait(10) }, nil)
+	}
+}
+
+// planUntracedOwnFault is the opposite of the three above. The service names its healthy callee in its logs.
 func planUntracedOwnFault(s *Scenario) {
 	c := s.DrawCluster()
 	untraced, callee := c.drawUntracedEdge(sim.DrawElement(c.Random, sim.RoleServer, sim.RoleExternal))

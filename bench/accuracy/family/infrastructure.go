@@ -13,8 +13,11 @@ var Infrastructure = []Family{
 	{Name: "cluster_zone_network", Plan: planZoneNetwork},
 	{Name: "cluster_noisy_neighbour", Plan: planNoisyNeighbour},
 	{Name: "cluster_node_fault", Plan: planNodeFault},
+	{Name: "cluster_outage", Plan: planInfrastructureOutage},
+	{Name: "cluster_node_of_one_service", Plan: planNodeOfOneService},
 	{Name: "cluster_node_pool", Plan: planNodePool},
 	{Name: "cluster_shared_service", Plan: planSharedService},
+	{Name: "cluster_failed_lookups", Plan: planFailedLookups},
 	{Name: "cluster_one_bad_pod", Plan: planOneBadPod},
 	{Name: "cluster_unrelated_faults", Plan: planUnrelatedFaults},
 }
@@ -152,6 +155,36 @@ func planNodeFault(s *Scenario) {
 	c.Expect(node.Name).Triggers = triggers
 }
 
+// planInfrastructureOutage stops the pods of a node or of a zone, which stay among the endpoints of their services.
+func planInfrastructureOutage(s *Scenario) {
+	c := s.DrawCluster()
+	node, isOfZone := c.DrawSharedNode(), c.DrawBool(0.3)
+	isDown := func(pod *sim.Instance) bool { return pod.Node == node || isOfZone && pod.Node.Zone == node.Zone }
+	for _, pod := range c.Entry.Instances {
+		c.Require(!isDown(pod))
+	}
+	c.ChangeCalls(nil, nil, func(attempt *sim.Attempt) {
+		if attempt.Callee.Role == sim.RoleServer && attempt.Target != nil && isDown(attempt.Target) {
+			attempt.AddDelay(1)
+			attempt.Error = "no route to host"
+		}
+	})
+	c.MinAffectedCount = 60
+	c.AddNodeEvent(node, c.Onset+40, Warn, "NodeNotReady", "status is now: NodeNotReady")
+	if expected := c.Expect(node.Name); isOfZone {
+		expected.Locations = []string{node.Zone}
+	}
+}
+
+// planNodeOfOneService loads a node on which only one service suffers.
+func planNodeOfOneService(s *Scenario) {
+	c := s.DrawCluster()
+	service := c.DrawServer()
+	node := service.Instances[0].Node
+	c.Inject(service, c.GetStep, c.DrawSlowdown(service), func(v *sim.Visit) bool { return v.Instance.Node == node })
+	c.Expect(node.Name).Triggers = []string{c.addBusyPod(node)}
+}
+
 // planNodePool harms the pods with one value of a label, which belongs to their nodes or to their sidecars.
 func planNodePool(s *Scenario) {
 	c := s.DrawCluster()
@@ -221,6 +254,15 @@ func planSharedService(s *Scenario) {
 			attempt.Error = service.callError
 		}
 	}, func(_, _ *sim.Node) bool { return c.DrawBool(share) })
+	c.Expect(service.name).Triggers = []string{service.message, service.metric}
+}
+
+// planFailedLookups is planSharedService for clients that fail before they start the span of a call.
+func planFailedLookups(s *Scenario) {
+	c := s.DrawCluster()
+	service, share := sharedServices[c.addSharedServices(true)], c.DrawLogUniform(0.05, 0.3)
+	c.injectIntoPods(func(v *sim.Visit, _ float64) { v.Fail(http.StatusInternalServerError, service.callError) },
+		func(pod *sim.Instance) bool { return len(pod.Service.ListCalls(nil)) > 0 && c.DrawBool(share) })
 	c.Expect(service.name).Triggers = []string{service.message, service.metric}
 }
 

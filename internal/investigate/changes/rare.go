@@ -7,3 +7,6 @@ type RareMessage struct {
 	// Count is that of the range, and UsualCount what the time before it predicts.
 	Count, UsualCount float64
 }
+
+// IsOfRequest reports whether the first record of m has a trace ID.
+func (m *RareMessage) IsOfRequest() bool { return m.hasTrace }

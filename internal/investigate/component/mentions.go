@@ -68,7 +68,7 @@ func FindBlamedCallee(baseline, current []SampledRecord, isService, canBeCallee 
 		for index := range records {
 			r := &records[index]
 			mentions := slices.DeleteFunc(listMentions(r.Text, isService), func(name string) bool { return !canBeCallee(name) })
-			isBad := isProblem(r.Severity) || window == 1 && !isUsual[r.Template] && len(baseline) > 0 && r.Severity != "debug"
+			isBad := r.IsProblem() || window == 1 && !isUsual[r.Template] && len(baseline) > 0 && r.Severity != "debug"
 			isUsual[r.Template] = isUsual[r.Template] || window == 0
 			visitNumbers(r, mentions, func(key string, value float64) {
 				if window == 0 {

@@ -209,7 +209,7 @@ func (c Component) SelectChangedSeries(series []Series, isTraced map[string]bool
 	for index := range series {
 		s := &series[index]
 		changes[index] = s.measureChange()
-		isOfWorkload := c.IsMachine && (s.Pod != "" || s.Service == c.Workload || isTraced[s.Service])
+		isOfWorkload := s.Service == c.Workload || c.IsMachine && (s.Pod != "" || isTraced[s.Service])
 		if changes[index] > 0 && (!isOfWorkload || semconv.DescribeMetric(s.Name, "", semconv.Gauge).IsHost) {
 			indexes = append(indexes, index)
 		}

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -20,10 +21,23 @@ type Component struct {
 	Name string
 	Kind semconv.PeerKind
 	// System is the product of a database or broker, if known.
-	System    string
-	IsMachine bool
-	// Workload is a service that runs on the machine.
+	System string
+	// IsGroup means that Name is a zone or a label of many machines.
+	IsMachine, IsGroup bool
+	// Workload is the service whose metrics are the symptoms, and so no signs.
 	Workload string
+}
+
+// CanCall is false for a machine and for a datastore.
+func (c Component) CanCall() bool {
+	return !c.IsMachine && c.Kind != semconv.PeerDatabase && c.Kind != semconv.PeerMessaging
+}
+
+// IsInClusterOf reports whether c is a datastore whose DNS name differs from address only in its numbers.
+func (c Component) IsInClusterOf(address string) bool {
+	pattern := numberPattern.ReplaceAllString(c.Name, "")
+	return !c.CanCall() && address != c.Name && strings.ContainsFunc(pattern, unicode.IsLetter) &&
+		pattern == numberPattern.ReplaceAllString(address, "")
 }
 
 // parseHost returns the lowercase host of a URL or of an address with or without a port.

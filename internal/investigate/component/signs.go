@@ -18,9 +18,13 @@ type Signs struct {
 	// Messages are in time order. They are rare in MessageWindows.Baseline, and counted in MessageWindows.Current.
 	Messages       []Message
 	MessageWindows callgraph.Windows
-	Metrics        []Series
+	// IsOnlyCoincident means that no name joins Messages with the Component.
+	IsOnlyCoincident bool
+	Metrics          []Series
 	// BusyPod, if set, is the usage of the pod that loads a machine.
 	BusyPod *Series
+	// Members are the other degraded members of the cluster of a datastore.
+	Members []string
 }
 
 // Message is a log template of a component.
@@ -33,6 +37,16 @@ type Message struct {
 // minRepeatedCount is the Count from which a message describes a state instead of an event.
 const minRepeatedCount = 5
 
+// IsLastingProblem reports whether m is a new warning or error that repeats.
+func (m *Message) IsLastingProblem() bool {
+	return m.UsualCount == 0 && m.Count >= minRepeatedCount && m.IsProblem()
+}
+
+// HasLastingMessage reports whether one of s.Messages repeats.
+func (s *Signs) HasLastingMessage() bool {
+	return slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Count >= minRepeatedCount*(1+m.UsualCount) })
+}
+
 // ListServices returns those that have sent s.
 func (s *Signs) ListServices() (services []string) {
 	for _, message := range s.Messages {
@@ -44,8 +58,10 @@ func (s *Signs) ListServices() (services []string) {
 	return services
 }
 
-// MeasureSupport returns how well s shows that its component, which no span names, degrades the calls of many services.
-// From 2 on it is their likely cause: that takes a lasting change, and a second one or a name like that of a DNS server.
+// MinSupport is the result of MeasureSupport for two lasting changes, or any one and a name like that of a DNS server.
+const MinSupport = 2
+
+// MeasureSupport returns how well s shows a fault of its component, which no span names.
 func (s *Signs) MeasureSupport() (support float64) {
 	if len(s.Metrics) > 0 {
 		support++
@@ -53,7 +69,7 @@ func (s *Signs) MeasureSupport() (support float64) {
 	if len(s.Messages) > 0 {
 		support += 0.5
 	}
-	if slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Count >= minRepeatedCount }) {
+	if s.HasLastingMessage() {
 		support++
 	}
 	if semconv.IsNetworkService(s.Name) {
@@ -65,7 +81,7 @@ func (s *Signs) MeasureSupport() (support float64) {
 // MeasureBlocking returns, from 0 to 1, how well s shows that a database blocks statements: half for a new message that
 // repeats, and a quarter each for a migration and for more locks.
 func (s *Signs) MeasureBlocking() (support float64) {
-	if slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Count >= minRepeatedCount*(1+m.UsualCount) }) {
+	if s.HasLastingMessage() {
 		support += 0.5
 	}
 	if slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Kind == semconv.ChangeMigration }) {
@@ -83,7 +99,7 @@ func SelectMessages(messages []Message, onset model.TimeRange) (selected []Messa
 	const maxNewCount, maxDistance = 2, int64(5 * time.Minute)
 	getDistance := func(m Message) int64 {
 		distance := max(onset.Start-m.TimeNanos, 2*(m.TimeNanos-onset.End), 0)
-		if m.Kind == semconv.ChangeMessage && !isProblem(m.Severity) {
+		if m.Kind == semconv.ChangeMessage && !m.IsProblem() {
 			return 4*distance + int64(10*time.Second)
 		}
 		return distance
@@ -102,14 +118,10 @@ func SelectMessages(messages []Message, onset model.TimeRange) (selected []Messa
 	maxCount := len(selected) + maxNewCount
 	slices.SortStableFunc(messages, func(left, right Message) int { return cmp.Compare(getDistance(left), getDistance(right)) })
 	for _, m := range messages {
-		if len(selected) < maxCount && (m.UsualCount == 0 && getDistance(m) <= maxDistance || m.Count >= minRepeatedCount) {
+		if len(selected) < maxCount && (m.UsualCount == 0 && !m.IsOfRequest() && getDistance(m) <= maxDistance || m.Count >= minRepeatedCount) {
 			add(m)
 		}
 	}
 	slices.SortStableFunc(selected, func(left, right Message) int { return cmp.Compare(left.TimeNanos, right.TimeNanos) })
 	return selected
-}
-
-func isProblem(severity string) bool {
-	return severity == "warn" || severity == "error" || severity == "fatal"
 }

@@ -1,6 +1,8 @@
 package explain
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,70 +17,134 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// listSharedDependencies relates a symptom that no trace explains, such as an exhausted pool, to a dependency of its
-// service that the traces of any caller show to be degraded.
-func (x *effectIndex) listSharedDependencies(e *effect) (causes []*effect) {
-	if e.callPath != nil || isAbsence(e.Symptom) || e.Peer != "" {
-		return nil
+// addMechanisms ranks mechanisms with those of i, and chooses the triggers again.
+func (i *Incident) addMechanisms(scope *localize.Scope, mechanisms ...*Mechanism) {
+	i.Mechanisms = rankMechanisms(slices.DeleteFunc(append(i.Mechanisms, mechanisms...), func(m *Mechanism) bool {
+		m.Triggers = nil
+		return m.IsChangedNeighbour
+	}))
+	best := i.Mechanisms[0]
+	if i.chooseTriggers(scope); best.Shared != nil || best.Mention != nil {
+		// A change of one service reaches neither the others, nor a callee's own records.
+		i.Mechanisms = rankMechanisms(slices.DeleteFunc(i.Mechanisms, func(m *Mechanism) bool { return m.IsChangedNeighbour }))
+		best.Triggers = slices.DeleteFunc(best.Triggers, func(trigger *attribution.Trigger) bool {
+			return trigger.SharedTerm == "" && !trigger.IsUntargeted && len(trigger.Services) < 2 &&
+				scope.SumRates(model.Traces, trigger.Services...) > 0
+		})
 	}
-	for _, dependency := range x.Graph.ListCallees(e.Service) {
-		if x.SumRates(model.Traces, dependency) > 0 {
-			continue
+}
+
+// getUnchangedMechanism returns the best mechanism of i, apart from that which follows only from a trigger.
+func (i *Incident) getUnchangedMechanism() *Mechanism {
+	return i.Mechanisms[slices.IndexFunc(i.Mechanisms, func(m *Mechanism) bool { return !m.IsChangedNeighbour })]
+}
+
+// findNode returns the hypothesis that the node of the blamed instances is bad, or nil.
+func (i *Incident) findNode() *Mechanism {
+	for _, m := range i.Mechanisms {
+		if m.Kind == attribution.KindHost && semconv.IsLocationKey(m.Separator.Name) && m.Service == i.Mechanisms[0].Service &&
+			(m.Separator.IsNode() || m != i.Mechanisms[0]) {
+			return m
 		}
-		causes = append(causes, x.selectEffects(e, x.Graph.ListUpstream(dependency), func(cause *effect) bool {
-			origin := cause.callPath
-			return origin != nil && origin.Type == localize.OriginDependency && origin.Peer == dependency &&
-				(canProduce(cause.Symptom, e.Symptom) || !localize.IsLocal(e.Symptom) && origin.MedianOwnNanos >= int64(time.Second))
-		})...)
 	}
-	return causes
+	return nil
 }
 
-// listHiddenCallees relates the degradation of a service without spans to that of what it calls by its metrics or logs,
-// and to that of the traced services whose requests come from no known caller.
-func (x *effectIndex) listHiddenCallees(e *effect) []*effect {
-	if len(e.owners) != 1 || isAbsence(e.Symptom) || !x.CanHideCalls(e.owners[0]) {
-		return nil
+// IdentifyComponent returns the machines, the dependency or the service without spans that i blames, or the zero value.
+func (i *Incident) IdentifyComponent(scope *localize.Scope) component.Component {
+	d := i.getUnchangedMechanism()
+	switch {
+	case d.Kind == attribution.KindHost || d.Shared != nil:
+		if d.Shared == nil {
+			d = cmp.Or(i.findNode(), d)
+		}
+		return component.Component{
+			Name: fmt.Sprint(d.Separator.Values[0]), IsMachine: true, IsGroup: d.Kind != attribution.KindHost,
+			Workload: d.Service,
+		}
+	case d.Kind != attribution.KindDependency && (d.Kind != attribution.KindService ||
+		scope.SumRates(model.Traces, d.Service) > 0 || scope.SumRates(model.Logs, d.Service) == 0):
+		return component.Component{}
 	}
-	owner := e.owners[0]
-	callees, upstream := x.Graph.ListCallees(owner), x.Graph.ListUpstream(owner)
-	services := slices.DeleteFunc(slices.Sorted(maps.Keys(x.byService)), func(service string) bool {
-		isUncalled := x.SumRates(model.Traces, service) > 0 && len(x.Graph.ListCallers(service)) == 0 &&
-			!slices.Contains(upstream, service)
-		return !isUncalled && service != owner && !slices.Contains(callees, service)
-	})
-	return x.selectEffects(e, services, func(cause *effect) bool {
-		canTimeOut := cause.Kind == detect.Latency && (e.Kind == detect.Failures || e.Kind == detect.ErrorLogs) &&
-			startTogether(x.Scope, cause.Symptom, e.Symptom)
-		return (canTimeOut || canProduce(cause.Symptom, e.Symptom)) && !slices.Contains(cause.owners, owner) &&
-			(cause.Service == owner || slices.Contains(callees, cause.Service) || cause.HasOnset == e.HasOnset)
-	})
+	c := component.Component{Name: d.Service, Kind: scope.FindPeerKind(d.Service)}
+	if d.Kind == attribution.KindService {
+		c.Workload = d.Service
+	}
+	if len(d.CallPaths) > 0 && d.CallPaths[0].Type == localize.OriginDependency {
+		_, database := d.CallPaths[0].Example.FindField(semconv.FieldDatabaseSystem)
+		_, broker := d.CallPaths[0].Example.FindField(semconv.FieldMessagingSystem)
+		c.System = cmp.Or(database, broker)
+	}
+	return c
 }
 
-// ProposeBlamedCallee lets the dependency that the log of the location of i blames compete with its mechanisms. A
-// service of the scope has competed as a location instead. mention can be nil.
-func (i *Incident) ProposeBlamedCallee(scope *localize.Scope, mention *component.Mention) {
-	if mention == nil || scope.SumRates(model.Traces, mention.Callee) > 0 {
-		return
+// SetSigns sets those of the result of IdentifyComponent. Those of a node speak for it, and against its pod.
+func (i *Incident) SetSigns(scope *localize.Scope, signs *component.Signs) {
+	i.getUnchangedMechanism().Signs = signs
+	if node := i.findNode(); node != nil && node != i.Mechanisms[0] && fmt.Sprint(node.Separator.Values[0]) == signs.Name {
+		node.Signs = signs
+		node.Features[parameters.Control] += min(signs.MeasureSupport()/component.MinSupport+convertBool(signs.BusyPod != nil), 1)
+		i.addMechanisms(scope)
+	}
+}
+
+// AdoptChanges makes the changes of scope that are among the signs of the dependency that i blames changes of that
+// dependency, whatever name their records have, and chooses the triggers again.
+func (i *Incident) AdoptChanges(scope *localize.Scope) {
+	d, isAdopted := i.getUnchangedMechanism(), false
+	for index := 0; index < len(scope.Changes) && d.Signs != nil && d.Kind == attribution.KindDependency; index++ {
+		change, name := &scope.Changes[index], d.Service
+		if scope.Services[name] == nil {
+			name = changes.GetShortName(name)
+		}
+		for _, m := range d.Signs.Messages {
+			if !slices.ContainsFunc(change.Records, func(r changes.Record) bool { return r.TimeNanos == m.TimeNanos && r.Text == m.Text }) {
+				continue
+			}
+			// The databases of one product can share a service name.
+			change.Records = slices.DeleteFunc(slices.Clone(change.Records), func(r changes.Record) bool {
+				return r.Service == m.Service && r.Host != m.Host && m.Service != name
+			})
+			others := slices.DeleteFunc(slices.Clone(change.Services), func(s string) bool { return s == m.Service || s == name })
+			change.Services, change.IsUntargeted, isAdopted = slices.Sorted(slices.Values(append(others, name))), false, true
+		}
+	}
+	if isAdopted {
+		i.addMechanisms(scope)
+	}
+}
+
+// ProposeBlamedCallee lets the dependency that the log of the blamed service names compete with the mechanisms of i, and
+// reports whether it wins. A service with metrics has lost as a location, and needs a lasting message among its signs.
+func (i *Incident) ProposeBlamedCallee(scope *localize.Scope, mention *component.Mention, signs *component.Signs) bool {
+	if scope.SumRates(model.Metrics, mention.Callee) > 0 && !signs.HasLastingMessage() {
+		return false
 	}
 	callee := &Mechanism{Features: maps.Clone(i.Mechanisms[0].Features), Diagnosis: attribution.Diagnosis{
-		Candidate: i.Candidate, Service: mention.Callee, Kind: attribution.KindDependency, Mention: mention,
+		Candidate: i.Candidate, Service: mention.Callee, Kind: attribution.KindDependency, Mention: mention, Signs: signs,
 	}}
-	callee.Features[parameters.Control] += mention.Share * 0.75
-	i.Mechanisms = rankMechanisms(append(i.Mechanisms, callee))
+	callee.Features[parameters.Control] += float64(mention.Share * 0.75)
+	// A wrong address or credential also fails the calls.
+	if trigger := i.Mechanisms[0].GetTrigger(); trigger != nil && trigger.Kind.IsDeliberate() && trigger.Service == mention.Example.Service {
+		callee.Features[parameters.Control] -= trigger.Probability / 2
+	}
+	i.addMechanisms(scope, callee)
+	return i.Mechanisms[0] == callee
 }
 
 // ListAwaitedDatabases returns the databases of the service of i, if their calls can be what it waits for. A blocked
 // call has no span until it ends, so that the spans show only an exhausted pool, or seconds of own time.
 func (i *Incident) ListAwaitedDatabases(scope *localize.Scope) (databases []string) {
-	d := &i.Mechanisms[0].Diagnosis
-	isWaiting := d.Kind == attribution.KindService && len(d.CallPaths) > 0 && d.CallPaths[0].Type == localize.OriginOwn &&
-		d.CallPaths[0].MedianOwnNanos >= int64(time.Second)
+	d := &i.getUnchangedMechanism().Diagnosis
+	isWaiting := d.Kind == attribution.KindService && (len(d.CallPaths) == 0 && d.GetSymptom().Kind == detect.Latency ||
+		len(d.CallPaths) > 0 && d.CallPaths[0].Type == localize.OriginOwn && d.CallPaths[0].MedianOwnNanos >= int64(time.Second))
 	if !isWaiting && !isPoolExhausted(d) || scope.Services[i.Service] == nil {
 		return nil
 	}
 	for _, peer := range scope.Services[i.Service].Peers {
-		if peer.Kind == semconv.PeerDatabase && peer.Name != "" {
+		// The labels of client metrics do not tell a database from a service, which has metrics of its own.
+		isUnknown := scope.SumRates(model.Traces, i.Service)+scope.SumRates(model.Metrics, scope.ResolvePeer(peer)) == 0
+		if (peer.Kind == semconv.PeerDatabase || isUnknown) && peer.Name != "" {
 			databases = append(databases, scope.ResolvePeer(peer))
 		}
 	}
@@ -101,44 +167,5 @@ func (i *Incident) ProposeBlockingDatabase(scope *localize.Scope, signs *compone
 	}}
 	// A leak of connections also shows in the database, with one of the weak signs at most.
 	database.Features[parameters.Control] += float64(2*support) - 1.25 + convertBool(isPoolExhausted(&best.Diagnosis))/2
-	if i.Mechanisms = rankMechanisms(append(i.Mechanisms, database)); i.Mechanisms[0] == database {
-		i.chooseTriggers(scope)
-	}
-}
-
-// MergeSigns returns incidents without those that are in the telemetry of the component that another one blames. That
-// one takes the better of both ranks.
-func MergeSigns(scope *localize.Scope, incidents []*Incident) (merged []*Incident) {
-	for _, incident := range incidents {
-		for _, owner := range incidents {
-			if signs := owner.Mechanisms[0].Signs; signs != nil && !isIsolated(scope, owner.Service) &&
-				isIsolated(scope, incident.Service) && slices.Contains(signs.ListServices(), incident.Service) &&
-				localize.Coincide(owner.GetSymptom(), incident.GetSymptom()) {
-				owner.Links, incident = slices.Concat(owner.Links, incident.Links), owner
-				break
-			}
-		}
-		if !slices.Contains(merged, incident) {
-			merged = append(merged, incident)
-		}
-	}
-	return merged
-}
-
-// AddRareMessages gives i, unless it has signs or a release as its cause, the rare log messages of the blamed service
-// around its onset.
-func (i *Incident) AddRareMessages(scope *localize.Scope) {
-	d := &i.Mechanisms[0].Diagnosis
-	if d.Signs != nil || d.Shared != nil || d.Kind == attribution.KindRelease || !d.GetSymptom().HasOnset {
-		return
-	}
-	var messages []component.Message
-	for _, change := range scope.Changes {
-		if change.Kind == semconv.ChangeMessage && change.Records[0].Service == d.Service && !change.IsPeriodic {
-			messages = append(messages, component.Message{RareMessage: changes.RareMessage{Record: change.Records[0]}})
-		}
-	}
-	if messages = component.SelectMessages(messages, scope.GetOnset(d.FindDatingSymptom())); len(messages) > 0 {
-		d.Signs = &component.Signs{Component: component.Component{Name: d.Service}, Messages: messages}
-	}
+	i.addMechanisms(scope, database)
 }

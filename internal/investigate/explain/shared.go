@@ -18,6 +18,10 @@ import (
 func MergeSharedFault(
 	scope *localize.Scope, incidents []*Incident, symptom *detect.Symptom, faults []*infrastructure.Fault,
 ) []*Incident {
+	// Without a key, a fault has no control group, and only a second clear incident tells it from contention.
+	if len(slices.DeleteFunc(slices.Clone(incidents), (*Incident).IsProvisional)) < 2 && len(faults) > 0 && faults[0].Key == "" {
+		return incidents
+	}
 	if len(faults) == 0 {
 		return incidents
 	}
@@ -29,7 +33,7 @@ func MergeSharedFault(
 		return incidents
 	}
 	first, parts := incidents[index], slices.DeleteFunc(slices.Clone(incidents), func(i *Incident) bool { return !isExplained(i) })
-	candidate, mechanisms := mergeCandidates(scope, parts, symptom, faults[0]), first.Mechanisms
+	candidate, mechanisms := mergeCandidates(scope, parts, symptom, faults[0]), make([]*Mechanism, 0, len(faults))
 	for _, fault := range faults {
 		// The evidence is relative to the faults of single services, of which the best mechanism is one.
 		const evidenceScale, maxEvidence = 10, 40
@@ -38,17 +42,13 @@ func MergeSharedFault(
 		features[parameters.SeparationDeficit] += compressValue((faults[0].Evidence - fault.Evidence) / 2)
 		mechanisms = append(mechanisms, &Mechanism{Diagnosis: describeSharedFault(candidate, fault), Features: features})
 	}
-	if first.Mechanisms = rankMechanisms(mechanisms); first.Mechanisms[0].Shared == nil {
+	if first.addMechanisms(scope, mechanisms...); first.Mechanisms[0].Shared == nil {
 		return incidents
 	}
 	location := *first.Location
 	location.Candidate = candidate
 	first.Location, first.Rivals, first.victims = &location, []*Location{&location}, nil
-	first.chooseTriggers(scope)
-	// A change of one service cannot reach the others.
-	first.Mechanisms[0].Triggers = slices.DeleteFunc(first.Mechanisms[0].Triggers, func(trigger *attribution.Trigger) bool {
-		return trigger.SharedTerm == "" && !trigger.IsUntargeted && len(trigger.Services) < 2
-	})
+	first.addMechanisms(scope)
 	return slices.DeleteFunc(incidents, func(i *Incident) bool { return i != first && slices.Contains(parts, i) })
 }
 
@@ -105,7 +105,9 @@ func mergeCandidates(
 		return len(scope.Graph.ListDownstream(cmp.Or(edge.Callee, edge.Service)))
 	}
 	const maxComparedCount = 8
-	edges := slices.Clone(fault.Explained)
+	edges := slices.DeleteFunc(slices.Clone(fault.Explained), func(edge infrastructure.Edge) bool {
+		return !slices.Contains(fault.Services, edge.Service) && !slices.Contains(fault.Services, edge.Callee)
+	})
 	slices.SortStableFunc(edges[:min(len(edges), maxComparedCount)], func(left, right infrastructure.Edge) int {
 		return cmp.Or(cmp.Compare(countCallees(left), countCallees(right)), cmp.Compare(left.Service, right.Service))
 	})

@@ -51,7 +51,8 @@ func (t *Table) FindFaults() (faults []*Fault) {
 		x := explanation{gains: make([]float64, len(t.groups))}
 		x.addHypothesis(h)
 		x.addBest(slices.Concat(local, slices.DeleteFunc(slices.Clone(shared), func(other *hypothesis) bool {
-			return other.key != h.key || len(other.values) != 1 || len(h.values) != 1 ||
+			return other.key != h.key || other.extents[0] != h.extents[0] && other.extents[1] != h.extents[1] ||
+				len(other.values) != 1 || len(h.values) != 1 ||
 				semconv.ClassifyKey(h.key) != semconv.KeyInstance
 		})))
 		if fault := e.describeFault(&x); fault != nil && x.score > baseline.score-faultCost {

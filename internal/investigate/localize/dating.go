@@ -30,11 +30,11 @@ func FindDatingSymptom(symptoms []*detect.Symptom) *detect.Symptom {
 
 // FindDatingSymptom is the function of that name for the symptoms of the requests of c.
 func (c *Candidate) FindDatingSymptom() *detect.Symptom {
-	symptoms := []*detect.Symptom{c.GetSymptom()}
+	var symptoms []*detect.Symptom
 	for _, link := range c.Links {
-		if link.IsTraceable() && link.HasOnset == symptoms[0].HasOnset && link.Symptom != symptoms[0] && 2*link.Share >= 1 {
+		if link.HasOnset && (link.Symptom == c.GetSymptom() || link.IsTraceable() && 2*link.Share >= 1) {
 			symptoms = append(symptoms, link.Symptom)
 		}
 	}
-	return cmp.Or(FindDatingSymptom(symptoms), symptoms[0])
+	return cmp.Or(FindDatingSymptom(symptoms), c.GetSymptom())
 }

@@ -47,6 +47,9 @@ func (p profile) addsDegradation(span *callgraph.Span, slowNanos int64) bool {
 		return true
 	}
 	ownTimes := p.findUsual(span).ownTimes
-	midpoint := math.Sqrt(float64(getQuantile(ownTimes, 0.5)) * float64(cmp.Or(slowNanos, int64(time.Second))))
-	return len(ownTimes) > 0 && span.OwnNanos > max(getSlowThreshold(ownTimes)*3/2, int64(midpoint))
+	median, slowNanos := getQuantile(ownTimes, 0.5), cmp.Or(slowNanos, int64(time.Second))
+	midpoint := math.Sqrt(float64(median) * float64(slowNanos))
+	// On busy machines, all spans gain some milliseconds.
+	margin := min(max(slowNanos/2, int64(10*time.Millisecond)), int64(25*time.Millisecond))
+	return len(ownTimes) > 0 && span.OwnNanos > max(getSlowThreshold(ownTimes)*3/2, int64(midpoint), median+margin)
 }

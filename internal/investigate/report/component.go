@@ -26,6 +26,12 @@ func (p *CausePlan) planComponentLinks() {
 	if signs == nil {
 		return
 	}
+	if len(signs.Members) > 0 {
+		p.addLink(linkPlan{
+			role: roleMechanism, service: signs.Name, isInSummary: true, queries: listQueries(p.fault...),
+			describe: func() string { return "The calls to " + formatList(signs.Members) + " are degraded too." },
+		})
+	}
 	if pod := signs.BusyPod; pod != nil {
 		p.planSeriesLink(roleTrigger, pod, fmt.Sprintf("The pod %s loads %s.", pod.Pod, signs.Name))
 	}
@@ -59,22 +65,23 @@ func (p *CausePlan) planMessageLink(signs *component.Signs, message component.Me
 	if isQuoted {
 		return
 	}
-	link := linkPlan{
+	request := message.BuildQuery()
+	request.Filter, request.Aggregates = slices.Concat(request.Filter[:2], message.Filters), []query.Aggregate{countRows}
+	counts := p.addComparison("Count of the log records with its template", signs.MessageWindows, request)
+	p.addLink(linkPlan{
 		role: roleMechanism, service: message.Service, timeNanos: message.TimeNanos, isInSummary: true,
-		queries:  []*Query{p.addRecordQuery(&message.Record)},
-		describe: func() string { return quoteRecord(&message.Record) + ", which is rare." },
-	}
-	if history := signs.MessageWindows.Baseline; !history.IsEmpty() {
-		request := message.BuildQuery()
-		request.Filter, request.Aggregates = slices.Concat(request.Filter[:2], message.Filters), []query.Aggregate{countRows}
-		counts := p.addComparison("Count of the log records with its template", signs.MessageWindows, request)
-		link.queries, link.describe = append(link.queries, listQueries(counts)...), func() string {
-			return fmt.Sprintf("%s (%.0f like it around the onset, and %.0f in the %d minutes before).",
+		queries: append(listQueries(counts), p.addRecordQuery(&message.Record)),
+		describe: func() string {
+			history := signs.MessageWindows.Baseline
+			text := fmt.Sprintf("%s (%.0f like it around the onset, and %.0f in the %d minutes before).",
 				quoteRecord(&message.Record), sumColumn(counts.current, 0), sumColumn(counts.baseline, 0),
 				max((history.End-history.Start)/minuteNanos, 1))
-		}
-	}
-	p.addLink(link)
+			if signs.IsOnlyCoincident {
+				text += " Only the time links that to the fault."
+			}
+			return text
+		},
+	})
 }
 
 // planSeriesLink adds a link with the sentence introduction and the levels of series.

@@ -32,10 +32,13 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 	services := fmt.Sprintf("%d services (%s)", len(fault.Services), formatList(fault.Services))
 	if fault.Key == "" {
 		text := fmt.Sprintf("The calls of %s %s outside their callees, on any node and in any zone", services, verb)
-		if d.Signs != nil {
+		if fault.CallExtent == infrastructure.NoEnd {
+			text = services + " are degraded together"
+		}
+		if d.Signs != nil && d.Signs.Name == d.Service {
 			return text + ", and " + d.Signs.Name + " has had problems"
 		}
-		return text + ", as with a fault of the network, of DNS or of a proxy,"
+		return text + " (as with a fault of the network, of DNS or of a proxy)"
 	}
 	location := fault.Key + "=" + strings.Join(fault.Values, " and ")
 	isOfCalls := fault.RequestExtent == infrastructure.NoEnd ||

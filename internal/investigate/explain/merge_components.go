@@ -1,0 +1,118 @@
+package explain
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/component"
+	"github.com/epochstore/epochstore/internal/investigate/infrastructure"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/parameters"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
+)
+
+// MergeComponents returns incidents without those that belong to the component that another one blames. That one takes
+// the better of both ranks.
+func MergeComponents(scope *localize.Scope, incidents []*Incident) (merged []*Incident) {
+	for _, incident := range incidents {
+		owner := incident
+		if index := slices.IndexFunc(incidents, func(i *Incident) bool { return i.hasSign(scope, incident) }); index >= 0 {
+			owner = incidents[index]
+		} else if index := slices.IndexFunc(merged, incident.isOfSameCluster); index >= 0 {
+			owner = merged[index]
+			owner.Mechanisms[0].Signs.Members = append(owner.Mechanisms[0].Signs.Members, incident.Mechanisms[0].Service)
+		}
+		if owner != incident {
+			owner.absorbSymptoms(incident)
+		}
+		if signs := owner.Mechanisms[0].Signs; signs != nil {
+			owner.removeRivals(func(rival *Location) bool { return slices.Contains(signs.ListServices(), rival.Service) })
+		}
+		if !slices.Contains(merged, owner) {
+			merged = append(merged, owner)
+		}
+	}
+	return merged
+}
+
+// absorbSymptoms makes other a part of i.
+func (i *Incident) absorbSymptoms(other *Incident) {
+	i.Links = slices.Concat(i.Links, other.Links)
+	i.removeRivals(func(rival *Location) bool {
+		return rival.Service == other.Service ||
+			slices.ContainsFunc(other.victims, func(victim *Location) bool { return victim.Service == rival.Service })
+	})
+}
+
+// removeRivals removes the other locations for which isPart is true, because they agree with the cause of i.
+func (i *Incident) removeRivals(isPart func(*Location) bool) {
+	i.victims = slices.DeleteFunc(slices.Clone(i.victims), isPart)
+	i.Rivals = slices.DeleteFunc(slices.Clone(i.Rivals), func(rival *Location) bool { return rival != i.Location && isPart(rival) })
+}
+
+// hasSign reports whether other is in the own telemetry of the component that i blames.
+func (i *Incident) hasSign(scope *localize.Scope, other *Incident) bool {
+	signs := i.Mechanisms[0].Signs
+	return signs != nil && slices.Contains(signs.ListServices(), other.Service) && isIsolated(scope, other.Service) &&
+		!isIsolated(scope, i.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom())
+}
+
+// isOfSameCluster reports whether i and other blame two members of one cluster, such as two brokers.
+func (i *Incident) isOfSameCluster(other *Incident) bool {
+	own, first := i.Mechanisms[0], other.Mechanisms[0]
+	return i != other && own.Kind == attribution.KindDependency && first.Kind == own.Kind && first.Signs != nil &&
+		first.Signs.IsInClusterOf(own.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom())
+}
+
+// ListSimultaneousIncidents returns the first of incidents and those that start with it, if at least three do, and
+// none has a mechanism or a trigger of its own. A lookup or a connection can fail before a call has a span.
+func ListSimultaneousIncidents(scope *localize.Scope, incidents []*Incident) (simultaneous []*Incident) {
+	const minCount = 3
+	for _, i := range incidents {
+		if i.lacksOwnCause() && !i.IsProvisional() &&
+			startTogether(scope, i.FindDatingSymptom(), incidents[0].FindDatingSymptom()) {
+			simultaneous = append(simultaneous, i)
+		}
+	}
+	if len(simultaneous) < minCount || simultaneous[0] != incidents[0] {
+		return nil
+	}
+	return simultaneous
+}
+
+func (i *Incident) lacksOwnCause() bool {
+	best := i.Mechanisms[0]
+	trigger := best.GetTrigger()
+	return best.Shared == nil && best.Separator == nil && (best.Rollout == nil || best.IsOnlyCoincident) &&
+		!localize.IsLocal(i.GetSymptom()) && (trigger == nil || trigger.SharedTerm == "" && !trigger.IsConfined) &&
+		(best.Signs == nil || best.Kind != attribution.KindDependency || best.Signs.MeasureSupport() < 1)
+}
+
+// BlameNetworkService lets the service that has signs, which can be nil, compete as the cause of simultaneous. If it wins,
+// it returns incidents with the first of those in place of all.
+func BlameNetworkService(scope *localize.Scope, incidents, simultaneous []*Incident, signs *component.Signs) []*Incident {
+	if signs == nil {
+		return incidents
+	}
+	first, fault := simultaneous[0], &infrastructure.Fault{}
+	for _, i := range simultaneous {
+		if i.Service != signs.Name {
+			fault.Services = append(fault.Services, i.GetSymptom().Service)
+		}
+	}
+	fault.Services = slices.Compact(slices.Sorted(slices.Values(fault.Services)))
+	m := &Mechanism{Diagnosis: describeSharedFault(first.Candidate, fault), Features: maps.Clone(first.Mechanisms[0].Features)}
+	m.Service, m.Signs = signs.Name, signs
+	m.Features[parameters.SharedServices] += portable.Log(float64(len(simultaneous))) / 4
+	if first.addMechanisms(scope, m); first.Mechanisms[0] != m {
+		return incidents
+	}
+	return slices.DeleteFunc(incidents, func(i *Incident) bool {
+		isAbsorbed := i != first && i.lacksOwnCause() && localize.Coincide(i.GetSymptom(), first.GetSymptom())
+		if isAbsorbed {
+			first.absorbSymptoms(i)
+		}
+		return isAbsorbed
+	})
+}
