@@ -118,7 +118,7 @@ func TestAnalyzeEndsTheDilutedFailuresOfACallerWithThoseOfItsCallee(t *testing.T
 // The data of each case is also that of a harmless change, so the report names no cause, but must state its doubt.
 func TestAnalyzeStatesWhatTheDataCannotDecide(t *testing.T) {
 	for expected, generate := range map[string]func() *testTelemetry{
-		"too few to tell a fault from chance": newFewBadRequests,
+		"too few to tell a fault from chance": func() *testTelemetry { return newFewBadRequests(3) },
 		"can be skipping a step":              newOldPartlySkippedStep,
 		"a fault that has recurred":           newRelapseOfALongLoss,
 	} {
@@ -202,4 +202,9 @@ func TestAnalyzeTakesNoIntervalBetweenRarePointsForASilence(t *testing.T) {
 	if result := data.analyze(t, Request{}); result.Verdict != report.VerdictNoAnomaly {
 		t.Errorf("verdict=%s summary=%q", result.Verdict, result.Summary)
 	}
+}
+
+func TestAnalyzeFindsFourFailuresAfterAFewSuccessfulRequests(t *testing.T) {
+	t.Parallel()
+	checkCauses(t, newFewBadRequests(4).analyze(t, Request{}), paymentsCause)
 }

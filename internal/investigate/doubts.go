@@ -13,7 +13,7 @@ import (
 func (a *detectionStage) addDoubts() {
 	const maxNoteCount = 5
 	var notes []string
-	var fewFailures []*detect.Symptom
+	var weakSymptoms []*detect.Symptom
 	hasClearSymptom := false
 	for _, symptom := range a.scope.ListSymptoms() {
 		isClear := a.scope.IsClear(symptom)
@@ -28,24 +28,42 @@ func (a *detectionStage) addDoubts() {
 		case isClear:
 		case symptom.CanBeChronic && !symptom.IsProvisional:
 			notes = append(notes, describeRecurrence(symptom))
-		case symptom.Kind == detect.Failures && symptom.IsTraceable() && !symptom.IsOutbound && !symptom.CanBeChronic &&
-			symptom.Name+symptom.Host+symptom.Version == "" && 2*(symptom.Current-symptom.Baseline) >= detect.FailureTest.MaxDifference:
-			fewFailures = append(fewFailures, symptom)
+		case symptom.CanBeChronic || symptom.IsWarning || symptom.IsOutbound || symptom.IsPartialLoss():
+		case hasFewFailures(symptom) || symptom.IsSignificant() && !symptom.IsProvisional:
+			weakSymptoms = append(weakSymptoms, symptom)
 		}
 	}
 	notes = slices.Compact(slices.Sorted(slices.Values(notes)))
 	a.notes = append(a.notes, notes[:min(len(notes), maxNoteCount)]...)
-	if len(fewFailures) > 0 && !hasClearSymptom {
-		symptom := slices.MaxFunc(fewFailures, func(left, right *detect.Symptom) int { return cmp.Compare(left.Evidence, right.Evidence) })
-		a.notes = append(a.notes, fmt.Sprintf("%.0f%% of the latest requests of %s failed, against %.1f%% before. "+
-			"They are too few to tell a fault from chance; more requests would decide.", 100*symptom.Current, symptom.Service, 100*symptom.Baseline))
+	if len(weakSymptoms) > 0 && !hasClearSymptom {
+		a.notes = append(a.notes, describeWeakSymptom(slices.MaxFunc(weakSymptoms, func(left, right *detect.Symptom) int {
+			return cmp.Compare(left.Evidence, right.Evidence)
+		})))
 	}
 }
 
+// hasFewFailures reports whether symptom is a large share of failures among all requests, however few those are.
+func hasFewFailures(symptom *detect.Symptom) bool {
+	return symptom.Kind == detect.Failures && symptom.IsTraceable() && symptom.Name+symptom.Host+symptom.Version == "" &&
+		2*(symptom.Current-symptom.Baseline) >= detect.FailureTest.MaxDifference
+}
+
+func describeWeakSymptom(symptom *detect.Symptom) string {
+	change := describeSubject(symptom) + " have changed"
+	if hasFewFailures(symptom) {
+		change += fmt.Sprintf(" from %.1f%% to %.1f%% of its requests", 100*symptom.Baseline, 100*symptom.Current)
+	}
+	return change + ". The records since are too few to tell a fault from chance; a later run would decide."
+}
+
 func describeRecurrence(symptom *detect.Symptom) string {
-	subject := cmp.Or(map[detect.Kind]string{
+	return describeSubject(symptom) + " are at a level that they have had before. That can be usual, or a fault that has recurred; " +
+		"a baseline from a healthy time would decide."
+}
+
+func describeSubject(symptom *detect.Symptom) string {
+	return "The " + cmp.Or(map[detect.Kind]string{
 		detect.Lag: "backlogs", detect.Latency: "latencies", detect.Saturation: "resources", detect.Throughput: "request rates",
-	}[symptom.Kind], strings.ReplaceAll(string(symptom.Kind), "_", " "))
-	return fmt.Sprintf("The %s of %s are at a level that they have had before. That can be usual, or a fault that has recurred; "+
-		"a baseline from a healthy time would decide.", subject, symptom.Service)
+		detect.Unavailable: "available targets", detect.Named: "selected records",
+	}[symptom.Kind], strings.ReplaceAll(string(symptom.Kind), "_", " ")) + " of " + symptom.Service
 }

@@ -27,10 +27,11 @@ func compareCauses(result *report.Result, expected string) error {
 	return nil
 }
 
-func newFewBadRequests() *testTelemetry {
+// newFewBadRequests returns 75 requests, of which failureCount of the later half fail.
+func newFewBadRequests(failureCount int) *testTelemetry {
 	data := newTelemetry()
 	for seconds := -600; seconds < 0; seconds += 8 {
-		hop := data.drawHop("payments", 1, selectValue(seconds > -300 && seconds%64 == 0, 1.0, 0))
+		hop := data.drawHop("payments", 1, selectValue(seconds >= -64*failureCount && seconds%64 == 0, 1.0, 0))
 		data.addRequest(float64(seconds), hop)
 	}
 	return data
@@ -55,7 +56,7 @@ func newRelapseOfALongLoss() *testTelemetry {
 func TestKnownBugUndecidableFaultsAreNoCauses(t *testing.T) {
 	t.Parallel()
 	knownbugtest.ExpectFailure(t, "investigation_few_bad_requests",
-		compareFirstCause(newFewBadRequests().analyze(t, Request{}), "payments service"))
+		compareFirstCause(newFewBadRequests(3).analyze(t, Request{}), "payments service"))
 	knownbugtest.ExpectFailure(t, "investigation_old_partly_skipped_step",
 		compareFirstCause(newOldPartlySkippedStep().analyze(t, Request{}), "payments service"))
 	knownbugtest.ExpectFailure(t, "investigation_relapse_of_long_loss",

@@ -142,6 +142,10 @@ func (s *scanner) weighNoise(shift *Shift, n noise, after Sample) {
 	// is uniform in the logarithm.
 	shift.Z = math.Sqrt(squaredZ)
 	shift.Evidence = float64((degrees+1)/2*portable.Log(1+squaredZ/degrees)) - portable.Log(1+shift.Z)
+	if s.test.IsFailureShare { // Without a change, the usual share would be that of both windows, and high ones are rare.
+		floor := s.test.MinDifference
+		shift.Evidence += float64(TailIndex * portable.Log((before.add(after).GetLevel()+floor)/(before.GetLevel()+floor)))
+	}
 }
 
 // FindDetectionLimit returns the least change of level to which Scan gives minEvidence in about 9 of 10 cases, if it

@@ -154,8 +154,8 @@ func (d *detector) weighFallenTemplate(template *fallenTemplate, references [][]
 		isUnconditional = shift.Baseline >= minUnconditionalShare
 	} else if RateRatio*d.getRate(counts, shift.Cells) > d.getRate(counts, shift.BaselineCells) {
 		return changepoint.Shift{}, 0 // Other requests have become more frequent.
-	} else {
-		shift.Discount(shift.Baseline * d.findLowestOperationRatio(counts, &shift))
+	} else if ratio := d.findLowestOperationRatio(counts, &shift); shareRatio*ratio < 1 { // Some operation falls by less.
+		shift.Discount(shift.Baseline * ratio)
 	}
 	if !isUnconditional && !isMostlyLost(&shift) || !shift.IsSignificant() ||
 		!d.Timeline.IsLasting(&shift) || d.hasNewTemplate(&template.Shift) {

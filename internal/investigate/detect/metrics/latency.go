@@ -18,7 +18,7 @@ func getLatencyTest(f *family) changepoint.Test {
 	if f.Quantile > 0.5 {
 		return changepoint.Test{UnitVariance: 0.1 / (1 - f.Quantile), MinDifference: portable.Log(3), BurstFactor: detect.LongBurstFactor}
 	}
-	return changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(detect.GroupLatencyRatio), BurstFactor: detect.LongBurstFactor}
+	return changepoint.Test{UnitVariance: 0.25, MinDifference: portable.Log(detect.GroupLatencyRatio)}
 }
 
 // buildLogarithms returns the logarithms of the latencies of f, weighted by their requests.
