@@ -105,7 +105,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.Degradation = measureDegradation(contrast.Separators[0].divideSpans(current))
 	} else if min(len(baseline), len(current)) > 0 {
 		// A process that is warming up slows its own code more than its calls.
-		minRatio := int64(3)
+		minRatio := int64(2)
 		if current[0].IsEntry {
 			minRatio = 5
 		}

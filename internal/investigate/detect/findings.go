@@ -150,11 +150,12 @@ func (f *Findings) AdoptOnsets(
 func (f *Findings) AdoptRecurrences(timeline *changepoint.Timeline, longer *Findings, longerTimeline *changepoint.Timeline) {
 	for index := range f.Symptoms {
 		symptom := &f.Symptoms[index]
+		middle := timeline.GetTimes(symptom.Cells).End - int64(timeline.GetDuration(symptom.Cells))/2
 		for _, other := range longer.Symptoms {
 			times := longerTimeline.GetTimes(other.Cells)
 			isRecurring := other.CanBeChronic || times.Start < timeline.GetTimes(symptom.BaselineCells).Start
 			if isRecurring && other.Evidence < symptom.Evidence && other.HasSameSeries(symptom) &&
-				times.Overlaps(timeline.GetTimes(symptom.Cells)) {
+				times.Contains(middle) {
 				symptom.CanBeChronic, symptom.CanBeBurst, symptom.IsSelected, symptom.IsTooRecent = true, false, false, false
 				symptom.LimitEvidence(other.Evidence)
 			}

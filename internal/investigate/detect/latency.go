@@ -21,7 +21,7 @@ func getDegradedMillis(baselineMillis float64) float64 {
 // examineLatency scans the geometric mean of the durations and, if that has not shifted, the share of slow spans.
 func (d *detector) examineLatency(spans *stratum) {
 	spans.Kind = Latency
-	if shift := d.scanDurations(spans, latencyRatio, latencyFloorMillis); shift.Effect > 0 {
+	if shift := d.scanDurations(spans, latencyFloorMillis, LatencyDrift); shift.Effect > 0 {
 		symptom := spans.Symptom
 		symptom.Kind, symptom.Unit, symptom.BadRate = Latency, UnitMillis, d.getSpanRate(spans.cells, &shift)/3
 		d.examineEscalation(symptom, d.series, &shift,
@@ -34,10 +34,11 @@ func (d *detector) examineLatency(spans *stratum) {
 	d.examineSlowShare(spans)
 }
 
-// scanDurations returns the rise of the typical duration of spans to ratio times its baseline plus floorMillis. It
-// leaves the scanned levels in d.series.
-func (d *detector) scanDurations(spans *stratum, ratio, floorMillis float64) changepoint.Shift {
-	test := d.limitSearch(newDurationTest(estimateLevelVariance(spans.cells[:d.Timeline.CurrentStart]), ratio), spans.peerCount)
+// scanDurations returns the rise of the typical duration of spans to latencyRatio times its baseline plus floorMillis,
+// if its logarithm usually varies by drift. It leaves the scanned levels in d.series.
+func (d *detector) scanDurations(spans *stratum, floorMillis, drift float64) changepoint.Shift {
+	test := d.limitSearch(newDurationTest(estimateLevelVariance(spans.cells[:d.Timeline.CurrentStart]), latencyRatio), spans.peerCount)
+	test.SlowDeviation = drift * levelsPerLog
 	shift := d.Timeline.Scan(d.fillMeans(spans.cells, getLevelSum), test)
 	if shift.Cells.IsEmpty() {
 		return shift
@@ -61,7 +62,7 @@ func (d *detector) scanDurations(spans *stratum, ratio, floorMillis float64) cha
 	}
 	shift.Discount(shift.Baseline + spans.estimateMixRise(&shift, getLevelSum))
 	shift.PayForSearch(spans.peerCount)
-	return convertToMillis(shift, ratio, floorMillis)
+	return convertToMillis(shift, latencyRatio, floorMillis)
 }
 
 // HasFewerFastFailures reports whether more requests succeed during shift than in its baseline. Failures can be fast,

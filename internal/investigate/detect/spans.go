@@ -136,18 +136,39 @@ func (d *detector) examineCalls(calls *stratum) {
 	if d.Summary.Operations != nil && !slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
 		return other.Kind == Latency && !other.IsProvisional && other.Evidence >= ClearEvidence
 	}) {
-		symptom, shift := calls.Symptom, d.scanDurations(calls, latencyRatio, degradedMillis/2)
-		symptom.Kind, symptom.Unit, symptom.IsProvisional, symptom.Shift = Latency, UnitMillis, true, shift
-		// A delay that the requests dilute is degradation if it is large at its origin.
+		d.examineCallLatency(calls)
+	}
+}
+
+// examineCallLatency adds the delay of calls. It is provisional unless it is large, and either the requests
+// have slowed down with it, or the calls to other peers have not.
+func (d *detector) examineCallLatency(calls *stratum) {
+	symptom, shift := calls.Symptom, d.scanDurations(calls, degradedMillis/2, LatencyDrift)
+	symptom.Kind, symptom.Unit, symptom.IsProvisional, symptom.Shift = Latency, UnitMillis, true, shift
+	if shift.Effect >= 1 && shift.Current >= GroupLatencyRatio*shift.Baseline {
+		if d.areOtherCallsSteady(calls, &shift) { // They share most of the drift.
+			symptom.IsProvisional, shift = false, d.scanDurations(calls, degradedMillis/2, LatencyDrift/2)
+		}
 		for _, requests := range d.findings.Symptoms {
 			if requests.Kind == Latency && !requests.IsOutbound && requests.IsSignificant() && shift.IsSignificant() &&
-				requests.startsWith(&symptom) && shift.MaxEvidence >= ClearEvidence && shift.Current >= GroupLatencyRatio*shift.Baseline {
+				shift.MaxEvidence >= ClearEvidence && requests.startsWith(&symptom) {
 				symptom.IsProvisional, shift.Evidence = false, max(shift.Evidence, requests.Evidence)
 			}
 		}
-		symptom.BadRate, shift.CanBeBurst = d.getSpanRate(calls.cells, &shift), false
-		d.addSymptom(symptom, shift, requestSeverity)
 	}
+	symptom.BadRate, shift.CanBeBurst = d.getSpanRate(calls.cells, &shift), false
+	d.addSymptom(symptom, shift, requestSeverity)
+}
+
+// areOtherCallsSteady reports whether the service makes more calls to other peers during shift, as fast as before.
+func (d *detector) areOtherCallsSteady(calls *stratum, shift *changepoint.Shift) bool {
+	levels := d.fillSeries(func(cell int) (float64, float64) {
+		all, own := &d.Summary.Calls[cell], &calls.cells[cell]
+		return float64(all.LevelSum - own.LevelSum), float64(all.Count - own.Count)
+	})
+	before, after := levels.Sum(shift.BaselineCells), levels.Sum(shift.Cells)
+	return after.Weight >= sumField(calls.cells, shift.Cells, getLevelSum).Weight &&
+		after.GetLevel()-before.GetLevel() < 2*LatencyDrift*levelsPerLog
 }
 
 // getCallFailureTest applies to a service with requests. Fewer failed calls matter only if those fail too.
