@@ -145,7 +145,7 @@ func (s *scheduler) hasFreeSlotLocked(class Class, now time.Duration) bool {
 // that shares target has suspended it or waits for it.
 func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	var limits QueueLimits
-	if target.request.class == Ingest {
+	if target.request.class == Ingest && target.request.tenant != "" { // The node's own work has no sender to refuse.
 		limits = IngestQueueLimits
 	}
 	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.

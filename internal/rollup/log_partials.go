@@ -104,6 +104,12 @@ func (s *summarizer) handlePartials(ctx context.Context, _ model.Peer, encodedRe
 
 // getLogPartials summarizes entries once for the replicas on all nodes.
 func (s *summarizer) getLogPartials(ctx context.Context, entries model.LogRange) (partials []*logPartials, _ error) {
+	// Every replica, and so every investigation, waits for each leader's partials. They therefore share its processors with
+	// the batches as a tenant of their own, instead of getting what those leave.
+	suspension := admission.Suspend(ctx)
+	defer suspension.Resume()
+	ctx, request := admission.Start(suspension.GetContext(), admission.Ingest, "")
+	defer request.Finish()
 	readMemtable := func(entries model.LogRange) error {
 		build := func(ctx context.Context) (*dividedPartials, int64, error) {
 			return s.buildMemtablePartials(ctx, entries)
@@ -126,8 +132,6 @@ func (s *summarizer) getLogPartials(ctx context.Context, entries model.LogRange)
 // them late when they wait for another, failed leader.
 func (s *summarizer) summarizeLedShards(ctx context.Context) error {
 	const epochCount = 4
-	ctx, request := admission.Start(ctx, admission.Flush, "")
-	defer request.Finish()
 	state := s.catalog.State()
 	for _, ledShard := range state.ListShards() {
 		epoch := state.GetNewestEpoch()
