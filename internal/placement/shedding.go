@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -13,6 +14,8 @@ const (
 	sheddingInterval, restoringInterval = 30 * time.Second, time.Minute
 	// minOverloadTime exceeds the time for which a new leader decodes, or several flushes coincide.
 	minOverloadTime = 10 * time.Second
+	// From minUrgentOverload, minOverloadTime and sheddingInterval are divided by urgencyDivisor.
+	minUrgentOverload, urgencyDivisor = 1.3, 2
 	// A node has room for another leadership if it would stay below maxRestoringOverload.
 	maxRestoringOverload = 0.85
 )
@@ -28,6 +31,14 @@ type sheddingState struct {
 	changedAt time.Time
 	// When the overload was last below 1, and when the node last had no room for another leadership.
 	normalAt, busyAt time.Time
+}
+
+func (s sheddingState) isSheddingDue(overload float64, now time.Time) bool {
+	divisor := time.Duration(1)
+	if overload >= minUrgentOverload {
+		divisor = urgencyDivisor
+	}
+	return now.Sub(s.normalAt) >= minOverloadTime/divisor && now.Sub(s.changedAt) >= sheddingInterval/divisor
 }
 
 // UpdateShedCounts returns Options.ShedCounts. overloads is from admission.ComputeOverloads, and leaders has the current
@@ -53,8 +64,8 @@ func (s *LeaderShedder) UpdateShedCounts(
 			state.busyAt = now
 		}
 		switch {
-		case now.Sub(state.normalAt) >= minOverloadTime && now.Sub(state.changedAt) >= sheddingInterval && leaderCount > 1:
-			excessCount := max(int(float64(leaderCount)*(1-1/overload)), 1)
+		case state.isSheddingDue(overload, now) && leaderCount > 1:
+			excessCount := int(math.Ceil(float64(leaderCount) * (1 - maxRestoringOverload/overload)))
 			state.shedCount, state.changedAt = min(state.shedCount+excessCount, max(len(leaders)/len(overloads)-1, 0)), now
 		case now.Sub(state.busyAt) >= restoringInterval && state.shedCount > 0:
 			state.shedCount, state.busyAt = state.shedCount-1, now
