@@ -25,7 +25,7 @@ const (
 type lagReport struct {
 	Node      model.NodeID
 	RollupLag time.Duration
-	WriteLoad float64 // See admission.Load.
+	Load      admission.Load
 }
 
 // getLagReport returns the zero value if node has sent none.
@@ -72,6 +72,26 @@ func (p *pass) getMedianRollupLag() time.Duration {
 	return lags[(len(lags)-1)/2]
 }
 
+// isClusterBusy reports whether most of the nodes that are up have a high load.
+func (p *pass) isClusterBusy() bool {
+	upCount, busyCount := 0, 0
+	for _, node := range p.placement.Nodes {
+		if node.IsEligible(catalog.RoleHot) {
+			if upCount++; p.getLagReport(node.ID).Load.IsHigh() {
+				busyCount++
+			}
+		}
+	}
+	return 2*busyCount > upCount
+}
+
+// shouldDeferAgeMoves reports whether a busy cluster awaits a quarter of its nodes. The verification of those moves takes a
+// tenth of the network traffic, and evictions keep the disks from filling meanwhile.
+func (p *pass) shouldDeferAgeMoves() bool {
+	presentNodes := slices.DeleteFunc(slices.Clone(p.placement.Nodes), p.isAwaited)
+	return len(p.compactions) == 0 && 4*len(presentNodes) <= 3*len(p.placement.Nodes) && p.isClusterBusy()
+}
+
 // resetLimits discards the measurements of a node that is not the planner, which observes no merges.
 func (p *planner) resetLimits() {
 	p.mutex.Lock()
@@ -96,7 +116,7 @@ func (m *Mover) fetchLimits(ctx context.Context) error {
 	if newest := m.Catalog.State().GetNewestEpoch(); newest != nil && m.options.GetRollupLag != nil {
 		m.rollupProgress.observeLag(newest.LeaseTime, m.options.GetRollupLag())
 	}
-	report := lagReport{Node: m.NodeID, RollupLag: m.rollupProgress.lag, WriteLoad: admission.GetLoad(ctx).Write}
+	report := lagReport{Node: m.NodeID, RollupLag: m.rollupProgress.lag, Load: admission.GetLoad(ctx)}
 	var limits pacing.Limits
 	if node := m.Catalog.State().GetNode(m.getPlannerID()); node != nil {
 		limits, _ = rpc.Invoke[lagReport, pacing.Limits](ctx, m.Transport, node.Peer, rpc.Control, pacingMethod, report)

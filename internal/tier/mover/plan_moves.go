@@ -40,6 +40,7 @@ func (p *pass) planMoves() {
 			p.placement.UsedBytes[location.Node] += entry.SizeBytes
 		}
 	}
+	p.defersAgeMoves = p.shouldDeferAgeMoves()
 	for _, entry := range diskParts {
 		p.planRequiredMove(entry)
 	}
@@ -159,7 +160,7 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 		return
 	}
 	p.backlogBytes[cause] += entry.SizeBytes
-	if !p.isAvailable(partKey{entry.ID, true}) || p.isBudgetExhausted(cause) {
+	if !p.isAvailable(partKey{entry.ID, true}) || p.isBudgetExhausted(cause) || cause == reasonAge && p.defersAgeMoves {
 		return
 	}
 	if plannedMove := p.chooseRequiredMove(cause, entry, tier, files.listRetained()); plannedMove != nil {

@@ -16,7 +16,7 @@ const (
 	// Each failure leaves garbage in the catalog until the bucket works again.
 	maxUploadFailures = 8
 	uploadProbePolls  = 10
-	// An older part gets its third file within Options.RebalanceBytesPerSecond.
+	// An older part, or any in a busy cluster, gets its third file within Options.RebalanceBytesPerSecond.
 	maxUrgentThirdFileAge = time.Hour
 )
 
@@ -26,13 +26,13 @@ func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
 	if !p.bucket.IsWriteThrough() || p.Catalog.State().GetQuorumSize() <= placer.MinFileCount {
 		return
 	}
-	unplacedCount := 0
+	unplacedCount, isBusy := 0, p.isClusterBusy()
 	for _, entry := range slices.Backward(diskParts) {
 		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && p.uploadFailure.count == 0) {
 			continue
 		}
 		files, cause := p.classifyFiles(entry), reasonRepair
-		if p.leaseTime-entry.CreatedAt > maxUrgentThirdFileAge {
+		if isBusy || p.leaseTime-entry.CreatedAt > maxUrgentThirdFileAge {
 			cause = reasonRefill
 		}
 		if files.durableCount != placer.MinFileCount || files.drainingCount > 0 {

@@ -183,13 +183,14 @@ func (p *planner) wakeUp() {
 // pass is one round of planning over a consistent view of the manifest. It holds planner.mutex.
 type pass struct {
 	*planner
-	ctx          context.Context
-	parts        []*catalog.Part // Sorted by ID.
-	placement    *placer.Placer
-	policy       agePolicy
-	leaseTime    time.Duration
-	startTime    time.Time
-	backlogBytes map[reason]int64
+	ctx            context.Context
+	parts          []*catalog.Part // Sorted by ID.
+	placement      *placer.Placer
+	policy         agePolicy
+	leaseTime      time.Duration
+	startTime      time.Time
+	backlogBytes   map[reason]int64
+	defersAgeMoves bool // See shouldDeferAgeMoves.
 }
 
 // newPassLocked reads the selected parts. A job leaves p.running only after its commit is in the local state, so a

@@ -213,7 +213,7 @@ func (p *planner) omitOverloadedNodes(nodes []*catalog.Node) []*catalog.Node {
 	writeLoads := map[model.NodeID]float64{}
 	for _, node := range nodes {
 		if node.Roles&catalog.RoleHot != 0 {
-			writeLoads[node.ID] = p.getLagReport(node.ID).WriteLoad
+			writeLoads[node.ID] = p.getLagReport(node.ID).Load.Write
 		}
 	}
 	overloads := admission.ComputeOverloads(writeLoads)
