@@ -43,10 +43,12 @@ func (a *detectionStage) discoverOutcomes(ctx context.Context) error {
 	var services []string
 	isDegraded := !a.request.Symptom.IsZero()
 	for _, symptom := range a.scope.ListSymptoms() {
-		if symptom.IsOutcome() && len(services) < maxOutcomeCount {
+		isDegraded = isDegraded || symptom.IsTraceable() && symptom.IsOngoing && !symptom.IsProvisional && a.scope.IsClear(symptom)
+	}
+	for _, symptom := range a.listOutcomes() {
+		if len(services) < maxOutcomeCount && (!isDegraded || symptom.Kind == detect.Rejections) {
 			services = append(services, symptom.Service)
 		}
-		isDegraded = isDegraded || symptom.IsTraceable() && symptom.IsOngoing && !symptom.IsProvisional && a.scope.IsClear(symptom)
 	}
 	signals := []model.Signal{model.Traces, model.Logs}
 	if len(services) == 0 && !isDegraded && len(a.scope.Services) <= maxProbedServices {

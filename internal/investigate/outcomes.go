@@ -25,7 +25,7 @@ func (a *detectionStage) examineOutcomes(ctx context.Context) error {
 	if err := a.discoverOutcomes(ctx); err != nil {
 		return err
 	}
-	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool { return !symptom.IsOutcome() })
+	symptoms := a.listOutcomes()
 	results := make([]breakdownResult, min(len(symptoms), 2*maxOutcomeCount))
 	err := admission.ForEach(ctx, len(results), readConcurrency, func(ctx context.Context, index int) (err error) {
 		results[index], err = a.breakDownOutcome(ctx, symptoms[index])
@@ -53,6 +53,15 @@ func (a *detectionStage) examineOutcomes(ctx context.Context) error {
 		})
 	}
 	return err
+}
+
+// listOutcomes omits the counters of failures that the status of spans shows too.
+func (a *detectionStage) listOutcomes() []*detect.Symptom {
+	return slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
+		return !symptom.IsOutcome() || slices.ContainsFunc(a.scope.Services[symptom.Service].Symptoms, func(other detect.Symptom) bool {
+			return other.IsTraceable() && other.Kind == symptom.Kind && !other.IsProvisional && localize.Coincide(&other, symptom)
+		})
+	})
 }
 
 func (a *detectionStage) breakDownOutcome(ctx context.Context, symptom *detect.Symptom) (breakdownResult, error) {

@@ -140,8 +140,15 @@ func (p *proposal) proposeRepeatedCalls() []*Mechanism {
 func (p *proposal) measureLoad(load *attribution.Load) Features {
 	const minGrowth, maxUsualRatio = 0.15, 3
 	isExhausted := p.plain.Kind == attribution.KindResource || p.plain.Mechanism != nil || p.symptom.Kind == detect.Lag
-	isAtLimit, isQueued := isExhausted || p.hasOverloadStatus(), isSlow(p.plain.Candidate)
+	isQueued, isShedding := isSlow(p.plain.Candidate), p.hasOverloadStatus()
+	if mechanism := p.plain.Mechanism; mechanism != nil && mechanism.Limit == 0 && !isQueued && !isShedding {
+		isExhausted = false // More requests use more of any resource.
+	}
+	isAtLimit := isExhausted || isShedding
 	control, features := convertBool(isAtLimit)/2-convertBool(!isAtLimit && !isQueued)/4, Features{parameters.Change: 1}
+	if control < 0 && p.symptom.Kind == detect.Rejections {
+		control = -0.75
+	}
 	hasSource := load.Cache != nil || load.Sender != nil && load.Sender.Segment != nil
 	if len(load.Flows) > 0 {
 		origin, last := load.Flows[0], load.Flows[len(load.Flows)-1]
