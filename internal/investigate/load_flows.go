@@ -202,8 +202,12 @@ func (t *flowTracer) traceFlows(
 			break
 		}
 		// The caller's own requests account for its calls if they give at least half of the logarithm of the rise.
-		if own := t.getRequests(inflow.Service); !own.IsSurge || own.GetRatio() < math.Sqrt(inflow.GetRatio()) {
+		const minZ = 3 // Their time is given, so less evidence suffices.
+		own := t.getRequests(inflow.Service)
+		if !own.IsSurge && own.Z < minZ || own.GetRatio() < math.Sqrt(inflow.GetRatio()) {
 			break
+		} else if !own.IsSurge {
+			own.IsSurge, own.CanBeRetries = true, inflow.CanBeRetries
 		}
 		visited = append(visited, inflow.Service)
 	}

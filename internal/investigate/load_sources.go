@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
@@ -241,7 +242,7 @@ func (s *loadStage) findMissMetric(ctx context.Context, load *attribution.Load, 
 	services, addedRate := []string{load.Service}, s.getRequests(load.Service).UsualRate
 	if len(load.Flows) > 0 {
 		addedRate = load.Flows[0].GetAddedRate()
-		for _, name := range append([]string{cmp.Or(cache, "cache")}, semconv.CacheProducts...) {
+		for _, name := range append([]string{cmp.Or(strings.Split(cache, ".")[0], "cache")}, semconv.CacheProducts...) {
 			services = append(services, name, name+"-exporter")
 		}
 	}

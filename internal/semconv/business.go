@@ -50,3 +50,9 @@ func CanBeDecline(value any) bool {
 	return !IsSuccess(value) && ParseHTTPStatus([]byte(text)) == 0 &&
 		!parseName(text).has("hit", "miss", "cached", "skipped", "noop", "unchanged", "created", "updated", "found")
 }
+
+// SelectsHandler reports whether the attribute key tells which code or which peer has decided an outcome.
+func SelectsHandler(key string) bool {
+	role := getLabelRole(key)
+	return role == labelPeer || role == labelAddress || ClassifyKey(key) == KeyFlag
+}

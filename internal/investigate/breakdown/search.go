@@ -85,7 +85,7 @@ func newSearch(w Windows, exposures [2]float64) *search {
 			s.isInput[c.Key] = false // A status under an unknown key.
 		}
 		if _, isKnown := s.isInput[c.Key]; isUsual && !isKnown {
-			s.isInput[c.Key] = semconv.DescribesInput(c.Key)
+			s.isInput[c.Key] = semconv.DescribesInput(c.Key) || !s.isRate() && semconv.SelectsHandler(c.Key)
 		}
 	}
 	return s
