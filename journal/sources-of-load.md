@@ -20,7 +20,9 @@ With Poisson counts it finds a customer, and with binomial ones an issuer. It ru
 1,000 values. `BenchmarkFindSegments` takes 38 ms for 8,000 records with 5,000 customers, on a loaded machine.
 
 **Outcomes without rollups.** Counting declined spans as rejections in the rollups would cover any fleet, but would change stored summaries and the
-service overview. A probe of 1,500 records instead finds the services that have outcomes. That is too few for a large scope.
+service overview. A probe of 1,500 records instead finds the services that have outcomes. That is too few for a large scope. It also
+took 9 to 22% of the CPU time of `bench investigations` with 160 services, against under 2% for flows and breakdowns, and at the full load each read of rows
+involves every node. So a large tenant is probed only where its rollups have a sign: a counter, or a template that says "declined".
 
 **Failed requests** come from a request counter if there is one. A stream that appears during the incident starts from 0, since SDKs create a series with
 its first event. Spans are scaled only by a stated probability.

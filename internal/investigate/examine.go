@@ -99,7 +99,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 	timeline := task.Layout.buildTimeline()
 	examineService := func(rollups *summary.Summary) *detect.Findings {
 		findings := r.findSymptoms(timeline, task, rollups)
-		findings.HasDetails = true
+		findings.HasDetails, findings.HasDeclineLogs = true, detect.HasDeclineLogs(timeline, rollups)
 		if degradation := findings.FindWorstDegradation(); degradation != nil {
 			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, degradation)
 			findings.RequestCounter = metrics.FindRequestCounter(timeline, rollups.Service, rollups.HealthMetrics)

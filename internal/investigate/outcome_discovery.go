@@ -38,7 +38,7 @@ const (
 )
 
 // discoverOutcomes adds the rises of bad outcomes in attributes and in counters of unknown meaning. It searches the
-// services with a counter of such outcomes or else, unless requests are degraded, the scope.
+// services whose rollups have a sign of those or else, unless requests are degraded, the scope in a small tenant.
 func (a *detectionStage) discoverOutcomes(ctx context.Context) error {
 	var services []string
 	isDegraded := !a.request.Symptom.IsZero()
@@ -51,7 +51,15 @@ func (a *detectionStage) discoverOutcomes(ctx context.Context) error {
 		}
 	}
 	signals := []model.Signal{model.Traces, model.Logs}
-	if len(services) == 0 && !isDegraded && len(a.scope.Services) <= maxProbedServices {
+	for _, name := range a.scope.ListServices() {
+		if len(services) < maxOutcomeCount && !isDegraded && a.scope.Services[name].HasDeclineLogs {
+			services = append(services, name)
+		}
+	}
+	if len(services) == 0 && !isDegraded {
+		if canProbe, err := a.canProbeScope(ctx); err != nil || !canProbe {
+			return err
+		}
 		services, signals = a.scope.ListServices(), model.Signals[:]
 	}
 	services = slices.Compact(slices.Sorted(slices.Values(services)))
@@ -70,6 +78,17 @@ func (a *detectionStage) discoverOutcomes(ctx context.Context) error {
 		a.scope.Services[symptom.Service].Symptoms = append(a.scope.Services[symptom.Service].Symptoms, symptom)
 	}
 	return err
+}
+
+// canProbeScope is false in a large tenant, where each read of rows involves many nodes. A healthy investigation there
+// reads only rollups.
+func (a *detectionStage) canProbeScope(ctx context.Context) (bool, error) {
+	if a.isFleetWide || len(a.scope.Services) > maxProbedServices {
+		return len(a.scope.Services) <= maxProbedServices, nil
+	}
+	grid := summary.NewGrid(model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}, minute)
+	estimate, err := tenantSizeRead.runOnOwner(ctx, a.reader, a.snapshot.Tenant, grid)
+	return estimate <= 2*maxProbedServices, err // The margin allows for the error of the estimate.
 }
 
 // selectProbeWindows returns the last whole minutes of the current window, and as many from the given baseline or

@@ -56,3 +56,14 @@ func SelectsHandler(key string) bool {
 	role := getLabelRole(key)
 	return role == labelPeer || role == labelAddress || ClassifyKey(key) == KeyFlag
 }
+
+// FindDeclineWord returns the word with which free text states a decline, or "". The other DeclineWords also occur in
+// the messages of networks and locks.
+func FindDeclineWord(text string) string {
+	for _, word := range [...]string{"declined", "Declined", "DECLINED"} {
+		if strings.Contains(text, word) {
+			return word
+		}
+	}
+	return ""
+}

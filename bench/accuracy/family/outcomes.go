@@ -47,10 +47,10 @@ func (s *Scenario) drawSegments() {
 func (s *Scenario) addOutcomes(service *sim.Service, getShare func(visit *sim.Visit, usualShare float64) float64) {
 	convention, usualShare := sim.DrawElement(s.Random, outcomeConventions...), s.DrawUniform(0.02, 0.08)
 	sinks := sim.DrawElement(s.Random, []string{"labels"}, []string{"labels", "spans"}, []string{"spans"},
-		[]string{"logs"}, []string{"total", "spans"}, []string{"total", "logs"}, []string{"own_counter"})
+		[]string{"logs"}, []string{"total", "spans"}, []string{"total", "logs"}, []string{"own_counter"}, []string{"text"})
 	s.Describe("outcome=%s:%s in=%v usual=%.2f", convention.key, convention.bad, sinks, usualShare)
 	formatLog, getNoise := s.drawLogFormat(), s.DrawNoise(s.Duration, 0.1, 200)
-	s.Telemetry.HasRequestLogs = s.Telemetry.HasRequestLogs || slices.Contains(sinks, "logs")
+	s.Telemetry.HasRequestLogs = s.Telemetry.HasRequestLogs || slices.Contains(sinks, "logs") || sinks[0] == "text"
 	s.ChangeVisits(service, 0, func(visit *sim.Visit) {
 		outcome, values := convention.good, visit.Request.Values
 		if s.DrawBool(getShare(visit, usualShare*getNoise(visit.Time))) {
@@ -68,6 +68,9 @@ func (s *Scenario) addOutcomes(service *sim.Service, getShare func(visit *sim.Vi
 				visit.Attributes = append(visit.Attributes, pairs...)
 			case sink == "logs":
 				visit.Logs = append(visit.Logs, formatLog("request was processed", pairs...))
+			case sink == "text":
+				message := map[string]string{convention.good: "Card was approved", convention.bad: "Card was declined:"}
+				visit.Logs = append(visit.Logs, formatLog(message[outcome], pairs[2:]...))
 			case outcome == convention.bad:
 				visit.OutcomeName, visit.Outcome = convention.counter+"_declined_total", pairs[2:]
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // Condition is one value of an attribute: a string, an int64 or a bool.
@@ -50,13 +51,16 @@ func FilterAny(conditions ...Condition) query.Filter {
 	if conditions[0].Text == "" {
 		return query.Filter{Field: conditions[0].GetField(), Op: query.OpIn, Value: values}
 	}
+	if conditions[0].Text == conditions[0].Value {
+		return query.Filter{Field: "body", Op: query.OpRegex, Value: strings.Join(patterns, "|")}
+	}
 	pattern := `(^|[^\w.-])(` + strings.Join(patterns, "|") + `)($|[` + valueEnds + `])`
 	return query.Filter{Field: "body", Op: query.OpRegex, Value: pattern}
 }
 
 // FilterKey selects the spans or log records with any value of the key of c.
 func (c Condition) FilterKey() query.Filter {
-	if c.Text != "" {
+	if c.Text != "" && c.Text != c.Value {
 		return query.Filter{Field: "body", Op: query.OpContains, Value: c.Text[:len(c.Key)+1]}
 	}
 	return query.Filter{Field: c.GetField(), Op: query.OpExists}
@@ -91,6 +95,9 @@ func (r *Record) hasAll(conditions []Condition) bool {
 // A record has up to maxConditions, each with up to maxValueBytes, from its attributes and maxBodyBytes of its body.
 const maxConditions, maxValueBytes, maxBodyBytes = 48, 200, 1024
 
+// textKey is the Condition.Key of a word in free text.
+const textKey = "text"
+
 const valueEnds = `\s,;"})\]`
 
 // pairPattern matches a field of logfmt or JSON.
@@ -108,6 +115,10 @@ func NewRecord(source *block.Block, row int) Record {
 		text := string(body.Bytes[:min(len(body.Bytes), maxBodyBytes)])
 		for _, match := range pairPattern.FindAllStringSubmatch(text, maxConditions) {
 			record.addValue(Condition{Key: match[1], Text: match[0]}, block.NewString(match[2]+match[3]))
+		}
+		if word := semconv.FindDeclineWord(text); word != "" && !slices.ContainsFunc(record.Conditions,
+			func(c Condition) bool { return strings.Contains(c.Text, word) && semconv.IsDecline(c.Key, c.Value) }) {
+			record.addValue(Condition{Key: textKey, Text: word}, block.NewString(word))
 		}
 	case body.IsMap():
 		for key, value := range body.Fields() {

@@ -48,6 +48,8 @@ type Findings struct {
 	HasDetails bool      `cbor:"17,keyasint,omitempty"`
 	// RequestCounter selects the metric that counts the requests of a degraded service by outcome. It has no Shift.
 	RequestCounter *Symptom `cbor:"60,keyasint,omitempty"`
+	// HasDeclineLogs means that a log template with a word such as "declined" has become more frequent.
+	HasDeclineLogs bool `cbor:"61,keyasint,omitempty"`
 	// Escalations has the clearest Symptom with IsEscalation of each Kind.
 	Escalations []Symptom `cbor:"31,keyasint,omitempty"`
 	// Folded stays on the node that read the rollups.

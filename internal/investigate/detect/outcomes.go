@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/breakdown"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -68,4 +69,21 @@ func FindNamedShare(timeline *changepoint.Timeline, shares, allShares changepoin
 		symptom.BadRate = shares.Sum(symptom.Cells).Sum / timeline.GetDuration(symptom.Cells).Seconds()
 	}
 	return symptom
+}
+
+// HasDeclineLogs returns Findings.HasDeclineLogs.
+func HasDeclineLogs(timeline *changepoint.Timeline, rollups *summary.Summary) bool {
+	for _, template := range rollups.Templates {
+		if semconv.FindDeclineWord(template.Text) == "" {
+			continue
+		}
+		shares := make(changepoint.Series, len(timeline.Cells))
+		for cell, count := range template.Cells {
+			shares[cell] = changepoint.Sample{Sum: float64(count), Weight: float64(rollups.Activity[cell].LogCount)}
+		}
+		if shift := timeline.Scan(shares, NamedShareTest); NeedsBreakdown(&shift) {
+			return true
+		}
+	}
+	return false
 }

@@ -32,6 +32,7 @@ type CausePlan struct {
 	exampleQuery   *Query
 	logExamples    *Query
 	links          []linkPlan
+	headline       string // The cause, its trigger and the decisive records, without figures. BuildCause sets it.
 }
 
 // PlanOptions is what the evidence of all causes of a result has in common.
@@ -144,6 +145,8 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	}
 	chain, sentences := p.buildChain()
 	cause.Chain, sentences = chain, slices.Concat([]string{p.describeOnset(&cause)}, describeTriggerDetails(d), sentences)
+	const maxHeadlineSentences = 3
+	p.headline = strings.Join(sentences[:min(len(sentences), maxHeadlineSentences)], " ")
 	for index, causeMeasurement := range slices.Concat(p.fault, p.sources, []measurement{p.impact}, p.support) {
 		figure, clause := causeMeasurement.evaluate()
 		if clause == "" || slices.Contains(cause.Figures, figure) {

@@ -51,7 +51,7 @@ func (a *Analysis) BuildResult() (*Result, error) {
 			a.Unexplained = append(a.Unexplained, plan.impactSymptom)
 			continue
 		}
-		causeSentence, diagnoses = cmp.Or(causeSentence, plan.describeOnset(&cause)), append(diagnoses, plan.diagnosis)
+		causeSentence, diagnoses = cmp.Or(causeSentence, plan.headline), append(diagnoses, plan.diagnosis)
 		cause.Rank, impact.CauseRank = len(result.Causes)+1, len(result.Causes)+1
 		result.Causes, result.Symptoms = append(result.Causes, cause), append(result.Symptoms, impact)
 	}
