@@ -185,7 +185,7 @@ func (l *Location) measureBreadth() {
 }
 
 func (l *Location) measureOwnEffects() {
-	var total, callerEnd, worst, worstUninherited, local, maxZ float64
+	var total, callerEnd, worst, worstUninherited, worstCall, local, maxZ float64
 	partners := map[string]bool{}
 	for _, e := range l.own {
 		weight := e.GetWeight()
@@ -201,6 +201,7 @@ func (l *Location) measureOwnEffects() {
 			continue
 		}
 		callee, caller := e.owners[0], e.owners[1]
+		worstCall = max(worstCall, e.Severity)
 		if caller == l.Service {
 			callerEnd += weight
 		}
@@ -216,7 +217,10 @@ func (l *Location) measureOwnEffects() {
 	}
 	const maxTrustedZ = 20
 	l.Features[parameters.LocalFault], l.Features[parameters.Clarity] = local, compressValue(min(maxZ, maxTrustedZ))
-	l.Features[parameters.CallPartners] = portable.Log(float64(max(len(partners)-1, 1)))
+	if worstCall > 0 { // Slightly degraded calls do not locate a severe symptom.
+		share := min(worstCall/worst, 1)
+		l.Features[parameters.CallPartners] = share * share * portable.Log(float64(max(len(partners)-1, 1)))
+	}
 }
 
 // canInherit reports whether an unexplained effect of another location can produce e, directly or not.

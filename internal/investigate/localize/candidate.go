@@ -86,19 +86,20 @@ func (c *Candidate) keepMainOrigin() {
 }
 
 // SelectCallers returns the services upstream of candidate, because the attributes of a request are often only on its
-// first span. Of many, it returns the last few on the longest path of degradation, or else a few direct callers.
+// first span. Of many, it returns those on the paths of its degradation, or else a few direct callers.
 func (s *Scope) SelectCallers(candidate *Candidate) (callers []string) {
-	const maxCallerCount = 8
-	if upstream := s.Graph.ListUpstream(candidate.Service)[1:]; len(upstream) <= 2*maxCallerCount {
+	const maxCallerCount = 16
+	upstream := s.Graph.ListUpstream(candidate.Service)[1:]
+	if len(upstream) <= maxCallerCount {
 		return upstream
 	}
 	for _, link := range candidate.Links {
-		if path := s.Graph.FindPath(link.Service, candidate.Service); link.IsTraceable() && len(path) > len(callers)+1 {
-			callers = path[:len(path)-1]
+		if link.IsTraceable() && len(callers) < 2*maxCallerCount && !slices.Contains(callers, link.Service) {
+			callers = slices.Compact(slices.Sorted(slices.Values(append(callers, s.Graph.FindPath(link.Service, candidate.Service)...))))
 		}
 	}
-	if len(callers) == 0 {
-		callers = s.Graph.ListCallers(candidate.Service)
+	if len(callers) <= 1 {
+		return upstream[:maxCallerCount/4]
 	}
-	return callers[max(0, len(callers)-maxCallerCount):]
+	return callers
 }
