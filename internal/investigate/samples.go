@@ -104,6 +104,12 @@ func (a *contrastStage) contrastSpans(
 		spanCount *= hostWindowFactor
 	}
 	windows := a.scope.SelectSampleWindows(symptom, rate, spanCount, services...)
+	// A few bad spans need all of their time, although other investigations then cannot share the sample.
+	if times := a.scope.Timeline.GetTimes(symptom.Cells); sizeFactor > 1 &&
+		symptom.BadRate*float64((windows.Current.End-windows.Current.Start)/second) < neededBadCount/4 {
+		times.End = min(times.End, times.Start+int64(min(seconds, float64(hour/second)))*second)
+		windows.Current = windows.Current.Union(times)
+	}
 	task := contrastTask{
 		selectSample(services, windows, [2]float64{seconds, seconds}), localize.DescribeFault(candidate.CallPaths),
 	}

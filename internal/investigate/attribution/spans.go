@@ -99,7 +99,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 			return !involvesService(span.Span, separator.Service)
 		})
 		return separator.isOutcome(append(earlier, affectedSpans...), others) ||
-			!hasConcurrentControl(affectedSpans, others)
+			!separator.hasConcurrentControl(affectedSpans, others)
 	})
 	if contrast.Separators, contrast.WeakSeparators = divideSeparators(separators); len(contrast.Separators) > 0 {
 		contrast.Degradation = measureDegradation(contrast.Separators[0].divideSpans(current))
@@ -445,8 +445,12 @@ func (s *Separator) isOutcome(affectedSpans, others []localize.LabeledSpan) bool
 
 // hasConcurrentControl reports whether others are good at the times at which affectedSpans are bad. Otherwise the
 // values may only have replaced the others, in a rollout or a restart, before an unrelated fault.
-func hasConcurrentControl(affectedSpans, others []localize.LabeledSpan) bool {
-	const stratumNanos, minExpectedCount = int64(10 * time.Second), 4
+func (s *Separator) hasConcurrentControl(affectedSpans, others []localize.LabeledSpan) bool {
+	const minExpectedCount = 4
+	stratumNanos := int64(10 * time.Second)
+	if !s.IsResource && s.Class == semconv.KeyOther { // No rollout replaces such values within seconds.
+		stratumNanos = int64(time.Minute)
+	}
 	strata := map[int64]Counts{}
 	var times model.TimeRange
 	for _, span := range affectedSpans {
