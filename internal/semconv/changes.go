@@ -80,9 +80,10 @@ var (
 		{ChangeRelease, compilePhrases("rolled_back rolled_out rolling_out rolling_update"),
 			compilePhrases("deploy* rollout* release* rollback canary image helm upgrad*")},
 		{ChangeInfrastructure, compilePhrases(`failover failed_over switchover cordon* drained reboot* new_primary
-			new_leader new_master to_primary to_master terraform`),
+			new_leader new_master to_primary to_master terraform shifted`),
 			compilePhrases("maintenance drain firewall security_group dns_record* route_table* kernel")},
-		{ChangeConfiguration, compilePhrases("changed_from changed_to"), compilePhrases("revision")},
+		{ChangeConfiguration, compilePhrases("changed_from changed_to lowered_from raised_from updated_from"),
+			compilePhrases("revision")},
 		{ChangeJob, nil, compilePhrases("job cron cronjob backfill*")},
 		{ChangeRestart, compilePhrases("restart* listening_on shutting_down sigterm server_started starting_server"), nil},
 	}

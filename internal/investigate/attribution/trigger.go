@@ -21,6 +21,8 @@ type Trigger struct {
 	SharedTerm string
 	// IsConfined means that the hosts that it has reached have the fault, and the others do not.
 	IsConfined bool
+	// Restart, if set, has followed it and has applied it.
+	Restart *changes.Change
 	// OnsetNanos is the most likely start of the fault.
 	OnsetNanos int64
 }

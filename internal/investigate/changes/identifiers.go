@@ -29,6 +29,18 @@ func splitSegments(token string) []string {
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
+// isCompoundName reports whether token is in snake case, kebab case or camel case, unlike a word of a sentence.
+func isCompoundName(token string) bool {
+	return strings.ContainsFunc(token, isJoiner) ||
+		strings.ContainsFunc(token[1:], unicode.IsUpper) && strings.ContainsFunc(token, unicode.IsLower)
+}
+
+// haveSameForm reports whether first and second can be an old and a new value.
+func haveSameForm(first, second string) bool {
+	return hasDigit(second) && max(len(first)-len(second), len(second)-len(first)) <= 1 &&
+		(len(first) > 5 || unicode.IsDigit(rune(first[0])) == unicode.IsDigit(rune(second[0])))
+}
+
 // idLabels are the words that precede the identifier of a change, in order of precedence.
 var idLabels = strings.Fields(`migration revision rev commit sha version release tag image generation serial changeset
 	checksum etag hash build deployment change`)
@@ -46,13 +58,13 @@ func findID(kind semconv.ChangeKind, text string) (id string) {
 		}
 		word := label[len(label)-1]
 		if kind == semconv.ChangeFlag && slices.Contains([]string{"flag", "toggle", "feature", "experiment"}, word) &&
-			strings.ContainsFunc(values[0], isJoiner) && !strings.Contains(text, values[0]+"=") {
+			isCompoundName(values[0]) && !strings.Contains(text, values[0]+"=") {
 			return values[0]
 		}
 		if values[0] == "from" || values[0] == "to" {
 			values = values[min(1, len(values)-1):]
 		}
-		if len(values) > 2 && values[1] == "to" && hasDigit(values[2]) && values[0][0] == values[2][0] {
+		if len(values) > 2 && values[1] == "to" && haveSameForm(values[0], values[2]) {
 			values = values[2:]
 		}
 		isFormer := slices.ContainsFunc(append(label, strings.ToLower(tokens[max(index-1, 0)])), func(word string) bool {

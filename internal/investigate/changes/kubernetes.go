@@ -2,6 +2,7 @@ package changes
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,8 @@ func (r *Record) parseKubernetes(m members) bool {
 			m.getText(object+"message", object+"note"))
 		text := m.getText(object+"series.lastObservedTime", object+"lastTimestamp", object+"deprecatedLastTimestamp",
 			object+"eventTime")
-		if eventTime, err := time.Parse(time.RFC3339, text); err == nil && eventTime.Unix() > 0 {
+		if eventTime, err := time.Parse(time.RFC3339, text); err == nil && eventTime.Unix() > 0 &&
+			eventTime.Before(time.Unix(0, math.MaxInt64)) {
 			r.changeNanos = eventTime.UnixNano()
 		}
 	default:

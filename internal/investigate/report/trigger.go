@@ -117,6 +117,10 @@ func (p *CausePlan) planTriggerLinks() {
 			link.queries = append(link.queries,
 				&Query{Request: record.BuildQuery(), summary: "A record of the " + describeChange(trigger.Change) + "."})
 		}
+		if trigger.Restart != nil {
+			link.queries = append(link.queries,
+				&Query{Request: trigger.Restart.Records[0].BuildQuery(), summary: "A record of the restart that followed."})
+		}
 		if len(trigger.Records) == 0 {
 			link.queries = append(link.queries, p.buildVersionQuery(trigger.Service, trigger.Times))
 		}
@@ -221,6 +225,9 @@ func describeTrigger(d *attribution.Diagnosis, trigger *attribution.Trigger) str
 		link = "Only the hosts that it reached have the fault: " + formatList(trigger.Hosts) + "."
 	} else if trigger.SharedTerm != "" {
 		link = `Both it and the fault concern "` + trigger.SharedTerm + `".`
+	}
+	if trigger.Restart != nil {
+		delay += ", after which instances were replaced"
 	}
 	return fmt.Sprintf("%s (%s) is the %s, %s. %s",
 		subject, formatProbability(trigger.Probability), describeChange(trigger.Change), delay, link)
