@@ -115,7 +115,9 @@ func (s *Search) newGroup(record Record) *group {
 	switch isTool := s.indexes[record.Service].IsTool; {
 	case hasExactTargets || record.isKubernetes:
 		g.IsUntargeted = len(g.Services)+len(g.Hosts) == 0
-	case !isTool:
+	case s.isPeer[GetShortName(record.Host)] && !s.isPeer[record.Service]:
+		g.Services = append(g.Services, GetShortName(record.Host)) // One service has the logs of many databases.
+	case !isTool || s.isPeer[GetShortName(record.Service)] && !toolNames.Get([]byte(record.Service)):
 		g.Services, g.Hosts = append(g.Services, record.Service), splitList(record.Host)
 	case len(g.Services) == 0:
 		// The name of a job often has that of its service.

@@ -3,6 +3,7 @@ package changes
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -16,7 +17,7 @@ const maxSmallServiceCount = 100
 // Directory is the services of a tenant. A tool is one whose records can all be about other services.
 type Directory struct {
 	Services []string `cbor:"1,keyasint"` // Sorted.
-	Tools    []string `cbor:"2,keyasint"` // The likeliest few.
+	Tools    []string `cbor:"2,keyasint"` // The likeliest first.
 }
 
 // DirectoryEntry is one service of a Directory.
@@ -52,15 +53,25 @@ var toolNames = block.NewParseCache(4<<20, func(name []byte) bool { return semco
 // dedicatedSources have the recorded changes, and the Kubernetes events of a Collector that names no service.
 var dedicatedSources = []string{semconv.ChangeService, semconv.UnknownService}
 
+// The values of DirectoryEntry.ToolRank.
+const (
+	rankQuiet        = 1 + iota // It has no spans, and few log records.
+	rankOnlyLogs                // It has neither spans nor metrics.
+	rankTracedByName            // Its name suggests a tool, but it has spans, so most of its records are those of requests.
+	rankByName
+)
+
 func rankTool(service string, total *summary.ActivityCell, logRate float64) int {
 	const maxToolLogRate = 1
-	switch {
-	case slices.Contains(dedicatedSources, service) || toolNames.Get([]byte(service)):
-		return 3
+	switch hasToolName := toolNames.Get([]byte(service)); {
+	case slices.Contains(dedicatedSources, service) || hasToolName && total.SpanCount == 0:
+		return rankByName
+	case hasToolName:
+		return rankTracedByName
 	case total.SpanCount+total.PointCount == 0:
-		return 2
+		return rankOnlyLogs
 	case total.SpanCount == 0 && logRate <= maxToolLogRate:
-		return 1
+		return rankQuiet
 	default:
 		return 0
 	}
@@ -68,12 +79,15 @@ func rankTool(service string, total *summary.ActivityCell, logRate float64) int 
 
 // NewDirectory returns the directory of entries, which it reorders.
 func NewDirectory(entries []DirectoryEntry) (directory Directory) {
-	const maxToolCount = 64
+	const maxTracedCount = 8
 	slices.SortFunc(entries, func(left, right DirectoryEntry) int {
-		return cmp.Or(right.ToolRank-left.ToolRank, cmp.Compare(left.Service, right.Service))
+		return cmp.Or(right.ToolRank-left.ToolRank, len(left.Service)-len(right.Service), cmp.Compare(left.Service, right.Service))
 	})
-	for index, entry := range entries {
-		if directory.Services = append(directory.Services, entry.Service); entry.ToolRank > 0 && index < maxToolCount {
+	countsByRank := map[int]int{}
+	for _, entry := range entries {
+		directory.Services = append(directory.Services, entry.Service)
+		if countsByRank[entry.ToolRank]++; entry.ToolRank > 0 &&
+			(entry.ToolRank != rankTracedByName || countsByRank[entry.ToolRank] <= maxTracedCount) {
 			directory.Tools = append(directory.Tools, entry.Service)
 		}
 	}
@@ -83,11 +97,22 @@ func NewDirectory(entries []DirectoryEntry) (directory Directory) {
 
 // SelectSources returns the sorted services whose records lookup searches. It is never empty.
 func (d Directory) SelectSources(lookup Lookup) []string {
-	sources, names := slices.Concat(d.Tools, []string{semconv.ChangeService}), NewNames(lookup.listNames()...)
+	const maxToolCount, maxNamedToolCount = 48, 16
+	sources, names := []string{semconv.ChangeService}, lookup.listNames()
+	mentionable := NewNames(names...)
+	for index, tool := range d.Tools {
+		if index < maxToolCount || len(sources) <= maxToolCount+maxNamedToolCount && len(mentionable.FindMentions(tool)) > 0 {
+			sources = append(sources, tool)
+		}
+	}
 	for _, service := range d.Services {
-		if len(d.Services) <= maxSmallServiceCount || lookup.Extent == AllServices || len(names.FindMentions(service)) > 0 {
+		if len(d.Services) <= maxSmallServiceCount || lookup.Extent == AllServices || containsService(names, service) {
 			sources = append(sources, service)
 		}
 	}
 	return sortDistinct(sources)
+}
+
+func containsService(names []string, service string) bool {
+	return slices.Contains(names, service) || strings.Contains(service, ".") && slices.Contains(names, GetShortName(service))
 }

@@ -61,8 +61,8 @@ func findID(kind semconv.ChangeKind, text string) (id string) {
 			isCompoundName(values[0]) && !strings.Contains(text, values[0]+"=") {
 			return values[0]
 		}
-		if values[0] == "from" || values[0] == "to" {
-			values = values[min(1, len(values)-1):]
+		for len(values) > 1 && slices.Contains([]string{"changed", "updated", "is", "now", "from", "to"}, values[0]) {
+			values = values[1:]
 		}
 		if len(values) > 2 && values[1] == "to" && haveSameForm(values[0], values[2]) {
 			values = values[2:]

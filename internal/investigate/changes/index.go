@@ -77,8 +77,7 @@ type ServiceIndex struct {
 	RoutineTemplates []string `cbor:"7,keyasint,omitempty"`
 	// HasLoggedChange means that one of its templates, also of the history, suggests a change.
 	HasLoggedChange bool `cbor:"8,keyasint,omitempty"`
-
-	hasSpans bool
+	HasSpans        bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Statement is a log template.
@@ -94,11 +93,8 @@ type Statement struct {
 	// IsOverflow marks the sum of all templates beyond the limits of the rollups.
 	IsOverflow bool `cbor:"7,keyasint,omitempty"`
 	// IsSteady means that it occurs in most cells in which its service has records.
-	IsSteady bool `cbor:"8,keyasint,omitempty"`
-	// IsBurst means that it has several records in each of its cells, as if each instance logged it once.
-	IsBurst bool `cbor:"9,keyasint,omitempty"`
-
-	cellCount int
+	IsSteady  bool `cbor:"8,keyasint,omitempty"`
+	CellCount int  `cbor:"9,keyasint,omitempty"` // With a record, in the Lookup.
 }
 
 var changeSuggestions = block.NewParseCache(8<<20, func(template []byte) bool {
@@ -119,7 +115,7 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 		}
 	}
 	index.LogRate = float64(total.LogCount) / time.Duration(int64(max(activeCellCount, 1))*grids[1].StepNanos).Seconds()
-	index.IsTool, index.hasSpans = rankTool(index.Service, &total, index.LogRate) > 0, total.SpanCount > 0
+	index.IsTool, index.HasSpans = rankTool(index.Service, &total, index.LogRate) > 0, total.SpanCount > 0
 	for _, peer := range rollups.Peers {
 		index.Peers = append(index.Peers, peer.Name)
 	}
@@ -128,8 +124,7 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 	})
 	for _, statement := range l.listStatements(rollups.Templates, grids) {
 		statement.SuggestsChange = changeSuggestions.Get([]byte(statement.Template))
-		statement.IsBurst = statement.Count >= 2*int64(statement.cellCount)
-		if statement.IsSteady = 2*statement.cellCount > activeCellCount; index.canBeChange(statement) {
+		if statement.IsSteady = 2*statement.CellCount > activeCellCount; index.canBeChange(statement) {
 			index.Statements = append(index.Statements, *statement)
 		} else {
 			index.RoutineTemplates = append(index.RoutineTemplates, statement.Template)
@@ -142,16 +137,21 @@ func (l Lookup) IndexService(rollups *summary.Summary) ServiceIndex {
 	return index
 }
 
+// hasRequestLogs reports whether most records of s can be those of its own requests.
+func (s *ServiceIndex) hasRequestLogs() bool {
+	return !s.IsTool || s.HasSpans && !slices.Contains(dedicatedSources, s.Service)
+}
+
 // canBeChange is false for the statements of requests and of background tasks.
 func (s *ServiceIndex) canBeChange(statement *Statement) bool {
 	const maxRareCellCount, maxToolCount = 4, 100
 	switch {
 	case slices.Contains(dedicatedSources, s.Service) || statement.canBeEvaluation():
 		return true
-	case s.IsTool && !s.hasSpans:
+	case !s.hasRequestLogs():
 		return statement.SuggestsChange || statement.IsOverflow || statement.Count <= maxToolCount
 	default:
-		return statement.SuggestsChange || !statement.IsSteady && statement.cellCount <= maxRareCellCount
+		return statement.SuggestsChange || !statement.IsSteady && statement.CellCount <= maxRareCellCount
 	}
 }
 
@@ -179,7 +179,7 @@ func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids
 				statement.LaterCount += count
 			default:
 				statement.Count, statement.Times = statement.Count+count, statement.Times.Union(times.Intersect(l.Times))
-				statement.cellCount++
+				statement.CellCount++
 			}
 		}
 	}
@@ -191,6 +191,14 @@ func (s *Statement) isOngoing() bool { return s.LaterCount >= max(s.Count, 2) }
 
 func (s *Statement) canBeEvaluation() bool {
 	return s.Template == "" && !s.IsOverflow || strings.Contains(s.Template, "flag")
+}
+
+// isBurst reports whether s has several records in each of its cells, as if each instance logged it once.
+func (s *Statement) isBurst() bool { return s.Count >= 2*int64(s.CellCount) }
+
+// measureSpread is small if the records of s are concentrated in few cells, unlike those of requests.
+func (s *Statement) measureSpread() float64 {
+	return float64(s.CellCount*s.CellCount) * float64(s.Count+s.HistoryCount) / float64(s.Count) / float64(min(s.Count, 10))
 }
 
 // findStatement returns the statement that counts the records with template.

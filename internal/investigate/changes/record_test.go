@@ -12,8 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-func newRow(service string, timeNanos int64, body string) query.Row {
-	data, _ := json.Marshal(map[string]string{"service": service, "host": "host-1", "body": body})
+func newRow(timeNanos int64, body string) query.Row {
+	data, _ := json.Marshal(map[string]string{"service": "tool", "host": "host-1", "body": body})
 	return query.Row{JSON: data, Time: model.Time(timeNanos)}
 }
 
@@ -43,7 +43,7 @@ var bodyCases = map[string]string{
 
 func TestParseRecord(t *testing.T) {
 	for body, expected := range bodyCases {
-		record := ParseRecord(newRow("tool", 1, body))
+		record := ParseRecord(newRow(1, body))
 		if actual := strings.TrimSpace(fmt.Sprint(record.Kind, " ", record.ID)); actual != expected {
 			t.Errorf("body=%q has kind and ID %q, expected %q", body, actual, expected)
 		}
@@ -63,7 +63,7 @@ func FuzzListChanges(f *testing.F) {
 	f.Add(`{"apiVersion": "v1", "kind": "Event", "lastTimestamp": "9999-01-01T00:00:00Z"}`)
 	f.Add("version from " + strings.Repeat("é-", 5000))
 	f.Fuzz(func(t *testing.T, body string) {
-		for _, change := range listToolChanges([]query.Row{newRow("tool", 1, body), newRow("tool", 2, body)}) {
+		for _, change := range listToolChanges([]query.Row{newRow(1, body), newRow(2, body)}) {
 			if text := change.GetText(); len(text) > 2*maxTextBytes || !utf8.ValidString(text+change.ID) {
 				t.Errorf("body=%q has text=%q", body, text)
 			}
@@ -78,7 +78,7 @@ func BenchmarkListChanges(b *testing.B) {
 			rows := make([]query.Row, rowCount)
 			for round := 0; b.Loop(); round++ {
 				for index := range rows {
-					rows[index] = newRow("tool", int64(1+index)*int64(time.Second),
+					rows[index] = newRow(int64(1+index)*int64(time.Second),
 						fmt.Sprintf("published revision r%d for ledger by deployer", 10_001+round*rowCount+index))
 				}
 				if changeCount := len(listToolChanges(rows)); changeCount != rowCount {

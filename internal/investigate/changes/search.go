@@ -28,7 +28,9 @@ type Search struct {
 	IsTruncated bool
 
 	indexes  map[string]*ServiceIndex
-	services Names // With the dependencies, by their short names.
+	isPeer   map[string]bool // By short name.
+	names    Names           // Those of the Lookup.
+	services Names           // With the dependencies, by their short names.
 	// firstNanos is the time from which the tenant has records.
 	firstNanos int64
 }
@@ -58,15 +60,15 @@ const (
 // NewSearch returns the search of lookup, given the indexes of its sources.
 func NewSearch(lookup Lookup, directory Directory, indexes []ServiceIndex) *Search {
 	s := &Search{Lookup: lookup, indexes: map[string]*ServiceIndex{}, firstNanos: lookup.Times.End}
-	var peers []string
+	s.names, s.isPeer = NewNames(lookup.listNames()...), map[string]bool{}
 	for position := range indexes {
 		index := &indexes[position]
 		s.indexes[index.Service], s.firstNanos = index, min(s.firstNanos, cmp.Or(index.FirstNanos, s.firstNanos))
 		for _, peer := range index.Peers {
-			peers = append(peers, GetShortName(peer))
+			s.isPeer[GetShortName(peer)] = peer != ""
 		}
 	}
-	s.services = NewNames(slices.Concat(directory.Services, sortDistinct(peers))...)
+	s.services = NewNames(slices.Concat(directory.Services, slices.Sorted(maps.Keys(s.isPeer)))...)
 	return s
 }
 
@@ -83,40 +85,8 @@ func (s *Search) ListTools() (tools []string) {
 // PlanReads returns the reads that fit the bounds, by priority and then by cost.
 func (s *Search) PlanReads() (selected []*Read) {
 	var reads []*Read
-	names, allNames := NewNames(s.Names...), NewNames(s.listNames()...)
 	for _, service := range slices.Sorted(maps.Keys(s.indexes)) {
-		index, rowLimit := s.indexes[service], maxRowsPerService
-		isNamed := len(names.FindMentions(service)) > 0
-		if index.IsTool || isNamed || s.Extent == AllServices {
-			rowLimit = maxRowsPerRead
-		}
-		// Frequent statements have a read of their own, so that they displace no rare one.
-		var rare, frequent []Statement
-		var rowCount int64
-		for _, statement := range s.selectStatements(index, isNamed) {
-			if isRoutine := statement.IsSteady && !index.IsTool && (!isNamed || statement.Count > maxRowsPerService); isRoutine ||
-				rowCount+statement.Count >= int64(rowLimit) {
-				frequent = append(frequent, statement)
-			} else {
-				rare, rowCount = append(rare, statement), rowCount+statement.Count
-			}
-		}
-		if len(rare) > 0 {
-			reads = append(reads, planRead(index, rare, allNames, rowLimit))
-		}
-		// A push to many instances is frequent but not steady. Of a steady statement, a few rows tell evaluations of flags.
-		bursts := slices.DeleteFunc(slices.Clone(frequent), func(statement Statement) bool { return statement.IsSteady })
-		if !index.IsTool && len(bursts) > 0 {
-			reads = append(reads, planRead(index, bursts, allNames, rowLimit))
-		}
-		if !index.IsTool {
-			frequent, rowLimit = slices.DeleteFunc(frequent, func(statement Statement) bool {
-				return !statement.IsSteady || !statement.canBeEvaluation() || !isNamed && s.Extent != AllServices
-			}), evaluationSampleSize
-		}
-		if len(frequent) > 0 {
-			reads = append(reads, planRead(index, frequent, allNames, rowLimit))
-		}
+		reads = append(reads, s.planServiceReads(s.indexes[service])...)
 	}
 	slices.SortStableFunc(reads, func(left, right *Read) int {
 		return cmp.Or(cmp.Compare(left.priority, right.priority), cmp.Compare(left.scannedCount, right.scannedCount))
@@ -128,34 +98,74 @@ func (s *Search) PlanReads() (selected []*Read) {
 			s.IsTruncated = s.IsTruncated || read.hasChanges
 			continue
 		}
-		s.IsTruncated = s.IsTruncated || read.hasChanges && read.rowCount > maxRowsPerRead && read.Request.Limit == maxRowsPerRead
+		s.IsTruncated = s.IsTruncated || read.hasChanges && read.rowCount > maxRowsPerRead && len(s.names) == 0
 		rowCount, scannedCount = rowCount+min(read.rowCount, int64(read.Request.Limit)), scannedCount+read.scannedCount
 		selected = append(selected, read)
 	}
 	return selected
 }
 
-// selectStatements returns the statements of index that are worth their rows. Of a service with requests, those are the
-// ones whose words suggest a change, and the last few that are new. Unless isNamed, several instances must log those.
-func (s *Search) selectStatements(index *ServiceIndex, isNamed bool) (selected []Statement) {
-	const maxMessageCount = 8
-	var messages []Statement
+// planServiceReads gives the frequent statements of index reads of their own, so that they displace no rare one.
+func (s *Search) planServiceReads(index *ServiceIndex) (reads []*Read) {
+	isFocus, rowLimit := containsService(s.Names, index.Service) || s.Extent == AllServices, maxRowsPerService
+	if isFocus || !index.hasRequestLogs() {
+		rowLimit = maxRowsPerRead
+	}
+	var rare, frequent, evaluations []Statement
+	var rowCount int64
+	for _, statement := range s.selectStatements(index, isFocus) {
+		isRoutine := statement.IsSteady && index.hasRequestLogs() && (!isFocus || statement.Count > maxRowsPerService)
+		switch {
+		case !isRoutine && rowCount+statement.Count < int64(rowLimit):
+			rare, rowCount = append(rare, statement), rowCount+statement.Count
+		case index.IsTool || !statement.IsSteady: // A push to many instances is frequent but not steady.
+			frequent = append(frequent, statement)
+		case statement.canBeEvaluation() && isFocus:
+			evaluations = append(evaluations, statement)
+		}
+	}
+	frequentLimit := rowLimit
+	if index.IsTool && len(s.names) > 0 {
+		frequentLimit = maxRowsPerService // They tell planNamedReads its fields.
+	}
+	for part, statements := range [...][]Statement{rare, frequent, evaluations} {
+		if len(statements) > 0 {
+			reads = append(reads, s.planRead(index, statements, [...]int{rowLimit, frequentLimit, evaluationSampleSize}[part]))
+		}
+	}
+	return reads
+}
+
+// selectStatements returns the statements of index that are worth their rows. Among the logs of requests, those are the
+// rarest few whose words suggest a change, and the last few new ones. Unless isFocus, several instances must log those.
+func (s *Search) selectStatements(index *ServiceIndex, isFocus bool) []Statement {
+	const maxSuggestedCount, maxMessageCount = 12, 8
+	if !index.hasRequestLogs() {
+		return index.Statements
+	}
+	var suggested, messages, evaluations []Statement
 	for _, statement := range index.Statements {
 		switch {
-		case index.IsTool || statement.SuggestsChange || statement.canBeEvaluation():
-			selected = append(selected, statement)
-		case s.HasMessages && !statement.isOngoing() && (isNamed || statement.IsBurst || s.Extent == AllServices):
+		case statement.IsSteady && statement.canBeEvaluation():
+			evaluations = append(evaluations, statement)
+		case statement.SuggestsChange || statement.canBeEvaluation():
+			suggested = append(suggested, statement)
+		case s.HasMessages && !statement.isOngoing() && (isFocus || index.IsTool || statement.isBurst()):
 			messages = append(messages, statement)
 		}
 	}
+	slices.SortStableFunc(suggested, func(left, right Statement) int {
+		return cmp.Compare(left.measureSpread(), right.measureSpread())
+	})
 	slices.SortStableFunc(messages, func(left, right Statement) int {
 		return cmp.Or(cmp.Compare(min(left.HistoryCount, 1), min(right.HistoryCount, 1)),
 			cmp.Compare(right.Times.End, left.Times.End))
 	})
-	return append(selected, messages[:min(len(messages), maxMessageCount)]...)
+	return slices.Concat(suggested[:min(len(suggested), maxSuggestedCount)], messages[:min(len(messages), maxMessageCount)],
+		evaluations)
 }
 
-func planRead(index *ServiceIndex, statements []Statement, names Names, rowLimit int) *Read {
+func (s *Search) planRead(index *ServiceIndex, statements []Statement, rowLimit int) *Read {
 	read := &Read{Service: index.Service, priority: priorityRare}
 	var templates []string
 	var times model.TimeRange
@@ -165,10 +175,10 @@ func planRead(index *ServiceIndex, statements []Statement, names Names, rowLimit
 			read.priority = priorityChange
 		}
 	}
-	read.hasChanges = index.Service == semconv.ChangeService || (index.IsTool || read.rowCount < maxRowsPerRead) &&
+	read.hasChanges = index.Service == semconv.ChangeService || (!index.hasRequestLogs() || read.rowCount < maxRowsPerRead) &&
 		slices.ContainsFunc(statements, func(statement Statement) bool { return statement.SuggestsChange })
-	if index.Service == semconv.ChangeService || len(names.FindMentions(index.Service)) > 0 ||
-		read.priority == priorityChange && len(names.FindMentions(strings.Join(templates, " "))) > 0 {
+	if index.Service == semconv.ChangeService || len(s.names.FindMentions(index.Service)) > 0 ||
+		read.priority == priorityChange && len(s.names.FindMentions(strings.Join(templates, " "))) > 0 {
 		read.priority = priorityNamed
 	}
 	maxSeconds := min(maxScannedCount/4/index.LogRate, time.Duration(times.End-times.Start).Seconds()+1)
@@ -199,12 +209,13 @@ func (s *Search) PlanFurtherReads(reads []*Read) (furtherReads []*Read) {
 			furtherReads = append(furtherReads, planNewVariants(read)...)
 		}
 		if read.rowCount == 0 {
+			s.IsTruncated = s.IsTruncated || read.hasChanges && len(read.Rows) == read.Request.Limit
 			continue
 		}
 		if counts := planVariantCount(read); counts != nil {
 			furtherReads = append(furtherReads, counts)
 		}
-		if len(s.listNames()) > 0 && len(read.Rows) == maxRowsPerRead {
+		if len(s.names) > 0 && s.indexes[read.Service].IsTool && len(read.Rows) == read.Request.Limit {
 			furtherReads = append(furtherReads, s.planNamedReads(read)...)
 		}
 	}
@@ -213,14 +224,17 @@ func (s *Search) PlanFurtherReads(reads []*Read) (furtherReads []*Read) {
 
 // planNamedReads selects the earlier records of read that have one of s.Names, in the fields in which its rows name services.
 func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
-	const maxFieldCount, sampleSize = 3, 100
+	const maxFieldCount, sampleSize = 3, 40
 	var patterns []string
 	for _, name := range s.listNames() {
 		patterns = append(patterns, regexp.QuoteMeta(strings.ToValidUTF8(name[:min(len(name), maxValueBytes)], "")))
 	}
 	mentionCounts := map[string]int{}
+	if read.Service == semconv.ChangeService {
+		mentionCounts["attr."+semconv.ChangeServicesKey], mentionCounts["attr."+semconv.ChangeHostsKey] = 2*sampleSize, 2*sampleSize
+	}
 	for position := range sampleSize {
-		for key, text := range decodeMembers(read.Rows[position*maxRowsPerRead/sampleSize].JSON) {
+		for key, text := range decodeMembers(read.Rows[position*len(read.Rows)/sampleSize].JSON) {
 			source, _, _ := strings.Cut(key, ".")
 			if source == "body" {
 				key = source
@@ -237,10 +251,10 @@ func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 	})
 	for _, field := range fields[:min(len(fields), maxFieldCount)] {
 		request := read.Request
-		request.End = read.Rows[len(read.Rows)-1].Time + 1
+		request.End, request.Limit = read.Rows[len(read.Rows)-1].Time+1, maxRowsPerRead
 		request.Filter = append(slices.Clip(request.Filter),
 			query.Filter{Field: field, Op: query.OpRegex, Value: strings.Join(patterns, "|")})
-		namedReads = append(namedReads, &Read{Service: read.Service, Request: request})
+		namedReads = append(namedReads, &Read{Service: read.Service, Request: request, hasChanges: read.hasChanges})
 	}
 	return namedReads
 }
@@ -268,14 +282,14 @@ func (s *Search) ListChanges(reads []*Read) []Change {
 		service, host, text string
 	}
 	isSeen := map[identity]bool{}
-	changes, names := s.groupRecords(slices.DeleteFunc(records, func(r Record) bool {
+	changes := s.groupRecords(slices.DeleteFunc(records, func(r Record) bool {
 		key := identity{r.changeNanos, r.Service, r.Host, r.Text}
 		wasSeen := isSeen[key]
 		isSeen[key] = true
 		return wasSeen
-	})), NewNames(s.listNames()...)
+	}))
 	return slices.DeleteFunc(changes, func(change Change) bool {
 		return s.Extent != AllServices && !change.Kind.IsDeliberate() && !change.IsUntargeted && len(change.Services) > 0 &&
-			len(names.FindMentions(strings.Join(change.Services, " "))) == 0
+			len(s.names.FindMentions(strings.Join(change.Services, " "))) == 0
 	})
 }

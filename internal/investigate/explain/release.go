@@ -79,7 +79,7 @@ func (p *proposal) proposeTracedReleases() (mechanisms []*Mechanism) {
 			parameters.Distance: float64(min(distance, 1)),
 		}}
 		if !release.IsControlled() {
-			m.Features[parameters.Distance] = (1 + float64(distance)) / 2
+			m.Features[parameters.Distance] += float64(distance-1) * max(1-release.LogBayesFactor/2, 0)
 			m.Features[parameters.Delay] = 3 * p.measureReleaseRate(release.Service, &release.Rollout)
 		}
 		m.Service, m.Kind, m.Rollout = release.Service, attribution.KindRelease, &release.Rollout

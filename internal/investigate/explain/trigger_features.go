@@ -22,12 +22,6 @@ func (c *triggerChoice) findNearestService(change *changes.Change) (nearest stri
 			nearest = service
 		}
 	}
-	// One service can have the logs of many databases, which its hosts tell apart.
-	if change.IsUntargeted && nearest == "" && len(change.Hosts) == 1 {
-		if _, isNear := c.distances[changes.GetShortName(change.Hosts[0])]; isNear {
-			return changes.GetShortName(change.Hosts[0])
-		}
-	}
 	return nearest
 }
 

@@ -52,8 +52,8 @@ var changeNouns = map[semconv.ChangeKind]string{
 func describeChange(change *changes.Change) string {
 	text := strings.TrimSpace(changeNouns[change.Kind] + " " + change.ID)
 	switch {
-	case change.IsUntargeted:
-		return text
+	case change.IsUntargeted && len(change.Services) > 0:
+		return text + " in " + change.Records[0].Service
 	case len(change.Services) > 0:
 		return text + " of " + formatList(change.Services)
 	case len(change.Hosts) > 0:
@@ -191,17 +191,21 @@ func describeLikelyTrigger(d *attribution.Diagnosis) string {
 	if d.GetTrigger() == nil || d.Kind == attribution.KindRelease {
 		return ""
 	}
-	return " " + describeTrigger(d, d.GetTrigger())
+	records := d.GetTrigger().Records
+	return " " + joinSentences(describeTrigger(d, d.GetTrigger()), quoteRecords(records[:min(len(records), 1)]))
 }
 
 // describeTriggerDetails returns the sentences that a summary needs after those of describeLikelyTrigger.
 func describeTriggerDetails(d *attribution.Diagnosis) (sentences []string) {
 	for _, trigger := range d.Triggers {
+		records := trigger.Records
 		if trigger != d.GetTrigger() {
 			sentences = append(sentences, describeTrigger(d, trigger))
+		} else if d.Kind != attribution.KindRelease {
+			records = records[min(len(records), 1):]
 		}
-		if len(trigger.Records) > 0 {
-			sentences = append(sentences, quoteRecords(trigger.Records))
+		if len(records) > 0 {
+			sentences = append(sentences, quoteRecords(records))
 		}
 		if trigger == d.Triggers[0] && len(d.TriggeredServices) > 0 {
 			sentences = append(sentences, "Faults of "+formatList(d.TriggeredServices)+" follow the same change.")
@@ -225,6 +229,8 @@ func describeTrigger(d *attribution.Diagnosis, trigger *attribution.Trigger) str
 		link = "Only the hosts that it reached have the fault: " + formatList(trigger.Hosts) + "."
 	} else if trigger.SharedTerm != "" {
 		link = `Both it and the fault concern "` + trigger.SharedTerm + `".`
+	} else if trigger.Service == d.Candidate.Service {
+		link = "Apart from its target, only the time links it to the fault."
 	}
 	if trigger.Restart != nil {
 		delay += ", after which instances were replaced"
