@@ -93,7 +93,7 @@ func sumCounts(counts []int64) float64 {
 func (d *detector) canHaveFallen(counts []int64) bool {
 	// A record counts as the log likelihood ratio of half of the usual level. More records, and more services, have more
 	// runs. In a small scope, a reference can confirm the absence of a few records.
-	minLogRatio := portable.Log(1+sumCounts(counts)/10) + max(2*(d.minTraceableEvidence-1), 0)
+	minLogRatio := portable.Log(1+sumCounts(counts)/10) + max(4*(d.minTraceableEvidence-2), 0)
 	var usual changepoint.Sample
 	var logRatio float64
 	for cell, count := range counts {
