@@ -12,9 +12,10 @@ import (
 
 const (
 	// A tenant is overloaded once two of its fleet-wide investigations that wait for a slot are overloadDelay older than a
-	// new one, and until overloadDelay after the last refusal. Meanwhile maxWaitingCount of them keep the slots in use.
-	overloadDelay   = 5 * time.Second
-	maxWaitingCount = 12
+	// new one, and so about to time out. Until overloadTimeout after the last refusal, maxWaitingCount of them keep the slots
+	// in use.
+	overloadDelay, overloadTimeout = 25 * time.Second, 5 * time.Second
+	maxWaitingCount                = 12
 )
 
 // fleetWideTable has the recent investigations that read all services. The zero value is empty.
@@ -48,7 +49,7 @@ func (t *fleetWideTable) admitRequest(request *Request, waitingOrigins []originI
 	}
 	now, olderCount, delayedCount := time.Now(), 0, 0
 	maps.DeleteFunc(t.admittedAt, func(_ originID, admitted time.Time) bool { return now.Sub(admitted) > originLifetime })
-	maps.DeleteFunc(t.overloadedAt, func(_ string, last time.Time) bool { return now.Sub(last) > overloadDelay })
+	maps.DeleteFunc(t.overloadedAt, func(_ string, last time.Time) bool { return now.Sub(last) > overloadTimeout })
 	for _, origin := range waitingOrigins {
 		if _, isFleetWide := t.admittedAt[origin]; isFleetWide && origin < request.origin {
 			if olderCount++; origin < request.origin.subtractTime(overloadDelay) {

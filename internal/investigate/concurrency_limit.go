@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// An analysis halves the limit of its tenant if it takes maxAnalysisDelay on a busy node, or times out.
+	// An analysis halves the limit of its tenant if it times out or, once there is a limit, takes maxAnalysisDelay.
 	maxAnalysisDelay = analysisTimeout / 3
 	minAnalysisLimit = 3
 	// The limit rises by one in each limitGrowthInterval, and for each analysis that takes less than that.
@@ -51,7 +51,7 @@ func (c *concurrencyLimits) checkTenant(tenant string) error {
 }
 
 // startAnalysis counts an analysis of tenant until finish, which gets its error.
-func (c *concurrencyLimits) startAnalysis(tenant string, isNodeBusy func() bool) (finish func(error)) {
+func (c *concurrencyLimits) startAnalysis(tenant string) (finish func(error)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.tenants == nil {
@@ -62,14 +62,10 @@ func (c *concurrencyLimits) startAnalysis(tenant string, isNodeBusy func() bool)
 	}
 	state, startTime := c.tenants[tenant], time.Now()
 	state.runningCount++
-	timer := time.AfterFunc(maxAnalysisDelay, func() {
-		if isNodeBusy() {
-			c.reduceLimit(state)
-		}
-	})
+	timer := time.AfterFunc(maxAnalysisDelay, func() { c.reduceLimit(state, false) })
 	return func(err error) {
 		if timer.Stop(); errors.Is(err, errAnalysisTimeout) {
-			c.reduceLimit(state)
+			c.reduceLimit(state, true)
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -83,15 +79,14 @@ func (c *concurrencyLimits) startAnalysis(tenant string, isNodeBusy func() bool)
 }
 
 // reduceLimit has no effect on a few analyses, which are not slow because of their number.
-func (c *concurrencyLimits) reduceLimit(state *concurrencyLimit) {
+func (c *concurrencyLimits) reduceLimit(state *concurrencyLimit, hasTimedOut bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	count := state.runningCount
-	if count <= minAnalysisLimit {
-		return
+	limit, hasLimit := state.getLimit()
+	if !hasLimit {
+		limit = maxActiveCount
 	}
-	if limit, exists := state.getLimit(); exists {
-		count = min(count, limit)
+	if state.runningCount > minAnalysisLimit && (hasLimit || hasTimedOut) {
+		state.limit, state.reducedAt = max(min(state.runningCount, limit)/2, minAnalysisLimit), time.Now()
 	}
-	state.limit, state.reducedAt = max(min(count, maxActiveCount)/2, minAnalysisLimit), time.Now()
 }

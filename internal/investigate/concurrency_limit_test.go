@@ -6,29 +6,29 @@ import (
 	"time"
 )
 
-func TestConcurrencyLimitFollowsTheLatencyOnABusyNode(t *testing.T) {
+func TestConcurrencyLimitBeginsWithATimeoutAndEndsWithFastAnalyses(t *testing.T) {
 	const requestCount = 100
-	for isBusy, expectedCounts := range map[bool][]int{
-		true:  {requestCount, 3, 6, 13, 26, 52, requestCount},
-		false: {requestCount, requestCount},
+	for firstError, expectedCounts := range map[error][]int{
+		errAnalysisTimeout: {requestCount, 3, 6, 13, 26, 52, requestCount},
+		nil:                {requestCount, requestCount},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var limits concurrencyLimits
-			latency := maxAnalysisDelay + time.Second
+			latency, err := analysisTimeout, firstError
 			for round, expectedCount := range expectedCounts {
 				var finishes []func(error)
 				for len(finishes) < requestCount && limits.checkTenant("tenant") == nil {
-					finishes = append(finishes, limits.startAnalysis("tenant", func() bool { return isBusy }))
+					finishes = append(finishes, limits.startAnalysis("tenant"))
 				}
 				if len(finishes) != expectedCount || limits.checkTenant("other") != nil {
-					t.Errorf("is_busy=%t round=%d: admitted_count=%d, expected %d and no limit for another tenant",
-						isBusy, round, len(finishes), expectedCount)
+					t.Errorf("first_error=%v round=%d: admitted_count=%d, expected %d and no limit for another tenant",
+						firstError, round, len(finishes), expectedCount)
 				}
 				time.Sleep(latency)
 				for _, finish := range finishes {
-					finish(nil)
+					finish(err)
 				}
-				latency = time.Second
+				latency, err = time.Second, nil
 			}
 		})
 	}

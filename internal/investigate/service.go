@@ -152,7 +152,7 @@ func (s *Service) coordinateInvestigation(
 func (s *Service) analyzeInTurn(
 	ctx context.Context, snapshot catalog.Snapshot, request Request,
 ) (_ *report.Result, err error) {
-	finish := s.limits.startAnalysis(snapshot.Tenant, func() bool { return admission.GetLoad(ctx).IsHigh() })
+	finish := s.limits.startAnalysis(snapshot.Tenant)
 	defer func() { finish(err) }()
 	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
 		return nil, err
