@@ -29,9 +29,4 @@ Measured in process, on the sets that were used during development.
 - The last changes against false causes under the load generator lost 3 recorded incidents
   (91 to 88).
 
-## Remaining work
-
-- Six `remove…` passes and the backoff rule are still vetoes.
-- Detection has 33 parameters, set by hand, not by `bench/fit`.
-- No test checks for fused multiply-add on arm64.
-- Backlog stalls that recur for more than 3 hours count as usual, a regression.
+[False causes](investigation-false-causes.md) continues this work.

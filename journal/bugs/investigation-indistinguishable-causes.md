@@ -25,7 +25,8 @@ series enough for a symptom, that one is named alone: a client span cannot tell 
 **Few bad requests.** 4 of 37 requests fail, after 0 of 37. A fault gives that, and so does a service that always fails 5%: of its 4
 failures, all fall into the later window once in 16 times. A rule that names the first also names a healthy service in that share of
 such cases, and a fleet has hundreds of them. The same holds at any threshold, since healthy counts have no upper bound: a lower one
-trades the misses among 4,000 thin services for healthy causes, and no threshold has neither (`TestKnownBugFewBadRequestsAreMissed`).
+trades the misses among 4,000 thin services for healthy causes, and no threshold has neither (`TestKnownBugUndecidableFaultsAreNoCauses`).
+Few healthy services fail 5%, and with that prior 4 failures are a cause in a scope of one service. With 3, the report states its doubt.
 
 **A call without any span.** `checkout` takes 10 times as long as `currency`, and both become 20 times as slow at once. Whether it calls `currency`
 without a span or context, or both compute on one starved machine, every record is the same. Both are listed

@@ -1,8 +1,9 @@
 # Wrong answers of investigations that remain
 
-Status: open
+Status: limit
 
-Independent model testers found these on real clusters. Each has a test in `known_bugs_test.go`. The counts are those of their scenarios.
+Independent model testers found these on real clusters. The counts are those of their scenarios, before the scan and the competing hypotheses.
+Each is now a family of `bench/accuracy`. `known_bugs_test.go` keeps the cases that the data cannot decide, whose reports state that doubt.
 
 | Bug | Seen | Cause | Attempt |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Periodic backlogs and memory were causes
 
-Status: open
+Status: fixed
 
 - **Found by** an independent model tester.
 - **Symptom.** The backlog of a batch that runs every 20 or 60 minutes "fell behind its queue", and a sawtooth of memory "exhausted a resource".
@@ -15,3 +15,5 @@ Status: open
   27 hours must also have two episodes, and the data must span 110 minutes. A fault that has recurred alike for that long, or since the first record, remains a note.
 - **A younger metric.** Those first episodes were searched at the service's first record, so a periodic backlog was a cause for a day after its
   exporter was added. They are now searched at the metric's (`TestAnalyzeTakesNoPeriodicBacklogForHarmIfItsMetricIsYoungerThanTheService`).
+- **With the scan.** It saw only 3 hours, so older stalls became usual. A recurring backlog now extends the timeline to 26 hours, and large stalls in under
+  2 hours of data are a fault (`TestAnalyzeTakesNoBacklogForUsualWithAnHourOfData`). Stalls as old as the data are a stated doubt.

@@ -1,6 +1,6 @@
 # A small delay vanished among many faults
 
-Status: open
+Status: fixed
 
 **Found by** the maintainers, with `bench investigations --seed 7`.
 
