@@ -1,15 +1,19 @@
 package investigate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -207,4 +211,46 @@ func TestAnalyzeTakesNoIntervalBetweenRarePointsForASilence(t *testing.T) {
 func TestAnalyzeFindsFourFailuresAfterAFewSuccessfulRequests(t *testing.T) {
 	t.Parallel()
 	checkCauses(t, newFewBadRequests(4).analyze(t, Request{}), paymentsCause)
+}
+
+func TestAnalyzeTakesNoErrorLogsThatRoughlyFollowSampledRequestsForHarm(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	for seconds := -1500.0; seconds < 0; seconds += selectValue(seconds > -300, 1.0, 3) {
+		data.addRequest(seconds, testHop{testInstance: instance})
+	}
+	for seconds := -1500.0; seconds < 0; seconds += selectValue(seconds > -300, 0.18, 1) {
+		data.addLog(instance, seconds, "coupon lookup failed", true)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+// The detectors reuse their memory, so each service is examined before and after the others.
+func TestFindingsDependOnlyOnTheCellsOfTheirService(t *testing.T) {
+	t.Parallel()
+	data := newFlappingCallee(1, -600, 30)
+	data.addCounter(testInstance{service: "orders"}, -1500, requestCounter, func(seconds float64) float64 { return selectValue(seconds > -200, 10.0, 100) })
+	for seconds := range data.generateTimes(-1500, 0, 1) {
+		data.addLog(testInstance{service: "fraud"}, seconds, "model was loaded", seconds > -200)
+	}
+	r := reader{data.newEngine(), getTelemetrySnapshot()}
+	task := servicesTask{Layout: detailPrecision.layOutCells(windowPair{current: model.TimeRange{Start: convertSeconds(-300), End: telemetryEnd}})}
+	encodedFindings := map[string]string{}
+	for _, service := range []string{"payments", "fraud", "orders", "fraud", "payments", "orders"} {
+		task.Services = []string{service}
+		err := r.Rollups.Visit(t.Context(), r.snapshot, task.buildRequest(summary.Health|optionalTables), func(rollups *summary.Summary) error {
+			cells := fmt.Sprint(*rollups)
+			findings := reader{snapshot: r.snapshot}.findSymptoms(task.Layout.buildTimeline(), task, rollups)
+			encoded, err := cbor.Marshal(findings)
+			if expected := cmp.Or(encodedFindings[service], string(encoded)); string(encoded) != expected ||
+				len(findings.Symptoms) == 0 || fmt.Sprint(*rollups) != cells {
+				t.Errorf("service=%s has symptom_count=%d, other findings than before, or changed cells", service, len(findings.Symptoms))
+			}
+			encodedFindings[service] = string(encoded)
+			return err
+		})
+		if err != nil || encodedFindings[service] == "" {
+			t.Fatalf("service=%s has no findings: %v", service, err)
+		}
+	}
 }

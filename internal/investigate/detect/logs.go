@@ -74,7 +74,10 @@ func (d *detector) scanLogRate(test changepoint.Test, getCount func(cell int) in
 		return float64(count), exposure.seconds
 	}), test)
 	if shift.Effect > 0 {
-		shift.Discount(shift.Baseline * d.measureDemandRatio(&shift))
+		expectedRate := shift.Baseline * d.measureDemandRatio(&shift)
+		if shift.Discount(expectedRate); shift.Current < shareRatio*expectedRate { // A few sampled requests give a rough ratio.
+			shift.Discount(shift.Current)
+		}
 	}
 	return shift
 }
