@@ -9,7 +9,7 @@ import (
 func TestConcurrencyLimitBeginsWithATimeoutAndEndsWithFastAnalyses(t *testing.T) {
 	const requestCount = 100
 	for firstError, expectedCounts := range map[error][]int{
-		errAnalysisTimeout: {requestCount, 3, 6, 13, 26, 52, requestCount},
+		errAnalysisTimeout: {requestCount, 3, 6, 12, 25, 50, requestCount},
 		nil:                {requestCount, requestCount},
 	} {
 		synctest.Test(t, func(t *testing.T) {
