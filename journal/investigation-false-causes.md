@@ -20,7 +20,8 @@ Seeds 101 to 120 of `null`, and 101 to 110 of `families`. The changes in one row
 | A day of history for losses and backlogs; earlier bursts beyond a given baseline | 13 | 352 |
 | High failure shares are rare; shorter bursts of mean latencies | | 356 |
 
-Seeds 121 to 135, first run after the fourth row, had 3 causes in 645 cases.
+Seeds 121 to 135, first run after the fourth row, had 3 causes in 645 cases. **Large fleets miss the target of 2%:** on new seeds at the end,
+3 of 32 with 400 services and 2 of 8 with 4,000 had a cause, and 11 of those 40 were `inconclusive`. All five have about 10 minutes of history.
 
 ## Structural causes
 
@@ -39,6 +40,7 @@ Seeds 121 to 135, first run after the fourth row, had 3 causes in 645 cases.
 | Overdispersion whatever the number of events | Lost a business failure and a PetShop fault. It now fades as the history has more events. |
 | One tail index for failures too | Lost that PetShop fault |
 | Shorter bursts once they cover two metric points | 1 fault, which the shorter bursts of means also gave |
+| Removing nine special cases at once | Only 3 of 2,454 cases changed, but tests of own faults beside inherited ones, of draining instances and of probes failed. The families lack those shapes, so all nine stay. |
 | Choosing the longer lookback from the health screen | Its long cells do not show the loss. The details now ask for it. |
 | Confirming a slow dependency only by its caller's requests | 75 to 80% right answers in `bench investigations --seed 4417`. With the other calls as its control, 89 to 92%. |
 
