@@ -44,3 +44,6 @@ node has become a voter, and an emptied report would then pass for an empty log.
 A zone with one node has no such witness, so five nodes in zones of 2, 2 and 1 can still stall.
 
 With nine processes in three zones, such a change of the failed zone stalled 22 of 72 sources for all of 25 s. With the third witness, the slowest took 1.5 s in each of three changes.
+
+At first, a node that was silent for a moment never became the third witness again. X now releases the suspension and makes a new one. Just adding the node would be unsafe:
+it could release the new suspension while B and C, cut off, still confirm the earlier one to an old disk.

@@ -268,3 +268,16 @@ func TestOldDiskWhoseSuspensionOnlyItsZoneHasReleasedLosesNoEntry(t *testing.T) 
 		t.Error("the old disk has rejoined without the witness that had released its suspension")
 	}
 }
+
+func TestSuspensionRegainsAZoneWitnessThatWasSilent(t *testing.T) {
+	c := isolateFirstZone(t)
+	survivor, zoneWitness := c.nodes[2], c.nodes[5]
+	zoneWitness.stop()
+	c.waitUntil("only voters witness the suspension", func() bool {
+		return survivor.checkReplica(func(r *replica) bool {
+			return r.store.state.Suspension != nil && len(r.store.state.Suspension.Witnesses) == suspendedVoterCount
+		})
+	})
+	zoneWitness.start()
+	survivor.waitForSuspension(c.nodes[3:]...)
+}

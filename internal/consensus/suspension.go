@@ -109,7 +109,7 @@ func (r *replica) tickSuspension() {
 		} else if tickCount%rejoinQueryTicks == 0 {
 			r.notifyWitnesses()
 		}
-	case current != nil && r.isSuspensionObsolete(current):
+	case current != nil && (r.isSuspensionObsolete(current) || r.needsOtherZoneWitness(current)):
 		r.suspensionPhase = suspensionReleasing
 		r.notifyWitnesses()
 	case current == nil || r.suspensionPhase == suspensionInherited:
@@ -119,15 +119,21 @@ func (r *replica) tickSuspension() {
 	}
 }
 
-// isSuspensionObsolete reports whether a suspended voter is back, one of the four voters has left the group, or the
-// further witness has failed.
-func (r *replica) isSuspensionObsolete(current *suspension) bool {
-	for _, zoneWitness := range current.Witnesses[suspendedVoterCount:] {
-		if r.suspensionPhase == suspensionAnnounced && r.host.isPeerSilent(zoneWitness.ID) &&
-			time.Since(r.host.witness.startTime) > voterSilenceTimeout {
-			return true
-		}
+// needsOtherZoneWitness reports whether the witness of addZoneWitness has failed, or is missing although a node could be
+// it. A change needs a release: an added witness could otherwise end a suspension that the earlier ones still confirm.
+func (r *replica) needsOtherZoneWitness(current *suspension) bool {
+	h := r.host
+	if r.suspensionPhase != suspensionAnnounced || time.Since(h.witness.startTime) <= voterSilenceTimeout {
+		return false
 	}
+	if len(current.Witnesses) > suspendedVoterCount {
+		return h.isPeerSilent(current.Witnesses[suspendedVoterCount].ID)
+	}
+	return h.tickCount%electionTicks == 0 && len(h.addZoneWitness(slices.Clip(current.Witnesses))) > suspendedVoterCount
+}
+
+// isSuspensionObsolete reports whether a suspended voter is back, or one of the four voters has left the group.
+func (r *replica) isSuspensionObsolete(current *suspension) bool {
 	voters := r.store.getLatestMembership().listPeers(false)
 	return !containsAllNodes(voters, slices.Concat(current.Voters, current.Witnesses[:suspendedVoterCount])) ||
 		slices.ContainsFunc(current.Voters, func(peer model.Peer) bool { return !r.host.isPeerSilent(peer.ID) })
