@@ -7,7 +7,7 @@
 |---|---|---|
 | `TestAllDisksFullIsReportedOnEveryInterface` | 0.4 s | It passes (2 runs). |
 | | 0.8 s | It fails like the second run. A status takes two to five fsyncs, and the test allows 10 s for five in a row. The full disks are not the cause. |
-| `TestOldAgentCompletesNoWindowEarly` | 0.12 s | The agent held its spool's mutex through two fsyncs, and its sender needed that mutex twice per batch, behind every waiting append. The watermarks stayed in the spool. With a separate mutex, it passes. |
+| `TestOldAgentCompletesNoWindowEarly` | 0.12 s | The agent held its spool's mutex through two fsyncs, and its sender needed that mutex twice per batch, behind every waiting append. That would keep the watermarks in the spool. With a separate mutex, the test passes. Two runs without it had a backlog there, but one lost its connections and the other timed out. |
 
 The first run of the disk test ended with `under_replicated` at 16 and 136 parts awaiting their upload. No delay reproduced that. A part that got only two files is left to its
 upload while uploads succeed, which fits those figures. The first guess, that two warm nodes cannot hold three files, was wrong: the third goes to any node.
@@ -30,4 +30,5 @@ A frozen data directory has no such remedy.
 
 In one of three runs of the history check, on processors that lost about 45% of their time to the host, 73 reads took 45 to 75 s. Goroutine dumps of the next run showed no lock
 or timeout, but queues for CPU slots. After restarts, 56 service overviews in two samples of all nodes were reading rows in place of rollups, and unlike investigations they had no deadline.
-They now have the same. Plain queries still have none.
+They now have the same. That is not enough: at a load average of 150, 85 reads of a fourth run took over 45 s. An overview that is alone has no deadline, nor has a plain query.
+That run's final snapshot also lacked the agent's last 150 batches per sender, which it delivers one at a time, with acknowledgements of 0.6 s.
