@@ -158,7 +158,8 @@ func (a *detectionStage) discoverRecordOutcomes(
 			Service: service, Signal: signal, Filters: report.ListPopulationFilters(service, nil),
 			Windows: a.selectProbeWindows(max(rate, 1), 2*breakdownSampleSize),
 		}
-		if _, err := a.breakDown(ctx, group, rate, breakdownTask{Question: questionBadValues}); err != nil || group.Segment == nil {
+		if _, err := a.breakDown(ctx, group, rate, breakdownTask{Question: questionBadValues}); err != nil ||
+			group.Segment == nil || !a.canReadTimeline(rate) {
 			return err
 		}
 		filter := []query.Filter{breakdown.FilterAny(group.Segment...)}
@@ -177,6 +178,16 @@ func (a *detectionStage) discoverRecordOutcomes(
 	}), err
 }
 
+// canReadTimeline reports whether a source of rate records a second has few enough in the cells that readShares reads.
+func (a *detectionStage) canReadTimeline(rate float64) bool {
+	const maxRecordCount = 20_000_000
+	timeline, nanos := a.scope.Timeline, namedLookbackNanos
+	if !timeline.IsOpen {
+		nanos = a.windows.baseline.End - a.windows.baseline.Start
+	}
+	return rate*(time.Duration(nanos)+timeline.GetDuration(timeline.GetCurrent())).Seconds() <= maxRecordCount
+}
+
 var outcomePattern = regexp.MustCompile("(?i)" + strings.Join(slices.Concat(semconv.DeclineWords, semconv.DecisionWords), "|"))
 
 func (a *detectionStage) discoverCounterOutcomes(ctx context.Context, services []string) (symptoms []detect.Symptom, _ error) {
@@ -191,6 +202,9 @@ func (a *detectionStage) discoverCounterOutcomes(ctx context.Context, services [
 		skippedCount, layout.Grids = skippedCount+layout.Grids[0].CellCount, layout.Grids[1:]
 	}
 	for _, counter := range counters {
+		if !a.canReadTimeline(a.scope.SumRates(model.Metrics, counter.Service)) {
+			continue
+		}
 		rollups, err := a.Rollups.Read(ctx, a.snapshot, rollup.Request{
 			Services: []string{counter.Service}, Grids: layout.Grids, Tables: summary.Health | summary.Metrics,
 			MetricName: counter.Name,

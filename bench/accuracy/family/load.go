@@ -15,6 +15,7 @@ var Loads = listLongFamilies(Traces|Metrics, []namedPlan{
 	{"customer_flood", func(s *Scenario) { planCustomerFlood(s, true) }},
 	{"route_surge", planRouteSurge},
 	{"batch_job", func(s *Scenario) { planBatchJob(s, true) }},
+	{"expensive_report", planExpensiveReport},
 	{"call_amplification", planCallAmplification},
 	{"lost_cache", func(s *Scenario) { planCacheMisses(s, true, true) }},
 	{"cold_cache", func(s *Scenario) { planCacheMisses(s, false, true) }},
@@ -220,6 +221,23 @@ func planBatchJob(s *Scenario, isHarmful bool) {
 	if isHarmful {
 		s.Expect(job.Name, "traffic")
 	}
+}
+
+// planExpensiveReport starts a job whose few, long queries slow down all others of a database.
+func planExpensiveReport(s *Scenario) {
+	database, job := s.DrawRole(sim.RoleDatabase), s.AddService("analytics-export", sim.RoleServer, 1)
+	statement := &sim.Operation{Name: "SELECT history", Work: s.DrawLogUniform(2, 20), WorkSigma: 0.3}
+	job.Operations = []*sim.Operation{{Name: "POST /reports", Work: 0.002, Rate: 1, Calls: []*sim.Call{
+		{Callee: database, Operation: statement, Probability: 1, Timeout: 300, AttemptCount: 1},
+	}}}
+	job.PoolSize, job.Instances[0].Lifetime.Start, s.reservedServices = 200, s.Onset-2, append(s.reservedServices, job)
+	s.Loads = append(s.Loads, &sim.Load{
+		Service: job, Operation: job.Operations[0], Factors: []sim.Curve{s.GetStep},
+		Rate: s.DrawUniform(30, 80) / s.GetAge() / s.Telemetry.SamplingRatio,
+	})
+	delay := s.DrawLogUniform(0.08, 0.4)
+	s.ChangeVisits(database, s.Onset, func(visit *sim.Visit) { visit.AddWait(delay * s.DrawLogNormal(0.4)) })
+	s.Expect(job.Name, "traffic").Triggers = []string{database.Name}
 }
 
 // planCallAmplification lets a caller make each of its calls to one callee several times, which saturates that.

@@ -132,3 +132,13 @@ func BenchmarkFindSegments(b *testing.B) {
 		w.FindSegments([2]float64{})
 	}
 }
+
+func BenchmarkNewRecord(b *testing.B) {
+	source := blocktest.Build("tenant", model.Logs, blocktest.Row{
+		"time": int64(1), "attr.route": "/pay", "attr.merchant": "m-1",
+		"body": "authorization of the order has finished after two attempts result=declined issuer=north amount=1200",
+	})
+	for b.Loop() {
+		NewRecord(source, 0)
+	}
+}

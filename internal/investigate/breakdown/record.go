@@ -100,22 +100,52 @@ const textKey = "text"
 
 const valueEnds = `\s,;"})\]`
 
-// pairPattern matches a field of logfmt or JSON.
-var pairPattern = regexp.MustCompile(`([A-Za-z_][\w.-]*)(?:=|": ?)(?:"([^"\\]*)"|([^{\[` + valueEnds + `]+))`)
+// addTextFields adds the fields of logfmt and JSON in text. A regular expression takes several times as long.
+func (r *Record) addTextFields(text string) {
+	isKeyByte := func(b byte) bool {
+		return 'a' <= b|0x20 && b|0x20 <= 'z' || '0' <= b && b <= '9' || b == '_' || b == '.' || b == '-'
+	}
+	for index := strings.IndexAny(text, "=:"); index >= 0; index = strings.IndexAny(text, "=:") {
+		keyEnd, rest := index, text[index+1:]
+		if text[index] == ':' {
+			if !strings.HasSuffix(text[:index], `"`) {
+				text = rest
+				continue
+			}
+			keyEnd, rest = index-1, strings.TrimPrefix(rest, " ")
+		}
+		keyStart := keyEnd
+		for keyStart > 0 && isKeyByte(text[keyStart-1]) {
+			keyStart--
+		}
+		var value string
+		if quoted, isQuoted := strings.CutPrefix(rest, `"`); isQuoted {
+			value, rest, _ = strings.Cut(quoted, `"`)
+		} else if length := strings.IndexAny(rest, " \t\r\n\f,;\"})]"); length >= 0 {
+			value, rest = rest[:length], rest[length:]
+		} else {
+			value, rest = rest, ""
+		}
+		if keyStart < keyEnd && value != "" && value[0] != '{' && value[0] != '[' {
+			r.addValue(Condition{Key: text[keyStart:keyEnd], Text: text[keyStart : len(text)-len(rest)]}, block.NewString(value))
+		}
+		text = rest
+	}
+}
 
 // NewRecord returns the Record of a span or of a log record.
 func NewRecord(source *block.Block, row int) Record {
 	duration, _ := source.FindValue(block.ColumnDuration, row)
 	record := Record{Count: 1, DurationMicros: float64(min(max(time.Duration(duration.Int), 0), time.Hour).Microseconds())}
-	for _, attribute := range source.ListAttributes(row) {
+	attributes := source.ListAttributes(row)
+	record.Conditions = make([]Condition, 0, min(len(attributes), maxConditions))
+	for _, attribute := range attributes {
 		record.addValue(Condition{Key: attribute.Key}, attribute.Value)
 	}
 	switch body, _ := source.FindValue(block.ColumnBody, row); {
 	case body.Type == block.String:
 		text := string(body.Bytes[:min(len(body.Bytes), maxBodyBytes)])
-		for _, match := range pairPattern.FindAllStringSubmatch(text, maxConditions) {
-			record.addValue(Condition{Key: match[1], Text: match[0]}, block.NewString(match[2]+match[3]))
-		}
+		record.addTextFields(text)
 		if word := semconv.FindDeclineWord(text); word != "" && !slices.ContainsFunc(record.Conditions,
 			func(c Condition) bool { return strings.Contains(c.Text, word) && semconv.IsDecline(c.Key, c.Value) }) {
 			record.addValue(Condition{Key: textKey, Text: word}, block.NewString(word))

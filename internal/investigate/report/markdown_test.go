@@ -25,3 +25,15 @@ func TestFormatMarkdownKeepsTelemetryTextLiteral(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkdownNumbersTheEvidenceOfEachLink(t *testing.T) {
+	text := string(FormatMarkdown(&Result{Causes: []Cause{{
+		Chain:    []ChainLink{{Role: roleTrigger, Service: "web", Summary: "More *load*.", Evidence: []int{1}}},
+		Evidence: []Evidence{{Signal: "logs"}, {Signal: "traces", Summary: "Count."}},
+	}}}))
+	for _, expected := range []string{`1. **trigger** in web: More \*load\*. (Evidence 2)`, "**Evidence 2, traces.** Count."} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("markdown=%q lacks %q", text, expected)
+		}
+	}
+}
