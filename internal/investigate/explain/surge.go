@@ -155,7 +155,8 @@ func (p *proposal) measureLoad(load *attribution.Load) Features {
 		hasSource = hasSource || origin.IsNew()
 		// Demand often doubles by chance. New calls, such as the queries of a report, can be few and expensive.
 		canBeChance := !isAtLimit && !hasSource && !origin.IsOutbound && load.Service != p.plain.Service &&
-			(!isQueued || origin.GetRatio() < maxUsualRatio && p.plain.Kind != attribution.KindDependency)
+			(!isQueued || origin.GetRatio() < maxUsualRatio && p.plain.Kind != attribution.KindDependency &&
+				(!origin.IsGradual || !p.symptom.IsGradual))
 		control -= convertBool(load.Growth < minGrowth && !origin.IsNew() || !last.IsLarge() || canBeChance) / 2
 		if !hasSource && p.canBeRetries(origin, control) {
 			control = measureRetryLoop(load, isExhausted && !p.waitsForPool())
