@@ -29,15 +29,22 @@ func TestRatesOnFirstSeed(t *testing.T) {
 		measure            score.Measure
 		minShare, maxShare float64
 	}{
-		{score.Top1, 0.62, 1},
-		{score.Mechanism, 0.5, 1},
-		{score.FalseCause, 0, 0.15},
+		{score.Top1, 0.87, 1},
+		{score.Mechanism, 0.83, 1},
+		{score.FalseCause, 0, 0.025},
 		{score.Doubt, 1, 1},
 	} {
 		rate := score.ComputeRate(results, limit.measure)
 		if share := float64(rate.Count) / float64(rate.Total); !(share >= limit.minShare && share <= limit.maxShare) {
 			t.Errorf("measure=%q has rate=%s, expected %g to %g", limit.measure, rate, limit.minShare, limit.maxShare)
 		}
+	}
+	spuriousCount := 0
+	for _, result := range results {
+		spuriousCount += result.Grade.SpuriousCount
+	}
+	if maxCount := score.ComputeRate(results, score.Top1).Total / 20; spuriousCount > maxCount {
+		t.Errorf("spurious_count=%d, expected at most %d", spuriousCount, maxCount)
 	}
 	if index := slices.IndexFunc(results, func(r score.Result) bool { return r.EvidenceError != "" }); index >= 0 {
 		t.Errorf("case=%s: %s", results[index].ID, results[index].EvidenceError)
