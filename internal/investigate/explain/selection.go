@@ -139,7 +139,7 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 		min(len(i.CallPaths), len(cause.CallPaths)) > 0 && canAwait(scope, i.CallPaths[0], cause.CallPaths[0]):
 		raise(parameters.Reaction, 2)
 	case isCaller && cause.GetSymptom().Kind == detect.Latency:
-		raise(parameters.Reaction, 1+convertBool(isConcurrent)/2)
+		raise(parameters.Reaction, 0.75*(1+convertBool(isConcurrent)))
 	case isCaller && isConcurrent && len(i.CallPaths) > 0 &&
 		(i.CallPaths[0].Type != localize.OriginOwn || i.CallPaths[0].Kind != detect.Failures):
 		raise(parameters.Reaction, 1.5) // A proxy retries and relays failures without recording that.

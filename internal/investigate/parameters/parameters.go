@@ -94,7 +94,7 @@ const (
 	// Weakness is 0 for symptoms that traces set apart. Otherwise it grows with the factor by which
 	// a listed cause is more severe.
 	Weakness Feature = "Weakness"
-	// Reaction is 1 if its service also inherits the latency of that cause, which can fill its queues, and 0.5 more if
+	// Reaction is 0.75 if its service also inherits the latency of that cause, which can fill its queues, and 1.5 if
 	// both start together. It is 2 for a further step at the same location, for requests that fail after a slow call,
 	// and for a possible wait for that cause. It is 1 if the sampled traces show no origin.
 	Reaction Feature = "Reaction"
