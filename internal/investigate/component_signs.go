@@ -52,6 +52,7 @@ func newSignWindows(r reader, scope *localize.Scope, symptom *detect.Symptom) *s
 	if baseline.IsEmpty() || lead <= 0 || end <= onset {
 		return nil
 	}
+	s.onset = s.onset.Union(scope.Timeline.GetTimes(symptom.OnsetCells))
 	history := model.TimeRange{Start: start, End: onset - lead}
 	s.messageWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: history.End, End: end}}
 	history.Start = max(start, history.End-historyNanos/2)

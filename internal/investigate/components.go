@@ -8,7 +8,9 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/component"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/explain"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -26,9 +28,9 @@ func (a componentStage) examineComponents(ctx context.Context, incidents []*expl
 	for _, incident := range examined {
 		incident.AdoptChanges(a.scope)
 	}
-	if simultaneous := explain.ListSimultaneousIncidents(a.scope, incidents); err == nil && len(simultaneous) > 0 {
+	if simultaneous := explain.ListSimultaneousIncidents(incidents); err == nil && len(simultaneous) > 0 {
 		var signs *component.Signs
-		signs, err = a.findNetworkService(ctx, simultaneous[0], false)
+		signs, err = a.findNetworkService(ctx, simultaneous, false)
 		incidents = explain.BlameNetworkService(a.scope, incidents, simultaneous, signs)
 	}
 	if incidents = explain.MergeComponents(a.scope, incidents); err == nil && len(incidents) > 0 {
@@ -45,10 +47,10 @@ func (a componentStage) addRareMessages(ctx context.Context, incident *explain.I
 		return nil
 	}
 	reader := newSignWindows(a.reader, a.scope, incident.FindDatingSymptom())
-	if reader == nil {
+	services, isOwn := []string{d.Service}, d.Shared == nil && d.Kind != attribution.KindDependency
+	if reader == nil || isOwn && d.Service != incident.Service {
 		return nil
 	}
-	services, isOwn := []string{d.Service}, d.Shared == nil && d.Kind != attribution.KindDependency
 	if !isOwn {
 		if err := reader.loadSenders(ctx); err != nil {
 			return err
@@ -83,12 +85,15 @@ func (a componentStage) listAgents(senders []sender, includesOthers bool) []stri
 	return slices.Concat(likely, others)[:min(len(likely)+len(others), maxCount)]
 }
 
-func (a componentStage) examineComponent(ctx context.Context, incident *explain.Incident) (err error) {
-	if d := &incident.Mechanisms[0].Diagnosis; d.Shared != nil && d.Separator == nil {
-		if d.Signs, err = a.findNetworkService(ctx, incident, true); d.Signs != nil {
-			d.Service = d.Signs.Name
+func (a componentStage) examineComponent(ctx context.Context, incident *explain.Incident) error {
+	if incident.CanBeOfAllCalls() {
+		signs, err := a.findNetworkService(ctx, []*explain.Incident{incident}, true)
+		if signs != nil {
+			incident.SetNetworkService(a.scope, signs)
 		}
-		return err
+		if best := incident.Mechanisms[0]; err != nil || best.Shared != nil && best.Separator == nil {
+			return err
+		}
 	}
 	c := incident.IdentifyComponent(a.scope)
 	if c.Name == "" && len(incident.ListAwaitedDatabases(a.scope)) == 0 || incident.IsProvisional() && !c.IsMachine {
@@ -149,12 +154,16 @@ func (a componentStage) examineDatabases(
 	return nil
 }
 
-// findNetworkService returns the signs of the DNS server or proxy whose own telemetry has changed most with incident, or
+// findNetworkService returns the signs of the DNS server or proxy whose own telemetry has changed most with incidents, or
 // nil. If isOfAllCalls, the spans have shown such a fault, so that any service without spans or callers can be it.
 func (a componentStage) findNetworkService(
-	ctx context.Context, incident *explain.Incident, isOfAllCalls bool,
+	ctx context.Context, incidents []*explain.Incident, isOfAllCalls bool,
 ) (*component.Signs, error) {
-	reader, err := a.newSignReader(ctx, a.scope, incident.FindDatingSymptom())
+	var symptoms []*detect.Symptom
+	for _, incident := range incidents {
+		symptoms = append(symptoms, incident.FindDatingSymptom())
+	}
+	reader, err := a.newSignReader(ctx, a.scope, cmp.Or(localize.FindDatingSymptom(symptoms), symptoms[0]))
 	if reader == nil || err != nil {
 		return nil, err
 	}

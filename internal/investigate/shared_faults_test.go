@@ -35,15 +35,19 @@ func (d *testTelemetry) drawPod(serviceIndex int) (_ testInstance, nodeIndex int
 	}}, nodeIndex
 }
 
-// newCallTelemetry returns six services, each of which calls another. For the last 240 s, a call is delayed in the
-// network if isDelayed is true for the indexes of the nodes at its ends.
 func newCallTelemetry(isDelayed func(client, server int) bool) *testTelemetry {
+	return newDelayedCalls(0.4, isDelayed)
+}
+
+// newDelayedCalls returns six services, each of which calls another. For the last 240 s, a call is delayed in the
+// network if isDelayed is true for the indexes of the nodes at its ends.
+func newDelayedCalls(delaySeconds float64, isDelayed func(client, server int) bool) *testTelemetry {
 	d := newTelemetry()
 	for serviceIndex := range 6 {
 		for start := range d.generateTimes(-900, 0, 1) {
 			client, clientNode := d.drawPod(serviceIndex)
 			server, serverNode := d.drawPod(serviceIndex + 8)
-			delay := selectValue(start > -240 && isDelayed(clientNode, serverNode), 0.4, 0.001)
+			delay := selectValue(start > -240 && isDelayed(clientNode, serverNode), delaySeconds, 0.0001)
 			call := newHTTPSpan("POST", semconv.KindClient, 200)
 			call["attr.peer.service"] = server.service
 			request := d.addSpan(client, nil, newHTTPSpan("POST /pay", semconv.KindServer, 200), start, start+delay+0.02)
@@ -110,4 +114,13 @@ func TestAnalyzeNamesThePodThatLoadsANode(t *testing.T) {
 	if strings.Contains(result.Causes[0].Summary, "rebooted") {
 		t.Errorf("summary=%q, expected no event of another node", result.Causes[0].Summary)
 	}
+}
+
+func TestAnalyzeKeepsASlowDatabaseApartFromContention(t *testing.T) {
+	t.Parallel()
+	data := newDelayedCalls(0.004, func(_, _ int) bool { return true })
+	for seconds := range data.generateTimes(-900, -1, 1) {
+		data.addDependencyCall(seconds, 0, selectValue(seconds > -240, 0.06, 0.001), blocktest.Row{"attr.db.system": "mysql"})
+	}
+	checkCauses(t, data.analyze(t, Request{}), "mysql dependency map[]")
 }

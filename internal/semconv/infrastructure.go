@@ -19,14 +19,14 @@ func IsLocationKey(key string) bool {
 	return false
 }
 
-// NotShared is the result of RankSharedKey for a key whose values mean something else in each service.
+// NotShared is the result of RankSharedKey for a key that describes the program of a service, not where it runs.
 const NotShared = 4
 
 // RankSharedKey orders the resource attributes that select the same processes of several services. The most
 // conventional one has the least rank.
 func RankSharedKey(key string) int {
 	switch class := ClassifyKey(key); {
-	case class == KeyVersion:
+	case class == KeyVersion || class == KeyOperation:
 		return NotShared
 	case key == NodeName:
 		return 0

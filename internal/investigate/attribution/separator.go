@@ -24,8 +24,6 @@ type Key struct {
 	IsIndirect bool
 	// IsEvent means that it is a feature flag that a span event records.
 	IsEvent bool
-	// EndValue, if set, is the only value of the key. A call has it if the resource at either of its ends does.
-	EndValue string
 }
 
 // GetField returns the name of the key in a query.
@@ -244,7 +242,6 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 		}
 		// Among keys that divide the records alike, a conventional one of the records themselves comes first.
 		switch {
-		case key.EndValue != "":
 		case slices.Contains(preferredKeys, key.Name) || !key.IsResource && !key.IsIndirect:
 			score += 0.02
 		case class != semconv.KeyOther:

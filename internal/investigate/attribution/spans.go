@@ -38,8 +38,6 @@ type Contrast struct {
 	Releases []ReleaseContrast
 	// SwitchedFlags have a new variant in nearly all spans.
 	SwitchedFlags []*Separator
-	// CommonKeys have the zone or machine of nearly all bad spans as their EndValue. The good spans can have it too.
-	CommonKeys []Key
 	// HasLostTargets means that the server rejects URLs that it served in the baseline.
 	HasLostTargets bool
 	// Load is the additional work that reaches the candidate, or nil.
@@ -76,9 +74,7 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 	}
 	contrast.SwitchedFlags = listSwitchedFlags(baseline, current)
 	contrast.HasLostTargets = hasLostTargets(baseline, current)
-	endKeys, commonKeys := selectEndKeys(current)
-	contrast.CommonKeys = commonKeys
-	for _, key := range append(selectKeys(current), endKeys...) {
+	for _, key := range selectKeys(current) {
 		if !canSeparate(semconv.ClassifyKey(key.Name)) {
 			continue
 		}
@@ -312,9 +308,6 @@ func visitAttributes(span *callgraph.Span, visit func(Key, block.Value)) {
 
 // newValueFinder returns a function that returns the first value that visitAttributes has for key, or nil.
 func newValueFinder(key Key) func(*callgraph.Span) any {
-	if key.EndValue != "" {
-		return newEndValueFinder(key)
-	}
 	if !key.IsResource {
 		finder := &spanValueFinder{key, map[*block.Block][]block.Column{}, map[string]any{}}
 		return finder.findValue
@@ -329,6 +322,18 @@ func newValueFinder(key Key) func(*callgraph.Span) any {
 		}
 		return values.findValue(span.GetOrigin(), key.Name)
 	}
+}
+
+// resourceValues caches findResourceValue for one name, because thousands of spans have a few origins.
+type resourceValues map[*block.Origin]any
+
+func (v resourceValues) findValue(origin *block.Origin, name string) any {
+	value, isKnown := v[origin]
+	if !isKnown {
+		value = findResourceValue(origin, name)
+		v[origin] = value
+	}
+	return value
 }
 
 func findResourceValue(origin *block.Origin, name string) any {

@@ -72,6 +72,9 @@ func (s *Signs) MeasureSupport() (support float64) {
 	if s.HasLastingMessage() {
 		support++
 	}
+	if slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Kind.IsDeliberate() }) {
+		support += 0.25
+	}
 	if semconv.IsNetworkService(s.Name) {
 		support += 1.5
 	}

@@ -115,7 +115,7 @@ func IsPlain(scope *localize.Scope, candidate *localize.Candidate, contrast attr
 // ChooseMechanisms sets the Mechanisms of incidents. A value that several of them share gains with their number.
 func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 	for _, incident := range incidents {
-		incident.Mechanisms = listMechanisms(scope, incident.Candidate, incident.addSharedSeparators(incidents))
+		incident.Mechanisms = listMechanisms(scope, incident.Candidate, incident.Contrast)
 	}
 	for _, incident := range incidents {
 		for _, mechanism := range incident.Mechanisms {
@@ -142,26 +142,6 @@ const maxSharedDeficit = 8
 func (i *Incident) permitsSharing(m *Mechanism) bool {
 	return m != nil && m.Features[parameters.SeparationDeficit] <= compressValue(maxSharedDeficit/2) &&
 		(i.Mechanisms[0] == m || i.Mechanisms[0].Features[parameters.ChangedKey] == 0)
-}
-
-// addSharedSeparators returns the Contrast of i with those of its CommonKeys that separate the records of another of
-// incidents. That one then has the control group, which i can lack.
-func (i *Incident) addSharedSeparators(incidents []*Incident) attribution.Contrast {
-	contrast := i.Contrast
-	for _, other := range incidents {
-		for _, separator := range other.Contrast.Separators {
-			index := slices.IndexFunc(contrast.CommonKeys, func(key attribution.Key) bool {
-				return key.Name == separator.Name && separator.Values[0] == key.EndValue
-			})
-			if index >= 0 && len(i.Contrast.Separators) == 0 && !i.IsProvisional() &&
-				separator.Deviance+maxSharedDeficit >= other.Contrast.Separators[0].Deviance &&
-				localize.Coincide(i.GetSymptom(), other.GetSymptom()) {
-				shared := *separator
-				shared.Key, contrast.Separators = contrast.CommonKeys[index], append(contrast.Separators, &shared)
-			}
-		}
-	}
-	return contrast
 }
 
 // findMechanism returns the hypothesis of i that names the cause of mechanism at the same time, or nil.

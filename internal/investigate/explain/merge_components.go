@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/parameters"
 	"github.com/epochstore/epochstore/internal/investigate/portable"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // MergeComponents returns incidents without those that belong to the component that another one blames. That one takes
@@ -65,13 +66,12 @@ func (i *Incident) isOfSameCluster(other *Incident) bool {
 		first.Signs.IsInClusterOf(own.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom())
 }
 
-// ListSimultaneousIncidents returns the first of incidents and those that start with it, if at least three do, and
+// ListSimultaneousIncidents returns the first of incidents and those that coincide with it, if at least three do, and
 // none has a mechanism or a trigger of its own. A lookup or a connection can fail before a call has a span.
-func ListSimultaneousIncidents(scope *localize.Scope, incidents []*Incident) (simultaneous []*Incident) {
+func ListSimultaneousIncidents(incidents []*Incident) (simultaneous []*Incident) {
 	const minCount = 3
 	for _, i := range incidents {
-		if i.lacksOwnCause() && !i.IsProvisional() &&
-			startTogether(scope, i.FindDatingSymptom(), incidents[0].FindDatingSymptom()) {
+		if i.lacksOwnCause() && !i.IsProvisional() && localize.Coincide(i.GetSymptom(), incidents[0].GetSymptom()) {
 			simultaneous = append(simultaneous, i)
 		}
 	}
@@ -84,7 +84,8 @@ func ListSimultaneousIncidents(scope *localize.Scope, incidents []*Incident) (si
 func (i *Incident) lacksOwnCause() bool {
 	best := i.Mechanisms[0]
 	trigger := best.GetTrigger()
-	return best.Shared == nil && best.Separator == nil && (best.Rollout == nil || best.IsOnlyCoincident) &&
+	return best.Shared == nil && (best.Separator == nil || best.Separator.IsMissing) &&
+		(best.Rollout == nil || best.IsOnlyCoincident) &&
 		!localize.IsLocal(i.GetSymptom()) && (trigger == nil || trigger.SharedTerm == "" && !trigger.IsConfined) &&
 		(best.Signs == nil || best.Kind != attribution.KindDependency || best.Signs.MeasureSupport() < 1)
 }
@@ -115,4 +116,21 @@ func BlameNetworkService(scope *localize.Scope, incidents, simultaneous []*Incid
 		}
 		return isAbsorbed
 	})
+}
+
+// CanBeOfAllCalls reports whether a fault of all calls is a likely mechanism of i.
+func (i *Incident) CanBeOfAllCalls() bool { return slices.ContainsFunc(i.Mechanisms, isOfAllCalls) }
+
+func isOfAllCalls(m *Mechanism) bool {
+	return m.Shared != nil && m.Separator == nil && m.probability >= minAlternativeProbability
+}
+
+// SetNetworkService blames the fault of CanBeOfAllCalls on the service that has signs, which confirm it.
+func (i *Incident) SetNetworkService(scope *localize.Scope, signs *component.Signs) {
+	m := i.Mechanisms[slices.IndexFunc(i.Mechanisms, isOfAllCalls)]
+	m.Service, m.Signs = signs.Name, signs
+	if semconv.IsNetworkService(signs.Name) && i.Mechanisms[0].Shared != nil {
+		m.Features[parameters.Control] += 0.5
+	}
+	i.addMechanisms(scope)
 }

@@ -18,11 +18,9 @@ import (
 func MergeSharedFault(
 	scope *localize.Scope, incidents []*Incident, symptom *detect.Symptom, faults []*infrastructure.Fault,
 ) []*Incident {
-	// Without a key, a fault has no control group, and only a second clear incident tells it from contention.
-	if len(slices.DeleteFunc(slices.Clone(incidents), (*Incident).IsProvisional)) < 2 && len(faults) > 0 && faults[0].Key == "" {
-		return incidents
-	}
-	if len(faults) == 0 {
+	// Only a second clear incident tells contention from a fault of all calls, or of a label of whole services.
+	if len(faults) == 0 || !semconv.IsLocationKey(faults[0].Key) && !faults[0].HasControlGroup &&
+		len(slices.DeleteFunc(slices.Clone(incidents), (*Incident).IsProvisional)) < 2 {
 		return incidents
 	}
 	isExplained := func(i *Incident) bool {
@@ -65,6 +63,11 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 	if len(i.CallPaths) > 0 {
 		edge = getEdge(i.CallPaths[0])
 	}
+	// Only its own machine can throttle or restart a process.
+	if shortage := cmp.Or(i.Mechanisms[0].Mechanism, i.GetSymptom()); localize.IsLocal(shortage) && !isIsolated(scope, i.Service) &&
+		(!slices.Contains(fault.Services, i.Service) || !fault.HasControlGroup && !semconv.IsLocationKey(fault.Key)) {
+		return false
+	}
 	if slices.Contains(fault.Explained, edge) {
 		return true
 	}
@@ -73,9 +76,6 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 		return false
 	}
 	neighbours := slices.Concat(scope.Graph.ListDownstream(i.Service), scope.Graph.ListCallers(i.Service))
-	if localize.IsLocal(i.GetSymptom()) { // Only its own machine can throttle or restart a process.
-		neighbours = neighbours[:min(len(fault.Values), 1)]
-	}
 	return isIsolated(scope, i.Service) ||
 		slices.ContainsFunc(neighbours, func(service string) bool { return slices.Contains(fault.Services, service) })
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -19,6 +20,8 @@ type Fault struct {
 	RequestExtent, CallExtent Extent
 	// Evidence is the log Bayes factor over the best set of faults of single services, and Gain that over no fault.
 	Evidence, Gain float64
+	// HasControlGroup means that the same services are healthy on other instances.
+	HasControlGroup bool
 	// Services have degraded instances with Values or, without a Key, degraded calls. They are sorted.
 	Services []string
 	// Explained has the edges whose degradation it accounts for, the clearest first, and Unexplained those that need
@@ -131,14 +134,16 @@ func (e *evaluator) describeFault(x *explanation) *Fault {
 			}
 		}
 	}
-	// Any two services have some label in common. It needs their other instances as a control group, or more services.
+	// Any two services have some label in common, and two bad instances often a zone.
 	minServiceCount := 2
-	if fault.Key != "" && controlGain < faultCost {
+	if fault.HasControlGroup = controlGain >= faultCost; fault.Key != "" &&
+		(!fault.HasControlGroup || fault.CallExtent == NoEnd && semconv.ClassifyKey(fault.Key) != semconv.KeyInstance) {
 		minServiceCount = 3
 	}
 	fault.Services = slices.Sorted(maps.Keys(services))
 	maps.DeleteFunc(services, func(_ string, gain float64) bool { return gain < faultCost })
-	if len(services) < minServiceCount || fault.Key == "" && len(callees) < 2 {
+	if len(services) < minServiceCount || fault.Key == "" && len(callees) < 2 ||
+		len(fault.Values) == 1 && e.hasDegradedControlGroup(first) {
 		return nil
 	}
 	gainsByEdge := map[Edge]float64{}
@@ -155,12 +160,28 @@ func (e *evaluator) describeFault(x *explanation) *Fault {
 	return fault
 }
 
+// hasDegradedControlGroup reports whether, in the groups of h, the other records are bad half as often as its own.
+func (e *evaluator) hasDegradedControlGroup(h *hypothesis) bool {
+	e.selectMembers(h)
+	var badCount, expectedCount float64
+	for _, groupGain := range h.gains {
+		g := e.groups[groupGain.groupIndex]
+		affected := e.sumRecords(g, h.getExtent(g), 0)
+		if affected.Weight == 0 || e.hasUnknownPlacement(g) {
+			continue
+		}
+		others := changepoint.Sample{Sum: -affected.Sum, Weight: -affected.Weight}
+		for _, c := range g.cells {
+			addSample(&others, c.Sample)
+		}
+		badCount, expectedCount = badCount+others.Sum, expectedCount+float64(others.Weight*affected.GetLevel())
+	}
+	return 2*badCount > expectedCount+1
+}
+
 // listDegradedServices returns the services of those members of h that have bad records in g.
 func (e *evaluator) listDegradedServices(h *hypothesis, g *group) map[string]bool {
-	services, extent := map[string]bool{}, h.extents[0]
-	if g.IsCall {
-		extent = h.extents[1]
-	}
+	services, extent := map[string]bool{}, h.getExtent(g)
 	for _, c := range g.cells {
 		client, server := e.valueIndexes[c.client], e.valueIndexes[c.server]
 		if c.Sum == 0 || !extent.includes(client, server) {

@@ -69,6 +69,13 @@ func (h *hypothesis) getCost() float64 {
 	return faultCost + portable.Log(float64(max(h.valueCount, 1)))
 }
 
+func (h *hypothesis) getExtent(g *group) Extent {
+	if g.IsCall {
+		return h.extents[1]
+	}
+	return h.extents[0]
+}
+
 func (h *hypothesis) sumGains() (total float64) {
 	for _, g := range h.gains {
 		total += g.value

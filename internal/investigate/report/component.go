@@ -68,8 +68,12 @@ func (p *CausePlan) planMessageLink(signs *component.Signs, message component.Me
 	request := message.BuildQuery()
 	request.Filter, request.Aggregates = slices.Concat(request.Filter[:2], message.Filters), []query.Aggregate{countRows}
 	counts := p.addComparison("Count of the log records with its template", signs.MessageWindows, request)
+	role := roleMechanism
+	if message.Kind.IsDeliberate() && message.TimeNanos < p.scope.GetOnset(p.diagnosis.FindDatingSymptom()).End {
+		role = roleTrigger
+	}
 	p.addLink(linkPlan{
-		role: roleMechanism, service: message.Service, timeNanos: message.TimeNanos, isInSummary: true,
+		role: role, service: message.Service, timeNanos: message.TimeNanos, isInSummary: true,
 		queries: append(listQueries(counts), p.addRecordQuery(&message.Record)),
 		describe: func() string {
 			history := signs.MessageWindows.Baseline

@@ -31,7 +31,7 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 	}
 	services := fmt.Sprintf("%d services (%s)", len(fault.Services), formatList(fault.Services))
 	if fault.Key == "" {
-		text := fmt.Sprintf("The calls of %s %s outside their callees, on any node and in any zone", services, verb)
+		text := fmt.Sprintf("The calls of %s %s outside their callees", services, verb)
 		if fault.CallExtent == infrastructure.NoEnd {
 			text = services + " are degraded together"
 		}
@@ -54,11 +54,11 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 	}
 }
 
-// getMeasurableSeparator returns the Separator of d, unless only the other end of its bad spans has the value.
+// getMeasurableSeparator returns the Separator of d, unless the other end of a span decides whether it is bad.
 func getMeasurableSeparator(d *attribution.Diagnosis) *attribution.Separator {
 	if isRequest := d.CallPaths[0].Example.IsEntry; d.Shared != nil &&
 		(isRequest && d.Shared.RequestExtent != infrastructure.ServerEnd ||
-			!isRequest && d.Shared.CallExtent <= infrastructure.ServerEnd) {
+			!isRequest && d.Shared.CallExtent != infrastructure.ClientEnd && d.Shared.CallExtent != infrastructure.EitherEnd) {
 		return nil
 	}
 	return d.Separator
