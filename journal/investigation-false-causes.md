@@ -41,6 +41,7 @@ Seeds 121 to 135, first run after the fourth row, had 3 causes in 645 cases. **L
 | One tail index for failures too | Lost that PetShop fault |
 | Shorter bursts once they cover two metric points | 1 fault, which the shorter bursts of means also gave |
 | Removing nine special cases at once | Only 3 of 2,454 cases changed, but tests of own faults beside inherited ones, of draining instances and of probes failed. The families lack those shapes, so all nine stay. |
+| Limiting the evidence of a latency against the first minutes of the data | No change in 2,494 cases |
 | Choosing the longer lookback from the health screen | Its long cells do not show the loss. The details now ask for it. |
 | Confirming a slow dependency only by its caller's requests | 75 to 80% right answers in `bench investigations --seed 4417`. With the other calls as its control, 89 to 92%. |
 
