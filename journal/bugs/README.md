@@ -4,10 +4,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
-- [A new pod or a harmless release was blamed for the change of a counter](investigation-instance-rates.md)
-- [Wrong answers of investigations that remain](investigation-open-findings.md)
-- [Periodic backlogs and memory were causes](investigation-periodic-load.md)
-- [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 
 ## Limits
@@ -25,6 +21,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
+- [Wrong answers of investigations that remain](investigation-open-findings.md)
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
@@ -209,6 +206,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A harmless release was blamed](investigation-harmless-release-blamed.md)
 - [An inherited fault hid a later one of the service itself](investigation-hidden-second-fault.md)
 - [Requests that hung lost their cause](investigation-hung-requests-lose-cause.md)
+- [A new pod or a harmless release was blamed for the change of a counter](investigation-instance-rates.md)
 - [A stalled callee left the scope](investigation-lagging-callee-leaves-scope.md)
 - [Queue delay and missing spans vanished above 64 services](investigation-large-fleet-no-anomaly.md)
 - [The last scrape was not examined](investigation-last-scrape-ignored.md)
@@ -228,6 +226,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A step that half of the requests skip was missed](investigation-partly-skipped-step.md)
 - [The pause between the runs of a job counted as lost requests](investigation-pause-between-job-runs.md)
 - [Requests that had not ended were lost demand](investigation-pending-requests.md)
+- [Periodic backlogs and memory were causes](investigation-periodic-load.md)
 - [An error flood of a quiet service gave no_anomaly](investigation-quiet-service-error-flood.md)
 - [A service was slow after an outage that failed fast](investigation-recovered-service-is-slow.md)
 - [The end of an outage was blamed as traffic](investigation-recovery-is-traffic.md)
@@ -243,6 +242,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A bad release was ruled out](investigation-second-incident-ruled-out.md)
 - [The second wave of an overload was not blamed on the traffic](investigation-second-overload.md)
 - [Bad hosts gave no_anomaly](investigation-several-bad-hosts-no-anomaly.md)
+- [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
 - [A consumer that stopped was inconclusive](investigation-silent-consumer.md)
 - [A pause of a bursty template was a skipped step](investigation-skipped-step-healthy-service.md)
 - [A surge of a slow route hid the slowdown of another](investigation-slow-route-in-surge.md)
