@@ -63,15 +63,18 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 	if len(i.CallPaths) > 0 {
 		edge = getEdge(i.CallPaths[0])
 	}
-	// Only its own machine can throttle or restart a process.
-	if shortage := cmp.Or(i.Mechanisms[0].Mechanism, i.GetSymptom()); localize.IsLocal(shortage) && !isIsolated(scope, i.Service) &&
-		(!slices.Contains(fault.Services, i.Service) || !fault.HasControlGroup && !semconv.IsLocationKey(fault.Key)) {
+	// Only its own machine can throttle or restart a process, and no machine selects requests by their attributes.
+	best := i.Mechanisms[0]
+	isOnMachine := slices.Contains(fault.Services, i.Service) && fault.RequestExtent == infrastructure.ServerEnd &&
+		(fault.HasControlGroup || semconv.IsLocationKey(fault.Key))
+	if localize.IsLocal(cmp.Or(best.Mechanism, i.GetSymptom())) && !isOnMachine && !isIsolated(scope, i.Service) ||
+		best.Kind == attribution.KindAttribute && best.Separator != nil && !best.Separator.IsResource && !edge.IsCall {
 		return false
 	}
 	if slices.Contains(fault.Explained, edge) {
 		return true
 	}
-	if best := i.Mechanisms[0]; slices.Contains(fault.Unexplained, edge) ||
+	if slices.Contains(fault.Unexplained, edge) ||
 		best.Kind == attribution.KindRelease && !best.IsOnlyCoincident {
 		return false
 	}

@@ -136,9 +136,13 @@ func (e *evaluator) describeFault(x *explanation) *Fault {
 	}
 	// Any two services have some label in common, and two bad instances often a zone.
 	minServiceCount := 2
-	if fault.HasControlGroup = controlGain >= faultCost; fault.Key != "" &&
+	if fault.HasControlGroup = controlGain >= max(faultCost, fault.Gain/10); fault.Key != "" &&
 		(!fault.HasControlGroup || fault.CallExtent == NoEnd && semconv.ClassifyKey(fault.Key) != semconv.KeyInstance) {
 		minServiceCount = 3
+	}
+	// Nearly every label of its only caller selects the requests of a faulty service.
+	if !fault.HasControlGroup && fault.RequestExtent == ClientEnd {
+		return nil
 	}
 	fault.Services = slices.Sorted(maps.Keys(services))
 	maps.DeleteFunc(services, func(_ string, gain float64) bool { return gain < faultCost })

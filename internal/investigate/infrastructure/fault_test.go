@@ -61,3 +61,19 @@ func BenchmarkFindFaults(b *testing.B) {
 		})
 	}
 }
+
+func TestFindFaultsBlamesNoLabelOfTheCallersWithoutAControlGroup(t *testing.T) {
+	table := &Table{}
+	for index := range 6 {
+		server, current := fmt.Sprint("server-", index), changepoint.Sample{Sum: float64(index % 2 * 30), Weight: 50}
+		g := table.internGroup(Edge{Service: server})
+		g.baseline.Weight = 50
+		g.addRecords(ends{
+			client: table.internInstance(fmt.Sprint("client-", index), map[string]string{"team": fmt.Sprint(index % 2)}),
+			server: table.internInstance(server, map[string]string{"team": "2"}),
+		}, current)
+	}
+	if faults := table.FindFaults(); len(faults) > 0 && faults[0].Evidence > 0 {
+		t.Errorf("fault=%+v, expected none with positive evidence", faults[0])
+	}
+}
