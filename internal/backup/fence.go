@@ -24,6 +24,8 @@ const (
 	fencedKeyInfix = "/fenced-"
 	// FencePollInterval is the period of CheckFence on a node that does not reach all members.
 	FencePollInterval = 5 * time.Second
+	// fenceDelay lets a marker become visible, and a node poll it and exit.
+	fenceDelay        = 3 * FencePollInterval
 	lookupConcurrency = 128
 )
 
@@ -46,14 +48,14 @@ func (s *Service) CheckFence(ctx context.Context, clusterID uint64) error {
 }
 
 // FenceNodes implements control.RecoveryBucket.
-func (s *Service) FenceNodes(ctx context.Context, clusterID uint64, nodes []model.NodeID, canBeRunning bool) error {
+func (s *Service) FenceNodes(ctx context.Context, clusterID uint64, nodes []model.NodeID, hasLaterBackup bool) error {
 	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
 		return s.objects.EnsureMarker(ctx, getFenceKey(clusterID, nodes[index]))
 	})
-	if err != nil || !canBeRunning {
+	if err != nil {
 		return err
 	}
-	if err := admission.Sleep(ctx, 2*FencePollInterval); err != nil {
+	if err := admission.Sleep(ctx, fenceDelay); err != nil || !hasLaterBackup {
 		return err
 	}
 	return s.objects.WaitForCurrentListings(ctx, getListingMarkerPrefix(clusterID, rand.Text()))

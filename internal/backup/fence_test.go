@@ -81,3 +81,13 @@ func TestRecoveryGivesUpTheObjectsThatLostNodesHaveDeleted(t *testing.T) {
 		t.Error("the catalog still lists a deleted object")
 	}
 }
+
+// The stated loss ends when FenceNodes returns, and a lost node without a later backup can still acknowledge batches.
+func TestFenceNodesOutlastsThePollOfALostNode(t *testing.T) {
+	t.Parallel()
+	survivor, startTime := newPointCluster(t, startReliableObjectStore(t), 1), time.Now()
+	requireSuccess(t, survivor.FenceNodes(t.Context(), 1, []model.NodeID{2}, false))
+	if elapsed := time.Since(startTime); elapsed <= FencePollInterval {
+		t.Errorf("FenceNodes returned after elapsed=%s, within poll_interval=%s", elapsed, FencePollInterval)
+	}
+}

@@ -20,8 +20,8 @@ type RecoveryBucket interface {
 	// FindLaterBackup returns the newest backup if it is later than state, and else nil. It returns CodeConflict if one of
 	// survivors is fenced.
 	FindLaterBackup(ctx context.Context, state *catalog.State, survivors []model.NodeID) (*LaterBackup, error)
-	// FenceNodes makes nodes exit. With canBeRunning, it returns once their last changes of the bucket are visible.
-	FenceNodes(ctx context.Context, clusterID uint64, nodes []model.NodeID, canBeRunning bool) error
+	// FenceNodes returns once nodes must have exited and, with hasLaterBackup, their last changes of the bucket are visible.
+	FenceNodes(ctx context.Context, clusterID uint64, nodes []model.NodeID, hasLaterBackup bool) error
 }
 
 // LaterBackup is a backup that the lost nodes have written since their last contact with the survivors.

@@ -4,7 +4,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
-- [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 
 ## Limits
 
@@ -41,6 +40,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
 - [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
+- [Lost nodes acknowledged batches after the stated gap](acknowledgements-after-a-recovery.md)
 - [Nodes never found the catalog through a seed without it](address-change-with-non-catalog-seed.md)
 - [Three small cases of a cluster's set-up](admin-setup-guards.md)
 - [Admitted scans timed out instead of being refused](admitted-scans-time-out.md)
@@ -472,6 +472,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Unnoticed corruption and a lost machine lose rows](undetected-corruption-and-lost-node.md)
 - [Copies from before `finalize-upgrade` overwrote the original's objects](unfinalized-copies-overwrite-objects.md)
 - [An export without a snapshot was aborted after 2 minutes](unpinned-export-aborts-after-two-minutes.md)
+- [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 - [Files that a restarted node had not verified were not reported](unverified-files-not-reported.md)
 - [The upgrade to 0.3.0 changed the derived source](upgrade-changes-derived-source.md)
 - [Replicas converted the state of 0.2.0 differently](upgrade-changes-pinned-coverage.md)

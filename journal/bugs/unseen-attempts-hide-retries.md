@@ -1,6 +1,8 @@
 # A batch with a long backoff was never recognized as a retry
 
-Status: open
+Status: fixed
+
+Release 0.5.0 has no fingerprints: [refusals](../coverage-bounds.md#refusals) hold coverage from their start, or are a stated gap. The rest describes 0.4.0.
 
 A lead of an independent model tester, reproduced on a cluster in 2 of 2 tenants. A batch of errors fails for 40 s without reaching the store, as
 during the restart of a proxy, and then gets 429 every 35 s. From 110 s after its first refusal, its window was complete while the store was
