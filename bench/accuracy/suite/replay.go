@@ -34,7 +34,7 @@ var replayCauses = map[string][]score.Expected{
 	"retry_storm":     {{Locations: []string{"checkout"}}},
 	"consumer_lag":    {{Locations: []string{"notifier"}}},
 	"memory_leak":     {{Locations: []string{"checkout"}, Kinds: []string{"resource"}}},
-	"card_declines":   {{Locations: []string{"payments", "acquirer"}, Kinds: []string{"attribute", "dependency"}}},
+	"card_declines":   {{Locations: []string{"payments", "acquirer", "acquirer.test"}, Kinds: []string{"attribute", "dependency"}}},
 }
 
 // listReplays investigates each recording at three times after its onset, both fleet-wide and for the alerting service.
