@@ -63,3 +63,5 @@ The held-out families were scored once, one refit before the last, with 15 seeds
 120 healthy cases have a cause. Of the first causes from 0.9, 162 of 186 have the right kind and attribute, and 66% of those with the right location reach 0.9.
 
 There are 32 fitted weights. Detection has 33 set parameters, so the total misses the target of 60.
+
+[The next step](recorded-misses.md) replaced the thresholds of `attribution` and several of these features.

@@ -2,21 +2,22 @@
 
 ## Problem
 
-With [competing hypotheses](competing-hypotheses.md), 87 of 111 public faults had the right first cause, one fewer than in 0.4.0. Passes still deleted
+With [competing hypotheses](competing-hypotheses.md), 88 of 111 public faults had the right first cause, as in 0.4.0. Passes still deleted
 symptoms and candidates by thresholds, and six more thresholds decided whether an attribute value was a hypothesis at all.
 
-## The 24 misses by kind
+## The 23 misses by kind
 
 | Kind | Cases | Change | Fixed |
 |---|---|---|---|
 | A delay between a call and its handler, where no attribute names the callee. The rollups mix it with the other callees. | 4 | At low rates, join a sample of the calls with their handlers, and scan each pair of services | 4 |
 | Slight delays outvote a large one, or count as contention against it | 2 | A slow request counts by the logarithm of its slowdown, and a rival slowdown by its relative size | 2 |
 | A caller waits without a span | 1 | A relation from a delay that cannot be a wait to one that can | 1 |
-| Only metrics, and a caller is blamed | 10 | Conservation: a callee adds at least the failures, the time or the slow requests of each caller | 5 |
-| Two services have the same new exception | 2 | None. Both are listed. | |
-| The labelled service shows nothing, or four failures | 5 | None | |
+| Only metrics, and another service is blamed | 10 | Conservation: a callee adds at least the failures, the time or the slow requests of each caller | 5 |
+| Two services have the same new exception | 2 | None. The labelled one is an alternative. | |
+| The labelled service shows nothing, or four failures | 4 | None | |
 
 The first three changes, with the excess time summed by cell, gave 96 of 111 under the old weights. Conservation and a refit gave 98, and the changes below 100.
+The next refit, with changes, load and shared faults, has 98: it lost one case each of the second and the fourth kind.
 
 In two of the remaining cases three services have identical series of failures, so the data cannot decide. The report gives each about a quarter.
 

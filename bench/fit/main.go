@@ -22,7 +22,7 @@ const (
 func main() {
 	suites := flag.String("collect", "",
 		"comma-separated suites whose tables to rebuild first: "+
-			"families,triggers,null,ambiguous,loadgen,injected,recorded,scoped,fleet")
+			"see docs/accuracy.md")
 	// bench/accuracy scores seeds from 1, which are thus not fitted.
 	options := suite.Options{FirstSeed: 1000}
 	flag.Uint64Var(&options.SeedCount, "seeds", 12, "cases of each generated family")
