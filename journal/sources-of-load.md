@@ -36,7 +36,11 @@ The source is named, in the same 35 overloads (seeds 1 to 5, without routes):
 | Flows, senders, caches and sizes | 16 |
 | Upstream retries trimmed, a pool followed to its datastores, callers inheriting the load, rare senders first | 28 |
 
-Those four were not measured one by one. RESULTS
+Those four were not measured one by one.
+
+On seeds that had informed nothing, the first cause had the source or the values in 64 of 78 faults (11 to 16), and after further changes in 21 of 28
+(41 and 42), each time with one spurious cause. 2 of 36 and 0 of 12 harmless cases had a cause. Single values were right in 10 of 10 business failures, and
+pairs in 6 of 10 (21 to 30), where 2 of 20 harmless cases had a cause from chronic error logs.
 
 ## Wrong guesses
 
@@ -46,8 +50,12 @@ Those four were not measured one by one. RESULTS
 - Any value but the most frequent one of a key such as `status` counted as a decline. A healthy public recording logs `status=1` for success.
 - Any counter of errors started the probe, which took 14 to 22% of the CPU time of `bench investigations`.
 - A doubling of the demand at the onset was enough without a sign of a limit. Healthy public recordings have such doublings, and 6 of 120 injected faults were lost.
+- A message that only declined requests have counted as a segment that had always been bad, so an outage was taken for a new mix.
 
 ## Limits
+
+A small segment is missed unless the declines of all segments rise by 30%. Without client spans, retries after timeouts look like added requests,
+and an unrelated flood at the same time is then blamed.
 
 In a first-in, first-out queue a request with 30 times the work waits as long as any other. `triggers/costlier_requests` had 0 of 4 right. The time between
 departures would show the work, but head sampling hides most departures, so that was not built.

@@ -3,6 +3,7 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -122,7 +123,8 @@ func (s *loadStage) listComponents() []string {
 func (s *loadStage) listDatastores(service string) (names []string) {
 	const maxCount = 8
 	for _, peer := range cmp.Or(s.scope.Services[service], &detect.Findings{}).Peers {
-		if peer.Kind == semconv.PeerDatabase && peer.Name != "" && len(names) < maxCount {
+		if peer.Kind == semconv.PeerDatabase && peer.Name != "" && !slices.Contains(names, peer.Name) &&
+			len(names) < maxCount {
 			names = append(names, peer.Name)
 		}
 	}
@@ -214,17 +216,23 @@ func (s *loadStage) findCacheLoss(ctx context.Context, load *attribution.Load) (
 		return nil, nil
 	}
 	group, rate := s.selectSpans(load.Service, []query.Filter{report.FilterEqual("service", load.Service)})
-	result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionCache, Peers: s.listDatastores(load.Service)})
+	peers, failures := s.listDatastores(load.Service), map[string]*detect.Symptom{}
+	for index, calls := range service.Symptoms {
+		if len(load.Flows) > 0 && calls.Peer != load.Flows[0].Peer && slices.Contains(peers, calls.Peer) &&
+			calls.Kind == detect.Failures && localize.Coincide(&calls, s.symptom) {
+			failures[calls.Peer] = cmp.Or(failures[calls.Peer], &service.Symptoms[index])
+		}
+	}
+	if len(failures) > 0 {
+		peers = slices.Sorted(maps.Keys(failures))
+	}
+	result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionCache, Peers: peers})
 	if err != nil || result.Name == s.incident.Service {
 		return nil, err
 	}
-	loss := &attribution.CacheLoss{Name: result.Name}
-	for index, calls := range service.Symptoms {
-		if loss.Name != "" && calls.Peer == loss.Name && calls.Kind == detect.Failures && len(load.Flows) > 0 &&
-			localize.Coincide(&calls, s.symptom) {
-			loss.Failures = &service.Symptoms[index]
-			return loss, nil
-		}
+	loss := &attribution.CacheLoss{Name: result.Name, Failures: failures[result.Name]}
+	if loss.Failures != nil {
+		return loss, nil
 	}
 	if group.Segment != nil {
 		loss.Spans = group

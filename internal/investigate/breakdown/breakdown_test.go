@@ -142,3 +142,26 @@ func BenchmarkNewRecord(b *testing.B) {
 		NewRecord(source, 0)
 	}
 }
+
+func TestComputeMixShareIgnoresAnAliasOfTheOutcome(t *testing.T) {
+	var w Windows
+	for window, badCount := range [...]float64{50, 700} {
+		w[window] = []Record{
+			{Conditions: []Condition{{Key: "msg", Value: "sorry"}}, Count: badCount, BadCount: badCount},
+			{Conditions: []Condition{{Key: "msg", Value: "thanks"}}, Count: 1000 - badCount},
+		}
+	}
+	if share := w.ComputeMixShare(); share != 0 {
+		t.Errorf("mix_share=%v, expected 0", share)
+	}
+}
+
+func TestFindCacheDoesNotGuessAmongSeveral(t *testing.T) {
+	var w Windows
+	for _, peer := range []string{"first", "second"} {
+		w[1] = append(w[1], Record{Conditions: []Condition{{Key: "db.system", Value: "redis"}, {Key: "peer", Value: peer}}, Count: 1})
+	}
+	if one, both := w.FindCache([]string{"second", "db"}), w.FindCache([]string{"first", "second"}); one != "second" || both != "" {
+		t.Errorf("cache=%q among one and %q among two, expected second and none", one, both)
+	}
+}

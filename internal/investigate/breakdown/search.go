@@ -224,7 +224,10 @@ func (w Windows) ComputeMixShare() (share float64) {
 			{Sum: s.total[0].Sum - counts[0].Sum, Weight: s.total[0].Weight - counts[0].Weight},
 			{Sum: s.total[1].Sum - counts[1].Sum, Weight: s.total[1].Weight - counts[1].Weight},
 		}
-		if s.isInput[c.Key] && totalExcess > 0 && changepoint.ComputeBinomialDeviance(counts[0], others[0]) >= minDeviance {
+		const minAliasLevel = 0.9 // A value that is nearly always bad only restates the outcome.
+		isAlias := max(counts[0].GetLevel(), others[0].GetLevel()) >= minAliasLevel || counts[0].Sum+counts[1].Sum == 0
+		if s.isInput[c.Key] && !isAlias && totalExcess > 0 &&
+			changepoint.ComputeBinomialDeviance(counts[0], others[0]) >= minDeviance {
 			_, excess := s.measureRise(*counts)
 			_, otherExcess := s.measureRise(others)
 			share = max(share, 1-(excess+otherExcess)/totalExcess)

@@ -126,16 +126,17 @@ func (w Windows) FindMisses() Segment {
 	return nil
 }
 
-// FindCache returns the one of peers that the most records name together with a cache product, or "".
+// FindCache returns the only one of peers that records name together with a cache product, or "".
 func (w Windows) FindCache(peers []string) (cache string) {
-	var maxCount float64
 	for _, peer := range peers {
 		counts := w.markRecords(func(record *Record) bool {
 			return slices.ContainsFunc(record.Conditions, func(c Condition) bool { return c.Value == peer }) &&
 				slices.ContainsFunc(record.Conditions, func(c Condition) bool { return semconv.IsCacheProduct(c.Value) })
 		}).CountRecords(nil)
-		if count := counts[0].Sum + counts[1].Sum; count > maxCount {
-			cache, maxCount = peer, count
+		if isCache := counts[0].Sum+counts[1].Sum > 0; isCache && cache != "" {
+			return ""
+		} else if isCache {
+			cache = peer
 		}
 	}
 	return cache
