@@ -134,3 +134,10 @@ func (i *Incident) SetNetworkService(scope *localize.Scope, signs *component.Sig
 	}
 	i.addMechanisms(scope)
 }
+
+// hasFaultyNetworkService reports whether i blames a DNS server or proxy that keeps logging a new message. Busy machines
+// change its metrics at most.
+func (i *Incident) hasFaultyNetworkService() bool {
+	signs := i.Mechanisms[0].Signs
+	return signs != nil && semconv.IsNetworkService(signs.Name) && !signs.IsOnlyCoincident && signs.HasLastingMessage()
+}

@@ -184,7 +184,7 @@ func (i *Incident) measureEvidence(scope *localize.Scope) float64 {
 
 // countSharedSlowdowns returns the number of services that i slows down, if no node or zone tells that from a busy cluster.
 func (i *Incident) countSharedSlowdowns() float64 {
-	if shared := i.Mechanisms[0].Shared; shared != nil && i.isPlainSlowdown() {
+	if shared := i.Mechanisms[0].Shared; shared != nil && i.isPlainSlowdown() && !i.hasFaultyNetworkService() {
 		return float64(len(shared.Services))
 	}
 	return 0
