@@ -15,7 +15,7 @@ import (
 
 // verifyBusiestInstances keeps a symptom with IsOfBusiestInstance only if one process has had the degradation for minutes.
 // The rollups have only sums, and maxima that can pass from each process to the next, as during a rolling restart.
-func (a *detectionStage) verifyBusiestInstances(ctx context.Context) error {
+func (a *verificationStage) verifyBusiestInstances(ctx context.Context) error {
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !symptom.IsOfBusiestInstance
 	})
@@ -38,7 +38,7 @@ func (a *detectionStage) verifyBusiestInstances(ctx context.Context) error {
 }
 
 // confirmBusiestInstance reports whether one process has the degradation of symptom in the last minutes of its cells.
-func (a *detectionStage) confirmBusiestInstance(ctx context.Context, symptom *detect.Symptom) (bool, error) {
+func (a *verificationStage) confirmBusiestInstance(ctx context.Context, symptom *detect.Symptom) (bool, error) {
 	const minShiftShare, minLatencyRatio = 0.85, 2.5
 	readLevel := func(times model.TimeRange, lengthNanos int64) (changepoint.Sample, error) {
 		times.Start = max(times.Start, times.End-max(lengthNanos, 2*symptom.IntervalNanos))

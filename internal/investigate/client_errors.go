@@ -14,7 +14,7 @@ import (
 
 // weighClientErrors turns the rejections of a service into observations if they are those of additional, invalid
 // requests, such as a crawler's. A caller that sends them of its own accord keeps the symptom of its calls.
-func (a *detectionStage) weighClientErrors(ctx context.Context) error {
+func (a *verificationStage) weighClientErrors(ctx context.Context) error {
 	for _, name := range a.scope.ListServices() {
 		symptoms := a.scope.Services[name].Symptoms
 		first := slices.IndexFunc(symptoms, func(symptom detect.Symptom) bool { return symptom.IsAdditional && !symptom.IsOutbound })
@@ -34,7 +34,7 @@ func (a *detectionStage) weighClientErrors(ctx context.Context) error {
 
 // hasInvalidRequests reports whether most rejections of symptom have the status of an invalid request. The rollups have
 // the status of metrics, but not that of spans.
-func (a *detectionStage) hasInvalidRequests(ctx context.Context, symptom *detect.Symptom) (bool, error) {
+func (a *verificationStage) hasInvalidRequests(ctx context.Context, symptom *detect.Symptom) (bool, error) {
 	if symptom.Signal == model.Metrics {
 		return true, nil
 	}

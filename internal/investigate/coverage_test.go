@@ -23,10 +23,11 @@ func TestHasUnseenCallee(t *testing.T) {
 		{"spans of one instance lag", model.Traces, 1, 3, true},
 		{"another signal lags", model.Logs, 4, 0, false},
 	}
-	a := &coverageStage{screenStage: &screenStage{scope: &localize.Scope{
+	a := &coverageStage{screenStage: newScreenStage(reader{}, Request{})}
+	a.scope = &localize.Scope{
 		Timeline: &changepoint.Timeline{Cells: []model.TimeRange{{Start: hour, End: 2 * hour}}},
 		Services: map[string]*detect.Findings{"cart": {}},
-	}}}
+	}
 	a.scope.Graph.AddCall("cart", "inventory")
 	symptom := &detect.Symptom{Service: "cart", Signal: model.Metrics, Kind: detect.Latency}
 	symptom.Cells = changepoint.Interval{End: 1}
@@ -50,7 +51,7 @@ func TestEachAssumptionAddsANote(t *testing.T) {
 		"logs of job, arrived":                  {HasRecentRecording: true},
 		"logs of job. Coverage no longer waits": {HasStoppedSignal: true},
 	} {
-		a := newDetectionStage(reader{}, Request{})
+		a := &coverageStage{screenStage: newScreenStage(reader{}, Request{})}
 		a.coverage = []coverage.Coverage{{Service: "job", Signal: model.Logs, Assumptions: assumptions}}
 		if a.addAssumptionNotes(); len(a.notes) != 1 || !strings.Contains(a.notes[0], expected) {
 			t.Errorf("notes=%q, expected one with %q", a.notes, expected)

@@ -20,7 +20,7 @@ const maxPooledPeers, maxPooledCallers = 8, 64
 
 // examineDependencies tests the calls of all callers together, for each dependency without traces of which several
 // have more failed calls, or one in a scope that can lack the others. Each of them alone can have too few.
-func (a *detectionStage) examineDependencies(ctx context.Context) error {
+func (a *dependencyStage) examineDependencies(ctx context.Context) error {
 	suspectCounts := map[string]int{}
 	for name, service := range a.scope.Services {
 		for _, peer := range service.SuspectPeers {
@@ -68,7 +68,7 @@ func (r reader) readCallers(ctx context.Context, task servicesTask) ([]*detect.F
 }
 
 // listTenantCallers returns the services in scope, and then the others of the tenant, each by descending span rate.
-func (a *detectionStage) listTenantCallers(ctx context.Context) (_ []*detect.Findings, err error) {
+func (a *scopeReader) listTenantCallers(ctx context.Context) (_ []*detect.Findings, err error) {
 	callers := slices.Collect(maps.Values(a.scope.Services))
 	scopeSize := len(callers)
 	if !a.isFleetWide {
@@ -90,7 +90,7 @@ func (a *detectionStage) listTenantCallers(ctx context.Context) (_ []*detect.Fin
 }
 
 // examineDependency adds a symptom of the calls of callers to peer, to the one in scope with the most failures in it.
-func (a *detectionStage) examineDependency(ctx context.Context, peer string, callers []*detect.Findings) error {
+func (a *dependencyStage) examineDependency(ctx context.Context, peer string, callers []*detect.Findings) error {
 	callCounts := detect.NewCallCounts(a.scope.Timeline)
 	sharesByCaller, err := a.readFailedCalls(ctx, peer, callers, callCounts)
 	shares := make(changepoint.Series, len(a.scope.Timeline.Cells))
@@ -137,7 +137,7 @@ func (a *detectionStage) examineDependency(ctx context.Context, peer string, cal
 
 // readFailedCalls returns the share of failed calls to peer for the first of services that call it. It adds all
 // their calls to callCounts.
-func (a *detectionStage) readFailedCalls(
+func (a *dependencyStage) readFailedCalls(
 	ctx context.Context, peer string, services []*detect.Findings, callCounts detect.CallCounts,
 ) (map[string]changepoint.Series, error) {
 	var callers []string

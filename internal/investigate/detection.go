@@ -9,42 +9,50 @@ import (
 )
 
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the degradation that is over.
-func (a *detectionStage) detectSymptoms(ctx context.Context) (endedSymptoms []*detect.Symptom, _ error) {
+func detectSymptoms(ctx context.Context, details *detectionStage, named *namedStage) (endedSymptoms []*detect.Symptom, _ error) {
+	verification, onsets := &verificationStage{details.scopeReader}, &onsetStage{details}
+	dependencies, queues := &dependencyStage{details.scopeReader}, &queueStage{details.scopeReader, details.gaps}
+	examineOutcomes := func(ctx context.Context) error {
+		return (&outcomeStage{details.scopeReader, details.findObservedStart()}).examineOutcomes(ctx)
+	}
 	for _, step := range [...]func(context.Context) error{
-		a.boundMissingTraffic, a.examineScope, a.verifyBusiestInstances, a.weighRawRecords, a.weighClientErrors, a.dateOnsets,
-		a.examineDependencies, a.examineNamedFilter, a.examineOutcomes, a.measureQueueDelays, a.measureTransitTimes,
-		a.weighQueueRecurrences, a.weighDailyRecurrences, a.weighEarlierEpisodes,
+		details.boundMissingTraffic, details.examineScope, verification.verifyBusiestInstances,
+		verification.weighRawRecords, verification.weighClientErrors, onsets.dateOnsets,
+		dependencies.examineDependencies, named.examineNamedFilter, examineOutcomes, queues.measureQueueDelays,
+		queues.measureTransitTimes, queues.weighQueueRecurrences, onsets.weighDailyRecurrences,
+		onsets.weighEarlierEpisodes,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
 	}
-	a.removeUndatedSymptoms()
-	a.addComparisonOmissions()
-	a.addHeldEpochOmission()
-	a.addRefusalNotes()
-	a.removeSymptomsOfEmptyWindow()
-	a.addDoubts()
-	a.scope.SelectSymptoms()
-	if err := a.removeLossesOfCallees(ctx); err != nil {
+	onsets.removeUndatedSymptoms()
+	details.addComparisonOmissions()
+	details.addHeldEpochOmission()
+	details.addRefusalNotes()
+	details.removeSymptomsOfEmptyWindow()
+	details.addDoubts()
+	details.scope.SelectSymptoms()
+	if err := onsets.removeLossesOfCallees(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.confirmStoppedConsumers(ctx); err != nil {
+	if err := details.confirmStoppedConsumers(ctx); err != nil {
 		return nil, err
 	}
-	if a.request.Current.IsZero() {
-		a.shareRecoveries()
-		endedSymptoms = a.separateEndedSymptoms()
+	if details.request.Current.IsZero() {
+		recovery := &recoveryStage{details.scope, details.windows}
+		recovery.shareRecoveries()
+		endedSymptoms = recovery.separateEndedSymptoms()
 	}
-	a.scope.ConnectLogMentions()
-	if a.isFleetWide {
-		return endedSymptoms, a.discoverCalls(ctx)
+	details.scope.ConnectLogMentions()
+	if details.isFleetWide {
+		return endedSymptoms, details.discoverCalls(ctx)
 	}
 	return endedSymptoms, nil
 }
 
 // weighRawRecords weighs the symptoms against the harmless hypotheses that the rollups cannot tell.
-func (a *detectionStage) weighRawRecords(ctx context.Context) error {
+func (a *verificationStage) weighRawRecords(ctx context.Context) error {
 	symptoms := a.scope.ListSymptoms()
 	for _, service := range a.scope.Services {
 		for index := range service.Escalations {

@@ -72,7 +72,7 @@ func (a *screenStage) hasNamedCallsInTenant(ctx context.Context) (bool, error) {
 }
 
 // isSmallTenant estimates, from a few partitions, whether the tenant has at most about smallScopeSize services.
-func (a *screenStage) isSmallTenant(ctx context.Context) (bool, error) {
+func (a *scopeReader) isSmallTenant(ctx context.Context) (bool, error) {
 	if a.isFleetWide || len(a.scope.Services) > 2*smallScopeSize {
 		return len(a.scope.Services) <= smallScopeSize, nil
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // addDoubts states the changes that a fault would give, but that a harmless explanation fits as well.
-func (a *detectionStage) addDoubts() {
+func (a *coverageStage) addDoubts() {
 	const maxNoteCount = 5
 	var notes []string
 	var weakSymptoms []*detect.Symptom

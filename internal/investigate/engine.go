@@ -113,25 +113,27 @@ func (e *Engine) AnalyzeWithHypotheses(
 	if err := validateRequest(&request); err != nil {
 		return nil, nil, err
 	}
-	detection, timer := newDetectionStage(reader{e, snapshot}, request), e.startSteps()
-	if err := detection.screenScope(ctx); err != nil {
+	screen, timer := newScreenStage(reader{e, snapshot}, request), e.startSteps()
+	if err := screen.screenScope(ctx); err != nil {
 		return nil, nil, err
 	}
 	timer.endStep("screen")
-	if err := admission.CallAll(ctx, detection.loadCoverage, detection.findNamedServices); err != nil {
+	delivery, named := &coverageStage{screenStage: screen}, &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}
+	if err := admission.CallAll(ctx, delivery.loadCoverage, named.findNamedServices); err != nil {
 		return nil, nil, err
 	}
 	timer.endStep("coverage")
-	endedSymptoms, err := detection.detectSymptoms(ctx)
+	details := &detectionStage{coverageStage: delivery, namedServices: named.namedServices}
+	endedSymptoms, err := detectSymptoms(ctx, details, named)
 	if err != nil {
 		return nil, nil, err
 	}
 	timer.endStep("detect")
-	callPaths, err := (&traceStage{detection.screenStage}).traceSymptoms(ctx)
+	callPaths, err := (&traceStage{screen.scopeReader, screen.gaps}).traceSymptoms(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	explanation := &explanationStage{detection, &contrastStage{detection.screenStage}}
+	explanation := &explanationStage{details, &contrastStage{screen.scopeReader}}
 	incidents, err := explanation.locateIncidents(ctx, callPaths)
 	if err != nil {
 		return nil, nil, err
@@ -142,7 +144,7 @@ func (e *Engine) AnalyzeWithHypotheses(
 		return nil, nil, err
 	}
 	timer.endStep("explain")
-	result, err := (&reportStage{detection.coverageStage}).buildResult(ctx, diagnoses, endedSymptoms)
+	result, err := (&reportStage{delivery}).buildResult(ctx, diagnoses, endedSymptoms)
 	timer.endStep("evidence")
 	return result, incidents, err
 }

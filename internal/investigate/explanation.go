@@ -121,7 +121,7 @@ func (a *explanationStage) selectExaminedIncidents(
 	}
 	return slices.DeleteFunc(slices.Clone(incidents), func(incident *explain.Incident) bool {
 		return !slices.Contains(candidates, incident.Candidate)
-	}), a.refineOnsets(ctx, candidates)
+	}), (&onsetStage{a.detectionStage}).refineOnsets(ctx, candidates)
 }
 
 // addUnexplainedSymptoms records the degradation that none of diagnoses explains, which forbids the verdict no_anomaly.

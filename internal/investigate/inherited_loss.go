@@ -58,7 +58,7 @@ func (a *coverageStage) measureRemainingRequests(
 }
 
 // sumRequests returns the requests of all services in each of windows.
-func (a *screenStage) sumRequests(
+func (a *scopeReader) sumRequests(
 	ctx context.Context, services []string, windows ...changepoint.Interval,
 ) ([]summary.SpanCell, error) {
 	cellsByService, err := mapRollups(ctx, a.reader, servicesTask{Services: services, Layout: a.layout}, summary.Spans,

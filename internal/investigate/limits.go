@@ -11,7 +11,7 @@ import (
 
 // addComparisonOmissions records the comparisons that can hide degradation: that of overlapping windows, of spans with a
 // baseline that has none, and of metrics whose series the rollups have merged.
-func (a *detectionStage) addComparisonOmissions() {
+func (a *coverageStage) addComparisonOmissions() {
 	if a.windows.baseline.Overlaps(a.windows.current) {
 		a.omissions = append(a.omissions, "The baseline overlaps the current window, so it can contain the same degradation.")
 	}
@@ -42,7 +42,7 @@ func (a *detectionStage) addComparisonOmissions() {
 
 // removeSymptomsOfEmptyWindow removes the symptoms that no current record supports, because an open timeline extends
 // its last level into the current window. Provisional losses of throughput remain, since they yield no cause.
-func (a *detectionStage) removeSymptomsOfEmptyWindow() {
+func (a *coverageStage) removeSymptomsOfEmptyWindow() {
 	isScopeEmpty := true
 	for _, service := range a.scope.Services {
 		isScopeEmpty = isScopeEmpty && service.CurrentRecords == detect.RecordCounts{}

@@ -14,7 +14,7 @@ import (
 
 // weighLogRecords weighs a template against two harmless hypotheses that only its records can tell: that it
 // belongs to a background task, and that the log level was raised. The rollups count debug records as informational.
-func (a *detectionStage) weighLogRecords(ctx context.Context, symptom *detect.Symptom) error {
+func (a *verificationStage) weighLogRecords(ctx context.Context, symptom *detect.Symptom) error {
 	const recordCount = 20_000
 	isDoubtfulError := symptom.Kind == detect.ErrorLogs && !symptom.IsWarning && symptom.IsSignificant() &&
 		symptom.Evidence < detect.ComputeMinEvidence(len(a.scope.Services))+changepoint.MinEvidence

@@ -42,7 +42,7 @@ func formatNamedSymptom(symptom client.NamedSymptom) string {
 }
 
 // findNamedServices finds the services in scope whose current records have the fields or the metric of the symptom.
-func (a *detectionStage) findNamedServices(ctx context.Context) error {
+func (a *namedStage) findNamedServices(ctx context.Context) error {
 	namedSymptom := a.request.Symptom
 	if namedSymptom.IsZero() || len(a.scope.Services) == 0 {
 		return nil
@@ -81,7 +81,7 @@ func (a *detectionStage) findNamedServices(ctx context.Context) error {
 }
 
 // examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields.
-func (a *detectionStage) examineNamedFilter(ctx context.Context) error {
+func (a *namedStage) examineNamedFilter(ctx context.Context) error {
 	filter, signal, timeline := a.request.Symptom.Filter, getNamedSignal(a.request.Symptom), a.scope.Timeline
 	if len(filter) == 0 || len(a.namedServices) == 0 {
 		return nil
@@ -107,7 +107,7 @@ func (a *detectionStage) examineNamedFilter(ctx context.Context) error {
 
 // readShares returns, for each of services, the share of the records that match filter: among those that match
 // population, and then among all.
-func (a *detectionStage) readShares(
+func (a *scopeReader) readShares(
 	ctx context.Context, signal model.Signal, services []string, filter []query.Filter, population ...query.Filter,
 ) (map[any][2]changepoint.Series, error) {
 	timeline := a.scope.Timeline

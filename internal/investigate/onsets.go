@@ -28,7 +28,7 @@ func selectTables(change *detect.Symptom) summary.Tables {
 
 // dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to
 // be present from its start.
-func (a *detectionStage) dateOnsets(ctx context.Context) error {
+func (a *onsetStage) dateOnsets(ctx context.Context) error {
 	timeline := a.scope.Timeline
 	if start := timeline.CurrentStart; start == 0 || timeline.Cells[start-1].End == timeline.Cells[start].Start {
 		return nil
@@ -49,7 +49,7 @@ func (a *detectionStage) dateOnsets(ctx context.Context) error {
 
 // readLookback examines each service for which getTables returns any on an open timeline of cells, and passes its
 // present and new findings to adopt.
-func (a *detectionStage) readLookback(
+func (a *onsetStage) readLookback(
 	ctx context.Context, cells precision, getTables func(*detect.Findings) summary.Tables,
 	adopt func(*detect.Findings, *changepoint.Timeline, *detect.Findings, *changepoint.Timeline),
 ) error {
@@ -71,7 +71,7 @@ func (a *detectionStage) readLookback(
 }
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
-func (a *detectionStage) removeUndatedSymptoms() {
+func (a *onsetStage) removeUndatedSymptoms() {
 	for _, service := range a.scope.Services {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty() ||
@@ -82,7 +82,7 @@ func (a *detectionStage) removeUndatedSymptoms() {
 
 // removeLossesOfCallees turns a partial loss of requests into a note unless they enter at that service, because a
 // caller can need its callee less. Metrics name no callers, so there most services, or the root, must have the loss.
-func (a *detectionStage) removeLossesOfCallees(ctx context.Context) (err error) {
+func (a *onsetStage) removeLossesOfCallees(ctx context.Context) (err error) {
 	losingServices, isCalled := map[string]bool{}, map[string]bool{}
 	for _, symptom := range a.scope.ListSymptoms() {
 		losingServices[symptom.Service] = losingServices[symptom.Service] || symptom.Kind == detect.Throughput
@@ -116,7 +116,7 @@ func (a *detectionStage) removeLossesOfCallees(ctx context.Context) (err error) 
 
 // selectUndatedTables returns the tables that show those changes of service whose onset is unknown and can matter. Degradation
 // in its spans takes precedence over its logs and metrics, and degradation that it inherits is dated at its origin.
-func (a *detectionStage) selectUndatedTables(service *detect.Findings) (tables summary.Tables) {
+func (a *onsetStage) selectUndatedTables(service *detect.Findings) (tables summary.Tables) {
 	if len(service.Symptoms)+len(service.Observations) == 0 ||
 		len(service.Observations) == 0 && a.scope.InheritsAllDegradation(service) {
 		return 0

@@ -39,7 +39,7 @@ const (
 
 // discoverOutcomes adds the rises of bad outcomes in attributes and in counters of unknown meaning. It searches the
 // services whose rollups have a sign of those or else, unless requests are degraded, the scope in a small tenant.
-func (a *detectionStage) discoverOutcomes(ctx context.Context) error {
+func (a *outcomeStage) discoverOutcomes(ctx context.Context) error {
 	var services []string
 	isDegraded := !a.request.Symptom.IsZero()
 	for _, symptom := range a.scope.ListSymptoms() {
@@ -82,7 +82,7 @@ func (a *detectionStage) discoverOutcomes(ctx context.Context) error {
 
 // canProbeScope is false in a large tenant, where each read of rows involves many nodes. A healthy investigation there
 // reads only rollups.
-func (a *detectionStage) canProbeScope(ctx context.Context) (bool, error) {
+func (a *outcomeStage) canProbeScope(ctx context.Context) (bool, error) {
 	if a.isFleetWide || len(a.scope.Services) > maxProbedServices {
 		return len(a.scope.Services) <= maxProbedServices, nil
 	}
@@ -93,11 +93,11 @@ func (a *detectionStage) canProbeScope(ctx context.Context) (bool, error) {
 
 // selectProbeWindows returns the last whole minutes of the current window, and as many from the given baseline or
 // from half an hour earlier. Each has about recordCount records of a source with rate.
-func (a *detectionStage) selectProbeWindows(rate, recordCount float64) callgraph.Windows {
+func (a *outcomeStage) selectProbeWindows(rate, recordCount float64) callgraph.Windows {
 	const maxMinutes, lookbackNanos = 4, 30 * minute
 	length := int64(min(localize.RoundToPowerOfTwo(recordCount/rate/60), maxMinutes) * float64(minute))
 	end := model.FloorTime(a.windows.current.End, minute)
-	start := max(end-lookbackNanos-length, a.findObservedStart())
+	start := max(end-lookbackNanos-length, a.observedFromNanos)
 	if baseline := a.windows.baseline; !baseline.IsEmpty() {
 		start = max(baseline.Start, model.FloorTime(baseline.End, minute)-length)
 	}
@@ -146,7 +146,7 @@ func (r reader) probeOutcomes(ctx context.Context, task outcomeProbeTask) (cbor.
 	})
 }
 
-func (a *detectionStage) discoverRecordOutcomes(
+func (a *outcomeStage) discoverRecordOutcomes(
 	ctx context.Context, signal model.Signal, services []string,
 ) (symptoms []detect.Symptom, err error) {
 	times := a.selectProbeWindows(a.scope.SumRates(signal, services...), outcomeProbeSize).Current
@@ -179,7 +179,7 @@ func (a *detectionStage) discoverRecordOutcomes(
 }
 
 // canReadTimeline reports whether a source of rate records a second has few enough in the cells that readShares reads.
-func (a *detectionStage) canReadTimeline(rate float64) bool {
+func (a *outcomeStage) canReadTimeline(rate float64) bool {
 	const maxRecordCount = 20_000_000
 	timeline, nanos := a.scope.Timeline, namedLookbackNanos
 	if !timeline.IsOpen {
@@ -190,7 +190,7 @@ func (a *detectionStage) canReadTimeline(rate float64) bool {
 
 var outcomePattern = regexp.MustCompile("(?i)" + strings.Join(slices.Concat(semconv.DeclineWords, semconv.DecisionWords), "|"))
 
-func (a *detectionStage) discoverCounterOutcomes(ctx context.Context, services []string) (symptoms []detect.Symptom, _ error) {
+func (a *outcomeStage) discoverCounterOutcomes(ctx context.Context, services []string) (symptoms []detect.Symptom, _ error) {
 	times := a.selectProbeWindows(1, 120).Current
 	if a.scope.SumRates(model.Metrics, services...)*time.Duration(times.End-times.Start).Seconds() > maxOutcomeRecords {
 		return nil, nil

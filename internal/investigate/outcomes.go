@@ -21,7 +21,7 @@ const maxOutcomeCount = 4
 
 // examineOutcomes finds business failures, which leave the status of a request successful, and the segments that have
 // them. A rise is harmless as far as a new mix of segments accounts for it, and a diluted one needs a segment.
-func (a *detectionStage) examineOutcomes(ctx context.Context) error {
+func (a *outcomeStage) examineOutcomes(ctx context.Context) error {
 	if err := a.discoverOutcomes(ctx); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (a *detectionStage) examineOutcomes(ctx context.Context) error {
 }
 
 // listOutcomes omits the counters of failures that the status of spans shows too.
-func (a *detectionStage) listOutcomes() []*detect.Symptom {
+func (a *outcomeStage) listOutcomes() []*detect.Symptom {
 	return slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !symptom.IsOutcome() || slices.ContainsFunc(a.scope.Services[symptom.Service].Symptoms, func(other detect.Symptom) bool {
 			return other.IsTraceable() && other.Kind == symptom.Kind && !other.IsProvisional && localize.Coincide(&other, symptom)
@@ -64,7 +64,7 @@ func (a *detectionStage) listOutcomes() []*detect.Symptom {
 	})
 }
 
-func (a *detectionStage) breakDownOutcome(ctx context.Context, symptom *detect.Symptom) (breakdownResult, error) {
+func (a *outcomeStage) breakDownOutcome(ctx context.Context, symptom *detect.Symptom) (breakdownResult, error) {
 	if symptom.Signal == model.Metrics {
 		return a.breakDownCounter(ctx, symptom)
 	}
@@ -76,7 +76,7 @@ func (a *detectionStage) breakDownOutcome(ctx context.Context, symptom *detect.S
 }
 
 // breakDownCounter compares the labels of the streams of symptom.
-func (a *detectionStage) breakDownCounter(ctx context.Context, symptom *detect.Symptom) (breakdownResult, error) {
+func (a *outcomeStage) breakDownCounter(ctx context.Context, symptom *detect.Symptom) (breakdownResult, error) {
 	queries := report.PlanMetricQueries(a.scope, symptom)
 	if queries[0].Times.IsEmpty() {
 		return breakdownResult{}, nil

@@ -35,7 +35,7 @@ const (
 )
 
 // measureQueueDelays joins sampled consumer spans with their producers, because no rollup has the time between them.
-func (a *detectionStage) measureQueueDelays(ctx context.Context) error {
+func (a *queueStage) measureQueueDelays(ctx context.Context) error {
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 		return !a.scope.Services[name].IsConsumer
 	})
@@ -87,7 +87,7 @@ func (a *detectionStage) measureQueueDelays(ctx context.Context) error {
 
 // addStandingQueueDelay compares the current deliveries with the earliest ones. If the rise is too small for an onset
 // of that age, it searches for a later time without the delay, which has a lower threshold.
-func (a *detectionStage) addStandingQueueDelay(
+func (a *queueStage) addStandingQueueDelay(
 	ctx context.Context, consumer string, earliest [2][]localize.Delivery, current model.TimeRange, isSmallTenant bool,
 ) error {
 	const minAgeNanos, lengthNanos = 90 * minute, 5 * minute
@@ -111,7 +111,7 @@ func (a *detectionStage) addStandingQueueDelay(
 	return nil
 }
 
-func (a *screenStage) readDeliveries(
+func (a *scopeReader) readDeliveries(
 	ctx context.Context, consumer string, windows callgraph.Windows, isSmallTenant bool,
 ) (queueResult, error) {
 	task := queueTask{a.selectTraces([]string{consumer}, windows, 10*maxMessageCount), isSmallTenant}
@@ -179,7 +179,7 @@ func findDelayOnset(deliveries []localize.Delivery, usual localize.Delivery) int
 
 // findEarliestQueueWindow returns the first minutes with messages of consumer from the same time a day earlier, when a
 // daily backlog is the same as now. The result is empty unless it precedes baseline, which has deliveries.
-func (a *detectionStage) findEarliestQueueWindow(
+func (a *queueStage) findEarliestQueueWindow(
 	ctx context.Context, consumer string, baseline model.TimeRange, deliveries []localize.Delivery,
 ) (model.TimeRange, error) {
 	const lengthNanos = 5 * minute
@@ -208,7 +208,7 @@ func (a *detectionStage) findEarliestQueueWindow(
 
 // selectQueueWindows returns the end of both windows. In a large tenant they are rounded, so that requests
 // share their searches.
-func (a *detectionStage) selectQueueWindows(isSmallTenant bool) callgraph.Windows {
+func (a *queueStage) selectQueueWindows(isSmallTenant bool) callgraph.Windows {
 	const maxLengthNanos = 5 * minute
 	timeline := a.scope.Timeline
 	selectEnd := func(cells changepoint.Interval, stepNanos, lengthNanos int64) model.TimeRange {

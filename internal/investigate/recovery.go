@@ -10,7 +10,7 @@ import (
 
 // shareRecoveries ends the symptoms that began with degradation that is over, and have not shown since. Its callers,
 // logs and sparse metrics dilute a fault, and can have too few later records to show their own recovery.
-func (a *detectionStage) shareRecoveries() {
+func (a *recoveryStage) shareRecoveries() {
 	var ongoing, ended []*detect.Symptom
 	for _, name := range a.scope.ListServices() {
 		service := a.scope.Services[name]
@@ -37,12 +37,12 @@ func isFailure(symptom *detect.Symptom) bool {
 }
 
 // canEndWith reports whether symptom overlaps times, and its last excess is nearer to their end than to the present.
-func (a *detectionStage) canEndWith(symptom *detect.Symptom, times model.TimeRange) bool {
+func (a *recoveryStage) canEndWith(symptom *detect.Symptom, times model.TimeRange) bool {
 	return a.scope.Timeline.GetTimes(symptom.Cells).Overlaps(times) && symptom.LikelyEnd <= times.End/2+a.windows.current.End/2
 }
 
 // findRetirement returns the end of the RetiredFailures that include symptom, in its service or a callee, or 0.
-func (a *detectionStage) findRetirement(symptom *detect.Symptom) int64 {
+func (a *recoveryStage) findRetirement(symptom *detect.Symptom) int64 {
 	if !isFailure(symptom) {
 		return 0
 	}
@@ -58,7 +58,7 @@ func (a *detectionStage) findRetirement(symptom *detect.Symptom) int64 {
 }
 
 // findSharedEnd returns the end of one of ended that is a clearer measurement of the degradation of symptom, or 0.
-func (a *detectionStage) findSharedEnd(symptom *detect.Symptom, ended []*detect.Symptom) int64 {
+func (a *recoveryStage) findSharedEnd(symptom *detect.Symptom, ended []*detect.Symptom) int64 {
 	if symptom.LikelyEnd == 0 || symptom.LikelyEnd >= a.scope.Timeline.GetTimes(symptom.Cells).End {
 		return 0 // Its last records are degraded.
 	}
@@ -73,7 +73,7 @@ func (a *detectionStage) findSharedEnd(symptom *detect.Symptom, ended []*detect.
 }
 
 // separateEndedSymptoms leaves only the degradation that is going on, and returns the rest.
-func (a *detectionStage) separateEndedSymptoms() (endedSymptoms []*detect.Symptom) {
+func (a *recoveryStage) separateEndedSymptoms() (endedSymptoms []*detect.Symptom) {
 	for _, symptom := range a.scope.ListSymptoms() {
 		if !symptom.IsOngoing && !symptom.IsProvisional {
 			endedSymptoms = append(endedSymptoms, new(*symptom))

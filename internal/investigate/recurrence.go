@@ -24,7 +24,7 @@ var comparedDays = [...]int64{1, 2, 7}
 
 // weighDailyRecurrences repeats the detection for the same time of earlier days. The hypothesis that a symptom is the
 // effect of a schedule competes with that of a fault if the day before has the symptom too, and most other days.
-func (a *detectionStage) weighDailyRecurrences(ctx context.Context) error {
+func (a *onsetStage) weighDailyRecurrences(ctx context.Context) error {
 	if !a.scope.Timeline.IsOpen {
 		return nil
 	}
@@ -79,7 +79,7 @@ func (a *detectionStage) weighDailyRecurrences(ctx context.Context) error {
 
 // weighEarlierEpisodes examines the last hours of the few services whose symptoms are not beyond doubt, because a given
 // baseline can fall between two usual bursts.
-func (a *detectionStage) weighEarlierEpisodes(ctx context.Context) error {
+func (a *onsetStage) weighEarlierEpisodes(ctx context.Context) error {
 	if a.scope.Timeline.IsOpen {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (a *detectionStage) weighEarlierEpisodes(ctx context.Context) error {
 
 // weighQueueRecurrences reads what the rollups lack to tell a usual backlog: the delays of the last hours, or the
 // backlog of each partition.
-func (a *detectionStage) weighQueueRecurrences(ctx context.Context) error {
+func (a *queueStage) weighQueueRecurrences(ctx context.Context) error {
 	symptoms := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !a.scope.Timeline.IsOpen || symptom.Kind != detect.Lag ||
 			symptom.Signal == model.Metrics && (!symptom.CanBeChronic || symptom.Measure != detect.MeasureMean)
@@ -157,7 +157,7 @@ func (r reader) hasNewBacklog(ctx context.Context, symptom *detect.Symptom, time
 }
 
 // readEarlierDeliveries returns some messages of consumer during times, and in each hour before.
-func (a *detectionStage) readEarlierDeliveries(
+func (a *queueStage) readEarlierDeliveries(
 	ctx context.Context, consumer string, times model.TimeRange,
 ) (deliveries []localize.Delivery, _ error) {
 	isSmall, err := a.isSmallTenant(ctx)

@@ -21,7 +21,7 @@ var routeFields = []string{
 
 // weighRouteMix discounts the part of a mean latency, or of a lost rate, in a metric that the shares of its routes
 // account for. The rollups have only the sum of the routes.
-func (a *detectionStage) weighRouteMix(ctx context.Context, symptom *detect.Symptom) error {
+func (a *verificationStage) weighRouteMix(ctx context.Context, symptom *detect.Symptom) error {
 	isLatency := symptom.Kind == detect.Latency && symptom.Measure == detect.MeasureObservationMean
 	isLoss := symptom.Kind == detect.Throughput && symptom.Measure == detect.MeasureRate && symptom.Current > 0
 	if !isLatency && !isLoss || symptom.IsOfBusiestInstance || symptom.IsProvisional || symptom.IsOutbound {

@@ -17,7 +17,7 @@ import (
 // weighSampling weighs symptom against the hypothesis that only the sampling has changed. The rollups lack the weights
 // of the bad spans, which a tail sampler keeps more often than the others. Degradation can also start long after that
 // change, so symptom is restricted to its last minutes if only those show it.
-func (a *detectionStage) weighSampling(ctx context.Context, symptom *detect.Symptom) error {
+func (a *verificationStage) weighSampling(ctx context.Context, symptom *detect.Symptom) error {
 	const lastNanos = 2 * minute
 	if !symptom.HasSamplingChange {
 		return nil

@@ -63,7 +63,7 @@ func (a *screenStage) screenScope(ctx context.Context) error {
 	return nil
 }
 
-func (a *screenStage) getExtent() (extent model.TimeRange) {
+func (a *scopeReader) getExtent() (extent model.TimeRange) {
 	for _, service := range a.scope.Services {
 		extent = extent.Union(service.Extent)
 	}

@@ -180,7 +180,7 @@ func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Re
 // waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It treats
 // an error as incomplete coverage, because the investigation reports one that persists.
 func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Request) {
-	a := &coverageStage{screenStage: &screenStage{request: request}}
+	a := &coverageStage{screenStage: newScreenStage(reader{}, request)}
 	isCovered := func() bool {
 		return a.loadCoverage(ctx) == nil && len(a.coverage) > 0 && !slices.ContainsFunc(a.coverage, a.isStillDue)
 	}

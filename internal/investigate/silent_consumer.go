@@ -16,7 +16,7 @@ import (
 
 // confirmStoppedConsumers takes the silence of a consumer for an outage if its traces are complete, and its messages
 // are still sent. While they are incomplete, a crash and late records give the same data.
-func (a *detectionStage) confirmStoppedConsumers(ctx context.Context) error {
+func (a *coverageStage) confirmStoppedConsumers(ctx context.Context) error {
 	silences := slices.DeleteFunc(a.scope.ListSymptoms(), func(symptom *detect.Symptom) bool {
 		return !symptom.IsSilence() || symptom.Signal != model.Traces || !symptom.IsOngoing ||
 			!a.scope.Services[symptom.Service].IsConsumer || a.scope.Timeline.GetDuration(symptom.Cells).Minutes() < 1
@@ -41,7 +41,7 @@ func (a *detectionStage) confirmStoppedConsumers(ctx context.Context) error {
 }
 
 // hasUnprocessedMessages reports whether the producer of the consumer of silence goes on, and no service has taken over.
-func (a *detectionStage) hasUnprocessedMessages(ctx context.Context, silence *detect.Symptom) (bool, error) {
+func (a *coverageStage) hasUnprocessedMessages(ctx context.Context, silence *detect.Symptom) (bool, error) {
 	windows := callgraph.Windows{
 		Baseline: a.scope.GetBaselineTimes(silence), Current: a.scope.Timeline.GetTimes(silence.Cells),
 	}

@@ -45,7 +45,7 @@ func selectSample(services []string, windows callgraph.Windows, seconds [2]float
 }
 
 // selectTraces selects about spanCount spans of services in each of windows.
-func (a *screenStage) selectTraces(services []string, windows callgraph.Windows, spanCount float64) sampleSelection {
+func (a *scopeReader) selectTraces(services []string, windows callgraph.Windows, spanCount float64) sampleSelection {
 	return selectSample(services, windows, [2]float64{
 		spanCount / a.scope.SumRates(model.Traces, services...), spanCount / a.scope.SumCurrentSpanRates(services),
 	})

@@ -6,8 +6,8 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 )
 
-// An investigation runs in stages on its coordinator. Each stage embeds the earlier one whose results it needs, and its
-// own fields are its results. It can therefore read nothing of a later stage.
+// An investigation runs in stages on its coordinator. A stage embeds its inputs, which are the results of earlier
+// stages, and its own fields are its results. Only a stage that embeds gaps can add to those of the report.
 
 // gaps is what the stages could not see or explain. See report.Analysis.
 type gaps struct {
@@ -15,19 +15,28 @@ type gaps struct {
 	unexplained      []*detect.Symptom
 }
 
-// screenStage chooses the windows and the services for a request, and reads their health.
-type screenStage struct {
+// scopeReader is the windows and the services of a request, and reads their records.
+type scopeReader struct {
 	reader
 	request Request
-
-	gaps
 	windows windowPair
 	layout  cellLayout // Of scope.Timeline.
 	scope   *localize.Scope
 	// isFleetWide means that the health of all services was read.
 	isFleetWide bool
+}
+
+// screenStage chooses the windows and the services for a request, and reads their health.
+type screenStage struct {
+	*scopeReader
+	*gaps
+
 	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.
 	absentCallees []string
+}
+
+func newScreenStage(r reader, request Request) *screenStage {
+	return &screenStage{scopeReader: &scopeReader{reader: r, request: request}, gaps: &gaps{}}
 }
 
 // coverageStage finds how far the sources of the scope have delivered. No probability overrides its results.
@@ -39,27 +48,60 @@ type coverageStage struct {
 	coverage                []coverage.Coverage
 }
 
-// detectionStage adds the symptoms to the services of the scope.
+// namedStage tests the symptom that the request names.
+type namedStage struct {
+	*scopeReader
+	*gaps
+
+	namedServices []string // Those that can have it.
+}
+
+// detectionStage finds the symptoms in the rollups of operations, templates and instances.
 type detectionStage struct {
 	*coverageStage
+	namedServices []string // An input from the namedStage.
 
 	// tenantStart, if not zero, is the time of a record of the tenant that precedes all those of the scope.
 	tenantStart int64
 	// historyStart is the start of the first cell of the screen with a record of the scope.
 	historyStart int64
-	// namedServices can have the symptom that the request names.
-	namedServices []string
 }
 
-func newDetectionStage(r reader, request Request) *detectionStage {
-	return &detectionStage{coverageStage: &coverageStage{screenStage: &screenStage{reader: r, request: request}}}
+// verificationStage weighs symptoms against the harmless hypotheses that only raw records can tell.
+type verificationStage struct{ *scopeReader }
+
+// dependencyStage adds the symptoms that only the calls of several services together show.
+type dependencyStage struct{ *scopeReader }
+
+// outcomeStage adds the failures that successful responses state.
+type outcomeStage struct {
+	*scopeReader
+	observedFromNanos int64 // As in servicesTask.
+}
+
+// queueStage adds the delays between spans of two services.
+type queueStage struct {
+	*scopeReader
+	*gaps
+}
+
+// onsetStage repeats the detection on other timelines, to date symptoms and to find their recurrences.
+type onsetStage struct{ *detectionStage }
+
+// recoveryStage finds the symptoms that have ended.
+type recoveryStage struct {
+	scope   *localize.Scope
+	windows windowPair
 }
 
 // traceStage follows the symptoms of the scope down sampled traces.
-type traceStage struct{ *screenStage }
+type traceStage struct {
+	*scopeReader
+	*gaps
+}
 
 // contrastStage compares the bad and the good records of candidates.
-type contrastStage struct{ *screenStage }
+type contrastStage struct{ *scopeReader }
 
 // explanationStage reads what package explain needs to turn symptoms and call paths into causes.
 type explanationStage struct {

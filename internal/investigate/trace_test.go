@@ -26,8 +26,9 @@ func TestSplitGroupSamplesOnlyTheOrigins(t *testing.T) {
 				}
 			}
 			fleet.generateRows()
-			a := newDetectionStage(reader{fleet.newEngine(math.MaxInt32), fleet.getSnapshot()}, fleet.newRequest("storefront"))
-			if err := errors.Join(a.screenScope(t.Context()), a.examineScope(t.Context())); err != nil {
+			a := newScreenStage(reader{fleet.newEngine(math.MaxInt32), fleet.getSnapshot()}, fleet.newRequest("storefront"))
+			details := &detectionStage{coverageStage: &coverageStage{screenStage: a}}
+			if err := errors.Join(a.screenScope(t.Context()), details.examineScope(t.Context())); err != nil {
 				t.Fatal(err)
 			}
 			var sampledServices []string

@@ -22,7 +22,7 @@ type transitTask struct {
 // measureTransitTimes joins the calls that name no peer with their handlers. The rollups mix the callees of such
 // calls, so at a low rate the delay of one callee is within the noise of the others. It reads nothing if the scope has
 // more spans than a few samples, or the rollups already show a clear delay.
-func (a *detectionStage) measureTransitTimes(ctx context.Context) error {
+func (a *queueStage) measureTransitTimes(ctx context.Context) error {
 	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool { return a.scope.SumRates(model.Traces, name) == 0 })
 	timeline := a.scope.Timeline
 	if a.scope.SumRates(model.Traces, names...)*timeline.GetDuration(timeline.GetCurrent()).Seconds() > 4*traceSampleSize ||

@@ -21,7 +21,7 @@ var zoomPrecision = precision{cellsPerWindow: 220}
 
 // refineOnsets dates to 10 s the symptom of each of candidates, and the rollouts around it, if they start in a longer
 // cell.
-func (a *detectionStage) refineOnsets(ctx context.Context, candidates []*localize.Candidate) error {
+func (a *onsetStage) refineOnsets(ctx context.Context, candidates []*localize.Candidate) error {
 	var symptoms []*detect.Symptom
 	rollouts := map[*detect.Rollout]string{}
 	var steps []func(context.Context) error
@@ -58,7 +58,7 @@ func widenTimes(times model.TimeRange) model.TimeRange {
 	return model.TimeRange{Start: times.Start - margin, End: times.End + margin}
 }
 
-func (a *detectionStage) refineSymptom(ctx context.Context, symptom *detect.Symptom) error {
+func (a *onsetStage) refineSymptom(ctx context.Context, symptom *detect.Symptom) error {
 	baseline := cmp.Or(symptom.BeforeOnset, a.scope.GetBaselineTimes(symptom))
 	known := cmp.Or(symptom.Onset, a.scope.Timeline.GetOnsetTimes(symptom.Cells.First))
 	return a.zoomIn(ctx, symptom.Service, selectTables(symptom), known, baseline,
@@ -79,7 +79,7 @@ func (a *detectionStage) refineSymptom(ctx context.Context, symptom *detect.Symp
 		})
 }
 
-func (a *detectionStage) refineRollout(ctx context.Context, service string, rollout *detect.Rollout) error {
+func (a *onsetStage) refineRollout(ctx context.Context, service string, rollout *detect.Rollout) error {
 	return a.zoomIn(ctx, service, summary.Instances, rollout.Times, model.TimeRange{},
 		func(findings *detect.Findings, timeline *changepoint.Timeline) model.TimeRange {
 			index := slices.IndexFunc(findings.Rollouts, func(other detect.Rollout) bool {
@@ -98,7 +98,7 @@ func (a *detectionStage) refineRollout(ctx context.Context, service string, roll
 
 // zoomIn examines the tables of service around times in ever shorter cells. findCell returns the next times, or an
 // empty range. An empty baseline selects the first margin.
-func (a *detectionStage) zoomIn(
+func (a *onsetStage) zoomIn(
 	ctx context.Context, service string, tables summary.Tables, times, baseline model.TimeRange,
 	findCell func(*detect.Findings, *changepoint.Timeline) model.TimeRange,
 ) error {
