@@ -171,7 +171,8 @@ func (a *screenStage) compareReleaseTraces(ctx context.Context, incident *explai
 	task.Contrast.Sample[1].HasAttributes = cmp.Or(a.scope.Services[services[0]], &detect.Findings{}).IsConsumer
 	results, err := releaseRead.runOnOwner(ctx, a.reader, services[0], task)
 	for index, result := range results {
-		releases[index].LogBayesFactor, releases[index].ControlDeviance = result.LogBayesFactor, result.ControlDeviance
+		result.Rollout = releases[index].Rollout
+		releases[index] = result
 	}
 	return err
 }

@@ -23,6 +23,7 @@ var Changes = []Family{
 	{Name: "change_of_replicas", Plan: planReplicaChange},
 	{Name: "change_unrelated", Plan: planUnrelatedChanges},
 	{Name: "neighbour_release_completed", Plan: planCompletedRelease, Needs: Traces},
+	{Name: "neighbour_release_of_one_caller", Plan: planReleaseOfOneCaller, Needs: Traces},
 	{Name: "neighbour_release_rejected", Plan: planRejectedRelease, Needs: Traces},
 	{Name: "neighbour_release_upstream", Plan: planUpstreamRelease, Needs: Traces},
 	{Name: "neighbour_release_downstream", Plan: planDownstreamRelease, Needs: Traces},
@@ -211,6 +212,15 @@ func planCompletedRelease(s *Scenario) {
 	}
 	version := s.drawNeighbourRelease(caller, true)
 	s.Inject(callee, s.GetStep, s.DrawFailures(0.3), func(v *sim.Visit) bool { return v.Caller.Instance.Version == version })
+}
+
+// planReleaseOfOneCaller replaces all instances at once, so that only the other callers are a control group.
+func planReleaseOfOneCaller(s *Scenario) {
+	caller, callee := s.DrawEdge(sim.RoleServer)
+	s.Require(len(s.ListCallers(callee)) > 1 && len(callee.Operations) == 1)
+	version := s.RollOut(caller, s.Onset, 0)
+	s.Inject(callee, s.GetStep, s.DrawFailures(0.3), func(v *sim.Visit) bool { return v.Caller.Instance.Version == version })
+	s.Expect(caller.Name, "release").Values = []string{version}
 }
 
 func planRejectedRelease(s *Scenario) {

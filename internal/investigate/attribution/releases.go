@@ -24,6 +24,8 @@ type ReleaseContrast struct {
 	// ControlDeviance is that by which the version fits better than even the best time. It grows with the traces
 	// through older versions that were healthy meanwhile.
 	ControlDeviance float64
+	// ServiceDeviance is that by which the fault is confined to the traces through Service, whatever their version.
+	ServiceDeviance float64
 }
 
 // IsControlled reports whether more than the time links the fault to the release.
@@ -60,6 +62,7 @@ func (c *ReleaseContrast) Measure(sample *callgraph.Sample, spans []localize.Lab
 	if through.Sum < minThroughBadCount || others.GetLevel() > through.GetLevel()/3 {
 		c.LogBayesFactor = min(c.LogBayesFactor, 0)
 	}
+	c.ServiceDeviance = max(serviceMax-maxDeviance, 0)
 	c.ControlDeviance = max(deviance-max(maxDeviance, serviceMax), 0)
 }
 
@@ -78,6 +81,12 @@ func computeExcessDeviance(affected, others changepoint.Sample) float64 {
 // listPassages returns spans by start time. It omits the messages whose producer is not among sampledSpans.
 func (c *ReleaseContrast) listPassages(sampledSpans []*callgraph.Span, spans []localize.LabeledSpan) (passages []passage) {
 	spansByTrace := map[string][]*callgraph.Span{}
+	// If the service has sent bad requests itself, only its own calls count, not its other spans in a trace.
+	if slices.ContainsFunc(spans, func(span localize.LabeledSpan) bool {
+		return span.IsBad && span.IsEntry && span.Parent != nil && span.Parent.Service == c.Service
+	}) {
+		sampledSpans = nil
+	}
 	for _, span := range sampledSpans {
 		if traceID := span.GetTraceID(); span.Service == c.Service && traceID != "" {
 			spansByTrace[traceID] = append(spansByTrace[traceID], span)

@@ -73,7 +73,8 @@ func (p *proposal) proposeTracedReleases() (mechanisms []*Mechanism) {
 			continue
 		}
 		// Releases are frequent, so the time of one counts only once something else points to it.
-		support := min(release.ControlDeviance/2+convertBool(semconv.IsFormatError(getErrorText(&p.plain))), 1)
+		support := min(release.ControlDeviance/2+release.ServiceDeviance/8+
+			convertBool(semconv.IsFormatError(getErrorText(&p.plain))), 1)
 		m := &Mechanism{Diagnosis: p.plain, Features: Features{
 			parameters.Change: 1, parameters.Control: support * min(release.LogBayesFactor/decisiveLogBayesFactor, 1),
 			parameters.Distance: float64(min(distance, 1)),
