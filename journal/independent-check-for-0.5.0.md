@@ -61,3 +61,47 @@ Not run: a zone outage at a high load, disk pressure, a real S3 server, and any 
 With five voters on five nodes, the random faults of two nodes no longer took a majority from any group. They now run with three voters too, and a new test fails
 three of five. The test of a spread sender's prefix runs with both counts. The other changes are as strict as before, with one exception: no test of real processes
 resends a partly restored batch any more, which a backup of 0.4.0 still needs. That passed once by hand.
+
+## Second check
+
+### Question
+
+Degraded nodes, cut links, the release of suspensions, the bucket's fence and backpressure were tested one fault at a time on one machine. Do the promises
+hold when a slow disk or link coincides with a partition or a real power loss, and while clients keep reading from the degraded node?
+
+### Method
+
+Another model tester ran d93a6a07 on nine machines with 4 cores in three zones, without added delay, and two for the clients and the bucket: 16 core-hours.
+The two clusters, the load at a scale of 0.002, and the checkers were as above, with `test/promises` added. A new client ignored `/ready`. It read its own writes
+on the degraded and isolated nodes, and read on all nodes after each release. It also compared the bytes of `/api/v1/changes` and of investigations between nodes.
+
+| Faults, each run once on both clusters | Result |
+|---|---|
+| A delay of 300 ms on one node and 20 disk operations a second on another; the first is then cut off, and a third loses power | Degraded after 10 to 14 s |
+| A loss of 20% on one node, and a one-way cut between the other two zones; again with a second slow node | **Reads on ready nodes got 503** |
+| A cut between two zones, and a power loss in the third | One end was taken out after 5 s. |
+| A zone loses power, or twice is cut off, as another returns | In the one case that was measured per node, no write to the majority failed or took 4 s. |
+| 10 disk operations a second on one node, and a power loss of another | For about 6 s before the detection, some writes on all nodes failed or took over 4 s. |
+| On one cluster, a burst of 1.5 million records a second, and a zone's power loss while its backlog drained | The burst got 429, and was stored exactly. No probe of another tenant failed on a running node. |
+| `admin recover` on one zone, while the other two acknowledged batches behind a partition | They exited within 6 s of its return. All 3,099 lost batches were stored once when resent. **Three ranges with lost records read `complete`.** |
+| The loss of all disks, 4 minutes later | The restore point that was noted was 2 minutes old. The resend was stopped unfinished after 20 s, without a duplicate. |
+
+Before the recovery, there was no loss, duplicate, broken prefix, changed read or false coverage. `promisecheck` had 62,550 batches and 22,485 repeated reads,
+and `test/promises` 747 windows of `no_anomaly`. In the whole run, no read succeeded after a release, against 48,458 answers of 410. All 2,711 lists of changes
+and 2,920 investigations, 2,290 of them with a chain, had the bytes of the first answer under their snapshot. One read timed out on a node that had lost power. No log had a panic.
+
+On one machine, ae530811 went through a recovery, the loss of all disks and a restore. The resend stored exactly the 2,527 missing batches.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| The recovery ended its gap before the fence had stopped the lost nodes. Their last batches read `complete`. | Fixed by ae530811, and checked with local processes before and after |
+| Lost records after the gap's end still read `complete` if the sender's clock is 20 s ahead, or if the lost nodes cannot reach the bucket. | Open at ae530811 |
+| If a link is cut and the third zone's only voter is degraded, the end that is taken out keeps its leaderships. With five local nodes, 42 of 95 writes to ready nodes got 503, from 15 to 45 s after the cut. Without the slow node, none of 180 did. | Open at ae530811 |
+| A degraded node that is cut off becomes ready again after 2 s. An isolated zone stays ready for 12 s, and all its writes fail. | Open at d93a6a07 |
+| Ranges with lost backfills that are hours old read `estimated`. | As in the first check |
+
+One guess was wrong: pauses of 10 to 20 s during a zone's partition looked like slow elections. A probe of each node showed that the clients had kept choosing the isolated nodes.
+
+Not run: sustained overload, so backpressure from merges and rollups is unchecked; a CPU quota; wrong clocks on nodes; a real S3 server.
