@@ -225,11 +225,12 @@ func describeTrigger(d *attribution.Diagnosis, trigger *attribution.Trigger) str
 	if duration := time.Duration(trigger.OnsetNanos - trigger.Times.Start).Round(time.Second); duration > 0 {
 		delay = "about " + duration.String() + " before the onset"
 	}
-	if trigger.IsConfined {
+	switch {
+	case trigger.IsConfined:
 		link = "Only the hosts that it reached have the fault: " + formatList(trigger.Hosts) + "."
-	} else if trigger.SharedTerm != "" {
+	case trigger.SharedTerm != "":
 		link = `Both it and the fault concern "` + trigger.SharedTerm + `".`
-	} else if trigger.Service == d.Candidate.Service {
+	case trigger.Service == d.Candidate.Service:
 		link = "Apart from its target, only the time links it to the fault."
 	}
 	if trigger.Restart != nil {
