@@ -114,3 +114,13 @@ func TestCutLinkBetweenFollowersOfTheCatalogDegradesOneEnd(t *testing.T) {
 		return shardLeader.CheckDegradation() != nil && !shardLeader.leadsGroup(GetShardGroup(0))
 	})
 }
+
+func TestShardLeaderWithoutLinkToTheCatalogLeaderHandsOverToASlowNode(t *testing.T) {
+	t.Parallel()
+	nodes, slowNodeID := startCatalogWithSlowNode(t)
+	shardLeader, catalogLeader, follower := selectNodeRoles(t, nodes)
+	slowNodeID.Store(uint64(follower.Self().ID))
+	waitUntil(t, "the degradation", func() bool { return shardLeader.State().GetNode(follower.Self().ID).IsDegraded() })
+	shardLeader.network.Cut(shardLeader.Self().Address, catalogLeader.Self().Address)
+	waitForGroupLeader(t, []*testNode{catalogLeader, follower}, GetShardGroup(0))
+}
