@@ -284,3 +284,17 @@ func TestNoWindowBeforeALossIsProvenComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestNoWindowWithinTheClockSkewAfterALossIsProvenComplete(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, 7000)})
+	cluster.sealEpoch(getTime(2010))
+	cluster.apply(catalog.Command{Recover: &catalog.RecoverCommand{WallTime: getTime(2010), Shards: []catalog.ShardRecovery{{Shard: 3}}}})
+	snapshot := cluster.sealEpoch(getTime(6900))
+	snapshot.Epoch.Cuts[3] = 0 // The log of the test is still empty.
+	for startSecond, expected := range map[int]string{2030: "estimated", 6000: "complete"} {
+		window := model.TimeRange{Start: getTime(startSecond), End: getTime(startSecond + 60)}
+		if read, err := cluster.services[0].GetReadCoverage(t.Context(), snapshot, model.Logs, nil, window); err != nil || read.String() != expected {
+			t.Errorf("start_second=%d: read=%s error=%v, expected %s", startSecond, read, err, expected)
+		}
+	}
+}

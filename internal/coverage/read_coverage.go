@@ -80,14 +80,14 @@ func (s *Service) GetReadCoverage(
 			err = wire.Unmarshal(responses[index], &partial)
 			result.add(partial)
 		}
-		lossTime, precedesLoss := s.findLoss(snapshot, window)
+		lossTime, isUnproven := s.findLoss(snapshot, window)
 		if lossTime != 0 {
 			result.add(ReadCoverage{Status: StatusLost, CoveredThrough: lossTime})
 		}
 		if result.CoveredThrough < window.End {
 			result.Status = max(result.Status, StatusNotYetDue)
 		}
-		result.IsEstimated = result.IsEstimated || precedesLoss || result.ServiceCount < max(len(services), 1)
+		result.IsEstimated = result.IsEstimated || isUnproven || result.ServiceCount < max(len(services), 1)
 		const entryBytes = 128
 		return result, int64(entryBytes + len(key.tenant)), err
 	})

@@ -21,13 +21,15 @@ const (
 	// maxLostBacklog is the assumed maximum age of a lost record at its arrival. A loss can have arrival times, and a sender can
 	// have been catching up after an outage.
 	maxLostBacklog = time.Hour
+	// maxLostLead bounds the time by which a lost record can follow its loss: ingest accepts clocks that are that far ahead.
+	maxLostLead = time.Hour
 )
 
 type checkParameters struct {
-	Window       model.TimeRange `cbor:"1,keyasint"`
-	IsDetailed   bool            `cbor:"2,keyasint,omitempty"`
-	LossTime     int64           `cbor:"3,keyasint,omitempty"` // See findLoss, also for PrecedesLoss.
-	PrecedesLoss bool            `cbor:"4,keyasint,omitempty"`
+	Window     model.TimeRange `cbor:"1,keyasint"`
+	IsDetailed bool            `cbor:"2,keyasint,omitempty"`
+	LossTime   int64           `cbor:"3,keyasint,omitempty"` // See findLoss, also for IsUnproven.
+	IsUnproven bool            `cbor:"4,keyasint,omitempty"`
 }
 
 // GetWindowCoverage returns the coverage of window for each signal that each of services has sent, sorted by service
@@ -37,7 +39,7 @@ func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
 	parameters := checkParameters{Window: window, IsDetailed: len(services) > 0 && len(services) <= MaxDetailedServices}
-	parameters.LossTime, parameters.PrecedesLoss = s.findLoss(snapshot, window)
+	parameters.LossTime, parameters.IsUnproven = s.findLoss(snapshot, window)
 	responses, err := callPartitions(ctx, s, checkMethod, snapshot, services, parameters)
 	if err != nil {
 		return nil, err
@@ -46,15 +48,15 @@ func (s *Service) GetWindowCoverage(
 }
 
 // findLoss returns the time from which a recovery or a restore can have lost records of window, or zero. If window only
-// precedes a loss, it lacks records if they were of a backfill of which nothing is left, so no watermark proves it complete.
-func (s *Service) findLoss(snapshot catalog.Snapshot, window model.TimeRange) (lossTime int64, precedesLoss bool) {
+// precedes a loss or closely follows it, it can lack a backfill or the records of a wrong clock, so no watermark proves it complete.
+func (s *Service) findLoss(snapshot catalog.Snapshot, window model.TimeRange) (lossTime int64, isUnproven bool) {
 	for _, period := range s.options.Catalog.State().ListLosses(snapshot.Epoch, snapshot.Tenant) {
 		if period.Start -= int64(maxLostBacklog); period.Overlaps(window) {
 			return max(period.Start, 1), false
 		}
-		precedesLoss = window.End <= period.Start
+		isUnproven = window.Start-int64(maxLostLead) < period.End
 	}
-	return 0, precedesLoss
+	return 0, isUnproven
 }
 
 func (c *Coverage) markLost(lossTime int64) {
@@ -84,7 +86,7 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 		if lossTime != 0 {
 			coverage.markLost(lossTime)
 		}
-		coverage.IsEstimated = coverage.IsEstimated || request.Parameters.PrecedesLoss
+		coverage.IsEstimated = coverage.IsEstimated || request.Parameters.IsUnproven
 		buffer = coverage.appendEncoded(buffer[:0], window.End)
 		response = wire.AppendBytes(wire.AppendBytes(response, summary.service), buffer)
 	}
@@ -119,7 +121,7 @@ func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(sum
 	isEstimated := func(summary *signalSummary) bool { return summary.isEstimated(window) }
 	if x.lastEstimated != nil && isEstimated(x.lastEstimated) && !slices.ContainsFunc(x.timely[:min(count, maxTimelySignals)], isEstimated) {
 		visit(x.lastEstimated, 0)
-	} else if parameters.PrecedesLoss && count == 0 && len(x.timely) > 0 {
+	} else if parameters.IsUnproven && count == 0 && len(x.timely) > 0 {
 		visit(x.timely[0], 0)
 	}
 }

@@ -14,10 +14,10 @@ import (
 // The CBOR library omits all fields that share a key without an error, so a result would depend on its node.
 func TestCBORKeysAreUniqueInEachStruct(t *testing.T) {
 	files := token.NewFileSet()
-	checkFields := func(node ast.Node) bool {
+	checkFields := func(node ast.Node) {
 		structure, isStruct := node.(*ast.StructType)
 		if !isStruct {
-			return true
+			return
 		}
 		isUsed := map[string]bool{}
 		for _, field := range structure.Fields.List {
@@ -30,7 +30,6 @@ func TestCBORKeysAreUniqueInEachStruct(t *testing.T) {
 			}
 			isUsed[key] = true
 		}
-		return true
 	}
 	err := filepath.WalkDir("../../internal", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".go" {
@@ -38,7 +37,9 @@ func TestCBORKeysAreUniqueInEachStruct(t *testing.T) {
 		}
 		file, err := parser.ParseFile(files, path, nil, parser.SkipObjectResolution)
 		if err == nil {
-			ast.Inspect(file, checkFields)
+			for node := range ast.Preorder(file) {
+				checkFields(node)
+			}
 		}
 		return err
 	})
