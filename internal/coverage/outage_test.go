@@ -286,15 +286,14 @@ func TestNoWindowBeforeALossIsProvenComplete(t *testing.T) {
 }
 
 func TestNoWindowWithinTheClockSkewAfterALossIsProvenComplete(t *testing.T) {
-	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, 7000)})
+	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests)})
 	cluster.sealEpoch(getTime(2010))
 	cluster.apply(catalog.Command{Recover: &catalog.RecoverCommand{WallTime: getTime(2010), Shards: []catalog.ShardRecovery{{Shard: 3}}}})
-	snapshot := cluster.sealEpoch(getTime(6900))
-	snapshot.Epoch.Cuts[3] = 0 // The log of the test is still empty.
-	for startSecond, expected := range map[int]string{2030: "estimated", 6000: "complete"} {
+	snapshot := cluster.sealEpoch(getTime(2020))
+	for startSecond, expected := range map[int]bool{2030: true, 6000: false} {
 		window := model.TimeRange{Start: getTime(startSecond), End: getTime(startSecond + 60)}
-		if read, err := cluster.services[0].GetReadCoverage(t.Context(), snapshot, model.Logs, nil, window); err != nil || read.String() != expected {
-			t.Errorf("start_second=%d: read=%s error=%v, expected %s", startSecond, read, err, expected)
+		if lossTime, isUnproven := cluster.services[0].findLoss(snapshot, window); lossTime != 0 || isUnproven != expected {
+			t.Errorf("start_second=%d: loss_time=%d is_unproven=%t, expected 0 and %t", startSecond, lossTime, isUnproven, expected)
 		}
 	}
 }
