@@ -18,6 +18,7 @@ import (
 var (
 	directoryStep   = remoteStep[changes.DirectoryEntry]{"investigate.directory.1", reader.listDirectoryEntries}
 	changeIndexStep = remoteStep[changes.ServiceIndex]{"investigate.change_index.1", reader.indexChanges}
+	directoryRead   = ownedRead[summary.Grid, cbor.RawMessage]{"investigate.build_directory.1", reader.buildDirectory}
 	changeRead      = ownedRead[changes.Lookup, changeList]{"investigate.changes.1", reader.searchChanges}
 )
 
@@ -28,9 +29,10 @@ type changeList struct {
 	Tools       []string // See changes.Search.ListTools.
 }
 
-// readChanges returns the changes of lookup. Lookups of similar times run on the same node, and share their reads.
+// readChanges returns the changes of lookup. Equal lookups run on the same node, and share their reads. Those of
+// simultaneous incidents run on different ones, because one node cannot parse the records of all.
 func (r reader) readChanges(ctx context.Context, lookup changes.Lookup) (changeList, error) {
-	return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.GetDirectoryGrid()), lookup)
+	return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.GetDirectoryGrid(), lookup.Names), lookup)
 }
 
 func (r reader) listDirectoryEntries(ctx context.Context, task servicesTask) ([]changes.DirectoryEntry, error) {
@@ -52,7 +54,12 @@ func (r reader) readDirectory(ctx context.Context, lookup changes.Lookup) (cbor.
 	if lookup.Extent == changes.OnlyRecorded {
 		return wire.Marshal(changes.Directory{}), nil
 	}
-	task := servicesTask{Layout: cellLayout{Grids: summary.Grids{lookup.GetDirectoryGrid()}}}
+	grid := lookup.GetDirectoryGrid()
+	return directoryRead.runOnOwner(ctx, r, fmt.Sprint(grid), grid)
+}
+
+func (r reader) buildDirectory(ctx context.Context, grid summary.Grid) (cbor.RawMessage, error) {
+	task := servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}}
 	key := readKey{request: r.hashWithEpoch("directory", task.Layout.Grids)}
 	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 		entries, err := directoryStep.runOnOwners(ctx, r, task)

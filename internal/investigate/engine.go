@@ -88,6 +88,7 @@ func NewEngine(options EngineOptions) *Engine {
 		directoryStep.register(e)
 		changeIndexStep.register(e)
 		changeRead.register(e)
+		directoryRead.register(e)
 		versionStep.register(e)
 		releaseRead.register(e)
 	}
