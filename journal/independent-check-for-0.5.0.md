@@ -97,9 +97,9 @@ On one machine, ae530811 went through a recovery, the loss of all disks and a re
 | Finding | State |
 |---|---|
 | The recovery ended its gap before the fence had stopped the lost nodes. Their last batches read `complete`. | Fixed by ae530811, and checked with local processes before and after |
-| Lost records after the gap's end still read `complete` if the sender's clock is 20 s ahead, or if the lost nodes cannot reach the bucket. | Open at ae530811 |
-| If a link is cut and the third zone's only voter is degraded, the end that is taken out keeps its leaderships. With five local nodes, 42 of 95 writes to ready nodes got 503, from 15 to 45 s after the cut. Without the slow node, none of 180 did. | Open at ae530811 |
-| A degraded node that is cut off becomes ready again after 2 s. An isolated zone stays ready for 12 s, and all its writes fail. | Open at d93a6a07 |
+| Lost records after the gap's end still read `complete` if the sender's clock is 20 s ahead, or if the lost nodes cannot reach the bucket. | At 95bc4e58 they read `estimated`, but still not `lost`. |
+| If a link is cut and the third zone's only voter is degraded, the end that is taken out keeps its leaderships. With five local nodes, 42 of 95 writes to ready nodes got 503, from 15 to 45 s after the cut. Without the slow node, none of 180 did. | Fixed by b3b3c51d, and checked locally. 4 of 184 writes still failed; at least one went to a down node that was briefly ready. |
+| A degraded node that is cut off becomes ready again after 2 s. An isolated zone stays ready for 12 s, and all its writes fail. | Known issue |
 | Ranges with lost backfills that are hours old read `estimated`. | As in the first check |
 
 One guess was wrong: pauses of 10 to 20 s during a zone's partition looked like slow elections. A probe of each node showed that the clients had kept choosing the isolated nodes.
