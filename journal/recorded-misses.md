@@ -60,7 +60,8 @@ only 72 of 171 right first causes reached 0.9. As two hypotheses that each compe
 Without the limits, all values of a key together beat the records that lack the key. The other values of the key are now a second control group.
 
 The passes for late records, empty windows and other namespaces remain. They apply coverage and the scope, which no probability may override. The features also
-contain set constants, which the count of parameters omits.
+contain set constants, which the count of parameters omits. Three passes of detection are still vetoes: for undated losses, for the losses of
+callees, and for redundant symptoms.
 
 ## Wrong guesses
 
