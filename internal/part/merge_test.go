@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -197,21 +197,32 @@ func TestMergeKeepsPendingBodiesWhenTheNextRowsHaveNone(t *testing.T) {
 	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, outputs...)))
 }
 
-// delayedSource takes one second for each read.
-type delayedSource struct{ Source }
-
-func (s delayedSource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
-	time.Sleep(time.Second)
-	return s.Source.ReadRange(ctx, offset, length)
+// barrierSource holds every read until maxConcurrentPrefetches have started.
+type barrierSource struct {
+	Source
+	readCount atomic.Int64
+	released  chan struct{}
 }
 
+func (s *barrierSource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
+	if s.readCount.Add(1) == maxConcurrentPrefetches {
+		close(s.released)
+	}
+	select {
+	case <-s.released:
+		return s.Source.ReadRange(ctx, offset, length)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// It cannot use synctest, because the pooled codecs would keep channels of the bubble.
 func TestMergeReadsItsInputsConcurrently(t *testing.T) {
 	file := encodeBlocks(t, blocktest.Build("tenant", model.Logs, blocktest.Row{block.ColumnBody: "line"}))
-	mergeFiles(t, MergeOptions{}, file) // It creates the channels of the shared codecs outside the bubble.
-	input := MergeInput{Reader: openFile(t, file).WithSource(delayedSource{MemorySource(file.Data)})}
-	synctest.Test(t, func(t *testing.T) {
-		startTime, inputs := time.Now(), slices.Repeat([]MergeInput{input}, 3*maxConcurrentPrefetches)
-		checkNoError(t, Merge(t.Context(), inputs, MergeOptions{}, func(File) error { return nil }))
-		checkEqual(t, "seconds", []float64{3}, []float64{time.Since(startTime).Seconds()})
-	})
+	source := &barrierSource{Source: MemorySource(file.Data), released: make(chan struct{})}
+	inputs := slices.Repeat([]MergeInput{{Reader: openFile(t, file).WithSource(source)}}, 3*maxConcurrentPrefetches)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	checkNoError(t, Merge(ctx, inputs, MergeOptions{}, func(File) error { return nil }))
+	checkEqual(t, "read count", []int64{int64(len(inputs))}, []int64{source.readCount.Load()})
 }
