@@ -7,6 +7,39 @@ One machine cannot answer these, because its nodes share cores and a disk: a fai
 1. At the full load per node, with 200 users and a second tenant, do investigations and ingest continue while a zone is cut off or destroyed, while a
    node is slow, and after all nodes restart? If not, what binds?
 2. With a disk per node, what do five voters cost against three in CPU and acknowledgement latency?
+3. Do the scaled-down restart, catch-up and `bench zone` tests fail only on a saturated machine?
 
 Nine four-core nodes at 3/8 of the load find the bottlenecks of one node and answer the second question. The targets are for 24 nodes, where a fleet-wide
 investigation waits for the slowest of more nodes, so they are measured there.
+
+[Scaling](../docs/scaling.md#failure-at-peak) has the results, and [five voters](five-voters.md) the second answer.
+
+## Runs
+
+The commands are those of [the sustained run](sustained-full-load.md), with tiers of 4 and 8 minutes and `--cases users`. Runs 1 to 4 had `--window 3m`.
+
+| Run | Result | Causes, fixed before the next run |
+|---|---|---|
+| 1: 9 nodes, 0eddfa14 | Zone cut off: half of the investigations failed. Senders were 125 s behind, and 250 s after the return. | The congestion window fell to 8 batches. Nodes led 1 to 10 shards. Merges waited for remote reads for over half of their time. Lagging rollup replicas were replaced by row scans. |
+| 2: 9 nodes | Restart: ingest caught up in 55 s, investigations never. Zone cut off: merges throttled ingest after 100 s. | Each of 150 refused retries a second pinned and screened first. Merge jobs interleaved, so none committed for 2 minutes. |
+| 3: 24 slower machines | The main tenant fell 200 s behind without a fault. Restart: no investigation finished for 2 minutes. Zone cut off, with three voters: senders 229 s behind. | A lasting load was limited for 25 ms of harm. Coverage was rebuilt for each epoch, by 1,500 concurrent investigations. Summaries starved on a slow leader. Repairs copied 900 MB/s. |
+| 4: 24 nodes, 68781714 | Ingest holds and everything recovers, but investigations miss their targets. | See below. |
+
+## Wrong guesses
+
+- Deferring merges frees nothing, because a flush that is not merged within 90 s is uploaded.
+- Handing over leaderships at 1.4 times the median load caused an election every 2 s. The threshold is 1.6.
+- Searches for changes all ran on one node. Spreading them (e91256d5) left the p99 at 4 to 6 s.
+- Run 4 scored a fifth of the answers as wrong. Seed 91 draws `card.network=diners` for two incidents, and a fleet-wide answer with short windows
+  reports them as one cause that names both services. Run 5 used seed 92.
+
+## What binds
+
+1. **The CPU of an investigation.** A process gets about 2.4 of its 4 vCPUs, since the network takes a core per 100 MB/s. So 16 nodes have 38 cores,
+   of which ingest needs about 31. Twenty investigations a second at 0.5 CPU-s need 10. No scheduling closes that gap.
+2. **Overload is queued for too long.** The concurrency limit starts only at the first timeout, and the p50 is 15 to 60 s meanwhile.
+3. **Catching up rollups.** After a zone returns, `buildFlushPartials` takes 25% of a returned node and 13% of the others, at the priority of ingest,
+   while the returned nodes already lead shards. This probably causes the senders' 39 s of lag. Try moving leaders only to nodes whose rollups are current.
+
+To review: a busy cluster waits up to 5 minutes before it replaces a failed zone's voters, so it tolerates no further failure in some shards for that long.
+Counting the merge rate per task has no test of its own.
