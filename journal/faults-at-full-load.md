@@ -24,6 +24,11 @@ The commands are those of [the sustained run](sustained-full-load.md), with tier
 | 2: 9 nodes | Restart: ingest caught up in 55 s, investigations never. Zone cut off: merges throttled ingest after 100 s. | Each of 150 refused retries a second pinned and screened first. Merge jobs interleaved, so none committed for 2 minutes. |
 | 3: 24 slower machines | The main tenant fell 200 s behind without a fault. Restart: no investigation finished for 2 minutes. Zone cut off, with three voters: senders 229 s behind. | A lasting load was limited for 25 ms of harm. Coverage was rebuilt for each epoch, by 1,500 concurrent investigations. Summaries starved on a slow leader. Repairs copied 900 MB/s. |
 | 4: 24 nodes, 68781714 | Ingest holds and everything recovers, but investigations miss their targets. | See below. |
+| 5: 24 nodes, b189e697 | With `--window 6m`: the healthy figures, the slow nodes and the destroyed zone. | |
+
+On idle 8-core machines, the scaled-down restart and catch-up tests pass at b189e697. The restart test still fails on a saturated one.
+`bench zone` at scale 0.005 has no failure, and a p99 of 0.6 to 1.6 s after the return. But its first 50 s have a p99 of 9 to 17 s, and 548 of about 3,600
+answers are wrong. The logged ones are fleet-wide and miss two or three of six causes, also before the outage. Neither is explained.
 
 ## Wrong guesses
 
@@ -35,11 +40,13 @@ The commands are those of [the sustained run](sustained-full-load.md), with tier
 
 ## What binds
 
-1. **The CPU of an investigation.** A process gets about 2.4 of its 4 vCPUs, since the network takes a core per 100 MB/s. So 16 nodes have 38 cores,
+1. **The CPU of an investigation.** Even healthy, the p99 is about four times that of 0.4.0, and explaining incidents takes 57% of the latency.
+   A process gets about 2.4 of its 4 vCPUs, since the network takes a core per 100 MB/s. So 16 nodes have 38 cores,
    of which ingest needs about 31. Twenty investigations a second at 0.5 CPU-s need 10. No scheduling closes that gap.
 2. **Overload is queued for too long.** The concurrency limit starts only at the first timeout, and the p50 is 15 to 60 s meanwhile.
 3. **Catching up rollups.** After a zone returns, `buildFlushPartials` takes 25% of a returned node and 13% of the others, at the priority of ingest,
    while the returned nodes already lead shards. This probably causes the senders' 39 s of lag. Try moving leaders only to nodes whose rollups are current.
+4. **Unknown, after a zone is destroyed.** Senders kept up for 70 s, then fell 45 s behind by the end of the run. The nodes' metrics of that period were not kept.
 
 To review: a busy cluster waits up to 5 minutes before it replaces a failed zone's voters, so it tolerates no further failure in some shards for that long.
 Counting the merge rate per task has no test of its own.
