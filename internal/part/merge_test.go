@@ -197,19 +197,25 @@ func TestMergeKeepsPendingBodiesWhenTheNextRowsHaveNone(t *testing.T) {
 	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, outputs...)))
 }
 
-// barrierSource holds every read until maxConcurrentPrefetches have started.
+// barrierSource releases reads in groups of maxConcurrentPrefetches, after a delay in which an excess one can start.
 type barrierSource struct {
 	Source
-	readCount atomic.Int64
-	released  chan struct{}
+	readCount, activeCount atomic.Int64
+	barriers               []chan struct{}
 }
 
 func (s *barrierSource) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
-	if s.readCount.Add(1) == maxConcurrentPrefetches {
-		close(s.released)
+	defer s.activeCount.Add(-1)
+	activeCount, readCount := s.activeCount.Add(1), int(s.readCount.Add(1))
+	if activeCount > maxConcurrentPrefetches || readCount > len(s.barriers)*maxConcurrentPrefetches {
+		return nil, model.Errorf(model.CodeCorrupt, "excess read: active_count=%d read_count=%d", activeCount, readCount)
+	}
+	barrier := s.barriers[(readCount-1)/maxConcurrentPrefetches]
+	if readCount%maxConcurrentPrefetches == 0 {
+		time.AfterFunc(50*time.Millisecond, func() { close(barrier) })
 	}
 	select {
-	case <-s.released:
+	case <-barrier:
 		return s.Source.ReadRange(ctx, offset, length)
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -219,7 +225,10 @@ func (s *barrierSource) ReadRange(ctx context.Context, offset, length int64) ([]
 // It cannot use synctest, because the pooled codecs would keep channels of the bubble.
 func TestMergeReadsItsInputsConcurrently(t *testing.T) {
 	file := encodeBlocks(t, blocktest.Build("tenant", model.Logs, blocktest.Row{block.ColumnBody: "line"}))
-	source := &barrierSource{Source: MemorySource(file.Data), released: make(chan struct{})}
+	source := &barrierSource{Source: MemorySource(file.Data)}
+	for range 3 {
+		source.barriers = append(source.barriers, make(chan struct{}))
+	}
 	inputs := slices.Repeat([]MergeInput{{Reader: openFile(t, file).WithSource(source)}}, 3*maxConcurrentPrefetches)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
