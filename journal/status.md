@@ -56,7 +56,7 @@ No full CI run has passed on this code. The last one, at ad3f66dd, ran while the
 - `TestMergeReadsItsInputsConcurrently` crashed its package through a fake clock. A reviewer found the first rewrite weaker, and prescribed three barriers.
 - `TestPinOnEveryEpoch` made too few merges to show anything. In a rerun, its long investigation got 503: the 30 s deadline also ends one that only waits for the bucket, if any other runs on its node.
   That deadline should apply only under overload. The test now reserves a node for that investigation, which a reviewer accepted.
-- `TestColdTierOnSeaweedFS` is not diagnosed.
+- `TestColdTierOnSeaweedFS` found 27 objects instead of 26 for 5 minutes. That is not diagnosed.
 - `TestLateHostsAreListedFirst` met a late sender that alternates between `lagging` and `unaccounted`, probably by the 2 s tolerance of `AdvancesInRealTime`. That is not fixed.
 
 `internal/investigate` took over 25 CPU-minutes there. Unreviewed: three `investigation_*` expected failures that now have narrower data, the
