@@ -11,7 +11,8 @@
 // includes the live ingest. The evidence of ten results is replayed. Emptying the caches leaves the kernel's page
 // cache. --prepared-dir is valid for 4 hours and is hard-linked, so it must be on the file system of --work-dir. With
 // peers, the fleet has 40 services and two incidents; a peer aggregates two adjacent 5-minute windows of merged data,
-// with ingest stopped.
+// with ingest stopped. With --log-delay, an answer for a healthy scope may wait for logs, and no_anomaly must not cover
+// the delay. A sixth of the follow-up queries are fleet-wide, and a third read a baseline; their rows are not checked.
 //
 // # Ingest
 //

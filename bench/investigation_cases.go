@@ -16,10 +16,15 @@ const (
 	settleDelay = 5 * time.Second
 	// killDelay lets the requests reach the node before it is killed.
 	killDelay = 20 * time.Millisecond
+	// idleDuration is one metrics interval and one step of the rollups.
+	idleDuration = 10 * time.Second
 )
 
 // investigationCases lists the values of --cases in their default order. docs/benchmarks.md describes them.
-var investigationCases = []string{"first", "own", "service", "cold", "alone", "shifted", "long", "users", "kill"}
+var investigationCases = []string{
+	"first", "own", "service", "default", "idle", "cold", "alone", "shifted", "long", "users", "sustained", "session",
+	"kill",
+}
 
 // measureCase runs the rounds of one element of investigationCases.
 func (b *mainJob) measureCase(ctx context.Context, name string) error {
@@ -41,6 +46,12 @@ func (b *mainJob) measureCase(ctx context.Context, name string) error {
 		setRequests(requestOwnWindows, ages)
 	case "service":
 		setRequests(requestServiceOnly, nil)
+	case "default":
+		setRequests(requestDefaultWindows, nil)
+	case "idle":
+		return b.measureIdleUsage(ctx)
+	case "session":
+		return b.measureSessions(ctx)
 	case "cold":
 		rounds.emptiesCaches = true
 		setRequests(requestOwnWindows, ages[len(ages)-1:])
@@ -54,9 +65,13 @@ func (b *mainJob) measureCase(ctx context.Context, name string) error {
 		return b.zone.measurePhases(ctx)
 	case "long":
 		return b.measureLongWindows(ctx)
-	case "users":
+	case "users", "sustained":
+		mix := userMix{userCount: b.requestCount}
+		if name == "sustained" {
+			mix = userMix{userCount: b.userCount, omitsFleetWideWindows: true}
+		}
 		defer b.startProfiles(ctx, b.load.clientOptions, name, min(b.usersDuration, 20*time.Second))()
-		return b.runUsers(ctx, name, b.usersDuration)
+		return b.runUsers(ctx, name, b.usersDuration, mix)
 	default:
 		return b.measureNodeKills(ctx)
 	}
@@ -92,6 +107,19 @@ func (b *mainJob) measureRounds(ctx context.Context, rounds roundSeries) error {
 	}
 	if rounds.replaysEvidence {
 		return b.verifyEvidence(ctx, last)
+	}
+	return nil
+}
+
+// measureIdleUsage measures ingest and background work, without requests.
+func (b *mainJob) measureIdleUsage(ctx context.Context) error {
+	defer b.startProfiles(ctx, b.load.clientOptions, "idle", idleDuration)()
+	for range b.repeatCount {
+		getUsage := startUsageMeasurement(ctx, b.load.clientOptions, roundScrapeTimeout)
+		if err := admission.Sleep(ctx, idleDuration); err != nil {
+			return err
+		}
+		b.results.addRound("idle", round{Usage: getUsage()})
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (r *mainJobResults) printTable() {
 			formatRuns(rounds, "%.2f", func(r round) float64 { return r.Usage.CPUSeconds }),
 			formatRuns(rounds, "%.0f", func(r round) float64 { return r.Usage.ElectionCount }),
 			formatRuns(rounds, "%.4g", func(r round) float64 {
-				return 100 * float64(r.CorrectCount) / float64(r.All.Count)
+				return 100 * float64(r.CorrectCount) / float64(max(1, r.All.Count))
 			}))
 	}
 	fmt.Printf("\nAcknowledgement without kills: %s\nOnly batches in flight during a round: %s\n",

@@ -36,6 +36,8 @@ type mainJob struct {
 	preparedDirectory string
 	hasExternalLoad   bool
 	requestCount      int
+	userCount         int
+	sessionDuration   time.Duration
 	cases             []string
 	usersDuration     time.Duration
 	reportPeriod      time.Duration
@@ -90,8 +92,11 @@ func newInvestigationsCommand() *cobra.Command {
 	flags.StringSliceVar(&b.cases, "cases", investigationCases, "the cases to run, in this order")
 	flags.IntVar(&b.repeatCount, "repeats", 3, "rounds of each case")
 	flags.DurationVar(&b.roundInterval, "round-interval", 3*time.Second, "pause before each round")
-	flags.DurationVar(&b.usersDuration, "users-duration", time.Minute, "length of the case users")
-	flags.DurationVar(&b.reportPeriod, "users-period", time.Minute, "time that each figure of the case users covers")
+	flags.DurationVar(&b.usersDuration, "users-duration", time.Minute, "length of the cases users and sustained")
+	flags.IntVar(&b.userCount, "users", 1000, "users of the case sustained")
+	flags.DurationVar(&b.sessionDuration, "session-duration", 10*time.Minute, "length of the case session")
+	flags.DurationVar(&b.reportPeriod, "users-period", time.Minute,
+		"time that each figure of the cases users and sustained covers")
 	flags.DurationVar(&b.warmup, "warmup", 2*time.Minute,
 		"live ingest between the compaction of the backfill and the first round")
 	return command
@@ -128,7 +133,8 @@ type preparation struct {
 func (b *mainJob) prepareBaselines(ctx context.Context, directory string) (time.Time, error) {
 	path := filepath.Join(directory, "baselines.json")
 	expected := preparation{
-		fmt.Sprint(b.load.fleet.GetConfig(), b.load.window, b.load.baselineAges, b.load.gatewayCount),
+		fmt.Sprint(b.load.fleet.GetConfig(), b.load.window, b.load.baselineAges, b.load.gatewayCount,
+			b.load.instanceLifetime),
 		b.load.baselineOrigin,
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {

@@ -172,7 +172,7 @@ func startOpenLoop(ctx context.Context, ratePerSecond float64, send func(context
 
 // measurePhase prints one row.
 func (b *overloadBenchmark) measurePhase(ctx context.Context, name string) *overloadPhase {
-	phase, getUsage := &overloadPhase{}, startUsageMeasurement(ctx, b.job.load.clientOptions)
+	phase, getUsage := &overloadPhase{}, startUsageMeasurement(ctx, b.job.load.clientOptions, periodScrapeTimeout)
 	b.current.Store(phase)
 	_ = admission.Sleep(ctx, b.calibrationDuration) // The caller reports the end of ctx.
 	b.current.Store(&overloadPhase{})
@@ -208,7 +208,7 @@ func (b *overloadBenchmark) measurePhases(ctx context.Context) (err error) {
 	if readRate == 0 || investigationRate == 0 {
 		return fmt.Errorf("read_rate=%g and investigation_rate=%g, expected both above 0", readRate, investigationRate)
 	}
-	getUsage := startUsageMeasurement(ctx, options)
+	getUsage := startUsageMeasurement(ctx, options, periodScrapeTimeout)
 	stopReads := startOpenLoop(ctx, b.factor*readRate, b.sendRead)
 	stopInvestigations := startOpenLoop(ctx, b.factor*investigationRate, b.sendInvestigation)
 	defer b.job.startProfiles(ctx, options, overloadCase, b.calibrationDuration)()

@@ -16,7 +16,7 @@ const (
 	hostCoverageDelay    = 13 * time.Second
 	gatewayCoverageDelay = 125 * time.Second
 	maxWindowShift       = 40 * time.Second
-	fleetWideInterval    = 5 // Every fifth request with windows has no service.
+	fleetWideInterval    = 5 // Every fifth request has no service, except with requestServiceOnly.
 	zipfExponent         = 1.1
 	zipfOffset           = 10
 )
@@ -32,6 +32,8 @@ const (
 	requestShiftedWindows
 	// requestServiceOnly leaves both windows to the engine, as the command line, the UI and Alertmanager do.
 	requestServiceOnly
+	// requestDefaultWindows is requestServiceOnly with fleet-wide requests, as for an alert without a service label.
+	requestDefaultWindows
 )
 
 // requestGenerator draws investigation requests. It is safe for concurrent use.
@@ -97,7 +99,7 @@ func (g *requestGenerator) drawRequest(
 	if !isFleetWide {
 		request.Service = g.drawServiceLocked()
 	}
-	if kind == requestServiceOnly {
+	if kind == requestServiceOnly || kind == requestDefaultWindows {
 		return request
 	}
 	length, maxBaselineShift := g.window, maxWindowShift
@@ -138,8 +140,22 @@ func (g *requestGenerator) drawLongRequests(count int, length time.Duration) []c
 	return requests
 }
 
-// checkAnswer requires every injected cause in the request's scope and no other service, or no_anomaly if there is
-// none.
+// hasHealthyVerdict reports whether result is correct for a scope without an incident. With --log-delay, no_anomaly
+// must not extend over logs that have not been sent, and a result may wait for them instead.
+func (g *requestGenerator) hasHealthyVerdict(result client.Investigation) bool {
+	if g.logDelay == 0 {
+		return result.Verdict == client.VerdictNoAnomaly
+	}
+	if result.Verdict == client.VerdictNoAnomaly {
+		return time.Since(result.Current.End) >= g.logDelay
+	}
+	return slices.ContainsFunc(result.Coverage, func(coverage client.WindowCoverage) bool {
+		return coverage.Signal == client.Logs
+	})
+}
+
+// checkAnswer requires every injected cause in the request's scope and no other service, or hasHealthyVerdict if there
+// is none.
 func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, result client.Investigation) error {
 	expected := g.expectedCauses[request.Service]
 	missing := slices.DeleteFunc(slices.Clone(expected), func(cause loadgen.Cause) bool {
@@ -154,7 +170,7 @@ func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, resu
 		}
 	}
 	if len(missing)+len(unexpectedCauses) == 0 &&
-		(len(result.Causes) > 0 || result.Verdict == client.VerdictNoAnomaly) {
+		(len(result.Causes) > 0 || g.hasHealthyVerdict(result)) {
 		return nil
 	}
 	return fmt.Errorf("id=%s service=%q: verdict=%s, missing=%v, unexpected=%.300q, gaps=%.300q",

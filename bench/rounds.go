@@ -59,6 +59,16 @@ func (r *roundRecorder) recordLatency(request client.InvestigationRequest, laten
 	}
 }
 
+// recordOutcome increments counter, which is a field of totals, and logs its first errors.
+func (r *roundRecorder) recordOutcome(counter *int, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*counter++
+	if err != nil && *counter <= maxLoggedProblems {
+		log.Printf("  %.1500v", err)
+	}
+}
+
 func (r *roundRecorder) summarize(usage clusterUsage) round {
 	r.totals.All, r.totals.Scoped, r.totals.FleetWide = r.all.Summarize(), r.scoped.Summarize(), r.fleetWide.Summarize()
 	r.totals.Usage = usage
@@ -85,12 +95,7 @@ func (b *mainJob) sendRequest(
 			counter = &recorder.totals.WrongCount
 		}
 	}
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	*counter++
-	if err != nil && *counter <= maxLoggedProblems {
-		log.Printf("  %.1500v", err)
-	}
+	recorder.recordOutcome(counter, err)
 	return result
 }
 
@@ -99,7 +104,7 @@ func (b *mainJob) runRound(
 	ctx context.Context, name string, requests []client.InvestigationRequest, afterStart func(),
 ) round {
 	recorder := roundRecorder{totals: round{requests: requests, results: make([]client.Investigation, len(requests))}}
-	getUsage := startUsageMeasurement(ctx, b.load.clientOptions)
+	getUsage := startUsageMeasurement(ctx, b.load.clientOptions, roundScrapeTimeout)
 	var group sync.WaitGroup
 	startTime := time.Now()
 	b.roundEndNanos.Store(roundInProgress)
@@ -112,21 +117,26 @@ func (b *mainJob) runRound(
 	return b.results.addRound(name, recorder.summarize(getUsage()))
 }
 
-// runUsers sends requests for duration at the rate of --requests users who each ask every meanUserInterval. Arrivals
-// are a Poisson process, and do not wait for earlier answers. Half of the scoped requests give only the service.
-func (b *mainJob) runUsers(ctx context.Context, name string, duration time.Duration) error {
+// userMix describes users who each ask every meanUserInterval. Half of their scoped requests have no windows.
+type userMix struct {
+	userCount             int
+	omitsFleetWideWindows bool // In half of the fleet-wide requests.
+}
+
+// runUsers sends the requests of mix for duration. Arrivals are a Poisson process, and do not wait for earlier answers.
+func (b *mainJob) runUsers(ctx context.Context, name string, duration time.Duration, mix userMix) error {
 	b.roundEndNanos.Store(roundInProgress)
 	defer func() { b.roundEndNanos.Store(time.Now().UnixNano()) }()
 	lastPeriod := new(sync.WaitGroup)
 	defer func() { lastPeriod.Wait() }()
-	meanIntervalNanos, arrival := float64(meanUserInterval)/float64(b.requestCount), time.Now()
+	meanIntervalNanos, arrival := float64(meanUserInterval)/float64(mix.userCount), time.Now()
 	for ; duration > 0 && ctx.Err() == nil; duration -= b.reportPeriod {
-		recorder, getUsage := &roundRecorder{}, startUsageMeasurement(ctx, b.load.clientOptions)
+		recorder, getUsage := &roundRecorder{}, startUsageMeasurement(ctx, b.load.clientOptions, periodScrapeTimeout)
 		var requests sync.WaitGroup
 		periodEnd := arrival.Add(min(duration, b.reportPeriod))
 		for arrival.Before(periodEnd) && admission.Sleep(ctx, time.Until(arrival)) == nil {
 			kind, isFleetWide, startTime := requestOwnWindows, rand.IntN(fleetWideInterval) == 0, time.Now()
-			if !isFleetWide && rand.IntN(2) == 0 {
+			if (!isFleetWide || mix.omitsFleetWideWindows) && rand.IntN(2) == 0 {
 				kind = requestServiceOnly
 			}
 			request := b.requests.drawRequest(kind, isFleetWide, b.load.baselineAges)

@@ -13,7 +13,12 @@ import (
 	"github.com/epochstore/epochstore/client"
 )
 
-const scrapeTimeout = 500 * time.Millisecond
+const (
+	// periodScrapeTimeout limits how long a paused node delays the requests of the next period.
+	periodScrapeTimeout = 500 * time.Millisecond
+	// roundScrapeTimeout is long enough for a saturated node, whose omission would understate the usage.
+	roundScrapeTimeout = 5 * time.Second
+)
 
 // clusterUsage is what the nodes consumed in a period. It omits each node that missed one of the two scrapes.
 type clusterUsage struct {
@@ -32,8 +37,8 @@ func (u clusterUsage) String() string {
 }
 
 // scrapeNodes returns, for each URL, the sum of each counter and gauge, or nil if the node did not answer.
-func scrapeNodes(ctx context.Context, options client.Options) []map[string]float64 {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+func scrapeNodes(ctx context.Context, options client.Options, timeout time.Duration) []map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	sums := make([]map[string]float64, len(options.URLs))
 	_ = forEachNode(options, func(nodeIndex int, connection *client.Client) error {
@@ -58,12 +63,14 @@ func scrapeNodes(ctx context.Context, options client.Options) []map[string]float
 }
 
 // startUsageMeasurement returns a function that returns the usage since this call.
-func startUsageMeasurement(ctx context.Context, options client.Options) (getUsage func() clusterUsage) {
+func startUsageMeasurement(
+	ctx context.Context, options client.Options, scrapeTimeout time.Duration,
+) (getUsage func() clusterUsage) {
 	startTime := time.Now()
-	before := scrapeNodes(ctx, options)
+	before := scrapeNodes(ctx, options, scrapeTimeout)
 	return func() clusterUsage {
 		usage := clusterUsage{Seconds: time.Since(startTime).Seconds()}
-		for index, after := range scrapeNodes(ctx, options) {
+		for index, after := range scrapeNodes(ctx, options, scrapeTimeout) {
 			if after == nil || before[index] == nil {
 				continue
 			}

@@ -26,8 +26,12 @@ const (
 	progressInterval = 10 * time.Second
 	// minDefaultServiceCount leaves room for a dozen independent incidents.
 	minDefaultServiceCount = 480
-	// minIncidentRequestRate, per second, gives a fault on one host of the service enough requests to be observable.
-	minIncidentRequestRate = 5
+	// preferredIncidentRequestRate, per second, makes a fault on one host of the service observable. If too few services
+	// have it, it is lowered in steps of 1 to minIncidentRequestRate.
+	preferredIncidentRequestRate = 5
+	minIncidentRequestRate       = 2
+	// maxDelayedBacklogBytes has room for the logs that --log-delay holds, which would otherwise delay all signals.
+	maxDelayedBacklogBytes = 1 << 30
 )
 
 var incidentScenarios = []loadgen.Scenario{
@@ -38,15 +42,17 @@ var incidentScenarios = []loadgen.Scenario{
 // workload is the data of the main job: one baseline per tier, and a live range with incidents. Processes with equal
 // flags derive the same workload.
 type workload struct {
-	config        loadgen.Config
-	window        time.Duration
-	baselineAges  []time.Duration // Ascending.
-	incidentCount int
-	longWindows   []time.Duration
-	gatewayCount  int
-	startText     string
-	originText    string
-	clientOptions client.Options
+	config           loadgen.Config
+	window           time.Duration
+	baselineAges     []time.Duration // Ascending.
+	incidentCount    int
+	longWindows      []time.Duration
+	gatewayCount     int
+	instanceLifetime time.Duration
+	logDelay         time.Duration
+	startText        string
+	originText       string
+	clientOptions    client.Options
 
 	fleet          *loadgen.Fleet
 	liveStart      time.Time
@@ -66,6 +72,9 @@ func (w *workload) register(flags *pflag.FlagSet) {
 	flags.IntVar(&w.config.ServiceCount, "services", 0,
 		"number of services that share the load (default: 4,000 times --scale, at least 480)")
 	flags.IntVar(&w.gatewayCount, "gateways", 0, "send through this many simulated gateway Collectors per process")
+	flags.DurationVar(&w.instanceLifetime, "instance-lifetime", 0,
+		"replace each instance after this mean time, such as 90m, without a lifecycle fact")
+	flags.DurationVar(&w.logDelay, "log-delay", 0, "send all logs this much later, such as 40s")
 	flags.DurationSliceVar(&w.longWindows, "long-windows", nil,
 		"lengths for the case long, such as 1h,6h; the live range starts twice the longest earlier")
 	flags.StringVar(&w.originText,
@@ -146,7 +155,8 @@ func (w *workload) planIncidents(onset time.Time) error {
 		return slices.ContainsFunc(first, func(name string) bool { return slices.Contains(second, name) })
 	}
 	for seed := uint64(0); len(w.incidents) < w.incidentCount; seed++ {
-		if seed > uint64(1000*w.incidentCount) {
+		minRequestRate := preferredIncidentRequestRate - float64(seed/uint64(250*w.incidentCount))
+		if minRequestRate < minIncidentRequestRate {
 			return fmt.Errorf("the fleet is too small for --incidents=%d", w.incidentCount)
 		}
 		incident, err := w.fleet.PlanIncident(loadgen.IncidentOptions{
@@ -167,7 +177,7 @@ func (w *workload) planIncidents(onset time.Time) error {
 		for _, release := range incident.HarmlessReleases {
 			names = append(names, release.Service)
 		}
-		if requestRate >= minIncidentRequestRate && !intersects(names, calledServices) &&
+		if requestRate >= minRequestRate && !intersects(names, calledServices) &&
 			!intersects(scope, changedServices) {
 			w.incidents = append(w.incidents, incident)
 			changedServices, calledServices = append(changedServices,
@@ -182,7 +192,8 @@ func (w *workload) newRunOptions(start time.Time, endNanos int64, partition load
 	options.Client.RetryTimeout = 0
 	options.GenerateOptions = loadgen.GenerateOptions{
 		Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Partition: partition,
-		CloseStreams: true, ConstantRate: true,
+		CloseStreams: true, ConstantRate: true, InstanceLifetime: w.instanceLifetime,
+		Lag: loadgen.Lag{Signals: []model.Signal{model.Logs}, Delay: w.logDelay},
 	}
 	return options
 }
@@ -190,6 +201,9 @@ func (w *workload) newRunOptions(start time.Time, endNanos int64, partition load
 func (w *workload) newLiveOptions(partition loadgen.Partition) loadgen.RunOptions {
 	options := w.newRunOptions(w.liveStart, math.MaxInt64, partition)
 	options.Incidents = w.incidents
+	if w.logDelay > 0 {
+		options.MaxBacklogBytes = maxDelayedBacklogBytes
+	}
 	return options
 }
 

@@ -102,7 +102,7 @@ func (b *zoneBenchmark) measurePhases(ctx context.Context) (err error) {
 	var users errgroup.Group
 	runPhase := func(name string, duration time.Duration) {
 		log.Printf("phase=%s begins", name)
-		users.Go(func() error { return b.runUsers(ctx, name, duration) })
+		users.Go(func() error { return b.runUsers(ctx, name, duration, userMix{userCount: b.requestCount}) })
 		_ = admission.Sleep(ctx, duration) // runUsers returns the error of ctx.
 	}
 	failingNodes, _ := b.divideNodes()

@@ -13,6 +13,7 @@ type hostState struct {
 	faults         []hostFault
 	restarts       []restart // Not yet applied, in time order.
 	resource       []byte    // The encoded Resource of the current process.
+	processVersion string
 	watermark      int64
 	sequences      [model.SignalCount]uint64
 	metrics        metricState
@@ -39,7 +40,7 @@ func (e *encoder) newHostState(owner *host, faults []hostFault, restarts []resta
 // startProcess sets the resource and resets the cumulative metrics. restartNanos is 0 for the initial process.
 func (e *encoder) startProcess(state *hostState, version string, restartNanos int64) {
 	e.reseed(e.fleet.config.Seed, purposeInstance, uint64(state.index), uint64(restartNanos))
-	state.resource = state.resource[:0]
+	state.resource, state.processVersion = state.resource[:0], version
 	for _, attribute := range [][2]string{
 		{"service.name", state.service.name},
 		{"service.version", version},
@@ -54,6 +55,15 @@ func (e *encoder) startProcess(state *hostState, version string, restartNanos in
 	}
 	state.hasJustStarted = restartNanos == state.watermark
 	state.metrics = newMetricState(state.service.getMetricLayout(), state.watermark)
+}
+
+// isInstanceReplaced reports whether GenerateOptions.InstanceLifetime ends the host's instance at its watermark. That
+// happens only after a metrics flush, so that no counter increment is lost.
+func (e *encoder) isInstanceReplaced(state *hostState) bool {
+	lifetime := e.options.InstanceLifetime
+	return lifetime > 0 && state.watermark%metricInterval == state.metricOffset &&
+		hashToFraction(e.fleet.config.Seed, purposeChurn, uint64(state.index), uint64(state.watermark)) <
+			float64(metricInterval)/float64(lifetime)
 }
 
 // findFault returns the first fault that is active at timeNanos and satisfies isSelected, or nil.
@@ -71,6 +81,9 @@ func (e *encoder) flushHost(state *hostState, job flushJob) error {
 	for len(state.restarts) > 0 && state.restarts[0].timeNanos <= state.watermark {
 		e.startProcess(state, state.restarts[0].version, state.restarts[0].timeNanos)
 		state.restarts = state.restarts[1:]
+	}
+	if e.isInstanceReplaced(state) {
+		e.startProcess(state, state.processVersion, state.watermark)
 	}
 	times := model.TimeRange{Start: state.watermark, End: job.endNanos}
 	state.watermark = job.endNanos

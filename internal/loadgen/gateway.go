@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -27,7 +28,7 @@ const (
 type gatewayPipeline struct {
 	consumers *semaphore.Weighted
 	mutex     sync.Mutex
-	pending   Batch // SendTime is that of its first host batch.
+	pending   Batch // Watermark is that of its first host batch, and SendTime the latest of all.
 }
 
 func newGatewayPipelines(gatewayCount int) []gatewayPipeline {
@@ -48,8 +49,9 @@ func (r *Runner) addToGateway(ctx context.Context, senders *errgroup.Group, batc
 	defer pipeline.mutex.Unlock()
 	pending := &pipeline.pending
 	if pending.RecordCount == 0 {
-		pending.Signal, pending.SendTime = batch.Signal, batch.SendTime
+		pending.Signal, pending.Watermark = batch.Signal, batch.Watermark
 	}
+	pending.SendTime = max(pending.SendTime, batch.SendTime)
 	pending.Payload = append(pending.Payload, batch.Payload...) // Concatenation merges protobuf messages.
 	pending.RecordCount += batch.RecordCount
 	if pending.RecordCount < gatewayBatchRecordCount {
@@ -63,7 +65,7 @@ func (r *Runner) flushGateways(ctx context.Context, senders *errgroup.Group, tim
 	for index := 0; index < len(r.gatewayPipelines) && err == nil; index++ {
 		pipeline := &r.gatewayPipelines[index]
 		pipeline.mutex.Lock()
-		if pipeline.pending.RecordCount > 0 && pipeline.pending.SendTime <= timeNanos {
+		if pipeline.pending.RecordCount > 0 && pipeline.pending.Watermark <= timeNanos {
 			err = r.flushPipelineLocked(ctx, senders, pipeline)
 		}
 		pipeline.mutex.Unlock()
@@ -78,6 +80,9 @@ func (r *Runner) flushPipelineLocked(ctx context.Context, senders *errgroup.Grou
 		return err
 	}
 	senders.Go(func() error {
+		if err := admission.Sleep(ctx, time.Until(time.Unix(0, batch.SendTime))); err != nil {
+			return err
+		}
 		if err := pipeline.consumers.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -47,3 +47,28 @@ func TestGatewaysSendEveryPayloadWithoutBatchHeaders(t *testing.T) {
 			receivedBytes.Load(), requestCount.Load(), expectedBytes, hostBatchCount)
 	}
 }
+
+func TestGatewaysDelayLaggingSignals(t *testing.T) {
+	const delay = time.Second
+	start := time.Now().Add(-100 * time.Millisecond)
+	var logRequestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Batch-Status", "stored")
+		if request.URL.Path == "/v1/logs" {
+			logRequestCount.Add(1)
+			if age := time.Since(start); age < delay {
+				t.Errorf("logs arrived after %s, expected at least delay=%s", age, delay)
+			}
+		}
+	}))
+	defer server.Close()
+	options := RunOptions{Client: client.Options{URLs: []string{server.URL}}, GatewayCount: 1}
+	options.Times = model.TimeRange{Start: start.UnixNano(), End: time.Now().UnixNano()}
+	options.Lag = Lag{Signals: []model.Signal{model.Logs}, Delay: delay}
+	runner, err := NewRunner(newTestFleet(t, Config{ServiceCount: 4}), options)
+	requireNoError(t, err)
+	requireNoError(t, runner.Run(t.Context()))
+	if logRequestCount.Load() == 0 {
+		t.Error("no logs were sent")
+	}
+}

@@ -53,6 +53,9 @@ type GenerateOptions struct {
 	Incidents []*Incident
 	Partition Partition
 	Lag       Lag
+	// InstanceLifetime, if positive, is the mean time after which a new instance of the same version replaces that of
+	// a host. Lifetimes are geometrically distributed, and no lifecycle fact is sent.
+	InstanceLifetime time.Duration
 	// CloseStreams marks the last batch of each stream as closed.
 	CloseStreams bool
 	// ConstantRate disables the daily variation, so that the rates are those of Config at any time of day.

@@ -251,3 +251,27 @@ func BenchmarkGenerate(b *testing.B) {
 		})
 	}
 }
+
+func TestInstanceLifetimeReplacesInstancesAndKeepsSpans(t *testing.T) {
+	fleet := newTestFleet(t, Config{ServiceCount: 4, SeriesPerHost: 1, LogsPerSecond: 1})
+	countRecords := func(lifetime time.Duration) (instanceCount, spanCount int) {
+		instances := map[string]bool{}
+		options := GenerateOptions{Times: newTestTimes(time.Minute), InstanceLifetime: lifetime}
+		for _, batches := range collectBatches(t, fleet, options) {
+			for _, batch := range batches {
+				if batch.Signal == model.Traces && batch.RecordCount > 0 {
+					instance, _ := decodeSpans(t, batch).Resource().Attributes().Get("service.instance.id")
+					instances[instance.Str()] = true
+					spanCount += batch.RecordCount
+				}
+			}
+		}
+		return len(instances), spanCount
+	}
+	hostCount, expectedSpanCount := countRecords(0)
+	instanceCount, spanCount := countRecords(30 * time.Second)
+	if instanceCount < 2*hostCount || instanceCount > 4*hostCount || spanCount != expectedSpanCount {
+		t.Errorf("instance_count=%d, span_count=%d, expected about %d and exactly %d",
+			instanceCount, spanCount, 3*hostCount, expectedSpanCount)
+	}
+}

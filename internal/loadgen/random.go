@@ -16,6 +16,7 @@ const (
 	purposeMetricLayout
 	purposeInstance
 	purposeLag
+	purposeChurn
 )
 
 // random is a generator that can be reseeded without allocation.

@@ -34,7 +34,7 @@ type RunOptions struct {
 	Session            string // Default: random.
 	DisableCompression bool   // Batches are otherwise compressed with zstd.
 	// GatewayCount, if positive, sends the batches through that many simulated Collectors with default settings.
-	// Session, DisableCompression and Lag then have no effect.
+	// Session and DisableCompression then have no effect, and Lag delays each request with a batch that it selects.
 	GatewayCount int
 	// MaxBacklogBytes limits the batches that are generated but not acknowledged. At the limit, generation waits.
 	// Default: 256 MiB.
@@ -58,8 +58,10 @@ type Runner struct {
 	streams    [][model.SignalCount]streamQueue // By source index.
 	statistics statistics
 	isLive     atomic.Bool // Whether generation has had to wait for the clock.
-	stopped    context.Context
-	stop       context.CancelFunc
+	// delayedBatchCount is the part of the backlog that GenerateOptions.Lag still delays.
+	delayedBatchCount atomic.Int64
+	stopped           context.Context
+	stop              context.CancelFunc
 	// probeRequests is ready to receive while the freshness prober is waiting for a batch.
 	probeRequests    chan freshnessProbe
 	gatewayPipelines []gatewayPipeline // By gateway, then by signal.
@@ -157,11 +159,15 @@ func (r *Runner) getBacklogCost(batch *Batch) int64 {
 
 // reserveBacklog waits for space for batch, which sendRequest releases.
 func (r *Runner) reserveBacklog(ctx context.Context, batch *Batch) error {
-	err := r.backlog.Acquire(ctx, r.getBacklogCost(batch))
-	if err == nil {
-		r.statistics.recordEnqueued(batch)
+	if err := r.backlog.Acquire(ctx, r.getBacklogCost(batch)); err != nil {
+		return err
 	}
-	return err
+	r.statistics.recordEnqueued(batch)
+	if delay := time.Until(time.Unix(0, batch.SendTime)); delay > 0 {
+		r.delayedBatchCount.Add(1)
+		time.AfterFunc(delay, func() { r.delayedBatchCount.Add(-1) })
+	}
+	return nil
 }
 
 func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batch Batch) error {
@@ -289,7 +295,8 @@ func (r *Runner) WaitUntilLive(ctx context.Context) error {
 	for {
 		report, now := r.GetReport(), time.Now()
 		backlogLimit := int64(cmp.Or(2*len(r.gatewayPipelines), len(r.streams)))
-		if now.UnixNano()-int64(report.End) < int64(time.Second) && report.BacklogBatches < backlogLimit {
+		dueBatchCount := report.BacklogBatches - r.delayedBatchCount.Load()
+		if now.UnixNano()-int64(report.End) < int64(time.Second) && dueBatchCount < backlogLimit {
 			return nil
 		}
 		if err := admission.Sleep(ctx, pollInterval); err != nil {
