@@ -16,6 +16,7 @@ type BackupMetadata struct {
 	UpgradeTime     int64            `cbor:",omitempty"`
 	Version040Time  int64            `cbor:",omitempty"`
 	Losses          []Loss           `cbor:",omitempty"`
+	RuleFiles       []RuleFile       `cbor:",omitempty"`
 	// HasUnindexedRows is State.HasUnindexedRows.
 	HasUnindexedRows bool `cbor:",omitempty"`
 }
@@ -31,7 +32,7 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 	return BackupMetadata{
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
-		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses,
+		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, RuleFiles: s.RuleFiles,
 	}
 }
 
@@ -43,6 +44,7 @@ func (c *contents) getImportTime() int64 {
 }
 
 func (c *contents) importMetadata(metadata *BackupMetadata) {
+	c.importRuleFiles(metadata.RuleFiles)
 	importTime := c.getImportTime()
 	// Nothing tells when the source cluster ended, or whether its senders will resend all that it has lost.
 	lostTimes := model.TimeRange{Start: metadata.Sharding.EndTime, End: importTime}

@@ -43,6 +43,7 @@ type Command struct {
 	Import         *ImportCommand         `cbor:",omitempty"`
 	RestorePoint   *RestorePointCommand   `cbor:",omitempty"`
 	Rollups        *RollupsCommand        `cbor:",omitempty"`
+	SetRuleFile    *RuleFile              `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`
 	Release        *ReleaseCommand        `cbor:",omitempty"`

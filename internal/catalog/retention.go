@@ -103,6 +103,9 @@ func (s scalars) getRetention() Retention {
 
 // GetPeriod returns the age at which the records of tenant are deleted now.
 func (r Retention) GetPeriod(tenant string) time.Duration {
+	if strings.HasPrefix(tenant, RuleStateTenantPrefix) {
+		return min(r.GetPeriod(GetOwningTenant(tenant)), ruleStateRetention)
+	}
 	period := r.Current.GetPeriod(tenant)
 	for _, oldPolicy := range r.Replaced {
 		period = max(period, oldPolicy.Policy.GetPeriod(tenant))

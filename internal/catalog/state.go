@@ -71,6 +71,7 @@ type scalars struct {
 	IndexedImportCount int         `cbor:",omitempty"` // Of the ImportedClusters that added no unindexed rows.
 
 	RollupManifests []RollupManifest `cbor:",omitempty"` // An update replaces the slice.
+	RuleFiles       []RuleFile       `cbor:",omitempty"` // An update replaces the slice.
 }
 
 // NewState returns the state before the first command.
@@ -190,6 +191,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.archiveParts(command.Archive)
 	case command.Import != nil:
 		err = c.importParts(command.Import)
+	case command.SetRuleFile != nil:
+		err = c.setRuleFile(command.SetRuleFile)
 	case command.Rollups != nil:
 		c.updateRollups(command.Rollups)
 	case command.RestorePoint != nil:

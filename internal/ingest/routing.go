@@ -101,6 +101,7 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 			IsDeclared:  request.HasWatermark,
 			IsClosed:    request.Closed,
 			IsAnonymous: request.Source == "",
+			IsDerived:   request.IsDerived,
 			DeliveryID:  rand.Uint64(),
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,

@@ -56,6 +56,7 @@ type Request struct {
 	HasWatermark bool
 	Closed       bool
 	ReceiveTime  int64 // Unix nanoseconds at which an agent received the request, or 0.
+	IsDerived    bool  // See shard.Metadata.
 }
 
 // Result describes an acknowledged batch.
@@ -204,6 +205,9 @@ func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal,
 func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	startedAt := time.Now()
 	result, err := s.routeAndDeliver(ctx, &request, true)
+	if request.IsDerived { // Its outcome says nothing about the tenant's senders.
+		return result, err
+	}
 	if err != nil {
 		return Result{}, s.refuse(request.Tenant, request.Signal, err)
 	}

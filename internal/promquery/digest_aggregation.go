@@ -18,7 +18,8 @@ func (e *evaluation) canUseDigests(s *seriesExpression) bool {
 	if _, isLoaded := e.loaded[s.selector.LabelMatchers[0]]; isLoaded {
 		return false
 	}
-	return s.call != nil && s.steps.count() == 1 && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase")
+	return s.call != nil && s.steps.count() == 1 && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase") &&
+		len(e.reader.overlay.selectSamples(s.selector.LabelMatchers)) == 0
 }
 
 // aggregateDigests returns the groups of streamSeries with a.aggregatePartition, in other partitions. It returns

@@ -103,6 +103,7 @@ func (e *Engine) GetParser() parser.Parser { return e.parser }
 type Reader struct {
 	engine        *Engine
 	snapshot      catalog.Snapshot
+	overlay       Overlay
 	releaseSlot   func()
 	conflictCount atomic.Int64
 	// See Run.

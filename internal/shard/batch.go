@@ -26,6 +26,8 @@ type Metadata struct {
 	IsShared   bool // See Header.IsShared.
 	// IsAnonymous reports that the sender did not state its source, which other senders can therefore have too.
 	IsAnonymous bool
+	// IsDerived reports that the store has computed the records. They belong to no origin, so coverage ignores them.
+	IsDerived bool
 	// DeliveryID is random for each client request. It keeps a node that repeats the forwarding of a request from
 	// duplicating a batch that has no other ID.
 	DeliveryID uint64
@@ -35,7 +37,7 @@ type Metadata struct {
 func (m *Metadata) AppendEncoded(buffer []byte) []byte {
 	buffer = append(
 		appendStreamKey(buffer, &m.Stream),
-		wire.EncodeFlags(m.IsDeclared, m.IsClosed, m.IsShared, m.IsAnonymous),
+		wire.EncodeFlags(m.IsDeclared, m.IsClosed, m.IsShared, m.IsAnonymous, m.IsDerived),
 	)
 	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, m.Sequence), m.BatchID)
 	return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, m.Watermark), m.DeliveryID)
@@ -44,7 +46,8 @@ func (m *Metadata) AppendEncoded(buffer []byte) []byte {
 // ReadMetadata is the inverse of Metadata.AppendEncoded.
 func ReadMetadata(reader *wire.Reader) Metadata {
 	metadata := Metadata{Stream: readStreamKey(reader)}
-	reader.ReadFlags(&metadata.IsDeclared, &metadata.IsClosed, &metadata.IsShared, &metadata.IsAnonymous)
+	reader.ReadFlags(&metadata.IsDeclared, &metadata.IsClosed, &metadata.IsShared, &metadata.IsAnonymous,
+		&metadata.IsDerived)
 	metadata.Sequence, metadata.BatchID = reader.ReadUvarint(), reader.ReadString()
 	metadata.Watermark, metadata.DeliveryID = reader.ReadVarint(), reader.ReadUint64()
 	return metadata
@@ -77,6 +80,7 @@ type Batch struct {
 	oversizedTimes model.TimeRange
 	// claimHolder, if set, is the only leader that may propose the batch. See appendUnlessAtFormerRoute.
 	claimHolder *leaderState
+	isDerived   bool
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
 	faultDuration                            time.Duration // See progress.Delivery.
@@ -124,7 +128,7 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 		digest:    xxh3.Hash128(otlp.GetIdentifyingBytes(decompressedData)),
 		entry:     entry{header: header, payload: payload},
 
-		isAnonymous: metadata.IsAnonymous, hasWatermark: metadata.IsDeclared,
+		isAnonymous: metadata.IsAnonymous, hasWatermark: metadata.IsDeclared, isDerived: metadata.IsDerived,
 	}
 	batch.deriveKeys(metadata)
 	return batch, nil
@@ -161,6 +165,9 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 	header := b.entry.header
 	header.Delivery = tick
 	header.IsAnonymous = b.isAnonymous && header.Sequence != 0
+	if b.isDerived {
+		return
+	}
 	if header.DeclaresStream() {
 		header.Services = b.records.Services
 		return
