@@ -29,7 +29,7 @@ const (
 	// preferredIncidentRequestRate, per second, makes a fault on one host of the service observable. If too few services
 	// have it, it is lowered in steps of 1 to minIncidentRequestRate.
 	preferredIncidentRequestRate = 5
-	minIncidentRequestRate       = 2
+	minIncidentRequestRate       = 1
 	// maxDelayedBacklogBytes has room for the logs that --log-delay holds, which would otherwise delay all signals.
 	maxDelayedBacklogBytes = 1 << 30
 )
@@ -154,8 +154,9 @@ func (w *workload) planIncidents(onset time.Time) error {
 	intersects := func(first, second []string) bool {
 		return slices.ContainsFunc(first, func(name string) bool { return slices.Contains(second, name) })
 	}
+	drawsPerRate := uint64(500_000*w.incidentCount/len(services) + 1) // Each draw sorts all services.
 	for seed := uint64(0); len(w.incidents) < w.incidentCount; seed++ {
-		minRequestRate := preferredIncidentRequestRate - float64(seed/uint64(250*w.incidentCount))
+		minRequestRate := preferredIncidentRequestRate - float64(seed/drawsPerRate)
 		if minRequestRate < minIncidentRequestRate {
 			return fmt.Errorf("the fleet is too small for --incidents=%d", w.incidentCount)
 		}
