@@ -18,8 +18,9 @@ type QueryRequest struct {
 	GroupBy    []string    `json:"group_by,omitempty"`
 	Step       string      `json:"step,omitempty"` // A Go duration string.
 	Aggregates []Aggregate `json:"aggregates,omitempty"`
-	Fields     []string    `json:"fields,omitempty"` // Restricts records to time and these fields.
-	Order      string      `json:"order,omitempty"`  // "asc" (default) or "desc".
+	Fields     []string    `json:"fields,omitempty"`   // Restricts records to time and these fields.
+	OrderBy    *int        `json:"order_by,omitempty"` // The index of the aggregate that orders the groups.
+	Order      string      `json:"order,omitempty"`    // "asc", the default without OrderBy, or "desc".
 	Limit      int         `json:"limit,omitempty"`
 	Cursor     string      `json:"cursor,omitempty"`
 }
@@ -31,7 +32,7 @@ type Filter struct {
 	Value any    `json:"value,omitempty"`
 }
 
-// Aggregate is one number per group. Op is count, sum, min, max, avg or quantile.
+// Aggregate is one number per group. Op is count, count_distinct, sum, min, max, avg or quantile.
 type Aggregate struct {
 	Op     string   `json:"op"`
 	Field  string   `json:"field,omitempty"`

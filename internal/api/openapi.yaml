@@ -517,7 +517,7 @@ components:
       additionalProperties: false
       required: [op]
       properties:
-        op: {type: string, enum: [count, sum, min, max, avg, quantile]}
+        op: {type: string, enum: [count, count_distinct, sum, min, max, avg, quantile]}
         field: {type: string}
         q: {type: number, minimum: 0, maximum: 1}
         filter: {type: array, items: {$ref: '#/components/schemas/Filter'}, description: "Restricts this aggregate alone."}
@@ -535,6 +535,7 @@ components:
         step: {type: string, description: "A duration."}
         aggregates: {type: array, items: {$ref: '#/components/schemas/Aggregate'}}
         fields: {type: array, items: {type: string}, description: "Restricts record rows to time and these fields."}
+        order_by: {type: integer, minimum: 0, description: "The index of the aggregate that orders the groups, by default descending."}
         order: {type: string, enum: [asc, desc]}
         limit: {type: integer, format: int64, description: "For a query: 1,000 by default, at most 100,000."}
         cursor: {type: string}

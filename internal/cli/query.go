@@ -23,7 +23,7 @@ const defaultWindow = 15 * time.Minute
 const wildcardNameColumn, wildcardValueColumn = "field", "field_value"
 
 var (
-	aggregatePattern = regexp.MustCompile(`^(?:(count|sum|min|max|avg)|p(\d{1,2}(?:\.\d+)?))(?:\((.*)\))?$`)
+	aggregatePattern = regexp.MustCompile(`^(?:(count|count_distinct|sum|min|max|avg)|p(\d{1,2}(?:\.\d+)?))(?:\((.*)\))?$`)
 
 	defaultColumns = map[client.Signal][]string{
 		client.Logs:    {"time", "service", "host", "severity", "body"},
@@ -37,12 +37,14 @@ func newQueryCommand() *cobra.Command {
 	var request client.QueryRequest
 	var filters, aggregates []string
 	var step time.Duration
+	var orderBy string
 	command := &cobra.Command{
 		Use:   "query logs|traces|metrics",
 		Short: "List or aggregate records",
 		Example: `  epochstore query logs --start -5m --filter severity=error --filter 'body contains timeout'
   epochstore query traces --filter service=checkout --group-by name \
-    --aggregate count --aggregate 'p99(duration_ns)' --step 1m`,
+    --aggregate count --aggregate 'p99(duration_ns)' --step 1m
+  epochstore query traces --filter status=error --group-by attr.merchant.id --order-by count --limit 10`,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) (err error) {
 			if _, err := model.ParseSignal(arguments[0]); err != nil {
@@ -55,6 +57,12 @@ func newQueryCommand() *cobra.Command {
 			}
 			request.End = cmp.Or(request.End, now)
 			request.Start = cmp.Or(request.Start, request.End.Add(-defaultWindow))
+			if orderBy != "" {
+				if !slices.Contains(aggregates, orderBy) {
+					aggregates = append(aggregates, orderBy)
+				}
+				request.OrderBy = new(slices.Index(aggregates, orderBy))
+			}
 			if len(aggregates) == 0 && (len(request.GroupBy) > 0 || step != 0) {
 				aggregates = []string{"count"}
 			}
@@ -87,10 +95,11 @@ func newQueryCommand() *cobra.Command {
 		"FIELD OP VALUE, where OP is =, !=, <, <=, >, >=, =~, [not] in, contains or [not] exists; repeatable")
 	command.Flags().StringSliceVarP(&request.GroupBy, "group-by", "g", nil, "fields to group by")
 	command.Flags().StringArrayVarP(&aggregates, "aggregate", "a", nil,
-		"count, sum(F), min(F), max(F), avg(F) or a percentile such as p99(F); repeatable")
+		"count, count_distinct(F), sum(F), min(F), max(F), avg(F) or a percentile such as p99(F); repeatable")
 	command.Flags().Var(durationFlag{&step}, "step", "also group by time intervals of this length")
 	command.Flags().StringSliceVar(&request.Fields, "fields", nil, "record fields to print")
-	command.Flags().StringVar(&request.Order, "order", "", "asc (default) or desc")
+	command.Flags().StringVar(&orderBy, "order-by", "", "an aggregate that orders the groups, such as count")
+	command.Flags().StringVar(&request.Order, "order", "", "asc or desc (default: asc, but desc with --order-by)")
 	command.Flags().IntVar(&request.Limit, "limit", 100, "maximum number of rows")
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue after an earlier page")
 	command.Flags().StringVar(&request.Snapshot, "snapshot", "", "snapshot ID (default: the newest epoch)")
@@ -108,8 +117,8 @@ func parseEach[T any](texts []string, parse func(string) (T, error)) (results []
 func parseAggregate(text string) (client.Aggregate, error) {
 	groups := aggregatePattern.FindStringSubmatch(text)
 	if groups == nil {
-		return client.Aggregate{}, fmt.Errorf("--aggregate=%q is not of the form count, sum(FIELD), min(FIELD), "+
-			"max(FIELD), avg(FIELD) or p99(FIELD)", text)
+		return client.Aggregate{}, fmt.Errorf("--aggregate=%q is not of the form count, count_distinct(FIELD), "+
+			"sum(FIELD), min(FIELD), max(FIELD), avg(FIELD) or p99(FIELD)", text)
 	}
 	if groups[1] != "" {
 		return client.Aggregate{Op: groups[1], Field: groups[3]}, nil

@@ -12,7 +12,7 @@ import (
 )
 
 // listGroups returns a page of an aggregate query. Each node keeps only its own first groups of the page, which include
-// its share of every group on the page.
+// its share of every group on the page. A wildcard and an order by an aggregate need all groups.
 func (c *coordinator) listGroups(
 	ctx context.Context, times model.TimeRange, page kernel.Page,
 ) (rows []Row, nextKey []byte, err error) {
@@ -20,7 +20,7 @@ func (c *coordinator) listGroups(
 		return c.listDistinctGroups(ctx, times, page)
 	}
 	retainedPage := page
-	if c.program.Aggregation.IsWildcard() {
+	if c.program.Aggregation.IsWildcard() || page.RankMeasure > 0 {
 		retainedPage = kernel.Page{}
 	}
 	err = c.aggregateRows(ctx, times, retainedPage, func(table *scan.Table) { rows, nextKey = table.ListRows(page) })

@@ -49,6 +49,7 @@ func generateGrouping(random *rand.Rand) Request {
 			{Op: OpCount}, {Op: OpCount, Field: "attr.value"}, {Op: OpSum, Field: "attr.value"},
 			{Op: OpAvg, Field: "attr.value", Filter: []Filter{{Field: "host", Op: OpEqual, Value: "h2"}}},
 			{Op: OpMin, Field: "attr.value"}, {Op: OpMax, Field: "attr.value"},
+			{Op: OpCountDistinct, Field: "attr.user"}, {Op: OpCountDistinct, Field: "attr.value"},
 			{Op: OpQuantile, Field: "attr.value", Q: new(0.1)}, {Op: OpQuantile, Field: "attr.value", Q: new(0.9)},
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
@@ -62,6 +63,9 @@ func validateRequest(request *Request) error {
 	case !isAggregate && (len(request.GroupBy) > 0 || request.Step != ""):
 		return model.Errorf(model.CodeInvalidArgument, "group_by=%q and step=%q need aggregates", request.GroupBy,
 			request.Step)
+	case request.OrderBy != nil && (*request.OrderBy < 0 || *request.OrderBy >= len(request.Aggregates)):
+		return model.Errorf(model.CodeInvalidArgument,
+			"order_by=%d is not the index, from 0, of one of the %d aggregates", *request.OrderBy, len(request.Aggregates))
 	case isAggregate && len(request.Fields) > 0:
 		return model.Errorf(model.CodeInvalidArgument, "fields=%q applies only to a query without aggregates",
 			request.Fields)
@@ -96,6 +100,21 @@ func findUngroupedStreamField(request *Request) string {
 	return ""
 }
 
+// checkClusterVersion refuses an aggregate that some nodes of epoch cannot compute.
+func checkClusterVersion(request *Request, epoch *catalog.Epoch) error {
+	for _, aggregate := range request.Aggregates {
+		if aggregate.Op == OpCountDistinct && epoch.ClusterVersion < model.Version050 {
+			return model.Errorf(model.CodeInvalidArgument,
+				"aggregate op=%q needs a snapshot from after admin finalize-upgrade", aggregate.Op)
+		}
+	}
+	return nil
+}
+
 func newPage(request *Request) kernel.Page {
-	return kernel.Page{Limit: cmp.Or(request.Limit, DefaultLimit), Descending: request.Order == OrderDescending}
+	page := kernel.Page{Limit: cmp.Or(request.Limit, DefaultLimit), Descending: request.Order == OrderDescending}
+	if request.OrderBy != nil {
+		page.RankMeasure, page.Descending = *request.OrderBy+1, request.Order != OrderAscending
+	}
+	return page
 }

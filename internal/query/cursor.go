@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -21,8 +22,9 @@ type cursor struct {
 	skipCount   int
 }
 
-func hashRequest(p *scan.Program, times model.TimeRange, isDescending bool) uint64 {
-	return xxh3.Hash(wire.Marshal([]any{xxh3.Hash128(p.Encoded).Lo, times.Start, times.End, isDescending}))
+func hashRequest(p *scan.Program, times model.TimeRange, page kernel.Page) uint64 {
+	data := wire.Marshal([]any{xxh3.Hash128(p.Encoded).Lo, times.Start, times.End, page.Descending})
+	return xxh3.Hash(data) + uint64(page.RankMeasure)
 }
 
 func (c cursor) encode() string {

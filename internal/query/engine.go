@@ -97,7 +97,7 @@ func NewEngine(options Options) *Engine {
 // Execute returns one page of the result of request.
 func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
 	requestShape, err := convertRequest(&request)
-	if err != nil {
+	if err := cmp.Or(err, checkClusterVersion(&request, snapshot.Epoch)); err != nil {
 		return nil, err
 	}
 	program, err := e.compileShape(requestShape)
@@ -105,7 +105,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 		return nil, err
 	}
 	times, page := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, newPage(&request)
-	next := cursor{snapshotID: snapshot.ID, requestHash: hashRequest(program, times, page.Descending)}
+	next := cursor{snapshotID: snapshot.ID, requestHash: hashRequest(program, times, page)}
 	if request.Cursor != "" {
 		previous, err := decodeCursor(request.Cursor)
 		switch {

@@ -145,6 +145,9 @@ func checkCounts(t *testing.T, c *testCluster, epochRows sealedRows, request Req
 	request.GroupBy, request.Aggregates = pickOne(c.random, nil, []string{"service"}), []Aggregate{
 		{Op: OpCount}, {Op: OpCount},
 	}
+	if request.OrderBy != nil {
+		*request.OrderBy %= len(request.Aggregates)
+	}
 	switch {
 	case request.Signal == model.Traces:
 		request.Aggregates[1].Filter = []Filter{

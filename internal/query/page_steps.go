@@ -22,7 +22,7 @@ func (c *coordinator) assemblePage(
 	for step := page; ; {
 		var stepRows []Row
 		stepRows, nextKey, nextSkipCount, err = c.readStep(ctx, times, step)
-		if admission.IsOverRequestLimit(err) && c.canWalkWildcard() {
+		if admission.IsOverRequestLimit(err) && c.canWalkWildcard() && page.RankMeasure == 0 {
 			rows, nextKey, err = c.assembleWildcardPage(ctx, times, page, pageMemory)
 			return rows, nextKey, 0, err
 		}
@@ -80,7 +80,7 @@ func (c *coordinator) readStep(
 // getMinStepLimit returns the limit of page if smaller steps would need as much memory.
 func (c *coordinator) getMinStepLimit(page kernel.Page) int {
 	if aggregation := c.program.Aggregation; aggregation != nil && (c.distinctSpans != nil || aggregation.IsWildcard() ||
-		len(aggregation.GroupBy) == 0 && aggregation.StepNanos == 0) {
+		page.RankMeasure > 0 || len(aggregation.GroupBy) == 0 && aggregation.StepNanos == 0) {
 		return page.Limit
 	}
 	return 1

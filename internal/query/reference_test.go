@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"math/big"
 	"math/rand/v2"
@@ -111,8 +112,9 @@ func generateRequest(random *rand.Rand) Request {
 		request.Aggregates = []Aggregate{
 			{Op: OpCount}, {Op: OpSum, Field: "attr.n"}, {Op: OpMax, Field: "attr.n"},
 			{Op: OpCount, Filter: []Filter{pickOne(random, filters...)}},
-			{Op: OpQuantile, Field: "attr.n", Q: new(0.9)},
+			{Op: OpCountDistinct, Field: "host"}, {Op: OpQuantile, Field: "attr.n", Q: new(0.9)},
 		}
+		request.OrderBy = pickOne(random, nil, nil, new(random.IntN(5)))
 	}
 	return request
 }
@@ -188,20 +190,30 @@ func removeReferenceCopies(rows []blocktest.Row, request Request) []blocktest.Ro
 func describeReference(rows []blocktest.Row, request Request) []string {
 	rows = removeReferenceCopies(selectReference(rows, request), request)
 	var lines []string
+	var valuesByLine map[string][]float64
 	if len(request.Aggregates) == 0 {
 		for _, row := range rows {
 			lines = append(lines, fmt.Sprintf("%020d [] []", row["time"]))
 		}
 	} else {
-		lines = describeReferenceGroups(rows, request)
+		valuesByLine = describeReferenceGroups(rows, request)
+		lines = slices.Collect(maps.Keys(valuesByLine))
 	}
-	if slices.Sort(lines); request.Order == OrderDescending {
+	if slices.Sort(lines); request.OrderBy != nil {
+		sign := 1.0
+		if request.Order == OrderAscending {
+			sign = -1
+		}
+		slices.SortStableFunc(lines, func(left, right string) int { // NaN is the least value of cmp.Compare.
+			return cmp.Compare(sign*valuesByLine[right][*request.OrderBy], sign*valuesByLine[left][*request.OrderBy])
+		})
+	} else if request.Order == OrderDescending {
 		slices.Reverse(lines)
 	}
 	return lines
 }
 
-func describeReferenceGroups(rows []blocktest.Row, request Request) []string {
+func describeReferenceGroups(rows []blocktest.Row, request Request) (valuesByLine map[string][]float64) {
 	groups := map[string][]blocktest.Row{}
 	step, _ := time.ParseDuration(cmp.Or(request.Step, "1000h"))
 	if request.Step == "" && len(request.GroupBy) == 0 {
@@ -218,24 +230,26 @@ func describeReferenceGroups(rows []blocktest.Row, request Request) []string {
 		key := fmt.Sprintf("%020d %v", row["time"].(int64)/int64(step)*int64(step), values)
 		groups[key] = append(groups[key], row)
 	}
-	var lines []string
+	valuesByLine = map[string][]float64{}
 	for key, members := range groups {
 		var sum big.Rat
+		hosts := map[any]bool{nil: true}
 		maximum, filteredCount := math.NaN(), 0.0
 		for _, row := range members {
 			if number, isNumber := getReferenceNumber(row["attr.n"]); isNumber {
 				sum.Add(&sum, new(big.Rat).SetFloat64(number))
 				maximum = slices.MaxFunc([]float64{maximum, number}, cmp.Compare)
 			}
+			hosts[row["host"]] = true
 			if matchReference(row, request.Aggregates[3].Filter) {
 				filteredCount++
 			}
 		}
 		roundedSum, _ := sum.Float64()
-		lines = append(lines,
-			fmt.Sprintf("%s %v", key, []float64{float64(len(members)), roundedSum, maximum, filteredCount}))
+		values := []float64{float64(len(members)), roundedSum, maximum, filteredCount, float64(len(hosts) - 1)}
+		valuesByLine[fmt.Sprintf("%s %v", key, values)] = values
 	}
-	return lines
+	return valuesByLine
 }
 
 // describeRow omits the quantile, which is approximate, and the fields of a record.

@@ -43,6 +43,8 @@ const (
 	OpMax      = kernel.OpMax
 	OpAvg      = kernel.OpAvg
 	OpQuantile = kernel.OpQuantile
+
+	OpCountDistinct = kernel.OpCountDistinct
 )
 
 // The values of Request.Order.
@@ -62,7 +64,8 @@ type Request struct {
 	Step       string // In a form of model.ParseDuration.
 	Aggregates []Aggregate
 	Fields     []string // Restricts record rows to time and these fields.
-	Order      string   // Default OrderAscending.
+	OrderBy    *int     // An index of Aggregates.
+	Order      string   // Default OrderAscending, or OrderDescending with OrderBy.
 	Limit      int      // Default DefaultLimit.
 	Cursor     string
 }
@@ -84,7 +87,7 @@ func (r Request) MarshalJSON() ([]byte, error) {
 	return json.Marshal(client.QueryRequest{
 		Snapshot: r.Snapshot, Signal: client.Signal(r.Signal.String()), Start: r.Start.UTC(), End: r.End.UTC(),
 		Filter: r.Filter, GroupBy: r.GroupBy, Step: r.Step, Aggregates: r.Aggregates, Fields: r.Fields,
-		Order: r.Order, Limit: r.Limit, Cursor: r.Cursor,
+		OrderBy: r.OrderBy, Order: r.Order, Limit: r.Limit, Cursor: r.Cursor,
 	})
 }
 
@@ -119,7 +122,7 @@ func (r *Request) decodeJSON(data []byte, now model.Time) error {
 	*r = Request{
 		Snapshot: body.Snapshot, Signal: signal, Start: start, End: end, Filter: body.Filter, GroupBy: body.GroupBy,
 		Step: body.Step, Aggregates: body.Aggregates, Fields: body.Fields, Order: body.Order, Limit: body.Limit,
-		Cursor: body.Cursor,
+		OrderBy: body.OrderBy, Cursor: body.Cursor,
 	}
 	return errors.Join(signalErr, startErr, endErr)
 }

@@ -176,6 +176,23 @@ func TestRowsHaveTheDocumentedJSON(t *testing.T) {
 			`{"group":{},"values":[4,4.5,1.5,1,"9007199254740993",2.5,3]}`,
 		},
 		{
+			"distinct values are those that form groups",
+			`"signal":"logs","aggregates":[{"op":"count_distinct","field":"attr.n"},{"op":"count_distinct","field":"attr.big"},` +
+				`{"op":"count_distinct","field":"attr.big","filter":[{"field":"service","op":"=","value":"b"}]}]`,
+			`{"group":{},"values":[3,2,0]}`,
+		},
+		{
+			"order by integers that are equal as floats",
+			`"signal":"logs","group_by":["severity"],"aggregates":[{"op":"max","field":"attr.big"}],"order_by":0,"order":"asc"`,
+			`{"group":{"severity":"warn"},"values":[9007199254740992]}{"group":{"severity":"error"},"values":["9007199254740993"]}` +
+				`{"group":{"severity":null},"values":[null]}`,
+		},
+		{
+			"wildcard ordered by its count",
+			`"signal":"logs","group_by":["resource.*"],"aggregates":[{"op":"count"}],"order_by":0,"limit":1`,
+			`{"group":{"resource.service.name":"b"},"values":[3]}`,
+		},
+		{
 			"no records",
 			`"signal":"logs","end":"0","aggregates":[{"op":"count"},{"op":"sum","field":"attr.n"},{"op":"max",` +
 				`"field":"attr.n"}]`,
@@ -244,6 +261,7 @@ func TestInvalidRequestsNameTheProblem(t *testing.T) {
 		`{"signal":"logs","step":"0s","aggregates":[{"op":"count"}]}`:                  `step="0s"`,
 		`{"signal":"logs","aggregates":[{"op":"median","field":"attr.n"}]}`:            `op="median"`,
 		`{"signal":"logs","aggregates":[{"op":"sum"}]}`:                                "needs a field",
+		`{"signal":"logs","aggregates":[{"op":"count"}],"order_by":1}`:                 "order_by=1",
 		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n"}]}`:          "needs q",
 		`{"signal":"logs","aggregates":[{"op":"quantile","field":"attr.n","q":99}]}`:   "q=99",
 		`{"signal":"logs","group_by":["attr.*","host"],"aggregates":[{"op":"count"}]}`: "has a wildcard",

@@ -70,7 +70,7 @@ func listColumns(request *query.Request) []column {
 		if aggregate.Op == query.OpQuantile {
 			name = fmt.Sprintf("p%.6g", *aggregate.Q*100)
 		}
-		if aggregate.Op == query.OpCount {
+		if aggregate.Op == query.OpCount || aggregate.Op == query.OpCountDistinct {
 			valueType = typeInteger
 		}
 		addColumn(strings.TrimSuffix(name+"_"+aggregate.Field, "_"), valueType)

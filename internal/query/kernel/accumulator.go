@@ -19,6 +19,7 @@ type accumulator struct {
 	sums       []exact.Sum
 	extremes   []number // Valid where the count is positive.
 	histograms []exact.Histogram
+	distincts  []exact.Distinct
 	bins       []exact.Bin // A buffer of add.
 }
 
@@ -34,6 +35,8 @@ func resetAccumulators(buffer []accumulator, aggregation *Aggregation) []accumul
 
 func (a *accumulator) removeGroups() {
 	a.counts, a.sums, a.extremes, a.histograms = a.counts[:0], a.sums[:0], a.extremes[:0], a.histograms[:0]
+	clear(a.distincts)
+	a.distincts = a.distincts[:0]
 }
 
 // addGroup appends a group without input.
@@ -50,10 +53,13 @@ func (a *accumulator) addGroup() {
 	case OpQuantile:
 		a.histograms, _ = extend(a.histograms, 1)
 		a.histograms[group].Reset()
+	case OpCountDistinct:
+		a.distincts, _ = extend(a.distincts, 1)
 	}
 }
 
-// add adds rowCount inputs of one kind. The values of a count, if it has any, are weights.
+// add adds rowCount inputs of one kind. The values of a count, if it has any, are weights, and those of a distinct
+// count are hashes.
 func (a *accumulator) add(group uint32, kind byte, rowCount uint32, values []int64) {
 	switch {
 	case kind == inputAbsent:
@@ -69,6 +75,10 @@ func (a *accumulator) add(group uint32, kind byte, rowCount uint32, values []int
 		a.bins = block.Resize(a.bins, len(values))
 		convertToBins(a.bins, kind, values)
 		a.histograms[group].AddBins(a.bins)
+	case len(a.distincts) > 0:
+		for _, hash := range values {
+			a.distincts[group].AddHash(uint64(hash))
+		}
 	case len(a.extremes) > 0:
 		for _, value := range values {
 			a.addExtreme(group, number{value, kind == inputFloat})
@@ -105,6 +115,8 @@ func (a *accumulator) appendEncoded(buffer []byte, group uint32) []byte {
 		return a.sums[group].AppendEncoded(buffer)
 	case len(a.histograms) > 0:
 		return a.histograms[group].AppendEncoded(buffer)
+	case len(a.distincts) > 0:
+		return a.distincts[group].AppendEncoded(buffer)
 	case len(a.extremes) > 0 && a.counts[group] > 0:
 		return binary.AppendVarint(append(buffer, byte(a.extremes[group].toValue().Type)), a.extremes[group].bits)
 	default:
@@ -119,6 +131,8 @@ func (a *accumulator) mergeEncoded(reader *wire.Reader, group uint32) {
 		a.sums[group].MergeEncoded(reader)
 	case len(a.histograms) > 0:
 		a.histograms[group].MergeEncoded(reader)
+	case len(a.distincts) > 0:
+		a.distincts[group].MergeEncoded(reader)
 	case len(a.extremes) > 0 && count > 0:
 		a.addExtreme(group, number{isFloat: block.Type(reader.ReadUvarint()) == block.Float, bits: reader.ReadVarint()})
 	}
@@ -128,47 +142,54 @@ func (a *accumulator) mergeEncoded(reader *wire.Reader, group uint32) {
 func (a *accumulator) getSizeBytes() int64 {
 	const limbBytes = 32
 	sizeBytes := int64(8*len(a.counts) + 16*len(a.extremes) + (int(unsafe.Sizeof(exact.Sum{}))+limbBytes)*len(a.sums) +
-		int(unsafe.Sizeof(exact.Histogram{}))*len(a.histograms))
+		int(unsafe.Sizeof(exact.Histogram{}))*len(a.histograms) + int(unsafe.Sizeof(exact.Distinct{}))*len(a.distincts))
 	// maxSampleCount keeps the cost of an estimate independent of the number of groups.
 	const maxSampleCount = 256
-	stride := len(a.histograms)/maxSampleCount + 1
+	stride := len(a.counts)/maxSampleCount + 1
 	for group := 0; group < len(a.histograms); group += stride {
 		sizeBytes += int64(stride) * a.histograms[group].GetSizeBytes()
+	}
+	for group := 0; group < len(a.distincts); group += stride {
+		sizeBytes += int64(stride) * a.distincts[group].GetSizeBytes()
 	}
 	return sizeBytes
 }
 
-// appendResult appends the JSON value of group and returns it as a float. Without input, that is NaN and null,
-// except for a count and a sum.
-func (a *accumulator) appendResult(buffer []byte, group uint32, quantile float64) ([]byte, float64) {
-	var result number
+// getResult returns the value of group. Without input, that is NaN, except for a count and a sum.
+func (a *accumulator) getResult(group uint32, quantile float64) (result number) {
 	switch count := a.counts[group]; {
 	case a.Op == OpCount:
 		result.bits = int64(count)
+	case a.Op == OpCountDistinct:
+		result.bits = a.distincts[group].GetCount()
 	case a.Op == OpSum:
 		var isInt bool
-		result.bits, isInt = a.sums[group].GetInt()
-		if isInt {
-			break
+		if result.bits, isInt = a.sums[group].GetInt(); !isInt {
+			result = newFloatNumber(a.sums[group].GetQuotient(1))
 		}
-		sum := a.sums[group].GetQuotient(1)
-		if integer := a.sums[group].GetBigInt(); integer != nil {
-			return AppendJSONString(buffer, integer.String()), sum
-		}
-		result = newFloatNumber(sum)
 	case a.Op == OpQuantile:
 		result = newFloatNumber(a.histograms[group].GetQuantile(quantile))
-		if result.isNaN() {
-			return append(buffer, "null"...), math.NaN()
-		}
 	case count == 0:
-		return append(buffer, "null"...), math.NaN()
+		result = newFloatNumber(math.NaN())
 	case a.Op == OpAvg:
 		result = newFloatNumber(a.sums[group].GetQuotient(count))
 	default:
 		result = a.extremes[group]
 	}
-	result = result.normalize()
+	return result.normalize()
+}
+
+// appendResult appends the JSON value of group, which is null without input, and returns getResult as a float.
+func (a *accumulator) appendResult(buffer []byte, group uint32, quantile float64) ([]byte, float64) {
+	result := a.getResult(group, quantile)
+	if a.Op == OpSum && math.Abs(result.toFloat()) >= 1<<63 {
+		if integer := a.sums[group].GetBigInt(); integer != nil {
+			return AppendJSONString(buffer, integer.String()), result.toFloat()
+		}
+	}
+	if result.isNaN() && (a.Op == OpQuantile || a.counts[group] == 0) {
+		return append(buffer, "null"...), math.NaN()
+	}
 	return appendJSON(buffer, result.toValue()), result.toFloat()
 }
 

@@ -18,6 +18,8 @@ const (
 	OpMax      = "max"
 	OpAvg      = "avg"
 	OpQuantile = "quantile"
+	// OpCountDistinct needs model.Version050.
+	OpCountDistinct = "count_distinct"
 )
 
 // MaxWildcardValues is the number of distinct values above which a wildcard group-by omits a field.
@@ -104,9 +106,9 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 func compileMeasure(signal model.Signal, measure Measure) (result compiledMeasure, err error) {
 	result.Measure = measure
 	switch {
-	case !slices.Contains([]string{OpCount, OpSum, OpMin, OpMax, OpAvg, OpQuantile}, measure.Op):
+	case !slices.Contains([]string{OpCount, OpCountDistinct, OpSum, OpMin, OpMax, OpAvg, OpQuantile}, measure.Op):
 		return result, model.Errorf(model.CodeInvalidArgument,
-			"aggregate op=%q is not supported: expected count, sum, min, max, avg or quantile", measure.Op)
+			"aggregate op=%q is not supported: expected count, count_distinct, sum, min, max, avg or quantile", measure.Op)
 	case measure.Field == "" && measure.Op != OpCount:
 		return result, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs a field", measure.Op)
 	case !(measure.Quantile >= 0 && measure.Quantile <= 1):

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -250,6 +252,9 @@ func (e *Evaluator) resolveInput(measure *compiledMeasure, source *block.Block, 
 				kinds[position] = inputInt
 			}
 		}
+	case measure.Op == OpCountDistinct:
+		input.values = block.Resize(input.values, len(rows))
+		e.resolveHashes(measure.field, source, rows, kinds, input.values)
 	default:
 		input.values = block.Resize(input.values, len(rows))
 		e.resolveNumbers(measure.field, source, rows, kinds, input.values)
@@ -262,6 +267,21 @@ func (e *Evaluator) resolveInput(measure *compiledMeasure, source *block.Block, 
 		}
 	}
 	input.kinds = kinds
+}
+
+// resolveHashes is resolveNumbers for the hashes of the values of f. Values that share a group have the same hash.
+func (e *Evaluator) resolveHashes(f *field, source *block.Block, rows, kinds []uint32, hashes []int64) {
+	g, fieldValues := &e.grouping, e.resolve(f, source, rows)
+	g.values = block.Resize(g.values, len(fieldValues.values))
+	for id := range fieldValues.values {
+		g.partial = appendKeyValue(g.partial[:0], &fieldValues.values[id])
+		g.values[id] = int64(xxh3.Hash(g.partial))
+	}
+	for position, id := range fieldValues.ids {
+		if !isNull(&fieldValues.values[id]) {
+			kinds[position], hashes[position] = inputInt, g.values[id]
+		}
+	}
 }
 
 // countRows sets g.ends to the number of rows up to and including each group.

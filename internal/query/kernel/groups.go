@@ -50,6 +50,9 @@ func (t *Table) listPageGroups(page Page) (groups []uint32, nextKey []byte) {
 		// As in SQL, an aggregate without groups has one row even if there are no records.
 		t.findOrAddGroup(nil)
 	}
+	if page.RankMeasure > 0 {
+		return t.listRankedGroups(page)
+	}
 	groups = t.selectGroups(&page, page.Limit+1).List()
 	sortKeys(&t.groups.keys, groups, make([]uint64, len(groups)), 0)
 	if page.Descending {

@@ -14,6 +14,8 @@ type Page struct {
 	Descending bool
 	AfterKey   []byte // The group or record key of the last row of the previous page.
 	SkipCount  int    // The number of records with AfterKey on previous pages.
+	// RankMeasure, unless zero, is 1 plus the index of the measure that orders the groups. Only the coordinator has it.
+	RankMeasure int `cbor:"-"`
 }
 
 // CompareKeys compares group or record keys in the order of the result.
