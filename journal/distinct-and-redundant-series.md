@@ -40,8 +40,16 @@ the two copies can be on different nodes. Rollups cannot look ahead: a point cou
 A failover therefore looks like one missed scrape, and loses no increase. In 30 random histories, every cell outside the reported gaps equals that
 from the rows, and healthy pairs with up to 5 s of delay cause no gap.
 
-Cells of release 0.4.0 count both servers, which would read as halved traffic after the upgrade. Raising the rollups' format version would rebuild everything,
-so only the metric cells of services with replica labels become gaps.
+Cells of release 0.4.0 count both servers, which would read as halved traffic after the upgrade. They do not tell which services have a pair.
+
+| Option | Outcome |
+|---|---|
+| Raise the rollups' format version | Not built. Every cluster would rebuild 8 days of metrics from rows, and lose the older cells. |
+| Make gaps for a service when its next scrape shows a replica label | Built first, and wrong. A pair that was silent kept its doubled cells, and upgraded nodes answered a pinned investigation by another rule than the others (scores of 0.98 and 0.99). |
+| Read all series indexes at the upgrade | Not built: 12 million parts at the full load. |
+| **Follow the epoch's cluster version, and check old cells at their first read** | Chosen. The series indexes of the read's times name the services with a pair, and only their cells become gaps. |
+
+The first read of each old 5 minutes therefore opens their parts, once per node. A new node copies unchecked cells with their mark. The bucket's copy lists them as gaps.
 
 Runs with real processes found what the unit tests had not:
 
@@ -49,8 +57,6 @@ Runs with real processes found what the unit tests had not:
   A decrease is now skew only if it is under half, and the other server's own samples show no reset.
 - After an upgrade from 0.4.0, a report said "fell from 80/s to 8/s" where the truth was 40/s. The first guess was that the rollups' gaps were filled from a peer
   with doubled cells. The code allowed that, and they now come from rows, but the cause was the cache of evidence queries, whose key lacked the cluster version.
-- Still open: until its rollups are rebuilt, a pair counts twice in detection, so the scores of a report that is pinned during the roll can change (0.98 and 0.99).
-  Reading such services from rows until finalization would fix that, but make their investigations expensive for the whole roll. It was not built.
 
 `replica`, Thanos's example label, is not recognized: database exporters use it for different things, and merging those would be a wrong answer.
 

@@ -174,7 +174,7 @@ func (f *follower) applyPartials(tools *workspace, r *replica, positions []*posi
 				partials, remaining = append(partials, remaining[0].Partial), remaining[1:]
 			}
 			key := serviceKey{first.tenant, first.Service}
-			combinedPieces, gap, err := r.counters.appendPieces(pieces[:0], &tools.combiner, key, partials)
+			combinedPieces, gap, err := r.counters.appendPieces(pieces[:0], &tools.combiner, key, partials, next)
 			if err != nil {
 				return err
 			}
@@ -186,7 +186,6 @@ func (f *follower) applyPartials(tools *workspace, r *replica, positions []*posi
 				return err
 			}
 		}
-		gaps = append(gaps, r.counters.listUpgradeGaps(f.options.Catalog.State().GetNewestEpoch(), r.getNewestView)...)
 		if hasRows {
 			delta = tools.builder.BuildDelta()
 		}

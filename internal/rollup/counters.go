@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -27,18 +26,13 @@ type counterState struct {
 	mutex    sync.Mutex
 	services map[serviceKey]*serviceCounters
 	horizons map[string]int64 // By tenant: the summary.Streams.HorizonNanos of the other services.
-
-	// SealedAt and LeaseTime of the last epoch before model.Version050. The first is 0 once listUpgradeGaps is done.
-	oldVersionTime  int64
-	oldVersionLease time.Duration
 }
 
 type serviceKey struct{ tenant, service string }
 
 type serviceCounters struct {
 	summary.Streams
-	endNanos        int64 // Exceeds the time of each point that Streams has seen.
-	upgradeGapCount int
+	endNanos int64 // Exceeds the time of each point that Streams has seen.
 }
 
 func (c *counterState) getHorizonLocked(tenant string) int64 {
@@ -67,13 +61,14 @@ func (c *counterState) getServiceLocked(key serviceKey) *serviceCounters {
 	return c.services[key]
 }
 
-// appendPieces combines the partials that one epoch adds to a service. gap is nil unless their increases can be wrong.
+// appendPieces combines the partials that next adds to a service. gap is nil unless their increases can be wrong.
 func (c *counterState) appendPieces(
-	pieces []summary.Piece, combiner *summary.Combiner, key serviceKey, partials []summary.Partial,
+	pieces []summary.Piece, combiner *summary.Combiner, key serviceKey, partials []summary.Partial, next *position,
 ) (_ []summary.Piece, gap *segment.Region, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	service := c.getServiceLocked(key)
+	service.CountsEachReplica = !next.MergesServers
 	pieces, err = combiner.AppendPieces(pieces, partials, &service.Streams, summary.MinuteNanos)
 	for _, partial := range partials {
 		service.endNanos = max(service.endNanos, partial.Times.End)
@@ -89,56 +84,13 @@ func (c *counterState) appendPieces(
 	return pieces, gap, err
 }
 
-// listUpgradeGaps returns, for each service with replicas, the cells in which release 0.4.0 has counted each of
-// them. It looks for such services until their series must have had a point after the upgrade.
-func (c *counterState) listUpgradeGaps(latest *catalog.Epoch, getView func() view) (gaps []*segment.Region) {
+// forgetPointsBefore states that the streams of a service can lack the points before endNanos that it has seen.
+func (c *counterState) forgetPointsBefore(key serviceKey, endNanos int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case latest == nil:
-		return nil
-	case latest.ClusterVersion < model.Version050:
-		c.oldVersionTime, c.oldVersionLease = latest.SealedAt, latest.LeaseTime
-	case c.oldVersionTime == 0:
-		return nil
+	if service := c.services[key]; service != nil {
+		service.HorizonNanos = max(service.HorizonNanos, min(service.endNanos, endNanos))
 	}
-	// Until the upgrade is finalized, the rebuild can use nodes of that release, so a second one follows it.
-	expectedGapCount := 1
-	if latest.ClusterVersion >= model.Version050 {
-		expectedGapCount = 2
-	}
-	for key, service := range c.services {
-		if len(service.Replicas) > 0 && service.upgradeGapCount < expectedGapCount {
-			service.upgradeGapCount = expectedGapCount
-			var times segment.TimeSet
-			for _, cells := range getView().segments {
-				times = times.Union(cells.Extents[key.tenant])
-			}
-			if times = times.Intersect(getTimesBefore(c.oldVersionTime)); len(times) > 0 {
-				gaps = append(gaps, newGap(key.tenant, key.service, summary.HealthMetrics, times.Simplify()))
-			}
-		}
-	}
-	if latest.LeaseTime-c.oldVersionLease > streamIdleTime {
-		c.oldVersionTime = 0
-	}
-	return gaps
-}
-
-// isUpgradingReplicas reports whether other nodes can have cells of service, which can be segment.AllServices, in which
-// release 0.4.0 has counted each of its replicas.
-func (c *counterState) isUpgradingReplicas(tenant, service string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.oldVersionTime == 0 {
-		return false
-	}
-	for key, counters := range c.services {
-		if key.tenant == tenant && (service == segment.AllServices || service == key.service) && len(counters.Replicas) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // raiseHorizons states that each tenant can have unseen points before its element of horizons.
@@ -157,10 +109,8 @@ func (c *counterState) raiseHorizons(horizons map[string]int64) {
 
 // storedCounters is a counterState in a manifest.
 type storedCounters struct {
-	Horizons        map[string]int64 `cbor:"1,keyasint"`
-	Services        []storedStreams  `cbor:"2,keyasint"`
-	OldVersionTime  int64            `cbor:"3,keyasint,omitempty"`
-	OldVersionLease time.Duration    `cbor:"4,keyasint,omitempty"`
+	Horizons map[string]int64 `cbor:"1,keyasint"`
+	Services []storedStreams  `cbor:"2,keyasint"`
 }
 
 type storedStreams struct {
@@ -176,7 +126,7 @@ type storedStreams struct {
 func (c *counterState) captureState() storedCounters {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	storedState := storedCounters{maps.Clone(c.horizons), nil, c.oldVersionTime, c.oldVersionLease}
+	storedState := storedCounters{Horizons: maps.Clone(c.horizons)}
 	for key, service := range c.services {
 		replicas := maps.Clone(service.Replicas)
 		for id, states := range replicas {
@@ -193,7 +143,6 @@ func (c *counterState) restoreState(storedState storedCounters) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.horizons = storedState.Horizons
-	c.oldVersionTime, c.oldVersionLease = storedState.OldVersionTime, storedState.OldVersionLease
 	for _, streams := range storedState.Services {
 		service := c.getServiceLocked(serviceKey{streams.Tenant, streams.Service})
 		service.HorizonNanos, service.endNanos = streams.HorizonNanos, streams.EndNanos

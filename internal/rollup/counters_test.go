@@ -1,15 +1,12 @@
 package rollup
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
-	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -76,9 +73,8 @@ func (c *testCluster) appendReplicaPoints(offset time.Duration) {
 	}
 }
 
-func TestReplicasOfASeriesSurviveARestartAndAnUpgrade(t *testing.T) {
+func TestReplicasOfASeriesSurviveARestart(t *testing.T) {
 	c := newTestCluster(t, 1)
-	c.appendPoint(findColocatedService(testTenants[0], "api"), -time.Minute)
 	for offset := -5 * time.Minute; offset < 0; offset += 30 * time.Second {
 		c.appendReplicaPoints(offset)
 		if offset == -2*time.Minute {
@@ -88,38 +84,4 @@ func TestReplicasOfASeriesSurviveARestartAndAnUpgrade(t *testing.T) {
 	}
 	c.completeAll()
 	c.verifyStoredReads()
-	r := c.stores[0].replicas[GetPartition(testTenants[0], "api")].Load()
-	finalizedEpoch := &catalog.Epoch{ClusterVersion: model.Version050}
-	r.counters.oldVersionTime = c.nowNanos
-	gaps := r.counters.listUpgradeGaps(finalizedEpoch, r.getNewestView)
-	if len(gaps) != 1 || gaps[0].Service != "api" || !gaps[0].Times.GetBounds().Contains(c.nowNanos-int64(time.Minute)) {
-		t.Fatalf("gaps=%v after the upgrade, expected the earlier cells of the service with replicas", gaps)
-	}
-	planner := rebuildPlanner{rebuilder: c.stores[0].rebuilder, peers: map[Partition][]peerReplica{
-		r.partition: {{node: model.Peer{ID: 2}, floors: c.stores[0].floors.Load()}},
-	}}
-	if jobs := planner.planGap(r.partition, gaps, gaps[0], segment.FinestLayers); len(jobs) != 1 || !jobs[0].usesRows {
-		t.Errorf("jobs=%+v, expected one that reads rows, because the peer's cells can count both replicas", jobs)
-	}
-	if gaps := r.counters.listUpgradeGaps(finalizedEpoch, r.getNewestView); len(gaps) > 0 {
-		t.Errorf("gaps=%v in the next epoch, expected none", gaps)
-	}
-}
-
-// The cells and the counter state of release 0.4.0 do not tell which series have replicas.
-func TestUpgradeDiscardsDoubledCellsBeforeTheNextScrape(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.appendReplicaPoints(-2 * time.Minute)
-	c.appendReplicaPoints(-time.Minute)
-	c.completeAll()
-	r := c.stores[0].replicas[GetPartition(testTenants[0], "api")].Load()
-	oldState := r.counters.captureState()
-	oldState.OldVersionTime, oldState.Services[0].Replicas = c.nowNanos, nil
-	var counters counterState
-	counters.restoreState(oldState)
-	var violation error
-	if len(counters.listUpgradeGaps(&catalog.Epoch{ClusterVersion: model.Version050}, r.getNewestView)) == 0 {
-		violation = errors.New("the cells that count both replicas stay in use")
-	}
-	knownbugtest.ExpectFailure(t, "upgraded_pair_counts_twice", violation)
 }

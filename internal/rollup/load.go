@@ -32,6 +32,7 @@ func (s *Store) loadReplicas(ctx context.Context) {
 		r := newReplica(state.Partition)
 		r.position, r.views[0].epoch, r.views[0].gaps = &state.Position, state.Position.Epoch, state.Gaps
 		r.changes, r.firstEpoch = state.Changes, state.FirstEpoch
+		r.unchecked.Store(&state.Unchecked)
 		r.downloadState.Store(downloadPending)
 		r.counters.restoreState(state.Counters)
 		for _, file := range state.Files {

@@ -41,6 +41,7 @@ type replicaState struct {
 	Changes    map[string][]change   `cbor:"5,keyasint"`
 	Counters   storedCounters        `cbor:"6,keyasint"`
 	FirstEpoch model.EpochNumber     `cbor:"7,keyasint"`
+	Unchecked  uncheckedTimes        `cbor:"8,keyasint,omitempty"`
 }
 
 // captureState returns the state of r without Files, and its segments. It first discards the changes and the gaps that
@@ -70,7 +71,7 @@ func (c *checkpointer) captureState(r *replica) (replicaState, segment.List) {
 		r.firstEpoch = oldest.Number
 	}
 	segments := newest.segments
-	state.FirstEpoch = r.firstEpoch
+	state.FirstEpoch, state.Unchecked = r.firstEpoch, r.getUnchecked()
 	r.mutex.Unlock()
 	state.Counters = r.counters.captureState()
 	return state, segments

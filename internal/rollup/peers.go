@@ -18,18 +18,19 @@ const (
 
 // gapsResponse is the cells that the current replicas of a node lack.
 type gapsResponse struct {
-	Gaps   map[Partition]segment.Regions `cbor:"1,keyasint"`
-	Floors layerFloors                   `cbor:"2,keyasint"`
+	Gaps      map[Partition]segment.Regions `cbor:"1,keyasint"`
+	Floors    layerFloors                   `cbor:"2,keyasint"`
+	Unchecked map[Partition]uncheckedTimes  `cbor:"3,keyasint,omitempty"`
 }
 
 func (s *replicaSet) handleGaps(_ context.Context, partitions []Partition) (gapsResponse, error) {
-	gaps := map[Partition]segment.Regions{}
+	gaps, unchecked := map[Partition]segment.Regions{}, map[Partition]uncheckedTimes{}
 	for _, r := range s.listCurrentReplicas() {
 		if slices.Contains(partitions, r.partition) {
-			gaps[r.partition] = r.getNewestView().gaps
+			unchecked[r.partition], gaps[r.partition] = r.getUnchecked(), r.getNewestView().gaps
 		}
 	}
-	return gapsResponse{gaps, *s.floors.Load()}, nil
+	return gapsResponse{gaps, *s.floors.Load(), unchecked}, nil
 }
 
 // peerReplica is another node's replica of a partition.
@@ -39,6 +40,7 @@ type peerReplica struct {
 	floors *layerFloors
 	// isPreferred is true if the node ranks above this one. It then rebuilds from rows, and this one copies the result.
 	isPreferred bool
+	unchecked   uncheckedTimes
 }
 
 // listPeerReplicas returns the reachable other replicas of the partitions of replicas.
@@ -65,7 +67,8 @@ func (s *replicaSet) listPeerReplicas(ctx context.Context, replicas []*replica) 
 			defer mutex.Unlock()
 			for partition, gaps := range response.Gaps {
 				isPreferred := current.findRank(partition, node.ID) < current.findRank(partition, s.self.ID)
-				peers[partition] = append(peers[partition], peerReplica{node, gaps, &response.Floors, isPreferred})
+				peers[partition] = append(peers[partition],
+					peerReplica{node, gaps, &response.Floors, isPreferred, response.Unchecked[partition]})
 			}
 		})
 	}

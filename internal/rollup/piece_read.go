@@ -67,11 +67,12 @@ func (l *serviceList) reset() {
 // pieceRead finds the pieces of scopes in this node's replicas, in those of other nodes, or in the rows.
 type pieceRead struct {
 	*Reader
-	snapshot   catalog.Snapshot
-	ranges     []layerRange
-	metricName string // See Request.
-	isRebuild  bool
-	isRetry    bool // See retryOnStandbys.
+	snapshot        catalog.Snapshot
+	ranges          []layerRange
+	metricName      string // See Request.
+	isRebuild       bool
+	isRetry         bool // See retryOnStandbys.
+	copiesUnchecked bool // See rebuildSource.isUnchecked.
 	// visit is called once for each service, concurrently. The pieces are valid only during the call.
 	visit func(*workspace, servicePieces) error
 	// readLocal, if set, replaces readReplica.
@@ -115,6 +116,9 @@ func (p *pieceRead) needsRows() bool {
 // readStored reads the scopes for which a replica of this node has no gap, and returns the others.
 func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining []scope, err error) {
 	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number, maxEpochWait); err != nil {
+		return nil, err
+	}
+	if err := p.checkCells(ctx, scopes); err != nil {
 		return nil, err
 	}
 	local, remaining := p.selectLocalScopes(scopes)
@@ -246,6 +250,9 @@ func (p *pieceRead) planAfterFill(
 		return nil, err
 	}
 	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number, maxFollowLag); err != nil {
+		return nil, err
+	}
+	if err := p.checkCells(ctx, scopes); err != nil {
 		return nil, err
 	}
 	return p.store.fillGaps(ctx, p.snapshot.Tenant, planScopes)

@@ -41,7 +41,11 @@ func (p *pieceRead) planScope(selectedScope scope, references *segment.Reference
 	var views []view
 	var floors layerFloors
 	if p.store != nil {
+		unchecked := p.listUncheckedGaps(selectedScope.Partition) // A check adds gaps to the views before it ends.
 		views, floors = p.store.listViews(p.snapshot, selectedScope.Partition, references)
+		for index := range views {
+			views[index].gaps = views[index].gaps.Add(unchecked...)
+		}
 	}
 	plans := []cellPlan{p.planCells(views, &floors, selectedScope)}
 	for index := 0; index < len(views) && selectedScope.Service == segment.AllServices; index++ {

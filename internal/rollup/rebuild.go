@@ -26,6 +26,7 @@ type rebuildSource struct {
 	layers      segment.Layers // At most one of each table.
 	isPartition bool
 	usesRows    bool
+	isUnchecked bool       // The cells of node are copied without a check, and are unchecked afterwards.
 	node        model.Peer // Has the cells. If zero, they are derived from finer layers or from rows.
 }
 
@@ -130,11 +131,22 @@ func (b *rebuilder) rebuildCells(ctx context.Context, j *rebuildJob, times model
 	if len(scopes) == 0 {
 		return nil
 	}
+	// A snapshot of an earlier cluster version must not see cells that follow the present rule.
+	changesRule := j.layers&segment.GetLayers(summary.HealthMetrics) != 0 &&
+		mergesServers(epoch) != mergesServers(b.options.Catalog.State().GetOldestEpoch())
+	for _, r := range replicas {
+		if changesRule {
+			r.markChanged(j.tenant, segment.TimeSet{times})
+		}
+		if j.isUnchecked {
+			r.markUnchecked(j.tenant, segment.TimeSet{times})
+		}
+	}
 	var mutex sync.Mutex
 	var builders [PartitionCount]segment.Builder
 	read := pieceRead{
 		Reader: b.reader, snapshot: catalog.Snapshot{Tenant: j.tenant, Epoch: epoch}, isRebuild: true,
-		ranges: []layerRange{{j.layers, times}},
+		ranges: []layerRange{{j.layers, times}}, copiesUnchecked: j.isUnchecked,
 	}
 	memory := admission.NewAccount(ctx)
 	defer memory.Close()

@@ -85,7 +85,8 @@ func (p *rebuildPlanner) planGap(
 	for layer := range (gap.Layers & layers).All() {
 		p.assignSources(partition, gaps, gapLayer{gap, layer}, func(source rebuildSource, times segment.TimeSet) {
 			for _, job := range jobs {
-				if job.node == source.node && job.usesRows == source.usesRows && slices.Equal(job.times, times) {
+				if job.node == source.node && job.usesRows == source.usesRows &&
+					job.isUnchecked == source.isUnchecked && slices.Equal(job.times, times) {
 					job.layers |= 1 << layer
 					return
 				}
@@ -95,15 +96,6 @@ func (p *rebuildPlanner) planGap(
 		})
 	}
 	return jobs
-}
-
-// listSourcePeers returns the other replicas from which the cells of gap may be copied.
-func (p *rebuildPlanner) listSourcePeers(partition Partition, gap gapLayer) []peerReplica {
-	r := p.replicas[partition].Load()
-	if r != nil && gap.layer.GetTable() == summary.HealthMetrics && r.counters.isUpgradingReplicas(gap.Tenant, gap.Service) {
-		return nil
-	}
-	return p.peers[partition]
 }
 
 // assignSources prefers the next finer layer, then another replica, and then the rows.
@@ -127,8 +119,12 @@ func (p *rebuildPlanner) assignSources(
 	if !isFinest {
 		takeTimes(rebuildSource{}, remaining.Subtract(gap.findLackingCells(gaps, &floors, gap.layer-1)))
 	}
-	for _, peer := range p.listSourcePeers(partition, gap) {
+	for _, peer := range p.peers[partition] {
 		lacking := gap.findLackingCells(peer.gaps, peer.floors, gap.layer)
+		if gap.Service == segment.AllServices { // A check would read the series index of each part of the history.
+			unchecked := remaining.Intersect(gap.alignTimes(peer.unchecked[gap.Tenant]))
+			takeTimes(rebuildSource{node: peer.node, isUnchecked: true}, unchecked.Subtract(lacking))
+		}
 		takeTimes(rebuildSource{node: peer.node}, remaining.Subtract(lacking))
 		isLeftToPeer = isLeftToPeer || peer.isPreferred && !p.isExhaustive && p.demand == nil
 	}

@@ -21,14 +21,15 @@ const piecesMethod = "rollup.pieces.v1"
 // piecesRequest asks a node for a pieceRead. The response is length-prefixed CBOR values: a servicePieces for each
 // service, an empty value, and the scopes that the node has not read.
 type piecesRequest struct {
-	Tenant       string            `cbor:"1,keyasint"`
-	Epoch        model.EpochNumber `cbor:"2,keyasint"`
-	CatalogIndex uint64            `cbor:"3,keyasint"` // Of Epoch.
-	Scopes       []scope           `cbor:"4,keyasint"`
-	Ranges       []layerRange      `cbor:"5,keyasint"`
-	UsesRows     bool              `cbor:"6,keyasint"` // Otherwise the node skips the scopes with a gap.
-	MetricName   string            `cbor:"7,keyasint"`
-	IsRetry      bool              `cbor:"8,keyasint,omitempty"`
+	Tenant          string            `cbor:"1,keyasint"`
+	Epoch           model.EpochNumber `cbor:"2,keyasint"`
+	CatalogIndex    uint64            `cbor:"3,keyasint"` // Of Epoch.
+	Scopes          []scope           `cbor:"4,keyasint"`
+	Ranges          []layerRange      `cbor:"5,keyasint"`
+	UsesRows        bool              `cbor:"6,keyasint"` // Otherwise the node skips the scopes with a gap.
+	MetricName      string            `cbor:"7,keyasint"`
+	IsRetry         bool              `cbor:"8,keyasint,omitempty"`
+	CopiesUnchecked bool              `cbor:"9,keyasint,omitempty"`
 }
 
 func newPiecesRequest(snapshot catalog.Snapshot, scopes []scope, ranges []layerRange) piecesRequest {
@@ -94,6 +95,7 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []scope, usesRows bool) ([]scope, error) {
 	request := newPiecesRequest(p.snapshot, scopes, p.ranges)
 	request.UsesRows, request.MetricName, request.IsRetry = usesRows, p.metricName, p.isRetry
+	request.CopiesUnchecked = p.copiesUnchecked
 	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
 	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil && !query.IsUnreadable(err) {
 		if !usesRows { // Otherwise the object store can be the cause.
@@ -144,7 +146,7 @@ func (s *Store) newRemoteRead(ctx context.Context, request *piecesRequest) (*pie
 	}
 	return &pieceRead{
 		Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges, metricName: request.MetricName,
-		isRetry: request.IsRetry,
+		isRetry: request.IsRetry, copiesUnchecked: request.CopiesUnchecked,
 	}, nil
 }
 

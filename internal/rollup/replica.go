@@ -21,10 +21,11 @@ type position struct {
 	Cuts          []uint64          `cbor:"3,keyasint"`
 	ImportCount   int               `cbor:"4,keyasint"`           // An import adds rows that no log has.
 	RecoveryEpoch model.EpochNumber `cbor:"5,keyasint,omitempty"` // See catalog.Epoch.
+	MergesServers bool              `cbor:"6,keyasint,omitempty"` // See mergesServers.
 }
 
 func newPosition(epoch *catalog.Epoch, importCount int) *position {
-	return &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount, epoch.RecoveryEpoch}
+	return &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount, epoch.RecoveryEpoch, mergesServers(epoch)}
 }
 
 // canReach reports whether next is at most maxLag newer than p, and adds only rows that the logs have had.
@@ -64,6 +65,7 @@ type replica struct {
 	// attachedEpoch is that of the last attachment. Another replica knows the changes before it more exactly.
 	attachedEpoch atomic.Uint64
 	downloadState atomic.Int32
+	unchecked     atomic.Pointer[uncheckedTimes] // Written under mutex.
 
 	mutex      sync.Mutex
 	position   *position
@@ -80,6 +82,7 @@ type replica struct {
 func newReplica(partition Partition) *replica {
 	r := &replica{partition: partition, position: &position{}, changes: map[string][]change{}, detachedAt: time.Now()}
 	r.views = []view{{replica: r}}
+	r.unchecked.Store(new(uncheckedTimes))
 	return r
 }
 
@@ -156,6 +159,10 @@ func (r *replica) listViews(tenant string, epoch model.EpochNumber, references *
 func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segment.Region) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	isUpgrade := next.MergesServers && !r.position.MergesServers
+	if isUpgrade {
+		r.markAllUncheckedLocked()
+	}
 	addedView := *r.getNewestLocked()
 	addedView.epoch, addedView.addedAt, addedView.addedBytes = next.Epoch, time.Now(), 0
 	if delta != nil {
@@ -168,7 +175,7 @@ func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segme
 		r.views = nil // They would also serve the skipped epochs.
 	}
 	// A rebuild fills the gaps of the newest view with the rows of next, so that view must not serve earlier epochs.
-	if delta != nil || len(gaps) > 0 || len(r.views) == 0 {
+	if delta != nil || len(gaps) > 0 || len(r.views) == 0 || isUpgrade {
 		r.views = append(r.views, addedView)
 	}
 	r.position = next
@@ -187,6 +194,13 @@ func (r *replica) addGapsLocked(gaps ...*segment.Region) {
 	if r.placeholder != nil {
 		r.laterGaps = r.laterGaps.AddSuperset(gaps...)
 	}
+}
+
+// markChanged keeps reads under earlier epochs from using the cells of tenant in times.
+func (r *replica) markChanged(tenant string, times segment.TimeSet) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addChangeLocked(tenant, change{r.position.Epoch, times})
 }
 
 func (r *replica) addChangeLocked(tenant string, addedChange change) {

@@ -225,7 +225,8 @@ func (r *Reader) scanWithLookback(
 	var mutex sync.Mutex
 	services := slices.Collect(maps.Keys(partials))
 	err = computeEach(ctx, len(services), func(_ context.Context, tools *workspace, index int) error {
-		service, streams := services[index], &summary.Streams{HorizonNanos: request.Times.Start}
+		service := services[index]
+		streams := &summary.Streams{HorizonNanos: request.Times.Start, CountsEachReplica: !mergesServers(snapshot.Epoch)}
 		pieces, err := tools.combiner.AppendPieces(nil, partials[service], streams, metricStepNanos)
 		if err == nil {
 			pieces = appendSelectedPieces(pieces[:0], pieces, scan.Tables, scan.Times)

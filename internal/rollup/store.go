@@ -91,8 +91,9 @@ type Store struct {
 	*checkpointer
 	*follower
 	*rebuilder
-	uploads *uploader
-	chunks  chunkCache
+	uploads   *uploader
+	chunks    chunkCache
+	checkTurn *admission.Semaphore // Held during pieceRead.checkCells.
 }
 
 // NewStore returns a Store and registers its RPC methods. Reads work before Run, from other nodes or from rows.
@@ -107,6 +108,7 @@ func NewStore(options Options) *Store {
 	set.floors.Store(newLayerFloors())
 	s := &Store{replicaSet: set, Reader: newReader(options.Queries, set.getMemoryShare(scanPercent))}
 	s.store, s.chunks = s, newChunkCache(set.getMemoryShare(chunkPercent))
+	s.checkTurn = admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1})
 	s.summarizer = &summarizer{
 		nodeID: set.self.ID, catalog: options.Catalog, logs: options.Logs, parts: options.Parts,
 		logPartials: cache.New[partialsKey, *dividedPartials](set.getMemoryShare(partialPercent)),

@@ -90,10 +90,10 @@ func (c *checkpointer) exportManifest(references *segment.References) (exported 
 	}
 	exported = manifest{Version: formatVersion, Node: c.self.ID, Floors: c.lastManifest.Floors}
 	for _, state := range c.lastManifest.Replicas {
-		// Until listUpgradeGaps is done, cells outside the gaps can be wrong.
-		if state.Position.Epoch == 0 || state.Counters.OldVersionTime != 0 {
+		if !state.Position.MergesServers {
 			continue
 		}
+		state.Gaps, state.Unchecked = state.Gaps.Add(state.Unchecked.listGaps()...), nil
 		state.Changes, state.Counters = shortenChanges(state.Changes), storedCounters{}
 		exported.Replicas = append(exported.Replicas, state)
 		for _, file := range state.Files {

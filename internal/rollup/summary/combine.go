@@ -106,8 +106,8 @@ func (c *Combiner) addPointInput(data []byte) error {
 	reader, firstContext, firstKey := wire.NewReader(data), len(c.contexts), len(c.healthKeys)
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
 		timeNanos, kind, argument := list.ReadUint64(), list.ReadUvarint(), list.ReadUvarint()
-		c.contexts = append(c.contexts, exportState{pointContext{int64(timeNanos), pointKind(kind), argument},
-			math.MaxUint32})
+		c.contexts = append(c.contexts,
+			exportState{pointContext{int64(timeNanos), pointKind(kind), argument, kind >> kindBitCount}, math.MaxUint32})
 	}
 	for list := wire.NewReader(reader.ReadBytes()); len(list.Remaining()) > 0; {
 		c.healthKeys = append(c.healthKeys, c.health.addKey(list.ReadBytes()))

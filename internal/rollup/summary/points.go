@@ -14,6 +14,8 @@ import (
 // pointKind tells how a point contributes to a MetricCell. The values are sent between nodes.
 type pointKind uint8
 
+const kindBitCount = 8
+
 const (
 	gaugePoint pointKind = iota
 	deltaPoint
@@ -67,8 +69,11 @@ type pointContext struct {
 	timeNanos int64
 	kind      pointKind
 	// argument is the elapsed milliseconds of a deltaPoint, and the hash of the process and the start time of a
-	// cumulativePoint. With a replica label, it is the hash of the process, also for a gaugePoint.
+	// cumulativePoint.
 	argument uint64
+	// processHash is set with a replica label, because replicas can disagree on the start time. It is stored above the
+	// kindBitCount bits of kind, where release 0.4.0 ignores it.
+	processHash uint64
 }
 
 // point is a finite, recorded value. The value of a distribution is its sum.
@@ -116,8 +121,8 @@ func (b *builder) addPoints() {
 		switch addedPoint, isValid := reader.readPoint(row, b.times[row], series.kind, at.processHash); {
 		case !isValid:
 		case series.isListed:
-			if series.hasReplica && series.kind != deltaPoint { // Replicas can disagree on the start time.
-				addedPoint.argument = at.processHash
+			if series.hasReplica {
+				addedPoint.processHash = at.processHash >> kindBitCount
 			}
 			service := &b.services[at.serviceIndex]
 			service.points = append(service.points, uint64(series.key)<<32|uint64(len(b.points)))
@@ -249,7 +254,8 @@ func (b *builder) addContext(addedContext pointContext) uint64 {
 		index = uint64(len(b.contextIndexes))
 		b.contextIndexes[addedContext] = index
 		b.contexts = binary.LittleEndian.AppendUint64(b.contexts, uint64(addedContext.timeNanos))
-		b.contexts = wire.AppendUvarints(b.contexts, uint64(addedContext.kind), addedContext.argument)
+		b.contexts = wire.AppendUvarints(b.contexts,
+			addedContext.processHash<<kindBitCount|uint64(addedContext.kind), addedContext.argument)
 	}
 	return index
 }

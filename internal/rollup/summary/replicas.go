@@ -128,7 +128,7 @@ type replicaPoint struct {
 // order of keys and times.
 func (c *Combiner) computeReplicaCells(streams *Streams) error {
 	c.replicaPoints, c.replicaCells, c.usedReplicaCellCount = c.replicaPoints[:0], c.replicaCells[:0], 0
-	if !bytes.Contains(c.set.keys, []byte(semconv.ReplicaLabelInfix)) {
+	if streams.CountsEachReplica || !bytes.Contains(c.set.keys, []byte(semconv.ReplicaLabelInfix)) {
 		return nil
 	}
 	for key, rows := range c.set.groupByKey {
@@ -142,7 +142,7 @@ func (c *Combiner) computeReplicaCells(streams *Streams) error {
 		}
 		for _, current := range c.points {
 			c.replicaPoints = append(c.replicaPoints, replicaPoint{
-				current, sharedHash ^ c.contexts[current.contextIndex].argument, rank,
+				current, sharedHash ^ c.contexts[current.contextIndex].processHash, rank,
 				semconv.Instrument(header & instrumentMask), len(c.replicaPoints),
 			})
 		}

@@ -24,6 +24,8 @@ type Streams struct {
 	Disorder map[int64]model.TimeRange
 	// Replicas has, by ID, the replicas of each stream with a replica label.
 	Replicas map[uint64][]ReplicaState
+	// CountsEachReplica selects the rule of release 0.4.0, in which a replica label is like any other.
+	CountsEachReplica bool
 
 	states     []streamState
 	indexes    map[uint64]uint32 // Into states, by stream ID.
