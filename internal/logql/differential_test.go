@@ -94,6 +94,9 @@ func TestRandomQueriesAgreeWithThePlainPath(t *testing.T) {
 	for seed := range *differentialSeedCount {
 		random := rand.New(rand.NewPCG(seed, 13))
 		engines := buildLayouts(t, drawLines(random), 1+random.IntN(150))
+		for _, engine := range engines {
+			engine.minBatchRows = 1
+		}
 		for range 300 {
 			selector := drawText(random, "SELECTOR")
 			stages := drawText(random, strings.Repeat(" STAGE", random.IntN(5))) + " | drop __error__, __error_details__"

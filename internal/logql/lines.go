@@ -7,11 +7,13 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 )
 
 // demand is the part of each line that a query reads.
 type demand struct {
 	needsText, needsTime bool
+	needsLength          bool // It implies needsText.
 	// names has the labels that the query mentions.
 	names map[string]bool
 	// hasLaterNames is false if only the filters before the first transformation mention labels.
@@ -40,7 +42,7 @@ func (d *demand) listColumns() []string {
 	}
 	columns := []string{}
 	if d.needsText {
-		columns = append(columns, block.ColumnBody)
+		columns = append(columns, block.ColumnBody, logbody.ColumnLength)
 	}
 	for _, field := range recordFields {
 		if d.isNamed(field.name) {

@@ -13,16 +13,16 @@ import (
 )
 
 const (
-	maxJSONDepth = 32
+	maxJSONDepth          = 32
+	maxRecursiveJSONBytes = 64 << 10 // gjson.Valid has no depth limit.
 	// maxParsedFields bounds the work for one line, which is quadratic in its labels.
 	maxParsedFields = 1024
 )
 
 // parseObject returns the JSON object that text is, if it is one.
 func parseObject(text string) (gjson.Result, bool) {
-	const maxRecursiveBytes = 64 << 10 // gjson.Valid has no depth limit.
 	object := gjson.Parse(text)
-	if len(text) > maxRecursiveBytes {
+	if len(text) > maxRecursiveJSONBytes {
 		return object, object.IsObject() && json.Valid([]byte(text))
 	}
 	return object, object.IsObject() && gjson.Valid(text)
@@ -116,53 +116,67 @@ func unpackLine(l *line, object gjson.Result) {
 	}
 }
 
-func isSpace(character rune) bool { return character <= ' ' }
-
-func cutAtSpace(text string) (token, remaining string) {
-	if end := strings.IndexFunc(text, isSpace); end >= 0 {
-		return text[:end], text[end:]
+// skipSpaces returns the first offset from offset on that has neither a space nor a control character.
+func skipSpaces[Text string | []byte](text Text, offset int) int {
+	for offset < len(text) && text[offset] <= ' ' {
+		offset++
 	}
-	return text, ""
+	return offset
+}
+
+// skipQuoted returns the end of the double-quoted string at offset, or that of text if it is not terminated.
+func skipQuoted[Text string | []byte](text Text, offset int) (end int, isTerminated bool) {
+	for offset++; offset < len(text); offset++ {
+		switch text[offset] {
+		case '\\':
+			offset++
+		case '"':
+			return offset + 1, true
+		}
+	}
+	return len(text), false
 }
 
 var apostropheUnescaper = strings.NewReplacer(`\\`, `\\`, `\'`, `'`)
 
-// cutQuoted returns the value of the double-quoted string that text starts with.
-func cutQuoted(text string) (value, remaining string, isValid bool) {
-	for index := 1; index < len(text); index++ {
-		switch text[index] {
-		case '\\':
-			index++
-		case '"':
-			value, err := strconv.Unquote(text[:index+1])
-			// Go's syntax lacks JSON's \/ and surrogate pairs, and both lack \'.
-			if err != nil && json.Unmarshal([]byte(apostropheUnescaper.Replace(text[:index+1])), &value) != nil {
-				value = text[1:index]
-			}
-			return value, text[index+1:], true
-		}
+// unquoteValue returns the value of a double-quoted string.
+func unquoteValue(quoted string) string {
+	value, err := strconv.Unquote(quoted)
+	// Go's syntax lacks JSON's \/ and surrogate pairs, and both lack \'.
+	if err != nil && json.Unmarshal([]byte(apostropheUnescaper.Replace(quoted)), &value) != nil {
+		return quoted[1 : len(quoted)-1]
 	}
-	return "", "", false
+	return value
+}
+
+// findLogfmtPair returns the ends of the key and of the value of the pair at start. They are equal if it has no "=".
+func findLogfmtPair[Text string | []byte](text Text, start int) (keyEnd, end int, isValid bool) {
+	isValid = text[start] != '='
+	for keyEnd = start; keyEnd < len(text) && text[keyEnd] > ' ' && text[keyEnd] != '='; keyEnd++ {
+		isValid = isValid && text[keyEnd] != '"'
+	}
+	if isValid && keyEnd+1 < len(text) && text[keyEnd] == '=' && text[keyEnd+1] == '"' {
+		end, isValid = skipQuoted(text, keyEnd+1)
+		return keyEnd, end, isValid
+	}
+	for end = keyEnd; end < len(text) && text[end] > ' '; {
+		end++
+	}
+	return keyEnd, end, isValid
 }
 
 // visitLogfmt calls visit with each key and value. It skips a malformed pair, or stops at it if isStrict.
 func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isValid bool) {
 	isValid = true
-	for fieldCount := 0; fieldCount < maxParsedFields && (isValid || !isStrict); fieldCount++ {
-		text = strings.TrimLeftFunc(text, isSpace)
-		if text == "" {
-			break
+	start := skipSpaces(text, 0)
+	for fieldCount := 0; start < len(text) && fieldCount < maxParsedFields && (isValid || !isStrict); fieldCount++ {
+		keyEnd, end, isPairValid := findLogfmtPair(text, start)
+		if value := text[min(keyEnd+1, end):end]; isPairValid && strings.HasPrefix(value, `"`) {
+			visit(text[start:keyEnd], unquoteValue(value))
+		} else if isPairValid {
+			visit(text[start:keyEnd], value)
 		}
-		token, remaining := cutAtSpace(text)
-		key, value, _ := strings.Cut(token, "=")
-		isPairValid := key != "" && !strings.Contains(key, `"`)
-		if isPairValid && strings.HasPrefix(value, `"`) {
-			value, remaining, isPairValid = cutQuoted(text[len(key)+1:])
-		}
-		text, isValid = remaining, isValid && isPairValid
-		if isPairValid {
-			visit(key, value)
-		}
+		start, isValid = skipSpaces(text, end), isValid && isPairValid
 	}
 	return isValid
 }

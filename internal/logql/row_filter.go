@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/query/scan"
 )
 
 // A label filter before the first transformation reads only stored labels. It selects rows in the query engine, so that
@@ -47,23 +48,46 @@ func newRowFilter(
 		if len(rows) < source.RowCount {
 			source = source.Take(rows)
 		}
-		memo := newRowMemo[struct{ isKnown, isKept bool }](source)
-		defer memo.release()
-		reader := newLineReader(ctx, source, &logPipeline.demand)
-		defer reader.close()
-		keptRows := rows[:0]
-		for position, row := range rows {
-			result := memo.getValue(position)
-			if !result.isKnown {
-				admission.YieldOrAbort(ctx)
-				result.isKnown, result.isKept = true, logPipeline.process(reader.readLine(position))
-			}
-			if result.isKept {
-				keptRows = append(keptRows, row)
-			}
-		}
-		return keptRows
+		return logPipeline.filterRows(ctx, source, rows)
 	}, append(logPipeline.demand.listColumns(), block.ColumnOrigin)
+}
+
+// newBodyFilter returns the filter that keeps the rows that logPipeline, which is that of p, keeps.
+func (p *program) newBodyFilter(logPipeline *pipeline) *scan.BodyFilter {
+	filter := &scan.BodyFilter{
+		Columns: append(logPipeline.demand.listColumns(), block.ColumnOrigin), View: logPipeline.newView(),
+		FilterRows: func(ctx context.Context, source *block.Block, rows []uint32) ([]uint32, error) {
+			ownPipeline, err := compilePipeline(ctx, p.log, p.HasEventNames)
+			if err != nil {
+				return nil, err
+			}
+			return ownPipeline.filterRows(ctx, source, rows), nil
+		},
+	}
+	if logPipeline.demand.needsTime {
+		filter.Columns = append(filter.Columns, block.ColumnTime)
+	}
+	return filter
+}
+
+// filterRows removes the rows whose lines p drops. Row i of source is rows[i].
+func (p *pipeline) filterRows(ctx context.Context, source *block.Block, rows []uint32) []uint32 {
+	memo := newRowMemo[struct{ isKnown, isKept bool }](source)
+	defer memo.release()
+	reader := newLineReader(ctx, source, &p.demand)
+	defer reader.close()
+	keptRows := rows[:0]
+	for position, row := range rows {
+		result := memo.getValue(position)
+		if !result.isKnown {
+			admission.YieldOrAbort(ctx)
+			result.isKnown, result.isKept = !p.demand.needsTime, p.process(reader.readLine(position))
+		}
+		if result.isKept {
+			keptRows = append(keptRows, row)
+		}
+	}
+	return keptRows
 }
 
 // canSetError reports whether filter has a numeric comparison, which sets labels at an invalid number.

@@ -27,23 +27,32 @@ func DescribeRows(times []int64) ScannedRows {
 func (e *Engine) ScanInBatches(
 	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest,
 	visit func(partial []byte) (ScannedRows, error), isComplete func() bool,
-) error {
+) (err error) {
 	const growthFactor, maxBatchRows = 16, 1 << 19
 	for ; !request.Times.IsEmpty(); request.Limit = min(request.Limit*growthFactor, maxBatchRows) {
-		var batch ScannedRows
-		err := e.ScanReduced(ctx, snapshot, request, func(partial []byte) error {
-			rows, err := visit(partial)
-			batch = ScannedRows{batch.Count + rows.Count, batch.Times.Union(rows.Times)}
+		if request.Times, err = e.ScanFirstBatch(ctx, snapshot, request, visit); err != nil || isComplete() {
 			return err
-		})
-		if err != nil || isComplete() || batch.Count < request.Limit {
-			return err
-		}
-		if request.Descending {
-			request.Times.End = batch.Times.Start
-		} else {
-			request.Times.Start = batch.Times.End
 		}
 	}
 	return nil
+}
+
+// ScanFirstBatch runs ScanReduced on the first request.Limit rows, and returns the times of the rows that follow.
+func (e *Engine) ScanFirstBatch(
+	ctx context.Context, snapshot catalog.Snapshot, request ScanRequest, visit func(partial []byte) (ScannedRows, error),
+) (remaining model.TimeRange, err error) {
+	var batch ScannedRows
+	err = e.ScanReduced(ctx, snapshot, request, func(partial []byte) error {
+		rows, err := visit(partial)
+		batch = ScannedRows{batch.Count + rows.Count, batch.Times.Union(rows.Times)}
+		return err
+	})
+	switch {
+	case err != nil || batch.Count < request.Limit:
+		return model.TimeRange{}, err
+	case request.Descending:
+		return model.TimeRange{Start: request.Times.Start, End: batch.Times.Start}, nil
+	default:
+		return model.TimeRange{Start: batch.Times.End, End: request.Times.End}, nil
+	}
 }

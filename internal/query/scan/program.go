@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -48,6 +49,7 @@ type Program struct {
 	columnPredicates  []*kernel.Predicate
 	bodyPredicates    []*kernel.Predicate // Evaluated last, because a part has to rebuild each body.
 	selector          Selector
+	bodyView          *logbody.View
 	Aggregation       *kernel.Aggregation
 	projection        *kernel.Projection
 	regexBytes        int64
@@ -105,6 +107,7 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.bodyView = p.selectBodyView()
 	return p, nil
 }
 

@@ -9,6 +9,52 @@ import (
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
+// pathView omits the String bodies, in which no field body.<path> has a value.
+var pathView = new(logbody.View)
+
+// selectBodyView returns what the result of p needs of bodies, or nil if that is their whole text.
+func (p *Program) selectBodyView() *logbody.View {
+	if p.Subset != nil { // Its hash must be equal in a memtable and a part, unlike a projection.
+		return nil
+	}
+	if p.Grouping == nil {
+		return p.selector.BodyView
+	}
+	fields := slices.Clone(p.Grouping.GroupBy)
+	for _, measure := range p.Grouping.Measures {
+		fields = append(fields, measure.Field)
+		for _, condition := range measure.Conditions {
+			fields = append(fields, condition.Field)
+		}
+	}
+	if slices.Contains(fields, kernel.FieldBody) {
+		return nil
+	}
+	return pathView
+}
+
+// readRows returns a block with the columns that match patterns, whose row i is rows[i] of c. view is optional.
+func (c *chunk) readRows(
+	ctx context.Context, patterns []string, rows []uint32, view *logbody.View,
+) (*block.Block, error) {
+	if c.memtable == nil {
+		return c.reader.ReadRowsWithView(ctx, c.blockIndex, listColumnNames(c.getInfo(), patterns), rows, view)
+	}
+	source := c.memtable.Project(func(name string) bool { return matchColumnName(patterns, name) })
+	if view == nil {
+		return source.Take(rows), nil
+	}
+	return view.TakeRows(source, rows), nil
+}
+
+func (f *BodyFilter) filterChunk(ctx context.Context, c *chunk, rows []uint32) ([]uint32, error) {
+	source, err := c.readRows(ctx, f.Columns, rows, f.View)
+	if err != nil {
+		return nil, err
+	}
+	return f.FilterRows(ctx, source, rows)
+}
+
 // filterPartBodies evaluates predicates on the encoded bodies where it can, and rebuilds only those that remain
 // undecided.
 func filterPartBodies(
@@ -36,7 +82,11 @@ func filterPartBodies(
 	if err != nil || len(rowPredicates) == 0 || len(rows) == 0 {
 		return rows, err
 	}
-	bodies, err := c.reader.ReadRows(ctx, c.blockIndex, []string{block.ColumnBody}, rows)
+	var view *logbody.View
+	if !slices.ContainsFunc(rowPredicates, func(p *kernel.Predicate) bool { return p.Field == kernel.FieldBody }) {
+		view = pathView
+	}
+	bodies, err := c.readRows(ctx, []string{block.ColumnBody}, rows, view)
 	if err != nil {
 		return nil, err
 	}
