@@ -133,8 +133,7 @@ type preparation struct {
 func (b *mainJob) prepareBaselines(ctx context.Context, directory string) (time.Time, error) {
 	path := filepath.Join(directory, "baselines.json")
 	expected := preparation{
-		fmt.Sprint(b.load.fleet.GetConfig(), b.load.window, b.load.baselineAges, b.load.gatewayCount,
-			b.load.instanceLifetime),
+		fmt.Sprint(b.load.fleet.GetConfig(), b.load.window, b.load.baselineAges, b.load.gatewayCount),
 		b.load.baselineOrigin,
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {

@@ -73,7 +73,7 @@ func (w *workload) register(flags *pflag.FlagSet) {
 		"number of services that share the load (default: 4,000 times --scale, at least 480)")
 	flags.IntVar(&w.gatewayCount, "gateways", 0, "send through this many simulated gateway Collectors per process")
 	flags.DurationVar(&w.instanceLifetime, "instance-lifetime", 0,
-		"replace each instance after this mean time, such as 90m, without a lifecycle fact")
+		"replace each live instance after this mean time, such as 90m, without a lifecycle fact")
 	flags.DurationVar(&w.logDelay, "log-delay", 0, "send all logs this much later, such as 40s")
 	flags.DurationSliceVar(&w.longWindows, "long-windows", nil,
 		"lengths for the case long, such as 1h,6h; the live range starts twice the longest earlier")
@@ -193,16 +193,16 @@ func (w *workload) newRunOptions(start time.Time, endNanos int64, partition load
 	options.Client.RetryTimeout = 0
 	options.GenerateOptions = loadgen.GenerateOptions{
 		Times: model.TimeRange{Start: start.UnixNano(), End: endNanos}, Partition: partition,
-		CloseStreams: true, ConstantRate: true, InstanceLifetime: w.instanceLifetime,
-		Lag: loadgen.Lag{Signals: []model.Signal{model.Logs}, Delay: w.logDelay},
+		CloseStreams: true, ConstantRate: true,
 	}
 	return options
 }
 
 func (w *workload) newLiveOptions(partition loadgen.Partition) loadgen.RunOptions {
 	options := w.newRunOptions(w.liveStart, math.MaxInt64, partition)
-	options.Incidents = w.incidents
+	options.Incidents, options.InstanceLifetime = w.incidents, w.instanceLifetime
 	if w.logDelay > 0 {
+		options.Lag = loadgen.Lag{Signals: []model.Signal{model.Logs}, Delay: w.logDelay}
 		options.MaxBacklogBytes = maxDelayedBacklogBytes
 	}
 	return options
