@@ -109,12 +109,14 @@ func (p *Progress) GetLongestIntervalThrough(lastTime int64) time.Duration {
 	return time.Duration(longest) * slotDuration
 }
 
-// AdvancesInRealTime reports whether the record times have advanced as much as the deliveries, since the first record or for the
-// last 5 to 20 s.
+// AdvancesInRealTime reports whether the record times have advanced, and no faster than the deliveries, since the first record or
+// for the last 5 to 20 s. An upload is faster. A sender that is slower falls further behind.
 func (p *Progress) AdvancesInRealTime() bool {
-	const minTicks, tolerance = 5, 2 * time.Second
+	// maxExcess allows for the time that one batch spans, and for a latency that falls.
+	const minTicks, maxExcess = 5, 30 * time.Second
 	advancesSince := func(tick Tick, recordTime int64) bool {
-		return p.LastDelivery-tick >= minTicks && (time.Duration(p.NewestTime-recordTime)-p.LastDelivery.Sub(tick)).Abs() <= tolerance
+		advance := time.Duration(p.NewestTime - recordTime) // recordTime is rounded down to a second.
+		return p.LastDelivery-tick >= minTicks && advance >= time.Second && advance <= p.LastDelivery.Sub(tick)+maxExcess
 	}
 	periodStart := (p.LastDelivery - minTicks) / periodTicks * periodTicks
 	return advancesSince(p.FirstDelivery, p.GetFirstTime()) || advancesSince(periodStart, p.GetNewestTimeBefore(periodStart))

@@ -248,3 +248,34 @@ func TestRunOfRelease040Decodes(t *testing.T) {
 		t.Errorf("origins=%q, expected three of which only b has ended", words)
 	}
 }
+
+func TestLateSenderKeepsAdvancingInRealTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const delaySeconds, firstTick = 600, 1000
+		intervalSeconds := rapid.IntRange(1, 15).Draw(t, "interval_seconds")
+		var origin Progress
+		for second := 0; second < 60; second += intervalSeconds {
+			latencySeconds := rapid.IntRange(0, 10).Draw(t, "latency_seconds")
+			recordTime := testStartTime + int64(second)*1e9
+			batch := New(recordTime, recordTime+int64(delaySeconds+latencySeconds)*1e9, Tick(firstTick+second+latencySeconds))
+			batch.AddRecord(recordTime-int64(intervalSeconds-1)*1e9, false)
+			origin.Join(&batch)
+			if second > 0 && origin.LastDelivery-origin.FirstDelivery >= 5 && !origin.AdvancesInRealTime() {
+				t.Fatalf("origin=%+v is taken for an upload at second=%d", origin, second)
+			}
+		}
+	})
+}
+
+func TestUploadDoesNotAdvanceInRealTime(t *testing.T) {
+	for _, recordSecondsPerTick := range []int64{-60, 0, 10, 60} {
+		var origin Progress
+		for tick := range int64(50) {
+			batch := New(testStartTime+tick*recordSecondsPerTick*1e9, testStartTime+(7200+tick)*1e9, Tick(1000+tick))
+			origin.Join(&batch)
+			if origin.AdvancesInRealTime() {
+				t.Errorf("an upload with record_seconds_per_tick=%d is taken for a live sender at tick=%d", recordSecondsPerTick, tick)
+			}
+		}
+	}
+}
