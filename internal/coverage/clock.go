@@ -68,8 +68,11 @@ func (c clock) getAge(timeNanos int64) time.Duration { return time.Duration(c.Ti
 
 func (c clock) getWallTime(tick progress.Tick) int64 { return c.Time - int64(c.Tick.Sub(tick)) }
 
-// isAfterDelivery reports whether timeNanos lies well after the delivery of the last batch, and so comes from a clock
+// getClockLead returns the time by which timeNanos follows the delivery of the last batch, or zero unless that shows a clock
 // that was ahead. Progress never decreases, so such a time hides that of the later batches.
-func (c clock) isAfterDelivery(timeNanos int64, delivery progress.Tick) bool {
-	return delivery != 0 && timeNanos > c.getWallTime(delivery)+int64(shard.MaxTimelyDelay)
+func (c clock) getClockLead(timeNanos int64, delivery progress.Tick) time.Duration {
+	if deliveryTime := c.getWallTime(delivery); delivery != 0 && timeNanos > deliveryTime+int64(shard.MaxTimelyDelay) {
+		return time.Duration(timeNanos - deliveryTime)
+	}
+	return 0
 }

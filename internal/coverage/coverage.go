@@ -155,10 +155,14 @@ type Assumptions struct {
 	// HasStoppedSignal means that a running instance, which had sent the signal without a pause, stopped doing so within the
 	// StopHorizon, and has exceeded the longest lateness bound.
 	HasStoppedSignal bool
+	// HasPossibleLoss means that the window precedes or closely follows the period in which a recovery has lost batches. Those
+	// can have had a backfill, the records of a wrong clock, or later ones that the lost nodes have acknowledged.
+	HasPossibleLoss bool
 }
 
-func (a *Assumptions) listFlags() [6]*bool {
+func (a *Assumptions) listFlags() [7]*bool {
 	return [...]*bool{
 		&a.IsEstimated, &a.HasForgottenOrigins, &a.HasRecentRecording, &a.HasLateRecords, &a.HasNodeOutage, &a.HasStoppedSignal,
+		&a.HasPossibleLoss,
 	}
 }

@@ -28,7 +28,9 @@ type originStatus struct {
 	// stopTime is the newest record time of an unaccounted origin's instance. endTime, if not zero, is the time by which that
 	// instance had ended, after it had run on without delivering.
 	stopTime, endTime int64
-	state             originState
+	// clockLead is the time by which its newest record followed its last delivery, if that exceeds shard.MaxTimelyDelay.
+	clockLead time.Duration
+	state     originState
 
 	isDeclared bool
 	isIdle     bool // The absence of records means that it has none, if its host is live.

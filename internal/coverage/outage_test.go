@@ -292,8 +292,40 @@ func TestNoWindowWithinTheClockSkewAfterALossIsProvenComplete(t *testing.T) {
 	snapshot := cluster.sealEpoch(getTime(2020))
 	for startSecond, expected := range map[int]bool{2030: true, 6000: false} {
 		window := model.TimeRange{Start: getTime(startSecond), End: getTime(startSecond + 60)}
-		if lossTime, isUnproven := cluster.services[0].findLoss(snapshot, window); lossTime != 0 || isUnproven != expected {
-			t.Errorf("start_second=%d: loss_time=%d is_unproven=%t, expected 0 and %t", startSecond, lossTime, isUnproven, expected)
+		if loss := cluster.services[0].findLoss(snapshot, window); loss.StartTime != 0 || loss.IsPossible != expected {
+			t.Errorf("start_second=%d: loss=%+v, expected no start time and is_possible=%t", startSecond, loss, expected)
 		}
+	}
+}
+
+func TestLossExtendsByTheLeadOfAClock(t *testing.T) {
+	for name, aheadSender := range map[string]sender{
+		"watermarks": newDeclaring("b", model.Logs, 0, 4000), "gateway": newRelayed("b", model.Logs, 0, 4000),
+	} {
+		t.Run(name, func(t *testing.T) {
+			aheadSender.service, aheadSender.delay, aheadSender.sharedShardCount = "ahead", -600, min(aheadSender.sharedShardCount, 1)
+			cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests), aheadSender})
+			cluster.sealEpoch(getTime(2010))
+			cluster.apply(catalog.Command{Recover: &catalog.RecoverCommand{WallTime: getTime(2010), Shards: []catalog.ShardRecovery{{Shard: 3}}}})
+			snapshot := cluster.sealEpoch(getTime(endOfTests))
+			snapshot.Epoch.Cuts[3], snapshot.Epoch.ReportedAt[3] = 0, snapshot.Epoch.SealedAt // The log of the test is still empty.
+			for _, testCase := range []struct {
+				services    []string
+				startSecond int
+				isLost      bool
+			}{{[]string{"ahead"}, 2500, true}, {nil, 2500, true}, {[]string{"ledger"}, 2500, false}, {nil, 2700, false}} {
+				window := model.TimeRange{Start: getTime(testCase.startSecond), End: getTime(testCase.startSecond + 60)}
+				read, err := cluster.services[0].GetReadCoverage(t.Context(), snapshot, model.Logs, testCase.services, window)
+				if err != nil || (read.Status == StatusLost) != testCase.isLost {
+					t.Errorf("case=%+v has read=%s and error=%v", testCase, read, err)
+				}
+				coverages, err := cluster.services[0].GetWindowCoverage(t.Context(), snapshot, testCase.services, window)
+				isLost := slices.ContainsFunc(coverages, func(entry Coverage) bool { return entry.Status == StatusLost })
+				hasDoubt := slices.ContainsFunc(coverages, func(entry Coverage) bool { return entry.HasPossibleLoss })
+				if err != nil || isLost != testCase.isLost || !hasDoubt {
+					t.Errorf("case=%+v has coverages=%+v and error=%v", testCase, coverages, err)
+				}
+			}
+		})
 	}
 }

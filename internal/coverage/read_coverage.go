@@ -49,7 +49,8 @@ type readParameters struct {
 	Window model.TimeRange `cbor:"1,keyasint"`
 	Signal model.Signal    `cbor:"2,keyasint,omitempty"`
 	// IsUnpinned lets a large partition answer under an epoch of the last few seconds.
-	IsUnpinned bool `cbor:"3,keyasint,omitempty"`
+	IsUnpinned bool       `cbor:"3,keyasint,omitempty"`
+	Loss       windowLoss `cbor:"4,keyasint"`
 }
 
 type readKey struct {
@@ -65,7 +66,8 @@ func (s *Service) GetReadCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, signal model.Signal, services []string, window model.TimeRange,
 ) (ReadCoverage, error) {
 	isUnpinned := snapshot.ExpiresAt == snapshot.Epoch.SealedAt+int64(catalog.RecentEpochLifetime)
-	key := readKey{snapshot.Tenant, snapshot.Epoch.Number, xxh3.Hash128(wire.Marshal(services)), readParameters{window, signal, isUnpinned}}
+	parameters := readParameters{window, signal, isUnpinned, s.findLoss(snapshot, window)}
+	key := readKey{snapshot.Tenant, snapshot.Epoch.Number, xxh3.Hash128(wire.Marshal(services)), parameters}
 	return s.reads.GetOrCompute(ctx, key, func(ctx context.Context) (result ReadCoverage, sizeBytes int64, _ error) {
 		if failedAt, exists := s.readFailures.Get(key.tenant); exists && time.Since(failedAt) < readCoverageBackoff {
 			return result, 0, model.Errorf(model.CodeUnavailable, "the coverage of tenant=%q has just failed", key.tenant)
@@ -80,14 +82,13 @@ func (s *Service) GetReadCoverage(
 			err = wire.Unmarshal(responses[index], &partial)
 			result.add(partial)
 		}
-		lossTime, isUnproven := s.findLoss(snapshot, window)
-		if lossTime != 0 {
+		if lossTime := key.Loss.StartTime; lossTime != 0 {
 			result.add(ReadCoverage{Status: StatusLost, CoveredThrough: lossTime})
 		}
 		if result.CoveredThrough < window.End {
 			result.Status = max(result.Status, StatusNotYetDue)
 		}
-		result.IsEstimated = result.IsEstimated || isUnproven || result.ServiceCount < max(len(services), 1)
+		result.IsEstimated = result.IsEstimated || key.Loss.IsPossible || result.ServiceCount < max(len(services), 1)
 		const entryBytes = 128
 		return result, int64(entryBytes + len(key.tenant)), err
 	})
@@ -108,6 +109,7 @@ func (s *Service) handleReadCoverage(ctx context.Context, request partitionReque
 				if summary := &summaries[index]; summary.signal == request.Parameters.Signal {
 					var coverage Coverage
 					coverage.checkWindow(view.clock.Reported, request.Parameters.Window, summary)
+					coverage.applyLoss(request.Parameters.Loss, request.Parameters.Window, summary.clockLead)
 					result.add(ReadCoverage{coverage.Status, coverage.CoveredThrough, coverage.IsEstimated, 1})
 				}
 			}

@@ -27,15 +27,15 @@ const (
 
 // classifyDeclaration trusts the watermark, and waits for the stream until it ends. An open stream counts as running.
 func (c *epochClock) classifyDeclaration(d *declaration) originStatus {
-	watermark := d.watermark
-	if c.Reported.isAfterDelivery(watermark, d.delivery) {
+	watermark, clockLead := d.watermark, c.Reported.getClockLead(d.watermark, d.delivery)
+	if clockLead > 0 {
 		watermark = c.Reported.getWallTime(d.delivery) - int64(LatenessBound)
 	}
 	age := c.Reported.getAge(watermark)
 	status := originStatus{
 		coveredTime: watermark, newestTime: watermark, activeTime: c.Reported.getWallTime(d.delivery),
 		state: stateCurrent, isDeclared: true, isDelivering: c.Reported.Tick.Sub(d.delivery) <= shard.MaxTimelyDelay,
-		hasLateRecords: c.Reported.isRemembered(d.lateDelivery),
+		hasLateRecords: c.Reported.isRemembered(d.lateDelivery), clockLead: clockLead,
 	}
 	switch {
 	case d.isClosed:
@@ -61,7 +61,7 @@ func (c clock) classifyFutureOrigin(origin *progress.Progress) originStatus {
 	quietTime, deliveryTime := c.Tick.Sub(origin.LastDelivery), min(c.getWallTime(origin.LastDelivery), c.Time)
 	status := originStatus{
 		coveredTime: deliveryTime - int64(LatenessBound), newestTime: deliveryTime - int64(LatenessBound),
-		activeTime: deliveryTime, state: stateCurrent,
+		activeTime: deliveryTime, state: stateCurrent, clockLead: c.getClockLead(origin.NewestTime, origin.LastDelivery),
 		isIdle: quietTime >= continuousLatenessBound, isDelivering: quietTime <= shard.MaxTimelyDelay,
 	}
 	if origin.HasClosure() || origin.HasTargetEnded() { // Later deliveries have not cleared these.
@@ -132,7 +132,7 @@ func (c clock) isRecording(service *serviceView) bool {
 // classifyOrigin classifies an origin without declarations by its own records. isRecording describes its service. The state
 // of an overdue one is provisional: stateLagging at first, and stateUnaccounted after LatenessBound.
 func (c clock) classifyOrigin(signal model.Signal, origin *progress.Progress, isRecording bool) originStatus {
-	if c.isAfterDelivery(origin.NewestTime, origin.LastDelivery) {
+	if c.getClockLead(origin.NewestTime, origin.LastDelivery) > 0 {
 		return c.classifyFutureOrigin(origin)
 	}
 	quietTime, settledTime, pace := c.getQuietTime(origin), c.getSettledTime(origin), measureCadence(signal, origin)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -21,6 +22,7 @@ type signalSummary struct {
 	measurableTime             int64 // See Coverage.MeasurableThrough.
 	// estimatedTime is the latest time at which an origin without watermarks can have a record, or zero.
 	estimatedTime int64
+	clockLead     time.Duration // The highest of its origins.
 	timelyCount   int
 	// isServiceDelivering means that any signal of the service has a current origin.
 	isServiceDelivering bool
@@ -87,6 +89,7 @@ func (c *epochClock) summarizeSignal(signal model.Signal, statuses []originStatu
 
 func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
 	assumptions := &s.assumptions
+	s.clockLead = max(s.clockLead, status.clockLead)
 	assumptions.HasRecentRecording = assumptions.HasRecentRecording || status.isOrderAssumed
 	assumptions.HasLateRecords = assumptions.HasLateRecords || status.hasLateRecords
 	if status.state == stateCurrent && status.isContinuous && status.isIdle && now.getAge(status.newestTime) < StopHorizon {
@@ -104,7 +107,7 @@ func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
 
 // signalIndex lets a request for all services of a partition skip those whose origins are on time.
 type signalIndex struct {
-	overdue []*signalSummary // Also has the first with each assumption.
+	overdue []*signalSummary // Also has those with a clockLead, and the first with each assumption.
 	timely  []*signalSummary // By ascending coveredTime.
 	// lastEstimated is the first of timely with the highest estimatedTime, or nil.
 	lastEstimated *signalSummary
@@ -117,7 +120,7 @@ func (v *partitionView) buildSignalIndex() *signalIndex {
 	v.visitServices(nil, func(service *serviceView) {
 		summaries := v.summarizeService(service, false)
 		for index := range summaries {
-			if summary := &summaries[index]; len(summary.origins) > 0 {
+			if summary := &summaries[index]; len(summary.origins) > 0 || summary.clockLead > 0 {
 				result.overdue = append(result.overdue, summary)
 			} else {
 				result.timely = append(result.timely, summary)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -18,18 +17,12 @@ const (
 	// maxTimelySignals bounds, in each partition, the results without a lagging or unaccounted origin of a request for all
 	// services.
 	maxTimelySignals = 32
-	// maxLostBacklog is the assumed maximum age of a lost record at its arrival. A loss can have arrival times, and a sender can
-	// have been catching up after an outage.
-	maxLostBacklog = time.Hour
-	// maxLostLead bounds the time by which a lost record can follow its loss: ingest accepts clocks that are that far ahead.
-	maxLostLead = time.Hour
 )
 
 type checkParameters struct {
 	Window     model.TimeRange `cbor:"1,keyasint"`
 	IsDetailed bool            `cbor:"2,keyasint,omitempty"`
-	LossTime   int64           `cbor:"3,keyasint,omitempty"` // See findLoss, also for IsUnproven.
-	IsUnproven bool            `cbor:"4,keyasint,omitempty"`
+	Loss       windowLoss      `cbor:"3,keyasint"`
 }
 
 // GetWindowCoverage returns the coverage of window for each signal that each of services has sent, sorted by service
@@ -39,31 +32,12 @@ func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
 	parameters := checkParameters{Window: window, IsDetailed: len(services) > 0 && len(services) <= MaxDetailedServices}
-	parameters.LossTime, parameters.IsUnproven = s.findLoss(snapshot, window)
+	parameters.Loss = s.findLoss(snapshot, window)
 	responses, err := callPartitions(ctx, s, checkMethod, snapshot, services, parameters)
 	if err != nil {
 		return nil, err
 	}
 	return decodeCoverages(responses, window.End)
-}
-
-// findLoss returns the time from which a recovery or a restore can have lost records of window, or zero. If window only
-// precedes a loss or closely follows it, it can lack a backfill or the records of a wrong clock, so no watermark proves it complete.
-func (s *Service) findLoss(snapshot catalog.Snapshot, window model.TimeRange) (lossTime int64, isUnproven bool) {
-	for _, period := range s.options.Catalog.State().ListLosses(snapshot.Epoch, snapshot.Tenant) {
-		if period.Start -= int64(maxLostBacklog); period.Overlaps(window) {
-			return max(period.Start, 1), false
-		}
-		isUnproven = window.Start-int64(maxLostLead) < period.End
-	}
-	return 0, isUnproven
-}
-
-func (c *Coverage) markLost(lossTime int64) {
-	c.Status = StatusLost
-	for _, coveredTime := range [...]*int64{&c.CoveredThrough, &c.DeliveredThrough, &c.CoveredWithoutStops, &c.DeliveredWithoutStops} {
-		*coveredTime = min(*coveredTime, lossTime)
-	}
 }
 
 // handleCheck returns a sequence of a service and an encoded Coverage, both as byte strings.
@@ -74,7 +48,7 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 	}
 	var response, buffer []byte
 	var coverage Coverage
-	window, lossTime := request.Parameters.Window, request.Parameters.LossTime
+	window := request.Parameters.Window
 	appendCoverage := func(summary *signalSummary, omittedCount int) {
 		coverage = Coverage{
 			Signal: summary.signal, TimelyCount: summary.timelyCount, OmittedCount: omittedCount,
@@ -83,10 +57,7 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 			Stops: coverage.Stops[:0],
 		}
 		coverage.checkWindow(request.Epoch.Clock.Reported, window, summary)
-		if lossTime != 0 {
-			coverage.markLost(lossTime)
-		}
-		coverage.IsEstimated = coverage.IsEstimated || request.Parameters.IsUnproven
+		coverage.applyLoss(request.Parameters.Loss, window, summary.clockLead)
 		buffer = coverage.appendEncoded(buffer[:0], window.End)
 		response = wire.AppendBytes(wire.AppendBytes(response, summary.service), buffer)
 	}
@@ -108,7 +79,7 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 // visitIncomplete calls visit for each overdue signal, and for up to maxTimelySignals others that do not cover window. If
 // any of the others is estimated, it visits one that is.
 func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(summary *signalSummary, omittedCount int)) {
-	window, hasLoss := parameters.Window, parameters.LossTime != 0
+	window, hasLoss := parameters.Window, parameters.Loss.StartTime != 0
 	for _, summary := range x.overdue {
 		visit(summary, 0)
 	}
@@ -121,7 +92,7 @@ func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(sum
 	isEstimated := func(summary *signalSummary) bool { return summary.isEstimated(window) }
 	if x.lastEstimated != nil && isEstimated(x.lastEstimated) && !slices.ContainsFunc(x.timely[:min(count, maxTimelySignals)], isEstimated) {
 		visit(x.lastEstimated, 0)
-	} else if parameters.IsUnproven && count == 0 && len(x.timely) > 0 {
+	} else if parameters.Loss.IsPossible && count == 0 && len(x.timely) > 0 {
 		visit(x.timely[0], 0)
 	}
 }

@@ -86,3 +86,12 @@ func TestGapNamesANodeOutageThatCanAffectTheWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestGapNamesAPossibleLoss(t *testing.T) {
+	t.Parallel()
+	entry := coverage.Coverage{Service: "tax", Signal: model.Logs, Complete: true}
+	entry.HasPossibleLoss = true
+	if !hasGap(t, getTelemetrySnapshot(), entry, "quorum recovery") {
+		t.Errorf("coverage=%+v gives no gap about the loss", entry)
+	}
+}
