@@ -14,6 +14,10 @@ moment deleted every later record. `retention: 13m`, meant as months, deleted ev
 The clock steps back once wall time has been behind it for an hour more than they had agreed, which repairs a cluster that was created
 with most clocks ahead. One created with most clocks behind still deletes late.
 
+A correction of clocks that were behind at the creation gives the catalog the same seals as correct clocks that jump ahead. Following
+it at once would, in the second case, reject every current record as past retention, which senders do not retry. So the store accepts too
+much for an hour, and the status states that as `clock_jump`.
+
 Part IDs also started from that wall time, so a backup of such a cluster could not be restored into a correct one. They now start at
 a random value, and an import raises them.
 

@@ -264,6 +264,19 @@ func (s *State) GetUnconfirmedClockJump(wallTime int64) time.Duration {
 	return jump
 }
 
+// GetEarlyClockJump returns how far the newest seal is ahead of the retention clock, if that is over an hour and has
+// lasted for most of the cluster's life, and else 0. Either the clocks at the creation or the current ones are wrong.
+func (s *State) GetEarlyClockJump() time.Duration {
+	current, epoch := s.getScalars(), s.GetNewestEpoch()
+	if epoch == nil || current.ClockAheadDuration <= current.LeaseTime/2 {
+		return 0
+	}
+	if jump := time.Duration(epoch.SealedAt - current.RetentionTime); jump > minClockDisagreement {
+		return jump
+	}
+	return 0
+}
+
 // GetRetentionTime returns the retention clock in Unix nanoseconds. It follows wall time forward at a bounded rate, and
 // backward only after a delay, so a temporary jump of all clocks barely moves it.
 func (s *State) GetRetentionTime() int64 { return s.getScalars().RetentionTime }

@@ -291,6 +291,18 @@ func TestRetentionClockFollowsAnEarlyCorrectionAtOnce(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "slow_clocks_at_creation_admit_old_records", violation)
 }
 
+func TestEarlyClockJumpIsReportedUntilTheRetentionClockFollows(t *testing.T) {
+	f := newFixtureWithClockOffset(t, -400*day)
+	f.seal(time.Minute)
+	if jump := f.state.GetEarlyClockJump(); jump.Round(day) != 400*day {
+		t.Errorf("jump=%s, expected 400 days", jump)
+	}
+	f.seal(2 * time.Hour)
+	if jump := f.state.GetEarlyClockJump(); jump != 0 {
+		t.Errorf("jump=%s after the retention clock has followed, expected 0", jump)
+	}
+}
+
 func TestFlushedPartsThatExpireBeforeASealKeepEarlierEpochsReadable(t *testing.T) {
 	f := newFixture(t)
 	f.seal(time.Second, ShardReport{AppliedIndex: 5})

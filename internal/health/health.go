@@ -33,6 +33,7 @@ type Inputs struct {
 	HasColdData  bool                    // Some part has only an object.
 	// InitialNodeCount is the number of nodes that the cluster needs before it creates its shards.
 	InitialNodeCount int
+	EarlyClockJump   time.Duration // See catalog.State.GetEarlyClockJump.
 }
 
 // NodeFailures has the error messages that only a node itself knows. Each is empty if there is no failure.
@@ -184,6 +185,12 @@ func (a *assessment) assessInitialization(inputs Inputs) {
 }
 
 func (a *assessment) assessEpochs(inputs Inputs) {
+	if inputs.EarlyClockJump > 0 {
+		a.addProblem(client.SeverityWarning, "clock_jump", []string{inputs.EarlyClockJump.Round(time.Minute).String()},
+			"The clocks have jumped ahead by %s, or the cluster was stopped for that long. The store cannot tell which "+
+				"time is right, so it accepts and keeps records that are past retention by up to that much.",
+			"Check the nodes' clocks. Retention adopts their time after an hour, unless that would delete records.")
+	}
 	if inputs.Epoch != nil && inputs.EpochAge > maxReportAge {
 		a.addProblem(client.SeverityCritical, "epoch_stalled", []string{inputs.EpochAge.Round(time.Second).String()},
 			"No epoch has been sealed for %s. Reads lack the data since then, and the rest of this status is as old.",

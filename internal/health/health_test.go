@@ -36,6 +36,10 @@ func TestAssess(t *testing.T) {
 	}{
 		{"healthy", func(*Inputs) {}, [3]bool{true, true, true}, nil},
 		{
+			"clock jump", func(inputs *Inputs) { inputs.EarlyClockJump = 400 * model.Day },
+			[3]bool{true, true, true}, []string{"clock_jump"},
+		},
+		{
 			"too few nodes have joined",
 			func(inputs *Inputs) { *inputs = Inputs{Nodes: inputs.Nodes, InitialNodeCount: 24} },
 			[3]bool{true, false, false}, []string{"no_shards"},

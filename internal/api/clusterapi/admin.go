@@ -49,6 +49,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		Epoch: state.GetNewestEpoch(), Observations: observations,
 		Failures: nodeFailures, HasColdData: statistics.Tiers[model.Cold].Files > 0,
 		EpochAge: h.Epochs.GetAge(), InitialNodeCount: state.GetCluster().InitialNodeCount,
+		EarlyClockJump: state.GetEarlyClockJump(),
 	})
 	if health.HasObjectStore(nodeFailures) {
 		response.ObjectStore = &client.ObjectStoreStatus{
