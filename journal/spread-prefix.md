@@ -41,6 +41,29 @@ freezes them for a second or two. The second cut is the way to remove that.
 - The age of a report counted from its receipt, and nothing bounds the delivery. It now counts from the sender's lower bound of the cluster time.
 - The age of a held epoch was on the lease clock, which stops without a leader. After a restart, an epoch of an hour ago was a second old.
 
+## Named sources stay in one shard
+
+In 0.4.0 every remote write request of 32 KiB was spread, so one small Prometheus made its whole tenant pay both prices.
+
+| Option | Decision |
+|---|---|
+| Never spread a named source | Rejected. One stream [takes](remaining-limits.md#one-ordered-stream) 120,000 to 260,000 lines a second, and gateways that share an ID would be refused after the upgrade. |
+| A header or setting | Rejected for the same reason: the sender would have to change. |
+| The catalog lists the large sources | Rejected. A leader whose copy is behind would store a retry that another shard has. |
+| **The source's own shard commits a lease** | Chosen. |
+
+The lease is a bound on the record time, in the log of the source's *home shard*. Another shard stores a batch only after a lookup there
+has found the lease and no such batch. The home shard claims the batch's key, then reads the lease, and looks in the other shard if that
+covers the batch. So no node needs a current catalog, and a forwarding node's knowledge is only a hint. A source without a lease pays one map entry per
+batch. One with a lease pays a lookup per batch, and needs its home shard too.
+
+Batches of 0.4.0 have no lease. Those with records up to 61 minutes after `finalize-upgrade` are therefore looked up where that release put them.
+`admin recover` can lose a lease, and moves the same bound.
+
+A first design refused every batch in flight when a lease committed. Claiming before reading the lease makes that unnecessary.
+
 ## Open
 
 A source with sequence numbers or watermarks stays in one shard. Striping it needs the check for gaps, and the reported sequence, across shards.
+
+The origins that a source's spread batches left in other shards are forgotten once idle, and its services then state forgotten origins although they run.

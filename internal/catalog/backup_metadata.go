@@ -18,7 +18,8 @@ type BackupMetadata struct {
 	Losses          []Loss           `cbor:",omitempty"`
 	RuleFiles       []RuleFile       `cbor:",omitempty"`
 	// HasUnindexedRows is State.HasUnindexedRows.
-	HasUnindexedRows bool `cbor:",omitempty"`
+	HasUnindexedRows   bool  `cbor:",omitempty"`
+	UnleasedSpreadTime int64 `cbor:",omitempty"`
 }
 
 // Sharding is the shard count with which batches were routed until about EndTime, in Unix nanoseconds.
@@ -32,7 +33,7 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 	return BackupMetadata{
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
-		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, RuleFiles: s.RuleFiles,
+		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
 	}
 }
 
@@ -73,6 +74,7 @@ func (c *contents) importMetadata(metadata *BackupMetadata) {
 	c.Backups.RestoredThrough = max(c.Backups.RestoredThrough, metadata.Sharding.EndTime)
 	c.UpgradeTime = max(c.UpgradeTime, metadata.UpgradeTime)
 	c.Version040Time = max(c.Version040Time, metadata.Version040Time)
+	c.UnleasedSpreadTime = max(c.UnleasedSpreadTime, metadata.UnleasedSpreadTime)
 }
 
 func (s *scalars) hasUnindexedRows() bool { return len(s.ImportedClusters) > s.IndexedImportCount }

@@ -185,6 +185,9 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 		c.deletePart(part)
 	}
 	epoch := c.recoverShards(command)
+	if len(command.Shards) > 0 {
+		c.UnleasedSpreadTime = max(c.UnleasedSpreadTime, command.WallTime)
+	}
 	record := recovery{Epoch: epoch.Number, DiscardedTimes: effects.discardedTimes}
 	if command.IsCatalogRecovered {
 		record.FirstUnknownCopy = c.NextCopyID

@@ -60,6 +60,7 @@ type scalars struct {
 	Version040Time int64            `cbor:",omitempty"` // See GetVersion040Time.
 	// Version040LeaseTime is the reading of the lease clock at Version040Time.
 	Version040LeaseTime time.Duration `cbor:",omitempty"`
+	UnleasedSpreadTime  int64         `cbor:",omitempty"` // See GetUnleasedSpreadTime.
 
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 	Losses        []Loss                  `cbor:",omitempty"` // An update replaces the slice.

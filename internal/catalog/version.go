@@ -80,6 +80,9 @@ func (c *contents) raiseVersion() error {
 	if epoch := c.getNewestEpoch(); epoch != nil && c.ClusterVersion < model.Version040 && target >= model.Version040 {
 		c.Version040Time, c.Version040LeaseTime = max(c.RetentionTime, epoch.SealedAt), c.LeaseTime
 	}
+	if epoch := c.getNewestEpoch(); epoch != nil && c.ClusterVersion < model.Version050 && target >= model.Version050 {
+		c.UnleasedSpreadTime = max(c.RetentionTime, epoch.SealedAt)
+	}
 	c.ClusterVersion = target
 	return nil
 }

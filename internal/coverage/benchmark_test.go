@@ -74,7 +74,8 @@ func (f fleet) newCluster(b *testing.B) *testCluster {
 					header.Services = services
 				}
 			}
-			log := &cluster.logs[shard.LocateSource("tenant", header.Stream.Source, fleetShardCount)]
+			hash := shard.HashSource("tenant", header.Stream.Source, fleetShardCount)
+			log := &cluster.logs[model.FindHashRange(hash, fleetShardCount).Index]
 			header.Index = log.Base.Index + uint64(len(log.Headers)+1)
 			log.Headers, batches[s.signal] = append(log.Headers, header), header
 		}

@@ -27,7 +27,6 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 	if err != nil {
 		return client.Retirement{}, err
 	}
-	shardCount := len(snapshot.Epoch.Cuts)
 	if len(streams)+len(page.Origins) == 0 {
 		return client.Retirement{}, model.Errorf(
 			model.CodeNotFound,
@@ -56,7 +55,7 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 			shard.Transfer{Tenant: tenant, Signal: origin.Signal, Origins: builder.Finish()},
 		)
 	}
-	position, err := s.options.Shards.Commit(ctx, shard.LocateSource(tenant, name, shardCount), command)
+	position, err := s.options.Shards.Commit(ctx, shard.LocateSource(s.options.Catalog.State(), tenant, name).Shard, command)
 	if err != nil {
 		return client.Retirement{}, err
 	}

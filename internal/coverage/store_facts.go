@@ -37,7 +37,7 @@ func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progres
 	positions := []model.LogPosition{{Shard: shard.LocatePartition(tenant, shard.GetPartition(""), shardCount)}}
 	for _, name := range sources { // An open stream stays in its table for longer than a fact.
 		commands = append(commands, shard.Command{Tenant: tenant, RetiredSource: name, RetiredDelivery: tick})
-		positions = append(positions, model.LogPosition{Shard: shard.LocateSource(tenant, name, shardCount)})
+		positions = append(positions, model.LogPosition{Shard: shard.LocateSource(state, tenant, name).Shard})
 	}
 	err = admission.ForEach(ctx, len(commands), commitConcurrency, func(ctx context.Context, index int) (err error) {
 		positions[index], err = s.options.Shards.Commit(ctx, positions[index].Shard, commands[index])
@@ -56,7 +56,7 @@ func (s *Service) listEndedSources(ctx context.Context, snapshot catalog.Snapsho
 	for _, fact := range facts {
 		if name := string(fact.Name); fact.Kind == progress.FactEnded {
 			endTimes[name] = max(endTimes[name], fact.Time)
-			shards[shard.LocateSource(snapshot.Tenant, name, len(snapshot.Epoch.Cuts))] = true
+			shards[shard.LocateSource(s.options.Catalog.State(), snapshot.Tenant, name).Shard] = true
 		}
 	}
 	for id := range shards {

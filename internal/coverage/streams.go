@@ -58,7 +58,7 @@ func (f *Filter) matches(stream *shard.Stream) bool {
 // ListStreams returns the streams of the snapshot's tenant, sorted by source, session and signal.
 func (s *Service) ListStreams(ctx context.Context, snapshot catalog.Snapshot, filter Filter) ([]Stream, error) {
 	epoch := snapshot.Epoch
-	home := shard.LocateSource(snapshot.Tenant, filter.Source, len(epoch.Cuts))
+	home := shard.LocateSource(s.options.Catalog.State(), snapshot.Tenant, filter.Source).Shard
 	pages := make([][]Stream, len(epoch.Cuts))
 	listShard := func(ctx context.Context, index int) error {
 		position := model.LogPosition{Shard: model.ShardID(index), Index: epoch.Cuts[index]}

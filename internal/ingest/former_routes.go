@@ -13,10 +13,40 @@ const upgradeMargin = maxClockSkew + time.Minute
 
 var errNoCatalog = model.Errorf(model.CodeUnavailable, "the shard leader has not loaded the catalog yet")
 
-// canHaveBeenSpread reports whether an earlier attempt of a named source can have been spread before cluster version 4.
-// That includes batches with IDs, and some gzip bodies with one resource. A retry can add a watermark or a closure.
+// canHaveBeenSpread reports whether an earlier attempt of a named source can have been spread. A retry can add a watermark
+// or a closure. Release 0.3.0 also spread batches with IDs, and some gzip bodies with one resource.
 func (b *routedBatch) canHaveBeenSpread(payload []byte) bool {
 	return b.Metadata.Sequence == 0 && b.isLargeRelay(payload, math.MaxInt)
+}
+
+// precedesUpgrade reports whether a batch whose GetOldestTime is oldestTime can have been sent before upgradeTime, which
+// is zero if there was none.
+func precedesUpgrade(oldestTime, upgradeTime int64) bool {
+	return upgradeTime != 0 && oldestTime <= upgradeTime+int64(upgradeMargin)
+}
+
+// setRoutes tells batch, which was decoded from the payload of incomingBatch, where else its other attempts can be.
+func (s *Service) setRoutes(batch *shard.Batch, incomingBatch *routedBatch, payload []byte) {
+	state, metadata := s.options.Catalog, &incomingBatch.Metadata
+	batch.FormerRoutes = s.listFormerRoutes(incomingBatch, payload, batch.GetOldestTime())
+	batch.RoutingHash = incomingBatch.Hash
+	switch {
+	case metadata.IsAnonymous:
+	case metadata.IsShared:
+		batch.HomeRoute = new(shard.LocateSource(state, metadata.Stream.Tenant, metadata.Stream.Source))
+	case incomingBatch.hasSpreadRoute(payload):
+		batch.RoutingHash = shard.LocateSource(state, metadata.Stream.Tenant, metadata.Stream.Source).Hash
+		batch.SpreadRoute = new(s.getSpreadRoute(incomingBatch, payload))
+	}
+}
+
+// hasSpreadRoute is canHaveBeenSpread for the releases since 0.4.0.
+func (b *routedBatch) hasSpreadRoute(payload []byte) bool {
+	return b.Metadata.Sequence == 0 && b.Metadata.BatchID == "" && b.isLargeRelay(payload, len(payload))
+}
+
+func (s *Service) getSpreadRoute(batch *routedBatch, payload []byte) shard.Route {
+	return shard.NewRoute(s.options.Catalog, batch.Metadata.Stream.Source, batch.hashID(payload[:minSpreadBytes]))
 }
 
 // listFormerRoutes returns the result of findFormerRoute, and the routes that batch has with the shard count of a
@@ -28,9 +58,9 @@ func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTim
 	if batch.Metadata.IsAnonymous && batch.Metadata.IsShared {
 		for _, sharding := range s.options.Catalog.ListFormerShardings() {
 			// batch.Shard has the imported batch index files of its hash range.
-			source := batch.selectSharedSource(payload, sharding.ShardCount)
-			if source != batch.Metadata.Stream.Source && oldestTime <= sharding.EndTime+int64(upgradeMargin) {
-				routes = append(routes, shard.Route{Shard: batch.Shard, Source: source})
+			source := shard.SelectSharedSource(batch.Hash, sharding.ShardCount)
+			if source != batch.Metadata.Stream.Source && precedesUpgrade(oldestTime, sharding.EndTime) {
+				routes = append(routes, shard.Route{Shard: batch.Shard, Source: source, Hash: batch.Hash})
 			}
 		}
 	}
@@ -40,40 +70,35 @@ func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTim
 	former := *batch
 	stream := &former.Metadata.Stream
 	stream.Source, former.FormerSource, former.Metadata.IsShared = batch.FormerSource, "", false
-	former.Shard = shard.LocateSource(stream.Tenant, stream.Source, s.options.Catalog.GetShardCount())
-	routes = append(routes, shard.Route{Shard: former.Shard, Source: stream.Source})
-	return append(routes, s.listFormerRoutes(&former, payload, oldestTime)...)
+	routes = append(routes, shard.LocateSource(s.options.Catalog, stream.Tenant, stream.Source))
+	if route := s.findFormerRoute(&former, payload, oldestTime); route != nil {
+		routes = append(routes, *route)
+	} else if former.hasSpreadRoute(payload) { // Only its own home shard knows the leases of the former source.
+		routes = append(routes, s.getSpreadRoute(&former, payload))
+	}
+	return routes
 }
 
-// findFormerRoute returns where an earlier release of this cluster can have stored the first attempt of a batch, if
-// that differs from its route. oldestTime is the batch's GetOldestTime.
+// findFormerRoute returns where else an earlier release of this cluster can have stored the first attempt of a batch, or
+// nil. oldestTime is the batch's GetOldestTime.
 func (s *Service) findFormerRoute(batch *routedBatch, payload []byte, oldestTime int64) *shard.Route {
 	state, metadata := s.options.Catalog, &batch.Metadata
-	precedes := func(upgradeTime int64) bool {
-		return upgradeTime != 0 && oldestTime <= upgradeTime+int64(upgradeMargin)
-	}
-	shardCount, route := state.GetShardCount(), shard.Route{Source: metadata.Stream.Source}
 	switch {
-	case metadata.IsAnonymous:
-		if !precedes(state.GetUpgradeTime()) {
-			return nil
-		}
+	case metadata.IsAnonymous && precedesUpgrade(oldestTime, state.GetUpgradeTime()):
 		// Release 0.2.0 derived a source from fewer attributes, and hashed the whole payload of a batch without one.
-		if route.Source = unnamedSource; metadata.Sequence == 0 {
-			route.Source = shard.SelectSharedSource(batch.hashID(payload), shardCount)
+		source := unnamedSource
+		if metadata.Sequence == 0 {
+			source = shard.SelectSharedSource(batch.hashID(payload), state.GetInitialShardCount())
 		}
-		route.Shard = shard.LocateSource(metadata.Stream.Tenant, route.Source, shardCount)
-	case state.GetClusterVersion() >= model.Version040 && !precedes(state.GetVersion040Time()):
-		return nil
-	case metadata.IsShared: // Release 0.2.0 spread no named source, and 0.3.0 not in every encoding.
-		route.Shard = shard.LocateSource(metadata.Stream.Tenant, route.Source, shardCount)
-	case batch.canHaveBeenSpread(payload):
-		route.Shard, _ = shard.SpreadStream("", batch.hashID(payload[:minSpreadBytes]), shardCount)
-	default:
-		return nil
+		if source != metadata.Stream.Source {
+			return new(shard.LocateSource(state, metadata.Stream.Tenant, source))
+		}
+	case metadata.IsAnonymous || metadata.IsShared || !batch.canHaveBeenSpread(payload):
+	case state.GetClusterVersion() < model.Version040 || precedesUpgrade(oldestTime, state.GetVersion040Time()):
+		return new(s.getSpreadRoute(batch, payload))
+	case !batch.hasSpreadRoute(payload):
+	case state.GetClusterVersion() < model.Version050 || precedesUpgrade(oldestTime, state.GetUnleasedSpreadTime()):
+		return new(s.getSpreadRoute(batch, payload))
 	}
-	if route == (shard.Route{Shard: batch.Shard, Source: metadata.Stream.Source}) {
-		return nil
-	}
-	return &route
+	return nil
 }

@@ -83,7 +83,7 @@ func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding),
 		uint64(batch.JSONBytes))
 	isPrefix := strings.HasPrefix(batch.Metadata.Stream.Source, batch.FormerSource)
-	flags := uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0, !isPrefix))
+	flags := uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0, !isPrefix, batch.sendsHash))
 	if isPrefix {
 		flags |= uint64(len(batch.FormerSource)) << formerSourceShift
 	}
@@ -92,6 +92,9 @@ func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	}
 	if !isPrefix {
 		buffer = wire.AppendBytes(buffer, batch.FormerSource)
+	}
+	if batch.sendsHash {
+		buffer = binary.LittleEndian.AppendUint64(buffer, batch.Hash)
 	}
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
 }
@@ -110,6 +113,9 @@ func decodeRoutedBatch(data []byte) (*routedBatch, error) {
 	}
 	if flags&4 != 0 {
 		batch.FormerSource = string(reader.ReadBytes())
+	}
+	if flags&8 != 0 {
+		batch.Hash = reader.ReadUint64()
 	}
 	batch.Metadata = shard.ReadMetadata(&reader)
 	if source, prefixBytes := batch.Metadata.Stream.Source, flags>>formerSourceShift; prefixBytes > uint64(len(source)) {
@@ -136,7 +142,10 @@ func encodeResponse(result Result, err error) []byte {
 	} {
 		data = binary.AppendUvarint(data, value)
 	}
-	return wire.AppendBytes(data, result.RejectedMessage)
+	if data = wire.AppendBytes(data, result.RejectedMessage); result.hasSpreadLease { // It implies cluster version 5.
+		data = append(data, 1)
+	}
+	return data
 }
 
 func decodeResponse(data []byte) (Result, error) {
@@ -156,5 +165,6 @@ func decodeResponse(data []byte) (Result, error) {
 		HistogramCount: int64(reader.ReadUvarint()), ExemplarCount: int64(reader.ReadUvarint()),
 		RejectedMessage: reader.ReadString(),
 	}
+	result.hasSpreadLease = len(reader.Remaining()) > 0
 	return result, reader.Err()
 }

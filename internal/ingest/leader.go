@@ -39,6 +39,9 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 			return nil, err
 		}
 		if err := s.admitOnLeader(ctx, ticket, window, incomingBatch); err != nil {
+			if incomingBatch.canSpread() {
+				s.options.Shards.RecordOverload(incomingBatch.Shard, incomingBatch.Hash)
+			}
 			return nil, err
 		}
 		hasSlot = true
@@ -65,7 +68,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		Duplicate: receipt.IsDuplicate, Sequence: receipt.Sequence, Position: receipt.Position,
 		RejectedCount: records.RejectedCount, RejectedMessage: records.RejectedMessage,
 		SampleCount: records.SampleCount, HistogramCount: records.HistogramCount, ExemplarCount: records.ExemplarCount,
-		leadership: receipt.Leadership,
+		leadership: receipt.Leadership, hasSpreadLease: batch.HasSpreadLease,
 	}, nil
 }
 
@@ -118,7 +121,7 @@ func (s *Service) decode(
 		}
 		if incomingBatch.Metadata.IsDeclared && s.options.Catalog.GetShardCount() == 0 &&
 			(incomingBatch.FormerSource != "" || incomingBatch.canHaveBeenSpread(identifyingBytes)) {
-			return errNoCatalog // waitForClock did not wait, and listFormerRoutes needs the shard count.
+			return errNoCatalog // waitForClock did not wait, and setRoutes needs the shard count.
 		}
 		if err := s.rowRates.check(stream.Tenant, stream.Signal); err != nil {
 			return err
@@ -134,7 +137,7 @@ func (s *Service) decode(
 		}
 		if err == nil {
 			s.rowRates.charge(stream.Tenant, stream.Signal, batch.Counts.RecordCount)
-			batch.FormerRoutes = s.listFormerRoutes(incomingBatch, identifyingBytes, batch.GetOldestTime())
+			s.setRoutes(batch, incomingBatch, identifyingBytes)
 			batch.RefusalIfNew = cmp.Or(batch.RefusalIfNew, incomingBatch.checkFirstBatch(decompressedData))
 			isMoved = incomingBatch.isMovedToUnnamedStream(decompressedData)
 		}

@@ -25,10 +25,11 @@ func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	body := zstd.EncodeTo(zstd.EncodeTo(nil, payload[:minSpreadBytes/2]), payload[minSpreadBytes/2:]) // The first frame is small.
 	for source, expected := range map[string]error{"host": nil, "gateway": errMispredictedRoute} {
 		batch, err := service.route(t.Context(), &Request{
 			Tenant: "tenant", Signal: model.Logs, Source: source,
-			Encoding: otlp.EncodingZstd, Body: zstd.EncodeTo(nil, payload),
+			Encoding: otlp.EncodingZstd, Body: body,
 		}, true)
 		if err != nil || !batch.IsPredicted {
 			t.Fatalf("source=%q has no predicted route: error=%v", source, err)

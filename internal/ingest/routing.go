@@ -31,7 +31,9 @@ var prefixBuffers = sync.Pool{New: func() any { return new([minSpreadBytes]byte)
 
 // routedBatch is a protobuf batch whose source and shard are known.
 type routedBatch struct {
-	Shard    model.ShardID
+	Shard model.ShardID
+	// Hash has selected Shard. A leader does not get it before cluster version 5.
+	Hash     uint64
 	Metadata shard.Metadata
 	Format   otlp.Format
 	Encoding otlp.Encoding
@@ -45,7 +47,10 @@ type routedBatch struct {
 	// FormerSource is Request.FormerSource. Before cluster version 4, it is empty or a prefix of the source.
 	FormerSource string
 
-	unreadRecords otlp.UnreadRecords // Known only to the receiving node.
+	// These are known only to the receiving node.
+	unreadRecords otlp.UnreadRecords
+	spreadsSource bool // The large batches of the named source are spread.
+	sendsHash     bool
 }
 
 func validateRequest(request *Request) error {
@@ -72,13 +77,14 @@ func validateRequest(request *Request) error {
 	return nil
 }
 
-// route validates a request and finds its source and shard. The result depends only on the headers and the
-// decompressed payload. A prediction depends on more, and the leader refuses it if it differs.
+// route validates a request and finds its source and shard. The result depends only on the headers, the decompressed
+// payload and the cluster version. With canPredict it depends on hints too, and the leader refuses it if one is wrong.
 func (s *Service) route(ctx context.Context, request *Request, canPredict bool) (*routedBatch, error) {
 	if err := validateRequest(request); err != nil {
 		return nil, err
 	}
-	shardCount := s.options.Catalog.GetShardCount()
+	state := s.options.Catalog
+	shardCount := state.GetInitialShardCount()
 	if shardCount == 0 {
 		if s.options.CheckRegistration != nil {
 			if err := s.options.CheckRegistration(); err != nil {
@@ -107,18 +113,20 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 		FormerSource: request.FormerSource, ReceiveTime: request.ReceiveTime,
 	}
+	batch.sendsHash = state.GetClusterVersion() >= model.Version050
+	batch.spreadsSource = batch.canSpread() && (!batch.sendsHash || canPredict && s.spreadHints.hasLease(request))
 	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
 	isPredictable := request.Source == "" && !request.IsJSON && batch.Encoding != otlp.EncodingIdentity
-	trustsDeclaredSize := canPredict && !needsPayload && batch.canSpread()
+	trustsDeclaredSize := canPredict && !needsPayload && batch.spreadsSource
 	switch {
 	case isPredictable && canPredict && s.sourceHints.predictSource(request, batch):
 		batch.IsPredicted = true
 	case trustsDeclaredSize && batch.Encoding == otlp.EncodingGzip:
 		batch.IsPredicted = true
-		batch.inspectGzip(shardCount)
-	case trustsDeclaredSize && (batch.isDeclaredSmall() || !s.options.Catalog.HasSpreadSender(request.Tenant)):
+		batch.inspectGzip()
+	case trustsDeclaredSize && batch.isDeclaredSmall():
 		batch.IsPredicted = true
-	case needsPayload || (batch.canSpread() && batch.Encoding != otlp.EncodingIdentity):
+	case needsPayload || (batch.spreadsSource && batch.Encoding != otlp.EncodingIdentity):
 		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
 			return nil, err
 		}
@@ -126,8 +134,12 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 			s.sourceHints.recordSource(request, batch)
 		}
 	}
-	if !batch.Metadata.IsShared || batch.Metadata.IsAnonymous {
-		batch.Shard = shard.LocateSource(request.Tenant, batch.Metadata.Stream.Source, shardCount)
+	metadata := &batch.Metadata
+	if !metadata.IsShared {
+		batch.Hash = shard.HashSource(request.Tenant, metadata.Stream.Source, shardCount)
+	}
+	if batch.Shard = state.LocateHash(batch.Hash); metadata.IsShared && !metadata.IsAnonymous {
+		metadata.Stream.Session = shard.GetSpreadSession(request.Session, batch.Shard)
 	}
 	return batch, nil
 }
@@ -138,7 +150,7 @@ func (b *routedBatch) isUnordered() bool {
 	return metadata.Sequence == 0 && !metadata.IsDeclared && !metadata.IsClosed
 }
 
-// canSpread reports whether the payload of a named source selects its shard. All uses of a batch ID must meet in one
+// canSpread reports whether the payload of a named source can select its shard. All uses of a batch ID must meet in one
 // shard, so that a reuse is noticed.
 func (b *routedBatch) canSpread() bool {
 	return !b.Metadata.IsAnonymous && b.isUnordered() && b.Metadata.BatchID == ""
@@ -171,22 +183,19 @@ func (b *routedBatch) verifyRoute(payload []byte) error {
 }
 
 // spreadIfRelayed sends a large batch of a named gateway to the shard that its ID or its first bytes select.
-func (b *routedBatch) spreadIfRelayed(prefix []byte, payloadBytes, shardCount int) {
-	stream := &b.Metadata.Stream
-	if !b.isLargeRelay(prefix, payloadBytes) {
-		return
+func (b *routedBatch) spreadIfRelayed(prefix []byte, payloadBytes int) {
+	if b.isLargeRelay(prefix, payloadBytes) {
+		b.Metadata.IsShared, b.Hash = true, b.hashID(prefix[:minSpreadBytes])
 	}
-	b.Metadata.IsShared = true
-	b.Shard, stream.Session = shard.SpreadStream(stream.Session, b.hashID(prefix[:minSpreadBytes]), shardCount)
 }
 
 // inspectGzip is spreadIfRelayed without decompressing the whole body.
-func (b *routedBatch) inspectGzip(shardCount int) {
+func (b *routedBatch) inspectGzip() {
 	if payloadBytes := otlp.EstimateDecompressedSize(b.Encoding, b.Body); payloadBytes >= minSpreadBytes {
 		prefix := prefixBuffers.Get().(*[minSpreadBytes]byte)
 		defer prefixBuffers.Put(prefix)
 		if otlp.DecompressGzipPrefix(prefix[:], b.Body) {
-			b.spreadIfRelayed(prefix[:], payloadBytes, shardCount)
+			b.spreadIfRelayed(prefix[:], payloadBytes)
 		}
 	}
 }
@@ -240,8 +249,8 @@ func (b *routedBatch) inspect(payload []byte, shardCount int) {
 	}
 	payload = otlp.GetIdentifyingBytes(payload)
 	if stream.Source != "" {
-		if b.canSpread() {
-			b.spreadIfRelayed(payload, len(payload), shardCount)
+		if b.spreadsSource {
+			b.spreadIfRelayed(payload, len(payload))
 		}
 		return
 	}
@@ -251,13 +260,10 @@ func (b *routedBatch) inspect(payload []byte, shardCount int) {
 	case b.Metadata.Sequence != 0:
 		stream.Source = unnamedSource
 	default:
-		stream.Source, b.Metadata.IsShared = b.selectSharedSource(payload, shardCount), true
+		if b.Format == otlp.FormatOTLP {
+			payload = payload[:min(len(payload), minSpreadBytes)]
+		}
+		b.Hash = b.hashID(payload)
+		stream.Source, b.Metadata.IsShared = shard.SelectSharedSource(b.Hash, shardCount), true
 	}
-}
-
-func (b *routedBatch) selectSharedSource(payload []byte, shardCount int) string {
-	if b.Format == otlp.FormatOTLP {
-		payload = payload[:min(len(payload), minSpreadBytes)]
-	}
-	return shard.SelectSharedSource(b.hashID(payload), shardCount)
 }

@@ -127,6 +127,7 @@ func findFinalRoute(t *testing.T, service *Service, request Request, payload []b
 
 func TestNamedBatchHasOneRouteInEveryEncoding(t *testing.T) {
 	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version050, false)})
+	service.spreadHints.addSource(&Request{Tenant: "tenant", Source: "source"})
 	for _, hosts := range [][]string{{"a"}, {"source", "source"}, {"a", "b"}} {
 		payload := encodeLargeLogs(hosts...)
 		var storedGzip bytes.Buffer
@@ -155,7 +156,8 @@ func TestNamedBatchHasOneRouteInEveryEncoding(t *testing.T) {
 // findRouteOfRelease030 also spreads a batch with an ID.
 func findRouteOfRelease030(t *testing.T, service *Service, request Request, payload []byte) *routedBatch {
 	batch := findFinalRoute(t, service, request, payload)
-	batch.spreadIfRelayed(payload, len(payload), service.options.Catalog.GetShardCount())
+	batch.spreadIfRelayed(payload, len(payload))
+	batch.Shard = service.options.Catalog.LocateHash(batch.Hash)
 	return batch
 }
 
@@ -170,13 +172,32 @@ func TestRetryIsLookedUpWhereRelease030StoredIt(t *testing.T) {
 	if route := upgradedService.findFormerRoute(retry, payload, 1); route == nil || route.Shard != original.Shard {
 		t.Errorf("former_route=%v, expected shard=%d", route, original.Shard)
 	}
-	if route := upgradedService.findFormerRoute(original, payload, 1); route == nil || route.Shard != retry.Shard {
-		t.Errorf("a spread batch has former_route=%v, expected shard=%d", route, retry.Shard)
-	}
 	if route := upgradedService.findFormerRoute(retry, payload, int64(2*upgradeMargin)); route != nil {
 		t.Errorf("a batch from after the upgrade has former_route=%v, expected none", route)
 	}
 	if route := newService(model.Version040, false).findFormerRoute(retry, payload, 1); route != nil {
+		t.Errorf("a new cluster has former_route=%v, expected none", route)
+	}
+}
+
+func TestUnspreadRetryIsLookedUpWhereRelease040SpreadIt(t *testing.T) {
+	newService := func(firstVersion model.ClusterVersion, isFinalized bool) *Service {
+		return NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, firstVersion, isFinalized)})
+	}
+	payload, upgradedService := encodeLargeLogs("a", "b"), newService(model.Version040, true)
+	request := Request{Source: "gateway", Body: payload}
+	original := findFinalRoute(t, newService(model.Version040, false), request, payload)
+	retry := findFinalRoute(t, upgradedService, request, payload)
+	if !original.Metadata.IsShared || retry.Metadata.IsShared {
+		t.Fatalf("original=%+v retry=%+v, expected only the first to be spread", original.Metadata, retry.Metadata)
+	}
+	if route := upgradedService.findFormerRoute(retry, payload, 1); route == nil || route.Shard != original.Shard {
+		t.Errorf("former_route=%v, expected shard=%d", route, original.Shard)
+	}
+	if route := upgradedService.findFormerRoute(retry, payload, int64(2*upgradeMargin)); route != nil {
+		t.Errorf("a batch from after the upgrade has former_route=%v, expected none", route)
+	}
+	if route := newService(model.Version050, false).findFormerRoute(retry, payload, 1); route != nil {
 		t.Errorf("a new cluster has former_route=%v, expected none", route)
 	}
 }
@@ -267,7 +288,7 @@ func TestRetryIsLookedUpOnEveryRouteOfItsFormerSource(t *testing.T) {
 	for _, original := range []*routedBatch{
 		findFinalRoute(t, service, request, payload), findRouteOfRelease030(t, service, request, payload),
 	} {
-		if expected := (shard.Route{Shard: original.Shard, Source: "agent"}); !slices.Contains(routes, expected) {
+		if expected := (shard.Route{Shard: original.Shard, Source: "agent", Hash: original.Hash}); !slices.Contains(routes, expected) {
 			t.Errorf("former_routes=%v, expected one to be %v", routes, expected)
 		}
 	}

@@ -1,7 +1,7 @@
 // Package ingest admits batches and routes them to the leader of their shard.
 //
 // Invariants:
-//   - Every batch of a stream, and every retry of a batch, goes to the same shard.
+//   - Every batch of a stream goes to the same shard. So does a retry, unless it is looked up where it can have gone.
 //   - A refusal with any code other than CodeUnavailable means that nothing was stored.
 package ingest
 
@@ -78,7 +78,8 @@ type Result struct {
 	// IsSpooled means that an agent, not the cluster, has the batch. It has no Sequence, Position or Limits.
 	IsSpooled bool
 
-	leadership control.Leadership // Set on the leader.
+	leadership     control.Leadership // Set on the leader.
+	hasSpreadLease bool               // See shard.Batch.
 }
 
 // Options configures a Service.
@@ -110,6 +111,7 @@ type Service struct {
 	activeTenants  activeTenants
 	delayedTenants delayedTenants
 	sourceHints    sourceHints
+	spreadHints    spreadHints
 	jitters        retryJitters
 	rates          *rateLimiter
 	rowRates       *rateLimiter // For Options.GetSustainedRowRate.
@@ -128,7 +130,10 @@ func NewService(options Options) *Service {
 	if options.GetSustainedRowRate == nil {
 		options.GetSustainedRowRate = func(string) int64 { return 0 }
 	}
-	s := &Service{options: options, sourceHints: newSourceHints(), waitForCatalog: options.Shards.WaitForCatalog}
+	s := &Service{
+		options: options, sourceHints: newSourceHints(), spreadHints: newSpreadHints(),
+		waitForCatalog: options.Shards.WaitForCatalog,
+	}
 	share := &partitionShare{listShards: options.Catalog.ListShards, listUnreachable: s.listUnreachableNodes}
 	s.rates = newRateLimiter(configuredRateFormat,
 		func(tenant string) int64 { return int64(s.getTenant(tenant).IngestBytesPerSecond) },
@@ -228,7 +233,14 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPred
 		return Result{}, err
 	}
 	result, err := s.deliver(ctx, batch)
-	if batch.IsPredicted && model.HasCode(err, model.CodeMoved) {
+	isSpreadByHint := canPredict && batch.spreadsSource && batch.Metadata.IsShared
+	isMisrouted := (batch.IsPredicted || isSpreadByHint) && model.HasCode(err, model.CodeMoved)
+	if result.hasSpreadLease {
+		s.spreadHints.addSource(request)
+	} else if isSpreadByHint && (err == nil || isMisrouted) {
+		s.spreadHints.removeSource(request)
+	}
+	if isMisrouted {
 		return s.routeAndDeliver(ctx, request, false)
 	}
 	if lacksFirstBatch(batch, err) {

@@ -37,7 +37,8 @@ func (s *Service) continueUnnamedStream(ctx context.Context, batch *routedBatch,
 		return Result{}, err
 	case hasFormerStream:
 		stream.Source, batch.IsPredicted = unnamedSource, false
-		batch.Shard = shard.LocateSource(stream.Tenant, unnamedSource, s.options.Catalog.GetShardCount())
+		route := shard.LocateSource(s.options.Catalog, stream.Tenant, unnamedSource)
+		batch.Shard, batch.Hash = route.Shard, route.Hash
 		result, err := s.deliver(ctx, batch)
 		if err == nil || model.AsError(err).ExpectedSequence == 0 && !model.HasCode(err, model.CodeConflict) {
 			return result, err

@@ -66,16 +66,25 @@ type Batch struct {
 	// BeforeWait, if set, is called before each wait for another batch or for a file.
 	BeforeWait func()
 	IsUrgent   bool // It does not wait for a group commit.
-	// FormerRoutes lists where an earlier release can have stored the batch.
+	// RoutingHash has selected the shard.
+	RoutingHash uint64
+	// FormerRoutes lists where else an earlier attempt can have stored the batch.
 	FormerRoutes []Route
+	// SpreadRoute is set in the home shard if a spread lease would send the batch elsewhere.
+	SpreadRoute *Route
+	// HomeRoute is set for a spread batch of a named source.
+	HomeRoute *Route
+	// HasSpreadLease is set by Append, for a batch with either route, if its source has a current lease.
+	HasSpreadLease bool
 	// RefusalIfNew, if set, is the result of Append unless the batch is a duplicate.
 	RefusalIfNew error
 
-	records   *otlp.Batch // Belongs to the memtable once the batch applies.
-	sizeBytes int64
-	batchID   string
-	digest    xxh3.Uint128 // Of the payload.
-	entry     entry
+	records      *otlp.Batch // Belongs to the memtable once the batch applies.
+	sizeBytes    int64
+	payloadBytes int // Decompressed.
+	batchID      string
+	digest       xxh3.Uint128 // Of the payload.
+	entry        entry
 	// oversizedTimes is the range of the rows that DecodeOversizedBatch has discarded.
 	oversizedTimes model.TimeRange
 	// claimHolder, if set, is the only leader that may propose the batch. See appendUnlessAtFormerRoute.
@@ -122,11 +131,12 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 			HistogramCount:  records.HistogramCount,
 			ExemplarCount:   records.ExemplarCount,
 		},
-		records:   records,
-		sizeBytes: int64(records.Records.SizeBytes()),
-		batchID:   metadata.BatchID,
-		digest:    xxh3.Hash128(otlp.GetIdentifyingBytes(decompressedData)),
-		entry:     entry{header: header, payload: payload},
+		records:      records,
+		sizeBytes:    int64(records.Records.SizeBytes()),
+		payloadBytes: len(decompressedData),
+		batchID:      metadata.BatchID,
+		digest:       xxh3.Hash128(otlp.GetIdentifyingBytes(decompressedData)),
+		entry:        entry{header: header, payload: payload},
 
 		isAnonymous: metadata.IsAnonymous, hasWatermark: metadata.IsDeclared, isDerived: metadata.IsDerived,
 	}

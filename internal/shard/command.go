@@ -23,11 +23,13 @@ type Command struct {
 	// which knows whether another sender carries them too. It is zero before cluster version 4.
 	RetiredDelivery progress.Tick    `cbor:"6,keyasint,omitempty"`
 	RestoredStreams *RestoredStreams `cbor:"20,keyasint,omitempty"` // Nil before cluster version 5.
+	SpreadLeases    SpreadLeases     `cbor:"21,keyasint,omitempty"`
 }
 
 // updateStreams applies the part of a command that concerns streams, and returns those that it spilled.
 func (t *Table) updateStreams(header *Header) (spilledStreams []*Stream) {
 	command := header.Command
+	t.SpreadLeases = mergeSpreadLeases(t.SpreadLeases, command.SpreadLeases)
 	if command.RestoredStreams != nil {
 		t.addRestoredStreams(header)
 	}
@@ -102,6 +104,10 @@ func (m *Manager) handleCommand(ctx context.Context, request commandRequest) (ui
 func (r *replica) proposeCommand(command *Command) (proposal, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.proposeCommandLocked(command)
+}
+
+func (r *replica) proposeCommandLocked(command *Command) (proposal, error) {
 	if r.leader == nil {
 		return nil, r.newNotLeaderError()
 	}

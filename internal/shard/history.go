@@ -16,8 +16,11 @@ import (
 // CoverageSection is the name of the section of a flushed part that holds an encoded History.
 const CoverageSection = "coverage"
 
-// historyFormatVersion 1 and 2 had no origins.
-const historyFormatVersion = 3
+const (
+	historyFormatVersion = 3 // Versions 1 and 2 had no origins.
+	// historyVersionWithRouting is used only if the base table has a Routing.
+	historyVersionWithRouting = 4
+)
 
 // History yields the stream table at each index of a log range. docs/formats/coverage.md describes its encoding.
 type History struct {
@@ -59,14 +62,18 @@ func (h History) Encode() []byte {
 		body = appendHeader(binary.AppendUvarint(body, header.Index-previousIndex), header)
 		previousIndex = header.Index
 	}
-	return append([]byte{historyFormatVersion}, s2.Encode(nil, body)...)
+	version := byte(historyFormatVersion)
+	if h.Base != nil && h.Base.hasRouting() {
+		version, body = historyVersionWithRouting, wire.AppendBytes(body, wire.Marshal(h.Base.Routing))
+	}
+	return append([]byte{version}, s2.Encode(nil, body)...)
 }
 
 // DecodeHistory is the inverse of History.Encode. The container of data supplies the checksum.
 func DecodeHistory(data []byte) (History, error) {
-	if len(data) == 0 || data[0] < 1 || data[0] > historyFormatVersion {
+	if len(data) == 0 || data[0] < 1 || data[0] > historyVersionWithRouting {
 		return History{}, model.Errorf(model.CodeCorrupt,
-			"stream history does not have a format version from 1 to %d", historyFormatVersion)
+			"stream history does not have a format version from 1 to %d", historyVersionWithRouting)
 	}
 	body, err := s2.Decode(nil, data[1:])
 	if err != nil {
@@ -87,6 +94,10 @@ func DecodeHistory(data []byte) (History, error) {
 		header := read(&reader)
 		header.Index = index
 		history.Headers = append(history.Headers, header)
+	}
+	if data[0] == historyVersionWithRouting &&
+		(history.Base == nil || wire.Unmarshal(reader.ReadBytes(), &history.Base.Routing) != nil) {
+		reader.Fail()
 	}
 	return history, reader.Err()
 }

@@ -19,6 +19,7 @@ type leaderState struct {
 	streamCounts  map[string]int                      // By tenant.
 	pending       map[model.StreamKey]*pendingBatches // By source key.
 	claimCounts   map[batchindex.Key]int              // By content key. See appendUnlessAtFormerRoute.
+	meters        sourceMeters
 }
 
 // pendingBatches is the batches of one source and signal that are proposed but not applied, and those waiting to be.

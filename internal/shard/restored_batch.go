@@ -15,7 +15,7 @@ func (b *Batch) HasUniqueRows() bool { return b.records.IsUnique(b.entry.payload
 
 // HasIdentity reports whether a shard that this node leads has applied an earlier attempt of batch.
 func (m *Manager) HasIdentity(ctx context.Context, shard model.ShardID, batch *Batch) (bool, error) {
-	response, err := m.handleLookup(ctx, newLookupRequest(batch, Route{shard, batch.entry.header.Stream.Source}))
+	response, err := m.handleLookup(ctx, newLookupRequest(batch, Route{shard, batch.entry.header.Stream.Source, batch.RoutingHash}))
 	return response.IsDuplicate, err
 }
 

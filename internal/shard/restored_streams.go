@@ -29,7 +29,7 @@ type RestoredStreams struct {
 // clock.
 func (t *Table) EncodeForBackup() []byte {
 	table := NewTable()
-	table.spilledIndexTime = t.spilledIndexTime
+	table.spilledIndexTime, table.SpreadLeases = t.spilledIndexTime, t.SpreadLeases
 	for key, stream := range t.Streams {
 		table.Streams[key] = new(*stream)
 		table.Streams[key].Origins = nil
@@ -50,27 +50,28 @@ func decodeTable(data []byte) (*Table, error) {
 func (m *Manager) RestoreStreams(ctx context.Context, encodedTables [][]byte) error {
 	state := m.options.Catalog.State()
 	catalogIndex, streamsByShard := state.GetIndex(), make([][]*Stream, state.GetShardCount())
-	var maxIndexTime int64
+	var common Table // What every shard gets.
 	for _, data := range encodedTables {
 		table, err := decodeTable(data)
 		if err != nil {
 			return err
 		}
 		table.resetSessionOrder()
-		maxIndexTime = max(maxIndexTime, table.spilledIndexTime)
+		common.spilledIndexTime = max(common.spilledIndexTime, table.spilledIndexTime)
+		common.SpreadLeases = mergeSpreadLeases(common.SpreadLeases, table.SpreadLeases)
 		for key, stream := range table.Streams {
-			maxIndexTime = max(maxIndexTime, stream.maxIndexTime)
+			common.spilledIndexTime = max(common.spilledIndexTime, stream.maxIndexTime)
 			if stream.IsShared { // It has neither numbered batches nor a watermark, and its name depends on the shard count.
 				continue
 			}
 			stream.Delivery, stream.LateDelivery = m.clock.getTick(), 0
 			stream.ClosedDelivery = min(stream.ClosedDelivery, 1)
-			shard := LocateSource(key.Tenant, key.Source, len(streamsByShard))
+			shard := LocateSource(state, key.Tenant, key.Source).Shard
 			streamsByShard[shard] = append(streamsByShard[shard], stream)
 		}
 	}
 	return admission.ForEach(ctx, len(streamsByShard), len(streamsByShard), func(ctx context.Context, index int) error {
-		return m.commitRestoredStreams(ctx, model.ShardID(index), streamsByShard[index], maxIndexTime, catalogIndex)
+		return m.commitRestoredStreams(ctx, model.ShardID(index), streamsByShard[index], common, catalogIndex)
 	})
 }
 
@@ -93,17 +94,17 @@ func (t *Table) resetSessionOrder() {
 }
 
 // commitRestoredStreams commits at least one command, by which the shard learns of the imported batch index files.
+// Each has table, with some of streams.
 func (m *Manager) commitRestoredStreams(
-	ctx context.Context, shard model.ShardID, streams []*Stream, maxIndexTime int64, catalogIndex uint64,
+	ctx context.Context, shard model.ShardID, streams []*Stream, table Table, catalogIndex uint64,
 ) error {
 	for {
-		table := NewTable()
-		table.spilledIndexTime = maxIndexTime
+		table.Streams = map[model.StreamKey]*Stream{}
 		for sizeBytes := 0; len(streams) > 0 && sizeBytes < maxRestoredStreamBytes; streams = streams[1:] {
 			table.Streams[streams[0].Key] = streams[0]
 			sizeBytes += len(appendStream(nil, streams[0]))
 		}
-		command := Command{RestoredStreams: &RestoredStreams{History{Base: table}.Encode(), catalogIndex}}
+		command := Command{RestoredStreams: &RestoredStreams{History{Base: &table}.Encode(), catalogIndex}}
 		position, err := m.Commit(ctx, shard, command)
 		if err != nil {
 			return err
@@ -121,6 +122,7 @@ func (t *Table) addRestoredStreams(header *Header) {
 		panic(fmt.Errorf("restored streams at index=%d: %w", header.Index, err)) // See replica.Restore.
 	}
 	t.SpillIndex, t.spilledIndexTime = header.Index, max(t.spilledIndexTime, restored.spilledIndexTime)
+	t.SpreadLeases = mergeSpreadLeases(t.SpreadLeases, restored.SpreadLeases)
 	for key, stream := range restored.Streams {
 		if existing := t.Streams[key]; existing != nil {
 			if existing.Sequence >= stream.Sequence {

@@ -2,45 +2,49 @@ package shard
 
 import (
 	"fmt"
-	"math/bits"
 	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 )
 
-// selectShard maps a hash to the shard whose range contains it.
-func selectShard(hash uint64, shardCount int) model.ShardID {
-	index, _ := bits.Mul64(hash, uint64(shardCount))
-	return model.ShardID(index)
+// SelectSharedSource returns the shared source for the hash of a batch ID, in a cluster that was created with
+// initialShardCount shards.
+func SelectSharedSource(hash uint64, initialShardCount int) string {
+	return fmt.Sprint(model.SharedSourcePrefix, model.FindHashRange(hash, initialShardCount).Index)
 }
 
-// SelectSharedSource returns the shared source for the hash of a batch ID.
-func SelectSharedSource(hash uint64, shardCount int) string {
-	return fmt.Sprint(model.SharedSourcePrefix, selectShard(hash, shardCount))
-}
-
-// LocateSource returns the shard that has every stream of a source.
-func LocateSource(tenant, source string, shardCount int) model.ShardID {
+// HashSource returns the routing hash of the batches of a source that are not spread.
+func HashSource(tenant, source string, initialShardCount int) uint64 {
 	if suffix, isShared := strings.CutPrefix(source, model.SharedSourcePrefix); isShared {
-		if number, err := strconv.ParseUint(suffix, 10, 32); err == nil && number < uint64(shardCount) {
-			return model.ShardID(number)
+		if number, err := strconv.ParseUint(suffix, 10, 32); err == nil && number < uint64(initialShardCount) {
+			return model.HashRange{Index: int(number), Count: initialShardCount}.GetFirstHash()
 		}
 	}
-	return selectShard(xxh3.HashStringSeed(source, xxh3.HashString(tenant)), shardCount)
+	return xxh3.HashStringSeed(source, xxh3.HashString(tenant))
+}
+
+// LocateSource returns the route of the batches of a source that are not spread.
+func LocateSource(state *catalog.State, tenant, source string) Route {
+	return NewRoute(state, source, HashSource(tenant, source, state.GetInitialShardCount()))
+}
+
+// NewRoute returns the route of a batch of source that has a routing hash.
+func NewRoute(state *catalog.State, source string, hash uint64) Route {
+	return Route{Shard: state.LocateHash(hash), Source: source, Hash: hash}
 }
 
 // IsSharedSource reports whether source is a result of SelectSharedSource. Such sources hold arbitrary batches of the
 // same senders, so they do not identify a time series.
 func IsSharedSource(source string) bool { return strings.HasPrefix(source, model.SharedSourcePrefix) }
 
-// SpreadStream returns the shard for the hash of a batch of a named source, and the session of its stream there.
-func SpreadStream(session string, hash uint64, shardCount int) (shard model.ShardID, spreadSession string) {
-	shard = selectShard(hash, shardCount)
-	return shard, fmt.Sprint(session, model.SharedSourcePrefix, shard)
+// GetSpreadSession returns the session that the spread batches of session have in shard.
+func GetSpreadSession(session string, shard model.ShardID) string {
+	return fmt.Sprint(session, model.SharedSourcePrefix, shard)
 }
 
 // GetSender returns the identifier of the source and the signal of stream.
@@ -56,5 +60,5 @@ func GetPartition(service string) int { return int(xxh3.HashString(service) % Pa
 
 // LocatePartition returns the shard that receives the transfers of a partition.
 func LocatePartition(tenant string, partition, shardCount int) model.ShardID {
-	return model.ShardID((int(selectShard(xxh3.HashString(tenant), shardCount)) + partition) % shardCount)
+	return model.ShardID((model.FindHashRange(xxh3.HashString(tenant), shardCount).Index + partition) % shardCount)
 }

@@ -15,14 +15,21 @@ const lookupMethod = "shard.lookup"
 type Route struct {
 	Shard  model.ShardID
 	Source string
+	Hash   uint64 // The routing hash that has selected Shard.
 }
+
+// errNoSpreadLease refuses a spread batch, which must go to the home shard of its source instead.
+var errNoSpreadLease = model.Errorf(model.CodeMoved, "the source has no spread lease for the time of the batch")
 
 type lookupRequest struct {
 	Shard     model.ShardID  `cbor:"1,keyasint"`
 	Key       batchindex.Key `cbor:"2,keyasint"`
 	IndexTime int64          `cbor:"3,keyasint"`
 	// IsUntimed reports that no record has a timestamp, so that IndexTime can be from a watermark that the retry added.
-	IsUntimed bool `cbor:"4,keyasint,omitempty"`
+	IsUntimed bool   `cbor:"4,keyasint,omitempty"`
+	Hash      uint64 `cbor:"5,keyasint,omitempty"` // Route.Hash.
+	// Spread is set if Shard is the home shard of a spread batch.
+	Spread *spreadUsage `cbor:"6,keyasint,omitempty"`
 }
 
 type lookupResponse struct {
@@ -32,6 +39,9 @@ type lookupResponse struct {
 	// KeyEpoch is batchindex.Search.KeyEpoch. It is zero for an unflushed batch, and from release 0.3.0.
 	KeyEpoch       model.EpochNumber `cbor:",omitempty"`
 	KeyFileEndTime int64             `cbor:",omitempty"` // See batchindex.Search. It is zero from release 0.4.0.
+	// HasLease is Batch.HasSpreadLease, and RefusesSpread means that no lease covers the batch.
+	HasLease      bool `cbor:",omitempty"`
+	RefusesSpread bool `cbor:",omitempty"`
 }
 
 func newLookupRequest(batch *Batch, route Route) lookupRequest {
@@ -39,26 +49,40 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 	stream.Source = route.Source
 	return lookupRequest{
 		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
-		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed,
+		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed, Hash: route.Hash,
 	}
 }
 
-// appendUnlessAtFormerRoute is append, unless one of batch.FormerRoutes has the batch. It claims the content key before
-// the lookups, and commits only in the term of that claim. Of two concurrent attempts on different routes, at least one
-// therefore finds the other.
+// appendUnlessAtFormerRoute is append, unless another route has the batch. It claims the content key before the lookups,
+// and commits only in the term of that claim. Of two concurrent attempts on different routes, at least one therefore
+// finds the other.
 func (r *replica) appendUnlessAtFormerRoute(ctx context.Context, batch *Batch) (Receipt, error) {
-	key := batch.entry.contentKey
-	if len(batch.FormerRoutes) == 0 || key == (batchindex.Key{}) {
+	key, routes := batch.entry.contentKey, batch.FormerRoutes
+	if batch.HomeRoute != nil {
+		routes = append(routes, *batch.HomeRoute)
+	}
+	if len(routes) == 0 && batch.SpreadRoute == nil {
+		return r.append(ctx, batch)
+	}
+	if key == (batchindex.Key{}) { // It is stored each time, so only its load matters.
+		if batch.SpreadRoute != nil {
+			r.checkSpreadLease(batch)
+		} else if batch.HomeRoute != nil {
+			_, _ = r.manager.callLookup(ctx, batch, *batch.HomeRoute) // After an error, the next batch goes to the home shard.
+		}
 		return r.append(ctx, batch)
 	}
 	if batch.claimHolder = r.claimKey(key); batch.claimHolder == nil {
 		return Receipt{}, r.newNotLeaderError()
 	}
 	defer r.releaseKey(batch.claimHolder, key)
-	if batch.BeforeWait != nil {
-		batch.BeforeWait()
+	if batch.SpreadRoute != nil && r.checkSpreadLease(batch) && !slices.Contains(routes, *batch.SpreadRoute) {
+		routes = append(routes, *batch.SpreadRoute)
 	}
-	for _, route := range batch.FormerRoutes {
+	for _, route := range routes {
+		if route.Shard == r.shard && route.Source == batch.entry.header.Stream.Source {
+			continue // append searches for the same key.
+		}
 		if receipt, err := r.manager.findAtRoute(ctx, batch, route); err != nil || receipt.IsDuplicate {
 			return receipt, err
 		}
@@ -84,20 +108,36 @@ func (r *replica) releaseKey(leader *leaderState, key batchindex.Key) {
 	}
 }
 
-// findAtRoute returns the receipt of an earlier attempt at route, or one without IsDuplicate.
-func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (Receipt, error) {
+// callLookup sends the lookup of batch to the leader of route.
+func (m *Manager) callLookup(ctx context.Context, batch *Batch, route Route) (response lookupResponse, err error) {
+	if batch.BeforeWait != nil {
+		batch.BeforeWait()
+	}
 	request := newLookupRequest(batch, route)
-	var response lookupResponse
-	err := m.CallLeader(ctx, request.Shard, func(leader model.Peer) (err error) {
+	if batch.HomeRoute != nil && route == *batch.HomeRoute {
+		request.Spread = new(batch.getSpreadUsage())
+	}
+	err = m.CallLeader(ctx, request.Shard, func(leader model.Peer) (err error) {
 		response, err = rpc.Invoke[lookupRequest, lookupResponse](
 			ctx, m.options.Transport, leader, rpc.Bulk, lookupMethod, request)
 		return AllowRetry(err)
 	})
+	batch.HasSpreadLease = batch.HasSpreadLease || response.HasLease
+	return response, err
+}
+
+// findAtRoute returns the receipt of an earlier attempt at route, or one without IsDuplicate.
+func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (Receipt, error) {
+	response, err := m.callLookup(ctx, batch, route)
 	if err == nil && response.KeyEpoch != 0 {
 		response.IsDuplicate, err = m.hasRetainedRows(ctx, batch, route, response)
 	}
-	if err == nil && response.IsClaimed && !response.IsDuplicate {
+	switch {
+	case err != nil || response.IsDuplicate:
+	case response.IsClaimed:
 		err = model.Errorf(model.CodeUnavailable, "another attempt of this batch is in progress in shard=%d", route.Shard)
+	case response.RefusesSpread:
+		err = errNoSpreadLease
 	}
 	return response.Receipt, err
 }
@@ -141,6 +181,9 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		Sequence: r.leader.sequences[request.Key],
 		Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
 	}}
+	if request.Spread != nil {
+		r.answerSpreadLocked(&request, &response)
+	}
 	version, indexTimes := r.getIndexVersionLocked(), []model.TimeRange{batchindex.GetInstant(request.IndexTime)}
 	if request.IsUntimed { // As in findContentLocked.
 		indexTimes = append(indexTimes, batchindex.RecentlyFlushed, batchindex.GetInstant(batchindex.Untimed))

@@ -86,10 +86,18 @@ type Table struct {
 	// signal.
 	Transferred map[model.StreamKey]*RunList
 	SpillIndex  uint64 // Of the last spill, or zero.
+	Routing
 
 	spilledIndexTime int64  // The highest index time of any spilled stream.
 	transferredIndex uint64 // The shared streams have transferred the origins of the batches up to this index.
 }
+
+// Routing is the part of a Table that tells which batches belong to its shard. It is zero before cluster version 5.
+type Routing struct {
+	SpreadLeases SpreadLeases `cbor:"1,keyasint,omitempty"`
+}
+
+func (t *Table) hasRouting() bool { return len(t.SpreadLeases) > 0 }
 
 // NewTable returns the table of an empty log.
 func NewTable() *Table {

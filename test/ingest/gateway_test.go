@@ -11,6 +11,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
@@ -49,10 +51,72 @@ func waitForOrigins(t *testing.T, connection *client.Client, state string, count
 	return page.Origins
 }
 
+// listGatewayStreams returns the streams of the source "gateway" with all acknowledged batches.
+func listGatewayStreams(t *testing.T, connection *client.Client) []client.StreamCoverage {
+	t.Helper()
+	if err := connection.Compact(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	snapshot, err := connection.CreateSnapshot(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	streams, err := connection.ListCoverage(t.Context(), snapshot.ID, client.CoverageFilter{Source: "gateway"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return streams
+}
+
+// obtainSpreadLease sends more records of the source "gateway" than a rate below the threshold of a lease permits. They
+// are in one batch, so the machine's speed does not matter.
+func obtainSpreadLease(t *testing.T, node *devcluster.Process, host string, headers ...string) {
+	t.Helper()
+	logs := plog.NewLogs()
+	for range 2 {
+		group := logs.ResourceLogs().AppendEmpty()
+		group.Resource().Attributes().PutStr("service.name", "ledger")
+		group.Resource().Attributes().PutStr("host.name", host)
+		records := group.ScopeLogs().AppendEmpty().LogRecords()
+		for range 250_000 {
+			records.AppendEmpty().SetTimestamp(pcommon.NewTimestampFromTime(startTime))
+		}
+	}
+	body, err := new(plog.ProtoMarshaler).MarshalLogs(logs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	headers = append(headers, "X-Source-Id", "gateway", "Content-Type", "application/x-protobuf")
+	if status := sendLogs(t, node, string(body), headers...); !strings.HasPrefix(status, "200") {
+		t.Fatalf("the large batch got status=%q, expected 200", status)
+	}
+}
+
+func TestNamedGatewayIsSpreadOnlyAboveTheRateOfOneShard(t *testing.T) {
+	t.Parallel()
+	const batchCount = 10
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	sendBatches := func(expectedStatus string) {
+		for number := range batchCount {
+			payload := formatLogs(strings.Repeat("x", 20_000), fmt.Sprint("a-", number), "b")
+			if status := sendLogs(t, cluster.Nodes[0], payload, "X-Source-Id", "gateway"); !strings.HasPrefix(status, expectedStatus) {
+				t.Errorf("batch=%d got status=%q, expected %q", number, status, expectedStatus)
+			}
+		}
+	}
+	sendBatches("200")
+	if streams := listGatewayStreams(t, connection); len(streams) != 1 || streams[0].Sequence != batchCount {
+		t.Errorf("the gateway has streams=%+v, expected one with sequence=%d", streams, batchCount)
+	}
+	obtainSpreadLease(t, cluster.Nodes[0], "b")
+	sendBatches("200 duplicate")
+}
+
 func TestNamedGatewaySpansShards(t *testing.T) {
 	t.Parallel()
 	const batchCount = 20
 	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
+	obtainSpreadLease(t, cluster.Nodes[0], "a-0")
 	for number := range batchCount {
 		payload := formatLogs(strings.Repeat("x", 20_000), fmt.Sprint("a-", number), fmt.Sprint("b-", number))
 		headers := []string{"X-Source-Id", "gateway"}
@@ -92,6 +156,7 @@ func TestClosedGatewayRetiresTheOriginsOfSpreadBatches(t *testing.T) {
 	const batchCount = 10
 	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
 	headers := []string{"X-Source-Id", "gateway", "X-Source-Session", "s"}
+	obtainSpreadLease(t, cluster.Nodes[0], "host-0", headers...)
 	for number := range batchCount {
 		payload := formatLogs(strings.Repeat("x", 20_000), fmt.Sprint("host-", number), "")
 		sendLogs(t, cluster.Nodes[0], payload, headers...)
