@@ -65,3 +65,13 @@ func TestCasesAreReproducible(t *testing.T) {
 		}
 	}
 }
+
+func TestFaultsForOneRequestAttributeStaySeparateCauses(t *testing.T) {
+	results, err := runCases(t.Context(), listCases(t, "^two_faults_with_one_value$", "families"), "", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rate := score.ComputeRate(results, score.Mechanism); rate.Count != 1 {
+		t.Errorf("measure=%q has rate=%s, expected both causes", score.Mechanism, rate)
+	}
+}

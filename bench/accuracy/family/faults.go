@@ -31,6 +31,7 @@ var Faults = []Family{
 	{Name: "error_logs", Plan: planErrorLogs, Needs: Logs | Traces},
 	{Name: "skipped_step", Plan: func(s *Scenario) { planSkippedStep(s, s.DrawUniform(0.85, 1)) }, Needs: Logs | Traces},
 	{Name: "two_faults", Plan: planTwoFaults},
+	{Name: "two_faults_with_one_value", Plan: planTwoFaultsWithOneValue, Needs: Traces},
 	{Name: "fault_among_200", Plan: planServiceFault, ServiceCount: 200, History: Range{600, 1200}, Needs: SparsePoints},
 }
 
@@ -278,5 +279,18 @@ func planTwoFaults(s *Scenario) {
 			}
 		})
 		s.Expect(service.Name, "service")
+	}
+}
+
+// planTwoFaultsWithOneValue gives two services, of which neither calls the other, faults for the same requests.
+func planTwoFaultsWithOneValue(s *Scenario) {
+	index := s.IntN(len(s.Dimensions))
+	value := sim.DrawElement(s.Random, s.Dimensions[index].Values[:3]...)
+	for range 2 {
+		service := s.DrawService(func(c *sim.Service) bool {
+			return c.Role == sim.RoleServer && !c.CallsRole(sim.RoleServer) && s.GetVisibleRate(c)*s.GetAge() > 400
+		})
+		s.Inject(service, s.GetStep, s.DrawFailures(0.6), func(v *sim.Visit) bool { return v.Request.Values[index] == value })
+		s.Expect(service.Name).Values = []string{value}
 	}
 }

@@ -95,15 +95,23 @@ func rankMechanisms(mechanisms []*Mechanism) (ranked []*Mechanism) {
 
 // isSameCause reports whether both name one attribute value, in any service, or else one service, kind and version.
 func (m *Mechanism) isSameCause(other *Mechanism) bool {
-	if m.isShareable() && other.isShareable() {
+	if m.blamesValue() && other.blamesValue() {
 		return m.Separator.Name == other.Separator.Name && m.Separator.Values[0] == other.Separator.Values[0]
 	}
 	return m.Service == other.Service && m.Kind == other.Kind && m.GetVersion() == other.GetVersion()
 }
 
-// isShareable reports whether m blames something that other services can use too, such as a node or a zone.
-func (m *Mechanism) isShareable() bool {
+// blamesValue reports whether m blames the value of its Separator.
+func (m *Mechanism) blamesValue() bool {
 	return m.Kind == attribution.KindHost || m.Kind == attribution.KindAttribute
+}
+
+// canAffect reports whether the fault of m, which blames a value, can show in service. A node, a zone or a flag is
+// itself at fault, in any service that uses it. Any other attribute of a request only selects the requests that
+// m.Service handles badly, so that fault spreads only along calls.
+func (m *Mechanism) canAffect(scope *localize.Scope, service string) bool {
+	return m.Separator.IsResource || m.Separator.Class != semconv.KeyOther ||
+		scope.Graph.FindPath(service, m.Service) != nil || scope.Graph.FindPath(m.Service, service) != nil
 }
 
 // IsPlain reports whether the most likely mechanism of candidate, given contrast, is the service as a whole.
@@ -121,8 +129,8 @@ func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 		for _, mechanism := range incident.Mechanisms {
 			locationCount := 1.0
 			for _, other := range incidents {
-				if other != incident && mechanism.isShareable() && incident.permitsSharing(mechanism) &&
-					other.permitsSharing(other.findMechanism(mechanism)) {
+				if other != incident && incident.permitsSharing(mechanism) &&
+					other.permitsSharing(other.findSharedMechanism(scope, mechanism)) {
 					locationCount++
 				}
 			}
@@ -144,10 +152,11 @@ func (i *Incident) permitsSharing(m *Mechanism) bool {
 		(i.Mechanisms[0] == m || i.Mechanisms[0].Features[parameters.ChangedKey] == 0)
 }
 
-// findMechanism returns the hypothesis of i that names the cause of mechanism at the same time, or nil.
-func (i *Incident) findMechanism(mechanism *Mechanism) *Mechanism {
+// findSharedMechanism returns the hypothesis that i is the fault of the value that mechanism blames, or nil.
+func (i *Incident) findSharedMechanism(scope *localize.Scope, mechanism *Mechanism) *Mechanism {
 	index := slices.IndexFunc(i.Mechanisms, mechanism.isSameCause)
-	if index < 0 || !localize.Coincide(i.GetSymptom(), mechanism.GetSymptom()) {
+	if index < 0 || !mechanism.blamesValue() || !localize.Coincide(i.GetSymptom(), mechanism.GetSymptom()) ||
+		!mechanism.canAffect(scope, i.Mechanisms[index].Service) {
 		return nil
 	}
 	return i.Mechanisms[index]

@@ -222,7 +222,7 @@ func absorbIncident(scope *localize.Scope, cause *attribution.Diagnosis, mechani
 	shortage := cause.Mechanism
 	isItsMachine := shortage != nil && shortage.Host != "" && shortage.Service == later.Service &&
 		(best.Separator == nil || slices.Equal(best.Separator.Values, []any{shortage.Host}))
-	isShared := best.isShareable() && best == later.findMechanism(mechanism)
+	isShared := best == later.findSharedMechanism(scope, mechanism)
 	isTriggered := sharesTrigger(cause, &best.Diagnosis)
 	if isTriggered && !isShared && best.Service != cause.Service {
 		cause.TriggeredServices = append(cause.TriggeredServices, best.Service)
