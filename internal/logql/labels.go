@@ -171,8 +171,8 @@ func bindLevel(source *block.Block) func(row int) string {
 	return func(row int) string {
 		text := texts.GetRowBytes(row)
 		level := semconv.GetLevel(numbers[row], text)
-		if level == semconv.LevelFatal && numbers[row] == 0 && strings.Contains(strings.ToLower(string(text)), "crit") {
-			return "critical" // Loki has this level besides fatal.
+		if level == semconv.LevelFatal && semconv.IsCritical(numbers[row], text) {
+			return semconv.CriticalLevelName
 		}
 		return level.String()
 	}

@@ -37,6 +37,7 @@ const (
 	CountByStatus   CountField = iota + 1 // Spans by whether their status is error. Other records are not divided.
 	CountByHost                           // Log records and metric points.
 	CountByTemplate                       // Log records.
+	CountByLevel                          // Log records, by a name that semconv.ParseLevel accepts, or "unknown".
 )
 
 // CountRequest selects counts.
@@ -46,12 +47,14 @@ type CountRequest struct {
 	Services  []string // Empty selects all.
 	Times     model.TimeRange
 	StepNanos int64 // If positive, no Count has records on both sides of a multiple of it.
+	// SeparatesStepStarts gives the records at such a multiple a Count of their own. It needs CountByLevel.
+	SeparatesStepStarts bool
 }
 
 // Count is the number of some records.
 type Count struct {
 	TimeNanos   int64  // In the same step as the records.
-	Value       string // The host or the template.
+	Value       string // The host, the template or the level.
 	IsError     bool
 	RecordCount int64
 }
@@ -92,17 +95,19 @@ func chooseCountField(source *scan.Shape) CountField {
 		return CountByHost
 	case source.Signal == model.Logs && usesOnly(block.ColumnTemplate):
 		return CountByTemplate
+	case source.Signal == model.Logs && usesOnly("severity"):
+		return CountByLevel
 	default:
 		return 0
 	}
 }
 
-// countPartRows returns the number of rows of the program's signal in the parts of units.
-func (c *coordinator) countPartRows(units []dispatch.Unit) (rowCount int64) {
+// countPartRows returns the number of rows of tenant and signal in the parts of units.
+func (e *Engine) countPartRows(units []dispatch.Unit, tenant string, signal model.Signal) (rowCount int64) {
 	for index := range units {
-		if entry := units[index].FindEntry(c.engine.catalog.State()); entry != nil {
+		if entry := units[index].FindEntry(e.catalog.State()); entry != nil {
 			for _, segment := range entry.Segments {
-				if segment.Tenant == c.tenant && segment.Signal == c.program.Signal {
+				if segment.Tenant == tenant && segment.Signal == signal {
 					rowCount += segment.RowCount
 				}
 			}
@@ -111,19 +116,50 @@ func (c *coordinator) countPartRows(units []dispatch.Unit) (rowCount int64) {
 	return rowCount
 }
 
+// VisitCounts is CountIndex.VisitCounts. Unless isCounted, the caller discards what visit has received, and scans all rows.
+func (e *Engine) VisitCounts(
+	ctx context.Context, snapshot catalog.Snapshot, request CountRequest, visit func(service string, counts []Count) error,
+) (omittedRanges []model.TimeRange, isCounted bool, err error) {
+	units, release, err := e.dispatcher.PlanHeldUnits(ctx, snapshot.Epoch, catalog.Selector{
+		Tenant: snapshot.Tenant, Signals: []model.Signal{request.Signal}, Times: request.Times, Services: request.Services,
+	})
+	defer release()
+	if err != nil {
+		return nil, false, err
+	}
+	return e.visitUnitCounts(ctx, snapshot, units, request, visit)
+}
+
+// visitUnitCounts is VisitCounts for a request with the given plan.
+func (e *Engine) visitUnitCounts(
+	ctx context.Context, snapshot catalog.Snapshot, units []dispatch.Unit, request CountRequest,
+	visit func(service string, counts []Count) error,
+) (omittedRanges []model.TimeRange, isCounted bool, err error) {
+	if e.countIndex == nil || request.Field == 0 ||
+		e.countPartRows(units, snapshot.Tenant, request.Signal) < e.minIndexedRows {
+		return nil, false, nil
+	}
+	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
+	omittedRanges, err = e.countIndex.VisitCounts(ctx, snapshot, request, visit)
+	if err != nil && ctx.Err() != nil {
+		return nil, false, err
+	}
+	return omittedRanges, err == nil && len(omittedRanges) <= maxOmittedRanges, nil
+}
+
 // aggregateCounts returns a table with the rows in times that the CountIndex has counted, which can be none, and the
 // ranges of the others.
 func (c *coordinator) aggregateCounts(
 	ctx context.Context, units []dispatch.Unit, times model.TimeRange, retainedPage kernel.Page,
 ) (table *scan.Table, omittedRanges []model.TimeRange, err error) {
 	p := c.program
-	request := CountRequest{p.Signal, chooseCountField(&p.Shape), p.Services, times, p.Grouping.StepNanos}
-	table = scan.NewTable(p, retainedPage, c.memory)
-	if c.engine.countIndex == nil || request.Field == 0 || c.countPartRows(units) < c.engine.minIndexedRows {
-		return table, []model.TimeRange{times}, nil
+	request := CountRequest{
+		Signal: p.Signal, Field: chooseCountField(&p.Shape), Services: p.Services, Times: times,
+		StepNanos: p.Grouping.StepNanos,
 	}
+	table = scan.NewTable(p, retainedPage, c.memory)
 	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
-	omittedRanges, err = c.engine.countIndex.VisitCounts(ctx, snapshot, request,
+	omittedRanges, isCounted, err := c.engine.visitUnitCounts(ctx, snapshot, units, request,
 		func(service string, counts []Count) error {
 			if !p.MatchService(service) {
 				return nil
@@ -141,41 +177,47 @@ func (c *coordinator) aggregateCounts(
 			evaluator.Release()
 			return err
 		})
-	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
-	if err != nil && ctx.Err() == nil || len(omittedRanges) > maxOmittedRanges {
+	if !isCounted {
 		table.Release()
-		return scan.NewTable(p, retainedPage, c.memory), []model.TimeRange{times}, nil
+		return scan.NewTable(p, retainedPage, c.memory), []model.TimeRange{times}, err
 	}
-	return table, omittedRanges, err
+	return table, omittedRanges, nil
 }
 
 // convertCounts returns rows for counts, and the number of records that each stands for.
 func convertCounts(request *CountRequest, service string, counts []Count) (source *block.Block, weights []uint32) {
 	const statusError = 2
+	textColumn := block.ColumnTemplate
+	if request.Field == CountByLevel {
+		textColumn = block.ColumnSeverityText
+	}
 	source = &block.Block{Signal: request.Signal, Columns: []block.Column{
 		{Name: block.ColumnOrigin, Type: block.Bytes}, {Name: block.ColumnStatus},
-		{Name: block.ColumnTemplate, Type: block.String}, {Name: block.ColumnTime},
+		{Name: textColumn, Type: block.String}, {Name: block.ColumnTime},
 	}}
 	origins, statuses := &source.Columns[0], &source.Columns[1]
-	templates, times := &source.Columns[2], &source.Columns[3]
+	texts, times := &source.Columns[2], &source.Columns[3]
 	for index, count := range counts {
-		// The program reads at most one of the host and the template, so both can have the value.
-		if index == 0 || count.Value != counts[index-1].Value {
+		isNewValue := index == 0 || count.Value != counts[index-1].Value
+		if isNewValue {
+			texts.Dictionary.Append([]byte(count.Value))
+		}
+		if index == 0 || isNewValue && request.Field == CountByHost { // Otherwise the program does not read the host.
 			resource := block.AppendKeyValue(nil, 1, "service.name", block.NewString(service))
 			resource = block.AppendKeyValue(resource, 1, "host.name", block.NewString(count.Value))
 			origin := block.AppendOriginResource(nil, "", resource, nil)
 			origins.Dictionary.Append(block.AppendOriginScope(origin, nil, nil))
-			templates.Dictionary.Append([]byte(count.Value))
 		}
-		code, status := uint32(origins.Dictionary.Len()-1), int64(0)
+		originCode, textCode, status := uint32(origins.Dictionary.Len()-1), uint32(texts.Dictionary.Len()-1), int64(0)
 		if count.IsError {
 			status = statusError
 		}
 		for remaining := count.RecordCount; remaining > 0; remaining -= math.MaxUint32 {
-			origins.Codes, templates.Codes = append(origins.Codes, code), append(templates.Codes, code)
+			origins.Codes, texts.Codes = append(origins.Codes, originCode), append(texts.Codes, textCode)
 			times.Ints, statuses.Ints = append(times.Ints, count.TimeNanos), append(statuses.Ints, status)
 			weights, source.RowCount = append(weights, uint32(min(remaining, math.MaxUint32))), source.RowCount+1
 		}
 	}
+	source.SortColumns()
 	return source, weights
 }

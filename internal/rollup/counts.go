@@ -27,23 +27,26 @@ func (s *Store) VisitCounts(
 	ctx context.Context, snapshot catalog.Snapshot, countRequest query.CountRequest,
 	visit func(string, []query.Count) error,
 ) ([]model.TimeRange, error) {
-	if countRequest.StepNanos%summary.BucketNanos != 0 {
+	needsLogLevels := countRequest.Field == query.CountByLevel
+	if countRequest.StepNanos%summary.BucketNanos != 0 || needsLogLevels && addLogLevels(0, snapshot.Epoch) == 0 {
 		return nil, query.ErrNotIndexed
 	}
 	tables := [...]summary.Tables{
 		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances,
-		query.CountByTemplate: summary.Templates,
+		query.CountByTemplate: summary.Templates, query.CountByLevel: summary.Activity,
 	}
-	request := Request{Services: countRequest.Services, Tables: tables[countRequest.Field]}
+	request := Request{Services: countRequest.Services, Tables: tables[countRequest.Field], needsLogLevels: needsLogLevels}
 	if len(request.Services) == 0 {
 		request.Partitions = ListPartitions()
 	}
 	// A layer can have a gap that a coarser one lacks, and the edges of the first answer need finer layers.
-	indexedTimes := segment.NewTimeSet(countRequest.Times)
+	wholeTimes, lastBucket, stepNanos := alignCountRequest(&countRequest)
+	indexedTimes := segment.NewTimeSet(wholeTimes, lastBucket)
 	for attempt, isStable := 0, false; !isStable; attempt++ {
 		request.Grids = nil
 		for _, times := range indexedTimes {
-			request.Grids = appendInnerGrids(request.Grids, times, countRequest.StepNanos)
+			request.Grids = appendInnerGrids(request.Grids, times.Intersect(wholeTimes), stepNanos)
+			request.Grids = appendInnerGrids(request.Grids, times.Intersect(lastBucket), stepNanos)
 		}
 		const maxAttemptCount = 6
 		timesResponse, err := s.findStoredTimes(ctx, snapshot, &request)
@@ -62,7 +65,11 @@ func (s *Store) VisitCounts(
 	}
 	omittedTimes := segment.NewTimeSet(countRequest.Times).Subtract(segment.NewTimeSet(coveredRanges...))
 	return omittedTimes, s.Visit(ctx, snapshot, request, func(decodedSummary *summary.Summary) error {
-		counts, err := listCounts(decodedSummary, request.Grids, countRequest.Signal)
+		list := listCounts
+		if needsLogLevels {
+			list = listLevelCounts
+		}
+		counts, err := list(decodedSummary, request.Grids, &countRequest)
 		if err != nil || len(counts) == 0 {
 			return err
 		}
@@ -109,8 +116,9 @@ func clipGrids(grids summary.Grids, times model.TimeRange) (clippedGrids summary
 }
 
 func listCounts(
-	decodedSummary *summary.Summary, grids summary.Grids, signal model.Signal,
+	decodedSummary *summary.Summary, grids summary.Grids, request *query.CountRequest,
 ) (counts []query.Count, err error) {
+	signal := request.Signal
 	addCount := func(cellIndex int, value string, isError bool, recordCount int64) {
 		if recordCount > 0 {
 			timeNanos := grids.GetCellTimes(cellIndex).Start

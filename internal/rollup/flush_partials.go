@@ -67,7 +67,7 @@ func (s *summarizer) buildFlushPartials(
 		for index := 0; index < len(partials) && err == nil; index++ {
 			if rows := rowsByRange[index]; len(rows) > 0 {
 				var builtPartials []tenantPartial
-				builtPartials, err = appendPartials(ctx, nil, source.Take(rows), 0, len(rows))
+				builtPartials, err = s.appendPartials(ctx, nil, source.Take(rows), 0, len(rows))
 				mutex.Lock()
 				partials[index] = append(partials[index], builtPartials...)
 				mutex.Unlock()

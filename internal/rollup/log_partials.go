@@ -153,7 +153,7 @@ func (s *summarizer) buildMemtablePartials(ctx context.Context, entries model.Lo
 	var partials []tenantPartial
 	err := s.visitMemtableRows(ctx, entries, func(source *block.Block, firstRow, endRow int) error {
 		return admission.Run(ctx, func(ctx context.Context) (err error) {
-			partials, err = appendPartials(ctx, partials, source, firstRow, endRow)
+			partials, err = s.appendPartials(ctx, partials, source, firstRow, endRow)
 			return err
 		})
 	})
@@ -164,11 +164,12 @@ func (s *summarizer) buildMemtablePartials(ctx context.Context, entries model.Lo
 	return &dividedPartials{partials: []*logPartials{encodedPartials}}, encodedPartials.getSizeBytes(), nil
 }
 
-func appendPartials(
+func (s *summarizer) appendPartials(
 	ctx context.Context, partials []tenantPartial, source *block.Block, firstRow, endRow int,
 ) (_ []tenantPartial, err error) {
+	tables := addLogLevels(storedTables, s.catalog.State().GetNewestEpoch())
 	for ; firstRow < endRow && err == nil; firstRow += maxBuildRows {
-		for _, partial := range summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), storedTables) {
+		for _, partial := range summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), tables) {
 			partition := GetPartition(source.Tenant, partial.Service)
 			partials = append(partials, tenantPartial{partition, source.Tenant, partial})
 		}

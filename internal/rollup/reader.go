@@ -38,6 +38,8 @@ type Request struct {
 	MetricName string
 	// IsCached keeps the decoded cells that several reads have needed in memory.
 	IsCached bool
+
+	needsLogLevels bool
 }
 
 // Reader reads summaries. It is safe for concurrent use.
@@ -152,7 +154,7 @@ type summaryRead struct {
 func (r *summaryRead) visitService(tools *workspace, foundPieces servicePieces, chunks []*summary.Chunk) error {
 	decoder := &tools.decoder
 	decoder.Grids, decoder.Tables, decoder.IsRetained = r.request.Grids, r.request.Tables, r.reserveRetained != nil
-	decoder.Reserve = tools.reserveBuffers
+	decoder.Reserve, decoder.DecodesLogLevels = tools.reserveBuffers, r.request.needsLogLevels
 	if decoder.IsRetained {
 		decoder.Reserve = r.reserveRetained
 	}

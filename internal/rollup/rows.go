@@ -192,7 +192,9 @@ func (r *Reader) scanWithLookback(
 	request := query.ScanRequest{
 		Signal: signal, Times: model.TimeRange{Start: scan.Times.Start - lookbackNanos, End: scan.Times.End},
 		Columns: summary.ListColumns(signal, scan.Tables), Selector: selectorName,
-		SelectorArgument: wire.Marshal(selectorArgument{snapshot.Tenant, scan.Tables, scan.Partitions, scan.IsShared}),
+		SelectorArgument: wire.Marshal(selectorArgument{
+			snapshot.Tenant, addLogLevels(scan.Tables, snapshot.Epoch), scan.Partitions, scan.IsShared,
+		}),
 	}
 	if len(scan.Partitions) == 0 {
 		request.Filter = []query.Filter{{Field: kernel.FieldService, Op: query.OpIn, Value: scan.Services}}

@@ -25,12 +25,25 @@ const numbersPerLevel = 4
 // GetNumber returns the lowest severity number of l, or 0 for LevelUnknown.
 func (l Level) GetNumber() int64 { return max(numbersPerLevel*(int64(l)-1)+1, 0) }
 
+// IsSeverityNumber reports whether number belongs to a level.
+func IsSeverityNumber(number int64) bool {
+	return 1 <= number && number <= numbersPerLevel*int64(LevelFatal)
+}
+
 // GetLevel returns the level of a log record: that of its severity number, or else of its severity text.
 func GetLevel(number int64, text []byte) Level {
-	if 1 <= number && number <= numbersPerLevel*int64(LevelFatal) {
+	if IsSeverityNumber(number) {
 		return Level((number-1)/numbersPerLevel) + LevelTrace
 	}
 	return ParseLevel(text)
+}
+
+// CriticalLevelName is a level that Loki has besides LevelFatal.
+const CriticalLevelName = "critical"
+
+// IsCritical reports whether a record of LevelFatal has CriticalLevelName in Loki.
+func IsCritical(number int64, text []byte) bool {
+	return number == 0 && bytes.Contains(bytes.ToLower(text), []byte("crit"))
 }
 
 // ParseLevel parses the level names of OpenTelemetry, syslog and the common logging libraries, in any case.

@@ -105,6 +105,7 @@ type builder struct {
 	activityOffsets codeMap // By service and cell number.
 	groupIndexes    codeMap // By the code of a template or a series.
 	groupOffsets    codeMap // By position.activityOffset and the code of an operation, template or health key.
+	levelOffsets    codeMap // By position.activityOffset and level.
 	last            position
 	buffer          []byte
 }
@@ -132,7 +133,7 @@ func (b *builder) reset() {
 	b.accumulator.reset()
 	b.serviceNames.reset()
 	for _, codes := range [...]*codeMap{
-		&b.originIndexes, &b.positionIndexes, &b.activityOffsets, &b.groupIndexes, &b.groupOffsets,
+		&b.originIndexes, &b.positionIndexes, &b.activityOffsets, &b.groupIndexes, &b.groupOffsets, &b.levelOffsets,
 	} {
 		codes.reset()
 	}
@@ -283,8 +284,14 @@ func (b *builder) addLogs() {
 		}
 		var severityText []byte
 		severityNumber := severityNumbers[row-b.firstRow]
-		if severityNumber == 0 {
+		if !semconv.IsSeverityNumber(severityNumber) {
 			severityText = severityTexts.getBytes(severityTexts.readCode(row))
+		}
+		if b.tables&WithLogLevels != 0 {
+			b.addLogLevel(at, b.times[row], severityNumber, severityText)
+		}
+		if severityNumber != 0 { // The stored cells ignore the text beside an invalid number.
+			severityText = nil
 		}
 		severity, template := GetSeverity(severityNumber, severityText), templates.readCode(row)
 		code := uint64(template)<<2 | uint64(severity)

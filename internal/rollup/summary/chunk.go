@@ -80,6 +80,7 @@ func (c *Chunk) GetSizeBytes() int64 {
 // DecodeChunk returns the Chunk of pieces. d.Grids must be one grid of at most MaxChunkCells.
 func (d *Decoder) DecodeChunk(service string, pieces []Piece) (Chunk, error) {
 	chunk, series, words := Chunk{Service: service, startNanos: d.Grids[0].StartNanos}, d.chunk.series, d.chunk.words
+	d.DecodesLogLevels = false
 	defer d.set.reset()
 	for tableIndex := range TableCount {
 		table := Tables(1 << tableIndex)

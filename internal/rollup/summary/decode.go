@@ -9,8 +9,9 @@ import (
 
 // Decoder expands pieces into summaries, for one goroutine at a time.
 type Decoder struct {
-	Grids  Grids
-	Tables Tables
+	Grids            Grids
+	Tables           Tables
+	DecodesLogLevels bool // With Activity, from pieces.
 	// IsRetained gives each result memory of its own. Otherwise it is valid until the next call of Decode.
 	IsRetained bool
 	// Reserve, if set, is called before the cells in use grow by sizeBytes, whether or not a buffer has the capacity.
@@ -71,7 +72,9 @@ func (d *Decoder) Decode(service string, pieces [][]Piece, chunks []*Chunk) (*Su
 		}
 		switch fields := d.fields[table.GetIndex()]; table {
 		case Activity:
-			s.Activity = getCells[ActivityCell](fields)
+			totalLength := len(fields) / (1 + len(d.series))
+			s.Activity = getCells[ActivityCell](fields[:totalLength])
+			s.LogLevels = parseSeries(s.LogLevels, d.series, fields[totalLength:], parseLogLevel)
 		case Spans:
 			s.Requests, s.Calls = getCells[SpanCell](fields[:len(fields)/2]), getCells[SpanCell](fields[len(fields)/2:])
 		case Peers:
@@ -186,6 +189,9 @@ func (d *Decoder) listPieceKeys(table Tables, pieces [][]Piece) error {
 		firstCell += grid.CellCount
 	}
 	for key, rows := range d.set.groupByKey {
+		if table == Activity && !d.DecodesLogLevels && isLogLevelKey(key) {
+			break
+		}
 		hasSelectedCell := false
 		for index := range rows {
 			hasSelectedCell = d.skipEarlierCells(&rows[index]) || hasSelectedCell
@@ -215,11 +221,17 @@ func (d *Decoder) skipEarlierCells(r *row) bool {
 // listSeries sets d.series and d.seriesIndexes from d.keys, and returns the number of series.
 func (d *Decoder) listSeries(table Tables) int {
 	d.series, d.seriesIndexes, d.isFolded = d.series[:0], d.seriesIndexes[:0], false
-	if table&(Activity|Spans) != 0 {
-		roleCount := 1
-		if table == Spans {
-			roleCount = int(semconv.RoleOutbound) + 1
+	if table == Activity { // Series 0 has the totals, and is not in d.series.
+		for _, key := range d.keys {
+			if isLogLevelKey(key.encodedBytes) {
+				d.series = append(d.series, key)
+			}
+			d.seriesIndexes = append(d.seriesIndexes, len(d.series))
 		}
+		return 1 + len(d.series)
+	}
+	if table == Spans {
+		const roleCount = int(semconv.RoleOutbound) + 1
 		for _, key := range d.keys {
 			d.seriesIndexes = append(d.seriesIndexes, int(cutNumber(new(key.class)))%roleCount)
 		}

@@ -21,6 +21,7 @@ type Summary struct {
 	Service string
 
 	Activity      []ActivityCell
+	LogLevels     []LogLevel // Only with Decoder.DecodesLogLevels.
 	Requests      []SpanCell // The spans with semconv.RoleEntry.
 	Calls         []SpanCell // The spans with semconv.RoleOutbound.
 	Peers         []Peer
