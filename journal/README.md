@@ -111,6 +111,10 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Rollups survive a zone](rollups-survive-a-zone.md)
 - [Overloaded investigations](investigation-overload.md)
 
+## Alerts and incidents
+
+- [Rule evaluation](rule-evaluation.md)
+
 ## Tests and measurements
 
 - [The baseline commit](baseline.md)

@@ -217,6 +217,37 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {type: object, additionalProperties: true}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/rule-files:
+    get:
+      operationId: listRuleFiles
+      summary: List the rule files. /prometheus/api/v1/rules has the state of their rules.
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/RuleFileList'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/rule-files/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, maxLength: 200}}
+    put:
+      operationId: putRuleFile
+      summary: Create or replace a rule file. It needs the scopes read and ingest.
+      parameters:
+        - {name: language, in: query, schema: {type: string, enum: [promql, logql]}, description: "Default: detected."}
+      requestBody: {required: true, content: {application/yaml: {}}}
+      responses:
+        '200': {description: The file is durable., content: {application/json: {schema: {$ref: '#/components/schemas/RuleFile'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: getRuleFile
+      summary: Get the bytes of a rule file
+      responses:
+        '200': {description: Success., content: {application/yaml: {}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteRuleFile
+      summary: Delete a rule file, which ends its series and resolves its alerts. It needs the scopes read and ingest.
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/status:
     get:
       operationId: getStatus
@@ -379,6 +410,22 @@ components:
       required: [error]
       properties:
         error: {$ref: '#/components/schemas/ErrorDetails'}
+    RuleFile:
+      type: object
+      additionalProperties: false
+      required: [name, updated_at, group_count, rule_count]
+      properties:
+        name: {type: string}
+        language: {type: string, enum: [promql, logql]}
+        updated_at: {$ref: '#/components/schemas/Time'}
+        group_count: {type: integer}
+        rule_count: {type: integer}
+    RuleFileList:
+      type: object
+      additionalProperties: false
+      required: [files]
+      properties:
+        files: {type: array, items: {$ref: '#/components/schemas/RuleFile'}}
     ErrorDetails:
       type: object
       additionalProperties: false

@@ -24,6 +24,7 @@ type Config struct {
 	Tiers          Tiers             `yaml:"tiers"`
 	Snapshots      Snapshots         `yaml:"snapshots"`
 	Tenants        map[string]Tenant `yaml:"tenants"`
+	Rules          Rules             `yaml:"rules"`
 	Node           Node              `yaml:"node"`
 	Cluster        Cluster           `yaml:"cluster"`
 	Security       Security          `yaml:"security"`
@@ -107,6 +108,7 @@ func Default() Config {
 		},
 		Snapshots:      Snapshots{Lease: 2 * time.Hour},
 		Cluster:        Cluster{FlushInterval: 30 * time.Second, ReplacementDelay: 30 * time.Second, ShardVoters: 5},
+		Rules:          defaultRules,
 		ObjectStoreSim: objsim.DefaultFaults,
 	}
 }

@@ -14,7 +14,7 @@ import (
 const MinMemoryBytes = 64 << 20
 
 func (c *Config) validate() error {
-	var problems []error
+	problems := []error{c.Rules.validate()}
 	require := func(condition bool, format string, arguments ...any) {
 		if !condition {
 			problems = append(problems, fmt.Errorf(format, arguments...))

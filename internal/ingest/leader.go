@@ -123,11 +123,7 @@ func (s *Service) decode(
 			(incomingBatch.FormerSource != "" || incomingBatch.canHaveBeenSpread(identifyingBytes)) {
 			return errNoCatalog // waitForClock did not wait, and setRoutes needs the shard count.
 		}
-		if err := s.rowRates.check(stream.Tenant, stream.Signal); err != nil {
-			return err
-		}
-		if err := s.rates.consume(stream.Tenant, stream.Signal,
-			cmp.Or(incomingBatch.JSONBytes, int64(len(decompressedData)))); err != nil {
+		if err := s.consumeRates(incomingBatch, len(decompressedData)); err != nil {
 			return err
 		}
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressedData)))
@@ -159,6 +155,18 @@ func (s *Service) decode(
 		return nil, errNoReplicatedClock
 	}
 	return batch, err
+}
+
+// consumeRates exempts the results of rules, so that a tenant at its limit keeps its alerts.
+func (s *Service) consumeRates(batch *routedBatch, payloadBytes int) error {
+	if batch.Metadata.IsDerived {
+		return nil
+	}
+	stream := &batch.Metadata.Stream
+	if err := s.rowRates.check(stream.Tenant, stream.Signal); err != nil {
+		return err
+	}
+	return s.rates.consume(stream.Tenant, stream.Signal, cmp.Or(batch.JSONBytes, int64(payloadBytes)))
 }
 
 // getDecodeOptions takes each bound of the record times from the more permissive of this node's clock and the

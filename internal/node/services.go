@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/api/promapi"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/api/ruleapi"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -31,6 +32,7 @@ import (
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/ruler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
@@ -64,6 +66,9 @@ type services struct {
 	queries        *query.Engine
 	rollups        *rollup.Store
 	investigations *investigate.Service
+	promQL         *promquery.Engine
+	logQL          *logql.Engine
+	ruler          *ruler.Service
 }
 
 func (n *node) createServices() error {
@@ -121,7 +126,7 @@ func (n *node) createServices() error {
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
 		}),
 	})
-	return nil
+	return n.createAlerting()
 }
 
 func (n *node) createStorage() (err error) {
@@ -174,11 +179,9 @@ func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router.WithReadKind(catalog.ReadCoverage), n.coverage)
 	queryapi.Register(router.WithReadKind(catalog.ReadQuery), n.coverage.GetReadCoverage, n.queries)
-	promQL := promquery.NewEngine(n.queries, promquery.Options{
-		MaxRequestBytes: n.admission.GetRequestLimit(admission.Read), Registerer: n.registry,
-	})
-	promapi.Register(router.WithReadKind(catalog.ReadPromQL), promQL)
-	lokiapi.Register(router.WithReadKind(catalog.ReadLogQL), logql.NewEngine(n.queries, promQL))
+	promapi.Register(router.WithReadKind(catalog.ReadPromQL), n.promQL)
+	ruleapi.Register(router, n.ruler, n.promQL.GetParser())
+	lokiapi.Register(router.WithReadKind(catalog.ReadLogQL), n.logQL)
 	jaegerapi.Register(router.WithReadKind(catalog.ReadJaeger), n.queries)
 	investigateapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.investigations)
 	changeapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.ingest, n.investigations.Engine,
@@ -210,6 +213,7 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
+	tasks.Go(func() { n.ruler.Run(ctx) })
 	// The catalog knows only the node ID, so an old copy of this directory would remove the running node's newer files.
 	for !n.host.IsBootAccepted() && ctx.Err() == nil {
 		_ = admission.Sleep(ctx, bootAcceptancePollInterval) // The loop checks ctx.

@@ -98,6 +98,27 @@ interface Measure {
 /** How charts split records. isCounter overrides the type of a metric, which remote write can omit. */
 interface Breakdown { fields: string[]; causeValue?: string; isCounter?: boolean }
 /** step is in seconds, and times has the start of each whole step. */
+interface RuleAlert {
+  labels: Record<string, string>;
+  annotations: Record<string, string>;
+  state: string;
+  activeAt: string;
+  value: string;
+  waitingFor?: string[];
+}
+interface Rule {
+  type: string;
+  name: string;
+  query: string;
+  labels: Record<string, string>;
+  health: string;
+  lastError?: string;
+  lastEvaluation: string;
+  state?: string;
+  alerts?: RuleAlert[];
+}
+interface RuleGroup { file: string; name: string; interval: number; incomplete?: boolean; rules: Rule[] }
+
 interface Step { time: number; middle: number; seconds: number }
 interface RecentOverview { overview: Overview; window: TimeWindow }
 interface StepRows { rows: AggregateRow[]; step: number; times: number[] }

@@ -42,6 +42,8 @@ func (c *secureCluster) storeOwnerData() ownerData {
 	recordTime := time.Now().UTC().Truncate(time.Minute).Add(-2 * time.Minute)
 	data := ownerData{start: recordTime.Add(-time.Minute), end: recordTime.Add(time.Minute)}
 	c.postJSON("/api/v1/changes", `{"kind": "flag", "id": "`+marker+`", "time": "-1m"}`)
+	c.expectStatus(call{method: http.MethodPut, path: "/api/v1/rule-files/" + marker, body: "groups: []", key: c.ownerKey},
+		http.StatusOK)
 	for index, service := range []string{"checkout", marker} {
 		expand := strings.NewReplacer(
 			"RESOURCE",
@@ -98,6 +100,8 @@ func (d ownerData) buildRead(r route) call {
 		body = d.formatWindow(`{"signal": "logs", %s}`)
 	case pattern == "/api/v1/investigations" && r.method == http.MethodPost:
 		body = d.formatWindow(`{"current": {%s}}`)
+	case r == ruleUploadRoute:
+		body = "groups: [{name: " + marker + ", rules: [{record: one, expr: vector(1), labels: {job: a}}]}]"
 	case pattern == "/api/v1/alertmanager":
 		body = `{"alerts": [{"status": "firing", "labels": {"service": "checkout"}}]}`
 	}
@@ -114,10 +118,12 @@ var (
 	// unsentRoutes are a WebSocket, which has its own test, and the error for unknown paths.
 	unsentRoutes = []string{"tail", "{name...}"}
 	// routesWithoutSnapshot read no epoch that the client selects.
-	routesWithoutSnapshot = []string{"buildinfo", "rules", "alerts", "snapshots", "alertmanager", "investigations"}
+	routesWithoutSnapshot = []string{
+		"buildinfo", "rules", "alerts", "snapshots", "alertmanager", "investigations", "rule-files", "rule-files/{name}",
+	}
 	// routesWithoutRecords return no text of any record.
 	routesWithoutRecords = []string{
-		"buildinfo", "rules", "alerts", "snapshots", "snapshots/{id}", "alertmanager", "investigations",
+		"buildinfo", "alerts", "snapshots", "snapshots/{id}", "alertmanager", "investigations",
 		"stats", "loki/api/v1/labels",
 	}
 )
@@ -130,6 +136,7 @@ func (r route) isAnyOf(suffixes []string) bool {
 // It also checks the native API's routes and responses against the OpenAPI description.
 func TestTenantsAreIsolated(t *testing.T) {
 	cluster := newSecureCluster(t)
+	readKey := cluster.createKey(ownerTenant, auth.ScopeRead)
 	cluster.start()
 	data, routes, description := cluster.storeOwnerData(), cluster.listRoutes(), cluster.loadDescription()
 	checkRoutesAreDescribed(t, description, routes)
@@ -149,6 +156,11 @@ func TestTenantsAreIsolated(t *testing.T) {
 		read.key = cluster.ownerKey
 		ownerResponse := cluster.expectStatus(read, http.StatusOK)
 		checkResponse(t, description, route, ownerResponse)
+		if route.pattern == ruleUploadRoute.pattern && route.method != http.MethodGet {
+			read.key = readKey
+			cluster.expectStatus(read, http.StatusForbidden)
+			continue
+		}
 		if !strings.Contains(ownerResponse.responseBody, marker) && !route.isAnyOf(routesWithoutRecords) {
 			t.Errorf("%s %s did not return the owner's records: %.300s",
 				route.method, read.path, ownerResponse.responseBody)
@@ -172,7 +184,10 @@ func TestTenantsAreIsolated(t *testing.T) {
 	}
 }
 
-var investigationRoute = route{http.MethodPost, "/api/v1/investigations"}
+var (
+	investigationRoute = route{http.MethodPost, "/api/v1/investigations"}
+	ruleUploadRoute    = route{http.MethodPut, "/api/v1/rule-files/{name}"}
+)
 
 func (c *secureCluster) loadDescription() *openapi3.T {
 	specResponse := c.expectStatus(call{method: http.MethodGet, path: "/api/v1/openapi.yaml"}, http.StatusOK)

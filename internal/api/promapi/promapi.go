@@ -43,23 +43,18 @@ func Register(router *api.Router, engine *promquery.Engine) {
 		"labels": serveLabelNames, "label/{name}/values": serveLabelValues, "metadata": serveMetadata,
 	} {
 		for _, method := range []string{"GET ", "POST "} {
-			router.Handle(method+pathPrefix+path, api.ScopeRead, writeError,
+			router.Handle(method+pathPrefix+path, api.ScopeRead, WriteError,
 				func(writer http.ResponseWriter, request *http.Request) error {
 					return h.serveCall(writer, request, serve)
 				})
 		}
 	}
-	// The store evaluates no rules and scrapes nothing.
-	for path, data := range map[string]string{
-		"status/buildinfo": `{"application":"epochstore","version":"` + prometheusVersion + `"}`,
-		"rules":            `{"groups":[]}`, "alerts": `{"alerts":[]}`,
-	} {
-		router.Handle("GET "+pathPrefix+path, api.ScopeRead, writeError,
-			func(writer http.ResponseWriter, _ *http.Request) error {
-				api.WriteEncodedJSON(writer, http.StatusOK, []byte(successPrefix+data+"}\n"))
-				return nil
-			})
-	}
+	router.Handle("GET "+pathPrefix+"status/buildinfo", api.ScopeRead, WriteError,
+		func(writer http.ResponseWriter, _ *http.Request) error {
+			const data = `{"application":"epochstore","version":"` + prometheusVersion + `"}`
+			api.WriteEncodedJSON(writer, http.StatusOK, []byte(successPrefix+data+"}\n"))
+			return nil
+		})
 }
 
 func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, serve func(*call) error) error {
@@ -110,7 +105,8 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	return nil
 }
 
-func writeError(writer http.ResponseWriter, _ *http.Request, err error) {
+// WriteError is the api.ErrorWriter of Prometheus's API.
+func WriteError(writer http.ResponseWriter, _ *http.Request, err error) {
 	statusCode, errorType := api.GetHTTPStatus(err), "bad_data"
 	switch _, isExecutionError := errors.AsType[promquery.ExecutionError](err); {
 	case isExecutionError || statusCode == http.StatusRequestEntityTooLarge:

@@ -241,7 +241,7 @@ func TestEndpoints(t *testing.T) {
 			t.Errorf("%s %q = %s, expected data %s", testCase.path, testCase.parameters, actual, testCase.expected)
 		}
 	}
-	for _, path := range []string{"status/buildinfo", "rules", "alerts", "labels?snapshot=pinned"} {
+	for _, path := range []string{"status/buildinfo", "labels?snapshot=pinned"} {
 		recorder := httptest.NewRecorder()
 		router.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, pathPrefix+path, nil))
 		if recorder.Code != http.StatusOK || !json.Valid(recorder.Body.Bytes()) {

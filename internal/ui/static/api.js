@@ -49,7 +49,7 @@ export async function sendRequest(url, options = {}) {
   });
   if (!response.ok) {
     const failure = await response.json().catch(() => null);
-    throw new APIError(response.status, failure?.error?.message ?? `HTTP status ${response.status}`);
+    throw new APIError(response.status, failure?.error?.message ?? failure?.error ?? `HTTP status ${response.status}`);
   }
   return response;
 }

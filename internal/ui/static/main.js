@@ -1,4 +1,5 @@
 import { loadSession, renderAccess } from "./access.js";
+import { renderAlerts } from "./alerts.js";
 import { cancelRequests } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { renderCoverage } from "./coverage.js";
@@ -12,12 +13,15 @@ import { renderServices } from "./services.js";
 import { renderSnapshots } from "./snapshots.js";
 import { renderTrace } from "./trace.js";
 
-const navigationViews = ["services", "investigations", "logs", "traces", "metrics", "coverage", "snapshots", "cluster"];
+const navigationViews = [
+  "services", "alerts", "investigations", "logs", "traces", "metrics", "coverage", "snapshots", "cluster",
+];
 
 /** @param {string} view @param {string} id @param {ViewParameters} parameters @returns {Child} */
 function renderView(view, id, parameters) {
   switch (view) {
     case "services": return renderServices(parameters);
+    case "alerts": return renderAlerts(parameters);
     case "investigate": return renderNewInvestigation(parameters);
     case "investigations": return id ? renderReport(id) : renderInvestigations(parameters);
     case "logs": case "metrics": return renderExplorer(view, parameters);

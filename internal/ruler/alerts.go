@@ -1,0 +1,106 @@
+package ruler
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+)
+
+const (
+	alertsMetric, activeTimeMetric = "ALERTS", "ALERTS_FOR_STATE"
+	// resolvedRetention is the time for which a resolved alert is sent again, as in Prometheus.
+	resolvedRetention = 15 * time.Minute
+)
+
+// alert is one label set of an alerting rule. Its times are evaluation times in Unix milliseconds, or zero.
+// Prometheus keeps this state private, so it could be neither restored exactly nor held for late data.
+type alert struct {
+	Labels, Annotations map[string]string
+	Value               float64
+	ActiveAt            int64
+	FiredAt             int64 `cbor:",omitempty"`
+	ResolvedAt          int64 `cbor:",omitempty"`
+	KeepFiringSince     int64 `cbor:",omitempty"`
+	// The condition was true at LastTrueAt, and has been false since FirstFalseAt.
+	LastTrueAt   int64
+	FirstFalseAt int64    `cbor:",omitempty"`
+	WaitingFor   []string `cbor:",omitempty"` // The late origins that keep the state.
+}
+
+func (a *alert) getState() rules.AlertState {
+	switch {
+	case a.ResolvedAt != 0:
+		return rules.StateInactive
+	case a.FiredAt != 0:
+		return rules.StateFiring
+	default:
+		return rules.StatePending
+	}
+}
+
+// advanceAlerts returns the alerts of rule at timeMillis, sorted by labels. The condition is true for active.
+// listLateOrigins returns the origins whose missing data can be why it is false for another.
+func advanceAlerts(
+	rule *rulefile.Rule, previous []alert, active []*rules.Alert, timeMillis int64, listLateOrigins func(*alert) []string,
+) (next []alert) {
+	byLabels := make(map[string]alert, len(previous))
+	for _, current := range previous {
+		byLabels[labels.FromMap(current.Labels).String()] = current
+	}
+	for _, source := range active {
+		key := source.Labels.String()
+		current := alert{
+			Labels: source.Labels.Map(), Annotations: source.Annotations.Map(), Value: source.Value,
+			ActiveAt: timeMillis, LastTrueAt: timeMillis,
+		}
+		var firedAt int64
+		if earlier, exists := byLabels[key]; exists && earlier.ResolvedAt == 0 {
+			current.ActiveAt, firedAt = earlier.ActiveAt, earlier.FiredAt
+		}
+		if timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds() {
+			current.FiredAt = cmp.Or(firedAt, timeMillis)
+		}
+		byLabels[key] = current
+	}
+	for _, key := range slices.Sorted(maps.Keys(byLabels)) {
+		current := byLabels[key]
+		if current.LastTrueAt != timeMillis && current.ResolvedAt == 0 {
+			current.FirstFalseAt = cmp.Or(current.FirstFalseAt, timeMillis)
+			if current.WaitingFor = listLateOrigins(&current); len(current.WaitingFor) == 0 {
+				current.endCondition(time.Duration(rule.KeepFiringFor), timeMillis)
+			}
+		}
+		if current.ResolvedAt == 0 || current.FiredAt != 0 && timeMillis-current.ResolvedAt <= resolvedRetention.Milliseconds() {
+			next = append(next, current)
+		}
+	}
+	return next
+}
+
+func (a *alert) endCondition(keepFiringFor time.Duration, timeMillis int64) {
+	a.KeepFiringSince = cmp.Or(a.KeepFiringSince, timeMillis)
+	if a.FiredAt == 0 || timeMillis-a.KeepFiringSince >= keepFiringFor.Milliseconds() {
+		a.ResolvedAt = timeMillis
+	}
+}
+
+// buildAlertSamples returns the series that Prometheus records for the pending and firing alerts.
+func buildAlertSamples(alerts []alert, timeMillis int64) (samples promql.Vector) {
+	for _, current := range alerts {
+		if current.ResolvedAt == 0 {
+			builder := labels.NewBuilder(labels.FromMap(current.Labels)).Set(nameLabel, activeTimeMetric)
+			samples = append(samples,
+				promql.Sample{Metric: builder.Labels(), T: timeMillis, F: float64(time.UnixMilli(current.ActiveAt).Unix())})
+			builder.Set(nameLabel, alertsMetric).Set("alertstate", current.getState().String())
+			samples = append(samples, promql.Sample{Metric: builder.Labels(), T: timeMillis, F: 1})
+		}
+	}
+	return samples
+}

@@ -1,0 +1,233 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/logql"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/promquery"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+)
+
+const (
+	// maxGroupBytes keeps the results of a group, with the markers of the previous ones, within one batch.
+	maxGroupBytes     = 24 << 20
+	maxRuleAlertCount = 10_000
+)
+
+// evaluation computes the state of a group at one time, under one epoch.
+type evaluation struct {
+	*Service
+	inputs
+
+	group *group
+	time  time.Time
+	// canRetry makes a transient failure of a rule that was healthy an error of the whole evaluation.
+	canRetry  bool
+	freeBytes int64
+
+	overlay      promquery.Overlay
+	series       seriesSet // Those with a sample.
+	staleMarkers promql.Vector
+}
+
+// listRuleKeys returns the ruleState.Key of each rule.
+func (g *group) listRuleKeys() []string {
+	keys, counts := make([]string, len(g.Rules)), map[string]int{}
+	for index, rule := range g.Rules {
+		identity := rule.Record + "/" + rule.Alert + labels.FromMap(rule.Labels).String()
+		keys[index] = fmt.Sprint(identity, counts[identity])
+		counts[identity]++
+	}
+	return keys
+}
+
+func (e *evaluation) getQueryTime() time.Time { return e.time.Add(-e.group.QueryOffset) }
+
+func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ *groupState, err error) {
+	defer admission.RecoverPanic(&err)
+	defer e.options.Log.Queries.HoldEpoch(e.snapshot)()
+	ctx, request := admission.Start(ctx, admission.Read, e.group.tenant)
+	defer request.Finish()
+	e.overlay, e.series = promquery.Overlay{}, seriesSet{}
+	state := &groupState{Time: e.time.UnixMilli(), IsIncomplete: !e.isCovered, IsDeleted: e.group.isDeleted}
+	previousByKey := previous.indexRules()
+	for index, key := range e.group.listRuleKeys() {
+		startTime, earlier := time.Now(), previousByKey[key]
+		delete(previousByKey, key)
+		result, err := e.evaluateRule(ctx, e.group.Rules[index], earlier)
+		if coded, isCoded := errors.AsType[*model.Error](err); ctx.Err() != nil ||
+			isCoded && coded.IsRetryable() && e.canRetry && earlier.Error == "" {
+			return nil, cmp.Or(err, ctx.Err())
+		} else if err != nil {
+			result = earlier
+			result.Error = fmt.Sprintf("%.2000s", err)
+		}
+		result.Key, result.Duration = key, time.Since(startTime)
+		state.Rules, state.Duration = append(state.Rules, result), state.Duration+result.Duration
+	}
+	for _, earlier := range previous.Rules {
+		if _, isRemoved := previousByKey[earlier.Key]; isRemoved {
+			if err := e.endRule(state, earlier); err != nil {
+				return nil, err
+			}
+		}
+	}
+	state.StaleMarkers, err = encodeSamples(slices.DeleteFunc(e.staleMarkers, e.series.add))
+	return state, err
+}
+
+// endRule resolves the alerts of a rule that has left the group, and ends its series unless another rule records them.
+func (e *evaluation) endRule(state *groupState, removed ruleState) error {
+	markers, err := listStaleMarkers(removed.Samples, e.series, e.getQueryTime().UnixMilli())
+	e.staleMarkers = append(e.staleMarkers, slices.DeleteFunc(markers, func(marker promql.Sample) bool {
+		return slices.ContainsFunc(e.group.set.producers[marker.Metric.Get(nameLabel)], func(source producer) bool {
+			return source.group != e.group
+		})
+	})...)
+	removed.Samples, removed.Error = nil, ""
+	removed.Alerts = advanceAlerts(&rulefile.Rule{}, removed.Alerts, nil, state.Time, func(*alert) []string { return nil })
+	if len(removed.Alerts) > 0 {
+		state.Rules = append(state.Rules, removed)
+	}
+	return err
+}
+
+func (e *evaluation) evaluateRule(ctx context.Context, rule *rulefile.Rule, previous ruleState) (result ruleState, _ error) {
+	samples, err := e.runRuleQuery(ctx, rule)
+	if err != nil {
+		return result, err
+	}
+	// Prometheus's rules get the result of the expression, which can be LogQL. Only their templates run queries.
+	placeholder := &parser.StringLiteral{}
+	runQuery := func(ctx context.Context, text string, queryTime time.Time) (promql.Vector, error) {
+		if text == placeholder.String() {
+			return samples, nil
+		}
+		return e.runPromQL(ctx, text, queryTime)
+	}
+	switch {
+	case rule.Record != "":
+		samples, err = rules.NewRecordingRule(rule.Record, placeholder, labels.FromMap(rule.Labels)).
+			Eval(ctx, e.group.QueryOffset, e.time, runQuery, nil, e.group.Limit)
+	case len(samples) > maxRuleAlertCount:
+		err = fmt.Errorf("the rule has alert_count=%d, above the limit %d", len(samples), maxRuleAlertCount)
+	default:
+		result.Alerts, err = e.computeAlerts(ctx, rule, placeholder, runQuery, previous.Alerts)
+		samples = buildAlertSamples(result.Alerts, e.getQueryTime().UnixMilli())
+	}
+	if err != nil {
+		return result, err
+	}
+	if len(result.Alerts) > 0 {
+		result.Query = rule.Expr
+	}
+	err = e.addSamples(&result, samples, previous)
+	return result, err
+}
+
+func (e *evaluation) computeAlerts(
+	ctx context.Context, rule *rulefile.Rule, expression parser.Expr, runQuery rules.QueryFunc, previous []alert,
+) ([]alert, error) {
+	expander := rules.NewAlertingRule(rule.Alert, expression, 0, 0, labels.FromMap(rule.Labels), labels.FromMap(rule.Annotations),
+		labels.FromMap(e.options.Config.ExternalLabels), e.sender.externalURL.String(), false, slog.New(slog.DiscardHandler))
+	if _, err := expander.Eval(ctx, e.group.QueryOffset, e.time, runQuery, e.sender.externalURL, e.group.Limit); err != nil {
+		return nil, err
+	}
+	finder := lateOriginFinder{evaluation: e, rule: rule, oldestTrueMillis: e.time.UnixMilli()}
+	for _, current := range previous {
+		if current.ResolvedAt == 0 {
+			finder.oldestTrueMillis = min(finder.oldestTrueMillis, current.LastTrueAt)
+		}
+	}
+	alerts := advanceAlerts(rule, previous, expander.ActiveAlerts(), e.time.UnixMilli(), func(ended *alert) []string {
+		return finder.listOrigins(ctx, ended)
+	})
+	return alerts, finder.err
+}
+
+// addSamples sets result.Samples, and shows them to the later rules. Of several rules with one series, the first counts.
+func (e *evaluation) addSamples(result *ruleState, samples promql.Vector, previous ruleState) (err error) {
+	samples = slices.DeleteFunc(samples, e.series.contains)
+	if result.Samples, err = encodeSamples(samples); err != nil {
+		return err
+	}
+	if sizeBytes := result.getSizeBytes(); sizeBytes > e.freeBytes {
+		return fmt.Errorf("the result has series_count=%d and size_bytes=%d, but its group and tenant have only free_bytes=%d",
+			len(samples), sizeBytes, e.freeBytes)
+	}
+	e.freeBytes -= result.getSizeBytes()
+	for _, sample := range samples {
+		e.series.add(sample)
+	}
+	markers, err := listStaleMarkers(previous.Samples, e.series, e.getQueryTime().UnixMilli())
+	e.overlay.Add(samples)
+	e.overlay.Add(markers)
+	e.staleMarkers = append(e.staleMarkers, markers...)
+	return err
+}
+
+func (e *evaluation) runRuleQuery(ctx context.Context, rule *rulefile.Rule) (samples promql.Vector, err error) {
+	queryTime := e.getQueryTime()
+	if rule.LogQuery == nil {
+		return e.runPromQL(ctx, rule.Expr, queryTime)
+	}
+	steps := logql.Steps{StartNanos: queryTime.UnixNano(), IntervalNanos: int64(time.Second), Count: 1}
+	err = e.options.LogQL.Evaluate(ctx, e.snapshot, rule.LogQuery, steps, true, func(result parser.Value) {
+		samples = copySamples(result, queryTime)
+	})
+	return samples, err
+}
+
+func (e *evaluation) runPromQL(ctx context.Context, text string, queryTime time.Time) (samples promql.Vector, _ error) {
+	release, err := promquery.ReserveRegexMemory(ctx, []string{text})
+	defer release()
+	if err != nil {
+		return nil, err
+	}
+	err = e.useReader(ctx, func(reader *promquery.Reader) error {
+		result, _, err := reader.Evaluate(ctx, text, promquery.Steps{Start: queryTime.UnixMilli(), End: queryTime.UnixMilli()}, 0)
+		samples = copySamples(result, queryTime)
+		return err
+	})
+	return samples, err
+}
+
+func (e *evaluation) useReader(ctx context.Context, read func(*promquery.Reader) error) error {
+	reader, err := e.options.PromQL.NewReader(ctx, e.snapshot)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	reader.SetOverlay(e.overlay)
+	return reader.Run(func() error { return read(reader) })
+}
+
+// copySamples returns a vector or a scalar as samples at sampleTime that outlive the query.
+func copySamples(result parser.Value, sampleTime time.Time) (samples promql.Vector) {
+	switch typed := result.(type) {
+	case promql.Vector:
+		samples = slices.Clone(typed)
+	case promql.Scalar:
+		samples = promql.Vector{{F: typed.V}}
+	}
+	for index := range samples {
+		sample := &samples[index]
+		if sample.T, sample.Metric = sampleTime.UnixMilli(), sample.Metric.Copy(); sample.H != nil {
+			sample.H = sample.H.Copy()
+		}
+	}
+	return samples
+}

@@ -1,0 +1,157 @@
+package ruler
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+)
+
+const maxTenantGroupCount, maxTenantRuleCount = 5_000, 20_000
+
+var fileNamePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_ .@+-]{0,199}$`)
+
+// parsedFile is a rule file of the catalog with its groups.
+type parsedFile struct {
+	catalog.RuleFile
+	groups []*rulefile.Group
+}
+
+func (f *parsedFile) describe() client.RuleFile {
+	result := client.RuleFile{
+		Name: f.Name, Language: f.Language, UpdatedAt: model.Time(f.UpdatedAt).UTC(), GroupCount: len(f.groups),
+	}
+	for _, current := range f.groups {
+		result.RuleCount += len(current.Rules)
+	}
+	return result
+}
+
+// ruleSetCache has the ruleSet of each tenant for one version of the catalog's rule files.
+type ruleSetCache struct {
+	mutex sync.Mutex
+	files []catalog.RuleFile
+	sets  map[string]*ruleSet
+}
+
+func isSameFile(a, b catalog.RuleFile) bool {
+	return a.Tenant == b.Tenant && a.Name == b.Name && a.UpdatedAt == b.UpdatedAt
+}
+
+// getRuleSets returns the immutable rules of each tenant. It parses only the files that have changed.
+func (s *Service) getRuleSets() map[string]*ruleSet {
+	c := &s.ruleSets
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	files := s.options.Control.State().ListRuleFiles()
+	if slices.EqualFunc(files, c.files, isSameFile) {
+		return c.sets
+	}
+	filesByTenant := map[string][]*parsedFile{}
+	for _, file := range files {
+		parsed := c.sets[file.Tenant].findFile(file.Name)
+		if parsed == nil || !isSameFile(parsed.RuleFile, file) {
+			var err error
+			if parsed, err = s.parseFile(file); err != nil {
+				s.options.Logger.Error("a stored rule file is invalid", "tenant", file.Tenant, "error", err)
+			}
+		}
+		filesByTenant[file.Tenant] = append(filesByTenant[file.Tenant], parsed)
+	}
+	sets := map[string]*ruleSet{}
+	for tenant, tenantFiles := range filesByTenant {
+		if sets[tenant] = c.sets[tenant]; sets[tenant] == nil || !slices.Equal(sets[tenant].files, tenantFiles) {
+			sets[tenant] = newRuleSet(tenantFiles, s.options.Config.EvaluationInterval)
+		}
+	}
+	c.files, c.sets = files, sets
+	return sets
+}
+
+// parseFile returns a file without groups on an error.
+func (s *Service) parseFile(file catalog.RuleFile) (*parsedFile, error) {
+	parsed := &parsedFile{RuleFile: file}
+	content, err := zstd.DecodeTo(nil, file.Content)
+	if err == nil {
+		parsed.groups, err = rulefile.Parse(file.Name, content, file.Language, s.options.PromQL.GetParser())
+	}
+	return parsed, err
+}
+
+// readRuleSet returns the rules of tenant, with every change that was acknowledged before the call.
+func (s *Service) readRuleSet(ctx context.Context, tenant string) (*ruleSet, error) {
+	_, err := s.options.Control.ResolveSnapshot(ctx, tenant, "")
+	if set := s.getRuleSets()[tenant]; set != nil {
+		return set, err
+	}
+	return &ruleSet{}, err
+}
+
+// PutFile validates content and makes it the rule file name of tenant.
+func (s *Service) PutFile(ctx context.Context, tenant, name, language string, content []byte) (client.RuleFile, error) {
+	if !fileNamePattern.MatchString(name) {
+		return client.RuleFile{}, model.Errorf(model.CodeInvalidArgument,
+			"rule file name=%.200q must be 1 to 200 letters, digits, spaces or characters of _.@+-", name)
+	}
+	var parsed *parsedFile
+	set, err := s.readRuleSet(ctx, tenant)
+	if err == nil {
+		const parsedBytesPerByte = 40 // YAML nodes and syntax trees.
+		err = admission.UseMemory(ctx, parsedBytesPerByte*int64(len(content)), func(context.Context) (err error) {
+			parsed, err = s.parseFile(catalog.RuleFile{
+				Tenant: tenant, Name: name, Language: language, Content: zstd.EncodeTo(nil, content), UpdatedAt: s.getTime().UnixNano(),
+			})
+			return err
+		})
+	}
+	if err != nil {
+		return client.RuleFile{}, err
+	}
+	total := parsed.describe()
+	for _, file := range set.files {
+		if other := file.describe(); other.Name != name {
+			total.GroupCount, total.RuleCount = total.GroupCount+other.GroupCount, total.RuleCount+other.RuleCount
+		}
+	}
+	if total.GroupCount > maxTenantGroupCount || total.RuleCount > maxTenantRuleCount {
+		return client.RuleFile{}, model.Errorf(model.CodeTooLarge,
+			"the tenant would have group_count=%d and rule_count=%d; the limits are %d and %d",
+			total.GroupCount, total.RuleCount, maxTenantGroupCount, maxTenantRuleCount)
+	}
+	return parsed.describe(), s.options.Control.SetRuleFile(ctx, parsed.RuleFile)
+}
+
+// DeleteFile deletes the rule file name of tenant.
+func (s *Service) DeleteFile(ctx context.Context, tenant, name string) error {
+	return s.options.Control.SetRuleFile(ctx, catalog.RuleFile{Tenant: tenant, Name: name})
+}
+
+// GetFile returns the content of the rule file name of tenant.
+func (s *Service) GetFile(ctx context.Context, tenant, name string) ([]byte, error) {
+	set, err := s.readRuleSet(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	if file := set.findFile(name); file != nil {
+		return zstd.DecodeTo(nil, file.Content)
+	}
+	return nil, model.Errorf(model.CodeNotFound, "rule file name=%.200q does not exist", name)
+}
+
+// ListFiles returns the rule files of tenant by name.
+func (s *Service) ListFiles(ctx context.Context, tenant string) ([]client.RuleFile, error) {
+	set, err := s.readRuleSet(ctx, tenant)
+	files := make([]client.RuleFile, len(set.files))
+	for index, file := range set.files {
+		files[index] = file.describe()
+	}
+	return files, err
+}

@@ -1,0 +1,167 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/promquery"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+)
+
+const (
+	minPollInterval, maxPollInterval = 100 * time.Millisecond, 10 * time.Second
+	// upstreamTimeout is the time without progress, beyond its own wait for data, after which a group is not awaited.
+	upstreamTimeout = time.Minute
+)
+
+// inputs is the data of one evaluation, and what it lacks.
+type inputs struct {
+	snapshot  catalog.Snapshot
+	isCovered bool
+	// lateOrigins has ownOriginCount that coverage shows, and then those of the upstream groups.
+	lateOrigins    []lateOrigin
+	ownOriginCount int
+}
+
+// serviceScope is the services, for each signal, whose records some selectors can read.
+type serviceScope [model.SignalCount]struct {
+	isAll    bool
+	services []string
+}
+
+// add takes nil services as all.
+func (s *serviceScope) add(signal model.Signal, services []string) {
+	s[signal].isAll, s[signal].services = s[signal].isAll || services == nil, append(s[signal].services, services...)
+}
+
+func (s *serviceScope) contains(signal model.Signal, service string) bool {
+	return s[signal].isAll || slices.Contains(s[signal].services, service)
+}
+
+// listServices returns the sorted services of all signals, or nil for all services.
+func (s *serviceScope) listServices() (services []string) {
+	for _, entry := range s {
+		if services = append(services, entry.services...); entry.isAll {
+			return nil
+		}
+	}
+	slices.Sort(services)
+	return slices.Compact(services)
+}
+
+// listSelectedServices returns the services that the matchers of selector name, or nil if they accept any.
+func listSelectedServices(selector rulefile.Selector) []string {
+	if selector.Signal == model.Metrics {
+		return promquery.ListJobServices(selector.GetRequiredValue(jobLabel))
+	}
+	if service := selector.GetRequiredValue(serviceLabel); service != "" {
+		return []string{service}
+	}
+	return nil
+}
+
+// inputWait decides when a group can be evaluated at one time.
+type inputWait struct {
+	*Service
+	group    *group
+	time     time.Time
+	deadline time.Time // Of the wait for coverage.
+	own      *progress
+}
+
+// poll returns the inputs under the newest epoch, or a positive delay before the next call.
+func (w *inputWait) poll(ctx context.Context) (result inputs, delay time.Duration, err error) {
+	if result.snapshot, err = w.options.Control.ResolveSnapshot(ctx, w.group.tenant, ""); err != nil {
+		return result, 0, err
+	}
+	shortfall := w.checkCoverage(ctx, &result)
+	if remaining := w.deadline.Sub(w.getTime()); shortfall > 0 && remaining > 0 {
+		return result, min(max(shortfall, minPollInterval), maxPollInterval, remaining), nil
+	}
+	result.isCovered, result.ownOriginCount = shortfall <= 0, len(result.lateOrigins)
+	if w.group.canReadOwnResults() && !w.checkResults(&result, w.group, w.own) {
+		return result, minPollInterval, nil
+	}
+	for _, key := range w.group.upstreamKeys {
+		if !w.checkResults(&result, w.group.set.groupsByKey[key], w.getProgress(w.group.tenant, key)) {
+			return result, minPollInterval, nil
+		}
+	}
+	return result, 0, nil
+}
+
+// checkResults reports whether the wait for the earlier samples of source is over. Its progress is nil before its start.
+func (w *inputWait) checkResults(result *inputs, source *group, current *progress) (isOver bool) {
+	if current == nil {
+		return false
+	}
+	cuts, position := result.snapshot.Epoch.Cuts, current.position
+	if !current.next.Before(w.time) && int(position.Shard) < len(cuts) && cuts[position.Shard] >= position.Index {
+		result.addLateOrigins(current.lateOrigins)
+		return true
+	}
+	if now := w.getTime(); now.Sub(w.deadline) < upstreamTimeout || now.Sub(current.advancedAt) < upstreamTimeout {
+		return false
+	}
+	result.isCovered = false
+	result.lateOrigins = append(result.lateOrigins, newUnscopedOrigin(fmt.Sprintf("the results of group %q", source.Name)))
+	return true
+}
+
+// checkCoverage adds the late origins to result, and returns the time by which coverage is behind the query time.
+func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfall time.Duration) {
+	selectors, queryTime := w.group.set.listInputs(w.group.Rules...), w.time.Add(-w.group.QueryOffset).UnixNano()
+	if len(selectors) == 0 {
+		return 0
+	}
+	var scope serviceScope
+	for _, selector := range selectors {
+		scope.add(selector.Signal, listSelectedServices(selector))
+	}
+	coverages, err := w.getCoverage(ctx, result.snapshot, scope.listServices(), queryTime)
+	if err != nil {
+		w.options.Logger.Debug("the coverage of a rule group is unknown", "tenant", w.group.tenant, "error", err)
+		result.lateOrigins = []lateOrigin{newUnscopedOrigin("coverage, which is unknown")}
+		return time.Second
+	}
+	coveredTime := result.snapshot.Epoch.SealedAt
+	for index := range coverages {
+		if entry := &coverages[index]; scope.contains(entry.Signal, entry.Service) {
+			// An instance that has been unaccounted for minutes keeps its alerts, but delays no evaluation.
+			coveredTime = min(coveredTime, entry.CoveredWithoutStops)
+			result.lateOrigins = appendLateOrigins(result.lateOrigins, entry, queryTime)
+		}
+	}
+	return time.Duration(queryTime + 1 - coveredTime) // A query includes its own time.
+}
+
+type coverageKey struct {
+	tenant, services string
+	epoch            model.EpochNumber
+	startTime        int64
+}
+
+// getCoverage returns the coverage from shortly before timeNanos until the seal. Groups share the result.
+func (s *Service) getCoverage(
+	ctx context.Context, snapshot catalog.Snapshot, services []string, timeNanos int64,
+) ([]coverage.Coverage, error) {
+	const timeout, entryBytes = 5 * time.Second, 1 << 10
+	sealTime := snapshot.Epoch.SealedAt
+	window := model.TimeRange{Start: model.FloorTime(min(timeNanos, sealTime)-int64(time.Minute), int64(time.Minute)), End: sealTime}
+	key := coverageKey{snapshot.Tenant, strings.Join(services, "\x00"), snapshot.Epoch.Number, window.Start}
+	return s.coverages.GetOrCompute(ctx, key, func(ctx context.Context) ([]coverage.Coverage, int64, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		ctx, request := admission.Start(ctx, admission.Read, snapshot.Tenant)
+		defer request.Finish()
+		coverages, err := s.options.Coverage.GetWindowCoverage(ctx, snapshot, services, window)
+		return coverages, int64(len(key.services) + (len(coverages)+1)*entryBytes), err
+	})
+}

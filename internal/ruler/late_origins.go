@@ -1,0 +1,174 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/promquery"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+)
+
+// maxAwaitedOriginCount bounds alert.WaitingFor.
+const maxAwaitedOriginCount = 32
+
+// lateOrigin is an origin, or several, whose records an evaluation lacks.
+type lateOrigin struct {
+	name    string
+	signal  model.Signal
+	service string          // Empty if any rule can depend on it.
+	stop    model.TimeRange // Contains the time through which it has delivered.
+	// isLagging means that it can deliver later times, and still lack those of later evaluations.
+	isLagging bool
+}
+
+func newUnscopedOrigin(name string) lateOrigin { return lateOrigin{name: name, stop: model.AllTime} }
+
+// appendLateOrigins appends the origins of entry that have not delivered through timeNanos.
+func appendLateOrigins(origins []lateOrigin, entry *coverage.Coverage, timeNanos int64) []lateOrigin {
+	add := func(instances string, firstStop, lastStop int64, isLagging bool) {
+		if firstStop < timeNanos {
+			origins = append(origins, lateOrigin{
+				fmt.Sprintf("%s of %s from %s", entry.Signal, entry.Service, instances), entry.Signal, entry.Service,
+				model.TimeRange{Start: firstStop, End: max(firstStop, lastStop) + 1}, isLagging,
+			})
+		}
+	}
+	addList := func(listed []coverage.SourceProgress, count int, lastStop int64, state coverage.Status) {
+		for _, origin := range listed {
+			add(origin.Source, origin.Watermark, origin.Watermark, state == coverage.StatusLagging)
+		}
+		if count > len(listed) && len(listed) > 0 {
+			add(fmt.Sprintf("further %s instances", state), listed[len(listed)-1].Watermark, lastStop, state == coverage.StatusLagging)
+		}
+	}
+	addList(entry.Lagging, entry.LaggingCount, timeNanos, coverage.StatusLagging)
+	addList(entry.Unaccounted, entry.UnaccountedCount, entry.LastStopTime, coverage.StatusUnaccounted)
+	switch {
+	case entry.Status == coverage.StatusLost:
+		add("before a recovery", 0, timeNanos, false)
+	case entry.LaggingCount == 0 && entry.UnaccountedCount == 0: // As while a shard does not report.
+		add("its instances", entry.DeliveredThrough, entry.DeliveredThrough, false)
+	}
+	return origins
+}
+
+func (i *inputs) addLateOrigins(origins []lateOrigin) {
+	if len(origins) == 0 {
+		return
+	}
+	isListed := make(map[lateOrigin]bool, len(i.lateOrigins))
+	for _, origin := range i.lateOrigins {
+		isListed[origin] = true
+	}
+	for _, origin := range origins {
+		if !isListed[origin] {
+			i.lateOrigins = append(i.lateOrigins, origin)
+		}
+	}
+}
+
+// lateOriginFinder finds the late origins on which the alerts of one rule depend.
+type lateOriginFinder struct {
+	*evaluation
+	rule             *rulefile.Rule
+	oldestTrueMillis int64             // The lowest LastTrueAt of its active alerts.
+	sources          []selectorSources // Nil until an alert needs them.
+	err              error
+}
+
+// selectorSources is who has sent the series of one selector. All lists are sorted, and empty for logs.
+type selectorSources struct {
+	rulefile.Selector
+	jobs []string
+	// timelyInstances have a sample at or after the query time.
+	timelyInstances []string
+}
+
+// listOrigins returns the names of the origins whose missing records can be why the condition of ended is false. Those
+// stopped after the start of its last true window and before it became false, or have lagged since.
+func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names []string) {
+	if len(f.lateOrigins) == 0 {
+		return nil
+	}
+	if f.sources == nil && f.err == nil {
+		f.err = f.loadSources(ctx)
+	}
+	scope, window := f.findScope(ended)
+	relevantTimes := model.TimeRange{
+		Start: time.UnixMilli(ended.LastTrueAt).Add(-f.group.QueryOffset - window).UnixNano(),
+		End:   time.UnixMilli(ended.FirstFalseAt).Add(-f.group.QueryOffset).UnixNano(),
+	}
+	for _, origin := range f.lateOrigins {
+		if (origin.service == "" || scope.contains(origin.signal, origin.service)) &&
+			(origin.stop.Overlaps(relevantTimes) || origin.isLagging && slices.Contains(ended.WaitingFor, origin.name)) {
+			names = append(names, origin.name)
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return slices.Clone(names[:min(len(names), maxAwaitedOriginCount)])
+}
+
+func (f *lateOriginFinder) loadSources(ctx context.Context) error {
+	queryTime := f.getQueryTime()
+	return f.useReader(ctx, func(reader *promquery.Reader) (err error) {
+		f.sources = nil
+		for _, selector := range f.group.set.listInputs(f.rule) {
+			listValues := func(name string, startMillis int64) (values []string) {
+				if err == nil && selector.Signal == model.Metrics {
+					values, err = reader.ListLabelValues(ctx, promquery.Selection{
+						Start: startMillis, End: queryTime.Add(rulefile.LookbackDelta).UnixMilli(),
+						Selectors: [][]*labels.Matcher{selector.Matchers},
+					}, name)
+				}
+				return values
+			}
+			startMillis := f.oldestTrueMillis - (f.group.QueryOffset + selector.Window).Milliseconds()
+			f.sources = append(f.sources, selectorSources{
+				selector, listValues(jobLabel, startMillis),
+				listValues(instanceLabel, queryTime.UnixMilli()),
+			})
+		}
+		return err
+	})
+}
+
+// findScope returns the services on which ended depends, and the longest window. The job, instance or service_name of
+// an alert narrows them, unless its rule can set that label.
+func (f *lateOriginFinder) findScope(ended *alert) (scope serviceScope, window time.Duration) {
+	getLabel := func(name string) string {
+		if _, isFixed := f.rule.Labels[name]; isFixed || f.rule.CreatesLabels {
+			return ""
+		}
+		return ended.Labels[name]
+	}
+	hasLabel := func(sortedValues []string, name string) bool {
+		_, exists := slices.BinarySearch(sortedValues, getLabel(name))
+		return exists
+	}
+	for _, source := range f.sources {
+		window = max(window, source.Window)
+		switch services := listSelectedServices(source.Selector); {
+		case hasLabel(source.timelyInstances, instanceLabel):
+		case source.Signal == model.Logs && services == nil && getLabel(serviceLabel) != "":
+			scope.add(model.Logs, []string{getLabel(serviceLabel)})
+		case source.Signal == model.Logs || services != nil:
+			scope.add(source.Signal, services)
+		case hasLabel(source.jobs, jobLabel):
+			scope.add(model.Metrics, promquery.ListJobServices(getLabel(jobLabel)))
+		default:
+			scope.add(model.Metrics, []string{block.UnknownService})
+			for _, job := range source.jobs {
+				scope.add(model.Metrics, promquery.ListJobServices(job))
+			}
+		}
+	}
+	return scope, window
+}

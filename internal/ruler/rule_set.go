@@ -1,0 +1,168 @@
+package ruler
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/recordlog"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const nameLabel, jobLabel, instanceLabel, serviceLabel = "__name__", "job", "instance", "service_name"
+
+// ruleSet is all rules of one tenant. It is immutable.
+type ruleSet struct {
+	files       []*parsedFile
+	groups      []*group
+	groupsByKey map[string]*group
+	producers   map[string][]producer // By the name of the recorded metric.
+}
+
+type producer struct {
+	group *group
+	rule  *rulefile.Rule
+}
+
+// group is a rule group with its relations to the others of its ruleSet.
+type group struct {
+	rulefile.Group
+	set       *ruleSet
+	tenant    string
+	key       string // A hash of the file and the name.
+	updatedAt time.Time
+	// upstreamKeys identifies the other groups whose metrics it reads.
+	upstreamKeys []string
+	// placementKey is equal for groups that are connected through upstreamKeys, so that one node runs them.
+	placementKey string
+	isDeleted    bool
+}
+
+func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
+	set := &ruleSet{files: files, groupsByKey: map[string]*group{}, producers: map[string][]producer{}}
+	for _, file := range files {
+		for _, definition := range file.groups {
+			key := fmt.Sprintf("%x", xxh3.Hash128(wire.Marshal([]string{definition.File, definition.Name})).Bytes())
+			current := &group{Group: *definition, set: set, tenant: file.Tenant, key: key, updatedAt: time.Unix(0, file.UpdatedAt)}
+			current.Interval = cmp.Or(current.Interval, defaultInterval)
+			set.groups, set.groupsByKey[key] = append(set.groups, current), current
+			for _, rule := range current.Rules {
+				if rule.Record != "" {
+					set.producers[rule.Record] = append(set.producers[rule.Record], producer{current, rule})
+				}
+			}
+		}
+	}
+	set.connectGroups()
+	return set
+}
+
+// connectGroups sets upstreamKeys and placementKey.
+func (s *ruleSet) connectGroups() {
+	neighbors := map[*group][]*group{}
+	for _, current := range s.groups {
+		isListed := map[*group]bool{current: true}
+		for _, rule := range current.Rules {
+			for _, source := range s.listProducers(rule.Selectors...) {
+				if !isListed[source.group] {
+					isListed[source.group], current.upstreamKeys = true, append(current.upstreamKeys, source.group.key)
+					neighbors[current] = append(neighbors[current], source.group)
+					neighbors[source.group] = append(neighbors[source.group], current)
+				}
+			}
+		}
+	}
+	for _, first := range s.groups {
+		for queue := []*group{first}; len(queue) > 0; queue = queue[1:] {
+			if current := queue[0]; current.placementKey == "" {
+				current.placementKey, queue = first.tenant+first.key, append(queue, neighbors[current]...)
+			}
+		}
+	}
+}
+
+// listProducers returns the recording rules whose series selectors can select by name.
+func (s *ruleSet) listProducers(selectors ...rulefile.Selector) (result []producer) {
+	for _, selector := range selectors {
+		for _, candidate := range s.producers[selector.GetRequiredValue(nameLabel)] {
+			if !slices.ContainsFunc(selector.Matchers, candidate.rule.IsExcludedBy) {
+				result = append(result, candidate)
+			}
+		}
+	}
+	return result
+}
+
+// listInputs returns the selectors of rules, with each one of a recorded metric replaced by those of its rules.
+func (s *ruleSet) listInputs(rules ...*rulefile.Rule) (inputs []rulefile.Selector) {
+	isVisited := map[*rulefile.Rule]bool{}
+	var visit func(rule *rulefile.Rule, outerWindow time.Duration)
+	visit = func(rule *rulefile.Rule, outerWindow time.Duration) {
+		if isVisited[rule] {
+			return
+		}
+		isVisited[rule] = true
+		for _, selector := range rule.Selectors {
+			selector.Window += outerWindow
+			sources := s.listProducers(selector)
+			for _, source := range sources {
+				visit(source.rule, selector.Window)
+			}
+			if len(sources) == 0 {
+				inputs = append(inputs, selector)
+			}
+		}
+	}
+	for _, rule := range rules {
+		visit(rule, 0)
+	}
+	return inputs
+}
+
+// findFile accepts a nil set.
+func (s *ruleSet) findFile(name string) *parsedFile {
+	if s != nil {
+		if index := slices.IndexFunc(s.files, func(file *parsedFile) bool { return file.Name == name }); index >= 0 {
+			return s.files[index]
+		}
+	}
+	return nil
+}
+
+// withoutRules returns g as deleted from set, which can be nil. Its last evaluation ends its series and alerts.
+func (g *group) withoutRules(set *ruleSet) *group {
+	if g.isDeleted {
+		return g
+	}
+	deleted := *g
+	deleted.Rules, deleted.upstreamKeys, deleted.set, deleted.isDeleted = nil, nil, cmp.Or(set, &ruleSet{}), true
+	return &deleted
+}
+
+func (g *group) getStream() recordlog.Stream {
+	return recordlog.Stream{Tenant: catalog.RuleStateTenantPrefix + g.tenant, Name: g.key}
+}
+
+// getTimeAfter returns the first evaluation time after previous. The times are Prometheus's for that file and name.
+func (g *group) getTimeAfter(previous time.Time) time.Time {
+	offset := time.Duration(labels.FromStrings("file", g.File, "name", g.Name).Hash() % uint64(g.Interval)).Truncate(time.Millisecond)
+	return time.Unix(0, model.FloorTime(previous.Add(-offset).UnixNano(), int64(g.Interval))).Add(offset + g.Interval)
+}
+
+// canReadOwnResults reports whether an evaluation can depend on the samples of the previous one.
+func (g *group) canReadOwnResults() bool {
+	return slices.ContainsFunc(g.Rules, func(rule *rulefile.Rule) bool {
+		return slices.ContainsFunc(rule.Selectors, func(selector rulefile.Selector) bool {
+			name := selector.GetRequiredValue(nameLabel)
+			return selector.Signal == model.Metrics && (name == "" || name == alertsMetric || name == activeTimeMetric ||
+				slices.ContainsFunc(g.set.producers[name], func(source producer) bool { return source.group == g }))
+		})
+	})
+}

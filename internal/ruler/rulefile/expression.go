@@ -1,0 +1,151 @@
+package rulefile
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/epochstore/epochstore/internal/logql/syntax"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The languages of an expression.
+const (
+	PromQL = "promql"
+	LogQL  = "logql"
+)
+
+// LookbackDelta is the age up to which an instant selector reads a sample.
+const LookbackDelta = 5 * time.Minute
+
+// Expression is what a rule reads.
+type Expression struct {
+	LogQuery      *syntax.Query // Nil for PromQL.
+	Selectors     []Selector
+	CreatesLabels bool // A label of the result can have a value that no input has.
+}
+
+// Selector selects series or log streams.
+type Selector struct {
+	Signal   model.Signal
+	Matchers []*labels.Matcher
+	Window   time.Duration // How far before the evaluation time it can read.
+}
+
+// GetRequiredValue returns the value of an equality matcher of the label name, or "".
+func (s Selector) GetRequiredValue(name string) string {
+	index := slices.IndexFunc(s.Matchers, func(matcher *labels.Matcher) bool {
+		return matcher.Name == name && matcher.Type == labels.MatchEqual
+	})
+	if index < 0 {
+		return ""
+	}
+	return s.Matchers[index].Value
+}
+
+// IsExcludedBy reports whether matcher, apart from the name, accepts no series that the recording rule r can produce.
+func (r *Rule) IsExcludedBy(matcher *labels.Matcher) bool {
+	if value, isFixed := r.Labels[matcher.Name]; isFixed {
+		return !matcher.Matches(value)
+	}
+	return matcher.Name != "__name__" && !r.CreatesLabels && !matcher.Matches("") &&
+		!slices.ContainsFunc(r.Selectors, func(selector Selector) bool {
+			value := selector.GetRequiredValue(matcher.Name)
+			return value == "" || matcher.Matches(value)
+		})
+}
+
+// labelCreationPattern matches the operations that give a label another value than the selected series or streams have.
+var labelCreationPattern = regexp.MustCompile(`(?i)label_(replace|join|format)|count_values|histogram_quantiles`)
+
+func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error) {
+	parsed, err := promQL.ParseExpr(text)
+	if err != nil {
+		return result, err
+	}
+	if kind := parsed.Type(); kind != parser.ValueTypeVector && kind != parser.ValueTypeScalar {
+		return result, fmt.Errorf("the result is a %s, but a rule needs an instant vector or a scalar", parser.DocumentedType(kind))
+	}
+	result.CreatesLabels = labelCreationPattern.MatchString(text)
+	now := time.Now()
+	startMillis, _ := promql.FindMinMaxTime(&parser.EvalStmt{Expr: parsed, Start: now, End: now, LookbackDelta: LookbackDelta})
+	for _, matchers := range parser.ExtractSelectors(parsed) {
+		result.Selectors = append(result.Selectors, Selector{model.Metrics, matchers, max(now.Sub(time.UnixMilli(startMillis)), 0)})
+	}
+	return result, nil
+}
+
+func parseLogQL(text string, promQL parser.Parser) (result Expression, err error) {
+	if result.LogQuery, err = syntax.Parse(text); err != nil {
+		return result, err
+	}
+	if result.LogQuery.Log != nil {
+		return result, errors.New("the result is log lines, but a rule needs a metric query such as count_over_time")
+	}
+	result.CreatesLabels = labelCreationPattern.MatchString(text)
+	outer, err := parsePromQL(result.LogQuery.PromQL, promQL)
+	for _, selector := range outer.Selectors {
+		name := selector.GetRequiredValue("__name__")
+		aggregation := result.LogQuery.Ranges[name]
+		if aggregation == nil {
+			return result, fmt.Errorf("%q is not a LogQL expression", name)
+		}
+		result.Selectors = append(result.Selectors,
+			Selector{model.Logs, aggregation.Log.Matchers, aggregation.Range + aggregation.Offset})
+	}
+	return result, err
+}
+
+var parsersByLanguage = map[string]func(string, parser.Parser) (Expression, error){PromQL: parsePromQL, LogQL: parseLogQL}
+
+// parseExpressions gives an expression that is valid in both languages, or in neither, that of the file's other rules.
+func (p *fileParser) parseExpressions(language string, promQL parser.Parser) {
+	undecided := p.rules
+	if language == "" {
+		undecided, language = p.detectLanguages(promQL)
+	}
+	for _, rule := range undecided {
+		var err error
+		if language != "" {
+			rule.Expression, err = parsersByLanguage[language](rule.Expr, promQL)
+		} else if _, promQLErr := parsePromQL(rule.Expr, promQL); promQLErr == nil {
+			err = fmt.Errorf("the expression is valid PromQL and valid LogQL; set the language to %s or %s", PromQL, LogQL)
+		} else {
+			_, logQLErr := parseLogQL(rule.Expr, promQL)
+			err = fmt.Errorf("as PromQL: %w; as LogQL: %w", promQLErr, logQLErr)
+		}
+		if err != nil {
+			p.addProblem(rule.line, "rule %q: %v", rule.GetName(), err)
+		}
+	}
+}
+
+// detectLanguages sets each Expression that has one meaning. fileLanguage is empty unless those have one language.
+func (p *fileParser) detectLanguages(promQL parser.Parser) (undecided []*Rule, fileLanguage string) {
+	isUsed := map[string]bool{}
+	for _, rule := range p.rules {
+		asPromQL, promQLErr := parsePromQL(rule.Expr, promQL)
+		asLogQL, logQLErr := parseLogQL(rule.Expr, promQL)
+		switch {
+		case promQLErr == nil && len(asPromQL.Selectors) == 0:
+			rule.Expression = asPromQL
+		case promQLErr == nil && logQLErr != nil:
+			rule.Expression, isUsed[PromQL] = asPromQL, true
+		case promQLErr != nil && logQLErr == nil:
+			rule.Expression, isUsed[LogQL] = asLogQL, true
+		default:
+			undecided = append(undecided, rule)
+		}
+	}
+	if len(isUsed) == 1 {
+		fileLanguage = slices.Collect(maps.Keys(isUsed))[0]
+	}
+	return undecided, fileLanguage
+}

@@ -1,0 +1,261 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/recordlog"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+const (
+	commitTimeout = 15 * time.Second
+	// retryTimeout is the time for which a transient failure of a query delays its group before it becomes the result.
+	retryTimeout = 2 * time.Minute
+	// maxBacklog is the age of the oldest missed time that is still evaluated, beyond the wait for data. maxSlowBacklog
+	// replaces it for a group that takes over half of its interval, and so would hardly catch up.
+	maxBacklog, maxSlowBacklog = time.Hour, 5 * time.Minute
+)
+
+// progress is what other goroutines see of a runner. It is immutable.
+type progress struct {
+	state *groupState // The last that was committed. Nil until it is loaded.
+	// The samples of all times before next are stored, at or before position.
+	next        time.Time
+	position    model.LogPosition
+	advancedAt  time.Time
+	lateOrigins []lateOrigin // Of the last evaluation.
+	failure     string       // Why the group does not advance, or its samples were not stored.
+}
+
+// runner evaluates one group at each of its times.
+type runner struct {
+	*Service
+	tenant   *tenantRunners
+	cancel   context.CancelFunc
+	group    atomic.Pointer[group]
+	progress atomic.Pointer[progress]
+	// Each channel has room for one signal.
+	groupChanged, alertsChanged chan struct{}
+
+	// Only run uses the remaining fields.
+	cursor       recordlog.Cursor
+	loadedAt     time.Time // Zero if the record log can have a newer state.
+	failingSince time.Time // Of the queries.
+}
+
+func newRunner(service *Service, tenant *tenantRunners, current *group, cancel context.CancelFunc) *runner {
+	r := &runner{
+		Service: service, tenant: tenant, cancel: cancel,
+		groupChanged: make(chan struct{}, 1), alertsChanged: make(chan struct{}, 1),
+	}
+	r.group.Store(current)
+	r.progress.Store(&progress{advancedAt: service.getTime()})
+	return r
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (r *runner) setGroup(current *group) {
+	if r.group.Swap(current) != current {
+		sendSignal(r.groupChanged)
+	}
+}
+
+func (r *runner) updateProgress(update func(*progress)) {
+	previous := r.progress.Load()
+	next := *previous
+	update(&next)
+	if r.progress.Store(&next); next.state != previous.state {
+		addedBytes := next.state.getSizeBytes() - previous.state.getSizeBytes()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.tenant.resultBytes += addedBytes
+	}
+}
+
+// run returns when ctx ends, or once a deleted group has ended its series and alerts.
+func (r *runner) run(ctx context.Context) {
+	var notifying sync.WaitGroup
+	notifying.Go(func() { r.sendAlerts(ctx) })
+	defer notifying.Wait()
+	defer close(r.alertsChanged)
+	for failureCount := 0; ctx.Err() == nil; {
+		current := r.group.Load()
+		delay, err := r.advance(ctx, current)
+		if failureCount++; err != nil {
+			const maxRetryDelay = 5 * time.Second
+			r.updateProgress(func(next *progress) { next.failure = err.Error() })
+			delay = min(time.Duration(failureCount)*minPollInterval, maxRetryDelay)
+		} else if failureCount = 0; current.isDeleted && r.progress.Load().state.IsDeleted {
+			return
+		}
+		select {
+		case <-time.After(delay):
+		case <-r.groupChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// advance evaluates the next time of current, or returns how long to wait for it.
+func (r *runner) advance(ctx context.Context, current *group) (delay time.Duration, err error) {
+	if r.loadedAt.IsZero() {
+		if err := r.loadState(ctx, current); err != nil {
+			return 0, fmt.Errorf("load the last evaluation: %w", err)
+		}
+	}
+	evaluationTime, skippedCount := r.chooseTime(current)
+	r.updateProgress(func(next *progress) { next.next = evaluationTime })
+	if delay := evaluationTime.Sub(r.getTime()); delay > 0 {
+		return min(delay, time.Minute), nil // The clock can step.
+	}
+	wait := inputWait{r.Service, current, evaluationTime, evaluationTime, r.progress.Load()}
+	if r.loadedAt.After(evaluationTime) { // After an outage, senders need time to deliver their backlog.
+		wait.deadline = r.loadedAt
+	}
+	wait.deadline = wait.deadline.Add(r.options.Config.MaxWait)
+	data, delay, err := wait.poll(ctx)
+	if err != nil {
+		r.loadedAt = time.Time{}
+	}
+	if err != nil || delay > 0 {
+		return delay, err
+	}
+	state, err := r.evaluate(ctx, &evaluation{Service: r.Service, inputs: data, group: current, time: evaluationTime})
+	if err != nil {
+		return 0, err
+	}
+	if err := r.commitState(ctx, current, state, data.lateOrigins[:data.ownOriginCount]); err != nil {
+		r.loadedAt = time.Time{}
+		return 0, fmt.Errorf("store the evaluation: %w", err)
+	}
+	r.countEvaluations(state, len(current.Rules), skippedCount)
+	return 0, nil
+}
+
+// chooseTime returns the next time to evaluate, and the number of earlier ones that are too old.
+func (r *runner) chooseTime(current *group) (_ time.Time, skippedCount int) {
+	state, now := r.progress.Load().state, r.getTime()
+	previous, backlog := time.UnixMilli(state.Time), maxBacklog
+	if (state.Time == 0 || state.IsDeleted) && current.updatedAt.After(previous) {
+		previous = current.updatedAt
+	}
+	if current.isDeleted {
+		return previous.Add(time.Millisecond), 0
+	}
+	if state.Duration > current.Interval/2 {
+		backlog = maxSlowBacklog
+	}
+	next, oldest := current.getTimeAfter(previous), current.getTimeAfter(now.Add(-r.options.Config.MaxWait-backlog-current.Interval))
+	if oldest.After(next) {
+		return oldest, int(oldest.Sub(next) / current.Interval)
+	}
+	return next, 0
+}
+
+func (r *runner) evaluate(ctx context.Context, e *evaluation) (*groupState, error) {
+	if err := r.tenant.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.tenant.slots.Release(1)
+	previous, startTime := r.progress.Load().state, time.Now()
+	ownBytes := previous.getSizeBytes()
+	r.mutex.Lock()
+	e.freeBytes = min(maxGroupBytes, max(r.options.MemoryBytes-r.tenant.resultBytes, 0)+ownBytes)
+	r.mutex.Unlock()
+	e.canRetry = r.failingSince.IsZero() || time.Since(r.failingSince) < retryTimeout
+	state, err := e.computeState(ctx, previous)
+	if err == nil {
+		r.failingSince = time.Time{}
+	} else if r.failingSince.IsZero() {
+		r.failingSince = startTime
+	}
+	return state, err
+}
+
+func (r *runner) loadState(ctx context.Context, current *group) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	ctx, request := admission.Start(ctx, admission.Read, current.tenant)
+	defer request.Finish()
+	if err := r.options.Log.Sync(ctx, current.getStream()); err != nil {
+		return err
+	}
+	record, err := r.options.Log.ReadLast(ctx, current.getStream())
+	if err != nil {
+		return err
+	}
+	state, err := decodeState(record)
+	if err != nil {
+		return err
+	}
+	r.cursor = record.Cursor
+	if err := r.publishState(ctx, current, state, true); err != nil {
+		return err
+	}
+	r.loadedAt = r.getTime()
+	return nil
+}
+
+func (r *runner) commitState(ctx context.Context, current *group, state *groupState, origins []lateOrigin) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	if r.cursor, err = r.options.Log.Append(ctx, current.getStream(), r.cursor, wire.Marshal(state)); err != nil {
+		return err
+	}
+	r.updateProgress(func(next *progress) { next.lateOrigins = origins })
+	return r.publishState(ctx, current, state, state.hasAlertTransition())
+}
+
+// publishState sends the alerts of a committed state, and stores its samples.
+func (r *runner) publishState(ctx context.Context, current *group, state *groupState, sendsAlerts bool) error {
+	if r.updateProgress(func(next *progress) { next.state = state }); sendsAlerts {
+		sendSignal(r.alertsChanged)
+	}
+	result, failure := ingest.Result{Position: r.progress.Load().position}, ""
+	if batch := state.buildBatch(); len(batch) > 0 {
+		var err error
+		result, err = r.options.Log.Write(ctx, ingest.Request{
+			Tenant: current.tenant, Signal: model.Metrics, Format: otlp.FormatRemoteWrite1, Body: batch, IsDerived: true,
+			Source: "@rules-" + current.key[:1], BatchID: fmt.Sprint(current.key, "-", state.Time),
+		})
+		switch {
+		case err != nil && model.AsError(err).IsRetryable():
+			return err
+		case err != nil:
+			failure = "the samples were refused: " + err.Error()
+		case result.RejectedCount > 0:
+			failure = fmt.Sprintf("sample_count=%d were rejected: %s", result.RejectedCount, result.RejectedMessage)
+		}
+	}
+	r.updateProgress(func(next *progress) {
+		next.position, next.advancedAt, next.failure = result.Position, r.getTime(), failure
+	})
+	return nil
+}
+
+func (r *runner) countEvaluations(state *groupState, ruleCount, skippedCount int) {
+	r.evaluations.WithLabelValues("skipped").Add(float64(skippedCount * ruleCount))
+	for _, rule := range state.Rules[:ruleCount] {
+		outcome := "complete"
+		if rule.Error != "" {
+			outcome = "failed"
+		} else if state.IsIncomplete {
+			outcome = "incomplete"
+		}
+		r.evaluations.WithLabelValues(outcome).Inc()
+	}
+}
