@@ -265,6 +265,15 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/shards:
+    post:
+      operationId: addShards
+      summary: Start to raise the number of shards
+      description: The status shows the progress. Until it ends, another count gets 409.
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/ShardCount'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/ShardCount'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/compact:
     post:
       operationId: compact
@@ -933,6 +942,12 @@ components:
         cut: {type: integer, format: int64}
         flushed_index: {type: integer, format: int64}
         reported_at: {$ref: '#/components/schemas/Time'}
+        pending: {type: boolean, description: "It was added, and takes no batches yet."}
+    ShardCount:
+      type: object
+      additionalProperties: false
+      properties:
+        shard_count: {type: integer, format: int64, description: "A multiple of the current count. By default about one per core of the hot nodes."}
     Status:
       type: object
       additionalProperties: false
@@ -942,6 +957,8 @@ components:
         sealed_at: {$ref: '#/components/schemas/Time'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+        target_shard_count: {type: integer, format: int64}
+        recommended_shard_count: {type: integer, format: int64, description: "Present with fewer than 2 shards per hot node."}
         tiers: {$ref: '#/components/schemas/Tiers'}
         batch_indexes: {$ref: '#/components/schemas/Usage'}
         object_store:
@@ -992,7 +1009,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        shard_count: {type: integer, format: int64, description: "Permanent. By default 2 per node."}
+        shard_count: {type: integer, format: int64, description: "By default 2 per node."}
         node_count: {type: integer, format: int64, description: "Nodes to wait for before the shards are placed. By default 3."}
     RestoreRequest:
       type: object

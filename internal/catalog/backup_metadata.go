@@ -22,7 +22,8 @@ type BackupMetadata struct {
 	UnleasedSpreadTime int64 `cbor:",omitempty"`
 }
 
-// Sharding is the shard count with which batches were routed until about EndTime, in Unix nanoseconds.
+// Sharding is the shard count with which batches were routed until about EndTime, in Unix nanoseconds. That is zero
+// if shards were added to reach the count, which then has not named any shared source.
 type Sharding struct {
 	ShardCount int
 	EndTime    int64
@@ -103,11 +104,11 @@ type shardKey struct {
 }
 
 // listOverlappingShards returns shard, and the shards of the former Shardings that had some of its hash range.
-func (s *scalars) listOverlappingShards(shard model.ShardID) []shardKey {
-	keys, ownCount := []shardKey{{shard: shard}}, s.Cluster.ShardCount
+func (s *scalars) listOverlappingShards(shard *Shard) []shardKey {
+	keys, hashes := []shardKey{{shard: shard.ID}}, s.getHashRange(shard)
 	for _, former := range s.FormerShardings {
 		count := former.ShardCount
-		for index := int(shard) * count / ownCount; index*ownCount < (int(shard)+1)*count; index++ {
+		for index := hashes.Index * count / hashes.Count; index*hashes.Count < (hashes.Index+1)*count; index++ {
 			keys = append(keys, shardKey{model.ShardID(index), count})
 		}
 	}

@@ -32,6 +32,8 @@ type Command struct {
 	DrainNode      *DrainNodeCommand      `cbor:",omitempty"`
 	RemoveNode     *RemoveNodeCommand     `cbor:",omitempty"`
 	Place          *PlaceCommand          `cbor:",omitempty"`
+	AddShards      *AddShardsCommand      `cbor:",omitempty"`
+	FinishSplit    *FinishSplitCommand    `cbor:",omitempty"`
 	Degrade        *DegradeCommand        `cbor:",omitempty"`
 	Seal           *SealCommand           `cbor:",omitempty"`
 	Reserve        *ReserveCommand        `cbor:",omitempty"`
@@ -72,8 +74,8 @@ type Result struct {
 type Cluster struct {
 	ID               uint64
 	Secret           []byte // Authenticates snapshot IDs.
-	ShardCount       int
-	InitialNodeCount int // Shards are created once this many nodes have registered.
+	ShardCount       int    // Without those that were added later.
+	InitialNodeCount int    // Shards are created once this many nodes have registered.
 }
 
 // InitializeCommand creates the cluster.
@@ -108,7 +110,8 @@ type RemoveNodeCommand struct {
 	Name string
 }
 
-// PlaceCommand sets the desired nodes of shards. The first PlaceCommand lists, and creates, all shards.
+// PlaceCommand sets the desired nodes of shards. One that lists a shard that does not exist yet must list, and creates,
+// all of those up to State.GetTargetShardCount.
 type PlaceCommand struct {
 	DesiredNodes map[model.ShardID][]model.NodeID
 }

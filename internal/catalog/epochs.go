@@ -93,6 +93,9 @@ func (c *contents) newEpoch(wallTime int64) *Epoch {
 		epoch.RecoveryEpoch = previous.RecoveryEpoch
 	}
 	for index, shard := range c.shards {
+		if shard.IsPending() { // It has acknowledged no batch, so its silence delays nothing.
+			epoch.ReportedAt[index] = wallTime
+		}
 		if shard.FlushedIndex >= epoch.Cuts[index] {
 			epoch.Cuts[index], epoch.OldestUnflushed[index] = shard.FlushedIndex, math.MaxInt64
 		}

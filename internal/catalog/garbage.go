@@ -16,7 +16,7 @@ func listsFile(epochs []*Epoch, part *Part) bool {
 	}
 	if part.hasHistory() {
 		// An epoch whose cut equals Log.After reads no row, but reads the stream table at that index.
-		return epochs[index-1].Cuts[part.Log.Shard] >= part.Log.After
+		return epochs[index-1].Cuts.GetIndex(part.Log.Shard) >= part.Log.After
 	}
 	return epochs[index-1].Number >= part.BeginEpoch
 }

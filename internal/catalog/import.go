@@ -41,6 +41,9 @@ func (c *contents) validateImport(command *ImportCommand) error {
 	if file := c.Backups.UnfinishedImport; file != nil && command.File != nil {
 		return model.Errorf(model.CodeUnavailable, "the restore of the backup with key=%s has not finished", file.Key)
 	}
+	if c.isAddingShards() {
+		return model.Errorf(model.CodeUnavailable, "the change to shard_count=%d has not finished", c.getTargetShardCount())
+	}
 	for _, part := range command.Parts {
 		isAhead := part.ID >= c.NextPartID && c.ClusterVersion < model.Version030
 		if !c.isImportable(&part) || isAhead {

@@ -38,8 +38,11 @@ func findCut(parts partList, cut uint64) *Part {
 func (s *State) ListBatchIndexes(shard model.ShardID, times model.TimeRange) []*Part {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	var result []*Part
-	for _, key := range s.listOverlappingShards(shard) {
+	if int(shard) >= len(s.shards) { // A restarted node can have a replica before it has the catalog.
+		return nil
+	}
+	result := s.listInheritedIndexes(s.shards[shard], times)
+	for _, key := range s.listOverlappingShards(s.shards[shard]) {
 		for _, part := range s.parts.batchIndexes[key] {
 			if part.Times.Overlaps(times) {
 				result = append(result, part)

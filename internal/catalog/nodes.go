@@ -115,28 +115,29 @@ func (c *contents) declareLost(id model.NodeID) error {
 }
 
 func (c *contents) placeShards(command *PlaceCommand) error {
-	isCreation := len(c.shards) == 0
-	if isCreation && len(command.DesiredNodes) != c.Cluster.ShardCount {
-		return model.Errorf(model.CodeInvalidArgument, "the first placement has %d shards, expected %d",
-			len(command.DesiredNodes), c.Cluster.ShardCount)
-	}
+	existingCount, targetCount, newCount := len(c.shards), c.getTargetShardCount(), 0
 	for id, nodes := range command.DesiredNodes {
-		if int(id) >= c.Cluster.ShardCount ||
-			(isCreation && slices.ContainsFunc(nodes, func(node model.NodeID) bool { return c.nodes[node] == nil })) {
+		if int(id) < existingCount {
+			continue
+		}
+		newCount++
+		if int(id) >= targetCount || slices.ContainsFunc(nodes, func(node model.NodeID) bool { return c.nodes[node] == nil }) {
 			return model.Errorf(model.CodeConflict, "the placement names an unknown shard or node")
 		}
 	}
-	if isCreation {
-		c.shards = make([]*Shard, c.Cluster.ShardCount)
+	if newCount > 0 || existingCount == 0 {
+		if newCount != targetCount-existingCount {
+			return model.Errorf(model.CodeInvalidArgument, "the placement has %d new shards, expected %d",
+				newCount, targetCount-existingCount)
+		}
+		c.createShards()
 	}
 	for id, nodes := range command.DesiredNodes {
-		shard := Shard{ID: id}
-		if isCreation {
+		shard := *c.shards[id]
+		if int(id) >= existingCount {
 			for _, node := range nodes {
 				shard.InitialMembers = append(shard.InitialMembers, c.nodes[node].Peer)
 			}
-		} else {
-			shard = *c.shards[id]
 		}
 		shard.DesiredNodes = nodes
 		c.shards[id] = &shard

@@ -41,7 +41,7 @@ func isVisible(part *Part, epoch *Epoch, layoutEpoch model.EpochNumber) bool {
 		return false
 	}
 	if part.IsOwnFlush() {
-		return part.Log.After < epoch.Cuts[part.Log.Shard]
+		return part.Log.After < epoch.Cuts.GetIndex(part.Log.Shard)
 	}
 	return part.BeginEpoch <= layoutEpoch && part.FirstRowEpoch <= epoch.Number
 }
@@ -71,11 +71,11 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 		}
 	}
 	plan.SortParts()
-	for index, shard := range s.shards {
-		if shard.FlushedIndex < epoch.Cuts[index] && epoch.canHaveUnflushedRows(shard.ID, &selector) &&
-			!shard.lacksUnflushedRows(selector.Tenant, epoch.Cuts[index]) {
+	for _, shard := range s.shards {
+		if shard.FlushedIndex < epoch.Cuts.GetIndex(shard.ID) && epoch.canHaveUnflushedRows(shard.ID, &selector) &&
+			!shard.lacksUnflushedRows(selector.Tenant, epoch.Cuts.GetIndex(shard.ID)) {
 			plan.LogRanges = append(plan.LogRanges,
-				model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]})
+				model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts.GetIndex(shard.ID)})
 		}
 	}
 	return plan, nil

@@ -92,6 +92,9 @@ func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEff
 	epoch := c.getNewestEpoch()
 	end := max(command.WallTime, epoch.SealedAt+1)
 	addLogLoss := func(shard model.ShardID, lacksSealedEntries bool) {
+		if c.shards[shard].IsPending() { // It has no batches.
+			return
+		}
 		start := cmp.Or(epoch.ReportedAt[shard], epoch.SealedAt-int64(epoch.LeaseTime))
 		// After a recovery the oldest time is unknown, but that recovery has stated the loss.
 		if oldest := epoch.OldestUnflushed[shard]; lacksSealedEntries && oldest != math.MinInt64 {
@@ -101,7 +104,7 @@ func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEff
 		effects.Losses = append(effects.Losses, Loss{Times: model.TimeRange{Start: start, End: end}})
 	}
 	for _, shard := range command.Shards {
-		addLogLoss(shard.Shard, shard.CommitIndex < epoch.Cuts[shard.Shard])
+		addLogLoss(shard.Shard, shard.CommitIndex < epoch.Cuts.GetIndex(shard.Shard))
 		for tenant, watermark := range shard.Watermarks {
 			effects.Losses = append(effects.Losses, Loss{Tenant: tenant, Times: model.TimeRange{Start: watermark, End: end}})
 		}
@@ -209,7 +212,7 @@ func (c *contents) recoverShards(command *RecoverCommand) *Epoch {
 	for _, log := range command.Shards {
 		shard := *c.shards[log.Shard]
 		shard.Recovery = RecoveryPoint{
-			Index: max(log.LastIndex, shard.FlushedIndex, previous.Cuts[shard.ID]) + 1, LeaseTime: c.LeaseTime,
+			Index: max(log.LastIndex, shard.FlushedIndex, previous.Cuts.GetIndex(shard.ID)) + 1, LeaseTime: c.LeaseTime,
 		}
 		if log.LastIndex == 0 {
 			shard.FlushedIndex = shard.Recovery.Index
@@ -221,6 +224,7 @@ func (c *contents) recoverShards(command *RecoverCommand) *Epoch {
 	epoch.Number, epoch.CatalogIndex = previous.Number+recoveryEpochGap, c.Index
 	epoch.RecoveryEpoch = epoch.Number
 	epoch.Cuts, epoch.OldestUnflushed, epoch.UnflushedTenants = next.Cuts, next.OldestUnflushed, next.UnflushedTenants
+	epoch.ReportedAt = slices.Concat(previous.ReportedAt, next.ReportedAt[len(previous.ReportedAt):])
 	clear(epoch.UnflushedTenants)
 	for _, log := range command.Shards {
 		if log.LastIndex != 0 {

@@ -20,7 +20,7 @@ const (
 // can list exactly them. The catalog has at most one. It is immutable, and its methods accept nil.
 type RestorePoint struct {
 	Epoch model.EpochNumber // No tenant's epoch was held at it, so it has a prefix of each spread sender too.
-	Cuts  []uint64          // No flush crosses them.
+	Cuts  model.Cuts        // No flush crosses them.
 	// Time is that of the oldest shard report in the epoch, which has every batch that was acknowledged earlier.
 	Time      int64
 	LeaseTime time.Duration
@@ -72,7 +72,7 @@ func (p *RestorePoint) Includes(part *Part) bool {
 	case p == nil:
 		return false
 	case part.Kind == BatchIndex:
-		return part.Log.Through == 0 || part.Log.Through <= p.Cuts[part.Log.Shard] // Zero after an import.
+		return part.Log.Through == 0 || part.Log.Through <= p.Cuts.GetIndex(part.Log.Shard) // Zero after an import.
 	default:
 		return part.AllRowsEpoch <= p.Epoch
 	}
@@ -92,7 +92,7 @@ func (p *RestorePoint) GetCut(shard model.ShardID) uint64 {
 	if p == nil {
 		return 0
 	}
-	return p.Cuts[shard]
+	return p.Cuts.GetIndex(shard)
 }
 
 // IsCrossedBy reports whether log has entries on both sides of its shard's cut.
@@ -221,6 +221,7 @@ func (s *State) ListBackup() BackupListing {
 			}
 		}
 	}
+	listing.labelIndexesByRange(&current, shards)
 	return listing
 }
 

@@ -52,7 +52,7 @@ func (c *contents) planMerge(inputs []*Part) MergePlan {
 
 // searchCuts returns the index in c.epochs of the first epoch whose cut of shard is at least logIndex.
 func (c *contents) searchCuts(shard model.ShardID, logIndex uint64) int {
-	return sort.Search(len(c.epochs), func(index int) bool { return c.epochs[index].Cuts[shard] >= logIndex })
+	return sort.Search(len(c.epochs), func(index int) bool { return c.epochs[index].Cuts.GetIndex(shard) >= logIndex })
 }
 
 // findFirstEpoch returns the first epoch that includes a flushed log entry, among the readable and future ones and that
@@ -81,7 +81,7 @@ func (c *contents) selectCommitEpochs(flushedPart *Part, pinnable []*Epoch) (sel
 	for _, epoch := range pinnable {
 		if epoch == c.getNewestEpoch() || hasPinIn(c.pins, flushedPart, epoch.Number, epoch.Number+1) {
 			selectedEpochs = append(selectedEpochs,
-				model.EpochCut{Epoch: epoch.Number, Cut: epoch.Cuts[flushedPart.Log.Shard]})
+				model.EpochCut{Epoch: epoch.Number, Cut: epoch.Cuts.GetIndex(flushedPart.Log.Shard)})
 		}
 	}
 	return append(selectedEpochs, model.EpochCut{Epoch: flushedPart.AllRowsEpoch, Cut: flushedPart.Log.Through})

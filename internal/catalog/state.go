@@ -71,6 +71,9 @@ type scalars struct {
 	FormerShardings    []Sharding  `cbor:",omitempty"` // An update replaces the slice.
 	IndexedImportCount int         `cbor:",omitempty"` // Of the ImportedClusters that added no unindexed rows.
 
+	// AddedShardCounts has the count of each AddShardsCommand. An update replaces the slice.
+	AddedShardCounts []int `cbor:",omitempty"`
+
 	RollupManifests []RollupManifest `cbor:",omitempty"` // An update replaces the slice.
 	RuleFiles       []RuleFile       `cbor:",omitempty"` // An update replaces the slice.
 }
@@ -172,6 +175,10 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.removeNode(command.RemoveNode)
 	case command.Place != nil:
 		err = c.placeShards(command.Place)
+	case command.AddShards != nil:
+		err = c.addShards(command.AddShards)
+	case command.FinishSplit != nil:
+		err = c.finishSplit(command.FinishSplit)
 	case command.Degrade != nil:
 		c.degradeNodes(command.Degrade)
 	case command.Seal != nil:

@@ -71,6 +71,11 @@ type Shard struct {
 	// TenantHashes has the tenants of the unflushed entries up to TenantHashesIndex.
 	TenantHashes      TenantHashes `cbor:",omitempty"`
 	TenantHashesIndex uint64       `cbor:",omitempty"`
+	// Range has the routing hashes of its batches. It is zero for an initial shard that was never split.
+	Range model.HashRange `cbor:",omitzero"`
+	// TargetRange is the Range after its current split, or zero without one.
+	TargetRange model.HashRange `cbor:",omitzero"`
+	Lineage     Lineage         `cbor:",omitzero"`
 }
 
 // LacksDiskSpace reports whether full disks leave a shard without a majority of voters that have room for its log.
@@ -89,12 +94,12 @@ func (s *Shard) LacksDiskSpace(getNode func(model.NodeID) *Node) bool {
 	return fullCount > 0 && 2*usableCount <= len(s.Voters)
 }
 
-// Epoch is a sealed cut of all shard logs. Slices are indexed by shard.
+// Epoch is a sealed cut of all shard logs. Slices are indexed by shard, and lack the shards that were added later.
 type Epoch struct {
 	Number       model.EpochNumber
 	CatalogIndex uint64 // Index of the command that sealed it.
 	SealedAt     int64  // Wall time, Unix nanoseconds.
-	Cuts         []uint64
+	Cuts         model.Cuts
 	ReportedAt   []int64 // Wall time of the shard's last report, Unix nanoseconds.
 	// OldestUnflushed is a lower bound of the record times in the shard's unflushed entries up to the cut,
 	// or math.MaxInt64 if they have no records.

@@ -19,7 +19,7 @@ func newAdminCommand() *cobra.Command {
 	flags := &connectionFlags{}
 	admin := newGroupCommand("admin", "Create, inspect and change a cluster")
 	flags.registerInteractive(admin)
-	admin.AddCommand(newInitCommand(flags), newDrainCommand(flags), newCreateKeyCommand(flags))
+	admin.AddCommand(newInitCommand(flags), newAddShardsCommand(flags), newDrainCommand(flags), newCreateKeyCommand(flags))
 	admin.AddCommand(newRestoreCommand(flags), &cobra.Command{
 		Use: "status", Short: "Show nodes, tiers, pins and replication", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
@@ -70,7 +70,7 @@ func newInitCommand(flags *connectionFlags) *cobra.Command {
 		}),
 	}
 	command.Flags().IntVar(&shardCount, "shards", 0,
-		"number of shards, about one per core of the hot nodes; permanent (default: 2 per node)")
+		"number of shards, about one per core of the hot nodes; add-shards can multiply it (default: 2 per node)")
 	command.Flags().IntVar(&nodeCount, "nodes", 0,
 		"number of nodes to wait for before the shards are placed (default 3)")
 	return command
@@ -188,6 +188,7 @@ func printStatus(output io.Writer, status client.Status) {
 		status.Epoch, formatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots,
 		formatBytes(status.PinnedOnlyBytes))
 	printPendingActions(output, status)
+	printShardProgress(output, status)
 	rows := [][]string{{"NODE", "STATE", "VERSION", "ROLES", "ZONE", "REPLICAS", "LEADERS", "PARTS", "DISK", "URL"}}
 	for _, node := range status.Nodes {
 		state := "down"

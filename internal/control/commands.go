@@ -103,3 +103,13 @@ func (c *catalogAccess) SetDraining(ctx context.Context, name string, isDraining
 func (c *catalogAccess) RemoveNode(ctx context.Context, name string) error {
 	return c.commit(ctx, catalog.Command{RemoveNode: &catalog.RemoveNodeCommand{Name: name}})
 }
+
+// AddShards starts to raise the number of shards to shardCount.
+func (c *catalogAccess) AddShards(ctx context.Context, shardCount int) error {
+	return c.commit(ctx, catalog.Command{AddShards: &catalog.AddShardsCommand{ShardCount: shardCount}})
+}
+
+// FinishSplit commits command.
+func (c *catalogAccess) FinishSplit(ctx context.Context, command catalog.FinishSplitCommand) error {
+	return c.commit(ctx, catalog.Command{FinishSplit: &command})
+}

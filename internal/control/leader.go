@@ -42,11 +42,12 @@ type leader struct {
 	// retirementSlot is held from the check of a command that retires a node until its commit.
 	retirementSlot *semaphore.Weighted
 
-	mutex      sync.Mutex
-	heartbeats map[model.NodeID]receivedHeartbeat
-	reports    map[model.ShardID]ShardReport // Received since the last seal.
-	fenced     fencedReports
-	refusals   refusalSet // Received since the last seal.
+	mutex        sync.Mutex
+	heartbeats   map[model.NodeID]receivedHeartbeat
+	reports      map[model.ShardID]ShardReport // Received since the last seal.
+	fenced       fencedReports
+	refusals     refusalSet // Received since the last seal.
+	hotCoreCount int        // At the last seal.
 	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
 	isSealedAsDown map[model.NodeID]bool
 	// committedSealTime is when the newest committed seal of this leader was built, at committedClusterTime.
@@ -64,6 +65,7 @@ type receivedHeartbeat struct {
 	failure      string
 	latencies    outlier.Report
 	load         admission.Load
+	coreCount    int
 	unreachable  []model.NodeID
 	retention    *catalog.RetentionPolicy
 	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
@@ -143,7 +145,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	defer l.mutex.Unlock()
 	previous := l.heartbeats[message.Node]
 	received := previous.advance(&message, time.Now())
-	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
+	received.catalogIndex, received.failure, received.coreCount = message.CatalogIndex, message.Failure, message.CoreCount
 	received.soundAt, received.retention = received.receivedAt, message.Retention
 	received.latencies, received.unreachable, received.load = message.Latencies, message.Unreachable, message.Load
 	if message.Failure != "" && previous.failure != "" {
@@ -172,6 +174,7 @@ func (l *leader) observeLocked() catalog.Observations {
 		CatalogVoters: listPeerIDs(status.Voters), CatalogLearners: listPeerIDs(status.Learners),
 		Failures: map[model.NodeID]string{}, CatalogVoterCount: int(l.catalogVoterCount.Load()),
 	}
+	observations.HotCoreCount = l.hotCoreCount
 	for id, last := range l.heartbeats {
 		if last.failure != "" && time.Since(last.receivedAt) < 2*livenessTimeout { // Later the node is down.
 			observations.Failures[id] = last.failure
@@ -206,12 +209,16 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 		report.ReportedAt = min(report.ReportedAt, receiveTime)
 		seal.Shards = append(seal.Shards, report)
 	}
-	l.fenced.completeSeal(seal, l.replica.state.GetShardCount(), now)
+	l.fenced.completeSeal(seal, l.replica.state.ListShards(), now)
 	seal.RemoveReportFieldsAfter(l.replica.state.GetClusterVersion())
 	l.sealedAt = now
 	clear(l.reports)
 	clear(l.isSealedAsDown)
+	l.hotCoreCount = 0
 	for _, node := range l.replica.state.ListNodes() {
+		if node.IsEligible(catalog.RoleHot) {
+			l.hotCoreCount += l.heartbeats[node.ID].coreCount
+		}
 		status := l.computeStatus(node, now)
 		l.isSealedAsDown[node.ID] = !status.Up
 		usageChange := max(status.Disk.UsedBytes-node.Disk.UsedBytes, node.Disk.UsedBytes-status.Disk.UsedBytes)

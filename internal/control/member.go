@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	maxShardCount = 4096
 	// firstIDBits is the size of the random first part and copy ID.
 	firstIDBits = 52
 	// defaultDuplicateTimeout outlasts the graceful shutdown of a node whose replacement starts at once.
@@ -49,10 +48,10 @@ type membership struct {
 // Initialize creates a new cluster with this node as its first member, or replaces shardCount and nodeCount if its
 // cluster has no shards yet. Otherwise it fails if this node or a reachable seed already belongs to a cluster.
 func (c *membership) Initialize(ctx context.Context, host *consensus.Host, shardCount, nodeCount int) error {
-	if shardCount < 1 || shardCount > maxShardCount || nodeCount < catalog.MinVoterCount {
+	if shardCount < 1 || shardCount > catalog.MaxShardCount || nodeCount < catalog.MinVoterCount {
 		return model.Errorf(model.CodeInvalidArgument,
 			"shard_count=%d must be 1 to %d, and node_count=%d must be at least %d",
-			shardCount, maxShardCount, nodeCount, catalog.MinVoterCount)
+			shardCount, catalog.MaxShardCount, nodeCount, catalog.MinVoterCount)
 	}
 	if c.state.GetCluster().ID != 0 && c.state.GetShardCount() == 0 {
 		return c.commit(ctx, catalog.Command{

@@ -52,7 +52,7 @@ func (l *leader) placeCatalog(nodes []*catalog.Node, options placement.Options) 
 
 func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options placement.Options) {
 	cluster, shards := l.replica.state.GetCluster(), l.replica.state.ListShards()
-	current := make([][]model.NodeID, cluster.ShardCount)
+	current := make([][]model.NodeID, l.replica.state.GetTargetShardCount())
 	options.MoveLimit = rebalanceMoveLimit
 	for index, shard := range shards {
 		current[index], options.Leaders = shard.DesiredNodes, append(options.Leaders, shard.Leader)
@@ -65,8 +65,9 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 	options.DelaysZoneRepair = l.zones.ShouldDelayRepair(meanLoad, time.Now())
 	changes := map[model.ShardID][]model.NodeID{}
 	for index, desiredNodes := range placement.PlaceGroups(nodes, current, options) {
-		if len(shards) == 0 && (len(nodes) < cluster.InitialNodeCount || len(desiredNodes) < catalog.MinVoterCount) {
-			return
+		lacksInitialNodes := len(shards) == 0 && len(nodes) < cluster.InitialNodeCount
+		if index >= len(shards) && (lacksInitialNodes || len(desiredNodes) < catalog.MinVoterCount) {
+			break
 		}
 		if !slices.Equal(desiredNodes, current[index]) {
 			changes[model.ShardID(index)] = desiredNodes

@@ -73,6 +73,7 @@ type heartbeat struct {
 	// Retention is the sender's configuration, unless that equals the catalog's policy.
 	Retention *catalog.RetentionPolicy `cbor:",omitempty"`
 	Load      admission.Load           `cbor:",omitzero"`
+	CoreCount int                      `cbor:",omitempty"`
 	// See outlier.Member.
 	Latencies   outlier.Report `cbor:",omitempty"`
 	Unreachable []model.NodeID `cbor:",omitempty"`

@@ -156,13 +156,17 @@ func (r *fencedReports) addHeartbeat(message *heartbeat, now time.Time, clusterT
 	}
 }
 
-func (r *fencedReports) completeSeal(seal *catalog.SealCommand, shardCount int, now time.Time) {
+func (r *fencedReports) completeSeal(seal *catalog.SealCommand, shards []*catalog.Shard, now time.Time) {
 	seal.SpreadTenants = slices.Sorted(maps.Keys(r.spreadTenants))
 	clear(r.spreadTenants)
-	for id := range model.ShardID(shardCount) {
-		seal.LacksReports = seal.LacksReports || now.Sub(r.shards[id].sentAt) > maxFencedReportAge
-		if index := r.shards[id].catalogIndex; id == 0 || index < seal.ReportedIndex {
-			seal.ReportedIndex = index
+	for _, shard := range shards {
+		if shard.IsPending() {
+			continue
+		}
+		report := r.shards[shard.ID]
+		seal.LacksReports = seal.LacksReports || now.Sub(report.sentAt) > maxFencedReportAge
+		if shard.ID == 0 || report.catalogIndex < seal.ReportedIndex {
+			seal.ReportedIndex = report.catalogIndex
 		}
 	}
 }

@@ -34,7 +34,7 @@ func TestSealNeedsARecentFencedReport(t *testing.T) {
 			message.IsFenced, message.Shards[0].AppliedIndex = testCase.isFenced, testCase.appliedIndex
 			message.Shards[0].ReportedAt = clusterTime - int64(testCase.transitTime)
 			reports.addHeartbeat(&message, now, clusterTime)
-			reports.completeSeal(&seal, 1, now.Add(time.Second))
+			reports.completeSeal(&seal, []*catalog.Shard{{}}, now.Add(time.Second))
 			if seal.LacksReports != testCase.expected {
 				t.Errorf("LacksReports=%t, expected %t", seal.LacksReports, testCase.expected)
 			}
@@ -52,7 +52,7 @@ func TestSealHasTheLowestCatalogIndexOfTheCurrentLeaders(t *testing.T) {
 		reports.addHeartbeat(&message, time.Now(), 1)
 	}
 	var seal catalog.SealCommand
-	if reports.completeSeal(&seal, 2, time.Now()); seal.ReportedIndex != 7 {
+	if reports.completeSeal(&seal, []*catalog.Shard{{}, {ID: 1}}, time.Now()); seal.ReportedIndex != 7 {
 		t.Errorf("ReportedIndex=%d, expected 7", seal.ReportedIndex)
 	}
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -23,6 +24,7 @@ type reporter struct {
 func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTime int64) heartbeat {
 	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
+	message.CoreCount = runtime.GOMAXPROCS(0)
 	c.addRefusals(&message)
 	if c.HasOtherRetention() {
 		message.Retention = &c.options.Retention

@@ -39,7 +39,12 @@ func (c *snapshotService) waitForEpoch(
 		return err
 	}
 	for _, position := range positions {
-		if shardCount := c.state.GetCluster().ShardCount; int(position.Shard) >= shardCount {
+		if int(position.Shard) >= c.state.GetTargetShardCount() { // The shard can have just been added.
+			if err := c.Sync(ctx); err != nil {
+				return err
+			}
+		}
+		if shardCount := c.state.GetTargetShardCount(); int(position.Shard) >= shardCount {
 			return model.Errorf(model.CodeInvalidArgument,
 				"commit token=%s names shard=%d, but the cluster has %d shards",
 				model.FormatCommitToken(position), position.Shard, shardCount)
@@ -48,7 +53,7 @@ func (c *snapshotService) waitForEpoch(
 	return c.waitUntil(ctx, "no epoch includes the commit tokens yet", func() bool {
 		epoch := getEpoch()
 		return epoch != nil && !slices.ContainsFunc(positions, func(position model.LogPosition) bool {
-			return epoch.Cuts[position.Shard] < position.Index
+			return epoch.Cuts.GetIndex(position.Shard) < position.Index
 		})
 	})
 }

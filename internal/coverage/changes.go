@@ -354,7 +354,7 @@ func (l *changeLog) appendHeader(header *shard.Header) bool {
 		if !l.appendBatch(header) {
 			return false
 		}
-	case len(command.Spills) > 0 || command.RestoredStreams != nil || (command.RetiredSource != "" && command.Tenant == l.tenant):
+	case command.ReplacesStreams() || (command.RetiredSource != "" && command.Tenant == l.tenant):
 		return false
 	default:
 		for _, transfer := range command.Transfers {

@@ -88,7 +88,7 @@ func callPartitions[Parameters any](
 	}
 	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), snapshot.Epoch.RecoveryEpoch}
 	getShard := func(partitionSelection selection) model.ShardID {
-		return shard.LocatePartition(epoch.Tenant, partitionSelection.Partition, len(epoch.Cuts))
+		return shard.LocatePartition(epoch.Tenant, partitionSelection.Partition, s.options.Catalog.State().GetInitialShardCount())
 	}
 	return callReplicas(ctx, s, selections, getShard, nil,
 		func(ctx context.Context, peer model.Peer, selections []selection) ([]byte, error) {

@@ -69,7 +69,7 @@ func (s *Service) waitUntilVisible(ctx context.Context, tenant string, positions
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	isHidden := func(position model.LogPosition) bool {
-		return s.options.Catalog.State().GetVisibleEpoch(tenant).Cuts[position.Shard] < position.Index
+		return s.options.Catalog.State().GetVisibleEpoch(tenant).Cuts.GetIndex(position.Shard) < position.Index
 	}
 	for slices.ContainsFunc(positions, isHidden) {
 		if admission.Sleep(ctx, pollInterval) != nil {

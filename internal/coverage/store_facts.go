@@ -32,7 +32,7 @@ func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progres
 	for _, fact := range facts {
 		builder.AddFact(fact, tick)
 	}
-	shardCount := len(snapshot.Epoch.Cuts)
+	shardCount := state.GetInitialShardCount()
 	commands := []shard.Command{{Transfers: []shard.Transfer{{Tenant: tenant, Signal: model.Metrics, Origins: builder.Finish()}}}}
 	positions := []model.LogPosition{{Shard: shard.LocatePartition(tenant, shard.GetPartition(""), shardCount)}}
 	for _, name := range sources { // An open stream stays in its table for longer than a fact.
@@ -56,11 +56,13 @@ func (s *Service) listEndedSources(ctx context.Context, snapshot catalog.Snapsho
 	for _, fact := range facts {
 		if name := string(fact.Name); fact.Kind == progress.FactEnded {
 			endTimes[name] = max(endTimes[name], fact.Time)
-			shards[shard.LocateSource(s.options.Catalog.State(), snapshot.Tenant, name).Shard] = true
+			for _, id := range s.listHomeShards(snapshot, name) {
+				shards[id] = true
+			}
 		}
 	}
 	for id := range shards {
-		table, err := s.getTable(ctx, snapshot.Epoch.Number, model.LogPosition{Shard: id, Index: snapshot.Epoch.Cuts[id]})
+		table, err := s.getTable(ctx, snapshot.Epoch.Number, model.LogPosition{Shard: id, Index: snapshot.Epoch.Cuts.GetIndex(id)})
 		if err != nil {
 			return nil, err
 		}

@@ -57,30 +57,47 @@ func (f *Filter) matches(stream *shard.Stream) bool {
 
 // ListStreams returns the streams of the snapshot's tenant, sorted by source, session and signal.
 func (s *Service) ListStreams(ctx context.Context, snapshot catalog.Snapshot, filter Filter) ([]Stream, error) {
-	epoch := snapshot.Epoch
-	home := shard.LocateSource(s.options.Catalog.State(), snapshot.Tenant, filter.Source).Shard
-	pages := make([][]Stream, len(epoch.Cuts))
-	listShard := func(ctx context.Context, index int) error {
-		position := model.LogPosition{Shard: model.ShardID(index), Index: epoch.Cuts[index]}
-		table, err := s.getTable(ctx, epoch.Number, position)
-		if err == nil {
-			pages[index] = filter.selectStreams(table, snapshot, epoch.ReportedAt[index])
-		}
-		return err
-	}
 	if filter.Source != "" {
 		// A source that declares watermarks is not spread, so its listing needs no other shard.
-		err := listShard(ctx, int(home))
+		streams, err := s.listStreamsOfShards(ctx, snapshot, filter, s.listHomeShards(snapshot, filter.Source))
 		isDeclared := func(stream Stream) bool { return stream.WatermarkKind == getWatermarkKind(true) }
-		if err != nil || slices.ContainsFunc(pages[home], isDeclared) {
-			return pages[home], err
+		if err != nil || slices.ContainsFunc(streams, isDeclared) {
+			return streams, err
 		}
 	}
-	if err := admission.ForEach(ctx, len(pages), len(pages), listShard); err != nil {
+	ids := make([]model.ShardID, len(snapshot.Epoch.Cuts))
+	for index := range ids {
+		ids[index] = model.ShardID(index)
+	}
+	return s.listStreamsOfShards(ctx, snapshot, filter, ids)
+}
+
+// listHomeShards returns the shards that can have the unspread streams of a source under snapshot.
+func (s *Service) listHomeShards(snapshot catalog.Snapshot, source string) []model.ShardID {
+	state := s.options.Catalog.State()
+	return slices.DeleteFunc(state.ListOwners(shard.LocateSource(state, snapshot.Tenant, source).Hash),
+		func(id model.ShardID) bool { return int(id) >= len(snapshot.Epoch.Cuts) })
+}
+
+func (s *Service) listStreamsOfShards(
+	ctx context.Context, snapshot catalog.Snapshot, filter Filter, ids []model.ShardID,
+) ([]Stream, error) {
+	epoch, pages := snapshot.Epoch, make([][]Stream, len(ids))
+	err := admission.ForEach(ctx, len(ids), len(ids), func(ctx context.Context, index int) error {
+		id := ids[index]
+		table, err := s.getTable(ctx, epoch.Number, model.LogPosition{Shard: id, Index: epoch.Cuts[id]})
+		if err == nil {
+			pages[index] = filter.selectStreams(table, snapshot, epoch.ReportedAt[id])
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	streams := append([]Stream{}, slices.Concat(pages...)...)
 	slices.SortStableFunc(streams, func(a, b Stream) int { return shard.CompareStreamKeys(a.GetKey(), b.GetKey()) })
+	// During a split, a stream can be in both the parent and the child.
+	streams = slices.CompactFunc(streams, func(a, b Stream) bool { return a.GetKey() == b.GetKey() })
 	return streams[:min(len(streams), cmp.Or(filter.Limit, len(streams)))], nil
 }
 

@@ -201,6 +201,9 @@ func (a *assessment) assessEpochs(inputs Inputs) {
 func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch) {
 	var withoutQuorum, underReplicated, withFullDisk, withoutReport []string
 	for _, shard := range shards {
+		if shard.IsPending() && shard.Leader == 0 { // It has not reported its voters yet.
+			continue
+		}
 		name := fmt.Sprint(shard.ID)
 		upCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool {
 			return a.nodes[id] == nil

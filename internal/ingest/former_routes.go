@@ -29,13 +29,11 @@ func precedesUpgrade(oldestTime, upgradeTime int64) bool {
 func (s *Service) setRoutes(batch *shard.Batch, incomingBatch *routedBatch, payload []byte) {
 	state, metadata := s.options.Catalog, &incomingBatch.Metadata
 	batch.FormerRoutes = s.listFormerRoutes(incomingBatch, payload, batch.GetOldestTime())
-	batch.RoutingHash = incomingBatch.Hash
 	switch {
 	case metadata.IsAnonymous:
 	case metadata.IsShared:
 		batch.HomeRoute = new(shard.LocateSource(state, metadata.Stream.Tenant, metadata.Stream.Source))
 	case incomingBatch.hasSpreadRoute(payload):
-		batch.RoutingHash = shard.LocateSource(state, metadata.Stream.Tenant, metadata.Stream.Source).Hash
 		batch.SpreadRoute = new(s.getSpreadRoute(incomingBatch, payload))
 	}
 }

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"strings"
 	"sync"
 
@@ -33,7 +34,10 @@ var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // deliver appends the batch on the leader of its shard. Deduplication makes it safe to repeat after an unknown outcome.
 func (s *Service) deliver(ctx context.Context, batch *routedBatch) (result Result, err error) {
 	attemptCount := 0
-	err = s.options.Shards.CallLeader(ctx, batch.Shard, func(leader model.Peer) (err error) {
+	err = s.options.Shards.CallOwner(ctx, batch.getRoute(), func(id model.ShardID, leader model.Peer) (err error) {
+		if id != batch.Shard {
+			batch.setShard(id)
+		}
 		attemptCount++
 		if leader.ID == s.options.Transport.Self().ID {
 			result, err = s.appendInOrder(ctx, batch)
@@ -76,6 +80,9 @@ func (s *Service) handleAppend(ctx context.Context, _ model.Peer, request []byte
 	if err != nil {
 		return nil, err
 	}
+	if stream := &batch.Metadata.Stream; batch.Hash == math.MaxUint64 && !batch.Metadata.IsShared {
+		batch.Hash = shard.LocateSource(s.options.Catalog, stream.Tenant, stream.Source).Hash
+	}
 	return encodeResponse(s.appendInOrder(ctx, batch)), nil
 }
 
@@ -114,7 +121,8 @@ func decodeRoutedBatch(data []byte) (*routedBatch, error) {
 	if flags&4 != 0 {
 		batch.FormerSource = string(reader.ReadBytes())
 	}
-	if flags&8 != 0 {
+	// A sender without the hash knows only the initial shards, none of which keeps math.MaxUint64 in a split.
+	if batch.Hash = math.MaxUint64; flags&8 != 0 {
 		batch.Hash = reader.ReadUint64()
 	}
 	batch.Metadata = shard.ReadMetadata(&reader)

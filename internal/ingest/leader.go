@@ -34,7 +34,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 	defer releaseSlot()
 	var batch *shard.Batch
 	var isRestored bool
-	receipt, err := s.options.Shards.Append(ctx, incomingBatch.Shard, func() (_ *shard.Batch, err error) {
+	receipt, err := s.options.Shards.Append(ctx, incomingBatch.getRoute(), func() (_ *shard.Batch, err error) {
 		if err := s.waitForClock(ctx, &incomingBatch.Metadata); err != nil {
 			return nil, err
 		}
@@ -49,7 +49,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
-			isRestored, err = s.removeRestoredRows(ctx, incomingBatch.Shard, batch)
+			isRestored, err = s.removeRestoredRows(ctx, incomingBatch.getRoute(), batch)
 		}
 		return batch, err
 	})

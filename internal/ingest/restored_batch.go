@@ -29,7 +29,7 @@ type RestoredRows interface {
 // removeRestoredRows removes the rows of batch that a restored backup has, unless the batch index of its shard decides
 // that. After an error, it discards batch.
 func (s *Service) removeRestoredRows(
-	ctx context.Context, id model.ShardID, batch *shard.Batch,
+	ctx context.Context, route shard.Route, batch *shard.Batch,
 ) (isRestored bool, err error) {
 	restoredRows := s.options.RestoredRows
 	if restoredRows == nil {
@@ -44,7 +44,7 @@ func (s *Service) removeRestoredRows(
 		return false, nil
 	}
 	batch.BeforeWait()
-	isIndexed, err := s.options.Shards.HasIdentity(ctx, id, batch)
+	isIndexed, err := s.options.Shards.HasIdentity(ctx, route, batch)
 	if err == nil && !isIndexed {
 		isRestored, err = batch.RemoveRestoredRows(ctx, restoredRows.Find)
 	}

@@ -36,7 +36,7 @@ func TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch(t *testin
 			t.Fatal(err)
 		}
 		batch.BeforeWait = func() {}
-		_, err = service.removeRestoredRows(t.Context(), 0, batch)
+		_, err = service.removeRestoredRows(t.Context(), shard.Route{}, batch)
 		return errors.Is(err, errNoCatalog)
 	}
 	restoredState := catalog.NewState()

@@ -48,9 +48,11 @@ type routedBatch struct {
 	FormerSource string
 
 	// These are known only to the receiving node.
-	unreadRecords otlp.UnreadRecords
-	spreadsSource bool // The large batches of the named source are spread.
-	sendsHash     bool
+	unreadRecords     otlp.UnreadRecords
+	spreadsSource     bool // The large batches of the named source are spread.
+	sendsHash         bool
+	session           string // Request.Session.
+	initialShardCount int
 }
 
 func validateRequest(request *Request) error {
@@ -112,6 +114,7 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		},
 		Format: request.Format, Encoding: request.Encoding, Body: request.Body,
 		FormerSource: request.FormerSource, ReceiveTime: request.ReceiveTime,
+		session: request.Session, initialShardCount: shardCount,
 	}
 	batch.sendsHash = state.GetClusterVersion() >= model.Version050
 	batch.spreadsSource = batch.canSpread() && (!batch.sendsHash || canPredict && s.spreadHints.hasLease(request))
@@ -138,10 +141,19 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 	if !metadata.IsShared {
 		batch.Hash = shard.HashSource(request.Tenant, metadata.Stream.Source, shardCount)
 	}
-	if batch.Shard = state.LocateHash(batch.Hash); metadata.IsShared && !metadata.IsAnonymous {
-		metadata.Stream.Session = shard.GetSpreadSession(request.Session, batch.Shard)
-	}
+	batch.setShard(state.LocateHash(batch.Hash))
 	return batch, nil
+}
+
+// setShard gives a spread batch a stream that only shard id has. A shared source already names an initial shard.
+func (b *routedBatch) setShard(id model.ShardID) {
+	if b.Shard = id; b.Metadata.IsShared && (!b.Metadata.IsAnonymous || int(id) >= b.initialShardCount) {
+		b.Metadata.Stream.Session = shard.GetSpreadSession(b.session, id)
+	}
+}
+
+func (b *routedBatch) getRoute() shard.Route {
+	return shard.Route{Shard: b.Shard, Source: b.Metadata.Stream.Source, Hash: b.Hash}
 }
 
 // isUnordered reports whether the sender states nothing that depends on the order of its batches.

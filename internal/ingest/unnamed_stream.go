@@ -81,7 +81,7 @@ func (b *routedBatch) isMovedToUnnamedStream(payload []byte) bool {
 // retry, if the stream began after release 0.2.0, because that is another sender's.
 func (s *Service) checkUnnamedStream(ctx context.Context, incomingBatch *routedBatch, batch *shard.Batch) error {
 	canPrecede, err := s.options.Shards.CanStreamPrecede(
-		ctx, incomingBatch.Shard, incomingBatch.Metadata.Stream, s.options.Catalog.GetUpgradeTime()+int64(upgradeMargin))
+		ctx, incomingBatch.getRoute(), incomingBatch.Metadata.Stream, s.options.Catalog.GetUpgradeTime()+int64(upgradeMargin))
 	if err == nil && !canPrecede {
 		batch.RefusalIfNew = &model.Error{Code: model.CodeUnavailable, ExpectedSequence: 1, Message: missingSourceAdvice}
 	}

@@ -22,3 +22,8 @@ func (r HashRange) GetFirstHash() uint64 {
 	hash, _ := bits.Div64(uint64(r.Index), uint64(r.Count-1), uint64(r.Count))
 	return hash
 }
+
+// GetPart returns the one at index of partCount equal parts of r.
+func (r HashRange) GetPart(index, partCount int) HashRange {
+	return HashRange{r.Index*partCount + index, r.Count * partCount}
+}

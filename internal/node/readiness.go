@@ -62,6 +62,7 @@ func (n *node) reachesMostShards(shards []*catalog.Shard) bool {
 	isUnreachable := func(id model.NodeID) bool {
 		return id != n.control.Self().ID && time.Since(n.host.GetOutgoingPollTime(id)) > recentContactAge
 	}
+	shards = slices.DeleteFunc(shards, (*catalog.Shard).IsPending)
 	reachableCount := 0
 	for _, shard := range shards {
 		if 2*len(slices.DeleteFunc(slices.Clone(shard.Voters), isUnreachable)) > len(shard.Voters) {
@@ -129,13 +130,16 @@ func (n *node) checkCaughtUp() error {
 		}
 	}
 	for _, shard := range state.ListShards() {
+		if shard.IsPending() {
+			continue
+		}
 		if shard.Leader == 0 {
 			return fmt.Errorf("shard=%d has not elected a leader", shard.ID)
 		}
 		if slices.Contains(shard.DesiredNodes, self) {
 			group := n.host.GetGroup(control.GetShardGroup(shard.ID))
-			if group == nil || group.Status().AppliedIndex < epoch.Cuts[shard.ID] {
-				return fmt.Errorf("the replica of shard=%d has not reached index=%d", shard.ID, epoch.Cuts[shard.ID])
+			if group == nil || group.Status().AppliedIndex < epoch.Cuts.GetIndex(shard.ID) {
+				return fmt.Errorf("the replica of shard=%d has not reached index=%d", shard.ID, epoch.Cuts.GetIndex(shard.ID))
 			}
 		}
 	}

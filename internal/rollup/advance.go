@@ -81,11 +81,11 @@ func (f *follower) advanceGroup(ctx context.Context, group []*replica, previous 
 }
 
 func listEpochRanges(previous *position, positions []*position) (ranges []epochRange) {
-	for shard, after := range previous.Cuts {
+	for shard := range model.ShardID(len(positions[len(positions)-1].Cuts)) { // It can exceed len(previous.Cuts).
+		after := previous.Cuts.GetIndex(shard)
 		for index, next := range positions {
-			if cut := next.Cuts[shard]; cut > after {
-				ranges = append(ranges, epochRange{index,
-					model.LogRange{Shard: model.ShardID(shard), After: after, Through: cut}})
+			if cut := next.Cuts.GetIndex(shard); cut > after {
+				ranges = append(ranges, epochRange{index, model.LogRange{Shard: shard, After: after, Through: cut}})
 				after = cut
 			}
 		}

@@ -37,8 +37,8 @@ func (s *summarizer) listFlushPartials(
 // listCuts returns bounds, the bounds of entries, and the cuts of readable epochs between those, in ascending order.
 func (s *summarizer) listCuts(entries model.LogRange, bounds []uint64) []uint64 {
 	cuts, state := append([]uint64{entries.After, entries.Through}, bounds...), s.catalog.State()
-	for epoch := state.GetNewestEpoch(); epoch != nil && epoch.Cuts[entries.Shard] > entries.After; {
-		cuts, epoch = append(cuts, min(epoch.Cuts[entries.Shard], entries.Through)), state.GetEpoch(epoch.Number-1)
+	for epoch := state.GetNewestEpoch(); epoch != nil && epoch.Cuts.GetIndex(entries.Shard) > entries.After; {
+		cuts, epoch = append(cuts, min(epoch.Cuts.GetIndex(entries.Shard), entries.Through)), state.GetEpoch(epoch.Number-1)
 	}
 	slices.Sort(cuts)
 	return slices.Compact(cuts)

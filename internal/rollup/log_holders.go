@@ -75,11 +75,9 @@ func (s *replicaSet) fetchUnflushedExtents(
 	ctx context.Context, previous *position, epoch *catalog.Epoch,
 ) (extents []model.Segment, err error) {
 	var ranges []epochRange
-	for index, shard := range s.options.Catalog.State().ListShards() {
-		entries := model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts[index]}
-		if previous.Cuts != nil {
-			entries.After = max(entries.After, previous.Cuts[index])
-		}
+	for _, shard := range s.options.Catalog.State().ListShards() {
+		entries := model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts.GetIndex(shard.ID)}
+		entries.After = max(entries.After, previous.Cuts.GetIndex(shard.ID))
 		if entries.After < entries.Through {
 			ranges = append(ranges, epochRange{entries: entries})
 		}

@@ -139,7 +139,7 @@ func (s *summarizer) summarizeLedShards(ctx context.Context) error {
 			previous := state.GetEpoch(epoch.Number - 1)
 			if previous != nil {
 				entries := model.LogRange{
-					Shard: ledShard.ID, After: previous.Cuts[ledShard.ID], Through: epoch.Cuts[ledShard.ID],
+					Shard: ledShard.ID, After: previous.Cuts.GetIndex(ledShard.ID), Through: epoch.Cuts.GetIndex(ledShard.ID),
 				}
 				_, _ = s.getLogPartials(ctx, entries) // The request of a replica reports an error.
 			}

@@ -18,7 +18,7 @@ import (
 type position struct {
 	Epoch         model.EpochNumber `cbor:"1,keyasint"`
 	LeaseTime     time.Duration     `cbor:"2,keyasint"`
-	Cuts          []uint64          `cbor:"3,keyasint"`
+	Cuts          model.Cuts        `cbor:"3,keyasint"`
 	ImportCount   int               `cbor:"4,keyasint"`           // An import adds rows that no log has.
 	RecoveryEpoch model.EpochNumber `cbor:"5,keyasint,omitempty"` // See catalog.Epoch.
 	MergesServers bool              `cbor:"6,keyasint,omitempty"` // See mergesServers.

@@ -66,6 +66,9 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for r.leader != nil && (batch.claimHolder == nil || batch.claimHolder == r.leader) {
+		if err := a.checkRoutesLocked(); err != nil {
+			return Receipt{}, err
+		}
 		a.unanswered = a.unanswered[:0]
 		outcome := a.decideLocked()
 		var counts storedCounts
@@ -115,6 +118,14 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 		}
 	}
 	return Receipt{}, r.newNotLeaderError()
+}
+
+// checkRoutesLocked refuses the batch if a split has moved it, or the route of another attempt, to another shard.
+func (a *attempt) checkRoutesLocked() error {
+	if route := a.batch.localRoute; route != nil && a.checkFenceLocked(route.Hash) != nil {
+		return model.Errorf(model.CodeUnavailable, "shard=%d is handing batches of the source over to a new shard", a.shard)
+	}
+	return a.checkFenceLocked(a.batch.routingHash)
 }
 
 func (r *replica) runUnlocked(run func()) {

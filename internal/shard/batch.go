@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -66,8 +67,6 @@ type Batch struct {
 	// BeforeWait, if set, is called before each wait for another batch or for a file.
 	BeforeWait func()
 	IsUrgent   bool // It does not wait for a group commit.
-	// RoutingHash has selected the shard.
-	RoutingHash uint64
 	// FormerRoutes lists where else an earlier attempt can have stored the batch.
 	FormerRoutes []Route
 	// SpreadRoute is set in the home shard if a spread lease would send the batch elsewhere.
@@ -87,6 +86,9 @@ type Batch struct {
 	entry        entry
 	// oversizedTimes is the range of the rows that DecodeOversizedBatch has discarded.
 	oversizedTimes model.TimeRange
+	routingHash    uint64
+	// localRoute, if set, is another route of the batch that led to the same shard, so that it needed no lookup.
+	localRoute *Route
 	// claimHolder, if set, is the only leader that may propose the batch. See appendUnlessAtFormerRoute.
 	claimHolder *leaderState
 	isDerived   bool
@@ -200,7 +202,7 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		CollectsFacts: b.canHaveFacts && header.Stream.Signal == model.Metrics,
 	}
 	if IsSharedSource(header.Stream.Source) {
-		delivery.Instance = header.Stream.Session
+		delivery.Instance, _, _ = strings.Cut(header.Stream.Session, model.SharedSourcePrefix) // See GetSpreadSession.
 	} else {
 		delivery.Sender = GetSender(header.Stream)
 	}

@@ -208,7 +208,7 @@ func (n *fakeNode) ReadEntries(after, through uint64, visit func(uint64, []byte)
 }
 
 func (n *fakeNode) Compact(index uint64, snapshot []byte) {
-	if flushedIndex := n.catalog.GetShard(0).FlushedIndex; index > flushedIndex {
+	if flushedIndex := n.catalog.GetShard(n.replica.shard).FlushedIndex; index > flushedIndex {
 		n.reporter.Fatalf("Compact(index=%d) precedes the flush, flushed_index=%d", index, flushedIndex)
 	}
 	n.snapshotIndex, n.snapshot = index, snapshot
@@ -240,6 +240,10 @@ func (n *fakeNode) commitCommand(command catalog.Command) error {
 
 func (n *fakeNode) CommitFlush(_ context.Context, command catalog.FlushCommand) error {
 	return n.commitCommand(catalog.Command{Flush: &command})
+}
+
+func (n *fakeNode) FinishSplit(_ context.Context, command catalog.FinishSplitCommand) error {
+	return n.commitCommand(catalog.Command{FinishSplit: &command})
 }
 
 func (n *fakeNode) CommitRewrite(_ context.Context, inputs []model.PartID, outputs []catalog.Part) error {

@@ -24,6 +24,22 @@ type Command struct {
 	RetiredDelivery progress.Tick    `cbor:"6,keyasint,omitempty"`
 	RestoredStreams *RestoredStreams `cbor:"20,keyasint,omitempty"` // Nil before cluster version 5.
 	SpreadLeases    SpreadLeases     `cbor:"21,keyasint,omitempty"`
+	// The remaining fields are the steps of splitShard.
+	Fence    *Fence    `cbor:"22,keyasint,omitempty"`
+	Handover *Handover `cbor:"23,keyasint,omitempty"`
+	// HandedOverIndex removes the streams outside the fence, if that has this index.
+	HandedOverIndex uint64 `cbor:"24,keyasint,omitempty"`
+}
+
+// ReplacesStreams reports whether c can add or remove streams of any tenant.
+func (c *Command) ReplacesStreams() bool {
+	return len(c.Spills) > 0 || c.RestoredStreams != nil || c.Handover != nil || c.HandedOverIndex != 0
+}
+
+// changesFencedStreams reports whether c is meant for streams that table is handing over, or has handed over.
+func (c *Command) changesFencedStreams(table *Table) bool {
+	return len(c.Spills) > 0 && table.IsHandingOver ||
+		c.RetiredSource != "" && !table.Fence.containsSource(c.Tenant, c.RetiredSource)
 }
 
 // updateStreams applies the part of a command that concerns streams, and returns those that it spilled.
@@ -32,6 +48,14 @@ func (t *Table) updateStreams(header *Header) (spilledStreams []*Stream) {
 	t.SpreadLeases = mergeSpreadLeases(t.SpreadLeases, command.SpreadLeases)
 	if command.RestoredStreams != nil {
 		t.addRestoredStreams(header)
+	}
+	switch {
+	case command.Fence != nil:
+		t.setFence(*command.Fence, header.Index)
+	case command.Handover != nil:
+		t.addHandedOverStreams(header)
+	case t.IsHandingOver && command.HandedOverIndex == t.FenceIndex:
+		t.removeFencedStreams(header.Index)
 	}
 	if command.RetiredSource != "" {
 		for key, stream := range t.Streams {
@@ -121,6 +145,10 @@ func (r *replica) commitCommand(ctx context.Context, command *Command) (uint64, 
 	if err != nil {
 		return 0, err
 	}
+	return waitForCommand(ctx, pendingProposal)
+}
+
+func waitForCommand(ctx context.Context, pendingProposal proposal) (uint64, error) {
 	result, err := pendingProposal.Wait(ctx)
 	if err != nil {
 		return 0, err

@@ -30,8 +30,11 @@ type entry struct {
 
 // isEffective reports whether the leader's check still holds for an entry that commits in term, after table.
 func (e *entry) isEffective(term uint64, table *Table) bool {
-	if e.term != term || e.header.Command != nil {
-		return e.term == term
+	if command := e.header.Command; command != nil {
+		return e.term == term && !command.changesFencedStreams(table)
+	}
+	if e.term != term || table.FenceIndex > e.checkedIndex {
+		return false
 	}
 	lastSequence := e.header.BaseSequence
 	if stream := table.Streams[e.header.Stream]; stream != nil {

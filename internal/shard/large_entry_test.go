@@ -30,7 +30,7 @@ func (c *fakeCluster) sendLongSeries(t *testing.T, seriesCount, descriptionBytes
 	if err != nil {
 		t.Fatal(err)
 	}
-	receipt, err := c.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) {
+	receipt, err := c.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) {
 		metadata, options := Metadata{Stream: testStream}, otlp.Options{ReceiveTime: testStartTime + int64(time.Hour)}
 		metadata.Stream.Signal = model.Metrics
 		return DecodeBatch(&metadata, Payload{Body: payload, Options: options}, payload)

@@ -65,6 +65,7 @@ func (m *Manager) Run(ctx context.Context) {
 			}
 			for _, r := range m.listReplicas() {
 				r.startReleaseIfDue(ctx, &tasks)
+				r.startSplitIfDue(ctx, &tasks)
 				r.maintainTableIfDue(ctx, &tasks, now)
 				if through := r.schedule.buildIndex; through != 0 && r.schedule.isBuilding.CompareAndSwap(false, true) {
 					tasks.Go(func() {

@@ -35,6 +35,7 @@ import (
 type Catalog interface {
 	batchindex.Catalog
 	CommitFlush(ctx context.Context, command catalog.FlushCommand) error
+	FinishSplit(ctx context.Context, command catalog.FinishSplitCommand) error
 }
 
 // FileStore is the part of tier.Store that shards use.
@@ -69,6 +70,7 @@ type Manager struct {
 	oversizedSlot *semaphore.Weighted // See acquireOversizedSlot.
 	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
 	tableSlots    *semaphore.Weighted // Each release and each plan of a spill builds a table.
+	splitSlot     *semaphore.Weighted
 	groupCommit   groupCommit
 	spareBuilders spareBuilders
 	backlog       atomic.Pointer[Backlog]
@@ -96,6 +98,7 @@ func NewManager(options Options) *Manager {
 		oversizedSlot: semaphore.NewWeighted(1),
 		flushSlots:    semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		tableSlots:    semaphore.NewWeighted(2),
+		splitSlot:     semaphore.NewWeighted(1),
 		batchIndex:    newBatchIndex(&options),
 		replicas:      map[model.ShardID]*replica{}, leaderHints: map[model.ShardID]model.Peer{},
 	}
@@ -193,9 +196,14 @@ func (m *Manager) getLeadingReplica(shard model.ShardID) (*replica, error) {
 }
 
 // Append commits the batch that decode returns, unless it is a duplicate. decode is called only if this node leads
-// shard.
-func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func() (*Batch, error)) (Receipt, error) {
-	r, err := m.getLeadingReplica(shard)
+// route.Shard, and that takes route.Hash.
+func (m *Manager) Append(ctx context.Context, route Route, decode func() (*Batch, error)) (Receipt, error) {
+	r, err := m.getLeadingReplica(route.Shard)
+	if err == nil {
+		r.mutex.Lock()
+		err = r.checkFenceLocked(route.Hash)
+		r.mutex.Unlock()
+	}
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -203,6 +211,7 @@ func (m *Manager) Append(ctx context.Context, shard model.ShardID, decode func()
 	if err != nil {
 		return Receipt{}, err
 	}
+	batch.routingHash = route.Hash
 	receipt, err := r.appendUnlessAtFormerRoute(ctx, batch)
 	if batch.entry.term == 0 { // It was not proposed.
 		batch.Discard()

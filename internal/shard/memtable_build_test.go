@@ -33,7 +33,7 @@ func (c *fakeCluster) sendLogs(t *testing.T, rowCount int, fill func(pcommon.Res
 	if err != nil {
 		t.Fatal(err)
 	}
-	receipt, err := c.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) {
+	receipt, err := c.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) {
 		options := otlp.Options{ReceiveTime: testStartTime + int64(time.Hour)}
 		return DecodeBatch(&Metadata{Stream: testStream}, Payload{Body: payload, Options: options}, payload)
 	})

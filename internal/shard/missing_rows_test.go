@@ -88,7 +88,7 @@ func TestRetryOfExpiredRowsIsStoredOrReportsThem(t *testing.T) {
 		cluster.expireFlushedPart(t)
 		cluster.setStoredRowCount(1)
 		decodedBatch := cluster.decodeBatch(batch)
-		receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0,
+		receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{},
 			func() (*Batch, error) { return decodedBatch, nil })
 		if err != nil || !receipt.IsDuplicate || decodedBatch.Counts.RejectedCount != 2 {
 			t.Fatalf("receipt=%+v, counts=%+v, error=%v, expected 2 rejected records, since the row can be another batch's",
@@ -148,7 +148,7 @@ func TestExpiredUntimedRecordIsStoredAgainOrReported(t *testing.T) {
 			leader.manager.options.Store = store
 			source.receiveTime += int64(model.Day)
 			batch := cluster.decodeBatch(source)
-			receipt, err := leader.manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+			receipt, err := leader.manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
 			if err != nil || receipt.IsDuplicate != testCase.expectsDuplicate ||
 				batch.Counts.RejectedCount != testCase.expectedRejectedCount {
 				t.Errorf("%+v, %+v: receipt=%+v, counts=%+v, error=%v", testCase, metadata, receipt, batch.Counts, err)

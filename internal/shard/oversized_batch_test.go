@@ -21,7 +21,7 @@ func TestOversizedBatchIsADuplicateOrRefused(t *testing.T) {
 		source := newTestBatch(metadata, strings.Repeat("a", discardedChunkBytes), time.Second, 2*time.Second)
 		sendOversized := func(source testBatch) (Receipt, error) {
 			payload := cluster.decodeBatch(source).entry.payload
-			return cluster.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) {
+			return cluster.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) {
 				return DecodeOversizedBatch(&source.Metadata, payload, payload.Body, refusal)
 			})
 		}
@@ -81,7 +81,7 @@ func TestOversizedBatchWhoseRowsCanHaveExpiredIsNoDuplicate(t *testing.T) {
 		cluster.flushAndRelease(t)
 		cluster.expireFlushedPart(t)
 		payload := cluster.decodeBatch(source).entry.payload
-		receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) {
+		receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) {
 			return DecodeOversizedBatch(&source.Metadata, payload, payload.Body, refusal)
 		})
 		if !errors.Is(err, refusal) {

@@ -28,6 +28,7 @@ func (m *Manager) EncodeRecoverySnapshot(shard model.ShardID, index uint64) []by
 	}
 	table := history.Base.Advance(history.Headers, index).Compact()
 	table.SpillIndex = index
+	table.restoreFence(m.options.Catalog.State(), shard)
 	table.spilledIndexTime = max(table.spilledIndexTime,
 		m.options.Catalog.State().GetNewestEpoch().SealedAt+int64(maxIndexTimeLead))
 	return History{Base: table}.Encode()
@@ -71,7 +72,7 @@ func (a *attempt) decideAfterLossLocked() decision {
 func (a *attempt) describeSkippedSequences() string {
 	shard, stream := a.manager.options.Catalog.State().GetShard(a.shard), a.table.Streams[a.header.Stream]
 	if shard == nil || shard.Recovery.Index == 0 || a.table.SpillIndex <= shard.Recovery.Index ||
-		stream != nil && stream.FirstIndex < a.table.SpillIndex {
+		stream != nil && stream.FirstIndex < a.table.IndexOffset+a.table.SpillIndex {
 		return ""
 	}
 	return ", unless `admin recover` lost that batch and the stream has been idle since; then send it in a new session"
@@ -88,7 +89,7 @@ func (m *Manager) ListOldestWatermarks(shard model.ShardID) map[string]int64 {
 	defer r.mutex.Unlock()
 	newestSessions := map[model.StreamKey]*Stream{}
 	var lastReceiveTime int64
-	if epoch := m.options.Catalog.State().GetNewestEpoch(); epoch != nil {
+	if epoch := m.options.Catalog.State().GetNewestEpoch(); epoch != nil && int(shard) < len(epoch.Cuts) {
 		lastReceiveTime = epoch.ReportedAt[shard]
 	}
 	for key, stream := range r.table.Streams {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -48,6 +49,7 @@ type replica struct {
 	flushing        *semaphore.Weighted // Held during a flush. It guards flushLimitBytes.
 	flushLimitBytes int64               // Of the rows of the next part. Zero selects the usual limit.
 	schedule        schedule
+	isSplitting     atomic.Bool
 
 	mutex    sync.Mutex // Taken before memtable.mutex.
 	isClosed bool
@@ -59,7 +61,7 @@ type replica struct {
 	records    []batchindex.Record // Of the entries after base, in log order. Elements are never overwritten.
 	// oldestRecordTime is the minimum over headers, or math.MaxInt64.
 	oldestRecordTime    int64
-	importCatalogIndex  uint64                      // The highest RestoredStreams.CatalogIndex of headers, or zero.
+	importCatalogIndex  uint64                      // The highest CatalogIndex in the commands of headers, or zero.
 	unflushedTenants    catalog.TenantFilter        // Of the headers with records.
 	spreadIndexes       map[string]uint64           // By tenant, of its last spread batch. See ListSpreadTenants.
 	lastDeclarations    map[model.StreamKey]*Header // See removeKnownServicesLocked.
@@ -110,6 +112,8 @@ func (r *replica) addToSummaryLocked(header *Header) {
 		r.bodyBytesByTenant[header.Stream.Tenant] += header.BodyBytes
 	} else if restored := header.Command.RestoredStreams; restored != nil {
 		r.importCatalogIndex = max(r.importCatalogIndex, restored.CatalogIndex)
+	} else if handover := header.Command.Handover; handover != nil {
+		r.importCatalogIndex = max(r.importCatalogIndex, handover.CatalogIndex)
 	}
 	if !header.Times.IsEmpty() {
 		r.oldestRecordTime = min(r.oldestRecordTime, header.Times.Start)
@@ -227,7 +231,7 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 	stream := r.table.copyStream(r.table.Streams[header.Stream], header)
 	stream.addBatch(header)
 	if r.leader != nil {
-		r.leader.addStream(stream, stream.FirstIndex == header.Index)
+		r.leader.addStream(stream, stream.FirstIndex == r.table.IndexOffset+header.Index)
 	}
 	if header.IsShared {
 		r.spreadIndexes[header.Stream.Tenant] = header.Index

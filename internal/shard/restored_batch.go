@@ -14,8 +14,8 @@ const syncCatalogMethod = "shard.sync_catalog"
 func (b *Batch) HasUniqueRows() bool { return b.records.IsUnique(b.entry.payload.Options.Format) }
 
 // HasIdentity reports whether a shard that this node leads has applied an earlier attempt of batch.
-func (m *Manager) HasIdentity(ctx context.Context, shard model.ShardID, batch *Batch) (bool, error) {
-	response, err := m.handleLookup(ctx, newLookupRequest(batch, Route{shard, batch.entry.header.Stream.Source, batch.RoutingHash}))
+func (m *Manager) HasIdentity(ctx context.Context, route Route, batch *Batch) (bool, error) {
+	response, err := m.handleLookup(ctx, newLookupRequest(batch, route))
 	return response.IsDuplicate, err
 }
 

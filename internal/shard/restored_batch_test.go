@@ -106,7 +106,7 @@ func TestRetainedRowsOfAnOlderDecoderVersionAreFound(t *testing.T) {
 	manager := cluster.leader.replica.manager
 	sendBatch := func(version int) (*Batch, Receipt) {
 		batch := decodeLateExemplar(t, version)
-		receipt, err := manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+		receipt, err := manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -69,11 +69,14 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 func (m *Manager) callAllLeaders(ctx context.Context, method string) error {
 	shards := m.options.Catalog.State().ListShards()
 	return admission.ForEach(ctx, len(shards), len(shards), func(ctx context.Context, index int) error {
-		id := shards[index].ID
-		return m.CallLeader(ctx, id, func(leader model.Peer) error {
-			_, err := rpc.Invoke[model.ShardID, struct{}](ctx, m.options.Transport, leader, rpc.Control, method, id)
-			return AllowRetry(err)
-		})
+		return m.invokeLeader(ctx, shards[index].ID, method)
+	})
+}
+
+func (m *Manager) invokeLeader(ctx context.Context, shard model.ShardID, method string) error {
+	return m.CallLeader(ctx, shard, func(leader model.Peer) error {
+		_, err := rpc.Invoke[model.ShardID, struct{}](ctx, m.options.Transport, leader, rpc.Control, method, shard)
+		return AllowRetry(err)
 	})
 }
 
@@ -118,9 +121,9 @@ func (m *Manager) chooseTarget(shard model.ShardID, redirect model.Peer, triedNo
 	return model.Peer{}
 }
 
-// AllowRetry gives err the code on which CallLeader repeats a call, unless err is nil or already has it.
+// AllowRetry gives err the code on which CallLeader repeats a call, unless err is nil or has that or codeFenced.
 func AllowRetry(err error) error {
-	if err == nil || model.HasCode(err, model.CodeNotLeader) {
+	if err == nil || model.HasCode(err, model.CodeNotLeader) || model.HasCode(err, codeFenced) {
 		return err
 	}
 	return model.Errorf(model.CodeNotLeader, "%v", err)

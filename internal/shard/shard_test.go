@@ -31,7 +31,7 @@ func newTestBatch(metadata Metadata, body string, offsets ...time.Duration) test
 }
 
 func (c *fakeCluster) send(t *testing.T, batch testBatch) (Receipt, error) {
-	return c.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) { return c.decodeBatch(batch), nil })
+	return c.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) { return c.decodeBatch(batch), nil })
 }
 
 func (c *fakeCluster) mustSend(t *testing.T, batch testBatch) Receipt {

@@ -58,7 +58,8 @@ const PartitionCount = 8
 // GetPartition returns the partition of a service.
 func GetPartition(service string) int { return int(xxh3.HashString(service) % PartitionCount) }
 
-// LocatePartition returns the shard that receives the transfers of a partition.
+// LocatePartition returns the shard that receives the transfers of a partition. shardCount is the initial one, so that no
+// shard keeps origins that have moved on.
 func LocatePartition(tenant string, partition, shardCount int) model.ShardID {
 	return model.ShardID((model.FindHashRange(xxh3.HashString(tenant), shardCount).Index + partition) % shardCount)
 }

@@ -81,7 +81,8 @@ func (r *replica) appendUnlessAtFormerRoute(ctx context.Context, batch *Batch) (
 	}
 	for _, route := range routes {
 		if route.Shard == r.shard && route.Source == batch.entry.header.Stream.Source {
-			continue // append searches for the same key.
+			batch.localRoute = &route // append searches for the same key.
+			continue
 		}
 		if receipt, err := r.manager.findAtRoute(ctx, batch, route); err != nil || receipt.IsDuplicate {
 			return receipt, err
@@ -117,7 +118,8 @@ func (m *Manager) callLookup(ctx context.Context, batch *Batch, route Route) (re
 	if batch.HomeRoute != nil && route == *batch.HomeRoute {
 		request.Spread = new(batch.getSpreadUsage())
 	}
-	err = m.CallLeader(ctx, request.Shard, func(leader model.Peer) (err error) {
+	err = m.CallOwner(ctx, route, func(shard model.ShardID, leader model.Peer) (err error) {
+		request.Shard = shard
 		response, err = rpc.Invoke[lookupRequest, lookupResponse](
 			ctx, m.options.Transport, leader, rpc.Bulk, lookupMethod, request)
 		return AllowRetry(err)
@@ -177,6 +179,9 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 	if r.leader == nil {
 		return lookupResponse{}, r.newNotLeaderError()
 	}
+	if err := r.checkFenceLocked(request.Hash); err != nil {
+		return lookupResponse{}, err
+	}
 	response := lookupResponse{IsClaimed: r.leader.claimCounts[request.Key] > 0, Receipt: Receipt{
 		Sequence: r.leader.sequences[request.Key],
 		Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
@@ -205,9 +210,9 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 // CanStreamPrecede reports whether a stream of a shard that this node leads can have begun by timeNanos. The oldest
 // record shows that, unless the stream has left the table since.
 func (m *Manager) CanStreamPrecede(
-	ctx context.Context, shard model.ShardID, key model.StreamKey, timeNanos int64,
+	ctx context.Context, route Route, key model.StreamKey, timeNanos int64,
 ) (bool, error) {
-	r, err := m.getLeadingReplica(shard)
+	r, err := m.getLeadingReplica(route.Shard)
 	if err != nil {
 		return false, err
 	}
@@ -220,6 +225,7 @@ func (m *Manager) CanStreamPrecede(
 		flushedStream != nil && slices.ContainsFunc(flushedStream.Services, isOldService) {
 		return true, nil
 	}
-	spill, err := m.handleLookup(ctx, lookupRequest{Shard: shard, Key: hashStreamKey(key), IndexTime: batchindex.Untimed})
+	spill, err := m.handleLookup(ctx,
+		lookupRequest{Shard: route.Shard, Hash: route.Hash, Key: hashStreamKey(key), IndexTime: batchindex.Untimed})
 	return spill.Sequence != 0, err
 }

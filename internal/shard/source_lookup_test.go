@@ -67,7 +67,7 @@ func TestConcurrentAttemptsOnTwoRoutesAreStoredOnce(t *testing.T) {
 			stream.Source = source
 			batch := cluster.decodeBatch(newTestBatch(Metadata{Stream: stream, BatchID: "id"}, "body", 0))
 			batch.FormerRoutes = []Route{{Source: formerSource}}
-			return manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+			return manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
 		}
 		lookupCount := 0
 		rpc.Register(cluster.transport, lookupMethod,
@@ -116,7 +116,7 @@ func TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows(t *testing.T) {
 			source.Stream.Source = "renamed"
 			batch := cluster.decodeBatch(source)
 			batch.FormerRoutes = []Route{{Source: testStream.Source}}
-			receipt, err := manager.Append(t.Context(), 0, func() (*Batch, error) { return batch, nil })
+			receipt, err := manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
 			if err != nil {
 				t.Fatal(err)
 			}

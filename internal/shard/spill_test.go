@@ -105,12 +105,12 @@ func TestTransferMovesOriginsAfterAnEpochHasTheCopy(t *testing.T) {
 	sealEpoch(cut)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	err := leader.transferOrigins(ctx, []uint64{cut})
+	err := leader.transferOrigins(ctx, cut)
 	if sharedCount, _ := countOrigins(); err == nil || sharedCount != 1 {
 		t.Fatalf("before the seal, error=%v and shared_count=%d, expected a timeout and 1", err, sharedCount)
 	}
 	sealEpoch(cut + 2)
-	err = leader.transferOrigins(t.Context(), []uint64{cut})
+	err = leader.transferOrigins(t.Context(), cut)
 	if sharedCount, transferredCount := countOrigins(); err != nil || sharedCount != 0 || transferredCount != 1 {
 		t.Errorf(
 			"error=%v shared_count=%d transferred_count=%d, expected nil, 0 and 1",

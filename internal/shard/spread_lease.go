@@ -131,9 +131,9 @@ func (r *replica) checkSpreadLease(batch *Batch) bool {
 	defer r.mutex.Unlock()
 	indexTime := batch.entry.header.IndexTime
 	if r.leader != nil {
-		batch.HasSpreadLease = r.meterSourceLocked(batch.RoutingHash, batch.getSpreadUsage(), indexTime)
+		batch.HasSpreadLease = r.meterSourceLocked(batch.routingHash, batch.getSpreadUsage(), indexTime)
 	}
-	return r.table.SpreadLeases.coversBatch(batch.RoutingHash, indexTime)
+	return r.table.SpreadLeases.coversBatch(batch.routingHash, indexTime)
 }
 
 func (b *Batch) getSpreadUsage() spreadUsage {

@@ -34,12 +34,12 @@ func (f *spreadFixture) sendAttempt(route Route, offset time.Duration, payloadBy
 	source := newTestBatch(Metadata{}, "body", offset)
 	source.Stream.Source, source.receiveTime = route.Source, testStartTime
 	batch := f.decodeBatch(source)
-	if batch.RoutingHash, batch.payloadBytes = route.Hash, payloadBytes; route == testHomeRoute {
+	if batch.payloadBytes = payloadBytes; route == testHomeRoute {
 		batch.SpreadRoute = &testSpreadRoute
 	} else {
 		batch.HomeRoute = &testHomeRoute
 	}
-	return f.manager.Append(f.t.Context(), 0, func() (*Batch, error) { return batch, nil })
+	return f.manager.Append(f.t.Context(), route, func() (*Batch, error) { return batch, nil })
 }
 
 const leasedPayloadBytes = int(spreadBytesPerSecond * spreadRateWindow / time.Second)

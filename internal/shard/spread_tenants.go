@@ -17,7 +17,7 @@ const cutPollInterval = 20 * time.Millisecond
 
 func (m *Manager) getNewestCut(shard model.ShardID) uint64 {
 	if epoch := m.options.Catalog.State().GetNewestEpoch(); epoch != nil {
-		return epoch.Cuts[shard]
+		return epoch.Cuts.GetIndex(shard)
 	}
 	return 0
 }

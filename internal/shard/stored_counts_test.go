@@ -30,7 +30,7 @@ func TestRetryReportsTheRejectionsOfTheFirstAttempt(t *testing.T) {
 			} {
 				prepare()
 				retry := cluster.decodeBatch(source)
-				receipt, err := cluster.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) {
+				receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) {
 					return retry, nil
 				})
 				if err != nil || !receipt.IsDuplicate || retry.Counts.RejectedCount != 2 {

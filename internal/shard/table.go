@@ -18,7 +18,7 @@ const MaxTimelyDelay = 20 * time.Second
 // Stream is the state of a stream after one of its batches. It is immutable. Times are Unix nanoseconds.
 type Stream struct {
 	Key        model.StreamKey
-	FirstIndex uint64 // Log index of its first batch, which orders the sessions of a source.
+	FirstIndex uint64 // Log index of its first batch plus Routing.IndexOffset. It orders the sessions of a source.
 	LastIndex  uint64 // Log index of its last batch, or of its retirement.
 	Sequence   uint64
 	LateCount  uint64
@@ -92,13 +92,6 @@ type Table struct {
 	transferredIndex uint64 // The shared streams have transferred the origins of the batches up to this index.
 }
 
-// Routing is the part of a Table that tells which batches belong to its shard. It is zero before cluster version 5.
-type Routing struct {
-	SpreadLeases SpreadLeases `cbor:"1,keyasint,omitempty"`
-}
-
-func (t *Table) hasRouting() bool { return len(t.SpreadLeases) > 0 }
-
 // NewTable returns the table of an empty log.
 func NewTable() *Table {
 	return &Table{Streams: map[model.StreamKey]*Stream{}, Transferred: map[model.StreamKey]*RunList{}}
@@ -131,7 +124,8 @@ func (t *Table) Advance(headers []*Header, index uint64) *Table {
 // copyStream replaces previous, which is nil before the first batch of a stream, with a copy that no reader has.
 func (t *Table) copyStream(previous *Stream, header *Header) *Stream {
 	stream := Stream{
-		Key: header.Stream, FirstIndex: header.Index, Sequence: header.BaseSequence, IsAnonymous: header.IsAnonymous,
+		Key: header.Stream, FirstIndex: t.IndexOffset + header.Index, Sequence: header.BaseSequence,
+		IsAnonymous: header.IsAnonymous,
 	}
 	if previous != nil {
 		stream = *previous

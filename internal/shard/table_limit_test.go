@@ -31,7 +31,7 @@ func (c *fakeCluster) sendResources(t *testing.T, metadata Metadata, key string,
 		t.Fatal(err)
 	}
 	metadata.DeliveryID = rand.Uint64()
-	_, err = c.leader.replica.manager.Append(t.Context(), 0, func() (*Batch, error) {
+	_, err = c.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) {
 		return DecodeBatch(&metadata, Payload{Body: payload, Options: otlp.Options{ReceiveTime: testStartTime}}, payload)
 	})
 	return err

@@ -57,7 +57,7 @@ func (r *replica) maintainTable(ctx context.Context, now time.Time) error {
 		return nil
 	}
 	err := r.updateCheckpoint(ctx, schedule.previousCut)
-	schedule.previousCut = epoch.Cuts[r.shard]
+	schedule.previousCut = epoch.Cuts.GetIndex(r.shard)
 	r.mutex.Lock()
 	isTransferDue, isOversized := !now.Before(schedule.transferAt), r.base.GetTransferredBytes() > maxTransferredBytes
 	r.mutex.Unlock()
@@ -67,7 +67,7 @@ func (r *replica) maintainTable(ctx context.Context, now time.Time) error {
 	}
 	if isTransferDue {
 		schedule.transferAt = now.Add(transferInterval - rand.N(2*checkpointInterval))
-		err = errors.Join(err, r.transferOrigins(ctx, epoch.Cuts))
+		err = errors.Join(err, r.transferOrigins(ctx, epoch.Cuts.GetIndex(r.shard)))
 	}
 	return err
 }

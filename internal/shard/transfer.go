@@ -73,8 +73,7 @@ func (h History) ListTransfers(shardCount int) map[model.ShardID][]Transfer {
 // transferOrigins moves the origins of the shared streams to the shards of their partitions. It copies only what an
 // epoch contains, and removes the originals once an epoch contains the copies. No epoch therefore gains or loses
 // progress.
-func (r *replica) transferOrigins(ctx context.Context, cuts []uint64) error {
-	cut := cuts[r.shard]
+func (r *replica) transferOrigins(ctx context.Context, cut uint64) error {
 	if err := r.waitForApply(ctx, cut); err != nil {
 		return err
 	}
@@ -82,7 +81,7 @@ func (r *replica) transferOrigins(ctx context.Context, cuts []uint64) error {
 	if err != nil {
 		return err
 	}
-	transfers := history.ListTransfers(len(cuts))
+	transfers := history.ListTransfers(r.manager.options.Catalog.State().GetInitialShardCount())
 	if len(transfers) == 0 {
 		return nil
 	}

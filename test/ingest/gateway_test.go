@@ -51,8 +51,8 @@ func waitForOrigins(t *testing.T, connection *client.Client, state string, count
 	return page.Origins
 }
 
-// listGatewayStreams returns the streams of the source "gateway" with all acknowledged batches.
-func listGatewayStreams(t *testing.T, connection *client.Client) []client.StreamCoverage {
+// pinAllBatches returns the ID of a snapshot with all acknowledged batches.
+func pinAllBatches(t *testing.T, connection *client.Client) string {
 	t.Helper()
 	if err := connection.Compact(t.Context()); err != nil {
 		t.Fatal(err)
@@ -61,11 +61,7 @@ func listGatewayStreams(t *testing.T, connection *client.Client) []client.Stream
 	if err != nil {
 		t.Fatal(err)
 	}
-	streams, err := connection.ListCoverage(t.Context(), snapshot.ID, client.CoverageFilter{Source: "gateway"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return streams
+	return snapshot.ID
 }
 
 // obtainSpreadLease sends more records of the source "gateway" than a rate below the threshold of a lease permits. They
@@ -105,7 +101,8 @@ func TestNamedGatewayIsSpreadOnlyAboveTheRateOfOneShard(t *testing.T) {
 		}
 	}
 	sendBatches("200")
-	if streams := listGatewayStreams(t, connection); len(streams) != 1 || streams[0].Sequence != batchCount {
+	streams := readSnapshot(t, connection, pinAllBatches(t, connection)).Streams
+	if len(streams) != 1 || streams[0].Sequence != batchCount {
 		t.Errorf("the gateway has streams=%+v, expected one with sequence=%d", streams, batchCount)
 	}
 	obtainSpreadLease(t, cluster.Nodes[0], "b")

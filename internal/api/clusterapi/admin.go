@@ -16,8 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/placement"
 )
 
-const defaultShardsPerNode = 2
-
 func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) error {
 	failures := make(chan map[string]health.NodeFailures, 1) // Both calls can wait for the same silent node.
 	go func() { failures <- h.ListFailures(request.Context()) }()
@@ -62,7 +60,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	}
 	if epoch := state.GetNewestEpoch(); epoch != nil {
 		response.Epoch, response.SealedAt = uint64(epoch.Number), model.Time(epoch.SealedAt).UTC()
-		response.Shards = listShardStatuses(state, epoch)
+		h.describeShards(&response, epoch)
 	}
 	return api.WriteJSON(writer, http.StatusOK, response)
 }
@@ -120,26 +118,6 @@ func listDrainBlockers(state *catalog.State, node *catalog.Node) []string {
 	return placement.ListDrainBlockers(node, state.ListNodes(), state.ListShards(), state.ListPartsOnNode(node.ID))
 }
 
-func listShardStatuses(state *catalog.State, epoch *catalog.Epoch) []client.ShardStatus {
-	var statuses []client.ShardStatus
-	for _, shard := range state.ListShards() {
-		status := client.ShardStatus{
-			ID: int(shard.ID), Voters: []string{}, Cut: epoch.Cuts[shard.ID], FlushedIndex: shard.FlushedIndex,
-			ReportedAt: model.Time(epoch.ReportedAt[shard.ID]).UTC(),
-		}
-		for _, id := range shard.Voters {
-			if node := state.GetNode(id); node != nil {
-				status.Voters = append(status.Voters, node.Name)
-			}
-		}
-		if node := state.GetNode(shard.Leader); node != nil {
-			status.Leader = node.Name
-		}
-		statuses = append(statuses, status)
-	}
-	return statuses
-}
-
 type initializeRequest struct {
 	ShardCount int `json:"shard_count"`
 	NodeCount  int `json:"node_count"`
@@ -152,7 +130,7 @@ func (h handlers) initializeCluster(writer http.ResponseWriter, request *http.Re
 	}
 	nodeCount := cmp.Or(body.NodeCount, catalog.MinVoterCount)
 	return writeEmptyResult(writer,
-		h.Initialize(request.Context(), cmp.Or(body.ShardCount, defaultShardsPerNode*nodeCount), nodeCount))
+		h.Initialize(request.Context(), cmp.Or(body.ShardCount, placement.MinShardsPerNode*nodeCount), nodeCount))
 }
 
 func (h handlers) compact(writer http.ResponseWriter, request *http.Request) error {

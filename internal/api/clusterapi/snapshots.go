@@ -48,6 +48,7 @@ func Register(router *api.Router, dependencies Dependencies) {
 	router.Handle("POST /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
 	router.Handle("DELETE /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
 	router.Handle("POST /api/v1/admin/nodes/{name}/lost", api.ScopeAdmin, api.WriteError, h.declareLost)
+	router.Handle("POST /api/v1/admin/shards", api.ScopeAdmin, api.WriteError, h.addShards)
 	router.Handle("POST /api/v1/admin/recover", api.ScopeAdmin, api.WriteError, h.recoverCluster)
 	router.Handle("POST /api/v1/admin/finalize-upgrade", api.ScopeAdmin, api.WriteError, h.finalizeUpgrade)
 	router.Handle("DELETE /api/v1/admin/nodes/{name}", api.ScopeAdmin, api.WriteError, h.removeNode)

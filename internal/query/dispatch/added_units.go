@@ -27,7 +27,7 @@ func (d *Dispatcher) PlanAddedUnits(
 	state := d.options.Catalog.State()
 	for index, cut := range epoch.Cuts {
 		shard := model.ShardID(index)
-		added := model.LogRange{Shard: shard, After: earlierEpoch.Cuts[index], Through: cut}
+		added := model.LogRange{Shard: shard, After: earlierEpoch.Cuts.GetIndex(shard), Through: cut}
 		flushedIndex := min(state.GetShard(shard).FlushedIndex, cut)
 		if position := slices.IndexFunc(plan.LogRanges, func(logRange model.LogRange) bool {
 			return logRange.Shard == shard

@@ -67,7 +67,7 @@ func (d *Dispatcher) PlanLayout(
 		}
 		if plannedPart.IsPartial && plannedPart.Kind == catalog.Flushed {
 			unit.Log = plannedPart.Log
-			unit.Log.Through = epoch.Cuts[plannedPart.Log.Shard]
+			unit.Log.Through = epoch.Cuts.GetIndex(plannedPart.Log.Shard)
 		} else if plannedPart.IsPartial {
 			unit.LastEpoch = epoch.Number
 		}

@@ -33,7 +33,7 @@ func (b *Index) MergeFiles(ctx context.Context, shard model.ShardID) error {
 	state := b.catalog.State()
 	point, filesBySide := state.GetRestorePoint(), map[bool][]*catalog.Part{}
 	for _, file := range state.ListBatchIndexes(shard, model.AllTime) {
-		if file.Level != catalog.FinalLevel && !state.IsInOverduePoint(file) {
+		if file.Log.Shard == shard && file.Level != catalog.FinalLevel && !state.IsInOverduePoint(file) {
 			// A backup with the key of a later batch, but without its rows, would drop that batch's resend.
 			filesBySide[point.Includes(file)] = append(filesBySide[point.Includes(file)], file)
 		}
