@@ -92,7 +92,8 @@ func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEff
 	epoch := c.getNewestEpoch()
 	end := max(command.WallTime, epoch.SealedAt+1)
 	addLogLoss := func(shard model.ShardID, lacksSealedEntries bool) {
-		if c.shards[shard].IsPending() { // It has no batches.
+		// A pending shard has no batches, unless the catalog has lost the end of its split.
+		if int(shard) >= len(epoch.Cuts) || c.shards[shard].IsPending() && !command.IsCatalogRecovered {
 			return
 		}
 		start := cmp.Or(epoch.ReportedAt[shard], epoch.SealedAt-int64(epoch.LeaseTime))

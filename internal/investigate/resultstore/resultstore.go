@@ -166,20 +166,24 @@ func (s *Store) Get(ctx context.Context, tenant, id string) (json.RawMessage, er
 	}
 	createdAt, epoch := int64(binary.BigEndian.Uint64(keyBuffer)), snapshot.Epoch
 	encodedMessage, err := s.readRecord(ctx, snapshot, id, createdAt)
-	isPending := hasToken && int(position.Shard) < len(epoch.Cuts) && epoch.Cuts[position.Shard] < position.Index
+	isPending := hasToken && epoch.Cuts.GetIndex(position.Shard) < position.Index
 	if !isPending || !model.HasCode(err, model.CodeNotFound) {
 		return encodedMessage, err
 	}
 	waitContext, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	waitErr := s.Snapshots.WaitForCommits(waitContext, []model.LogPosition{position})
+	if model.HasCode(waitErr, model.CodeInvalidArgument) { // This cluster has no such shard.
+		return nil, err
+	}
 	snapshot, err = s.getStoreSnapshot(ctx, tenant)
 	if err != nil {
 		return nil, err
 	}
 	// An ID is issued after its commit. If the shard still reports a lower index long after this request began, the
 	// token belongs to another log, such as that of the cluster before a restore.
-	hasReported := time.Duration(snapshot.Epoch.ReportedAt[position.Shard]-epoch.SealedAt) > commitTimeout/2
+	hasReported := int(position.Shard) < len(snapshot.Epoch.Cuts) &&
+		time.Duration(snapshot.Epoch.ReportedAt[position.Shard]-epoch.SealedAt) > commitTimeout/2
 	if waitErr != nil && !hasReported {
 		return nil, waitErr
 	}
