@@ -37,6 +37,7 @@ func main() {
 	flag.StringVar(&o.Family, "family", "", "run only the families that match this regular expression")
 	flag.Uint64Var(&o.FirstSeed, "seed", 1, "first seed")
 	flag.Uint64Var(&o.SeedCount, "seeds", 3, "number of cases of each generated family")
+	flag.IntVar(&o.AddedServiceCount, "added-services", 0, "add this many healthy services to each generated case")
 	flag.StringVar(&o.DataDirectory, "data", "", "directory of the recordings")
 	flag.StringVar(&o.caseID, "case", "", "print the label and the report of the case with this ID")
 	flag.StringVar(&o.url, "url", "", "URL of a cluster without API keys; default: run the engine in this process")

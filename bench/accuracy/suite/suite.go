@@ -25,6 +25,8 @@ type Options struct {
 	// Each generated family has a case for SeedCount seeds from FirstSeed on.
 	FirstSeed, SeedCount uint64
 	DataDirectory        string // Of the suites that use recordings.
+	// AddedServiceCount is the number of healthy services beside those of each generated case.
+	AddedServiceCount int
 	// IsLive makes generated data end when it is loaded, as a cluster needs, instead of at a fixed time.
 	IsLive bool
 }
@@ -121,6 +123,7 @@ func (o Options) getEndTime(seed uint64) time.Time {
 }
 
 func (o Options) newLoader(f family.Family, seed uint64, variant family.Variant) Loader {
+	variant.AddedServiceCount += o.AddedServiceCount
 	return func() (*store.Input, score.Label, error) {
 		now := o.getEndTime(seed)
 		if variant.IsShifted && !o.IsLive {
