@@ -54,24 +54,24 @@ func (r reader) storeFleetHints(services []*detect.Findings) {
 // readHealth adds to knownFindings the health of those of names that it lacks, and of what they probably call, directly
 // or not.
 func (a *screenStage) readHealth(ctx context.Context, names []string, knownFindings map[string]*detect.Findings) error {
-	task := servicesTask{Layout: a.layout}
+	var services []string
 	addNames := func(names []string) {
 		for _, name := range names {
 			if _, isKnown := knownFindings[name]; !isKnown && a.scope.Services[name] == nil {
-				knownFindings[name], task.Services = nil, append(task.Services, name)
+				knownFindings[name], services = nil, append(services, name)
 			}
 		}
 	}
 	addNames(names)
-	for index := 0; index < len(task.Services) && len(task.Services) < maxDetailedServices; index++ {
-		hint, _ := a.calleeHints.Get(hintKey{a.snapshot.Tenant, task.Services[index]})
+	for index := 0; index < len(services) && (a.isLarge || len(services) < maxDetailedServices); index++ {
+		hint, _ := a.calleeHints.Get(hintKey{a.snapshot.Tenant, services[index]})
 		addNames(hint.names)
 	}
-	if len(task.Services) == 0 {
+	if len(services) == 0 {
 		return nil
 	}
-	services, err := healthStep.runOnOwners(ctx, a.reader, task)
-	for _, service := range services {
+	findings, err := a.runScreen(ctx, services)
+	for _, service := range findings {
 		knownFindings[service.Service] = service
 	}
 	return err

@@ -34,26 +34,26 @@ func (a *detectionStage) selectDetailedServices() []string {
 	return names[:min(len(names), maxDetailedServices)]
 }
 
-// examineScope replaces the symptoms of the health rollups with those of the details, on a finer timeline.
+// examineScope replaces the symptoms of the screen with those of the details, on a finer timeline.
 func (a *detectionStage) examineScope(ctx context.Context) error {
 	if err := a.findTenantStart(ctx); err != nil {
 		return err
 	}
 	observedFromNanos := a.findObservedStart()
 	a.historyStart = a.getExtent().Start
-	baselineEnd, err := a.screenDetails(ctx, observedFromNanos)
+	baselineEnd, err := a.scoreServices(ctx)
 	if err != nil {
 		return err
-	}
-	for _, symptom := range a.scope.ListSymptoms() {
-		baselineEnd = min(baselineEnd, a.scope.Timeline.GetTimes(symptom.BaselineCells).End)
 	}
 	task := servicesTask{
 		Services: a.selectDetailedServices(), ObservedFromNanos: observedFromNanos,
 		MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)),
 	}
+	if len(a.scope.Services) > maxDetailedServices {
+		task.MinEvidence = detect.ClearEvidence // The symptoms are the same, and scopes of any size share them.
+	}
 	for _, service := range a.scope.Services {
-		service.Symptoms, service.Observations, service.MissingSpans = nil, nil, model.TimeRange{}
+		service.Symptoms = nil
 	}
 	lookbackNanos := 2 * (a.windows.current.End - baselineEnd)
 	if err := a.examineServices(ctx, task, lookbackNanos); err != nil || lookbackNanos > recurrenceLookbackNanos ||

@@ -32,11 +32,13 @@ const (
 // Engine computes investigations. It is safe for concurrent use.
 type Engine struct {
 	EngineOptions
-	stepDurations *prometheus.HistogramVec
-	samples       *cache.Cache[readKey, []*callgraph.Span]
-	results       *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
-	rowCounts     *cache.Cache[xxh3.Uint128, rowsID]
-	calleeHints   *cache.Cache[hintKey, calleeHint]
+	stepDurations    *prometheus.HistogramVec
+	samples          *cache.Cache[readKey, []*callgraph.Span]
+	results          *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
+	rowCounts        *cache.Cache[xxh3.Uint128, rowsID]
+	findings         *cache.Cache[findingsKey, []findingsEntry]
+	examinedServices *prometheus.CounterVec
+	calleeHints      *cache.Cache[hintKey, calleeHint]
 }
 
 // EngineOptions configures an Engine.
@@ -51,6 +53,7 @@ type EngineOptions struct {
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
 	CacheBytes      int64                 // For samples and query results. Default 128 MiB.
+	FindingsBytes   int64                 // For the symptom index and other findings. Default 128 MiB.
 	Registerer      prometheus.Registerer // Optional.
 }
 
@@ -59,10 +62,12 @@ func NewEngine(options EngineOptions) *Engine {
 	cacheBytes := cmp.Or(options.CacheBytes, 128<<20)
 	e := &Engine{
 		EngineOptions: options, stepDurations: newStepDurations(options.Registerer),
-		samples:     cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/32),
-		results:     cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
-		rowCounts:   cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
-		calleeHints: cache.New[hintKey, calleeHint](cacheBytes / 32),
+		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/32),
+		results:          cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
+		rowCounts:        cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
+		findings:         cache.New[findingsKey, []findingsEntry](cmp.Or(options.FindingsBytes, 128<<20)),
+		examinedServices: newExaminedServices(options.Registerer),
+		calleeHints:      cache.New[hintKey, calleeHint](cacheBytes / 32),
 	}
 	if e.Transport != nil {
 		healthStep.register(e)

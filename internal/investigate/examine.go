@@ -17,6 +17,9 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
+// detailTables are all tables that detection reads.
+const detailTables = summary.Health | summary.Operations | summary.Templates | summary.Instances
+
 func (t *servicesTask) buildRequest(tables summary.Tables) rollup.Request {
 	request := rollup.Request{
 		Services: t.Services, Partitions: t.Partitions, Grids: t.Layout.Grids, Tables: tables, IsCached: true,
@@ -50,7 +53,7 @@ func (r reader) findSymptoms(
 		findMetricSymptoms = metrics.FindSymptomsBesideSpans
 	}
 	input := detect.Input{
-		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service], SkipsRecords: task.SkipsRecords,
+		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service],
 		MinEvidence: task.MinEvidence,
 		ObservedTimes: model.TimeRange{
 			Start: cmp.Or(task.ObservedFromNanos, math.MaxInt64), End: r.snapshot.Epoch.SealedAt,
@@ -88,14 +91,13 @@ func (r reader) examineHealth(ctx context.Context, task servicesTask) ([]*detect
 	})
 }
 
-func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
-	const allTables = summary.Health | summary.Operations | summary.Templates | summary.Instances
+func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
 	servicesByTables := map[summary.Tables][]string{}
 	for _, service := range task.Services {
-		tables := allTables &^ task.Omitted[service]
+		tables := detailTables &^ task.Omitted[service]
 		servicesByTables[tables] = append(servicesByTables[tables], service)
 	}
-	var services []*detect.Findings
+	var entries []findingsEntry
 	timeline := task.Layout.buildTimeline()
 	examineService := func(rollups *summary.Summary) *detect.Findings {
 		findings := r.findSymptoms(timeline, task, rollups)
@@ -129,8 +131,9 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]*detec
 					}
 				}
 			}
-			findings.Folded, services = nil, append(services, findings)
+			findings.Folded = nil
+			entries = append(entries, findingsEntry{service: findings.Service, findings: findings.Encode()})
 		}
 	}
-	return services, nil
+	return entries, nil
 }

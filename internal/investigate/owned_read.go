@@ -116,4 +116,5 @@ func (e *Engine) ClearCaches() {
 	e.results.Clear()
 	e.rowCounts.Clear()
 	e.calleeHints.Clear()
+	e.findings.Clear()
 }

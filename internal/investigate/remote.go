@@ -44,7 +44,10 @@ type servicesTask struct {
 	ObservedFromNanos int64 `cbor:"23,keyasint,omitempty"`
 	// HasOperations makes the healthStep read the operations too, which tell probes from other requests.
 	HasOperations bool `cbor:"24,keyasint,omitempty"`
-	SkipsRecords  bool `cbor:"25,keyasint,omitempty"` // See detect.Input.
+	// OmitsDetails makes the screenStep read only summary.Health.
+	OmitsDetails bool `cbor:"25,keyasint,omitempty"`
+	// IndexLayouts, the result of selectIndexLayouts, lets the screenStep use the symptom index.
+	IndexLayouts []cellLayout `cbor:"26,keyasint,omitempty"`
 	// Argument is the task of an ownedRead.
 	Argument cbor.RawMessage `cbor:"21,keyasint,omitempty"`
 }
@@ -57,7 +60,7 @@ type remoteStep[Element any] struct {
 
 var (
 	healthStep   = remoteStep[*detect.Findings]{"investigate.health.2", reader.examineHealth}
-	detailStep   = remoteStep[*detect.Findings]{"investigate.details.2", reader.examineDetails}
+	detailStep   = findingsStep{remoteStep[[]byte]{"investigate.details.3", examination{"details", reader.examineDetails}.loadFindings}}
 	overviewStep = remoteStep[ServiceOverview]{"investigate.overview.2", reader.computeOverviews}
 )
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -24,7 +23,7 @@ const (
 
 // screenScope chooses the windows, and reads the health of each service in scope.
 func (a *screenStage) screenScope(ctx context.Context) error {
-	end := model.FloorTime(a.snapshot.Epoch.SealedAt-exportDelayNanos, summary.BucketNanos)
+	end := getDefaultEnd(a.snapshot.Epoch.SealedAt)
 	err := a.screenWindow(ctx, end, 0)
 	if err != nil {
 		return err
@@ -121,15 +120,10 @@ func (a *screenStage) screenWindow(ctx context.Context, defaultEnd, searchEnd in
 
 // screenHealth finds the scope, and reads its health in a.windows.
 func (a *screenStage) screenHealth(ctx context.Context) error {
-	cells := healthPrecision
-	if a.request.Service != "" {
-		cells.lookback = append(slices.Clip(cells.lookback), weekResolution)
-	}
-	screenedWindows := a.windows
+	a.layout, a.isFleetWide, a.isLarge, a.absentCallees = weekPrecision.layOutCells(a.windows), false, false, nil
 	if a.request.Service == "" {
-		screenedWindows = screenedWindows.extendToMinute()
+		a.layout = healthPrecision.layOutCells(a.windows.extendToMinute())
 	}
-	a.layout, a.isFleetWide, a.absentCallees = cells.layOutCells(screenedWindows), false, nil
 	a.scope = &localize.Scope{
 		Timeline: a.layout.buildTimeline(), Root: a.request.Service, Services: map[string]*detect.Findings{},
 		Deliveries: map[string][2]localize.Delivery{},
@@ -167,8 +161,12 @@ func (a *screenStage) widenScope(ctx context.Context) error {
 }
 
 func (a *screenStage) screenFleet(ctx context.Context) error {
-	services, err := healthStep.runOnOwners(ctx, a.reader, servicesTask{Layout: a.layout, SkipsRecords: true})
-	a.isFleetWide = true
+	isSmall, err := a.isSmallTenant(ctx)
+	if err != nil {
+		return err
+	}
+	a.isFleetWide, a.isLarge = true, !isSmall
+	services, err := a.runScreen(ctx, nil)
 	a.storeFleetHints(services)
 	a.scope.SetFleet(services)
 	return err
@@ -184,7 +182,7 @@ func (a *screenStage) screenDownstream(ctx context.Context, names []string) erro
 		var nextNames []string
 		for _, name := range names {
 			service := knownFindings[name]
-			if service != nil && !service.Extent.IsEmpty() && a.scope.Services[name] == nil {
+			if service != nil && a.scope.Services[name] == nil {
 				callees := listCalleeNames(service)
 				a.storeHint(name, callees)
 				a.scope.Services[name], nextNames = service, append(nextNames, callees...)
@@ -192,7 +190,11 @@ func (a *screenStage) screenDownstream(ctx context.Context, names []string) erro
 				a.absentCallees = append(a.absentCallees, name)
 			}
 		}
-		names = nextNames
+		if names = nextNames; !a.isLarge && len(a.scope.Services) > smallScopeSize {
+			a.isLarge, names = true, append(a.scope.ListServices(), names...)
+			clear(a.scope.Services)
+			clear(knownFindings)
+		}
 	}
 	a.scope.ConnectPeers()
 	return nil

@@ -4,115 +4,105 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-var screenStep = remoteStep[detailScreening]{"investigate.screen.2", reader.screenServices}
+var (
+	screenStep        = findingsStep{remoteStep[[]byte]{"investigate.screen.3", reader.screenServices}}
+	screenExamination = examination{"screen", reader.examineCoarsely}
+)
 
-// detailScreening is what the details of a service show on the coarse timeline.
-type detailScreening struct {
-	Service string `cbor:"1,keyasint"`
-	// Score is like detect.Findings.Score, but at least 1 only for a symptom that is beyond chance in the scope.
-	Score float64 `cbor:"2,keyasint,omitempty"`
-	// BaselineEnd is the earliest end of the baseline of such a symptom, or zero.
-	BaselineEnd  int64    `cbor:"3,keyasint,omitempty"`
-	IsConsumer   bool     `cbor:"4,keyasint,omitempty"`
-	SuspectPeers []string `cbor:"5,keyasint,omitempty"`
+// screenServices tests the services of task on its coarse timeline, except those that the symptom index dismisses.
+func (r reader) screenServices(ctx context.Context, task servicesTask) (dismissed [][]byte, err error) {
+	if len(task.IndexLayouts) > 0 {
+		if dismissed, task.Services, err = r.dismissServices(ctx, task); err != nil || len(task.Services) == 0 {
+			return dismissed, err
+		}
+		task.Partitions = nil
+	}
+	findings, err := screenExamination.loadFindings(r, ctx, task)
+	return append(dismissed, findings...), err
 }
 
-// screenDetails tests the operations, templates and instances of all services in scope on the coarse timeline. Degradation to
-// one of those can be too diluted for the totals, or older than the finer timeline. It raises the Score of each
-// service, and returns the earliest end of the baseline of a symptom.
-func (a *detectionStage) screenDetails(ctx context.Context, observedFromNanos int64) (baselineEnd int64, _ error) {
-	baselineEnd = a.windows.current.End
-	if len(a.scope.Services) == 0 || len(a.scope.Services) <= smallScopeSize && !a.layout.IsOpen {
-		return baselineEnd, nil
+// examineCoarsely includes the operations, templates and instances, because the totals can dilute the degradation of one.
+func (r reader) examineCoarsely(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
+	timeline, tables := task.Layout.buildTimeline(), detailTables
+	if task.OmitsDetails {
+		tables = summary.Health
 	}
-	task := servicesTask{
-		Layout: a.layout, MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)), ObservedFromNanos: observedFromNanos,
+	return mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) findingsEntry {
+		return findingsEntry{service: rollups.Service, findings: r.screenService(timeline, task, rollups).Encode()}
+	})
+}
+
+// screenService returns findings that hold in any scope.
+func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary) *detect.Findings {
+	if !task.OmitsDetails {
+		task.MinEvidence, task.ObservedFromNanos = detect.ClearEvidence, timeline.Cells[0].Start
 	}
-	for _, service := range a.scope.Services { // The health screen did not know the size of the scope.
-		service.Score = service.ComputeScore(task.MinEvidence)
+	return r.findSymptoms(timeline, task, rollups).ReduceToScreening()
+}
+
+// runScreen screens services, or the whole tenant, on a.layout. It omits some services that have no record there.
+func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*detect.Findings, error) {
+	task := servicesTask{Services: services, Layout: a.layout, OmitsDetails: !a.isLarge && !a.layout.IsOpen && services != nil}
+	if a.isLarge {
+		task.IndexLayouts = selectIndexLayouts(a.layout, a.snapshot.Epoch.SealedAt)
 	}
-	if a.scope.Root != "" {
-		task.Services = a.scope.ListServices()
-	}
-	screenings, err := screenStep.runOnOwners(ctx, a.reader, task)
-	for _, screening := range screenings {
-		if service := a.scope.Services[screening.Service]; service != nil {
-			service.Score, service.IsConsumer = max(service.Score, screening.Score), screening.IsConsumer
-			service.SuspectPeers = screening.SuspectPeers
+	findings, err := screenStep.runOnOwners(ctx, a.reader, task)
+	bounds := a.layout.getBounds()
+	return slices.DeleteFunc(findings, func(service *detect.Findings) bool {
+		service.Extent = service.Extent.Intersect(bounds) // The timelines of the index are longer.
+		return service.Extent.IsEmpty()
+	}), err
+}
+
+// scoreServices sets the Score of each service from its screen, and returns the earliest end of the baseline of a
+// symptom that the finer timeline must include.
+func (a *detectionStage) scoreServices(ctx context.Context) (baselineEnd int64, _ error) {
+	baselineEnd, minEvidence := a.windows.current.End, detect.ComputeMinEvidence(len(a.scope.Services))
+	for _, service := range a.scope.Services {
+		service.Score = service.ComputeScore(a.scope.Timeline, minEvidence)
+		for index := range service.Symptoms {
+			symptom := &service.Symptoms[index]
+			isOfTotals := symptom.Signal == model.Metrics ||
+				!a.isFleetWide && symptom.Name+symptom.Peer+symptom.Host+symptom.Version == ""
+			isClear := symptom.ComputeScore(minEvidence) >= 1 && !symptom.IsProvisional ||
+				symptom.IsSignificant() && symptom.Kind == detect.Failures
+			if end := a.scope.Timeline.GetTimes(symptom.BaselineCells).End; isOfTotals ||
+				isClear && end != 0 && !symptom.CanBeTimeOfDay(a.scope.Timeline) {
+				baselineEnd = min(baselineEnd, end)
+			}
 		}
-		if screening.BaselineEnd != 0 {
-			baselineEnd = min(baselineEnd, screening.BaselineEnd)
-		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	return baselineEnd, a.screenLateServices(ctx, task)
+	return baselineEnd, a.screenLateServices(ctx, minEvidence)
 }
 
 // screenLateServices scores the selected services again in the cells that they have delivered, if the late ones are
-// many. The first screens do not have the coverage, and take late records for lost ones.
-func (a *detectionStage) screenLateServices(ctx context.Context, task servicesTask) (err error) {
-	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-		return a.scope.Services[name].Score < detect.MinSuspectScore
-	})
+// many. The first screen does not have the coverage, and takes late records for lost ones.
+func (a *detectionStage) screenLateServices(ctx context.Context, minEvidence float64) (err error) {
+	var names []string
+	for name, service := range a.scope.Services {
+		if service.Score >= detect.MinSuspectScore {
+			names = append(names, name)
+		}
+	}
 	if len(names) <= smallScopeSize {
 		return nil
 	}
+	slices.Sort(names)
+	task := servicesTask{Layout: a.layout}
 	if task.Progress, err = a.loadProgress(ctx, names); err != nil || len(task.Progress) == 0 {
 		return err
 	}
 	task.Services = slices.Sorted(maps.Keys(task.Progress))
-	for _, name := range task.Services {
-		a.scope.Services[name].Score = 0
-	}
-	screenings, err := screenStep.runOnOwners(ctx, a.reader, task)
-	for _, screening := range screenings {
-		a.scope.Services[screening.Service].Score = screening.Score
+	services, err := screenStep.runOnOwners(ctx, a.reader, task)
+	for _, service := range services {
+		a.scope.Services[service.Service].Score = service.ComputeScore(a.scope.Timeline, minEvidence)
 	}
 	return err
-}
-
-func (r reader) screenServices(ctx context.Context, task servicesTask) ([]detailScreening, error) {
-	tables := summary.Activity | summary.Spans | summary.Operations | summary.Templates | summary.Instances
-	if len(task.Progress) > 0 { // The score of the health screen is void.
-		tables |= summary.HealthMetrics
-	}
-	timeline := task.Layout.buildTimeline()
-	screenings, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) detailScreening {
-		findings := r.findSymptoms(timeline, task, rollups)
-		screening := detailScreening{Service: rollups.Service, IsConsumer: findings.IsConsumer,
-			SuspectPeers: findings.SuspectPeers}
-		if !findings.MissingSpans.IsEmpty() {
-			screening.Score = 1
-		}
-		if len(findings.SuspectPeers) > 0 || findings.HasNewSeries {
-			screening.Score = max(screening.Score, min(findings.Score, detect.MinSuspectScore))
-		}
-		for _, folded := range findings.Folded {
-			screening.Score = max(screening.Score, detect.MinSuspectScore, min(folded.Shift.GetStrength(), 1))
-		}
-		for _, symptom := range findings.Symptoms {
-			if symptom.NeedsOnset && (!timeline.IsOpen || timeline.GetDuration(symptom.Cells) > 4*time.Hour) {
-				continue
-			}
-			score := symptom.ComputeScore(task.MinEvidence)
-			screening.Score = max(screening.Score, score)
-			end := timeline.GetTimes(symptom.BaselineCells).End
-			isDegraded := !symptom.IsProvisional || symptom.Kind == detect.Failures
-			if (score >= 1 || symptom.IsSignificant() && symptom.Kind == detect.Failures) && isDegraded && end != 0 && (screening.BaselineEnd == 0 || end < screening.BaselineEnd) {
-				screening.BaselineEnd = end
-			}
-		}
-		return screening
-	})
-	return slices.DeleteFunc(screenings, func(screening detailScreening) bool {
-		return screening.Score < detect.MinSuspectScore && !screening.IsConsumer && len(screening.SuspectPeers) == 0
-	}), err
 }

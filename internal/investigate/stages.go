@@ -33,6 +33,8 @@ type screenStage struct {
 
 	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.
 	absentCallees []string
+	// isLarge means that the screen uses the symptom index.
+	isLarge bool
 }
 
 func newScreenStage(r reader, request Request) *screenStage {

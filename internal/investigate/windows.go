@@ -35,6 +35,11 @@ type windowPair struct {
 	searchEnd int64
 }
 
+// getDefaultEnd returns the end of the current window of a request that names none.
+func getDefaultEnd(sealedAt int64) int64 {
+	return model.FloorTime(sealedAt-exportDelayNanos, summary.BucketNanos)
+}
+
 // resolveWindows returns the windows of a valid request, and a sentence for each that it shortened.
 func resolveWindows(request Request, defaultCurrent model.TimeRange) (windows windowPair, notes []string, _ error) {
 	windows.current = defaultCurrent
@@ -93,6 +98,25 @@ func (l cellLayout) buildTimeline() *changepoint.Timeline {
 	return timeline
 }
 
+// getBounds returns the time from the earliest cell to the end of the latest.
+func (l cellLayout) getBounds() (bounds model.TimeRange) {
+	for _, grid := range l.Grids {
+		bounds = bounds.Union(grid.GetTimes())
+	}
+	return bounds
+}
+
+// getWindows returns the times of the cells of each window.
+func (l cellLayout) getWindows() (windows windowPair) {
+	getTimes := func(first, end int) model.TimeRange {
+		return model.TimeRange{Start: l.Grids.GetCellTimes(first).Start, End: l.Grids.GetCellTimes(end - 1).End}
+	}
+	if windows.current = getTimes(l.CurrentStart, l.Grids.CountCells()); !l.IsOpen && l.CurrentStart > 0 {
+		windows.baseline = getTimes(0, l.CurrentStart)
+	}
+	return windows
+}
+
 // resolution is a cell length, and the age before which the cells of an open timeline are no longer than that.
 type resolution struct{ stepNanos, ageNanos int64 }
 
@@ -113,8 +137,9 @@ var (
 		{10 * second, 10 * minute}, {minute, 30 * minute}, {5 * minute, recurrenceLookbackNanos},
 	}, false}
 	earlierDayPrecision = precision{20, []resolution{{5 * minute, recurrenceLookbackNanos}, {hour, 6 * hour}}, false}
-	// weekResolution extends healthPrecision for an investigation of one service.
-	weekResolution = resolution{day, 8 * day}
+	weekResolution      = resolution{day, 8 * day}
+	// weekPrecision extends healthPrecision for an investigation of one service.
+	weekPrecision = precision{12, append(slices.Clip(healthPrecision.lookback), weekResolution), true}
 )
 
 // extendTo returns p with a lookback of at least ageNanos.

@@ -13,6 +13,9 @@ const (
 	batchIndexCachePercent = 1
 )
 
+// symptomIndexPercent limits the findings of investigations, within rollupPercent.
+const symptomIndexPercent = 1
+
 // spareBufferPercent limits the buffers that part writers keep for the next, within the share that is not counted.
 const spareBufferPercent = 6
 

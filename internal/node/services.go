@@ -114,7 +114,7 @@ func (n *node) createServices() error {
 	n.rollups = rollup.NewStore(rollup.Options{
 		Directory: n.directory.getPath(rollupsDirectoryName), Transport: n.transport, Catalog: n.control,
 		Queries: n.queries, Logs: n.shards, Parts: n.store, Bucket: rollupBucket, Logger: logger, Registerer: n.registry,
-		MemoryBytes:  n.getMemoryShare(rollupPercent),
+		MemoryBytes:  n.getMemoryShare(rollupPercent - symptomIndexPercent),
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
@@ -124,6 +124,7 @@ func (n *node) createServices() error {
 			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
+			FindingsBytes: n.getMemoryShare(symptomIndexPercent),
 		}),
 	})
 	return n.createAlerting()
@@ -214,6 +215,7 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
 	tasks.Go(func() { n.ruler.Run(ctx) })
+	tasks.Go(func() { n.investigations.RunIndexRefresh(ctx) })
 	// The catalog knows only the node ID, so an old copy of this directory would remove the running node's newer files.
 	for !n.host.IsBootAccepted() && ctx.Err() == nil {
 		_ = admission.Sleep(ctx, bootAcceptancePollInterval) // The loop checks ctx.

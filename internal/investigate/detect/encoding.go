@@ -24,9 +24,12 @@ func (f *Findings) listFloats() [4 + model.SignalCount]*float64 {
 	}
 }
 
-// MarshalBinary encodes the fields that a healthy service has by position, because a fleet-wide investigation receives
+// MarshalBinary is Encode.
+func (f *Findings) MarshalBinary() ([]byte, error) { return f.Encode(), nil }
+
+// Encode encodes the fields that a healthy service has by position, because a fleet-wide investigation receives
 // thousands of those. Any other fields follow as CBOR.
-func (f *Findings) MarshalBinary() ([]byte, error) {
+func (f *Findings) Encode() []byte {
 	const fixedBytes, peerBytes = 96, 32
 	data := wire.AppendBytes(make([]byte, 0, fixedBytes+len(f.Service)+peerBytes*len(f.Peers)), f.Service)
 	data = binary.AppendUvarint(data, uint64(len(f.Peers)))
@@ -41,6 +44,7 @@ func (f *Findings) MarshalBinary() ([]byte, error) {
 		data = wire.AppendUvarints(data, uint64(f.BaselineRecords[signal]), uint64(f.CurrentRecords[signal]))
 	}
 	data = binary.AppendVarint(binary.AppendVarint(data, f.Extent.Start), f.Extent.End-f.Extent.Start)
+	data = append(data, wire.EncodeFlags(f.HasCalls, f.IsConsumer))
 	others := findingsPool.Get().(*Findings)
 	defer findingsPool.Put(others)
 	*others = *f
@@ -49,10 +53,11 @@ func (f *Findings) MarshalBinary() ([]byte, error) {
 	}
 	others.Service, others.Peers, others.Extent = "", nil, model.TimeRange{}
 	others.BaselineRecords, others.CurrentRecords = RecordCounts{}, RecordCounts{}
+	others.HasCalls, others.IsConsumer = false, false
 	if reflect.ValueOf(others).Elem().IsZero() {
-		return data, nil
+		return data
 	}
-	return append(data, wire.Marshal((*keyedFindings)(others))...), nil
+	return append(data, wire.Marshal((*keyedFindings)(others))...)
 }
 
 // UnmarshalBinary reverses MarshalBinary.
@@ -77,6 +82,7 @@ func (f *Findings) UnmarshalBinary(data []byte) error {
 	}
 	f.Extent.Start = reader.ReadVarint()
 	f.Extent.End = f.Extent.Start + reader.ReadVarint()
+	reader.ReadFlags(&f.HasCalls, &f.IsConsumer)
 	for _, field := range f.listFloats() {
 		*field = math.Float64frombits(reader.ReadUint64())
 	}

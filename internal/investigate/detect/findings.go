@@ -20,6 +20,8 @@ type Findings struct {
 	// Score is the greatest strength of any shift, significant or not. It selects the services whose details are read.
 	Score    float64   `cbor:"2,keyasint,omitempty"`
 	Symptoms []Symptom `cbor:"3,keyasint,omitempty"`
+	// MinScore is the score of the signs other than Symptoms. ReduceToScreening sets it.
+	MinScore float64 `cbor:"37,keyasint,omitempty"`
 	// Observations have the Kind Traffic.
 	Observations    []Symptom      `cbor:"4,keyasint,omitempty"`
 	Peers           []summary.Peer `cbor:"5,keyasint,omitempty"`
@@ -82,8 +84,6 @@ type Input struct {
 	ObservedTimes model.TimeRange
 	// MinEvidence is what the scope needs of one symptom. Zero selects that of a single service.
 	MinEvidence float64
-	// SkipsRecords leaves out the symptoms of spans and logs, which a later pass with their details finds.
-	SkipsRecords bool
 	// MetricSymptoms and GetMetricTraffic have the results of the package metrics.
 	MetricSymptoms   []Symptom
 	GetMetricTraffic func() changepoint.Series
@@ -201,14 +201,14 @@ func FindSymptoms(input Input) *Findings {
 	if d.hasRecords(model.Traces) {
 		d.measureDetectionLimits()
 	}
-	if d.findings.HasCalls = hasSpans(d.Summary.Calls); d.hasRecords(model.Traces) && !d.SkipsRecords {
+	if d.findings.HasCalls = hasSpans(d.Summary.Calls); d.hasRecords(model.Traces) {
 		d.examineSpans()
 		d.measureDegradation()
 		d.examineTraffic()
-	} else if !d.hasRecords(model.Traces) && d.hasRecords(model.Metrics) {
+	} else if d.hasRecords(model.Metrics) {
 		d.examineSilence()
 	}
-	if d.hasRecords(model.Logs) && !d.SkipsRecords {
+	if d.hasRecords(model.Logs) {
 		d.examineLogs()
 	}
 	d.examineInstances()

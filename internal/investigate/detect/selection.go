@@ -124,19 +124,6 @@ func (s *Symptom) isTooRecent() bool {
 		2*s.MaxEvidence >= ComputeMinEvidence(1)
 }
 
-// ComputeScore returns the greatest score of the symptoms of f. New series need a closer look in any case.
-func (f *Findings) ComputeScore(minEvidence float64) (score float64) {
-	if f.HasNewSeries {
-		score = MinSuspectScore
-	}
-	for index := range f.Symptoms {
-		if symptom := &f.Symptoms[index]; !symptom.NeedsOnset {
-			score = max(score, symptom.ComputeScore(minEvidence))
-		}
-	}
-	return score
-}
-
 // ComputeScore returns a number that reaches 1 where s is degradation in a scope that needs minEvidence, and
 // MinSuspectScore where its traces can confirm it. A provisional delay can be harmless however clear it is, and late
 // records must displace no other service.

@@ -1,0 +1,180 @@
+package investigate
+
+import (
+	"context"
+	"slices"
+	"unsafe"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/segment"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// The symptom index is the screen of each service on timelines that many requests share, and that the owners of the
+// rollups examine ahead of those. It only dismisses services: any other is screened on the timeline of the request.
+
+// indexEntry is what the index keeps besides the findings of a service, which have no symptoms.
+type indexEntry struct {
+	isSuspect bool
+	// signals has a bit for each signal with records in the baseline, and in the current window.
+	signals     [2]uint8
+	activeTimes segment.TimeSet // The cells with a record.
+	peers       []summary.Peer
+}
+
+// getSizeBytes accepts nil.
+func (e *indexEntry) getSizeBytes() int {
+	if e == nil {
+		return 0
+	}
+	sizeBytes := int(unsafe.Sizeof(*e)) + cap(e.activeTimes)*int(unsafe.Sizeof(model.TimeRange{}))
+	for _, peer := range e.peers {
+		sizeBytes += int(unsafe.Sizeof(peer)) + len(peer.Name)
+	}
+	return sizeBytes
+}
+
+var indexExamination = examination{"index", reader.examineForIndex}
+
+func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
+	timeline := task.Layout.buildTimeline()
+	entries, err := mapRollups(ctx, r, task, detailTables, func(rollups *summary.Summary) findingsEntry {
+		findings := r.screenService(timeline, task, rollups)
+		entry := &indexEntry{isSuspect: findings.CanBeSuspect(timeline), peers: findings.Peers}
+		for window, counts := range [...]detect.RecordCounts{findings.BaselineRecords, findings.CurrentRecords} {
+			for signal, count := range counts {
+				entry.signals[window] |= uint8(min(count, 1)) << signal
+			}
+		}
+		for cell, times := range timeline.Cells {
+			switch last := len(entry.activeTimes) - 1; {
+			case rollups.Activity[cell] == summary.ActivityCell{}:
+			case last >= 0 && entry.activeTimes[last].End == times.Start:
+				entry.activeTimes[last].End = times.End
+			default:
+				entry.activeTimes = append(entry.activeTimes, times)
+			}
+		}
+		findings.Score, findings.Symptoms = 0, nil
+		return findingsEntry{rollups.Service, findings.Encode(), entry}
+	})
+	return slices.DeleteFunc(entries, func(entry findingsEntry) bool { return len(entry.index.activeTimes) == 0 }), err
+}
+
+// lookUpIndex is indexExamination.loadEntries on layout, but takes a service from the entries of its partition if those
+// are cached. A service without records has no entry.
+func (r reader) lookUpIndex(ctx context.Context, task servicesTask, layout cellLayout) ([][]findingsEntry, error) {
+	task = servicesTask{Services: task.Services, Partitions: task.Partitions, Layout: layout}
+	if len(task.Services) == 0 {
+		return indexExamination.loadEntries(ctx, r, task)
+	}
+	keys, err := indexExamination.listKeys(ctx, r, task)
+	lists := make([][]findingsEntry, len(keys))
+	var missingIndexes []int
+	task.Services = nil
+	for index, key := range keys {
+		key.service = ""
+		if entries, isCached := r.findings.Get(key); !isCached {
+			missingIndexes, task.Services = append(missingIndexes, index), append(task.Services, keys[index].service)
+		} else if entry := findEntry(entries, keys[index].service); entry != nil {
+			lists[index] = []findingsEntry{*entry}
+		}
+	}
+	if err != nil || len(missingIndexes) == 0 {
+		return lists, err
+	}
+	computedLists, err := indexExamination.loadEntries(ctx, r, task)
+	for position, entries := range computedLists {
+		lists[missingIndexes[position]] = entries
+	}
+	return lists, err
+}
+
+// dismissServices divides the services of task into the encoded findings of those that the index shows to be healthy,
+// and the names of the others.
+func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismissed [][]byte, suspects []string, _ error) {
+	lists := make([][][]findingsEntry, len(task.IndexLayouts))
+	err := admission.ForEach(ctx, len(lists), len(lists), func(ctx context.Context, index int) (err error) {
+		lists[index], err = r.lookUpIndex(ctx, task, task.IndexLayouts[index])
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	windows := task.Layout.getWindows()
+	for index, recentEntries := range lists[0] {
+		wholeEntries := lists[len(lists)-1][index]
+		for _, recent := range recentEntries {
+			switch whole := findEntry(wholeEntries, recent.service); {
+			case whole == nil || !canDismiss(recent.index, whole.index, windows):
+				suspects = append(suspects, recent.service)
+			case windows.baseline.IsEmpty():
+				dismissed = append(dismissed, recent.findings)
+			default:
+				dismissed = append(dismissed, whole.findings)
+			}
+		}
+		for _, whole := range wholeEntries {
+			if findEntry(recentEntries, whole.service) == nil {
+				suspects = append(suspects, whole.service)
+			}
+		}
+	}
+	return dismissed, suspects, nil
+}
+
+// canDismiss reports whether a service has no sign of a change in its entries of the first and the last of
+// selectIndexLayouts, has the same signals throughout, and has records in windows.
+func canDismiss(recent, whole *indexEntry, windows windowPair) bool {
+	signals, baselineSignals := recent.signals[1], recent.signals[0]
+	if !windows.baseline.IsEmpty() {
+		baselineSignals = whole.signals[0]
+		if whole.signals[1] != signals || !whole.activeTimes.Overlaps(windows.baseline) ||
+			slices.ContainsFunc(recent.peers, func(peer summary.Peer) bool { return !slices.Contains(whole.peers, peer) }) {
+			return false
+		}
+	}
+	return !recent.isSuspect && !whole.isSuspect && baselineSignals == signals && recent.activeTimes.Overlaps(windows.current)
+}
+
+// layOutRecentCells returns the timeline of a fleet-wide request without windows, if its data ends at endNanos.
+func layOutRecentCells(endNanos int64) cellLayout {
+	windows := windowPair{current: model.TimeRange{Start: endNanos - defaultCurrentNanos, End: endNanos}}
+	return healthPrecision.layOutCells(windows.extendToMinute())
+}
+
+// selectIndexLayouts returns the timelines of the index that contain layout, or none if its baseline is not the
+// earlier window. The first has the last 5 minutes. A second, whose edges are far coarser, compares the rest of the
+// current window with the hours of the baseline, or reaches as far back as layout does.
+func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
+	// The second timeline ends wholeEndDelayNanos earlier, so that few records arrive in it after a request.
+	const wholeStepNanos, wholeEndDelayNanos, minWholeNanos = 2 * minute, 30 * second, 16 * minute
+	windows := layout.getWindows()
+	if !layout.IsOpen && (windows.baseline.IsEmpty() || windows.baseline.End > windows.current.Start) {
+		return nil
+	}
+	end := min(windows.current.End, ceilTime(sealedAt, summary.BucketNanos))
+	if ceilTime(end, minute) <= sealedAt-minute {
+		end = ceilTime(end, minute)
+	}
+	recent := layOutRecentCells(end)
+	if layout.IsOpen && windows.current.Start >= recent.getWindows().current.Start &&
+		layout.getBounds().Start >= recent.getBounds().Start {
+		return []cellLayout{recent}
+	}
+	whole := windowPair{current: model.TimeRange{End: model.FloorTime(end-wholeEndDelayNanos, wholeStepNanos)}}
+	for whole.current.Start = whole.current.End - minWholeNanos; whole.current.Start > windows.current.Start; {
+		whole.current.Start -= whole.current.End - whole.current.Start
+	}
+	baselineLimit := model.FloorTime(whole.current.Start, 5*minute)
+	if layout.IsOpen || windows.baseline.End > baselineLimit {
+		return []cellLayout{recent, weekPrecision.layOutCells(whole)}
+	}
+	whole.baseline = summary.AlignTimes(windows.baseline, hour)
+	whole.baseline.End = min(whole.baseline.End, baselineLimit)
+	return []cellLayout{recent, healthPrecision.layOutCells(whole)}
+}
+
+func ceilTime(timeNanos, stepNanos int64) int64 { return -model.FloorTime(-timeNanos, stepNanos) }
