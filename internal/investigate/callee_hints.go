@@ -63,9 +63,11 @@ func (a *screenStage) readHealth(ctx context.Context, names []string, knownFindi
 		}
 	}
 	addNames(names)
-	for index := 0; index < len(services) && (a.isLarge || len(services) < maxDetailedServices); index++ {
+	for index := 0; index < len(services); index++ {
 		hint, _ := a.calleeHints.Get(hintKey{a.snapshot.Tenant, services[index]})
-		addNames(hint.names)
+		if a.isLarge || len(services)+len(hint.names) <= 2*smallScopeSize {
+			addNames(hint.names)
+		}
 	}
 	if len(services) == 0 {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -190,7 +191,11 @@ func (a *screenStage) screenDownstream(ctx context.Context, names []string) erro
 				a.absentCallees = append(a.absentCallees, name)
 			}
 		}
-		if names = nextNames; !a.isLarge && len(a.scope.Services) > smallScopeSize {
+		names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nextNames))), func(name string) bool {
+			return a.scope.Services[name] != nil
+		})
+		// A peer can stand for several names, and many are of no service.
+		if !a.isLarge && (len(a.scope.Services) > smallScopeSize || len(names) > maxDetailedServices) {
 			a.isLarge, names = true, append(a.scope.ListServices(), names...)
 			clear(a.scope.Services)
 			clear(knownFindings)

@@ -145,8 +145,8 @@ func layOutRecentCells(endNanos int64) cellLayout {
 	return healthPrecision.layOutCells(windows.extendToMinute())
 }
 
-// selectIndexLayouts returns the timelines of the index that contain layout, or none if its baseline is not the
-// earlier window. The first has the last 5 minutes. A second, whose edges are far coarser, compares the rest of the
+// selectIndexLayouts returns the timelines of the index that contain layout, or none for unusual windows.
+// The first has the last 5 minutes. A second, whose edges are far coarser, compares the rest of the
 // current window with the hours of the baseline, or reaches as far back as layout does.
 func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 	// The second timeline ends wholeEndDelayNanos earlier, so that few records arrive in it after a request.
@@ -170,7 +170,11 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 	}
 	baselineLimit := model.FloorTime(whole.current.Start, 5*minute)
 	if layout.IsOpen || windows.baseline.End > baselineLimit {
-		return []cellLayout{recent, weekPrecision.layOutCells(whole)}
+		open := weekPrecision.layOutCells(whole)
+		if open.getBounds().Start > layout.getBounds().Start {
+			return nil
+		}
+		return []cellLayout{recent, open}
 	}
 	whole.baseline = summary.AlignTimes(windows.baseline, hour)
 	whole.baseline.End = min(whole.baseline.End, baselineLimit)

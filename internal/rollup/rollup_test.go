@@ -204,7 +204,7 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c, random := newTestCluster(t, 3), rand.New(rand.NewPCG(seed, 0))
-			epochs := []*catalog.Epoch{c.sealEpoch()}
+			epochs, knownCells := []*catalog.Epoch{c.sealEpoch()}, versionedCells{}
 			// Rebuilds and checkpoints overlap the following steps.
 			background := make(chan error, 1)
 			background <- nil
@@ -276,6 +276,7 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 					}
 					c.verifyCount(random, store, snapshot)
 					c.verifyRowCount(store, snapshot)
+					c.verifyVersions(knownCells, store, snapshot)
 				}
 			}
 			c.requireSuccess(<-background)
