@@ -17,7 +17,8 @@ import (
 
 // indexEntry is what the index keeps besides the findings of a service, which have no symptoms.
 type indexEntry struct {
-	isSuspect bool
+	suspectEnd   int64 // See detect.Findings.FindSuspectEnd.
+	suspectPeers []string
 	// signals has a bit for each signal with records in the baseline, and in the current window.
 	signals     [2]uint8
 	activeTimes segment.TimeSet // The cells with a record.
@@ -42,7 +43,7 @@ func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findi
 	timeline := task.Layout.buildTimeline()
 	entries, err := mapRollups(ctx, r, task, detailTables, func(rollups *summary.Summary) findingsEntry {
 		findings := r.screenService(timeline, task, rollups)
-		entry := &indexEntry{isSuspect: findings.CanBeSuspect(timeline), peers: findings.Peers}
+		entry := &indexEntry{suspectEnd: findings.FindSuspectEnd(timeline), suspectPeers: findings.SuspectPeers, peers: findings.Peers}
 		for window, counts := range [...]detect.RecordCounts{findings.BaselineRecords, findings.CurrentRecords} {
 			for signal, count := range counts {
 				entry.signals[window] |= uint8(min(count, 1)) << signal
@@ -111,9 +112,9 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 			case whole == nil || !canDismiss(recent.index, whole.index, windows):
 				suspects = append(suspects, recent.service)
 			case windows.baseline.IsEmpty():
-				dismissed = append(dismissed, recent.findings)
+				dismissed = append(dismissed, recent.addSuspectPeers(whole.index.suspectPeers))
 			default:
-				dismissed = append(dismissed, whole.findings)
+				dismissed = append(dismissed, whole.addSuspectPeers(recent.index.suspectPeers))
 			}
 		}
 		for _, whole := range wholeEntries {
@@ -123,6 +124,17 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 		}
 	}
 	return dismissed, suspects, nil
+}
+
+// addSuspectPeers returns the encoded findings of e with peers among their SuspectPeers.
+func (e *findingsEntry) addSuspectPeers(peers []string) []byte {
+	if len(peers) == 0 || slices.Equal(peers, e.index.suspectPeers) {
+		return e.findings
+	}
+	var findings detect.Findings
+	_ = findings.UnmarshalBinary(e.findings) // This process has encoded them.
+	findings.SuspectPeers = slices.Compact(slices.Sorted(slices.Values(append(findings.SuspectPeers, peers...))))
+	return findings.Encode()
 }
 
 // canDismiss reports whether a service has no sign of a change in its entries of the first and the last of
@@ -136,7 +148,8 @@ func canDismiss(recent, whole *indexEntry, windows windowPair) bool {
 			return false
 		}
 	}
-	return !recent.isSuspect && !whole.isSuspect && baselineSignals == signals && recent.activeTimes.Overlaps(windows.current)
+	return max(recent.suspectEnd, whole.suspectEnd) <= windows.current.Start && baselineSignals == signals &&
+		recent.activeTimes.Overlaps(windows.current)
 }
 
 // layOutRecentCells returns the timeline of a fleet-wide request without windows, if its data ends at endNanos.
@@ -168,9 +181,10 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 	for whole.current.Start = whole.current.End - minWholeNanos; whole.current.Start > windows.current.Start; {
 		whole.current.Start -= whole.current.End - whole.current.Start
 	}
+	cells := precision{minWholeNanos / minute, weekPrecision.lookback, true}
 	baselineLimit := model.FloorTime(whole.current.Start, 5*minute)
 	if layout.IsOpen || windows.baseline.End > baselineLimit {
-		open := weekPrecision.layOutCells(whole)
+		open := cells.layOutCells(whole)
 		if open.getBounds().Start > layout.getBounds().Start {
 			return nil
 		}
@@ -178,7 +192,7 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 	}
 	whole.baseline = summary.AlignTimes(windows.baseline, hour)
 	whole.baseline.End = min(whole.baseline.End, baselineLimit)
-	return []cellLayout{recent, healthPrecision.layOutCells(whole)}
+	return []cellLayout{recent, cells.layOutCells(whole)}
 }
 
 func ceilTime(timeNanos, stepNanos int64) int64 { return -model.FloorTime(-timeNanos, stepNanos) }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"math"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -14,8 +15,8 @@ func (f *Findings) ReduceToScreening() *Findings {
 		HasCalls: f.HasCalls, MinDetectable: f.MinDetectable, OverflowMetrics: f.OverflowMetrics, IsConsumer: f.IsConsumer,
 		SuspectPeers: f.SuspectPeers,
 	}
-	if len(f.SuspectPeers) > 0 || f.HasNewSeries {
-		screening.MinScore = min(f.Score, MinSuspectScore)
+	if f.HasNewSeries {
+		screening.MinScore = MinSuspectScore
 	}
 	for _, folded := range f.Folded {
 		screening.MinScore = max(screening.MinScore, MinSuspectScore, min(folded.Shift.GetStrength(), 1))
@@ -37,15 +38,21 @@ func (f *Findings) ComputeScore(timeline *changepoint.Timeline, minEvidence floa
 	return score
 }
 
-// CanBeSuspect reports whether a result of ReduceToScreening has a change that is significant in one series alone, or
-// that another baseline or the calls of other services can make so.
-func (f *Findings) CanBeSuspect(timeline *changepoint.Timeline) bool {
+// FindSuspectEnd returns the end of the last change in a result of ReduceToScreening, however weak or usual, or zero.
+func (f *Findings) FindSuspectEnd(timeline *changepoint.Timeline) (endNanos int64) {
+	if f.MinScore >= MinSuspectScore {
+		return math.MaxInt64
+	}
 	for index := range f.Symptoms {
-		if !f.Symptoms[index].CanBeTimeOfDay(timeline) {
-			return true
+		switch symptom := &f.Symptoms[index]; {
+		case symptom.CanBeTimeOfDay(timeline):
+		case symptom.IsOngoing:
+			return math.MaxInt64
+		default:
+			endNanos = max(endNanos, timeline.GetTimes(symptom.Cells).End)
 		}
 	}
-	return f.MinScore >= MinSuspectScore || len(f.SuspectPeers) > 0
+	return endNanos
 }
 
 // CanBeTimeOfDay reports whether s is lost throughput for which timeline shows no recent onset.
