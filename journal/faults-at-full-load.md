@@ -50,3 +50,9 @@ answers are wrong. The logged ones are fleet-wide and miss two or three of six c
 
 To review: a busy cluster waits up to 5 minutes before it replaces a failed zone's voters, so it tolerates no further failure in some shards for that long.
 Counting the merge rate per task has no test of its own.
+
+## Second series
+
+Question of run 6, on nine four-core nodes at 3/8 of the load: why do senders fall behind 70 s after a zone is destroyed, and what do the nodes
+do in the 2 minutes after a zone's return and after a restart? One machine cannot tell, because the suspected cost is that of the network.
+All metrics are kept every 10 s, and profiles every 20 s.

@@ -85,7 +85,6 @@ type Controller struct {
 	retries, hedges tokenBucket
 	executingReads  executingReads
 	origins         originTable
-	fleetWide       fleetWideTable
 }
 
 // NewController returns a Controller. It starts no goroutine.

@@ -110,14 +110,12 @@ func (q *fairQueue) getBacklog(tenant string) (requestCount int, duration time.D
 	return 0, 0
 }
 
-// listOrigins returns the investigations of tenant that wait.
-func (q *fairQueue) listOrigins(tenant string) (origins []originID) {
-	if queue := q.tenants[tenant]; queue != nil {
-		for key := range queue.requests {
-			origins = append(origins, key.origin)
-		}
+// countWaitingRequests counts all calls of an investigation as one.
+func (q *fairQueue) countWaitingRequests() (requestCount int) {
+	for _, queue := range q.tenants {
+		requestCount += queue.turns.Len()
 	}
-	return origins
+	return requestCount
 }
 
 func (q *fairQueue) getStandingDelay(tenant string) time.Duration {

@@ -18,6 +18,8 @@ const (
 	MinHighLoad = 0.35
 	// A node is overloaded once its Load.Write reaches both minOverload and overloadRatio times the median.
 	minOverload, overloadRatio = 0.45, 1.6
+	// A node has a backlog while minBacklogCount investigations wait for a slot, averaged over backlogAveragingTime.
+	minBacklogCount, backlogAveragingTime = 2.5, 2 * time.Second
 )
 
 // Load is the recent number of held CPU slots for each processor. It counts wall time, so it also rises if the
@@ -25,7 +27,12 @@ const (
 type Load struct {
 	Write         float64 `cbor:"1,keyasint,omitempty"` // Of Ingest and Flush.
 	Investigation float64 `cbor:"2,keyasint,omitempty"`
+	// WaitingCount is the recent number of investigations that wait for a slot.
+	WaitingCount float64 `cbor:"3,keyasint,omitempty"`
 }
+
+// HasBacklog reports whether investigations delay each other on the node.
+func (l Load) HasBacklog() bool { return l.WaitingCount >= minBacklogCount }
 
 // GetTotal returns the sum of the fields.
 func (l Load) GetTotal() float64 { return l.Write + l.Investigation }
@@ -33,19 +40,33 @@ func (l Load) GetTotal() float64 { return l.Write + l.Investigation }
 // IsHigh reports whether further work would mostly wait for a processor.
 func (l Load) IsHigh() bool { return l.GetTotal() >= MinHighLoad }
 
-// loadAverage is the exponential moving average of the slots of one class.
+// movingAverage is an exponential moving average.
+type movingAverage struct {
+	updatedAt time.Duration
+	value     float64
+}
+
+// addSample applies sample to the time since the last one, and returns the average.
+func (a *movingAverage) addSample(now, averagingTime time.Duration, sample float64) float64 {
+	if now > a.updatedAt {
+		a.value += (sample - a.value) * -math.Expm1(-(now-a.updatedAt).Seconds()/averagingTime.Seconds())
+		a.updatedAt = now
+	}
+	return a.value
+}
+
+// loadAverage is the movingAverage of the slots of one class.
 type loadAverage struct {
-	updatedAt, busyTime time.Duration
-	slotCount           float64
+	movingAverage
+	busyTime time.Duration
 }
 
 func (a *loadAverage) updateSlotCount(now, busyTime time.Duration) float64 {
-	if elapsedSeconds := (now - a.updatedAt).Seconds(); elapsedSeconds > 0 {
-		slotCount := (busyTime - a.busyTime).Seconds() / elapsedSeconds
-		a.slotCount += (slotCount - a.slotCount) * -math.Expm1(-elapsedSeconds/loadAveragingTime.Seconds())
-		a.updatedAt, a.busyTime = now, busyTime
+	if now > a.updatedAt {
+		a.addSample(now, loadAveragingTime, (busyTime-a.busyTime).Seconds()/(now-a.updatedAt).Seconds())
+		a.busyTime = busyTime
 	}
-	return a.slotCount
+	return a.value
 }
 
 // GetLoad returns the Load of the node of ctx.
@@ -63,7 +84,11 @@ func (c *Controller) GetLoad() Load {
 		queue := &s.classes[class]
 		return queue.load.updateSlotCount(s.getTime(), queue.busyTime) / float64(s.processorCount)
 	}
-	return Load{Write: measureClass(Ingest) + measureClass(Flush), Investigation: measureClass(Investigation)}
+	waitingCount := float64(s.classes[Investigation].countWaitingRequests())
+	return Load{
+		Write: measureClass(Ingest) + measureClass(Flush), Investigation: measureClass(Investigation),
+		WaitingCount: s.waitingInvestigations.addSample(s.getTime(), backlogAveragingTime, waitingCount),
+	}
 }
 
 // ComputeOverloads returns each Load.Write of writeLoads as a multiple of the one from which a node should leave work to

@@ -48,7 +48,6 @@ func (c *Controller) collectMetrics(output chan<- prometheus.Metric) {
 	}
 	addCounter(budgetRefusalsMetric, float64(c.origins.taskRefusalCount.Load()), "tasks")
 	addCounter(budgetRefusalsMetric, float64(c.origins.rowRefusalCount.Load()), "rows")
-	addCounter(budgetRefusalsMetric, float64(c.fleetWide.refusalCount.Load()), "investigations")
 	for kind, budget := range map[string]*tokenBucket{"retry": &c.retries, "hedge": &c.hedges} {
 		addCounter(extraAttemptsMetric, float64(budget.grantedCount.Load()), kind, "granted")
 		addCounter(extraAttemptsMetric, float64(budget.deniedCount.Load()), kind, "denied")

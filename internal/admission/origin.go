@@ -31,11 +31,6 @@ type originID uint64
 // randomBitCount is the number of bits of an originID below its milliseconds.
 const randomBitCount = 20
 
-// subtractTime returns the ID of an investigation that is older by age.
-func (id originID) subtractTime(age time.Duration) originID {
-	return id - originID(age.Milliseconds())<<randomBitCount
-}
-
 func newOriginID() originID {
 	return originID(time.Now().UnixMilli())<<randomBitCount | rand.N[originID](1<<randomBitCount) | 1
 }

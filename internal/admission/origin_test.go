@@ -108,39 +108,3 @@ func TestOldestInvestigationGetsEverySecondSlot(t *testing.T) {
 		t.Errorf("grants by origin=%v, expected half for the oldest and some for each", grantCounts)
 	}
 }
-
-func TestOverloadLimitsTheWaitingInvestigations(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller := NewController(Options{})
-		queue := &controller.scheduler.classes[Investigation]
-		for _, step := range []struct {
-			name                         string
-			delay                        time.Duration
-			finishedCount, expectedCount int
-		}{
-			{"a burst", 0, 0, 100},
-			{"a lasting backlog", overloadDelay, 0, 0},
-			{"the retries after the backlog", time.Second, 100, maxWaitingCount},
-			{"a later burst", 2 * overloadDelay, maxWaitingCount, 100},
-		} {
-			time.Sleep(step.delay)
-			for range step.finishedCount {
-				queue.pop(queue.peek())
-			}
-			admittedCount := 0
-			for range 100 {
-				time.Sleep(time.Millisecond)
-				if ctx, request := controller.Start(t.Context(), Investigation, "tenant"); CheckOverload(ctx) == nil {
-					queue.push(&waiter{request: request, tenant: "tenant"}, false)
-					admittedCount++
-				}
-			}
-			if admittedCount != step.expectedCount {
-				t.Fatalf("%s: admitted_count=%d, expected %d", step.name, admittedCount, step.expectedCount)
-			}
-			if other, _ := controller.Start(t.Context(), Investigation, "other"); CheckOverload(other) != nil {
-				t.Errorf("%s: another tenant was refused", step.name)
-			}
-		}
-	})
-}

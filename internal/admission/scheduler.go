@@ -48,6 +48,8 @@ type scheduler struct {
 	holders         []*slot
 	waiterCount     int
 	isExpiryPending bool
+
+	waitingInvestigations movingAverage // Sampled by GetLoad.
 }
 
 type classQueue struct {

@@ -1,34 +1,117 @@
 package investigate
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
-func TestConcurrencyLimitBeginsWithATimeoutAndEndsWithFastAnalyses(t *testing.T) {
-	const requestCount = 100
-	for firstError, expectedCounts := range map[error][]int{
-		errAnalysisTimeout: {requestCount, 3, 6, 12, 25, 50, requestCount},
-		nil:                {requestCount, requestCount},
+// simulatedCluster shares one processor among its analyses.
+type simulatedCluster struct {
+	limits    concurrencyLimits
+	processor chan struct{}
+	requests  sync.WaitGroup
+
+	mutex                    sync.Mutex
+	runningCount             int
+	latencies, refusalDelays map[analysisKind][]time.Duration
+}
+
+func newSimulatedCluster() *simulatedCluster {
+	c := &simulatedCluster{
+		processor: make(chan struct{}, 1),
+		latencies: map[analysisKind][]time.Duration{}, refusalDelays: map[analysisKind][]time.Duration{},
+	}
+	c.limits.isOverloaded = func() bool { return c.addRunning(0) > 1 }
+	return c
+}
+
+func (c *simulatedCluster) addRunning(delta int) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runningCount += delta
+	return c.runningCount
+}
+
+// startRequest starts an analysis that waits for bucketDelay, and then needs cpuTime.
+func (c *simulatedCluster) startRequest(t *testing.T, kind analysisKind, bucketDelay, cpuTime time.Duration) {
+	const sliceDuration = 10 * time.Millisecond
+	c.requests.Go(func() {
+		startTime, durations := time.Now(), c.refusalDelays
+		if finish, err := c.limits.startAnalysis(t.Context(), kind); err == nil {
+			time.Sleep(bucketDelay)
+			c.addRunning(1)
+			for range cpuTime / sliceDuration {
+				c.processor <- struct{}{}
+				time.Sleep(sliceDuration)
+				<-c.processor
+			}
+			finish(nil)
+			c.addRunning(-1)
+			durations = c.latencies
+		} else if !model.HasCode(err, model.CodeRateLimited) {
+			t.Errorf("error=%v, expected a refusal", err)
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		durations[kind] = append(durations[kind], time.Since(startTime))
+	})
+}
+
+func getMedianDuration(durations []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(durations))[len(durations)/2]
+}
+
+func TestOverloadRefusesOnlyTheExcessOfTheExpensiveKind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, requestCount = 100 * time.Millisecond, 1200
+		cluster, scoped, fleetWide := newSimulatedCluster(), analysisKind{"tenant", false}, analysisKind{"tenant", true}
+		for range requestCount { // 2.1 times the capacity.
+			cluster.startRequest(t, scoped, 0, interval/10)
+			cluster.startRequest(t, fleetWide, 0, 2*interval)
+			time.Sleep(interval)
+		}
+		cluster.requests.Wait()
+		if latencies := cluster.latencies[scoped]; len(latencies) != requestCount || slices.Max(latencies) > time.Second {
+			t.Errorf("scoped: answer_count=%d, max_latency=%s", len(latencies), slices.Max(latencies))
+		}
+		// The capacity that the scoped ones leave suffices for 45%.
+		if latencies := cluster.latencies[fleetWide]; len(latencies) < requestCount*44/100 || getMedianDuration(latencies) > 3*targetLatency {
+			t.Errorf("fleet-wide: answer_count=%d, median_latency=%s", len(latencies), getMedianDuration(latencies))
+		}
+		if delays := cluster.refusalDelays[fleetWide]; len(delays) == 0 || getMedianDuration(delays) > 0 {
+			t.Errorf("refusal_delays=%v, expected mostly immediate refusals", delays)
+		}
+		if len(cluster.limits.kinds) > 0 {
+			t.Errorf("kinds=%v after the last analysis", cluster.limits.kinds)
+		}
+	})
+}
+
+func TestConcurrencyLimitDelaysNeitherBurstsNorWaitsForTheBucket(t *testing.T) {
+	const requestCount, cpuTime = 200, 100 * time.Millisecond
+	for _, testCase := range []struct {
+		name                                      string
+		interval, bucketDelay, expectedMaxLatency time.Duration
+	}{
+		{"burst", 0, 0, requestCount * cpuTime},
+		{"slow bucket", 2 * cpuTime, time.Minute, time.Minute + cpuTime},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var limits concurrencyLimits
-			latency, err := analysisTimeout, firstError
-			for round, expectedCount := range expectedCounts {
-				var finishes []func(error)
-				for len(finishes) < requestCount && limits.checkTenant("tenant") == nil {
-					finishes = append(finishes, limits.startAnalysis("tenant"))
+			cluster, kind := newSimulatedCluster(), analysisKind{tenant: "tenant"}
+			for range 2 {
+				for range requestCount {
+					cluster.startRequest(t, kind, testCase.bucketDelay, cpuTime)
+					time.Sleep(testCase.interval)
 				}
-				if len(finishes) != expectedCount || limits.checkTenant("other") != nil {
-					t.Errorf("first_error=%v round=%d: admitted_count=%d, expected %d and no limit for another tenant",
-						firstError, round, len(finishes), expectedCount)
-				}
-				time.Sleep(latency)
-				for _, finish := range finishes {
-					finish(err)
-				}
-				latency, err = time.Second, nil
+				cluster.requests.Wait()
+			}
+			if latencies := cluster.latencies[kind]; len(latencies) != 2*requestCount || slices.Max(latencies) > testCase.expectedMaxLatency {
+				t.Errorf("%s: answer_count=%d, max_latency=%s", testCase.name, len(latencies), slices.Max(latencies))
 			}
 		})
 	}

@@ -15,17 +15,17 @@ import (
 const analysisTimeout = 30 * time.Second
 
 var errAnalysisTimeout = model.Errorf(model.CodeUnavailable,
-	"the analysis exceeded timeout=%s beside others of its tenant; a retry reuses the rebuilt rollups", analysisTimeout)
+	"the analysis exceeded timeout=%s while investigations overload the cluster; a retry reuses the rebuilt rollups", analysisTimeout)
 
-// runWithDeadline cancels analyze after analysisTimeout, and then returns no result. It extends the deadline while
-// isAlone, so that an investigation that always needs longer can succeed.
+// runWithDeadline cancels analyze once it has run for analysisTimeout and delaysOthers, and then returns no result. So an
+// investigation that always needs longer, or waits for the bucket, can succeed.
 func runWithDeadline[Result any](
-	ctx context.Context, isAlone func() bool, analyze func(context.Context) (*Result, error),
+	ctx context.Context, delaysOthers func() bool, analyze func(context.Context) (*Result, error),
 ) (*Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(analysisTimeout, func() {
-		for ctx.Err() == nil && isAlone() {
+		for ctx.Err() == nil && !delaysOthers() {
 			_ = admission.Sleep(ctx, time.Second) // The loop checks ctx.
 		}
 		cancel(errAnalysisTimeout)
@@ -45,7 +45,7 @@ func (s *Service) runOverview(
 ) (*Overview, error) {
 	s.overviews.addCount(tenant, 1)
 	defer s.overviews.addCount(tenant, -1)
-	return runWithDeadline(ctx, func() bool { return !s.overviews.hasSeveral(tenant) }, compute)
+	return runWithDeadline(ctx, func() bool { return s.overviews.hasSeveral(tenant) && s.limits.isOverloaded() }, compute)
 }
 
 // GetOverview is Engine.GetOverview with a deadline.

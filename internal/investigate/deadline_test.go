@@ -17,8 +17,8 @@ func TestDeadlineEndsAnAnalysisOnlyBesideOthers(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const analysisDuration = 3 * analysisTimeout
 			startTime := time.Now()
-			isAlone := func() bool { return time.Since(startTime) < aloneDuration }
-			result, err := runWithDeadline(t.Context(), isAlone, func(ctx context.Context) (*report.Result, error) {
+			delaysOthers := func() bool { return time.Since(startTime) >= aloneDuration }
+			result, err := runWithDeadline(t.Context(), delaysOthers, func(ctx context.Context) (*report.Result, error) {
 				_ = admission.Sleep(ctx, analysisDuration)
 				return new(report.Result), nil // A stage that ignored the cancellation would give a partial result.
 			})
@@ -33,21 +33,23 @@ func TestDeadlineEndsAnAnalysisOnlyBesideOthers(t *testing.T) {
 	}
 }
 
-func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenant(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var service Service
-		var requests sync.WaitGroup
-		for index, tenant := range []string{"busy", "other", "busy"} {
-			time.Sleep(time.Second)
-			requests.Go(func() {
-				_, err := service.runOverview(t.Context(), tenant, func(ctx context.Context) (*Overview, error) {
-					return new(Overview), admission.Sleep(ctx, 2*analysisTimeout)
+func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenantDuringOverload(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			service := Service{limits: concurrencyLimits{isOverloaded: func() bool { return isOverloaded }}}
+			var requests sync.WaitGroup
+			for index, tenant := range []string{"busy", "other", "busy"} {
+				time.Sleep(time.Second)
+				requests.Go(func() {
+					_, err := service.runOverview(t.Context(), tenant, func(ctx context.Context) (*Overview, error) {
+						return new(Overview), admission.Sleep(ctx, 2*analysisTimeout)
+					})
+					if expectsTimeout := isOverloaded && index == 0; model.HasCode(err, model.CodeUnavailable) != expectsTimeout {
+						t.Errorf("is_overloaded=%t index=%d: error=%v, expects_timeout=%t", isOverloaded, index, err, expectsTimeout)
+					}
 				})
-				if model.HasCode(err, model.CodeUnavailable) != (index == 0) {
-					t.Errorf("index=%d has error=%v, expected a timeout of only the first", index, err)
-				}
-			})
-		}
-		requests.Wait()
-	})
+			}
+			requests.Wait()
+		})
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
@@ -77,11 +76,6 @@ func (r reader) findSymptoms(
 }
 
 func (r reader) examineHealth(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
-	if len(task.Partitions) > 0 {
-		if err := admission.CheckOverload(ctx); err != nil {
-			return nil, err
-		}
-	}
 	timeline, tables := task.Layout.buildTimeline(), summary.Health
 	if task.HasOperations {
 		tables |= summary.Operations

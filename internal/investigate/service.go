@@ -51,14 +51,13 @@ type ServiceOptions struct {
 // Service pins snapshots, runs investigations and stores their results. It is safe for concurrent use.
 type Service struct {
 	*Engine
-	Results      *resultstore.Store
-	snapshots    Snapshots
-	running      *admission.Semaphore
-	active       *admission.Semaphore
-	limits       concurrencyLimits
-	overviews    tenantCounts // The running ones.
-	fleetBackoff fleetBackoff
-	durations    *prometheus.HistogramVec
+	Results   *resultstore.Store
+	snapshots Snapshots
+	running   *admission.Semaphore
+	active    *admission.Semaphore
+	limits    concurrencyLimits
+	overviews tenantCounts // The running ones.
+	durations *prometheus.HistogramVec
 
 	chooseCoordinator func() model.Peer // Can be nil.
 }
@@ -85,7 +84,7 @@ func NewService(options ServiceOptions) *Service {
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
 			Capacity:    maxRunningCount, GetTenantLimit: getTenantLimit,
 		}),
-		active: active,
+		active: active, limits: concurrencyLimits{isOverloaded: options.Engine.Rollups.HasBackloggedOwner},
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "epochstore_investigation_duration_seconds",
 			Help:    "Time from the snapshot to the stored result, by verdict.",
@@ -105,20 +104,12 @@ func (s *Service) coordinateInvestigation(
 	if err := validateRequest(&request); err != nil {
 		return nil, err
 	}
-	if request.Service == "" {
-		if err := s.fleetBackoff.checkTenant(tenant); err != nil {
-			return nil, err
-		}
-	}
 	if err := s.running.Acquire(ctx, tenant, 1); err != nil {
 		return nil, err
 	}
 	defer s.running.Release(tenant, 1)
 	ctx, admittedRequest := admission.Start(ctx, admission.Investigation, tenant)
 	defer admittedRequest.Finish()
-	if err := s.limits.checkTenant(tenant); err != nil {
-		return nil, err
-	}
 	timer := s.startSteps()
 	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
 	if err != nil {
@@ -136,9 +127,6 @@ func (s *Service) coordinateInvestigation(
 	defer admission.RecoverPanic(&err)
 	startTime := time.Now()
 	result, err := s.analyzeInTurn(ctx, snapshot, request)
-	if request.Service == "" {
-		s.fleetBackoff.recordAnalysis(tenant, time.Since(startTime), err)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -152,14 +140,17 @@ func (s *Service) coordinateInvestigation(
 func (s *Service) analyzeInTurn(
 	ctx context.Context, snapshot catalog.Snapshot, request Request,
 ) (_ *report.Result, err error) {
-	finish := s.limits.startAnalysis(snapshot.Tenant)
+	finish, err := s.limits.startAnalysis(ctx, analysisKind{snapshot.Tenant, request.Service == ""})
+	if err != nil {
+		return nil, err
+	}
 	defer func() { finish(err) }()
 	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
 		return nil, err
 	}
 	defer s.active.Release(snapshot.Tenant, 1)
-	isAlone := func() bool { return s.active.GetHeldWeight(snapshot.Tenant) == 1 }
-	return runWithDeadline(ctx, isAlone, func(ctx context.Context) (*report.Result, error) {
+	delaysOthers := func() bool { return s.active.GetHeldWeight(snapshot.Tenant) > 1 && s.limits.isOverloaded() }
+	return runWithDeadline(ctx, delaysOthers, func(ctx context.Context) (*report.Result, error) {
 		return s.Analyze(ctx, snapshot, request)
 	})
 }

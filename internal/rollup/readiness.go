@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -99,6 +100,21 @@ func (p *placement) recordRead() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.readAt = time.Now()
+}
+
+// HasBackloggedOwner reports whether investigations queue for the processors of a node that is not avoided.
+func (r *Reader) HasBackloggedOwner() bool {
+	if r.store == nil {
+		return false
+	}
+	current := r.store.placement.getAssignment()
+	for node, report := range current.reports {
+		if report.Load.HasBacklog() && current.penalties[node] < avoidance.Degraded {
+			return true
+		}
+	}
+	ownLoad := r.store.load.Load() // There are no reports before model.Version050.
+	return ownLoad != nil && ownLoad.HasBacklog()
 }
 
 // selectFreshReports returns the reports that need no poll.

@@ -40,9 +40,6 @@ type harness struct {
 
 	acknowledgedRecords [model.SignalCount]atomic.Int64
 	readCount           atomic.Int64
-
-	// reservedReaderCount is the number of leading readers that coordinate only the investigations of longReads.
-	reservedReaderCount int
 }
 
 func requireSuccess(t *testing.T, err error) {

@@ -2,7 +2,6 @@ package tierrace
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"log"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -212,10 +210,6 @@ func (r *longReads) compareReads(current client.Window, duration time.Duration) 
 			actual, err, readCount, expected["investigation"])
 	}
 	return r.client.ReleaseSnapshot(ctx, snapshot.ID)
-}
-
-func (r *longReads) runInvestigation(request client.InvestigationRequest) (string, error) {
-	return r.runInvestigationOn(r.readers[rand.IntN(cmp.Or(r.reservedReaderCount, len(r.readers)))], request)
 }
 
 func (r *longReads) listPartFiles() (paths []string) {

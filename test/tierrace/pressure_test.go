@@ -46,7 +46,6 @@ func TestPinOnEveryEpoch(t *testing.T) {
 	h := startHarness(t, configuration, loadgen.Config{
 		Seed: 2, ServiceCount: 4, HostCount: 12, SpansPerSecond: 200, LogsPerSecond: 750, SeriesPerHost: 100,
 	})
-	h.reservedReaderCount = 1 // Beside others on its node, an investigation gets 503 after 30 s.
 	long := &longReads{harness: h}
 	long.sendColdBaseline(*holdFlag / 4)
 	onset := time.Now().Add(*holdFlag / 4)
@@ -186,12 +185,7 @@ func (h *harness) investigateSnapshot(snapshot client.Snapshot) (string, error) 
 
 // runInvestigation returns the result without its ID.
 func (h *harness) runInvestigation(request client.InvestigationRequest) (string, error) {
-	readers := h.readers[h.reservedReaderCount:]
-	return h.runInvestigationOn(readers[rand.IntN(len(readers))], request)
-}
-
-func (h *harness) runInvestigationOn(reader *client.Client, request client.InvestigationRequest) (string, error) {
-	result, err := reader.Investigate(h.t.Context(), request)
+	result, err := h.readers[rand.IntN(len(h.readers))].Investigate(h.t.Context(), request)
 	if err != nil {
 		return "", err
 	}
