@@ -17,8 +17,9 @@ import (
 
 const (
 	contactPollInterval = 500 * time.Millisecond
-	// contactTimeoutPolls is 10 s. Polls are counted, so that a pause of this process is no loss of contact.
-	contactTimeoutPolls = 20
+	// Polls are counted, so that a pause of this process is no loss of contact. An unreachable node is replaced, whereas an
+	// isolated one only leaves the load balancer.
+	unreachablePollCount, isolatedPollCount = 20, 3
 	// recentContactAge is several of the intervals at which nodes poll each other.
 	recentContactAge = 3 * time.Second
 )
@@ -36,20 +37,28 @@ type contactMonitor struct {
 	isolatedCount    atomic.Int64
 }
 
-func (n *node) monitorContact(ctx context.Context) {
-	countIf := func(count *atomic.Int64, lacksContact bool) {
+func (m *contactMonitor) recordPoll(isUnreachable, isIsolated bool) {
+	for count, lacksContact := range map[*atomic.Int64]bool{&m.unreachableCount: isUnreachable, &m.isolatedCount: isIsolated} {
 		if lacksContact {
 			count.Add(1)
 		} else {
 			count.Store(0)
 		}
 	}
+}
+
+func (m *contactMonitor) isUnreachable() bool {
+	return m.unreachableCount.Load() >= unreachablePollCount
+}
+
+func (m *contactMonitor) isIsolated() bool { return m.isolatedCount.Load() >= isolatedPollCount }
+
+func (n *node) monitorContact(ctx context.Context) {
 	for admission.Sleep(ctx, contactPollInterval) == nil {
 		// Shards exist only with several nodes, of which the catalog's leader or its followers poll this one.
 		shards, hasLease := n.control.State().ListShards(), n.control.HasReadLease()
-		countIf(&n.contact.unreachableCount,
-			hasLease && len(shards) > 0 && time.Since(n.host.GetIncomingPollTime()) > recentContactAge)
-		countIf(&n.contact.isolatedCount, !hasLease && !n.reachesMostShards(shards))
+		n.contact.recordPoll(hasLease && len(shards) > 0 && time.Since(n.host.GetIncomingPollTime()) > recentContactAge,
+			!hasLease && !n.reachesMostShards(shards))
 		if !n.isCaughtUp.Load() {
 			_ = n.checkReady() // It ends the state of a new member, also if nothing polls /ready.
 		}
@@ -77,7 +86,7 @@ func (n *node) checkServing() error {
 	switch {
 	case n.host.IsDiskStalled():
 		return errDiskStalled
-	case n.contact.unreachableCount.Load() >= contactTimeoutPolls:
+	case n.contact.isUnreachable():
 		return errUnreachable
 	}
 	return nil
@@ -105,7 +114,7 @@ func (n *node) checkReady() error {
 		}
 		n.isCaughtUp.Store(true)
 	}
-	if n.contact.isolatedCount.Load() >= contactTimeoutPolls {
+	if n.contact.isIsolated() && !n.control.HasReadLease() {
 		return errIsolated
 	}
 	return n.control.CheckDegradation()
