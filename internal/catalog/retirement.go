@@ -16,6 +16,8 @@ type Observations struct {
 	// Failures has the reason of each node that sends heartbeats, but whose replicas and copies must not count.
 	Failures          map[model.NodeID]string `cbor:"3,keyasint,omitempty"`
 	CatalogVoterCount int                     `cbor:"4,keyasint,omitempty"` // See GetCatalogVoterCount.
+	// CatchingUp has the nodes whose rollups are not yet current, as after a restart or an outage.
+	CatchingUp []model.NodeID `cbor:"5,keyasint,omitempty"`
 	// DamagedCopies have failed their verification, as far as this node has been told by their holders.
 	DamagedCopies map[model.CopyID]bool `cbor:"-"`
 }

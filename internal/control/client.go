@@ -45,6 +45,8 @@ type Options struct {
 	ReportLatencies func() outlier.Report
 	// ReportLoad is optional. Without it, every node leads an equal share of the shards.
 	ReportLoad func() admission.Load
+	// IsCatchingUp delays the leaderships that this node gets for balance. Optional.
+	IsCatchingUp func() bool
 	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.
 	CheckFailure func() error
 	// IsDuplicate is the last value of SaveDuplicate. A duplicate takes its name from no member.
@@ -124,7 +126,7 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 		c.raiseUnsupportedVersion(ctx)
 		c.completeRegistration(ctx, index)
 		reconciler := reconciler{
-			client: c.membership, host: host, links: &c.links, transferableSince: map[model.ShardID]time.Time{},
+			client: c.membership, host: host, links: &c.links, transfers: map[model.ShardID]*pendingTransfer{},
 		}
 		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
 		return nil

@@ -66,6 +66,7 @@ type receivedHeartbeat struct {
 	latencies    outlier.Report
 	load         admission.Load
 	coreCount    int
+	isCatchingUp bool
 	unreachable  []model.NodeID
 	retention    *catalog.RetentionPolicy
 	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
@@ -146,7 +147,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	previous := l.heartbeats[message.Node]
 	received := previous.advance(&message, time.Now())
 	received.catalogIndex, received.failure, received.coreCount = message.CatalogIndex, message.Failure, message.CoreCount
-	received.soundAt, received.retention = received.receivedAt, message.Retention
+	received.soundAt, received.retention, received.isCatchingUp = received.receivedAt, message.Retention, message.IsCatchingUp
 	received.latencies, received.unreachable, received.load = message.Latencies, message.Unreachable, message.Load
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
@@ -178,6 +179,9 @@ func (l *leader) observeLocked() catalog.Observations {
 	for id, last := range l.heartbeats {
 		if last.failure != "" && time.Since(last.receivedAt) < 2*livenessTimeout { // Later the node is down.
 			observations.Failures[id] = last.failure
+		}
+		if last.isCatchingUp {
+			observations.CatchingUp = append(observations.CatchingUp, id)
 		}
 	}
 	return observations

@@ -71,9 +71,10 @@ type heartbeat struct {
 	CatalogIndex  uint64   `cbor:",omitempty"` // Of the sender's copy.
 	Failure       string   `cbor:",omitempty"` // See Options.CheckFailure.
 	// Retention is the sender's configuration, unless that equals the catalog's policy.
-	Retention *catalog.RetentionPolicy `cbor:",omitempty"`
-	Load      admission.Load           `cbor:",omitzero"`
-	CoreCount int                      `cbor:",omitempty"`
+	Retention    *catalog.RetentionPolicy `cbor:",omitempty"`
+	Load         admission.Load           `cbor:",omitzero"`
+	CoreCount    int                      `cbor:",omitempty"`
+	IsCatchingUp bool                     `cbor:",omitempty"`
 	// See outlier.Member.
 	Latencies   outlier.Report `cbor:",omitempty"`
 	Unreachable []model.NodeID `cbor:",omitempty"`

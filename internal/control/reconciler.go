@@ -15,16 +15,35 @@ const (
 	leaderTransferDelay = 5 * time.Second
 	// urgentTransferDelay separates the attempts of a node that must not lead to hand over.
 	urgentTransferDelay = 500 * time.Millisecond
+	// maxTransferDelay bounds the wait for a cheap transfer. It exceeds the default interval between flushes.
+	maxTransferDelay = 45 * time.Second
+	// maxCheapEntryCount is the unflushed log that a successor decodes in about half a second.
+	maxCheapEntryCount = 2000
 )
+
+// pendingTransfer is a leadership that another node should have.
+type pendingTransfer struct {
+	since        time.Time
+	flushedIndex uint64 // Of the shard, at the last call of isCheap.
+}
+
+// isCheap reports whether a transfer for balance would now delay little else. The group has its final voters, the successor
+// is not catching up, and it would decode few entries, as right after a flush.
+func (p *pendingTransfer) isCheap(shard *catalog.Shard, appliedIndex uint64, isSuccessorCatchingUp bool) bool {
+	hasFlushed := shard.FlushedIndex > p.flushedIndex
+	p.flushedIndex = shard.FlushedIndex
+	return !isSuccessorCatchingUp && haveSameNodes(shard.Voters, shard.DesiredNodes) &&
+		(hasFlushed || appliedIndex <= shard.FlushedIndex+maxCheapEntryCount)
+}
 
 // reconciler applies the catalog's placement to the local replicas.
 type reconciler struct {
-	client            *membership
-	host              *consensus.Host
-	links             *linkMonitor
-	transferableSince map[model.ShardID]time.Time
-	savedAddresses    []string
-	degradedNodeIDs   []model.NodeID
+	client          *membership
+	host            *consensus.Host
+	links           *linkMonitor
+	transfers       map[model.ShardID]*pendingTransfer
+	savedAddresses  []string
+	degradedNodeIDs []model.NodeID
 }
 
 func (r *reconciler) reconcile() {
@@ -77,15 +96,20 @@ func (r *reconciler) reconcileShard(
 	case successor == self || preferredNode == nil || !preferredNode.Up: // It returns or is replaced soon.
 		successor = 0
 	}
-	since, isWaiting := r.transferableSince[shard.ID]
-	switch {
+	switch transfer := r.transfers[shard.ID]; {
 	case !status.IsLeader || successor == 0:
-		delete(r.transferableSince, shard.ID)
-	case !isWaiting:
-		r.transferableSince[shard.ID] = time.Now()
-	case time.Since(since) > delay && slices.Contains(status.CaughtUp, successor):
-		delete(r.transferableSince, shard.ID)
-		group.TransferLeadership(successor)
+		delete(r.transfers, shard.ID)
+	case transfer == nil:
+		r.transfers[shard.ID] = &pendingTransfer{since: time.Now(), flushedIndex: shard.FlushedIndex}
+	default:
+		isCatchingUp := slices.Contains(r.client.GetObservations().CatchingUp, successor)
+		if !transfer.isCheap(shard, status.AppliedIndex, isCatchingUp) && isCandidate(self) && slices.Contains(shard.DesiredNodes, self) {
+			delay = maxTransferDelay
+		}
+		if time.Since(transfer.since) > delay && slices.Contains(status.CaughtUp, successor) {
+			delete(r.transfers, shard.ID)
+			group.TransferLeadership(successor)
+		}
 	}
 }
 

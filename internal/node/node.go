@@ -193,6 +193,7 @@ func (n *node) createControl() error {
 		},
 		ReportDisk:      func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ReportLatencies: n.latencies.GetReport,
+		IsCatchingUp:    func() bool { return n.rollups.IsCatchingUp() },
 		ReportLoad:      n.admission.GetLoad,
 		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.archive.ExpandManifests(ctx, plan, selector)

@@ -174,3 +174,8 @@ func (f *follower) GetFollowLag() (lag time.Duration) {
 	}
 	return lag
 }
+
+// IsCatchingUp reports whether the replicas are being loaded, or one of them is more than maxRebuildLag behind.
+func (s *Store) IsCatchingUp() bool {
+	return s.options.Catalog.State().GetNewestEpoch() != nil && (!s.isLoaded.Load() || s.isLagging())
+}
