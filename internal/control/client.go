@@ -126,7 +126,7 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 		c.raiseUnsupportedVersion(ctx)
 		c.completeRegistration(ctx, index)
 		reconciler := reconciler{
-			client: c.membership, host: host, links: &c.links, transfers: map[model.ShardID]*pendingTransfer{},
+			client: c.membership, host: host, links: &c.links, transfers: map[model.ShardID]*pendingTransfer{}, startedAt: time.Now(),
 		}
 		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
 		return nil

@@ -42,6 +42,7 @@ type reconciler struct {
 	host            *consensus.Host
 	links           *linkMonitor
 	transfers       map[model.ShardID]*pendingTransfer
+	startedAt       time.Time
 	savedAddresses  []string
 	degradedNodeIDs []model.NodeID
 }
@@ -103,7 +104,9 @@ func (r *reconciler) reconcileShard(
 		r.transfers[shard.ID] = &pendingTransfer{since: time.Now(), flushedIndex: shard.FlushedIndex}
 	default:
 		isCatchingUp := slices.Contains(r.client.GetObservations().CatchingUp, successor)
-		if !transfer.isCheap(shard, status.AppliedIndex, isCatchingUp) && isCandidate(self) && slices.Contains(shard.DesiredNodes, self) {
+		// After a restart of all nodes, the first ones have won most elections, and no leader has decoded its log.
+		canWait := isCandidate(self) && slices.Contains(shard.DesiredNodes, self) && time.Since(r.startedAt) > maxTransferDelay
+		if !transfer.isCheap(shard, status.AppliedIndex, isCatchingUp) && canWait {
 			delay = maxTransferDelay
 		}
 		if time.Since(transfer.since) > delay && slices.Contains(status.CaughtUp, successor) {

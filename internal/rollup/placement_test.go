@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -131,7 +132,19 @@ func TestReturnedZoneOwnsOnlyCompleteReplicas(t *testing.T) {
 				partition, owner, completeNodes)
 		}
 	}
+	c.ingestWhileStopped(time.Second)
 	c.completeAll()
+	c.updateOwners()
+	if slices.Equal(observer.FindPartitionOwners(ListPartitions()), initialOwners) {
+		t.Error("replicas have become owners although they lack the epochs of running investigations")
+	}
+	for _, store := range c.stores {
+		for _, r := range store.listReplicas() {
+			for index := range r.views {
+				r.views[index].addedAt = r.views[index].addedAt.Add(-minCompleteTime)
+			}
+		}
+	}
 	c.updateOwners()
 	if !slices.Equal(observer.FindPartitionOwners(ListPartitions()), initialOwners) {
 		t.Error("the complete replicas of the returned zone have not become owners again")

@@ -23,6 +23,9 @@ const (
 	// Each node polls each other one, so it does so often only while it routes reads or awaits a change.
 	activePollInterval = time.Second
 	idlePollInterval   = 30 * time.Second
+	// minCompleteTime lets running investigations end on the previous owner. A rebuild completes only the newest view, so
+	// under their epochs this replica would scan rows.
+	minCompleteTime = 15 * time.Second
 )
 
 // readiness tells how well a replica can serve reads. The values ascend, and are sent between nodes.
@@ -31,7 +34,7 @@ type readiness uint8
 const (
 	replicaAbsent     readiness = iota // Or on a stalled disk, or neither current nor resuming.
 	replicaIncomplete                  // All its services have a gap within eagerRebuildNanos.
-	replicaResuming                    // It has no such gap, and is not yet current after a restart or a long lag.
+	replicaResuming                    // It has just filled such a gap, or is not yet current after a restart or a long lag.
 	replicaLagging                     // It is more than maxRebuildLag behind the newest epoch.
 	replicaReady
 )
@@ -52,7 +55,7 @@ func (s *replicaSet) assessReplica(r *replica) readiness {
 		return replicaAbsent
 	case s.hasRecentPartitionGap(r.getNewestView().gaps):
 		return replicaIncomplete
-	case !isCurrent:
+	case !isCurrent || s.hasRecentPartitionGap(r.getGapsAt(time.Now().Add(-minCompleteTime))):
 		return replicaResuming
 	case newest.LeaseTime-current.LeaseTime > maxRebuildLag:
 		return replicaLagging

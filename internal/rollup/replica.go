@@ -94,6 +94,14 @@ func (r *replica) getNewestView() view {
 	return *r.getNewestLocked()
 }
 
+// getGapsAt returns the gaps of the view that was the newest at moment, or else of the oldest one.
+func (r *replica) getGapsAt(moment time.Time) segment.Regions {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count := sort.Search(len(r.views), func(index int) bool { return r.views[index].addedAt.After(moment) })
+	return r.views[max(count-1, 0)].gaps
+}
+
 func (r *replica) getPosition() (current *position, isCurrent bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

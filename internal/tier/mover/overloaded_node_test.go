@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -43,5 +44,26 @@ func TestAgeMovesWaitOnlyInABusyClusterWithoutAQuarterOfItsNodes(t *testing.T) {
 		if p.placement = placer.New(nodes); p.shouldDeferAgeMoves() != testCase.expected {
 			t.Errorf("%+v: the result differs", testCase)
 		}
+	}
+}
+
+func TestBacklogOfAgeMovesDrainsWithinTheirBudget(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(6)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	planner := c.nodes[0].planner
+	requireSuccess(t, planner.fetchTierAges(t.Context()))
+	c.advanceTime(2 * longHotAge.WarmAge)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	planner.mutex.Lock()
+	defer planner.jobGroup.Wait()
+	defer planner.mutex.Unlock()
+	planner.ageBudget = transferBudget{availableBytes: 1}
+	planner.newPassLocked(ctx, (*catalog.Part).IsLive).planMoves()
+	if len(planner.running) != 1 || planner.ageBudget.isExhausted() {
+		t.Errorf("move_count=%d and budget=%+v, expected one move and bytes for the next pass", len(planner.running), planner.ageBudget)
 	}
 }

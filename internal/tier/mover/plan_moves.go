@@ -20,6 +20,9 @@ const (
 	batchIndexResidency = 10 * time.Minute
 	// maxAgeJitter is about the interval between two merges, whose outputs all reach a tier's age at once.
 	maxAgeJitter = time.Minute
+	// Moves by age read whole objects. They get about twice a node's share at full load, or the rate at which their backlog
+	// would take ageBacklogTime, so that one from an outage does not compete with the recovery.
+	ageBytesPerNodeSecond, ageBacklogTime = 16 << 20, 3 * time.Minute
 )
 
 // planMoves starts moves in the order of urgency: repair, age and draining, eviction, third files, upload, refill, and
@@ -44,6 +47,8 @@ func (p *pass) planMoves() {
 	for _, entry := range diskParts {
 		p.planRequiredMove(entry)
 	}
+	p.ageBudget.replenish(p.startTime,
+		max(ageBytesPerNodeSecond*int64(len(p.placement.Nodes)), p.backlogBytes[reasonAge]/int64(ageBacklogTime.Seconds())))
 	p.planEvictions(diskParts)
 	p.planThirdFiles(diskParts)
 	p.planUploads(diskParts)
@@ -241,6 +246,11 @@ func (p *pass) getBudget(cause reason) *transferBudget {
 		return &p.rebalanceBudget
 	case reasonUpload:
 		return &p.uploadBudget
+	case reasonAge:
+		if len(p.compactions) > 0 {
+			return nil
+		}
+		return &p.ageBudget
 	default:
 		return nil
 	}

@@ -109,6 +109,7 @@ type planner struct {
 	estimator    pacing.Estimator
 
 	rebalanceBudget, uploadBudget transferBudget
+	ageBudget                     transferBudget
 	uploadFailure                 failure // Counts the consecutive failures of all uploads.
 	hasBucketJobFailed            bool    // Of the last job with usesBucket that has ended.
 	// downSince has the lease time at which this node has first seen each node down or lost.
