@@ -141,7 +141,7 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 func BenchmarkCoverageRound(b *testing.B) {
 	for _, f := range []fleet{
 		{name: "agents"},
-		{name: "agents_sixth_unaccounted", silentStride: 6},
+		{name: "agents_sixth_silent", silentStride: 6},
 		{name: "gateways", originsPerBatch: 200},
 		{name: "gateways_pod_churn", originsPerBatch: 200, podCount: 50_000},
 	} {
@@ -188,9 +188,9 @@ func (f fleet) measureRounds(b *testing.B, cluster *testCluster, cachedSnapshots
 }
 
 func (f fleet) runRound(b *testing.B, cluster *testCluster, snapshots []catalog.Snapshot) {
-	expectedUnaccountedCount := 0
+	expectedLaggingCount := 0
 	if f.silentStride != 0 {
-		expectedUnaccountedCount = model.SignalCount * fleetHostCount / f.silentStride
+		expectedLaggingCount = model.SignalCount * fleetHostCount / f.silentStride
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	var group sync.WaitGroup
@@ -207,9 +207,9 @@ func (f fleet) runRound(b *testing.B, cluster *testCluster, snapshots []catalog.
 		group.Go(func() {
 			coverages, err := cluster.services[request%fleetNodeCount].GetWindowCoverage(
 				b.Context(), snapshot, services, model.TimeRange{Start: end - int64(15*time.Minute), End: end})
-			silentCount, incompleteCount := 0, 0
+			laggingCount, incompleteCount := 0, 0
 			for _, coverage := range coverages {
-				silentCount += coverage.UnaccountedCount
+				laggingCount += coverage.LaggingCount
 				if !coverage.Complete {
 					incompleteCount += 1 + coverage.OmittedCount
 				}
@@ -219,8 +219,8 @@ func (f fleet) runRound(b *testing.B, cluster *testCluster, snapshots []catalog.
 				b.Error(err)
 			case services != nil && len(coverages) != 3*len(services):
 				b.Errorf("coverage has %d entries for %d services", len(coverages), len(services))
-			case services == nil && silentCount != expectedUnaccountedCount:
-				b.Errorf("coverage has %d unaccounted origins, expected %d", silentCount, expectedUnaccountedCount)
+			case services == nil && laggingCount != expectedLaggingCount:
+				b.Errorf("coverage has %d lagging origins, expected %d", laggingCount, expectedLaggingCount)
 			case services == nil && f.originsPerBatch > 0 && incompleteCount != 3*fleetServiceCount:
 				b.Errorf("coverage has %d incomplete signals, expected %d", incompleteCount, 3*fleetServiceCount)
 			}

@@ -117,7 +117,10 @@ func (c *epochClock) applyHosts(service *serviceStatus) {
 	members, hosts := service.instances, service.hosts
 	for index := range members {
 		if member := &members[index]; c.dependsOnHost(member) {
-			hosts[member.getHost()] = &member.hostStorage
+			if member.host = hosts[member.getHost()]; member.host == nil {
+				member.host = &member.hostStorage
+				hosts[member.getHost()] = member.host
+			}
 		}
 	}
 	if len(hosts) == 0 {
@@ -125,14 +128,21 @@ func (c *epochClock) applyHosts(service *serviceStatus) {
 	}
 	for index := range members {
 		member := &members[index]
-		if member.host = hosts[member.getHost()]; member.host != nil {
+		if member.host == nil {
+			member.host = hosts[member.getHost()]
+		}
+		if member.host != nil {
 			member.host.addInstance(member)
 		}
+	}
+	const minClearedHostCount = 256 // The time of clear follows the capacity, which a larger service can have set.
+	if len(hosts) >= minClearedHostCount {
+		clear(hosts)
 	}
 	for index := range members {
 		if member := &members[index]; member.host != nil {
 			c.applyHost(member)
-			delete(hosts, member.getHost()) // The time of clear follows the capacity, which a larger service has set.
+			delete(hosts, member.getHost())
 		}
 	}
 	for index := range members {

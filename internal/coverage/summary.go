@@ -57,6 +57,7 @@ func (c *epochClock) summarizeSignal(signal model.Signal, statuses []originStatu
 	}
 	summary := signalSummary{signal: signal, coveredTime: now.Time, deliveredTime: now.Time, measurableTime: now.Time}
 	var newestTime int64
+	keys := make([]originKey, 0, 64)
 	for index := range statuses {
 		status := &statuses[index]
 		summary.addAssumptions(status, now)
@@ -68,7 +69,7 @@ func (c *epochClock) summarizeSignal(signal model.Signal, statuses []originStatu
 			summary.measurableTime = min(summary.measurableTime, status.getDeliveredTime())
 		}
 		if status.state < stateCurrent || (isDetailed && !status.isFinal()) {
-			summary.origins = append(summary.origins, *status)
+			keys = append(keys, originKey{status.stopTime, index})
 			continue
 		}
 		summary.coveredTime = min(summary.coveredTime, status.coveredTime)
@@ -78,13 +79,33 @@ func (c *epochClock) summarizeSignal(signal model.Signal, statuses []originStatu
 		summary.measurableTime = max(summary.measurableTime, now.Time-int64(maxPipelineDelay))
 	}
 	summary.measurableTime = min(summary.measurableTime, newestTime)
-	slices.SortFunc(summary.origins, func(a, b originStatus) int {
-		if a.stopTime != b.stopTime || a.stopTime == 0 {
-			return cmp.Compare(a.stopTime, b.stopTime)
-		}
-		return strings.Compare(a.instance.name, b.instance.name)
-	})
+	summary.origins = sortOrigins(statuses, keys)
 	return summary
+}
+
+// originKey selects an originStatus, which is too large to move during a sort.
+type originKey struct {
+	stopTime int64
+	index    int
+}
+
+// sortOrigins returns a copy of the statuses that keys select. Those without a stopTime come first, and ascend by newestTime.
+func sortOrigins(statuses []originStatus, keys []originKey) []originStatus {
+	slices.SortFunc(keys, func(a, b originKey) int {
+		switch {
+		case a.stopTime != b.stopTime:
+			return cmp.Compare(a.stopTime, b.stopTime)
+		case a.stopTime == 0:
+			return cmp.Compare(statuses[a.index].newestTime, statuses[b.index].newestTime)
+		default:
+			return strings.Compare(statuses[a.index].instance.name, statuses[b.index].instance.name)
+		}
+	})
+	origins := make([]originStatus, len(keys))
+	for index, key := range keys {
+		origins[index] = statuses[key.index]
+	}
+	return origins
 }
 
 func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
@@ -109,8 +130,14 @@ func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
 type signalIndex struct {
 	overdue []*signalSummary // Also has those with a clockLead, and the first with each assumption.
 	timely  []*signalSummary // By ascending coveredTime.
+	// stalledTraces is the part of overdue that ListStalledTraces returns.
+	stalledTraces []*signalSummary
 	// lastEstimated is the first of timely with the highest estimatedTime, or nil.
 	lastEstimated *signalSummary
+}
+
+func (s *signalSummary) isStalled() bool {
+	return slices.ContainsFunc(s.origins, func(status originStatus) bool { return s.timelyCount == 0 || status.state == stateLagging })
 }
 
 func (v *partitionView) getSignalIndex() *signalIndex { return v.signals.Get(v.buildSignalIndex) }
@@ -127,6 +154,11 @@ func (v *partitionView) buildSignalIndex() *signalIndex {
 			}
 		}
 	})
+	for _, summary := range result.overdue {
+		if summary.signal == model.Traces && summary.isStalled() {
+			result.stalledTraces = append(result.stalledTraces, summary)
+		}
+	}
 	if step := v.step; step != nil { // The last step selects among the timely signals of all.
 		for _, summary := range result.timely {
 			*step.timely = append(*step.timely, new(*summary)) // The original retains the instances of its service.

@@ -23,6 +23,8 @@ type checkParameters struct {
 	Window     model.TimeRange `cbor:"1,keyasint"`
 	IsDetailed bool            `cbor:"2,keyasint,omitempty"`
 	Loss       windowLoss      `cbor:"3,keyasint"`
+	// SelectsStalledTraces restricts a request for all services as ListStalledTraces describes.
+	SelectsStalledTraces bool `cbor:"4,keyasint,omitempty"`
 }
 
 // GetWindowCoverage returns the coverage of window for each signal that each of services has sent, sorted by service
@@ -32,12 +34,24 @@ func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
 	parameters := checkParameters{Window: window, IsDetailed: len(services) > 0 && len(services) <= MaxDetailedServices}
-	parameters.Loss = s.findLoss(snapshot, window)
+	return s.checkServices(ctx, snapshot, services, parameters)
+}
+
+// ListStalledTraces is GetWindowCoverage for all services, but returns only the traces that have a lagging origin, or an
+// unaccounted one and no current one. While a shard is cut off, every signal can lag, and none is omitted.
+func (s *Service) ListStalledTraces(ctx context.Context, snapshot catalog.Snapshot, window model.TimeRange) ([]Coverage, error) {
+	return s.checkServices(ctx, snapshot, nil, checkParameters{Window: window, SelectsStalledTraces: !newClock(snapshot).Reported.IsStalled})
+}
+
+func (s *Service) checkServices(
+	ctx context.Context, snapshot catalog.Snapshot, services []string, parameters checkParameters,
+) ([]Coverage, error) {
+	parameters.Loss = s.findLoss(snapshot, parameters.Window)
 	responses, err := callPartitions(ctx, s, checkMethod, snapshot, services, parameters)
 	if err != nil {
 		return nil, err
 	}
-	return decodeCoverages(responses, window.End)
+	return decodeCoverages(responses, parameters.Window.End)
 }
 
 // handleCheck returns a sequence of a service and an encoded Coverage, both as byte strings.
@@ -79,6 +93,12 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 // visitIncomplete calls visit for each overdue signal, and for up to maxTimelySignals others that do not cover window. If
 // any of the others is estimated, it visits one that is.
 func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(summary *signalSummary, omittedCount int)) {
+	if parameters.SelectsStalledTraces {
+		for _, summary := range x.stalledTraces {
+			visit(summary, 0)
+		}
+		return
+	}
 	window, hasLoss := parameters.Window, parameters.Loss.StartTime != 0
 	for _, summary := range x.overdue {
 		visit(summary, 0)
@@ -156,6 +176,9 @@ func insertOrigin(origins []SourceProgress, status *originStatus) []SourceProgre
 		return origins
 	}
 	origin := SourceProgress{status.instance.name, status.instance.name[:status.instance.hostLength], status.newestTime}
+	if len(origins) == 0 || origin.Watermark > origins[len(origins)-1].Watermark {
+		return append(origins, origin)
+	}
 	index, _ := slices.BinarySearchFunc(origins, origin, func(a, b SourceProgress) int {
 		return cmp.Or(cmp.Compare(a.Watermark, b.Watermark), strings.Compare(a.Source, b.Source))
 	})

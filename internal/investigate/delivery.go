@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -20,15 +21,27 @@ func (a *coverageStage) loadProgress(ctx context.Context, services []string) (ma
 // convertCoverage returns the progress of those of services that have an incomplete signal in coverages.
 func convertCoverage(coverages []coverage.Coverage, services []string) map[string]detect.Progress {
 	result := map[string]detect.Progress{}
-	for _, signalCoverage := range coverages {
-		if !signalCoverage.Complete && slices.Contains(services, signalCoverage.Service) {
-			progress := result[signalCoverage.Service]
-			progress.IsIncomplete[signalCoverage.Signal] = true
-			progress.DeliveredThrough[signalCoverage.Signal] = signalCoverage.DeliveredThrough
-			result[signalCoverage.Service] = progress
+	for _, service := range services {
+		for _, signalCoverage := range findServiceCoverage(coverages, service) {
+			if !signalCoverage.Complete {
+				progress := result[service]
+				progress.IsIncomplete[signalCoverage.Signal] = true
+				progress.DeliveredThrough[signalCoverage.Signal] = signalCoverage.DeliveredThrough
+				result[service] = progress
+			}
 		}
 	}
 	return result
+}
+
+// findServiceCoverage returns the entries of service in coverages, which are sorted by service.
+func findServiceCoverage(coverages []coverage.Coverage, service string) []coverage.Coverage {
+	start := sort.Search(len(coverages), func(index int) bool { return coverages[index].Service >= service })
+	end := start
+	for end < len(coverages) && coverages[end].Service == service {
+		end++
+	}
+	return coverages[start:end]
 }
 
 // removeUndeliveredCandidates returns those of candidates that no late record can refute. The degradation of the others is

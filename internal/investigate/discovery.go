@@ -167,7 +167,7 @@ func (a *screenStage) joinTraces(ctx context.Context, services []string, isSmall
 // traces. Newer ones cannot show that the scope calls them.
 func (a *screenStage) joinStalledTraces(ctx context.Context, isSmall bool) error {
 	const maxServiceCount, sampledNanos = 8, 10 * second
-	coverages, err := a.GetCoverage(ctx, a.snapshot, nil, a.windows.current)
+	coverages, err := a.ListStalledTraces(ctx, a.snapshot, a.windows.current)
 	coverages = slices.DeleteFunc(coverages, func(entry coverage.Coverage) bool {
 		hasStopped := entry.Status == coverage.StatusUnaccounted && entry.TimelyCount == 0 &&
 			entry.LastStopTime >= a.windows.current.Start-int64(coverage.StopHorizon)

@@ -38,6 +38,7 @@ type Engine struct {
 	rowCounts        *cache.Cache[xxh3.Uint128, rowsID]
 	findings         *cache.Cache[findingsKey, []findingsEntry]
 	examinedServices *prometheus.CounterVec
+	rateChanges      *cache.Cache[rateChangeKey, rateChange]
 	calleeHints      *cache.Cache[hintKey, calleeHint]
 }
 
@@ -49,6 +50,8 @@ type EngineOptions struct {
 	GetCoverage func(
 		ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 	) ([]coverage.Coverage, error)
+	// ListStalledTraces is that of coverage.Service. Default: GetCoverage for all services, which is a superset.
+	ListStalledTraces func(ctx context.Context, snapshot catalog.Snapshot, window model.TimeRange) ([]coverage.Coverage, error)
 	// Transport and ResolveSnapshot let steps run on the owners of the rollups. Without them every step is local.
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
@@ -58,15 +61,21 @@ type EngineOptions struct {
 }
 
 // NewEngine returns an Engine and registers its RPC handlers.
-func NewEngine(options EngineOptions) *Engine {
+func NewEngine(options EngineOptions) (e *Engine) {
 	cacheBytes := cmp.Or(options.CacheBytes, 128<<20)
-	e := &Engine{
+	if options.ListStalledTraces == nil {
+		options.ListStalledTraces = func(ctx context.Context, snapshot catalog.Snapshot, window model.TimeRange) ([]coverage.Coverage, error) {
+			return e.GetCoverage(ctx, snapshot, nil, window)
+		}
+	}
+	e = &Engine{
 		EngineOptions: options, stepDurations: newStepDurations(options.Registerer),
-		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/32),
+		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/16),
 		results:          cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
 		rowCounts:        cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
 		findings:         cache.New[findingsKey, []findingsEntry](cmp.Or(options.FindingsBytes, 128<<20)),
 		examinedServices: newExaminedServices(options.Registerer),
+		rateChanges:      cache.New[rateChangeKey, rateChange](cacheBytes / 32),
 		calleeHints:      cache.New[hintKey, calleeHint](cacheBytes / 32),
 	}
 	if e.Transport != nil {

@@ -115,6 +115,7 @@ func (e *Engine) ClearCaches() {
 	e.samples.Clear()
 	e.results.Clear()
 	e.rowCounts.Clear()
+	e.rateChanges.Clear()
 	e.calleeHints.Clear()
 	e.findings.Clear()
 }

@@ -202,6 +202,7 @@ func (r reader) divideTask(task servicesTask, avoidedNodeIDs ...model.NodeID) (p
 	}
 	for _, part := range parts {
 		part.Progress, part.Omitted = selectKeys(task.Progress, part.Services), selectKeys(task.Omitted, part.Services)
+		part.Stops = selectKeys(task.Stops, part.Services)
 	}
 	return parts
 }

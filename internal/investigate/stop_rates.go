@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
+	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -129,7 +131,17 @@ type rateChange struct {
 	fall, totalFall, noise float64
 }
 
-// measureRateChange counts requests, or without any logs or else points. Without an earlier record, all traffic can be missing.
+// rateChangeKey identifies all inputs of a rateChange, so that one serves every window and epoch with the same cells.
+type rateChangeKey struct {
+	tenant, service string
+	hosts           string // Of the stop, each after its length.
+	signal          model.Signal
+	earlierEnd      int64
+	later           model.TimeRange
+	version         rollup.Version
+}
+
+// measureRateChange compares the rate before a stop with that in later.
 func (r reader) measureRateChange(ctx context.Context, service string, task *stopTask, later model.TimeRange) (rateChange, error) {
 	end := model.FloorTime(task.Stop.Times.Start, task.getUnitNanos())
 	shareStart, lastStart := model.FloorTime(end-minComparisonNanos, minute), model.FloorTime(end-30*second, minute)
@@ -137,10 +149,30 @@ func (r reader) measureRateChange(ctx context.Context, service string, task *sto
 	earlier := slices.Concat(earliest, divideRange(model.TimeRange{Start: shareStart, End: lastStart}, 1),
 		divideRange(model.TimeRange{Start: lastStart, End: end}, 0))
 	grids := slices.Concat(earlier, divideRange(later, len(cellSteps)-1))
+	versions, err := r.Rollups.GetVersions(ctx, r.snapshot, []rollup.Partition{rollup.GetPartition(r.snapshot.Tenant, service)}, grids)
+	if err != nil {
+		return rateChange{}, err
+	}
+	var hosts []byte
+	for _, host := range task.Stop.Hosts {
+		hosts = wire.AppendBytes(hosts, host)
+	}
+	// service can be a substring of a whole response of coverage, which the cache must not retain.
+	key := rateChangeKey{r.snapshot.Tenant, strings.Clone(service), string(hosts), task.Signal, end, later, versions[0]}
+	return r.rateChanges.GetOrCompute(ctx, key, func(ctx context.Context) (rateChange, int64, error) {
+		change, err := r.readRateChange(ctx, service, task, grids, earliest.CountCells(), earlier.CountCells())
+		return change, int64(2*int(unsafe.Sizeof(key)) + len(service) + len(hosts)), err
+	})
+}
+
+// readRateChange counts requests, or without any logs or else points. Without an earlier record, all traffic can be missing.
+// The share is that of the cells of grids in [shareCell, stopCell).
+func (r reader) readRateChange(
+	ctx context.Context, service string, task *stopTask, grids summary.Grids, shareCell, stopCell int,
+) (rateChange, error) {
 	change := rateChange{earlierShare: 1, fall: 1, totalFall: 1}
 	request := rollup.Request{Services: []string{service}, Grids: grids, Tables: summary.Instances}
 	err := r.Rollups.Visit(ctx, r.snapshot, request, func(rollups *summary.Summary) error {
-		shareCell, stopCell := earliest.CountCells(), earlier.CountCells()
 		for _, signal := range coverage.MeasuredSignals[slices.Index(coverage.MeasuredSignals[:], task.Signal):] {
 			totals := sumInstances(rollups.Instances, grids, signal, func(*summary.Instance) bool { return true })
 			if firstCell := totals.findEarlierStart(shareCell, stopCell); firstCell < stopCell {

@@ -121,7 +121,7 @@ func (n *node) createServices() error {
 		Snapshots: n.control, Write: n.ingest.Write, Clock: n.control.Clock(), Registerer: n.registry,
 		ChooseCoordinator: n.control.ChooseSubstitute,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
-			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage,
+			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
 			FindingsBytes: n.getMemoryShare(symptomIndexPercent),
