@@ -116,3 +116,14 @@ func TestConcurrencyLimitDelaysNeitherBurstsNorWaitsForTheBucket(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedInvestigationPinsNoSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := NewService(ServiceOptions{Engine: &Engine{}}) // Without Snapshots, a pin would panic.
+		service.limits.isOverloaded = func() bool { return true }
+		service.limits.kinds = map[analysisKind]*concurrencyLimit{{"tenant", true}: {runningCount: 1, limit: 1}}
+		if _, err := service.Investigate(t.Context(), "tenant", Request{}); !model.HasCode(err, model.CodeRateLimited) {
+			t.Errorf("error=%v, expected a refusal", err)
+		}
+	})
+}

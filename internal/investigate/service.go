@@ -111,6 +111,17 @@ func (s *Service) coordinateInvestigation(
 	ctx, admittedRequest := admission.Start(ctx, admission.Investigation, tenant)
 	defer admittedRequest.Finish()
 	timer := s.startSteps()
+	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 && request.Snapshot == "" {
+		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))
+		defer cancel()
+		s.waitForCoverage(waitContext, tenant, request)
+	}
+	// The limit precedes the pin, so that a refusal costs no commit, and a wait does not age the snapshot.
+	finish, err := s.limits.startAnalysis(ctx, analysisKind{tenant, request.Service == ""})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { finish(err) }()
 	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
 	if err != nil {
 		return nil, err
@@ -137,14 +148,7 @@ func (s *Service) coordinateInvestigation(
 	return encodedMessage, err
 }
 
-func (s *Service) analyzeInTurn(
-	ctx context.Context, snapshot catalog.Snapshot, request Request,
-) (_ *report.Result, err error) {
-	finish, err := s.limits.startAnalysis(ctx, analysisKind{snapshot.Tenant, request.Service == ""})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { finish(err) }()
+func (s *Service) analyzeInTurn(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
 	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
 		return nil, err
 	}
@@ -159,11 +163,6 @@ func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Re
 	if request.Snapshot != "" {
 		snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, request.Snapshot)
 		return snapshot, cmp.Or(err, snapshot.CheckRules(catalog.ReadInvestigation))
-	}
-	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 {
-		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))
-		defer cancel()
-		s.waitForCoverage(waitContext, tenant, request)
 	}
 	return s.snapshots.Pin(ctx, tenant, nil)
 }
