@@ -114,6 +114,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 ## Alerts and incidents
 
 - [Rule evaluation](rule-evaluation.md)
+- [Incidents](incidents.md)
 
 ## Tests and measurements
 

@@ -212,10 +212,52 @@ paths:
   /api/v1/alertmanager:
     post:
       operationId: receiveAlerts
-      summary: Investigate the firing alerts of an Alertmanager webhook
+      summary: Add the alerts of an Alertmanager webhook to incidents, and return their IDs and investigations
       requestBody: {content: {application/json: {schema: {type: object, additionalProperties: true}}}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {type: object, additionalProperties: true}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/incidents:
+    get:
+      operationId: listIncidents
+      summary: List incidents, the newest first
+      parameters:
+        - {name: before, in: query, schema: {type: integer}, description: Selects lower IDs.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 50}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/IncidentList'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: createIncident
+      summary: Open an incident, with a title or a report
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IncidentUpdate'}}}}
+      responses:
+        '200': {description: The incident is durable., content: {application/json: {schema: {$ref: '#/components/schemas/Incident'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/incidents/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
+    get:
+      operationId: getIncident
+      summary: Get an incident, or the one into which it was merged
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Incident'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: updateIncident
+      summary: Change an incident. Its timeline keeps every change.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IncidentUpdate'}}}}
+      responses:
+        '200': {description: The change is durable., content: {application/json: {schema: {$ref: '#/components/schemas/Incident'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/incidents/{id}/markdown:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
+    get:
+      operationId: exportIncident
+      summary: Get one page with the impact, cause, timeline and links
+      responses:
+        '200': {description: Success., content: {text/markdown: {}}}
         default: {$ref: '#/components/responses/Error'}
   /api/v1/rule-files:
     get:
@@ -419,6 +461,97 @@ components:
       required: [error]
       properties:
         error: {$ref: '#/components/schemas/ErrorDetails'}
+    IncidentUpdate:
+      type: object
+      additionalProperties: false
+      properties:
+        title: {type: string, maxLength: 200}
+        note: {type: string, maxLength: 10000}
+        report: {type: string, maxLength: 200, description: "The ID of an investigation to add."}
+        confirmed_cause: {type: string, maxLength: 10000}
+        status: {type: string, enum: [open, closed]}
+        hold: {type: string, maxLength: 200, description: "How long to keep the snapshot of the findings, up to 30d. 0s ends the hold."}
+        author: {type: string, maxLength: 200}
+        request_id: {type: string, maxLength: 200, description: "A retry with the same value takes effect once."}
+    IncidentSummary:
+      type: object
+      additionalProperties: false
+      required: [id, title, status, created_at]
+      properties:
+        id: {type: integer}
+        title: {type: string}
+        status: {type: string, enum: [open, resolved, closed]}
+        created_at: {$ref: '#/components/schemas/Time'}
+        likely_cause: {type: string}
+        confirmed_cause: {type: string}
+    IncidentList:
+      type: object
+      additionalProperties: false
+      required: [incidents]
+      properties:
+        incidents: {type: array, items: {$ref: '#/components/schemas/IncidentSummary'}}
+    Incident:
+      type: object
+      additionalProperties: false
+      required: [id, title, status, created_at, alerts, reports, timeline]
+      properties:
+        id: {type: integer}
+        title: {type: string}
+        status: {type: string, enum: [open, resolved, closed]}
+        created_at: {$ref: '#/components/schemas/Time'}
+        likely_cause: {type: string}
+        confirmed_cause: {type: string}
+        alerts: {type: array, items: {$ref: '#/components/schemas/IncidentAlert'}}
+        reports: {type: array, items: {$ref: '#/components/schemas/IncidentReport'}}
+        findings: {$ref: '#/components/schemas/IncidentFindings'}
+        timeline: {type: array, items: {$ref: '#/components/schemas/IncidentEvent'}}
+        held_snapshot: {type: string}
+        held_until: {$ref: '#/components/schemas/Time'}
+    IncidentAlert:
+      type: object
+      additionalProperties: false
+      required: [name, labels, starts_at]
+      properties:
+        name: {type: string}
+        service: {type: string}
+        labels: {type: string}
+        summary: {type: string}
+        query: {type: string}
+        starts_at: {$ref: '#/components/schemas/Time'}
+        ends_at: {$ref: '#/components/schemas/Time'}
+    IncidentReport:
+      type: object
+      additionalProperties: false
+      required: [id, added_at, verdict]
+      properties:
+        id: {type: string}
+        added_at: {$ref: '#/components/schemas/Time'}
+        service: {type: string}
+        verdict: {$ref: '#/components/schemas/Verdict'}
+    IncidentFindings:
+      type: object
+      additionalProperties: false
+      required: [report, snapshot, summary]
+      properties:
+        report: {type: string}
+        snapshot: {type: string}
+        summary: {type: string}
+        current: {$ref: '#/components/schemas/Window'}
+        cause_service: {type: string}
+        probability: {type: number}
+        detail: {type: string}
+        other_causes: {type: array, items: {type: string}}
+        impact: {type: array, items: {type: string}}
+        gaps: {type: array, items: {type: string}}
+    IncidentEvent:
+      type: object
+      additionalProperties: false
+      required: [time, kind, text]
+      properties:
+        time: {$ref: '#/components/schemas/Time'}
+        kind: {type: string, enum: [finding, alert, note, cause, update]}
+        author: {type: string}
+        text: {type: string}
     RuleFile:
       type: object
       additionalProperties: false
@@ -676,7 +809,7 @@ components:
         unaccounted_count: {type: integer}
         earlier_share: {type: number, description: "The most that those had of the service's traffic, from 0 to 1."}
         missing_share: {type: number, description: "The most that they can still have, unless the demand or their share has risen."}
-        alerts: {type: array, items: {type: string}, description: "Names of firing alerts. Their conditions are not evaluated, so they exclude no_anomaly."}
+        alerts: {type: array, items: {type: string}, description: "Names of firing alerts. They exclude no_anomaly."}
     Coverage:
       type: object
       additionalProperties: false

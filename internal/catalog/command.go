@@ -48,6 +48,7 @@ type Command struct {
 	SetRuleFile    *RuleFile              `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`
+	ExtendPin      *ExtendPinCommand      `cbor:",omitempty"`
 	Release        *ReleaseCommand        `cbor:",omitempty"`
 	Hold           *Layout                `cbor:",omitempty"` // Retains its files for another RecentEpochLifetime.
 }

@@ -43,7 +43,8 @@ type tenantPins struct {
 	Count  int
 	Groups []pinGroup
 	// Creators has PinCommand.Creators by pinBatch.Index, for the batches that have any.
-	Creators map[uint64][]auth.KeyID `cbor:",omitempty"`
+	Creators   map[uint64][]auth.KeyID `cbor:",omitempty"`
+	Extensions []pinExtension          `cbor:",omitempty"` // Of live pins.
 }
 
 // findPin returns the indexes of the group and the batch of a live pin.
@@ -129,6 +130,7 @@ func (c *contents) releasePin(command *ReleaseCommand) error {
 			pins.Groups = slices.Delete(pins.Groups, groupIndex, groupIndex+1)
 		}
 		pins.Count--
+		pins.removeExtension(command.Pin, command.Ordinal)
 		c.setPins(tenant, pins)
 		return nil
 	}
@@ -158,17 +160,17 @@ func (c *contents) expirePins() {
 			pins.Groups[index].Deadline = c.LeaseTime + pins.Groups[index].Lease
 		}
 		hasOutdatedPins := c.predatesUpgrade(pins.Groups[0].Epoch)
-		pins.Groups = slices.DeleteFunc(pins.Groups, func(group pinGroup) bool {
+		pins.expireExtensions(c.LeaseTime)
+		for index := range pins.Groups {
+			group := &pins.Groups[index]
 			if c.LeaseTime < group.Deadline && (!hasOutdatedPins || !c.predatesUpgrade(group.Epoch)) {
-				return false
+				continue
 			}
-			for _, batch := range group.Batches {
-				pins.Count -= bits.OnesCount64(batch.Live)
-				delete(pins.Creators, batch.Index)
+			if group.Batches = pins.expireBatches(group.Batches); len(group.Batches) == 0 {
+				c.unpinEpoch(group.Epoch)
 			}
-			c.unpinEpoch(group.Epoch)
-			return true
-		})
+		}
+		pins.Groups = slices.DeleteFunc(pins.Groups, func(group pinGroup) bool { return len(group.Batches) == 0 })
 		c.setPins(tenant, pins)
 	}
 }
@@ -181,7 +183,7 @@ func (c *contents) predatesUpgrade(number model.EpochNumber) bool {
 func clonePins(pinsByTenant map[string]tenantPins) map[string]tenantPins {
 	clone := make(map[string]tenantPins, len(pinsByTenant))
 	for tenant, pins := range pinsByTenant {
-		clone[tenant] = tenantPins{pins.Count, slices.Clone(pins.Groups), maps.Clone(pins.Creators)}
+		clone[tenant] = tenantPins{pins.Count, slices.Clone(pins.Groups), maps.Clone(pins.Creators), slices.Clone(pins.Extensions)}
 	}
 	return clone
 }
@@ -234,7 +236,8 @@ func (s *State) ListSnapshots(tenant string, after SnapshotReference, limit int)
 				}
 				id := formatSnapshotID(s.Cluster.Secret, tenant, reference, s.getEpoch(group.Epoch))
 				snapshots = append(snapshots, Snapshot{
-					ID: id, Tenant: tenant, Epoch: s.getEpoch(group.Epoch), ExpiresAt: batch.ExpiresAt, Delay: batch.Delay,
+					ID: id, Tenant: tenant, Epoch: s.getEpoch(group.Epoch), Delay: batch.Delay,
+					ExpiresAt: pins.getExpiryTime(batch, reference.Ordinal),
 				})
 			}
 		}

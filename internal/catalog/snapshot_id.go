@@ -129,7 +129,7 @@ func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapsho
 	if groupIndex, batchIndex, exists := pins.findPin(reference.CatalogIndex, reference.Ordinal); exists {
 		group := &pins.Groups[groupIndex]
 		batch := &group.Batches[batchIndex]
-		return Snapshot{Epoch: s.getEpoch(group.Epoch), ExpiresAt: batch.ExpiresAt, Delay: batch.Delay}
+		return Snapshot{Epoch: s.getEpoch(group.Epoch), ExpiresAt: pins.getExpiryTime(*batch, reference.Ordinal), Delay: batch.Delay}
 	}
 	return Snapshot{}
 }

@@ -209,6 +209,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		c.confirmDeleted(command.ConfirmDeleted.Copies)
 	case command.Pin != nil:
 		result.PinCount, err = c.pinEpoch(command.Pin)
+	case command.ExtendPin != nil:
+		err = c.extendPin(command.ExtendPin)
 	case command.Release != nil:
 		err = c.releasePin(command.Release)
 	case command.Hold != nil:

@@ -38,7 +38,7 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(),
 		newLoadgenCommand(),
 		newInvestigateCommand(), newQueryCommand(), newSnapshotCommand(),
-		newChangesCommand(), newRulesCommand(), newOriginsCommand(), newAdminCommand(),
+		newChangesCommand(), newRulesCommand(), newIncidentsCommand(), newOriginsCommand(), newAdminCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(output)

@@ -42,7 +42,7 @@ func newDemoCommand() *cobra.Command {
 	d := &demo{}
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Start a local cluster, simulate a bad release and investigate it",
+		Short: "Start a local cluster, and follow a bad release from its alert to an exported incident",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			d.output, d.progress, d.startTime = command.OutOrStdout(), command.ErrOrStderr(), time.Now()
@@ -181,18 +181,30 @@ func (d *demo) runIncident(ctx context.Context, current, baseline client.Window)
 			func() error { return runner.WaitUntilLive(ctx) }); err != nil {
 			return err
 		}
+		var opened client.Incident
+		if err := d.runStep("Loading an alerting rule and waiting for its alert", func() (err error) {
+			opened, err = d.waitForAlert(ctx)
+			return err
+		}); err != nil {
+			return err
+		}
+		d.printProgress("%s has opened incident %d. %s", opened.Title, opened.ID, opened.Findings.Summary)
 		var result client.Investigation
 		request := client.InvestigationRequest{
 			Service: incident.SymptomService, Current: current, Baseline: baseline, MaxWait: "30s",
 		}
-		if err := d.runStep("Investigating "+request.Service+" once all sources cover the window", func() (err error) {
+		if err := d.runStep("Investigating "+request.Service+" against the traffic of 3 weeks ago", func() (err error) {
 			result, err = d.client.Investigate(ctx, request)
 			return err
 		}); err != nil {
 			return err
 		}
+		page, err := d.exportIncident(ctx, opened.ID, &result)
+		if err != nil {
+			return err
+		}
 		d.printProgress("Done\n")
-		d.printResult(result, incident)
+		d.printResult(result, incident, page)
 		if d.shouldExit {
 			stopLoad()
 		}
@@ -201,10 +213,11 @@ func (d *demo) runIncident(ctx context.Context, current, baseline client.Window)
 	return group.Wait()
 }
 
-func (d *demo) printResult(result client.Investigation, incident *loadgen.Incident) {
+func (d *demo) printResult(result client.Investigation, incident *loadgen.Incident, page string) {
 	printInvestigation(d.output, result)
 	fmt.Fprintln(d.output, "\nThe simulation's ground truth, which the store does not see:")
 	printIncident(d.output, incident)
+	fmt.Fprintf(d.output, "\nThe incident, as `epochstore incidents export` prints it:\n\n%s", page)
 	url := d.cluster.Nodes[0].URL
 	fmt.Fprintf(d.output, "\nReport: %s/#/investigations/%s\n", url, result.ID)
 	if !d.shouldExit {

@@ -58,6 +58,7 @@ type Tenant struct {
 	IngestBytesPerSecond ByteCount     `yaml:"ingest_bytes_per_second"`
 	Retention            time.Duration `yaml:"retention"`
 	MaxSnapshots         int           `yaml:"max_snapshots"`
+	MaxHeldSnapshots     int           `yaml:"max_held_snapshots"`
 	MaxSeries            int           `yaml:"max_series"`
 	MaxAttributes        int           `yaml:"max_attributes"`
 	MaxNestingDepth      int           `yaml:"max_nesting_depth"`
@@ -98,7 +99,7 @@ type MutualTLS struct {
 	CAFile  string `yaml:"ca_file"`
 }
 
-const defaultMaxSnapshots = 1_000_000
+const defaultMaxSnapshots, defaultMaxHeldSnapshots = 1_000_000, 20
 
 // Default returns the configuration of an empty file.
 func Default() Config {
@@ -160,5 +161,6 @@ func (c *Config) GetTenant(name string) Tenant {
 	}
 	tenant.Retention = cmp.Or(tenant.Retention, c.Tiers.Retention)
 	tenant.MaxSnapshots = cmp.Or(tenant.MaxSnapshots, defaultMaxSnapshots)
+	tenant.MaxHeldSnapshots = cmp.Or(tenant.MaxHeldSnapshots, defaultMaxHeldSnapshots)
 	return tenant
 }

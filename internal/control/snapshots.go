@@ -58,7 +58,8 @@ func (c *snapshotService) waitForEpoch(
 	})
 }
 
-// CheckCreator returns CodePermissionDenied if an API key other than that of ctx has created the pin id.
+// CheckCreator returns CodePermissionDenied if an API key other than that of ctx has created the pin id, or an
+// incident holds it.
 func (c *snapshotService) CheckCreator(ctx context.Context, tenant, id string) error {
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
 	if err == nil {
@@ -66,6 +67,9 @@ func (c *snapshotService) CheckCreator(ctx context.Context, tenant, id string) e
 	}
 	if err != nil {
 		return err
+	}
+	if c.state.IsPinExtended(tenant, reference) {
+		return model.Errorf(model.CodePermissionDenied, "an incident holds snapshot=%s; end that hold first", id)
 	}
 	if creator := c.state.GetPinCreator(tenant, reference); creator != 0 && creator != auth.GetKeyID(ctx) {
 		return model.Errorf(model.CodePermissionDenied,

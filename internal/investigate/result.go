@@ -21,7 +21,7 @@ func (a *reportStage) buildResult(
 		return nil, err
 	}
 	if len(a.request.Alerts) > 0 {
-		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts))
+		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts, formatNamedSymptom(a.request.Symptom)))
 	}
 	return (&report.Analysis{
 		SnapshotID: a.snapshot.ID, Scope: a.scope, Current: windows.Current, Baseline: windows.Baseline,

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/changeapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
+	"github.com/epochstore/epochstore/internal/api/incidentapi"
 	"github.com/epochstore/epochstore/internal/api/investigateapi"
 	"github.com/epochstore/epochstore/internal/api/jaegerapi"
 	"github.com/epochstore/epochstore/internal/api/lokiapi"
@@ -22,6 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/health"
+	"github.com/epochstore/epochstore/internal/incident"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/logql"
@@ -69,6 +71,7 @@ type services struct {
 	promQL         *promquery.Engine
 	logQL          *logql.Engine
 	ruler          *ruler.Service
+	incidents      *incident.Service
 }
 
 func (n *node) createServices() error {
@@ -181,6 +184,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 	coverageapi.Register(router.WithReadKind(catalog.ReadCoverage), n.coverage)
 	queryapi.Register(router.WithReadKind(catalog.ReadQuery), n.coverage.GetReadCoverage, n.queries)
 	promapi.Register(router.WithReadKind(catalog.ReadPromQL), n.promQL)
+	incidentapi.Register(router, n.incidents)
 	ruleapi.Register(router, n.ruler, n.promQL.GetParser())
 	lokiapi.Register(router.WithReadKind(catalog.ReadLogQL), n.logQL)
 	jaegerapi.Register(router.WithReadKind(catalog.ReadJaeger), n.queries)
@@ -214,8 +218,9 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
-	tasks.Go(func() { n.ruler.Run(ctx) })
 	tasks.Go(func() { n.investigations.RunIndexRefresh(ctx) })
+	tasks.Go(func() { n.ruler.Run(ctx, n.incidents.AnnotateAlerts) })
+	tasks.Go(func() { n.incidents.Run(ctx) })
 	// The catalog knows only the node ID, so an old copy of this directory would remove the running node's newer files.
 	for !n.host.IsBootAccepted() && ctx.Err() == nil {
 		_ = admission.Sleep(ctx, bootAcceptancePollInterval) // The loop checks ctx.

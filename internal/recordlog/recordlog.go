@@ -59,14 +59,21 @@ type Record struct {
 }
 
 // Append stores body as the successor of the record previous. It returns CodeConflict if that has one. After any other
-// error the record can have been stored.
-func (s *Store) Append(ctx context.Context, stream Stream, previous Cursor, body []byte) (Cursor, error) {
+// error the record can have been stored. Each of attachments is stored with it atomically, and is then the last record
+// of its own name.
+func (s *Store) Append(
+	ctx context.Context, stream Stream, previous Cursor, body []byte, attachments map[string][]byte,
+) (Cursor, error) {
 	next := Cursor{max(s.Clock.GetTime().UnixNano(), previous.Time+1), previous.generation, previous.sequence + 1}
 	for ; ; next.generation, next.sequence = next.generation+1, 1 {
 		request := stream.newRequest()
 		request.Session, request.Sequence = strconv.FormatUint(next.generation, 10), next.sequence
+		records := []*logspb.ResourceLogs{encodeRecord(stream.Name, next, body)}
+		for name, attachment := range attachments {
+			records = append(records, encodeRecord(name, next, attachment))
+		}
 		var err error
-		if request.Body, err = stream.encodeRecord(Record{next, body}); err != nil {
+		if request.Body, err = proto.Marshal(&logspb.LogsData{ResourceLogs: records}); err != nil {
 			return previous, err
 		}
 		result, err := s.Write(ctx, request)
@@ -100,17 +107,17 @@ func (s Stream) newRequest() ingest.Request {
 	return ingest.Request{Tenant: s.Tenant, Signal: model.Logs, Source: s.Name, IsDerived: true}
 }
 
-// encodeRecord makes the stream's name the service, by which parts are sorted and pruned.
-func (s Stream) encodeRecord(record Record) ([]byte, error) {
-	body := append(wire.AppendUvarints(nil, formatVersion, record.generation, record.sequence), s2.Encode(nil, record.Body)...)
-	return proto.Marshal(&logspb.LogsData{ResourceLogs: []*logspb.ResourceLogs{{
+// encodeRecord makes name the service, by which parts are sorted and pruned.
+func encodeRecord(name string, cursor Cursor, body []byte) *logspb.ResourceLogs {
+	body = append(wire.AppendUvarints(nil, formatVersion, cursor.generation, cursor.sequence), s2.Encode(nil, body)...)
+	return &logspb.ResourceLogs{
 		Resource: &resourcepb.Resource{Attributes: []*commonpb.KeyValue{{
-			Key: "service.name", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: s.Name}},
+			Key: "service.name", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: name}},
 		}}},
 		ScopeLogs: []*logspb.ScopeLogs{{LogRecords: []*logspb.LogRecord{{
-			TimeUnixNano: uint64(record.Time), Body: &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: body}},
+			TimeUnixNano: uint64(cursor.Time), Body: &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: body}},
 		}}}},
-	}}})
+	}
 }
 
 // Sync waits until reads on this node include every record that stream had at the call.

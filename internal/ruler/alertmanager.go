@@ -1,12 +1,13 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	commonconfig "github.com/prometheus/common/config"
@@ -72,24 +73,38 @@ func (s *alertSender) run(ctx context.Context) {
 	s.manager.Run(targets)
 }
 
-// send queues notifications without waiting.
-func (s *alertSender) send(tenant string, notifications []Notification, now time.Time) {
+// getTenantLabel returns "" for the default tenant.
+func getTenantLabel(tenant string) string {
 	if tenant == auth.DefaultTenant {
-		tenant = ""
+		return ""
 	}
-	alerts := make([]*notifier.Alert, len(notifications))
+	return tenant
+}
+
+// FormatLink returns the URL of a view of the web UI, on this node unless an external URL is configured.
+func (s *Service) FormatLink(tenant, view string, parameters url.Values) string {
+	base, allParameters := s.sender.externalURL.String(), url.Values{}
+	if self := s.options.Control.State().GetNode(s.options.Control.Self().ID); base == "" && self != nil {
+		base = self.URL
+	}
+	if maps.Copy(allParameters, parameters); getTenantLabel(tenant) != "" {
+		allParameters.Set("tenant", tenant)
+	}
+	return strings.TrimSuffix(base+"/#/"+view+"?"+allParameters.Encode(), "?")
+}
+
+// queueAlerts sends notifications to the Alertmanagers without waiting.
+func (s *Service) queueAlerts(tenant string, notifications []Notification) {
+	alerts, expiry := make([]*notifier.Alert, len(notifications)), s.getTime().Add(4*ResendInterval)
 	for index, source := range notifications {
 		alerts[index] = &notifier.Alert{
-			Labels:      labels.NewBuilder(labels.FromMap(source.Labels)).Set(TenantLabel, tenant).Labels(),
-			Annotations: labels.FromMap(source.Annotations), StartsAt: source.StartsAt, EndsAt: source.EndsAt,
+			Labels:      labels.NewBuilder(labels.FromMap(source.Labels)).Set(TenantLabel, getTenantLabel(tenant)).Labels(),
+			Annotations: labels.FromMap(source.Annotations), StartsAt: source.StartsAt, EndsAt: cmp.Or(source.EndsAt, expiry),
+			GeneratorURL: s.FormatLink(tenant, "alerts", url.Values{"search": {source.Labels[labels.AlertName]}}),
 		}
-		if source.EndsAt.IsZero() {
-			alerts[index].EndsAt = now.Add(4 * ResendInterval)
-		}
-		if s.externalURL.Host != "" {
-			alerts[index].GeneratorURL = s.externalURL.String() + "/#/alerts?" +
-				url.Values{"search": {source.Labels[labels.AlertName]}, "tenant": {tenant}}.Encode()
+		if source.Query == "" {
+			alerts[index].GeneratorURL = s.FormatLink(tenant, "services", nil)
 		}
 	}
-	s.manager.Send(alerts...)
+	s.sender.manager.Send(alerts...)
 }

@@ -102,8 +102,7 @@ func (w *inputWait) checkResults(result *inputs, source *group, current *progres
 	if current == nil {
 		return false
 	}
-	cuts, position := result.snapshot.Epoch.Cuts, current.position
-	if !current.next.Before(w.time) && int(position.Shard) < len(cuts) && cuts[position.Shard] >= position.Index {
+	if !current.next.Before(w.time) && result.snapshot.Epoch.Cuts.GetIndex(current.position.Shard) >= current.position.Index {
 		result.addLateOrigins(current.lateOrigins)
 		return true
 	}

@@ -50,15 +50,16 @@ func (s *groupState) listNotifications() (notifications []Notification) {
 // sendAlerts sends the group's alerts at each change and ResendInterval, until alertsChanged is closed. It does so
 // also while the group cannot be evaluated, so that a fault of the store resolves no alert.
 func (r *runner) sendAlerts(ctx context.Context) {
+	delivery, delay := r.NewDelivery(r.group.Load().tenant, r.annotate), ResendInterval
 	for isOpen := true; isOpen; {
 		select {
 		case _, isOpen = <-r.alertsChanged:
-		case <-time.After(ResendInterval):
+		case <-time.After(delay):
 		}
 		// A node that has been cut off for longer would contradict the group's new owner without end.
 		current, last := r.group.Load(), r.progress.Load()
 		if isOpen && ctx.Err() == nil && last.state != nil && r.getTime().Sub(last.advancedAt) < current.Interval+maxBacklog {
-			r.sender.send(current.tenant, last.state.listNotifications(), r.getTime())
+			delay = delivery.Send(ctx, last.state.listNotifications())
 		}
 	}
 }

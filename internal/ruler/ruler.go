@@ -9,10 +9,8 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,12 +20,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/logql"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/recordlog"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -58,6 +54,7 @@ type Options struct {
 type Service struct {
 	options   Options
 	sender    *alertSender
+	annotate  Annotator
 	coverages *cache.Cache[coverageKey, []coverage.Coverage]
 	ruleSets  ruleSetCache
 
@@ -95,7 +92,8 @@ func NewService(options Options) (*Service, error) {
 func (s *Service) getTime() time.Time { return s.options.Control.Clock().GetTime() }
 
 // Run evaluates rules until ctx ends.
-func (s *Service) Run(ctx context.Context) {
+func (s *Service) Run(ctx context.Context, annotate Annotator) {
+	s.annotate = annotate
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.sender.run(ctx) })
@@ -104,32 +102,11 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// chooseOwner returns the healthiest of nodes with the highest rendezvous hash of key.
-func chooseOwner(nodes []*catalog.Node, key string) model.Peer {
-	if len(nodes) == 0 {
-		return model.Peer{}
-	}
-	getHealth := func(node *catalog.Node) int {
-		switch {
-		case !node.Up:
-			return 0
-		case node.Lost || node.IsDegraded():
-			return 1
-		default:
-			return 2
-		}
-	}
-	return slices.MaxFunc(nodes, func(a, b *catalog.Node) int {
-		return cmp.Or(cmp.Compare(getHealth(a), getHealth(b)),
-			cmp.Compare(a.ID.ComputeRendezvousHash([]byte(key)), b.ID.ComputeRendezvousHash([]byte(key))))
-	}).Peer
-}
-
 // reconcileRunners starts, updates and stops runners according to the catalog.
 func (s *Service) reconcileRunners(ctx context.Context, tasks *sync.WaitGroup) {
 	sets, nodes := s.getRuleSets(), s.options.Control.State().ListNodes()
 	isOwned := func(current *group) bool {
-		return chooseOwner(nodes, current.placementKey).ID == s.options.Control.Self().ID
+		return recordlog.ChooseOwner(nodes, current.placementKey).ID == s.options.Control.Self().ID
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -213,7 +213,7 @@ func (r *runner) loadState(ctx context.Context, current *group) error {
 func (r *runner) commitState(ctx context.Context, current *group, state *groupState, origins []lateOrigin) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	if r.cursor, err = r.options.Log.Append(ctx, current.getStream(), r.cursor, wire.Marshal(state)); err != nil {
+	if r.cursor, err = r.options.Log.Append(ctx, current.getStream(), r.cursor, wire.Marshal(state), nil); err != nil {
 		return err
 	}
 	r.updateProgress(func(next *progress) { next.lateOrigins = origins })

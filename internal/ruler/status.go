@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/recordlog"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
@@ -83,7 +84,7 @@ func (s *Service) fetchStatuses(ctx context.Context, tenant string, set *ruleSet
 	defer cancel()
 	nodes, keysByOwner := s.options.Control.State().ListNodes(), map[model.Peer][]string{}
 	for _, current := range set.groups {
-		owner := chooseOwner(nodes, current.placementKey)
+		owner := recordlog.ChooseOwner(nodes, current.placementKey)
 		keysByOwner[owner] = append(keysByOwner[owner], current.key)
 	}
 	var calls sync.WaitGroup

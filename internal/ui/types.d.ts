@@ -117,6 +117,25 @@ interface Rule {
   state?: string;
   alerts?: RuleAlert[];
 }
+interface IncidentSummary {
+  id: number;
+  title: string;
+  status: string;
+  created_at: string;
+  likely_cause?: string;
+  confirmed_cause?: string;
+}
+interface Incident extends IncidentSummary {
+  alerts: { name: string; service?: string; labels: string; summary?: string; starts_at: string; ends_at?: string }[];
+  reports: { id: string; added_at: string; service?: string; verdict: string }[];
+  findings?: {
+    report: string; summary: string; probability?: number; detail?: string; other_causes?: string[]; impact?: string[];
+    gaps?: string[]; current: TimeWindow;
+  };
+  timeline: { time: string; kind: string; author?: string; text: string }[];
+  held_snapshot?: string;
+  held_until?: string;
+}
 interface RuleGroup { file: string; name: string; interval: number; incomplete?: boolean; rules: Rule[] }
 
 interface Step { time: number; middle: number; seconds: number }

@@ -171,15 +171,7 @@ func TestResultsEqualThoseOfPrometheusThroughFailovers(t *testing.T) {
 			t.Parallel()
 			cluster, store := startCluster(t, "rules: {max_wait: 0s}")
 			series := generateSeries(time.Now().Add(-time.Minute))
-			writeSeries(t, cluster.Nodes[0].URL+"/prometheus/api/v1/write", http.Header{
-				"X-Source-Id": {"recording"}, "X-Batch-Sequence": {"1"}, "X-Source-Closed": {"true"},
-				"X-Watermark": {fmt.Sprint(time.Now().UnixNano())},
-			}, series)
-			waittest.WaitUntil(t, waitTimeout, "an epoch has the series", func() bool {
-				var vector commonmodel.Vector
-				runQuery(t, store, "load", time.Now(), &vector)
-				return len(vector) > 0
-			})
+			writeRecording(t, cluster, store, series)
 			content, err := os.ReadFile(rulePath)
 			requireSuccess(t, err)
 			startTime := putRules(t, store, string(content)).UpdatedAt

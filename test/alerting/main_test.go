@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	commonmodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/epochstore/epochstore/client"
@@ -54,6 +55,19 @@ func writeSeries(t testing.TB, writeURL string, header http.Header, series []pro
 	requireSuccess(t, err)
 	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		return sendRequest(t, http.MethodPost, writeURL, header, snappy.Encode(nil, body), nil)
+	})
+}
+
+// writeRecording sends series as the only batch of their source, and waits until an epoch has them.
+func writeRecording(t *testing.T, cluster *devcluster.Cluster, store *client.Client, series []prompb.TimeSeries) {
+	writeSeries(t, cluster.Nodes[0].URL+"/prometheus/api/v1/write", http.Header{
+		"X-Source-Id": {"recording"}, "X-Batch-Sequence": {"1"}, "X-Source-Closed": {"true"},
+		"X-Watermark": {fmt.Sprint(time.Now().UnixNano())},
+	}, series)
+	waittest.WaitUntil(t, waitTimeout, "an epoch has the series", func() bool {
+		var vector commonmodel.Vector
+		runQuery(t, store, `count({job!=""})`, time.Now(), &vector)
+		return len(vector) > 0
 	})
 }
 

@@ -26,7 +26,7 @@ func TestDemoNamesInjectedReleaseWithEvidenceFromAllSignals(t *testing.T) {
 		t.Fatalf("the output has no injected release:\n%s", output)
 	}
 	requireSubstrings(t, output, "Verdict:  cause_found", "1. "+causeMatch[1],
-		"] metrics ", "] traces ", "] logs ", "/#/investigations/")
+		"] metrics ", "] traces ", "] logs ", "/#/investigations/", ": RequestsFailing in ", "## Timeline", "which is held until")
 }
 
 func waitForDescription(t *testing.T, directory string, previousPID int) (cluster devcluster.Cluster) {

@@ -67,8 +67,11 @@ func (c *secureCluster) storeOwnerData() ownerData {
 	c.postJSON("/api/v1/admin/compact", "")
 	data.snapshot = c.postJSON("/api/v1/snapshots", "").ID
 	data.investigation = c.postJSON("/api/v1/investigations", "{"+data.formatWindow(`"current": {%s}`)+"}").ID
+	c.expectStatus(call{method: http.MethodPost, path: "/api/v1/incidents", body: incidentBody, key: c.ownerKey}, http.StatusOK)
 	return data
 }
+
+const incidentBody = `{"title": "` + marker + `"}`
 
 func (d ownerData) formatWindow(format string) string {
 	return fmt.Sprintf(format,
@@ -100,6 +103,10 @@ func (d ownerData) buildRead(r route) call {
 		body = d.formatWindow(`{"signal": "logs", %s}`)
 	case pattern == "/api/v1/investigations" && r.method == http.MethodPost:
 		body = d.formatWindow(`{"current": {%s}}`)
+	case strings.HasPrefix(pattern, "/api/v1/incidents"):
+		if id = "1"; r.method != http.MethodGet {
+			body = map[string]string{http.MethodPost: `{"title": "a"}`, http.MethodPatch: `{"note": "a"}`}[r.method]
+		}
 	case r == ruleUploadRoute:
 		body = "groups: [{name: " + marker + ", rules: [{record: one, expr: vector(1), labels: {job: a}}]}]"
 	case pattern == "/api/v1/alertmanager":
@@ -120,6 +127,7 @@ var (
 	// routesWithoutSnapshot read no epoch that the client selects.
 	routesWithoutSnapshot = []string{
 		"buildinfo", "rules", "alerts", "snapshots", "alertmanager", "investigations", "rule-files", "rule-files/{name}",
+		"incidents", "incidents/{id}", "incidents/{id}/markdown",
 	}
 	// routesWithoutRecords return no text of any record.
 	routesWithoutRecords = []string{
@@ -147,7 +155,8 @@ func TestTenantsAreIsolated(t *testing.T) {
 			continue
 		}
 		read := data.buildRead(route)
-		isAddressedByID := strings.HasPrefix(route.pattern, "/api/v1/") && strings.Contains(route.pattern, "{id}")
+		isAddressedByID := strings.HasPrefix(route.pattern, "/api/v1/") && strings.Contains(route.pattern, "{id}") &&
+			!strings.Contains(route.pattern, "/incidents/") // Each tenant numbers its own.
 		withSnapshot := read
 		withSnapshot.key, withSnapshot.header = cluster.otherKey, http.Header{"X-Snapshot-Id": {data.snapshot}}
 		if !route.isAnyOf(routesWithoutSnapshot) || route == investigationRoute {
@@ -161,7 +170,7 @@ func TestTenantsAreIsolated(t *testing.T) {
 			cluster.expectStatus(read, http.StatusForbidden)
 			continue
 		}
-		if !strings.Contains(ownerResponse.responseBody, marker) && !route.isAnyOf(routesWithoutRecords) {
+		if !strings.Contains(ownerResponse.responseBody, marker) && !route.isAnyOf(routesWithoutRecords) && route != newIncidentRoute {
 			t.Errorf("%s %s did not return the owner's records: %.300s",
 				route.method, read.path, ownerResponse.responseBody)
 		}
@@ -186,6 +195,7 @@ func TestTenantsAreIsolated(t *testing.T) {
 
 var (
 	investigationRoute = route{http.MethodPost, "/api/v1/investigations"}
+	newIncidentRoute   = route{http.MethodPost, "/api/v1/incidents"}
 	ruleUploadRoute    = route{http.MethodPut, "/api/v1/rule-files/{name}"}
 )
 

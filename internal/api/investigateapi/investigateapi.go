@@ -38,7 +38,6 @@ func Register(router *api.Router, service *investigate.Service) {
 	handle("GET /api/v1/investigations", h.listInvestigations)
 	handle("GET /api/v1/investigations/{id}", h.getInvestigation)
 	handle("GET /api/v1/investigations/{id}/markdown", h.exportMarkdown)
-	handle("POST /api/v1/alertmanager", h.receiveAlerts)
 	router.Handle("GET /api/v1/services", api.ScopeRead, api.WriteError, h.getOverview)
 	router.Handle("GET /api/v1/services/names", api.ScopeRead, api.WriteError, h.listServiceNames)
 }

@@ -43,7 +43,11 @@ func formatClock(timeNanos int64) string {
 }
 
 // DescribeAlerts returns the gap of an investigation that the firing alerts with the given names have started.
-func DescribeAlerts(names []string) string {
+// symptom can be empty.
+func DescribeAlerts(names []string, symptom string) string {
+	if symptom != "" {
+		return "The firing alert " + formatList(names) + " was examined as a change of " + symptom + ", and not by its threshold."
+	}
 	return "The condition of the firing alert " + formatList(names) +
 		" was not evaluated. Name its metric or its records as the symptom to examine them."
 }

@@ -2,7 +2,6 @@ package report
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"strings"
@@ -40,21 +39,43 @@ func escapeControlCharacters(text string) string {
 	return escapedText.String()
 }
 
-// FormatMarkdown returns the report for a postmortem.
-func FormatMarkdown(result *Result) []byte {
-	var report bytes.Buffer
-	// writeLine escapes string arguments and writes times in RFC 3339.
-	writeLine := func(format string, arguments ...any) {
-		for index, argument := range arguments {
-			switch value := argument.(type) {
-			case string:
-				arguments[index] = escapeText(value)
-			case time.Time:
-				arguments[index] = value.Format(time.RFC3339Nano)
-			}
+// MarkdownWriter builds a document in which quoted text stays literal.
+type MarkdownWriter struct{ bytes.Buffer }
+
+// URL is the target of a link, for MarkdownWriter.WriteLine.
+type URL string
+
+var urlEscaper = strings.NewReplacer("(", "%28", ")", "%29", " ", "%20")
+
+// WriteLine escapes the arguments of the types string and URL, and writes times in UTC.
+func (w *MarkdownWriter) WriteLine(format string, arguments ...any) {
+	for index, argument := range arguments {
+		switch value := argument.(type) {
+		case string:
+			arguments[index] = escapeText(value)
+		case URL:
+			arguments[index] = urlEscaper.Replace(escapeControlCharacters(string(value)))
+		case time.Time:
+			arguments[index] = value.UTC().Format(time.RFC3339)
 		}
-		fmt.Fprintf(&report, format+"\n", arguments...)
 	}
+	fmt.Fprintf(w, format+"\n", arguments...)
+}
+
+// WriteList writes a section, unless items is empty.
+func (w *MarkdownWriter) WriteList(heading string, items []string) {
+	if len(items) > 0 {
+		w.WriteLine("\n## %s\n", heading)
+	}
+	for _, item := range items {
+		w.WriteLine("- %s", item)
+	}
+}
+
+// FormatMarkdown returns the report for a postmortem. The queries and rows of its evidence stay in the JSON.
+func FormatMarkdown(result *Result) []byte {
+	var report MarkdownWriter
+	writeLine := report.WriteLine
 	scopeName := result.Service
 	if scopeName == "" {
 		scopeName = "all services"
@@ -101,12 +122,7 @@ func FormatMarkdown(result *Result) []byte {
 				formatQuantity(figure.Current, figure.Unit))
 		}
 		for index, evidence := range cause.Evidence {
-			writeLine("\n**Evidence %d, %s.** %s\n\n```json", index+1, evidence.Signal, evidence.Summary)
-			// Compact JSON has no line break, so it cannot close the code block.
-			for _, line := range append([]json.RawMessage{evidence.Query}, evidence.Rows...) {
-				report.WriteString(escapeControlCharacters(string(line)) + "\n")
-			}
-			writeLine("```")
+			writeLine("\n**Evidence %d, %s.** %s", index+1, evidence.Signal, evidence.Summary)
 		}
 	}
 	if len(result.Observations) > 0 {
@@ -121,11 +137,9 @@ func FormatMarkdown(result *Result) []byte {
 	for _, candidate := range result.RuledOut {
 		writeLine("- %s (%s): %s", candidate.Service, candidate.Kind, candidate.Reason)
 	}
-	if len(result.Gaps) > 0 {
-		writeLine("\n## What could not be seen\n")
-	}
-	for _, gap := range result.Gaps {
-		writeLine("- %s", gap)
+	report.WriteList("What could not be seen", result.Gaps)
+	if len(result.Causes) > 0 {
+		writeLine("\n`epochstore investigate --json --id %s` prints the query and the rows of all evidence.", URL(result.ID))
 	}
 	return report.Bytes()
 }

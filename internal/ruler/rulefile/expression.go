@@ -36,7 +36,8 @@ type Expression struct {
 type Selector struct {
 	Signal   model.Signal
 	Matchers []*labels.Matcher
-	Window   time.Duration // How far before the evaluation time it can read.
+	Window   time.Duration    // How far before the evaluation time it can read.
+	Log      *syntax.LogQuery // Nil for metrics.
 }
 
 // GetRequiredValue returns the value of an equality matcher of the label name, or "".
@@ -77,7 +78,7 @@ func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error)
 	now := time.Now()
 	startMillis, _ := promql.FindMinMaxTime(&parser.EvalStmt{Expr: parsed, Start: now, End: now, LookbackDelta: LookbackDelta})
 	for _, matchers := range parser.ExtractSelectors(parsed) {
-		result.Selectors = append(result.Selectors, Selector{model.Metrics, matchers, max(now.Sub(time.UnixMilli(startMillis)), 0)})
+		result.Selectors = append(result.Selectors, Selector{model.Metrics, matchers, max(now.Sub(time.UnixMilli(startMillis)), 0), nil})
 	}
 	return result, nil
 }
@@ -98,9 +99,17 @@ func parseLogQL(text string, promQL parser.Parser) (result Expression, err error
 			return result, fmt.Errorf("%q is not a LogQL expression", name)
 		}
 		result.Selectors = append(result.Selectors,
-			Selector{model.Logs, aggregation.Log.Matchers, aggregation.Range + aggregation.Offset})
+			Selector{model.Logs, aggregation.Log.Matchers, aggregation.Range + aggregation.Offset, &aggregation.Log})
 	}
 	return result, err
+}
+
+// ParseExpression parses text as PromQL, or else as LogQL.
+func ParseExpression(text string, promQL parser.Parser) (Expression, error) {
+	if result, err := parsePromQL(text, promQL); err == nil {
+		return result, nil
+	}
+	return parseLogQL(text, promQL)
 }
 
 var parsersByLanguage = map[string]func(string, parser.Parser) (Expression, error){PromQL: parsePromQL, LogQL: parseLogQL}

@@ -8,7 +8,7 @@ import { createLiveBox } from "./loading.js";
 const maxRowCount = 200;
 
 /** @param {Record<string, string>} labels @returns {HTMLElement} All but the alert's name. */
-export function createLabelList(labels) {
+function createLabelList(labels) {
   const entries = Object.entries(labels).filter(([name]) => name !== "alertname");
   return createElement("code", {}, entries.map(([name, value]) => `${name}=${value}`).join(" "));
 }

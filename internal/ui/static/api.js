@@ -59,6 +59,13 @@ export async function fetchJSON(path, body) {
   return (await sendRequest(`api/v1/${path}`, { body })).json();
 }
 
+/** @param {string} path @param {string} fileName */
+export async function downloadFile(path, fileName) {
+  const href = URL.createObjectURL(await (await sendRequest(`api/v1/${path}`)).blob());
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
+}
+
 /**
  * Calls an endpoint under ui/, and throws an InputError if it rejects a field.
  * @param {string} path @param {RequestOptions} [options]

@@ -6,6 +6,7 @@ import { renderCoverage } from "./coverage.js";
 import { appendChild, createBox, createElement } from "./dom.js";
 import { renderExplorer } from "./explorer.js";
 import { capitalizeText } from "./format.js";
+import { renderIncident, renderIncidents } from "./incidents.js";
 import { renderInvestigations, renderNewInvestigation } from "./investigations.js";
 import { buildLink, getParameters } from "./links.js";
 import { renderReport } from "./report.js";
@@ -14,7 +15,8 @@ import { renderSnapshots } from "./snapshots.js";
 import { renderTrace } from "./trace.js";
 
 const navigationViews = [
-  "services", "alerts", "investigations", "logs", "traces", "metrics", "coverage", "snapshots", "cluster",
+  "services", "alerts", "incidents", "investigations", "logs", "traces", "metrics", "coverage", "snapshots",
+  "cluster",
 ];
 
 /** @param {string} view @param {string} id @param {ViewParameters} parameters @returns {Child} */
@@ -22,6 +24,7 @@ function renderView(view, id, parameters) {
   switch (view) {
     case "services": return renderServices(parameters);
     case "alerts": return renderAlerts(parameters);
+    case "incidents": return id ? renderIncident(id) : renderIncidents(parameters);
     case "investigate": return renderNewInvestigation(parameters);
     case "investigations": return id ? renderReport(id) : renderInvestigations(parameters);
     case "logs": case "metrics": return renderExplorer(view, parameters);

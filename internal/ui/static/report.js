@@ -1,10 +1,11 @@
-import { fetchJSON, sendRequest } from "./api.js";
+import { downloadFile, fetchJSON } from "./api.js";
 import {
   appendChild, createBadge, createBox, createButton, createCard, createElement, createLink, createNote, createSection,
   createTable, createToolbar,
 } from "./dom.js";
 import { createEvidence, loadServiceCharts } from "./evidence.js";
 import { formatAttributes, formatQuantity, formatSeconds, formatTime, formatWindow } from "./format.js";
+import { createIncidentPicker } from "./incidents.js";
 import { buildLink } from "./links.js";
 import { createAsyncBox } from "./loading.js";
 
@@ -108,14 +109,6 @@ function createGaps({ coverage, gaps }) {
     rows.length > 0 && createTable(["Service", "Signal", "Status", "Covered through", "Lag", "Sources"], rows));
 }
 
-/** @param {string} id */
-async function downloadMarkdown(id) {
-  const response = await sendRequest(`api/v1/investigations/${encodeURIComponent(id)}/markdown`);
-  const href = URL.createObjectURL(await response.blob());
-  createElement("a", { href, download: `investigation-${id}.md` }).click();
-  URL.revokeObjectURL(href);
-}
-
 /** @param {string} id @returns {Child} */
 export function renderReport(id) {
   return createAsyncBox(async () => {
@@ -131,9 +124,11 @@ export function renderReport(id) {
       createToolbar(`Investigation of ${service ?? "all services"}`, createBadge(report.verdict), createBox("spacer"),
         createLink(buildLink("coverage", { snapshot }), "Coverage"),
         createLink(buildLink("investigate", { service, ...current, ...baselineRange }), "Run again"),
-        createButton("Export Markdown", () => downloadMarkdown(id).catch(alert))),
+        createButton("Export Markdown", () =>
+          downloadFile(`investigations/${encodeURIComponent(id)}/markdown`, `investigation-${id}.md`).catch(alert))),
       createNote(`Current ${formatWindow(current)}`, hasBaseline && ` · baseline ${formatWindow(baseline)}`,
         ` · snapshot ${snapshot}`),
+      createIncidentPicker(id),
       report.verdict !== "cause_found" && createCard("", createElement("p", {}, report.summary),
         service && !causes?.length && createAsyncBox(() => loadServiceCharts(report, service))),
       createImpact(report),

@@ -1,0 +1,294 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/ruler"
+)
+
+// causeTimeout is the longest that the notification of a new alert waits for its investigation.
+const causeTimeout = 5 * time.Second
+
+// serviceLabels lists the alert labels that can name the service, in order of precedence.
+var serviceLabels = []string{"service", "service_name", "service.name", "app", "job"}
+
+var notifyMethod = method[notifyRequest, notifyResponse]{"incident.notify.1", (*tenantStore).recordNotification}
+
+type notifyRequest struct {
+	Observations   []observation
+	BaselineOffset string
+	KeyID          auth.KeyID
+	// NeedsReports makes the call wait for a report of each incident with a firing alert, and not only for causeTimeout.
+	NeedsReports bool
+}
+
+type notifyResponse struct {
+	IDs      []int           // Of each observation's incident before any merge, or zero.
+	Outcomes map[int]outcome // By those IDs.
+}
+
+type outcome struct {
+	ID        int
+	Report    string
+	Cause     string
+	IsPending bool // An investigation is running.
+}
+
+func (s *tenantStore) recordNotification(ctx context.Context, request notifyRequest) (notifyResponse, error) {
+	var ids []int
+	isAwaited := map[int]bool{}
+	if _, err := s.commit(ctx, func(_ context.Context, t *transaction) error {
+		ids = t.recordAlerts(request.Observations)
+		for index, id := range ids {
+			if id == 0 || !request.Observations[index].EndsAt.IsZero() {
+				continue
+			}
+			if current := t.active[id]; request.NeedsReports && current.Findings.Report == "" && !current.isDue(t.now) {
+				t.edit(current).DueAt = t.now // The sender retries a failure with its own backoff.
+			}
+			if current := t.active[id]; t.isChanged[id] && current.DueAt.Equal(t.now) {
+				current.BaselineOffset, current.PinCreator, isAwaited[id] = request.BaselineOffset, cmp.Or(request.KeyID, storeKeyID), true
+			}
+			isAwaited[id] = isAwaited[id] || request.NeedsReports
+		}
+		return nil
+	}); err != nil {
+		return notifyResponse{}, err
+	}
+	reports, err := s.awaitJobs(ctx, isAwaited, request.NeedsReports)
+	if err != nil {
+		return notifyResponse{}, err
+	}
+	response := notifyResponse{ids, map[int]outcome{}}
+	for _, id := range ids {
+		if _, exists := response.Outcomes[id]; id == 0 || exists {
+			continue
+		}
+		current, err := s.readState(ctx, id)
+		if err != nil {
+			return notifyResponse{}, err
+		}
+		response.Outcomes[id] = outcome{
+			ID: current.ID, Report: cmp.Or(reports[id], current.Findings.Report), Cause: current.describeCause(),
+			IsPending: current.isDue(s.getTime()),
+		}
+	}
+	return response, nil
+}
+
+// awaitJobs returns the IDs of the reports by incident. Unless needsReports is set, it ignores slow and failed jobs.
+func (s *tenantStore) awaitJobs(ctx context.Context, isAwaited map[int]bool, needsReports bool) (map[int]string, error) {
+	if !needsReports {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, causeTimeout)
+		defer cancel()
+	}
+	reports := map[int]string{}
+	for id, running := range s.startDueJobs() {
+		if !isAwaited[id] {
+			continue
+		}
+		err := admission.WaitForClose(ctx, running.done)
+		if err == nil {
+			err = running.err
+		}
+		if err == nil {
+			reports[id] = running.report.ID
+		} else if needsReports {
+			return nil, err
+		}
+	}
+	return reports, nil
+}
+
+// describeCause returns the annotation of a notification.
+func (s *state) describeCause() string {
+	switch {
+	case s.ConfirmedCause != "":
+		return "Confirmed: " + shortenText(s.ConfirmedCause, maxSummaryLength)
+	case s.Findings.CauseService != "":
+		return describeLikelyCause(s.Findings.IncidentFindings)
+	case s.Findings.Report != "":
+		return "No cause was found."
+	case s.InvestigatedAt.IsZero():
+		return "The investigation has not finished."
+	default:
+		return "The investigation failed."
+	}
+}
+
+func describeLikelyCause(source client.IncidentFindings) string {
+	if source.Probability == 0 { // A report that 0.4.0 stored has none.
+		return source.Summary
+	}
+	return fmt.Sprintf("%s (%.0f%% probable)", source.Summary, 100*source.Probability)
+}
+
+// AnnotateAlerts implements ruler.Annotator. An alert whose severity is none or info belongs to no incident.
+func (s *Service) AnnotateAlerts(
+	ctx context.Context, tenant string, alerts []ruler.Notification,
+) (annotations []map[string]string, isPending bool, _ error) {
+	var indexes []int
+	var selected []ruler.Notification
+	for index, alert := range alerts {
+		if severity := strings.ToLower(alert.Labels["severity"]); severity != "none" && severity != "info" {
+			indexes, selected = append(indexes, index), append(selected, alert)
+		}
+	}
+	if annotations = make([]map[string]string, len(alerts)); len(selected) == 0 {
+		return annotations, false, nil
+	}
+	observations, err := s.convertAlerts(ctx, tenant, selected, serviceLabels)
+	if err != nil {
+		return nil, false, err
+	}
+	response, err := notifyMethod.call(ctx, s, tenant, notifyRequest{Observations: observations})
+	byID := map[int]map[string]string{}
+	for id, result := range response.Outcomes {
+		byID[id] = map[string]string{
+			"cause": result.Cause, "incident_url": s.options.Ruler.FormatLink(tenant, fmt.Sprint("incidents/", result.ID), nil),
+		}
+		isPending = isPending || result.IsPending
+	}
+	for position, id := range response.IDs {
+		annotations[indexes[position]] = byID[id]
+	}
+	return annotations, isPending, err
+}
+
+// Webhook is a notification from Alertmanager.
+type Webhook struct {
+	Alerts                       []ruler.Notification
+	ServiceLabel, BaselineOffset string // Optional.
+}
+
+// Receipt has the incidents of a Webhook, and a report for each that has a firing alert.
+type Receipt struct {
+	Incidents      []int             `json:"incidents"`
+	Investigations []json.RawMessage `json:"investigations"`
+}
+
+// ReceiveWebhook returns once the reports are stored, so that Alertmanager repeats a notification that failed.
+func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Webhook) (Receipt, error) {
+	names, receipt := serviceLabels, Receipt{[]int{}, []json.RawMessage{}}
+	if webhook.ServiceLabel != "" {
+		names = []string{webhook.ServiceLabel}
+	}
+	observations, err := s.convertAlerts(ctx, tenant, webhook.Alerts, names)
+	if err != nil {
+		return receipt, err
+	}
+	slices.SortStableFunc(observations, func(a, b observation) int { return strings.Compare(a.Service, b.Service) })
+	if !s.isSupported() {
+		receipt.Investigations, err = s.investigateServices(ctx, tenant, observations, webhook.BaselineOffset)
+		return receipt, err
+	}
+	response, err := notifyMethod.call(ctx, s, tenant, notifyRequest{observations, webhook.BaselineOffset, auth.GetKeyID(ctx), true})
+	isListed := map[string]bool{}
+	for index := 0; index < len(response.IDs) && err == nil; index++ {
+		result := response.Outcomes[response.IDs[index]]
+		if result.ID != 0 && !slices.Contains(receipt.Incidents, result.ID) {
+			receipt.Incidents = append(receipt.Incidents, result.ID)
+		}
+		switch {
+		case !observations[index].EndsAt.IsZero() || isListed[result.Report]:
+		case result.Report == "":
+			err = model.Errorf(model.CodeUnavailable, "incident id=%d has no report yet", result.ID)
+		default:
+			var content json.RawMessage
+			content, err = s.options.Investigations.Results.Get(ctx, tenant, result.Report)
+			receipt.Investigations, isListed[result.Report] = append(receipt.Investigations, content), true
+		}
+	}
+	return receipt, err
+}
+
+// investigateServices serves a webhook before the upgrade to incidents is finalized.
+func (s *Service) investigateServices(
+	ctx context.Context, tenant string, observations []observation, baselineOffset string,
+) ([]json.RawMessage, error) {
+	namesByService := map[string][]string{}
+	for _, source := range observations {
+		if source.EndsAt.IsZero() {
+			namesByService[source.Service] = append(namesByService[source.Service], source.Name)
+		}
+	}
+	if len(namesByService) > maxOpenedCount {
+		namesByService = map[string][]string{"": slices.Concat(slices.Collect(maps.Values(namesByService))...)}
+	}
+	services, reports := slices.Sorted(maps.Keys(namesByService)), make([]json.RawMessage, len(namesByService))
+	return reports, admission.ForEach(ctx, len(services), len(services), func(ctx context.Context, index int) (err error) {
+		reports[index], err = s.options.Investigations.Investigate(ctx, tenant, investigate.Request{
+			Service: services[index], Alerts: listDistinct(namesByService[services[index]]), BaselineOffset: baselineOffset,
+		})
+		return err
+	})
+}
+
+const maxSummaryLength, maxQueryLength = 500, 2000
+
+// convertAlerts takes the service from the first of serviceLabels that an alert has.
+func (s *Service) convertAlerts(
+	ctx context.Context, tenant string, alerts []ruler.Notification, serviceLabels []string,
+) ([]observation, error) {
+	observations, now := make([]observation, len(alerts)), s.getTime()
+	// An alert of a rule keeps its fingerprint when Alertmanager sends it back.
+	ignoredLabels := slices.AppendSeq([]string{ruler.TenantLabel}, maps.Keys(s.options.Config.Rules.ExternalLabels))
+	isDescribed := map[alertKey]bool{}
+	for index, alert := range alerts {
+		source, identity := &observations[index], labels.NewBuilder(labels.FromMap(alert.Labels)).Del(ignoredLabels...)
+		source.Name, source.Fingerprint = shortenText(cmp.Or(alert.Labels[labels.AlertName], "unnamed"), maxTitleLength), uint32(identity.Labels().Hash())
+		for _, name := range serviceLabels {
+			source.Service = cmp.Or(source.Service, shortenText(alert.Labels[name], maxSummaryLength))
+		}
+		if source.StartsAt, source.EndsAt = alert.StartsAt.UTC(), alert.EndsAt.UTC(); source.StartsAt.Unix() <= 0 || source.StartsAt.After(now) {
+			source.StartsAt = now
+		}
+		if !source.EndsAt.IsZero() && (source.EndsAt.Unix() <= 0 || source.EndsAt.After(now)) {
+			source.EndsAt = now
+		}
+		if source.EndsAt.IsZero() && !isDescribed[source.getKey()] {
+			isDescribed[source.getKey()], source.Query = true, shortenText(strings.TrimSpace(alert.Query), maxQueryLength)
+			source.Labels = shortenText(identity.Del(labels.AlertName).Labels().String(), maxSummaryLength)
+			source.Summary = shortenText(cmp.Or(alert.Annotations["summary"], alert.Annotations["description"]), maxSummaryLength)
+		}
+	}
+	return observations, s.removeNamespaces(ctx, tenant, observations)
+}
+
+// removeNamespaces replaces each service that is the PromQL job of one, "namespace/service", by that service.
+// A job of remote write is itself the name of its service, with any slashes.
+func (s *Service) removeNamespaces(ctx context.Context, tenant string, observations []observation) error {
+	if !slices.ContainsFunc(observations, func(source observation) bool { return strings.Contains(source.Service, "/") }) {
+		return nil
+	}
+	snapshot, err := s.options.Control.ResolveSnapshot(ctx, tenant, "")
+	if err != nil {
+		return err
+	}
+	times := model.TimeRange{Start: snapshot.Epoch.SealedAt - int64(model.Day), End: snapshot.Epoch.SealedAt}
+	services, err := s.options.Investigations.ListServiceNames(ctx, snapshot, times)
+	for index := range observations {
+		for name, hasName := observations[index].Service, true; hasName; _, name, hasName = strings.Cut(name, "/") {
+			if slices.Contains(services, name) {
+				observations[index].Service = name
+				break
+			}
+		}
+	}
+	return err
+}

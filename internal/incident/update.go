@@ -1,0 +1,206 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	maxTitleLength, maxTextLength = 200, 10_000
+	// maxNoteBytes limits the entries of an incident when a note is added. Twice as much leaves room for other changes.
+	maxNoteBytes    = 512 << 10
+	maxHoldDuration = 30 * model.Day
+)
+
+var updateMethod = method[updateRequest, client.Incident]{"incident.update.1", (*tenantStore).updateIncident}
+
+type updateRequest struct {
+	client.IncidentUpdate
+	ID           int // Zero creates an incident.
+	HoldDuration time.Duration
+
+	report       *client.Investigation
+	heldSnapshot string
+}
+
+// Create opens an incident.
+func (s *Service) Create(ctx context.Context, tenant string, update client.IncidentUpdate) (client.Incident, error) {
+	return s.Update(ctx, tenant, 0, update)
+}
+
+// Update changes the incident with the positive id.
+func (s *Service) Update(ctx context.Context, tenant string, id int, update client.IncidentUpdate) (client.Incident, error) {
+	request := updateRequest{IncidentUpdate: update, ID: id}
+	if err := request.normalize(); err != nil {
+		return client.Incident{}, err
+	}
+	return updateMethod.call(ctx, s, tenant, request)
+}
+
+func (r *updateRequest) normalize() (err error) {
+	for _, field := range []struct {
+		name      string
+		text      *string
+		maxLength int
+	}{
+		{"title", &r.Title, maxTitleLength}, {"note", &r.Note, maxTextLength}, {"confirmed_cause", &r.ConfirmedCause, maxTextLength},
+		{"author", &r.Author, maxTitleLength}, {"request_id", &r.RequestID, maxTitleLength}, {"report", &r.Report, maxTitleLength},
+		{"status", &r.Status, maxTitleLength}, {"hold", &r.Hold, maxTitleLength},
+	} {
+		*field.text = strings.TrimSpace(strings.ReplaceAll(strings.TrimPrefix(*field.text, "\ufeff"), "\r\n", "\n"))
+		if length := utf8.RuneCountInString(*field.text); length > field.maxLength {
+			return model.Errorf(model.CodeInvalidArgument, "%s has length=%d, above the limit %d", field.name, length, field.maxLength)
+		}
+	}
+	r.HoldDuration, err = model.ParseDuration(cmp.Or(r.Hold, "0s"))
+	switch r.Status = strings.ToLower(r.Status); {
+	case err != nil || r.HoldDuration < 0 || r.HoldDuration > maxHoldDuration:
+		return model.Errorf(model.CodeInvalidArgument, "hold=%q is not a duration from 0s to 30d", r.Hold)
+	case r.Status != "" && r.Status != client.IncidentOpen && r.Status != client.IncidentClosed:
+		return model.Errorf(model.CodeInvalidArgument, "status=%q is neither open nor closed", r.Status)
+	case r.ID == 0 && r.Title+r.Report == "":
+		return model.Errorf(model.CodeInvalidArgument, "a new incident needs a title or a report")
+	case r.Title+r.Note+r.ConfirmedCause+r.Report+r.Status+r.Hold == "":
+		return model.Errorf(model.CodeInvalidArgument, "the update needs a title, note, report, confirmed_cause, status or hold")
+	default:
+		return nil
+	}
+}
+
+func (s *tenantStore) updateIncident(ctx context.Context, request updateRequest) (_ client.Incident, err error) {
+	if request.Report != "" {
+		if request.report, err = decodeReport(s.options.Investigations.Results.Get(ctx, s.tenant, request.Report)); err != nil {
+			return client.Incident{}, err
+		}
+	}
+	if request.Hold != "" {
+		if err := s.holdSnapshot(ctx, &request); err != nil {
+			return client.Incident{}, err
+		}
+	}
+	var updated *state
+	if _, err := s.commit(ctx, func(ctx context.Context, t *transaction) (err error) {
+		updated, err = s.applyUpdate(ctx, t, &request)
+		return err
+	}); err != nil {
+		return client.Incident{}, err
+	}
+	return s.describeWithHold(updated), nil
+}
+
+// holdSnapshot changes the catalog, and sets request.heldSnapshot. An incident keeps a snapshot that it already holds.
+func (s *tenantStore) holdSnapshot(ctx context.Context, request *updateRequest) (err error) {
+	current := &state{}
+	if request.ID != 0 {
+		if current, err = s.readState(ctx, request.ID); err != nil {
+			return err
+		}
+	}
+	if request.isAppliedTo(current) {
+		return nil
+	}
+	if err := request.checkLimits(current); err != nil {
+		return err
+	}
+	if current = current.clone(); request.report != nil {
+		current.addReport(request.report, true, time.Time{})
+	}
+	id := s.describeWithHold(current).HeldSnapshot
+	if request.HoldDuration > 0 {
+		id = cmp.Or(id, current.Findings.Snapshot)
+		if request.heldSnapshot = id; id == "" {
+			return model.Errorf(model.CodeConflict, "the incident has no report whose snapshot it could hold")
+		}
+	} else if id == "" {
+		return nil
+	}
+	return s.options.Control.ExtendPin(ctx, s.tenant, id, request.HoldDuration, s.options.Config.GetTenant(s.tenant).MaxHeldSnapshots)
+}
+
+func (r *updateRequest) isAppliedTo(current *state) bool {
+	return r.RequestID != "" && slices.ContainsFunc(current.Entries, func(other entry) bool { return other.RequestID == r.RequestID })
+}
+
+func (r *updateRequest) checkLimits(current *state) error {
+	const entryOverheadBytes = 100
+	sizeBytes, limitBytes := len(r.Note)+len(r.ConfirmedCause), maxNoteBytes
+	for _, other := range current.Entries {
+		sizeBytes += entryOverheadBytes + len(other.Text) + len(other.Author) + len(other.RequestID)
+	}
+	if r.Note == "" {
+		limitBytes *= 2
+	}
+	if sizeBytes > limitBytes {
+		return model.Errorf(model.CodeTooLarge, "the timeline of incident id=%d would exceed limit_bytes=%d", current.ID, limitBytes)
+	}
+	if r.Report != "" && len(current.Reports) >= maxReportCount && !current.hasReport(r.Report) {
+		return model.Errorf(model.CodeTooLarge, "incident id=%d has reached the limit of %d reports", current.ID, maxReportCount)
+	}
+	return nil
+}
+
+func (s *tenantStore) applyUpdate(ctx context.Context, t *transaction, request *updateRequest) (current *state, err error) {
+	if request.ID != 0 {
+		current, err = s.resolveIncident(ctx, &t.version, request.ID)
+	} else if candidates := t.listActive(); slices.ContainsFunc(candidates, request.isAppliedTo) {
+		current = candidates[slices.IndexFunc(candidates, request.isAppliedTo)]
+	} else {
+		current = t.createIncident()
+	}
+	if err != nil || request.isAppliedTo(current) {
+		return current, err
+	}
+	if err := request.checkLimits(current); err != nil {
+		return nil, err
+	}
+	current = t.edit(current)
+	request.changeState(current, t.now)
+	return current, nil
+}
+
+// changeState also adds an entry for each change, so that of concurrent ones none is lost.
+func (r *updateRequest) changeState(current *state, now time.Time) {
+	addEntry := func(kind, text string) {
+		current.Entries = append(current.Entries, entry{client.IncidentEvent{Time: now, Kind: kind, Author: r.Author, Text: text}, r.RequestID})
+	}
+	if r.ID == 0 {
+		addEntry(kindUpdate, "Opened the incident.")
+	} else if r.Title != "" {
+		addEntry(kindUpdate, "Changed the title to: "+r.Title)
+	}
+	if r.report != nil {
+		current.addReport(r.report, true, now)
+		addEntry(kindUpdate, "Added a report on "+cmp.Or(r.report.Service, "all services")+".")
+	}
+	headline, _, _ := strings.Cut(current.Findings.Summary, ". ")
+	current.Title = cmp.Or(r.Title, current.Title, shortenText(headline, maxTitleLength))
+	if r.Note != "" {
+		addEntry(kindNote, r.Note)
+	}
+	if r.ConfirmedCause != "" {
+		current.ConfirmedCause = r.ConfirmedCause
+		addEntry(kindCause, "Confirmed the cause: "+r.ConfirmedCause)
+	}
+	if r.Hold != "" {
+		if current.HeldSnapshot = r.heldSnapshot; r.HoldDuration > 0 {
+			addEntry(kindUpdate, "Held the snapshot for "+r.Hold+".")
+		} else {
+			addEntry(kindUpdate, "Ended the hold on the snapshot.")
+		}
+	}
+	switch r.Status {
+	case client.IncidentClosed:
+		current.ClosedAt, current.DueAt = now, time.Time{}
+		addEntry(kindUpdate, "Closed the incident.")
+	case client.IncidentOpen:
+		current.ClosedAt = time.Time{}
+		addEntry(kindUpdate, "Reopened the incident.")
+	}
+}

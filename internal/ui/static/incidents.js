@@ -1,0 +1,136 @@
+import { downloadFile, fetchJSON, InputError, sendRequest } from "./api.js";
+import {
+  createBadge, createBox, createButton, createCard, createElement, createLink, createNote, createPager, createSection,
+  createTable, createToolbar,
+} from "./dom.js";
+import { formatQuantity, formatTime } from "./format.js";
+import { createField, createForm, createInput, createSelect } from "./forms.js";
+import { buildLink, formatParameters } from "./links.js";
+import { createAsyncBox, createLiveBox } from "./loading.js";
+
+const pageSize = 50;
+const authorStorageName = "author";
+
+/** @param {string} [before] @returns {Promise<IncidentSummary[]>} */
+async function fetchIncidents(before) {
+  /** @type {{incidents: IncidentSummary[]}} */
+  const { incidents } = await fetchJSON(`incidents${formatParameters({ before, limit: String(pageSize + 1) })}`);
+  return incidents;
+}
+
+/**
+ * Submitting the same values again, as after a timeout, changes nothing more.
+ * @param {Child[]} fields One named id selects the incident; without it, the form opens one.
+ * @param {string} submitLabel @param {Record<string, string>} [fixedValues] @returns {HTMLFormElement}
+ */
+function createUpdateForm(fields, submitLabel, fixedValues) {
+  let [requestID, lastText] = ["", ""];
+  return createForm(fields, submitLabel, async (values) => {
+    const { id, author = localStorage.getItem(authorStorageName) ?? "", ...changes } = { ...fixedValues, ...values };
+    if (!Object.values(changes).some(Boolean)) throw new InputError({ [id ? "note" : "title"]: "Enter a text." });
+    localStorage.setItem(authorStorageName, author);
+    const text = JSON.stringify(values);
+    if (text !== lastText) [requestID, lastText] = [crypto.getRandomValues(new Uint32Array(3)).join("-"), text];
+    const response = await sendRequest(id ? `api/v1/incidents/${encodeURIComponent(id)}` : "api/v1/incidents",
+      { method: id ? "PATCH" : "POST", body: { ...changes, author, request_id: requestID } });
+    return buildLink(`incidents/${(await response.json()).id}`);
+  });
+}
+
+/** @param {string} report @returns {HTMLElement} A form that adds the investigation to an incident. */
+export function createIncidentPicker(report) {
+  const details = createElement("details", {}, createElement("summary", {}, "Add to an incident"));
+  const loadForm = async () => {
+    const select = createSelect("id", {}, { "": "A new incident" });
+    select.append(...(await fetchIncidents()).filter(({ status }) => status !== "closed")
+      .map(({ id, title }) => new Option(`${id}: ${title.slice(0, 60)}`, String(id))));
+    return createUpdateForm([createField("Incident", select)], "Add the report", { report });
+  };
+  details.addEventListener("toggle", () => details.append(createAsyncBox(loadForm)), { once: true });
+  return details;
+}
+
+/** @param {ViewParameters} parameters @returns {Child} */
+export function renderIncidents({ before }) {
+  const loadList = async () => {
+    const incidents = await fetchIncidents(before);
+    const rows = incidents.slice(0, pageSize).map(({ id, title, status, created_at, likely_cause, confirmed_cause }) => [
+      formatTime(created_at), createLink(buildLink(`incidents/${id}`), `${id}: ${title}`), createBadge(status),
+      confirmed_cause ? [createBadge("confirmed"), ` ${confirmed_cause}`] : likely_cause?.split(". ")[0],
+    ]);
+    return createBox("card incidents",
+      createTable(["Opened", "Incident", "Status", "Cause"], rows, "There is no incident. A firing alert opens one."),
+      createPager({
+        "First page": before && buildLink("incidents"),
+        "Next page": incidents.length > pageSize && buildLink("incidents", { before: `${incidents[pageSize - 1].id}` }),
+      }));
+  };
+  return [
+    createToolbar("Incidents"), createUpdateForm([createField("Title", createInput("title", {}))], "Open an incident"),
+    createLiveBox(loadList),
+  ];
+}
+
+/** @param {string[] | undefined} sentences @returns {Child} */
+function createParagraphs(sentences) {
+  return sentences?.map((sentence) => createElement("p", {}, sentence));
+}
+
+/** @param {Incident} incident @returns {HTMLElement} */
+function createCause({ confirmed_cause, findings, held_snapshot, held_until }) {
+  return createCard("Cause",
+    confirmed_cause
+      ? createElement("p", {}, createBadge("confirmed"), " ", createElement("strong", {}, confirmed_cause))
+      : createNote("Nobody has confirmed a cause."),
+    findings && [
+      createElement("p", {}, findings.probability !== undefined &&
+        createBadge(`${formatQuantity(findings.probability, "ratio")} probable`), ` ${findings.summary}`),
+      findings.detail && createElement("pre", { className: "detail" }, findings.detail),
+      createLink(buildLink(`investigations/${encodeURIComponent(findings.report)}`), "Charts and evidence"),
+      createSection("Further causes", createParagraphs(findings.other_causes)),
+      createSection("What could not be seen", createParagraphs(findings.gaps)),
+    ],
+    held_until && createNote(
+      createLink(buildLink("logs", { snapshot: held_snapshot, ...findings?.current }), "The snapshot"),
+      ` is held until ${formatTime(held_until)}.`));
+}
+
+/** @param {string} id @returns {Promise<Child>} */
+async function loadIncident(id) {
+  /** @type {Incident} */
+  const incident = await fetchJSON(`incidents/${encodeURIComponent(id)}`);
+  const exportPage = () => downloadFile(`incidents/${incident.id}/markdown`, `incident-${incident.id}.md`).catch(alert);
+  const alerts = incident.alerts.map(({ name, service, starts_at, ends_at, summary, labels }) => [
+    formatTime(starts_at), name, service, createBadge(ends_at ? "resolved" : "firing"),
+    summary ?? createElement("code", {}, labels),
+  ]);
+  const reports = incident.reports.map((report) => [
+    createLink(buildLink(`investigations/${encodeURIComponent(report.id)}`), formatTime(report.added_at)),
+    report.service ?? "all", createBadge(report.verdict),
+  ]);
+  return createBox("incidents",
+    createToolbar(`Incident ${incident.id}: ${incident.title}`, createBadge(incident.status),
+      createButton("Export Markdown", exportPage)),
+    incident.findings?.impact &&
+      createBox("card impact", createSection("Impact", createParagraphs(incident.findings.impact))),
+    createCause(incident),
+    alerts.length > 0 && createCard("Alerts", createTable(["Since", "Alert", "Service", "State", "Summary"], alerts)),
+    reports.length > 0 && createCard("Reports", createTable(["Added", "Service", "Verdict"], reports)),
+    createCard("Timeline", incident.timeline.map(({ time, author, text }) => createBox("event",
+      createElement("time", { className: "muted" }, formatTime(time)),
+      createElement("span", {}, author && createElement("strong", {}, `${author}: `), text)))));
+}
+
+/** @param {string} id @returns {Child} The form is outside of the live box, whose refresh would discard a draft. */
+export function renderIncident(id) {
+  const fields = [
+    createField("Note", createInput("note", {})), createField("Confirmed cause", createInput("confirmed_cause", {})),
+    createBox("line-break"),
+    createField("Your name", createInput("author", { author: localStorage.getItem(authorStorageName) ?? "" })),
+    createField("Title", createInput("title", {}, "unchanged")),
+    createField("Hold the snapshot", createSelect("hold", {},
+      { "": "unchanged", "1d": "for 1 day", "7d": "for 7 days", "30d": "for 30 days", "0s": "no longer" })),
+    createField("Status", createSelect("status", {}, { "": "unchanged", open: "open", closed: "closed" })),
+  ];
+  return [createLiveBox(() => loadIncident(id)), createBox("card incidents", createUpdateForm(fields, "Update", { id }))];
+}

@@ -1,0 +1,54 @@
+package ui_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/loadgen"
+)
+
+func TestPeopleShareAnIncidentPage(t *testing.T) {
+	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	cause := sendIncident(t, client.Options{URLs: cluster.ListURLs()}, loadgen.ScenarioCanaryRelease, getPastWindow())
+	requireSuccess(t, store.Compact(t.Context()))
+	_, err := store.Call(t.Context(), http.MethodPost, "/api/v1/alertmanager", map[string]any{"alerts": []any{map[string]any{
+		"labels": map[string]string{"alertname": "RequestsFailing"}, "annotations": map[string]string{"summary": markup},
+	}}}, nil)
+	requireSuccess(t, err)
+
+	b := startBrowser(t, cluster.Nodes[0].URL)
+	b.open("incidents")
+	b.expectText("tr", cause.Service)
+	b.checkLayout("incidents")
+	b.followLink("td a", "1: RequestsFailing")
+	b.expectText(".impact", "requests")
+	b.submitForm("Update", map[string]string{"note": markup, "author": "on-call", "confirmed_cause": "The canary", "hold": "7d"})
+	b.expectText(".event", "on-call: "+markup)
+	b.expectText("p:has([data-value=confirmed])", "The canary")
+	b.expectText("main", "is held until")
+	b.expectCount("main img", 0)
+
+	b.waitUntil(`document.querySelector("[name=note]").value = "A draft"`)
+	_, err = store.UpdateIncident(t.Context(), 1, client.IncidentUpdate{Note: "Rolled back.", Author: "release team"})
+	requireSuccess(t, err)
+	b.clickElement("button", "Refresh")
+	b.expectText(".event", "release team: Rolled back.")
+	b.waitUntil(`document.querySelector("[name=note]").value === "A draft"`)
+	b.checkLayout("incident")
+	b.waitUntil(`(URL.createObjectURL = (blob) => { blob.text().then((text) => { window.exported = text; }); return "data:,"; },
+		HTMLAnchorElement.prototype.click = function () { if (!this.download) HTMLElement.prototype.click.call(this); })`)
+	b.clickElement("button", "Export Markdown")
+	b.waitUntil(`window.exported?.includes("**Confirmed:** The canary")`)
+
+	b.followLink("a", "Charts and evidence")
+	b.clickElement("summary", "Add to an incident")
+	b.submitForm("Add the report", map[string]string{"id": "1"})
+	b.expectText(".event", "on-call: Added a report")
+	b.submitForm("Update", map[string]string{"status": "closed"})
+	b.expectCount("[data-value=closed]", 1)
+	b.open("incidents")
+	b.submitForm("Open an incident", map[string]string{"title": "Refunds are slow"})
+	b.expectText("h1", "Incident 2: Refunds are slow")
+}
