@@ -56,3 +56,28 @@ Counting the merge rate per task has no test of its own.
 Question of run 6, on nine four-core nodes at 3/8 of the load: why do senders fall behind 70 s after a zone is destroyed, and what do the nodes
 do in the 2 minutes after a zone's return and after a restart? One machine cannot tell, because the suspected cost is that of the network.
 All metrics are kept every 10 s, and profiles every 20 s.
+
+| Run, with 75 users | Fault | Senders' lag, s | Investigations |
+|---|---|---|---|
+| 6: c81d467a | A zone is cut off for 3 minutes | 3, and under 1 after its return | 10 to 25 s each; normal 90 s after the return |
+| | All nodes restart | 28, caught up after 43 s | Normal after 100 s |
+| 7: with the new limit and leader transfers | A zone is destroyed; 7 minutes | 11, then at most 5 | p50 10 to 20 s; up to 12% fail in the first 2 minutes |
+
+The rising lag did not recur, so its cause remains an inference. Each lag in these runs was one node whose memtables were full: it had won 8 or 9 of
+36 elections, or its host withheld 1.5 of its 4 vCPUs. The six survivors got 13.7 cores, of which ingest took about 10.5.
+
+| Found | Change |
+|---|---|
+| A replica became an owner as soon as its gaps were filled, but only its newest view is complete. Running investigations caused 31 to 94 scans of rows at each change. | It reports itself ready 15 s later. |
+| The moves by age that had waited for the zone read 290 MB/s in the minute after its return, which is three cores of network. | They have a budget. |
+| Eleven leaders moved within 10 s of the return, and each successor decoded the whole unflushed log. | A transfer follows the group's last voter move, the successor's rollups and a flush. The placement itself already needs only 35 elections of an ideal 32, and was kept. |
+| 108 refusals a second each pinned and released a snapshot. | The limit precedes the pin. |
+
+**The wrong answers of `bench zone`** depend on the onset time, not on the load or the fault. Two onsets gave 0 wrong of 1,037, and a third 18 of 25 fleet-wide
+ones. There, a random log line with the word "release" preceded the onset by 6 s, and the faults that shared this trigger became one cause.
+**Its slow first minute** is the explanation step, which took 1.1 to 1.8 s in the first 30 s of run 6 and 0.3 to 0.5 s later, with empty caches and the search for changes.
+
+`slow_node_stalls_cluster` passed whole at c81d467a, with a p99 of 0.25 to 0.59 s beside the slow node, once the machine had the four free cores that it needs.
+
+Question of run 8, on 24 nodes at the full load: with the symptom index, do the rounds of 200, 1,000 users and the count of error logs meet their targets,
+and does the table of faults? A fleet-wide investigation waits for the slowest of 24 nodes and screens 4,000 dense services, which no smaller cluster shows.

@@ -36,3 +36,19 @@ sustained the overload, with almost no scan of rows. Giving the oldest every sec
 
 With 200 users, the minute after the return is still overloaded, with one scan of rows in the whole run. Here the returning nodes bring work but no
 cores, unlike a real zone; that explanation is not verified. Nothing has run at full load.
+
+## One signal of overload
+
+Four mechanisms reacted to timeouts: a limit after the first one, the workers' refusal after 25 s, its backoff, and the deadline. At the full load, the p50 was 15 to 60 s
+before they acted, and the deadline also ended analyses that waited for the bucket.
+
+| Option | Verdict |
+|---|---|
+| Limit by latency alone | Not built. It cannot tell a slow bucket from overload. |
+| Refuse at the limit | Not built. Clients without retries would fail in an overload that ends within seconds. |
+| Serve the newest request first | Not built. It starves some of a fixed number of clients. |
+| **Queue at a limit while any node reports waiting investigations** | Chosen. The signal travels with the rollups' readiness polls. Refusals begin after one wait of 10 s. |
+
+In the test's simulation of 2.1 times the capacity, every scoped request takes under 1 s, and the fleet-wide ones use the remaining capacity.
+On six nodes with about a tenth too little capacity, analyses took 4 to 10 s instead of 10 to 25 s, and almost none reached the deadline. Clients still saw a p50 of
+10 to 20 s, because they queue and retry: a limit adds no capacity.
