@@ -144,8 +144,8 @@ func (x *SeriesIndex) ListSeries(getDetail func(series []byte) Detail) (block.Di
 }
 
 // ListRuns returns the runs that getDetail selects, in no particular order. If the result has no scopes, ReadScopes
-// adds them.
-func (x *SeriesIndex) ListRuns(getDetail func(series []byte) Detail) (block.RunTable, error) {
+// adds them. The sorted services restrict the result, unless there are none.
+func (x *SeriesIndex) ListRuns(getDetail func(series []byte) Detail, services ...string) (block.RunTable, error) {
 	series, schemas, err := x.selectSchemas(getDetail)
 	if err != nil || len(schemas) == 0 {
 		return block.RunTable{}, err
@@ -155,7 +155,11 @@ func (x *SeriesIndex) ListRuns(getDetail func(series []byte) Detail) (block.RunT
 		maxRunCount += max(min(schema.spans.SizeBytes/minSpanBytes, len(x.blocks)*maxBlockRows),
 			len(schema.runs.Remaining())/minRunBytes)
 	}
-	decoder.Runs, err = make([]block.SeriesRun, 0, maxRunCount), decoder.readOrigins(openCompressed(&x.origins))
+	if err = decoder.readOrigins(openCompressed(&x.origins)); err == nil && len(services) > 0 {
+		decoder.selectServices(services)
+	} else {
+		decoder.Runs = make([]block.SeriesRun, 0, maxRunCount)
+	}
 	for index := 0; err == nil && index < len(schemas); index++ {
 		err = decoder.appendRuns(&schemas[index])
 	}
@@ -187,6 +191,31 @@ type runListDecoder struct {
 
 	blocks  []BlockInfo
 	origins []originRows
+	// isSelected, unless it is nil, has an element for each origin through the last selected one.
+	isSelected []bool
+}
+
+// selectServices sets d.isSelected, and removes the resources of other services, which a cached result would retain.
+func (d *runListDecoder) selectServices(services []string) {
+	selectedRows := make([][]ServiceRows, len(d.blocks))
+	for index := range d.blocks {
+		for _, rows := range d.blocks[index].Services {
+			if _, exists := slices.BinarySearch(services, rows.Service); exists {
+				selectedRows[index] = append(selectedRows[index], rows)
+			}
+		}
+	}
+	var resources pack.Interner
+	isSelected, end := make([]bool, len(d.origins)), 0
+	for index := range d.origins {
+		origin := &d.origins[index]
+		for _, rows := range selectedRows[origin.blockIndex] {
+			if rows.FirstRow <= int(origin.firstRow) && int(origin.firstRow) < rows.EndRow {
+				isSelected[index], end, origin.resource = true, index+1, resources.Intern(d.Resources.Get(origin.resource))
+			}
+		}
+	}
+	d.isSelected, d.Resources = isSelected[:end], resources.Dictionary
 }
 
 // The least sizes of an encoded span and run.
@@ -240,7 +269,10 @@ func (d *runListDecoder) appendRuns(schema *selectedSchema) error {
 			spans.Fail()
 			break
 		}
-		origin := d.origins[originIndex]
+		if d.isSelected != nil && originIndex >= uint64(len(d.isSelected)) {
+			break
+		}
+		origin, isSelected := d.origins[originIndex], d.isSelected == nil || d.isSelected[originIndex]
 		span := block.SeriesRun{Resource: origin.resource, Scope: origin.scope, Series: firstCode,
 			BlockIndex: origin.blockIndex, FirstRow: origin.firstRow + uint32(spans.ReadUvarint())}
 		span.RowCount = uint32(spans.ReadUvarint())
@@ -249,7 +281,9 @@ func (d *runListDecoder) appendRuns(schema *selectedSchema) error {
 			spans.Fail()
 			continue
 		case schema.detail == DetailSchema:
-			d.Runs = append(d.Runs, span)
+			if isSelected {
+				d.Runs = append(d.Runs, span)
+			}
 			continue
 		}
 		for run := span; span.RowCount > 0; run.FirstRow, span.RowCount = run.FirstRow+
@@ -260,7 +294,9 @@ func (d *runListDecoder) appendRuns(schema *selectedSchema) error {
 				runs.Fail()
 				return runs.Err()
 			}
-			d.Runs = append(d.Runs, run)
+			if isSelected {
+				d.Runs = append(d.Runs, run)
+			}
 		}
 	}
 	return cmp.Or(spans.Err(), runs.Err())

@@ -32,12 +32,34 @@ func checkSeriesIndex(t failer, reader *Reader, blocks []*block.Block) {
 			})
 			slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
 			checkRunKeys(t, decodedBlock, &table, detail)
+			checkServiceRuns(t, index, blockIndex, &table, detail)
 			checkRunValues(t, reader, decodedBlock, slices.Clone(table.Runs))
 			table.Scopes = block.Dictionary{}
 			checkNoError(t, reader.ReadScopes(t.Context(), &table))
 			slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
 			checkRunKeys(t, decodedBlock, &table, detail)
 		}
+	}
+}
+
+// checkServiceRuns requires that the runs of the services of a block, in order, are the sorted runs of whole.
+func checkServiceRuns(t failer, index *SeriesIndex, blockIndex int, whole *block.RunTable, detail Detail) {
+	expectedRuns := whole.Runs
+	for _, rows := range index.blocks[blockIndex].Services {
+		table, err := index.ListRuns(func([]byte) Detail { return detail }, rows.Service)
+		checkNoError(t, err)
+		table.Runs = slices.DeleteFunc(table.Runs, func(run block.SeriesRun) bool { return int(run.BlockIndex) != blockIndex })
+		slices.SortFunc(table.Runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
+		for _, run := range table.Runs {
+			resource, expected := table.Resources.Get(run.Resource), expectedRuns[0]
+			if run.Resource = expected.Resource; run != expected || !bytes.Equal(resource, whole.Resources.Get(run.Resource)) {
+				t.Fatalf("service=%q has run=%+v, expected %+v", rows.Service, run, expected)
+			}
+			expectedRuns = expectedRuns[1:]
+		}
+	}
+	if len(expectedRuns) > 0 {
+		t.Fatalf("no service has run=%+v", expectedRuns[0])
 	}
 }
 

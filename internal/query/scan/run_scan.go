@@ -104,7 +104,7 @@ func (s *runScan) getSelection(ctx context.Context, source *openedPart, reducesK
 			keysPartial, getDetail, err = s.ReduceKeys(index)
 		}
 		if err == nil {
-			table, err = index.ListRuns(getDetail)
+			table, err = index.ListRuns(getDetail, s.program.Services...)
 		}
 		if err == nil && s.NeedsScopes && table.Scopes.Len() == 0 {
 			s.FilterRuns(ctx, &table)
