@@ -34,6 +34,7 @@ type Command struct {
 	Place          *PlaceCommand          `cbor:",omitempty"`
 	AddShards      *AddShardsCommand      `cbor:",omitempty"`
 	FinishSplit    *FinishSplitCommand    `cbor:",omitempty"`
+	SetWeights     *Weights               `cbor:",omitempty"`
 	Degrade        *DegradeCommand        `cbor:",omitempty"`
 	Seal           *SealCommand           `cbor:",omitempty"`
 	Reserve        *ReserveCommand        `cbor:",omitempty"`

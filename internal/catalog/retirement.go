@@ -10,7 +10,6 @@ import (
 
 // Observations is what the catalog's leader knows beside the replicated state.
 type Observations struct {
-	HotCoreCount    int            `cbor:",omitempty"`           // Of the nodes that can get shards.
 	CatalogVoters   []model.NodeID `cbor:"1,keyasint,omitempty"` // Empty if unknown.
 	CatalogLearners []model.NodeID `cbor:"2,keyasint,omitempty"`
 	// Failures has the reason of each node that sends heartbeats, but whose replicas and copies must not count.

@@ -72,7 +72,8 @@ type scalars struct {
 	IndexedImportCount int         `cbor:",omitempty"` // Of the ImportedClusters that added no unindexed rows.
 
 	// AddedShardCounts has the count of each AddShardsCommand. An update replaces the slice.
-	AddedShardCounts []int `cbor:",omitempty"`
+	AddedShardCounts []int   `cbor:",omitempty"`
+	Weights          Weights `cbor:",omitzero"`
 
 	RollupManifests []RollupManifest `cbor:",omitempty"` // An update replaces the slice.
 	RuleFiles       []RuleFile       `cbor:",omitempty"` // An update replaces the slice.
@@ -179,6 +180,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.addShards(command.AddShards)
 	case command.FinishSplit != nil:
 		err = c.finishSplit(command.FinishSplit)
+	case command.SetWeights != nil:
+		c.Weights = *command.SetWeights
 	case command.Degrade != nil:
 		c.degradeNodes(command.Degrade)
 	case command.Seal != nil:

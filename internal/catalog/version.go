@@ -23,7 +23,10 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Pin != nil && len(c.Pin.Creators) > 0 || c.Recover != nil || c.Rollups != nil || c.Degrade != nil {
 		return model.Version050
 	}
-	if c.RestorePoint != nil || c.AddShards != nil || c.FinishSplit != nil || c.SetRuleFile != nil || c.ExtendPin != nil ||
+	if c.AddShards != nil || c.FinishSplit != nil || c.SetWeights != nil {
+		return model.Version050
+	}
+	if c.RestorePoint != nil || c.SetRuleFile != nil || c.ExtendPin != nil ||
 		c.Import != nil && (c.Import.Metadata != nil || c.Import.File != nil || c.Import.LostSince != 0) {
 		return model.Version050
 	}

@@ -43,10 +43,12 @@ type Options struct {
 	ReportDisk func() catalog.DiskUsage
 	// ReportLatencies returns what the leader compares between nodes. Without it, no node becomes degraded.
 	ReportLatencies func() outlier.Report
-	// ReportLoad is optional. Without it, every node leads an equal share of the shards.
+	// ReportLoad is optional. Without it, the cores of all nodes count as equally fast.
 	ReportLoad func() admission.Load
 	// IsCatchingUp delays the leaderships that this node gets for balance. Optional.
 	IsCatchingUp func() bool
+	// TakeShardBytes returns placement.LoadReport.ShardBytes. Optional.
+	TakeShardBytes func() map[model.ShardID]int64
 	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.
 	CheckFailure func() error
 	// IsDuplicate is the last value of SaveDuplicate. A duplicate takes its name from no member.

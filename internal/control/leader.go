@@ -32,7 +32,6 @@ type leader struct {
 	catalogMembers    []model.NodeID
 	catalogVoterCount atomic.Int64 // The length that catalogMembers should have.
 	zones             placement.ZoneMonitor
-	shedder           placement.LeaderShedder
 
 	// barrierSlot is held while a barrier commits. It guards confirmedBarrier, the number of the last that did.
 	barrierSlot      *semaphore.Weighted
@@ -42,12 +41,12 @@ type leader struct {
 	// retirementSlot is held from the check of a command that retires a node until its commit.
 	retirementSlot *semaphore.Weighted
 
-	mutex        sync.Mutex
-	heartbeats   map[model.NodeID]receivedHeartbeat
-	reports      map[model.ShardID]ShardReport // Received since the last seal.
-	fenced       fencedReports
-	refusals     refusalSet // Received since the last seal.
-	hotCoreCount int        // At the last seal.
+	mutex      sync.Mutex
+	heartbeats map[model.NodeID]receivedHeartbeat
+	reports    map[model.ShardID]ShardReport // Received since the last seal.
+	loads      placement.LoadMeter
+	fenced     fencedReports
+	refusals   refusalSet // Received since the last seal.
 	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
 	isSealedAsDown map[model.NodeID]bool
 	// committedSealTime is when the newest committed seal of this leader was built, at committedClusterTime.
@@ -65,7 +64,6 @@ type receivedHeartbeat struct {
 	failure      string
 	latencies    outlier.Report
 	load         admission.Load
-	coreCount    int
 	isCatchingUp bool
 	unreachable  []model.NodeID
 	retention    *catalog.RetentionPolicy
@@ -146,13 +144,15 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	defer l.mutex.Unlock()
 	previous := l.heartbeats[message.Node]
 	received := previous.advance(&message, time.Now())
-	received.catalogIndex, received.failure, received.coreCount = message.CatalogIndex, message.Failure, message.CoreCount
+	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
 	received.soundAt, received.retention, received.isCatchingUp = received.receivedAt, message.Retention, message.IsCatchingUp
 	received.latencies, received.unreachable, received.load = message.Latencies, message.Unreachable, message.Load
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
 	}
 	l.heartbeats[message.Node] = received
+	l.loads.AddReport(message.Node,
+		placement.LoadReport{CoreCount: message.CoreCount, WriteLoad: message.Load.Write, ShardBytes: message.ShardBytes})
 	l.refusals.addKeys(time.Now(), message.Refusals...)
 	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {
@@ -175,7 +175,6 @@ func (l *leader) observeLocked() catalog.Observations {
 		CatalogVoters: listPeerIDs(status.Voters), CatalogLearners: listPeerIDs(status.Learners),
 		Failures: map[model.NodeID]string{}, CatalogVoterCount: int(l.catalogVoterCount.Load()),
 	}
-	observations.HotCoreCount = l.hotCoreCount
 	for id, last := range l.heartbeats {
 		if last.failure != "" && time.Since(last.receivedAt) < 2*livenessTimeout { // Later the node is down.
 			observations.Failures[id] = last.failure
@@ -218,11 +217,7 @@ func (l *leader) buildSeal() *catalog.SealCommand {
 	l.sealedAt = now
 	clear(l.reports)
 	clear(l.isSealedAsDown)
-	l.hotCoreCount = 0
 	for _, node := range l.replica.state.ListNodes() {
-		if node.IsEligible(catalog.RoleHot) {
-			l.hotCoreCount += l.heartbeats[node.ID].coreCount
-		}
 		status := l.computeStatus(node, now)
 		l.isSealedAsDown[node.ID] = !status.Up
 		usageChange := max(status.Disk.UsedBytes-node.Disk.UsedBytes, node.Disk.UsedBytes-status.Disk.UsedBytes)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/placement"
@@ -60,9 +59,8 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 			options.MoveLimit--
 		}
 	}
-	writeLoads, meanLoad := l.measureLoads(nodes)
-	options.ShedCounts = l.shedder.UpdateShedCounts(admission.ComputeOverloads(writeLoads), options.Leaders, time.Now())
-	options.DelaysZoneRepair = l.zones.ShouldDelayRepair(meanLoad, time.Now())
+	options.Weights = l.updateWeights(ctx, nodes)
+	options.DelaysZoneRepair = l.zones.ShouldDelayRepair(l.computeMeanLoad(nodes), time.Now())
 	changes := map[model.ShardID][]model.NodeID{}
 	for index, desiredNodes := range placement.PlaceGroups(nodes, current, options) {
 		lacksInitialNodes := len(shards) == 0 && len(nodes) < cluster.InitialNodeCount
@@ -78,13 +76,25 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 	}
 }
 
-// measureLoads returns the write load of each node that can lead shards, and the mean of their whole loads.
-func (l *leader) measureLoads(nodes []*catalog.Node) (writeLoads map[model.NodeID]float64, meanLoad float64) {
-	writeLoads = map[model.NodeID]float64{}
+// updateWeights commits any change of the catalog's weights, and returns them.
+func (l *leader) updateWeights(ctx context.Context, nodes []*catalog.Node) catalog.Weights {
+	state := l.replica.state
+	l.mutex.Lock()
+	weights := l.loads.UpdateWeights(state.GetWeights(), nodes, state.GetShardCount(), time.Now())
+	l.mutex.Unlock()
+	if state.GetClusterVersion() >= model.Version050 && !weights.Equal(state.GetWeights()) {
+		l.propose(ctx, catalog.Command{SetWeights: &weights})
+	}
+	return state.GetWeights()
+}
+
+// computeMeanLoad returns the mean load of the nodes that can lead shards.
+func (l *leader) computeMeanLoad(nodes []*catalog.Node) float64 {
+	totalLoad, count := 0.0, 0
 	for _, node := range nodes {
-		if load := l.getHeartbeat(node.ID).load; node.IsEligible(catalog.RoleHot) && canLead(node) {
-			writeLoads[node.ID], meanLoad = load.Write, meanLoad+load.GetTotal()
+		if node.IsEligible(catalog.RoleHot) && canLead(node) {
+			totalLoad, count = totalLoad+l.getHeartbeat(node.ID).load.GetTotal(), count+1
 		}
 	}
-	return writeLoads, meanLoad / float64(max(len(writeLoads), 1))
+	return totalLoad / float64(max(count, 1))
 }

@@ -191,6 +191,7 @@ func (n *node) createControl() error {
 		EncodeShardSnapshot: func(shard model.ShardID, index uint64) []byte {
 			return n.shards.EncodeRecoverySnapshot(shard, index)
 		},
+		TakeShardBytes:  func() map[model.ShardID]int64 { return n.shards.TakeDecodedBytes() },
 		ReportDisk:      func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ReportLatencies: n.latencies.GetReport,
 		IsCatchingUp:    func() bool { return n.rollups.IsCatchingUp() },

@@ -12,13 +12,13 @@ import (
 type move struct {
 	groupIndex, memberIndex int
 	target                  *plannedNode
-	zoneGain                int // The decrease of the pairs of members that share a zone.
-	loadGain                int // Positive if the replica counts of the two nodes become closer.
+	zoneGain                int     // The decrease of the pairs of members that share a zone.
+	loadGain                float64 // Positive if the replicas per core of the two nodes become closer.
 }
 
 func compareMoves(a, b move) int {
 	// Among equal moves, that of a follower needs no election.
-	return cmp.Or(a.zoneGain-b.zoneGain, a.loadGain-b.loadGain, min(a.memberIndex, 1)-min(b.memberIndex, 1))
+	return cmp.Or(a.zoneGain-b.zoneGain, cmp.Compare(a.loadGain, b.loadGain), min(a.memberIndex, 1)-min(b.memberIndex, 1))
 }
 
 // moveReplicas makes the best moves, at most one per group, and reports whether none was possible. Each goes from the
@@ -52,7 +52,7 @@ func (p *planner) listMoves(groupIndex int) (moves []move) {
 			moves = append(moves, move{
 				groupIndex: groupIndex, memberIndex: memberIndex, target: target,
 				zoneGain: peers.countZonePeers(member) - peers.countZonePeers(target),
-				loadGain: member.replicaCount - target.replicaCount - 1,
+				loadGain: member.getReplicasPerCore(0) - target.getReplicasPerCore(1),
 			})
 		}
 	}
@@ -68,66 +68,90 @@ func (p *planner) adoptLeader(members group, leader model.NodeID) {
 	}
 }
 
-// leaderships has the groups that each node leads.
-type leaderships map[*plannedNode][]group
-
-// getWeight returns the number of groups of node, plus enough to make it shed shedCount of them although a difference
-// of one is balanced.
-func (l leaderships) getWeight(node *plannedNode) int {
-	return len(l[node]) + node.shedCount + min(node.shedCount, 1)
+// leadership is a group and the load of its leader.
+type leadership struct {
+	members group
+	load    float64
 }
 
-func (l leaderships) compareWeights(a, b *plannedNode) int { return l.getWeight(a) - l.getWeight(b) }
+// leaderships has the groups that each node leads, the lightest first.
+type leaderships map[*plannedNode][]leadership
 
-// balanceLeaders moves leaderships along chains of groups from a node to one with a lower weight.
+// getUtilization returns the load of node, plus addedLoad, for each unit of its capacity.
+func (l leaderships) getUtilization(node *plannedNode, addedLoad float64) float64 {
+	for _, led := range l[node] {
+		addedLoad += led.load
+	}
+	return addedLoad / node.capacity
+}
+
+// balanceLeaders moves leaderships along chains of groups to less utilized nodes. Each chain lowers the highest
+// utilization among the nodes that it changes, so the loop ends.
 func (p *planner) balanceLeaders(hasFinalMembers bool) {
+	var lightestFirst []leadership
+	for index, members := range p.groups {
+		if len(members) > 0 {
+			lightestFirst = append(lightestFirst, leadership{members, p.options.Weights.GetShardLoad(model.ShardID(index))})
+		}
+	}
+	slices.SortStableFunc(lightestFirst, func(a, b leadership) int { return cmp.Compare(a.load, b.load) })
 	for isChanged := true; isChanged; {
 		ledGroups := leaderships{}
-		for _, members := range p.groups {
-			if len(members) > 0 {
-				ledGroups[members[0]] = append(ledGroups[members[0]], members)
-			}
+		for _, led := range lightestFirst {
+			ledGroups[led.members[0]] = append(ledGroups[led.members[0]], led)
 		}
 		busiestFirst := slices.SortedStableFunc(slices.Values(p.candidates), func(a, b *plannedNode) int {
-			return ledGroups.compareWeights(b, a)
+			return cmp.Compare(ledGroups.getUtilization(b, 0), ledGroups.getUtilization(a, 0))
 		})
 		isChanged = slices.ContainsFunc(busiestFirst, func(node *plannedNode) bool {
-			return shiftLeadership(ledGroups, node, hasFinalMembers)
+			return ledGroups.shiftLeadership(node, hasFinalMembers)
 		})
 	}
 }
 
-// shiftLeadership moves one leadership of source to a node whose weight is at least two less. Each step of the chain
-// is an election, so it takes the shortest, to the node with the least weight. A change of the members could move a leader
+// shiftLeadership moves one leadership of source to a node that stays less utilized than source was. Each step of the
+// chain is an election, so it takes the shortest, to the least utilized node. A change of the members could move a leader
 // again, so until hasFinalMembers it makes only single steps that correct a larger difference.
-func shiftLeadership(ledGroups leaderships, source *plannedNode, hasFinalMembers bool) bool {
-	minDifference, maxStepCount := 3, 1
+func (l leaderships) shiftLeadership(source *plannedNode, hasFinalMembers bool) bool {
+	const minGainedLoad = 0.25 // A smaller gain is not worth an election.
+	limit, maxStepCount := l.getUtilization(source, -1-minGainedLoad), 1
 	if hasFinalMembers {
-		minDifference, maxStepCount = 2, math.MaxInt
+		limit, maxStepCount = l.getUtilization(source, -minGainedLoad), math.MaxInt
 	}
-	reachedThrough := map[*plannedNode]group{source: nil}
+	received := map[*plannedNode]leadership{source: {}}
+	getNewUtilization := func(node *plannedNode) float64 { return l.getUtilization(node, received[node].load) }
 	for frontier, stepCount := []*plannedNode{source}, 0; len(frontier) > 0 && stepCount <= maxStepCount; stepCount++ {
-		target := slices.MinFunc(frontier, ledGroups.compareWeights)
-		if ledGroups.compareWeights(source, target) >= minDifference {
+		target := slices.MinFunc(frontier, func(a, b *plannedNode) int {
+			return cmp.Compare(getNewUtilization(a), getNewUtilization(b))
+		})
+		if getNewUtilization(target) <= limit {
 			for target != source {
-				members := reachedThrough[target]
+				members := received[target].members
 				previousLeader := members[0]
 				members[slices.Index(members, target)], members[0] = previousLeader, target
 				target = previousLeader
 			}
 			return true
 		}
-		var nextFrontier []*plannedNode
-		for _, leader := range frontier {
-			for _, members := range ledGroups[leader] {
-				for _, member := range members {
-					if _, isReached := reachedThrough[member]; !isReached && member.isEligible {
-						reachedThrough[member], nextFrontier = members, append(nextFrontier, member)
-					}
+		frontier = l.extendChains(frontier, received, limit)
+	}
+	return false
+}
+
+// extendChains adds to received, and returns, the nodes to which those of frontier can pass a leadership without rising
+// above the utilization limit.
+func (l leaderships) extendChains(frontier []*plannedNode, received map[*plannedNode]leadership, limit float64) (next []*plannedNode) {
+	for _, leader := range frontier {
+		for _, led := range l[leader] {
+			if addedLoad := received[leader].load - led.load; addedLoad > 0 && l.getUtilization(leader, addedLoad) > limit {
+				continue
+			}
+			for _, member := range led.members {
+				if _, isReached := received[member]; !isReached && member.isEligible {
+					received[member], next = led, append(next, member)
 				}
 			}
 		}
-		frontier = nextFrontier
 	}
-	return false
+	return next
 }

@@ -22,19 +22,24 @@ type Options struct {
 	DelaysZoneRepair bool     // See ZoneMonitor.ShouldDelayRepair.
 	// Leaders has the elected leader of each group, which succeeds a preferred one that has failed. It is optional.
 	Leaders []model.NodeID
-	// ShedCounts has the number of groups by which a node should lead fewer than its share. See LeaderShedder.
-	ShedCounts map[model.NodeID]int
+	// Weights has the load of the group with each shard's index. It is optional.
+	Weights catalog.Weights
 }
 
 type plannedNode struct {
 	*catalog.Node
 	zoneIndex    int
 	replicaCount int
-	shedCount    int // See Options.ShedCounts.
-	isEligible   bool
-	mustLeave    bool
+	// Replicas follow only coreCount, because their moves are expensive. Leaderships also follow the speed in capacity.
+	coreCount, capacity float64
+	isEligible          bool
+	mustLeave           bool
 	// isInFailedZone is set if the node must leave only because it is lost together with its zone.
 	isInFailedZone bool
+}
+
+func (n *plannedNode) getReplicasPerCore(addedCount int) float64 {
+	return float64(n.replicaCount+addedCount) / n.coreCount
 }
 
 // group is the members of a Raft group, preferred leader first.
@@ -73,9 +78,10 @@ func PlaceGroups(nodes []*catalog.Node, groups [][]model.NodeID, options Options
 func newPlanner(nodes []*catalog.Node, groups [][]model.NodeID, options Options) *planner {
 	p, nodesByID := &planner{options: options, groups: make([]group, len(groups))}, map[model.NodeID]*plannedNode{}
 	for _, node := range nodes {
+		coreCount := float64(options.Weights.GetCoreCount(node.ID))
 		nodesByID[node.ID] = &plannedNode{
 			Node: node, isEligible: node.IsEligible(options.Role), mustLeave: !canStay(node, options.Role),
-			shedCount:      options.ShedCounts[node.ID],
+			coreCount: coreCount, capacity: coreCount * options.Weights.GetCoreSpeed(node.ID),
 			zoneIndex:      slices.IndexFunc(nodes, func(other *catalog.Node) bool { return other.Zone == node.Zone }),
 			isInFailedZone: node.Lost && !node.Draining && slices.Contains(options.FailedZones, node.Zone),
 		}
@@ -122,7 +128,7 @@ func (g group) countZonePeers(node *plannedNode) (count int) {
 
 // compareCosts orders nodes by their suitability as a member of g, best first.
 func (g group) compareCosts(a, b *plannedNode) int {
-	return cmp.Or(g.countZonePeers(a)-g.countZonePeers(b), a.replicaCount-b.replicaCount)
+	return cmp.Or(g.countZonePeers(a)-g.countZonePeers(b), cmp.Compare(a.getReplicasPerCore(1), b.getReplicasPerCore(1)))
 }
 
 func (g group) omitMembers(isOmitted func(*plannedNode) bool) group {

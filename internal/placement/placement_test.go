@@ -36,7 +36,7 @@ type simulation struct {
 	now           time.Time
 	leaders       []model.NodeID
 	meanLoad      float64
-	shedCounts    map[model.NodeID]int
+	weights       catalog.Weights
 }
 
 type changeCounts struct{ roundCount, moveCount, electionCount int }
@@ -46,7 +46,7 @@ func (s *simulation) converge(t rapid.TB) (changes changeCounts) {
 	for ; changes.roundCount < 1000; changes.roundCount++ {
 		next := PlaceGroups(s.nodes, s.groups, Options{
 			Role: catalog.RoleHot, VoterCount: min(ComputeVoterCount(s.nodes, catalog.RoleHot), s.maxVoterCount),
-			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now), Leaders: s.leaders, ShedCounts: s.shedCounts,
+			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now), Leaders: s.leaders, Weights: s.weights,
 			DelaysZoneRepair: s.zones.ShouldDelayRepair(s.meanLoad, s.now),
 		})
 		if reflect.DeepEqual(next, s.groups) {

@@ -3,7 +3,6 @@ package clusterapi
 import (
 	"cmp"
 	"net/http"
-	"slices"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
@@ -13,25 +12,28 @@ import (
 )
 
 // countHotNodes includes those that are down, so that a restart changes no recommendation.
-func countHotNodes(state *catalog.State) int {
-	return len(slices.DeleteFunc(state.ListNodes(), func(node *catalog.Node) bool {
-		return node.Roles&catalog.RoleHot == 0 || node.Draining || node.Lost
-	}))
+func countHotNodes(state *catalog.State) (nodeCount, coreCount int) {
+	for _, node := range state.ListNodes() {
+		if node.Roles&catalog.RoleHot != 0 && !node.Draining && !node.Lost {
+			nodeCount, coreCount = nodeCount+1, coreCount+state.GetWeights().GetCoreCount(node.ID)
+		}
+	}
+	return nodeCount, coreCount
 }
 
 // recommendShardCount needs an initialized cluster.
-func (h handlers) recommendShardCount() int {
-	state := h.Control.State()
-	return placement.RecommendShardCount(
-		state.GetTargetShardCount(), countHotNodes(state), h.Control.GetObservations().HotCoreCount, catalog.MaxShardCount)
+func recommendShardCount(state *catalog.State) int {
+	nodeCount, coreCount := countHotNodes(state)
+	return placement.RecommendShardCount(state.GetTargetShardCount(), nodeCount, coreCount, catalog.MaxShardCount)
 }
 
 // describeShards sets the fields of status about the shards.
 func (h handlers) describeShards(status *client.Status, epoch *catalog.Epoch) {
 	state := h.Control.State()
 	status.TargetShardCount = state.GetTargetShardCount()
-	if count := h.recommendShardCount(); count > status.TargetShardCount &&
-		status.TargetShardCount < placement.MinShardsPerNode*countHotNodes(state) {
+	nodeCount, _ := countHotNodes(state)
+	if count := recommendShardCount(state); count > status.TargetShardCount &&
+		status.TargetShardCount < placement.MinShardsPerNode*nodeCount {
 		status.RecommendedShardCount = count
 	}
 	for _, shard := range state.ListShards()[:len(epoch.Cuts)] {
@@ -63,9 +65,9 @@ func (h handlers) addShards(writer http.ResponseWriter, request *http.Request) e
 	}
 	state := h.Control.State()
 	if state.GetShardCount() > 0 {
-		body.ShardCount = cmp.Or(body.ShardCount, h.recommendShardCount())
+		body.ShardCount = cmp.Or(body.ShardCount, recommendShardCount(state))
 	}
-	if nodeCount := countHotNodes(state); body.ShardCount > max(placement.MaxShardsPerNode*nodeCount, state.GetTargetShardCount()) {
+	if nodeCount, _ := countHotNodes(state); body.ShardCount > max(placement.MaxShardsPerNode*nodeCount, state.GetTargetShardCount()) {
 		return model.Errorf(model.CodeInvalidArgument, "shard_count=%d exceeds the limit of %d for each of hot_node_count=%d",
 			body.ShardCount, placement.MaxShardsPerNode, nodeCount)
 	}
