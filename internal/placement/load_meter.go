@@ -18,8 +18,9 @@ const (
 	weightTolerance, minLogRatioSum = 1.2, 1.0
 	// idleShardBytesPerSecond is added to the rate of each shard, so that differences between small rates move nothing.
 	idleShardBytesPerSecond = 1 << 20
-	// Speeds are measured while some node has minBusyLoad, for the nodes with minMeasuredLoad.
+	// Speeds are measured while some node has minBusyLoad, for the nodes with minMeasuredLoad and minMeasuredBytes.
 	minBusyLoad, minMeasuredLoad = 0.15, 0.03
+	minMeasuredBytes             = 32 << 20
 	minCoreSpeed, maxCoreSpeed   = 0.25, 2
 	// maxUnmeasuredWindows is the number after which a speed is forgotten, so that a node without leaderships gets some again.
 	maxUnmeasuredWindows = 20
@@ -122,7 +123,8 @@ func (m *LoadMeter) measureSpeeds() map[model.NodeID]float64 {
 	}
 	for id, usage := range m.nodes {
 		usage.unmeasuredWindowCount++
-		if load := usage.writeLoadSum / float64(max(usage.reportCount, 1)); isBusy && load >= minMeasuredLoad && usage.decodedBytes > 0 {
+		load := usage.writeLoadSum / float64(max(usage.reportCount, 1))
+		if isBusy && load >= minMeasuredLoad && usage.decodedBytes >= minMeasuredBytes {
 			speeds[id], usage.unmeasuredWindowCount = float64(usage.decodedBytes)/(load*float64(usage.coreCount)), 0
 		}
 		usage.reportCount, usage.writeLoadSum, usage.decodedBytes = 0, 0, 0
