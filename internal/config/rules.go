@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -16,6 +17,9 @@ type Rules struct {
 	Alertmanagers      []string          `yaml:"alertmanagers"`
 	ExternalURL        string            `yaml:"external_url"`
 	ExternalLabels     map[string]string `yaml:"external_labels"`
+	// AnomalyTenants get alerts for degradation that no rule covers. It is empty by default, because each costs a screen of
+	// its fleet every 30 s, and pages people by thresholds that they have not chosen. See journal/incidents.md.
+	AnomalyTenants []string `yaml:"anomaly_tenants"`
 }
 
 // defaultRules waits a little longer than coverage takes for an origin that is on time but has no watermarks.
@@ -32,6 +36,9 @@ func (r *Rules) validate() error {
 	}
 	for index, text := range r.Alertmanagers {
 		requireURL(fmt.Sprintf("rules.alertmanagers[%d]", index), text)
+	}
+	for _, tenant := range r.AnomalyTenants {
+		problems = append(problems, auth.ValidateTenant(tenant))
 	}
 	if r.ExternalURL != "" {
 		requireURL("rules.external_url", r.ExternalURL)

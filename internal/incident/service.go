@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/recordlog"
@@ -33,6 +34,7 @@ type Options struct {
 	Transport      *rpc.Transport
 	Log            *recordlog.Store
 	Investigations *investigate.Service
+	Coverage       *coverage.Service
 	Ruler          *ruler.Service
 	Logger         *slog.Logger
 }
@@ -100,9 +102,14 @@ func (s *Service) getStore(tenant string) *tenantStore {
 	return s.stores[tenant]
 }
 
-// Run starts the investigations that become due, until ctx ends.
+// Run watches for anomalies and starts the investigations that become due, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
 	defer s.cancel()
+	for _, tenant := range listDistinct(s.options.Config.Rules.AnomalyTenants) {
+		watchers.Go(func() { s.watchAnomalies(ctx, tenant) })
+	}
 	for admission.Sleep(ctx, time.Second) == nil {
 		s.storesMutex.Lock()
 		maps.DeleteFunc(s.stores, func(tenant string, store *tenantStore) bool {

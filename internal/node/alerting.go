@@ -25,7 +25,7 @@ func (n *node) createAlerting() (err error) {
 	})
 	n.incidents = incident.NewService(incident.Options{
 		Config: &n.options.Config, Admission: n.admission, Control: n.control, Transport: n.transport, Log: log,
-		Investigations: n.investigations, Ruler: n.ruler, Logger: n.options.Logger,
+		Investigations: n.investigations, Coverage: n.coverage, Ruler: n.ruler, Logger: n.options.Logger,
 	})
 	return err
 }
