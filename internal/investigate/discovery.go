@@ -212,19 +212,40 @@ type callsTask struct {
 	MaxNanos   int64           `cbor:"3,keyasint"`
 }
 
+// traceSelection is a result of callgraph.SelectTraces.
+type traceSelection struct {
+	IDs   []string
+	Times model.TimeRange
+}
+
+// selectCallTraces returns the traces of each window of task. They stay cached after the far larger sample is evicted.
+func (r reader) selectCallTraces(ctx context.Context, task callsTask) (selections [2]traceSelection, _ error) {
+	encodedSelections, err := r.reduceSample(ctx, task.Sample, task, func(sample *callgraph.Sample) any {
+		var selections [2]traceSelection
+		for index, spans := range [...][]*callgraph.Span{sample.Baseline, sample.Current} {
+			isDistant := func(span *callgraph.Span) bool {
+				return time.Duration(span.EndNanos-spans[0].EndNanos).Abs() > time.Duration(task.MaxNanos/2)
+			}
+			selection := &selections[index]
+			selection.IDs, selection.Times = callgraph.SelectTraces(slices.DeleteFunc(slices.Clone(spans), isDistant), task.TraceCount)
+		}
+		return selections
+	})
+	if err == nil {
+		err = wire.Unmarshal(encodedSelections, &selections)
+	}
+	return selections, err
+}
+
 // findCalls returns the calls in the whole traces of each window of task.
 func (r reader) findCalls(ctx context.Context, task callsTask) (cbor.RawMessage, error) {
-	own, err := r.loadSample(ctx, task.Sample)
+	selections, err := r.selectCallTraces(ctx, task)
 	if err != nil {
 		return nil, err
 	}
 	var calls [2]cbor.RawMessage
 	err = admission.ForEach(ctx, len(calls), len(calls), func(ctx context.Context, index int) error {
-		spans := [...][]*callgraph.Span{own.Baseline, own.Current}[index]
-		traceIDs, times := callgraph.SelectTraces(slices.DeleteFunc(slices.Clone(spans),
-			func(span *callgraph.Span) bool {
-				return time.Duration(span.EndNanos-spans[0].EndNanos).Abs() > time.Duration(task.MaxNanos/2)
-			}), task.TraceCount)
+		traceIDs, times := selections[index].IDs, selections[index].Times
 		rows, err := r.identifyRows(ctx, model.Traces, nil, times)
 		if err != nil {
 			return err

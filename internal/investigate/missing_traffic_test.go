@@ -244,3 +244,34 @@ func TestBoundFollowsAShareThatRisesAroundTheStop(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowsShareTheRatesOfAStop(t *testing.T) {
+	t.Parallel()
+	const stopSeconds = -600
+	data := newTelemetry()
+	for number := range 1800 {
+		seconds, hop := float64(number-1800), data.drawHop("tax", 1, 0)
+		if hop.index = min(number%4, 1); hop.index > 0 || seconds <= stopSeconds {
+			data.addRequest(seconds, hop)
+		}
+	}
+	sharedEngine := data.newEngine()
+	for _, testCase := range []struct {
+		host                     string
+		startSeconds, endSeconds float64
+		expectedEntryCount       int
+	}{{"tax-0", -900, 0, 1}, {"tax-0", -800, 0, 1}, {"tax-1", -900, 0, 2}, {"tax-0", -900, -300, 3}} {
+		window := model.TimeRange{Start: convertSeconds(testCase.startSeconds), End: convertSeconds(testCase.endSeconds)}
+		measureBound := func(engine *Engine) coverage.TrafficBound {
+			entries := []coverage.Coverage{newStoppedCoverage("tax", window, convertSeconds(stopSeconds), testCase.host)}
+			if err := (reader{engine, getTelemetrySnapshot()}).setStopBounds(t.Context(), entries, window); err != nil {
+				t.Fatal(err)
+			}
+			return entries[0].Stops[0].Bound
+		}
+		actual, expected := measureBound(sharedEngine), measureBound(data.newEngine())
+		if entryCount := sharedEngine.rateChanges.GetStatistics().EntryCount; actual != expected || entryCount != testCase.expectedEntryCount {
+			t.Errorf("case=%+v has bound=%+v and entry_count=%d, expected bound=%+v", testCase, actual, entryCount, expected)
+		}
+	}
+}
