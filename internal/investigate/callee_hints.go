@@ -63,7 +63,7 @@ func (a *screenStage) readHealth(ctx context.Context, names []string, knownFindi
 		}
 	}
 	addNames(names)
-	for index := 0; index < len(services); index++ {
+	for index := 0; index < len(services); index++ { //nolint:intrange // addNames extends services.
 		hint, _ := a.calleeHints.Get(hintKey{a.snapshot.Tenant, services[index]})
 		if a.isLarge || len(services)+len(hint.names) <= 2*smallScopeSize {
 			addNames(hint.names)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
@@ -35,62 +36,31 @@ func (a *dependencyStage) examineDependencies(ctx context.Context) error {
 		}
 	}
 	maps.DeleteFunc(suspectCounts, func(_ string, callerCount int) bool { return callerCount < 2 && a.isFleetWide })
-	if len(suspectCounts) == 0 {
-		return nil
-	}
-	callers, err := a.listTenantCallers(ctx)
-	if err != nil {
-		return err
-	}
 	peers := slices.SortedFunc(maps.Keys(suspectCounts), func(left, right string) int {
 		return cmp.Or(cmp.Compare(suspectCounts[right], suspectCounts[left]), cmp.Compare(left, right))
 	})
-	for _, peer := range peers[:min(len(peers), maxPooledPeers)] {
-		if err := a.examineDependency(ctx, peer, callers); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-var callerStep = remoteStep[*detect.Findings]{"investigate.callers.1", reader.readCallers}
-
-// readCallers returns only the Service, Peers and span rate of each service of task.
-func (r reader) readCallers(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
-	timeline := task.Layout.buildTimeline()
-	return mapRollups(ctx, r, task, summary.Activity|summary.Peers, func(rollups *summary.Summary) *detect.Findings {
-		findings := &detect.Findings{Service: rollups.Service, Peers: slices.Clone(rollups.Peers)}
-		for _, cell := range rollups.Activity {
-			findings.Rates[model.Traces] += float64(cell.SpanCount) / timeline.GetDuration(timeline.GetCurrent()).Seconds()
-		}
-		return findings
+	symptoms := make([]*detect.Symptom, min(len(peers), maxPooledPeers))
+	err := admission.ForEach(ctx, len(symptoms), maxPooledPeers, func(ctx context.Context, index int) (err error) {
+		symptoms[index], err = a.examineDependency(ctx, peers[index])
+		return err
 	})
+	for _, symptom := range symptoms {
+		if symptom != nil {
+			caller := a.scope.Services[symptom.Service]
+			caller.Symptoms = append(slices.DeleteFunc(caller.Symptoms, func(other detect.Symptom) bool {
+				return other.HasSameSeries(symptom)
+			}), *symptom)
+		}
+	}
+	return err
 }
 
-// listTenantCallers returns the services in scope, and then the others of the tenant, each by descending span rate.
-func (a *scopeReader) listTenantCallers(ctx context.Context) (_ []*detect.Findings, err error) {
-	callers := slices.Collect(maps.Values(a.scope.Services))
-	scopeSize := len(callers)
-	if !a.isFleetWide {
-		end := a.windows.current.End
-		grid := summary.NewGrid(model.TimeRange{Start: end - defaultCurrentNanos, End: end}, defaultCurrentNanos)
-		var others []*detect.Findings
-		others, err = callerStep.runOnOwners(ctx, a.reader, servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}})
-		callers = append(callers, slices.DeleteFunc(others, func(other *detect.Findings) bool {
-			return a.scope.Services[other.Service] != nil
-		})...)
+// examineDependency returns nil, or a symptom of all calls to peer for the caller in scope with the most failures in it.
+func (a *dependencyStage) examineDependency(ctx context.Context, peer string) (*detect.Symptom, error) {
+	callers, err := a.listTenantCallers(ctx, func(other summary.Peer) bool { return other.Name == peer })
+	if err != nil {
+		return nil, err
 	}
-	for _, group := range [...][]*detect.Findings{callers[:scopeSize], callers[scopeSize:]} {
-		slices.SortFunc(group, func(left, right *detect.Findings) int {
-			return cmp.Or(cmp.Compare(right.Rates[model.Traces], left.Rates[model.Traces]),
-				cmp.Compare(left.Service, right.Service))
-		})
-	}
-	return callers, err
-}
-
-// examineDependency adds a symptom of the calls of callers to peer, to the one in scope with the most failures in it.
-func (a *dependencyStage) examineDependency(ctx context.Context, peer string, callers []*detect.Findings) error {
 	callCounts := detect.NewCallCounts(a.scope.Timeline)
 	sharesByCaller, err := a.readFailedCalls(ctx, peer, callers, callCounts)
 	shares := make(changepoint.Series, len(a.scope.Timeline.Cells))
@@ -105,7 +75,7 @@ func (a *dependencyStage) examineDependency(ctx context.Context, peer string, ca
 	hasStopped := symptom.MaxIdleDuration > 0 && a.scope.Timeline.GetDuration(idleCells) > symptom.MaxIdleDuration &&
 		!callCounts.CanBeBackoff(a.scope.Timeline, symptom.BaselineCells, idleCells)
 	if err != nil || !symptom.IsSignificant() || !a.scope.IsClear(&symptom) || hasStopped {
-		return err
+		return nil, err
 	}
 	// The failures of other callers show only that those in scope are no chance.
 	const minFailureCount = 2
@@ -120,7 +90,7 @@ func (a *dependencyStage) examineDependency(ctx context.Context, peer string, ca
 		}
 	}
 	if failureCount < minFailureCount || excessCount < (symptom.Current-symptom.Baseline)*callCount/3 {
-		return nil
+		return nil, nil
 	}
 	countFailures := func(caller string) float64 { return sharesByCaller[caller].Sum(symptom.Cells).Sum }
 	symptom.Service = slices.MaxFunc(slices.Sorted(maps.Keys(sharesByCaller)), func(left, right string) int {
@@ -128,23 +98,17 @@ func (a *dependencyStage) examineDependency(ctx context.Context, peer string, ca
 	})
 	symptom.Peer = peer
 	symptom.BadRate = countFailures(symptom.Service) / a.scope.Timeline.GetDuration(symptom.Cells).Seconds()
-	caller := a.scope.Services[symptom.Service]
-	caller.Symptoms = append(slices.DeleteFunc(caller.Symptoms, func(other detect.Symptom) bool {
-		return other.HasSameSeries(&symptom)
-	}), symptom)
-	return nil
+	return &symptom, nil
 }
 
-// readFailedCalls returns the share of failed calls to peer for the first of services that call it. It adds all
+// readFailedCalls returns the share of failed calls to peer for the first of services. It adds all
 // their calls to callCounts.
 func (a *dependencyStage) readFailedCalls(
 	ctx context.Context, peer string, services []*detect.Findings, callCounts detect.CallCounts,
 ) (map[string]changepoint.Series, error) {
 	var callers []string
 	for _, service := range services {
-		if slices.ContainsFunc(service.Peers, func(other summary.Peer) bool { return other.Name == peer }) {
-			callers = append(callers, service.Service)
-		}
+		callers = append(callers, service.Service)
 	}
 	var mutex sync.Mutex
 	sharesByCaller := map[string]changepoint.Series{}

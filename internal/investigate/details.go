@@ -12,14 +12,20 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// selectDetailedServices returns the services whose details are read on the finer timeline.
+// selectDetailedServices returns the services whose details are read on the finer timeline. In a small scope,
+// those are all but the ones whose entries of the symptom index can stand for their details.
 func (a *detectionStage) selectDetailedServices() []string {
 	names := a.scope.ListServices()
+	isRequested := func(name string) bool { return name == a.scope.Root || slices.Contains(a.namedServices, name) }
 	if len(names) <= smallScopeSize {
-		return names
+		return slices.DeleteFunc(names, func(name string) bool {
+			service := a.scope.Services[name]
+			service.HasDetails = service.IsUneventful && !isRequested(name)
+			return service.HasDetails
+		})
 	}
 	getScore := func(name string) float64 {
-		if name == a.scope.Root || slices.Contains(a.namedServices, name) {
+		if isRequested(name) {
 			return math.Inf(1)
 		}
 		return a.scope.Services[name].Score

@@ -71,30 +71,6 @@ func (a *screenStage) hasNamedCallsInTenant(ctx context.Context) (bool, error) {
 	}), err
 }
 
-// isSmallTenant estimates, from a few partitions, whether the tenant has at most about smallScopeSize services.
-func (a *scopeReader) isSmallTenant(ctx context.Context) (bool, error) {
-	if a.isFleetWide || len(a.scope.Services) > 2*smallScopeSize {
-		return len(a.scope.Services) <= smallScopeSize, nil
-	}
-	lastMinute := summary.NewGrid(model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}, minute)
-	serviceCount, err := tenantSizeRead.runOnOwner(ctx, a.reader, a.snapshot.Tenant, lastMinute)
-	return serviceCount <= 2*smallScopeSize, err
-}
-
-var tenantSizeRead = ownedRead[summary.Grid, int]{"investigate.tenant_size.1", reader.estimateServiceCount}
-
-func (r reader) estimateServiceCount(ctx context.Context, grid summary.Grid) (cbor.RawMessage, error) {
-	const samplingFactor = 32
-	estimate := func(ctx context.Context) (any, error) {
-		services, err := overviewStep.runOnOwners(ctx, r, servicesTask{
-			Partitions: rollup.ListPartitions()[:rollup.PartitionCount/samplingFactor],
-			Layout:     cellLayout{Grids: summary.Grids{grid}},
-		})
-		return samplingFactor * len(services), err
-	}
-	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch(grid)}, estimate)
-}
-
 // discoverCalls adds the calls that no peer attribute states, and the services that they reach.
 func (a *screenStage) discoverCalls(ctx context.Context) error {
 	if err := a.discoverTracedCalls(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/explain"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -37,6 +38,7 @@ type Engine struct {
 	results          *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
 	rowCounts        *cache.Cache[xxh3.Uint128, rowsID]
 	findings         *cache.Cache[findingsKey, []findingsEntry]
+	callGraphs       *cache.Cache[xxh3.Uint128, []*detect.Findings]
 	examinedServices *prometheus.CounterVec
 	rateChanges      *cache.Cache[rateChangeKey, rateChange]
 	calleeHints      *cache.Cache[hintKey, calleeHint]
@@ -62,7 +64,7 @@ type EngineOptions struct {
 
 // NewEngine returns an Engine and registers its RPC handlers.
 func NewEngine(options EngineOptions) (e *Engine) {
-	cacheBytes := cmp.Or(options.CacheBytes, 128<<20)
+	cacheBytes, findingsBytes := cmp.Or(options.CacheBytes, 128<<20), cmp.Or(options.FindingsBytes, 128<<20)
 	if options.ListStalledTraces == nil {
 		options.ListStalledTraces = func(ctx context.Context, snapshot catalog.Snapshot, window model.TimeRange) ([]coverage.Coverage, error) {
 			return e.GetCoverage(ctx, snapshot, nil, window)
@@ -73,7 +75,8 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/16),
 		results:          cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
 		rowCounts:        cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
-		findings:         cache.New[findingsKey, []findingsEntry](cmp.Or(options.FindingsBytes, 128<<20)),
+		findings:         cache.New[findingsKey, []findingsEntry](findingsBytes - findingsBytes/4),
+		callGraphs:       cache.New[xxh3.Uint128, []*detect.Findings](findingsBytes / 4),
 		examinedServices: newExaminedServices(options.Registerer),
 		rateChanges:      cache.New[rateChangeKey, rateChange](cacheBytes / 32),
 		calleeHints:      cache.New[hintKey, calleeHint](cacheBytes / 32),

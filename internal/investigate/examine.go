@@ -21,7 +21,7 @@ const detailTables = summary.Health | summary.Operations | summary.Templates | s
 
 func (t *servicesTask) buildRequest(tables summary.Tables) rollup.Request {
 	request := rollup.Request{
-		Services: t.Services, Partitions: t.Partitions, Grids: t.Layout.Grids, Tables: tables, IsCached: true,
+		Services: t.Services, Partitions: t.Partitions, Grids: t.Layout.Grids, Tables: tables, IsCached: !t.isReadOnce,
 	}
 	if t.Metric != "" {
 		request.Tables, request.MetricName = tables|summary.Metrics, t.Metric

@@ -55,7 +55,7 @@ func (p *refreshPass) refreshTenant(ctx context.Context, e *Engine, tenant strin
 		return err
 	}
 	for _, layout := range listLikelyLayouts(snapshot.Epoch.SealedAt) {
-		if err := p.refreshLayout(ctx, reader{e, snapshot}, servicesTask{Partitions: partitions, Layout: layout}); err != nil {
+		if err := p.refreshLayout(ctx, reader{e, snapshot}, servicesTask{Partitions: partitions, Layout: layout, isReadOnce: true}); err != nil {
 			return err
 		}
 	}

@@ -53,8 +53,7 @@ func (a *onsetStage) readLookback(
 	ctx context.Context, cells precision, getTables func(*detect.Findings) summary.Tables,
 	adopt func(*detect.Findings, *changepoint.Timeline, *detect.Findings, *changepoint.Timeline),
 ) error {
-	task := servicesTask{Layout: cells.layOutCells(windowPair{current: a.windows.current})}
-	task.Omitted = map[string]summary.Tables{}
+	task := servicesTask{Layout: a.layOutLookback(cells), Omitted: map[string]summary.Tables{}}
 	for name, service := range a.scope.Services {
 		if tables := getTables(service); tables != 0 {
 			task.Services, task.Omitted[name] = append(task.Services, name), optionalTables&^tables
@@ -68,6 +67,18 @@ func (a *onsetStage) readLookback(
 		adopt(a.scope.Services[adjacent.Service], a.scope.Timeline, adjacent, task.Layout.buildTimeline())
 	}
 	return err
+}
+
+// layOutLookback returns an open timeline of the current window. In a large tenant that is rounded outward, so that
+// requests share the findings.
+func (a *onsetStage) layOutLookback(cells precision) cellLayout {
+	const stepNanos = 4 * minute
+	current := a.windows.current
+	if a.isLarge && current.End-current.Start >= stepNanos {
+		current = model.TimeRange{Start: model.FloorTime(current.Start, stepNanos), End: roundPastEnd(current.End, a.snapshot.Epoch.SealedAt)}
+		cells.cellsPerWindow += (stepNanos + minute) / summary.BucketNanos
+	}
+	return cells.layOutCells(windowPair{current: current})
 }
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
@@ -88,13 +99,12 @@ func (a *onsetStage) removeLossesOfCallees(ctx context.Context) (err error) {
 		losingServices[symptom.Service] = losingServices[symptom.Service] || symptom.Kind == detect.Throughput
 		if symptom.IsPartialLoss() && symptom.Service == a.scope.Root && len(isCalled) == 0 {
 			var callers []*detect.Findings
-			if callers, err = a.listTenantCallers(ctx); err != nil {
+			isRoot := func(peer summary.Peer) bool { return a.scope.ResolvePeer(peer) == a.scope.Root }
+			if callers, err = a.listTenantCallers(ctx, isRoot); err != nil {
 				return err
 			}
 			isCalled[a.scope.Root] = slices.ContainsFunc(callers, func(caller *detect.Findings) bool {
-				return caller.Service != a.scope.Root && slices.ContainsFunc(caller.Peers, func(peer summary.Peer) bool {
-					return a.scope.ResolvePeer(peer) == a.scope.Root
-				})
+				return caller.Service != a.scope.Root
 			})
 		}
 	}

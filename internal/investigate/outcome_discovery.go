@@ -57,8 +57,8 @@ func (a *outcomeStage) discoverOutcomes(ctx context.Context) error {
 		}
 	}
 	if len(services) == 0 && !isDegraded {
-		if canProbe, err := a.canProbeScope(ctx); err != nil || !canProbe {
-			return err
+		if !a.canProbeScope() {
+			return nil
 		}
 		services, signals = a.scope.ListServices(), model.Signals[:]
 	}
@@ -82,13 +82,9 @@ func (a *outcomeStage) discoverOutcomes(ctx context.Context) error {
 
 // canProbeScope is false in a large tenant, where each read of rows involves many nodes. A healthy investigation there
 // reads only rollups.
-func (a *outcomeStage) canProbeScope(ctx context.Context) (bool, error) {
-	if a.isFleetWide || len(a.scope.Services) > maxProbedServices {
-		return len(a.scope.Services) <= maxProbedServices, nil
-	}
-	grid := summary.NewGrid(model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}, minute)
-	estimate, err := tenantSizeRead.runOnOwner(ctx, a.reader, a.snapshot.Tenant, grid)
-	return estimate <= 2*maxProbedServices, err // The margin allows for the error of the estimate.
+func (a *outcomeStage) canProbeScope() bool {
+	// The margin allows for the error of the estimate.
+	return len(a.scope.Services) <= maxProbedServices && (a.isFleetWide || a.tenantSize <= 2*maxProbedServices)
 }
 
 // selectProbeWindows returns the last whole minutes of the current window, and as many from the given baseline or

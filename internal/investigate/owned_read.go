@@ -118,4 +118,5 @@ func (e *Engine) ClearCaches() {
 	e.rateChanges.Clear()
 	e.calleeHints.Clear()
 	e.findings.Clear()
+	e.callGraphs.Clear()
 }

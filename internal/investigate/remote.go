@@ -48,6 +48,8 @@ type servicesTask struct {
 	OmitsDetails bool `cbor:"25,keyasint,omitempty"`
 	// IndexLayouts, the result of selectIndexLayouts, lets the screenStep use the symptom index.
 	IndexLayouts []cellLayout `cbor:"26,keyasint,omitempty"`
+	// isReadOnce keeps the cells from displacing others in the cache of the rollups.
+	isReadOnce bool
 	// Argument is the task of an ownedRead.
 	Argument cbor.RawMessage `cbor:"21,keyasint,omitempty"`
 }

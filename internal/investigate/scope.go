@@ -121,7 +121,10 @@ func (a *screenStage) screenWindow(ctx context.Context, defaultEnd, searchEnd in
 
 // screenHealth finds the scope, and reads its health in a.windows.
 func (a *screenStage) screenHealth(ctx context.Context) error {
-	a.layout, a.isFleetWide, a.isLarge, a.absentCallees = weekPrecision.layOutCells(a.windows), false, false, nil
+	if err := a.estimateTenantSize(ctx); err != nil {
+		return err
+	}
+	a.layout, a.isFleetWide, a.isLarge, a.absentCallees = weekPrecision.layOutCells(a.windows), false, a.tenantSize > 2*smallScopeSize, nil
 	if a.request.Service == "" {
 		a.layout = healthPrecision.layOutCells(a.windows.extendToMinute())
 	}
@@ -162,11 +165,7 @@ func (a *screenStage) widenScope(ctx context.Context) error {
 }
 
 func (a *screenStage) screenFleet(ctx context.Context) error {
-	isSmall, err := a.isSmallTenant(ctx)
-	if err != nil {
-		return err
-	}
-	a.isFleetWide, a.isLarge = true, !isSmall
+	a.isFleetWide = true
 	services, err := a.runScreen(ctx, nil)
 	a.storeFleetHints(services)
 	a.scope.SetFleet(services)

@@ -35,7 +35,9 @@ func (r reader) examineCoarsely(ctx context.Context, task servicesTask) ([]findi
 		tables = summary.Health
 	}
 	return mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) findingsEntry {
-		return findingsEntry{service: rollups.Service, findings: r.screenService(timeline, task, rollups).Encode()}
+		findings := r.screenService(timeline, task, rollups)
+		findings.IsUneventful = false // Either the scope is small, or the index has not dismissed the service.
+		return findingsEntry{service: rollups.Service, findings: findings.Encode()}
 	})
 }
 
@@ -44,7 +46,9 @@ func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask,
 	if !task.OmitsDetails {
 		task.MinEvidence, task.ObservedFromNanos = detect.ClearEvidence, timeline.Cells[0].Start
 	}
-	return r.findSymptoms(timeline, task, rollups).ReduceToScreening()
+	findings := r.findSymptoms(timeline, task, rollups)
+	findings.HasDeclineLogs = detect.HasDeclineLogs(timeline, rollups)
+	return findings.ReduceToScreening()
 }
 
 // runScreen screens services, or the whole tenant, on a.layout. It omits some services that have no record there.

@@ -24,6 +24,7 @@ type scopeReader struct {
 	scope   *localize.Scope
 	// isFleetWide means that the health of all services was read.
 	isFleetWide bool
+	tenantSize  int // An estimate of the number of its services.
 }
 
 // screenStage chooses the windows and the services for a request, and reads their health.

@@ -17,8 +17,10 @@ import (
 
 // indexEntry is what the index keeps besides the findings of a service, which have no symptoms.
 type indexEntry struct {
-	suspectEnd   int64 // See detect.Findings.FindSuspectEnd.
+	suspectEnd int64 // See detect.Findings.FindSuspectEnd.
+	// suspectPeers and isUneventful are those of the findings.
 	suspectPeers []string
+	isUneventful bool
 	// signals has a bit for each signal with records in the baseline, and in the current window.
 	signals     [2]uint8
 	activeTimes segment.TimeSet // The cells with a record.
@@ -43,7 +45,10 @@ func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findi
 	timeline := task.Layout.buildTimeline()
 	entries, err := mapRollups(ctx, r, task, detailTables, func(rollups *summary.Summary) findingsEntry {
 		findings := r.screenService(timeline, task, rollups)
-		entry := &indexEntry{suspectEnd: findings.FindSuspectEnd(timeline), suspectPeers: findings.SuspectPeers, peers: findings.Peers}
+		entry := &indexEntry{
+			isUneventful: findings.IsUneventful, suspectEnd: findings.FindSuspectEnd(timeline),
+			suspectPeers: findings.SuspectPeers, peers: findings.Peers,
+		}
 		for window, counts := range [...]detect.RecordCounts{findings.BaselineRecords, findings.CurrentRecords} {
 			for signal, count := range counts {
 				entry.signals[window] |= uint8(min(count, 1)) << signal
@@ -68,6 +73,7 @@ func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findi
 // are cached. A service without records has no entry.
 func (r reader) lookUpIndex(ctx context.Context, task servicesTask, layout cellLayout) ([][]findingsEntry, error) {
 	task = servicesTask{Services: task.Services, Partitions: task.Partitions, Layout: layout}
+	task.isReadOnce = layout.getBounds().End <= r.snapshot.Epoch.SealedAt-minute || !layout.IsOpen
 	if len(task.Services) == 0 {
 		return indexExamination.loadEntries(ctx, r, task)
 	}
@@ -112,9 +118,9 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 			case whole == nil || !canDismiss(recent.index, whole.index, windows):
 				suspects = append(suspects, recent.service)
 			case windows.baseline.IsEmpty():
-				dismissed = append(dismissed, recent.addSuspectPeers(whole.index.suspectPeers))
+				dismissed = append(dismissed, recent.mergeFindings(whole.index))
 			default:
-				dismissed = append(dismissed, whole.addSuspectPeers(recent.index.suspectPeers))
+				dismissed = append(dismissed, whole.mergeFindings(recent.index))
 			}
 		}
 		for _, whole := range wholeEntries {
@@ -126,14 +132,15 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 	return dismissed, suspects, nil
 }
 
-// addSuspectPeers returns the encoded findings of e with peers among their SuspectPeers.
-func (e *findingsEntry) addSuspectPeers(peers []string) []byte {
-	if len(peers) == 0 || slices.Equal(peers, e.index.suspectPeers) {
+// mergeFindings returns the encoded findings of e, with the signs in another entry of the service.
+func (e *findingsEntry) mergeFindings(other *indexEntry) []byte {
+	if other == e.index || len(other.suspectPeers) == 0 && (other.isUneventful || !e.index.isUneventful) {
 		return e.findings
 	}
 	var findings detect.Findings
 	_ = findings.UnmarshalBinary(e.findings) // This process has encoded them.
-	findings.SuspectPeers = slices.Compact(slices.Sorted(slices.Values(append(findings.SuspectPeers, peers...))))
+	findings.SuspectPeers = slices.Compact(slices.Sorted(slices.Values(append(findings.SuspectPeers, other.suspectPeers...))))
+	findings.IsUneventful = false
 	return findings.Encode()
 }
 
@@ -168,10 +175,7 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 	if !layout.IsOpen && (windows.baseline.IsEmpty() || windows.baseline.End > windows.current.Start) {
 		return nil
 	}
-	end := min(windows.current.End, ceilTime(sealedAt, summary.BucketNanos))
-	if ceilTime(end, minute) <= sealedAt-minute {
-		end = ceilTime(end, minute)
-	}
+	end := roundPastEnd(min(windows.current.End, ceilTime(sealedAt, summary.BucketNanos)), sealedAt)
 	recent := layOutRecentCells(end)
 	if layout.IsOpen && windows.current.Start >= recent.getWindows().current.Start &&
 		layout.getBounds().Start >= recent.getBounds().Start {
@@ -193,6 +197,14 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 	whole.baseline = summary.AlignTimes(windows.baseline, hour)
 	whole.baseline.End = min(whole.baseline.End, baselineLimit)
 	return []cellLayout{recent, cells.layOutCells(whole)}
+}
+
+// roundPastEnd rounds endNanos up to a minute, if that is old enough to have its records.
+func roundPastEnd(endNanos, sealedAt int64) int64 {
+	if roundedEnd := ceilTime(endNanos, minute); roundedEnd <= sealedAt-minute {
+		return roundedEnd
+	}
+	return endNanos
 }
 
 func ceilTime(timeNanos, stepNanos int64) int64 { return -model.FloorTime(-timeNanos, stepNanos) }

@@ -44,7 +44,7 @@ func (f *Findings) Encode() []byte {
 		data = wire.AppendUvarints(data, uint64(f.BaselineRecords[signal]), uint64(f.CurrentRecords[signal]))
 	}
 	data = binary.AppendVarint(binary.AppendVarint(data, f.Extent.Start), f.Extent.End-f.Extent.Start)
-	data = append(data, wire.EncodeFlags(f.HasCalls, f.IsConsumer))
+	data = append(data, wire.EncodeFlags(f.HasCalls, f.IsConsumer, f.IsUneventful))
 	others := findingsPool.Get().(*Findings)
 	defer findingsPool.Put(others)
 	*others = *f
@@ -53,7 +53,7 @@ func (f *Findings) Encode() []byte {
 	}
 	others.Service, others.Peers, others.Extent = "", nil, model.TimeRange{}
 	others.BaselineRecords, others.CurrentRecords = RecordCounts{}, RecordCounts{}
-	others.HasCalls, others.IsConsumer = false, false
+	others.HasCalls, others.IsConsumer, others.IsUneventful = false, false, false
 	if reflect.ValueOf(others).Elem().IsZero() {
 		return data
 	}
@@ -82,7 +82,7 @@ func (f *Findings) UnmarshalBinary(data []byte) error {
 	}
 	f.Extent.Start = reader.ReadVarint()
 	f.Extent.End = f.Extent.Start + reader.ReadVarint()
-	reader.ReadFlags(&f.HasCalls, &f.IsConsumer)
+	reader.ReadFlags(&f.HasCalls, &f.IsConsumer, &f.IsUneventful)
 	for _, field := range f.listFloats() {
 		*field = math.Float64frombits(reader.ReadUint64())
 	}

@@ -24,6 +24,9 @@ func (f *Findings) ReduceToScreening() *Findings {
 	if !f.MissingSpans.IsEmpty() {
 		screening.MinScore = 1
 	}
+	eventCount := len(f.Symptoms) + len(f.Observations) + len(f.Rollouts) + len(f.Escalations) + len(f.SuspectPeers)
+	screening.IsUneventful = eventCount == 0 && max(f.Score, screening.MinScore) < MinSuspectScore &&
+		!f.HasDeclineLogs && !f.HasUnnamedCalls && !f.IsShared && !f.IsFolded && !f.HasInternalRequests
 	return screening
 }
 

@@ -1,0 +1,110 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"unsafe"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// isSmallTenant estimates whether the tenant has at most about smallScopeSize services.
+func (a *scopeReader) isSmallTenant(context.Context) (bool, error) { //nolint:unparam // Its callers read more.
+	if a.isFleetWide || len(a.scope.Services) > 2*smallScopeSize {
+		return len(a.scope.Services) <= smallScopeSize, nil
+	}
+	return a.tenantSize <= 2*smallScopeSize, nil
+}
+
+// estimateTenantSize sets a.tenantSize from a few partitions, in the last minute of the current window.
+func (a *scopeReader) estimateTenantSize(ctx context.Context) error {
+	grid := summary.NewGrid(model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}, minute)
+	key := readKey{request: a.hashWithEpoch(tenantSizeRead.method, grid)}
+	encodedSize, err := a.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+		return tenantSizeRead.runOnOwner(ctx, a.reader, a.snapshot.Tenant, grid)
+	})
+	if err != nil {
+		return err
+	}
+	return wire.Unmarshal(encodedSize, &a.tenantSize)
+}
+
+var tenantSizeRead = ownedRead[summary.Grid, int]{"investigate.tenant_size.1", reader.estimateServiceCount}
+
+func (r reader) estimateServiceCount(ctx context.Context, grid summary.Grid) (cbor.RawMessage, error) {
+	const samplingFactor = 32
+	estimate := func(ctx context.Context) (any, error) {
+		services, err := callerStep.runOnOwners(ctx, r, servicesTask{
+			Partitions: rollup.ListPartitions()[:rollup.PartitionCount/samplingFactor],
+			Layout:     cellLayout{Grids: summary.Grids{grid}},
+		})
+		return samplingFactor * len(services), err
+	}
+	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch(grid)}, estimate)
+}
+
+var callerStep = findingsStep{remoteStep[[]byte]{"investigate.callers.2", examination{"callers", reader.readCallers}.loadFindings}}
+
+// readCallers returns only the Service, Peers and span rate of each service of task.
+func (r reader) readCallers(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
+	timeline := task.Layout.buildTimeline()
+	return mapRollups(ctx, r, task, summary.Activity|summary.Peers, func(rollups *summary.Summary) findingsEntry {
+		findings := &detect.Findings{Service: rollups.Service, Peers: rollups.Peers}
+		for _, cell := range rollups.Activity {
+			findings.Rates[model.Traces] += float64(cell.SpanCount) / timeline.GetDuration(timeline.GetCurrent()).Seconds()
+		}
+		return findingsEntry{service: rollups.Service, findings: findings.Encode()}
+	})
+}
+
+// listCallers returns the result of the callerStep for each service of the tenant that has a selected peer in grid. The
+// findings are shared, so the caller must not change them.
+func (r reader) listCallers(ctx context.Context, grid summary.Grid, isSelected func(summary.Peer) bool) (callers []*detect.Findings, _ error) {
+	services, err := r.callGraphs.GetOrCompute(ctx, r.hashWithEpoch(grid), func(ctx context.Context) (_ []*detect.Findings, sizeBytes int64, _ error) {
+		const peerBytes = 64
+		services, err := callerStep.runOnOwners(ctx, r, servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}})
+		for _, service := range services {
+			sizeBytes += int64(int(unsafe.Sizeof(*service)) + peerBytes*(len(service.Peers)+2))
+		}
+		return services, sizeBytes, err
+	})
+	for _, service := range services {
+		if slices.ContainsFunc(service.Peers, isSelected) {
+			callers = append(callers, service)
+		}
+	}
+	return callers, err
+}
+
+// listTenantCallers returns the services that have a selected peer: those in scope, and then the others of the tenant,
+// each by descending span rate.
+func (a *scopeReader) listTenantCallers(ctx context.Context, isSelected func(summary.Peer) bool) (callers []*detect.Findings, err error) {
+	for _, service := range a.scope.Services {
+		if slices.ContainsFunc(service.Peers, isSelected) {
+			callers = append(callers, service)
+		}
+	}
+	scopeSize := len(callers)
+	if !a.isFleetWide {
+		end := a.windows.current.End
+		var others []*detect.Findings
+		others, err = a.listCallers(ctx, summary.NewGrid(model.TimeRange{Start: end - defaultCurrentNanos, End: end}, defaultCurrentNanos), isSelected)
+		callers = append(callers, slices.DeleteFunc(others, func(other *detect.Findings) bool {
+			return a.scope.Services[other.Service] != nil
+		})...)
+	}
+	for _, group := range [...][]*detect.Findings{callers[:scopeSize], callers[scopeSize:]} {
+		slices.SortFunc(group, func(left, right *detect.Findings) int {
+			return cmp.Or(cmp.Compare(right.Rates[model.Traces], left.Rates[model.Traces]),
+				cmp.Compare(left.Service, right.Service))
+		})
+	}
+	return callers, err
+}
