@@ -119,7 +119,9 @@ func (l *launcher) withCluster(ctx context.Context, directory string, use func(*
 		return err
 	}
 	defer cluster.Stop()
-	connection, err := client.New(client.Options{URLs: cluster.ListURLs(), RetryTimeout: retryTimeout})
+	connection, err := client.New(client.Options{
+		URLs: cluster.ListURLs(), TLSConfig: cluster.GetClientTLS(), RetryTimeout: retryTimeout,
+	})
 	if err != nil {
 		return err
 	}

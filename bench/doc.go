@@ -22,6 +22,11 @@
 // little-endian frames: the uint32 payload length, the uint32 record count, an ignored int64 send time, the uint16
 // length of the source ID, the source ID, and the uncompressed OTLP protobuf request.
 //
+// # Steady
+//
+// One partition of the fleet is sent in real time, to an empty cluster and to one of --baseline-executable at once, so
+// that a busy machine affects both alike. CPU time and written bytes are those of all nodes until "admin compact" returns.
+//
 // # Aggregations
 //
 // An investigation is the aggregates of spans, logs, gauges, counters and histogram buckets in two 5-minute windows,

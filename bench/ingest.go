@@ -196,13 +196,9 @@ func (b *ingestBenchmark) measureCluster(
 	if err != nil {
 		return run, err
 	}
-	status, err := cluster.client.GetStatus(ctx)
+	storedBytes, err := cluster.getStoredBytes(ctx)
 	if err != nil {
 		return run, err
-	}
-	storedBytes := status.BatchIndexes.Bytes
-	for _, usage := range status.Tiers {
-		storedBytes += usage.Bytes
 	}
 	run.BytesPerRecord = float64(storedBytes) / float64(run.RecordCount)
 	storedCount, err := cluster.client.CountRecords(ctx, client.QueryRequest{Signal: client.Signal(signal.String())})
@@ -226,4 +222,14 @@ func (b *ingestBenchmark) measurePeer(
 	storedBytes, err := server.getStoredBytes()
 	run.BytesPerRecord = float64(storedBytes) / float64(run.RecordCount)
 	return run, err
+}
+
+// getStoredBytes returns the size of one copy of the parts and batch indexes.
+func (c *localCluster) getStoredBytes(ctx context.Context) (int64, error) {
+	status, err := c.client.GetStatus(ctx)
+	storedBytes := status.BatchIndexes.Bytes
+	for _, usage := range status.Tiers {
+		storedBytes += usage.Bytes
+	}
+	return storedBytes, err
 }

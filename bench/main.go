@@ -19,7 +19,7 @@ func main() {
 	root.AddCommand(
 		newAllCommand(), newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newReadsCommand(),
 		newSoakCommand(), newStormCommand(), newCatalogCommand(), newBurstCommand(), newSenderCommand(),
-		newOverloadCommand(), newAggregationsCommand(), newZoneCommand(),
+		newOverloadCommand(), newAggregationsCommand(), newZoneCommand(), newSteadyCommand(),
 	)
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -57,8 +57,9 @@ func (c *localCluster) listIngestURLs(format protocol, signal model.Signal) (url
 	for _, node := range c.Nodes {
 		switch format {
 		case protocolGRPC:
+			scheme, _, _ := strings.Cut(node.URL, ":")
 			urls = append(urls,
-				"http://"+node.GRPCAddress+"/opentelemetry.proto.collector."+grpcServices[signal]+"/Export")
+				scheme+"://"+node.GRPCAddress+"/opentelemetry.proto.collector."+grpcServices[signal]+"/Export")
 		case protocolRemoteWrite:
 			urls = append(urls, node.URL+"/prometheus/api/v1/write")
 		default:
@@ -198,16 +199,10 @@ func replayCorpus(
 	for queueIndex, queue := range queues {
 		group.Go(func() error {
 			for index, request := range queue {
-				startTime := time.Now()
-				err := postBatch(ctx, transport, urls[(queueIndex+index)%len(urls)], format, request)
-				for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout &&
-					admission.Sleep(ctx, refusalDelay) == nil {
-					err = postBatch(ctx, transport, urls[(queueIndex+index)%len(urls)], format, request)
-				}
-				if err != nil {
+				url := urls[(queueIndex+index)%len(urls)]
+				if err := postWithRetries(ctx, transport, url, protocolHeaders[format], request, &latencies); err != nil {
 					return err
 				}
-				latencies.Record(time.Since(startTime))
 			}
 			return nil
 		})
@@ -218,15 +213,33 @@ func replayCorpus(
 
 var errRefused = errors.New("retryable refusal")
 
+// postWithRetries repeats a refused request for retryTimeout, and records the time until its acknowledgement.
+func postWithRetries(
+	ctx context.Context, transport *http.Transport, url string, header http.Header, batch *corpusRequest,
+	latencies *loadgen.LatencyRecorder,
+) error {
+	startTime := time.Now()
+	err := postBatch(ctx, transport, url, header, batch)
+	for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout && admission.Sleep(ctx, refusalDelay) == nil {
+		err = postBatch(ctx, transport, url, header, batch)
+	}
+	if err == nil {
+		latencies.Record(time.Since(startTime))
+	}
+	return err
+}
+
 func postBatch(
-	ctx context.Context, transport *http.Transport, url string, format protocol, batch *corpusRequest,
+	ctx context.Context, transport *http.Transport, url string, header http.Header, batch *corpusRequest,
 ) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(batch.body))
 	if err != nil {
 		return err
 	}
-	request.Header = protocolHeaders[format].Clone()
-	request.Header.Set("X-Source-Id", batch.source)
+	request.Header = header.Clone()
+	if batch.source != "" {
+		request.Header.Set("X-Source-Id", batch.source)
+	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err

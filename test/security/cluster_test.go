@@ -4,15 +4,10 @@ package security_test
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,6 +21,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/porttest"
@@ -51,24 +47,8 @@ func createKeyPair(t *testing.T) config.KeyPair {
 }
 
 func createKeyPairWithExpiry(t *testing.T, expiryTime time.Time) config.KeyPair {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	pair, err := devcluster.WriteKeyPair(t.TempDir(), expiryTime)
 	requireSuccess(t, err)
-	template := &x509.Certificate{
-		NotAfter: expiryTime, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true,
-		BasicConstraintsValid: true,
-		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	requireSuccess(t, err)
-	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	requireSuccess(t, err)
-	pair := config.KeyPair{
-		CertificateFile: filepath.Join(t.TempDir(), "certificate.pem"), KeyFile: filepath.Join(t.TempDir(), "key.pem"),
-	}
-	requireSuccess(t, os.WriteFile(pair.CertificateFile,
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
-	requireSuccess(t,
-		os.WriteFile(pair.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	return pair
 }
 
