@@ -15,19 +15,18 @@ func CompareOrigins(a, b []byte) int {
 }
 
 // Sort returns the rows of b in part order. The result shares the dictionaries of b.
-func (b *Block) Sort() *Block { return b.SortWith(heapAllocator) }
+func (b *Block) Sort() *Block { return b.Permute(b.ComputeSortOrder(heapAllocator), heapAllocator) }
 
-// SortWith is Sort with the result and the temporary arrays in memory.
-func (b *Block) SortWith(memory Allocator) *Block {
-	order := b.computeSortOrder(memory)
+// Permute is Take for all rows of b, with the result in memory.
+func (b *Block) Permute(order []uint32, memory Allocator) *Block {
 	if slices.IsSorted(order) {
 		return b
 	}
 	return b.take(order, memory)
 }
 
-// computeSortOrder returns the rows of b in part order: by CompareOrigins, encoded series, time, and then row.
-func (b *Block) computeSortOrder(memory Allocator) []uint32 {
+// ComputeSortOrder returns the rows of b in part order: by CompareOrigins, encoded series, time, and then row.
+func (b *Block) ComputeSortOrder(memory Allocator) []uint32 {
 	order := GetRowSequence(b.RowCount) // Shared, and replaced by sortByRank.
 	if b.RowCount == 0 {
 		return order
@@ -82,17 +81,22 @@ func sortByTime(rows []uint32, times []int64, keys []timeKey) []timeKey {
 
 // rankValues returns the rank of each value of a dictionary column. Equal entries have equal ranks.
 func rankValues(column *Column, compare func(a, b []byte) int, memory Allocator) (ranks []uint32, rankCount int) {
-	dictionary := &column.Dictionary
-	codes := slices.Clone(GetRowSequence(dictionary.Len()))
-	slices.SortFunc(codes, func(a, b uint32) int { return compare(dictionary.Get(a), dictionary.Get(b)) })
+	rankOfCode, rankCount := column.Dictionary.RankEntries(compare)
+	return gatherInto(memory.Indexes(len(column.Codes)), rankOfCode, column.Codes), rankCount
+}
+
+// RankEntries returns the rank of each entry in the order of compare. Equal entries have equal ranks.
+func (d *Dictionary) RankEntries(compare func(a, b []byte) int) (ranks []uint32, rankCount int) {
+	codes := slices.Clone(GetRowSequence(d.Len()))
+	slices.SortFunc(codes, func(a, b uint32) int { return compare(d.Get(a), d.Get(b)) })
 	rankOfCode := make([]uint32, len(codes))
 	for position, code := range codes {
-		if position == 0 || !bytes.Equal(dictionary.Get(codes[position-1]), dictionary.Get(code)) {
+		if position == 0 || !bytes.Equal(d.Get(codes[position-1]), d.Get(code)) {
 			rankCount++
 		}
 		rankOfCode[code] = uint32(rankCount - 1)
 	}
-	return gatherInto(memory.Indexes(len(column.Codes)), rankOfCode, column.Codes), rankCount
+	return rankOfCode, rankCount
 }
 
 // sortByRank is a stable counting sort of order, a permutation of all rows.

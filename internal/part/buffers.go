@@ -46,6 +46,7 @@ func (l freeList[Element]) add(element Element, sizeBytes int) {
 // writerBuffers is the memory that a writer passes to the next.
 type writerBuffers struct {
 	encoder columnEncoder
+	divider serviceDivider
 	sorted  arena // Of the rows being appended.
 }
 

@@ -8,17 +8,15 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// A block of one service that has either of these sizes would shrink by less than 2% in a larger one.
-var minCopiedRows = [model.SignalCount]int{model.Traces: 24 << 10, model.Logs: 8 << 10}
-
-const minCopiedBytes = 1 << 20 // Stored.
+// A block of one service that has minCopiedBytes stored would shrink by less than 2% in a larger one.
+const minCopiedBytes = 1 << 20
 
 // isWorthCopying reports whether a merge keeps a block as it is. Metrics always gain from longer series, and an
 // oversized block from being divided. blockBytes is zero if it is unknown.
 func isWorthCopying(info *BlockInfo, blockBytes int64) bool {
 	return info.Signal != model.Metrics && len(info.Services) == 1 &&
 		(blockBytes <= oversizedBlockBytes || info.RowCount == 1) &&
-		(info.RowCount >= minCopiedRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
+		(info.RowCount >= minDivisionRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
 }
 
 // copyBlock appends the stored columns and filters of the current block of run. It decodes only positions.

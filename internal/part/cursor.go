@@ -46,6 +46,8 @@ type cursor struct {
 	key                rowKey
 	origin, series     []byte
 	timeNanos          int64
+	// metricName is one name in a merged block of metrics. Such blocks ascend by name, and those of a flush by origin.
+	metricName []byte
 }
 
 func newCursor(reader MergeInput, options *MergeOptions, inputs *inputMemory) *cursor {
@@ -100,7 +102,7 @@ func (c *cursor) isAtBlockEnd() bool {
 func (c *cursor) advance(ctx context.Context) error {
 	for c.isCopy = false; c.isAtBlockEnd(); {
 		c.block, c.decoded, c.bodies = nil, nil, nil
-		c.origin, c.series = nil, nil
+		c.origin, c.series, c.metricName = nil, nil, nil
 		c.isFinished = c.isDeferred || c.nextBlock == len(c.oldestTimes)
 		if c.isFinished || c.reservedBytes > oversizedBlockBytes {
 			c.releaseMemory()
@@ -136,6 +138,9 @@ func (c *cursor) advance(ctx context.Context) error {
 	c.key = rowKey{c.block.Tenant, c.block.Signal, string(block.GetOriginService(c.origin))}
 	c.series = c.block.FindColumn(block.ColumnSeries, block.Bytes).GetRowBytes(c.firstRow)
 	c.timeNanos = c.block.GetTimes()[c.firstRow]
+	if c.firstRow == 0 && len(c.reader.blocks[c.nextBlock-1].FindColumns(block.ColumnLogIndex)) == 0 {
+		c.metricName = block.GetSeriesName(c.series)
+	}
 	return nil
 }
 
@@ -249,6 +254,6 @@ func (q *cursorQueue) Pop() any {
 
 func (q cursorQueue) Less(i, j int) bool {
 	a, b := q[i], q[j]
-	return cmp.Or(a.key.compare(b.key), bytes.Compare(a.origin, b.origin), bytes.Compare(a.series, b.series),
-		cmp.Compare(a.timeNanos, b.timeNanos)) < 0
+	return cmp.Or(a.key.compare(b.key), bytes.Compare(a.metricName, b.metricName), bytes.Compare(a.origin, b.origin),
+		bytes.Compare(a.series, b.series), cmp.Compare(a.timeNanos, b.timeNanos)) < 0
 }

@@ -85,9 +85,9 @@ type blockCut struct {
 	firstRow, endRow int
 }
 
-// cutBlocks divides a sorted block with the offsets of measureRows. Small services share a block, and a large one gets
-// blocks of about equal size.
-func cutBlocks(source *block.Block, offsets []int64) []blockCut {
+// cutBlocks divides rows with the offsets of measureRows. Small services share a block until it has minRows, and a large
+// range gets blocks of about equal size.
+func cutBlocks(ranges []serviceRange, offsets []int64, minRows int) []blockCut {
 	var cuts []blockCut
 	firstRow := 0
 	cutAt := func(endRow int) {
@@ -95,13 +95,12 @@ func cutBlocks(source *block.Block, offsets []int64) []blockCut {
 			cuts, firstRow = append(cuts, blockCut{firstRow, endRow}), endRow
 		}
 	}
-	minRows := minBlockRows[source.Signal]
-	for _, rows := range findServiceRows(source) {
-		if rows.EndRow-rows.FirstRow >= minRows && rows.FirstRow-firstRow >= minRows/4 {
-			cutAt(rows.FirstRow)
+	for _, rows := range ranges {
+		if (rows.isDivision || rows.endRow-rows.firstRow >= minRows) && rows.firstRow-firstRow >= minRows/4 {
+			cutAt(rows.firstRow)
 		}
-		for firstRow < rows.EndRow {
-			rowCount, sizeBytes := rows.EndRow-firstRow, offsets[rows.EndRow]-offsets[firstRow]
+		for firstRow < rows.endRow {
+			rowCount, sizeBytes := rows.endRow-firstRow, offsets[rows.endRow]-offsets[firstRow]
 			blockCount := max((rowCount+maxBlockRows-1)/maxBlockRows, int((sizeBytes+maxBlockBytes-1)/maxBlockBytes))
 			if blockCount == 1 {
 				break
@@ -109,11 +108,11 @@ func cutBlocks(source *block.Block, offsets []int64) []blockCut {
 			fittingCount, _ := slices.BinarySearch(offsets[firstRow+1:], offsets[firstRow]+maxBlockBytes+1)
 			cutAt(firstRow + max(1, min(fittingCount, (rowCount+blockCount-1)/blockCount)))
 		}
-		if rows.EndRow-firstRow >= minRows {
-			cutAt(rows.EndRow)
+		if rows.isDivision || rows.endRow-firstRow >= minRows {
+			cutAt(rows.endRow)
 		}
 	}
-	cutAt(source.RowCount)
+	cutAt(len(offsets) - 1)
 	return cuts
 }
 

@@ -70,7 +70,7 @@ func TestMergeReservesLargeRecordsBeforeDecoding(t *testing.T) {
 
 func TestMergeDividesTheOversizedBlocksOfEarlierReleases(t *testing.T) {
 	padding := strings.Repeat("p", 5<<10)
-	source := buildRows(model.Logs, minCopiedRows[model.Logs], func(number int) blocktest.Row {
+	source := buildRows(model.Logs, minDivisionRows[model.Logs], func(number int) blocktest.Row {
 		return blocktest.Row{"host": fmt.Sprint(number), "resource.command": padding, "body": "line"}
 	})
 	w := newWriter(nil)

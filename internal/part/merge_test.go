@@ -112,7 +112,7 @@ func TestMergeCopiesLargeBlocks(t *testing.T) {
 			g.serviceCount = 5
 			small := g.drawBlock("tenant", signal, 300)
 			g.serviceCount = 1
-			large := repeatBlock(g.drawBlock("tenant", signal, 1024), minCopiedRows[signal]/1024)
+			large := repeatBlock(g.drawBlock("tenant", signal, 1024), minDivisionRows[signal]/1024)
 			largeFile := encodeBlocks(t, large)
 			for _, targetBytes := range []int64{0, 1} {
 				outputs := mergeFiles(t, MergeOptions{TargetBytes: targetBytes}, largeFile,
@@ -152,7 +152,7 @@ func TestMergeKeepsAndDropsCommitEpochs(t *testing.T) {
 				g := newGenerator(shard)
 				g.serviceCount = 1
 				blocks = append(blocks,
-					repeatBlock(g.drawBlock("large", model.Logs, 1024), minCopiedRows[model.Logs]/1024))
+					repeatBlock(g.drawBlock("large", model.Logs, 1024), minDivisionRows[model.Logs]/1024))
 			}
 			withoutEpochs = append(withoutEpochs, blocks...)
 			for index, source := range blocks {

@@ -109,7 +109,8 @@ func TestEncodeDividesLargeInputs(t *testing.T) {
 			if len(blocks) < 2 {
 				t.Fatalf("block_count=%d, expected at least 2", len(blocks))
 			}
-			checkEqual(t, "rows", blocktest.FormatRows(source.Sort()), blocktest.FormatRows(blocks...))
+			checkEqual(t, "rows", blocktest.FormatRows(source.Sort()),
+				blocktest.FormatRows(block.Concatenate(blocks...).Sort()))
 			checkFile(t, file)
 		})
 	}

@@ -52,14 +52,17 @@ func (w *writer) getExtent(start int) extent {
 // appendRows sorts and appends the rows of source, whose services must not precede those appended before.
 func (w *writer) appendRows(source *block.Block, bodies bodySources) error {
 	w.sorted.reset()
-	source = source.SortWith(block.Allocator{Ints: w.sorted.integers.take, Indexes: func(length int) []uint32 {
+	memory := block.Allocator{Ints: w.sorted.integers.take, Indexes: func(length int) []uint32 {
 		if w.yield != nil { // Each pass over the rows starts with an allocation.
 			_ = w.yield() // appendColumn gets the error again.
 		}
 		return w.sorted.indexes.take(length)
-	}})
+	}}
+	order := source.ComputeSortOrder(memory)
+	ranges := w.divider.divideServices(source, order)
+	source = source.Permute(order, memory)
 	offsets := measureRows(source, bodies, &w.sorted)
-	for _, cut := range cutBlocks(source, offsets) {
+	for _, cut := range cutBlocks(ranges, offsets, minBlockRows[source.Signal]) {
 		rows := w.measureSharedRows(source.Slice(cut.firstRow, cut.endRow))
 		if err := w.appendSharedRows(rows, offsets[cut.firstRow:], bodies); err != nil {
 			return err
