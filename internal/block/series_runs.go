@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -66,4 +67,41 @@ func AppendSchemaKey(buffer, series []byte) []byte {
 		}
 	}
 	return buffer
+}
+
+// SchemaMatcher recognizes the series that have the descriptor, the attribute keys and thus the AppendSchemaKey of one
+// series. That is several times faster than parsing them. The zero value matches none.
+type SchemaMatcher struct {
+	series          []byte
+	attributesStart int
+}
+
+// NewSchemaMatcher returns a matcher that retains an encoded Series.
+func NewSchemaMatcher(series []byte) SchemaMatcher {
+	_, attributes := SplitSeries(series)
+	return SchemaMatcher{series, len(series) - len(attributes)}
+}
+
+// Matches can be false for a series of the same schema, if its bounds differ, or an attribute that is no short string.
+func (m SchemaMatcher) Matches(series []byte) bool {
+	if m.attributesStart == 0 || !bytes.HasPrefix(series, m.series[:m.attributesStart]) {
+		return false
+	}
+	const tag = SeriesAttributeField<<3 | wire.Delimited
+	expected, actual := m.series[m.attributesStart:], series[m.attributesStart:]
+	for len(expected) >= 2 && len(actual) >= 2 {
+		expectedEnd, actualEnd := 2+int(expected[1]), 2+int(actual[1])
+		if expected[0] != tag || actual[0] != tag || expected[1]|actual[1] >= 0x80 ||
+			expectedEnd > len(expected) || actualEnd > len(actual) {
+			return false
+		}
+		if a, b := expected[2:expectedEnd], actual[2:actualEnd]; !bytes.Equal(a, b) {
+			keyEnd := findShortKeyEnd(a)
+			if keyEnd == 0 || keyEnd != findShortKeyEnd(b) || !bytes.Equal(a[:keyEnd], b[:keyEnd]) {
+				return false
+			}
+		}
+		expected, actual = expected[expectedEnd:], actual[actualEnd:]
+	}
+	return len(expected) == 0 && len(actual) == 0
 }

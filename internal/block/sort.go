@@ -3,6 +3,7 @@ package block
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 )
 
@@ -15,7 +16,10 @@ func CompareOrigins(a, b []byte) int {
 }
 
 // Sort returns the rows of b in part order. The result shares the dictionaries of b.
-func (b *Block) Sort() *Block { return b.Permute(b.ComputeSortOrder(heapAllocator), heapAllocator) }
+func (b *Block) Sort() *Block {
+	order, _ := b.ComputeSortOrder(heapAllocator)
+	return b.Permute(order, heapAllocator)
+}
 
 // Permute is Take for all rows of b, with the result in memory.
 func (b *Block) Permute(order []uint32, memory Allocator) *Block {
@@ -26,16 +30,19 @@ func (b *Block) Permute(order []uint32, memory Allocator) *Block {
 }
 
 // ComputeSortOrder returns the rows of b in part order: by CompareOrigins, encoded series, time, and then row.
-func (b *Block) ComputeSortOrder(memory Allocator) []uint32 {
-	order := GetRowSequence(b.RowCount) // Shared, and replaced by sortByRank.
+// hasDistinctSeries reports that the dictionary of the series repeats no entry.
+func (b *Block) ComputeSortOrder(memory Allocator) (order []uint32, hasDistinctSeries bool) {
+	order = GetRowSequence(b.RowCount) // Shared, and replaced by sortByRank.
 	if b.RowCount == 0 {
-		return order
+		return order, hasDistinctSeries
 	}
-	originRanks, originCount := rankValues(b.FindColumn(ColumnOrigin, Bytes), CompareOrigins, memory)
+	origins := b.FindColumn(ColumnOrigin, Bytes)
+	originRanks, originCount := origins.Dictionary.rankOrigins()
+	originRanks = gatherInto(memory.Indexes(b.RowCount), originRanks, origins.Codes)
 	seriesRanks := originRanks
 	if series := b.FindColumn(ColumnSeries, Bytes); series != nil {
-		var seriesCount int
-		seriesRanks, seriesCount = rankValues(series, bytes.Compare, memory)
+		ranks, seriesCount := series.Dictionary.RankEntries()
+		seriesRanks, hasDistinctSeries = gatherInto(memory.Indexes(b.RowCount), ranks, series.Codes), seriesCount == len(ranks)
 		order = sortByRank(order, seriesRanks, seriesCount, memory)
 	}
 	order = sortByRank(order, originRanks, originCount, memory)
@@ -54,7 +61,7 @@ func (b *Block) ComputeSortOrder(memory Allocator) []uint32 {
 		}
 		first = end
 	}
-	return order
+	return order, hasDistinctSeries
 }
 
 type timeKey struct {
@@ -79,24 +86,82 @@ func sortByTime(rows []uint32, times []int64, keys []timeKey) []timeKey {
 	return keys
 }
 
-// rankValues returns the rank of each value of a dictionary column. Equal entries have equal ranks.
-func rankValues(column *Column, compare func(a, b []byte) int, memory Allocator) (ranks []uint32, rankCount int) {
-	rankOfCode, rankCount := column.Dictionary.RankEntries(compare)
-	return gatherInto(memory.Indexes(len(column.Codes)), rankOfCode, column.Codes), rankCount
+// RankEntries returns the rank of each entry in byte order. Equal entries have equal ranks.
+func (d *Dictionary) RankEntries() (ranks []uint32, rankCount int) {
+	keys := d.listCodes()
+	d.sortEntries(keys, 0)
+	return d.rankSorted(keys)
 }
 
-// RankEntries returns the rank of each entry in the order of compare. Equal entries have equal ranks.
-func (d *Dictionary) RankEntries(compare func(a, b []byte) int) (ranks []uint32, rankCount int) {
-	codes := slices.Clone(GetRowSequence(d.Len()))
-	slices.SortFunc(codes, func(a, b uint32) int { return compare(d.Get(a), d.Get(b)) })
-	rankOfCode := make([]uint32, len(codes))
-	for position, code := range codes {
-		if position == 0 || !bytes.Equal(d.Get(codes[position-1]), d.Get(code)) {
+// rankOrigins is RankEntries in the order of CompareOrigins.
+func (d *Dictionary) rankOrigins() (ranks []uint32, rankCount int) {
+	keys := d.listCodes()
+	slices.SortFunc(keys, func(a, b uint64) int { return CompareOrigins(d.Get(uint32(a)), d.Get(uint32(b))) })
+	return d.rankSorted(keys)
+}
+
+func (d *Dictionary) listCodes() []uint64 {
+	codes := make([]uint64, d.Len())
+	for code := range codes {
+		codes[code] = uint64(code)
+	}
+	return codes
+}
+
+// sortEntries sorts keys, whose low halves are the codes of entries that agree in their first depth bytes. Series have
+// long common prefixes, so it sorts by the next 4 bytes that differ, as integers, and then each group of ties.
+func (d *Dictionary) sortEntries(keys []uint64, depth int) {
+	const prefixBytes, maxDepth = 4, 1 << 10
+	if len(keys) < 2 {
+		return
+	}
+	common, maxLength := d.Get(uint32(keys[0]))[depth:], 0
+	for _, key := range keys {
+		suffix := d.Get(uint32(key))[depth:]
+		if !bytes.HasPrefix(suffix, common) {
+			length := 0
+			for length < len(suffix) && suffix[length] == common[length] {
+				length++
+			}
+			common = common[:length]
+		}
+		maxLength = max(maxLength, len(suffix))
+	}
+	if maxLength == len(common) {
+		return
+	}
+	depth += len(common)
+	for index, key := range keys {
+		var prefix [prefixBytes]byte
+		copy(prefix[:], d.Get(uint32(key))[depth:])
+		keys[index] = uint64(binary.BigEndian.Uint32(prefix[:]))<<32 | uint64(uint32(key))
+	}
+	slices.Sort(keys)
+	isShort := func(key uint64) bool { return len(d.Get(uint32(key))) < depth+prefixBytes }
+	for count := 0; len(keys) > 0; keys = keys[count:] {
+		for count = 1; count < len(keys) && keys[count]>>32 == keys[0]>>32; {
+			count++
+		}
+		switch ties := keys[:count]; {
+		case count == 1:
+		case depth > maxDepth || slices.ContainsFunc(ties, isShort): // Its padding can equal the bytes of another.
+			slices.SortFunc(ties, func(a, b uint64) int { return bytes.Compare(d.Get(uint32(a)), d.Get(uint32(b))) })
+		default:
+			d.sortEntries(ties, depth+prefixBytes)
+		}
+	}
+}
+
+// rankSorted returns the ranks of the entries whose codes are, in ascending order of entries, the low halves of keys.
+func (d *Dictionary) rankSorted(keys []uint64) (ranks []uint32, rankCount int) {
+	ranks = make([]uint32, len(keys))
+	for position, key := range keys {
+		if position == 0 || !bytes.Equal(d.Get(uint32(keys[position-1])), d.Get(uint32(key))) {
 			rankCount++
 		}
-		rankOfCode[code] = uint32(rankCount - 1)
+		ranks[uint32(key)] = uint32(rankCount - 1)
 	}
-	return rankOfCode, rankCount
+	return ranks, rankCount
 }
 
 // sortByRank is a stable counting sort of order, a permutation of all rows.

@@ -86,6 +86,9 @@ func ParseAnyValue(data []byte) Value {
 
 // ParseKeyValue returns the key and value of an OTLP KeyValue message. It ignores malformed fields.
 func ParseKeyValue(data []byte) (key []byte, value Value) {
+	if keyEnd := findShortKeyEnd(data); keyEnd > 0 {
+		return data[2:keyEnd:keyEnd], Value{Type: String, Bytes: slices.Clip(data[keyEnd+4:])}
+	}
 	value.Type = Nested
 	for message := wire.NewMessage(data); message.Next(); {
 		switch message.Tag {
@@ -290,4 +293,19 @@ func (v Value) appendJSON(buffer []byte) []byte {
 	default:
 		return v.AppendText(buffer)
 	}
+}
+
+// findShortKeyEnd returns the end of the key of a KeyValue message that has a non-empty string and lengths of one byte,
+// as most have. It returns 0 for any other.
+func findShortKeyEnd(data []byte) int {
+	if len(data) < 2 || len(data) >= 0x80 || data[0] != 1<<3|wire.Delimited {
+		return 0
+	}
+	keyEnd := 2 + int(data[1])
+	textBytes := len(data) - keyEnd - 4
+	if textBytes <= 0 ||
+		[4]byte(data[keyEnd:]) != [4]byte{2<<3 | wire.Delimited, byte(textBytes + 2), TagStringValue, byte(textBytes)} {
+		return 0
+	}
+	return keyEnd
 }

@@ -31,6 +31,8 @@ type columnEncoder struct {
 	frames      pack.FrameWriter
 	bodies      logbody.Encoder
 	references  []logbody.Reference
+
+	hasDistinctSeries bool // The dictionary of the current series column repeats no entry.
 }
 
 // startPages empties the pages, and writes the definition levels.
@@ -132,8 +134,13 @@ func (e *columnEncoder) internNumbers(values []int64) bool {
 func (e *columnEncoder) internValues(column *block.Column) {
 	e.interner.Reset()
 	codes, codeMap := block.Resize(e.codes, len(column.Codes)), e.getCodeMap(column)
+	isDistinct := e.hasDistinctSeries && column.Name == block.ColumnSeries
 	for index, code := range column.Codes {
-		if codeMap[code] == 0 {
+		switch {
+		case codeMap[code] != 0:
+		case isDistinct:
+			codeMap[code] = e.interner.Dictionary.Append(column.Dictionary.Get(code)) + 1
+		default:
 			codeMap[code] = e.interner.Intern(column.Dictionary.Get(code)) + 1
 		}
 		codes[index] = codeMap[code] - 1

@@ -90,7 +90,7 @@ func (d *serviceDivider) rankNames(series *block.Dictionary) {
 	for code := range uint32(series.Len()) {
 		d.nameRanks = append(d.nameRanks, d.names.Intern(block.GetSeriesName(series.Get(code))))
 	}
-	ranks, _ := d.names.Dictionary.RankEntries(bytes.Compare)
+	ranks, _ := d.names.Dictionary.RankEntries()
 	for code, nameCode := range d.nameRanks {
 		d.nameRanks[code] = ranks[nameCode]
 	}

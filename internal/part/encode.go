@@ -39,7 +39,7 @@ func Encode(blocks []*block.Block, options Options) (File, error) {
 		}
 	}
 	w := newWriter(options.Yield)
-	w.maxBytes = options.MaxBytes
+	w.maxBytes, w.hasOneSourcePerSignal = options.MaxBytes, true
 	for len(blocks) > 0 {
 		count := 1
 		for count < len(blocks) && compare(blocks[0], blocks[count]) == 0 {

@@ -17,15 +17,29 @@ const maxSeriesIndexBytes = 128 << 20
 // seriesIndexWriters builds the series index of each tenant that has metrics in a part.
 type seriesIndexWriters map[string]*seriesIndexWriter
 
-// addBlock indexes a sorted block, whose series end at the rows seriesEnds. It ignores other signals than metrics.
-func (s seriesIndexWriters) addBlock(source *block.Block, blockIndex int, seriesEnds []uint32) {
+// startSource precedes the blocks that share the dictionaries of source. With areSeriesNew, each entry of its series
+// differs from all others of the tenant in the part.
+func (s seriesIndexWriters) startSource(source *block.Block, areSeriesNew bool) {
 	if source.Signal != model.Metrics {
 		return
 	}
 	if s[source.Tenant] == nil {
 		s[source.Tenant] = &seriesIndexWriter{}
 	}
-	s[source.Tenant].addBlock(source, blockIndex, seriesEnds)
+	w, series := s[source.Tenant], &source.FindColumn(block.ColumnSeries, block.Bytes).Dictionary
+	w.codeMap, w.areSeriesNew, w.lastSeries = block.Resize(w.codeMap, series.Len()), areSeriesNew, block.SchemaMatcher{}
+	clear(w.codeMap)
+	if areSeriesNew && len(series.Data) <= maxSeriesIndexBytes {
+		w.series.Dictionary = block.Dictionary{Data: make([]byte, 0, len(series.Data)), Ends: make([]uint32, 0, series.Len())}
+		w.members = make([]schemaMember, 0, series.Len())
+	}
+}
+
+// addBlock indexes a sorted block, whose series end at the rows seriesEnds. It ignores other signals than metrics.
+func (s seriesIndexWriters) addBlock(source *block.Block, blockIndex int, seriesEnds []uint32) {
+	if source.Signal == model.Metrics {
+		s[source.Tenant].addBlock(source, blockIndex, seriesEnds)
+	}
 }
 
 // addSections returns sections together with the encoded indexes.
@@ -50,6 +64,12 @@ type seriesIndexWriter struct {
 	protocols    []Protocols     // By code in resources.
 	keyBuffer    []byte
 
+	// Of the current source.
+	codeMap        []uint32 // By its series code: the code in series plus 1.
+	areSeriesNew   bool
+	lastSeries     block.SchemaMatcher
+	lastSchemaCode uint32 // Of lastSeries.
+
 	originCount int
 	lastOrigin  originRows
 	runCount    int
@@ -65,8 +85,7 @@ func (w *seriesIndexWriter) getSizeBytes() int {
 
 // schemaMember is the position of a series among those of its schema.
 type schemaMember struct {
-	schema *schemaWriter
-	index  int
+	schemaCode, index uint32
 }
 
 type schemaWriter struct {
@@ -88,8 +107,9 @@ func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, series
 			return
 		}
 		w.runCount++
-		member := w.internSeries(series.GetBytes(int(firstRow)))
-		schema, startsOrigin := member.schema, firstRow == 0 || origins.Codes[firstRow] != origins.Codes[firstRow-1]
+		member := w.getMember(&series.Dictionary, series.Codes[firstRow])
+		schema := w.schemas[member.schemaCode]
+		startsOrigin := firstRow == 0 || origins.Codes[firstRow] != origins.Codes[firstRow-1]
 		if startsOrigin {
 			origin := origins.GetBytes(int(firstRow))
 			resource := w.resources.Intern(block.GetOriginResource(origin))
@@ -105,9 +125,9 @@ func (w *seriesIndexWriter) addBlock(source *block.Block, blockIndex int, series
 			schema.spans = binary.AppendUvarint(schema.spans, uint64(firstRow-w.lastOrigin.firstRow))
 			open, spanRow, schema.lastOriginIndex = schema, firstRow, w.originCount-1
 		}
-		schema.runs = binary.AppendUvarint(binary.AppendVarint(schema.runs, int64(member.index-schema.lastMemberIndex)),
+		schema.runs = binary.AppendUvarint(binary.AppendVarint(schema.runs, int64(int(member.index)-schema.lastMemberIndex)),
 			uint64(endRow-firstRow))
-		schema.lastMemberIndex, firstRow = member.index, endRow
+		schema.lastMemberIndex, firstRow = int(member.index), endRow
 	}
 	open.spans = binary.AppendUvarint(open.spans, uint64(firstRow-spanRow))
 }
@@ -122,19 +142,36 @@ func (w *seriesIndexWriter) addOrigin(addedRows originRows) {
 	}
 }
 
-func (w *seriesIndexWriter) internSeries(data []byte) schemaMember {
-	code := w.series.Intern(data)
-	if int(code) == len(w.members) {
-		w.keyBuffer = block.AppendSchemaKey(w.keyBuffer[:0], data)
-		schemaCode := w.schemaKeys.Intern(w.keyBuffer)
-		if int(schemaCode) == len(w.schemas) {
-			w.schemas = append(w.schemas, &schemaWriter{protocol: GetProtocol(block.ParseSeries(data))})
+// getMember returns the position of an entry of the current source, which it adds if it is new.
+func (w *seriesIndexWriter) getMember(source *block.Dictionary, sourceCode uint32) schemaMember {
+	if code := w.codeMap[sourceCode]; code != 0 {
+		return w.members[code-1]
+	}
+	var code uint32
+	data := source.Get(sourceCode)
+	if w.areSeriesNew {
+		code = w.series.Dictionary.Append(data)
+	} else {
+		code = w.series.Intern(data)
+	}
+	if w.codeMap[sourceCode] = code + 1; int(code) == len(w.members) {
+		if !w.lastSeries.Matches(data) {
+			w.lastSeries, w.lastSchemaCode = block.NewSchemaMatcher(data), w.internSchema(data)
 		}
-		schema := w.schemas[schemaCode]
-		w.members, schema.seriesCodes = append(w.members, schemaMember{schema, len(schema.seriesCodes)}),
-			append(schema.seriesCodes, code)
+		schema := w.schemas[w.lastSchemaCode]
+		w.members = append(w.members, schemaMember{w.lastSchemaCode, uint32(len(schema.seriesCodes))})
+		schema.seriesCodes = append(schema.seriesCodes, code)
 	}
 	return w.members[code]
+}
+
+func (w *seriesIndexWriter) internSchema(series []byte) uint32 {
+	w.keyBuffer = block.AppendSchemaKey(w.keyBuffer[:0], series)
+	code := w.schemaKeys.Intern(w.keyBuffer)
+	if int(code) == len(w.schemas) {
+		w.schemas = append(w.schemas, &schemaWriter{protocol: GetProtocol(block.ParseSeries(series))})
+	}
+	return code
 }
 
 // appendEntries appends the entries of dictionary with the given codes: their count, their lengths and their bytes.

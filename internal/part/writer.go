@@ -28,7 +28,8 @@ type writer struct {
 	maxBytes   int64                 // Of data. Zero selects no limit.
 	indexBytes int                   // The memory of blocks and schema.
 
-	seriesIndexes seriesIndexWriters
+	seriesIndexes         seriesIndexWriters
+	hasOneSourcePerSignal bool // appendRows is called once for each tenant and signal.
 
 	hasOversizedBlock bool // The buffers of the encoder have grown too large to keep.
 }
@@ -58,7 +59,9 @@ func (w *writer) appendRows(source *block.Block, bodies bodySources) error {
 		}
 		return w.sorted.indexes.take(length)
 	}}
-	order := source.ComputeSortOrder(memory)
+	order, hasDistinctSeries := source.ComputeSortOrder(memory)
+	w.encoder.hasDistinctSeries = hasDistinctSeries
+	w.seriesIndexes.startSource(source, hasDistinctSeries && w.hasOneSourcePerSignal)
 	ranges := w.divider.divideServices(source, order)
 	source = source.Permute(order, memory)
 	offsets := measureRows(source, bodies, &w.sorted)

@@ -103,7 +103,7 @@ type builder struct {
 	positionIndexes codeMap // By origin code and cell number.
 	positions       []position
 	activityOffsets codeMap // By service and cell number.
-	groupIndexes    codeMap // By the code of a template or a series.
+	groupIndexes    codeMap // By the code of a template.
 	groupOffsets    codeMap // By position.activityOffset and the code of an operation, template or health key.
 	levelOffsets    codeMap // By position.activityOffset and level.
 	last            position

@@ -86,6 +86,8 @@ type point struct {
 // pointBuilder is the part of a builder that lists points.
 type pointBuilder struct {
 	lastMetric     *metricDescription
+	ignoredSeries  block.SchemaMatcher // Of the last series that contributed to no table.
+	seriesIndexes  []uint32            // By series code: an index into series, plus 1. Zero between builds.
 	series         []seriesDescription
 	points         []point
 	pointSeries    []uint32 // By element of points: an index into series.
@@ -99,6 +101,10 @@ func (b *builder) addPoints() {
 	b.series, b.points, b.pointSeries = b.series[:0], b.points[:0], b.pointSeries[:0]
 	seriesColumn := b.source.FindColumn(block.ColumnSeries, block.Bytes)
 	reader := newPointReader(b.source, b.firstRow)
+	if b.tables&MetricTables != 0 {
+		b.seriesIndexes = block.Resize(b.seriesIndexes, seriesColumn.Dictionary.Len())
+		defer b.forgetSeries(seriesColumn.Codes[b.firstRow:b.endRow])
+	}
 	for row := b.firstRow; row < b.endRow; row++ {
 		at := b.locateRow(row)
 		if at == nil {
@@ -109,10 +115,10 @@ func (b *builder) addPoints() {
 		if b.tables&MetricTables == 0 {
 			continue
 		}
-		slot := b.groupIndexes.findSlot(uint64(seriesColumn.Codes[row]))
+		slot := &b.seriesIndexes[seriesColumn.Codes[row]]
 		if *slot == 0 {
 			b.series = append(b.series, b.describeSeries(seriesColumn.GetBytes(row)))
-			*slot = len(b.series)
+			*slot = uint32(len(b.series))
 		}
 		series := &b.series[*slot-1]
 		if series.tables == 0 {
@@ -126,13 +132,20 @@ func (b *builder) addPoints() {
 			}
 			service := &b.services[at.serviceIndex]
 			service.points = append(service.points, uint64(series.key)<<32|uint64(len(b.points)))
-			b.points, b.pointSeries = append(b.points, addedPoint), append(b.pointSeries, uint32(*slot-1))
+			b.points, b.pointSeries = append(b.points, addedPoint), append(b.pointSeries, *slot-1)
 		case series.kind == gaugePoint:
 			b.getHealthCell(at, series).AddValue(addedPoint.value)
 		default:
 			cell := b.getHealthCell(at, series)
 			cell.AddIncrease(series.instrument, addedPoint.value, addedPoint.observations, int64(addedPoint.argument))
 		}
+	}
+}
+
+func (b *builder) forgetSeries(codes []uint32) {
+	b.ignoredSeries = block.SchemaMatcher{}
+	for _, code := range codes {
+		b.seriesIndexes[code] = 0
 	}
 }
 
@@ -144,7 +157,19 @@ func (b *builder) getHealthCell(at *position, series *seriesDescription) *Metric
 	return getCell[MetricCell](&b.accumulator, *offset)
 }
 
+// describeSeries skips the series after one of no table, because only the descriptor and the label names decide that.
 func (b *builder) describeSeries(data []byte) seriesDescription {
+	if b.ignoredSeries.Matches(data) {
+		return seriesDescription{}
+	}
+	series := b.parseSeries(data)
+	if series.tables == 0 {
+		b.ignoredSeries = block.NewSchemaMatcher(data)
+	}
+	return series
+}
+
+func (b *builder) parseSeries(data []byte) seriesDescription {
 	descriptor, attributes := block.SplitSeries(data)
 	if b.lastMetric == nil || !bytes.Equal(descriptor, b.lastMetric.descriptor) {
 		b.lastMetric = metricDescriptions.Get(descriptor)
