@@ -46,6 +46,7 @@ type Command struct {
 	Import         *ImportCommand         `cbor:",omitempty"`
 	RestorePoint   *RestorePointCommand   `cbor:",omitempty"`
 	Rollups        *RollupsCommand        `cbor:",omitempty"`
+	SetLookupRoot  *LookupRootCommand     `cbor:",omitempty"`
 	SetRuleFile    *RuleFile              `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`

@@ -76,6 +76,7 @@ type scalars struct {
 	Weights          Weights `cbor:",omitzero"`
 
 	RollupManifests []RollupManifest `cbor:",omitempty"` // An update replaces the slice.
+	LookupRoots     []LookupRoot     `cbor:",omitempty"` // Sorted by tenant. An update replaces the slice.
 	RuleFiles       []RuleFile       `cbor:",omitempty"` // An update replaces the slice.
 }
 
@@ -202,6 +203,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.archiveParts(command.Archive)
 	case command.Import != nil:
 		err = c.importParts(command.Import)
+	case command.SetLookupRoot != nil:
+		err = c.setLookupRoot(command.SetLookupRoot)
 	case command.SetRuleFile != nil:
 		err = c.setRuleFile(command.SetRuleFile)
 	case command.Rollups != nil:

@@ -228,6 +228,8 @@ type Selector struct {
 	Signals  []model.Signal // Empty selects all.
 	Times    model.TimeRange
 	Services []string // Sorted. Empty selects all.
+	// A selected row has one of TraceIDs, if there are any, and a body with all of Substrings. Only a lookup index uses them.
+	TraceIDs, Substrings [][]byte
 }
 
 // PlannedPart is a part, and the rows of it that an epoch includes.

@@ -117,8 +117,8 @@ func (c *catalogAccess) BuildPlan(ctx context.Context, epoch *catalog.Epoch, sel
 		return catalog.Plan{}, err
 	}
 	plan, err := c.state.BuildPlan(epoch, selector)
-	if err == nil && len(plan.Manifests) > 0 {
-		err = c.options.ExpandManifests(ctx, &plan, selector)
+	if err == nil && c.options.CompletePlan != nil {
+		err = c.options.CompletePlan(ctx, &plan, selector)
 	}
 	return plan, err
 }

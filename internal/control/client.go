@@ -59,8 +59,9 @@ type Options struct {
 	Retention catalog.RetentionPolicy
 	// GetMaxPins returns the pin quota of a tenant. Nil means no limit.
 	GetMaxPins func(tenant string) int
-	// ExpandManifests replaces plan.Manifests by the selected parts that they list. Optional without manifest files.
-	ExpandManifests  func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error
+	// CompletePlan replaces plan.Manifests by the selected parts that they list, and can remove parts without a selected
+	// row. Optional without manifest files.
+	CompletePlan     func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error
 	Lease            time.Duration // Default 2 h.
 	ReplacementDelay time.Duration // Silence after which a node's replicas and copies are replaced. Default 30 s.
 	MaxShardVoters   int           // Applies while this node leads the catalog. Default catalog.MaxVoterCount.

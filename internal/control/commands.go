@@ -64,6 +64,11 @@ func (c *catalogAccess) Relocate(ctx context.Context, part model.PartID, add []c
 	return c.commit(ctx, catalog.Command{Relocate: &catalog.RelocateCommand{Part: part, Add: add, Remove: remove}})
 }
 
+// SetLookupRoot returns CodeConflict if another node has replaced the root first.
+func (c *catalogAccess) SetLookupRoot(ctx context.Context, command catalog.LookupRootCommand) error {
+	return c.commit(ctx, catalog.Command{SetLookupRoot: &command})
+}
+
 // CommitArchive replaces the entries of cold parts by the entry of the manifest file that lists them.
 func (c *catalogAccess) CommitArchive(ctx context.Context, inputs []catalog.Part, manifest catalog.Part) error {
 	return c.commit(ctx, catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})

@@ -5,7 +5,8 @@ const (
 	poolPercent            = 40
 	memtablePercent        = 12
 	rollupPercent          = 10
-	partCachePercent       = 6
+	partCachePercent       = 5
+	lookupPercent          = 1
 	queryCachePercent      = 5
 	coverageCachePercent   = 2
 	findingCachePercent    = 1

@@ -11,7 +11,7 @@ import (
 func TestMemorySharesLeaveSlackAndMatchTheDocumentation(t *testing.T) {
 	const minSlackPercent = 12
 	shares := []int{
-		poolPercent, memtablePercent, rollupPercent, partCachePercent, queryCachePercent,
+		poolPercent, memtablePercent, rollupPercent, partCachePercent + lookupPercent, queryCachePercent,
 		coverageCachePercent + findingCachePercent + manifestCachePercent + batchIndexCachePercent,
 	}
 	slackPercent := runtimeMemoryPercent

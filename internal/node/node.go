@@ -196,8 +196,8 @@ func (n *node) createControl() error {
 		ReportLatencies: n.latencies.GetReport,
 		IsCatchingUp:    func() bool { return n.rollups.IsCatchingUp() },
 		ReportLoad:      n.admission.GetLoad,
-		ExpandManifests: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
-			return n.archive.ExpandManifests(ctx, plan, selector)
+		CompletePlan: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
+			return n.lookups.CompletePlan(ctx, plan, selector)
 		},
 		Retention:  buildRetentionPolicy(configuration),
 		GetMaxPins: func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },

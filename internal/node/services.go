@@ -27,8 +27,10 @@ import (
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/logql"
+	"github.com/epochstore/epochstore/internal/lookup"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
@@ -59,6 +61,7 @@ type services struct {
 	store          *tier.Store
 	mover          *mover.Mover
 	archive        *archive.Archive
+	lookups        *lookup.Index
 	backups        *backup.Service  // Nil without an object store.
 	objectMonitor  objstore.Monitor // Its Client is nil without an object store.
 	epochMonitor   health.EpochMonitor
@@ -107,16 +110,22 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
 		CacheBytes: n.getMemoryShare(queryCachePercent),
 	})
-	var rollupBucket rollup.Bucket
+	var derivedBucket rollup.Bucket
 	if objects := n.store.Bucket.Client; objects != nil {
-		rollupBucket = struct {
+		derivedBucket = struct {
 			*bucket.Bucket
 			*objstore.Client
 		}{n.store.Bucket, objects}
 	}
+	n.lookups = lookup.New(lookup.Options{
+		Catalog: n.control, Bucket: derivedBucket, Archive: n.archive, MemoryBytes: n.getMemoryShare(lookupPercent), Logger: logger,
+		OpenPart: func(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
+			return n.store.OpenMergeInput(ctx, entry, nil)
+		},
+	})
 	n.rollups = rollup.NewStore(rollup.Options{
 		Directory: n.directory.getPath(rollupsDirectoryName), Transport: n.transport, Catalog: n.control,
-		Queries: n.queries, Logs: n.shards, Parts: n.store, Bucket: rollupBucket, Logger: logger, Registerer: n.registry,
+		Queries: n.queries, Logs: n.shards, Parts: n.store, Bucket: derivedBucket, Logger: logger, Registerer: n.registry,
 		MemoryBytes:  n.getMemoryShare(rollupPercent - symptomIndexPercent),
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
@@ -215,6 +224,7 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.shards.Run(ctx) })
 	tasks.Go(func() { n.ingest.Run(ctx, n.options.Logger) })
 	tasks.Go(func() { n.archive.Run(ctx) })
+	tasks.Go(func() { n.lookups.Run(ctx) })
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
@@ -240,6 +250,7 @@ func (n *node) runServices(ctx context.Context) {
 func (n *node) clearCaches() {
 	n.store.ClearCaches()
 	n.queries.ClearCaches()
+	n.lookups.ClearCaches()
 	n.rollups.ClearCaches()
 	n.investigations.ClearCaches()
 	n.coverage.ClearCaches()

@@ -20,6 +20,7 @@
 //	restores/<cluster ID>/<other text>-<n>       A marker; once it is listed, so is that of a restore or a recovery.
 //	rollups/<cluster ID>/<node ID>/<random text>.pack, .manifest
 //	                                             A copy of the rollups of a node.
+//	lookup/<cluster ID>/<name>/<number>          A root of a lookup index, or an object of one of its runs.
 //	probes/<random text>                         An object of Monitor.
 package objstore
 

@@ -1,7 +1,6 @@
 package rollup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,73 +16,9 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
-
-// testBucket is a Bucket in memory.
-type testBucket struct {
-	objects         sync.Map
-	isDown          atomic.Bool
-	isListingBehind atomic.Bool // Listings omit all objects.
-}
-
-func (b *testBucket) HasUploadFailed() bool { return b.isDown.Load() }
-
-func (b *testBucket) checkAvailability() error {
-	if b.isDown.Load() {
-		return model.Errorf(model.CodeUnavailable, "the bucket is down")
-	}
-	return nil
-}
-
-// WriteObject stores the object even if it fails, as a request whose response is lost does.
-func (b *testBucket) WriteObject(_ context.Context, key string, data []byte) error {
-	b.objects.Store(key, slices.Clone(data))
-	return b.checkAvailability()
-}
-
-func (b *testBucket) ReadRange(_ context.Context, key string, offset, length int64) ([]byte, error) {
-	data, exists := b.objects.Load(key)
-	if err := b.checkAvailability(); err != nil || !exists {
-		return nil, cmp.Or(err, objstore.ErrMissing)
-	}
-	return slices.Clone(data.([]byte)[offset:][:length]), nil
-}
-
-func (b *testBucket) listKeys() (keys []string) {
-	for key := range b.objects.Range {
-		keys = append(keys, key.(string))
-	}
-	slices.Sort(keys)
-	return keys
-}
-
-func (b *testBucket) List(_ context.Context, prefix string, visit func(objstore.Object)) error {
-	for _, key := range b.listKeys() {
-		if strings.HasPrefix(key, prefix) && !b.isListingBehind.Load() {
-			visit(objstore.Object{Key: key})
-		}
-	}
-	return b.checkAvailability()
-}
-
-func (b *testBucket) Delete(_ context.Context, key string) error {
-	b.objects.Delete(key)
-	return b.checkAvailability()
-}
-
-func (b *testBucket) damageObject(random *rand.Rand) {
-	if keys := b.listKeys(); len(keys) > 0 {
-		key := keys[random.IntN(len(keys))]
-		if data, exists := b.objects.LoadAndDelete(key); exists && random.IntN(2) == 0 {
-			damagedData := slices.Clone(data.([]byte))
-			damagedData[random.IntN(len(damagedData))] ^= 1
-			b.objects.Store(key, damagedData)
-		}
-	}
-}
 
 func (c *testCluster) UpdateRollups(_ context.Context, command catalog.RollupsCommand) error {
 	c.applyCommand(catalog.Command{Rollups: &command})
@@ -146,11 +80,11 @@ func TestOnlyTheRowsAfterTheUploadRemainGaps(t *testing.T) {
 func TestUploadsOfEmptyReplicasKeepTheEarlierOnes(t *testing.T) {
 	c := newClusterWithUploads(t, 2)
 	c.deleteAllRollups()
-	c.bucket.isDown.Store(true)
+	c.bucket.IsDown.Store(true)
 	if c.stores[0].downloadInBackground(t.Context()) == nil {
 		t.Fatal("the download succeeded without the bucket")
 	}
-	c.bucket.isDown.Store(false)
+	c.bucket.IsDown.Store(false)
 	c.sealEpochAfter(time.Second)
 	c.runOnAll((*Store).followEpochs)
 	c.runOnAll(uploadCheckpoint)
@@ -162,17 +96,17 @@ func TestUploadsOfEmptyReplicasKeepTheEarlierOnes(t *testing.T) {
 func TestRestartUploadsNoFileAgain(t *testing.T) {
 	c := newClusterWithUploads(t, 1)
 	isManifest := func(key string) bool { return strings.HasSuffix(key, ".manifest") }
-	expected := slices.DeleteFunc(c.bucket.listKeys(), isManifest)
+	expected := slices.DeleteFunc(c.bucket.ListKeys(), isManifest)
 	c.restartAll()
 	c.completeAll()
-	if actual := slices.DeleteFunc(c.bucket.listKeys(), isManifest); len(actual) == 0 || !slices.Equal(actual, expected) {
+	if actual := slices.DeleteFunc(c.bucket.ListKeys(), isManifest); len(actual) == 0 || !slices.Equal(actual, expected) {
 		t.Errorf("packs=%v, expected %v", actual, expected)
 	}
 }
 
 func TestLostPacksAreUploadedAgain(t *testing.T) {
 	c := newClusterWithUploads(t, 1)
-	c.bucket.objects.Clear()
+	c.bucket.Objects.Clear()
 	for c.state.GetLeaseTime() < 2*maxListingDelay {
 		c.sealEpochAfter(time.Minute)
 	}
@@ -185,16 +119,16 @@ func TestLostPacksAreUploadedAgain(t *testing.T) {
 func TestNoObjectOutlastsItsRows(t *testing.T) {
 	c := newClusterWithUploads(t, 3)
 	c.ingestInOrder(5)
-	c.bucket.isDown.Store(true)
+	c.bucket.IsDown.Store(true)
 	if uploadCheckpoint(c.stores[0], t.Context()) == nil {
 		t.Fatal("the upload succeeded without the bucket")
 	}
-	c.bucket.isDown.Store(false)
-	c.bucket.isListingBehind.Store(true)
+	c.bucket.IsDown.Store(false)
+	c.bucket.IsListingBehind.Store(true)
 	c.completeAll()
-	c.bucket.isListingBehind.Store(false)
+	c.bucket.IsListingBehind.Store(false)
 	const restoredClusterID = 7
-	c.bucket.objects.Store(fmt.Sprintf(clusterPrefixFormat+"1/1.pack", restoredClusterID), []byte{0})
+	c.bucket.Objects.Store(fmt.Sprintf(clusterPrefixFormat+"1/1.pack", restoredClusterID), []byte{0})
 	c.applyCommand(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: restoredClusterID}})
 	c.downNodes[3] = true
 	c.flushAndMerge()
@@ -205,7 +139,7 @@ func TestNoObjectOutlastsItsRows(t *testing.T) {
 	c.completeAll()
 	c.completeAll()
 	expected := []string{c.stores[0].uploads.lastEntry.Key, c.stores[1].uploads.lastEntry.Key}
-	if actual := c.bucket.listKeys(); !slices.Equal(actual, expected) {
+	if actual := c.bucket.ListKeys(); !slices.Equal(actual, expected) {
 		t.Errorf("keys=%v, expected only the manifests %v", actual, expected)
 	}
 }
@@ -243,10 +177,10 @@ func TestResultsDoNotDependOnTheBucket(t *testing.T) {
 					epochs = append(epochs, c.sealEpoch())
 				case choice < 81:
 					background.Wait()
-					c.bucket.damageObject(random)
+					c.bucket.DamageObject(random)
 					c.damageFile(random, store)
 				case choice < 85:
-					c.bucket.isDown.Store(choice == 81)
+					c.bucket.IsDown.Store(choice == 81)
 				default:
 					epoch := epochs[max(len(epochs)-1-random.IntN(1<<random.IntN(4)), 0)]
 					snapshot := catalog.Snapshot{Tenant: testTenants[random.IntN(4)/3], Epoch: epoch}

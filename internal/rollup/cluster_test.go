@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore/objstoretest"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
@@ -33,7 +34,7 @@ type testCluster struct {
 	downNodes    map[model.NodeID]bool // True if the node is also lost.
 	nowNanos     int64
 	diskBytes    int64
-	bucket       testBucket
+	bucket       objstoretest.Bucket
 	commandMutex sync.Mutex
 
 	mutex sync.Mutex

@@ -33,13 +33,7 @@ func TestQueryIsNotRetriedAfterTheBucketDeniesAccess(t *testing.T) {
 	sendBackfill(t, connection, start)
 	requireSuccess(t, connection.Compact(t.Context()))
 	isDenied.Store(true)
-	for _, url := range cluster.ListURLs() {
-		node, err := client.New(client.Options{URLs: []string{url}})
-		requireSuccess(t, err)
-		_, err = node.Call(t.Context(), http.MethodDelete, "/api/v1/admin/caches", nil, nil)
-		requireSuccess(t, err)
-		node.Close()
-	}
+	clearCaches(t, cluster)
 
 	reader, err := client.New(client.Options{URLs: cluster.ListURLs(), RetryTimeout: time.Minute})
 	requireSuccess(t, err)
@@ -49,5 +43,15 @@ func TestQueryIsNotRetriedAfterTheBucketDeniesAccess(t *testing.T) {
 	})
 	if refusal, isRefusal := errors.AsType[*client.Error](err); !isRefusal || refusal.Code != "misconfigured" {
 		t.Errorf("err=%v, expected code=misconfigured", err)
+	}
+}
+
+func clearCaches(t *testing.T, cluster *devcluster.Cluster) {
+	for _, url := range cluster.ListURLs() {
+		node, err := client.New(client.Options{URLs: []string{url}})
+		requireSuccess(t, err)
+		_, err = node.Call(t.Context(), http.MethodDelete, "/api/v1/admin/caches", nil, nil)
+		requireSuccess(t, err)
+		node.Close()
 	}
 }

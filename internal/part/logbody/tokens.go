@@ -74,3 +74,30 @@ func GetSearchKeys(substring []byte) SearchKeys {
 	}
 	return keys
 }
+
+// VisitWords calls visit with texts that together have each word of at least minLength bytes. None divides a word.
+func (b *Bodies) VisitWords(minLength int, visit func(text []byte)) error {
+	s := scratchPool.Get().(*scratch)
+	defer scratchPool.Put(s)
+	var decoded words
+	for index := range b.templates {
+		t := &b.templates[index]
+		for _, literal := range t.literals {
+			visit(literal)
+		}
+		for slotIndex := range t.slots {
+			current := &t.slots[slotIndex]
+			if len(current.prefix)+current.maxLength < minLength {
+				continue
+			}
+			decoded.text = decoded.text[:0]
+			if err := current.decodeEntries(&decoded, block.GetRowSequence(current.entryCount), s); err != nil {
+				return err
+			}
+			for position := range current.entryCount {
+				visit(decoded.get(position))
+			}
+		}
+	}
+	return nil
+}

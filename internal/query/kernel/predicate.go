@@ -327,6 +327,19 @@ func (p *Predicate) matchValue(value *block.Value) bool {
 	}
 }
 
+// VisitSearchedTexts calls visit with each text form of value in which matchValue can find a required string.
+func VisitSearchedTexts(value block.Value, visit func(text []byte)) {
+	text := value.AppendText(nil)
+	visit(text)
+	if value.IsArray() {
+		for element := range value.Elements() {
+			VisitSearchedTexts(element, visit)
+		}
+	} else if encoded := appendJSON(nil, value); value.Type != block.String && !bytes.Equal(encoded, text) {
+		visit(encoded)
+	}
+}
+
 func (p *Predicate) matchNumber(value number) bool {
 	switch {
 	case p.Op == OpExists:

@@ -154,7 +154,18 @@ func (p *Program) addPredicate(predicate *kernel.Predicate) {
 
 // BuildSelector returns the parts and log ranges to plan for the rows of p in times.
 func (p *Program) BuildSelector(tenant string, times model.TimeRange) catalog.Selector {
-	return catalog.Selector{Tenant: tenant, Signals: []model.Signal{p.Signal}, Times: times, Services: p.Services}
+	selector := catalog.Selector{Tenant: tenant, Signals: []model.Signal{p.Signal}, Times: times, Services: p.Services}
+	for _, predicate := range p.traceIDPredicates {
+		if traceIDs, isList := predicate.GetAcceptedStrings(); isList {
+			selector.TraceIDs = traceIDs
+		}
+	}
+	for _, predicate := range p.bodyPredicates {
+		if predicate.Field == kernel.FieldBody && predicate.Op != kernel.OpEqual { // That can also match a number.
+			selector.Substrings = append(selector.Substrings, predicate.GetRequiredStrings()...)
+		}
+	}
+	return selector
 }
 
 // ListServices returns the sorted services to which conditions restrict a request, or nil if it can select any.

@@ -1,0 +1,197 @@
+// Package lookup maintains an index from trace IDs and long tokens of log bodies to the parts that have them, so that
+// the cost of finding one does not grow with the number of parts. docs/formats/lookup-index.md describes its objects.
+//
+// Invariants:
+//   - A root that covers a part has a posting for each key of that part. Both are immutable.
+//   - A plan loses only covered parts, so late, rewritten, restored and pinned parts need no coordination.
+//   - The index is derived data. No write waits for it, and the loss of any of its objects costs only time.
+package lookup
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/part"
+)
+
+const (
+	requestConcurrency = 32
+	writeConcurrency   = 4
+	// readTimeout is the delay that a failing bucket adds to each of the two steps of a search.
+	readTimeout = 3 * time.Second
+)
+
+// Catalog is the part of control.Client that an Index uses.
+type Catalog interface {
+	State() *catalog.State
+	Self() model.Peer
+	SetLookupRoot(ctx context.Context, command catalog.LookupRootCommand) error
+}
+
+// Bucket is the object store.
+type Bucket interface {
+	WriteObject(ctx context.Context, key string, data []byte) error
+	ReadRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
+	List(ctx context.Context, prefix string, visit func(objstore.Object)) error
+	Delete(ctx context.Context, key string) error
+}
+
+// Archive is the part of archive.Archive that an Index uses.
+type Archive interface {
+	ListParts(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error)
+	ExpandManifests(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error
+}
+
+// Options configures an Index.
+type Options struct {
+	Catalog  Catalog
+	Bucket   Bucket // Without it, there is no index.
+	Archive  Archive
+	OpenPart func(context.Context, *catalog.Part) (*part.Reader, error)
+	// MemoryBytes is shared equally by the cache and by the postings that await a run.
+	MemoryBytes int64
+	Logger      *slog.Logger
+}
+
+// Index prunes the plans of this node, and updates the indexes of the tenants that are assigned to it.
+type Index struct {
+	options Options
+	objects objectStore
+	cache   *cache.Cache[cacheKey, any]
+}
+
+// cacheKey names a root, or the minutes of one hash in a run.
+type cacheKey struct {
+	name string
+	hash int64
+}
+
+// New returns an Index.
+func New(options Options) *Index {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	return &Index{
+		options: options, objects: objectStore{options.Bucket, options.Catalog, defaultLayout},
+		cache: cache.New[cacheKey, any](options.MemoryBytes / 2),
+	}
+}
+
+// ClearCaches empties the cache.
+func (x *Index) ClearCaches() { x.cache.Clear() }
+
+// CompletePlan is Archive.ExpandManifests, but omits the parts that lack the trace IDs or substrings of selector.
+func (x *Index) CompletePlan(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
+	if current, minutes := x.searchPlan(ctx, plan, &selector); current != nil {
+		isExcluded := func(entry *catalog.Part) bool { return !minutes.overlaps(getMinutes(entry)) }
+		plan.Parts = slices.DeleteFunc(plan.Parts, func(planned catalog.PlannedPart) bool {
+			return isExcluded(planned.Part) && current.covers(planned.Part)
+		})
+		var covered catalog.Plan
+		plan.Manifests = slices.DeleteFunc(plan.Manifests, func(manifest *catalog.Part) bool {
+			if current.covers(manifest) && !isExcluded(manifest) {
+				covered.Manifests = append(covered.Manifests, manifest)
+			}
+			return current.covers(manifest)
+		})
+		if err := x.options.Archive.ExpandManifests(ctx, &covered, selector); err != nil {
+			return err
+		}
+		plan.Parts = append(plan.Parts, slices.DeleteFunc(covered.Parts, func(planned catalog.PlannedPart) bool {
+			return isExcluded(planned.Part)
+		})...)
+		plan.SortParts()
+	}
+	if len(plan.Manifests) == 0 {
+		return nil
+	}
+	return x.options.Archive.ExpandManifests(ctx, plan, selector)
+}
+
+// isWorthSearching reports whether the filters of the parts of plan take longer to read than the index.
+func isWorthSearching(plan *catalog.Plan) bool {
+	const minPartCount, minColdPartCount = 1024, 4
+	coldCount := 0
+	for _, planned := range plan.Parts[:min(len(plan.Parts), minPartCount)] {
+		if planned.GetTier() == model.Cold {
+			coldCount++
+		}
+	}
+	return len(plan.Manifests) > 0 || len(plan.Parts) >= minPartCount || coldCount >= minColdPartCount
+}
+
+// searchPlan returns a root, or nil, and a superset of the minutes of its covered parts in plan that can match selector.
+func (x *Index) searchPlan(ctx context.Context, plan *catalog.Plan, selector *catalog.Selector) (*root, minuteSet) {
+	terms := listSearchTerms(selector)
+	if len(terms) == 0 || x.options.Bucket == nil || !isWorthSearching(plan) {
+		return nil, nil
+	}
+	rootContext, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	current, err := x.loadRoot(rootContext, x.options.Catalog.State().GetLookupRoot(selector.Tenant))
+	if err != nil {
+		return nil, nil
+	}
+	var plannedMinutes model.TimeRange
+	addEntry := func(entry *catalog.Part) {
+		if current.covers(entry) {
+			plannedMinutes = plannedMinutes.Union(getMinutes(entry))
+		}
+	}
+	for _, planned := range plan.Parts {
+		addEntry(planned.Part)
+	}
+	for _, manifest := range plan.Manifests {
+		addEntry(manifest)
+	}
+	minutes := minuteSet{plannedMinutes}
+	for _, hashes := range terms {
+		minutes = x.searchRuns(ctx, current.Runs, hashes, minutes)
+	}
+	return current, minutes
+}
+
+func (x *Index) loadRoot(ctx context.Context, reference catalog.LookupRoot) (*root, error) {
+	if reference.Name == "" {
+		return &root{}, nil
+	}
+	value, err := x.cache.GetOrCompute(ctx, cacheKey{name: reference.Name}, func(ctx context.Context) (any, int64, error) {
+		decoded, err := x.objects.readRoot(ctx, reference)
+		return decoded, 2 * reference.SizeBytes, err
+	})
+	decoded, _ := value.(*root)
+	return decoded, err
+}
+
+// searchRuns returns a superset of the candidates that have one of hashes. An unreadable run excludes nothing.
+func (x *Index) searchRuns(ctx context.Context, runs []run, hashes []int64, candidates minuteSet) minuteSet {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return !candidates.overlaps(r.Minutes) })
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	results := make([]minuteSet, len(runs)*len(hashes))
+	for index := range results {
+		results[index] = minuteSet{runs[index/len(hashes)].Minutes}
+	}
+	// The only error is that of ctx, which leaves the remaining results as they are.
+	_ = admission.ForEach(ctx, len(results), requestConcurrency, func(ctx context.Context, index int) error {
+		r, hash := &runs[index/len(hashes)], hashes[index%len(hashes)]
+		value, err := x.cache.GetOrCompute(ctx, cacheKey{r.Name, hash}, func(ctx context.Context) (any, int64, error) {
+			const entryBytes, rangeBytes = 200, 16
+			minutes, err := x.objects.findMinutes(ctx, r, hash)
+			return minutes, int64(entryBytes + rangeBytes*cap(minutes)), err
+		})
+		if err == nil {
+			results[index] = value.(minuteSet)
+		}
+		return nil
+	})
+	return newMinuteSet(slices.DeleteFunc(slices.Concat(results...), func(minutes model.TimeRange) bool {
+		return !candidates.overlaps(minutes)
+	}))
+}
