@@ -48,12 +48,14 @@ func newSignWindows(r reader, scope *localize.Scope, symptom *detect.Symptom) *s
 	onset := model.FloorTime(s.onset.Start, summary.BucketNanos)
 	start := model.FloorTime(max(scope.Services[symptom.Service].Extent.Start, onset-historyNanos), minute)
 	lead := model.FloorTime(min(leadNanos, (onset-start)/3), summary.BucketNanos)
-	end := min(onset+durationNanos, scope.Timeline.GetTimes(scope.Timeline.GetCurrent()).End)
+	end := localize.RoundEnd(model.TimeRange{
+		Start: onset, End: min(onset+durationNanos, scope.Timeline.GetTimes(scope.Timeline.GetCurrent()).End),
+	}).End
 	if baseline.IsEmpty() || lead <= 0 || end <= onset {
 		return nil
 	}
 	s.onset = s.onset.Union(scope.Timeline.GetTimes(symptom.OnsetCells))
-	history := model.TimeRange{Start: start, End: onset - lead}
+	history := localize.RoundEnd(model.TimeRange{Start: start, End: onset - lead})
 	s.messageWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: history.End, End: end}}
 	history.Start = max(start, history.End-historyNanos/2)
 	s.metricWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: onset, End: end}}

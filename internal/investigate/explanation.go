@@ -56,19 +56,18 @@ func (a *explanationStage) explainIncidents(
 	if err != nil {
 		return nil, err
 	}
-	if err := (&changeStage{a.screenStage}).loadChanges(ctx, incidents); err != nil {
+	shared := &sharedFaultStage{contrastStage: a.contrasts}
+	// Each of these steps sets its own fields, and reads none that another sets.
+	steps := [...]func(context.Context, []*explain.Incident) error{
+		(&changeStage{a.screenStage}).loadChanges, a.contrastReleases, a.findLoads, shared.findFaults,
+	}
+	err = admission.ForEach(ctx, len(steps), len(steps), func(ctx context.Context, index int) error { return steps[index](ctx, incidents) })
+	if err != nil {
 		return nil, err
 	}
-	if err := a.contrastReleases(ctx, incidents); err != nil {
-		return nil, err
-	}
-	if err := a.findLoads(ctx, incidents); err != nil {
-		return nil, err
-	}
+	explain.InheritLoads(a.scope, incidents)
 	explain.ChooseMechanisms(a.scope, incidents)
-	if incidents, err = (sharedFaultStage{a.contrasts}).mergeSharedFault(ctx, incidents); err != nil {
-		return nil, err
-	}
+	incidents = explain.MergeSharedFault(a.scope, incidents, shared.symptom, shared.faults)
 	if incidents, err = (componentStage{a.screenStage}).examineComponents(ctx, incidents); err != nil {
 		return nil, err
 	}

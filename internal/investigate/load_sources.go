@@ -30,12 +30,10 @@ type loadStage struct {
 // findLoads sets the Contrast.Load of the first incidents.
 func (a *screenStage) findLoads(ctx context.Context, incidents []*explain.Incident) error {
 	count := min(len(incidents), maxLoadIncidents)
-	err := admission.ForEach(ctx, count, readConcurrency, func(ctx context.Context, index int) (err error) {
+	return admission.ForEach(ctx, count, readConcurrency, func(ctx context.Context, index int) (err error) {
 		incidents[index].Contrast.Load, err = a.findLoad(ctx, incidents[index])
 		return err
 	})
-	explain.InheritLoads(a.scope, incidents)
-	return err
 }
 
 // findLoad returns the additional work that reaches a component of incident, or nil. Retries are the last choice.

@@ -18,23 +18,28 @@ import (
 )
 
 // sharedFaultStage compares the records of several services.
-type sharedFaultStage struct{ *contrastStage }
+type sharedFaultStage struct {
+	*contrastStage
+	// faults are the nodes, zones and the like that can have degraded several services during symptom.
+	faults  []*infrastructure.Fault
+	symptom *detect.Symptom
+}
 
-// mergeSharedFault returns incidents with one in place of all that a node, a zone or the like explains.
-func (a sharedFaultStage) mergeSharedFault(
-	ctx context.Context, incidents []*explain.Incident,
-) (_ []*explain.Incident, err error) {
+func (a *sharedFaultStage) findFaults(ctx context.Context, incidents []*explain.Incident) (err error) {
 	symptoms := listRequestSymptoms(incidents)
-	if len(symptoms) == 0 || !canBeShared(incidents, symptoms[0]) {
-		return incidents, nil
+	if len(symptoms) == 0 {
+		return nil
 	}
-	var faults []*infrastructure.Fault
-	if symptoms[0].Signal == model.Traces {
-		faults, err = a.compareSpans(ctx, incidents, symptoms[0])
+	parts := listPossibleParts(incidents, symptoms[0])
+	if !canBeShared(parts, false) {
+		return nil
+	}
+	if a.symptom = symptoms[0]; a.symptom.Signal == model.Traces {
+		a.faults, err = a.compareSpans(ctx, parts, a.symptom)
 	} else {
-		faults, err = a.compareMetrics(ctx, symptoms)
+		a.faults, err = a.compareMetrics(ctx, symptoms)
 	}
-	return explain.MergeSharedFault(a.scope, incidents, symptoms[0], faults), err
+	return err
 }
 
 // listRequestSymptoms returns one symptom of the requests of each service of incidents, of spans if there are any. The
@@ -62,50 +67,70 @@ func listRequestSymptoms(incidents []*explain.Incident) (symptoms []*detect.Symp
 	})
 }
 
-// canBeShared reports whether degradation enters in several services during symptom, or between two, or is confined to
-// a machine or a zone. Otherwise no comparison is worth its reads.
-func canBeShared(incidents []*explain.Incident, symptom *detect.Symptom) bool {
-	incidentCount := 0
-	for _, incident := range incidents {
-		if !localize.Coincide(incident.GetSymptom(), symptom) {
-			continue
-		}
-		if incidentCount++; incidentCount > 1 ||
-			len(incident.CallPaths) > 0 && incident.CallPaths[0].Type == localize.OriginCall ||
-			slices.ContainsFunc(incident.Contrast.Separators, func(separator *attribution.Separator) bool {
-				return separator.IsResource && separator.Class != semconv.KeyVersion
-			}) {
-			return true
-		}
-	}
-	return false
+// listPossibleParts returns those of incidents that coincide with symptom, and that no version explains.
+func listPossibleParts(incidents []*explain.Incident, symptom *detect.Symptom) []*explain.Incident {
+	return slices.DeleteFunc(slices.Clone(incidents), func(incident *explain.Incident) bool {
+		separators := incident.Contrast.Separators
+		return !localize.Coincide(incident.GetSymptom(), symptom) ||
+			len(separators) > 0 && separators[0].Class == semconv.KeyVersion && separators[0].IsNew
+	})
 }
 
-// compareSpans samples the origins of incidents and, as a control group, the services nearest to them.
-func (a sharedFaultStage) compareSpans(
-	ctx context.Context, incidents []*explain.Incident, symptom *detect.Symptom,
-) ([]*infrastructure.Fault, error) {
-	const maxServiceCount = 96
+// canBeShared reports whether degradation enters in several services, or between two, or is confined to a machine or a
+// zone. Otherwise no comparison is worth its reads. A comparison that isSampled finds no further service on a machine,
+// because the rollups of all records have shown none.
+func canBeShared(parts []*explain.Incident, isSampled bool) bool {
+	if len(parts) != 1 {
+		return len(parts) > 1
+	}
+	return len(parts[0].CallPaths) > 0 && parts[0].CallPaths[0].Type == localize.OriginCall ||
+		slices.ContainsFunc(parts[0].Contrast.Separators, func(separator *attribution.Separator) bool {
+			return separator.IsResource && separator.Class != semconv.KeyVersion && (!isSampled || separator.IsNode())
+		})
+}
+
+// selectComparedServices returns the origins of parts and, as a control group, the services nearest to them.
+func (a *sharedFaultStage) selectComparedServices(parts []*explain.Incident) (services []string, spanRate float64) {
+	// A sample scans all spans of a minute. maxSpanRate limits those of the control group, and four times as many the origins.
+	const maxServiceCount, maxSpanRate = 96, 3000
 	var origins []string
-	var slowNanos int64
-	for _, incident := range incidents {
-		if localize.Coincide(incident.GetSymptom(), symptom) {
-			origins = append(origins, incident.Service)
-			if slowNanos == 0 && len(incident.CallPaths) > 0 && 2*incident.Links[0].GetWeight() >= incidents[0].Links[0].GetWeight() {
-				slowNanos = localize.DescribeFault(incident.CallPaths).SlowNanos
-			}
+	for _, incident := range parts {
+		origins = append(origins, incident.Service)
+		if len(incident.CallPaths) > 0 {
+			origins = append(origins, incident.CallPaths[0].ListServices()...)
 		}
 	}
+	origins = slices.Compact(slices.Sorted(slices.Values(origins)))
 	graph := &a.scope.Graph
 	nearest := graph.ListDownstream(slices.Concat(graph.ListDownstream(origins...), graph.ListUpstream(origins...))...)
 	if len(a.scope.Services) <= maxServiceCount {
 		nearest = graph.ListDownstream(append(nearest, a.scope.ListServices()...)...)
 	}
-	services := slices.DeleteFunc(nearest, func(service string) bool { return a.scope.SumRates(model.Traces, service) == 0 })
-	if services = services[:min(len(services), maxServiceCount)]; len(services) < 2 {
+	for index, service := range nearest {
+		rate := a.scope.SumRates(model.Traces, service)
+		if len(services) == maxServiceCount || len(services) > 2 && (spanRate > 4*maxSpanRate || spanRate > maxSpanRate && index >= len(origins)) {
+			break
+		} else if rate > 0 {
+			services, spanRate = append(services, service), spanRate+rate
+		}
+	}
+	return services, spanRate
+}
+
+func (a *sharedFaultStage) compareSpans(
+	ctx context.Context, parts []*explain.Incident, symptom *detect.Symptom,
+) ([]*infrastructure.Fault, error) {
+	services, spanRate := a.selectComparedServices(parts)
+	if len(services) < 2 || !canBeShared(parts, 60*spanRate > traceSampleSize) {
 		return nil, nil
 	}
-	windows := a.scope.SelectSampleWindows(symptom, a.scope.SumRates(model.Traces, services...), traceSampleSize)
+	var slowNanos int64
+	for _, incident := range parts {
+		if slowNanos == 0 && len(incident.CallPaths) > 0 && 2*incident.Links[0].GetWeight() >= parts[0].Links[0].GetWeight() {
+			slowNanos = localize.DescribeFault(incident.CallPaths).SlowNanos
+		}
+	}
+	windows := a.scope.SelectSampleWindows(symptom, spanRate, traceSampleSize)
 	request, _ := a.scope.BuildTraceRequest(&localize.Group{Services: services})
 	task := sharedFaultTask{a.selectTraces(services, windows, traceSampleSize), request, slowNanos}
 	return sharedFaultRead.runOnOwner(ctx, a.reader, slices.Min(services), task)
@@ -131,7 +156,7 @@ func (r reader) findSharedFaults(ctx context.Context, task sharedFaultTask) (cbo
 }
 
 // compareMetrics compares the instances of the services of symptoms, which have no spans.
-func (a sharedFaultStage) compareMetrics(ctx context.Context, symptoms []*detect.Symptom) ([]*infrastructure.Fault, error) {
+func (a *sharedFaultStage) compareMetrics(ctx context.Context, symptoms []*detect.Symptom) ([]*infrastructure.Fault, error) {
 	const maxServiceCount = 16
 	symptoms = symptoms[:min(len(symptoms), maxServiceCount)]
 	instances := make([][]*instanceLevels, len(symptoms))

@@ -98,11 +98,7 @@ func (a *changeStage) planLookups(ctx context.Context, incidents []*explain.Inci
 			incident.Contrast.GetEvidence() < changepoint.MinEvidence {
 			continue
 		}
-		onset, lookup := a.scope.GetOnset(incident.GetSymptom()), changes.Lookup{HasMessages: true}
-		lookup.Times = summary.AlignTimes(
-			model.TimeRange{Start: onset.Start - int64(explain.MaxTriggerDelay), End: onset.End + minute/2}, minute)
-		lookup.Names, lookup.Neighbours = incident.ListTriggerNames(a.scope)
-		lookups = append(lookups, lookup)
+		lookups = append(lookups, incident.PlanChangeLookup(a.scope))
 	}
 	if len(lookups) > 0 {
 		return lookups, nil

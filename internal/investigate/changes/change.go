@@ -29,6 +29,9 @@ type Change struct {
 	UsualRate float64
 	// IsPeriodic means that it has no ID, and that its statement recurs every few minutes.
 	IsPeriodic bool
+	// IsAmongRequests means that its record can be the log of an ordinary request, with the attributes of that: its
+	// service logs requests, and its statement recurs or does not say that anything has changed.
+	IsAmongRequests bool
 }
 
 // GetMainRecord returns the first of c.Records, or an empty record for a version that has only appeared.
@@ -236,6 +239,16 @@ func (g *group) adoptIdentifier(record *Record, l link, isFromTool bool) {
 	}
 }
 
+// hasOneSender reports whether one service has logged all records of g.
+func (g *group) hasOneSender() bool {
+	for source := range g.countsBySource {
+		if source[0] != g.first.Service {
+			return false
+		}
+	}
+	return true
+}
+
 // getTargetKey identifies the services of g or, without any, its nodes.
 func (g *group) getTargetKey() string {
 	return cmp.Or(strings.Join(g.Services, "\x00"), strings.Join(g.first.hosts, "\x00"))
@@ -285,7 +298,7 @@ func (s *Search) isRoutine(g *group, templateNanos int64) bool {
 	case g.Kind == semconv.ChangeMessage:
 		isOwn := slices.Contains(g.Services, g.first.Service)
 		return g.first.hasTrace || repeatCount > maxRepeatCount ||
-			isOwn && statement.isOngoing()
+			isOwn && statement.IsOngoing
 	case repeatCount <= maxRepeatCount:
 		return false
 	}
@@ -320,6 +333,14 @@ func (s *Search) measureRates(groups []*group) []Change {
 	for index, g := range groups {
 		const minPeriodicCount, maxPeriodSeconds = 4, 600
 		count := getCounts(g)[[2]string{g.first.Service, g.first.Template}]
+		source := s.indexes[g.first.Service]
+		statement := source.findStatement(g.first.Template)
+		g.IsAmongRequests = source.hasRequestLogs() && !g.first.isDeclared && !g.first.isKubernetes && g.hasOneSender() &&
+			(statement.CellCount > maxRareCellCount || !semconv.StatesChange(g.GetText()))
+		if g.IsUntargeted = g.IsUntargeted && !g.IsAmongRequests; g.IsAmongRequests && statement.CellCount > maxRareCellCount &&
+			!statement.IsOverflow && g.ID == "" {
+			count = max(count, float64(statement.CellCount)) // Only its newest records can have been read.
+		}
 		rate := count / max(time.Duration(s.Times.End-s.firstNanos), time.Minute).Seconds()
 		g.UsualRate = rate * float64(len(getCounts(g)))
 		g.IsPeriodic = g.ID == "" && !g.first.isDeclared && !g.first.isKubernetes &&

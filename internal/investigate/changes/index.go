@@ -17,6 +17,8 @@ const (
 	historyNanos = int64(2 * time.Hour)
 	// laterNanos is the time after a Lookup that tells whether a new template goes on.
 	laterNanos = int64(3 * time.Minute)
+	// maxRareCellCount is the number of cells of a Lookup in which a rare statement can occur.
+	maxRareCellCount = 4
 )
 
 // Lookup selects changes.
@@ -24,9 +26,13 @@ type Lookup struct {
 	Times model.TimeRange
 	// Names are the services, hosts and other values whose changes are read first, and then those of Neighbours.
 	Names, Neighbours []string
-	Extent            Extent
+	// UsualValues are those of Names that many healthy requests have too, such as a card network or a zone.
+	UsualValues []string
+	Extent      Extent
 	// HasMessages also selects the statements of services with spans whose words suggest no change.
 	HasMessages bool
+	// EndsAtOnset means that the newest changes matter most, so that a busy service is searched less far back.
+	EndsAtOnset bool
 }
 
 // Extent is the services whose records a Lookup searches.
@@ -87,7 +93,8 @@ type Statement struct {
 	Count        int64           `cbor:"2,keyasint"`
 	Times        model.TimeRange `cbor:"3,keyasint"`
 	HistoryCount int64           `cbor:"4,keyasint,omitempty"`
-	LaterCount   int64           `cbor:"5,keyasint,omitempty"`
+	// IsOngoing means that it continues after the Lookup, as the symptom of a fault does.
+	IsOngoing bool `cbor:"5,keyasint,omitempty"`
 	// SuggestsChange means that semconv.ClassifyChange gives Template a kind.
 	SuggestsChange bool `cbor:"6,keyasint,omitempty"`
 	// IsOverflow marks the sum of all templates beyond the limits of the rollups.
@@ -144,7 +151,7 @@ func (s *ServiceIndex) hasRequestLogs() bool {
 
 // canBeChange is false for the statements of requests and of background tasks.
 func (s *ServiceIndex) canBeChange(statement *Statement) bool {
-	const maxRareCellCount, maxToolCount = 4, 100
+	const maxToolCount = 100
 	switch {
 	case slices.Contains(dedicatedSources, s.Service) || statement.canBeEvaluation():
 		return true
@@ -157,7 +164,7 @@ func (s *ServiceIndex) canBeChange(statement *Statement) bool {
 
 // listStatements sums the severities of each of templates, and returns those with a record in l.Times.
 func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids) (statements []*Statement) {
-	statementsByKey := map[Statement]*Statement{}
+	statementsByKey, laterCounts := map[Statement]*Statement{}, map[*Statement]int64{}
 	for _, template := range templates {
 		key := Statement{Template: template.Text}
 		if template.IsOverflow {
@@ -176,18 +183,18 @@ func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids
 			case times.End <= l.Times.Start:
 				statement.HistoryCount += count
 			case times.Start >= l.Times.End:
-				statement.LaterCount += count
+				laterCounts[statement] += count
 			default:
 				statement.Count, statement.Times = statement.Count+count, statement.Times.Union(times.Intersect(l.Times))
 				statement.CellCount++
 			}
 		}
 	}
+	for statement, laterCount := range laterCounts {
+		statement.IsOngoing = laterCount >= max(statement.Count, 2)
+	}
 	return slices.DeleteFunc(statements, func(statement *Statement) bool { return statement.Count == 0 })
 }
-
-// isOngoing reports whether s continues after the Lookup, as the symptom of a fault does.
-func (s *Statement) isOngoing() bool { return s.LaterCount >= max(s.Count, 2) }
 
 func (s *Statement) canBeEvaluation() bool {
 	return s.Template == "" && !s.IsOverflow || strings.Contains(s.Template, "flag")

@@ -19,6 +19,8 @@ const (
 	maxRowCount, maxScannedCount = 8000, 20_000_000
 	// maxRowsPerService replaces maxRowsPerRead for a service that is neither named nor a tool.
 	maxRowsPerService, evaluationSampleSize = 100, 8
+	// scannedCountPerRow bounds, with Lookup.EndsAtOnset, the request logs that a read scans for each row of its limit.
+	scannedCountPerRow = 500
 )
 
 // Search plans the reads of a Lookup, and interprets their rows.
@@ -129,11 +131,36 @@ func (s *Search) planServiceReads(index *ServiceIndex) (reads []*Read) {
 		frequentLimit = maxRowsPerService // They tell planNamedReads its fields.
 	}
 	for part, statements := range [...][]Statement{rare, frequent, evaluations} {
-		if len(statements) > 0 {
-			reads = append(reads, s.planRead(index, statements, [...]int{rowLimit, frequentLimit, evaluationSampleSize}[part]))
+		for _, nearby := range s.divideByTime(index, statements, rowLimit) {
+			reads = append(reads, s.planRead(index, nearby, [...]int{rowLimit, frequentLimit, evaluationSampleSize}[part]))
 		}
 	}
 	return reads
+}
+
+// divideByTime returns the statements of each read. Of a service with many request logs, it selects the last minutes,
+// and before those only a few new statements that are confined to a short time.
+func (s *Search) divideByTime(index *ServiceIndex, statements []Statement, rowLimit int) (parts [][]Statement) {
+	const minSeconds, maxEarlierCount, maxEarlierDuration = 180, 2, 2 * time.Minute
+	recent := s.Times
+	if s.EndsAtOnset && index.hasRequestLogs() {
+		seconds := min(max(float64(scannedCountPerRow*rowLimit)/index.LogRate, minSeconds), time.Duration(recent.End-recent.Start).Seconds())
+		recent.Start = model.FloorTime(recent.End-int64(seconds)*int64(time.Second), int64(time.Minute))
+	}
+	var recentStatements []Statement
+	for _, statement := range statements {
+		if statement.Times.Overlaps(recent) {
+			statement.Times = statement.Times.Intersect(recent)
+			recentStatements = append(recentStatements, statement)
+		} else if len(parts) < maxEarlierCount && (statement.isBurst() || statement.SuggestsChange && statement.HistoryCount == 0) &&
+			time.Duration(statement.Times.End-statement.Times.Start) <= maxEarlierDuration {
+			parts = append(parts, []Statement{statement})
+		}
+	}
+	if len(recentStatements) > 0 {
+		parts = append(parts, recentStatements)
+	}
+	return parts
 }
 
 // selectStatements returns the statements of index that are worth their rows. Among the logs of requests, those are the
@@ -150,7 +177,7 @@ func (s *Search) selectStatements(index *ServiceIndex, isFocus bool) []Statement
 			evaluations = append(evaluations, statement)
 		case statement.SuggestsChange || statement.canBeEvaluation():
 			suggested = append(suggested, statement)
-		case s.HasMessages && !statement.isOngoing() && (isFocus || index.IsTool || statement.isBurst()):
+		case s.HasMessages && !statement.IsOngoing && (isFocus || index.IsTool || statement.isBurst()):
 			messages = append(messages, statement)
 		}
 	}
@@ -226,8 +253,18 @@ func (s *Search) PlanFurtherReads(reads []*Read) (furtherReads []*Read) {
 func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 	const maxFieldCount, sampleSize = 3, 40
 	var patterns []string
+	// The logs of requests have every value of their attributes, and the name of their own service.
+	hasRequestLogs := s.indexes[read.Service].hasRequestLogs()
+	isOtherService := func(name string) bool {
+		return name != read.Service && (!hasRequestLogs || !strings.HasPrefix(read.Service, name))
+	}
 	for _, name := range s.listNames() {
-		patterns = append(patterns, regexp.QuoteMeta(strings.ToValidUTF8(name[:min(len(name), maxValueBytes)], "")))
+		if !hasRequestLogs || !slices.Contains(s.UsualValues, name) && isOtherService(name) {
+			patterns = append(patterns, regexp.QuoteMeta(strings.ToValidUTF8(name[:min(len(name), maxValueBytes)], "")))
+		}
+	}
+	if len(patterns) == 0 {
+		return nil
 	}
 	mentionCounts := map[string]int{}
 	if read.Service == semconv.ChangeService {
@@ -241,11 +278,12 @@ func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 			}
 			if (source == "body" || source == "attr" || source == "resource") &&
 				slices.ContainsFunc(s.services.FindMentions(truncateText(text, maxTextBytes)),
-					func(name string) bool { return name != read.Service }) {
+					isOtherService) {
 				mentionCounts[key]++
 			}
 		}
 	}
+	maps.DeleteFunc(mentionCounts, func(_ string, count int) bool { return hasRequestLogs && 4*count < sampleSize })
 	fields := slices.SortedFunc(maps.Keys(mentionCounts), func(left, right string) int {
 		return cmp.Or(cmp.Compare(mentionCounts[right], mentionCounts[left]), cmp.Compare(left, right))
 	})

@@ -66,10 +66,16 @@ func (c *triggerChoice) getDistance(change *changes.Change) int {
 	return -1
 }
 
-// ListTriggerNames returns the location of i with the values that its bad records have, and a few of its neighbours.
-func (i *Incident) ListTriggerNames(scope *localize.Scope) (names, neighbours []string) {
-	const maxNeighbourCount = 12
-	names = []string{changes.GetShortName(i.Service)}
+// PlanChangeLookup returns the search for the trigger of i: for its location, the values that its bad records have,
+// and a few of its neighbours. Its times are rounded, so that requests with different estimates of the onset share it.
+func (i *Incident) PlanChangeLookup(scope *localize.Scope) changes.Lookup {
+	const maxNeighbourCount, minute = 12, int64(time.Minute)
+	onset := scope.GetOnset(i.GetSymptom())
+	lookup := changes.Lookup{HasMessages: true, EndsAtOnset: true, Times: model.TimeRange{
+		Start: model.FloorTime(onset.Start-int64(MaxTriggerDelay), minute), End: -model.FloorTime(-onset.End-minute/2, minute),
+	}}
+	lookup.Times.Start = min(lookup.Times.Start, lookup.Times.End-int64(MaxTriggerDelay)-2*minute)
+	names := []string{changes.GetShortName(i.Service)}
 	if scope.Services[i.Service] != nil {
 		names[0] = i.Service
 	}
@@ -77,13 +83,23 @@ func (i *Incident) ListTriggerNames(scope *localize.Scope) (names, neighbours []
 		names = append(names, i.CallPaths[0].Service)
 	}
 	for _, separator := range i.Contrast.Separators {
-		names = append(names, listSeparatorNames(separator)...)
+		if names = append(names, listSeparatorNames(separator)...); hasUsualValues(separator) {
+			lookup.UsualValues = append(lookup.UsualValues, listSeparatorNames(separator)...)
+		}
 	}
-	for _, service := range slices.Concat(scope.Graph.ListCallers(i.Service), scope.Graph.ListCallees(i.Service)) {
-		neighbours = append(neighbours, changes.GetShortName(service))
+	neighbours := slices.Concat(scope.Graph.ListCallers(i.Service), scope.Graph.ListCallees(i.Service))
+	for _, service := range neighbours[:min(len(neighbours), maxNeighbourCount)] {
+		lookup.Neighbours = append(lookup.Neighbours, changes.GetShortName(service))
 	}
 	slices.Sort(names)
-	return slices.Compact(names), neighbours[:min(len(neighbours), maxNeighbourCount)]
+	slices.Sort(lookup.UsualValues)
+	lookup.Names, lookup.UsualValues = slices.Compact(names), slices.Compact(lookup.UsualValues)
+	return lookup
+}
+
+// hasUsualValues reports whether separator, which can be nil, selects a kind of request or a zone that is not new.
+func hasUsualValues(separator *attribution.Separator) bool {
+	return separator != nil && !separator.IsNew && (separator.Class == semconv.KeyOther || separator.Class == semconv.KeyZone)
 }
 
 // proposeChanges returns a hypothesis for each change of the location other than a release.
@@ -241,14 +257,16 @@ func findRollout(scope *localize.Scope, service string, change *changes.Change) 
 	return nil
 }
 
-// sharesTrigger reports whether one deliberate change has reached both cause and later, and has triggered them.
+// sharesTrigger reports whether one deliberate change has reached both cause and later, and has triggered them. If it
+// names no service, it must be more likely than not that it has triggered both.
 func sharesTrigger(cause, later *attribution.Diagnosis) bool {
-	if len(cause.Triggers) == 0 || !slices.ContainsFunc(later.Triggers, func(trigger *attribution.Trigger) bool {
-		return trigger.Change == cause.Triggers[0].Change && measureIncidental(trigger.Change) < 1
-	}) {
+	index := slices.IndexFunc(later.Triggers, func(trigger *attribution.Trigger) bool {
+		return len(cause.Triggers) > 0 && trigger.Change == cause.Triggers[0].Change && measureIncidental(trigger.Change) < 1
+	})
+	if index < 0 {
 		return false
 	}
 	shared := cause.Triggers[0]
-	return shared.IsUntargeted && cause.GetTrigger() != nil ||
-		slices.Contains(shared.Services, later.Service) && slices.Contains(shared.Services, cause.Service)
+	return shared.IsUntargeted && shared.Probability*later.Triggers[index].Probability >= 0.5 ||
+		slices.Contains(shared.Services, later.Service) && slices.Contains(shared.Services, cause.Service) && !shared.IsAmongRequests
 }

@@ -40,6 +40,9 @@ func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigge
 		Change: change, Service: cmp.Or(service, change.GetMainRecord().Service), SharedTerm: c.terms.findValue(change),
 		OnsetNanos: cmp.Or(c.contrast.Onset.Start/2+c.contrast.Onset.End/2, c.GetOnset(c.symptom).Start),
 	}
+	if change.IsAmongRequests && hasUsualValues(c.diagnosis.Separator) {
+		trigger.SharedTerm = ""
+	}
 	features := Features{
 		parameters.Change: 1, parameters.Coincidence: portable.Log(min(timingRatio/maxTimingRatio, 1)),
 		parameters.Incidental: measureIncidental(change), parameters.Distance: float64(c.distances[service]),

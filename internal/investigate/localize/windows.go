@@ -185,6 +185,17 @@ func roundInward(times model.TimeRange) model.TimeRange {
 	return model.TimeRange{Start: -model.FloorTime(-times.Start, step), End: model.FloorTime(times.End, step)}
 }
 
+// RoundEnd returns times without the partial minute or half minute at its end, if that is under half of it. Requests
+// that end within that time then share their reads.
+func RoundEnd(times model.TimeRange) model.TimeRange {
+	for _, step := range [...]int64{int64(time.Minute), int64(time.Minute / 2)} {
+		if times.End-times.Start >= 2*step {
+			return model.TimeRange{Start: times.Start, End: model.FloorTime(times.End, step)}
+		}
+	}
+	return times
+}
+
 // delayToMinute moves window to the next whole minute, if it then ends a minute before endNanos. The estimates of one
 // onset differ between requests.
 func delayToMinute(window model.TimeRange, endNanos int64) model.TimeRange {
