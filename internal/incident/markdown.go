@@ -55,7 +55,7 @@ func writeImpact(page *report.MarkdownWriter, source *client.Incident) {
 	impact := source.Findings.Impact
 	for _, alert := range source.Alerts[:min(len(source.Alerts), maxSummaryCount)] {
 		if alert.Summary != "" {
-			impact = append(impact, alert.Name+": "+alert.Summary)
+			impact = append(impact, alertKey{alert.Name, alert.Service}.String()+": "+alert.Summary)
 		}
 	}
 	if len(impact) == 0 {

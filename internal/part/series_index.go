@@ -216,6 +216,7 @@ func (d *runListDecoder) selectServices(services []string) {
 		}
 	}
 	d.isSelected, d.Resources = isSelected[:end], resources.Dictionary
+	d.Scopes.Data = slices.Clone(d.Scopes.Data) // It shared a buffer with all resources.
 }
 
 // The least sizes of an encoded span and run.
