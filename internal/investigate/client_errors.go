@@ -15,7 +15,7 @@ import (
 // weighClientErrors turns the rejections of a service into observations if they are those of additional, invalid
 // requests, such as a crawler's. A caller that sends them of its own accord keeps the symptom of its calls.
 func (a *verificationStage) weighClientErrors(ctx context.Context) error {
-	for _, name := range a.scope.ListServices() {
+	for _, name := range a.scope.ListExamined() {
 		symptoms := a.scope.Services[name].Symptoms
 		first := slices.IndexFunc(symptoms, func(symptom detect.Symptom) bool { return symptom.IsAdditional && !symptom.IsOutbound })
 		if first < 0 {

@@ -58,7 +58,7 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 	if len(a.scope.Services) > maxDetailedServices {
 		task.MinEvidence = detect.ClearEvidence // The symptoms are the same, and scopes of any size share them.
 	}
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		service.Symptoms = nil
 	}
 	lookbackNanos := 2 * (a.windows.current.End - baselineEnd)
@@ -77,7 +77,7 @@ func (a *detectionStage) examineServices(ctx context.Context, task servicesTask,
 	}
 	services, err := a.readDetails(ctx, task)
 	for _, service := range services {
-		a.scope.Services[service.Service] = service
+		*a.scope.Services[service.Service] = *service
 	}
 	return err
 }

@@ -39,6 +39,8 @@ type Engine struct {
 	rowCounts        *cache.Cache[xxh3.Uint128, rowsID]
 	findings         *cache.Cache[findingsKey, []findingsEntry]
 	callGraphs       *cache.Cache[xxh3.Uint128, []*detect.Findings]
+	largeTenants     *cache.Cache[tenantSizeKey, model.EpochNumber]
+	indexDemand      indexDemand
 	examinedServices *prometheus.CounterVec
 	rateChanges      *cache.Cache[rateChangeKey, rateChange]
 	calleeHints      *cache.Cache[hintKey, calleeHint]
@@ -77,6 +79,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		rowCounts:        cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
 		findings:         cache.New[findingsKey, []findingsEntry](findingsBytes - findingsBytes/4),
 		callGraphs:       cache.New[xxh3.Uint128, []*detect.Findings](findingsBytes / 4),
+		largeTenants:     cache.New[tenantSizeKey, model.EpochNumber](64 << 10),
 		examinedServices: newExaminedServices(options.Registerer),
 		rateChanges:      cache.New[rateChangeKey, rateChange](cacheBytes / 32),
 		calleeHints:      cache.New[hintKey, calleeHint](cacheBytes / 32),

@@ -21,12 +21,11 @@ import (
 func (a *screenStage) discoverHiddenCalls(ctx context.Context) error {
 	const maxServiceCount = 4
 	symptoms, timeline := a.scope.ListSymptoms(), a.scope.Timeline
-	for _, name := range a.scope.ListServices() {
-		if !a.isFleetWide && a.scope.Services[name].Score >= detect.MinSuspectScore {
-			symptoms = append(symptoms, &detect.Symptom{Service: name, Shift: changepoint.Shift{
-				Cells: timeline.GetCurrent(), BaselineCells: changepoint.Interval{End: timeline.CurrentStart},
-			}})
-		}
+	hasMoved := func(service *detect.Findings) bool { return !a.isFleetWide && service.Score >= detect.MinSuspectScore }
+	for _, name := range a.scope.SelectServices(hasMoved) {
+		symptoms = append(symptoms, &detect.Symptom{Service: name, Shift: changepoint.Shift{
+			Cells: timeline.GetCurrent(), BaselineCells: changepoint.Interval{End: timeline.CurrentStart},
+		}})
 	}
 	var examined, added []string
 	for _, symptom := range symptoms {

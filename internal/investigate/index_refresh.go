@@ -3,10 +3,11 @@ package investigate
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -54,7 +55,7 @@ func (p *refreshPass) refreshTenant(ctx context.Context, e *Engine, tenant strin
 	if err != nil {
 		return err
 	}
-	for _, layout := range listLikelyLayouts(snapshot.Epoch.SealedAt) {
+	for _, layout := range listLikelyLayouts(snapshot.Epoch.SealedAt, e.indexDemand.listComparisons(snapshot)) {
 		if err := p.refreshLayout(ctx, reader{e, snapshot}, servicesTask{Partitions: partitions, Layout: layout, isReadOnce: true}); err != nil {
 			return err
 		}
@@ -82,15 +83,60 @@ func (p *refreshPass) refreshLayout(ctx context.Context, r reader, task services
 
 // listLikelyLayouts returns the timelines of the index for windows that have ended within maxRefreshedAgeNanos before
 // sealedAt. The oldest, whose cells are the least likely to change again, are first.
-func listLikelyLayouts(sealedAt int64) (layouts []cellLayout) {
+func listLikelyLayouts(sealedAt int64, comparisons []comparison) (layouts []cellLayout) {
+	addLayout := func(layout cellLayout) {
+		if !slices.ContainsFunc(layouts, func(other cellLayout) bool { return slices.Equal(other.Grids, layout.Grids) }) {
+			layouts = append(layouts, layout)
+		}
+	}
 	newestEnd := getDefaultEnd(sealedAt)
 	for end := newestEnd - maxRefreshedAgeNanos; end <= newestEnd; end += summary.BucketNanos {
-		windows := windowPair{current: model.TimeRange{Start: end - defaultCurrentNanos, End: end}}
-		for _, layout := range selectIndexLayouts(weekPrecision.layOutCells(windows), sealedAt) {
-			if !slices.ContainsFunc(layouts, func(other cellLayout) bool { return slices.Equal(other.Grids, layout.Grids) }) {
-				layouts = append(layouts, layout)
-			}
+		roundedEnd := roundPastEnd(end, sealedAt)
+		addLayout(layOutRecentCells(roundedEnd))
+		for _, compared := range append(comparisons, comparison{lengthNanos: minComparedNanos}) {
+			addLayout(compared.layOutCells(roundedEnd))
 		}
 	}
 	return layouts
+}
+
+// indexDemand has the comparisons of the latest fleet-wide requests about the present, which are likely to be repeated.
+type indexDemand struct {
+	mutex    sync.Mutex
+	requests []demandedComparison // The latest is last.
+}
+
+type demandedComparison struct {
+	comparison
+	tenant   string
+	sealedAt int64
+}
+
+// record adds the comparison whose timeline has windows.
+func (d *indexDemand) record(snapshot catalog.Snapshot, windows windowPair) {
+	const maxComparisonCount = 8
+	if windows.current.End < snapshot.Epoch.SealedAt-2*maxRefreshedAgeNanos {
+		return
+	}
+	added := demandedComparison{
+		comparison{windows.baseline, windows.current.End - windows.current.Start}, snapshot.Tenant, snapshot.Epoch.SealedAt,
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.requests = append(slices.DeleteFunc(d.requests, func(other demandedComparison) bool {
+		return other.tenant == added.tenant && other.comparison == added.comparison
+	}), added)
+	d.requests = d.requests[max(len(d.requests)-maxComparisonCount, 0):]
+}
+
+func (d *indexDemand) listComparisons(snapshot catalog.Snapshot) (comparisons []comparison) {
+	const lifetimeNanos = 10 * minute
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, request := range d.requests {
+		if request.tenant == snapshot.Tenant && request.sealedAt > snapshot.Epoch.SealedAt-lifetimeNanos {
+			comparisons = append(comparisons, request.comparison)
+		}
+	}
+	return comparisons
 }

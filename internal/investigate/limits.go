@@ -25,14 +25,11 @@ func (a *coverageStage) addComparisonOmissions() {
 	if hasCurrentSpans && !hasBaselineSpans {
 		a.omissions = append(a.omissions, "The requests cannot be compared, because the baseline has no traces.")
 	}
-	isFolded := func(name string) bool { return a.scope.Services[name].IsFolded }
-	if index := slices.IndexFunc(a.scope.ListServices(), isFolded); index >= 0 {
+	if names := a.scope.SelectServices(func(service *detect.Findings) bool { return service.IsFolded }); len(names) > 0 {
 		a.notes = append(a.notes, fmt.Sprintf("The operations, error templates or hosts of %s exceed the series "+
-			"limit, so only the clearest changes among them were examined.", a.scope.ListServices()[index]))
+			"limit, so only the clearest changes among them were examined.", names[0]))
 	}
-	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-		return len(a.scope.Services[name].OverflowMetrics) == 0
-	})
+	names := a.scope.SelectServices(func(service *detect.Findings) bool { return len(service.OverflowMetrics) > 0 })
 	if len(names) > 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf(
 			"Metrics of %d services exceed the series limit and were examined without their labels, such as %s of %s.",
@@ -44,7 +41,7 @@ func (a *coverageStage) addComparisonOmissions() {
 // its last level into the current window. Provisional losses of throughput remain, since they yield no cause.
 func (a *coverageStage) removeSymptomsOfEmptyWindow() {
 	isScopeEmpty := true
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		isScopeEmpty = isScopeEmpty && service.CurrentRecords == detect.RecordCounts{}
 	}
 	isUnsupported := func(symptom detect.Symptom) bool {
@@ -59,7 +56,7 @@ func (a *coverageStage) removeSymptomsOfEmptyWindow() {
 			a.unexplained = append(a.unexplained, new(*symptom))
 		}
 	}
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, isUnsupported)
 		service.Escalations = slices.DeleteFunc(service.Escalations, isUnsupported)
 	}

@@ -83,7 +83,7 @@ func (a *onsetStage) layOutLookback(cells precision) cellLayout {
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
 func (a *onsetStage) removeUndatedSymptoms() {
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty() ||
 				symptom.IsPartialLoss() && slices.Contains(a.possiblyStalledServices, service.Service)

@@ -118,5 +118,6 @@ func (e *Engine) ClearCaches() {
 	e.rateChanges.Clear()
 	e.calleeHints.Clear()
 	e.findings.Clear()
+	e.largeTenants.Clear()
 	e.callGraphs.Clear()
 }

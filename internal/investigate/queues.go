@@ -36,9 +36,10 @@ const (
 
 // measureQueueDelays joins sampled consumer spans with their producers, because no rollup has the time between them.
 func (a *queueStage) measureQueueDelays(ctx context.Context) error {
-	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-		return !a.scope.Services[name].IsConsumer
-	})
+	names := a.scope.SelectServices(func(service *detect.Findings) bool { return service.IsConsumer })
+	if len(names) == 0 {
+		return nil
+	}
 	slices.SortStableFunc(names, func(left, right string) int {
 		return cmp.Compare(a.scope.Services[right].Score, a.scope.Services[left].Score)
 	})
@@ -51,9 +52,6 @@ func (a *queueStage) measureQueueDelays(ctx context.Context) error {
 		a.notes = append(a.notes,
 			fmt.Sprintf("Queue delay was measured for %d of %d consumers.", maxConsumerCount, len(names)))
 		names = names[:maxConsumerCount]
-	}
-	if len(names) == 0 {
-		return nil
 	}
 	isSmall, err := a.isSmallTenant(ctx)
 	if err != nil {

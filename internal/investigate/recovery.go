@@ -12,7 +12,7 @@ import (
 // logs and sparse metrics dilute a fault, and can have too few later records to show their own recovery.
 func (a *recoveryStage) shareRecoveries() {
 	var ongoing, ended []*detect.Symptom
-	for _, name := range a.scope.ListServices() {
+	for _, name := range a.scope.ListExamined() {
 		service := a.scope.Services[name]
 		for _, symptoms := range [...][]detect.Symptom{service.Symptoms, service.Escalations} {
 			for index := range symptoms {
@@ -79,7 +79,7 @@ func (a *recoveryStage) separateEndedSymptoms() (endedSymptoms []*detect.Symptom
 			endedSymptoms = append(endedSymptoms, new(*symptom))
 		}
 	}
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		hasEnded := func(symptom detect.Symptom) bool { return !symptom.IsOngoing }
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, hasEnded)
 		service.Escalations = slices.DeleteFunc(service.Escalations, hasEnded)

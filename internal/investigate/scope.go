@@ -64,7 +64,7 @@ func (a *screenStage) screenScope(ctx context.Context) error {
 }
 
 func (a *scopeReader) getExtent() (extent model.TimeRange) {
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		extent = extent.Union(service.Extent)
 	}
 	return extent

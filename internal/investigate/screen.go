@@ -69,7 +69,7 @@ func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*dete
 // symptom that the finer timeline must include.
 func (a *detectionStage) scoreServices(ctx context.Context) (baselineEnd int64, _ error) {
 	baselineEnd, minEvidence := a.windows.current.End, detect.ComputeMinEvidence(len(a.scope.Services))
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		service.Score = service.ComputeScore(a.scope.Timeline, minEvidence)
 		for index := range service.Symptoms {
 			symptom := &service.Symptoms[index]

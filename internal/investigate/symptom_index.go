@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -18,6 +19,7 @@ import (
 // indexEntry is what the index keeps besides the findings of a service, which have no symptoms.
 type indexEntry struct {
 	suspectEnd int64 // See detect.Findings.FindSuspectEnd.
+	isClear    bool  // The service has degradation that is going on, and beyond chance in any scope.
 	// suspectPeers and isUneventful are those of the findings.
 	suspectPeers []string
 	isUneventful bool
@@ -63,6 +65,9 @@ func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findi
 				entry.activeTimes = append(entry.activeTimes, times)
 			}
 		}
+		if score := findings.ComputeScore(timeline, detect.ClearEvidence); score > 1 && entry.suspectEnd == math.MaxInt64 {
+			entry.isClear, findings.MinScore = true, score
+		}
 		findings.Score, findings.Symptoms = 0, nil
 		return findingsEntry{rollups.Service, findings.Encode(), entry}
 	})
@@ -99,7 +104,7 @@ func (r reader) lookUpIndex(ctx context.Context, task servicesTask, layout cellL
 	return lists, err
 }
 
-// dismissServices divides the services of task into the encoded findings of those that the index shows to be healthy,
+// dismissServices divides the services of task into the encoded findings of those that the index decides,
 // and the names of the others.
 func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismissed [][]byte, suspects []string, _ error) {
 	lists := make([][][]findingsEntry, len(task.IndexLayouts))
@@ -111,10 +116,16 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 		return nil, nil, err
 	}
 	windows := task.Layout.getWindows()
+	if len(task.Partitions) > 0 && len(lists) > 1 {
+		r.indexDemand.record(r.snapshot, task.IndexLayouts[1].getWindows())
+	}
 	for index, recentEntries := range lists[0] {
 		wholeEntries := lists[len(lists)-1][index]
 		for _, recent := range recentEntries {
 			switch whole := findEntry(wholeEntries, recent.service); {
+			case whole != nil && whole.index.isClear && recent.index.isClear && len(task.Partitions) > 0 &&
+				whole.index.activeTimes.Overlaps(windows.baseline):
+				dismissed = append(dismissed, whole.findings) // Its MinScore selects it for the details.
 			case whole == nil || !canDismiss(recent.index, whole.index, windows):
 				suspects = append(suspects, recent.service)
 			case windows.baseline.IsEmpty():
@@ -169,8 +180,6 @@ func layOutRecentCells(endNanos int64) cellLayout {
 // The first has the last 5 minutes. A second, whose edges are far coarser, compares the rest of the
 // current window with the hours of the baseline, or reaches as far back as layout does.
 func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
-	// The second timeline ends wholeEndDelayNanos earlier, so that few records arrive in it after a request.
-	const wholeStepNanos, wholeEndDelayNanos, minWholeNanos = 2 * minute, 30 * second, 16 * minute
 	windows := layout.getWindows()
 	if !layout.IsOpen && (windows.baseline.IsEmpty() || windows.baseline.End > windows.current.Start) {
 		return nil
@@ -181,28 +190,49 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 		layout.getBounds().Start >= recent.getBounds().Start {
 		return []cellLayout{recent}
 	}
-	whole := windowPair{current: model.TimeRange{End: model.FloorTime(end-wholeEndDelayNanos, wholeStepNanos)}}
-	for whole.current.Start = whole.current.End - minWholeNanos; whole.current.Start > windows.current.Start; {
-		whole.current.Start -= whole.current.End - whole.current.Start
+	compared := comparison{lengthNanos: minComparedNanos}
+	for compared.getCurrent(end).Start > windows.current.Start {
+		compared.lengthNanos *= 2
 	}
-	cells := precision{minWholeNanos / minute, weekPrecision.lookback, true}
-	baselineLimit := model.FloorTime(whole.current.Start, 5*minute)
-	if layout.IsOpen || windows.baseline.End > baselineLimit {
-		open := cells.layOutCells(whole)
-		if open.getBounds().Start > layout.getBounds().Start {
-			return nil
+	if hours := summary.AlignTimes(windows.baseline, hour); !layout.IsOpen {
+		if hours.End = min(hours.End, model.FloorTime(compared.getCurrent(end).Start, 5*minute)); hours.End >= windows.baseline.End {
+			compared.baseline = hours
 		}
-		return []cellLayout{recent, open}
 	}
-	whole.baseline = summary.AlignTimes(windows.baseline, hour)
-	whole.baseline.End = min(whole.baseline.End, baselineLimit)
-	return []cellLayout{recent, cells.layOutCells(whole)}
+	whole := compared.layOutCells(end)
+	if whole.getBounds().Start > layout.getBounds().Start {
+		return nil
+	}
+	return []cellLayout{recent, whole}
 }
 
-// roundPastEnd rounds endNanos up to a minute, if that is old enough to have its records.
+// minComparedNanos contains the usual current windows.
+const minComparedNanos = 16 * minute
+
+// comparison is the second timeline of selectIndexLayouts, without its end.
+type comparison struct {
+	baseline    model.TimeRange // Empty for an open timeline.
+	lengthNanos int64           // Of the current window.
+}
+
+// getCurrent returns a window that ends 30 to 150 s before endNanos, so that few records arrive in it after a request.
+func (c comparison) getCurrent(endNanos int64) model.TimeRange {
+	endNanos = model.FloorTime(endNanos-minute/2, 2*minute)
+	return model.TimeRange{Start: endNanos - c.lengthNanos, End: endNanos}
+}
+
+func (c comparison) layOutCells(endNanos int64) cellLayout {
+	cells := precision{minComparedNanos / minute, weekPrecision.lookback, true}
+	return cells.layOutCells(windowPair{current: c.getCurrent(endNanos), baseline: c.baseline})
+}
+
+// roundPastEnd rounds endNanos up to a minute or half of one, if the records until then have usually arrived.
 func roundPastEnd(endNanos, sealedAt int64) int64 {
-	if roundedEnd := ceilTime(endNanos, minute); roundedEnd <= sealedAt-minute {
-		return roundedEnd
+	const usualDelayNanos = 4 * exportDelayNanos
+	for _, stepNanos := range [...]int64{minute, minute / 2} {
+		if roundedEnd := ceilTime(endNanos, stepNanos); roundedEnd <= sealedAt-usualDelayNanos {
+			return roundedEnd
+		}
 	}
 	return endNanos
 }

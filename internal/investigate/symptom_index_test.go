@@ -106,7 +106,7 @@ func TestRequestsShareTheSymptomIndexWithoutChangingResults(t *testing.T) {
 func TestIndexLayoutsContainTheWindows(t *testing.T) {
 	random, sealedAt := rand.New(rand.NewPCG(1, 0)), telemetryEnd+6*second
 	drawDuration := func() int64 { return 20*second + random.Int64N(minute<<random.IntN(13)) }
-	likelyLayouts := listLikelyLayouts(sealedAt)
+	likelyLayouts := listLikelyLayouts(sealedAt, nil)
 	for range 2000 {
 		end := sealedAt - drawDuration()
 		windows := windowPair{current: model.TimeRange{Start: end - drawDuration(), End: end}}

@@ -15,6 +15,15 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
+// maxEstimatedTenantSize exceeds every size at which an investigation changes its method.
+const maxEstimatedTenantSize = 2*max(smallScopeSize, maxProbedServices) + 1
+
+// tenantSizeKey identifies the earliest epoch under which an estimate is known to be maxEstimatedTenantSize.
+type tenantSizeKey struct {
+	tenant string
+	grid   summary.Grid
+}
+
 // isSmallTenant estimates whether the tenant has at most about smallScopeSize services.
 func (a *scopeReader) isSmallTenant(context.Context) (bool, error) { //nolint:unparam // Its callers read more.
 	if a.isFleetWide || len(a.scope.Services) > 2*smallScopeSize {
@@ -26,14 +35,23 @@ func (a *scopeReader) isSmallTenant(context.Context) (bool, error) { //nolint:un
 // estimateTenantSize sets a.tenantSize from a few partitions, in the last minute of the current window.
 func (a *scopeReader) estimateTenantSize(ctx context.Context) error {
 	grid := summary.NewGrid(model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}, minute)
+	sizeKey := tenantSizeKey{a.snapshot.Tenant, grid}
+	if epoch, exists := a.largeTenants.Get(sizeKey); exists && epoch <= a.snapshot.Epoch.Number &&
+		epoch >= a.snapshot.Epoch.RecoveryEpoch && a.Rollups.IsRetained(a.snapshot.Tenant, grid.StartNanos) {
+		a.tenantSize = maxEstimatedTenantSize // Later epochs only add rows.
+		return nil
+	}
 	key := readKey{request: a.hashWithEpoch(tenantSizeRead.method, grid)}
 	encodedSize, err := a.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 		return tenantSizeRead.runOnOwner(ctx, a.reader, a.snapshot.Tenant, grid)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = wire.Unmarshal(encodedSize, &a.tenantSize)
 	}
-	return wire.Unmarshal(encodedSize, &a.tenantSize)
+	if err == nil && a.tenantSize == maxEstimatedTenantSize {
+		a.largeTenants.Put(sizeKey, a.snapshot.Epoch.Number, int64(len(sizeKey.tenant)))
+	}
+	return err
 }
 
 var tenantSizeRead = ownedRead[summary.Grid, int]{"investigate.tenant_size.1", reader.estimateServiceCount}
@@ -45,7 +63,7 @@ func (r reader) estimateServiceCount(ctx context.Context, grid summary.Grid) (cb
 			Partitions: rollup.ListPartitions()[:rollup.PartitionCount/samplingFactor],
 			Layout:     cellLayout{Grids: summary.Grids{grid}},
 		})
-		return samplingFactor * len(services), err
+		return min(samplingFactor*len(services), maxEstimatedTenantSize), err
 	}
 	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch(grid)}, estimate)
 }
@@ -86,7 +104,7 @@ func (r reader) listCallers(ctx context.Context, grid summary.Grid, isSelected f
 // listTenantCallers returns the services that have a selected peer: those in scope, and then the others of the tenant,
 // each by descending span rate.
 func (a *scopeReader) listTenantCallers(ctx context.Context, isSelected func(summary.Peer) bool) (callers []*detect.Findings, err error) {
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		if slices.ContainsFunc(service.Peers, isSelected) {
 			callers = append(callers, service)
 		}

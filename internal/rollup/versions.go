@@ -34,8 +34,8 @@ func (r *Reader) GetVersions(
 		ranges[index] = grid.GetTimes()
 		ranges[index].Start -= summary.LookbackNanos
 	}
-	times, expiredThrough := segment.NewTimeSet(ranges...), r.store.options.Catalog.State().GetExpiredThrough(snapshot.Tenant)
-	if times.GetBounds().Start < expiredThrough {
+	times := segment.NewTimeSet(ranges...)
+	if !r.IsRetained(snapshot.Tenant, times.GetBounds().Start) {
 		return versions, nil // No replica records retention as a change.
 	}
 	for index, partition := range partitions {
@@ -44,6 +44,11 @@ func (r *Reader) GetVersions(
 		}
 	}
 	return versions, nil
+}
+
+// IsRetained reports whether retention has removed no row of tenant from startNanos on.
+func (r *Reader) IsRetained(tenant string, startNanos int64) bool {
+	return r.store == nil || startNanos >= r.store.options.Catalog.State().GetExpiredThrough(tenant)
 }
 
 // findEqualEpoch returns the oldest epoch that is known to have the same cells in times as epoch.

@@ -8,11 +8,11 @@ import (
 
 // SelectSymptoms applies detect.SelectSymptoms to the services of s.
 func (s *Scope) SelectSymptoms() {
-	services := make([]*detect.Findings, 0, len(s.Services))
-	for _, name := range s.ListServices() {
+	var services []*detect.Findings
+	for _, name := range s.ListExamined() {
 		services = append(services, s.Services[name])
 	}
-	s.MinEvidence = detect.SelectSymptoms(services, len(services))
+	s.MinEvidence = detect.SelectSymptoms(services, len(s.Services))
 }
 
 // IsClear reports whether symptom is beyond chance by itself.

@@ -20,7 +20,7 @@ func (s *Scope) HaveSameOnset(first, second *detect.Symptom) bool {
 // GroupEscalations returns a group for each of the clearest escalations that no callee's degradation starts with.
 func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
 	const maxGroupCount = 8
-	for _, name := range s.ListServices() {
+	for _, name := range s.ListExamined() {
 		for index := range s.Services[name].Escalations {
 			escalation := &s.Services[name].Escalations[index]
 			isInherited := slices.ContainsFunc(s.Graph.ListCallees(name), func(callee string) bool {

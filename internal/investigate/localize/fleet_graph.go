@@ -3,6 +3,7 @@ package localize
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -51,6 +52,7 @@ func (s *Scope) SetFleet(services []*detect.Findings) {
 			*bucket = int32(len(index.entries))
 		}
 	}
+	s.fleet, s.fleetNames = services, slices.Sorted(maps.Keys(index.services))
 	s.Services, s.Graph.ListImpliedEdges = maps.Clone(index.services), index.listEdges
 }
 

@@ -2,10 +2,10 @@ package localize
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"unicode"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -21,6 +21,7 @@ import (
 type Scope struct {
 	Timeline *changepoint.Timeline
 	Root     string // The service of the request, or empty for the whole tenant.
+	// Services can only lose elements after SetFleet.
 	Services map[string]*detect.Findings
 	Graph    callgraph.Graph
 	// Deliveries has a message of the baseline and one of the anomaly for each symptom of AddQueueDelay.
@@ -30,7 +31,9 @@ type Scope struct {
 	// Changes are those of all services of the tenant before the incidents.
 	Changes []changes.Change
 
-	sortedNames atomic.Pointer[[]string] // The last result of ListServices.
+	// fleet and fleetNames are those of SetFleet. They save thousands of lookups in Services.
+	fleet      []*detect.Findings
+	fleetNames []string // Sorted.
 }
 
 // SumRates returns the records per second of services.
@@ -56,14 +59,34 @@ func (s *Scope) SumCurrentSpanRates(services []string) (rate float64) {
 
 // ListServices returns the sorted keys of Services.
 func (s *Scope) ListServices() []string {
-	names := s.sortedNames.Load()
-	isRemoved := func(name string) bool { return s.Services[name] == nil }
-	if names == nil || len(*names) != len(s.Services) || slices.ContainsFunc(*names, isRemoved) {
-		names = new(slices.AppendSeq(make([]string, 0, len(s.Services)), maps.Keys(s.Services)))
-		slices.Sort(*names)
-		s.sortedNames.Store(names)
+	if len(s.fleet) == len(s.Services) {
+		return slices.Clone(s.fleetNames)
 	}
-	return slices.Clone(*names)
+	return slices.Sorted(maps.Keys(s.Services))
+}
+
+// IterateFindings yields the values of Services in no particular order.
+func (s *Scope) IterateFindings() iter.Seq[*detect.Findings] {
+	if len(s.fleet) == len(s.Services) {
+		return slices.Values(s.fleet)
+	}
+	return maps.Values(s.Services)
+}
+
+// SelectServices returns the sorted names of the services whose findings are selected.
+func (s *Scope) SelectServices(isSelected func(*detect.Findings) bool) (names []string) {
+	for service := range s.IterateFindings() {
+		if isSelected(service) {
+			names = append(names, service.Service)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// ListExamined returns the sorted names of the services with details or symptoms. No other has a change of any kind.
+func (s *Scope) ListExamined() []string {
+	return s.SelectServices(func(service *detect.Findings) bool { return service.HasDetails || len(service.Symptoms) > 0 })
 }
 
 // ResolvePeer returns the service that peer stands for, or else its name.
@@ -112,7 +135,7 @@ func (s *Scope) ConnectLogMentions() {
 
 // ListSymptoms returns the symptoms of all services, the most severe first and the provisional ones last.
 func (s *Scope) ListSymptoms() (symptoms []*detect.Symptom) {
-	for _, service := range s.Services {
+	for service := range s.IterateFindings() {
 		for index := range service.Symptoms {
 			symptoms = append(symptoms, &service.Symptoms[index])
 		}
