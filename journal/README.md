@@ -38,6 +38,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Sparse and silent origins](sparse-and-silent-origins.md) ([partly superseded](remaining-limits.md))
 - [The prefix of a spread sender](spread-prefix.md)
 - [The cost of coverage](coverage-cost.md)
+- [Investigations under pod churn](pod-churn.md)
 - [The agent's spool](agent-spool.md) ([partly superseded](agent-batch-ids.md))
 - [The agent: batch IDs and clocks](agent-batch-ids.md)
 - [Input as senders and people write it](tolerant-inputs.md)
