@@ -69,7 +69,7 @@ func (s *selector) encodeDigests(table *block.RunTable, points *block.Block) []b
 	writer, e := s.newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
 	e.decreases = markBucketDecreases(points).FindColumn(columnBucketDecrease, block.Int)
 	var payload, outputIndexes []byte
-	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
+	s.visitDividedRuns(table, e.extractor.points, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		e.segments, outputIndexes = slices.Grow(e.segments[:0], 32*len(metricFamily.matching)), outputIndexes[:0]
 		if e.appendSegments(run, metricFamily) && len(e.segments) == 0 {
 			return

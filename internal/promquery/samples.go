@@ -25,7 +25,7 @@ func (s *selector) encodeSamples(table *block.RunTable, points *block.Block) []b
 	var frames pack.FrameWriter
 	var payload []byte
 	var previous block.SeriesRun
-	s.visitRuns(table, func(run block.SeriesRun, metricFamily *selectedFamily) {
+	s.visitDividedRuns(table, extractor.points, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		if metricFamily.family == targetInfoFamily {
 			if run.Resource == previous.Resource &&
 				slices.Equal(extractor.points.getTimes(run), extractor.points.getTimes(previous)) {
