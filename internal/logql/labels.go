@@ -16,6 +16,7 @@ const (
 	labelService      = "service_name"
 	labelLevel        = "detected_level"
 	labelTraceID      = "trace_id"
+	labelScope        = "scope_name"
 	labelEventName    = "event_name"
 	labelError        = "__error__"
 	labelErrorDetails = "__error_details__"
@@ -156,7 +157,7 @@ var recordFields = []recordField{
 		ids := source.FindColumn(block.ColumnTraceID, block.Bytes)
 		return func(row int) string { return hex.EncodeToString(ids.GetRowBytes(row)) }
 	}},
-	{"scope_name", nil, func(source *block.Block) func(int) string {
+	{labelScope, nil, func(source *block.Block) func(int) string {
 		return func(row int) string { return source.GetOrigin(row).ScopeName }
 	}},
 }

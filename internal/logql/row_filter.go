@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
+	"github.com/epochstore/epochstore/internal/part/logbody"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
 )
@@ -14,7 +15,7 @@ import (
 // A label filter before the first transformation reads only stored labels. It selects rows in the query engine, so that
 // neither the bodies nor the other columns of the remaining rows are decoded, and a limit counts only what it keeps.
 
-// rowMemo holds one Value for each set of rows of a block that are equal apart from their time.
+// rowMemo holds one Value for each set of rows of a block that a query can tell apart only by their time.
 type rowMemo[Value any] struct {
 	evaluator *kernel.Evaluator
 	numbers   []uint32
@@ -22,10 +23,40 @@ type rowMemo[Value any] struct {
 }
 
 // newRowMemo returns a memo of zero values. The caller must release it.
-func newRowMemo[Value any](source *block.Block) rowMemo[Value] {
+func newRowMemo[Value any](source *block.Block, fieldDemand *demand) rowMemo[Value] {
+	source = source.Project(func(name string) bool { return name != logbody.ColumnLength })
+	if !fieldDemand.needsStream && !fieldDemand.isNamed(labelScope) {
+		joinOrigins(source.FindColumn(block.ColumnOrigin, block.Bytes), fieldDemand)
+	}
 	evaluator := kernel.AcquireEvaluator()
 	numbers, count := evaluator.NumberRows(source)
 	return rowMemo[Value]{evaluator, numbers, make([]Value, count)}
+}
+
+// joinOrigins gives one code to the origins that differ in no stream label that fieldDemand names.
+func joinOrigins(origins *block.Column, fieldDemand *demand) {
+	if origins.Dictionary.Len() > len(origins.Codes) { // A memtable's dictionary also has the origins of other rows.
+		return
+	}
+	firstCodes, joinedCodes := map[string]uint32{}, make([]uint32, origins.Dictionary.Len())
+	var key []byte
+	for code := range uint32(len(joinedCodes)) {
+		key = key[:0]
+		for _, label := range getStreamLabels(origins.Dictionary.Get(code)) {
+			if fieldDemand.isNamed(label.Name) {
+				key = appendLabelSet(key, []Label{label})
+			}
+		}
+		if _, exists := firstCodes[string(key)]; !exists {
+			firstCodes[string(key)] = code
+		}
+		joinedCodes[code] = firstCodes[string(key)]
+	}
+	codes := make([]uint32, len(origins.Codes))
+	for row, code := range origins.Codes {
+		codes[row] = joinedCodes[code]
+	}
+	origins.Codes = codes
 }
 
 func (m *rowMemo[Value]) getValue(row int) *Value { return &m.values[m.numbers[row]] }
@@ -72,7 +103,7 @@ func (p *program) newBodyFilter(logPipeline *pipeline) *scan.BodyFilter {
 
 // filterRows removes the rows whose lines p drops. Row i of source is rows[i].
 func (p *pipeline) filterRows(ctx context.Context, source *block.Block, rows []uint32) []uint32 {
-	memo := newRowMemo[struct{ isKnown, isKept bool }](source)
+	memo := newRowMemo[struct{ isKnown, isKept bool }](source, &p.demand)
 	defer memo.release()
 	reader := newLineReader(ctx, source, &p.demand)
 	defer reader.close()
