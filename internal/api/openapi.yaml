@@ -97,6 +97,22 @@ paths:
             X-Covered-Through: {schema: {type: string, format: date-time}}
           content: {application/json: {schema: {$ref: '#/components/schemas/QueryResult'}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/compare:
+    post:
+      operationId: compareRecords
+      summary: Rank what distinguishes a selection from a baseline
+      parameters:
+        - {$ref: '#/components/parameters/SnapshotParameter'}
+        - {$ref: '#/components/parameters/SnapshotHeader'}
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/ComparisonRequest'}}}}
+      responses:
+        '200':
+          description: Success.
+          headers:
+            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, unknown]}}
+            X-Covered-Through: {schema: {type: string, format: date-time}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Comparison'}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/export:
     post:
       operationId: exportQuery
@@ -728,6 +744,56 @@ components:
         order: {type: string, enum: [asc, desc]}
         limit: {type: integer, format: int64, description: "For a query: 1,000 by default, at most 100,000."}
         cursor: {type: string}
+    RecordSet:
+      type: object
+      additionalProperties: false
+      properties:
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
+    ComparisonRequest:
+      type: object
+      additionalProperties: false
+      required: [signal]
+      properties:
+        snapshot: {type: string}
+        signal: {$ref: '#/components/schemas/Signal'}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
+        selection: {$ref: '#/components/schemas/RecordSet'}
+        baseline: {$ref: '#/components/schemas/RecordSet'}
+        limit: {type: integer, minimum: 1, maximum: 50}
+    ComparedSet:
+      type: object
+      additionalProperties: false
+      required: [start, end, count]
+      properties:
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
+        count: {type: integer, format: int64}
+    Difference:
+      type: object
+      additionalProperties: false
+      required: [filter, selection_count, baseline_count, selection_share, baseline_share, score]
+      properties:
+        filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
+        selection_count: {type: integer, format: int64}
+        baseline_count: {type: integer, format: int64}
+        selection_share: {type: number}
+        baseline_share: {type: number}
+        score: {type: number}
+        aliases: {type: array, items: {$ref: '#/components/schemas/Filter'}}
+    Comparison:
+      type: object
+      additionalProperties: false
+      required: [snapshot, selection, baseline, differences]
+      properties:
+        snapshot: {type: string}
+        selection: {$ref: '#/components/schemas/ComparedSet'}
+        baseline: {$ref: '#/components/schemas/ComparedSet'}
+        differences: {type: array, items: {$ref: '#/components/schemas/Difference'}}
     Rows: {type: array, items: {type: object, additionalProperties: true}, description: "Records keyed by field name or, with aggregates, objects with time, group and values."}
     QueryResult:
       type: object

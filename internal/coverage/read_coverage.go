@@ -40,7 +40,8 @@ func (r ReadCoverage) String() string {
 	}
 }
 
-func (r *ReadCoverage) add(other ReadCoverage) {
+// Add lowers r to other where that is lower.
+func (r *ReadCoverage) Add(other ReadCoverage) {
 	r.Status, r.CoveredThrough = max(r.Status, other.Status), min(r.CoveredThrough, other.CoveredThrough)
 	r.IsEstimated, r.ServiceCount = r.IsEstimated || other.IsEstimated, r.ServiceCount+other.ServiceCount
 }
@@ -80,10 +81,10 @@ func (s *Service) GetReadCoverage(
 		for index := 0; index < len(responses) && err == nil; index++ {
 			var partial ReadCoverage
 			err = wire.Unmarshal(responses[index], &partial)
-			result.add(partial)
+			result.Add(partial)
 		}
 		if lossTime := key.Loss.StartTime; lossTime != 0 {
-			result.add(ReadCoverage{Status: StatusLost, CoveredThrough: lossTime})
+			result.Add(ReadCoverage{Status: StatusLost, CoveredThrough: lossTime})
 		}
 		if result.CoveredThrough < window.End {
 			result.Status = max(result.Status, StatusNotYetDue)
@@ -110,7 +111,7 @@ func (s *Service) handleReadCoverage(ctx context.Context, request partitionReque
 					var coverage Coverage
 					coverage.checkWindow(view.clock.Reported, request.Parameters.Window, summary)
 					coverage.applyLoss(request.Parameters.Loss, request.Parameters.Window, summary.clockLead)
-					result.add(ReadCoverage{coverage.Status, coverage.CoveredThrough, coverage.IsEstimated, 1})
+					result.Add(ReadCoverage{coverage.Status, coverage.CoveredThrough, coverage.IsEstimated, 1})
 				}
 			}
 		})

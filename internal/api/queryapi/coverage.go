@@ -23,15 +23,23 @@ type CoverageReader func(
 	ctx context.Context, snapshot catalog.Snapshot, signal model.Signal, services []string, window model.TimeRange,
 ) (coverage.ReadCoverage, error)
 
-// SetHeaders reports the coverage of what request reads. It needs every shard, which the query does not, so it can be
+// SetHeaders reports the coverage of what requests read, or the worst if they differ.
+// It needs every shard, which the query does not, so it can be
 // unknown, and therefore is no part of the repeatable body.
-func (r CoverageReader) SetHeaders(ctx context.Context, header http.Header, snapshot catalog.Snapshot, request *query.Request) {
-	if result, err := r.readCoverage(ctx, snapshot, request); err != nil {
-		header.Set(client.HeaderCoverage, "unknown")
-	} else {
-		header.Set(client.HeaderCoverage, result.String())
-		header.Set(client.HeaderCoveredThrough, model.Time(result.CoveredThrough).UTC().Format(time.RFC3339Nano))
+func (r CoverageReader) SetHeaders(
+	ctx context.Context, header http.Header, snapshot catalog.Snapshot, requests ...*query.Request,
+) {
+	worst := coverage.ReadCoverage{CoveredThrough: math.MaxInt64}
+	for _, request := range requests {
+		result, err := r.readCoverage(ctx, snapshot, request)
+		if err != nil {
+			header.Set(client.HeaderCoverage, "unknown")
+			return
+		}
+		worst.Add(result)
 	}
+	header.Set(client.HeaderCoverage, worst.String())
+	header.Set(client.HeaderCoveredThrough, model.Time(worst.CoveredThrough).UTC().Format(time.RFC3339Nano))
 }
 
 func (r CoverageReader) readCoverage(

@@ -1,4 +1,4 @@
-// Package queryapi serves queries and exports over HTTP.
+// Package queryapi serves queries, exports and comparisons over HTTP.
 package queryapi
 
 import (
@@ -21,11 +21,12 @@ type handler struct {
 	getCoverage CoverageReader
 }
 
-// Register adds the query and export routes to router.
+// Register adds the routes to router.
 func Register(router *api.Router, getCoverage CoverageReader, engine *query.Engine) {
 	h := &handler{router: router, engine: engine, getCoverage: getCoverage}
 	router.Handle("POST /api/v1/query", api.ScopeRead, api.WriteError, h.serveQuery)
 	router.Handle("POST /api/v1/export", api.ScopeRead, api.WriteError, h.serveExport)
+	router.Handle("POST /api/v1/compare", api.ScopeRead, api.WriteError, h.serveComparison)
 }
 
 // decodeRequest returns the query in the body and its snapshot.

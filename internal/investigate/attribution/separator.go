@@ -222,8 +222,7 @@ func (t *Table) findSeparator(key Key, countsByValue map[any]Counts) (best *Sepa
 	}
 	// All values together say only that the records have the key.
 	values = values[:min(len(values), max(currentValueCount-1, 1))]
-	// cardinalityPenalty corrects for selecting the best of len(countsByValue) values.
-	cardinalityPenalty := 2 * portable.Log(max(float64(len(countsByValue))/usualValueCount, 1))
+	cardinalityPenalty := computeCardinalityPenalty(len(countsByValue))
 	var affectedCounts Counts
 	for index, value := range values {
 		affectedCounts = affectedCounts.add(countsByValue[value], 1)

@@ -1,0 +1,150 @@
+package comparison
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"reflect"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+)
+
+const (
+	// maxFieldValues is the number of a field's most frequent values that are read from each side.
+	maxFieldValues  = 1000
+	maxValueBytes   = 1024
+	readConcurrency = 4
+)
+
+// counts is the numbers of some records in the two sides.
+type counts struct{ selection, baseline float64 }
+
+func (c counts) add(other counts, factor float64) counts {
+	return counts{c.selection + float64(factor*other.selection), c.baseline + float64(factor*other.baseline)}
+}
+
+// toSample describes the records of the selection as the bad ones among all.
+func (c counts) toSample() changepoint.Sample {
+	return changepoint.Sample{Sum: c.selection, Weight: c.selection + c.baseline}
+}
+
+// term is a set of records, and what each of them adds to the counts.
+type term struct {
+	records query.Request
+	weight  counts
+}
+
+// reader counts the records of both sides. Filters have no negation, so it subtracts their overlap from the baseline.
+type reader struct {
+	engine   *query.Engine
+	snapshot catalog.Snapshot
+	terms    []term // The selection, the baseline and, unless it is empty or the selection, their overlap.
+}
+
+func newReader(engine *query.Engine, snapshot catalog.Snapshot, request *Request) *reader {
+	selection, baseline := request.Selection, request.Baseline
+	terms := []term{{selection, counts{selection: 1}}, {baseline, counts{baseline: 1}}}
+	overlap := selection
+	overlap.Start, overlap.End = max(selection.Start, baseline.Start), min(selection.End, baseline.End)
+	for _, filter := range baseline.Filter {
+		if !slices.ContainsFunc(selection.Filter, func(other query.Filter) bool { return reflect.DeepEqual(filter, other) }) {
+			overlap.Filter = append(slices.Clip(overlap.Filter), filter)
+		}
+	}
+	if reflect.DeepEqual(overlap, selection) {
+		terms[0].weight.baseline = -1
+	} else if overlap.Start < overlap.End {
+		terms = append(terms, term{overlap, counts{baseline: -1}})
+	}
+	return &reader{engine, snapshot, terms}
+}
+
+// visitGroups runs the aggregation of shape on every term, and calls visit with the rows in a fixed order.
+func (r *reader) visitGroups(ctx context.Context, shape query.Request, visit func(row query.Row, weight counts)) error {
+	results := make([]*query.Result, len(r.terms))
+	err := admission.ForEach(ctx, len(r.terms), len(r.terms), func(ctx context.Context, index int) (err error) {
+		request := r.terms[index].records
+		request.GroupBy, request.Aggregates = shape.GroupBy, shape.Aggregates
+		request.OrderBy, request.Limit = shape.OrderBy, shape.Limit
+		results[index], err = r.engine.Execute(ctx, r.snapshot, request)
+		return err
+	})
+	for index := 0; index < len(results) && err == nil; index++ {
+		for _, row := range results[index].Rows {
+			visit(row, r.terms[index].weight)
+		}
+	}
+	return err
+}
+
+// countCandidates sets the exact counts of candidates.
+func (r *reader) countCandidates(ctx context.Context, candidates ...*candidate) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	var shape query.Request
+	for _, c := range candidates {
+		c.counts = counts{}
+		shape.Aggregates = append(shape.Aggregates, query.Aggregate{Op: query.OpCount, Filter: c.filters})
+	}
+	return r.visitGroups(ctx, shape, func(row query.Row, weight counts) {
+		for index, c := range candidates {
+			c.counts = c.add(weight, row.Values[index])
+		}
+	})
+}
+
+// countValues returns the counts by field and value. They omit a side in which the value is rare.
+func (r *reader) countValues(ctx context.Context, field string) (map[string]map[any]counts, error) {
+	shape := query.Request{
+		GroupBy: []string{field}, Aggregates: []query.Aggregate{{Op: query.OpCount}}, OrderBy: new(0), Limit: maxFieldValues,
+	}
+	isWildcard := kernel.IsWildcardField(field)
+	if isWildcard {
+		shape.Limit = query.MaxLimit
+	}
+	table := map[string]map[any]counts{}
+	return table, r.visitGroups(ctx, shape, func(row query.Row, weight counts) {
+		if isWildcard {
+			field, _ = row.Group[0].(string)
+		}
+		if table[field] == nil {
+			table[field] = map[any]counts{}
+		}
+		for _, value := range listLiterals(row.Group[len(row.Group)-1]) {
+			table[field][value] = table[field][value].add(weight, row.Values[0])
+		}
+	})
+}
+
+// listLiterals returns the values of the filters that match a group's value, as far as JSON can express them.
+func listLiterals(value any) (literals []any) {
+	switch typed := value.(type) {
+	case nil:
+		return nil
+	case json.RawMessage:
+		for _, element := range gjson.ParseBytes(typed).Array() {
+			if element.Type == gjson.String {
+				literals = append(literals, listLiterals(element.Str)...)
+			}
+		}
+		return literals
+	case string:
+		if len(typed) > maxValueBytes || !utf8.ValidString(typed) {
+			return nil
+		}
+	case float64:
+		if math.IsNaN(typed) || math.IsInf(typed, 0) {
+			return nil
+		}
+	}
+	return []any{value}
+}
