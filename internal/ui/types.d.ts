@@ -9,6 +9,11 @@ type TimeWindow = { start: string; end: string };
 
 interface RequestOptions { method?: string; body?: object; key?: string; tenant?: string }
 interface Filter { field: string; op: string; value?: JSONValue }
+interface Difference {
+  filter: Filter[]; aliases?: Filter[];
+  selection_count: number; baseline_count: number; selection_share: number; baseline_share: number;
+}
+interface Comparison { selection: { count: number }; baseline: { count: number }; differences: Difference[] }
 interface Aggregate { op: string; field?: string; q?: number; filter?: Filter[] }
 interface Query extends TimeWindow {
   snapshot?: string;
@@ -156,5 +161,5 @@ interface ChartOptions {
   uncoveredFrom?: number;
   onset?: number;
   changes?: Promise<Change[] | null>;
-  onSelect?: (window: TimeWindow) => void;
+  onSelect?: (window: TimeWindow, filters: Filter[]) => void;
 }

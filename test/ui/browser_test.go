@@ -168,11 +168,15 @@ func (b *browser) checkLayout(name string) {
 }
 
 // dragOverRightHalf selects the time from the middle of the first chart to its end.
-func (b *browser) dragOverRightHalf() {
-	const script = `document.querySelector(".chart").getBoundingClientRect().toJSON()`
+func (b *browser) dragOverRightHalf() { b.dragOverUpperRight(".chart") }
+
+// dragOverUpperRight selects the right half of the first 40 pixels of a chart.
+func (b *browser) dragOverUpperRight(selector string) {
+	script := fmt.Sprintf(`(chart => (chart.scrollIntoViewIfNeeded(), chart.getBoundingClientRect().toJSON()))(document.querySelector(%q))`,
+		selector)
 	box := runAction(b, chromedp.Evaluate[map[string]float64](script))
 	middle, y := (box["left"]+box["right"])/2, box["top"]+40
-	b.run(chromedp.MouseEvent(input.DispatchMouseEventTypeMousePressed, middle, y, chromedp.ButtonLeft),
+	b.run(chromedp.MouseEvent(input.DispatchMouseEventTypeMousePressed, middle, box["top"]+5, chromedp.ButtonLeft),
 		chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, box["right"], y, chromedp.ButtonLeft),
 		chromedp.MouseEvent(input.DispatchMouseEventTypeMouseReleased, box["right"], y, chromedp.ButtonLeft))
 }

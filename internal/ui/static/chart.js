@@ -12,7 +12,7 @@ const maxListedChangeCount = 3;
  * @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text]
  * @returns {SVGElement}
  */
-function createShape(tag, attributes, text = "") {
+export function createShape(tag, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
   shape.textContent = text;
@@ -20,7 +20,7 @@ function createShape(tag, attributes, text = "") {
 }
 
 /** A line chart with a tooltip and, optionally, selection of a time range. */
-class Chart {
+export class Chart {
   /** @param {ChartOptions} options */
   constructor(options) {
     this.options = options;
@@ -80,14 +80,19 @@ class Chart {
     return createShape("rect", { class: className, x: Math.min(from, to), y: margin.top, width, height });
   }
 
+  /** @param {number} value @returns {string} */
+  formatAxisValue(value) {
+    return formatQuantity(value, this.options.unit);
+  }
+
   drawAxes() {
-    const { start, end, unit } = this.options;
+    const { start, end } = this.options;
     for (const [fraction, anchor] of /** @type {const} */ ([[0, "start"], [0.5, "middle"], [1, "end"]])) {
       const [value, time] = [this.low + fraction * (this.high - this.low), start + fraction * (end - start)];
       const [y, timeText] = [this.getY(value), formatTime(formatTimestamp(time))];
       this.svg.append(
         createShape("line", { class: "gridline", x1: margin.left, x2: this.getX(end), y1: y, y2: y }),
-        createShape("text", { x: margin.left - 5, y: y + 3, "text-anchor": "end" }, formatQuantity(value, unit)),
+        createShape("text", { x: margin.left - 5, y: y + 3, "text-anchor": "end" }, this.formatAxisValue(value)),
         createShape("text", { x: this.getX(time), y: this.getY(this.low) + 14, "text-anchor": anchor },
           end - start >= 86_400_000 ? timeText.slice(5, 16) : timeText.slice(11)));
     }
@@ -161,8 +166,13 @@ class Chart {
     const [start, end] = [Math.min(...times), Math.max(...times)];
     this.hideCursor();
     if (this.getX(end) - this.getX(start) >= minDragPixels) {
-      this.options.onSelect?.({ start: formatTimestamp(start), end: formatTimestamp(end) });
+      this.options.onSelect?.({ start: formatTimestamp(start), end: formatTimestamp(end) }, this.listSelectedFilters());
     }
+  }
+
+  /** @returns {Filter[]} What the last drag has selected apart from time. */
+  listSelectedFilters() {
+    return [];
   }
 }
 

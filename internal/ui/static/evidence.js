@@ -3,9 +3,11 @@
 import { fetchOverview, maxOverviewMillis } from "./api.js";
 import { addTriggers, fetchChanges } from "./changes.js";
 import { createChart, getAxisRange } from "./chart.js";
+import { buildComparisonParameters } from "./comparison.js";
 import { appendChild, createBadge, createBox, createElement, createLink, createNote } from "./dom.js";
 import { buildExplorerLink } from "./explorer.js";
 import { formatTimestamp, formatValue, formatWindow } from "./format.js";
+import { openLink } from "./links.js";
 import { evaluateMeasure, measures } from "./measures.js";
 import { createPanels } from "./panels.js";
 import { createAggregateTable, createRecordTable } from "./records.js";
@@ -103,9 +105,12 @@ export function createEvidence(report, cause, { signal, summary, query, rows }) 
   const selection = { signal, snapshot: report.snapshot, filter: query.filter, ...window };
   const details = createElement("details", { className: "evidence" }, createElement("summary", {},
     createBadge(signal), ` ${summary} `, createLink(buildExplorerLink(selection, breakdown), "Explore")));
+  /** @type {ChartOptions["onSelect"]} */
+  const onSelect = (selectedWindow, filters) =>
+    openLink(buildExplorerLink(selection, breakdown, buildComparisonParameters(selection, selectedWindow, filters)));
   details.addEventListener("toggle", () => appendChild(details, [
     query.aggregates
-      ? createPanels(selection, breakdown, { onset: getOnset(cause) })
+      ? createPanels(selection, breakdown, { onset: getOnset(cause), onSelect })
       : createRecordTable(query, /** @type {RecordRow[]} */ (rows)),
     createElement("details", {}, createElement("summary", { className: "muted" }, "Stored query and rows"),
       createNote(formatWindow(query)),

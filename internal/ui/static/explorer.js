@@ -2,7 +2,10 @@
 
 import { APIError, InputError, fetchJSON, readWithFallback, runQuery } from "./api.js";
 import { fetchChanges } from "./changes.js";
-import { createBox, createCard, createElement, createLink, createPager, createTable, createToolbar } from "./dom.js";
+import { buildComparisonParameters, createComparison } from "./comparison.js";
+import {
+  createBox, createCard, createElement, createLink, createNote, createPager, createTable, createToolbar,
+} from "./dom.js";
 import { listFormFilters, parseCondition } from "./filters.js";
 import { capitalizeText, formatFilter, formatValue } from "./format.js";
 import { createField, createForm, createInput, createSelect } from "./forms.js";
@@ -15,6 +18,7 @@ import { createRangeFields, resolveWindow } from "./time_fields.js";
 
 const pageSize = 100;
 const maxQueryLimit = 100_000;
+const withoutComparison = { selected: "", baseline_start: "", baseline_end: "" };
 const traceIDPattern = /^(00-)?[\da-f]{32}(-[\da-f]{16}-\d\d)?$/i;
 
 /**
@@ -41,6 +45,8 @@ class Explorer {
   /** @param {Signal} signal @param {ViewParameters} parameters */
   constructor(signal, { cursor, before, tie_count, page_end, ...parameters }) {
     this.signal = signal;
+    /** @type {Filter[]} Those that a comparison applies only to its selection. */
+    this.selectedFilters = JSON.parse(parameters.selected ?? "[]");
     this.page = { cursor, before, tieCount: Number(tie_count ?? 0), end: page_end };
     this.parameters = parameters;
     /** @type {Filter[]} Those without a form field. */
@@ -91,7 +97,7 @@ class Explorer {
       ]);
       const filter = encodeFilters([...this.filters, ...added]);
       const counter = values.name ? "" : parameters.counter; // It describes the metric of the evidence.
-      return this.buildLink({ ...values, service, filter, counter, snapshot: "" });
+      return this.buildLink({ ...values, service, filter, counter, snapshot: "", ...withoutComparison });
     });
   }
 
@@ -145,18 +151,38 @@ class Explorer {
     }), "No metric matches."));
   }
 
+  /** @param {Query} shared The selection without selectedFilters. @returns {Child} */
+  createComparisonOrLink(shared) {
+    const { baseline_start: start, baseline_end: end } = this.parameters;
+    if (!start || !end) {
+      const isError = this.signal === "traces" ? { field: "status", op: "=" } : { field: "severity", op: ">=" };
+      const link = this.buildLink(buildComparisonParameters(shared, shared, [{ ...isError, value: "error" }]));
+      return createNote("Drag over a chart to compare those records with the others, or ",
+        createLink(link, "compare the errors"), ".");
+    }
+    const narrowLink = (/** @type {Filter[]} */ filters) =>
+      this.buildLink({ filter: encodeFilters([...this.filters, ...filters]) });
+    return createComparison(shared, this.selectedFilters, { start, end }, narrowLink,
+      this.buildLink({ start, end, ...withoutComparison }));
+  }
+
   /** @returns {Promise<Child>} */
   async loadResults() {
     const { signal, parameters } = this;
     const { snapshot, group = "", cause, counter } = parameters;
     const filter = [...listFormFilters(signal, parameters), ...this.filters];
-    const selection = { signal, snapshot, filter, ...(await resolveWindow(parameters)) };
+    const selection = { signal, snapshot, filter: [...filter, ...this.selectedFilters], ...(await resolveWindow(parameters)) };
     if (signal === "metrics" && !filter.some(({ field }) => field === "name")) return this.loadMetricNames(selection);
     const isCounter = counter ? counter === "true" : undefined;
     const breakdown = { fields: splitFields(group), causeValue: cause, isCounter };
     const changes = parameters.service ? fetchChanges(selection, [parameters.service], snapshot) : undefined;
+    const ownFilters = encodeFilters([...this.filters, ...this.selectedFilters]);
+    /** @type {ChartOptions["onSelect"]} */
+    const onSelect = (window, filters) =>
+      openLink(this.buildLink({ filter: ownFilters, ...buildComparisonParameters(selection, window, filters) }));
     return [
-      createPanels(selection, breakdown, { changes, onSelect: (window) => openLink(this.buildLink(window)) }),
+      signal !== "metrics" && this.createComparisonOrLink({ ...selection, filter }),
+      createPanels(selection, breakdown, { changes, onSelect }),
       createAsyncBox(() => this.loadRecords(selection)),
     ];
   }
@@ -179,13 +205,14 @@ function addNanosecond(time) {
   return `${second.toISOString().slice(0, 20)}${String(nanos % 1e9).padStart(9, "0")}Z`;
 }
 
-/** @param {Query} selection @param {Breakdown} [breakdown] @returns {string} */
-export function buildExplorerLink({ signal, snapshot, start, end, filter = [] }, breakdown) {
+/** @param {Query} selection @param {Breakdown} [breakdown] @param {ViewParameters} [overrides] @returns {string} */
+export function buildExplorerLink({ signal, snapshot, start, end, filter = [] }, breakdown, overrides) {
   const service = filter.find(({ field, op }) => field === "service" && op === "=");
   return buildLink(signal, {
     snapshot, start, end, service: formatValue(service?.value),
     filter: encodeFilters(filter.filter((other) => other !== service)),
     group: breakdown?.fields.join(", "), cause: breakdown?.causeValue, counter: breakdown?.isCounter?.toString(),
+    ...overrides,
   });
 }
 

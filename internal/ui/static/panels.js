@@ -1,6 +1,7 @@
 import { createChart, getAxisRange } from "./chart.js";
 import { createBox } from "./dom.js";
 import { buildFilter } from "./filters.js";
+import { createHeatmap } from "./heatmap.js";
 import { createAsyncBox } from "./loading.js";
 import { fetchPanels } from "./series.js";
 
@@ -54,6 +55,6 @@ export function createPanels(selection, breakdown, options) {
       const series = styleGroups(labelled, breakdown.causeValue);
       const hasPoints = series.some(({ points }) => points.length > 0);
       return hasPoints && createChart({ title, unit, series, ...getAxisRange(selection), ...options });
-    }));
+    }), selection.signal === "traces" && Boolean(selection.filter?.length) && createHeatmap(selection, options));
   });
 }
