@@ -49,6 +49,7 @@ type Options struct {
 	APIKey    string
 	Tenant    string // Selects the tenant on a cluster without API keys.
 	TLSConfig *tls.Config
+	Transport http.RoundTripper // If set, it sends all requests, and the options of connections do not apply.
 	// RetryTimeout is the time after which a call starts no further attempt. Zero retries until the context ends.
 	// A negative value disables retries.
 	RetryTimeout time.Duration
@@ -99,6 +100,9 @@ func New(options Options) (*Client, error) {
 	c.probeClient = &http.Client{Timeout: dialTimeout, Transport: &http.Transport{
 		Proxy: http.ProxyFromEnvironment, TLSClientConfig: options.TLSConfig, DisableKeepAlives: true,
 	}}
+	if options.Transport != nil {
+		c.httpClient.Transport, c.probeClient.Transport = options.Transport, options.Transport
+	}
 	for _, text := range options.URLs {
 		parsedURL, err := url.Parse(text)
 		if err != nil || parsedURL.Host == "" || (parsedURL.Scheme != "http" && parsedURL.Scheme != "https") {

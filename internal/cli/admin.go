@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newAdminCommand() *cobra.Command {
@@ -185,7 +186,7 @@ func printStatus(output io.Writer, status client.Status) {
 	printHealth(output, status.Health)
 	fmt.Fprintf(output,
 		"Epoch %d, sealed at %s. Shards: %d. Under-replicated: %d. Snapshots: %d, which alone keep %s.\n\n",
-		status.Epoch, formatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots,
+		status.Epoch, textform.FormatTime(status.SealedAt), len(status.Shards), status.UnderReplicated, status.Snapshots,
 		formatBytes(status.PinnedOnlyBytes))
 	printPendingActions(output, status)
 	printShardProgress(output, status)
@@ -207,13 +208,13 @@ func printStatus(output io.Writer, status client.Status) {
 			fmt.Sprint(node.PartCopies), formatBytes(node.DiskUsedBytes), node.URL,
 		})
 	}
-	printTable(output, rows)
+	textform.PrintTable(output, rows)
 	rows = [][]string{{"TIER", "FILES", "BYTES"}}
 	for _, tier := range []string{"hot", "warm", "cold"} {
 		rows = append(rows, []string{tier, fmt.Sprint(status.Tiers[tier].Files), formatBytes(status.Tiers[tier].Bytes)})
 	}
 	fmt.Fprintln(output)
-	printTable(output, rows)
+	textform.PrintTable(output, rows)
 	if status.ObjectStore != nil {
 		printObjectStore(output, *status.ObjectStore)
 	}

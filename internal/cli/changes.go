@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -9,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newChangesCommand() *cobra.Command {
@@ -37,7 +37,7 @@ func newRecordChangeCommand(flags *connectionFlags) *cobra.Command {
 			}
 			receipt, err := connection.RecordChange(command.Context(), request)
 			return flags.printResult(command, receipt, err, func() {
-				command.Printf("Recorded the change at %s.\n", formatTime(receipt.Time))
+				command.Printf("Recorded the change at %s.\n", textform.FormatTime(receipt.Time))
 			})
 		}),
 	}
@@ -72,16 +72,7 @@ func newListChangesCommand(flags *connectionFlags) *cobra.Command {
 }
 
 func printChanges(command *cobra.Command, list *client.ChangeList) {
-	rows := [][]string{{"TIME", "KIND", "TARGET", "ID", "RECORD"}}
-	for _, change := range list.Changes {
-		text := "The version appears."
-		if len(change.Records) > 0 {
-			text = change.Records[0].Service + ": " + change.Records[0].Text
-		}
-		target := cmp.Or(strings.Join(change.Services, ","), strings.Join(change.Hosts, ","), "-")
-		rows = append(rows, []string{formatTime(change.Time), change.Kind, target, cmp.Or(change.ID, "-"), text})
-	}
-	printTable(command.OutOrStdout(), rows)
+	textform.PrintTable(command.OutOrStdout(), textform.TabulateChanges(list.Changes))
 	if list.IsTruncated {
 		command.PrintErrln("There can be more changes. Name a service, shorten the range or raise --limit.")
 	}

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func TestParseFilter(t *testing.T) {
@@ -37,10 +39,10 @@ func TestParseFilter(t *testing.T) {
 		`parent_span_id = null`:        {"parent_span_id=null"},
 	} {
 		for _, text := range texts {
-			filter, err := parseFilter(text)
+			filter, err := textform.ParseFilter(text)
 			value, _ := json.Marshal(filter.Value)
 			if actual := fmt.Sprintf("%s %s %s", filter.Field, filter.Op, value); err != nil || actual != expected {
-				t.Errorf("parseFilter(%q) = %s, %v; expected %s", text, actual, err, expected)
+				t.Errorf("textform.ParseFilter(%q) = %s, %v; expected %s", text, actual, err, expected)
 			}
 		}
 	}
@@ -55,8 +57,8 @@ func TestAmbiguousFilterIsRefused(t *testing.T) {
 		"value is missing": {"service=", "service in ()"},
 	} {
 		for _, text := range texts {
-			if _, err := parseFilter(text); err == nil || !strings.Contains(err.Error(), expected) {
-				t.Errorf("parseFilter(%q) returned error=%v, expected %q", text, err, expected)
+			if _, err := textform.ParseFilter(text); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("textform.ParseFilter(%q) returned error=%v, expected %q", text, err, expected)
 			}
 		}
 	}

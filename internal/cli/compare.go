@@ -3,12 +3,11 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newCompareCommand() *cobra.Command {
@@ -25,15 +24,15 @@ func newCompareCommand() *cobra.Command {
 			request.Signal = client.Signal(arguments[0])
 			_, timeErr := resolveTimeFlags(command, connection, request.Snapshot)
 			var filterErr, selectionErr, baselineErr error
-			request.Filter, filterErr = parseEach(filters, parseFilter)
-			request.Selection.Filter, selectionErr = parseEach(selectionFilters, parseFilter)
-			request.Baseline.Filter, baselineErr = parseEach(baselineFilters, parseFilter)
+			request.Filter, filterErr = textform.ParseEach(filters, textform.ParseFilter)
+			request.Selection.Filter, selectionErr = textform.ParseEach(selectionFilters, textform.ParseFilter)
+			request.Baseline.Filter, baselineErr = textform.ParseEach(baselineFilters, textform.ParseFilter)
 			if err := cmp.Or(timeErr, filterErr, selectionErr, baselineErr); err != nil {
 				return err
 			}
 			result, err := connection.Compare(command.Context(), request)
 			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
-				printComparison(command.OutOrStdout(), &result)
+				textform.PrintComparison(command.OutOrStdout(), &result)
 				printCoverageWarning(command, &result)
 			})
 		}),
@@ -53,28 +52,4 @@ func newCompareCommand() *cobra.Command {
 	set.IntVar(&request.Limit, "limit", 10, "maximum number of differences")
 	set.StringVar(&request.Snapshot, "snapshot", "", "snapshot ID (default: the newest epoch)")
 	return command
-}
-
-func printComparison(output io.Writer, result *client.Comparison) {
-	printSide := func(name string, side client.ComparedSet) {
-		fmt.Fprintf(output, "%-10s %d records from %s to %s\n", name, side.Count, formatTime(side.Start), formatTime(side.End))
-	}
-	printSide("Selection:", result.Selection)
-	printSide("Baseline:", result.Baseline)
-	fmt.Fprintln(output)
-	switch {
-	case result.Selection.Count == 0 || result.Baseline.Count == 0:
-		fmt.Fprintln(output, "A side has no records, so nothing was compared.")
-	case len(result.Differences) == 0:
-		fmt.Fprintln(output, "No field differs by more than chance.")
-	default:
-		table := [][]string{{"selection", "baseline", "score", "condition"}}
-		for _, difference := range result.Differences {
-			table = append(table, []string{
-				fmt.Sprintf("%.1f%%", 100*difference.SelectionShare), fmt.Sprintf("%.1f%%", 100*difference.BaselineShare),
-				fmt.Sprintf("%.0f", difference.Score), difference.FormatConditions(),
-			})
-		}
-		printTable(output, table)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func registerClusterFlags(command *cobra.Command, options *devcluster.Options) {
@@ -54,7 +55,7 @@ func newDevCommand() *cobra.Command {
 				rows = append(rows, []string{process.Name, strings.Join(process.Roles, ","), process.URL,
 					process.GRPCAddress, fmt.Sprint(process.PID)})
 			}
-			printTable(command.OutOrStdout(), rows)
+			textform.PrintTable(command.OutOrStdout(), rows)
 			command.Printf("\nThe cluster accepts writes. Logs and cluster.json are in %s. Press Ctrl-C to stop.\n",
 				options.Directory)
 			<-ctx.Done()

@@ -5,18 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/textform"
 )
-
-const maxListedItems = 5
 
 func newInvestigateCommand() *cobra.Command {
 	flags := &connectionFlags{}
@@ -38,7 +33,7 @@ func newInvestigateCommand() *cobra.Command {
 			request.BaselineOffset, request.MaxWait = formatOptionalDuration(baselineOffset),
 				formatOptionalDuration(maxWait)
 			for _, text := range symptomFilters {
-				filter, err := parseFilter(text)
+				filter, err := textform.ParseFilter(text)
 				if err != nil {
 					return fmt.Errorf("--symptom: %w", err)
 				}
@@ -54,7 +49,7 @@ func newInvestigateCommand() *cobra.Command {
 				}
 			}
 			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
-				printInvestigation(command.OutOrStdout(), result)
+				textform.PrintInvestigation(command.OutOrStdout(), result)
 			})
 		}),
 	}
@@ -101,102 +96,4 @@ func completeWindows(command *cobra.Command, connection *client.Client, request 
 		baseline.End = cmp.Or(baseline.End, baseline.Start.Add(length))
 	}
 	return nil
-}
-
-func printInvestigation(output io.Writer, result client.Investigation) {
-	printLine := func(format string, arguments ...any) {
-		fmt.Fprintln(output, escapeControlCharacters(fmt.Sprintf(format, arguments...)))
-	}
-	printLine("Verdict:  %s", result.Verdict)
-	printLine("Summary:  %s", result.Summary)
-	printLine("Current:  %s to %s", formatTime(result.Current.Start), formatTime(result.Current.End))
-	printLine("Baseline: %s to %s", formatTime(result.Baseline.Start), formatTime(result.Baseline.End))
-	printLine("Snapshot: %s", result.Snapshot)
-	printLine("ID:       %s", result.ID)
-	for _, cause := range result.Causes {
-		printLine("")
-		printLine("%d. %s in %s%s%s", cause.Rank, cause.Kind, cause.Service, formatAttributes(cause.Attributes),
-			formatProbability(cause.Probability))
-		printLine("   %s", cause.Summary)
-		for _, link := range cause.Chain {
-			printLine("   -> %-9s  %s [%s]", link.Role, link.Summary, link.FormatEvidenceNumbers())
-		}
-		for _, alternative := range cause.Alternatives {
-			printLine("   Alternative%s: %s %s", formatProbability(alternative.Probability), alternative.Summary,
-				alternative.Distinction)
-		}
-		if cause.Detail != "" {
-			printLine("   Detail: %s", cause.Detail)
-		}
-		if cause.ExampleTraceID != "" {
-			printLine("   Example trace: %s", cause.ExampleTraceID)
-		}
-		for _, event := range cause.Events {
-			printLine("   %s  %s", formatTime(event.Time), event.Summary)
-		}
-		if len(cause.Path) > 1 {
-			printLine("   Path: %s", strings.Join(cause.Path, " -> "))
-		}
-		for _, figure := range cause.Figures {
-			baseline := fmt.Sprintf("%.4g", figure.Baseline)
-			if figure.IsBaselineUnknown {
-				baseline = "unknown"
-			}
-			printLine("   %s: %s -> %.4g %s", figure.Name, baseline, figure.Current, figure.Unit)
-		}
-		printLine("   Evidence:")
-		for index, evidence := range cause.Evidence {
-			printLine("     [%d] %-7s  %s (rows: %d)", index+1, evidence.Signal, evidence.Summary, len(evidence.Rows))
-		}
-	}
-	printSection := func(title string, items []string) {
-		if len(items) > 0 {
-			fmt.Fprintf(output, "\n%s:\n", title)
-		}
-		for _, item := range abbreviateList(items) {
-			printLine("  %s", item)
-		}
-	}
-	var observations, ruledOut, incomplete []string
-	for _, event := range result.Observations {
-		observations = append(observations, formatTime(event.Time)+"  "+event.Summary)
-	}
-	for _, candidate := range result.RuledOut {
-		ruledOut = append(ruledOut, fmt.Sprintf("%s (%s): %s", candidate.Service, candidate.Kind, candidate.Reason))
-	}
-	for _, coverage := range result.Coverage {
-		if !coverage.Complete {
-			incomplete = append(incomplete, fmt.Sprintf("%s of %s: covered through %s; lagging: %s",
-				coverage.Signal, coverage.Service, formatTime(coverage.CoveredThrough),
-				strings.Join(abbreviateList(coverage.LaggingSources), ", ")))
-		}
-	}
-	printSection("Observations", observations)
-	printSection("Ruled out", ruledOut)
-	printSection("Incomplete coverage", incomplete)
-	printSection("Not seen", result.Gaps)
-}
-
-// formatProbability returns "" for a result that 0.4.0 stored, which has none.
-func formatProbability(probability float64) string {
-	if probability == 0 {
-		return ""
-	}
-	return fmt.Sprintf(" (probability %.0f%%)", 100*probability)
-}
-
-func abbreviateList(items []string) []string {
-	if len(items) <= maxListedItems {
-		return items
-	}
-	return append(items[:maxListedItems:maxListedItems], fmt.Sprintf("and %d more", len(items)-maxListedItems))
-}
-
-// formatAttributes returns " key=value" for each attribute, in key order.
-func formatAttributes[Value any](attributes map[string]Value) string {
-	var text strings.Builder
-	for _, key := range slices.Sorted(maps.Keys(attributes)) {
-		fmt.Fprintf(&text, " %s=%v", key, attributes[key])
-	}
-	return text.String()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 // drainTimeout is how long an interrupted run waits for its backlog.
@@ -106,7 +107,7 @@ func (f *loadgenFlags) resolveRunOptions(fleet *loadgen.Fleet) (options loadgen.
 	var errs [4]error
 	options.Client, errs[0] = f.connection.resolveOptions()
 	options.Partition, errs[1] = loadgen.ParsePartition(f.partition)
-	options.Lag.Signals, errs[2] = parseEach(f.lagSignals, model.ParseSignal)
+	options.Lag.Signals, errs[2] = textform.ParseEach(f.lagSignals, model.ParseSignal)
 	if f.incident.Scenario != "" {
 		f.incident.Onset = model.Time(cmp.Or(f.onset, defaultOnset).UnixNano())
 		options.Incidents = make([]*loadgen.Incident, 1)
@@ -182,7 +183,7 @@ func newProgressPrinter(
 		}
 		fmt.Fprintf(output, "%s  %.0f points/s, %.0f spans/s, %.0f logs/s; backlog %d batches, %s; ack %s; freshness "+
 			"p99 so far %.0f ms",
-			formatTime(time.Unix(0, int64(report.End))), getRate(model.Metrics),
+			textform.FormatTime(time.Unix(0, int64(report.End))), getRate(model.Metrics),
 			getRate(model.Traces), getRate(model.Logs),
 			report.BacklogBatches, formatBytes(report.BacklogBytes),
 			latency.Swap(&loadgen.LatencyRecorder{}).Summarize(), report.Freshness.P99Milliseconds)
@@ -206,10 +207,10 @@ func printFleet(output io.Writer, fleet *loadgen.Fleet) {
 
 func printIncident(output io.Writer, incident *loadgen.Incident) {
 	fmt.Fprintf(output, "Incident: %s at %s, with the symptom at %s.\n",
-		incident.Scenario, formatTime(time.Unix(0, int64(incident.Onset))), incident.SymptomService)
+		incident.Scenario, textform.FormatTime(time.Unix(0, int64(incident.Onset))), incident.SymptomService)
 	for _, cause := range incident.Causes {
 		fmt.Fprintf(output, "  Injected cause: %s in %s%s\n",
-			cause.Kind, cause.Service, formatAttributes(cause.Attributes))
+			cause.Kind, cause.Service, textform.FormatAttributes(cause.Attributes))
 	}
 	for _, release := range incident.HarmlessReleases {
 		fmt.Fprintf(output, "  Harmless release: %s %s\n", release.Service, release.Version)
@@ -224,7 +225,7 @@ func printLoadgenResult(output io.Writer, result loadgenResult) {
 			signal.String(), fmt.Sprint(totals.Records), fmt.Sprint(totals.Batches), formatBytes(totals.Bytes),
 		})
 	}
-	printTable(output, rows)
+	textform.PrintTable(output, rows)
 	fmt.Fprintf(output, "Time range:      %s to %s\nAcknowledgement: %s\nFreshness:       %s\n"+
 		"Retries: %d. Recognized duplicates: %d. Unacknowledged batches: %d.\n",
 		result.Start, result.End, result.AcknowledgementLatency, result.Freshness, result.Retries, result.Duplicates,

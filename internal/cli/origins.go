@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newOriginsCommand() *cobra.Command {
@@ -43,14 +44,14 @@ func printOrigins(command *cobra.Command, page client.OriginPage) {
 	for _, origin := range page.Origins {
 		coveredThrough := "-"
 		if origin.CoveredThrough != nil {
-			coveredThrough = formatTime(*origin.CoveredThrough)
+			coveredThrough = textform.FormatTime(*origin.CoveredThrough)
 		}
 		rows = append(rows, []string{
 			origin.State, (time.Duration(origin.DelaySeconds) * time.Second).String(), origin.Service, origin.Instance,
 			string(origin.Signal), coveredThrough, origin.WatermarkKind,
 		})
 	}
-	printTable(command.OutOrStdout(), rows)
+	textform.PrintTable(command.OutOrStdout(), rows)
 	var counts []string
 	for _, state := range coverage.OriginStates {
 		counts = append(counts, fmt.Sprint(page.Counts[state], " ", state))

@@ -3,34 +3,16 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
-	"io"
-	"maps"
-	"regexp"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 const defaultWindow = 15 * time.Minute
-
-const wildcardNameColumn, wildcardValueColumn = "field", "field_value"
-
-var (
-	aggregatePattern = regexp.MustCompile(`^(?:(count|count_distinct|sum|min|max|avg)|p(\d{1,2}(?:\.\d+)?))(?:\((.*)\))?$`)
-
-	defaultColumns = map[client.Signal][]string{
-		client.Logs:    {"time", "service", "host", "severity", "body"},
-		client.Traces:  {"time", "service", "host", "kind", "name", "status", "duration_ns", "trace_id"},
-		client.Metrics: {"time", "service", "host", "name", "value", "count", "sum"},
-	}
-)
 
 func newQueryCommand() *cobra.Command {
 	flags := &connectionFlags{}
@@ -57,26 +39,13 @@ func newQueryCommand() *cobra.Command {
 			}
 			request.End = cmp.Or(request.End, now)
 			request.Start = cmp.Or(request.Start, request.End.Add(-defaultWindow))
-			if orderBy != "" {
-				if !slices.Contains(aggregates, orderBy) {
-					aggregates = append(aggregates, orderBy)
-				}
-				request.OrderBy = new(slices.Index(aggregates, orderBy))
-			}
-			if len(aggregates) == 0 && (len(request.GroupBy) > 0 || step != 0) {
-				aggregates = []string{"count"}
-			}
-			request.Filter, err = parseEach(filters, parseFilter)
-			if err != nil {
-				return err
-			}
-			request.Aggregates, err = parseEach(aggregates, parseAggregate)
+			aggregates, err = textform.CompleteQuery(&request, filters, aggregates, orderBy)
 			if err != nil {
 				return err
 			}
 			result, err := connection.Query(command.Context(), request)
 			return flags.printResult(command, json.RawMessage(result.Body), err, func() {
-				printRows(command.OutOrStdout(), request, aggregates, result.Rows)
+				textform.PrintTable(command.OutOrStdout(), textform.TabulateRows(request, aggregates, result.Rows))
 				printCoverageWarning(command, &result)
 				if result.NextCursor != "" {
 					command.PrintErrf(
@@ -106,78 +75,11 @@ func newQueryCommand() *cobra.Command {
 	return command
 }
 
-func parseEach[T any](texts []string, parse func(string) (T, error)) (results []T, err error) {
-	results = make([]T, len(texts))
-	for index := 0; index < len(texts) && err == nil; index++ {
-		results[index], err = parse(texts[index])
-	}
-	return results, err
-}
-
-func parseAggregate(text string) (client.Aggregate, error) {
-	groups := aggregatePattern.FindStringSubmatch(text)
-	if groups == nil {
-		return client.Aggregate{}, fmt.Errorf("--aggregate=%q is not of the form count, count_distinct(FIELD), "+
-			"sum(FIELD), min(FIELD), max(FIELD), avg(FIELD) or p99(FIELD)", text)
-	}
-	if groups[1] != "" {
-		return client.Aggregate{Op: groups[1], Field: groups[3]}, nil
-	}
-	quantile, err := strconv.ParseFloat(groups[2]+"e-2", 64)
-	return client.Aggregate{Op: "quantile", Field: groups[3], Q: &quantile}, err
-}
-
-// printRows prints the rows of request as a table. aggregateNames has one heading per aggregate.
-func printRows(output io.Writer, request client.QueryRequest, aggregateNames []string, encodedRows []json.RawMessage) {
-	columns := defaultColumns[request.Signal]
-	switch {
-	case len(request.GroupBy) > 0 && kernel.IsWildcardField(request.GroupBy[0]):
-		columns = slices.Concat([]string{wildcardNameColumn, wildcardValueColumn}, aggregateNames)
-	case request.Step != "":
-		columns = slices.Concat([]string{"time"}, request.GroupBy, aggregateNames)
-	case len(aggregateNames) > 0:
-		columns = slices.Concat(request.GroupBy, aggregateNames)
-	case len(request.Fields) > 0:
-		columns = request.Fields
-	}
-	table := [][]string{columns}
-	for _, rowJSON := range encodedRows {
-		fields := flattenRow(rowJSON, aggregateNames)
-		cells := make([]string, len(columns))
-		for index, column := range columns {
-			// A string is printed without its quotes, and any other value as JSON.
-			if json.Unmarshal(fields[column], &cells[index]) != nil {
-				cells[index] = string(fields[column])
-			}
-		}
-		table = append(table, cells)
-	}
-	printTable(output, table)
-}
-
-// flattenRow returns the fields of a record, or the time, group and named values of an aggregate row.
-func flattenRow(rowJSON json.RawMessage, aggregateNames []string) map[string]json.RawMessage {
-	var fields map[string]json.RawMessage
-	var aggregateRow struct {
-		Group  map[string]json.RawMessage
-		Values []json.RawMessage
-	}
-	if json.Unmarshal(rowJSON, &fields) == nil && json.Unmarshal(rowJSON, &aggregateRow) == nil &&
-		len(aggregateRow.Values) == len(aggregateNames) {
-		for name, value := range aggregateRow.Group { // A wildcard's group has one field.
-			fields[wildcardNameColumn], fields[wildcardValueColumn] = kernel.AppendJSONString(nil, name), value
-		}
-		maps.Copy(fields, aggregateRow.Group)
-		for index, name := range aggregateNames {
-			fields[name] = aggregateRow.Values[index]
-		}
-	}
-	return fields
-}
-
 func printCoverageWarning(command *cobra.Command, result interface{ GetCoverage() (string, time.Time) }) {
-	if status, coveredThrough := result.GetCoverage(); status == "lagging" || status == "unaccounted" {
-		command.PrintErrf("Records after %s can be missing. See: epochstore origins list --state %s\n",
-			formatTime(coveredThrough), status)
+	status, coveredThrough := result.GetCoverage()
+	if warning := textform.DescribeMissingRecords(status, coveredThrough); status == "lost" {
+		command.PrintErrln(warning, "See: epochstore admin status")
+	} else if warning != "" {
+		command.PrintErrln(warning, "See: epochstore origins list --state", status)
 	}
 }

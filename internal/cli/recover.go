@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newRecoverCommand(flags *connectionFlags) *cobra.Command {
@@ -43,7 +44,7 @@ func printRecovery(output io.Writer, recovery client.Recovery) {
 	}
 	if !recovery.LaterRestorePoint.IsZero() {
 		fmt.Fprintf(output, "The lost nodes have run on, and have backed up what they had acknowledged until %s.\n",
-			formatTime(recovery.LaterRestorePoint))
+			textform.FormatTime(recovery.LaterRestorePoint))
 		if !recovery.Applied {
 			fmt.Fprintln(output, `To keep that, reconnect them, or run "admin restore" in a new cluster instead.`)
 		}
@@ -83,10 +84,10 @@ func printRecoveryEffects(output io.Writer, recovery client.Recovery) {
 		rows := [][]string{{"TENANT", "START", "END"}}
 		for _, gap := range recovery.Gaps {
 			rows = append(rows, []string{
-				describeGapTenant(gap.Tenant), formatTime(gap.Start), formatTime(gap.End.Add(time.Second - 1)),
+				describeGapTenant(gap.Tenant), textform.FormatTime(gap.Start), textform.FormatTime(gap.End.Add(time.Second - 1)),
 			})
 		}
-		printTable(output, rows)
+		textform.PrintTable(output, rows)
 	}
 	fmt.Fprintln(output, "All snapshots end.")
 }

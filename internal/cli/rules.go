@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newRulesCommand() *cobra.Command {
@@ -104,9 +105,9 @@ func readFileOrInput(command *cobra.Command, path string) ([]byte, error) {
 func printRuleFiles(output io.Writer, files []client.RuleFile) {
 	rows := [][]string{{"NAME", "GROUPS", "RULES", "UPDATED"}}
 	for _, file := range files {
-		rows = append(rows, []string{file.Name, fmt.Sprint(file.GroupCount), fmt.Sprint(file.RuleCount), formatTime(file.UpdatedAt)})
+		rows = append(rows, []string{file.Name, fmt.Sprint(file.GroupCount), fmt.Sprint(file.RuleCount), textform.FormatTime(file.UpdatedAt)})
 	}
-	printTable(output, rows)
+	textform.PrintTable(output, rows)
 }
 
 func printRules(output io.Writer, groups []client.RuleGroup) {
@@ -118,7 +119,7 @@ func printRules(output io.Writer, groups []client.RuleGroup) {
 				state = rule.State
 			}
 			if !rule.LastEvaluation.IsZero() {
-				evaluated = formatTime(rule.LastEvaluation)
+				evaluated = textform.FormatTime(rule.LastEvaluation)
 			}
 			if group.IsIncomplete {
 				evaluated += " (incomplete)"
@@ -126,7 +127,7 @@ func printRules(output io.Writer, groups []client.RuleGroup) {
 			rows = append(rows, []string{group.File, group.Name, rule.Name, state, evaluated, rule.LastError})
 		}
 	}
-	printTable(output, rows)
+	textform.PrintTable(output, rows)
 }
 
 func formatAlertLabels(alertLabels map[string]string) string {
@@ -137,9 +138,9 @@ func printAlerts(output io.Writer, alerts []client.Alert) {
 	rows := [][]string{{"ALERT", "STATE", "SINCE", "LABELS", "WAITING FOR"}}
 	for _, alert := range alerts {
 		rows = append(rows, []string{
-			alert.Labels[labels.AlertName], alert.State, formatTime(alert.ActiveAt), formatAlertLabels(alert.Labels),
+			alert.Labels[labels.AlertName], alert.State, textform.FormatTime(alert.ActiveAt), formatAlertLabels(alert.Labels),
 			strings.Join(alert.WaitingFor, "; "),
 		})
 	}
-	printTable(output, rows)
+	textform.PrintTable(output, rows)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newSnapshotCommand() *cobra.Command {
@@ -57,10 +58,10 @@ func newSnapshotListCommand(flags *connectionFlags, name, owners string, listSna
 				for _, snapshot := range page.Snapshots {
 					rows = append(rows, []string{
 						snapshot.Tenant, snapshot.ID, fmt.Sprint(snapshot.Epoch),
-						formatTime(snapshot.SealedAt), formatTime(snapshot.ExpiresAt),
+						textform.FormatTime(snapshot.SealedAt), textform.FormatTime(snapshot.ExpiresAt),
 					})
 				}
-				printTable(command.OutOrStdout(), rows)
+				textform.PrintTable(command.OutOrStdout(), rows)
 				if page.NextCursor != "" {
 					command.PrintErrln("More snapshots follow. Continue with --cursor " + page.NextCursor)
 				}
@@ -83,8 +84,8 @@ func newAdminReleaseCommand(flags *connectionFlags) *cobra.Command {
 }
 
 func describeSnapshot(snapshot client.Snapshot) string {
-	return fmt.Sprintf("Epoch %d, sealed at %s. The lease ends at %s.", snapshot.Epoch, formatTime(snapshot.SealedAt),
-		formatTime(snapshot.ExpiresAt))
+	return fmt.Sprintf("Epoch %d, sealed at %s. The lease ends at %s.", snapshot.Epoch, textform.FormatTime(snapshot.SealedAt),
+		textform.FormatTime(snapshot.ExpiresAt))
 }
 
 func newCoverageCommand(flags *connectionFlags) *cobra.Command {
@@ -100,11 +101,11 @@ func newCoverageCommand(flags *connectionFlags) *cobra.Command {
 				for _, stream := range streams {
 					rows = append(rows, []string{
 						stream.Source, stream.Session, string(stream.Signal), stream.State, fmt.Sprint(stream.Sequence),
-						formatTime(stream.Watermark), stream.WatermarkKind, fmt.Sprint(stream.LateRecords),
+						textform.FormatTime(stream.Watermark), stream.WatermarkKind, fmt.Sprint(stream.LateRecords),
 						strings.Join(stream.Services, ","),
 					})
 				}
-				printTable(command.OutOrStdout(), rows)
+				textform.PrintTable(command.OutOrStdout(), rows)
 			})
 		}),
 	}

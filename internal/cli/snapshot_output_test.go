@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func TestTimesUnderASnapshotCountFromItsSeal(t *testing.T) {
@@ -50,8 +51,8 @@ func TestJSONOutputHasNoControlCharacter(t *testing.T) {
 
 func TestWildcardGroupsArePrintedWithTheirFields(t *testing.T) {
 	var output strings.Builder
-	printRows(&output, client.QueryRequest{GroupBy: []string{"attr.*"}}, []string{"count"},
-		[]json.RawMessage{json.RawMessage(`{"group": {"attr.code": 500}, "values": [3]}`)})
+	textform.PrintTable(&output, textform.TabulateRows(client.QueryRequest{GroupBy: []string{"attr.*"}}, []string{"count"},
+		[]json.RawMessage{json.RawMessage(`{"group": {"attr.code": 500}, "values": [3]}`)}))
 	if expected := "field      field_value  count\nattr.code  500          3\n"; output.String() != expected {
 		t.Errorf("output=%q, expected %q", output.String(), expected)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/investigateapi"
 	"github.com/epochstore/epochstore/internal/api/jaegerapi"
 	"github.com/epochstore/epochstore/internal/api/lokiapi"
+	"github.com/epochstore/epochstore/internal/api/mcpapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/api/promapi"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
@@ -203,6 +204,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
 	}
+	mcpapi.Register(router)
 	ui.Register(router)
 }
 

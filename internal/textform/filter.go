@@ -1,4 +1,4 @@
-package cli
+package textform
 
 import (
 	"cmp"
@@ -24,17 +24,17 @@ var (
 	syntaxPattern = regexp.MustCompile("^[\"'`“‘=~(\\[]|\\s[\\w.]+[!<>]?=|^\\S*[,|]\\S*$|^\\*|^\\S*\\*$")
 )
 
-// parseFilter parses one condition. The server interprets the values of intrinsic fields.
-func parseFilter(text string) (client.Filter, error) {
+// ParseFilter parses one condition. The server interprets the values of intrinsic fields.
+func ParseFilter(text string) (client.Filter, error) {
 	groups := filterPattern.FindStringSubmatch(strings.TrimSpace(text))
 	if groups == nil {
 		return client.Filter{}, fmt.Errorf(
-			"--filter=%q is not of the form service=checkout, 'body contains text' or 'attr.key exists'", text)
+			"filter=%q is not of the form service=checkout, 'body contains text' or 'attr.key exists'", text)
 	}
 	operator := strings.ToLower(strings.Join(strings.Fields(cmp.Or(groups[2], groups[3])), " "))
 	filter, err := buildFilter(groups[1], operator, groups[4])
 	if err != nil {
-		return filter, fmt.Errorf("--filter=%q: %w", text, err)
+		return filter, fmt.Errorf("filter=%q: %w", text, err)
 	}
 	return filter, nil
 }

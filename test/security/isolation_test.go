@@ -64,6 +64,10 @@ func (c *secureCluster) storeOwnerData() ownerData {
 			{"timeUnixNano": TIME, "asInt": 1, ATTRIBUTES,
 			"exemplars": [{"timeUnixNano": TIME, "asInt": 1, IDS}]}]}}]}]}]}`))
 	}
+	comparedRecords := fmt.Sprintf(`{"timeUnixNano": %d, "severityText": "WARN", "eventName": %q}, {"timeUnixNano": %[1]d}`,
+		recordTime.Add(-time.Second).UnixNano(), marker)
+	c.postJSON("/v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [`+
+		strings.Join(slices.Repeat([]string{comparedRecords}, 10), ",")+`]}]}]}`)
 	c.postJSON("/api/v1/admin/compact", "")
 	data.snapshot = c.postJSON("/api/v1/snapshots", "").ID
 	data.investigation = c.postJSON("/api/v1/investigations", "{"+data.formatWindow(`"current": {%s}`)+"}").ID
@@ -101,6 +105,15 @@ func (d ownerData) buildRead(r route) call {
 		id = d.investigation
 	case pattern == "/api/v1/query" || pattern == "/api/v1/export":
 		body = d.formatWindow(`{"signal": "logs", %s}`)
+	case pattern == "/api/v1/compare":
+		body = d.formatWindow(`{"signal": "logs", %s, "selection": {"filter": [{"field": "severity", "op": "=", "value": "warn"}]}}`)
+	case pattern == "/mcp":
+		return call{
+			method: r.method, path: pattern,
+			header: http.Header{"Accept": {"application/json, text/event-stream"}, "Content-Type": {"application/json"}},
+			body: d.formatWindow(`{"jsonrpc": "2.0", "id": 1, "method": "tools/call", ` +
+				`"params": {"name": "query", "arguments": {"signal": "logs", %s}}}`),
+		}
 	case pattern == "/api/v1/investigations" && r.method == http.MethodPost:
 		body = d.formatWindow(`{"current": {%s}}`)
 	case strings.HasPrefix(pattern, "/api/v1/incidents"):
