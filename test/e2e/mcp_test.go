@@ -40,7 +40,7 @@ func sendBadRelease(t *testing.T, urls []string) loadgen.Cause {
 
 func TestMCPClientFollowsAnIncident(t *testing.T) {
 	t.Parallel()
-	cluster, store := devclustertest.Start(t, devcluster.Options{NodeCount: 1}, "")
+	cluster, store := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
 	url := cluster.Nodes[0].URL
 	cause := sendBadRelease(t, []string{url})
 	version := cause.Attributes["service.version"]

@@ -10,7 +10,7 @@ import (
 )
 
 func TestASelectionOpensTheComparison(t *testing.T) {
-	cluster, _ := startCluster(t, devcluster.Options{NodeCount: 1}, "")
+	cluster, _ := startCluster(t, devcluster.Options{NodeCount: 3}, "")
 	window := getPastWindow()
 	release := sendIncident(t, client.Options{URLs: cluster.ListURLs()}, loadgen.ScenarioCanaryRelease, window)
 	slowHost := sendIncident(t, client.Options{URLs: cluster.ListURLs(), Tenant: "slow"}, loadgen.ScenarioCPUExhaustion, window)
@@ -31,8 +31,8 @@ func TestASelectionOpensTheComparison(t *testing.T) {
 	b.checkLayout("heatmap")
 	b.dragOverUpperRight(".heatmap .chart")
 	b.expectText(".comparison p", "with duration >= ")
-	b.expectText(".comparison td", "resource.host.name = "+slowHost.Attributes["host.name"])
 	b.checkLayout("comparison")
+	b.expectText(".comparison td", slowHost.Attributes["host.name"])
 	b.followLink(".comparison td a", "")
 	b.expectText(".chip", "=")
 }

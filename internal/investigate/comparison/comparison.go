@@ -21,6 +21,8 @@ const (
 	// maxPairedCandidates is the number of conditions whose pairs are counted.
 	maxPairedCandidates = 6
 	maxAliases          = 7
+	// minPairGain keeps the pairs of one strong condition with anything that correlates from displacing it.
+	minPairGain = 1.5
 )
 
 // Compare returns the differences between the sides of request.
@@ -154,7 +156,7 @@ func (r *reader) verifyCandidates(ctx context.Context, singles []*candidate, tot
 	for _, p := range pairs {
 		if p.counts == p.first.counts && p.counts == p.second.counts {
 			p.first.aliases, p.second.score = append(p.first.aliases, p.second.filters[0]), 0
-		} else if p.score > max(p.first.score, p.second.score) && p.refines(p.first) && p.refines(p.second) {
+		} else if p.score > minPairGain*max(p.first.score, p.second.score) && p.refines(p.first) && p.refines(p.second) {
 			singles = append(singles, p.candidate)
 		}
 	}
