@@ -37,7 +37,7 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 	root.AddCommand(
 		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(),
 		newLoadgenCommand(),
-		newInvestigateCommand(), newQueryCommand(), newSnapshotCommand(),
+		newInvestigateCommand(), newQueryCommand(), newCompareCommand(), newMCPCommand(), newSnapshotCommand(),
 		newChangesCommand(), newRulesCommand(), newIncidentsCommand(), newOriginsCommand(), newAdminCommand(),
 	)
 	root.SetArgs(arguments)

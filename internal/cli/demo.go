@@ -215,7 +215,7 @@ func (d *demo) runIncident(ctx context.Context, current, baseline client.Window)
 }
 
 func (d *demo) printResult(result client.Investigation, incident *loadgen.Incident, page string) {
-	printInvestigation(d.output, result)
+	textform.PrintInvestigation(d.output, result)
 	fmt.Fprintln(d.output, "\nThe simulation's ground truth, which the store does not see:")
 	printIncident(d.output, incident)
 	fmt.Fprintf(d.output, "\nThe incident, as `epochstore incidents export` prints it:\n\n%s", page)

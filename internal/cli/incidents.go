@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/textform"
 )
 
 func newIncidentsCommand() *cobra.Command {
@@ -97,8 +98,8 @@ func printIncidents(output io.Writer, incidents ...client.IncidentSummary) {
 			cause = "likely: " + cause
 		}
 		rows = append(rows, []string{
-			strconv.Itoa(incident.ID), formatTime(incident.CreatedAt), incident.Status, incident.Title, cmp.Or(incident.ConfirmedCause, cause),
+			strconv.Itoa(incident.ID), textform.FormatTime(incident.CreatedAt), incident.Status, incident.Title, cmp.Or(incident.ConfirmedCause, cause),
 		})
 	}
-	printTable(output, rows)
+	textform.PrintTable(output, rows)
 }

@@ -139,7 +139,7 @@ var (
 	unsentRoutes = []string{"tail", "{name...}"}
 	// routesWithoutSnapshot read no epoch that the client selects.
 	routesWithoutSnapshot = []string{
-		"buildinfo", "rules", "alerts", "snapshots", "alertmanager", "investigations", "rule-files", "rule-files/{name}",
+		"mcp", "buildinfo", "rules", "alerts", "snapshots", "alertmanager", "investigations", "rule-files", "rule-files/{name}",
 		"incidents", "incidents/{id}", "incidents/{id}/markdown",
 	}
 	// routesWithoutRecords return no text of any record.

@@ -13,7 +13,7 @@ func TestASelectionOpensTheComparison(t *testing.T) {
 	cluster, _ := startCluster(t, devcluster.Options{NodeCount: 3}, "")
 	window := getPastWindow()
 	release := sendIncident(t, client.Options{URLs: cluster.ListURLs()}, loadgen.ScenarioCanaryRelease, window)
-	slowHost := sendIncident(t, client.Options{URLs: cluster.ListURLs(), Tenant: "slow"}, loadgen.ScenarioCPUExhaustion, window)
+	slowService := sendIncident(t, client.Options{URLs: cluster.ListURLs(), Tenant: "slow"}, loadgen.ScenarioCPUExhaustion, window)
 	b := startBrowser(t, cluster.Nodes[0].URL)
 
 	version := "resource.service.version = " + release.Attributes["service.version"]
@@ -26,13 +26,13 @@ func TestASelectionOpensTheComparison(t *testing.T) {
 	b.expectText(".comparison p", "with severity >= error")
 	b.expectText(".comparison td", version)
 
-	b.open(fmt.Sprintf("traces?tenant=slow&service=%s&%s", slowHost.Service, encodeWindow(window)))
+	b.open(fmt.Sprintf("traces?tenant=slow&service=%s&%s", slowService.Service, encodeWindow(window)))
 	b.expectText(".heatmap:has(.cell)", "Spans by duration")
 	b.checkLayout("heatmap")
 	b.dragOverUpperRight(".heatmap .chart")
 	b.expectText(".comparison p", "with duration >= ")
 	b.checkLayout("comparison")
-	b.expectText(".comparison td", slowHost.Attributes["host.name"])
+	b.expectText(".comparison td", "kind = server")
 	b.followLink(".comparison td a", "")
 	b.expectText(".chip", "=")
 }

@@ -66,7 +66,10 @@ func compareCandidates(left, right *candidate) int {
 	if left.score != right.score {
 		return cmp.Compare(right.score, left.score)
 	}
-	return cmp.Compare(fmt.Sprintf("%#v", left.filters), fmt.Sprintf("%#v", right.filters))
+	// Among aliases, a value precedes a presence, and a short field a long one.
+	first, second := left.filters[0], right.filters[0]
+	return cmp.Or(cmp.Compare(first.Op, second.Op), len(first.Field)-len(second.Field),
+		cmp.Compare(fmt.Sprintf("%#v", left.filters), fmt.Sprintf("%#v", right.filters)))
 }
 
 // rankCandidates returns the first limit of the candidates that are differences.

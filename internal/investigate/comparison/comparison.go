@@ -135,7 +135,8 @@ func (r *reader) verifyCandidates(ctx context.Context, singles []*candidate, tot
 	if err := r.scoreCandidates(ctx, singles, total); err != nil {
 		return nil, err
 	}
-	singles = rankCandidates(singles, len(singles))
+	groups := groupByCounts(rankCandidates(singles, len(singles)))
+	singles = slices.Concat(groups...)
 	var pairs []pair
 	var conjunctions, distinct []*candidate
 	addPairs := func(first *candidate, others []*candidate) {
@@ -144,7 +145,7 @@ func (r *reader) verifyCandidates(ctx context.Context, singles []*candidate, tot
 			pairs, conjunctions = append(pairs, pair{conjunction, first, second}), append(conjunctions, conjunction)
 		}
 	}
-	for _, group := range groupByCounts(singles) {
+	for _, group := range groups {
 		distinct = append(distinct, group[0])
 		addPairs(group[0], group[1:])
 	}
