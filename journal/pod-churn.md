@@ -16,7 +16,7 @@ With the symptom index alone, a profile of `pod-churn` had 45% in coverage, 15% 
 | Cache the rates around a stop by the version of their cells, for all windows and epochs. Each owner gets only its own stops. | 15%, and under 3% |
 | Cache the traces that discover calls. Requests kept reading their samples again. | 17% after the other changes |
 
-The first three together took the p99 from 5.2 to 0.87 s, and all four to 0.21 and 0.27 s, in single runs on 8 shared cores. They were not timed singly.
+The first three together took the p99 from 5.2 to 0.87 s, and all four to 0.21 to 0.33 s, on 8 shared cores. They were not timed singly.
 
 ## Results
 
@@ -26,9 +26,11 @@ Alternating runs of 0.4.0 and 38101356, which also has the symptom index; p99 in
 |---|---|---|---|
 | `pod-churn`, 32 idle cores | 7.5 / 7.4 / 6.8 | 0.16 / 0.13 / 0.13 | 0.018 |
 | Its slowest request | 8.4 / 7.7 / 7.6 | 0.79 / 0.71 / 0.73 | 0.095 |
+| `cardinality-services`, 32 idle cores | 5.9 / 5.5 / 5.3 | 1.19 / 1.04 / 0.76 | **0.19, a miss** |
 | `cardinality-services`, 8 shared cores | 14.6 / 20.2 / 12.9 | 1.9 / 4.7 / 2.1 | 0.145 |
 
 `pod-churn` repeats 200 windows over unchanging data, which favours caches. The gain in `cardinality-services` is that of the index, which alone gave 1.9 s.
+Its remaining cost has not been profiled. Its `admin compact` takes 18 s, against 6.5 s in 0.4.0, which is not diagnosed.
 
 `bench/autoscaling -rate 0.5`, with 4,000 services behind two Collectors, gave `no_anomaly` in 65 of 65 investigations, in a median of 0.10 s.
 
