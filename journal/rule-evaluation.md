@@ -21,5 +21,29 @@ origin holds an alert only if its service has series of the rule's inputs (follo
 `instance` do not exclude it, and it stopped between the start of the last true window and the first false evaluation. Once it holds, it does so
 while it lags. The price: a pod that is removed without a fact holds an alert for coverage's horizon of an hour.
 
+Results without an origin still reached the rollups. There, their delay made every investigation of a healthy fleet `inconclusive`: "unknown_service
+has stopped sending telemetry" (6 of 6, against 0 of 6 without rules). They are now only counted, under a key that count queries alone decode.
+
 A wrong first guess: dependencies by metric name alone. With one group for each service, all 400 record the same names, so each waited for all
 others on one node. A selector now excludes the producers whose inputs require another value of one of its labels.
+
+## Against Prometheus
+
+kube-prometheus's 239 rules ran for 18 minutes on 1,092 generated series, in a real Prometheus and in 3 nodes of which each was killed once. All 50,269
+samples of 1,257 series (67 recorded metrics, 100 alert names) had equal times, and values within 1e-9. An earlier run differed, because Prometheus had
+no results for 8 minutes in which the store had them all; the whole machine probably stalled. `test/alerting` repeats this with rules of its own.
+
+## Cost
+
+`go test ./test/alerting -run '^$' -bench Rules -benchtime 3x`: 4,000 rules a minute over 106,000 series of 400 services, on 5 nodes that share 8 cores of a
+busy AMD EPYC. Each figure is one run's mean of 3 minutes, less the cores without rules.
+
+| Version | Cores |
+|---|---|
+| First | 2.9, 3.2. A selector of one job listed and translated every host of each part. |
+| Only the selected services' runs | 4.6. The scopes still aliased all resources, so the cache held more than it counted, and the collector took 59%. |
+| With a copy of the scopes | 1.1 |
+
+A rule reads about 1,600 samples, so the arithmetic alone would need under 0.01 cores. Of the last profile, decoding the series index of each part for each
+selector is still 22%, and the goroutines of the groups are 10%.
+A rule with 100,000 series takes 0.4 s, and one with 10,000 alerts 1.5 s. A file of 20,000 rules loads in 0.4 s.

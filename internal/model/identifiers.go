@@ -109,3 +109,6 @@ type Segment struct {
 
 // SharedSourcePrefix precedes the shard number in the name of a fixed source for batches that mix hosts.
 const SharedSourcePrefix = "@shared-"
+
+// RuleSourcePrefix starts the sources of the samples that rules record.
+const RuleSourcePrefix = "@rules-"

@@ -36,6 +36,9 @@ func (s *Store) VisitCounts(
 		query.CountByTemplate: summary.Templates, query.CountByLevel: summary.Activity,
 	}
 	request := Request{Services: countRequest.Services, Tables: tables[countRequest.Field], needsLogLevels: needsLogLevels}
+	if countRequest.Signal == model.Metrics { // For the points that rules have recorded.
+		request.Tables, request.needsLogLevels = request.Tables|summary.Activity, true
+	}
 	if len(request.Services) == 0 {
 		request.Partitions = ListPartitions()
 	}
@@ -131,7 +134,17 @@ func listCounts(
 			addCount(index, "", true, cell.ErrorStatusCount)
 			cell.SpanCount -= cell.ErrorStatusCount
 		}
-		addCount(index, "", false, cell.CountRecords(signal))
+		if request.Field == query.CountByStatus {
+			addCount(index, "", false, cell.CountRecords(signal))
+		}
+	}
+	if position := slices.IndexFunc(decodedSummary.LogLevels, func(level summary.LogLevel) bool { return level.IsRecordedPoints }); position >= 0 {
+		if request.Field != query.CountByStatus {
+			return nil, query.ErrNotIndexed
+		}
+		for index, cell := range decodedSummary.LogLevels[position].Cells {
+			addCount(index, "", false, cell.Count)
+		}
 	}
 	for _, template := range decodedSummary.Templates {
 		if template.IsOverflow {

@@ -23,6 +23,7 @@ func TestCountsOfUnusualValuesDoNotDependOnRollups(t *testing.T) {
 				rows := []blocktest.Row{
 					{"service": "api", "host": value, "attr.status": "error"},
 					{"service": "api", "host": value + "x"}, {"service": "api" + value}, {"host": "host-1"},
+					{"service": "api", "host": "host-2", "source": model.RuleSourcePrefix}, {"service": "sum", "source": model.RuleSourcePrefix},
 				}
 				for index, row := range rows {
 					row["time"] = c.nowNanos

@@ -46,6 +46,9 @@ func listLevelCounts(
 		uncountedCount += cell.LogCount
 	}
 	for _, level := range decodedSummary.LogLevels {
+		if level.IsRecordedPoints {
+			continue
+		}
 		addCount := func(timeNanos, recordCount int64) {
 			if recordCount > 0 && request.Times.Contains(timeNanos) {
 				counts = append(counts, query.Count{TimeNanos: timeNanos, Value: level.Name, RecordCount: recordCount})

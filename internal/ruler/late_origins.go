@@ -53,8 +53,8 @@ func appendLateOrigins(origins []lateOrigin, entry *coverage.Coverage, timeNanos
 	switch {
 	case entry.Status == coverage.StatusLost:
 		add("before a recovery", 0, timeNanos, false)
-	case entry.LaggingCount == 0 && entry.UnaccountedCount == 0: // As while a shard does not report.
-		add("its instances", entry.DeliveredThrough, entry.DeliveredThrough, false)
+	case entry.LaggingCount == 0: // An origin is not overdue yet, or a shard does not report.
+		add("its instances", entry.DeliveredWithoutStops, entry.DeliveredWithoutStops, false)
 	}
 	return origins
 }

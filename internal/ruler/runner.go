@@ -230,7 +230,7 @@ func (r *runner) publishState(ctx context.Context, current *group, state *groupS
 		var err error
 		result, err = r.options.Log.Write(ctx, ingest.Request{
 			Tenant: current.tenant, Signal: model.Metrics, Format: otlp.FormatRemoteWrite1, Body: batch, IsDerived: true,
-			Source: "@rules-" + current.key[:1], BatchID: fmt.Sprint(current.key, "-", state.Time),
+			Source: model.RuleSourcePrefix + current.key[:1], BatchID: fmt.Sprint(current.key, "-", state.Time),
 		})
 		switch {
 		case err != nil && model.AsError(err).IsRetryable():

@@ -124,7 +124,11 @@ func TestLateDataResolvesNoAlert(t *testing.T) {
 		t.Errorf("alert=%#v has the wrong summary or link", first)
 	}
 	findPendingAlert := func(minTime time.Time) client.Alert {
-		return waitForEvaluation(t, store, minTime)[1].Rules[2].Alerts[0]
+		alerts := waitForEvaluation(t, store, minTime)[1].Rules[2].Alerts
+		if len(alerts) != 1 {
+			t.Fatalf("alerts=%+v, expected one that is pending", alerts)
+		}
+		return alerts[0]
 	}
 	activeAt := findPendingAlert(time.Now()).ActiveAt
 

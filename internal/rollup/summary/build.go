@@ -105,7 +105,7 @@ type builder struct {
 	activityOffsets codeMap // By service and cell number.
 	groupIndexes    codeMap // By the code of a template.
 	groupOffsets    codeMap // By position.activityOffset and the code of an operation, template or health key.
-	levelOffsets    codeMap // By position.activityOffset and level.
+	levelOffsets    codeMap // By position.activityOffset and level. For recorded points, by service and cell number.
 	last            position
 	buffer          []byte
 }
@@ -160,13 +160,17 @@ func (b *builder) locateRow(row int) *position {
 	return last
 }
 
-func (b *builder) newPosition(originCode uint32, number int64) position {
+func (b *builder) findOrigin(originCode uint32) origin {
 	slot := b.originIndexes.findSlot(uint64(originCode))
 	if *slot == 0 {
 		b.origins = append(b.origins, b.newOrigin(b.originColumn.Dictionary.Get(originCode)))
 		*slot = len(b.origins)
 	}
-	foundOrigin := b.origins[*slot-1]
+	return b.origins[*slot-1]
+}
+
+func (b *builder) newPosition(originCode uint32, number int64) position {
+	foundOrigin := b.findOrigin(originCode)
 	service := &b.services[foundOrigin.serviceIndex]
 	activityOffset := b.activityOffsets.findSlot(uint64(foundOrigin.serviceIndex)<<32 | uint64(uint32(number)))
 	if *activityOffset == 0 {

@@ -17,8 +17,9 @@ const criticalLevel = semconv.LevelFatal + 1
 
 // LogLevel is the log records of one level.
 type LogLevel struct {
-	Name  string // That of a semconv.Level, or semconv.CriticalLevelName.
-	Cells []LogLevelCell
+	Name             string // That of a semconv.Level, or semconv.CriticalLevelName.
+	Cells            []LogLevelCell
+	IsRecordedPoints bool // It counts the points of rules instead, and has no name.
 }
 
 // LogLevelCell has the size of an ActivityCell.
@@ -60,8 +61,10 @@ func (b *builder) addLogLevel(at *position, timeNanos, severityNumber int64, sev
 func isLogLevelKey(key []byte) bool { return len(key) > 0 && key[0] != numberOffset }
 
 func parseLogLevel(logLevel *LogLevel, key *parsedKey, fields []int64) {
-	*logLevel = LogLevel{semconv.CriticalLevelName, getCells[LogLevelCell](fields)}
+	*logLevel = LogLevel{Name: semconv.CriticalLevelName, Cells: getCells[LogLevelCell](fields)}
 	if level := semconv.Level(cutNumber(new(key.class)) - 1); level < criticalLevel {
 		logLevel.Name = level.String()
+	} else if level == recordedPointsLevel {
+		logLevel.Name, logLevel.IsRecordedPoints = "", true
 	}
 }

@@ -105,7 +105,15 @@ func (b *builder) addPoints() {
 		b.seriesIndexes = block.Resize(b.seriesIndexes, seriesColumn.Dictionary.Len())
 		defer b.forgetSeries(seriesColumn.Codes[b.firstRow:b.endRow])
 	}
+	originCodes, isRecorded := b.originColumn.Codes, false
 	for row := b.firstRow; row < b.endRow; row++ {
+		if row == b.firstRow || originCodes[row] != originCodes[row-1] {
+			isRecorded = isRecordedByRule(b.originColumn.GetBytes(row))
+		}
+		if isRecorded {
+			b.addRecordedPoint(row)
+			continue
+		}
 		at := b.locateRow(row)
 		if at == nil {
 			continue

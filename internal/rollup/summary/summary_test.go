@@ -95,6 +95,14 @@ func newCounterPoint(seconds int, host string, value float64) blocktest.Row {
 	}
 }
 
+// Otherwise their delay would make their service seem to have stopped.
+func TestPointsOfRulesAreNoActivity(t *testing.T) {
+	recorded := newCounterPoint(1, "host-2", 5)
+	recorded["source"] = model.RuleSourcePrefix + "0"
+	sent := newCounterPoint(1, "host-1", 5)
+	expectEqual(t, "summary", summarizeRows(t, model.Metrics, recorded, sent, recorded), summarizeRows(t, model.Metrics, sent))
+}
+
 func TestCounterIncreases(t *testing.T) {
 	withStart := func(row blocktest.Row, seconds int) blocktest.Row {
 		row["start_time"] = getTime(seconds)
