@@ -69,6 +69,21 @@ func TestTheSymptomIndexDismissesNoDegradedService(t *testing.T) {
 	}
 }
 
+func TestTheSymptomIndexFindsAnOnsetInTheHourOfAnOldBaseline(t *testing.T) {
+	t.Parallel()
+	hourStart := float64(model.FloorTime(telemetryEnd-30*day, hour)-telemetryEnd) / 1e9
+	data := newTelemetry()
+	data.addHealthyServices(indexedServiceCount, -120)
+	for _, times := range [...][2]float64{{hourStart, hourStart + 3600}, {-1200, 0}} {
+		for seconds := range data.generateTimes(times[0], times[1], 2) {
+			hop := data.drawHop("payments", 2, 0)
+			hop.ownMillis = selectValue(seconds > hourStart+300, 90.0, 20)
+			data.addRequest(seconds, hop)
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(hourStart, hourStart+300)}), paymentsCause)
+}
+
 func TestRequestsShareTheSymptomIndexWithoutChangingResults(t *testing.T) {
 	t.Parallel()
 	const weekAgo = -7 * 86400

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -56,6 +57,13 @@ func (f *Findings) FindSuspectEnd(timeline *changepoint.Timeline) (endNanos int6
 		}
 	}
 	return endNanos
+}
+
+// HasOnsetInBaseline reports whether a significant symptom starts before the current window of timeline.
+func (f *Findings) HasOnsetInBaseline(timeline *changepoint.Timeline) bool {
+	return slices.ContainsFunc(f.Symptoms, func(symptom Symptom) bool {
+		return symptom.Cells.First < timeline.CurrentStart && symptom.IsSignificant() && !symptom.NeedsOnset
+	})
 }
 
 // CanBeTimeOfDay reports whether s is lost throughput for which timeline shows no recent onset.
