@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -131,10 +132,11 @@ func (b *readCaseBuilder) listCases(ctx context.Context, signal model.Signal) ([
 		return nil, err
 	}
 	if signal == model.Traces {
-		return b.listTraceCases(sample.Body)
+		cases, err := b.listTraceCases(sample.Body)
+		return append(cases, b.listComparisonCases("Traces", client.Traces, "status")...), err
 	}
 	cases, err := b.listLogCases(sample.Body)
-	return append(cases, b.listLogQLCases()...), err
+	return slices.Concat(cases, b.listLogQLCases(), b.listComparisonCases("Logs", client.Logs, "severity")), err
 }
 
 // findSubmatches returns the first group of the first match of each pattern.
