@@ -77,6 +77,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 ## Queries
 
 - [The query engine](query-engine.md) ([partly superseded](aggregate-indexes.md))
+- [Follow-up questions](follow-up-questions.md)
 - [Aggregates with their own windows](aggregate-indexes.md)
 - [Reading a few rows of a block](selective-decoding.md)
 - [Scans of one service](service-scans.md)
