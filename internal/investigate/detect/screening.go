@@ -59,10 +59,11 @@ func (f *Findings) FindSuspectEnd(timeline *changepoint.Timeline) (endNanos int6
 	return endNanos
 }
 
-// HasOnsetInBaseline reports whether a significant symptom starts before the current window of timeline.
+// HasOnsetInBaseline reports whether a symptom that is going on starts before the current window of timeline. It ignores
+// throughput, because a baseline can have cells without data.
 func (f *Findings) HasOnsetInBaseline(timeline *changepoint.Timeline) bool {
 	return slices.ContainsFunc(f.Symptoms, func(symptom Symptom) bool {
-		return symptom.Cells.First < timeline.CurrentStart && symptom.IsSignificant() && !symptom.NeedsOnset
+		return symptom.Cells.First < timeline.CurrentStart && symptom.IsSignificant() && symptom.IsOngoing && symptom.Kind != Throughput
 	})
 }
 
