@@ -80,6 +80,6 @@ func TestMCPClientFollowsAnIncident(t *testing.T) {
 			`(?s)^Coverage: .*\n`+version+`\t\d+\t`)
 		callTool("query", snapshot+`, "signal": "logs", "limit": 500`, `\d+ more lines are omitted`)
 		callTool("list_changes", snapshot, `flag\t.*dark-mode`)
-		callTool("query", `"signal": "logs", "filter": ["levle=error"]`, `^error: .*field="levle"`)
+		callTool("query", `"signal": "logs", "filter": ["priority=error"]`, `^error: .*field="priority"`)
 	}
 }

@@ -155,7 +155,7 @@ func (r *reader) verifyCandidates(ctx context.Context, singles []*candidate, tot
 	}
 	err := r.scoreCandidates(ctx, conjunctions, total)
 	for _, p := range pairs {
-		if p.counts == p.first.counts && p.counts == p.second.counts {
+		if p.first.counts == p.second.counts && p.counts == p.first.counts {
 			p.first.aliases, p.second.score = append(p.first.aliases, p.second.filters[0]), 0
 		} else if p.score > minPairGain*max(p.first.score, p.second.score) && p.refines(p.first) && p.refines(p.second) {
 			singles = append(singles, p.candidate)
