@@ -32,7 +32,9 @@ type columnEncoder struct {
 	bodies      logbody.Encoder
 	references  []logbody.Reference
 
-	hasDistinctSeries bool // The dictionary of the current series column repeats no entry.
+	// compressesOnlyText is set for a block that the first merge encodes again. See journal/encode-once.md.
+	compressesOnlyText bool
+	hasDistinctSeries  bool // The dictionary of the current series column repeats no entry.
 }
 
 // startPages empties the pages, and writes the definition levels.
@@ -52,8 +54,13 @@ func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int)
 		firstPage = 0
 	}
 	storedData := e.pages
+	isBitPacked := info.layout == layoutDictionary || info.layout == layoutDelta && !info.Type.HasDictionary()
 	if !info.layout.isPacked() {
 		for index := firstPage; index < len(e.pages); index++ {
+			if index == 1 && e.compressesOnlyText && isBitPacked {
+				e.stored[index] = pack.AppendRawFrame(e.stored[index][:0], e.pages[index])
+				continue
+			}
 			e.stored[index] = pack.Compress(e.stored[index][:0], e.pages[index])
 		}
 		storedData = e.stored
@@ -239,6 +246,7 @@ func (e *columnEncoder) encodeBodies(
 	info *ColumnInfo, source *block.Block, column *block.Column, sources bodySources,
 ) (err error) {
 	hintCount := 1
+	e.bodies.CompressesOnlyText = e.compressesOnlyText
 	templates := source.FindColumn(block.ColumnTemplate, block.String)
 	if templates != nil && templates.Len() >= column.Len() {
 		e.internValues(templates) // Their codes are the hints.

@@ -19,6 +19,12 @@ func isWorthCopying(info *BlockInfo, blockBytes int64) bool {
 		(info.RowCount >= minDivisionRows[info.Signal] || info.SizeBytes >= minCopiedBytes)
 }
 
+// canBeCopied is isWorthCopying for a block of rawBytes that is not yet encoded.
+func canBeCopied(info BlockInfo, rawBytes int64) bool {
+	info.SizeBytes = rawBytes
+	return isWorthCopying(&info, 0)
+}
+
 // copyBlock appends the stored columns and filters of the current block of run. It decodes only positions.
 // If the block turns out to be oversized, it moves run back to it instead.
 func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {

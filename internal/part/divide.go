@@ -46,7 +46,7 @@ func (d *serviceDivider) divideServices(source *block.Block, order []uint32) (ra
 		})
 		rows := order[firstRow : firstRow+rowCount]
 		// The first merge joins the series of many flushes origin by origin.
-		isFlushOfMetrics := source.Signal == model.Metrics && source.FindColumn(block.ColumnLogIndex, block.Int) != nil
+		isFlushOfMetrics := source.Signal == model.Metrics && isFlushed(source)
 		switch {
 		case rowCount < 2*minRows || isFlushOfMetrics:
 			ranges = append(ranges, serviceRange{firstRow: firstRow, endRow: firstRow + rowCount})

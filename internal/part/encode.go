@@ -69,3 +69,8 @@ func checkKeyColumns(source *block.Block, code model.Code) error {
 	}
 	return nil
 }
+
+// isFlushed reports whether the rows of source come from a memtable, and so await their first merge.
+func isFlushed(source *block.Block) bool {
+	return source.FindColumn(block.ColumnLogIndex, block.Int) != nil
+}

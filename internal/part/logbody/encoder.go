@@ -43,6 +43,8 @@ const (
 // Encoder encodes log bodies. The zero value is ready, and reuses its buffers.
 type Encoder struct {
 	Tokens Tokens // Of the bodies of the last Append.
+	// CompressesOnlyText saves a fifth of the time, and takes a tenth more bytes.
+	CompressesOnlyText bool
 
 	miner         miner
 	merger        merger
@@ -146,7 +148,11 @@ func (e *Encoder) appendStreams(buffer []byte) []byte {
 	var totals []byte
 	totals = binary.AppendUvarint(binary.AppendUvarint(totals, uint64(e.templateCount)), uint64(e.textBytes))
 	e.streams[streamControl] = slices.Insert(e.streams[streamControl], 0, totals...)
-	for _, stream := range e.streams[:streamBits] {
+	for index, stream := range e.streams[:streamBits] {
+		if e.CompressesOnlyText && index != streamLiterals && index != streamText {
+			buffer = pack.AppendUncompressed(buffer, stream)
+			continue
+		}
 		buffer = pack.AppendCompressed(buffer, stream)
 	}
 	return pack.AppendUncompressed(buffer, e.streams[streamBits])

@@ -46,6 +46,24 @@ func Compress(buffer, data []byte) []byte {
 	return encoder.EncodeAll(data, buffer)
 }
 
+// AppendRawFrame appends a zstd frame that holds data without compression. See RFC 8878, section 3.1.1.
+func AppendRawFrame(buffer, data []byte) []byte {
+	// The magic number, no optional fields, and a window of maxBlockBytes.
+	const header, maxBlockBytes = "\x28\xb5\x2f\xfd\x00\x38", 128 << 10
+	buffer = append(buffer, header...)
+	for {
+		size := min(len(data), maxBlockBytes)
+		blockHeader := size << 3
+		if size == len(data) {
+			blockHeader |= 1
+		}
+		buffer = append(append(buffer, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), data[:size]...)
+		if data = data[size:]; len(data) == 0 {
+			return buffer
+		}
+	}
+}
+
 // Decompress returns the sizeBytes bytes of a zstd frame, reusing the capacity of buffer.
 func Decompress(buffer, frame []byte, sizeBytes int) ([]byte, error) {
 	if sizeBytes < 0 || sizeBytes > len(frame)*maxCompressionRatio {
