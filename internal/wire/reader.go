@@ -90,7 +90,14 @@ func (r *Reader) ReadUint64() uint64 {
 }
 
 // ReadBytes reads a length-prefixed value. The result aliases the input.
-func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
+func (r *Reader) ReadBytes() []byte {
+	if data := r.remaining; len(data) > 0 && int(data[0]) < min(len(data), 0x80) {
+		end := 1 + int(data[0])
+		r.remaining = data[end:]
+		return data[1:end:end]
+	}
+	return r.ReadFixed(r.ReadCount())
+}
 
 // ReadString reads a copy of a length-prefixed value.
 func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
