@@ -51,11 +51,11 @@ func TestColdTierOnSimulator(t *testing.T) {
 func TestColdTierOnSeaweedFS(t *testing.T) {
 	t.Parallel()
 	url := startSeaweedFS(t, "telemetry") + "/telemetry/prefix"
-	connection := verifyBackfillAndRestore(t, url)
+	connection, unlistedCount := verifyBackfillAndRestore(t, url)
 	// The merged objects are deleted once the epochs that list them have expired, which takes minutes.
 	waittest.WaitForSuccess(t, 5*time.Minute, func() error {
 		status, err := connection.GetStatus(t.Context())
-		if objectCount := countPartObjects(t, url); err == nil && objectCount != status.ObjectStore.Objects.Files {
+		if objectCount := countPartObjects(t, url) - unlistedCount; err == nil && objectCount != status.ObjectStore.Objects.Files {
 			return fmt.Errorf("%d objects exist, expected %d", objectCount, status.ObjectStore.Objects.Files)
 		}
 		return err
@@ -79,8 +79,9 @@ func TestRestoreUnderLoadOnSeaweedFS(t *testing.T) {
 	load.Restore(restored.ListURLs(), lossTime)
 }
 
-// verifyBackfillAndRestore returns a client of the restored cluster.
-func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
+// verifyBackfillAndRestore returns a client of the restored cluster, and the number of objects of the original one that
+// its backup does not list. Those are its undeleted garbage and its later uploads, which a restore leaves in the bucket.
+func verifyBackfillAndRestore(t *testing.T, url string) (_ *client.Client, unlistedCount int) {
 	original, connection := startCluster(t, url)
 	start := time.Now().Add(-100 * 24 * time.Hour).Truncate(time.Hour)
 	recordCounts, commitTokens := sendBackfill(t, connection, start)
@@ -98,13 +99,17 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 	}
 
 	_, connection = startCluster(t, url)
+	var result client.RestoreResult
 	restore := func() error {
-		_, err := connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/restore", struct{}{}, nil)
+		_, err := connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/restore", struct{}{}, &result)
 		return err
 	}
 	// An earlier backup is the newest one in a listing until the listing has settled.
 	time.Sleep(time.Second)
+	originalCount := countPartObjects(t, url)
 	requireSuccess(t, restore())
+	unlistedCount = originalCount - result.Files
+	t.Logf("the backup lists %d of %d objects", result.Files, originalCount)
 	verifyColdRecords(t, connection, start, recordCounts, 1)
 	if !slices.Equal(readRows(t, connection, start), expectedRows) {
 		t.Error("the restored rows differ from the original ones")
@@ -127,7 +132,7 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 		requireSuccess(t, connection.Compact(t.Context()))
 		verifyColdRecords(t, connection, start, recordCounts, 2)
 	}
-	return connection
+	return connection, unlistedCount
 }
 
 // startCluster starts three nodes that use the object store at url instead of the cluster's own simulator.
