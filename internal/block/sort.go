@@ -138,11 +138,13 @@ func (d *Dictionary) sortEntries(keys []uint64, depth int) {
 	}
 	slices.Sort(keys)
 	isShort := func(key uint64) bool { return len(d.Get(uint32(key))) < depth+prefixBytes }
-	for count := 0; len(keys) > 0; keys = keys[count:] {
-		for count = 1; count < len(keys) && keys[count]>>32 == keys[0]>>32; {
+	for len(keys) > 0 {
+		count := 1
+		for count < len(keys) && keys[count]>>32 == keys[0]>>32 {
 			count++
 		}
-		switch ties := keys[:count]; {
+		ties := keys[:count]
+		switch keys = keys[count:]; {
 		case count == 1:
 		case depth > maxDepth || slices.ContainsFunc(ties, isShort): // Its padding can equal the bytes of another.
 			slices.SortFunc(ties, func(a, b uint64) int { return bytes.Compare(d.Get(uint32(a)), d.Get(uint32(b))) })
