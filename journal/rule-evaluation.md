@@ -18,8 +18,9 @@ and late data must end no alert.
 
 Holding every alert of an incomplete evaluation is simple, but among 60,000 hosts some origin is always late, so nothing would resolve. An
 origin holds an alert only if its service has series of the rule's inputs (followed through recording rules), the alert's own `job` and
-`instance` do not exclude it, and it stopped between the start of the last true window and the first false evaluation. Once it holds, it does so
-while it lags. The price: a pod that is removed without a fact holds an alert for coverage's horizon of an hour.
+`instance` do not exclude it, and it stopped between the start of the first true window and the first false evaluation. Once it holds, it does so
+while it lags. The price: a pod that is removed without a fact holds an alert for coverage's horizon of an hour. Counting from the last true window was wrong: a
+second host kept an aggregate true for a little longer, and it then resolved while the first was cut off.
 
 Results without an origin still reached the rollups. There, their delay made every investigation of a healthy fleet `inconclusive`: "unknown_service
 has stopped sending telemetry" (6 of 6, against 0 of 6 without rules). They are now only counted, under a key that count queries alone decode.

@@ -146,12 +146,7 @@ func (e *evaluation) computeAlerts(
 	if _, err := expander.Eval(ctx, e.group.QueryOffset, e.time, runQuery, e.sender.externalURL, e.group.Limit); err != nil {
 		return nil, err
 	}
-	finder := lateOriginFinder{evaluation: e, rule: rule, oldestTrueMillis: e.time.UnixMilli()}
-	for _, current := range previous {
-		if current.ResolvedAt == 0 {
-			finder.oldestTrueMillis = min(finder.oldestTrueMillis, current.LastTrueAt)
-		}
-	}
+	finder := lateOriginFinder{evaluation: e, rule: rule}
 	alerts := advanceAlerts(rule, previous, expander.ActiveAlerts(), e.time.UnixMilli(), func(ended *alert) []string {
 		return finder.listOrigins(ctx, ended)
 	})

@@ -77,10 +77,9 @@ func (i *inputs) addLateOrigins(origins []lateOrigin) {
 // lateOriginFinder finds the late origins on which the alerts of one rule depend.
 type lateOriginFinder struct {
 	*evaluation
-	rule             *rulefile.Rule
-	oldestTrueMillis int64             // The lowest LastTrueAt of its active alerts.
-	sources          []selectorSources // Nil until an alert needs them.
-	err              error
+	rule    *rulefile.Rule
+	sources []selectorSources // Nil until an alert needs them.
+	err     error
 }
 
 // selectorSources is who has sent the series of one selector. All lists are sorted, and empty for logs.
@@ -92,7 +91,7 @@ type selectorSources struct {
 }
 
 // listOrigins returns the names of the origins whose missing records can be why the condition of ended is false. Those
-// stopped after the start of its last true window and before it became false, or have lagged since.
+// stopped after the start of its first true window and before it became false, or have lagged since.
 func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names []string) {
 	if len(f.lateOrigins) == 0 {
 		return nil
@@ -102,7 +101,7 @@ func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names
 	}
 	scope, window := f.findScope(ended)
 	relevantTimes := model.TimeRange{
-		Start: time.UnixMilli(ended.LastTrueAt).Add(-f.group.QueryOffset - window).UnixNano(),
+		Start: time.UnixMilli(ended.ActiveAt).Add(-f.group.QueryOffset - window).UnixNano(),
 		End:   time.UnixMilli(ended.FirstFalseAt).Add(-f.group.QueryOffset).UnixNano(),
 	}
 	for _, origin := range f.lateOrigins {
@@ -118,6 +117,10 @@ func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names
 
 func (f *lateOriginFinder) loadSources(ctx context.Context) error {
 	queryTime := f.getQueryTime()
+	oldestStop := queryTime.UnixNano()
+	for _, origin := range f.lateOrigins {
+		oldestStop = min(oldestStop, origin.stop.End)
+	}
 	return f.useReader(ctx, func(reader *promquery.Reader) (err error) {
 		f.sources = nil
 		for _, selector := range f.group.set.listInputs(f.rule) {
@@ -130,7 +133,7 @@ func (f *lateOriginFinder) loadSources(ctx context.Context) error {
 				}
 				return values
 			}
-			startMillis := f.oldestTrueMillis - (f.group.QueryOffset + selector.Window).Milliseconds()
+			startMillis := time.Unix(0, oldestStop).Add(-max(selector.Window, rulefile.LookbackDelta)).UnixMilli()
 			f.sources = append(f.sources, selectorSources{
 				selector, listValues(jobLabel, startMillis),
 				listValues(instanceLabel, queryTime.UnixMilli()),

@@ -133,6 +133,7 @@ func TestLateDataResolvesNoAlert(t *testing.T) {
 	activeAt := findPendingAlert(time.Now()).ActiveAt
 
 	late.isCutOff.Store(true)
+	time.Sleep(5 * time.Second) // The other host alone keeps the alerts of the service firing for longer than their range.
 	for _, current := range hosts {
 		current.isHealthy.Store(true)
 	}
