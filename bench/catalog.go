@@ -58,14 +58,18 @@ func newCatalogCommand() *cobra.Command {
 	}
 	b.register(command.Flags())
 	command.Flags().DurationVar(&b.duration, "duration", 2*time.Minute, "time for which the operations are repeated")
+	command.Flags().IntVar(&b.content.loadFactor, "load-factor", 1, "multiple of the full load; each needs 5 GiB per node")
 	return command
 }
 
 func (b *catalogBenchmark) startCluster(ctx context.Context) error {
+	if b.content.loadFactor < 1 {
+		return fmt.Errorf("--load-factor=%d must be at least 1", b.content.loadFactor)
+	}
 	if b.options.ShardCount == 0 {
 		b.options.ShardCount = 96
 	}
-	if err := b.writeConfiguration("node: {memory_bytes: 5GiB}"); err != nil {
+	if err := b.writeConfiguration(fmt.Sprintf("node: {memory_bytes: %dGiB}", 5*b.content.loadFactor)); err != nil {
 		return err
 	}
 	return b.withCluster(ctx, filepath.Join(b.workDirectory, "cluster"), func(cluster *localCluster) (err error) {

@@ -85,8 +85,9 @@ func (p *catalogProposer) waitForIndex(ctx context.Context, address string, inde
 
 // catalogContent generates the entries of the days before today.
 type catalogContent struct {
-	today  time.Time
-	lastID uint64
+	today      time.Time
+	lastID     uint64
+	loadFactor int // Multiplies the parts of each day.
 }
 
 func (c *catalogContent) getDayStart(ageDays int) time.Time {
@@ -106,13 +107,14 @@ const catalogGapService = "service-0070~"
 // listDayParts returns parts that divide a day by time, signal and service. Their objects do not exist.
 func (c *catalogContent) listDayParts(ageDays int) []catalog.Part {
 	const interval = int64(catalogDay / catalogIntervalsPerDay)
-	parts := make([]catalog.Part, catalogIntervalsPerDay*catalogPartsPerInterval)
-	for index := range catalogPartsPerInterval {
+	partsPerInterval := c.loadFactor * catalogPartsPerInterval
+	parts := make([]catalog.Part, catalogIntervalsPerDay*partsPerInterval)
+	for index := range partsPerInterval {
 		lastService := fmt.Sprintf("service-%04d-worker", index/model.SignalCount)
 		for intervalIndex := range catalogIntervalsPerDay {
 			start := c.getDayStart(ageDays).UnixNano() + int64(intervalIndex)*interval
 			times := model.TimeRange{Start: start, End: start + interval}
-			parts[intervalIndex*catalogPartsPerInterval+index] = catalog.Part{
+			parts[intervalIndex*partsPerInterval+index] = catalog.Part{
 				Kind: catalog.Rewritten, Times: times, SizeBytes: 128 << 20, TailBytes: 1 << 16,
 				Segments: []model.Segment{{
 					Tenant: auth.DefaultTenant, Signal: model.Signal(index % model.SignalCount), Times: times,
@@ -170,7 +172,7 @@ func (c *catalogContent) importRetention(
 	ctx context.Context, proposer *catalogProposer, objects *objstore.Client,
 ) (fileCount int, err error) {
 	var parts []catalog.Part
-	for ageDays := 1; ageDays <= catalogRetentionDays && err == nil; ageDays++ {
+	for ageDays := 1; ageDays <= catalogRetentionDays; ageDays++ {
 		switch {
 		case ageDays <= catalogUnarchivedDays:
 			parts = c.listDayParts(ageDays)
@@ -185,11 +187,13 @@ func (c *catalogContent) importRetention(
 		for _, part := range parts {
 			fileCount += 1 + part.Listed.Files
 		}
-		_, err = proposer.commit(ctx, catalog.Command{
-			Import: &catalog.ImportCommand{SourceCluster: uint64(2 * ageDays), Parts: parts},
-		})
+		for _, command := range catalog.SplitImport(catalog.ImportCommand{SourceCluster: uint64(2 * ageDays), Parts: parts}) {
+			if _, err := proposer.commit(ctx, catalog.Command{Import: &command}); err != nil {
+				return 0, err
+			}
+		}
 	}
-	return fileCount, err
+	return fileCount, nil
 }
 
 // pinEpochs seals and pins the epochs of two hours without delay, and ends parts that those pins retain.

@@ -62,7 +62,7 @@ func (c *Checkpoint) Encode() []byte {
 
 // Restore replaces the state by an encoded Checkpoint.
 func (s *State) Restore(data []byte) error {
-	restoredContents := newContents()
+	restoredContents := newContents(&s.twin)
 	checkpoint := Checkpoint{
 		Nodes: restoredContents.nodes, RetiredNodes: restoredContents.retiredNodes,
 		Reservations: restoredContents.reservations,

@@ -67,6 +67,15 @@ func (s *State) ListParts(isSelected func(*Part) bool) []*Part {
 	return selectParts(parts, isSelected)
 }
 
+// ListMergeCandidates returns the live parts that are flushed, or rewritten and below both MaxSmallPartBytes and
+// FinalLevel, sorted by ID. It visits no others.
+func (s *State) ListMergeCandidates() []*Part {
+	s.mutex.Lock()
+	parts := s.parts.mergeable.Copy()
+	s.mutex.Unlock()
+	return parts.Values()
+}
+
 func (s *State) copyLocalParts() *partTree {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -12,6 +12,9 @@ import (
 )
 
 const (
+	// MaxSmallPartBytes is the size from which a rewritten part is not merged again.
+	MaxSmallPartBytes = 32 << 20
+
 	timeBucketNanos = int64(10 * time.Minute)
 	dayNanos        = int64(24 * time.Hour)
 )
@@ -25,6 +28,8 @@ type partIndex struct {
 	byID         *partTree
 	ended        map[model.PartID]*Part
 	local        *partTree // Parts that do not have exactly one copy, in the cold tier.
+	mergeable    *partTree // See ListMergeCandidates.
+	twin         *twinState
 	copies       map[model.CopyID]struct{}
 	byDay        map[int64]*dayBucket // Parts with rows, by the time of their oldest record.
 	flushed      map[model.ShardID]partList
@@ -68,9 +73,9 @@ func (l partList) remove(part *Part) partList {
 	return slices.Delete(l, index, index+1)
 }
 
-func newPartIndex() partIndex {
+func newPartIndex(twin *twinState) partIndex {
 	return partIndex{
-		byID: &partTree{}, local: &partTree{},
+		byID: &partTree{}, local: &partTree{}, mergeable: &partTree{}, twin: twin,
 		ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
 		byDay: map[int64]*dayBucket{}, flushed: map[model.ShardID]partList{},
 		batchIndexes: map[shardKey]partList{},
@@ -103,11 +108,14 @@ func (x *partIndex) selectByTime(times model.TimeRange) iter.Seq[*Part] {
 
 // replace inserts part, or replaces the entry with the same ID, kind and times.
 func (x *partIndex) replace(part *Part) {
+	part = x.twin.findEqualPart(part)
 	if previous, exists := x.byID.Set(part.ID, part); exists {
-		x.unindexCopies(previous)
+		x.unindexEntry(previous)
 	}
 	if !part.IsLive() {
 		x.ended[part.ID] = part
+	} else if part.Kind == Flushed || part.Kind == Rewritten && part.SizeBytes < MaxSmallPartBytes && part.Level != FinalLevel {
+		x.mergeable.Set(part.ID, part)
 	}
 	if len(part.Locations) != 1 || part.Locations[0].Tier != model.Cold {
 		x.local.Set(part.ID, part)
@@ -120,14 +128,15 @@ func (x *partIndex) replace(part *Part) {
 
 func (x *partIndex) remove(part *Part) {
 	if previous, exists := x.byID.Delete(part.ID); exists {
-		x.unindexCopies(previous)
+		x.unindexEntry(previous)
 	}
 	delete(x.ended, part.ID)
 	x.updateLists(part, partList.remove)
 }
 
-func (x *partIndex) unindexCopies(part *Part) {
+func (x *partIndex) unindexEntry(part *Part) {
 	x.local.Delete(part.ID)
+	x.mergeable.Delete(part.ID)
 	for _, location := range part.Locations {
 		delete(x.copies, location.Copy)
 	}

@@ -17,6 +17,7 @@ const retainedResultCount = 1 << 14
 type State struct {
 	mutex sync.RWMutex
 	contents
+	twin twinState
 }
 
 type contents struct {
@@ -81,9 +82,13 @@ type scalars struct {
 }
 
 // NewState returns the state before the first command.
-func NewState() *State { return &State{contents: newContents()} }
+func NewState() *State {
+	s := &State{}
+	s.contents = newContents(&s.twin)
+	return s
+}
 
-func newContents() contents {
+func newContents(twin *twinState) contents {
 	return contents{
 		nodes:          map[model.NodeID]*Node{},
 		retiredNodes:   map[model.NodeID]RetirementReason{},
@@ -91,7 +96,7 @@ func newContents() contents {
 		reservations:   map[model.CopyID]reservation{},
 		garbage:        map[model.CopyID]Garbage{},
 		results:        map[uint64]Result{},
-		parts:          newPartIndex(),
+		parts:          newPartIndex(twin),
 		pinGroupCounts: map[model.EpochNumber]int{},
 		unpinnedEpochs: map[model.EpochNumber]*Epoch{},
 	}

@@ -42,6 +42,7 @@ type replica struct {
 // NewStateMachine returns the state machine of the local replica of CatalogGroup.
 func (c *catalogAccess) NewStateMachine(group *consensus.Group) consensus.StateMachine {
 	catalogReplica := &replica{client: c, group: group, state: catalog.NewState()}
+	catalog.ShareParts(catalogReplica.state, c.state)
 	c.replica.Store(catalogReplica)
 	return catalogReplica
 }

@@ -71,7 +71,7 @@ func TestUnreachablePartsAreNoBacklog(t *testing.T) {
 	planner := c.nodes[0].planner
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
-	current := planner.newPassLocked(t.Context(), (*catalog.Part).IsLive)
+	current := planner.newPassLocked(t.Context(), planner.Catalog.State().ListParts((*catalog.Part).IsLive))
 	unreachableUrgency := current.computeLimits([]*catalog.Part{entry}).MergeUrgency
 	entry.Locations[0].Node = 2
 	if urgency := current.computeLimits([]*catalog.Part{entry}).MergeUrgency; unreachableUrgency > 0 || urgency != 1 {

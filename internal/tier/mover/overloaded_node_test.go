@@ -62,7 +62,7 @@ func TestBacklogOfAgeMovesDrainsWithinTheirBudget(t *testing.T) {
 	defer planner.jobGroup.Wait()
 	defer planner.mutex.Unlock()
 	planner.ageBudget = transferBudget{availableBytes: 1}
-	planner.newPassLocked(ctx, (*catalog.Part).IsLive).planMoves()
+	planner.newPassLocked(ctx, planner.Catalog.State().ListParts((*catalog.Part).IsLive)).planMoves()
 	if len(planner.running) != 1 || planner.ageBudget.isExhausted() {
 		t.Errorf("move_count=%d and budget=%+v, expected one move and bytes for the next pass", len(planner.running), planner.ageBudget)
 	}

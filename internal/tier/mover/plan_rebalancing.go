@@ -28,11 +28,7 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 			for _, location := range p.getFutureLocations(entry) {
 				tierPlacement.UsedBytes[location.Node] += entry.SizeBytes
 			}
-			// A part younger than 2*MergeDelay is likely to be merged soon.
-			if p.classifyFiles(entry).durableCount == getFileCount(entry, tier) &&
-				p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && p.getRequiredTier(entry, futurePolicy) == tier {
-				candidates = append(candidates, entry)
-			}
+			candidates = append(candidates, entry)
 		}
 	}
 	var totalBytes, totalCapacityBytes int64
@@ -54,7 +50,18 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 	targets := slices.CompactFunc(tierPlacement.Nodes, func(left, right *catalog.Node) bool {
 		return left.Zone == right.Zone
 	})
+	// A balanced cluster has no move for any part, so one test for each set of nodes replaces those of its parts.
+	hasMove := map[fileNodes]bool{}
 	for _, entry := range candidates {
+		nodes, isComplete := getFileNodes(entry)
+		canMove, isKnown := hasMove[nodes]
+		if isComplete && !isKnown { // A part without bytes has every move that a larger one has.
+			canMove = p.chooseRebalancing(&catalog.Part{Locations: entry.Locations}, tierPlacement, targets, meanLoad) != nil
+			hasMove[nodes] = canMove
+		}
+		if isComplete && !canMove || !p.isSettled(entry, futurePolicy) {
+			continue
+		}
 		if !p.hasCapacity(jobClass{reason: reasonRebalance}) || p.isBudgetExhausted(reasonRebalance) {
 			return
 		}
@@ -62,8 +69,39 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 		if rebalancing != nil && p.startMove(reasonRebalance, rebalancing) {
 			tierPlacement.UsedBytes[rebalancing.Targets[0].Node] += entry.SizeBytes
 			tierPlacement.UsedBytes[rebalancing.listRemoved()[0].Node] -= entry.SizeBytes
+			clear(hasMove)
 		}
 	}
+}
+
+// fileNodes has the node and the tier of each file of a part.
+type fileNodes struct {
+	nodes [catalog.MaxFileCount]model.NodeID
+	tiers [catalog.MaxFileCount]model.Tier
+}
+
+// getFileNodes reports false if entry has more files than fit.
+func getFileNodes(entry *catalog.Part) (files fileNodes, isComplete bool) {
+	count := 0
+	for _, location := range entry.Locations {
+		if location.IsObject() {
+			continue
+		}
+		if count == len(files.nodes) {
+			return files, false
+		}
+		files.nodes[count], files.tiers[count] = location.Node, location.Tier
+		count++
+	}
+	return files, true
+}
+
+// isSettled reports whether entry has all its files, and keeps its tier under futurePolicy. A part younger than
+// 2*MergeDelay is likely to be merged soon.
+func (p *pass) isSettled(entry *catalog.Part, futurePolicy agePolicy) bool {
+	tier := entry.GetTier()
+	return p.classifyFiles(entry).durableCount == getFileCount(entry, tier) &&
+		p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && p.getRequiredTier(entry, futurePolicy) == tier
 }
 
 // chooseRebalancing returns a move that raises the fitness of a copy, or keeps it and evens out the loads, or nil.

@@ -31,8 +31,8 @@ func (m *Mover) getTaskBytes() int64 { return 2 * m.options.TargetPartBytes }
 // Any two small parts must fit the limits of takeInputs, because a compaction waits for their merge.
 func (m *Mover) isSmall(entry *catalog.Part) bool {
 	return entry.Kind == catalog.Rewritten && len(entry.Segments) == 1 &&
-		entry.SizeBytes < m.options.TargetPartBytes/4 && entry.TailBytes <= m.getMaxTailBytes()/2 &&
-		entry.Level != catalog.FinalLevel
+		entry.SizeBytes < min(m.options.TargetPartBytes/4, catalog.MaxSmallPartBytes) &&
+		entry.TailBytes <= m.getMaxTailBytes()/2 && entry.Level != catalog.FinalLevel
 }
 
 // mergeGroup identifies the small parts that can become one part.

@@ -194,13 +194,13 @@ type pass struct {
 	defersAgeMoves bool // See shouldDeferAgeMoves.
 }
 
-// newPassLocked reads the selected parts. A job leaves p.running only after its commit is in the local state, so a
-// pass that reads the state under p.mutex cannot plan a finished job again.
-func (p *planner) newPassLocked(ctx context.Context, isSelected func(*catalog.Part) bool) *pass {
+// newPassLocked needs parts that were listed under p.mutex. A job leaves p.running only after its commit is in the local
+// state, so such a pass cannot plan a finished job again.
+func (p *planner) newPassLocked(ctx context.Context, parts []*catalog.Part) *pass {
 	state := p.Catalog.State()
 	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
 	return &pass{
-		planner: p, ctx: ctx, parts: state.ListParts(isSelected), placement: placer.New(state.ListNodes()),
+		planner: p, ctx: ctx, parts: parts, placement: placer.New(state.ListNodes()),
 		policy:    p.getAgePolicy(),
 		leaseTime: state.GetLeaseTime(), startTime: time.Now(), backlogBytes: map[reason]int64{},
 	}
@@ -210,16 +210,14 @@ func (p *planner) newPassLocked(ctx context.Context, isSelected func(*catalog.Pa
 func (p *planner) runMergePass(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.newPassLocked(ctx, func(entry *catalog.Part) bool {
-		return entry.IsLive() && (entry.Kind == catalog.Flushed || p.isSmall(entry))
-	}).planMerges()
+	p.newPassLocked(ctx, p.Catalog.State().ListMergeCandidates()).planMerges()
 }
 
 // runCompletePass plans every kind of job. It reports whether a repair or a compaction waits for the next one.
 func (p *planner) runCompletePass(ctx context.Context) (isUrgent bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current := p.newPassLocked(ctx, func(*catalog.Part) bool { return true })
+	current := p.newPassLocked(ctx, p.Catalog.State().ListParts(func(*catalog.Part) bool { return true }))
 	current.planRetention()
 	current.planMerges()
 	current.planMoves()

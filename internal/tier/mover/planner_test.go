@@ -139,7 +139,7 @@ func TestAwaitedPartStartsNoMergeWithOnlyNewerParts(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		clear(planner.failures)
-		planner.newPassLocked(ctx, (*catalog.Part).IsLive).planMerges()
+		planner.newPassLocked(ctx, planner.Catalog.State().ListParts((*catalog.Part).IsLive)).planMerges()
 		return planner.running[partKey{id: parts[0].ID}] != nil
 	}
 	merging := &compaction{phase: phaseSmall, lastPart: parts[1].ID}

@@ -137,7 +137,7 @@ func TestRecentPartsAreMergedBeforeABacklog(t *testing.T) {
 	c.advanceTime(overdueMergeDelays * options.MergeDelay)
 	recent := c.flush(0, c.buildBlock("a", time.Minute, 500))
 	c.advanceTime(options.MergeDelay)
-	planner.newPassLocked(t.Context(), (*catalog.Part).IsLive).planMerges()
+	planner.newPassLocked(t.Context(), planner.Catalog.State().ListParts((*catalog.Part).IsLive)).planMerges()
 	isRecentMerging, mergingCount := planner.running[partKey{id: recent.ID}] != nil, len(planner.running)
 	overdueJobCount := planner.runningJobs[jobClass{reason: reasonFlushed, isOverdue: true}]
 	planner.mutex.Unlock()
