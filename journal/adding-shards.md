@@ -39,3 +39,20 @@ shards evaluates coverage on six nodes rather than eight. And the batch index fi
 - A deposed leader can repeat a handover after the child has spilled or passed on those streams. The child ignores all but the first.
 - The shortcut for a batch that is newer than all of its source needs the times of the parent's shared streams, which do not move.
 - `admin recover` can restart a shard from a table without the fence. The recovery takes it from the catalog.
+
+## Checks
+
+Three nodes on one machine went from 3 shards to 12 in 2.2 s, at 147,000 records a second. The slowest acknowledgement took 461 ms, none was retried, and
+the count was exact. That is one run. `TestShardsAreAddedDuringFaults` doubles the shards three times, each during a kill, pause, partition or lost disk.
+
+`TestSplitsMatchModel` passed at its first run, so rules were removed one at a time:
+
+| Removed rule | Failing seeds of 40 |
+|---|---|
+| A child reads its parent's batch index | 40 |
+| It gets the times of the shared streams | 39 |
+| It flushes before the removal | 20 |
+| It offsets the first indexes | 11 |
+| No effect after a fence; no spill until the removal; a repeated handover is ignored; the parent flushes before the handover | 0 each |
+
+The last four need a narrow interleaving, and have their own tests. `admin recover` is tested at three moments of a change, but not at each step of one split.

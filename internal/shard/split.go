@@ -69,18 +69,13 @@ func (r *replica) needsSplit() bool {
 	return r.leader != nil && (hasChildren || shard.Range != r.table.Fence.Range || r.table.IsHandingOver)
 }
 
-// startSplitIfDue splits one shard of the node at a time, so that its flushes do not wait for those of the others.
 func (r *replica) startSplitIfDue(ctx context.Context, tasks *sync.WaitGroup) {
 	if !r.needsSplit() || !r.isSplitting.CompareAndSwap(false, true) {
 		return
 	}
 	tasks.Go(func() {
 		defer r.isSplitting.Store(false)
-		if r.manager.splitSlot.Acquire(ctx, 1) != nil {
-			return
-		}
 		err := r.splitShard(ctx)
-		r.manager.splitSlot.Release(1)
 		if err != nil && admission.Sleep(ctx, splitRetryDelay) == nil {
 			r.manager.options.Logger.Info("the split of a shard is postponed", "shard", r.shard, "error", err)
 		}
@@ -106,11 +101,22 @@ func (r *replica) splitShard(ctx context.Context) error {
 	if len(children) > 0 && children[0].Range.Count != fence.Range.Count {
 		return nil // The catalog has changed between the two reads.
 	}
-	if currentRange != fence.Range {
-		if err := r.commitFence(ctx, leader, fence, children); err != nil {
-			return err
-		}
+	if currentRange == fence.Range { // Senders are waiting for an interrupted split.
+		return r.completeSplit(ctx, fence, children)
 	}
+	// A node fences one shard at a time, so that its flushes wait for no others.
+	if err := r.manager.splitSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.manager.splitSlot.Release(1)
+	if err := r.commitFence(ctx, leader, fence, children); err != nil {
+		return err
+	}
+	return r.completeSplit(ctx, fence, children)
+}
+
+// completeSplit runs the steps that follow the commit of fence.
+func (r *replica) completeSplit(ctx context.Context, fence Fence, children []*catalog.Shard) error {
 	fenceIndex, err := r.handOverStreams(ctx, fence, children)
 	if err != nil {
 		return err

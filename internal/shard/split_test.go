@@ -263,3 +263,51 @@ func (s *splitSimulation) readStreams(cuts model.Cuts) map[model.StreamKey]*Stre
 	}
 	return streams
 }
+
+func TestFencedStreamsChangeOnlyInTheChild(t *testing.T) {
+	childFence := Fence{model.FindHashRange(HashSource(testTenant, testStream.Source, 1), 2), 1}
+	parentFence := Fence{model.HashRange{Index: 1 - childFence.Range.Index, Count: 2}, 1}
+	parent := NewTable().Advance([]*Header{{Index: 1, Stream: testStream}, {Index: 2, Command: &Command{Fence: &parentFence}}}, 2)
+	spill := &Command{Spills: []Spill{{BeforeTime: math.MaxInt64, BeforeTick: math.MaxInt32}}}
+	for name, header := range map[string]*Header{
+		"batch": {Stream: testStream}, "spill": {Command: spill},
+		"retirement": {Command: &Command{Tenant: testTenant, RetiredSource: testStream.Source}},
+	} {
+		if logEntry := (entry{header: header, checkedIndex: 1}); logEntry.isEffective(0, parent) {
+			t.Errorf("a %s that was proposed before the fence has an effect after it", name)
+		}
+	}
+	handover := &Command{Handover: parent.buildHandovers(childFence, 0, 0)[0]}
+	headers := []*Header{{Index: 1, Command: handover}, {Index: 2, Command: spill}, {Index: 3, Command: handover}}
+	for index, expected := range []int{0, 1, 0, 0} {
+		if count := len(NewTable().Advance(headers, uint64(index)).Streams); count != expected {
+			t.Errorf("the child has stream_count=%d at index=%d, expected %d", count, index, expected)
+		}
+	}
+}
+
+func TestNoEpochHasAChildStreamWithoutItsBatches(t *testing.T) {
+	s := newSplitSimulation(t, 0)
+	s.runSteps(50)
+	s.isInterleaved, s.logs[0].beforeCommit = true, func() { // It runs between the first flush and the fence.
+		fence := s.logs[0].proposed
+		s.logs[0].proposed, s.logs[0].beforeCommit = nil, nil
+		for range 50 {
+			if batch := s.drawBatch(); !batch.IsShared {
+				_ = s.sendBatch(batch, 0) // sendBatch checks the error.
+			}
+		}
+		s.logs[0].proposed, s.logs[0].beforeCommit = fence, func() { s.sealAndCheck(0) }
+	}
+	s.doubleShards()
+}
+
+func TestRecoveryWithoutAReplicaRestoresTheFence(t *testing.T) {
+	s := newSplitSimulation(t, 0)
+	s.doubleShards()
+	s.manager.removeReplica(s.logs[0].leader.replica)
+	table, err := decodeTable(s.manager.EncodeRecoverySnapshot(0, 1000))
+	if expected := (model.HashRange{Count: 2}); err != nil || table.Fence.Range != expected {
+		t.Errorf("table=%+v error=%v, expected range=%v", table, err, expected)
+	}
+}

@@ -26,7 +26,7 @@ const (
 type sender struct {
 	name      string
 	instances []Instance // No other sender has their hosts.
-	// isNamed sets X-Source-Id, and makes the batches so large that the store spreads them over its shards.
+	// isNamed sets X-Source-Id, and makes the batches so large that the store can spread them over its shards.
 	isNamed         bool
 	usesRemoteWrite bool
 	usesAgent       bool // It then sends in order, as an SDK does.
