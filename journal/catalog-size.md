@@ -55,3 +55,24 @@ The changes within a row were not measured separately.
   has the logs.
 
 The 15 unarchived days are 96% of the entries. Warm parts cannot be archived, because their locations change with repairs.
+
+## At three times the load
+
+`BenchmarkPlannerPass`, with three times its parts and disks, has 2.6 million warm parts. Three alternating runs:
+
+| Change | Pass | Before | After |
+|---|---|---|---|
+| The catalog indexes the flushed and small parts | Merges, twice a second | 138, 185, 121 ms | 0.08, 0.06, 0.06 ms |
+| Rebalancing tests each set of nodes once, instead of each part | Complete | 3.6, 3.5, 2.9 s | 1.6, 1.3, 1.4 s |
+
+A voter has two states, its replica's and its local copy. They now use one allocation for equal entries. `bench catalog --nodes 3 --load-factor 3 --duration 40s`
+ran once before and once after all three changes, on a busy machine. Peak memory fell from 12.0 to 8.3 GB, and the restart of all nodes from 20.9 to 12.6 s. The p99 of a seal was
+104 and 89 ms. One copy is as large as before.
+
+Not built:
+
+- **Warm files as an unlisted cache.** It would shrink the catalog tenfold. But reads, refills, drains, the scrub, the deletion of orphans and the status all take a file's
+  node from its entry, and clusters without a bucket would still need that path.
+- **Fewer polls.** Each node polls every other once a second, so that any of them can expose an old disk. That is 2,256 calls a second with 48 nodes. Polling a subset would weaken that rule.
+
+When all disks were above the eviction threshold without a bucket, a complete pass took 7.8 s, because it searches a target for every part.

@@ -148,8 +148,9 @@ func TestOnlyALastingSlowdownMovesLeaders(t *testing.T) {
 		speed                      float64
 		windowCount, expectedCount int
 	}{
-		{"equal nodes", 1, 20, 4}, {"a short slowdown", 0.3, 1, 4}, {"its end", 1, 3, 4},
-		{"a lasting slowdown", 0.3, 3, 1}, {"a recovery", 1, 6, 4},
+		{"equal nodes", 1, 20, 4}, {"a short slowdown", 0.3, 3, 4}, {"its end", 1, 3, 4},
+		{"a fast node", 3, 10, 4}, {"a lasting slowdown", 0.3, 4, 1}, {"a short recovery", 1, 10, 1},
+		{"a lasting recovery", 1, 11, 4},
 	} {
 		s.coreSpeeds[0] = phase.speed
 		if s.runWindows(t, phase.windowCount); s.electLeaders()[1] != phase.expectedCount {
@@ -170,7 +171,7 @@ func TestPlacementConvergesForAnyWeights(t *testing.T) {
 		}
 		for _, node := range s.nodes {
 			s.weights.CoreCounts[node.ID] = rapid.IntRange(1, 64).Draw(t, "core_count")
-			s.weights.CoreSpeeds[node.ID] = rapid.Float64Range(minCoreSpeed, maxCoreSpeed).Draw(t, "speed")
+			s.weights.CoreSpeeds[node.ID] = rapid.Float64Range(minCoreSpeed, 1).Draw(t, "speed")
 		}
 		for index := range s.groups {
 			s.weights.ShardLoads[model.ShardID(index)] = rapid.Float64Range(0.01, 20).Draw(t, "load")

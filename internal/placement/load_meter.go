@@ -14,16 +14,17 @@ import (
 const (
 	// loadWindow spans a flush of each shard.
 	loadWindow = 30 * time.Second
-	// A weight changes after two windows at twice or half its value, and after six that are just beyond weightTolerance.
-	weightTolerance, minLogRatioSum = 1.2, 1.0
+	// A weight changes once minDeviationWindows in a row differ from it by the factor weightTolerance.
+	weightTolerance, minDeviationWindows = 1.5, 4
 	// idleShardBytesPerSecond is added to the rate of each shard, so that differences between small rates move nothing.
 	idleShardBytesPerSecond = 1 << 20
-	// Speeds are measured while some node has minBusyLoad, for the nodes with minMeasuredLoad and minMeasuredBytes.
-	minBusyLoad, minMeasuredLoad = 0.15, 0.03
-	minMeasuredBytes             = 32 << 20
-	minCoreSpeed, maxCoreSpeed   = 0.25, 2
-	// maxUnmeasuredWindows is the number after which a speed is forgotten, so that a node without leaderships gets some again.
-	maxUnmeasuredWindows = 20
+	// A node's measured speed is noisy, and falls as its load rises. So it counts only while the node is a bottleneck: its
+	// write load has reached both minBottleneckLoad and weightTolerance times the median. See journal/weighted-placement.md.
+	minBottleneckLoad = 0.35
+	minMeasuredBytes  = 32 << 20
+	minCoreSpeed      = 0.25
+	// A speed returns to 1 after recoveryWindows in a row in which it was not measured below minRecoveredSpeed.
+	recoveryWindows, minRecoveredSpeed = 20, 0.75
 )
 
 // LoadReport is the work of a node since its previous report.
@@ -45,9 +46,9 @@ type LoadMeter struct {
 }
 
 type nodeUsage struct {
-	coreCount, reportCount, unmeasuredWindowCount int
-	writeLoadSum                                  float64
-	decodedBytes                                  int64
+	coreCount, reportCount, recoveredWindowCount int
+	writeLoadSum                                 float64
+	decodedBytes                                 int64
 }
 
 // AddReport adds a report to the current window.
@@ -90,7 +91,7 @@ func (m *LoadMeter) UpdateWeights(current catalog.Weights, nodes []*catalog.Node
 	next.ShardLoads, m.loadDeviations = adoptLastingChanges(current.ShardLoads, shardLoads, m.loadDeviations)
 	next.CoreSpeeds, m.speedDeviations = adoptLastingChanges(current.CoreSpeeds, m.measureSpeeds(), m.speedDeviations)
 	maps.DeleteFunc(next.CoreSpeeds, func(id model.NodeID, _ float64) bool {
-		return next.CoreCounts[id] == 0 || m.nodes[id] != nil && m.nodes[id].unmeasuredWindowCount >= maxUnmeasuredWindows
+		return next.CoreCounts[id] == 0 || m.nodes[id] != nil && m.nodes[id].recoveredWindowCount >= recoveryWindows
 	})
 	m.windowStart = now
 	return next
@@ -103,33 +104,39 @@ func (m *LoadMeter) measureShards(shardCount int, duration time.Duration) map[mo
 		rates[id] = idleShardBytesPerSecond + float64(m.shardBytes[id])/duration.Seconds()
 	}
 	clear(m.shardBytes)
-	return divideByMedian(rates, 0, math.Inf(1))
+	return divideByMedian(rates)
 }
 
-// divideByMedian replaces each of values by its ratio to their median, within [minRatio, maxRatio], and returns values.
-func divideByMedian[Key comparable](values map[Key]float64, minRatio, maxRatio float64) map[Key]float64 {
+// divideByMedian replaces each of values by its ratio to their median, and returns values.
+func divideByMedian[Key comparable](values map[Key]float64) map[Key]float64 {
 	sortedValues := slices.Sorted(maps.Values(values))
 	for key, value := range values {
-		values[key] = min(max(value/sortedValues[len(sortedValues)/2], minRatio), maxRatio)
+		values[key] = value / sortedValues[len(sortedValues)/2]
 	}
 	return values
 }
 
-// measureSpeeds ends the window of the nodes, and returns the bytes that each decodes and flushes per busy core.
+// measureSpeeds ends the window of the nodes, and returns the speeds of the bottlenecks: the bytes that they decode and
+// flush per busy core. None exceeds 1, because a faster node has no more memory for further memtables.
 func (m *LoadMeter) measureSpeeds() map[model.NodeID]float64 {
-	speeds, isBusy := map[model.NodeID]float64{}, false
-	for _, usage := range m.nodes {
-		isBusy = isBusy || usage.writeLoadSum > minBusyLoad*float64(usage.reportCount)
-	}
+	loads, speeds := map[model.NodeID]float64{}, map[model.NodeID]float64{}
 	for id, usage := range m.nodes {
-		usage.unmeasuredWindowCount++
-		load := usage.writeLoadSum / float64(max(usage.reportCount, 1))
-		if isBusy && load >= minMeasuredLoad && usage.decodedBytes >= minMeasuredBytes {
-			speeds[id], usage.unmeasuredWindowCount = float64(usage.decodedBytes)/(load*float64(usage.coreCount)), 0
+		if usage.writeLoadSum > 0 && usage.decodedBytes >= minMeasuredBytes {
+			loads[id] = usage.writeLoadSum / float64(usage.reportCount)
+			speeds[id] = float64(usage.decodedBytes) / (loads[id] * float64(usage.coreCount))
 		}
-		usage.reportCount, usage.writeLoadSum, usage.decodedBytes = 0, 0, 0
+		*usage = nodeUsage{coreCount: usage.coreCount, recoveredWindowCount: usage.recoveredWindowCount + 1}
 	}
-	return divideByMedian(speeds, minCoreSpeed, maxCoreSpeed)
+	loadRatios, bottleneckSpeeds := divideByMedian(maps.Clone(loads)), map[model.NodeID]float64{}
+	for id, speed := range divideByMedian(speeds) {
+		if speed < minRecoveredSpeed {
+			m.nodes[id].recoveredWindowCount = 0
+		}
+		if loads[id] >= minBottleneckLoad && loadRatios[id] >= weightTolerance {
+			bottleneckSpeeds[id] = min(max(speed, minCoreSpeed), 1)
+		}
+	}
+	return bottleneckSpeeds
 }
 
 // deviation is the consecutive measurements that are beyond weightTolerance on one side of a weight.
@@ -139,7 +146,7 @@ type deviation struct {
 }
 
 // adoptLastingChanges adds a window's measurements to deviations. It returns weights, in which a missing entry is 1, with
-// the geometric mean of each deviation that is large enough, and the remaining deviations.
+// the geometric mean of each deviation that has lasted, and the remaining deviations.
 func adoptLastingChanges[Key comparable](
 	weights, measurements map[Key]float64, deviations map[Key]deviation,
 ) (map[Key]float64, map[Key]deviation) {
@@ -154,7 +161,7 @@ func adoptLastingChanges[Key comparable](
 		if earlier.logRatioSum*current.logRatioSum > 0 {
 			current = deviation{earlier.windowCount + 1, earlier.logRatioSum + current.logRatioSum}
 		}
-		if current.windowCount > 1 && math.Abs(current.logRatioSum) >= minLogRatioSum {
+		if current.windowCount >= minDeviationWindows {
 			nextWeights[key] = weight * math.Exp(current.logRatioSum/float64(current.windowCount))
 		} else {
 			nextDeviations[key] = current
