@@ -162,20 +162,34 @@ func (s *loadStage) findSender(ctx context.Context, flows []*detect.Flow) (best 
 	return best, nil
 }
 
-// selectSpans returns the spans of service around the onset that filters select, and the rate of all its spans.
-func (s *loadStage) selectSpans(service string, filters []query.Filter) (*attribution.RecordGroup, float64) {
+// breakDownSpans runs task on the spans of service that filters select. Most tasks find nothing, so it first reads the
+// windows that all requests share, and only for a segment or a size those that the result can cite.
+func (s *loadStage) breakDownSpans(
+	ctx context.Context, service string, filters []query.Filter, task breakdownTask,
+) (*attribution.RecordGroup, breakdownResult, error) {
 	rate := s.scope.SumRates(model.Traces, service)
 	group := &attribution.RecordGroup{Service: service, Signal: model.Traces, Filters: filters}
-	if rate > 0 {
-		first := s.symptom // Failures can follow long after a queue has begun to grow.
-		for _, link := range s.incident.Links {
-			if link.IsTraceable() && link.HasOnset && !link.IsProvisional && link.Cells.First < first.Cells.First {
-				first = link.Symptom
-			}
-		}
-		group.Windows = report.SelectLoadWindows(s.scope, s.symptom, first, rate, breakdownSampleSize)
+	if rate == 0 {
+		return group, breakdownResult{}, nil
 	}
-	return group, rate
+	first := s.symptom // Failures can follow long after a queue has begun to grow.
+	for _, link := range s.incident.Links {
+		if link.IsTraceable() && link.HasOnset && !link.IsProvisional && link.Cells.First < first.Cells.First {
+			first = link.Symptom
+		}
+	}
+	citedWindows := report.SelectLoadWindows(s.scope, s.symptom, first, rate, breakdownSampleSize)
+	group.Windows = citedWindows
+	if baseline := s.scope.SelectSampleWindows(s.symptom, rate, breakdownSampleSize).Baseline; baseline.End <= s.scope.GetOnset(first).Start &&
+		!s.scope.Timeline.IsOpen {
+		group.Windows.Baseline = baseline
+	}
+	result, err := s.breakDown(ctx, group, rate, task)
+	if hasAnswer := result.Segment != nil || result.Name != "" && task.Question != questionCache; hasAnswer && group.Windows != citedWindows {
+		group.Windows = citedWindows
+		result, err = s.breakDown(ctx, group, rate, task)
+	}
+	return group, result, err
 }
 
 // findLargerRequests searches the requests of the service that shows the fault, and then those of the entry.
@@ -195,8 +209,7 @@ func (s *loadStage) findLargerRequests(ctx context.Context, load *attribution.Lo
 		question = questionWork
 	}
 	for _, service := range services {
-		group, rate := s.selectSpans(service, report.FilterRequests(s.scope, service))
-		result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: question})
+		group, result, err := s.breakDownSpans(ctx, service, report.FilterRequests(s.scope, service), breakdownTask{Question: question})
 		if err != nil {
 			return err
 		}
@@ -213,7 +226,6 @@ func (s *loadStage) findCacheLoss(ctx context.Context, load *attribution.Load) (
 	if service == nil || len(load.Flows) == 0 && !s.incident.IsExhausted(s.scope) {
 		return nil, nil
 	}
-	group, rate := s.selectSpans(load.Service, []query.Filter{report.FilterEqual("service", load.Service)})
 	peers, failures := s.listDatastores(load.Service), map[string]*detect.Symptom{}
 	for index, calls := range service.Symptoms {
 		if len(load.Flows) > 0 && calls.Peer != load.Flows[0].Peer && slices.Contains(peers, calls.Peer) &&
@@ -224,7 +236,8 @@ func (s *loadStage) findCacheLoss(ctx context.Context, load *attribution.Load) (
 	if len(failures) > 0 {
 		peers = slices.Sorted(maps.Keys(failures))
 	}
-	result, err := s.breakDown(ctx, group, rate, breakdownTask{Question: questionCache, Peers: peers})
+	group, result, err := s.breakDownSpans(ctx, load.Service, []query.Filter{report.FilterEqual("service", load.Service)},
+		breakdownTask{Question: questionCache, Peers: peers})
 	if err != nil || result.Name == s.incident.Service {
 		return nil, err
 	}

@@ -123,10 +123,11 @@ func (r reader) probeOutcomes(ctx context.Context, task outcomeProbeTask) (cbor.
 		})
 		recordsByService, badCounts := map[string][]breakdown.Record{}, map[string]float64{}
 		err = cmp.Or(err, admission.Run(ctx, func(context.Context) error {
-			for _, row := range rows {
+			for index, record := range convertRows(rows) {
+				row := rows[index]
 				origin := row.source.FindColumn(block.ColumnOrigin, block.Bytes).GetRowBytes(row.index)
 				service := string(block.GetOriginService(origin))
-				recordsByService[service] = append(recordsByService[service], breakdown.NewRecord(row.source, row.index))
+				recordsByService[service] = append(recordsByService[service], record)
 			}
 			for service, records := range recordsByService {
 				if count := breakdown.CountBadOutcomes(records); count > 0 {

@@ -131,6 +131,18 @@ type scannedRow struct {
 	timeNanos int64
 }
 
+// convertRows returns the record of each of rows.
+func convertRows(rows []scannedRow) []breakdown.Record {
+	records, recordsByBlock := make([]breakdown.Record, len(rows)), map[*block.Block][]breakdown.Record{}
+	for index, row := range rows {
+		if recordsByBlock[row.source] == nil {
+			recordsByBlock[row.source] = breakdown.NewRecords(row.source)
+		}
+		records[index] = recordsByBlock[row.source][row.index]
+	}
+	return records
+}
+
 // scanFirstRows returns the oldest request.Limit rows and those that tie with them, with their attributes and body.
 func (r reader) scanFirstRows(ctx context.Context, request query.ScanRequest) (rows []scannedRow, _ error) {
 	request.Columns = []string{block.AttributePrefix + "*", block.ColumnBody, block.ColumnDuration}
@@ -163,9 +175,7 @@ func (r reader) readRecords(
 		times.End = rows[len(rows)-1].timeNanos + 1
 	}
 	err = admission.Run(ctx, func(context.Context) error {
-		for _, row := range rows {
-			records = append(records, breakdown.NewRecord(row.source, row.index))
-		}
+		records = convertRows(rows)
 		return nil
 	})
 	return records, time.Duration(times.End - times.Start).Seconds(), err

@@ -135,7 +135,7 @@ func (a *screenStage) getReleaseWindow(symptom *detect.Symptom) model.TimeRange 
 	const neededBadCount, minSeconds, maxSeconds = 30, 60, 1200
 	onset, margin := a.scope.GetOnset(symptom), int64(min(max(neededBadCount/symptom.BadRate, minSeconds), maxSeconds))*second
 	times := summary.AlignTimes(model.TimeRange{Start: onset.Start - margin, End: onset.End + margin}, minute)
-	times.End = min(times.End, a.windows.current.End)
+	times.End = min(times.End, localize.RoundEnd(model.TimeRange{Start: onset.Start, End: a.windows.current.End}).End)
 	return times
 }
 

@@ -92,11 +92,18 @@ func canBeShared(parts []*explain.Incident, isSampled bool) bool {
 // selectComparedServices returns the origins of parts and, as a control group, the services nearest to them.
 func (a *sharedFaultStage) selectComparedServices(parts []*explain.Incident) (services []string, spanRate float64) {
 	// A sample scans all spans of a minute. maxSpanRate limits those of the control group, and four times as many the origins.
-	const maxServiceCount, maxSpanRate = 96, 3000
+	const maxServiceCount, maxCallerCount, maxSpanRate = 96, 3, 3000
 	var origins []string
+	definiteParts := slices.DeleteFunc(slices.Clone(parts), (*explain.Incident).IsProvisional)
+	if len(a.scope.Services) > maxServiceCount && len(definiteParts) > 2 {
+		parts = definiteParts // Among so many services, the others are mostly noise, which differs between requests.
+	}
 	for _, incident := range parts {
 		origins = append(origins, incident.Service)
-		if len(incident.CallPaths) > 0 {
+		if a.scope.SumRates(model.Traces, incident.Service) == 0 {
+			callers := a.scope.Graph.ListCallers(incident.Service)
+			origins = append(origins, callers[:min(len(callers), maxCallerCount)]...)
+		} else if len(incident.CallPaths) > 0 {
 			origins = append(origins, incident.CallPaths[0].ListServices()...)
 		}
 	}
@@ -121,13 +128,19 @@ func (a *sharedFaultStage) compareSpans(
 	ctx context.Context, parts []*explain.Incident, symptom *detect.Symptom,
 ) ([]*infrastructure.Fault, error) {
 	services, spanRate := a.selectComparedServices(parts)
-	if len(services) < 2 || !canBeShared(parts, 60*spanRate > traceSampleSize) {
+	isSampled := 60*spanRate > traceSampleSize
+	if len(services) < 2 || !canBeShared(parts, isSampled) {
 		return nil, nil
 	}
 	var slowNanos int64
 	for _, incident := range parts {
 		if slowNanos == 0 && len(incident.CallPaths) > 0 && 2*incident.Links[0].GetWeight() >= parts[0].Links[0].GetWeight() {
 			slowNanos = localize.DescribeFault(incident.CallPaths).SlowNanos
+		}
+	}
+	for _, incident := range parts { // The clearest onset is the same in all requests.
+		if other := incident.GetSymptom(); isSampled && other.Z > symptom.Z && other.IsTraceable() && a.scope.HaveSameOnset(other, a.symptom) {
+			symptom = other
 		}
 	}
 	windows := a.scope.SelectSampleWindows(symptom, spanRate, traceSampleSize)

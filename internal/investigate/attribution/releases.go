@@ -88,7 +88,10 @@ func (c *ReleaseContrast) listPassages(sampledSpans []*callgraph.Span, spans []l
 		sampledSpans = nil
 	}
 	for _, span := range sampledSpans {
-		if traceID := span.GetTraceID(); span.Service == c.Service && traceID != "" {
+		if span.Service != c.Service {
+			continue
+		}
+		if traceID := span.GetTraceID(); traceID != "" {
 			spansByTrace[traceID] = append(spansByTrace[traceID], span)
 		}
 	}
@@ -104,7 +107,7 @@ func (c *ReleaseContrast) listPassages(sampledSpans []*callgraph.Span, spans []l
 				return other.GetStart() > span.EndNanos
 			})
 		}
-		if len(related) > 0 || traceID == span.GetTraceID() {
+		if len(related) > 0 || entry.Kind != semconv.KindConsumer || traceID == span.GetTraceID() {
 			passages = append(passages, passage{span.GetStart(), toSample(span), len(related) > 0,
 				slices.ContainsFunc(related, func(other *callgraph.Span) bool {
 					return other.GetOrigin().Version == c.Rollout.Version

@@ -117,7 +117,7 @@ func TestNewRecordReadsTheFieldsOfALogBody(t *testing.T) {
 	for _, body := range []string{
 		`charged result=declined bank="First Bank" n=3`, `{"result":"declined","card":{"bank": "First Bank"},"n":3}`,
 	} {
-		record := NewRecord(blocktest.Build("tenant", model.Logs, blocktest.Row{"time": int64(1), "body": body}), 0)
+		record := NewRecords(blocktest.Build("tenant", model.Logs, blocktest.Row{"time": int64(1), "body": body}))[0]
 		if actual, expected := fmt.Sprint(record.Conditions), "[result=declined bank=First Bank n=3]"; actual != expected {
 			t.Errorf("body=%s has conditions=%s, expected %s", body, actual, expected)
 		}
@@ -139,7 +139,7 @@ func BenchmarkNewRecord(b *testing.B) {
 		"body": "authorization of the order has finished after two attempts result=declined issuer=north amount=1200",
 	})
 	for b.Loop() {
-		NewRecord(source, 0)
+		NewRecords(source)
 	}
 }
 

@@ -133,46 +133,90 @@ func (r *Record) addTextFields(text string) {
 	}
 }
 
-// NewRecord returns the Record of a span or of a log record.
-func NewRecord(source *block.Block, row int) Record {
-	duration, _ := source.FindValue(block.ColumnDuration, row)
-	record := Record{Count: 1, DurationMicros: float64(min(max(time.Duration(duration.Int), 0), time.Hour).Microseconds())}
-	attributes := source.ListAttributes(row)
-	record.Conditions = make([]Condition, 0, min(len(attributes), maxConditions))
-	for _, attribute := range attributes {
-		record.addValue(Condition{Key: attribute.Key}, attribute.Value)
+// NewRecords returns the Record of each span or log record of source.
+func NewRecords(source *block.Block) []Record {
+	records, columns := make([]Record, source.RowCount), source.GetAttributeColumns()
+	listRows := func(column *block.Column) []uint32 {
+		if column.Rows == nil {
+			return block.GetRowSequence(source.RowCount)
+		}
+		return column.Rows
 	}
-	switch body, _ := source.FindValue(block.ColumnBody, row); {
+	attributeCounts, totalCount := make([]int, len(records)), 0
+	for index := range columns {
+		for _, row := range listRows(&columns[index]) {
+			if attributeCounts[row] < maxConditions {
+				attributeCounts[row], totalCount = attributeCounts[row]+1, totalCount+1
+			}
+		}
+	}
+	storage := make([]Condition, totalCount)
+	for row, count := range attributeCounts {
+		records[row], storage = Record{Count: 1, Conditions: storage[:0:count]}, storage[count:]
+	}
+	for index := range columns {
+		column := &columns[index]
+		key, valuesByCode := column.Name[len(block.AttributePrefix):], make([]any, column.Dictionary.Len())
+		for valueIndex, row := range listRows(column) {
+			var value any
+			if column.Type != block.String {
+				value = convertValue(column.GetValue(valueIndex))
+			} else if value = valuesByCode[column.Codes[valueIndex]]; value == nil {
+				value = convertValue(column.GetValue(valueIndex))
+				valuesByCode[column.Codes[valueIndex]] = value
+			}
+			if record := &records[row]; value != nil && len(record.Conditions) < maxConditions {
+				record.Conditions = append(record.Conditions, Condition{Key: key, Value: value})
+			}
+		}
+	}
+	for row := range records {
+		duration, _ := source.FindValue(block.ColumnDuration, row)
+		records[row].DurationMicros = float64(min(max(time.Duration(duration.Int), 0), time.Hour).Microseconds())
+		if body, hasBody := source.FindValue(block.ColumnBody, row); hasBody {
+			records[row].addBody(body)
+		}
+	}
+	return records
+}
+
+func (r *Record) addBody(body block.Value) {
+	switch {
 	case body.Type == block.String:
 		text := string(body.Bytes[:min(len(body.Bytes), maxBodyBytes)])
-		record.addTextFields(text)
-		if word := semconv.FindDeclineWord(text); word != "" && !slices.ContainsFunc(record.Conditions,
+		r.addTextFields(text)
+		if word := semconv.FindDeclineWord(text); word != "" && !slices.ContainsFunc(r.Conditions,
 			func(c Condition) bool { return strings.Contains(c.Text, word) && semconv.IsDecline(c.Key, c.Value) }) {
-			record.addValue(Condition{Key: textKey, Text: word}, block.NewString(word))
+			r.addValue(Condition{Key: textKey, Text: word}, block.NewString(word))
 		}
 	case body.IsMap():
 		for key, value := range body.Fields() {
-			record.addValue(Condition{Key: string(key), IsInBody: true}, value)
+			r.addValue(Condition{Key: string(key), IsInBody: true}, value)
 		}
 	}
-	return record
 }
 
 func (r *Record) addValue(c Condition, value block.Value) {
-	switch {
-	case len(r.Conditions) == maxConditions ||
-		slices.ContainsFunc(r.Conditions, func(other Condition) bool { return other.Key == c.Key }):
-		return
-	case value.Type == block.String && len(value.Bytes) <= maxValueBytes && utf8.Valid(value.Bytes):
-		c.Value = string(value.Bytes)
-	case value.Type == block.Int:
-		c.Value = value.Int
-	case value.Type == block.Bool:
-		c.Value = value.Int != 0
-	default:
+	if len(r.Conditions) == maxConditions || slices.ContainsFunc(r.Conditions, func(other Condition) bool { return other.Key == c.Key }) {
 		return
 	}
-	r.Conditions = append(r.Conditions, c)
+	if c.Value = convertValue(value); c.Value != nil {
+		r.Conditions = append(r.Conditions, c)
+	}
+}
+
+// convertValue returns value as a Condition.Value, or nil if it cannot be one.
+func convertValue(value block.Value) any {
+	switch {
+	case value.Type == block.String && len(value.Bytes) <= maxValueBytes && utf8.Valid(value.Bytes):
+		return string(value.Bytes)
+	case value.Type == block.Int:
+		return value.Int
+	case value.Type == block.Bool:
+		return value.Int != 0
+	default:
+		return nil
+	}
 }
 
 // ParseLabels returns the conditions in the query field labels.

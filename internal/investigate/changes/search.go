@@ -129,6 +129,9 @@ func (s *Search) planServiceReads(index *ServiceIndex) (reads []*Read) {
 	frequentLimit := rowLimit
 	if index.IsTool && len(s.names) > 0 {
 		frequentLimit = maxRowsPerService // They tell planNamedReads its fields.
+		if index.hasRequestLogs() && !isFocus {
+			frequentLimit /= 5
+		}
 	}
 	for part, statements := range [...][]Statement{rare, frequent, evaluations} {
 		for _, nearby := range s.divideByTime(index, statements, rowLimit) {

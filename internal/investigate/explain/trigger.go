@@ -91,7 +91,7 @@ func (i *Incident) PlanChangeLookup(scope *localize.Scope) changes.Lookup {
 	for _, service := range neighbours[:min(len(neighbours), maxNeighbourCount)] {
 		lookup.Neighbours = append(lookup.Neighbours, changes.GetShortName(service))
 	}
-	slices.Sort(names)
+	slices.Sort(names[1:])
 	slices.Sort(lookup.UsualValues)
 	lookup.Names, lookup.UsualValues = slices.Compact(names), slices.Compact(lookup.UsualValues)
 	return lookup

@@ -9,9 +9,10 @@
 package infrastructure
 
 import (
-	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -68,15 +69,18 @@ const (
 type Table struct {
 	instances       []instance
 	groups          []*group
-	instanceIndexes map[string]int
+	instanceIndexes map[uint64]int // By a hash of the instance.
 	groupsByEdge    map[Edge]*group
 }
 
 func (t *Table) internInstance(service string, attributes map[string]string) int {
 	if t.instanceIndexes == nil {
-		t.instances, t.instanceIndexes = []instance{unknownInstance: {}}, map[string]int{}
+		t.instances, t.instanceIndexes = []instance{unknownInstance: {}}, map[uint64]int{}
 	}
-	key := fmt.Sprintf("%q%q", service, attributes)
+	key := xxh3.HashString(service)
+	for name, value := range attributes {
+		key += xxh3.HashStringSeed(value, xxh3.HashString(name))
+	}
 	if t.instanceIndexes[key] == unknownInstance {
 		t.instanceIndexes[key], t.instances = len(t.instances), append(t.instances, instance{service, attributes})
 	}

@@ -44,6 +44,9 @@ func (s *Scope) SelectWindows(symptom *detect.Symptom, rate, recordCount float64
 	case symptom.IsOngoing:
 		currentTimes.End = roundInward(currentTimes).End
 	}
+	if symptom.IsOngoing && !symptom.IsProvisional && symptom.Signal != model.Metrics {
+		currentTimes = RoundEnd(currentTimes)
+	}
 	if !s.Timeline.IsOpen {
 		baselineTimes = roundInward(baselineTimes)
 	}
