@@ -3,7 +3,10 @@ package logql
 import (
 	"context"
 	"math/big"
+	"slices"
 	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
@@ -24,7 +27,10 @@ func (p *program) newCountPipeline(ctx context.Context) *pipeline {
 	counting.demand.addNames(grouping.Names...)
 	for _, parsedStage := range p.log.Stages {
 		filter, isLabelFilter := parsedStage.(*syntax.LabelFilter)
-		_, isSelection := parsedStage.(*syntax.LabelSelection)
+		selection, isSelection := parsedStage.(*syntax.LabelSelection)
+		if isSelection && dropsOnlyErrors(selection) {
+			continue
+		}
 		_, isLineFilter := parsedStage.(*syntax.LineFilter) // An empty one adds nothing.
 		if !isSelection && !isLineFilter && (!isLabelFilter || canSetError(filter)) || counting.addStage(parsedStage) != nil {
 			return nil
@@ -36,7 +42,7 @@ func (p *program) newCountPipeline(ctx context.Context) *pipeline {
 		}
 	}
 	for name := range counting.demand.names {
-		if name != labelService && name != labelLevel && name != labelError {
+		if name != labelService && name != labelLevel {
 			return nil
 		}
 	}
@@ -44,6 +50,14 @@ func (p *program) newCountPipeline(ctx context.Context) *pipeline {
 		return nil
 	}
 	return counting
+}
+
+// dropsOnlyErrors recognizes the stage that Grafana adds to a count. No line has an error without a parser.
+func dropsOnlyErrors(selection *syntax.LabelSelection) bool {
+	return !selection.IsKeep && !slices.ContainsFunc(selection.Matchers, func(matcher *labels.Matcher) bool {
+		return matcher.Name != labelError && matcher.Name != labelErrorDetails ||
+			matcher.Type != labels.MatchRegexp || matcher.Value != ".*"
+	})
 }
 
 // findCommonStep returns the greatest duration of which both ends of all windows are multiples, or 0 for one window.

@@ -16,6 +16,8 @@ type demand struct {
 	needsLength          bool // It implies needsText.
 	// names has the labels that the query mentions.
 	names map[string]bool
+	// namesAttribute is false if all of names are the service or record fields.
+	namesAttribute bool
 	// hasLaterNames is false if only the filters before the first transformation mention labels.
 	hasLaterNames bool
 	// The other labels that it needs, by category.
@@ -28,11 +30,27 @@ func (d *demand) isNamed(name string) bool { return d.names[name] }
 // addNames also adds the labels that get those names through a collision.
 func (d *demand) addNames(names ...string) {
 	for _, name := range names {
-		d.hasLaterNames = true
+		d.hasLaterNames, d.namesAttribute = true, d.namesAttribute || name != labelService && !isRecordField(name)
 		for d.names[name] = true; strings.HasSuffix(name, collisionSuffix); d.names[name] = true {
 			name = strings.TrimSuffix(name, collisionSuffix)
 		}
 	}
+}
+
+// appendStreamLabels appends those of an encoded origin that d needs, sorted by name.
+func (d *demand) appendStreamLabels(labels []Label, origin []byte) []Label {
+	if !d.needsStream && !d.namesAttribute { // A fleet has more origins than the cache of their labels holds.
+		if d.isNamed(labelService) {
+			labels = append(labels, Label{Name: labelService, Value: string(block.GetOriginService(origin))})
+		}
+		return labels
+	}
+	for _, label := range getStreamLabels(origin) {
+		if d.needsStream || d.isNamed(label.Name) {
+			labels = append(labels, label)
+		}
+	}
+	return labels
 }
 
 // listColumns returns the column patterns of a scan.
@@ -69,7 +87,7 @@ type line struct {
 	labels    []Label // Not sorted. It lacks those that the query does not need.
 	value     float64 // Set by unwrap.
 
-	stream []Label
+	stream []Label // Sorted. A collision with another stream label affects no label that the query needs.
 	demand *demand
 }
 
@@ -141,12 +159,12 @@ type lineReader struct {
 	source     *block.Block
 	times      []int64
 	origins    *block.Column
+	texts      *block.Column // Nil unless all bodies are strings.
 	extras     *block.Column // Nil unless event names are needed.
 	fields     []boundField
 	attributes []attributeColumn
 
-	originCode   int
-	neededStream []Label
+	originCode int
 
 	// For a line with many attributes: the names of its first indexedCount labels, and their memory.
 	indexedNames map[string]bool
@@ -161,6 +179,9 @@ func newLineReader(ctx context.Context, source *block.Block, fieldDemand *demand
 		line: line{demand: fieldDemand}, ctx: ctx, source: source, times: source.GetTimes(),
 		memory:  newGrowingReservation(ctx),
 		origins: source.FindColumn(block.ColumnOrigin, block.Bytes), originCode: -1,
+	}
+	if texts := source.FindColumn(block.ColumnBody, block.String); texts != nil && texts.Rows == nil {
+		r.texts = texts
 	}
 	for _, field := range recordFields {
 		if fieldDemand.needsMetadata || fieldDemand.isNamed(field.name) {
@@ -185,17 +206,17 @@ func (r *lineReader) close() { r.memory.Close() }
 // readLine returns a line that is valid until the next call.
 func (r *lineReader) readLine(row int) *line {
 	if code := r.origins.Codes[row]; int(code) != r.originCode {
-		r.originCode, r.stream = int(code), getStreamLabels(r.origins.Dictionary.Get(code))
-		r.neededStream = slices.DeleteFunc(append(r.neededStream[:0], r.stream...), func(label Label) bool {
-			return !r.demand.needsStream && !r.demand.isNamed(label.Name)
-		})
+		origin := r.origins.Dictionary.Get(code)
+		r.originCode, r.stream = int(code), r.demand.appendStreamLabels(r.stream[:0], origin)
 	}
-	r.labels = append(r.labels[:0], r.neededStream...)
+	r.labels = append(r.labels[:0], r.stream...)
 	r.indexedNames, r.indexedCount, r.indexedBytes = nil, 0, 0
 	if r.times != nil {
 		r.timeNanos = r.times[row]
 	}
-	if r.demand.needsText {
+	if r.demand.needsText && r.texts != nil {
+		r.text = string(r.texts.GetBytes(row))
+	} else if r.demand.needsText {
 		body, exists := r.source.FindValue(block.ColumnBody, row)
 		r.text = ""
 		if exists {

@@ -40,13 +40,10 @@ func joinOrigins(origins *block.Column, fieldDemand *demand) {
 	}
 	firstCodes, joinedCodes := map[string]uint32{}, make([]uint32, origins.Dictionary.Len())
 	var key []byte
+	var labels []Label
 	for code := range uint32(len(joinedCodes)) {
-		key = key[:0]
-		for _, label := range getStreamLabels(origins.Dictionary.Get(code)) {
-			if fieldDemand.isNamed(label.Name) {
-				key = appendLabelSet(key, []Label{label})
-			}
-		}
+		labels = fieldDemand.appendStreamLabels(labels[:0], origins.Dictionary.Get(code))
+		key = appendLabelSet(key[:0], labels)
 		if _, exists := firstCodes[string(key)]; !exists {
 			firstCodes[string(key)] = code
 		}

@@ -84,7 +84,7 @@ func (c *testCluster) verifyLevelCounts(random *rand.Rand, snapshot catalog.Snap
 			selectOne(random, "", "service_name", "detected_level", "service_name, detected_level"),
 			selectOne(random, "count_over_time", "rate"),
 			fmt.Sprintf(selectOne(random, `{service_name=%q}`, `{service_name!=%q}`), testServices[0]),
-			selectOne(random, `|= ""`, `| detected_level="error"`, `| detected_level=~"critical|unknown" | drop service_name`),
+			selectOne(random, `|= "" | drop __error__`, `| detected_level="error"`, `| detected_level=~"critical|unknown" | drop service_name`),
 			selectOne(random, "10s", "1m", "15m", "2h", "48h"))
 		steps := logql.Steps{
 			StartNanos: c.drawTime(random), Count: selectOne(random, 1, 2, 20),
