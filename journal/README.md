@@ -85,6 +85,8 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Regular expressions on log bodies](regular-expressions.md)
 - [PromQL: repeatable results and speed](promql-evaluation.md)
 - [Executing LogQL and trace search](logql-execution.md)
+- [The reads that follow an investigation](follow-up-reads.md)
+- [Finding an ID in 13 months](lookup-index.md)
 - [Exporting records](export-slices.md)
 - [The web UI for on-call use](web-ui.md)
 - [Distinct series stay apart, and redundant Prometheus servers count once](distinct-and-redundant-series.md)
