@@ -71,6 +71,7 @@ func (c *checkpointer) captureState(r *replica) (replicaState, segment.List) {
 		r.firstEpoch = oldest.Number
 	}
 	segments := newest.segments
+	r.forgetUncheckedLocked(c.options.Catalog.State())
 	state.FirstEpoch, state.Unchecked = r.firstEpoch, r.getUnchecked()
 	r.mutex.Unlock()
 	state.Counters = r.counters.captureState()

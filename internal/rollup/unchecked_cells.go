@@ -76,6 +76,16 @@ func (r *replica) markUnchecked(tenant string, times segment.TimeSet) {
 	}
 }
 
+// forgetUncheckedLocked removes the times of expired rows, whose cells no read uses.
+func (r *replica) forgetUncheckedLocked(state *catalog.State) {
+	for tenant, times := range r.getUnchecked() {
+		expired := getTimesBefore(model.FloorTime(max(state.GetExpiredThrough(tenant), summary.ValidTimes.Start), summary.HourNanos))
+		if retained := times.Subtract(expired); !slices.Equal(retained, times) {
+			r.unchecked.Store(new(r.getUnchecked().withTimes(tenant, retained)))
+		}
+	}
+}
+
 func (r *replica) getUnchecked() uncheckedTimes { return *r.unchecked.Load() }
 
 // finishCheck turns the unchecked cells of services in times into gaps, and accepts those of the other services.
@@ -104,7 +114,8 @@ func (r *replica) finishCheck(tenant string, times model.TimeRange, services []s
 // listUncheckedGaps returns the cells of partition that the read may not use until checkCells has checked them.
 func (p *pieceRead) listUncheckedGaps(partition Partition) []*segment.Region {
 	if r := p.store.replicas[partition].Load(); r != nil && !p.acceptsUnchecked() {
-		if times := r.getUnchecked()[p.snapshot.Tenant]; len(times) > 0 {
+		times := r.getUnchecked()[p.snapshot.Tenant]
+		if slices.ContainsFunc(p.ranges, func(cells layerRange) bool { return times.Overlaps(cells.Times) }) {
 			return uncheckedTimes{p.snapshot.Tenant: times}.listGaps()
 		}
 	}
