@@ -60,6 +60,10 @@ two 14-day rates fell from 10.3 / 9.8 / 10.5 to 0.85 / 0.77 / 0.58 CPU-s. Long r
 
 ## Missed
 
+**Error logs by service at the full load** took 2.6 / 1.35 / 1.09 s natively and 5.2 / 1.6 / 4.1 s in LogQL, at 4c63630d on nodes with few spare cores. The target is 0.5 s.
+That run was not profiled. The likely cause is the unaligned start, whose blocks were cold and hold about a minute of all services. LogQL then also parsed every resource, which
+took a third of its time locally and has been removed. Two untried steps are to scan the edges while the cells are read, or only for the services whose edge cell has a selected record.
+
 **The 200 of `bench aggregations`.** The target is half of ClickHouse's 26 to 29 CPU-s, and nothing here lowered [ours](aggregate-indexes.md). The factor of 14 is that of one
 fleet-wide investigation alone. Rollups cannot answer these queries exactly: they have no quantiles within 0.8%, no log attributes and few metrics.
 On a busy machine the queries took, apart: buckets 8.1, spans 6.7, counters 4.6, logs 3.4, traces 2.6, gauges 2.3, facets 1.4 and error logs 1.2 CPU-s; together 39.
