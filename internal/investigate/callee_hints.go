@@ -47,7 +47,9 @@ func (r reader) storeFleetHints(services []*detect.Findings) {
 	}
 	r.storeHint("", nil)
 	for _, service := range services {
-		r.storeHint(service.Service, listCalleeNames(service))
+		if len(service.Peers) > 0 {
+			r.storeHint(service.Service, listCalleeNames(service))
+		}
 	}
 }
 

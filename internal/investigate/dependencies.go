@@ -23,9 +23,9 @@ const maxPooledPeers, maxPooledCallers = 8, 64
 // have more failed calls, or one in a scope that can lack the others. Each of them alone can have too few.
 func (a *dependencyStage) examineDependencies(ctx context.Context) error {
 	suspectCounts := map[string]int{}
-	for name, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		for _, peer := range service.SuspectPeers {
-			if a.scope.SumRates(model.Traces, a.scope.ResolvePeerName(name, peer)) == 0 {
+			if a.scope.SumRates(model.Traces, a.scope.ResolvePeerName(service.Service, peer)) == 0 {
 				suspectCounts[peer]++
 			}
 		}

@@ -15,10 +15,9 @@ import (
 // selectDetailedServices returns the services whose details are read on the finer timeline. In a small scope,
 // those are all but the ones whose entries of the symptom index can stand for their details.
 func (a *detectionStage) selectDetailedServices() []string {
-	names := a.scope.ListServices()
 	isRequested := func(name string) bool { return name == a.scope.Root || slices.Contains(a.namedServices, name) }
-	if len(names) <= smallScopeSize {
-		return slices.DeleteFunc(names, func(name string) bool {
+	if len(a.scope.Services) <= smallScopeSize {
+		return slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 			service := a.scope.Services[name]
 			service.HasDetails = service.IsUneventful && !isRequested(name)
 			return service.HasDetails
@@ -30,7 +29,9 @@ func (a *detectionStage) selectDetailedServices() []string {
 		}
 		return a.scope.Services[name].Score
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return getScore(name) < detect.MinSuspectScore })
+	names := a.scope.SelectServices(func(service *detect.Findings) bool {
+		return service.Score >= detect.MinSuspectScore || isRequested(service.Service)
+	})
 	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
 	if len(names) > maxDetailedServices && getScore(names[maxDetailedServices]) >= 1 {
 		a.omissions = append(a.omissions,
@@ -103,10 +104,12 @@ func (a *detectionStage) readDetails(ctx context.Context, task servicesTask) (_ 
 // findTenantStart sets a.tenantStart if the scope has only logs, which start inside the timeline. A service
 // that logs only errors is silent while it is healthy, and only the records of others show that it was observed.
 func (a *detectionStage) findTenantStart(ctx context.Context) (err error) {
+	if a.scope.Root == "" {
+		return nil
+	}
 	services := a.scope.ListServices()
 	times := model.TimeRange{Start: a.scope.Timeline.Cells[0].Start, End: a.getExtent().Start}
-	if a.scope.Root != "" && !times.IsEmpty() &&
-		a.scope.SumRates(model.Traces, services...)+a.scope.SumRates(model.Metrics, services...) == 0 {
+	if !times.IsEmpty() && a.scope.SumRates(model.Traces, services...)+a.scope.SumRates(model.Metrics, services...) == 0 {
 		a.tenantStart, err = a.findRecordTime(ctx, times, query.OrderAscending)
 	}
 	return err

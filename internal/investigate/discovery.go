@@ -41,7 +41,7 @@ func hasDefiniteSymptom(service *detect.Findings) bool {
 
 // hasNamedCalls reports whether any peer attribute in scope names a service with traces.
 func (a *screenStage) hasNamedCalls() bool {
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		for _, peer := range service.Peers {
 			if a.scope.SumRates(model.Traces, a.scope.ResolvePeer(peer)) > 0 {
 				return true
@@ -82,16 +82,15 @@ func (a *screenStage) discoverCalls(ctx context.Context) error {
 // discoverTracedCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
 // Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
 func (a *screenStage) discoverTracedCalls(ctx context.Context) error {
-	var tracedServices, names, producers []string
-	for _, name := range a.scope.ListServices() {
-		if service := a.scope.Services[name]; service.Rates[model.Traces] > 0 &&
-			(!a.isFleetWide || len(service.Symptoms) > 0) {
-			tracedServices = append(tracedServices, name)
-			if a.hasUnknownCallees(service) {
-				names = append(names, name)
-			} else if !a.isFleetWide && slices.ContainsFunc(service.Peers, isBroker) {
-				producers = append(producers, name)
-			}
+	tracedServices := a.scope.SelectServices(func(service *detect.Findings) bool {
+		return service.Rates[model.Traces] > 0 && (!a.isFleetWide || len(service.Symptoms) > 0)
+	})
+	var names, producers []string
+	for _, name := range tracedServices {
+		if service := a.scope.Services[name]; a.hasUnknownCallees(service) {
+			names = append(names, name)
+		} else if !a.isFleetWide && slices.ContainsFunc(service.Peers, isBroker) {
+			producers = append(producers, name)
 		}
 	}
 	hasNamedCalls := a.hasNamedCalls()

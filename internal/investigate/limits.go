@@ -16,8 +16,8 @@ func (a *coverageStage) addComparisonOmissions() {
 		a.omissions = append(a.omissions, "The baseline overlaps the current window, so it can contain the same degradation.")
 	}
 	var hasBaselineSpans, hasCurrentSpans bool
-	for name, service := range a.scope.Services {
-		if a.scope.Root == "" || name == a.scope.Root {
+	for service := range a.scope.IterateFindings() {
+		if a.scope.Root == "" || service.Service == a.scope.Root {
 			hasBaselineSpans = hasBaselineSpans || service.HasBaseline(model.Traces)
 			hasCurrentSpans = hasCurrentSpans || service.CurrentRecords[model.Traces] > 0
 		}

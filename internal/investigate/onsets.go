@@ -54,9 +54,9 @@ func (a *onsetStage) readLookback(
 	adopt func(*detect.Findings, *changepoint.Timeline, *detect.Findings, *changepoint.Timeline),
 ) error {
 	task := servicesTask{Layout: a.layOutLookback(cells), Omitted: map[string]summary.Tables{}}
-	for name, service := range a.scope.Services {
+	for service := range a.scope.IterateFindings() {
 		if tables := getTables(service); tables != 0 {
-			task.Services, task.Omitted[name] = append(task.Services, name), optionalTables&^tables
+			task.Services, task.Omitted[service.Service] = append(task.Services, service.Service), optionalTables&^tables
 		}
 	}
 	if len(task.Services) == 0 {

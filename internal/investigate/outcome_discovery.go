@@ -51,7 +51,7 @@ func (a *outcomeStage) discoverOutcomes(ctx context.Context) error {
 		}
 	}
 	signals := []model.Signal{model.Traces, model.Logs}
-	for _, name := range a.scope.ListServices() {
+	for _, name := range a.scope.ListExamined() {
 		if len(services) < maxOutcomeCount && !isDegraded && a.scope.Services[name].HasDeclineLogs {
 			services = append(services, name)
 		}

@@ -122,7 +122,7 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 	if err != nil {
 		return nil, nil, err
 	}
-	windows := task.Layout.getWindows()
+	windows, isOpen := task.Layout.getWindows(), task.IndexLayouts[len(lists)-1].IsOpen
 	if len(task.Partitions) > 0 && len(lists) > 1 {
 		r.indexDemand.record(r.snapshot, task.IndexLayouts[1].getWindows())
 	}
@@ -132,10 +132,10 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 			switch whole := findEntry(wholeEntries, recent.service); {
 			case whole != nil && whole.index.isClear && recent.index.isClear && len(task.Partitions) > 0 &&
 				whole.index.activeTimes.Overlaps(windows.baseline):
-				dismissed = append(dismissed, whole.findings) // Its MinScore selects it for the details.
-			case whole == nil || !canDismiss(recent.index, whole.index, windows):
+				dismissed = append(dismissed, recent.findings) // Its MinScore selects it for the details.
+			case whole == nil || !canDismiss(recent.index, whole.index, windows, isOpen):
 				suspects = append(suspects, recent.service)
-			case windows.baseline.IsEmpty():
+			case isOpen:
 				dismissed = append(dismissed, recent.mergeFindings(whole.index))
 			default:
 				dismissed = append(dismissed, whole.mergeFindings(recent.index))
@@ -164,17 +164,17 @@ func (e *findingsEntry) mergeFindings(other *indexEntry) []byte {
 
 // canDismiss reports whether a service has no sign of a change in its entries of the first and the last of
 // selectIndexLayouts, has the same signals throughout, and has records in windows.
-func canDismiss(recent, whole *indexEntry, windows windowPair) bool {
-	signals, baselineSignals := recent.signals[1], recent.signals[0]
-	if !windows.baseline.IsEmpty() {
-		baselineSignals = whole.signals[0]
-		if whole.signals[1] != signals || !whole.activeTimes.Overlaps(windows.baseline) ||
-			slices.ContainsFunc(recent.peers, func(peer summary.Peer) bool { return !slices.Contains(whole.peers, peer) }) {
+func canDismiss(recent, whole *indexEntry, windows windowPair, isWholeOpen bool) bool {
+	signals := recent.signals
+	if !isWholeOpen {
+		signals = whole.signals
+		if slices.ContainsFunc(recent.peers, func(peer summary.Peer) bool { return !slices.Contains(whole.peers, peer) }) {
 			return false
 		}
 	}
-	return max(recent.suspectEnd, whole.suspectEnd) <= windows.current.Start && baselineSignals == signals &&
-		recent.activeTimes.Overlaps(windows.current)
+	return max(recent.suspectEnd, whole.suspectEnd) <= windows.current.Start &&
+		signals == [...]uint8{recent.signals[1], recent.signals[1]} && recent.activeTimes.Overlaps(windows.current) &&
+		(windows.baseline.IsEmpty() || whole.activeTimes.Overlaps(windows.baseline))
 }
 
 // layOutRecentCells returns the timeline of a fleet-wide request without windows, if its data ends at endNanos.
@@ -193,10 +193,6 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 	}
 	end := roundPastEnd(min(windows.current.End, ceilTime(sealedAt, summary.BucketNanos)), sealedAt)
 	recent := layOutRecentCells(end)
-	if layout.IsOpen && windows.current.Start >= recent.getWindows().current.Start &&
-		layout.getBounds().Start >= recent.getBounds().Start {
-		return []cellLayout{recent}
-	}
 	compared := comparison{lengthNanos: minComparedNanos}
 	for compared.getCurrent(end).Start > windows.current.Start {
 		compared.lengthNanos *= 2
@@ -205,6 +201,10 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 		if hours.End = min(hours.End, model.FloorTime(compared.getCurrent(end).Start, 5*minute)); hours.End >= windows.baseline.End {
 			compared.baseline = hours
 		}
+	}
+	if compared.baseline.IsEmpty() && windows.current.Start >= recent.getWindows().current.Start &&
+		layout.getBounds().Start >= recent.getBounds().Start {
+		return []cellLayout{recent}
 	}
 	whole := compared.layOutCells(end)
 	if whole.getBounds().Start > layout.getBounds().Start {

@@ -69,6 +69,23 @@ func TestTheSymptomIndexDismissesNoDegradedService(t *testing.T) {
 	}
 }
 
+func TestTheSymptomIndexServesAYoungTenant(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	data.addIndexedFleet(-840, 0, func(seconds float64) float64 { return selectValue(seconds >= -540 && seconds < -380, 0.8, 0) })
+	engine := data.newEngine()
+	checkCauses(t, analyzeWith(t, engine, Request{Current: newTestWindow(-560, 0), Baseline: newTestWindow(-840, -560)}), paymentsCause)
+	checkFewScreens(t, engine)
+}
+
+// checkFewScreens fails unless the index has dismissed the healthy services of addIndexedFleet.
+func checkFewScreens(t *testing.T, engine *Engine) {
+	t.Helper()
+	if count := testutil.ToFloat64(engine.examinedServices.WithLabelValues("screen")); count > 1 {
+		t.Errorf("service_count=%g were screened on the timeline of the request, expected at most 1", count)
+	}
+}
+
 func TestTheSymptomIndexFindsAnOnsetInTheHourOfAnOldBaseline(t *testing.T) {
 	t.Parallel()
 	hourStart := float64(model.FloorTime(telemetryEnd-30*day, hour)-telemetryEnd) / 1e9
@@ -97,6 +114,7 @@ func TestRequestsShareTheSymptomIndexWithoutChangingResults(t *testing.T) {
 			testutil.ToFloat64(engine.examinedServices.WithLabelValues("screen"))
 	}
 	analyzeWith(t, engine, Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(weekAgo, weekAgo+600)})
+	checkFewScreens(t, engine)
 	for _, service := range []string{"", "gateway"} {
 		request := Request{Service: service, Current: newTestWindow(-430, 0), Baseline: newTestWindow(weekAgo+70, weekAgo+500)}
 		previousCount := countExamined()

@@ -23,7 +23,13 @@ type transitTask struct {
 // calls, so at a low rate the delay of one callee is within the noise of the others. It reads nothing if the scope has
 // more spans than a few samples, or the rollups already show a clear delay.
 func (a *queueStage) measureTransitTimes(ctx context.Context) error {
-	names := slices.DeleteFunc(a.scope.ListServices(), func(name string) bool { return a.scope.SumRates(model.Traces, name) == 0 })
+	var names []string
+	for service := range a.scope.IterateFindings() {
+		if service.Rates[model.Traces] > 0 && len(names) <= smallScopeSize {
+			names = append(names, service.Service)
+		}
+	}
+	slices.Sort(names)
 	timeline := a.scope.Timeline
 	if a.scope.SumRates(model.Traces, names...)*timeline.GetDuration(timeline.GetCurrent()).Seconds() > 4*traceSampleSize ||
 		len(names) < 2 || len(names) > smallScopeSize ||

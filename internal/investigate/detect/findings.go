@@ -115,6 +115,16 @@ func (f *Findings) HasBaseline(signal model.Signal) bool {
 	})
 }
 
+// CanLackSignal reports whether spans are missing, or a signal has records in only one window.
+func (f *Findings) CanLackSignal() bool {
+	for signal, count := range f.CurrentRecords {
+		if count > 0 != (f.BaselineRecords[signal] > 0) {
+			return true
+		}
+	}
+	return !f.MissingSpans.IsEmpty()
+}
+
 // AdoptOnsets dates the changes of f that adjacent, the findings of a timeline without a gap, sees start at the same
 // time.
 func (f *Findings) AdoptOnsets(

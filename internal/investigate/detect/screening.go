@@ -50,6 +50,7 @@ func (f *Findings) FindSuspectEnd(timeline *changepoint.Timeline) (endNanos int6
 	for index := range f.Symptoms {
 		switch symptom := &f.Symptoms[index]; {
 		case symptom.CanBeTimeOfDay(timeline):
+		case symptom.IsSilence() && symptom.Evidence < ClearEvidence-maxMissingEvidence: // Rarely used services pause.
 		case symptom.IsOngoing:
 			return math.MaxInt64
 		default:

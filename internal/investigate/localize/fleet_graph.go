@@ -3,7 +3,6 @@ package localize
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -52,7 +51,7 @@ func (s *Scope) SetFleet(services []*detect.Findings) {
 			*bucket = int32(len(index.entries))
 		}
 	}
-	s.fleet, s.fleetNames = services, slices.Sorted(maps.Keys(index.services))
+	s.fleet = services
 	s.Services, s.Graph.ListImpliedEdges = maps.Clone(index.services), index.listEdges
 }
 

@@ -31,9 +31,7 @@ type Scope struct {
 	// Changes are those of all services of the tenant before the incidents.
 	Changes []changes.Change
 
-	// fleet and fleetNames are those of SetFleet. They save thousands of lookups in Services.
-	fleet      []*detect.Findings
-	fleetNames []string // Sorted.
+	fleet []*detect.Findings // The argument of SetFleet, which is faster to visit than Services.
 }
 
 // SumRates returns the records per second of services.
@@ -59,9 +57,6 @@ func (s *Scope) SumCurrentSpanRates(services []string) (rate float64) {
 
 // ListServices returns the sorted keys of Services.
 func (s *Scope) ListServices() []string {
-	if len(s.fleet) == len(s.Services) {
-		return slices.Clone(s.fleetNames)
-	}
 	return slices.Sorted(maps.Keys(s.Services))
 }
 

@@ -13,28 +13,29 @@ import (
 // describeDetectionLimits returns a space and the sentences with the smallest changes that would have been detected:
 // in the investigated service, or else the median one, and in the least sensitive one.
 func describeDetectionLimits(scope *localize.Scope) (text string) {
-	names := slices.DeleteFunc(scope.ListServices(), func(name string) bool {
-		return formatLimits(scope.Services[name].MinDetectable) == ""
-	})
-	if len(names) == 0 {
+	var services []*detect.Findings
+	for service := range scope.IterateFindings() {
+		if limits := service.MinDetectable; limits.FailureShare > 0 && limits.FailureShare < 1 || limits.LatencyRatio > 0 {
+			services = append(services, service)
+		}
+	}
+	if len(services) == 0 {
 		return " The smallest detectable change is unknown."
 	}
-	slices.SortStableFunc(names, func(left, right string) int {
-		first, second := scope.Services[left].MinDetectable, scope.Services[right].MinDetectable
+	slices.SortFunc(services, func(left, right *detect.Findings) int {
+		first, second := left.MinDetectable, right.MinDetectable
 		return cmp.Or(cmp.Compare(cmp.Or(first.FailureShare, 1), cmp.Or(second.FailureShare, 1)),
-			cmp.Compare(first.LatencyRatio, second.LatencyRatio))
+			cmp.Compare(first.LatencyRatio, second.LatencyRatio), strings.Compare(left.Service, right.Service))
 	})
-	typical, worst := names[(len(names)-1)/2], names[len(names)-1]
-	if slices.Contains(names, scope.Root) {
-		typical = scope.Root
+	typical, worst := services[(len(services)-1)/2], services[len(services)-1]
+	if root := scope.Services[scope.Root]; slices.Contains(services, root) {
+		typical = root
 	}
-	text = " The smallest detectable change was " + formatLimits(
-		scope.Services[typical].MinDetectable,
-	) + " in " + typical
+	text = " The smallest detectable change was " + formatLimits(typical.MinDetectable) + " in " + typical.Service
 	if worst != typical {
-		text += ", and " + formatLimits(scope.Services[worst].MinDetectable) + " in " + worst + ", the least sensitive"
+		text += ", and " + formatLimits(worst.MinDetectable) + " in " + worst.Service + ", the least sensitive"
 	}
-	if unknownCount := len(scope.Services) - len(names); unknownCount > 0 {
+	if unknownCount := len(scope.Services) - len(services); unknownCount > 0 {
 		text += fmt.Sprintf(". It is unknown for %d of the services", unknownCount)
 	}
 	return text + "."

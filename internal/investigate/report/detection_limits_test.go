@@ -9,8 +9,8 @@ import (
 
 func TestDescribeDetectionLimits(t *testing.T) {
 	scope := &localize.Scope{Root: "web", Services: map[string]*detect.Findings{
-		"web":     {MinDetectable: detect.DetectionLimits{FailureShare: 0.012, LatencyRatio: 1.4}},
-		"refunds": {MinDetectable: detect.DetectionLimits{LatencyRatio: 3}},
+		"web":     {Service: "web", MinDetectable: detect.DetectionLimits{FailureShare: 0.012, LatencyRatio: 1.4}},
+		"refunds": {Service: "refunds", MinDetectable: detect.DetectionLimits{LatencyRatio: 3}},
 		"cron":    {},
 	}}
 	const expected = " The smallest detectable change was 1.2 points more failures or 1.4 times the latency in web, " +

@@ -30,7 +30,9 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 	}
 	ruledOut = []RuledOut{}
 	var inheritingServices []RuledOut
-	for _, name := range a.Scope.ListServices() {
+	for _, name := range a.Scope.SelectServices(func(service *detect.Findings) bool {
+		return len(service.Rollouts) > 0 || origins[service.Service] != ""
+	}) {
 		service := a.Scope.Services[name]
 		isUndecided := hasOtherSymptom[name] || len(service.Escalations) > 0 || !service.MissingSpans.IsEmpty()
 		reason := "the data that has arrived shows no degradation from it"

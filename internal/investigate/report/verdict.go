@@ -87,7 +87,7 @@ func (a *Analysis) describeCommonSlowdown(diagnoses []*attribution.Diagnosis) st
 // listGaps returns a sentence for each thing that the investigation could not see.
 func (a *Analysis) listGaps(coverageGaps []string) []string {
 	gaps := append([]string{}, slices.Concat(a.Omissions, a.Notes, coverageGaps)...)
-	for _, name := range a.Scope.ListServices() {
+	for _, name := range a.Scope.SelectServices((*detect.Findings).CanLackSignal) {
 		service := a.Scope.Services[name]
 		for _, signal := range model.Signals {
 			hasBaseline, hasCurrent := service.BaselineRecords[signal] > 0, service.CurrentRecords[signal] > 0
@@ -113,7 +113,7 @@ func (a *Analysis) listObservations(undecidedReleases []Event) []Event {
 	for _, symptom := range a.Ended {
 		events = append(events, newEvent(a.Scope, symptom))
 	}
-	for _, name := range a.Scope.ListServices() {
+	for _, name := range a.Scope.ListExamined() {
 		service := a.Scope.Services[name]
 		for _, change := range slices.Concat(service.Observations, service.Mechanisms, service.Symptoms) {
 			if change.Kind == detect.Traffic || change.Kind == detect.Usage || change.IsWarning {
@@ -176,11 +176,11 @@ func (a *Analysis) findInconclusiveReason() string {
 		return fmt.Sprintf("No record of either window has the service name %q.", a.Scope.Root)
 	}
 	isComparable, hasMissingSpans := false, false
-	for name, service := range a.Scope.Services {
+	for service := range a.Scope.IterateFindings() {
 		hasMissingSpans = hasMissingSpans || !service.MissingSpans.IsEmpty()
 		for _, signal := range model.Signals {
 			hasBoth := service.BaselineRecords[signal] > 0 && service.CurrentRecords[signal] > 0
-			isComparable = isComparable || hasBoth && (a.Scope.Root == "" || name == a.Scope.Root)
+			isComparable = isComparable || hasBoth && (a.Scope.Root == "" || service.Service == a.Scope.Root)
 		}
 	}
 	switch {
