@@ -21,8 +21,8 @@ import (
 // signReader reads what has changed in the telemetry of components at one onset.
 type signReader struct {
 	reader
-	senders []sender
-	onset   model.TimeRange
+	senderList
+	onset model.TimeRange
 	// messageWindows starts before the onset, which follows its trigger. metricWindows omits that time.
 	messageWindows, metricWindows callgraph.Windows
 }
@@ -37,7 +37,7 @@ func (r reader) newSignReader(ctx context.Context, scope *localize.Scope, sympto
 }
 
 func (s *signReader) loadSenders(ctx context.Context) (err error) {
-	s.senders, err = s.listSenders(ctx, s.metricWindows.Current.Start)
+	s.senderList, err = s.listSenders(ctx, s.metricWindows.Current.Start)
 	return err
 }
 
@@ -75,7 +75,7 @@ func (s recordSource) listFilters() []query.Filter {
 // findSources returns the records of signal that describe c. In services with too many records to search all
 // attributes, it searches only for the service's name, or for the host of a machine's metrics.
 func (s *signReader) findSources(ctx context.Context, c component.Component, signal model.Signal) (sources []recordSource, _ error) {
-	small, large := divideSenders(slices.DeleteFunc(slices.Clone(s.senders), func(other sender) bool {
+	small, large := divideSenders(slices.DeleteFunc(slices.Clone(s.Senders), func(other sender) bool {
 		return other.isTraced() && (!c.IsMachine || c.IsGroup || signal != model.Metrics)
 	}), signal)
 	name := regexp.QuoteMeta(strings.ToValidUTF8(c.Name, ""))
@@ -112,13 +112,6 @@ func (s *signReader) findSources(ctx context.Context, c component.Component, sig
 
 func selectService(service string) recordSource {
 	return recordSource{[]string{service}, filterIn("service", []string{service})}
-}
-
-func (s *signReader) isService(name string) bool {
-	_, isFound := slices.BinarySearchFunc(s.senders, name, func(other sender, name string) int {
-		return strings.Compare(other.Service, name)
-	})
-	return isFound
 }
 
 // readSigns finds the records of c, and returns what has changed in them.
@@ -190,7 +183,7 @@ func (s *signReader) readMetrics(ctx context.Context, signs *component.Signs) er
 		signs.BusyPod = component.FindBusyPod(series)
 	}
 	isTraced := map[string]bool{}
-	for _, other := range s.senders {
+	for _, other := range s.Senders {
 		isTraced[other.Service] = other.isTraced()
 	}
 	signs.Metrics = signs.SelectChangedSeries(series, isTraced)

@@ -55,7 +55,7 @@ func (a componentStage) addRareMessages(ctx context.Context, incident *explain.I
 		if err := reader.loadSenders(ctx); err != nil {
 			return err
 		}
-		services = a.listAgents(reader.senders, true)
+		services = a.listAgents(reader.Senders, true)
 	}
 	messages, err := reader.readServiceMessages(ctx, services)
 	messages = component.SelectMessages(slices.DeleteFunc(messages, func(m component.Message) bool {
@@ -167,7 +167,7 @@ func (a componentStage) findNetworkService(
 	if reader == nil || err != nil {
 		return nil, err
 	}
-	names := a.listAgents(reader.senders, isOfAllCalls)
+	names := a.listAgents(reader.Senders, isOfAllCalls)
 	signs := make([]*component.Signs, len(names))
 	err = admission.ForEach(ctx, len(signs), readConcurrency, func(ctx context.Context, index int) (err error) {
 		signs[index], err = reader.readSigns(ctx, component.Component{Name: names[index]})

@@ -57,8 +57,8 @@ func (a *screenStage) listHiddenCallees(
 		return nil, err
 	}
 	mention, err := signs.findBlamedCallee(ctx, service, a.scope.Graph.ListUpstream(service))
-	if err == nil && includesUncalled && len(signs.senders) <= 2*smallScopeSize {
-		callees, err = a.listUncalledServices(ctx, signs.senders, symptom)
+	if err == nil && includesUncalled && signs.OtherNames == nil && len(signs.Senders) <= 2*smallScopeSize {
+		callees, err = a.listUncalledServices(ctx, signs.Senders, symptom)
 	}
 	if mention != nil && signs.isService(mention.Callee) {
 		a.scope.Graph.AddCall(service, mention.Callee)

@@ -47,10 +47,8 @@ var tenantCallersRead = ownedRead[callersTask, []string]{"investigate.tenant_cal
 
 func (r reader) findTenantCallers(ctx context.Context, task callersTask) (cbor.RawMessage, error) {
 	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch(task)}, func(ctx context.Context) (any, error) {
-		services, err := callerStep.runOnOwners(ctx, r, servicesTask{Layout: cellLayout{Grids: summary.Grids{task.Grid}}})
-		return selectBusiest(slices.DeleteFunc(services, func(service *detect.Findings) bool {
-			return !slices.ContainsFunc(service.Peers, func(peer summary.Peer) bool { return isPeerOf(peer, task.Callee) })
-		})), err
+		callers, err := r.listCallers(ctx, task.Grid, func(peer summary.Peer) bool { return isPeerOf(peer, task.Callee) })
+		return selectBusiest(callers), err
 	})
 }
 
@@ -150,7 +148,7 @@ func (t *flowTracer) findInflow(ctx context.Context, callee string) (_ *detect.F
 		return inflow, usualRate, nil
 	}
 	end := model.FloorTime(t.scope.Timeline.GetTimes(t.symptom.Cells).End-1, minute)
-	others, err := tenantCallersRead.runOnOwner(ctx, t.reader, callee,
+	others, err := tenantCallersRead.runOnOwner(ctx, t.reader, tenantCallersRead.method, // One node reads the calls of all services.
 		callersTask{callee, summary.NewGrid(model.TimeRange{Start: end - minute, End: end + minute}, minute)})
 	if err := cmp.Or(err, t.readFlows(ctx, others...)); err != nil {
 		return nil, 0, err

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -20,13 +21,26 @@ type sender struct {
 
 func (s sender) isTraced() bool { return s.RecordCounts[model.Traces] > 0 }
 
+// senderList is the services of a tenant.
+type senderList struct {
+	Senders []sender `cbor:"1,keyasint"` // Sorted.
+	// OtherNames has, each between two zero bytes, the traced services of a large tenant that divideSenders never
+	// selects. A coordinator would spend milliseconds on decoding thousands of those.
+	OtherNames []byte `cbor:"2,keyasint,omitempty"`
+}
+
+func (l *senderList) isService(name string) bool {
+	_, isFound := slices.BinarySearchFunc(l.Senders, name, func(other sender, name string) int { return cmp.Compare(other.Service, name) })
+	return isFound || name != "" && bytes.Contains(l.OtherNames, []byte("\x00"+name+"\x00"))
+}
+
 var (
 	senderStep = remoteStep[sender]{"investigate.senders.1", reader.countRecordsBySender}
-	senderRead = ownedRead[summary.Grid, []sender]{"investigate.tenant_senders.1", reader.collectSenders}
+	senderRead = ownedRead[summary.Grid, senderList]{"investigate.tenant_senders.2", reader.collectSenders}
 )
 
-// listSenders returns the sorted services that have records within about 5 minutes of timeNanos.
-func (r reader) listSenders(ctx context.Context, timeNanos int64) ([]sender, error) {
+// listSenders returns the services that have records within about 5 minutes of timeNanos.
+func (r reader) listSenders(ctx context.Context, timeNanos int64) (senderList, error) {
 	grid := summary.NewGrid(model.TimeRange{Start: timeNanos - 2*minute, End: timeNanos + 3*minute}, 5*minute)
 	return senderRead.runOnOwner(ctx, r, r.snapshot.Tenant, grid)
 }
@@ -35,7 +49,16 @@ func (r reader) collectSenders(ctx context.Context, grid summary.Grid) (cbor.Raw
 	return r.getEncodedResult(ctx, readKey{request: r.hashWithEpoch("senders", grid)}, func(ctx context.Context) (any, error) {
 		senders, err := senderStep.runOnOwners(ctx, r, servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}})
 		slices.SortFunc(senders, func(left, right sender) int { return cmp.Compare(left.Service, right.Service) })
-		return senders, err
+		var list senderList
+		searchable, _ := divideSenders(senders, model.Metrics)
+		for _, s := range senders {
+			if _, isSearchable := slices.BinarySearch(searchable, s.Service); isSearchable || !s.isTraced() || len(senders) <= 2*smallScopeSize {
+				list.Senders = append(list.Senders, s)
+			} else {
+				list.OtherNames = append(append(append(list.OtherNames, 0), s.Service...), 0)
+			}
+		}
+		return list, err
 	})
 }
 

@@ -96,13 +96,16 @@ func (t faultTerms) findValue(change *changes.Change) string {
 	return append(t.values.FindMentions(text+" "+change.ID), "")[0]
 }
 
+// changeWords lets all investigations of an incident divide the text of a change once.
+var changeWords = block.NewParseCache(4<<20, func(text []byte) []string { return semconv.ListDistinctiveWords(string(text)) })
+
 // findWord returns the longest of t.words in the records of change, or "".
 func (t faultTerms) findWord(change *changes.Change) (longest string) {
 	if len(t.words) == 0 {
 		return ""
 	}
 	ownWords := semconv.ListDistinctiveWords(strings.Join(change.Services, " "))
-	for _, word := range semconv.ListDistinctiveWords(change.GetText()) {
+	for _, word := range changeWords.Get([]byte(change.GetText())) {
 		if t.words[word] && len(word) > len(longest) && !slices.Contains(ownWords, word) {
 			longest = word
 		}
