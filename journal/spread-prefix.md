@@ -60,6 +60,10 @@ batch. One with a lease pays a lookup per batch, and needs its home shard too.
 Batches of 0.4.0 have no lease. Those with records up to 61 minutes after `finalize-upgrade` are therefore looked up where that release put them.
 `admin recover` can lose a lease, and moves the same bound.
 
+One source with ten concurrent requests of 8,192 lines, on three nodes with `GOMAXPROCS=1`, stored 1.34, 1.24 and 1.39 million lines a second, against 1.69, 1.55 and 1.55 on 0.4.0 in
+alternating runs of 15 s. None was refused. The likely cause is the lookup, which waits at least 5 ms for the confirmation of a leadership. In a rolling upgrade from 0.4.0, every earlier
+batch was a duplicate after each node, after `finalize-upgrade`, and after adding shards.
+
 A first design refused every batch in flight when a lease committed. Claiming before reading the lease makes that unnecessary.
 
 ## Open
