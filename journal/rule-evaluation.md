@@ -23,7 +23,7 @@ while it lags. The price: a pod that is removed without a fact holds an alert fo
 second host kept an aggregate true for a little longer, and it then resolved while the first was cut off.
 
 Results without an origin still reached the rollups. There, their delay made every investigation of a healthy fleet `inconclusive`: "unknown_service
-has stopped sending telemetry" (6 of 6, against 0 of 6 without rules). They are now only counted, under a key that count queries alone decode.
+has stopped sending telemetry" (6 of 6, against 0 of 6 without rules). They are now only counted, under a key that count queries alone decode. Then 10 of 10 were `no_anomaly`, also after the rules were deleted.
 
 A wrong first guess: dependencies by metric name alone. With one group for each service, all 400 record the same names, so each waited for all
 others on one node. A selector now excludes the producers whose inputs require another value of one of its labels.
@@ -43,7 +43,7 @@ busy AMD EPYC. Each figure is one run's mean of 3 minutes, less the cores withou
 |---|---|
 | First | 2.9, 3.2. A selector of one job listed and translated every host of each part. |
 | Only the selected services' runs | 4.6. The scopes still aliased all resources, so the cache held more than it counted, and the collector took 59%. |
-| With a copy of the scopes | 1.1 |
+| With a copy of the scopes | 1.1, 1.3 |
 
 A rule reads about 1,600 samples, so the arithmetic alone would need under 0.01 cores. Of the last profile, decoding the series index of each part for each
 selector is still 22%, and the goroutines of the groups are 10%.
