@@ -349,3 +349,17 @@ func TestRefusalOfRowsOfOneNanosecondDoesNotDependOnTheLayout(t *testing.T) {
 		}
 	}
 }
+
+// A table must drop the groups beyond its page long before they fill the memory of a request.
+func TestSmallPageOfLargeKeysNeedsLittleMemory(t *testing.T) {
+	var blocks []*block.Block
+	for number := range 600 {
+		row := blocktest.Row{"time": 1, "attr.id": fmt.Sprint(number, strings.Repeat("x", 2000))}
+		blocks = append(blocks, blocktest.Build("tenant", model.Logs, row))
+	}
+	request := countRequest
+	request.GroupBy, request.Limit = []string{"attr.id"}, 1
+	if _, err := newMemoryEngine(blocks).Execute(startLimitedRead(t, 2<<20), memorySnapshot, request); err != nil {
+		t.Error(err)
+	}
+}

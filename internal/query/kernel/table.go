@@ -155,9 +155,9 @@ func (t *Table) selectGroups(page *Page, limit int) *Selection[uint32] {
 
 // discardLaterGroups keeps the size of the table proportional to that of its page.
 func (t *Table) discardLaterGroups() {
-	const minDiscardedCount = 1024
+	const minDiscardedCount, minDiscardedBytes = 1024, 256 << 10
 	excessCount := t.groups.keys.Len() - 3*(t.page.Limit+1)
-	if t.page.Limit == 0 || excessCount < 0 || excessCount < minDiscardedCount && t.GetSizeBytes() < maxBatchBytes {
+	if t.page.Limit == 0 || excessCount < 0 || excessCount < minDiscardedCount && t.GetSizeBytes() < minDiscardedBytes {
 		return
 	}
 	first := t.selectGroups(&t.page, t.page.Limit+1)
