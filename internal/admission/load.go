@@ -16,6 +16,8 @@ const (
 	// MinHighLoad is the Load.GetTotal of a node with little spare capacity. Replication, merges and the network take the
 	// rest of its processors.
 	MinHighLoad = 0.35
+	// MinSaturatedLoad is the Load.Write from which a node is about to refuse batches.
+	MinSaturatedLoad = 0.7
 	// A node is overloaded once its Load.Write reaches both minOverload and overloadRatio times the median.
 	minOverload, overloadRatio = 0.45, 1.6
 	// A node has a backlog while minBacklogCount investigations wait for a slot, averaged over backlogAveragingTime.

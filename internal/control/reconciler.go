@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
@@ -106,7 +107,7 @@ func (r *reconciler) reconcileShard(
 		isCatchingUp := slices.Contains(r.client.GetObservations().CatchingUp, successor)
 		// After a restart of all nodes, the first ones have won most elections, and no leader has decoded its log.
 		canWait := isCandidate(self) && slices.Contains(shard.DesiredNodes, self) && time.Since(r.startedAt) > maxTransferDelay
-		if !transfer.isCheap(shard, status.AppliedIndex, isCatchingUp) && canWait {
+		if !transfer.isCheap(shard, status.AppliedIndex, isCatchingUp) && canWait && !r.isSaturated() {
 			delay = maxTransferDelay
 		}
 		if time.Since(transfer.since) > delay && slices.Contains(status.CaughtUp, successor) {
@@ -114,6 +115,10 @@ func (r *reconciler) reconcileShard(
 			group.TransferLeadership(successor)
 		}
 	}
+}
+
+func (r *reconciler) isSaturated() bool {
+	return r.client.options.ReportLoad != nil && r.client.options.ReportLoad().Write >= admission.MinSaturatedLoad
 }
 
 // chooseUrgentSuccessor returns desiredLeader if that is caught up, else another candidate that is, or zero.

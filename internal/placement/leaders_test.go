@@ -148,7 +148,7 @@ func TestOnlyALastingSlowdownMovesLeaders(t *testing.T) {
 		speed                      float64
 		windowCount, expectedCount int
 	}{
-		{"equal nodes", 1, 20, 4}, {"a short slowdown", 0.3, 3, 4}, {"its end", 1, 3, 4},
+		{"equal nodes", 1, 20, 4}, {"a short slowdown without saturation", 0.6, 3, 4}, {"its end", 1, 3, 4},
 		{"a fast node", 3, 10, 4}, {"a lasting slowdown", 0.3, 4, 1}, {"a short recovery", 1, 10, 1},
 		{"a lasting recovery", 1, 11, 4},
 	} {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -25,6 +26,9 @@ const (
 	minCoreSpeed      = 0.25
 	// A speed returns to 1 after recoveryWindows in a row in which it was not measured below minRecoveredSpeed.
 	recoveryWindows, minRecoveredSpeed = 20, 0.75
+	// The senders of a saturated bottleneck fall further behind each second. Its speed is divided by weightTolerance after
+	// minSaturationTime, and again after each reliefInterval, which covers a transfer and its effect on the load.
+	minSaturationTime, reliefInterval = 4 * time.Second, 15 * time.Second
 )
 
 // LoadReport is the work of a node since its previous report.
@@ -43,6 +47,9 @@ type LoadMeter struct {
 
 	loadDeviations  map[model.ShardID]deviation
 	speedDeviations map[model.NodeID]deviation
+
+	writeLoads  map[model.NodeID]float64   // Of the last report of each node.
+	reliefTimes map[model.NodeID]time.Time // When the speed of each saturated bottleneck falls next.
 }
 
 type nodeUsage struct {
@@ -55,7 +62,9 @@ type nodeUsage struct {
 func (m *LoadMeter) AddReport(id model.NodeID, report LoadReport) {
 	if m.nodes == nil {
 		m.nodes, m.shardBytes = map[model.NodeID]*nodeUsage{}, map[model.ShardID]int64{}
+		m.writeLoads = map[model.NodeID]float64{}
 	}
+	m.writeLoads[id] = report.WriteLoad
 	if m.nodes[id] == nil {
 		m.nodes[id] = &nodeUsage{}
 	}
@@ -80,6 +89,7 @@ func (m *LoadMeter) UpdateWeights(current catalog.Weights, nodes []*catalog.Node
 			next.CoreCounts[node.ID] = count
 		}
 	}
+	next.CoreSpeeds = m.relieveSaturatedNodes(current.CoreSpeeds, nodes, now)
 	if m.windowStart.IsZero() {
 		m.windowStart = now
 	}
@@ -89,12 +99,39 @@ func (m *LoadMeter) UpdateWeights(current catalog.Weights, nodes []*catalog.Node
 	maps.DeleteFunc(m.nodes, func(id model.NodeID, _ *nodeUsage) bool { return next.CoreCounts[id] == 0 })
 	shardLoads := m.measureShards(shardCount, now.Sub(m.windowStart))
 	next.ShardLoads, m.loadDeviations = adoptLastingChanges(current.ShardLoads, shardLoads, m.loadDeviations)
-	next.CoreSpeeds, m.speedDeviations = adoptLastingChanges(current.CoreSpeeds, m.measureSpeeds(), m.speedDeviations)
+	next.CoreSpeeds, m.speedDeviations = adoptLastingChanges(next.CoreSpeeds, m.measureSpeeds(), m.speedDeviations)
 	maps.DeleteFunc(next.CoreSpeeds, func(id model.NodeID, _ float64) bool {
 		return next.CoreCounts[id] == 0 || m.nodes[id] != nil && m.nodes[id].recoveredWindowCount >= recoveryWindows
 	})
 	m.windowStart = now
 	return next
+}
+
+// relieveSaturatedNodes returns a copy of speeds, with lower ones for the nodes whose relief is due.
+func (m *LoadMeter) relieveSaturatedNodes(
+	speeds map[model.NodeID]float64, nodes []*catalog.Node, now time.Time,
+) map[model.NodeID]float64 {
+	loads, nextSpeeds, reliefTimes := map[model.NodeID]float64{}, map[model.NodeID]float64{}, map[model.NodeID]time.Time{}
+	maps.Copy(nextSpeeds, speeds)
+	for _, node := range nodes {
+		if load := m.writeLoads[node.ID]; node.Up && node.Roles&catalog.RoleHot != 0 && load > 0 {
+			loads[node.ID] = load
+		}
+	}
+	for id, loadRatio := range divideByMedian(maps.Clone(loads)) {
+		if loads[id] < admission.MinSaturatedLoad || loadRatio < weightTolerance {
+			continue
+		}
+		if reliefTimes[id] = cmp.Or(m.reliefTimes[id], now.Add(minSaturationTime)); now.Before(reliefTimes[id]) {
+			continue
+		}
+		nextSpeeds[id], reliefTimes[id] = max(cmp.Or(speeds[id], 1)/weightTolerance, minCoreSpeed), now.Add(reliefInterval)
+		if usage := m.nodes[id]; usage != nil {
+			usage.recoveredWindowCount = 0
+		}
+	}
+	m.writeLoads, m.reliefTimes = loads, reliefTimes
+	return nextSpeeds
 }
 
 // measureShards ends the window of the shards, and returns their loads.
