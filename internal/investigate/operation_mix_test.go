@@ -103,6 +103,23 @@ func TestAnalyzeDistinguishesANewMixOfRoutesFromHarmInMetrics(t *testing.T) {
 	}
 }
 
+func TestAnalyzeDoesNotCompareRequestsWithABaselineOfProbes(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for route, meanSeconds := range map[string]float64{"/pay": 0.2, "/healthz": 0.001} {
+		for count, seconds := 1.0, -1791.0; seconds < 0; seconds += 10 {
+			count += selectValue(route == "/healthz" || seconds > -400, 2.0, 0)
+			for suffix, value := range map[string]float64{"_count": count, "_sum": count * meanSeconds} {
+				data.addRow(model.Metrics, testInstance{service: "payments"}, seconds, blocktest.Row{
+					"name": "http_server_requests_seconds" + suffix, "attr.uri": route, "value": value,
+					"kind": block.Sum, "temporality": block.Cumulative, "monotonic": true,
+				})
+			}
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
 func TestAnalyzeReportsNoLossAtTheEndOfRejectedRequests(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()

@@ -50,16 +50,18 @@ func (a *verificationStage) weighRouteMix(ctx context.Context, symptom *detect.S
 
 func getRouteLabels(row query.Row) []any { return row.Group[len(row.Group)-len(routeFields):] }
 
+func isProbeRow(row query.Row) bool {
+	return slices.ContainsFunc(getRouteLabels(row), func(label any) bool {
+		route, _ := label.(string)
+		return semconv.IsProbe(route)
+	})
+}
+
 // computeProbeShare returns the share of the fall of a rate that is one of probes.
 func computeProbeShare(queries [2]report.MetricQuery, rows [][]query.Row) float64 {
 	var rates, probeRates [len(queries)]float64
 	for window := range queries {
-		probeRows := slices.DeleteFunc(slices.Clone(rows[window]), func(row query.Row) bool {
-			return !slices.ContainsFunc(getRouteLabels(row), func(label any) bool {
-				route, _ := label.(string)
-				return semconv.IsProbe(route)
-			})
-		})
+		probeRows := slices.DeleteFunc(slices.Clone(rows[window]), func(row query.Row) bool { return !isProbeRow(row) })
 		if rates[window], _ = queries[window].ComputeLevel(rows[window]); len(probeRows) > 0 {
 			probeRates[window], _ = queries[window].ComputeLevel(probeRows)
 		}
@@ -80,13 +82,15 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 	}
 	usualMean, usualCount := queries[0].ComputeLevel(rows[0])
 	currentMean, currentCount := queries[1].ComputeLevel(rows[1])
+	// Probes do not show how long other requests take.
+	requestMean, requestCount := queries[0].ComputeLevel(slices.DeleteFunc(slices.Clone(rows[0]), isProbeRow))
 	var expectedMean float64
 	for _, route := range slices.Sorted(maps.Keys(rowsByRoute[1])) {
 		currentRouteMean, count := queries[1].ComputeLevel(rowsByRoute[1][route])
 		routeMean, baselineCount := queries[0].ComputeLevel(rowsByRoute[0][route])
 		if baselineCount == 0 {
-			routeMean = usualMean
-			if len(rowsByRoute[1]) > len(rowsByRoute[0]) && detect.IsNewOperation(count/currentCount, usualCount) {
+			routeMean = requestMean
+			if requestCount == 0 || len(rowsByRoute[1]) > len(rowsByRoute[0]) && detect.IsNewOperation(count/currentCount, usualCount) {
 				routeMean = currentRouteMean
 			}
 		} else if currentRouteMean > routeMean*(maxRouteRatio+float64(minZ*math.Sqrt(1/count+1/baselineCount))) {
