@@ -45,8 +45,6 @@ var indexExamination = examination{"index", reader.examineForIndex}
 
 func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
 	timeline := task.Layout.buildTimeline()
-	openTimeline := *timeline
-	openTimeline.IsOpen = true
 	entries, err := mapRollups(ctx, r, task, detailTables, func(rollups *summary.Summary) findingsEntry {
 		findings := r.screenService(timeline, task, rollups)
 		entry := &indexEntry{
@@ -70,10 +68,8 @@ func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findi
 		if score := findings.ComputeScore(timeline, detect.ClearEvidence); score > 1 && entry.suspectEnd == math.MaxInt64 {
 			entry.isClear, findings.MinScore = true, score
 		}
-		if !timeline.IsOpen && entry.suspectEnd < math.MaxInt64 { // Degradation can start in the hours of the baseline.
-			if r.screenService(&openTimeline, task, rollups).HasOnsetInBaseline(timeline) {
-				entry.suspectEnd = math.MaxInt64
-			}
+		if !timeline.IsOpen && entry.suspectEnd < math.MaxInt64 && r.hasDegradedBaseline(timeline, task, *rollups) {
+			entry.suspectEnd = math.MaxInt64
 		}
 		findings.Score, findings.Symptoms = 0, nil
 		return findingsEntry{rollups.Service, findings.Encode(), entry}

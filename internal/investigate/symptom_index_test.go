@@ -86,19 +86,23 @@ func checkFewScreens(t *testing.T, engine *Engine) {
 	}
 }
 
-func TestTheSymptomIndexFindsAnOnsetInTheHourOfAnOldBaseline(t *testing.T) {
-	t.Parallel()
+func TestTheSymptomIndexUsesABaselineInADegradedHour(t *testing.T) {
 	hourStart := float64(model.FloorTime(telemetryEnd-30*day, hour)-telemetryEnd) / 1e9
-	data := newTelemetry()
-	data.addHealthyServices(indexedServiceCount, -120)
-	for _, times := range [...][2]float64{{hourStart, hourStart + 3600}, {-1200, 0}} {
-		for seconds := range data.generateTimes(times[0], times[1], 2) {
-			hop := data.drawHop("payments", 2, 0)
-			hop.ownMillis = selectValue(seconds > hourStart+300, 90.0, 20)
-			data.addRequest(seconds, hop)
-		}
+	for name, offset := range map[string]float64{"start": 0, "middle": 1500, "end": 3300} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data, start := newTelemetry(), hourStart+offset
+			data.addHealthyServices(indexedServiceCount, -120)
+			for _, times := range [...][2]float64{{hourStart, hourStart + 3600}, {-1200, 0}} {
+				for seconds := range data.generateTimes(times[0], times[1], 2) {
+					hop := data.drawHop("payments", 2, 0)
+					hop.ownMillis = selectValue(seconds > start && seconds < start+300, 20, 90.0)
+					data.addRequest(seconds, hop)
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(start, start+300)}), paymentsCause)
+		})
 	}
-	checkCauses(t, data.analyze(t, Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(hourStart, hourStart+300)}), paymentsCause)
 }
 
 func TestRequestsShareTheSymptomIndexWithoutChangingResults(t *testing.T) {

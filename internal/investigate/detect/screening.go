@@ -2,7 +2,6 @@ package detect
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -58,14 +57,6 @@ func (f *Findings) FindSuspectEnd(timeline *changepoint.Timeline) (endNanos int6
 		}
 	}
 	return endNanos
-}
-
-// HasOnsetInBaseline reports whether a symptom that is going on starts before the current window of timeline. It ignores
-// throughput, because a baseline can have cells without data.
-func (f *Findings) HasOnsetInBaseline(timeline *changepoint.Timeline) bool {
-	return slices.ContainsFunc(f.Symptoms, func(symptom Symptom) bool {
-		return symptom.Cells.First < timeline.CurrentStart && symptom.IsSignificant() && symptom.IsOngoing && symptom.Kind != Throughput
-	})
 }
 
 // CanBeTimeOfDay reports whether s is lost throughput for which timeline shows no recent onset.
