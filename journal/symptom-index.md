@@ -1,0 +1,52 @@
+# A symptom index dismisses healthy services before a request examines them
+
+## The problem
+
+With 4,000 services, a round of 200 investigations with their own windows cost 107 CPU-s at c81d467a. Each of its 40 fleet-wide requests ran
+about 120 tests on every service, on cells that differed from those of the other requests only at the edges of the windows. A p99 of 0.3 s allows about 2.5 CPU-s.
+
+## The design
+
+- **One cache of findings.** Every step of detection is a pure function of one service's cells. Its key has the timeline, the step's inputs and a
+  `rollup.Version`: the oldest epoch that has the same rows in those cells. Nothing is invalidated, and an old pin finds its own entries or computes them.
+- **The index is that cache on shared timelines.** The first is that of a fleet-wide request without windows, for each end. The second compares
+  the last 16, 32 or more minutes with the hours of the request's baseline, and moves every 2 minutes. Both run the unchanged detectors.
+- **It only dismisses.** A service with any symptom from an evidence of 3, or with other signals or peers than before, is screened on the request's own
+  timeline, in the same call to its owner. So the reported symptoms still compare the windows of the request.
+- **Owners compute ahead,** once a second, at the lowest priority and for at most half of a core. They take an entry once its cells have not changed for a second,
+  so late logs delay the work instead of repeating it. Tenants with up to about 64 active services get none.
+
+## What each step gained
+
+`bench investigations --seed 7 --window 10m --baseline-ages 504h --services 4000 --gateways 4`, on five nodes of 3 GiB that shared 8 vCPUs with other work.
+The same binary varied by a factor of 1.5 with that load, so the counts are the better measure. All rows but the first replay the requests on the kept cluster, without ingest.
+
+| Step | Screens in a round | Details | CPU-s of `own` |
+|---|---|---|---|
+| c81d467a | about 390,000 | not counted | 107, whole |
+| The index, with any symptom as a suspect | 111,000 | 8,400 | 69 to 85, whole |
+| A change that ends before the window is no suspect | 9,500 | 6,500 | 61 to 64, whole |
+| Small scopes use the index; shared lookbacks and callers | 6,300 | 3,200 | 6.6 and 7.5, without explanations |
+| Clear symptoms skip the second screen | 5,600 | 3,200 | within the noise |
+
+The background work took 0.11 cores for 4,000 services, with logs 40 s late, in one profile of 10 s. That tenant had 16 minutes of history. Days of it add about 100 cells
+to each entry, which was not measured.
+
+**Roofline.** Lookups alone would move 15 MB a round, or 0.002 CPU-s. Of the remaining 6.6, 2.4 are details of the roughly 70 degraded services on each request's own timeline, 1 is screens,
+and 1.3 the coordinators, which still receive and decode about 250 bytes for every healthy service. The rest is the idle nodes and garbage collection.
+
+## What failed
+
+- **Rounded windows reach where the request did not.** Three times, that made most of the fleet a suspect: the time before a tenant's first record was a silence; so were the
+  empty cells in the hour of a baseline; and a baseline inside the second window left that without one, which only a run at the full load showed. Each costs time, and no answer.
+- **The hour of a baseline can contain the onset.** A user who names the 5 minutes before a release of last month got `no_anomaly`. The second timeline is now also
+  searched for an onset inside its baseline. A different, earlier incident of the same series in that hour can still hide degradation that is over 38 hours old.
+- **Rounding a baseline inward** has no such risk, but gives an estimated five timelines for each age of baseline instead of one, at 1 CPU-s each. It was not built.
+- **Caching healthy services on the coordinators** was not built either: each of 24 gets under two fleet-wide requests a round, so it would rarely hit.
+  Omitting them needs a `Scope` that can lack services.
+- **Using indexed symptoms as the findings** would remove most of the details. A result would then compare the time before the onset, not the baseline that the user named.
+- The index's reads displaced the decoded cells of degraded services from their cache. Reads that happen once now bypass it.
+
+## Accuracy
+
+ACCURACY
