@@ -100,7 +100,8 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Rollups as a materialized view with owners](rollups.md)
 - [Rollups through restarts, backfills and the loss of a machine](rollup-recovery.md)
 - [Raw reads that follow the incidents](shared-raw-reads.md) ([partly superseded](investigation-cost.md))
-- [The CPU cost of unshared investigations](investigation-cost.md)
+- [The CPU cost of unshared investigations](investigation-cost.md) ([partly superseded](symptom-index.md))
+- [The symptom index](symptom-index.md)
 - [The investigation method](investigation-method.md) ([superseded](symptom-first.md))
 - [False causes in large fleets and short windows](false-causes.md) ([superseded](symptom-first.md))
 - [Accuracy on an independent generator](holdout-accuracy.md) ([superseded](symptom-first.md))

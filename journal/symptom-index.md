@@ -40,7 +40,7 @@ and 1.3 the coordinators, which still receive and decode about 250 bytes for eve
 - **Rounded windows reach where the request did not.** Three times, that made most of the fleet a suspect: the time before a tenant's first record was a silence; so were the
   empty cells in the hour of a baseline; and a baseline inside the second window left that without one, which only a run at the full load showed. Each costs time, and no answer.
 - **The hour of a baseline can contain the onset.** A user who names the 5 minutes before a release of last month got `no_anomaly`. The second timeline is now also
-  searched for an onset inside its baseline. A different, earlier incident of the same series in that hour can still hide degradation that is over 38 hours old.
+  searched for an onset inside its baseline, forward and backward in time. Healthy minutes in the middle of a degraded hour are still missed, which c81d467a did not: a known issue.
 - **Rounding a baseline inward** has no such risk, but gives an estimated five timelines for each age of baseline instead of one, at 1 CPU-s each. It was not built.
 - **Caching healthy services on the coordinators** was not built either: each of 24 gets under two fleet-wide requests a round, so it would rarely hit.
   Omitting them needs a `Scope` that can lack services.
@@ -49,4 +49,13 @@ and 1.3 the coordinators, which still receive and decode about 250 bytes for eve
 
 ## Accuracy
 
-ACCURACY
+| `bench/accuracy` | Measure | c81d467a | With the index |
+|---|---|---|---|
+| `-suite families -seeds 1` | top-1 of 43 | 37 | 37, the same cases |
+| The same with `-added-services 300` | | 35 | 35, the same cases |
+| `-suite null -seeds 1` | false cause of 44 | 0 | 0 |
+| `-suite large -seeds 20` | false cause of 40 | 6 | 6 |
+
+The index does not change the false causes of large healthy fleets, which have 10 to 30 minutes of history. All six were in fleets of 4,000 services, and five in latency metrics.
+Three compared requests with a baseline of only health checks. Keeping those out of a route's usual latency removed all three, but two of the fleets then had another: **5 of 40** remain, on the seeds that
+informed that change. The target is 2%.

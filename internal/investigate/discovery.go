@@ -97,8 +97,9 @@ func (a *screenStage) discoverTracedCalls(ctx context.Context) error {
 	if len(tracedServices) == 0 || len(names)+len(producers) == 0 && hasNamedCalls {
 		return nil
 	}
-	isSmall, err := a.isSmallTenant(ctx)
-	if err == nil && isSmall && !hasNamedCalls && !a.isFleetWide &&
+	var err error
+	isSmall := a.isSmallTenant()
+	if isSmall && !hasNamedCalls && !a.isFleetWide &&
 		!hasDefiniteSymptom(a.scope.Services[a.scope.Root]) {
 		hasNamedCalls, err = a.hasNamedCallsInTenant(ctx) // If so, the healthy root is a leaf.
 	}

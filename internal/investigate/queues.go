@@ -53,13 +53,10 @@ func (a *queueStage) measureQueueDelays(ctx context.Context) error {
 			fmt.Sprintf("Queue delay was measured for %d of %d consumers.", maxConsumerCount, len(names)))
 		names = names[:maxConsumerCount]
 	}
-	isSmall, err := a.isSmallTenant(ctx)
-	if err != nil {
-		return err
-	}
+	isSmall := a.isSmallTenant()
 	windows, deliveries := a.selectQueueWindows(isSmall), make([]queueResult, len(names))
 	earliestDeliveries := make([]queueResult, len(names)) // For a backlog that fills windows.Baseline too.
-	err = admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) (err error) {
+	err := admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) (err error) {
 		deliveries[index], err = a.readDeliveries(ctx, names[index], windows, isSmall)
 		if err != nil || !a.scope.Timeline.IsOpen || !localize.CanHaveBacklog(deliveries[index].Deliveries[0]) {
 			return err
@@ -124,10 +121,7 @@ func (a *contrastStage) contrastDeliveries(ctx context.Context, symptom *detect.
 	if len(rollouts) == 0 {
 		return contrast, nil
 	}
-	isSmall, err := a.isSmallTenant(ctx)
-	if err != nil {
-		return contrast, err
-	}
+	isSmall := a.isSmallTenant()
 	rollout := slices.MaxFunc(rollouts, func(left, right detect.Rollout) int {
 		return cmp.Compare(left.Times.Start, right.Times.Start)
 	})

@@ -159,8 +159,8 @@ func (r reader) hasNewBacklog(ctx context.Context, symptom *detect.Symptom, time
 // readEarlierDeliveries returns some messages of consumer during times, and in each hour before.
 func (a *queueStage) readEarlierDeliveries(
 	ctx context.Context, consumer string, times model.TimeRange,
-) (deliveries []localize.Delivery, _ error) {
-	isSmall, err := a.isSmallTenant(ctx)
+) (deliveries []localize.Delivery, err error) {
+	isSmall := a.isSmallTenant()
 	edges := [...]int64{
 		times.End - recurrenceLookbackNanos, times.End - 2*hour, times.End - hour, max(times.Start, times.End-hour), times.End,
 	}

@@ -71,8 +71,9 @@ func (a *screenStage) listTraceServices(ctx context.Context, incident *explain.I
 	services = services[:min(len(services), maxServiceCount)]
 	// The scope lacks the callers of its root, and the graph the calls without a peer. One trace shows both, but its
 	// search reads the spans of all services.
-	isSmall, err := a.isSmallTenant(ctx)
-	if err == nil && example.GetTraceID() != "" && (isSmall || len(callers) == 0 && example.GetProducer().SpanID != 0) {
+	var err error
+	isSmall := a.isSmallTenant()
+	if example.GetTraceID() != "" && (isSmall || len(callers) == 0 && example.GetProducer().SpanID != 0) {
 		marginNanos := 2 * second
 		if isSmall {
 			marginNanos = minute

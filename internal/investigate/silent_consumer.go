@@ -47,10 +47,7 @@ func (a *coverageStage) hasUnprocessedMessages(ctx context.Context, silence *det
 	}
 	windows.Baseline.Start = max(windows.Baseline.Start, windows.Baseline.End-defaultCurrentNanos)
 	windows.Current.Start = max(windows.Current.Start, windows.Current.End-minute)
-	isSmall, err := a.isSmallTenant(ctx)
-	if err != nil {
-		return false, err
-	}
+	isSmall := a.isSmallTenant()
 	result, err := a.readDeliveries(ctx, silence.Service, windows, isSmall)
 	if err != nil || localize.CanHaveBacklog(result.Deliveries[0]) { // Messages usually wait for a scheduled consumer.
 		return false, err

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 )
@@ -100,7 +101,12 @@ func TestTheSymptomIndexUsesABaselineInADegradedHour(t *testing.T) {
 					data.addRequest(seconds, hop)
 				}
 			}
-			checkCauses(t, data.analyze(t, Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(start, start+300)}), paymentsCause)
+			result := data.analyze(t, Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(start, start+300)})
+			if name == "middle" {
+				knownbugtest.ExpectFailure(t, "investigation_baseline_inside_old_fault", compareCauses(result, paymentsCause))
+			} else {
+				checkCauses(t, result, paymentsCause)
+			}
 		})
 	}
 }

@@ -25,11 +25,11 @@ type tenantSizeKey struct {
 }
 
 // isSmallTenant estimates whether the tenant has at most about smallScopeSize services.
-func (a *scopeReader) isSmallTenant(context.Context) (bool, error) { //nolint:unparam // Its callers read more.
+func (a *scopeReader) isSmallTenant() bool {
 	if a.isFleetWide || len(a.scope.Services) > 2*smallScopeSize {
-		return len(a.scope.Services) <= smallScopeSize, nil
+		return len(a.scope.Services) <= smallScopeSize
 	}
-	return a.tenantSize <= 2*smallScopeSize, nil
+	return a.tenantSize <= 2*smallScopeSize
 }
 
 // estimateTenantSize sets a.tenantSize from a few partitions, in the last minute of the current window.

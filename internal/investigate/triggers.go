@@ -26,12 +26,9 @@ type changeStage struct{ *screenStage }
 func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Incident) error {
 	const maxDatedCount = 8
 	incidents = incidents[:min(len(incidents), maxDatedCount)]
-	lookups, err := a.planLookups(ctx, incidents)
-	if err != nil {
-		return err
-	}
+	lookups := a.planLookups(incidents)
 	lists := make([]changeList, len(lookups))
-	err = admission.ForEach(ctx, len(lookups), readConcurrency, func(ctx context.Context, index int) (err error) {
+	err := admission.ForEach(ctx, len(lookups), readConcurrency, func(ctx context.Context, index int) (err error) {
 		lists[index], err = a.readChanges(ctx, lookups[index])
 		return err
 	})
@@ -92,7 +89,7 @@ func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup,
 
 // planLookups returns a lookup for each of incidents, which depends only on that incident. Without a definite one, it
 // returns a cheaper lookup of the current window, for the observations.
-func (a *changeStage) planLookups(ctx context.Context, incidents []*explain.Incident) (lookups []changes.Lookup, _ error) {
+func (a *changeStage) planLookups(incidents []*explain.Incident) (lookups []changes.Lookup) {
 	for _, incident := range incidents {
 		if incident.IsProvisional() && len(incident.Contrast.Separators) == 0 &&
 			incident.Contrast.GetEvidence() < changepoint.MinEvidence {
@@ -101,15 +98,14 @@ func (a *changeStage) planLookups(ctx context.Context, incidents []*explain.Inci
 		lookups = append(lookups, incident.PlanChangeLookup(a.scope))
 	}
 	if len(lookups) > 0 {
-		return lookups, nil
+		return lookups
 	}
 	end := summary.AlignTimes(a.windows.current, summary.FiveMinuteNanos).End
 	lookup := changes.Lookup{Times: model.TimeRange{Start: end - int64(explain.MaxTriggerDelay), End: end}}
-	isSmall, err := a.isSmallTenant(ctx)
-	if !isSmall {
+	if !a.isSmallTenant() {
 		lookup.Extent = changes.OnlyRecorded
 	}
-	return []changes.Lookup{lookup}, err
+	return []changes.Lookup{lookup}
 }
 
 // findExactOnset dates incident from the times of its first bad records, or returns an empty range.
