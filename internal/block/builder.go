@@ -106,6 +106,10 @@ func (b *Builder) AppendRange(source *Block, firstRow, endRow int) {
 	defer b.mutex.Unlock()
 	for index := range source.Columns {
 		column := &source.Columns[index]
+		// Most sparse columns of a flushed block belong to its other services.
+		if rows := column.Rows; len(rows) > 0 && (int(rows[0]) >= endRow || int(rows[len(rows)-1]) < firstRow) {
+			continue
+		}
 		first, _ := column.FindValueIndex(firstRow)
 		end, _ := column.FindValueIndex(endRow)
 		b.appendColumn(column, first, end, firstRow)
