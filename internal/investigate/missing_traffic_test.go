@@ -87,7 +87,7 @@ func TestResultBoundsTheTrafficOfAnUnaccountedInstance(t *testing.T) {
 				len(result.Services) != 1 || !slices.Equal(result.Services[0].Unaccounted, []string{"tax-0"}) {
 				t.Fatalf("result=%+v, expected %+v and the instance tax-0", result, testCase)
 			}
-			if gaps := strings.Join(result.Gaps, " "); !strings.Contains(gaps, "tax-0 of tax can have stopped or be late") {
+			if gaps := strings.Join(result.Gaps, " "); !strings.Contains(gaps, "tax-0 of tax can have ended or be late") {
 				t.Errorf("gaps=%q, expected both explanations of the silence", gaps)
 			}
 			firstSentence, _, _ := strings.Cut(result.Summary, ". ")

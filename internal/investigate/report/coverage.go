@@ -313,7 +313,7 @@ func selectServiceVerdict(result *Result, service *serviceCoverage, hasOtherDoub
 // describeStops does not assert a stop, because the first deliveries of a late instance equal the backlog of a stopped one.
 func (s *serviceCoverage) describeStops(bound coverage.TrafficBound) string {
 	names := slices.Grow(slices.Clone(s.Unaccounted), s.UnaccountedCount)[:s.UnaccountedCount] // Only the first are printed.
-	text := fmt.Sprintf("%s of %s can have stopped or be late: records after %s have not arrived, and no fact accounts for that.",
+	text := fmt.Sprintf("%s of %s can have ended or be late: records after %s have not arrived, and no fact accounts for that.",
 		formatList(names), s.Service, formatClock(s.lastStopTime))
 	if bound.EarlierShare == 0 {
 		return text
