@@ -69,5 +69,3 @@ A first design refused every batch in flight when a lease committed. Claiming be
 ## Open
 
 A source with sequence numbers or watermarks stays in one shard. Striping it needs the check for gaps, and the reported sequence, across shards.
-
-The origins that a source's spread batches left in other shards are forgotten once idle, and its services then state forgotten origins although they run.

@@ -83,7 +83,7 @@ func TestSpillMarksAnAnonymousStreamUnlessItIsClosed(t *testing.T) {
 	table := &Table{Streams: map[model.StreamKey]*Stream{testStream: stream}}
 	spills := []Spill{{BeforeTime: 1, BeforeTick: 1, IsPerSignal: true}}
 	for _, stream.IsClosed = range []bool{false, true} {
-		if transfers := table.markForgottenOrigins(spills, 1, 1); (len(transfers) == 0) != stream.IsClosed {
+		if transfers := table.markForgottenOrigins(spills, nil, 1, 1); (len(transfers) == 0) != stream.IsClosed {
 			t.Errorf("is_closed=%t gives transfers=%+v", stream.IsClosed, transfers)
 		}
 	}

@@ -18,8 +18,10 @@ const (
 )
 
 // markForgottenOrigins returns a progress.ForgottenInstance for each service and signal of which spills remove an open
-// origin or an awaited stream.
-func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick progress.Tick) (transfers []Transfer) {
+// origin without a newer copy in movedOrigins, or an awaited stream.
+func (t *Table) markForgottenOrigins(
+	spills []Spill, movedOrigins originTimes, currentTime int64, tick progress.Tick,
+) (transfers []Transfer) {
 	newestTimes := map[builderKey]map[string]int64{}
 	addService := func(stream model.StreamKey, service string, newestTime int64) {
 		key := builderKey{stream.Tenant, stream.Signal}
@@ -30,29 +32,20 @@ func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick pro
 			newestTimes[key][service] = max(previous, min(newestTime, currentTime))
 		}
 	}
-	addOrigins := func(stream model.StreamKey, origins *RunList) {
-		for run := range origins.merge().RunsAfter(0) {
-			for origin := range run.Origins() {
-				isRenewed := string(origin.Instance) == progress.ForgottenInstance &&
-					currentTime-origin.NewestTime < int64(maxForgottenAge)
-				isOpen := !origin.IsClosed && !origin.HasTargetEnded()
-				if (isRenewed || isOpen) && selectsOrigin(spills, stream.Tenant, &origin) {
-					addService(stream, string(origin.Service), origin.NewestTime)
-				}
-			}
+	t.visitSpilledOrigins(spills, func(stream model.StreamKey, origin *progress.Origin) {
+		isRenewed := string(origin.Instance) == progress.ForgottenInstance &&
+			currentTime-origin.NewestTime < int64(maxForgottenAge)
+		if isRenewed || isOpenOrigin(origin) && movedOrigins[hashOrigin(stream, origin)] <= origin.NewestTime {
+			addService(stream, string(origin.Service), origin.NewestTime)
 		}
-	}
+	})
 	for key, stream := range t.Streams {
-		addOrigins(key, stream.Origins)
 		if !stream.IsAnonymous || !stream.IsDeclared || stream.IsClosed || !selectsStream(spills, stream, false) {
 			continue
 		}
 		for _, service := range stream.Services {
 			addService(key, service.Name, stream.Watermark)
 		}
-	}
-	for key, origins := range t.Transferred {
-		addOrigins(key, origins)
 	}
 	for _, stream := range t.listSpilledAwaitedStreams(spills) {
 		for _, service := range stream.Services {
@@ -72,6 +65,32 @@ func (t *Table) markForgottenOrigins(spills []Spill, currentTime int64, tick pro
 		transfers = append(transfers, Transfer{key.tenant, key.signal, builder.Finish()})
 	}
 	return transfers
+}
+
+func isOpenOrigin(origin *progress.Origin) bool { return !origin.IsClosed && !origin.HasTargetEnded() }
+
+// visitSpilledOrigins calls visit for each origin that spills remove, once for each list that has it. visit must not
+// retain the origin.
+func (t *Table) visitSpilledOrigins(spills []Spill, visit func(model.StreamKey, *progress.Origin)) {
+	var origin progress.Origin
+	t.visitRunLists(func(stream model.StreamKey, origins *RunList) {
+		for run := range origins.merge().RunsAfter(0) {
+			for origin = range run.Origins() {
+				if selectsOrigin(spills, stream.Tenant, &origin) {
+					visit(stream, &origin)
+				}
+			}
+		}
+	})
+}
+
+func (t *Table) visitRunLists(visit func(model.StreamKey, *RunList)) {
+	for key, stream := range t.Streams {
+		visit(key, stream.Origins)
+	}
+	for key, origins := range t.Transferred {
+		visit(key, origins)
+	}
 }
 
 // listSpilledAwaitedStreams returns the streams that spills remove although windows wait for them.

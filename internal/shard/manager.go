@@ -108,6 +108,7 @@ func NewManager(options Options) *Manager {
 	rpc.Register(options.Transport, syncCatalogMethod, m.handleSyncCatalog)
 	rpc.Register(options.Transport, commandMethod, m.handleCommand)
 	rpc.Register(options.Transport, lookupMethod, m.handleLookup)
+	rpc.Register(options.Transport, newerOriginsMethod, m.handleNewerOrigins)
 	return m
 }
 

@@ -169,11 +169,21 @@ func (r *replica) spill(ctx context.Context) error {
 	if command == nil {
 		return nil
 	}
+	if len(command.Transfers) > 0 && options.Catalog.State().GetClusterVersion() >= model.Version050 {
+		movedOrigins, err := r.manager.findMovedOrigins(ctx, table, command.Spills)
+		isNearLimit := func(spill Spill) bool { return currentTime-spill.BeforeTime <= int64(shortIdleTime) }
+		if err != nil && !slices.ContainsFunc(command.Spills, isNearLimit) {
+			return err // A wrong marker would last for maxForgottenAge, and the next spill follows after spillInterval.
+		}
+		if len(movedOrigins) > 0 {
+			command.Transfers = table.markForgottenOrigins(command.Spills, movedOrigins, currentTime, tick)
+		}
+	}
 	_, err := r.commitCommand(ctx, command)
 	return err
 }
 
-// planSpill returns nil if base has nothing to remove.
+// planSpill returns nil if base has nothing to remove. Its markers assume that no origin has moved.
 func planSpill(
 	base *Table, currentTime int64, tick progress.Tick, maxEntryCount int, tenantsOverLimit ...string,
 ) *Command {
@@ -208,6 +218,6 @@ func planSpill(
 	if _, count := countRemaining(); count == totalCount {
 		return nil
 	}
-	command.Transfers = base.markForgottenOrigins(command.Spills, currentTime, tick)
+	command.Transfers = base.markForgottenOrigins(command.Spills, nil, currentTime, tick)
 	return command
 }

@@ -1,14 +1,11 @@
 package shard
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -107,23 +104,4 @@ func TestMergedSpreadLeasesCoverEverySource(t *testing.T) {
 	if len(leases) > maxSpreadLeaseCount || !leases.coversBatch(1, 10) || leases.coversBatch(1, 11) {
 		t.Errorf("lease_count=%d all_sources=%d, expected at most %d and 10", len(leases), leases[allSources], maxSpreadLeaseCount)
 	}
-}
-
-func TestOriginThatIsNoLongerSpreadIsNotForgotten(t *testing.T) {
-	table, tick := NewTable(), progress.ToTick(2*longIdleTime)
-	buildOrigins := func(age time.Duration) *RunList {
-		builder, recordTime := progress.NewBuilder(), testStartTime-int64(age)
-		builder.Add(&progress.Origin{
-			Service: []byte("checkout"), Instance: []byte("host"),
-			Progress: progress.New(recordTime, recordTime, tick-progress.ToTick(age)),
-		})
-		return newRunList(1, builder.Finish())
-	}
-	table.Transferred[model.StreamKey{Tenant: testTenant, Signal: model.Logs}] = buildOrigins(longIdleTime + time.Hour)
-	table.Streams[testStream] = &Stream{Key: testStream, ReceiveTime: testStartTime, Delivery: tick, Origins: buildOrigins(0)}
-	var violation error
-	if command := planSpill(table, testStartTime, tick, 1000); len(command.Transfers) > 0 {
-		violation = errors.New("the spill marks the service of a current origin as having forgotten ones")
-	}
-	knownbugtest.ExpectFailure(t, "formerly_spread_origin_counts_as_forgotten", violation)
 }

@@ -303,6 +303,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A 403 for a missing marker stopped cold writes with an unclear error](missing-marker-gets-403.md)
 - [A mistyped data directory discarded intact parts](mistyped-data-directory-discards-intact-parts.md)
 - [A node that missed the move of the cold tier wrote to the old location](moved-bucket-with-forgotten-node.md)
+- [Origins that had moved were reported as forgotten](moved-origins-are-reported-as-forgotten.md)
 - [A new data directory was not durable](new-data-directory-not-durable.md)
 - [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A new or steadily late instance got its caller blamed](new-instance-is-not-lagging.md)
