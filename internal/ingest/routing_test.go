@@ -169,6 +169,14 @@ func TestRetryIsLookedUpWhereRelease030StoredIt(t *testing.T) {
 	request := Request{Source: "gateway", BatchID: "id", Body: payload}
 	original := findRouteOfRelease030(t, upgradedService, request, payload)
 	retry := findFinalRoute(t, upgradedService, request, payload)
+	spreadBatch, err := shard.DecodeBatch(&original.Metadata, shard.Payload{Body: payload}, payload)
+	if err != nil {
+		t.Fatal(err)
+	}
+	upgradedService.setRoutes(spreadBatch, original, payload)
+	if route := spreadBatch.HomeRoute; route == nil || *route != retry.getRoute() {
+		t.Errorf("a spread batch has home_route=%v, expected %v", route, retry.getRoute())
+	}
 	if route := upgradedService.findFormerRoute(retry, payload, 1); route == nil || route.Shard != original.Shard {
 		t.Errorf("former_route=%v, expected shard=%d", route, original.Shard)
 	}

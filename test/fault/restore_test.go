@@ -117,6 +117,8 @@ func TestRestoreOfFlushesThatAwaitTheirMerge(t *testing.T) {
 	c.replaceAllNodes(shardCount-1, 0)
 	c.backUpUnderLoad()
 	c.replaceAllNodes(shardCount, 0)
+	c.backUpUnderLoad()
+	requireSpreadSource(t, c.ListURLs(), spreadSource)
 }
 
 func TestRestoreAfterALossDuringAnOutageOfTheBucket(t *testing.T) {

@@ -103,6 +103,7 @@ func TestShardOutageCompletesNoWindowEarly(t *testing.T) {
 		time.Sleep(stocksenders.ReorderBound + 20*time.Second)
 	}}, c.nodes)
 	c.checkHistory()
+	requireSpreadSource(t, c.listURLs(), stockTenant)
 	counts := c.stockReport.Counts
 	if counts[stocksenders.BeyondBoundCount] > 0 || counts[stocksenders.CompleteCountPrefix+"origins"] == 0 {
 		t.Errorf("counts=%v, expected complete windows, none of which gained a record", counts)

@@ -40,7 +40,10 @@ func TestEarlierGzipBatchesDoNotChangeTheDerivedSource(t *testing.T) {
 func TestBodyOfSeveralFramesHasTheShardOfItsPayload(t *testing.T) {
 	t.Parallel()
 	cluster, _ := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, "")
-	for number := range 4 {
+	for number := range 8 {
+		if number == 4 {
+			obtainSpreadLease(t, cluster.Nodes[0], "a")
+		}
 		request := formatLogs(fmt.Sprint(number, strings.Repeat("x", 20_000)), "a", "b")
 		payload, err := otlp.ConvertJSON(model.Logs, []byte(request))
 		if err != nil {
@@ -54,6 +57,7 @@ func TestBodyOfSeveralFramesHasTheShardOfItsPayload(t *testing.T) {
 			_ = writer.Close()
 		}
 		node := cluster.Nodes[number%len(cluster.Nodes)]
+		sendLogs(t, node, strings.Replace(request, "xx", "yy", 1), "X-Source-Id", "gateway") // It gives node the hint of a lease.
 		sendLogs(t, node, request, "X-Source-Id", "gateway")
 		for encoding, body := range map[string]string{"gzip": gzipBody.String(), "zstd": zstdBody.String()} {
 			status := sendLogs(t, node, body,
