@@ -24,7 +24,7 @@ func (a *verificationStage) verifyBusiestInstances(ctx context.Context) error {
 		symptoms[index].IsProvisional = !isConfirmed
 		return err
 	})
-	for _, service := range a.scope.Services {
+	for service := range a.scope.IterateNotable() {
 		verifiedSymptoms := slices.DeleteFunc(slices.Clone(service.Symptoms), func(symptom detect.Symptom) bool {
 			return !symptom.IsOfBusiestInstance || symptom.IsProvisional
 		})

@@ -23,7 +23,7 @@ const maxPooledPeers, maxPooledCallers = 8, 64
 // have more failed calls, or one in a scope that can lack the others. Each of them alone can have too few.
 func (a *dependencyStage) examineDependencies(ctx context.Context) error {
 	suspectCounts := map[string]int{}
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		for _, peer := range service.SuspectPeers {
 			if a.scope.SumRates(model.Traces, a.scope.ResolvePeerName(service.Service, peer)) == 0 {
 				suspectCounts[peer]++
@@ -46,7 +46,7 @@ func (a *dependencyStage) examineDependencies(ctx context.Context) error {
 	})
 	for _, symptom := range symptoms {
 		if symptom != nil {
-			caller := a.scope.Services[symptom.Service]
+			caller := a.scope.EditFindings(symptom.Service)
 			caller.Symptoms = append(slices.DeleteFunc(caller.Symptoms, func(other detect.Symptom) bool {
 				return other.HasSameSeries(symptom)
 			}), *symptom)

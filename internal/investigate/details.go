@@ -18,7 +18,7 @@ func (a *detectionStage) selectDetailedServices() []string {
 	isRequested := func(name string) bool { return name == a.scope.Root || slices.Contains(a.namedServices, name) }
 	if len(a.scope.Services) <= smallScopeSize {
 		return slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-			service := a.scope.Services[name]
+			service := a.scope.EditFindings(name)
 			service.HasDetails = service.IsUneventful && !isRequested(name)
 			return service.HasDetails
 		})
@@ -59,7 +59,7 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 	if len(a.scope.Services) > maxDetailedServices {
 		task.MinEvidence = detect.ClearEvidence // The symptoms are the same, and scopes of any size share them.
 	}
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		service.Symptoms = nil
 	}
 	lookbackNanos := 2 * (a.windows.current.End - baselineEnd)
@@ -78,7 +78,7 @@ func (a *detectionStage) examineServices(ctx context.Context, task servicesTask,
 	}
 	services, err := a.readDetails(ctx, task)
 	for _, service := range services {
-		*a.scope.Services[service.Service] = *service
+		*a.scope.EditFindings(service.Service) = *service
 	}
 	return err
 }

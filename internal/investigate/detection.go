@@ -54,7 +54,7 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 // weighRawRecords weighs the symptoms against the harmless hypotheses that the rollups cannot tell.
 func (a *verificationStage) weighRawRecords(ctx context.Context) error {
 	symptoms := a.scope.ListSymptoms()
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		for index := range service.Escalations {
 			if escalation := &service.Escalations[index]; escalation.HasSamplingChange {
 				symptoms = append(symptoms, escalation)

@@ -82,7 +82,7 @@ func (a *screenStage) discoverCalls(ctx context.Context) error {
 // discoverTracedCalls fetches some traces of the services whose callees are unknown, and adds the services that they reach.
 // Such a fetch searches the spans of all services, so in a large tenant it covers only seconds.
 func (a *screenStage) discoverTracedCalls(ctx context.Context) error {
-	tracedServices := a.scope.SelectServices(func(service *detect.Findings) bool {
+	tracedServices := a.scope.SelectNotable(func(service *detect.Findings) bool {
 		return service.Rates[model.Traces] > 0 && (!a.isFleetWide || len(service.Symptoms) > 0)
 	})
 	var names, producers []string

@@ -22,7 +22,7 @@ func (a *screenStage) discoverHiddenCalls(ctx context.Context) error {
 	const maxServiceCount = 4
 	symptoms, timeline := a.scope.ListSymptoms(), a.scope.Timeline
 	hasMoved := func(service *detect.Findings) bool { return !a.isFleetWide && service.Score >= detect.MinSuspectScore }
-	for _, name := range a.scope.SelectServices(hasMoved) {
+	for _, name := range a.scope.SelectNotable(hasMoved) {
 		symptoms = append(symptoms, &detect.Symptom{Service: name, Shift: changepoint.Shift{
 			Cells: timeline.GetCurrent(), BaselineCells: changepoint.Interval{End: timeline.CurrentStart},
 		}})

@@ -25,11 +25,11 @@ func (a *coverageStage) addComparisonOmissions() {
 	if hasCurrentSpans && !hasBaselineSpans {
 		a.omissions = append(a.omissions, "The requests cannot be compared, because the baseline has no traces.")
 	}
-	if names := a.scope.SelectServices(func(service *detect.Findings) bool { return service.IsFolded }); len(names) > 0 {
+	if names := a.scope.SelectNotable(func(service *detect.Findings) bool { return service.IsFolded }); len(names) > 0 {
 		a.notes = append(a.notes, fmt.Sprintf("The operations, error templates or hosts of %s exceed the series "+
 			"limit, so only the clearest changes among them were examined.", names[0]))
 	}
-	names := a.scope.SelectServices(func(service *detect.Findings) bool { return len(service.OverflowMetrics) > 0 })
+	names := a.scope.SelectNotable(func(service *detect.Findings) bool { return len(service.OverflowMetrics) > 0 })
 	if len(names) > 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf(
 			"Metrics of %d services exceed the series limit and were examined without their labels, such as %s of %s.",
@@ -56,7 +56,7 @@ func (a *coverageStage) removeSymptomsOfEmptyWindow() {
 			a.unexplained = append(a.unexplained, new(*symptom))
 		}
 	}
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, isUnsupported)
 		service.Escalations = slices.DeleteFunc(service.Escalations, isUnsupported)
 	}

@@ -96,7 +96,7 @@ func (a *namedStage) examineNamedFilter(ctx context.Context) error {
 		symptom.Service, symptom.Signal, symptom.Filter = name, signal, filter
 		if symptom.Name = formatNamedSymptom(a.request.Symptom); symptom.IsSignificant() {
 			symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
-			a.scope.Services[name].Symptoms = append(a.scope.Services[name].Symptoms, symptom)
+			a.scope.AddSymptom(symptom)
 		} else if allShares.Sum(changepoint.Interval{End: timeline.CurrentStart}).Weight == 0 &&
 			allShares.Sum(timeline.GetCurrent()).Sum > 0 {
 			a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s has no baseline in %s.", symptom.Name, name))

@@ -47,14 +47,14 @@ func (a *onsetStage) dateOnsets(ctx context.Context) error {
 	}, (*detect.Findings).AdoptOnsets)
 }
 
-// readLookback examines each service for which getTables returns any on an open timeline of cells, and passes its
+// readLookback examines each notable service for which getTables returns any on an open timeline of cells, and passes its
 // present and new findings to adopt.
 func (a *onsetStage) readLookback(
 	ctx context.Context, cells precision, getTables func(*detect.Findings) summary.Tables,
 	adopt func(*detect.Findings, *changepoint.Timeline, *detect.Findings, *changepoint.Timeline),
 ) error {
 	task := servicesTask{Layout: a.layOutLookback(cells), Omitted: map[string]summary.Tables{}}
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		if tables := getTables(service); tables != 0 {
 			task.Services, task.Omitted[service.Service] = append(task.Services, service.Service), optionalTables&^tables
 		}
@@ -83,7 +83,7 @@ func (a *onsetStage) layOutLookback(cells precision) cellLayout {
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.
 func (a *onsetStage) removeUndatedSymptoms() {
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.NeedsOnset && !symptom.HasOnset && symptom.BeforeOnset.IsEmpty() ||
 				symptom.IsPartialLoss() && slices.Contains(a.possiblyStalledServices, service.Service)

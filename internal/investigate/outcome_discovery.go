@@ -75,7 +75,7 @@ func (a *outcomeStage) discoverOutcomes(ctx context.Context) error {
 		return err
 	})
 	for _, symptom := range slices.Concat(symptoms...) {
-		a.scope.Services[symptom.Service].Symptoms = append(a.scope.Services[symptom.Service].Symptoms, symptom)
+		a.scope.AddSymptom(symptom)
 	}
 	return err
 }

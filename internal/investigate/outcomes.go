@@ -47,7 +47,7 @@ func (a *outcomeStage) examineOutcomes(ctx context.Context) error {
 			symptom.IsDiluted = symptom.IsDiluted || mixShare > 0 && symptom.Effect < 1
 		}
 	}
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, func(symptom detect.Symptom) bool {
 			return symptom.IsDiluted && symptom.Segments == nil
 		})

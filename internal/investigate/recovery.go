@@ -79,7 +79,7 @@ func (a *recoveryStage) separateEndedSymptoms() (endedSymptoms []*detect.Symptom
 			endedSymptoms = append(endedSymptoms, new(*symptom))
 		}
 	}
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		hasEnded := func(symptom detect.Symptom) bool { return !symptom.IsOngoing }
 		service.Symptoms = slices.DeleteFunc(service.Symptoms, hasEnded)
 		service.Escalations = slices.DeleteFunc(service.Escalations, hasEnded)

@@ -155,7 +155,7 @@ func (a *screenStage) widenScope(ctx context.Context) error {
 	if err := a.screenFleet(ctx); err != nil {
 		return err
 	}
-	maps.DeleteFunc(a.scope.Services, func(name string, service *detect.Findings) bool {
+	a.scope.RemoveServices(func(name string, service *detect.Findings) bool {
 		return knownFindings[name] == nil && service.Rates[model.Traces] > 0
 	})
 	if len(a.scope.Services) > len(knownFindings) {

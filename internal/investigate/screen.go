@@ -69,7 +69,7 @@ func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*dete
 // symptom that the finer timeline must include.
 func (a *detectionStage) scoreServices(ctx context.Context) (baselineEnd int64, _ error) {
 	baselineEnd, minEvidence := a.windows.current.End, detect.ComputeMinEvidence(len(a.scope.Services))
-	for service := range a.scope.IterateFindings() {
+	for service := range a.scope.IterateNotable() {
 		service.Score = service.ComputeScore(a.scope.Timeline, minEvidence)
 		for index := range service.Symptoms {
 			symptom := &service.Symptoms[index]
@@ -89,16 +89,10 @@ func (a *detectionStage) scoreServices(ctx context.Context) (baselineEnd int64, 
 // screenLateServices scores the selected services again in the cells that they have delivered, if the late ones are
 // many. The first screen does not have the coverage, and takes late records for lost ones.
 func (a *detectionStage) screenLateServices(ctx context.Context, minEvidence float64) (err error) {
-	var names []string
-	for name, service := range a.scope.Services {
-		if service.Score >= detect.MinSuspectScore {
-			names = append(names, name)
-		}
-	}
+	names := a.scope.SelectNotable(func(service *detect.Findings) bool { return service.Score >= detect.MinSuspectScore })
 	if len(names) <= smallScopeSize {
 		return nil
 	}
-	slices.Sort(names)
 	task := servicesTask{Layout: a.layout}
 	if task.Progress, err = a.loadProgress(ctx, names); err != nil || len(task.Progress) == 0 {
 		return err

@@ -124,8 +124,17 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 	}
 	for index, recentEntries := range lists[0] {
 		wholeEntries := lists[len(lists)-1][index]
+		dismissed = slices.Grow(dismissed, len(recentEntries)*(len(lists[0])-index))
 		for _, recent := range recentEntries {
-			switch whole := findEntry(wholeEntries, recent.service); {
+			var whole *findingsEntry
+			for ; whole == nil && len(wholeEntries) > 0 && wholeEntries[0].service <= recent.service; wholeEntries = wholeEntries[1:] {
+				if wholeEntries[0].service == recent.service {
+					whole = &wholeEntries[0]
+				} else {
+					suspects = append(suspects, wholeEntries[0].service)
+				}
+			}
+			switch {
 			case whole != nil && whole.index.isClear && recent.index.isClear && len(task.Partitions) > 0 &&
 				whole.index.activeTimes.Overlaps(windows.baseline):
 				dismissed = append(dismissed, recent.findings) // Its MinScore selects it for the details.
@@ -138,9 +147,7 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 			}
 		}
 		for _, whole := range wholeEntries {
-			if findEntry(recentEntries, whole.service) == nil {
-				suspects = append(suspects, whole.service)
-			}
+			suspects = append(suspects, whole.service)
 		}
 	}
 	return dismissed, suspects, nil
@@ -150,6 +157,8 @@ func (r reader) dismissServices(ctx context.Context, task servicesTask) (dismiss
 func (e *findingsEntry) mergeFindings(other *indexEntry) []byte {
 	if other == e.index || len(other.suspectPeers) == 0 && (other.isUneventful || !e.index.isUneventful) {
 		return e.findings
+	} else if len(other.suspectPeers) == 0 {
+		return detect.ClearUneventful(e.findings)
 	}
 	var findings detect.Findings
 	_ = findings.UnmarshalBinary(e.findings) // This process has encoded them.

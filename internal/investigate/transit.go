@@ -42,8 +42,7 @@ func (a *queueStage) measureTransitTimes(ctx context.Context) error {
 	task := transitTask{a.selectTraces(names, a.selectQueueWindows(true), traceSampleSize), a.layout}
 	symptoms, err := transitRead.runOnOwner(ctx, a.reader, names[0], task)
 	for _, symptom := range symptoms {
-		caller := a.scope.Services[symptom.Service]
-		caller.Symptoms = append(caller.Symptoms, symptom)
+		a.scope.AddSymptom(symptom)
 	}
 	return err
 }

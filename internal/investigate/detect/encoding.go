@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -31,7 +32,8 @@ func (f *Findings) MarshalBinary() ([]byte, error) { return f.Encode(), nil }
 // thousands of those. Any other fields follow as CBOR.
 func (f *Findings) Encode() []byte {
 	const fixedBytes, peerBytes = 96, 32
-	data := wire.AppendBytes(make([]byte, 0, fixedBytes+len(f.Service)+peerBytes*len(f.Peers)), f.Service)
+	data := make([]byte, 0, fixedBytes+len(f.Service)+peerBytes*len(f.Peers))
+	data = wire.AppendBytes(append(data, wire.EncodeFlags(f.IsUneventful, f.HasCalls, f.IsConsumer)), f.Service)
 	data = binary.AppendUvarint(data, uint64(len(f.Peers)))
 	for _, peer := range f.Peers {
 		flags := uint64(peer.Field) << 1
@@ -44,7 +46,6 @@ func (f *Findings) Encode() []byte {
 		data = wire.AppendUvarints(data, uint64(f.BaselineRecords[signal]), uint64(f.CurrentRecords[signal]))
 	}
 	data = binary.AppendVarint(binary.AppendVarint(data, f.Extent.Start), f.Extent.End-f.Extent.Start)
-	data = append(data, wire.EncodeFlags(f.HasCalls, f.IsConsumer, f.IsUneventful))
 	others := findingsPool.Get().(*Findings)
 	defer findingsPool.Put(others)
 	*others = *f
@@ -60,6 +61,13 @@ func (f *Findings) Encode() []byte {
 	return append(data, wire.Marshal((*keyedFindings)(others))...)
 }
 
+// ClearUneventful returns a copy of data, a result of Encode, in which IsUneventful is false.
+func ClearUneventful(data []byte) []byte {
+	data = slices.Clone(data)
+	data[0] &^= wire.EncodeFlags(true)
+	return data
+}
+
 // UnmarshalBinary reverses MarshalBinary.
 func (f *Findings) UnmarshalBinary(data []byte) error {
 	reader, text := wire.NewReader(data), string(data)
@@ -67,7 +75,9 @@ func (f *Findings) UnmarshalBinary(data []byte) error {
 		length := len(reader.ReadBytes())
 		return text[len(text)-len(reader.Remaining())-length:][:length]
 	}
-	*f = Findings{Service: readString()}
+	*f = Findings{}
+	reader.ReadFlags(&f.IsUneventful, &f.HasCalls, &f.IsConsumer)
+	f.Service = readString()
 	if peerCount := reader.ReadCount(); peerCount > 0 {
 		f.Peers = make([]summary.Peer, peerCount)
 	}
@@ -82,7 +92,6 @@ func (f *Findings) UnmarshalBinary(data []byte) error {
 	}
 	f.Extent.Start = reader.ReadVarint()
 	f.Extent.End = f.Extent.Start + reader.ReadVarint()
-	reader.ReadFlags(&f.HasCalls, &f.IsConsumer, &f.IsUneventful)
 	for _, field := range f.listFloats() {
 		*field = math.Float64frombits(reader.ReadUint64())
 	}

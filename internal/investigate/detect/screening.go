@@ -30,6 +30,11 @@ func (f *Findings) ReduceToScreening() *Findings {
 	return screening
 }
 
+// HasScreeningSigns reports whether a result of ReduceToScreening has any field that a healthy service lacks.
+func (f *Findings) HasScreeningSigns() bool {
+	return f.Score != 0 || f.MinScore != 0 || len(f.Symptoms)+len(f.OverflowMetrics)+len(f.SuspectPeers) > 0
+}
+
 // ComputeScore returns the greatest score of a result of ReduceToScreening, in a scope that needs minEvidence.
 func (f *Findings) ComputeScore(timeline *changepoint.Timeline, minEvidence float64) float64 {
 	score := f.MinScore

@@ -188,10 +188,10 @@ func (p *proposal) estimateDetectionDelay() int64 {
 // measureReleaseRate returns the share of the examined services other than service that were released with rollout.
 func (p *proposal) measureReleaseRate(service string, rollout *detect.Rollout) float64 {
 	var examinedCount, releasedCount float64
-	for name, findings := range p.Services {
+	for findings := range p.IterateNotable() {
 		examinedCount += convertBool(findings.HasDetails)
 		releasedCount += convertBool(
-			name != service && slices.ContainsFunc(findings.Rollouts, func(other detect.Rollout) bool {
+			findings.Service != service && slices.ContainsFunc(findings.Rollouts, func(other detect.Rollout) bool {
 				return other.HasOnset == rollout.HasOnset && (!other.HasOnset || other.Times.Overlaps(rollout.Times))
 			}),
 		)

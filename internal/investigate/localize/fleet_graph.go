@@ -35,7 +35,7 @@ func hashFirstLabel(name string) uint64 {
 	return xxh3.HashString(name[:length])
 }
 
-// SetFleet makes services those of s, with the calls that ConnectPeers would add.
+// SetFleet makes services, which are results of the screen, those of s, with the calls that ConnectPeers would add.
 func (s *Scope) SetFleet(services []*detect.Findings) {
 	const usualPeerCount = 4
 	index := &peerIndex{
@@ -43,8 +43,12 @@ func (s *Scope) SetFleet(services []*detect.Findings) {
 		buckets:  make([]int32, usualPeerCount*len(services)+1),
 		entries:  make([]peerEntry, 0, usualPeerCount*len(services)),
 	}
+	s.notable = map[string]*detect.Findings{}
 	for _, service := range services {
 		index.services[service.Service] = service
+		if service.HasScreeningSigns() {
+			s.notable[service.Service] = service
+		}
 		for position, peer := range service.Peers {
 			bucket := index.getBucket(peer.Name)
 			index.entries = append(index.entries, peerEntry{service, int32(position), *bucket})
@@ -52,7 +56,13 @@ func (s *Scope) SetFleet(services []*detect.Findings) {
 		}
 	}
 	s.fleet = services
-	s.Services, s.Graph.ListImpliedEdges = maps.Clone(index.services), index.listEdges
+	s.Services, s.Graph.ListImpliedEdges = index.services, index.listEdges
+}
+
+// RemoveServices removes the services for which isRemoved is true. Their calls stay in Graph.
+func (s *Scope) RemoveServices(isRemoved func(name string, service *detect.Findings) bool) {
+	s.Services, s.fleet, s.notable = maps.Clone(s.Services), nil, nil // A peerIndex can share the map.
+	maps.DeleteFunc(s.Services, isRemoved)
 }
 
 func (x *peerIndex) getBucket(name string) *int32 {

@@ -123,12 +123,10 @@ func (s *Scope) findDelayShift(
 }
 
 func (s *Scope) addDelaySymptom(service string, shift changepoint.Shift) *detect.Symptom {
-	findings := s.Services[service]
-	findings.Symptoms = append(findings.Symptoms, detect.Symptom{
+	return s.AddSymptom(detect.Symptom{
 		Shift: shift, Service: service, Kind: detect.Lag, Signal: model.Traces, Unit: detect.UnitMillis,
 		Severity: detect.ComputeSeverity(&shift, 1),
 	})
-	return &findings.Symptoms[len(findings.Symptoms)-1]
 }
 
 // ScanDelays returns the rise of the delays of deliveries, by thresholdFactor times the usual margin.

@@ -21,7 +21,7 @@ import (
 type Scope struct {
 	Timeline *changepoint.Timeline
 	Root     string // The service of the request, or empty for the whole tenant.
-	// Services can only lose elements after SetFleet.
+	// After SetFleet, only RemoveServices can change the keys of Services.
 	Services map[string]*detect.Findings
 	Graph    callgraph.Graph
 	// Deliveries has a message of the baseline and one of the anomaly for each symptom of AddQueueDelay.
@@ -31,7 +31,8 @@ type Scope struct {
 	// Changes are those of all services of the tenant before the incidents.
 	Changes []changes.Change
 
-	fleet []*detect.Findings // The argument of SetFleet, which is faster to visit than Services.
+	fleet   []*detect.Findings          // The argument of SetFleet, which is faster to visit than Services.
+	notable map[string]*detect.Findings // A subset of fleet. See notable.go.
 }
 
 // SumRates returns the records per second of services.
@@ -62,15 +63,19 @@ func (s *Scope) ListServices() []string {
 
 // IterateFindings yields the values of Services in no particular order.
 func (s *Scope) IterateFindings() iter.Seq[*detect.Findings] {
-	if len(s.fleet) == len(s.Services) {
+	if s.fleet != nil {
 		return slices.Values(s.fleet)
 	}
 	return maps.Values(s.Services)
 }
 
 // SelectServices returns the sorted names of the services whose findings are selected.
-func (s *Scope) SelectServices(isSelected func(*detect.Findings) bool) (names []string) {
-	for service := range s.IterateFindings() {
+func (s *Scope) SelectServices(isSelected func(*detect.Findings) bool) []string {
+	return selectNames(s.IterateFindings(), isSelected)
+}
+
+func selectNames(services iter.Seq[*detect.Findings], isSelected func(*detect.Findings) bool) (names []string) {
+	for service := range services {
 		if isSelected(service) {
 			names = append(names, service.Service)
 		}
@@ -81,7 +86,7 @@ func (s *Scope) SelectServices(isSelected func(*detect.Findings) bool) (names []
 
 // ListExamined returns the sorted names of the services with details or symptoms. No other has a change of any kind.
 func (s *Scope) ListExamined() []string {
-	return s.SelectServices(func(service *detect.Findings) bool { return service.HasDetails || len(service.Symptoms) > 0 })
+	return s.SelectNotable(func(service *detect.Findings) bool { return service.HasDetails || len(service.Symptoms) > 0 })
 }
 
 // ResolvePeer returns the service that peer stands for, or else its name.
@@ -130,7 +135,7 @@ func (s *Scope) ConnectLogMentions() {
 
 // ListSymptoms returns the symptoms of all services, the most severe first and the provisional ones last.
 func (s *Scope) ListSymptoms() (symptoms []*detect.Symptom) {
-	for service := range s.IterateFindings() {
+	for service := range s.IterateNotable() {
 		for index := range service.Symptoms {
 			symptoms = append(symptoms, &service.Symptoms[index])
 		}
