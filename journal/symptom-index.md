@@ -29,6 +29,11 @@ The same binary varied by a factor of 1.5 with that load, so the counts are the 
 | Small scopes use the index; shared lookbacks and callers | 6,300 | 3,200 | 6.6 and 7.5, without explanations |
 | Clear symptoms skip the second screen | 5,600 | 3,200 | within the noise |
 
+**The target of about 7 CPU-s is missed.** At b5515dd2, under live ingest and with explanations, `first` took 52 CPU-s, `own` 32, 34 and 31, and `default` 24, 14 and 17.
+Reading and examining rollups was still over a third of the profile of `own`. Fleet-wide requests missed weak incidents of this seed as before: 151 to 160 of 200 answers were right, against 148.
+
+At the full load, 27 minutes after an onset, some requests missed a failing dependency, and one said `no_anomaly`. That is not diagnosed, and the index is not ruled out.
+
 The background work took 0.11 cores for 4,000 services, with logs 40 s late, in one profile of 10 s. That tenant had 16 minutes of history. Days of it add about 100 cells
 to each entry, which was not measured.
 
@@ -53,6 +58,7 @@ and 1.3 the coordinators, which still receive and decode about 250 bytes for eve
 |---|---|---|---|
 | `-suite families -seeds 1` | top-1 of 43 | 37 | 37, the same cases |
 | The same with `-added-services 300` | | 35 | 35, the same cases |
+| `-suite triggers,sources -seed 5 -seeds 1 -added-services 300` | top-1 of 46 | 38 | 38, the same cases |
 | `-suite null -seeds 1` | false cause of 44 | 0 | 0 |
 | `-suite large -seeds 20` | false cause of 40 | 6 | 6 |
 
