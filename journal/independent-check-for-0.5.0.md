@@ -105,3 +105,10 @@ On one machine, ae530811 went through a recovery, the loss of all disks and a re
 One guess was wrong: pauses of 10 to 20 s during a zone's partition looked like slow elections. A probe of each node showed that the clients had kept choosing the isolated nodes.
 
 Not run: sustained overload, so backpressure from merges and rollups is unchecked; a CPU quota; wrong clocks on nodes; a real S3 server.
+
+## Third check
+
+### Question
+
+The handover of `admin add-shards`, rule evaluations and incident notes were tested where a killed process keeps its page cache. Do they stay exact when a power loss
+drops unsynced writes in the middle? And with the symptom index and the lookup index, do reads repeat across machines and restarts?
