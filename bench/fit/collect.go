@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,7 +104,8 @@ func labelIncidents(incidents []*explain.Incident, causes []score.Expected) (cho
 					remaining[causeIndex].MatchesMechanism(convertMechanism(hypothesis)),
 				)
 			}
-			choices, remaining = append(choices, mechanism), slices.Delete(remaining, causeIndex, causeIndex+1)
+			choices = append(choices, mechanism, labelTriggers(incident, remaining[causeIndex]))
+			remaining = slices.Delete(remaining, causeIndex, causeIndex+1)
 		}
 	}
 	return choices
@@ -124,6 +126,25 @@ func labelLocations(incident *explain.Incident, causes []score.Expected) choice 
 	}
 	location.addHypothesis(explain.Features{parameters.Unlisted: 1}, len(location.Right) == 0)
 	return location
+}
+
+// labelTriggers omits restarts, releases and messages unless cause states its trigger, or that it has none. Those can
+// be a part of the fault.
+func labelTriggers(incident *explain.Incident, cause score.Expected) choice {
+	trigger, texts := choice{Decision: decisionTrigger}, cause.Triggers
+	isLabelled := cause.HasNoTrigger || len(texts) > 0
+	if !isLabelled {
+		texts = cause.Values
+	}
+	for _, hypothesis := range incident.Triggers {
+		if isLabelled || hypothesis.Kind.IsDeliberate() && !hypothesis.Kind.IsLifecycle() {
+			trigger.addHypothesis(hypothesis.Features, slices.ContainsFunc(texts, func(text string) bool {
+				return strings.Contains(hypothesis.GetText()+" "+hypothesis.ID, text)
+			}))
+		}
+	}
+	trigger.addHypothesis(nil, len(trigger.Right) == 0)
+	return trigger
 }
 
 func hasLocation(incident *explain.Incident, cause score.Expected) bool {

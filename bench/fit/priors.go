@@ -34,6 +34,13 @@ var priors = map[parameters.Feature]prior{
 	parameters.LoadSource:        {3, 0.5},
 	parameters.Distance:          {-3, 0.2},
 
+	// Two of three faults have a trigger, and the time of a rare change just before the onset gives a factor of 100.
+	parameters.Trigger:            {5.3, 1.5},
+	parameters.TriggerCoincidence: {1, 0.3},
+	parameters.TriggerControl:     {4, 1},
+	parameters.TriggerDistance:    {-3, 1},
+	parameters.TriggerIncidental:  {-3.5, 1},
+
 	parameters.Fault:       {0, 0.5},
 	parameters.Evidence:    {1, 0.3},
 	parameters.Size:        {3, 1},

@@ -26,6 +26,7 @@ type choice struct {
 const (
 	decisionLocation  = "location"
 	decisionMechanism = "mechanism"
+	decisionTrigger   = "trigger"
 	decisionFault     = "fault"
 )
 

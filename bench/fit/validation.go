@@ -35,7 +35,7 @@ func writeValidation(output io.Writer, tables map[string][]choice, weights []flo
 		if err != nil {
 			return err
 		}
-		for _, decision := range [...]string{decisionLocation, decisionMechanism, decisionFault} {
+		for _, decision := range [...]string{decisionLocation, decisionMechanism, decisionTrigger, decisionFault} {
 			choices := slices.DeleteFunc(slices.Clone(tables[name]), func(c choice) bool { return c.Decision != decision })
 			if len(choices) > 0 {
 				fmt.Fprintf(output, "| %s | %s | %d | %s | %s | %s |\n", name, decision, len(choices),

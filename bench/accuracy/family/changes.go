@@ -22,6 +22,7 @@ var Changes = []Family{
 	{Name: "change_of_client", Plan: planClientChange, Needs: Traces},
 	{Name: "change_of_replicas", Plan: planReplicaChange},
 	{Name: "change_unrelated", Plan: planUnrelatedChanges},
+	{Name: "change_words_in_request_logs", Plan: planChangeWordsInRequestLogs, Needs: Traces},
 	{Name: "neighbour_release_completed", Plan: planCompletedRelease, Needs: Traces},
 	{Name: "neighbour_release_of_one_caller", Plan: planReleaseOfOneCaller, Needs: Traces},
 	{Name: "neighbour_release_rejected", Plan: planRejectedRelease, Needs: Traces},
@@ -264,4 +265,22 @@ func planProducerRelease(s *Scenario) {
 	producer, consumer := s.DrawEdge(sim.RoleConsumer)
 	version := s.drawNeighbourRelease(producer, s.DrawBool(0.4))
 	s.Inject(consumer, s.GetStep, s.DrawFailures(0.3), func(v *sim.Visit) bool { return v.Caller.Instance.Version == version })
+}
+
+// planChangeWordsInRequestLogs adds, to two unrelated faults, a healthy service with the name of a tool. It logs its
+// requests with their attributes, and with words that can describe a change.
+func planChangeWordsInRequestLogs(s *Scenario) {
+	planTwoFaultsWithOneValue(s)
+	service := s.DrawServer()
+	service.Name = sim.DrawElement(s.Random, "token-vault", "feature-flags", "merchant-config")
+	format := sim.DrawElement(s.Random, "release of hold h%d for %s", "order o%d for %s matched a routing rule", "settings s%d of %s read")
+	share := min(s.DrawLogUniform(0.01, 0.3)/service.GetRate(), 1)
+	s.ChangeVisits(service, 0, func(visit *sim.Visit) {
+		if s.DrawBool(share) {
+			s.AddLog(visit.Instance, visit.Time, Info, fmt.Sprintf(format, 10000+s.IntN(90000), fmt.Sprint(visit.Request.Values)))
+		}
+	})
+	for index := range s.Label.Causes {
+		s.Label.Causes[index].HasNoTrigger = true
+	}
 }

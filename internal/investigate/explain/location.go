@@ -35,6 +35,8 @@ type Incident struct {
 	// Contrast is an input of ChooseMechanisms, which sets Mechanisms, the best first.
 	Contrast   attribution.Contrast
 	Mechanisms []*Mechanism
+	// Triggers are the changes that can have started the best mechanism, which ChooseMechanisms also sets.
+	Triggers []TriggerHypothesis
 	// Recovery, an input of SelectCauses, is 1 if the origin is as healthy as before, and 0 if that is unknown.
 	Recovery float64
 	// FaultFeatures and FaultProbability are set by SelectCauses, unless the incident is a part of an earlier one.

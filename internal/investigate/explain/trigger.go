@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/parameters"
-	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -22,6 +21,12 @@ const MaxTriggerDelay = 30 * time.Minute
 
 // maxTimingRatio is the likelihood ratio of a rare change just before an onset, against chance.
 const maxTimingRatio = 100
+
+// TriggerHypothesis is that a change has started a fault.
+type TriggerHypothesis struct {
+	*attribution.Trigger
+	Features Features
+}
 
 // triggerChoice weighs the changes of the scope as triggers of one diagnosis.
 type triggerChoice struct {
@@ -134,9 +139,7 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 	}
 	best := &i.Mechanisms[0].Diagnosis
 	choice := newProposal(scope, i.Candidate, i.Contrast).newTriggerChoice(best)
-	// Two of three faults have a trigger, so that a change whose time says nothing is twice as likely as none.
-	none := Features{parameters.Change: 1, parameters.Coincidence: portable.Log(0.5 / maxTimingRatio)}
-	triggers, scores := []*attribution.Trigger{{}}, []float64{none.computeScore()}
+	triggers, scores := []*attribution.Trigger{{}}, []float64{0} // The first is that no change is the trigger.
 	for index := range scope.Changes {
 		change := &scope.Changes[index]
 		if best.Kind == attribution.KindRelease {
@@ -156,6 +159,12 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 		if rollout != nil && (change.Kind != semconv.ChangeRelease || !i.canFollowRelease(trigger.Service, rollout)) {
 			continue
 		}
+		features = Features{
+			parameters.Trigger: 1, parameters.TriggerCoincidence: features[parameters.Coincidence],
+			parameters.TriggerControl: features[parameters.Control], parameters.TriggerDistance: features[parameters.Distance],
+			parameters.TriggerIncidental: features[parameters.Incidental],
+		}
+		i.Triggers = append(i.Triggers, TriggerHypothesis{trigger, features})
 		triggers, scores = append(triggers, trigger), append(scores, features.computeScore())
 	}
 	for index, probability := range computeProbabilities(scores...) {

@@ -56,6 +56,8 @@ func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigge
 		return nil, nil
 	case service == "":
 		features[parameters.Distance] = 1
+	case change.Kind == semconv.ChangeMigration && service == c.origin.Service && c.origin.Type == localize.OriginDependency:
+		features[parameters.Distance] /= 2 // A migration changes one of the datastores of its service.
 	case c.isCallerOfFailedCalls(service):
 		features[parameters.Distance] *= convertBool(c.origin.Type != localize.OriginCall) / 2
 	}

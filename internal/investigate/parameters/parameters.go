@@ -70,6 +70,16 @@ const (
 	Incidental Feature = "Incidental"
 )
 
+// The features of a trigger, which competes with the other changes and with the hypothesis that no logged change has
+// started the fault. Trigger is 1. The others measure what Coincidence, Control, Distance and Incidental do.
+const (
+	Trigger            Feature = "Trigger"
+	TriggerCoincidence Feature = "TriggerCoincidence"
+	TriggerControl     Feature = "TriggerControl"
+	TriggerDistance    Feature = "TriggerDistance"
+	TriggerIncidental  Feature = "TriggerIncidental"
+)
+
 // The features of a fault, which competes with the hypothesis that its symptoms are chance or too small.
 const (
 	// Fault is 1.
