@@ -30,9 +30,39 @@ Alternating runs of 0.4.0 and 38101356, which also has the symptom index; p99 in
 | `cardinality-services`, 8 shared cores | 14.6 / 20.2 / 12.9 | 1.9 / 4.7 / 2.1 | 0.145 |
 
 `pod-churn` repeats 200 windows over unchanging data, which favours caches. The gain in `cardinality-services` is that of the index, which alone gave 1.9 s.
-Its remaining cost has not been profiled. Its `admin compact` takes 18 s, against 6.5 s in 0.4.0, which is not diagnosed.
 
 `bench/autoscaling -rate 0.5`, with 4,000 services behind two Collectors, gave `no_anomaly` in 65 of 65 investigations, in a median of 0.10 s.
+
+## The cost of each service in a fleet-wide request
+
+In a profile of `cardinality-services`, the 200 requests took about 2.7 CPU-s, nearly all for the 40 fleet-wide ones. Coverage was under 0.1.
+
+| Change in 0e642cd9 | CPU-s of a round before, and after (one profile each) |
+|---|---|
+| Owners clear `IsUneventful` in the encoded findings, instead of decoding and encoding them, and merge-join the two sorted lists of entries. | `dismissServices`: 0.93, and 0.15 |
+| The stages visit only the services with signs or details (`localize/notable.go`). Dozens of loops each had a cache miss per service. | `detectSymptoms`: 0.57, and 0.16 |
+| The map of services is copied only if some are removed. | `screenFleet` without `runScreen`: 0.18, and 0.08 |
+
+Alternating runs:
+
+| Measure | Before | 0e642cd9 | Ratio of the medians |
+|---|---|---|---|
+| p99 in seconds against 0.4.0, 32 idle cores | 5.65 / 5.63 / 6.35 | 0.16 / 0.23 / 0.16 | **0.028** |
+| p99 in seconds against its parent, 8 shared cores | 0.44 / 0.46 / 0.45 | 0.27 / 0.31 / 0.27 | 0.60 |
+| CPU-s of all nodes in that round, with background work | 3.3 / 3.5 / 3.5 | 2.0 / 2.2 / 2.0 | 0.57 |
+
+So this commit explains only a factor of 1.7 of the step from 0.19 to 0.028. The rest came between 38101356 and its parent, and was not bisected.
+The check sends one fleet-wide request before the round, so the index is warm. Under one snapshot, both commits gave identical results for 40 requests.
+
+A fleet-wide request still takes about 15 CPU-ms to transfer and decode 20,000 findings, where copying their 2 MB would take under 1. The next step is
+to share the decoded findings of healthy services between requests, with a copy in `EditFindings`.
+
+**`admin compact` takes 17 s there, against 3.7 to 5.2 s in 0.4.0.** Goroutine dumps show about 8 s in the flush, the merges and the checkpoint, and 9 s in
+the new upload of rollup files, until the 10 s timeout. That part sleeps: each object is read back before the next is written, and the simulated object store
+delays visibility by up to 5 s. It is unchanged. Why the first part is slower too is not diagnosed.
+
+**The fleet-wide result has one cause where 0.4.0 had two.** One service fails and an unrelated one slows down at the same time, and neither has client spans.
+The slow one is now only an alternative to the other. This precedes 0e642cd9, and the check does not assert on it.
 
 ## Not built
 
