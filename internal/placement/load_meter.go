@@ -29,6 +29,9 @@ const (
 	// The senders of a saturated bottleneck fall further behind each second. Its speed is divided by weightTolerance after
 	// minSaturationTime, and again after each reliefInterval, which covers a transfer and its effect on the load.
 	minSaturationTime, reliefInterval = 4 * time.Second, 15 * time.Second
+	// At most one node in nodesPerSlowNode is relieved, so that the others get at most a quarter more. Without spare
+	// capacity, each relief saturates another node, and the last ones would lead all shards.
+	nodesPerSlowNode = 4
 )
 
 // LoadReport is the work of a node since its previous report.
@@ -123,6 +126,12 @@ func (m *LoadMeter) relieveSaturatedNodes(
 			continue
 		}
 		if reliefTimes[id] = cmp.Or(m.reliefTimes[id], now.Add(minSaturationTime)); now.Before(reliefTimes[id]) {
+			continue
+		}
+		otherSlowCount := countMatches(nodes, func(node *catalog.Node) bool {
+			return node.Up && node.ID != id && cmp.Or(nextSpeeds[node.ID], 1) < 1
+		})
+		if otherSlowCount >= max(len(loads)/nodesPerSlowNode, 1) {
 			continue
 		}
 		nextSpeeds[id], reliefTimes[id] = max(cmp.Or(speeds[id], 1)/weightTolerance, minCoreSpeed), now.Add(reliefInterval)

@@ -36,3 +36,22 @@ func TestOnlyASaturatedBottleneckLosesSpeedWithinSeconds(t *testing.T) {
 		}
 	}
 }
+
+func TestSaturationThatMovesBetweenNodesSlowsAQuarterOfThem(t *testing.T) {
+	var meter LoadMeter
+	var weights catalog.Weights
+	nodes := newNodes(24, 3)
+	for second := range 10 * len(nodes) {
+		for index, node := range nodes {
+			report := LoadReport{CoreCount: 4, WriteLoad: 0.3}
+			if index == second/10 {
+				report.WriteLoad = 0.9
+			}
+			meter.AddReport(node.ID, report)
+		}
+		weights = meter.UpdateWeights(weights, nodes, 96, time.Unix(int64(second), 0))
+	}
+	if len(weights.CoreSpeeds) != len(nodes)/4 {
+		t.Errorf("speeds=%v, expected those of a quarter of the nodes", weights.CoreSpeeds)
+	}
+}
