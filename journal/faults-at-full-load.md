@@ -81,3 +81,37 @@ ones. There, a random log line with the word "release" preceded the onset by 6 s
 
 Question of run 8, on 24 nodes at the full load: with the symptom index, do the rounds of 200, 1,000 users and the count of error logs meet their targets,
 and does the table of faults? A fleet-wide investigation waits for the slowest of 24 nodes and screens 4,000 dense services, which no smaller cluster shows.
+
+## Run 8
+
+24 nodes had `tiers: {hot: 4m, warm: 8m}` and 96 shards, beside 18 simulators and six generators. No node had AVX-512, and the HTTP path cost about 1.5 times as much
+per record as in run 6. Ingest took 36 cores, and the processes never sustained over about 47. So the figures compare badly with earlier runs.
+
+    W="--url URLS --scale 1 --seed 91 --baseline-ages 1h --start T --baseline-origin T+1h --window 6m --long-windows 6m"
+    bench load $W --duration 44m --partition I/6 --max-backlog-bytes 10737418240
+    epochstore loadgen --url URLS --tenant second --services 4 --hosts 12 --series-per-host 50 --logs-per-second 20 --spans-per-second 20 --start T --duration 44m --verify
+    I="bench investigations $W --external-load --warmup 0s"
+    $I --cases first,own,cold --repeats 1 --profile-dir DIR    # from minute 13
+    $I --cases own,service,cold,default --round-interval 2s
+    $I --cases sustained --users-duration 60s --users-period 20s
+    $I --cases users --users-duration 24m --users-period 10s   # with the URLs of two zones
+
+[Scaling](../docs/scaling.md#failure-at-peak) has the results. The store ended with exactly the 12.9 billion acknowledged records, and those of the second tenant.
+
+| Minute | Event | Observation |
+|---|---|---|
+| 6 to 11 | Only ingest | About 65 elections, from noisy speed weights. The next build had none in three such minutes. |
+| 13 | Rounds | A round of own windows cost about 70 CPU-s. The index dismissed nothing, because the baseline was under 20 minutes old in a young tenant. |
+| 20 | A host withheld 1 to 1.8 vCPUs of a node with six shards for 50 s | **Senders fell behind by a second each second, to 60 s**, while 23 nodes refused nothing. This is the likely cause of run 5's rising lag too. |
+| 21, 24 | The slow nodes | The cluster had not recovered before the first. During the second, the p99 stayed at 37 to 57 s after the node was degraded, which is unexplained. |
+| 26 | All nodes restart, on the new build | The catalog still had speeds above 1 from the old one, so a node led nine shards. A third of the nodes refused batches. Requests were stopped after 4 minutes. |
+| 37 | Rounds | The index works, and a round costs an estimated 25 to 35 CPU-s. Explanation and evidence take over half of the latency, and the queues are on one to a few nodes. |
+| 41 | 200 users | The relief of saturated nodes cascaded, until four nodes led 38 shards. Up to 40% of the requests failed without a fault. |
+| 43 | A zone is destroyed, 40 s before the end | The others ingested 3.9 of 4.9 million records a second. Senders were already 50 s behind, so this is no fair measurement. |
+
+**A wrong guess.** Lowering a saturated node's speed after 4 s (1d8ca9f8) assumed spare capacity elsewhere. Each reduction lasts 10 minutes, and a fast node fills its memtables
+before its load counts as saturated. Now at most a quarter of the nodes are relieved. That has only a unit test, and no run shows a gain from the relief itself.
+
+The cut of 3 minutes was dropped, because 16 of these nodes cannot ingest the load. So the changes for a returning zone have run on no separate machines.
+
+What to try next: limit a node's leaderships by its memory, treat refusals as saturation, and stop merges and moves on a node that refuses batches.

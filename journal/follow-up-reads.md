@@ -61,7 +61,8 @@ two 14-day rates fell from 10.3 / 9.8 / 10.5 to 0.85 / 0.77 / 0.58 CPU-s. Long r
 ## Missed
 
 **Error logs by service at the full load** took 2.6 / 1.35 / 1.09 s natively and 5.2 / 1.6 / 4.1 s in LogQL, at 4c63630d on nodes with few spare cores. The target is 0.5 s.
-That run was not profiled. The likely cause is the unaligned start, whose blocks were cold and hold about a minute of all services. LogQL then also parsed every resource, which
+At 1d8ca9f8, with cold edges, they took 7.8 / 7.7 / 5.0 and 4.6 / 1.9 / 2.4 s, and scanned about 55 million rows each. Aligned bounds were not timed.
+The first run was not profiled. The likely cause is the unaligned start, whose blocks were cold and hold about a minute of all services. LogQL then also parsed every resource, which
 took a third of its time locally and has been removed. Two untried steps are to scan the edges while the cells are read, or only for the services whose edge cell has a selected record.
 
 **The 200 of `bench aggregations`.** The target is half of ClickHouse's 26 to 29 CPU-s, and nothing here lowered [ours](aggregate-indexes.md). The factor of 14 is that of one
