@@ -24,6 +24,15 @@ The load average was 35 to 80. The figures are single rounds; CPU-s are from pro
 Changes, releases, loads and shared faults are now read concurrently. One node reads the tenant's callers for all incidents, and a large tenant's traced senders are sent
 as one string. Those three were not measured alone.
 
+Whole rounds, alternating, before these changes and at 0e19aa90. The gain includes that of the symptom index. An idle machine has not confirmed it.
+
+| Round | CPU-s, before | CPU-s, after | p99 s, before | p99 s, after |
+|---|---|---|---|---|
+| Empty caches | 54 / 45 / 58 | 33 / 31 / 27 | 11.0 / 6.2 / 8.0 | 4.8 / 4.3 / 3.5 |
+| Next round | 37 / 40 / 41 | 17 / 21 / 19 | 7.2 / 5.6 / 5.7 | 2.4 / 2.9 / 2.5 |
+
+Of the 2,880 fleet-wide causes, 1 had the wrong service or kind before, and 3 after. Those are not diagnosed.
+
 ## Wrong answers that the profile showed
 
 - **Request logs as triggers.** A traced service named `card-vault` counts as a tool. Its log of a request with a Visa card was the trigger, at 95%, of a fault for Visa cards,
