@@ -46,17 +46,17 @@ func (a *alert) getState() rules.AlertState {
 }
 
 // advanceAlerts returns the alerts of rule at timeMillis, sorted by labels. The condition is true for active.
-// listLateOrigins returns the origins whose missing data can be why it is false for another.
+// holdAlerts gets the unresolved alerts, and sets WaitingFor of those whose condition is false.
 func advanceAlerts(
-	rule *rulefile.Rule, previous []alert, active []*rules.Alert, timeMillis int64, listLateOrigins func(*alert) []string,
+	rule *rulefile.Rule, previous []alert, active []*rules.Alert, timeMillis int64, holdAlerts func([]*alert),
 ) (next []alert) {
-	byLabels := make(map[string]alert, len(previous))
+	byLabels := make(map[string]*alert, len(previous))
 	for _, current := range previous {
-		byLabels[labels.FromMap(current.Labels).String()] = current
+		byLabels[labels.FromMap(current.Labels).String()] = &current
 	}
 	for _, source := range active {
 		key := source.Labels.String()
-		current := alert{
+		current := &alert{
 			Labels: source.Labels.Map(), Annotations: source.Annotations.Map(), Value: source.Value,
 			ActiveAt: timeMillis, LastTrueAt: timeMillis,
 		}
@@ -69,19 +69,31 @@ func advanceAlerts(
 		}
 		byLabels[key] = current
 	}
-	for _, key := range slices.Sorted(maps.Keys(byLabels)) {
-		current := byLabels[key]
-		if current.LastTrueAt != timeMillis && current.ResolvedAt == 0 {
-			current.FirstFalseAt = cmp.Or(current.FirstFalseAt, timeMillis)
-			if current.WaitingFor = listLateOrigins(&current); len(current.WaitingFor) == 0 {
-				current.endCondition(time.Duration(rule.KeepFiringFor), timeMillis)
+	var unresolved []*alert
+	for _, current := range byLabels {
+		if current.ResolvedAt == 0 {
+			if unresolved = append(unresolved, current); current.LastTrueAt != timeMillis {
+				current.FirstFalseAt = cmp.Or(current.FirstFalseAt, timeMillis)
 			}
 		}
+	}
+	holdAlerts(unresolved)
+	for _, key := range slices.Sorted(maps.Keys(byLabels)) {
+		current := byLabels[key]
+		if current.FirstFalseAt != 0 && current.ResolvedAt == 0 && len(current.WaitingFor) == 0 {
+			current.endCondition(time.Duration(rule.KeepFiringFor), timeMillis)
+		}
 		if current.ResolvedAt == 0 || current.FiredAt != 0 && timeMillis-current.ResolvedAt <= resolvedRetention.Milliseconds() {
-			next = append(next, current)
+			next = append(next, *current)
 		}
 	}
 	return next
+}
+
+func releaseAlerts(alerts []*alert) {
+	for _, current := range alerts {
+		current.WaitingFor = nil
+	}
 }
 
 func (a *alert) endCondition(keepFiringFor time.Duration, timeMillis int64) {

@@ -98,7 +98,7 @@ func (e *evaluation) endRule(state *groupState, removed ruleState) error {
 		})
 	})...)
 	removed.Samples, removed.Error = nil, ""
-	removed.Alerts = advanceAlerts(&rulefile.Rule{}, removed.Alerts, nil, state.Time, func(*alert) []string { return nil })
+	removed.Alerts = advanceAlerts(&rulefile.Rule{}, removed.Alerts, nil, state.Time, releaseAlerts)
 	if len(removed.Alerts) > 0 {
 		state.Rules = append(state.Rules, removed)
 	}
@@ -140,17 +140,17 @@ func (e *evaluation) evaluateRule(ctx context.Context, rule *rulefile.Rule, prev
 
 func (e *evaluation) computeAlerts(
 	ctx context.Context, rule *rulefile.Rule, expression parser.Expr, runQuery rules.QueryFunc, previous []alert,
-) ([]alert, error) {
+) (_ []alert, err error) {
 	expander := rules.NewAlertingRule(rule.Alert, expression, 0, 0, labels.FromMap(rule.Labels), labels.FromMap(rule.Annotations),
 		labels.FromMap(e.options.Config.ExternalLabels), e.sender.externalURL.String(), false, slog.New(slog.DiscardHandler))
 	if _, err := expander.Eval(ctx, e.group.QueryOffset, e.time, runQuery, e.sender.externalURL, e.group.Limit); err != nil {
 		return nil, err
 	}
 	finder := lateOriginFinder{evaluation: e, rule: rule}
-	alerts := advanceAlerts(rule, previous, expander.ActiveAlerts(), e.time.UnixMilli(), func(ended *alert) []string {
-		return finder.listOrigins(ctx, ended)
+	alerts := advanceAlerts(rule, previous, expander.ActiveAlerts(), e.time.UnixMilli(), func(unresolved []*alert) {
+		err = finder.holdAlerts(ctx, unresolved)
 	})
-	return alerts, finder.err
+	return alerts, err
 }
 
 // addSamples sets result.Samples, and shows them to the later rules. Of several rules with one series, the first counts.

@@ -78,27 +78,34 @@ func (i *inputs) addLateOrigins(origins []lateOrigin) {
 type lateOriginFinder struct {
 	*evaluation
 	rule    *rulefile.Rule
-	sources []selectorSources // Nil until an alert needs them.
-	err     error
+	sources []selectorSources
 }
 
 // selectorSources is who has sent the series of one selector. All lists are sorted, and empty for logs.
 type selectorSources struct {
 	rulefile.Selector
 	jobs []string
-	// timelyInstances have a sample at or after the query time.
+	// timelyInstances is the result of listTimelyInstances.
 	timelyInstances []string
+}
+
+// holdAlerts sets WaitingFor of each of unresolved whose condition is false.
+func (f *lateOriginFinder) holdAlerts(ctx context.Context, unresolved []*alert) error {
+	alerts := slices.DeleteFunc(unresolved, func(current *alert) bool { return current.FirstFalseAt == 0 })
+	if len(alerts) > 0 && len(f.lateOrigins) > 0 {
+		if err := f.loadSources(ctx, alerts); err != nil {
+			return err
+		}
+	}
+	for _, current := range alerts {
+		current.WaitingFor = f.listOrigins(current)
+	}
+	return nil
 }
 
 // listOrigins returns the names of the origins whose missing records can be why the condition of ended is false. Those
 // stopped after the start of its first true window and before it became false, or have lagged since.
-func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names []string) {
-	if len(f.lateOrigins) == 0 {
-		return nil
-	}
-	if f.sources == nil && f.err == nil {
-		f.err = f.loadSources(ctx)
-	}
+func (f *lateOriginFinder) listOrigins(ended *alert) (names []string) {
 	scope, window := f.findScope(ended)
 	relevantTimes := model.TimeRange{
 		Start: time.UnixMilli(ended.ActiveAt).Add(-f.group.QueryOffset - window).UnixNano(),
@@ -115,43 +122,48 @@ func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names
 	return slices.Clone(names[:min(len(names), maxAwaitedOriginCount)])
 }
 
-func (f *lateOriginFinder) loadSources(ctx context.Context) error {
+func (f *lateOriginFinder) loadSources(ctx context.Context, alerts []*alert) error {
 	queryTime := f.getQueryTime()
 	oldestStop := queryTime.UnixNano()
 	for _, origin := range f.lateOrigins {
 		oldestStop = min(oldestStop, origin.stop.End)
 	}
-	return f.useReader(ctx, func(reader *promquery.Reader) (err error) {
-		f.sources = nil
-		for _, selector := range f.group.set.listInputs(f.rule) {
-			listValues := func(name string, startMillis int64) (values []string) {
-				if err == nil && selector.Signal == model.Metrics {
-					values, err = reader.ListLabelValues(ctx, promquery.Selection{
-						Start: startMillis, End: queryTime.Add(rulefile.LookbackDelta).UnixMilli(),
-						Selectors: [][]*labels.Matcher{selector.Matchers},
-					}, name)
-				}
-				return values
+	for _, selector := range f.group.set.listInputs(f.rule) {
+		source := selectorSources{Selector: selector}
+		if selector.Signal == model.Metrics {
+			startTime := time.Unix(0, oldestStop).Add(-max(selector.Window, rulefile.LookbackDelta))
+			if err := f.useReader(ctx, func(reader *promquery.Reader) (err error) {
+				source.jobs, err = reader.ListLabelValues(ctx, f.newSelection(startTime, selector.Matchers), jobLabel)
+				return err
+			}); err != nil {
+				return err
 			}
-			startMillis := time.Unix(0, oldestStop).Add(-max(selector.Window, rulefile.LookbackDelta)).UnixMilli()
-			f.sources = append(f.sources, selectorSources{
-				selector, listValues(jobLabel, startMillis),
-				listValues(instanceLabel, queryTime.UnixMilli()),
-			})
+			source.timelyInstances = f.listTimelyInstances(ctx, selector, startTime, alerts)
 		}
-		return err
-	})
+		f.sources = append(f.sources, source)
+	}
+	return nil
+}
+
+func (f *lateOriginFinder) newSelection(startTime time.Time, matchers []*labels.Matcher) promquery.Selection {
+	return promquery.Selection{
+		Start: startTime.UnixMilli(), End: f.getQueryTime().Add(rulefile.LookbackDelta).UnixMilli(),
+		Selectors: [][]*labels.Matcher{matchers},
+	}
+}
+
+// getInputLabel returns the label name of current, or "" if the rule can set it.
+func (f *lateOriginFinder) getInputLabel(current *alert, name string) string {
+	if _, isFixed := f.rule.Labels[name]; isFixed || f.rule.CreatesLabels {
+		return ""
+	}
+	return current.Labels[name]
 }
 
 // findScope returns the services on which ended depends, and the longest window. The job, instance or service_name of
-// an alert narrows them, unless its rule can set that label.
+// an alert narrows them.
 func (f *lateOriginFinder) findScope(ended *alert) (scope serviceScope, window time.Duration) {
-	getLabel := func(name string) string {
-		if _, isFixed := f.rule.Labels[name]; isFixed || f.rule.CreatesLabels {
-			return ""
-		}
-		return ended.Labels[name]
-	}
+	getLabel := func(name string) string { return f.getInputLabel(ended, name) }
 	hasLabel := func(sortedValues []string, name string) bool {
 		_, exists := slices.BinarySearch(sortedValues, getLabel(name))
 		return exists

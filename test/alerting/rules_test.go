@@ -25,9 +25,9 @@ import (
 
 // host sends a log line and the gauge queue_depth every tickInterval, with watermarks.
 type host struct {
-	service, name string
-	isHealthy     atomic.Bool
-	isCutOff      atomic.Bool // It sends the missed records afterwards.
+	service, name, source string
+	isHealthy             atomic.Bool
+	isCutOff              atomic.Bool // It sends the missed records afterwards.
 }
 
 const tickInterval = 500 * time.Millisecond
@@ -60,7 +60,7 @@ func (h *host) run(ctx context.Context, store *client.Client) {
 	for tickTime, sequence := time.Now(), uint64(1); admission.Sleep(ctx, time.Until(tickTime)) == nil && ctx.Err() == nil; sequence++ {
 		for signal, body := range h.encodeRecords(tickTime, h.isHealthy.Load()) {
 			backlog = append(backlog, client.Batch{
-				StreamKey: client.StreamKey{Signal: signal, Source: h.name}, Sequence: sequence,
+				StreamKey: client.StreamKey{Signal: signal, Source: h.source}, Sequence: sequence,
 				Payload: client.Payload{Body: body, Watermark: tickTime},
 			})
 		}
@@ -74,7 +74,10 @@ func (h *host) run(ctx context.Context, store *client.Client) {
 }
 
 func startHost(t *testing.T, store *client.Client, service, name string) *host {
-	h := &host{service: service, name: name}
+	return startSender(t, store, &host{service: service, name: name, source: name})
+}
+
+func startSender(t *testing.T, store *client.Client, h *host) *host {
 	var sending sync.WaitGroup
 	sending.Go(func() { h.run(t.Context(), store) })
 	t.Cleanup(sending.Wait)

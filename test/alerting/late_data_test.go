@@ -1,0 +1,40 @@
+package alerting_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	commonmodel "github.com/prometheus/common/model"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+func (p *pager) formatRulesConfig() string {
+	return fmt.Sprintf("rules: {evaluation_interval: 1s, max_wait: 2s, alertmanagers: [%q]}\n", p.alertmanagerURL)
+}
+
+// requireUnresolved fails if an evaluation within duration, or an earlier one, resolves an alert with alertLabels.
+func (p *pager) requireUnresolved(t *testing.T, store *client.Client, alertLabels commonmodel.LabelSet, duration time.Duration) {
+	t.Helper()
+	waitForEvaluation(t, store, time.Now().Add(duration))
+	if resolved := p.listAlerts(alertLabels, commonmodel.AlertResolved); len(resolved) > 0 {
+		t.Fatalf("late data resolved alert=%v", resolved[0].Labels)
+	}
+}
+
+func TestTimelySeriesWithTheSameInstanceResolvesNoAlert(t *testing.T) {
+	t.Parallel()
+	pages := startPager(t)
+	_, store := startCluster(t, pages.formatRulesConfig())
+	late := startSender(t, store, &host{service: "ledger", name: "host-1", source: "late"})
+	timely := startSender(t, store, &host{service: "cart", name: "host-1", source: "timely"})
+	putRules(t, store, queueRules)
+	held, unaffected := commonmodel.LabelSet{"job": "ledger"}, commonmodel.LabelSet{"job": "cart"}
+	pages.waitForAlert(t, held, commonmodel.AlertFiring)
+	pages.waitForAlert(t, unaffected, commonmodel.AlertFiring)
+	late.isCutOff.Store(true)
+	timely.isHealthy.Store(true)
+	pages.waitForAlert(t, unaffected, commonmodel.AlertResolved)
+	pages.requireUnresolved(t, store, held, 3*time.Second)
+}
