@@ -130,7 +130,7 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 		result.lateOrigins = []lateOrigin{newUnscopedOrigin("coverage, which is unknown")}
 		return time.Second
 	}
-	coveredTime := result.snapshot.Epoch.SealedAt
+	coveredTime := min(result.snapshot.Epoch.SealedAt, w.checkLosses(result, queryTime))
 	for index := range coverages {
 		if entry := &coverages[index]; scope.contains(entry.Signal, entry.Service) {
 			// An instance that has been unaccounted for minutes keeps its alerts, but delays no evaluation.

@@ -26,6 +26,7 @@ type lateOrigin struct {
 	stop    model.TimeRange // Contains the time through which it has delivered.
 	// isLagging means that it can deliver later times, and still lack those of later evaluations.
 	isLagging bool
+	loss      model.TimeRange // Set only for forgottenOriginsName.
 }
 
 func newUnscopedOrigin(name string) lateOrigin { return lateOrigin{name: name, stop: model.AllTime} }
@@ -35,8 +36,8 @@ func appendLateOrigins(origins []lateOrigin, entry *coverage.Coverage, timeNanos
 	add := func(instances string, firstStop, lastStop int64, isLagging bool) {
 		if firstStop < timeNanos {
 			origins = append(origins, lateOrigin{
-				fmt.Sprintf("%s of %s from %s", entry.Signal, entry.Service, instances), entry.Signal, entry.Service,
-				model.TimeRange{Start: firstStop, End: max(firstStop, lastStop) + 1}, isLagging,
+				name: fmt.Sprintf("%s of %s from %s", entry.Signal, entry.Service, instances), signal: entry.Signal, service: entry.Service,
+				stop: model.TimeRange{Start: firstStop, End: max(firstStop, lastStop) + 1}, isLagging: isLagging,
 			})
 		}
 	}
@@ -98,22 +99,27 @@ func (f *lateOriginFinder) holdAlerts(ctx context.Context, unresolved []*alert) 
 		}
 	}
 	for _, current := range alerts {
-		current.WaitingFor = f.listOrigins(current)
+		current.WaitingFor = f.listOrigins(ctx, current)
 	}
 	return nil
 }
 
 // listOrigins returns the names of the origins whose missing records can be why the condition of ended is false. Those
 // stopped after the start of its first true window and before it became false, or have lagged since.
-func (f *lateOriginFinder) listOrigins(ended *alert) (names []string) {
+func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names []string) {
 	scope, window := f.findScope(ended)
 	relevantTimes := model.TimeRange{
 		Start: time.UnixMilli(ended.ActiveAt).Add(-f.group.QueryOffset - window).UnixNano(),
 		End:   time.UnixMilli(ended.FirstFalseAt).Add(-f.group.QueryOffset).UnixNano(),
 	}
+	awaitsForgottenOrigins := slices.Contains(ended.WaitingFor, forgottenOriginsName) // Any lagging origin can be one.
 	for _, origin := range f.lateOrigins {
+		if origin.name == forgottenOriginsName && !f.canLackForgottenOrigin(ctx, origin.loss, scope, window) {
+			continue
+		}
 		if (origin.service == "" || scope.contains(origin.signal, origin.service)) &&
-			(origin.stop.Overlaps(relevantTimes) || origin.isLagging && slices.Contains(ended.WaitingFor, origin.name)) {
+			(origin.stop.Overlaps(relevantTimes) ||
+				origin.isLagging && (awaitsForgottenOrigins || slices.Contains(ended.WaitingFor, origin.name))) {
 			names = append(names, origin.name)
 		}
 	}
@@ -126,7 +132,9 @@ func (f *lateOriginFinder) loadSources(ctx context.Context, alerts []*alert) err
 	queryTime := f.getQueryTime()
 	oldestStop := queryTime.UnixNano()
 	for _, origin := range f.lateOrigins {
-		oldestStop = min(oldestStop, origin.stop.End)
+		if oldestStop = min(oldestStop, origin.stop.End); origin.name == forgottenOriginsName {
+			oldestStop = min(oldestStop, origin.loss.Start)
+		}
 	}
 	for _, selector := range f.group.set.listInputs(f.rule) {
 		source := selectorSources{Selector: selector}

@@ -38,3 +38,19 @@ func TestTimelySeriesWithTheSameInstanceResolvesNoAlert(t *testing.T) {
 	pages.waitForAlert(t, unaffected, commonmodel.AlertResolved)
 	pages.requireUnresolved(t, store, held, 3*time.Second)
 }
+
+func TestRestoreResolvesNoAlert(t *testing.T) {
+	t.Parallel()
+	pages := startPager(t)
+	cluster, store := startCluster(t, pages.formatRulesConfig())
+	sender := startSender(t, store, &host{service: "ledger", name: "host-1", source: "before", omitsWatermarks: true})
+	putRules(t, store, queueRules)
+	for _, name := range []commonmodel.LabelValue{"QueueFull", "AnyQueueFull", "Overflows"} {
+		pages.waitForAlert(t, commonmodel.LabelSet{"alertname": name}, commonmodel.AlertFiring)
+	}
+	sender.isCutOff.Store(true)
+	_, store = restoreIntoNewCluster(t, cluster, store, pages.formatRulesConfig())
+	pages.requireUnresolved(t, store, nil, 5*time.Second)
+	startSender(t, store, &host{service: "ledger", name: "host-1", source: "after", omitsWatermarks: true}).isHealthy.Store(true)
+	pages.waitForAlert(t, commonmodel.LabelSet{"alertname": "QueueFull"}, commonmodel.AlertResolved)
+}

@@ -23,9 +23,10 @@ import (
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
-// host sends a log line and the gauge queue_depth every tickInterval, with watermarks.
+// host sends a log line and the gauge queue_depth every tickInterval.
 type host struct {
 	service, name, source string
+	omitsWatermarks       bool
 	isHealthy             atomic.Bool
 	isCutOff              atomic.Bool // It sends the missed records afterwards.
 }
@@ -59,9 +60,12 @@ func (h *host) run(ctx context.Context, store *client.Client) {
 	var backlog []client.Batch
 	for tickTime, sequence := time.Now(), uint64(1); admission.Sleep(ctx, time.Until(tickTime)) == nil && ctx.Err() == nil; sequence++ {
 		for signal, body := range h.encodeRecords(tickTime, h.isHealthy.Load()) {
+			payload := client.Payload{Body: body}
+			if !h.omitsWatermarks {
+				payload.Watermark = tickTime
+			}
 			backlog = append(backlog, client.Batch{
-				StreamKey: client.StreamKey{Signal: signal, Source: h.source}, Sequence: sequence,
-				Payload: client.Payload{Body: body, Watermark: tickTime},
+				StreamKey: client.StreamKey{Signal: signal, Source: h.source}, Sequence: sequence, Payload: payload,
 			})
 		}
 		for len(backlog) > 0 && !h.isCutOff.Load() && ctx.Err() == nil {
@@ -219,18 +223,7 @@ func TestRulesSurviveABadFileAndARestore(t *testing.T) {
 	expectText(t, runCommand(t, cluster, content, load...), "meta.yaml  1")
 	expectText(t, runCommand(t, cluster, strings.Replace(content, "(1)", "(", 1), load...), "meta.yaml: line 5", "exit status 1")
 	activeAt := waitForEvaluation(t, store, time.Now())[0].Rules[0].Alerts[0].ActiveAt
-	_, err := store.Call(t.Context(), "POST", "/api/v1/admin/backup", nil, nil)
-	requireSuccess(t, err)
-	for _, node := range cluster.Nodes {
-		node.Kill()
-	}
-
-	bucketURL := cluster.Nodes[0].Argv[slices.Index(cluster.Nodes[0].Argv, "--object-store-url")+1]
-	cluster, store = startCluster(t, configuration+fmt.Sprintf("object_store: {url: %q}", bucketURL))
-	waittest.WaitForSuccess(t, waitTimeout, func() error {
-		_, err := store.Call(t.Context(), "POST", "/api/v1/admin/restore", nil, nil)
-		return err
-	})
+	cluster, store = restoreIntoNewCluster(t, cluster, store, configuration)
 	expectText(t, runCommand(t, cluster, "", "rules", "show", "meta.yaml"), content)
 	if actual := waitForEvaluation(t, store, time.Now())[0].Rules[0].Alerts[0].ActiveAt; !actual.Equal(activeAt) {
 		t.Errorf("active_at=%s after the restore, expected %s", actual, activeAt)
@@ -244,4 +237,23 @@ func TestRulesSurviveABadFileAndARestore(t *testing.T) {
 		runQuery(t, store, "ALERTS", time.Now(), &vector)
 		return len(vector) == 0
 	})
+}
+
+// restoreIntoNewCluster writes a backup of cluster, kills its nodes, and returns a new cluster with that backup.
+func restoreIntoNewCluster(
+	t *testing.T, cluster *devcluster.Cluster, store *client.Client, configuration string,
+) (*devcluster.Cluster, *client.Client) {
+	_, err := store.Call(t.Context(), "POST", "/api/v1/admin/backup", nil, nil)
+	requireSuccess(t, err)
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+
+	bucketURL := cluster.Nodes[0].Argv[slices.Index(cluster.Nodes[0].Argv, "--object-store-url")+1]
+	cluster, store = startCluster(t, configuration+fmt.Sprintf("object_store: {url: %q}", bucketURL))
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
+		_, err := store.Call(t.Context(), "POST", "/api/v1/admin/restore", nil, nil)
+		return err
+	})
+	return cluster, store
 }
