@@ -32,6 +32,8 @@ type alert struct {
 	LastTrueAt   int64
 	FirstFalseAt int64    `cbor:",omitempty"`
 	WaitingFor   []string `cbor:",omitempty"` // The late origins that keep the state.
+	// IncompleteAt is the last time at which a late origin can have affected the recorded series that the alert reads.
+	IncompleteAt int64 `cbor:",omitempty"`
 }
 
 func (a *alert) getState() rules.AlertState {
@@ -62,7 +64,7 @@ func advanceAlerts(
 		}
 		var firedAt int64
 		if earlier, exists := byLabels[key]; exists && earlier.ResolvedAt == 0 {
-			current.ActiveAt, firedAt = earlier.ActiveAt, earlier.FiredAt
+			current.ActiveAt, current.IncompleteAt, firedAt = earlier.ActiveAt, earlier.IncompleteAt, earlier.FiredAt
 		}
 		if timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds() {
 			current.FiredAt = cmp.Or(firedAt, timeMillis)

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -90,36 +91,50 @@ type selectorSources struct {
 	timelyInstances []string
 }
 
-// holdAlerts sets WaitingFor of each of unresolved whose condition is false.
+// holdAlerts sets WaitingFor of each of unresolved whose condition is false. Recorded samples are never corrected, so
+// those that lack an origin hold an alert until they have left its window, for at most coverage.StopHorizon.
 func (f *lateOriginFinder) holdAlerts(ctx context.Context, unresolved []*alert) error {
-	alerts := slices.DeleteFunc(unresolved, func(current *alert) bool { return current.FirstFalseAt == 0 })
+	if len(unresolved) == 0 {
+		return nil
+	}
+	recorded := f.group.set.computeRecordedWindow(f.rule, map[*rulefile.Rule]recordedWindow{})
+	alerts := slices.DeleteFunc(unresolved, func(current *alert) bool { return current.FirstFalseAt == 0 && !recorded.hasRange })
 	if len(alerts) > 0 && len(f.lateOrigins) > 0 {
 		if err := f.loadSources(ctx, alerts); err != nil {
 			return err
 		}
 	}
 	for _, current := range alerts {
-		current.WaitingFor = f.listOrigins(ctx, current)
+		names := f.listOrigins(ctx, current)
+		if len(names) > 0 && recorded.duration > 0 {
+			current.IncompleteAt = f.time.UnixMilli()
+		} else if f.time.Sub(time.UnixMilli(current.IncompleteAt)) <= min(recorded.duration+f.group.Interval, coverage.StopHorizon) {
+			// A recording rule can have been incomplete until the evaluation after IncompleteAt, one Interval later.
+			names = append(names, "recorded samples that lack late data")
+		}
+		if current.FirstFalseAt != 0 {
+			current.WaitingFor = names
+		}
 	}
 	return nil
 }
 
-// listOrigins returns the names of the origins whose missing records can be why the condition of ended is false. Those
+// listOrigins returns the names of the origins whose missing records can affect the condition of current. Those
 // stopped after the start of its first true window and before it became false, or have lagged since.
-func (f *lateOriginFinder) listOrigins(ctx context.Context, ended *alert) (names []string) {
-	scope, window := f.findScope(ended)
+func (f *lateOriginFinder) listOrigins(ctx context.Context, current *alert) (names []string) {
+	scope, window := f.findScope(current)
 	relevantTimes := model.TimeRange{
-		Start: time.UnixMilli(ended.ActiveAt).Add(-f.group.QueryOffset - window).UnixNano(),
-		End:   time.UnixMilli(ended.FirstFalseAt).Add(-f.group.QueryOffset).UnixNano(),
+		Start: time.UnixMilli(current.ActiveAt).Add(-f.group.QueryOffset - window).UnixNano(),
+		End:   time.UnixMilli(cmp.Or(current.FirstFalseAt, f.time.UnixMilli())).Add(-f.group.QueryOffset).UnixNano(),
 	}
-	awaitsForgottenOrigins := slices.Contains(ended.WaitingFor, forgottenOriginsName) // Any lagging origin can be one.
+	awaitsForgottenOrigins := slices.Contains(current.WaitingFor, forgottenOriginsName) // Any lagging origin can be one.
 	for _, origin := range f.lateOrigins {
 		if origin.name == forgottenOriginsName && !f.canLackForgottenOrigin(ctx, origin.loss, scope, window) {
 			continue
 		}
 		if (origin.service == "" || scope.contains(origin.signal, origin.service)) &&
 			(origin.stop.Overlaps(relevantTimes) ||
-				origin.isLagging && (awaitsForgottenOrigins || slices.Contains(ended.WaitingFor, origin.name))) {
+				origin.isLagging && (awaitsForgottenOrigins || slices.Contains(current.WaitingFor, origin.name))) {
 			names = append(names, origin.name)
 		}
 	}
@@ -168,10 +183,10 @@ func (f *lateOriginFinder) getInputLabel(current *alert, name string) string {
 	return current.Labels[name]
 }
 
-// findScope returns the services on which ended depends, and the longest window. The job, instance or service_name of
+// findScope returns the services on which current depends, and the longest window. The job, instance or service_name of
 // an alert narrows them.
-func (f *lateOriginFinder) findScope(ended *alert) (scope serviceScope, window time.Duration) {
-	getLabel := func(name string) string { return f.getInputLabel(ended, name) }
+func (f *lateOriginFinder) findScope(current *alert) (scope serviceScope, window time.Duration) {
+	getLabel := func(name string) string { return f.getInputLabel(current, name) }
 	hasLabel := func(sortedValues []string, name string) bool {
 		_, exists := slices.BinarySearch(sortedValues, getLabel(name))
 		return exists

@@ -126,6 +126,30 @@ func (s *ruleSet) listInputs(rules ...*rulefile.Rule) (inputs []rulefile.Selecto
 	return inputs
 }
 
+// recordedWindow is the time for which the samples of one evaluation of recording rules can affect a rule.
+type recordedWindow struct {
+	duration time.Duration
+	hasRange bool // The rule depends on recorded samples before the newest.
+}
+
+// computeRecordedWindow memoizes its results in byRule, which also ends cycles.
+func (s *ruleSet) computeRecordedWindow(rule *rulefile.Rule, byRule map[*rulefile.Rule]recordedWindow) recordedWindow {
+	window, isVisited := byRule[rule]
+	if isVisited {
+		return window
+	}
+	byRule[rule] = window
+	for _, selector := range rule.Selectors {
+		for _, source := range s.listProducers(selector) {
+			upstream := s.computeRecordedWindow(source.rule, byRule)
+			window.duration = max(window.duration, selector.Range+source.group.Interval+upstream.duration)
+			window.hasRange = window.hasRange || upstream.hasRange || selector.Range > 0
+		}
+	}
+	byRule[rule] = window
+	return window
+}
+
 // findFile accepts a nil set.
 func (s *ruleSet) findFile(name string) *parsedFile {
 	if s != nil {

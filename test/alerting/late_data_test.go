@@ -54,3 +54,31 @@ func TestRestoreResolvesNoAlert(t *testing.T) {
 	startSender(t, store, &host{service: "ledger", name: "host-1", source: "after", omitsWatermarks: true}).isHealthy.Store(true)
 	pages.waitForAlert(t, commonmodel.LabelSet{"alertname": "QueueFull"}, commonmodel.AlertResolved)
 }
+
+func TestIncompleteRecordedSamplesResolveNoAlert(t *testing.T) {
+	t.Parallel()
+	pages := startPager(t)
+	_, store := startCluster(t, pages.formatRulesConfig())
+	late := startHost(t, store, "ledger", "late-1")
+	putRules(t, store, `groups:
+- name: recording
+  rules:
+  - {record: "queue_depth:max", expr: "max(max_over_time(queue_depth{job='ledger'}[2s])) or vector(0)"}
+- name: alerts
+  rules:
+  - {alert: Average, expr: "avg_over_time(queue_depth:max[6s]) > 90"}
+  - {alert: Offset, expr: "queue_depth:max offset 10s > 90"}
+`)
+	alerts := []commonmodel.LabelSet{{"alertname": "Average"}, {"alertname": "Offset"}}
+	for _, alertLabels := range alerts {
+		pages.waitForAlert(t, alertLabels, commonmodel.AlertFiring)
+	}
+	late.isCutOff.Store(true)
+	pages.requireUnresolved(t, store, nil, 5*time.Second)
+	late.isCutOff.Store(false)
+	pages.requireUnresolved(t, store, nil, 10*time.Second)
+	late.isHealthy.Store(true)
+	for _, alertLabels := range alerts {
+		pages.waitForAlert(t, alertLabels, commonmodel.AlertResolved)
+	}
+}

@@ -38,6 +38,7 @@ type Selector struct {
 	Matchers []*labels.Matcher
 	Window   time.Duration    // How far before the evaluation time it can read.
 	Log      *syntax.LogQuery // Nil for metrics.
+	Range    time.Duration    // The sum of the ranges and offsets around a selector of metrics.
 }
 
 // GetRequiredValue returns the value of an equality matcher of the label name, or "".
@@ -77,10 +78,28 @@ func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error)
 	result.CreatesLabels = labelCreationPattern.MatchString(text)
 	now := time.Now()
 	startMillis, _ := promql.FindMinMaxTime(&parser.EvalStmt{Expr: parsed, Start: now, End: now, LookbackDelta: LookbackDelta})
-	for _, matchers := range parser.ExtractSelectors(parsed) {
-		result.Selectors = append(result.Selectors, Selector{model.Metrics, matchers, max(now.Sub(time.UnixMilli(startMillis)), 0), nil})
-	}
+	parser.Inspect(parsed, func(node parser.Node, ancestors []parser.Node) error {
+		if selector, isSelector := node.(*parser.VectorSelector); isSelector {
+			result.Selectors = append(result.Selectors, Selector{
+				Signal: model.Metrics, Matchers: selector.LabelMatchers, Window: max(now.Sub(time.UnixMilli(startMillis)), 0),
+				Range: max(selector.OriginalOffset+sumRanges(ancestors), 0),
+			})
+		}
+		return nil
+	})
 	return result, nil
+}
+
+func sumRanges(nodes []parser.Node) (total time.Duration) {
+	for _, node := range nodes {
+		switch typed := node.(type) {
+		case *parser.MatrixSelector:
+			total += typed.Range
+		case *parser.SubqueryExpr:
+			total += typed.Range + typed.OriginalOffset
+		}
+	}
+	return total
 }
 
 func parseLogQL(text string, promQL parser.Parser) (result Expression, err error) {
@@ -98,8 +117,9 @@ func parseLogQL(text string, promQL parser.Parser) (result Expression, err error
 		if aggregation == nil {
 			return result, fmt.Errorf("%q is not a LogQL expression", name)
 		}
-		result.Selectors = append(result.Selectors,
-			Selector{model.Logs, aggregation.Log.Matchers, aggregation.Range + aggregation.Offset, &aggregation.Log})
+		result.Selectors = append(result.Selectors, Selector{
+			Signal: model.Logs, Matchers: aggregation.Log.Matchers, Window: aggregation.Range + aggregation.Offset, Log: &aggregation.Log,
+		})
 	}
 	return result, err
 }
