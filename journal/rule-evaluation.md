@@ -22,6 +22,14 @@ origin holds an alert only if its service has series of the rule's inputs (follo
 while it lags. The price: a pod that is removed without a fact holds an alert for coverage's horizon of an hour. Counting from the last true window was wrong: a
 second host kept an aggregate true for a little longer, and it then resolved while the first was cut off.
 
+Late data still resolved alerts in three cases, which `test/alerting/late_data_test.go` now covers:
+
+| Cause | Chosen | Rejected |
+|---|---|---|
+| One timely series excluded its `instance`, which several origins can share. | Every series of that instance must be timely or have a staleness marker. | Adding `job` to the key: two servers can scrape `localhost:9100` under one job. |
+| A backup has alerts, but no origins without watermarks, so coverage listed nothing. | The loss itself is a late origin: for 2 minutes, or an hour while the alert's services have no origin. Lagging origins then continue the hold. | An hour for all: an alert that ended during the outage would fire for that long. |
+| Samples of incomplete evaluations stay low after the origin catches up. | An alert stores when it last depended on a late origin, and is held for its range over recorded series. | Evaluating again: a time has one result. Holding after any incomplete evaluation: some origin is always late. |
+
 Results without an origin still reached the rollups. There, their delay made every investigation of a healthy fleet `inconclusive`: "unknown_service
 has stopped sending telemetry" (6 of 6, against 0 of 6 without rules). They are now only counted, under a key that count queries alone decode. Then 10 of 10 were `no_anomaly`, also after the rules were deleted.
 
