@@ -49,3 +49,30 @@ Five had lost an assertion, which is back:
 Fourteen parts of fixes were undone one at a time, with `go test -overlay`: the panic of an investigation and its pin,
 the storage and search of results, Markdown, an alert's job, and the charts of evidence. The tests noticed twelve. The timeout for storing a result
 and the onset outside a chart's axis got tests that notice them, as did [the demo](bugs/demo-exits-in-an-outage.md).
+
+## Tests that spread leases and added shards changed
+
+A model that had written none of them read the changes of existing tests from c81d467a to 1d8ca9f8, in `test/` and the packages `ingest`, `shard` and `placement`.
+No fault test's limits, timing or seeds had changed. But since 1b16b71c a named source is spread only above a rate, so unchanged tests missed their path.
+
+| Lost | Outcome |
+|---|---|
+| The sender `named-gateway`, of the stock senders and of the restore tests, was never spread. | Restored, with the same workload. The suite's build overlay gives that source's large batches the load that gets a lease. A real one takes 500,000 records in 5 s, which would change the workload and depend on speed. Three tests now assert its streams in several shards. |
+| `TestRetryIsLookedUpWhereRelease030StoredIt` no longer asserted that a spread batch is looked up in its home shard. | Restored, for `HomeRoute`. |
+| `TestBodyOfSeveralFramesHasTheShardOfItsPayload` had only one route. | It runs without and with a lease. |
+| The successor of `TestOverloadedNodeShedsLeadershipsAndTakesThemBack` did not bound the elections of a phase. | Restored in `TestOnlyALastingSlowdownMovesLeaders`. |
+
+With that, one run each passed: both random fault tests with four seeds, the shard outage, the spread prefix, added shards under faults, and four of the five restore tests.
+`TestRestoreWithDefaultSettingsLosesAtMostFiveMinutes` and the other fault tests were not run.
+
+| Accepted | Reason |
+|---|---|
+| `TestSnapshotsHoldAPrefixOfASpreadSender` | Its sender is anonymous, and still spread. |
+| The short slowdown of `TestOnlyALastingSlowdownMovesLeaders` has a speed of 0.6, not 0.3. | A saturated node now loses leaderships within seconds, by design. `TestOnlyASaturatedBottleneckLosesSpeedWithinSeconds` has the short peak, spare capacity and equal overload. |
+| `TestLeaderRefusesThePredictedRouteOfAGatewayOnly` sends two zstd frames. | Only a small first frame is still predicted. Both assertions remain. |
+| `TestColdTierOnSeaweedFS` subtracts the objects that the backup does not list. | A restore leaves those in the bucket. The count is still exact. |
+| `TestTenantsAreIsolated` exempts some routes from some checks. | All of those are new. |
+| `TestPinOnEveryEpoch` reserves no coordinator. | That is stricter. |
+
+Open: `TestRestoreUnderLoadOnSeaweedFS` and `test/promises` use the same senders with the ordinary program, so their named gateway stays in one shard.
+The program from the fault suite's `-save-executable` spreads it. No fault test lets a lease expire under load.

@@ -153,8 +153,13 @@ func TestOnlyALastingSlowdownMovesLeaders(t *testing.T) {
 		{"a lasting recovery", 1, 11, 4},
 	} {
 		s.coreSpeeds[0] = phase.speed
-		if s.runWindows(t, phase.windowCount); s.electLeaders()[1] != phase.expectedCount {
-			t.Errorf("%+v: leader_counts=%v", phase, s.electLeaders())
+		maxElectionCount := 0
+		if difference := s.electLeaders()[1] - phase.expectedCount; difference != 0 {
+			maxElectionCount = max(difference, -difference) + 1
+		}
+		electionCount := s.runWindows(t, phase.windowCount)
+		if counts := s.electLeaders(); counts[1] != phase.expectedCount || electionCount > maxElectionCount {
+			t.Errorf("%+v: leader_counts=%v after election_count=%d, expected at most %d", phase, counts, electionCount, maxElectionCount)
 		}
 	}
 }

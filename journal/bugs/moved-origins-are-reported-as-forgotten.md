@@ -22,3 +22,7 @@ one has moved. Shards answer from sealed or flushed entries, so no epoch lacks b
 If a shard does not answer, the spill waits 5 minutes. A table near its limit cannot wait, and marks the origins in doubt, as do all spills before `finalize-upgrade`.
 
 **Test.** `TestOriginThatIsNoLongerSpreadIsNotForgotten`, `TestUnreachableShardPostponesASpillUnlessTheTableIsNearItsLimit`.
+
+**On a cluster.** With the idle time lowered to 25 s, three services moved: from anonymous batches to a named source, the reverse, and between two named sources.
+A fourth lost one of five hosts. The note names the first marked service. That was a moved one without the fix, and the fourth with it. One run each.
+Earlier concurrent runs of both builds agreed with each other, because they shared a port and so one cluster.
