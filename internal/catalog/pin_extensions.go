@@ -8,14 +8,16 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// ExtendPinCommand keeps a live pin for at least Lease, in place of any earlier extension. A zero Lease only ends that.
+// ExtendPinCommand keeps a live pin for at least Lease, in place of any earlier extension of Holder.
+// A zero Lease only ends that.
 type ExtendPinCommand struct {
 	Tenant   string
 	Pin      uint64
 	Ordinal  uint8
 	WallTime int64
 	Lease    time.Duration
-	MaxCount int // Of the tenant's extended pins.
+	MaxCount int // Of the tenant's extensions.
+	Holder   string
 }
 
 // pinExtension has the times of a pinGroup and a pinBatch for one pin.
@@ -24,24 +26,29 @@ type pinExtension struct {
 	Ordinal         uint8
 	ExpiresAt       int64
 	Lease, Deadline time.Duration
+	Holder          string
 }
 
-func (t tenantPins) findExtension(pin uint64, ordinal uint8) int {
-	return slices.IndexFunc(t.Extensions, func(entry pinExtension) bool { return entry.Pin == pin && entry.Ordinal == ordinal })
-}
-
-func (t *tenantPins) removeExtension(pin uint64, ordinal uint8) {
-	if index := t.findExtension(pin, ordinal); index >= 0 {
-		t.Extensions = slices.Delete(slices.Clone(t.Extensions), index, index+1)
+// matchExtensions returns a test for the extensions of a pin: those of holder, or all if that is empty.
+func matchExtensions(pin uint64, ordinal uint8, holder string) func(pinExtension) bool {
+	return func(entry pinExtension) bool {
+		return entry.Pin == pin && entry.Ordinal == ordinal && (holder == "" || entry.Holder == holder)
 	}
+}
+
+func (t *tenantPins) removeExtensions(pin uint64, ordinal uint8, holder string) {
+	t.Extensions = slices.DeleteFunc(slices.Clone(t.Extensions), matchExtensions(pin, ordinal, holder))
 }
 
 // getExpiryTime returns Snapshot.ExpiresAt of a pin of batch.
 func (t tenantPins) getExpiryTime(batch pinBatch, ordinal uint8) int64 {
-	if index := t.findExtension(batch.Index, ordinal); index >= 0 {
-		return max(batch.ExpiresAt, t.Extensions[index].ExpiresAt)
+	expiresAt, isMatch := batch.ExpiresAt, matchExtensions(batch.Index, ordinal, "")
+	for _, extension := range t.Extensions {
+		if isMatch(extension) {
+			expiresAt = max(expiresAt, extension.ExpiresAt)
+		}
 	}
-	return batch.ExpiresAt
+	return expiresAt
 }
 
 func (c *contents) extendPin(command *ExtendPinCommand) error {
@@ -49,13 +56,14 @@ func (c *contents) extendPin(command *ExtendPinCommand) error {
 	if _, _, exists := pins.findPin(command.Pin, command.Ordinal); !exists {
 		return errSnapshotGone
 	}
-	if pins.removeExtension(command.Pin, command.Ordinal); command.Lease > 0 {
+	if pins.removeExtensions(command.Pin, command.Ordinal, command.Holder); command.Lease > 0 {
 		if len(pins.Extensions) >= command.MaxCount {
 			return model.Errorf(model.CodeConflict, "the tenant's incidents have reached max_held_snapshots=%d; end one hold first",
 				command.MaxCount)
 		}
 		pins.Extensions = append(pins.Extensions, pinExtension{
 			Pin: command.Pin, Ordinal: command.Ordinal, ExpiresAt: command.WallTime + int64(command.Lease), Lease: command.Lease,
+			Holder: command.Holder,
 		})
 	}
 	c.pins[command.Tenant] = pins
@@ -90,9 +98,9 @@ func (t *tenantPins) expireBatches(batches []pinBatch) (remaining []pinBatch) {
 	return remaining
 }
 
-// IsPinExtended reports whether an ExtendPinCommand is in effect for a pin of tenant.
-func (s *State) IsPinExtended(tenant string, reference SnapshotReference) bool {
+// IsPinExtended reports whether an ExtendPinCommand of holder, or of any if that is empty, is in effect for a pin of tenant.
+func (s *State) IsPinExtended(tenant string, reference SnapshotReference, holder string) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.pins[tenant].findExtension(reference.CatalogIndex, reference.Ordinal) >= 0
+	return slices.ContainsFunc(s.pins[tenant].Extensions, matchExtensions(reference.CatalogIndex, reference.Ordinal, holder))
 }

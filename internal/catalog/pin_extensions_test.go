@@ -31,3 +31,17 @@ func TestExtensionKeepsOnePinOfABatch(t *testing.T) {
 		t.Error("the pin has outlasted its extension")
 	}
 }
+
+func TestAnExtensionDoesNotShortenThatOfAnotherHolder(t *testing.T) {
+	f := newFixture(t)
+	pin := f.mustApply(Command{Pin: &PinCommand{Tenant: testTenant, Lease: time.Hour, MaxPins: 9, Count: 1}}).Index
+	for index, lease := range []time.Duration{model.Day, time.Second, 0} {
+		holder := []string{"first", "second", "second"}[index]
+		f.mustApply(Command{ExtendPin: &ExtendPinCommand{Tenant: testTenant, Pin: pin, Lease: lease, MaxCount: 2, Holder: holder}})
+	}
+	f.seal(time.Second)
+	f.seal(model.Day - time.Second)
+	if snapshots := f.state.ListSnapshots(testTenant, SnapshotReference{}, 9); len(snapshots) != 1 {
+		t.Errorf("snapshots=%+v, expected that of the longest extension", snapshots)
+	}
+}

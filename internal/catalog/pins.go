@@ -130,7 +130,7 @@ func (c *contents) releasePin(command *ReleaseCommand) error {
 			pins.Groups = slices.Delete(pins.Groups, groupIndex, groupIndex+1)
 		}
 		pins.Count--
-		pins.removeExtension(command.Pin, command.Ordinal)
+		pins.removeExtensions(command.Pin, command.Ordinal, "")
 		c.setPins(tenant, pins)
 		return nil
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // ExtendPin commits a catalog.ExtendPinCommand for the snapshot id.
-func (c *snapshotService) ExtendPin(ctx context.Context, tenant, id string, lease time.Duration, maxCount int) error {
+func (c *snapshotService) ExtendPin(ctx context.Context, tenant, id, holder string, lease time.Duration, maxCount int) error {
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
 	if err == nil {
 		err = c.state.CheckHistory(tenant, reference)
@@ -22,6 +22,6 @@ func (c *snapshotService) ExtendPin(ctx context.Context, tenant, id string, leas
 	}
 	return c.commit(ctx, catalog.Command{ExtendPin: &catalog.ExtendPinCommand{
 		Tenant: tenant, Pin: reference.CatalogIndex, Ordinal: reference.Ordinal, WallTime: c.clock.GetTime().UnixNano(),
-		Lease: lease, MaxCount: maxCount,
+		Lease: lease, MaxCount: maxCount, Holder: holder,
 	}})
 }

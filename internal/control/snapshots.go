@@ -68,7 +68,7 @@ func (c *snapshotService) CheckCreator(ctx context.Context, tenant, id string) e
 	if err != nil {
 		return err
 	}
-	if c.state.IsPinExtended(tenant, reference) {
+	if c.state.IsPinExtended(tenant, reference, "") {
 		return model.Errorf(model.CodePermissionDenied, "an incident holds snapshot=%s; end that hold first", id)
 	}
 	if creator := c.state.GetPinCreator(tenant, reference); creator != 0 && creator != auth.GetKeyID(ctx) {

@@ -33,6 +33,7 @@ type state struct {
 	StormEndsAt          time.Time `json:",omitzero"` // It takes the alerts of any service that begin earlier.
 	ConfirmedCause       string
 	HeldSnapshot         string
+	Holder               string // Tells its hold from those of other incidents on the same snapshot.
 
 	Alerts   []alertState
 	Reports  []client.IncidentReport

@@ -49,7 +49,7 @@ func (s *tenantStore) getIncident(ctx context.Context, id int) (client.Incident,
 func (s *tenantStore) describeWithHold(current *state) client.Incident {
 	result, catalogState := current.describe(), s.options.Control.State()
 	reference, err := catalogState.ParseSnapshotID(s.tenant, current.HeldSnapshot)
-	if err != nil || !catalogState.IsPinExtended(s.tenant, reference) {
+	if err != nil || !catalogState.IsPinExtended(s.tenant, reference, current.Holder) {
 		return result
 	}
 	if snapshot, err := catalogState.GetSnapshot(s.tenant, reference); err == nil {

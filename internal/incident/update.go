@@ -3,6 +3,8 @@ package incident
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -26,8 +28,8 @@ type updateRequest struct {
 	ID           int // Zero creates an incident.
 	HoldDuration time.Duration
 
-	report       *client.Investigation
-	heldSnapshot string
+	report               *client.Investigation
+	heldSnapshot, holder string
 }
 
 // Create opens an incident.
@@ -121,7 +123,11 @@ func (s *tenantStore) holdSnapshot(ctx context.Context, request *updateRequest) 
 	} else if id == "" {
 		return nil
 	}
-	return s.options.Control.ExtendPin(ctx, s.tenant, id, request.HoldDuration, s.options.Config.GetTenant(s.tenant).MaxHeldSnapshots)
+	if request.holder = cmp.Or(current.Holder, fmt.Sprint("incident ", request.ID)); request.ID == 0 { // It has no ID yet.
+		request.holder = "request " + cmp.Or(request.RequestID, rand.Text())
+	}
+	return s.options.Control.ExtendPin(ctx, s.tenant, id, request.holder, request.HoldDuration,
+		s.options.Config.GetTenant(s.tenant).MaxHeldSnapshots)
 }
 
 func (r *updateRequest) isAppliedTo(current *state) bool {
@@ -189,7 +195,7 @@ func (r *updateRequest) changeState(current *state, now time.Time) {
 		addEntry(kindCause, "Confirmed the cause: "+r.ConfirmedCause)
 	}
 	if r.Hold != "" {
-		if current.HeldSnapshot = r.heldSnapshot; r.HoldDuration > 0 {
+		if current.HeldSnapshot, current.Holder = r.heldSnapshot, r.holder; r.HoldDuration > 0 {
 			addEntry(kindUpdate, "Held the snapshot for "+r.Hold+".")
 		} else {
 			addEntry(kindUpdate, "Ended the hold on the snapshot.")
