@@ -112,3 +112,46 @@ Not run: sustained overload, so backpressure from merges and rollups is unchecke
 
 The handover of `admin add-shards`, rule evaluations and incident notes were tested where a killed process keeps its page cache. Do they stay exact when a power loss
 drops unsynced writes in the middle? And with the symptom index and the lookup index, do reads repeat across machines and restarts?
+
+### Method
+
+A third model tester ran b8f7ea5c on six machines with 2 cores in three zones, 2 to 8 ms apart, and one for the clients and the bucket: 5 core-hours. In 5 minutes the
+shards went from 2 to 4, 12, 24 and 48. Within about a second of each command, a zone lost power, all nodes did, or a zone was cut off. The status confirmed that the power
+loss of all interrupted the handover. There were also two single power losses, a one-way cut, a pause and an empty disk. Samples of the reads and retries were repeated after
+another power loss of all. A backup was requested right after a change to 96 shards, and restored into 5, which were doubled at once.
+
+The senders were 84 numbered, keyed, anonymous and remote write streams, some idle or up to 30 days late, with gzip bodies of one or two members. One named source passed
+the rate at which it is spread. `loadgen` sent 240 services, which also got failed spans up to 15 minutes late. 28 rules ran every 5 s, with a `max_wait` of 30 s.
+
+Four runs on one machine (09988727 and 048cf9a9) had kills and partitions, one of them with three voters and five faults after each command.
+
+| Checked without a violation | Separate machines | One machine |
+|---|---|---|
+| Batches of the 84 streams, counted exactly | 21,498 | 34,614 |
+| Their exact retries, each a `duplicate`, also after the restore | 32,909 | 58,250 |
+| Snapshots with a prefix of each stream, in the order of spread batches | 214 | 735 |
+| Repeated investigations with equal bytes | 438 | 1,270 |
+| Repeated stored reports | 148 | 358 |
+| Repeated `compare`, `order_by` and `count_distinct` | 336 | 1,051 |
+| Repeated ID lookups, whose first answers had the expected row counts | 1,716 | 4,206 |
+| Recorded and `ALERTS` samples without a gap, a duplicate or a restarted `for` | 1,646 | 2,561 |
+| Acknowledged notes, each stored once | 692 | 1,126 |
+| `test/promises`: acknowledged writes, and repeated reads | 40,323 and 7,089 | Not run |
+| Records of `loadgen --verify` | 6.7 million | Not run |
+
+### Findings
+
+The first three came from up to 24 alerts whose conditions stayed true while a sender buffered for about 110 s, with a `max_wait` of 20 s.
+
+| Finding | State |
+|---|---|
+| A restore resolved every firing alert of senders without watermarks. | Fixed, and checked at df4ac1ed with senders that return after 30 s. Later ones are a known issue. |
+| Late data resolved an alert if another job or Prometheus server had a timely series with the same `instance`. | Fixed, and checked at df4ac1ed |
+| An alert on the average of a recorded series resolved once its sender caught up, because the incomplete samples stayed low. | Fixed, and checked at df4ac1ed |
+| A hold of 5 s by one incident ended another's hold of 30 days on the same snapshot. So did a release of the snapshot. | The first is fixed and checked. The release is now documented for admins and clusters without keys. |
+| Once, a restore also resolved the alerts of a sender with watermarks that had stalled before the backup. | Not diagnosed. The case did not recur on separate machines, and was not run after the fixes. |
+
+Three expectations of the checker were wrong. Groups evaluate at different offsets, and the links of an incident's Markdown name the node that was asked. `held_until` grew when
+another incident held the same snapshot, and a restore ends holds. The inspected differences between reads of incidents were all of these kinds.
+
+Not run: a high load, an upgrade from 0.4.0, wrong clocks, full disks, bucket outages, API keys, `ServiceDegraded`, the default `max_wait`, and the accuracy of causes. The last fixes ran only on one machine.
