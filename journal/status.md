@@ -12,7 +12,7 @@ have a p99 of 5 to 9 s. Ingest takes 36 of 46 usable cores there, and explanatio
 | K | Implemented; [the table is missed](faults-at-full-load.md) | Counts were exact. A restart took 6.5 minutes to catch up, most investigations failed without a zone, and the cut-off was not rerun. |
 | L | Implemented, with [fitted trigger probabilities](shared-explanations.md) | The unbiased held-out rate was 72 to 74%. |
 | M | [Index](symptom-index.md), shared explanations, benchmark and [reads](follow-up-reads.md) are built | Every full-load row; the CPU of `own` and `first`; `bench aggregations`; `logfmt` with `unwrap` (0.122). Met: `pod-churn` 0.018, `cardinality-services` 0.028, LogQL counts 0.04, index 0.11 cores. |
-| N | Points 2, 3, 4 and 6, and parts of 1 and 5 | [Ingest CPU](encode-once.md), [bytes read](divided-blocks.md), the unlisted warm cache, idle traffic, and the run at 3x. The [lookup index](lookup-index.md) adds up to 15% to logs, against a limit of 5%. |
+| N | Points 2, 3, 4 and 6, and parts of 1 and 5 | [Ingest CPU](encode-once.md) (0.9 to 1.1 of 0.4.0, against 0.65), [bytes read](divided-blocks.md), the unlisted warm cache, idle traffic, and the run at 3x. The [lookup index](lookup-index.md) adds up to 15% to logs, against a limit of 5%. |
 | O | All five points are built | The alert bugs below. An investigation gets an alert's metric or filter, but not its threshold. Templates have no resource limit. |
 | P, Q | Not started | The manual is well over 25,000 words. |
 
@@ -33,7 +33,7 @@ O's measurements hold: 239 kube-prometheus rules equal Prometheus through three 
 
 ## Reproductions
 
-A partial run at 146532a5 passed over 130. `burst_at_restart_is_not_limited` failed once and passed once, since a burst is limited only for measured harm.
+At 146532a5, 178 of 189 passed, and the two `upgrade_*` scripts were skipped. The frozen data disk still fails. `burst_at_restart_is_not_limited` failed once and passed once, since a burst is limited only for measured harm.
 `reboot_during_drain_loses_fault_tolerance`, `held_epoch_is_not_stated`, `one_shard_outage_blocks_other_tenants`, `shard_outage_completes_idle_origins` and
 `promises/unwitnessed_rollback` presume three voters. `history_check` gave no verdict, probably because its temporary directory was in memory.
 
@@ -43,3 +43,5 @@ A partial run at 146532a5 passed over 130. `burst_at_restart_is_not_limited` fai
   `combineRoundTrips` takes a starved peer for packet loss. That is not fixed.
 - The changed lines of `test/fault` and `test/tierrace` since 0.4.0 loosen no limit. But five fault tests run only with three voters. `test/upgrade` was not reviewed.
 - [Other changed tests](loosened-tests.md) were reviewed, except the fault suite's new overlay of `getLoad`. Many new tests were not seen to fail.
+- The full CI at df4ac1ed failed only `TestRollingUpgradeAndRollback`, whose source edit no longer matched. The edit was updated afterwards.
+- `TestColdTierOnSeaweedFS` is weaker, without a review: it subtracts the objects that a restore leaves unlisted. That leak is not fixed.

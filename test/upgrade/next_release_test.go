@@ -31,9 +31,9 @@ var nextReleaseEdits = map[string][][2]string{
 			return append([]byte{0xff}, wire.Marshal(c)...)
 		}
 		return wire.Marshal(c)`},
-		{"restoredContents := newContents()", `if data[0] == 0xff { println("` + newFormatMessage + `")
+		{"restoredContents := newContents(", `if data[0] == 0xff { println("` + newFormatMessage + `")
 			data = data[1:] }
-		restoredContents := newContents()`},
+		restoredContents := newContents(`},
 	},
 
 	// A query rule: default limits are higher by 20.
