@@ -312,7 +312,7 @@ func TestBatchThatAProxyRefusesIsKept(t *testing.T) {
 
 func newLogRequest(timeNanos int64, batchID string) ingest.Request {
 	body := fmt.Appendf(nil, `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "%d"}]}]}]}`, timeNanos)
-	return ingest.Request{Signal: model.Logs, IsJSON: true, Body: body, BatchID: batchID}
+	return ingest.Request{Signal: model.Logs, Syntax: otlp.SyntaxJSON, Body: body, BatchID: batchID}
 }
 
 func (h *harness) receiveRequests(requests ...ingest.Request) *receiver {

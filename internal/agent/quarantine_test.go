@@ -55,7 +55,7 @@ func TestRejectedBatchesAreKeptUntilAnOperatorRemovesThem(t *testing.T) {
 func TestResentFileIsRefusedIfItIsCorrupt(t *testing.T) {
 	h := newHarness(t)
 	const body = "charged 1500 EUR"
-	h.receiveRequests(ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+	h.receiveRequests(ingest.Request{Signal: model.Logs, Syntax: otlp.SyntaxJSON, Body: []byte(
 		`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": "` + body + `"}}]}]}]}`)})
 	content, err := os.ReadFile(h.spool.getPath(0))
 	h.requireNoError(err)

@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 )
 
 // listHeaderValues returns the given headers, joined by spaces, of each request that the store has received.
@@ -197,7 +198,7 @@ func TestAgentAppliesTheLimitsOfItsTenant(t *testing.T) {
 		for index := range attributeCount {
 			attributes = append(attributes, fmt.Sprintf(`{"key": "%d", "value": {"boolValue": true}}`, index))
 		}
-		output, err := h.receiveRequests().encodeRequest(ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+		output, err := h.receiveRequests().encodeRequest(ingest.Request{Signal: model.Logs, Syntax: otlp.SyntaxJSON, Body: []byte(
 			`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"attributes": [` + strings.Join(attributes, ",") + `]}]}]}]}`,
 		)})
 		if err != nil || output.result.RejectedCount != expected {
@@ -224,7 +225,7 @@ func TestAgentReturnsNoCommitToken(t *testing.T) {
 func TestJSONRecordsUnderAnUnknownKeyAreReportedButDoNotChangeTheDigest(t *testing.T) {
 	encode := func(scope string) encodedRequest {
 		output, err := newHarness(t).receiveRequests().encodeRequest(ingest.Request{
-			Signal: model.Logs, IsJSON: true, BatchID: "1", Body: []byte(`{"resourceLogs":[{"scopeLogs":[` + scope + `]}]}`),
+			Signal: model.Logs, Syntax: otlp.SyntaxJSON, BatchID: "1", Body: []byte(`{"resourceLogs":[{"scopeLogs":[` + scope + `]}]}`),
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -447,7 +448,7 @@ func TestRejectionByTheAgentHidesNoneByTheStore(t *testing.T) {
 		if isLimitRaised { // Until its first contact, the agent has the lower default.
 			attributeCount = testMaxAttributes
 		}
-		h.receiveRequests(ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+		h.receiveRequests(ingest.Request{Signal: model.Logs, Syntax: otlp.SyntaxJSON, Body: []byte(
 			`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}, {"attributes": [{}` +
 				strings.Repeat(",{}", attributeCount-1) + `]}]}]}]}`)})
 		h.deliver()
@@ -461,7 +462,7 @@ func TestAgentRefusesABatchAboveTheDecodedLimitOfTheStore(t *testing.T) {
 	h := newHarness(t)
 	h.store.tenant, h.store.maxDecodedBytes = "cards", 1000
 	h.contactStore()
-	_, err := h.receiveRequests().Write(t.Context(), ingest.Request{Signal: model.Logs, IsJSON: true, Body: []byte(
+	_, err := h.receiveRequests().Write(t.Context(), ingest.Request{Signal: model.Logs, Syntax: otlp.SyntaxJSON, Body: []byte(
 		`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}` + strings.Repeat(",{}", 100) + `]}]}]}`)})
 	if !model.HasCode(err, model.CodeTooLarge) {
 		t.Errorf("error=%v, expected code=%s", err, model.CodeTooLarge)

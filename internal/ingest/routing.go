@@ -37,7 +37,7 @@ type routedBatch struct {
 	Metadata shard.Metadata
 	Format   otlp.Format
 	Encoding otlp.Encoding
-	// JSONBytes is the decompressed size of the request if that was JSON. It replaces the protobuf size in the rate.
+	// JSONBytes is the decompressed size of the request if that was OTLP JSON. It replaces the protobuf size in the rate.
 	JSONBytes int64
 	Body      []byte
 	// ReceiveTime is Request.ReceiveTime, or 0 while the leader can be of a release without it.
@@ -118,8 +118,9 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 	}
 	batch.sendsHash = state.GetClusterVersion() >= model.Version050
 	batch.spreadsSource = batch.canSpread() && (!batch.sendsHash || canPredict && s.spreadHints.hasLease(request))
-	needsPayload := request.IsJSON || request.Source == "" || batch.isCompressible()
-	isPredictable := request.Source == "" && !request.IsJSON && batch.Encoding != otlp.EncodingIdentity
+	needsConversion := request.Syntax != otlp.SyntaxProtobuf
+	needsPayload := needsConversion || request.Source == "" || batch.isCompressible()
+	isPredictable := request.Source == "" && !needsConversion && batch.Encoding != otlp.EncodingIdentity
 	trustsDeclaredSize := canPredict && !needsPayload && batch.spreadsSource
 	switch {
 	case isPredictable && canPredict && s.sourceHints.predictSource(request, batch):
@@ -130,7 +131,7 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 	case trustsDeclaredSize && batch.isDeclaredSmall():
 		batch.IsPredicted = true
 	case needsPayload || (batch.spreadsSource && batch.Encoding != otlp.EncodingIdentity):
-		if err := s.inspectPayload(ctx, batch, request.IsJSON, shardCount); err != nil {
+		if err := s.inspectPayload(ctx, batch, request.Syntax, shardCount); err != nil {
 			return nil, err
 		}
 		if isPredictable {
@@ -226,20 +227,22 @@ func (b *routedBatch) isCompressible() bool {
 	return b.Encoding == otlp.EncodingIdentity && len(b.Body) >= minCompressedBytes
 }
 
-// inspectPayload converts JSON, and calls inspect. It decompresses a batch that mixes hosts only until that is evident.
-func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, isJSON bool, shardCount int) error {
+// inspectPayload converts the syntax, and calls inspect. It decompresses a batch that mixes hosts only until that is evident.
+func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, syntax otlp.Syntax, shardCount int) error {
 	stream := &batch.Metadata.Stream
 	ctx, ticket := s.options.Admission.StartBatch(ctx, admission.Ingest, stream.Tenant, stream.Signal)
 	defer ticket.Finish()
 	var scanner otlp.SourceScanner
 	isSufficient := func(prefix []byte) bool {
-		return stream.Source == "" && !isJSON && batch.Format == otlp.FormatOTLP &&
+		return stream.Source == "" && syntax == otlp.SyntaxProtobuf && batch.Format == otlp.FormatOTLP &&
 			len(prefix) >= minSpreadBytes && scanner.LacksSource(prefix)
 	}
 	return s.decompress(ctx, ticket, batch, isSufficient, func(payload []byte) (err error) {
-		if isJSON {
+		if syntax == otlp.SyntaxJSON {
 			batch.JSONBytes = int64(len(payload))
-			payload, err = otlp.ConvertJSONWithin(stream.Signal, payload, ticket.Reserve, &batch.unreadRecords)
+		}
+		if syntax != otlp.SyntaxProtobuf {
+			payload, err = syntax.Convert(stream.Signal, payload, ticket.Reserve, &batch.unreadRecords)
 			if err != nil {
 				return err
 			}

@@ -28,7 +28,7 @@ func TestAnonymousBatchHasOneSourceInEveryEncoding(t *testing.T) {
 	deriveSource := func(encoding otlp.Encoding, body []byte) string {
 		batch := &routedBatch{Metadata: shard.Metadata{Stream: model.StreamKey{Signal: model.Logs}}}
 		batch.Encoding, batch.Body = encoding, body
-		if err := service.inspectPayload(t.Context(), batch, false, shardCount); err != nil {
+		if err := service.inspectPayload(t.Context(), batch, otlp.SyntaxProtobuf, shardCount); err != nil {
 			t.Fatal(err)
 		}
 		return batch.Metadata.Stream.Source
@@ -237,7 +237,7 @@ func TestRetryWithAWatermarkIsLookedUpWhereItWasSpread(t *testing.T) {
 func TestUnreadJSONRecordsAreAddedToTheResult(t *testing.T) {
 	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false)})
 	body := []byte(`{"resourceLogs":[{"scopeLogs":[{"logs":[{}]},{"logs":[{}]}]}]}`)
-	batch, result := findFinalRoute(t, service, Request{IsJSON: true, Body: body}, nil), Result{RejectedCount: 1}
+	batch, result := findFinalRoute(t, service, Request{Syntax: otlp.SyntaxJSON, Body: body}, nil), Result{RejectedCount: 1}
 	service.addUnreadRecords(&result, batch)
 	if result.RejectedCount != 3 || !strings.Contains(result.RejectedMessage, `key="logs"`) {
 		t.Errorf("result=%+v, expected rejected_count=3 and a message with the key", result)

@@ -41,7 +41,7 @@ type Request struct {
 	Tenant   string
 	Signal   model.Signal
 	Format   otlp.Format
-	IsJSON   bool // Body is OTLP JSON.
+	Syntax   otlp.Syntax
 	Encoding otlp.Encoding
 	Body     []byte // Not retained after Write returns.
 

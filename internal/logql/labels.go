@@ -192,8 +192,14 @@ func getStreamLabels(origin []byte) []Label {
 func buildStreamLabels(data []byte) []Label {
 	origin := block.ParseOrigin(data)
 	values := map[string]string{labelService: origin.Service}
+	hiddenKeys := []string{semconv.ServiceName} // origin.Service stands for it.
 	for _, attribute := range origin.Attributes {
-		if attribute.Key == "service.name" { // origin.Service stands for it.
+		if attribute.Key == semconv.DerivedKeysKey {
+			hiddenKeys = slices.Concat(hiddenKeys, strings.Split(attribute.Value.String(), ","), []string{attribute.Key})
+		}
+	}
+	for _, attribute := range origin.Attributes {
+		if slices.Contains(hiddenKeys, attribute.Key) {
 			continue
 		}
 		visitAttribute(normalizeName(attribute.Key), attribute.Value, func(name, value string) {

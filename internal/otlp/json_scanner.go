@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -23,12 +24,14 @@ type jsonScanner struct {
 	depth     int
 	unescaped []byte
 	err       error
+
+	formatName string // For errors. Empty means OTLP.
 }
 
 func (s *jsonScanner) fail(format string, arguments ...any) {
 	if s.err == nil {
-		s.err = model.Errorf(model.CodeInvalidArgument, "invalid OTLP JSON at offset=%d: %s",
-			s.offset, fmt.Sprintf(format, arguments...))
+		s.err = model.Errorf(model.CodeInvalidArgument, "invalid %s JSON at offset=%d: %s",
+			cmp.Or(s.formatName, "OTLP"), s.offset, fmt.Sprintf(format, arguments...))
 	}
 	s.offset = len(s.input)
 }

@@ -45,7 +45,7 @@ func (r route) getExpectedScope() auth.Scope {
 		return auth.ScopePublic
 	case hasPrefix("/api/v1/admin/", "/metrics", "/debug/"):
 		return auth.ScopeAdmin
-	case hasPrefix("/v1/", grpcPathPrefix, "/prometheus/api/v1/write", "/api/v1/lifecycle"),
+	case hasPrefix("/v1/", grpcPathPrefix, "/prometheus/api/v1/write", "/loki/api/v1/push", "/api/v1/lifecycle"),
 		hasPrefix("/api/v1/changes") && r.method == http.MethodPost:
 		return auth.ScopeIngest
 	default:

@@ -35,7 +35,7 @@ func (h *handler) serveHTTP(writer http.ResponseWriter, request *http.Request, s
 	batch := ingest.Request{Signal: signal, Format: otlp.FormatOTLP}
 	switch mediaType := getMediaType(request); {
 	case mediaType == mediaTypeJSON:
-		batch.IsJSON = true
+		batch.Syntax = otlp.SyntaxJSON
 	case mediaType == mediaTypeProtobuf, mediaType == "application/protobuf", mediaType == "" &&
 		request.ContentLength == 0:
 	default:
@@ -51,7 +51,7 @@ func (h *handler) serveHTTP(writer http.ResponseWriter, request *http.Request, s
 	if err != nil {
 		return err
 	}
-	if !batch.IsJSON {
+	if batch.Syntax != otlp.SyntaxJSON {
 		writeProtobuf(writer, http.StatusOK, appendExportResponse(nil, result))
 		return nil
 	}

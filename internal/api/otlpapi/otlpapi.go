@@ -1,5 +1,5 @@
-// Package otlpapi serves the ingest protocols: OTLP/HTTP, OTLP/gRPC and Prometheus remote write.
-// All three admit a request before they read its body, and pass the body on still compressed.
+// Package otlpapi serves the ingest protocols: OTLP/HTTP, OTLP/gRPC, Prometheus remote write and Loki push.
+// All admit a request before they read its body, and pass the body on still compressed.
 package otlpapi
 
 import (
@@ -71,6 +71,7 @@ func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
 			})
 	}
 	router.Handle("POST "+remoteWritePath, api.ScopeIngest, writeRemoteWriteError, h.serveRemoteWrite)
+	router.Handle("POST "+lokiPushPath, api.ScopeIngest, writeLokiPushError, h.serveLokiPush)
 }
 
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -85,8 +85,8 @@ func (i *decodingIngester) Release()         { i.openTicketCount.Add(-1) }
 
 func (i *decodingIngester) Write(_ context.Context, request ingest.Request) (ingest.Result, error) {
 	payload, err := otlp.Decompress(nil, request.Encoding, request.Body, otlp.MaxPayloadBytes)
-	if err == nil && request.IsJSON {
-		payload, err = otlp.ConvertJSON(request.Signal, payload)
+	if err == nil {
+		payload, err = request.Syntax.Convert(request.Signal, payload, nil, nil)
 	}
 	if err != nil {
 		return ingest.Result{}, err
