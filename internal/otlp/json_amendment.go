@@ -53,3 +53,9 @@ func GetIdentifyingBytes(payload []byte) []byte {
 	identifyingBytes, _ := splitAmendment(payload)
 	return identifyingBytes
 }
+
+// GetExactBytes returns the part of an OTLP payload that the newest decoder reads, which is a payload itself.
+func GetExactBytes(payload []byte) []byte {
+	_, exactPayload := splitAmendment(payload)
+	return exactPayload
+}

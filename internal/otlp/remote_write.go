@@ -53,8 +53,8 @@ const (
 	tagMetadata2       = 5<<3 | wire.Delimited
 )
 
-// maxSymbolCount bounds the memory of a symbol table, which takes 12 times the size of a payload of empty symbols.
-const maxSymbolCount = 4 << 20
+// MaxSymbolCount bounds the memory of a symbol table, which takes 12 times the size of a payload of empty symbols.
+const MaxSymbolCount = 4 << 20
 
 // symbolBytes is the memory of one element of the symbol table, with the copies of its growth.
 const symbolBytes = 64
@@ -138,7 +138,7 @@ func (d *decoder) decodeRemoteWrite2(payload []byte) {
 		switch request.Tag {
 		case tagSymbol2:
 			state.symbols = append(state.symbols, request.Bytes())
-			if len(state.symbols) > maxSymbolCount {
+			if len(state.symbols) > MaxSymbolCount {
 				d.chargeBytes(maxDecodedBytes + 1)
 			} else if len(state.symbols)%(reservationStepBytes/symbolBytes) == 0 && d.options.Reserve != nil {
 				d.err = d.options.Reserve(reservationStepBytes)

@@ -1,0 +1,191 @@
+// Package redact masks sensitive values in text, in request payloads and in the rows of blocks.
+//
+// Invariants:
+//   - Masking is a pure function of the input, the rules and the key, and masking a result again does not change it.
+//   - It keeps every record, and its times, IDs and metric values.
+//   - Distinct origins, series and attribute keys stay distinct, because their masks have a keyed hash of the value.
+package redact
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/epochstore/epochstore/internal/dfa"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The limits on the rules of one Masker.
+const (
+	MaxRuleCount = 64
+	MaxRuleBytes = 1024 // Of each field of a Rule.
+
+	maxInstructionCount = 10000 // Of one compiled pattern.
+)
+
+// KeyBytes is the size of a key.
+const KeyBytes = 32
+
+// valueGroupName is the name of the groups of a pattern that limit what is masked.
+const valueGroupName = "value"
+
+// Rule selects what to mask. It has Attribute, or Value, or at least one of Pattern and Luhn.
+type Rule struct {
+	Name string `json:"name,omitempty"`
+	// Pattern is an RE2 expression. Each match is masked, or only its groups (?P<value>...) if it has some.
+	Pattern string `json:"pattern,omitempty"`
+	// Luhn limits Pattern to matches whose digits pass the Luhn check. Without Pattern it selects payment card numbers.
+	Luhn bool `json:"luhn,omitempty"`
+	// Value is a text that is masked in any case, also percent-encoded and, if it is a long number, with separators.
+	Value string `json:"value,omitempty"`
+	// Attribute is a key whose whole value is masked, at any depth. Case is ignored, and '.', '_' and '-' are equal.
+	Attribute string `json:"attribute,omitempty"`
+}
+
+// Masker applies rules. It is immutable. A nil Masker masks nothing.
+type Masker struct {
+	key           []byte
+	findsCards    bool
+	patterns      []pattern
+	attributeKeys []string
+	scope         Scope
+}
+
+type pattern struct {
+	expression *regexp.Regexp
+	automaton  *dfa.Automaton // Nil if it would be too large.
+	groups     []int          // The groups to mask.
+	needsLuhn  bool
+}
+
+// NewKey returns a random key for Compile.
+func NewKey() []byte {
+	key := make([]byte, KeyBytes)
+	_, _ = rand.Read(key) // It never fails.
+	return key
+}
+
+// Compile returns nil for no rules. key is the secret of the hashes in masks. An error is CodeInvalidArgument, and does
+// not quote a pattern, which can be the sensitive value itself.
+func Compile(rules []Rule, key []byte) (*Masker, error) {
+	if len(rules) == 0 {
+		return nil, nil //nolint:nilnil // A nil Masker is valid.
+	}
+	if len(rules) > MaxRuleCount {
+		return nil, model.Errorf(model.CodeInvalidArgument, "rule_count=%d exceeds limit=%d", len(rules), MaxRuleCount)
+	}
+	m := &Masker{key: slices.Clone(key)}
+	for index, rule := range rules {
+		if err := m.addRule(rule); err != nil {
+			return nil, model.Errorf(model.CodeInvalidArgument, "rules[%d]: %v", index, err)
+		}
+	}
+	return m, nil
+}
+
+func (m *Masker) addRule(rule Rule) error {
+	attribute, value := strings.TrimSpace(rule.Attribute), strings.TrimSpace(rule.Value)
+	hasExpression := rule.Pattern != "" || rule.Luhn
+	switch {
+	case max(len(rule.Name), len(rule.Pattern), len(rule.Value), len(rule.Attribute)) > MaxRuleBytes:
+		return fmt.Errorf("name, pattern, value or attribute exceeds limit_bytes=%d", MaxRuleBytes)
+	case attribute != "" && (hasExpression || value != ""), value != "" && hasExpression:
+		return errors.New("a rule has only one of attribute, value, and pattern or luhn")
+	case !utf8.ValidString(value):
+		return errors.New("value is not valid UTF-8")
+	case attribute != "":
+		m.attributeKeys = append(m.attributeKeys, attribute)
+	case value != "":
+		return m.addPattern(buildValuePattern(value), false)
+	case rule.Pattern != "":
+		return m.addPattern(rule.Pattern, rule.Luhn)
+	case rule.Luhn:
+		m.findsCards = true
+	default:
+		return errors.New("expected pattern, luhn, value or attribute")
+	}
+	return nil
+}
+
+// buildValuePattern returns the pattern of Rule.Value.
+func buildValuePattern(value string) string {
+	const minSeparatedDigitCount = 10
+	quotedSeparators, digits := make([]string, len(separators)), value
+	for index, separator := range separators {
+		quotedSeparators[index], digits = regexp.QuoteMeta(separator), strings.ReplaceAll(digits, separator, "")
+	}
+	isNumber := len(digits) >= minSeparatedDigitCount && len(digits) <= maxCardDigitCount &&
+		strings.Trim(digits, "0123456789") == ""
+	if isNumber && strings.Count(value, ".") != 3 || isNumber && len(digits) >= minCardDigitCount { // No IPv4 address.
+		separator := fmt.Sprintf("(?:%s){0,%d}", strings.Join(quotedSeparators, "|"), maxSeparatorCount)
+		return strings.Join(strings.Split(digits, ""), separator)
+	}
+	jsonText, _ := json.Marshal(value) //nolint:errchkjson // A string always encodes.
+	spellings := []string{url.QueryEscape(value), url.PathEscape(value), string(jsonText[1 : len(jsonText)-1]), value}
+	for index := range spellings {
+		spellings[index] = regexp.QuoteMeta(spellings[index])
+	}
+	return "(?i)" + strings.Join(slices.Compact(spellings), "|")
+}
+
+func (m *Masker) addPattern(text string, needsLuhn bool) error {
+	tree, err := syntax.Parse(text, syntax.Perl)
+	if syntaxError, isSyntaxError := errors.AsType[*syntax.Error](err); isSyntaxError {
+		return errors.New("pattern is not a valid RE2 expression: " + syntaxError.Code.String())
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil || len(program.Inst) > maxInstructionCount {
+		return fmt.Errorf("pattern compiles to more than instruction_limit=%d", maxInstructionCount)
+	}
+	result := pattern{expression: regexp.MustCompile(text), automaton: dfa.Compile(tree), needsLuhn: needsLuhn}
+	if result.expression.MatchString("") {
+		return errors.New("pattern matches the empty text")
+	}
+	for group, name := range result.expression.SubexpNames() {
+		if name == valueGroupName {
+			result.groups = append(result.groups, group)
+		}
+	}
+	if result.groups == nil {
+		result.groups = []int{0}
+	}
+	m.patterns = append(m.patterns, result)
+	return nil
+}
+
+// HasAttributeRule reports whether a rule selects values by their key, so that MaskText cannot find them.
+func (m *Masker) HasAttributeRule() bool { return m != nil && len(m.attributeKeys) > 0 }
+
+// MatchesKey reports whether the whole value of the attribute with key is masked.
+func (m *Masker) MatchesKey(key string) bool { return m != nil && matchesKey(m.attributeKeys, key) }
+
+func matchesKey[Key string | []byte](attributeKeys []string, key Key) bool {
+	for _, expectedKey := range attributeKeys {
+		index := 0
+		for len(key) == len(expectedKey) && index < len(key) && foldKeyByte(key[index]) == foldKeyByte(expectedKey[index]) {
+			index++
+		}
+		if index == len(expectedKey) {
+			return true
+		}
+	}
+	return false
+}
+
+func foldKeyByte(character byte) byte {
+	switch {
+	case character == '_' || character == '-':
+		return '.'
+	case 'A' <= character && character <= 'Z':
+		return character + 'a' - 'A'
+	default:
+		return character
+	}
+}

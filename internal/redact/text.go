@@ -1,0 +1,202 @@
+package redact
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+)
+
+// Mask replaces a value. In an origin, a series or a key it is "[REDACTED:", hashLetterCount letters and "]" instead.
+const Mask = maskPrefix + "]"
+
+const (
+	maskPrefix = "[REDACTED"
+	// The letters are a to p, so that a hash has no digits. They are 64 bits of an HMAC-SHA-256.
+	hashLetterCount = 16
+)
+
+// byteRange is bytes [start, end) of a text.
+type byteRange struct{ start, end int }
+
+// MaskString is MaskText for a string.
+func (m *Masker) MaskString(text string) string {
+	if maskedText, isChanged := m.MaskText([]byte(text)); isChanged {
+		return string(maskedText)
+	}
+	return text
+}
+
+// MaskText replaces what the pattern and card rules find with Mask. It returns text itself if they find nothing.
+func (m *Masker) MaskText(text []byte) (maskedText []byte, isChanged bool) {
+	return m.maskText(text, false)
+}
+
+// MaskIdentifier is MaskString with hashes in the masks, so that distinct identifiers stay distinct.
+func (m *Masker) MaskIdentifier(text string) string {
+	if maskedText, isChanged := m.maskText([]byte(text), true); isChanged {
+		return string(maskedText)
+	}
+	return text
+}
+
+// maskText repeats until nothing is found, because a mask changes the context of its neighbors.
+func (m *Masker) maskText(text []byte, isIdentifier bool) (maskedText []byte, isChanged bool) {
+	const maxPassCount = 8
+	for passCount := 0; m != nil; passCount++ {
+		ranges := m.findRanges(text)
+		if len(ranges) == 0 {
+			break
+		}
+		if passCount == maxPassCount {
+			return m.appendMask(nil, text, isIdentifier), true
+		}
+		text, isChanged = m.replaceRanges(text, ranges, isIdentifier), true
+	}
+	return text, isChanged
+}
+
+// findRanges returns the ascending, disjoint ranges to mask. They exclude the masks that text has.
+func (m *Masker) findRanges(text []byte) (ranges []byteRange) {
+	if m.findsCards && len(text) >= minCardDigitCount {
+		ranges = appendCardRanges(ranges, text)
+	}
+	for index := range m.patterns {
+		ranges = m.patterns[index].appendRanges(ranges, text)
+	}
+	if len(ranges) == 0 {
+		return nil
+	}
+	return subtractMasks(mergeRanges(ranges), text)
+}
+
+func (p *pattern) appendRanges(ranges []byteRange, text []byte) []byteRange {
+	if p.automaton != nil && !p.automaton.Match(text) {
+		return ranges
+	}
+	for _, match := range p.expression.FindAllSubmatchIndex(text, -1) {
+		for _, group := range p.groups {
+			start, end := match[2*group], match[2*group+1]
+			if start < end && (!p.needsLuhn || passesLuhn(text[start:end])) {
+				ranges = append(ranges, byteRange{start, end})
+			}
+		}
+	}
+	return ranges
+}
+
+func mergeRanges(ranges []byteRange) []byteRange {
+	slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
+	mergedRanges := ranges[:1]
+	for _, next := range ranges[1:] {
+		if last := &mergedRanges[len(mergedRanges)-1]; next.start < last.end {
+			last.end = max(last.end, next.end)
+		} else {
+			mergedRanges = append(mergedRanges, next)
+		}
+	}
+	return mergedRanges
+}
+
+func subtractMasks(ranges []byteRange, text []byte) (remainingRanges []byteRange) {
+	mask := findMask(text, 0)
+	for _, current := range ranges {
+		for current.start < current.end {
+			for mask.end <= current.start {
+				mask = findMask(text, mask.end)
+			}
+			if current.start < mask.start {
+				remainingRanges = append(remainingRanges, byteRange{current.start, min(current.end, mask.start)})
+			}
+			current.start = mask.end
+		}
+	}
+	return remainingRanges
+}
+
+// findMask returns the first mask at or after offset, or an empty range at the end of text.
+func findMask(text []byte, offset int) byteRange {
+	for {
+		distance := bytes.Index(text[offset:], []byte(maskPrefix))
+		if distance < 0 {
+			return byteRange{len(text), len(text)}
+		}
+		start := offset + distance
+		offset = start + len(maskPrefix)
+		end := offset
+		if rest := text[offset:]; len(rest) > hashLetterCount && rest[0] == ':' &&
+			len(bytes.Trim(rest[1:1+hashLetterCount], "abcdefghijklmnop")) == 0 {
+			end += 1 + hashLetterCount
+		}
+		if end < len(text) && text[end] == ']' {
+			return byteRange{start, end + 1}
+		}
+	}
+}
+
+func isMask(text []byte) bool { return len(text) > 0 && findMask(text, 0) == byteRange{0, len(text)} }
+
+// replaceRanges puts quotes around the mask of a number in a JSON object, which therefore stays valid.
+func (m *Masker) replaceRanges(text []byte, ranges []byteRange, isIdentifier bool) []byte {
+	result := make([]byte, 0, len(text)+len(Mask))
+	isJSON := !isIdentifier && bytes.HasPrefix(bytes.TrimSpace(text), []byte(`{"`))
+	offset, isInString := 0, false
+	for _, current := range ranges {
+		precedingText, value := text[offset:current.start], text[current.start:current.end]
+		result, offset = append(result, precedingText...), current.end
+		if isInString = isJSON && isInString != hasOddQuoteCount(precedingText); isJSON && !isInString &&
+			len(bytes.Trim(value, "0123456789")) == 0 {
+			result = append(result, `"`+Mask+`"`...)
+		} else {
+			result = m.appendMask(result, value, isIdentifier)
+		}
+	}
+	return append(result, text[offset:]...)
+}
+
+func hasOddQuoteCount(text []byte) (isOdd bool) {
+	for index := 0; index < len(text); index++ {
+		switch text[index] {
+		case '\\':
+			index++
+		case '"':
+			isOdd = !isOdd
+		}
+	}
+	return isOdd
+}
+
+func (m *Masker) appendMask(buffer, value []byte, isIdentifier bool) []byte {
+	if !isIdentifier {
+		return append(buffer, Mask...)
+	}
+	hash := hmac.New(sha256.New, m.key)
+	hash.Write(value)
+	buffer = append(buffer, maskPrefix+":"...)
+	for _, hashByte := range hash.Sum(nil)[:hashLetterCount/2] {
+		buffer = append(buffer, 'a'+hashByte>>4, 'a'+hashByte&15)
+	}
+	return append(buffer, ']')
+}
+
+// overwriteText masks data of unknown structure with asterisks, which keeps the lengths that it can contain valid.
+func (m *Masker) overwriteText(data []byte) (maskedData []byte, isChanged bool) {
+	ranges := m.findRanges(data)
+	if len(ranges) == 0 {
+		return data, false
+	}
+	maskedData = slices.Clone(data)
+	for ; len(ranges) > 0; ranges = m.findRanges(maskedData) {
+		hasProgress := false
+		for _, current := range ranges {
+			for index := current.start; index < current.end; index++ {
+				hasProgress, maskedData[index] = hasProgress || maskedData[index] != '*', '*'
+			}
+		}
+		if isChanged = isChanged || hasProgress; !hasProgress {
+			break
+		}
+	}
+	return maskedData, isChanged
+}
