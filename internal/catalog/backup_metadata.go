@@ -17,6 +17,7 @@ type BackupMetadata struct {
 	Version040Time  int64            `cbor:",omitempty"`
 	Losses          []Loss           `cbor:",omitempty"`
 	RuleFiles       []RuleFile       `cbor:",omitempty"`
+	Erasures        []Erasure        `cbor:",omitempty"` // Those that a restore would interrupt.
 	// HasUnindexedRows is State.HasUnindexedRows.
 	HasUnindexedRows   bool  `cbor:",omitempty"`
 	UnleasedSpreadTime int64 `cbor:",omitempty"`
@@ -35,6 +36,7 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
 		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
+		Erasures: s.listInterruptedErasures(),
 	}
 }
 
@@ -47,6 +49,7 @@ func (c *contents) getImportTime() int64 {
 
 func (c *contents) importMetadata(metadata *BackupMetadata) {
 	c.importRuleFiles(metadata.RuleFiles)
+	c.Erasures = slices.Concat(metadata.Erasures, c.Erasures)
 	importTime := c.getImportTime()
 	// Nothing tells when the source cluster ended, or whether its senders will resend all that it has lost.
 	lostTimes := model.TimeRange{Start: metadata.Sharding.EndTime, End: importTime}

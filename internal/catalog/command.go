@@ -48,6 +48,7 @@ type Command struct {
 	Rollups        *RollupsCommand        `cbor:",omitempty"`
 	SetLookupRoot  *LookupRootCommand     `cbor:",omitempty"`
 	SetRuleFile    *RuleFile              `cbor:",omitempty"`
+	Erasure        *ErasureCommand        `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`
 	ExtendPin      *ExtendPinCommand      `cbor:",omitempty"`

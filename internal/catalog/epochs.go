@@ -45,6 +45,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	epoch.trackRefusals(c.getNewestEpoch(), command)
 	epoch.applyRefusalAges(command)
 	c.epochs, c.unpinnedEpochs[epoch.Number] = append(c.epochs, epoch), epoch
+	c.revokePins()
 	c.expirePins()
 	c.updateHeldEpochs(command, c.getEpoch(epoch.Number-1))
 	c.beginRestorePoint(epoch)

@@ -83,6 +83,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 	}
 	c.ImportedClusters, c.StagedImport = append(slices.Clip(c.ImportedClusters), command.SourceCluster), nil
 	c.cancelRestorePoint() // Its backup would name the source cluster without having its parts.
+	c.restartErasures()
 	isIndexed := len(chunks)+len(command.Parts) == 0 && c.ClusterVersion >= model.Version050
 	if command.Metadata != nil {
 		c.importMetadata(command.Metadata)

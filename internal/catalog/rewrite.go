@@ -21,7 +21,7 @@ type MergePlan struct {
 }
 
 // KeepsCommitEpochs reports whether a merge with the given MergePlan.Horizon keeps those of the rows of p.
-func (p *Part) KeepsCommitEpochs(horizon model.EpochNumber) bool { return p.AllRowsEpoch > horizon }
+func (p *Part) KeepsCommitEpochs(horizon model.EpochNumber) bool { return p.getWholeEpoch() > horizon }
 
 // PlanMerge returns the MergePlan of live parts with rows.
 func (s *State) PlanMerge(inputs []*Part) MergePlan {
@@ -87,13 +87,13 @@ func (c *contents) selectCommitEpochs(flushedPart *Part, pinnable []*Epoch) (sel
 	return append(selectedEpochs, model.EpochCut{Epoch: flushedPart.AllRowsEpoch, Cut: flushedPart.Log.Through})
 }
 
-// IsMergeable is false for a part that was imported after a pin of its tenant. Without commit epochs, that pin
+// IsMergeable is false for a part that was imported or masked after a pin of its tenant. Without commit epochs, that pin
 // could not exclude the rows from a merged part.
 func (s *State) IsMergeable(part *Part) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return part.HasCommitEpochs ||
-		(part.AllRowsEpoch < s.getNextEpochNumber() && !hasPinIn(s.pins, part, 0, part.AllRowsEpoch))
+		(part.getWholeEpoch() < s.getNextEpochNumber() && !hasPinIn(s.pins, part, 0, part.getWholeEpoch()))
 }
 
 func countRows(parts ...Part) (rowCount int64) {

@@ -27,6 +27,7 @@ type simulation struct {
 type storedRow struct {
 	model.LogPosition
 	commitEpoch model.EpochNumber
+	isMasked    bool
 }
 
 func (s *simulation) writePart(rows []storedRow, tier model.Tier) Part {
@@ -48,7 +49,7 @@ func (s *simulation) readPart(part *Part) []storedRow {
 
 func listRows(log model.LogRange) (rows []storedRow) {
 	for index := log.After + 1; index <= log.Through; index++ {
-		rows = append(rows, storedRow{model.LogPosition{Shard: log.Shard, Index: index}, 0})
+		rows = append(rows, storedRow{LogPosition: model.LogPosition{Shard: log.Shard, Index: index}})
 	}
 	return rows
 }

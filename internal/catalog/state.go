@@ -79,6 +79,7 @@ type scalars struct {
 	RollupManifests []RollupManifest `cbor:",omitempty"` // An update replaces the slice.
 	LookupRoots     []LookupRoot     `cbor:",omitempty"` // Sorted by tenant. An update replaces the slice.
 	RuleFiles       []RuleFile       `cbor:",omitempty"` // An update replaces the slice.
+	Erasures        []Erasure        `cbor:",omitempty"` // An update replaces the slice.
 }
 
 // NewState returns the state before the first command.
@@ -212,6 +213,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.setLookupRoot(command.SetLookupRoot)
 	case command.SetRuleFile != nil:
 		err = c.setRuleFile(command.SetRuleFile)
+	case command.Erasure != nil:
+		err = c.updateErasure(command.Erasure)
 	case command.Rollups != nil:
 		c.updateRollups(command.Rollups)
 	case command.RestorePoint != nil:

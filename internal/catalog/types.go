@@ -140,12 +140,16 @@ const (
 // Under the zero value, all epochs include all rows.
 type Visibility struct {
 	FirstRowEpoch model.EpochNumber `cbor:",omitempty"` // No earlier epoch includes a row.
-	AllRowsEpoch  model.EpochNumber `cbor:",omitempty"` // This and all later epochs include every row.
+	AllRowsEpoch  model.EpochNumber `cbor:",omitempty"` // This and all later epochs include every row. See getWholeEpoch.
 	// HasCommitEpochs is true if each row that a pinned epoch excludes has a commit epoch or a log index.
 	HasCommitEpochs bool `cbor:",omitempty"`
 	// FirstCommitEpoch is zero unless rows were committed before FirstRowEpoch. See GetFirstCommitEpoch.
 	FirstCommitEpoch model.EpochNumber `cbor:",omitempty"`
 }
+
+// getWholeEpoch returns the first epoch that reads every row from the part. It follows AllRowsEpoch after a MaskCommand,
+// because earlier epochs read the rows from that command's input.
+func (v Visibility) getWholeEpoch() model.EpochNumber { return max(v.FirstRowEpoch, v.AllRowsEpoch) }
 
 // GetFirstCommitEpoch returns an epoch before which no row was committed. It precedes FirstRowEpoch after a rewrite with
 // ExpiredTenants, because earlier epochs read the same rows from that rewrite's input.

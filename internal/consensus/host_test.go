@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wal"
 )
 
 func TestProposalsApplyInCallOrderOnEveryReplica(t *testing.T) {
@@ -366,4 +367,39 @@ func TestLostVoterLeavesBeforeItsReplacementIsPromoted(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestPurgeLeavesNoCompactedEntryInAnyFile(t *testing.T) {
+	c := startCluster(t, 3)
+	const compactedGroup, secret = testGroup + 1, "4111111111111111"
+	c.createGroup(compactedGroup, c.nodes...)
+	c.commit(testGroup, "live")
+	for number := range 30 { // Some segments become spares, and the newest has the end of an older one.
+		c.commit(compactedGroup, fmt.Sprint(number, strings.Repeat(secret, 500)))
+	}
+	lastIndex := c.commit(compactedGroup, "last")
+	c.waitForEntry(compactedGroup, "last", c.nodes...)
+	for _, node := range c.nodes {
+		node.getMachine(compactedGroup).compact()
+		c.waitUntil("the log is compacted", func() bool { return node.getGroup(compactedGroup).Status().SnapshotIndex >= lastIndex })
+		if err := node.host.Load().PurgeLog(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.commit(testGroup, "later")
+	for _, node := range c.nodes {
+		node.stop()
+		names, _ := node.disk.ListFiles()
+		for _, name := range names {
+			file, _ := node.disk.OpenFile(name)
+			if data, _ := wal.ReadFile(file); !strings.HasSuffix(name, snapshotSuffix) && strings.Contains(string(data), secret) {
+				t.Errorf("file=%s of node=%s has a compacted entry", name, node.peer.ID)
+			}
+		}
+	}
+	for _, node := range c.nodes {
+		node.start()
+	}
+	c.waitForEntry(testGroup, "live", c.nodes...)
+	c.waitForEntry(testGroup, "later", c.nodes...)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/wal"
@@ -14,7 +15,8 @@ const (
 )
 
 // reclaimSegments releases the segments that hold no live entry. If the log is mostly garbage, it copies the live
-// entries of the oldest segment forward, so that a group which never compacts cannot pin the log.
+// entries of the oldest segment forward, so that a group which never compacts cannot pin the log. So it does during
+// PurgeLog.
 func (h *Host) reclaimSegments() {
 	h.isCopyingForward = false
 	segments := h.log.ListSegments()
@@ -33,7 +35,7 @@ func (h *Host) reclaimSegments() {
 		segments = segments[nextIndex-1:]
 		h.releaseSegments(segments[0])
 	}
-	if len(segments) > minRetainedSegments &&
+	if len(segments) > 1 && segments[0] < h.logStatus.PurgeEnd || len(segments) > minRetainedSegments &&
 		segments[len(segments)-minRetainedSegments]-segments[0] > maxSpaceAmplification*liveBytes {
 		h.isCopyingForward = true
 		h.copyEntriesForward(segments[1])
@@ -76,3 +78,6 @@ func (h *Host) copyEntriesForward(before wal.Position) {
 		}
 	}
 }
+
+// PurgeLog returns once no file of the log has an entry that a compaction has discarded before the call.
+func (h *Host) PurgeLog(ctx context.Context) error { return h.log.Purge(ctx) }

@@ -94,6 +94,11 @@ func (c *catalogAccess) UpdateRollups(ctx context.Context, command catalog.Rollu
 	return c.commit(ctx, catalog.Command{Rollups: &command})
 }
 
+// UpdateErasure commits command.
+func (c *catalogAccess) UpdateErasure(ctx context.Context, command catalog.ErasureCommand) error {
+	return c.commit(ctx, catalog.Command{Erasure: &command})
+}
+
 // ConfirmDeleted removes deleted copies from the garbage list.
 func (c *catalogAccess) ConfirmDeleted(ctx context.Context, copies []model.CopyID) error {
 	return c.commit(ctx, catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})

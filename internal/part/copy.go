@@ -35,17 +35,11 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 		}
 	}
 	blockIndex := run.nextBlock - 1
-	info := run.reader.blocks[blockIndex]
-	info.Columns = slices.DeleteFunc(slices.Clone(info.Columns), isPositionColumn)
-	order := slices.Clone(selectColumns(&info, nil))
-	slices.SortFunc(order, func(a, b uint32) int {
-		return int(info.Columns[a].chunk.offset - info.Columns[b].chunk.offset)
-	})
-	chunks, err := run.reader.readChunks(ctx, &info, order)
+	stored, err := run.reader.readStoredBlock(ctx, blockIndex)
 	if err != nil {
 		return err
 	}
-	if run.blockBytes[blockIndex], err = estimateBlockBytes(&info, order, chunks); err != nil {
+	if run.blockBytes[blockIndex], err = estimateBlockBytes(&stored.info, stored.order, stored.chunks); err != nil {
 		return err
 	}
 	if !isWorthCopying(&run.reader.blocks[blockIndex], run.blockBytes[blockIndex]) {
@@ -53,26 +47,50 @@ func (w *writer) copyBlock(ctx context.Context, run *cursor) (err error) {
 		return nil
 	}
 	run.oldestTimes[blockIndex] = math.MaxInt64
-	w.reserveBytes(info.SizeBytes)
-	w.appendLabels(&info)
-	var rawBytes int64
-	for position, index := range order {
-		column := &info.Columns[index]
-		column.chunk.offset, w.data = int64(len(w.data)), append(w.data, chunks[position]...)
+	rawBytes, err := w.appendStoredBlock(&stored)
+	if err == nil && run.reader.KeepsCommitEpochs {
+		err = w.copyCommitEpochs(ctx, &run.reader, blockIndex, &stored.info)
+	}
+	if err != nil {
+		return err
+	}
+	w.addBlock(stored.info, run.filters[blockIndex], rawBytes)
+	return nil
+}
+
+// storedBlock is the encoded columns of a block, without positionColumns.
+type storedBlock struct {
+	info   BlockInfo
+	order  []uint32 // The indexes of info.Columns, in the order of the file.
+	chunks [][]byte // In that order.
+}
+
+func (r *Reader) readStoredBlock(ctx context.Context, blockIndex int) (storedBlock, error) {
+	info := r.blocks[blockIndex]
+	info.Columns = slices.DeleteFunc(slices.Clone(info.Columns), isPositionColumn)
+	order := slices.Clone(selectColumns(&info, nil))
+	slices.SortFunc(order, func(a, b uint32) int {
+		return int(info.Columns[a].chunk.offset - info.Columns[b].chunk.offset)
+	})
+	chunks, err := r.readChunks(ctx, &info, order)
+	return storedBlock{info, order, chunks}, err
+}
+
+// appendStoredBlock appends the chunks of stored, and sets their new offsets in stored.info.
+func (w *writer) appendStoredBlock(stored *storedBlock) (rawBytes int64, _ error) {
+	w.reserveBytes(stored.info.SizeBytes)
+	w.appendLabels(&stored.info)
+	for position, index := range stored.order {
+		column := &stored.info.Columns[index]
+		column.chunk.offset, w.data = int64(len(w.data)), append(w.data, stored.chunks[position]...)
 		w.schema.addColumn(column)
-		columnBytes, err := estimateRawBytes(column, chunks[position], info.RowCount)
+		columnBytes, err := estimateRawBytes(column, stored.chunks[position], stored.info.RowCount)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		rawBytes += columnBytes
 	}
-	if run.reader.KeepsCommitEpochs {
-		if err := w.copyCommitEpochs(ctx, &run.reader, blockIndex, &info); err != nil {
-			return err
-		}
-	}
-	w.addBlock(info, run.filters[blockIndex], rawBytes)
-	return nil
+	return rawBytes, nil
 }
 
 // copyCommitEpochs appends the commit epochs of a block of input, if it has any, as a column of info.

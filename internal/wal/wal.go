@@ -43,6 +43,7 @@ type Status struct {
 	Oldest     Position // Start of the oldest segment that is not released.
 	Durable    Position
 	End        Position // After the last appended record.
+	PurgeEnd   Position // A segment starts here, and Purge waits for the release of the earlier ones. Zero before a Purge.
 	WriteError error    // Non-nil while a write is retried, for example on a full disk.
 }
 
@@ -56,6 +57,7 @@ type batch struct {
 	position Position
 	data     []byte
 	checksum uint32
+	isPurged bool // The next batch starts a new file. See Purge.
 }
 
 func (b *batch) getEnd() Position { return b.position + Position(len(b.data)) }
@@ -81,6 +83,7 @@ type Log struct {
 	writing    batch // Precedes pending. Its data is empty while the writer is idle.
 	oldest     Position
 	durable    Position
+	purgeEnd   Position // Only the writer changes it.
 	writeError error
 }
 
@@ -123,7 +126,7 @@ func (l *Log) Release(start Position) {
 func (l *Log) GetStatus() Status {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return Status{Oldest: l.oldest, Durable: l.durable, End: l.pending.getEnd(), WriteError: l.writeError}
+	return Status{Oldest: l.oldest, Durable: l.durable, End: l.pending.getEnd(), PurgeEnd: l.purgeEnd, WriteError: l.writeError}
 }
 
 // ListSegments returns the start of each segment that is not released, in ascending order.

@@ -67,6 +67,11 @@ func (l *Log) writePendingBatch() error {
 	}
 	l.mutex.Lock()
 	l.durable, l.writeError = l.writing.getEnd(), nil
+	if l.writing.isPurged {
+		l.purgeEnd = l.durable
+		l.reserveHeaderLocked() // This batch starts the new segment.
+		l.Flush()
+	}
 	l.writing.data = l.writing.data[:0]
 	if cap(l.writing.data) > maxRetainedBufferBytes {
 		l.writing.data = nil
@@ -102,7 +107,8 @@ func (l *Log) writeBatch(sealedBatch batch, isRetry bool) error {
 	offset := int64(sealedBatch.position - current.start)
 	// A segment in spareNames needs no allocation, so it accepts writes on a full disk.
 	// Once it has been renamed, recovery takes it for the newest, so no batch may go to the current one.
-	if offset >= l.options.SegmentBytes || l.hasRenamedSpare || (isRetry && offset > 0 && len(l.spareNames) > 0) {
+	if offset >= l.options.SegmentBytes || current.start < l.purgeEnd || l.hasRenamedSpare ||
+		(isRetry && offset > 0 && len(l.spareNames) > 0) {
 		if err := l.startSegment(sealedBatch.position); err != nil {
 			return err
 		}
@@ -176,7 +182,8 @@ func (l *Log) retireSegments(oldest Position) {
 		_ = retiredSegment.file.Close() // Its contents are no longer needed.
 		l.spareNames = append(l.spareNames, formatSegmentName(retiredSegment.start))
 	}
-	for len(l.spareNames) > min(maxSpareSegments, len(l.segments)) {
+	for len(l.spareNames) > min(maxSpareSegments, len(l.segments)) ||
+		len(l.spareNames) > 0 && isSegmentBefore(l.spareNames[0], l.purgeEnd) {
 		name := l.spareNames[0]
 		l.spareNames = l.spareNames[1:]
 		// Unlinking a large file takes milliseconds, which must not delay the next batch.

@@ -179,7 +179,7 @@ func (p *pass) startFlushedMerges(class jobClass, flushedParts []*catalog.Part) 
 		}
 		inputs := p.takeInputs(flushedParts, int64(min(maxTasksPerJob, len(p.placement.Nodes)))*p.getTaskBytes())
 		isDue := len(inputs) < len(flushedParts) || p.leaseTime-inputs[0].CreatedAt >= p.options.MergeDelay
-		isDue = isDue || p.isAwaitedByBackup(inputs[0])
+		isDue = isDue || p.isAwaitedByBackup(inputs[0]) || slices.ContainsFunc(inputs, p.Catalog.State().IsAwaitedByErasure)
 		// A merge takes space from flushes until its inputs are deleted, so it starts early only before the space is gone.
 		isDue = isDue || freeBytes < sumSizes(flushedParts)/earlyMergeSpaceDivisor
 		// The outputs of small inputs can be larger than those.
