@@ -46,7 +46,7 @@ func TestLokiPushKeepsLabelsAndDeduplicatesRetries(t *testing.T) {
 			response, err := callHTTP(t, http.MethodGet,
 				cluster.Nodes[0].URL+"/loki/api/v1/"+testCase.path+"?query="+url.QueryEscape(testCase.query), nil)
 			if actual := gjson.GetBytes(response, testCase.field).Raw; actual != testCase.expected {
-				return fmt.Errorf("%+v: response=%s, err=%v", testCase, response, err)
+				return fmt.Errorf("%+v: response=%s, err=%w", testCase, response, err)
 			}
 			return nil
 		})

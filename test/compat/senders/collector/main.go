@@ -1,9 +1,11 @@
-// Command collector is an OpenTelemetry Collector with only the OTLP receiver and exporters.
+// Command collector is an OpenTelemetry Collector with only the OTLP receiver and exporters, and the other components of
+// deploy/senders/collector.yaml.
 package main
 
 import (
 	"log"
 
+	"github.com/open-telemetry/opentelemetry-collector-contrib/extension/storage/filestorage"
 	"go.opentelemetry.io/collector/component"
 	"go.opentelemetry.io/collector/confmap"
 	"go.opentelemetry.io/collector/confmap/provider/envprovider"
@@ -11,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/exporter/otlpexporter"
 	"go.opentelemetry.io/collector/exporter/otlphttpexporter"
 	"go.opentelemetry.io/collector/otelcol"
+	"go.opentelemetry.io/collector/processor/memorylimiterprocessor"
 	"go.opentelemetry.io/collector/receiver/otlpreceiver"
 	"go.opentelemetry.io/collector/service/telemetry/otelconftelemetry"
 )
@@ -18,6 +21,14 @@ import (
 func createFactories() (factories otelcol.Factories, err error) {
 	factories.Telemetry = otelconftelemetry.NewFactory()
 	factories.Receivers, err = otelcol.MakeFactoryMap(otlpreceiver.NewFactory())
+	if err != nil {
+		return factories, err
+	}
+	factories.Processors, err = otelcol.MakeFactoryMap(memorylimiterprocessor.NewFactory())
+	if err != nil {
+		return factories, err
+	}
+	factories.Extensions, err = otelcol.MakeFactoryMap(filestorage.NewFactory())
 	if err != nil {
 		return factories, err
 	}
