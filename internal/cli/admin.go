@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -63,9 +65,17 @@ func newAdminCommand() *cobra.Command {
 func newInitCommand(flags *connectionFlags) *cobra.Command {
 	var shardCount, nodeCount int
 	command := &cobra.Command{
-		Use: "init", Short: "Create a cluster through one of its catalog nodes", Args: cobra.NoArgs,
+		Use: "init", Short: "Create a cluster through one of its catalog nodes, unless it exists", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
 			err := connection.InitializeCluster(command.Context(), shardCount, nodeCount)
+			if responseError, _ := errors.AsType[*client.Error](err); responseError != nil &&
+				responseError.StatusCode == http.StatusConflict {
+				status, statusErr := connection.GetStatus(command.Context())
+				if statusErr == nil {
+					return flags.printConfirmation(command, nil, fmt.Sprintf(
+						"The cluster exists, with %d nodes and %d shards. Nothing was changed.", len(status.Nodes), len(status.Shards)))
+				}
+			}
 			return flags.printConfirmation(command, err,
 				"Created the cluster. It accepts writes once its nodes have joined.")
 		}),

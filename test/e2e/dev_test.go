@@ -73,6 +73,7 @@ func TestDevServesCommandsAndResumes(t *testing.T) {
 		t.Errorf("verdict=%s (%s), expected cause %v", result.Verdict, result.Summary, load.Incident.Causes[0])
 	}
 	runCommand(t, "admin", "compact")
+	requireSubstrings(t, runCommand(t, "admin", "init", "--url", cluster.Nodes[1].URL, "--shards", "12"), "exists, with 3 nodes and 6 shards")
 	requireSubstrings(t, runCommand(t, "admin", "status"), "node-3  up", "Snapshots: 2")
 
 	dev.Stop(waitTimeout)
