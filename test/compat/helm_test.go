@@ -59,7 +59,7 @@ func TestHelmChartRendersValidConfigurationAndCommands(t *testing.T) {
 	}
 	tenant := configuration.Tenants["payments"]
 	if commandCount != 2 || configuration.Security.NodeTLS.CAFile == "" || tenant.MaxSeries != 20_000_000 ||
-		time.Duration(tenant.Retention) != 90*24*time.Hour {
+		tenant.Retention != 90*24*time.Hour {
 		t.Errorf("command_count=%d, configuration=%+v", commandCount, configuration)
 	}
 }
