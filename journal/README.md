@@ -27,6 +27,11 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [A reboot during a zone outage](reboot-during-a-zone-outage.md)
 - [Recovering a group without a majority](quorum-recovery.md)
 
+## Adoption
+
+- [Loki's push API](loki-push.md)
+- [The Helm chart](kubernetes.md)
+
 ## Ingest and coverage
 
 - [Deduplication](deduplication.md) ([partly superseded](equal-payloads.md))
