@@ -45,9 +45,11 @@ const (
 
 // Options configures a Client. Only URLs is required.
 type Options struct {
-	URLs      []string // Base URLs of nodes, such as "https://node-1:4318". Any node serves the whole API.
-	APIKey    string
-	Tenant    string // Selects the tenant on a cluster without API keys.
+	URLs   []string // Base URLs of nodes, such as "https://node-1:4318". Any node serves the whole API.
+	APIKey string
+	// GetToken, if set, returns a user's token for each call, or "" to send APIKey.
+	GetToken  func(context.Context) (string, error)
+	Tenant    string // Selects the tenant of a user, or on a cluster without API keys.
 	TLSConfig *tls.Config
 	Transport http.RoundTripper // If set, it sends all requests, and the options of connections do not apply.
 	// RetryTimeout is the time after which a call starts no further attempt. Zero retries until the context ends.
@@ -179,6 +181,15 @@ type httpRequest struct {
 
 func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Response, error) {
 	maps.Copy(request.header, c.baseHeaders)
+	if c.options.GetToken != nil {
+		token, err := c.options.GetToken(ctx)
+		if err != nil {
+			return Response{}, err
+		}
+		if token != "" {
+			request.header.Set("Authorization", "Bearer "+token)
+		}
+	}
 	startTime := time.Now()
 	nodeIndex, hasAffinity := c.affinity.getNode(request.source)
 	if !hasAffinity {

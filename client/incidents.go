@@ -75,7 +75,7 @@ type IncidentFindings struct {
 type IncidentEvent struct {
 	Time   time.Time `json:"time"`
 	Kind   string    `json:"kind"`             // finding, alert, note, cause or update.
-	Author string    `json:"author,omitempty"` // As the request states it.
+	Author string    `json:"author,omitempty"` // The signed-in user, or as a request with an API key states it.
 	Text   string    `json:"text"`
 }
 

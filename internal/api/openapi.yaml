@@ -3,12 +3,26 @@ info:
   title: epochstore
   version: "1"
   description: >
-    The native API. Paths under /api/v1/admin/ need a key with the admin scope, and all others the read scope.
-    On a cluster without keys, the header X-Scope-OrgID selects the tenant. Ingest and the Prometheus, Loki and
+    The native API. Paths under /api/v1/admin/ need a key or a token with the admin scope, and all others the read scope.
+    For a user, or on a cluster without keys, the header X-Scope-OrgID selects the tenant. Ingest and the Prometheus, Loki and
     Jaeger APIs follow their own specifications.
 security:
   - key: []
 paths:
+  /api/v1/sign-in:
+    get:
+      operationId: getIdentityProvider
+      summary: Name the identity provider and the public client with which programs sign in
+      security: []
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {issuer: {type: string}, client_id: {type: string}, scopes: {type: array, items: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/snapshots:
     get:
       operationId: listSnapshots

@@ -46,7 +46,8 @@ type Options struct {
 	ResolveSnapshot SnapshotResolver
 	Clock           *model.ClusterClock   // Optional.
 	Admission       *admission.Controller // Optional.
-	Keyring         *auth.Keyring         // Nil accepts every request.
+	Keyring         *auth.Keyring         // Nil accepts every request, unless there are Users.
+	Users           *auth.Users           // Optional.
 	// LoopbackOnly refuses other Host headers, so that a web page cannot reach the node by DNS rebinding.
 	LoopbackOnly bool
 	Registerer   prometheus.Registerer // Optional.
@@ -107,7 +108,7 @@ func (r *Router) serveReadiness(writer http.ResponseWriter, _ *http.Request) err
 }
 
 // Handle registers handler for an http.ServeMux pattern. Requests without scope get an error from writeError.
-// The context of a read or an administrative request ends when its key loses scope.
+// The context of a read or an administrative request ends when its principal loses scope.
 func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter, handler Handler) {
 	class := admission.Read
 	switch scope {
@@ -123,13 +124,14 @@ func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter
 func (r *Router) HandleInClass(
 	pattern string, scope auth.Scope, class admission.Class, writeError ErrorWriter, handler Handler,
 ) {
-	isRevocable := r.options.Keyring != nil && (scope == ScopeRead || scope == ScopeAdmin)
+	isRevocable := (r.options.Keyring != nil || r.options.Users != nil) && (scope == ScopeRead || scope == ScopeAdmin)
 	r.registerRoute(pattern, writeError, func(writer http.ResponseWriter, request *http.Request) error {
-		tenant, err := r.authorize(request, scope)
+		secret := r.GetSecret(request)
+		principal, err := r.authorize(request, secret, scope)
 		if err != nil {
 			return err
 		}
-		ctx, admittedRequest := r.options.Admission.Start(request.Context(), class, tenant)
+		ctx, admittedRequest := r.options.Admission.Start(request.Context(), class, principal.Tenant)
 		defer admittedRequest.Finish()
 		if class == admission.Read && scope == ScopeRead {
 			if err := admittedRequest.CheckBacklog(); err != nil {
@@ -146,9 +148,9 @@ func (r *Router) HandleInClass(
 		}
 		if isRevocable {
 			var cancel context.CancelFunc
-			authorization := request.Header.Get("Authorization")
-			ctx, cancel = CancelOnRevocation(auth.WithSecret(ctx, ParseSecret(authorization)), func() error {
-				_, err := r.Authenticate(authorization, tenant, scope)
+			parent := auth.WithPrincipal(ctx, principal)
+			ctx, cancel = CancelOnRevocation(parent, func() error {
+				_, err := r.Authenticate(context.WithoutCancel(parent), secret, principal.Tenant, scope)
 				return err
 			})
 			defer cancel()
@@ -196,40 +198,18 @@ func (r *Router) registerRoute(pattern string, writeError ErrorWriter, handler H
 	})
 }
 
-func (r *Router) authorize(request *http.Request, scope auth.Scope) (string, error) {
+func (r *Router) authorize(request *http.Request, secret string, scope auth.Scope) (auth.Principal, error) {
 	if r.options.LoopbackOnly && !IsLoopback(request.Host) {
-		return "", model.Errorf(model.CodePermissionDenied,
+		return auth.Principal{}, model.Errorf(model.CodePermissionDenied,
 			"Host=%.200q is not a loopback name, and this node has no API keys", request.Host)
 	}
 	if err := r.crossOrigin.Check(request); err != nil {
-		return "", model.Errorf(model.CodePermissionDenied, "%v", err)
+		return auth.Principal{}, model.Errorf(model.CodePermissionDenied, "%v", err)
 	}
 	if scope == ScopePublic {
-		return "", nil
+		return auth.Principal{}, nil
 	}
-	return r.Authenticate(request.Header.Get("Authorization"), request.Header.Get("X-Scope-Orgid"), scope)
-}
-
-// Authenticate returns the tenant for the values of the Authorization and X-Scope-OrgID headers.
-func (r *Router) Authenticate(authorization, requestedTenant string, scope auth.Scope) (string, error) {
-	return r.options.Keyring.Authenticate(ParseSecret(authorization), requestedTenant, scope)
-}
-
-// HasScope reports whether the API key of request has scope. Without keys, every request has.
-func (r *Router) HasScope(request *http.Request, scope auth.Scope) bool {
-	_, err := r.Authenticate(request.Header.Get("Authorization"), "", scope)
-	return err == nil
-}
-
-// ParseSecret returns the API key of an Authorization header: a bearer token or, for clients that offer only basic
-// authentication, the password.
-func ParseSecret(authorization string) (secret string) {
-	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
-		secret = strings.TrimSpace(token)
-	} else if authorization != "" {
-		_, secret, _ = (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth()
-	}
-	return secret
+	return r.Authenticate(request.Context(), secret, request.Header.Get("X-Scope-Orgid"), scope)
 }
 
 func (r *Router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -1,8 +1,9 @@
-// Package auth authenticates clients by API key and builds the TLS configurations of a node.
+// Package auth authenticates and authorizes clients: programs by API key, and users by the tokens of an identity provider.
 package auth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -26,7 +27,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// Scope is a permission of an API key.
+// Scope is a permission of an API key or a user.
 type Scope string
 
 // The scopes. ScopeAdmin applies to the whole cluster and grants no access to any tenant's records.
@@ -75,11 +76,22 @@ func (k *Key) validate() error {
 	if digest, err := hex.DecodeString(k.SHA256); err != nil || len(digest) != sha256.Size {
 		return errors.New("sha256 must be 64 hexadecimal digits")
 	}
+	return cmp.Or(validateScopes(k.Scopes), ValidateTenant(k.Tenant))
+}
+
+func validateScopes(scopes []Scope) error {
 	isUnknown := func(scope Scope) bool { return scope != ScopeIngest && scope != ScopeRead && scope != ScopeAdmin }
-	if len(k.Scopes) == 0 || slices.ContainsFunc(k.Scopes, isUnknown) {
-		return fmt.Errorf("scopes=%v must list one or more of ingest, read, admin", k.Scopes)
+	if len(scopes) == 0 || slices.ContainsFunc(scopes, isUnknown) {
+		return fmt.Errorf("scopes=%v must list one or more of ingest, read, admin", scopes)
 	}
-	return ValidateTenant(k.Tenant)
+	return nil
+}
+
+func (k *Key) getPrincipal() Principal {
+	const subjectDigitCount = 8
+	var digest [sha256.Size]byte
+	_, _ = hex.Decode(digest[:], []byte(k.SHA256)) // validate has checked it.
+	return Principal{Kind: KindKey, Name: k.Name, Subject: k.SHA256[:subjectDigitCount], KeyID: newKeyID(digest[:]), Tenant: k.Tenant}
 }
 
 // hashSecret needs no salt or key stretching, because a secret has 128 random bits.
@@ -254,38 +266,46 @@ func (k *Keyring) GetFailure() error {
 	return k.loadError
 }
 
-// Authenticate returns the tenant of a request, given its secret and its X-Scope-OrgID header.
-func (k *Keyring) Authenticate(secret, requestedTenant string, scope Scope) (string, error) {
-	if k == nil {
-		if requestedTenant == "" {
-			return DefaultTenant, nil
+// HasKey reports whether secret is that of a key in effect.
+func (k *Keyring) HasKey(secret string) (isFound bool) {
+	if k != nil {
+		if keys := k.keys.Load(); keys != nil {
+			_, isFound = (*keys)[hashSecret(secret)]
 		}
-		return requestedTenant, ValidateTenant(requestedTenant)
+	}
+	return isFound
+}
+
+// Authenticate returns the principal of a request, given its secret and its X-Scope-OrgID header.
+func (k *Keyring) Authenticate(secret, requestedTenant string, scope Scope) (Principal, error) {
+	if k == nil {
+		tenant := cmp.Or(requestedTenant, DefaultTenant)
+		return Principal{Tenant: tenant}, ValidateTenant(tenant)
 	}
 	k.reloadIfDue()
 	keys := k.keys.Load()
 	if keys == nil {
-		return "", errEmptyKeysFile
+		return Principal{}, errEmptyKeysFile
 	}
 	digest := hashSecret(secret)
 	key, isFound := (*keys)[digest]
 	settledKey, isSettled := k.findSettledKey(digest)
 	switch {
 	case secret == "":
-		return "", model.Errorf(model.CodeUnauthenticated, `the request has no "Authorization: Bearer" API key`)
+		return Principal{}, model.Errorf(model.CodeUnauthenticated, `the request has no "Authorization: Bearer" API key`)
 	case isSettled && scope == ScopeIngest && slices.Contains(settledKey.Scopes, scope) &&
 		!slices.Contains(key.Scopes, scope), // A sender drops its batch after 401 or 403.
 		isSettled && isFound && key.Tenant != settledKey.Tenant: // The file can end within the name.
-		return "", model.Errorf(model.CodeUnavailable,
+		return Principal{}, model.Errorf(model.CodeUnavailable,
 			"the API key has just been removed or changed in the node's keys file")
 	case !isFound:
-		return "", model.Errorf(model.CodeUnauthenticated, "the API key is unknown or revoked")
+		return Principal{}, model.Errorf(model.CodeUnauthenticated, "the API key is unknown or revoked")
 	case !slices.Contains(key.Scopes, scope):
-		return "", model.Errorf(model.CodePermissionDenied, "the API key has scopes=%v, but the request needs scope=%s",
+		return key.getPrincipal(), model.Errorf(model.CodePermissionDenied, "the API key has scopes=%v, but the request needs scope=%s",
 			key.Scopes, scope)
 	case requestedTenant != "" && requestedTenant != key.Tenant:
-		return "", model.Errorf(model.CodePermissionDenied, "the API key does not belong to X-Scope-OrgID=%.200q",
+		return key.getPrincipal(), model.Errorf(model.CodePermissionDenied, "the API key does not belong to X-Scope-OrgID=%.200q",
 			requestedTenant)
 	}
-	return key.Tenant, nil
+	return key.getPrincipal(), nil
 }

@@ -31,11 +31,11 @@ func openKeys(t *testing.T, content string) (*Keyring, error) {
 
 // getOutcome returns the tenant, or the code of the error.
 func getOutcome(keyring *Keyring, secret, requestedTenant string, scope Scope) string {
-	tenant, err := keyring.Authenticate(secret, requestedTenant, scope)
+	principal, err := keyring.Authenticate(secret, requestedTenant, scope)
 	if err != nil {
 		return string(model.AsError(err).Code)
 	}
-	return tenant
+	return principal.Tenant
 }
 
 func TestAuthenticate(t *testing.T) {

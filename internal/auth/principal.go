@@ -2,35 +2,46 @@ package auth
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 )
 
-// KeyID identifies an API key without revealing its secret. Zero is no key.
+// KeyID identifies an API key or a user without revealing a secret. Zero is neither.
 type KeyID uint64
 
-type (
-	secretContextKey struct{}
-	keyIDContextKey  struct{}
+// The kinds of principals.
+const (
+	KindKey  = "key"
+	KindUser = "user"
 )
 
-// WithSecret returns the context of a request that secret has authenticated.
-func WithSecret(ctx context.Context, secret string) context.Context {
-	return context.WithValue(ctx, secretContextKey{}, secret)
+// Principal is the sender of a request. An authorization error comes with as much of it as is known.
+type Principal struct {
+	Kind    string // Empty without valid credentials.
+	Name    string // Of the key, which can lack one, or the user.
+	Subject string // The first digits of a key's sha256, or a user's claim sub.
+	KeyID   KeyID
+	Tenant  string // For which the request is authorized.
+}
+
+func newKeyID(digest []byte) KeyID { return KeyID(binary.BigEndian.Uint64(digest) | 1) }
+
+type principalContextKey struct{}
+
+// WithPrincipal returns the context of a request of principal.
+func WithPrincipal(ctx context.Context, principal Principal) context.Context {
+	return context.WithValue(ctx, principalContextKey{}, principal)
 }
 
 // WithKeyID returns the context of a request that another node has authenticated.
 func WithKeyID(ctx context.Context, id KeyID) context.Context {
-	return context.WithValue(ctx, keyIDContextKey{}, id)
+	return WithPrincipal(ctx, Principal{KeyID: id})
 }
 
-// GetKeyID returns the ID of the key that WithSecret or WithKeyID has put into ctx, or zero.
-func GetKeyID(ctx context.Context) KeyID {
-	secret, exists := ctx.Value(secretContextKey{}).(string)
-	if !exists {
-		id, _ := ctx.Value(keyIDContextKey{}).(KeyID)
-		return id
-	}
-	digest := sha256.Sum256([]byte(secret))
-	return KeyID(binary.BigEndian.Uint64(digest[:]) | 1)
+// GetPrincipal returns what WithPrincipal or WithKeyID has put into ctx, or the zero value.
+func GetPrincipal(ctx context.Context) Principal {
+	principal, _ := ctx.Value(principalContextKey{}).(Principal)
+	return principal
 }
+
+// GetKeyID returns the KeyID of the principal of ctx.
+func GetKeyID(ctx context.Context) KeyID { return GetPrincipal(ctx).KeyID }

@@ -36,7 +36,7 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 	})
 	root.AddCommand(
 		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(),
-		newLoadgenCommand(),
+		newLoadgenCommand(), newLoginCommand(), newLogoutCommand(),
 		newInvestigateCommand(), newQueryCommand(), newCompareCommand(), newMCPCommand(), newSnapshotCommand(),
 		newChangesCommand(), newRulesCommand(), newIncidentsCommand(), newOriginsCommand(), newAdminCommand(),
 	)

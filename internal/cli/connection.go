@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -38,8 +39,8 @@ func (f *connectionFlags) register(command *cobra.Command) {
 	flags.StringSliceVar(&f.options.URLs, "url", nil, "node URLs (default: $"+urlVariable+", else "+defaultURL+")")
 	flags.StringVar(&f.clusterDirectory, "cluster", "", `data directory of "epochstore dev", whose nodes replace --url`)
 	flags.StringVar(&f.apiKeyFile,
-		"api-key-file", "", "file with the API key (default: the key in $"+apiKeyVariable+")")
-	flags.StringVar(&f.options.Tenant, "tenant", "", "tenant, on a cluster without API keys")
+		"api-key-file", "", "file with the API key or a token (default: the key in $"+apiKeyVariable+")")
+	flags.StringVar(&f.options.Tenant, "tenant", "", "tenant, for a user with several or on a cluster without API keys")
 	flags.StringVar(&f.caFile, "ca-file", "", "PEM certificates to trust instead of the system's")
 }
 
@@ -105,6 +106,9 @@ func (f *connectionFlags) withClient(
 		options, err := f.resolveOptions()
 		if err != nil {
 			return err
+		}
+		if options.APIKey == "" {
+			options.GetToken = func(ctx context.Context) (string, error) { return getLoginToken(ctx, options.URLs) }
 		}
 		connection, err := client.New(options)
 		if err != nil {

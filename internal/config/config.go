@@ -79,13 +79,17 @@ type Cluster struct {
 	ShardVoters int `yaml:"shard_voters"`
 }
 
-// Security configures API keys and TLS.
+// Security configures API keys, sign-in and TLS.
 type Security struct {
-	KeysFile             string    `yaml:"keys_file"`
-	AllowUnauthenticated bool      `yaml:"allow_unauthenticated"`
-	TLS                  KeyPair   `yaml:"tls"`
-	NodeTLS              MutualTLS `yaml:"node_tls"`
+	KeysFile             string           `yaml:"keys_file"`
+	OIDC                 auth.OIDCOptions `yaml:"oidc"`
+	AllowUnauthenticated bool             `yaml:"allow_unauthenticated"`
+	TLS                  KeyPair          `yaml:"tls"`
+	NodeTLS              MutualTLS        `yaml:"node_tls"`
 }
+
+// HasAuthentication reports whether requests need an API key or a token.
+func (s *Security) HasAuthentication() bool { return s.KeysFile != "" || s.OIDC.Issuer != "" }
 
 // KeyPair names a PEM certificate and its private key.
 type KeyPair struct {

@@ -14,7 +14,7 @@ import (
 const MinMemoryBytes = 64 << 20
 
 func (c *Config) validate() error {
-	problems := []error{c.Rules.validate()}
+	problems := []error{c.Rules.validate(), c.Security.OIDC.Validate()}
 	require := func(condition bool, format string, arguments ...any) {
 		if !condition {
 			problems = append(problems, fmt.Errorf(format, arguments...))

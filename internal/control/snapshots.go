@@ -58,7 +58,7 @@ func (c *snapshotService) waitForEpoch(
 	})
 }
 
-// CheckCreator returns CodePermissionDenied if an API key other than that of ctx has created the pin id, or an
+// CheckCreator returns CodePermissionDenied if a principal other than that of ctx has created the pin id, or an
 // incident holds it.
 func (c *snapshotService) CheckCreator(ctx context.Context, tenant, id string) error {
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
@@ -73,7 +73,7 @@ func (c *snapshotService) CheckCreator(ctx context.Context, tenant, id string) e
 	}
 	if creator := c.state.GetPinCreator(tenant, reference); creator != 0 && creator != auth.GetKeyID(ctx) {
 		return model.Errorf(model.CodePermissionDenied,
-			"another API key has created snapshot=%s; only that key or one with scope=admin can release it", id)
+			"another API key or user has created snapshot=%s; only its creator or scope=admin can release it", id)
 	}
 	return nil
 }

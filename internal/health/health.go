@@ -44,6 +44,8 @@ type NodeFailures struct {
 	Keys             string            `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
 	Replicas         string            `cbor:"12,keyasint,omitempty"` // Why they do not count, which a leader of 0.3.0 does not relay.
 	Certificate      string            `cbor:"19,keyasint,omitempty"` // The expiry of node_tls.
+	CertificateFiles string            `cbor:"40,keyasint,omitempty"` // Of reloading one, or the expiry of tls.
+	IdentityProvider string            `cbor:"41,keyasint,omitempty"` // Of reading its keys.
 	Storage          StorageFailures   `cbor:"20,keyasint,omitempty"`
 	Rejoining        RejoiningReplicas `cbor:"30,keyasint,omitzero"`
 	Unreachable      string            `cbor:"-"` // Of the call for this value.
@@ -312,17 +314,25 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 }
 
 func (a *assessment) assessKeys(inputs Inputs) {
-	var failures, expiries []string
+	var failures, expiries, fileFailures, providerFailures []string
 	for _, node := range inputs.Nodes {
-		if expiry := inputs.Failures[node.Name].Certificate; expiry != "" {
-			expiries = append(expiries, fmt.Sprintf("%s (%s)", node.Name, expiry))
+		appendFailure := func(list *[]string, failure string) {
+			if failure != "" {
+				*list = append(*list, fmt.Sprintf("%s (%s)", node.Name, failure))
+			}
 		}
-		if failure := inputs.Failures[node.Name].Keys; failure != "" {
-			failures = append(failures, fmt.Sprintf("%s (%s)", node.Name, failure))
-		}
+		nodeFailures := inputs.Failures[node.Name]
+		appendFailure(&failures, nodeFailures.Keys)
+		appendFailure(&expiries, nodeFailures.Certificate)
+		appendFailure(&fileFailures, nodeFailures.CertificateFiles)
+		appendFailure(&providerFailures, nodeFailures.IdentityProvider)
 	}
+	a.addProblem(client.SeverityWarning, "certificate_file", fileFailures, "Nodes with an unusable certificate file: %s.",
+		"Correct or renew the file. Until then, the previous version remains in effect.")
+	a.addProblem(client.SeverityWarning, "identity_provider", providerFailures, "Nodes that cannot reach the identity provider: %s.",
+		"Check security.oidc and the provider. Until then, API keys and issued tokens work, but sign-ins can fail.")
 	a.addProblem(client.SeverityCritical, "keys_file", failures, "Nodes that cannot load their keys file: %s.",
 		"Correct its content, owner and mode. Until then, new keys fail and deleted ones can still work.")
 	a.addProblem(client.SeverityCritical, "node_certificate", expiries, "Nodes that cannot make a new connection: %s.",
-		"Renew security.node_tls, and restart all of these nodes together.", &a.Safe)
+		"Renew the files of security.node_tls. The nodes reload them.", &a.Safe)
 }

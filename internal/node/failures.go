@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -33,12 +32,7 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()
 	}
-	if err := n.keyring.Load().GetFailure(); err != nil {
-		failures.Keys = err.Error()
-	}
-	if err := auth.CheckExpiry(n.mutualTLS, time.Now()); err != nil {
-		failures.Certificate = err.Error()
-	}
+	n.credentials.describeFailures(&failures)
 	return failures, nil
 }
 

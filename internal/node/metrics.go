@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -41,8 +40,13 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	emitFlag("node_failing", "Whether this node's log is stalled or damaged, or no other node reaches it.",
 		n.checkFailure() != nil)
 	emitFlag("disk_full", "Whether this node's disk has less than its reserve free.", n.store.GetDiskUsage().IsFull())
-	emitFlag("credentials_failing", "Whether this node cannot load its keys file, or its node certificate has expired.",
-		n.keyring.Load().GetFailure() != nil || auth.CheckExpiry(n.mutualTLS, time.Now()) != nil)
+	var failures health.NodeFailures
+	n.credentials.describeFailures(&failures)
+	emitFlag("credentials_failing", "Whether this node cannot load its keys file or a certificate file, or a certificate has expired.",
+		failures.Keys+failures.Certificate+failures.CertificateFiles != "")
+	if n.credentials.users != nil {
+		emitFlag("identity_provider_up", "Whether this node can read the identity provider's keys.", failures.IdentityProvider == "")
+	}
 	storageFailures := n.mover.GetFailures()
 	emit("damaged_objects", "Objects that this node has found missing or corrupt, and not seen restored.",
 		float64(len(storageFailures.DamagedObjects)), nil)

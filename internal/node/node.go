@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
@@ -38,10 +37,9 @@ type node struct {
 	host      *consensus.Host
 	services
 
-	keyring      atomic.Pointer[auth.Keyring] // Nil without keys.
+	credentials  credentials
 	contact      contactMonitor
 	latencies    outlier.Recorder
-	mutualTLS    *tls.Config           // Nil without node_tls.
 	damage       atomic.Pointer[error] // Of the Raft state on disk, or nil.
 	isReconciled atomic.Bool
 	isCaughtUp   atomic.Bool
@@ -57,9 +55,10 @@ func serve(ctx context.Context, options Options, directory *dataDirectory) error
 	if err := n.listeners.open(options); err != nil {
 		return err
 	}
-	if err := n.createTransport(); err != nil {
+	if err := n.openCredentials(); err != nil {
 		return err
 	}
+	n.createTransport()
 	defer n.transport.Close()
 	if err := n.createControl(); err != nil {
 		return err
@@ -74,10 +73,7 @@ func serve(ctx context.Context, options Options, directory *dataDirectory) error
 		return err
 	}
 	defer n.host.Close()
-	servers, err := n.createServers()
-	if err != nil {
-		return err
-	}
+	servers := n.createServers()
 	n.registerMetrics()
 	n.host.Start()
 	options.Logger.Info("the node has started", "node_id", n.control.Self().ID,
@@ -100,7 +96,7 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 	tasks.Go(func() error { return n.deleteRetiredState(backgroundContext) })
 	tasks.Go(func() error { return n.scrubRaftState(backgroundContext) })
 	tasks.Go(func() error {
-		n.keyring.Load().Run(backgroundContext)
+		n.credentials.run(backgroundContext)
 		return nil
 	})
 	tasks.Go(func() error {
@@ -151,20 +147,17 @@ func (n *node) getAdvertisedAddress(listener net.Listener) string {
 	return net.JoinHostPort(host, port)
 }
 
-func (n *node) createTransport() error {
-	files := n.options.Config.Security.NodeTLS
-	mutualTLS, err := auth.LoadMutualTLS(files.CertificateFile, files.KeyFile, files.CAFile)
-	if err != nil {
-		return err
+func (n *node) createTransport() {
+	var newTLSConfig func() *tls.Config
+	if source := n.credentials.nodeCertificates; source != nil {
+		newTLSConfig = source.NewMutualConfig
 	}
-	n.mutualTLS = mutualTLS
 	n.transport = rpc.NewTransport(rpc.Options{
 		Self:     model.Peer{ID: n.directory.identity.NodeID, Address: n.getAdvertisedAddress(n.listeners.rpc)},
-		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, TLS: mutualTLS, Logger: n.options.Logger,
+		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, Logger: n.options.Logger,
 		Admission: n.admission, MaxInFlightBytes: max(n.getMemoryShare(rpcLanePercent), minRPCLaneBytes),
-		Registerer: n.registry,
+		Registerer: n.registry, NewTLSConfig: newTLSConfig,
 	})
-	return nil
 }
 
 func (n *node) createControl() error {

@@ -82,8 +82,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("memory_bytes=%d is below %d bytes", o.MemoryBytes, config.MinMemoryBytes)
 	case security.AllowUnauthenticated:
 		return nil
-	case security.KeysFile == "" && !o.isLoopbackOnly():
-		return fmt.Errorf("http address=%q or grpc address=%q is not on loopback, so set security.keys_file, %s",
+	case !security.HasAuthentication() && !o.isLoopbackOnly():
+		return fmt.Errorf("http address=%q or grpc address=%q is not on loopback, so set security.keys_file or security.oidc, %s",
 			o.HTTPAddress, o.GRPCAddress, override)
 	case security.NodeTLS.CAFile == "" && !api.IsLoopback(o.RPCAddress):
 		return fmt.Errorf("rpc address=%q is not on loopback, so set security.node_tls, %s", o.RPCAddress, override)

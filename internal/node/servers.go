@@ -15,7 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/clusterapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/fileutil"
 )
 
@@ -54,20 +53,13 @@ func (l *listeners) close() {
 // servers maps each client-facing listener to its server.
 type servers map[net.Listener]*http.Server
 
-func (n *node) createServers() (servers, error) {
+func (n *node) createServers() servers {
 	security := n.options.Config.Security
-	keyring, err := auth.OpenKeyring(security.KeysFile)
-	if err != nil {
-		return nil, err
-	}
-	n.keyring.Store(keyring)
-	serverTLS, err := auth.LoadServerTLS(security.TLS.CertificateFile, security.TLS.KeyFile)
-	if err != nil {
-		return nil, err
-	}
+	serverTLS := n.credentials.serverCertificates.NewServerConfig()
 	router := api.NewRouter(api.Options{
-		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: keyring, Admission: n.admission, Registerer: n.registry,
-		LoopbackOnly: keyring == nil && !security.AllowUnauthenticated, CheckReady: n.checkReady,
+		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: n.credentials.keyring, Users: n.credentials.users,
+		Admission: n.admission, Registerer: n.registry,
+		LoopbackOnly: !security.HasAuthentication() && !security.AllowUnauthenticated, CheckReady: n.checkReady,
 		Clock: n.control.Clock(),
 	})
 	n.registerAdministration(router)
@@ -79,7 +71,7 @@ func (n *node) createServers() (servers, error) {
 		listener := limiter.WrapListener(otlpapi.CoalesceWrites(n.listeners.grpc))
 		httpServers[listener] = otlpapi.NewGRPCServer(router, serverTLS, n.options.Logger)
 	}
-	return httpServers, nil
+	return httpServers
 }
 
 func (n *node) registerAdministration(router *api.Router) {

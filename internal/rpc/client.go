@@ -101,11 +101,9 @@ func (c *clientConnection) run() {
 	}
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 	stream := socket
-	if config := c.transport.options.TLS; config != nil {
-		config = config.Clone()
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(c.peer.Address)
-		}
+	if c.transport.options.NewTLSConfig != nil {
+		config := c.transport.options.NewTLSConfig()
+		config.ServerName, _, _ = net.SplitHostPort(c.peer.Address)
 		stream = tls.Client(socket, config)
 	}
 	if err := c.performHandshake(stream); err != nil {

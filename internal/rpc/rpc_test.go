@@ -70,7 +70,7 @@ func TestCallIsRefused(t *testing.T) {
 		{"replaced node", Options{}, Options{}, 3, "echo"},
 		{"other cluster", Options{ClusterID: 1}, Options{ClusterID: 2}, 2, "echo"},
 		{"unknown method", Options{}, Options{}, 2, "missing"},
-		{"client without TLS", Options{}, Options{TLS: &tls.Config{Certificates: tlsServer.TLS.Certificates}},
+		{"client without TLS", Options{}, Options{NewTLSConfig: func() *tls.Config { return &tls.Config{Certificates: tlsServer.TLS.Certificates} }},
 			2, "echo"},
 	}
 	for _, testCase := range testCases {

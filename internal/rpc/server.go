@@ -33,8 +33,8 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	server := &serverConnection{connection: newConnection(t.ctx), transport: t, calls: map[uint64]context.CancelFunc{}}
 	context.AfterFunc(server.ctx, func() { _ = socket.Close() })
 	stream := socket
-	if t.options.TLS != nil {
-		stream = tls.Server(socket, t.options.TLS)
+	if t.options.NewTLSConfig != nil {
+		stream = tls.Server(socket, t.options.NewTLSConfig())
 	}
 	if err := server.performHandshake(stream); err != nil {
 		t.options.Logger.Debug("refused RPC connection", "remote_address", socket.RemoteAddr(), "error", err)

@@ -67,7 +67,7 @@ type Options struct {
 	Self             model.Peer            // An empty Address selects the address of Listener.
 	Listener         net.Listener          // The Transport closes it.
 	ClusterID        uint64                // Zero, until SetClusterID, matches every cluster.
-	TLS              *tls.Config           // Used for both directions. Nil disables TLS.
+	NewTLSConfig     func() *tls.Config    // Called for each connection in either direction. Nil disables TLS.
 	PeerTimeout      time.Duration         // Default 1.5 s.
 	MaxInFlightBytes int64                 // Limit on the requests of each lane's running handlers. Default 1 GiB.
 	Admission        *admission.Controller // Optional. Handlers run with the class and tenant of their caller.

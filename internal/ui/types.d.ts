@@ -7,7 +7,8 @@ type Child = Node | string | null | undefined | false | Child[];
 type ViewParameters = Record<string, string | undefined>;
 type TimeWindow = { start: string; end: string };
 
-interface RequestOptions { method?: string; body?: object; key?: string; tenant?: string }
+interface RequestOptions { method?: string; body?: object; key?: string; tenant?: string; outlivesView?: boolean }
+interface Session { has_provider: boolean; user?: string; tenants?: string[]; tenant: string; errors: Record<string, string> }
 interface Filter { field: string; op: string; value?: JSONValue }
 interface Difference {
   filter: Filter[]; aliases?: Filter[];

@@ -1,4 +1,4 @@
-// Package ui serves the web UI: static files that call the HTTP API with the user's own key, and the endpoints under
+// Package ui serves the web UI: static files that call the HTTP API with the user's own credentials, and the endpoints under
 // /ui/, which are private to those files.
 package ui
 
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -25,7 +24,7 @@ func Register(router *api.Router) {
 		func(writer http.ResponseWriter, request *http.Request) error {
 			return parseTimes(writer, request, router.GetTime().UTC().Truncate(time.Second))
 		})
-	router.Handle("GET /ui/session", api.ScopePublic, api.WriteError, newSessionHandler(router))
+	registerSessions(router)
 }
 
 func serveFile(writer http.ResponseWriter, request *http.Request) error {
@@ -50,26 +49,4 @@ func parseTimes(writer http.ResponseWriter, request *http.Request, now time.Time
 		}
 	}
 	return api.WriteJSON(writer, http.StatusOK, map[string]any{"times": times, "errors": messages})
-}
-
-// newSessionHandler returns a handler that names the tenant of the request's credentials, or the one that is invalid.
-func newSessionHandler(router *api.Router) api.Handler {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		authorization, invalidField := request.Header.Get("Authorization"), "key"
-		var tenant string
-		var err error
-		for _, scope := range []auth.Scope{auth.ScopeAdmin, auth.ScopeRead} {
-			_, err = router.Authenticate(authorization, "", scope)
-			if err == nil {
-				invalidField = "tenant"
-				tenant, err = router.Authenticate(authorization, request.Header.Get("X-Scope-Orgid"), scope)
-				break
-			}
-		}
-		messages := map[string]string{}
-		if err != nil {
-			tenant, messages[invalidField] = "", model.AsError(err).Message
-		}
-		return api.WriteJSON(writer, http.StatusOK, map[string]any{"tenant": tenant, "errors": messages})
-	}
 }

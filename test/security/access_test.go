@@ -41,7 +41,7 @@ func (r route) getExpectedScope() auth.Scope {
 		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(r.pattern, prefix) })
 	}
 	switch {
-	case hasPrefix("/{$}", "/static/", "/ui/", "/ready", "/grpc.health.", "/api/v1/openapi.yaml"):
+	case hasPrefix("/{$}", "/static/", "/ui/", "/ready", "/grpc.health.", "/api/v1/openapi.yaml", "/api/v1/sign-in"):
 		return auth.ScopePublic
 	case hasPrefix("/api/v1/admin/", "/metrics", "/debug/"):
 		return auth.ScopeAdmin
@@ -89,8 +89,7 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 	for name, pair := range map[string]config.KeyPair{
 		"a node's certificate": security.NodeTLS.KeyPair, "another authority's certificate": security.TLS,
 	} {
-		configuration, err := auth.LoadMutualTLS(pair.CertificateFile, pair.KeyFile, security.NodeTLS.CAFile)
-		requireSuccess(t, err)
+		configuration := openCertificates(t, pair, security.NodeTLS.CAFile).NewMutualConfig()
 		connection, err := tls.Dial("tcp", cluster.nodes[0].RPCAddress, configuration)
 		requireSuccess(t, err)
 		// In TLS 1.3 a client learns of a refusal when it reads.

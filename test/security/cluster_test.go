@@ -55,6 +55,7 @@ type secureCluster struct {
 	t          *testing.T
 	nodes      []node.Options
 	keysFile   string
+	oidc       auth.OIDCOptions
 	clientTLS  *tls.Config
 	httpClient *http.Client
 	// The keys have all scopes.
@@ -76,7 +77,7 @@ func newSecureCluster(t *testing.T) *secureCluster {
 // start runs three nodes in this process and returns once they are ready.
 func (c *secureCluster) start() {
 	t, configuration, nodePair := c.t, config.Default(), createKeyPair(c.t)
-	configuration.Security = config.Security{KeysFile: c.keysFile, TLS: createKeyPair(t), NodeTLS: config.MutualTLS{
+	configuration.Security = config.Security{KeysFile: c.keysFile, OIDC: c.oidc, TLS: createKeyPair(t), NodeTLS: config.MutualTLS{
 		KeyPair: nodePair, CAFile: nodePair.CertificateFile,
 	}}
 	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})

@@ -37,7 +37,7 @@ func TestSignInAndSnapshotRelease(t *testing.T) {
 		snapshot, err := reader.CreateSnapshot(t.Context())
 		requireSuccess(t, err)
 		b.open("snapshots?tenant=wrong")
-		b.followLink(".error a", "Enter an API key")
+		b.followLink(".error a", "Sign in")
 		b.submitForm("Sign in", map[string]string{"key": "“unknown”"})
 		b.expectText(".field:has([name=key]) .field-error", "unknown")
 		b.submitForm("Sign in", map[string]string{"key": key})

@@ -3,6 +3,7 @@ package incidentapi
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/investigateapi"
+	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/incident"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -64,9 +66,18 @@ func (h handlers) getIncident(request *http.Request) (client.Incident, error) {
 	return h.service.Get(request.Context(), api.GetTenant(request), id)
 }
 
+// decodeUpdate makes a signed-in user the author, whatever the body states.
+func decodeUpdate(request *http.Request, update *client.IncidentUpdate) error {
+	err := api.DecodeJSON(request, update)
+	if principal := auth.GetPrincipal(request.Context()); principal.Kind == auth.KindUser {
+		update.Author = fmt.Sprintf("%.200s", principal.Name)
+	}
+	return err
+}
+
 func (h handlers) createIncident(request *http.Request) (any, error) {
 	var update client.IncidentUpdate
-	if err := api.DecodeJSON(request, &update); err != nil {
+	if err := decodeUpdate(request, &update); err != nil {
 		return nil, err
 	}
 	return h.service.Create(request.Context(), api.GetTenant(request), update)
@@ -75,7 +86,7 @@ func (h handlers) createIncident(request *http.Request) (any, error) {
 func (h handlers) updateIncident(request *http.Request) (any, error) {
 	var update client.IncidentUpdate
 	id, err := parseID(request)
-	if err := cmp.Or(err, api.DecodeJSON(request, &update)); err != nil {
+	if err := cmp.Or(err, decodeUpdate(request, &update)); err != nil {
 		return nil, err
 	}
 	return h.service.Update(request.Context(), api.GetTenant(request), id, update)

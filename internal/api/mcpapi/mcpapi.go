@@ -1,5 +1,5 @@
 // Package mcpapi serves the Model Context Protocol over HTTP. Its tools send requests to the node's own router with the
-// caller's key, so they have the scopes and limits of the API.
+// caller's credentials, so they have the scopes and limits of the API.
 package mcpapi
 
 import (
@@ -23,7 +23,7 @@ func Register(router *api.Router) {
 	router.Handle("POST /mcp", api.ScopeRead, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
 		connection, err := client.New(client.Options{
 			URLs: []string{"http://localhost"}, Transport: localTransport{router, request}, RetryTimeout: -1,
-			APIKey: api.ParseSecret(request.Header.Get("Authorization")), Tenant: api.GetTenant(request),
+			APIKey: router.GetSecret(request), Tenant: api.GetTenant(request),
 		})
 		if err != nil {
 			return err
@@ -46,7 +46,9 @@ func (t localTransport) RoundTrip(request *http.Request) (_ *http.Response, err 
 	defer cancel()
 	defer context.AfterFunc(t.parent.Context(), cancel)()
 	response := &bufferedResponse{header: http.Header{}, status: http.StatusOK}
-	t.handler.ServeHTTP(response, request.WithContext(ctx))
+	localRequest := request.WithContext(ctx)
+	localRequest.RemoteAddr = t.parent.RemoteAddr
+	t.handler.ServeHTTP(response, localRequest)
 	return &http.Response{
 		StatusCode: response.status, Header: response.header, Body: io.NopCloser(response), Request: request,
 	}, nil

@@ -34,14 +34,37 @@ function encodeHeaderValue(text) {
   return String.fromCharCode(...new TextEncoder().encode(text));
 }
 
+/** @type {Promise<unknown> | null} */
+let renewal = null;
+
+/** Renews the session's cookies, in one tab at a time, since a provider can accept each refresh token only once. */
+function renewSession() {
+  const send = () => sendOnce("ui/sign-in/renew", { body: {}, outlivesView: true });
+  renewal ??= navigator.locks.request("renewal", send).finally(() => { renewal = null; });
+  return renewal;
+}
+
 /** @param {string} url @param {RequestOptions} [options] @returns {Promise<Response>} */
 export async function sendRequest(url, options = {}) {
+  try {
+    return await sendOnce(url, options);
+  } catch (error) {
+    const hasKey = options.key || sessionStorage.getItem(keyStorageName);
+    if (!(error instanceof APIError && error.status === 401) || hasKey || !isSecureContext) throw error;
+    await renewSession().catch((cause) => { throw cause.status === 503 ? cause : error; });
+    return sendOnce(url, options);
+  }
+}
+
+/** @param {string} url @param {RequestOptions} options @returns {Promise<Response>} */
+export async function sendOnce(url, options) {
   const { body, method = body ? "POST" : "GET" } = options;
   const { key = sessionStorage.getItem(keyStorageName), tenant = getTenant() } = options;
-  const headers = new Headers();
+  const headers = new Headers({ "X-Use-Session": "true" });
   if (key) headers.set("Authorization", `Bearer ${encodeHeaderValue(key)}`);
   if (tenant) headers.set("X-Scope-OrgID", encodeHeaderValue(tenant));
-  const signal = AbortSignal.any([viewController.signal, AbortSignal.timeout(1000 * requestTimeoutSeconds)]);
+  const timeout = AbortSignal.timeout(1000 * requestTimeoutSeconds);
+  const signal = options.outlivesView ? timeout : AbortSignal.any([viewController.signal, timeout]);
   const request = fetch(url, { method, headers, signal, cache: "no-store", body: body && JSON.stringify(body) });
   const response = await request.catch((cause) => {
     const reason = cause.name === "TimeoutError" ? `did not respond in ${requestTimeoutSeconds} s` : "is unreachable";
@@ -69,7 +92,7 @@ export async function downloadFile(path, fileName) {
 /**
  * Calls an endpoint under ui/, and throws an InputError if it rejects a field.
  * @param {string} path @param {RequestOptions} [options]
- * @returns {Promise<{tenant: string, times: Record<string, string>}>}
+ * @returns {Promise<Session & {times: Record<string, string>}>}
  */
 export async function validateInput(path, options) {
   const result = await (await sendRequest(`ui/${path}`, options)).json();

@@ -126,7 +126,7 @@ export function renderIncident(id) {
   const fields = [
     createField("Note", createInput("note", {})), createField("Confirmed cause", createInput("confirmed_cause", {})),
     createBox("line-break"),
-    createField("Your name", createInput("author", { author: localStorage.getItem(authorStorageName) ?? "" })),
+    createBox("author", createField("Your name", createInput("author", { author: localStorage.getItem(authorStorageName) ?? "" }))),
     createField("Title", createInput("title", {}, "unchanged")),
     createField("Hold the snapshot", createSelect("hold", {},
       { "": "unchanged", "1d": "for 1 day", "7d": "for 7 days", "30d": "for 30 days", "0s": "no longer" })),

@@ -5,7 +5,7 @@ export function getParameters() {
   return new URLSearchParams(location.hash.slice(location.hash.indexOf("?") + 1 || location.hash.length));
 }
 
-/** @returns {string} The tenant in the URL. It applies to clusters without keys. */
+/** @returns {string} The tenant in the URL. It applies to signed-in users, and to clusters without keys. */
 export function getTenant() {
   return getParameters().get("tenant") ?? "";
 }

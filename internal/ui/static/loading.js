@@ -15,7 +15,7 @@ function reloadView() {
 /** @param {Error} error @param {() => void} [retry] @returns {HTMLElement} */
 export function createErrorState(error, retry = reloadView) {
   const remedy = error instanceof APIError && [401, 403].includes(error.status)
-    ? createLink(buildLink("access", { next: location.hash }), "Enter an API key")
+    ? createLink(buildLink("access", { next: location.hash }), "Sign in")
     : createButton("Retry", retry);
   const message = createElement("p", {}, error.message);
   return createElement("div", { className: "state error", role: "alert" }, message, remedy);

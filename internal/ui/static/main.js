@@ -1,4 +1,4 @@
-import { loadSession, renderAccess } from "./access.js";
+import { finishSignIn, loadSession, renderAccess } from "./access.js";
 import { renderAlerts } from "./alerts.js";
 import { cancelRequests } from "./api.js";
 import { renderCluster } from "./cluster.js";
@@ -67,4 +67,4 @@ addEventListener("hashchange", renderPage);
 addEventListener("click", ({ target }) => {
   if (target instanceof HTMLAnchorElement && target.href === location.href) renderPage();
 });
-renderPage();
+finishSignIn().then(renderPage);

@@ -1,0 +1,127 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/auth/openid"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Grant is the permissions of the members of a group. ScopeAdmin applies to the whole cluster, so it needs no tenant.
+type Grant struct {
+	Tenants []string `yaml:"tenants"`
+	Scopes  []Scope  `yaml:"scopes"`
+}
+
+// OIDCOptions is the configuration section security.oidc. The zero value disables sign-in.
+type OIDCOptions struct {
+	openid.Options `yaml:",inline"`
+	Groups         map[string]Grant `yaml:"groups"`
+}
+
+// Validate checks the section without contacting the provider.
+func (o *OIDCOptions) Validate() error {
+	if reflect.ValueOf(*o).IsZero() {
+		return nil
+	}
+	problems := []error{o.Options.Validate()}
+	if len(o.Groups) == 0 {
+		problems = append(problems, errors.New("security.oidc.groups is empty, so no user would have a permission"))
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.Groups)) {
+		grant := o.Groups[name]
+		err := validateScopes(grant.Scopes)
+		if len(grant.Tenants) == 0 && slices.ContainsFunc(grant.Scopes, func(scope Scope) bool { return scope != ScopeAdmin }) {
+			err = cmp.Or(err, fmt.Errorf("scopes=%v need tenants", grant.Scopes))
+		}
+		for _, tenant := range grant.Tenants {
+			err = cmp.Or(err, ValidateTenant(tenant))
+		}
+		if err != nil {
+			problems = append(problems, fmt.Errorf("security.oidc.groups.%s: %w", name, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// Users authorizes the users of an identity provider by their groups.
+type Users struct {
+	*openid.Provider
+	grants map[string]Grant
+}
+
+// NewUsers returns nil if options names no issuer.
+func NewUsers(options OIDCOptions, getTime func() time.Time) (*Users, error) {
+	if options.Issuer == "" {
+		return nil, nil
+	}
+	provider, err := openid.NewProvider(options.Options, getTime)
+	return &Users{provider, options.Groups}, err
+}
+
+// NewUserPrincipal returns the principal of user without a tenant, or the zero value for no user.
+func NewUserPrincipal(user openid.User) Principal {
+	if user.Subject == "" {
+		return Principal{}
+	}
+	digest := sha256.Sum256([]byte(user.Issuer + "\x00" + user.Subject))
+	return Principal{Kind: KindUser, Name: user.Name, Subject: user.Subject, KeyID: newKeyID(digest[:])}
+}
+
+// ListTenants returns the sorted tenants of the groups that give user scope, and whether there is such a group.
+func (u *Users) ListTenants(user openid.User, scope Scope) (tenants []string, hasScope bool) {
+	for _, group := range user.Groups {
+		if grant := u.grants[group]; slices.Contains(grant.Scopes, scope) {
+			tenants, hasScope = append(tenants, grant.Tenants...), true
+		}
+	}
+	slices.Sort(tenants)
+	return slices.Compact(tenants), hasScope
+}
+
+// CheckMembership returns CodePermissionDenied if no group of user has a grant.
+func (u *Users) CheckMembership(user openid.User) error {
+	if slices.ContainsFunc(user.Groups, func(group string) bool { return len(u.grants[group].Scopes) > 0 }) {
+		return nil
+	}
+	const maxListedGroupCount = 20
+	return model.Errorf(model.CodePermissionDenied,
+		"user=%.200q has groups=%.100q in the token's security.oidc.groups_claim, of which security.oidc.groups lists none",
+		user.Name, user.Groups[:min(len(user.Groups), maxListedGroupCount)])
+}
+
+// Authenticate returns the principal of a request, given its token and its X-Scope-OrgID header.
+func (u *Users) Authenticate(ctx context.Context, token, requestedTenant string, scope Scope) (Principal, error) {
+	user, err := u.Verify(ctx, token)
+	principal := NewUserPrincipal(user)
+	if err != nil {
+		return principal, err
+	}
+	switch tenants, hasScope := u.ListTenants(user, scope); {
+	case !hasScope:
+		return principal, cmp.Or(u.CheckMembership(user), model.Errorf(model.CodePermissionDenied,
+			"no group of user=%.200q has scope=%s, which the request needs", user.Name, scope))
+	case requestedTenant == "" && len(tenants) == 1:
+		principal.Tenant = tenants[0]
+	case scope == ScopeAdmin:
+		principal.Tenant = cmp.Or(requestedTenant, DefaultTenant)
+		return principal, ValidateTenant(principal.Tenant)
+	case requestedTenant == "":
+		return principal, model.Errorf(model.CodeInvalidArgument,
+			"user=%.200q has scope=%s for tenants=%q; select one with X-Scope-OrgID or --tenant", user.Name, scope, tenants)
+	case !slices.Contains(tenants, requestedTenant):
+		return principal, model.Errorf(model.CodePermissionDenied,
+			"no group of user=%.200q has scope=%s for X-Scope-OrgID=%.200q", user.Name, scope, requestedTenant)
+	default:
+		principal.Tenant = requestedTenant
+	}
+	return principal, nil
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/auth/certificates"
+	"github.com/epochstore/epochstore/internal/health"
+)
+
+// credentials are the keys and certificates of the section security. Each is nil unless it is configured.
+type credentials struct {
+	keyring                              *auth.Keyring
+	users                                *auth.Users
+	serverCertificates, nodeCertificates *certificates.Source
+}
+
+func (n *node) openCredentials() error {
+	security, c := &n.options.Config.Security, &n.credentials
+	host, _, _ := net.SplitHostPort(n.getAdvertisedAddress(n.listeners.rpc))
+	var problems [4]error
+	c.keyring, problems[0] = auth.OpenKeyring(security.KeysFile)
+	c.users, problems[1] = auth.NewUsers(security.OIDC, func() time.Time { return n.control.Clock().GetTime() })
+	c.serverCertificates, problems[2] = certificates.Open(certificates.Files{
+		CertificateFile: security.TLS.CertificateFile, KeyFile: security.TLS.KeyFile,
+	})
+	c.nodeCertificates, problems[3] = certificates.Open(certificates.Files{
+		CertificateFile: security.NodeTLS.CertificateFile, KeyFile: security.NodeTLS.KeyFile, CAFile: security.NodeTLS.CAFile,
+		Host: host,
+	})
+	return errors.Join(problems[:]...)
+}
+
+// run follows the files and the identity provider until ctx ends, so that an idle node misses no version.
+func (c *credentials) run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.keyring.Run(ctx) })
+	if c.users != nil {
+		tasks.Go(func() { c.users.Run(ctx) })
+	}
+	for (c.serverCertificates != nil || c.nodeCertificates != nil) && admission.Sleep(ctx, certificates.ReloadInterval) == nil {
+		_, _ = c.serverCertificates.GetFailure(), c.nodeCertificates.GetFailure() // They reload, and log their failures.
+	}
+}
+
+func (c *credentials) describeFailures(failures *health.NodeFailures) {
+	describeErrors := func(causes ...error) string {
+		if err := errors.Join(causes...); err != nil {
+			return strings.ReplaceAll(err.Error(), "\n", "; ")
+		}
+		return ""
+	}
+	fileErrors := []error{c.serverCertificates.GetFailure(), c.nodeCertificates.GetFailure()}
+	if err := c.serverCertificates.CheckExpiry(time.Now()); err != nil {
+		fileErrors = append(fileErrors, fmt.Errorf("security.tls: %w", err))
+	}
+	if c.users != nil {
+		fileErrors = append(fileErrors, c.users.Authorities.GetFailure())
+		failures.IdentityProvider = describeErrors(c.users.GetFailure())
+	}
+	failures.Keys, failures.CertificateFiles = describeErrors(c.keyring.GetFailure()), describeErrors(fileErrors...)
+	failures.Certificate = describeErrors(c.nodeCertificates.CheckExpiry(time.Now()))
+}
