@@ -155,3 +155,11 @@ Three expectations of the checker were wrong. Groups evaluate at different offse
 another incident held the same snapshot, and a restore ends holds. The inspected differences between reads of incidents were all of these kinds.
 
 Not run: a high load, an upgrade from 0.4.0, wrong clocks, full disks, bucket outages, API keys, `ServiceDegraded`, the default `max_wait`, and the accuracy of causes. The last fixes ran only on one machine.
+
+## Fourth check
+
+### Question
+
+No fault run has had a manifest file, because a part is archived only 6 hours after its commit. Do counts, retries, ID lookups, pins and restores stay exact when
+power losses and partitions interrupt the archiving and the expiry of manifest files? Does the relief of a saturated leader, which only a unit test bounds, settle on
+separate machines? And does an erasure hold through a power loss, and on a node that missed it? A power loss and a node with its own processors need separate machines.
