@@ -31,6 +31,7 @@ const (
 	violationStale        violationKind = "stale_snapshot"
 	violationOldEpoch     violationKind = "read_of_old_epoch"
 	violationHiddenLag    violationKind = "unreported_lag"
+	violationProgression  violationKind = "skipped_or_repeated_value"
 	violationAvailability violationKind = "no_recovery"
 )
 
@@ -92,6 +93,7 @@ func checkHistory(events []*event, stockHistory *stocksenders.History) *report {
 	c.checkRepeatedReads()
 	c.checkSnapshots()
 	c.checkObservations()
+	c.checkProgressions()
 	c.checkFinalSnapshot()
 	c.checkStockFreshness(stockHistory)
 	return &c.report
@@ -263,7 +265,7 @@ func (c *checker) checkRepeatedReads() {
 			continue
 		}
 		if read.ExpectedDigest != "" && read.Digest != read.ExpectedDigest {
-			c.addViolation(violationChangedRead, read, "request=%s differs from the investigation's response",
+			c.addViolation(violationChangedRead, read, "request=%s differs from an earlier response",
 				read.Request)
 		}
 		if read.Snapshot == "" {

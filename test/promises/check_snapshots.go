@@ -144,8 +144,11 @@ func countRecordsBefore(batches []*sentBatch, unixNanos int64) int64 {
 func computeTotals(batches []*sentBatch, sequence int64, actual *observation) totals {
 	lastSerial := batches[sequence].LastSerial
 	skippedCount := countRecordsBefore(batches[:sequence+1], actual.From)
-	if actual.BatchIndex > sequence {
+	if actual.BatchIndex > sequence || actual.Serial > lastSerial {
 		return totals{}
+	}
+	if actual.Serial > 0 {
+		return totals{1, actual.Serial}
 	}
 	if actual.BatchIndex > 0 {
 		skippedCount, lastSerial = batches[actual.BatchIndex-1].LastSerial, batches[actual.BatchIndex].LastSerial

@@ -68,6 +68,12 @@ func buildValidHistory() testHistory {
 		Start: time.Unix(0, 0), End: time.Unix(4, 0), StepSeconds: 2,
 		Services: []serviceOverview{{"checkout", []int64{0, 0}, []int64{2, 0}}},
 	}})
+	add("lookup", 13, 200, event{Kind: kindRead, API: "lookup", Snapshot: "early", Observation: buildObservation(1, 2)})
+	history["lookup"].Observation.Serial = 2
+	add("samples", 13, 200, event{
+		Kind: kindRead, API: apiRecordedSamples, Progression: &progression{Values: []int64{2000, 4000, 6000}, Step: 2000},
+	})
+	add("notes", 13, 200, event{Kind: kindRead, API: "note", Progression: &progression{[]int64{1, 2}, 1, 2}})
 	add("unknown ID", 14, 404, event{Kind: kindUnknown})
 	add("release", 15, 204, event{Kind: kindRelease, Snapshot: "early"})
 	add("released read", 16, 410, event{Kind: kindRead, API: "steps", Snapshot: "early"})
@@ -136,6 +142,15 @@ func TestCheckHistory(t *testing.T) {
 			func(h testHistory) { h["final totals"].Observation.Totals["other/logs"] = totals{1, 1} }, violationPrefix},
 		{"covered trace not found", func(h testHistory) { h["absent trace"].Observation.BatchIndex = 1 },
 			violationPrefix},
+		{"lookup misses its record", func(h testHistory) { h.setTotals("lookup", 0, 0) }, violationPrefix},
+		{"lookup finds a later record", func(h testHistory) {
+			h["lookup"].Observation.Serial = 3
+			h.setTotals("lookup", 1, 3)
+		}, violationPrefix},
+		{"evaluation skipped", func(h testHistory) { h["samples"].Progression.Values[2] = 8000 }, violationProgression},
+		{"evaluation repeated", func(h testHistory) { h["samples"].Progression.Values[2] = 4000 }, violationProgression},
+		{"evaluations stop", func(h testHistory) { h["samples"].Start = 300 * second }, violationAvailability},
+		{"last note lost", func(h testHistory) { h["notes"].Progression.ExpectedCount = 3 }, violationProgression},
 		{"summary of a later epoch",
 			func(h testHistory) { h["overview"].Overview.Services[0].Logs[1] = 3 }, violationSummary},
 		{"summary of records never sent", func(h testHistory) { h["overview"].Overview.Services[0].Requests[0] = 1 },

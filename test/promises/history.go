@@ -57,6 +57,15 @@ type event struct {
 	Observation    *observation              `json:"observation,omitempty"`
 	Investigation  *investigationSummary     `json:"investigation,omitempty"`
 	Overview       *overview                 `json:"overview,omitempty"`
+	Progression    *progression              `json:"progression,omitempty"`
+}
+
+// progression has the times of a rule's samples in milliseconds, or the numbers of an incident's notes.
+type progression struct {
+	Values []int64 `json:"values"`
+	Step   int64   `json:"step"`
+	// ExpectedCount, if set, is the number of values that were sent, all of which were acknowledged.
+	ExpectedCount int64 `json:"expected_count,omitempty"`
 }
 
 // batch describes the records with the serials (LastSerial-RecordCount, LastSerial]
@@ -87,9 +96,10 @@ type streamCoverage struct {
 // observation is what a read returned of the streams whose name ends with Suffix.
 type observation struct {
 	Suffix string `json:"suffix"`
-	// From is the start of the queried range. BatchIndex, if set, restricts the read to that batch.
+	// From is the start of the queried range. BatchIndex or Serial, if set, restricts the read to that batch or record.
 	From       int64             `json:"from,omitempty"`
 	BatchIndex int64             `json:"batch_index,omitempty"`
+	Serial     int64             `json:"serial,omitempty"`
 	Totals     map[string]totals `json:"totals"`
 }
 

@@ -38,6 +38,7 @@ func encodeJSON(value any) []byte {
 func (w *workload) listReads() []func(sender, *snapshot) {
 	reads := []func(sender, *snapshot){
 		w.readCoverage, w.readInvestigation, w.readOverviews, w.readPromQL, w.readLoki, w.readJaeger, w.readExport,
+		w.readLookup, w.readAnalyses,
 	}
 	for _, signal := range signals {
 		reads = append(reads,

@@ -87,6 +87,8 @@ func (w *workload) run() {
 	for _, target := range w.streams {
 		workers.Go(func() { w.runWriter(target) })
 	}
+	workers.Go(w.runRules)
+	workers.Go(w.runIncidentNotes)
 	repeatDuringLoad := func(workerCount int, interval time.Duration, step func()) {
 		for range workerCount {
 			workers.Go(func() {
