@@ -76,3 +76,20 @@ With that, one run each passed: both random fault tests with four seeds, the sha
 
 Open: `TestRestoreUnderLoadOnSeaweedFS` and `test/promises` use the same senders with the ordinary program, so their named gateway stays in one shard.
 The program from the fault suite's `-save-executable` spreads it. No fault test lets a lease expire under load.
+
+## The overlay of `getLoad`, and the longer restore test
+
+Another model reviewed a67a5ae8, which added the overlay, and 20 s of load at the end of `TestRestoreOfFlushesThatAwaitTheirMerge`. **Neither loses strictness.**
+It ran that test and `TestSnapshotsHoldAPrefixOfASpreadSender` once on each of these mutations of 69f4768e.
+
+| Mutation | Restore test | Prefix test | Other tests that fail |
+|---|---|---|---|
+| The overlay has no effect. | Fails | Fails | Not run |
+| The home shard does not look for a retry where it was spread. | Fails | **Passes** | `TestOnlyALargeSourceIsSpreadAndItsRetriesAreDuplicates` |
+| A spread batch ignores its duplicate in the home shard. | Fails | Fails | `TestNamedGatewayIsSpreadOnlyAboveTheRateOfOneShard` |
+| `getLoad` returns 0, which the overlay hides. | Not run | Not run | `TestNamedGatewaySpansShards`, and the first of those |
+
+The 20 s follow the last restore and all its assertions, so they give no check more time. They only let the third cluster spread batches, since a restore
+lists no streams without watermarks. That does not show that the two lost clusters had spread any. A copy that asserts it before each loss passed too.
+
+The overlay costs one case: no named gateway of the fault suite now keeps its large batches in one shard beyond its first. `test/promises` on the ordinary program has that.
