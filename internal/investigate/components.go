@@ -39,6 +39,25 @@ func (a componentStage) examineComponents(ctx context.Context, incidents []*expl
 	return incidents, err
 }
 
+// prefetchSigns starts the reads that examineComponents probably needs for the first of incidents, so that it finds
+// their results in the caches instead of waiting for five more round trips. It affects no result.
+func (a componentStage) prefetchSigns(ctx context.Context, incidents []*explain.Incident) error {
+	if len(incidents) == 0 || incidents[0].IsProvisional() || incidents[0].HasVersionSeparator() {
+		return nil
+	}
+	reader, service := newSignWindows(a.reader, a.scope, incidents[0].FindDatingSymptom()), incidents[0].Service
+	if reader == nil {
+		return nil
+	}
+	_ = admission.CallAll(ctx, reader.loadSenders, func(ctx context.Context) (err error) { // A needed read reports its error later.
+		if a.scope.SumRates(model.Logs, service) > 0 {
+			_, err = reader.readServiceMessages(ctx, []string{service})
+		}
+		return err
+	})
+	return nil
+}
+
 // addRareMessages gives incident, if it has no messages yet, the new ones of the blamed service. For a machine or a
 // dependency, it takes the lasting problem of any agent, because those records can lack the name that would join them.
 func (a componentStage) addRareMessages(ctx context.Context, incident *explain.Incident) error {

@@ -111,6 +111,10 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		directoryRead.register(e)
 		versionStep.register(e)
 		releaseRead.register(e)
+		seriesRead.register(e)
+		metricLevelRead.register(e)
+		rateStepRead.register(e)
+		rareLogRead.register(e)
 	}
 	return e
 }

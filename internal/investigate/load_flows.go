@@ -131,14 +131,19 @@ func (t *flowTracer) listInflows(callee string, callers []string) (inflows []*de
 	return inflows
 }
 
-// findInflow returns the surge that brings the most added requests to callee, or nil, and the usual rate of all calls.
-// The scope has only what its root calls, so the other callers of the tenant are read if it has no such surge.
-func (t *flowTracer) findInflow(ctx context.Context, callee string) (_ *detect.Flow, usualRate float64, _ error) {
+// selectCallers returns the busiest of the known callers of callee.
+func (t *flowTracer) selectCallers(callee string) []string {
 	var known []*detect.Findings
 	for _, name := range t.scope.Graph.ListCallers(callee) {
 		known = append(known, cmp.Or(t.scope.Services[name], &detect.Findings{Service: name}))
 	}
-	callers := selectBusiest(known)
+	return selectBusiest(known)
+}
+
+// findInflow returns the surge that brings the most added requests to callee, or nil, and the usual rate of all calls.
+// The scope has only what its root calls, so the other callers of the tenant are read if it has no such surge.
+func (t *flowTracer) findInflow(ctx context.Context, callee string) (_ *detect.Flow, usualRate float64, _ error) {
+	callers := t.selectCallers(callee)
 	if err := t.readFlows(ctx, callers...); err != nil {
 		return nil, 0, err
 	}
@@ -177,7 +182,7 @@ func (t *flowTracer) traceFlows(
 	ctx context.Context, component string, degradedNames []string,
 ) (flows []*detect.Flow, growth float64, _ error) {
 	if t.scope.Services[component] != nil {
-		if err := t.readFlows(ctx, component); err != nil {
+		if err := t.readFlows(ctx, append(t.selectCallers(component), component)...); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -55,14 +55,19 @@ func (a *screenStage) findLoad(ctx context.Context, incident *explain.Incident) 
 		slices.ContainsFunc(incident.Contrast.Separators, func(s *attribution.Separator) bool { return s.IsResource }) {
 		return best, nil
 	}
-	load := &attribution.Load{Service: incident.Service}
-	if load.Cache, err = s.findCacheLoss(ctx, load); err == nil && load.Cache == nil {
-		err = s.findLargerRequests(ctx, load)
+	// Both searches usually find nothing, so neither waits for the other.
+	cacheLoad, senderLoad := &attribution.Load{Service: incident.Service}, &attribution.Load{Service: incident.Service}
+	err = admission.CallAll(ctx, func(ctx context.Context) (err error) {
+		cacheLoad.Cache, err = s.findCacheLoss(ctx, cacheLoad)
+		return err
+	}, func(ctx context.Context) error { return s.findLargerRequests(ctx, senderLoad) })
+	switch {
+	case cacheLoad.Cache != nil:
+		return cacheLoad, err
+	case senderLoad.Sender != nil:
+		return senderLoad, err
 	}
-	if load.Cache == nil && load.Sender == nil {
-		return best, err
-	}
-	return load, err
+	return best, err
 }
 
 // findAddedRequests returns the load of the flows to component, or nil if none has risen.
@@ -208,16 +213,18 @@ func (s *loadStage) findLargerRequests(ctx context.Context, load *attribution.Lo
 	if s.incident.IsExhausted(s.scope) {
 		question = questionWork
 	}
-	for _, service := range services {
-		group, result, err := s.breakDownSpans(ctx, service, report.FilterRequests(s.scope, service), breakdownTask{Question: question})
-		if err != nil {
-			return err
-		}
-		if result.Name != "" && (load.Sender == nil || load.Sender.Segment == nil && group.Segment != nil) {
-			load.Service, load.Sender, load.SizeField, load.Flows = service, group, result.Name, nil
+	groups, results := make([]*attribution.RecordGroup, len(services)), make([]breakdownResult, len(services))
+	err := admission.ForEach(ctx, len(services), len(services), func(ctx context.Context, index int) (err error) {
+		filters := report.FilterRequests(s.scope, services[index])
+		groups[index], results[index], err = s.breakDownSpans(ctx, services[index], filters, breakdownTask{Question: question})
+		return err
+	})
+	for index, result := range results {
+		if result.Name != "" && (load.Sender == nil || load.Sender.Segment == nil && groups[index].Segment != nil) {
+			load.Service, load.Sender, load.SizeField = services[index], groups[index], result.Name
 		}
 	}
-	return nil
+	return err
 }
 
 // findCacheLoss returns the first sign that load.Service misses its cache, or nil.
@@ -267,20 +274,36 @@ func (s *loadStage) findMissMetric(ctx context.Context, load *attribution.Load, 
 	}
 	times := s.scope.SelectWindows(s.symptom, 1, 120).Current
 	symptoms, err := s.discoverMetrics(ctx, services, missPattern, times, selectMisses)
+	err = cmp.Or(err, admission.ForEach(ctx, len(symptoms), len(symptoms), func(ctx context.Context, index int) error {
+		return s.measureMetric(ctx, symptoms[index])
+	}))
+	if err != nil {
+		return nil, err
+	}
 	for _, metric := range symptoms {
-		metric.Shift, metric.Onset, metric.Kind = s.symptom.Shift, s.symptom.Onset, detect.Usage
-		queries := report.PlanMetricQueries(s.scope, metric)
-		rows, err := s.queryOwner(ctx, metric.Service, queries[0].BuildRequest(), queries[1].BuildRequest())
-		if err != nil {
-			return nil, err
-		}
-		metric.Baseline, _ = queries[0].ComputeLevel(rows[0])
-		metric.Current, _ = queries[1].ComputeLevel(rows[1])
 		if metric.Measure == detect.MeasureRate && metric.Current > 2*metric.Baseline &&
 			metric.Current-metric.Baseline >= minShare*cmp.Or(addedRate, 1) ||
 			hitRatioPattern.MatchString(metric.Name) && metric.Current < (1-minShare)*metric.Baseline {
 			return metric, nil
 		}
 	}
-	return nil, err
+	return nil, nil
+}
+
+var metricLevelRead = newQueryReduction("investigate.metric_level.1", func(metric report.MetricQuery, _ model.TimeRange, rows []query.Row) float64 {
+	level, _ := metric.ComputeLevel(rows)
+	return level
+})
+
+// measureMetric gives a result of discoverMetrics the cells of s.symptom, and its levels in those.
+func (s *loadStage) measureMetric(ctx context.Context, metric *detect.Symptom) error {
+	metric.Kind = detect.Usage
+	series := *metric // Unlike a Shift, it is the same in all requests.
+	metric.Shift, metric.Onset = s.symptom.Shift, s.symptom.Onset
+	queries, levels := report.PlanMetricQueries(s.scope, metric), [...]*float64{&metric.Baseline, &metric.Current}
+	return admission.ForEach(ctx, len(queries), len(queries), func(ctx context.Context, window int) (err error) {
+		metricQuery := report.MetricQuery{Symptom: &series, Times: queries[window].Times}
+		*levels[window], err = metricLevelRead.reduceOnOwner(ctx, s.reader, series.Service, metricQuery.BuildRequest(), metricQuery)
+		return err
+	})
 }

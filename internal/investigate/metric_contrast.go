@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -22,15 +23,25 @@ func (a *contrastStage) contrastCandidate(
 	ctx context.Context, candidate *localize.Candidate,
 ) (contrast attribution.Contrast, err error) {
 	symptom := candidate.GetSymptom()
-	if symptom.Signal == model.Metrics && symptom.Kind != detect.Throughput && symptom.Name != "" {
-		contrast, err = a.contrastInstances(ctx, symptom)
-	} else {
-		contrast, err = a.contrastRecords(ctx, candidate)
+	mechanisms := a.listDoubtfulMechanisms(candidate)
+	var instances []*instanceLevels
+	err = admission.CallAll(ctx, func(ctx context.Context) (err error) {
+		if symptom.Signal == model.Metrics && symptom.Kind != detect.Throughput && symptom.Name != "" {
+			contrast, err = a.contrastInstances(ctx, symptom)
+		} else {
+			contrast, err = a.contrastRecords(ctx, candidate)
+		}
+		return err
+	}, func(ctx context.Context) (err error) {
+		if len(mechanisms) > 0 {
+			instances, err = a.readInstanceLevels(ctx, &mechanisms[0])
+		}
+		return err
+	})
+	if err == nil {
+		verifyMechanisms(mechanisms, instances, contrast)
 	}
-	if err != nil {
-		return contrast, err
-	}
-	return contrast, a.verifyMechanism(ctx, candidate, contrast)
+	return contrast, err
 }
 
 // instanceLevels is the level of a metric symptom on one instance, in the baseline and then in the current window.
@@ -163,17 +174,19 @@ func (a *contrastStage) contrastInstances(ctx context.Context, symptom *detect.S
 	return contrast, err
 }
 
-// verifyMechanism turns the saturated resource of candidate into an observation, unless it rose on the instances that
-// have the degradation: on those that contrast names, or else on at least half of all.
-func (a *contrastStage) verifyMechanism(
-	ctx context.Context, candidate *localize.Candidate, contrast attribution.Contrast,
-) error {
+// listDoubtfulMechanisms returns the mechanisms of candidate, if the first is a saturated resource and its symptom is not.
+func (a *contrastStage) listDoubtfulMechanisms(candidate *localize.Candidate) []detect.Symptom {
 	findings := a.scope.Services[candidate.Service]
 	if findings == nil || len(findings.Mechanisms) == 0 || findings.Mechanisms[0].Kind != detect.Saturation ||
 		candidate.GetSymptom().Kind == detect.Saturation {
 		return nil
 	}
-	instances, err := a.readInstanceLevels(ctx, &findings.Mechanisms[0])
+	return findings.Mechanisms
+}
+
+// verifyMechanisms turns the resource of the first of mechanisms into an observation, unless it rose on the instances
+// that have the degradation: on those that contrast names, or else on at least half of all.
+func verifyMechanisms(mechanisms []detect.Symptom, instances []*instanceLevels, contrast attribution.Contrast) {
 	var degradedCount, saturatedCount int
 	for _, instance := range instances {
 		if instance.weights[1] > 0 && isDegraded(instance, contrast) {
@@ -183,12 +196,11 @@ func (a *contrastStage) verifyMechanism(
 			}
 		}
 	}
-	for index := range findings.Mechanisms {
-		if 2*saturatedCount < degradedCount && findings.Mechanisms[index].Resource == findings.Mechanisms[0].Resource {
-			findings.Mechanisms[index].Kind = detect.Usage
+	for index := range mechanisms {
+		if 2*saturatedCount < degradedCount && mechanisms[index].Resource == mechanisms[0].Resource {
+			mechanisms[index].Kind = detect.Usage
 		}
 	}
-	return err
 }
 
 func isDegraded(instance *instanceLevels, contrast attribution.Contrast) bool {

@@ -55,8 +55,15 @@ func (r reader) executeQueries(ctx context.Context, requests []json.RawMessage) 
 }
 
 func (r reader) executeQuery(ctx context.Context, encodedMessage json.RawMessage) (cbor.RawMessage, error) {
+	return r.reduceQuery(ctx, encodedMessage, encodedMessage, func(_ model.TimeRange, rows []query.Row) any { return rows })
+}
+
+// reduceQuery returns the encoded result of reduce for the rows of encodedRequest. encodedTask determines both.
+func (r reader) reduceQuery(
+	ctx context.Context, encodedRequest json.RawMessage, encodedTask []byte, reduce func(model.TimeRange, []query.Row) any,
+) (cbor.RawMessage, error) {
 	var request query.Request
-	if err := request.UnmarshalJSON(encodedMessage); err != nil {
+	if err := request.UnmarshalJSON(encodedRequest); err != nil {
 		return nil, err
 	}
 	services, err := request.ListServices()
@@ -64,12 +71,47 @@ func (r reader) executeQuery(ctx context.Context, encodedMessage json.RawMessage
 		return nil, err
 	}
 	times := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}
-	rows, err := r.identifyRows(ctx, request.Signal, services, times)
+	id, err := r.identifyRows(ctx, request.Signal, services, times)
 	if err != nil {
 		return nil, err
 	}
-	key := readKey{xxh3.Hash128(encodedMessage), [2]rowsID{rows}}
-	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
-		return r.queryRows(ctx, request, times)
+	return r.getEncodedResult(ctx, readKey{xxh3.Hash128(encodedTask), [2]rowsID{id}}, func(ctx context.Context) (any, error) {
+		rows, err := r.queryRows(ctx, request, times)
+		if err != nil {
+			return nil, err
+		}
+		return reduce(times, rows), nil
 	})
+}
+
+// queryReduction is an ownedRead of one query whose rows are far larger than what its callers need of them.
+type queryReduction[Argument, Result any] struct {
+	ownedRead[reductionTask[Argument], Result]
+}
+
+type reductionTask[Argument any] struct {
+	Request  json.RawMessage `cbor:"1,keyasint"`
+	Argument Argument        `cbor:"2,keyasint"`
+}
+
+func newQueryReduction[Argument, Result any](
+	method string, reduce func(argument Argument, times model.TimeRange, rows []query.Row) Result,
+) queryReduction[Argument, Result] {
+	run := func(r reader, ctx context.Context, task reductionTask[Argument]) (cbor.RawMessage, error) {
+		return r.reduceQuery(ctx, task.Request, wire.Marshal([]any{method, task}), func(times model.TimeRange, rows []query.Row) any {
+			return reduce(task.Argument, times, rows)
+		})
+	}
+	return queryReduction[Argument, Result]{ownedRead[reductionTask[Argument], Result]{method, run}}
+}
+
+// reduceOnOwner runs request on the owner of service.
+func (q queryReduction[Argument, Result]) reduceOnOwner(
+	ctx context.Context, r reader, service string, request query.Request, argument Argument,
+) (result Result, _ error) {
+	encodedRequest, err := json.Marshal(request)
+	if err != nil {
+		return result, fmt.Errorf("encode a query of service=%q: %w", service, err)
+	}
+	return q.runOnOwner(ctx, r, service, reductionTask[Argument]{encodedRequest, argument})
 }

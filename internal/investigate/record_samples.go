@@ -94,10 +94,12 @@ func (r reader) answerBreakdown(ctx context.Context, task breakdownTask) (_ cbor
 		var windows breakdown.Windows
 		var seconds [2]float64
 		var result breakdownResult
-		for window, times := range task.Times {
-			if windows[window], seconds[window], err = r.readRecords(ctx, request, times); err != nil {
-				return nil, err
-			}
+		err = admission.ForEach(ctx, len(windows), len(windows), func(ctx context.Context, window int) (err error) {
+			windows[window], seconds[window], err = r.readRecords(ctx, request, task.Times[window])
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 		err = admission.Run(ctx, func(context.Context) error {
 			switch task.Question {

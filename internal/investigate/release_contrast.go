@@ -16,7 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
-	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // maxOnsetErrorNanos is by how much the onset of a fault that grows with a rollout can be estimated too late.
@@ -45,8 +44,7 @@ func (a *detectionStage) contrastReleases(ctx context.Context, incidents []*expl
 	return admission.ForEach(ctx, min(len(incidents), maxIncidentCount), readConcurrency,
 		func(ctx context.Context, index int) error {
 			incident := incidents[index]
-			if len(incident.CallPaths) == 0 || incident.IsProvisional() || slices.ContainsFunc(incident.Contrast.Separators,
-				func(separator *attribution.Separator) bool { return separator.Class == semconv.KeyVersion }) {
+			if len(incident.CallPaths) == 0 || incident.IsProvisional() || incident.HasVersionSeparator() {
 				return nil
 			}
 			services, err := a.listTraceServices(ctx, incident)

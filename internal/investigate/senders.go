@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // sender is a service of the tenant, in scope or not.
@@ -40,9 +41,16 @@ var (
 )
 
 // listSenders returns the services that have records within about 5 minutes of timeNanos.
-func (r reader) listSenders(ctx context.Context, timeNanos int64) (senderList, error) {
+func (r reader) listSenders(ctx context.Context, timeNanos int64) (list senderList, _ error) {
 	grid := summary.NewGrid(model.TimeRange{Start: timeNanos - 2*minute, End: timeNanos + 3*minute}, 5*minute)
-	return senderRead.runOnOwner(ctx, r, r.snapshot.Tenant, grid)
+	key := readKey{request: r.hashWithEpoch(senderRead.method, grid)}
+	encodedList, err := r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
+		return senderRead.runOnOwner(ctx, r, r.snapshot.Tenant, grid)
+	})
+	if err == nil {
+		err = wire.Unmarshal(encodedList, &list)
+	}
+	return list, err
 }
 
 func (r reader) collectSenders(ctx context.Context, grid summary.Grid) (cbor.RawMessage, error) {

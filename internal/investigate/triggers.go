@@ -26,6 +26,22 @@ type changeStage struct{ *screenStage }
 func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Incident) error {
 	const maxDatedCount = 8
 	incidents = incidents[:min(len(incidents), maxDatedCount)]
+	onsets := make([]model.TimeRange, len(incidents))
+	err := admission.CallAll(ctx, func(ctx context.Context) error { return a.collectChanges(ctx, incidents) },
+		func(ctx context.Context) error {
+			return admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) (err error) {
+				onsets[index], err = a.findExactOnset(ctx, incidents[index])
+				return err
+			})
+		})
+	for index := 0; index < len(incidents) && len(a.scope.Changes) > 0; index++ {
+		incidents[index].Contrast.Onset = onsets[index]
+	}
+	return err
+}
+
+// collectChanges sets the Changes of the scope.
+func (a *changeStage) collectChanges(ctx context.Context, incidents []*explain.Incident) error {
 	lookups := a.planLookups(incidents)
 	lists := make([]changeList, len(lookups))
 	err := admission.ForEach(ctx, len(lookups), readConcurrency, func(ctx context.Context, index int) (err error) {
@@ -35,19 +51,11 @@ func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Inci
 	if err == nil && len(incidents) > 0 {
 		err = a.addChangeNotes(ctx, lookups[0], lists[0])
 	}
-	if err != nil {
-		return err
-	}
 	for _, list := range lists {
 		a.scope.Changes = changes.MergeLists(a.scope.Changes, list.Changes)
 	}
-	if a.scope.Changes = changes.AddVersions(a.scope.Changes, a.listReleases(incidents)); len(a.scope.Changes) == 0 {
-		return nil
-	}
-	return admission.ForEach(ctx, len(incidents), readConcurrency, func(ctx context.Context, index int) (err error) {
-		incidents[index].Contrast.Onset, err = a.findExactOnset(ctx, incidents[index])
-		return err
-	})
+	a.scope.Changes = changes.AddVersions(a.scope.Changes, a.listReleases(incidents))
+	return err
 }
 
 // listReleases returns the rollouts of the services of incidents, and of their callers.
@@ -127,26 +135,30 @@ func (a *changeStage) findExactOnset(ctx context.Context, incident *explain.Inci
 	}
 	onset := a.scope.GetOnset(symptom)
 	times := model.TimeRange{Start: onset.Start - 2*minute, End: min(onset.End+minute, a.windows.current.End)}
-	rows, err := a.queryOwner(ctx, service, setTimes(request, times))
-	if err != nil {
+	step, err := rateStepRead.reduceOnOwner(ctx, a.reader, service, setTimes(request, times), request.Limit)
+	if err != nil || step.End <= onset.Start-minute {
 		return model.TimeRange{}, err
 	}
-	if len(rows[0]) == maxRecordCount {
-		times.End = int64(rows[0][maxRecordCount-1].Time)
+	return step, nil
+}
+
+var rateStepRead = newQueryReduction("investigate.rate_step.1", findRateStep)
+
+// findRateStep returns the time in which the rate of rows rises, or an empty range. They are the first limit in times.
+func findRateStep(limit int, times model.TimeRange, rows []query.Row) model.TimeRange {
+	if len(rows) == limit {
+		times.End = int64(rows[limit-1].Time)
 	}
-	startTimes := make([]int64, len(rows[0]))
-	for index, row := range rows[0] {
+	startTimes := make([]int64, len(rows))
+	for index, row := range rows {
 		var span struct {
 			DurationNanos int64 `json:"duration_ns"`
 		}
 		if json.Unmarshal(row.JSON, &span) != nil {
-			return model.TimeRange{}, nil // A duration beyond 2^53 is a string, and dates nothing.
+			return model.TimeRange{} // A duration beyond 2^53 is a string, and dates nothing.
 		}
 		startTimes[index] = int64(row.Time) - span.DurationNanos
 	}
 	slices.Sort(startTimes)
-	if step := attribution.FindRateStep(times, startTimes); step.End > onset.Start-minute {
-		return step, nil
-	}
-	return model.TimeRange{}, nil
+	return attribution.FindRateStep(times, startTimes)
 }

@@ -198,3 +198,8 @@ func (p *proposal) measureReleaseRate(service string, rollout *detect.Rollout) f
 	}
 	return releasedCount / max(examinedCount, 1)
 }
+
+// HasVersionSeparator reports whether a version separates the bad records of i from the others.
+func (i *Incident) HasVersionSeparator() bool {
+	return slices.ContainsFunc(i.Contrast.Separators, func(separator *attribution.Separator) bool { return separator.Class == semconv.KeyVersion })
+}
