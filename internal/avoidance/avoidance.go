@@ -27,9 +27,10 @@ const DefaultDuration = 3 * time.Second
 
 // List is safe for concurrent use. The zero value avoids no node.
 type List struct {
-	mutex     sync.Mutex
-	deadlines map[model.NodeID][Unreachable + 1]time.Time // By Penalty.
-	reads     readLatencies
+	mutex      sync.Mutex
+	deadlines  map[model.NodeID][Unreachable + 1]time.Time // By Penalty.
+	reads      readLatencies
+	shedShares map[model.NodeID]ShedShare
 }
 
 // Avoid gives a node at least penalty for duration.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -21,7 +23,7 @@ const (
 	coordinatorCheckInterval = 500 * time.Millisecond
 )
 
-// forwardedRequest is an investigation that a degraded node has received and authorized.
+// forwardedRequest is an investigation that a degraded or busy node has received and authorized.
 type forwardedRequest struct {
 	Tenant  string     `cbor:"1,keyasint"`
 	KeyID   auth.KeyID `cbor:"2,keyasint"` // The creator of the pin.
@@ -39,6 +41,13 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 	if s.chooseCoordinator == nil {
 		return s.coordinateInvestigation(ctx, tenant, request)
 	}
+	// A forwarded request that waits for coverage would repeat its wait after a failure.
+	if idleNode := s.chooseIdleNode(); idleNode.ID != 0 && request.MaxWait == "" {
+		result, err := s.callCoordinator(ctx, idleNode, tenant, request)
+		if !model.HasCode(err, model.CodeUnavailable) || query.IsUnreadable(err) || ctx.Err() != nil {
+			return result, err
+		}
+	}
 	if s.chooseCoordinator().ID == 0 {
 		localContext, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -55,15 +64,20 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 			return result, err
 		}
 	}
-	return s.forwardInvestigation(ctx, tenant, request)
+	if coordinator := s.chooseCoordinator(); coordinator.ID != 0 {
+		if result, err := s.callCoordinator(ctx, coordinator, tenant, request); !errors.Is(err, errCallFailed) {
+			return result, err
+		}
+	}
+	return s.coordinateInvestigation(ctx, tenant, request)
 }
 
-// forwardInvestigation runs the investigation on this node if it reaches no other.
-func (s *Service) forwardInvestigation(ctx context.Context, tenant string, request Request) (json.RawMessage, error) {
-	coordinator := s.chooseCoordinator()
-	if coordinator.ID == 0 {
-		return s.coordinateInvestigation(ctx, tenant, request)
-	}
+var errCallFailed = model.Errorf(model.CodeUnavailable, "the call of another coordinator has failed")
+
+// callCoordinator runs the investigation on coordinator. It returns errCallFailed if that node is unreachable.
+func (s *Service) callCoordinator(
+	ctx context.Context, coordinator model.Peer, tenant string, request Request,
+) (json.RawMessage, error) {
 	encodedRequest, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
@@ -75,7 +89,7 @@ func (s *Service) forwardInvestigation(ctx context.Context, tenant string, reque
 		return nil, err
 	case err != nil:
 		s.Transport.GetAvoidanceList().Avoid(coordinator.ID, avoidance.Unreachable, avoidance.DefaultDuration)
-		return s.coordinateInvestigation(ctx, tenant, request)
+		return nil, errCallFailed
 	case response.Error != nil:
 		return nil, response.Error
 	}

@@ -43,6 +43,9 @@ type ServiceOptions struct {
 	Clock     *model.ClusterClock // Optional.
 	// ChooseCoordinator returns the node that runs an investigation instead of this one, or the zero Peer. Optional.
 	ChooseCoordinator func() model.Peer
+	// ChooseIdleNode is ChooseCoordinator for a node that is only busy, and keeps its running investigations.
+	// It is required with ChooseCoordinator.
+	ChooseIdleNode func() model.Peer
 	// Write is ingest.Service.Write.
 	Write      func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	Registerer prometheus.Registerer // Optional.
@@ -59,7 +62,7 @@ type Service struct {
 	overviews tenantCounts // The running ones.
 	durations *prometheus.HistogramVec
 
-	chooseCoordinator func() model.Peer // Can be nil.
+	chooseCoordinator, chooseIdleNode func() model.Peer // Can be nil.
 }
 
 // NewService returns a Service.
@@ -76,7 +79,8 @@ func NewService(options ServiceOptions) *Service {
 		return maxRunningCount / 2
 	}
 	service := &Service{
-		Engine: options.Engine, snapshots: options.Snapshots, chooseCoordinator: options.ChooseCoordinator,
+		Engine: options.Engine, snapshots: options.Snapshots,
+		chooseCoordinator: options.ChooseCoordinator, chooseIdleNode: options.ChooseIdleNode,
 		Results: &resultstore.Store{
 			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write, Clock: options.Clock,
 		},

@@ -175,10 +175,13 @@ func (s *replicaSet) renewReports(ctx context.Context, freshReports map[model.No
 		})
 	}
 	calls.Wait()
-	reportsByNode := map[model.NodeID]readinessReport{}
+	reportsByNode, loads := map[model.NodeID]readinessReport{}, map[model.NodeID]float64{}
 	for index, node := range nodes {
-		reportsByNode[node.ID] = reports[index]
+		if reportsByNode[node.ID] = reports[index]; !reports[index].receivedAt.IsZero() {
+			loads[node.ID] = reports[index].Load.GetTotal()
+		}
 	}
+	s.placement.avoided.SetLoads(loads)
 	s.placement.mutex.Lock()
 	defer s.placement.mutex.Unlock()
 	s.placement.reports = reportsByNode

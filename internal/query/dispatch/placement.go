@@ -63,6 +63,7 @@ func deleteExpiredReports(reports map[model.NodeID]time.Time, lifetime time.Dura
 type candidate struct {
 	model.Peer
 	penalty   avoidance.Penalty
+	shedShare avoidance.ShedShare
 	hasOutage bool // It has recently failed to reach the object store.
 	hasAccess bool // It has recently reached the object store in a probe.
 }
@@ -79,22 +80,26 @@ func (p *placement) listCandidates(excludedNodes []model.NodeID) []candidate {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excludedNodes, node.ID) {
 			_, hasOutage := p.outages[node.ID]
 			_, hasAccess := p.accesses[node.ID]
-			candidates = append(candidates, candidate{node.Peer, node.GetPenalty(p.avoided), hasOutage, hasAccess})
+			shedShare, _ := p.avoided.GetShedShare(node.ID)
+			candidates = append(candidates, candidate{node.Peer, node.GetPenalty(p.avoided), shedShare, hasOutage, hasAccess})
 		}
 	}
 	return candidates
 }
 
-// computeScore is the rendezvous hash of key on the node, below the bits of its penalty and preference. A slow node
-// loses only among preferred ones, because any other node would have to decode or fetch the rows.
+// computeScore is the rendezvous hash of key on the node, below the bits of its penalty and preference. A slow or
+// busy node loses only among preferred ones, because any other node would have to decode or fetch the rows.
 func (c candidate) computeScore(key uint64, isPreferred bool) uint64 {
-	score := c.ID.ComputeRendezvousHash(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), key)) >> 4
+	score := c.ID.ComputeRendezvousHash(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), key)) >> 5
 	score |= uint64(avoidance.Unreachable-max(c.penalty, avoidance.Slow)) << 62
 	if isPreferred {
 		score |= 1 << 61
 	}
 	if c.penalty == avoidance.None {
 		score |= 1 << 60
+	}
+	if !c.shedShare.Contains(key) {
+		score |= 1 << 59
 	}
 	return score
 }
