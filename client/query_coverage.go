@@ -12,7 +12,8 @@ const (
 )
 
 // GetCoverage tells whether the selected services have delivered the query's signal and time range. status is "complete",
-// "estimated", "not_yet_due", "unaccounted", "lagging", "lost" or "unknown". coveredThrough is zero if it is unknown.
+// "estimated", "not_yet_due", "unaccounted", "lagging", "lost", "expired" or "unknown".
+// coveredThrough is zero if it is unknown.
 func (r *QueryResult) GetCoverage() (status string, coveredThrough time.Time) {
 	return parseCoverage(r.Header)
 }

@@ -107,7 +107,7 @@ paths:
         '200':
           description: Success.
           headers:
-            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, unknown]}}
+            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, expired, unknown]}}
             X-Covered-Through: {schema: {type: string, format: date-time}}
           content: {application/json: {schema: {$ref: '#/components/schemas/QueryResult'}}}
         default: {$ref: '#/components/responses/Error'}
@@ -123,7 +123,7 @@ paths:
         '200':
           description: Success.
           headers:
-            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, unknown]}}
+            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, expired, unknown]}}
             X-Covered-Through: {schema: {type: string, format: date-time}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Comparison'}}}
         default: {$ref: '#/components/responses/Error'}
@@ -165,7 +165,7 @@ paths:
         '200':
           description: Success. The coverage is that of the logs of all services.
           headers:
-            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, unknown]}}
+            X-Coverage: {schema: {type: string, enum: [complete, estimated, not_yet_due, unaccounted, lagging, lost, expired, unknown]}}
             X-Covered-Through: {schema: {type: string, format: date-time}}
           content: {application/json: {schema: {$ref: '#/components/schemas/ChangeList'}}}
         default: {$ref: '#/components/responses/Error'}
@@ -851,6 +851,7 @@ components:
         services: {type: array, items: {$ref: '#/components/schemas/ServiceSeries'}}
         service_count: {type: integer, format: int64}
         unhealthy_count: {type: integer, format: int64}
+        expired: {type: string}
     ServiceNames:
       type: object
       additionalProperties: false

@@ -259,6 +259,15 @@ func (r *Router) ResolveSnapshot(request *http.Request, idFromBody string) (cata
 // SetSnapshotHeaders describes the snapshot of a read in its response.
 func SetSnapshotHeaders(header http.Header, snapshot catalog.Snapshot) {
 	header.Set(SnapshotHeader, snapshot.ID)
+	var retainedTimes []string
+	for _, signal := range model.Signals {
+		if snapshot.HasExpired(signal, 0) {
+			retainedTimes = append(retainedTimes, signal.String()+"="+snapshot.FormatRetainedFrom(signal))
+		}
+	}
+	if len(retainedTimes) > 0 {
+		header.Set("X-Expired-Before", strings.Join(retainedTimes, ", "))
+	}
 	if snapshot.Delay > 0 {
 		header.Set("X-Snapshot-Delay-Seconds", fmt.Sprintf("%.1f", snapshot.Delay.Seconds()))
 	}

@@ -29,6 +29,7 @@ type Catalog interface {
 	State() *catalog.State
 	IsLeader() bool
 	CommitArchive(ctx context.Context, inputs []catalog.Part, manifest catalog.Part) error
+	SplitManifest(ctx context.Context, command catalog.SplitManifestCommand) error
 	ConfirmDeleted(ctx context.Context, copies []model.CopyID) error
 }
 
@@ -72,7 +73,7 @@ func (a *Archive) Run(ctx context.Context) {
 		if !a.options.Catalog.IsLeader() {
 			continue
 		}
-		if err := cmp.Or(a.archiveParts(ctx), a.deleteExpiredParts(ctx)); err != nil && ctx.Err() == nil {
+		if err := cmp.Or(a.archiveParts(ctx), a.splitManifests(ctx), a.deleteExpiredParts(ctx)); err != nil && ctx.Err() == nil {
 			a.options.Logger.Warn("the archive pass failed", "error", err)
 		}
 	}
@@ -87,12 +88,10 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 			leaseTime-part.CreatedAt > settleDelay
 	})
 	for _, parts := range groupParts(candidates) {
-		data, manifest := EncodeManifest(parts), DescribeManifest(parts)
-		locations, err := a.options.Store.Put(ctx, data, model.Cold)
+		manifest, err := a.writeManifest(ctx, parts)
 		if err != nil {
 			return err
 		}
-		manifest.SizeBytes, manifest.Checksum, manifest.Locations = int64(len(data)), xxh3.Hash(data), locations
 		inputs := make([]catalog.Part, len(parts))
 		for index, part := range parts {
 			inputs[index] = *part
@@ -102,6 +101,57 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// writeManifest stores a manifest file, and returns its entry.
+func (a *Archive) writeManifest(ctx context.Context, parts []*catalog.Part) (manifest catalog.Part, err error) {
+	data, manifest := EncodeManifest(parts), DescribeManifest(parts)
+	manifest.SizeBytes, manifest.Checksum = int64(len(data)), xxh3.Hash(data)
+	manifest.Locations, err = a.options.Store.Put(ctx, data, model.Cold)
+	return manifest, err
+}
+
+// splitManifests divides by signal the manifest files of earlier releases of which only some signals have expired, so
+// that those expire like any other file.
+func (a *Archive) splitManifests(ctx context.Context) (firstError error) {
+	const maxSplitCount = 256 // So that a pass reaches its deletions.
+	state := a.options.Catalog.State()
+	expiry, retention := state.GetExpiry(time.Now().UnixNano()), state.GetRetention()
+	manifests := state.ListParts(func(part *catalog.Part) bool {
+		return part.Kind == catalog.Manifest && part.IsLive() && len(part.Segments) > 1 && !expiry.Includes(part) &&
+			slices.ContainsFunc(part.Segments, func(segment model.Segment) bool {
+				isShorter := retention.GetPeriods(segment.Tenant)[segment.Signal] < retention.GetPeriod(segment.Tenant)
+				return isShorter && expiry.IncludesSegment(part, &segment)
+			})
+	})
+	for index, splitCount := 0, 0; index < len(manifests) && splitCount < maxSplitCount && ctx.Err() == nil; index++ {
+		if err := a.splitManifest(ctx, manifests[index]); err != nil { // A lost file must not keep the others.
+			firstError = cmp.Or(firstError, err)
+		} else {
+			splitCount++
+		}
+	}
+	return firstError
+}
+
+func (a *Archive) splitManifest(ctx context.Context, manifest *catalog.Part) error {
+	listedParts, err := a.ListParts(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	parts := make([]*catalog.Part, len(listedParts))
+	for index := range parts {
+		parts[index] = &listedParts[index]
+	}
+	command := catalog.SplitManifestCommand{Input: manifest.ID}
+	for _, signalParts := range divideBySignal(parts) {
+		output, err := a.writeManifest(ctx, signalParts)
+		if err != nil {
+			return err
+		}
+		command.Outputs = append(command.Outputs, output)
+	}
+	return a.options.Catalog.SplitManifest(ctx, command)
 }
 
 // deleteExpiredParts deletes the objects that expired manifest files list. The confirmation then turns each

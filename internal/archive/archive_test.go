@@ -31,7 +31,8 @@ type memoryCluster struct {
 func newMemoryCluster(t *testing.T) *memoryCluster {
 	m := &memoryCluster{state: catalog.NewState(), objects: map[model.CopyID][]byte{}}
 	m.mustApply(t, catalog.Command{
-		Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testNow},
+		Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testNow,
+			ClusterVersion: model.Version050},
 	})
 	m.mustApply(t, catalog.Command{
 		Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}},
@@ -75,6 +76,10 @@ func (m *memoryCluster) IsLeader() bool { return true }
 
 func (m *memoryCluster) CommitArchive(_ context.Context, inputs []catalog.Part, manifest catalog.Part) error {
 	return m.commit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
+}
+
+func (m *memoryCluster) SplitManifest(_ context.Context, command catalog.SplitManifestCommand) error {
+	return m.commit(catalog.Command{SplitManifest: &command})
 }
 
 func (m *memoryCluster) ConfirmDeleted(_ context.Context, copies []model.CopyID) error {
@@ -164,20 +169,20 @@ func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {
 	requireSuccess(t, archive.archiveParts(t.Context()))
 	manifests := cluster.state.ListParts(func(part *catalog.Part) bool { return part.Kind == catalog.Manifest })
 	entryCount := len(cluster.state.ListParts((*catalog.Part).IsLive))
-	if len(manifests) != 2 || entryCount != 2+minPartCount-1 {
+	if len(manifests) != model.SignalCount || entryCount != model.SignalCount+minPartCount-1 {
 		t.Fatalf("the catalog has %d manifests and %d entries", len(manifests), entryCount)
 	}
 	fileCount := cluster.state.ComputeStatistics().Tiers[model.Cold].Files
-	if fileCount != statistics.Tiers[model.Cold].Files+2 {
+	if fileCount != statistics.Tiers[model.Cold].Files+model.SignalCount {
 		t.Errorf("the cold tier has %d files, expected the listed parts and the manifests", fileCount)
 	}
 	cluster.mustApply(t, catalog.Command{
-		Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{manifests[0].ID, manifests[1].ID}},
+		Rewrite: &catalog.RewriteCommand{Inputs: []model.PartID{manifests[0].ID, manifests[1].ID, manifests[2].ID}},
 	})
 	cluster.advance(t, time.Hour)
 	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
 	actual := listPlannedParts(t, archive, epoch, selector)
-	if len(expected) != 144 || !reflect.DeepEqual(actual, expected) || len(cluster.objects) != 3000+minPartCount+1 {
+	if len(expected) != 144 || !reflect.DeepEqual(actual, expected) || len(cluster.objects) != 3000+minPartCount-1+model.SignalCount {
 		t.Fatalf("the pinned epoch plans %d parts, expected %d, and %d objects exist",
 			len(actual), len(expected), len(cluster.objects))
 	}
@@ -185,8 +190,8 @@ func TestArchivingChangesNoPlanAndPinsOutrankRetention(t *testing.T) {
 	cluster.advance(t, 4*time.Hour)
 	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
 	garbage := cluster.state.ListGarbage()
-	if len(cluster.objects) != 2+minPartCount-1 || len(garbage) != 2 || garbage[0].Manifest != nil {
-		t.Errorf("%d objects and garbage=%+v remain, expected the two manifest files as ordinary garbage",
+	if len(cluster.objects) != model.SignalCount+minPartCount-1 || len(garbage) != model.SignalCount || garbage[0].Manifest != nil {
+		t.Errorf("%d objects and garbage=%+v remain, expected the manifest files as ordinary garbage",
 			len(cluster.objects), garbage)
 	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -25,7 +26,11 @@ func (m *memoryCluster) archiveDays(t *testing.T, ageDays ...int) {
 
 // expireParts ends what the mover would under retention.
 func (m *memoryCluster) expireParts(t *testing.T, retention time.Duration) {
-	m.mustApply(t, catalog.Command{SetRetention: &catalog.RetentionPolicy{Default: retention}})
+	m.applyRetention(t, catalog.RetentionPolicy{Default: retention})
+}
+
+func (m *memoryCluster) applyRetention(t *testing.T, policy catalog.RetentionPolicy) {
+	m.mustApply(t, catalog.Command{SetRetention: &policy})
 	m.advance(t, time.Hour)
 	expiry := m.state.GetExpiry(testNow)
 	for _, part := range m.state.ListParts(func(part *catalog.Part) bool { return part.IsLive() && expiry.Includes(part) }) {
@@ -121,5 +126,41 @@ func TestDamagedManifestDoesNotStopTheExpiryOfOthers(t *testing.T) {
 	err := New(Options{Catalog: cluster, Store: cluster}).deleteExpiredParts(t.Context())
 	if expectedCount := minPartCount + 3; err == nil || len(cluster.objects) != expectedCount {
 		t.Errorf("error=%v, object_count=%d, expected a failure and %d", err, len(cluster.objects), expectedCount)
+	}
+}
+
+func TestManifestOfAllSignalsIsSplitWhenOneExpires(t *testing.T) {
+	const partsPerSignal = 144
+	cluster := newMemoryCluster(t)
+	cluster.importDay(t, 30, model.SignalCount*partsPerSignal)
+	cluster.advance(t, 4*settleDelay)
+	archive, parts := New(Options{Catalog: cluster, Store: cluster}), cluster.state.ListParts((*catalog.Part).IsLive)
+	var inputs []catalog.Part
+	for _, part := range parts {
+		cluster.objects[part.Locations[0].Copy], inputs = nil, append(inputs, *part)
+	}
+	manifest, err := archive.writeManifest(t.Context(), parts) // As release 0.4.0 groups them.
+	requireSuccess(t, cmp.Or(err, cluster.CommitArchive(t.Context(), inputs, manifest)))
+	cluster.mustApply(t, catalog.Command{Pin: &catalog.PinCommand{Tenant: testTenant, Lease: model.Day, MaxPins: 1}})
+	pinnedEpoch := cluster.state.GetNewestEpoch()
+
+	policy := catalog.NewRetentionPolicy(map[string]catalog.SignalPeriods{"": {396 * model.Day, 7 * model.Day, 90 * model.Day}}, 0)
+	cluster.applyRetention(t, policy)
+	requireSuccess(t, archive.splitManifests(t.Context()))
+	cluster.verifyPlan(t, cluster.state.GetNewestEpoch(), len(parts))
+	cluster.applyRetention(t, policy)
+	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
+	cluster.verifyPlan(t, pinnedEpoch, len(parts))
+	cluster.verifyPlan(t, cluster.state.GetNewestEpoch(), 2*partsPerSignal)
+
+	cluster.advance(t, 4*model.Day)
+	requireSuccess(t, archive.deleteExpiredParts(t.Context()))
+	for _, part := range parts {
+		if _, exists := cluster.objects[part.Locations[0].Copy]; exists == (part.Segments[0].Signal == model.Traces) {
+			t.Fatalf("the object of a part of %s has exists=%t", part.Segments[0].Signal, exists)
+		}
+	}
+	if garbage := cluster.state.ListGarbage(); len(garbage) != 2 || garbage[0].Manifest != nil || garbage[1].Manifest != nil {
+		t.Errorf("garbage=%+v, expected the original file and that of the traces", garbage)
 	}
 }

@@ -107,7 +107,7 @@ func DescribeManifest(parts []*catalog.Part) catalog.Part {
 	return manifest
 }
 
-// groupParts divides parts into the contents of manifest files: consecutive times of one tenant and day.
+// groupParts divides parts into the contents of manifest files: consecutive times of one tenant, signal and day.
 // It omits the days with fewer than minPartCount parts.
 func groupParts(parts []*catalog.Part) [][]*catalog.Part {
 	compareDays := func(a, b *catalog.Part) int {
@@ -124,8 +124,20 @@ func groupParts(parts []*catalog.Part) [][]*catalog.Part {
 			day = append(day, parts[0])
 		}
 		if len(day) >= minPartCount {
-			groups = slices.AppendSeq(groups, slices.Chunk(day, MaxListedParts))
+			for _, signalParts := range divideBySignal(day) {
+				groups = slices.AppendSeq(groups, slices.Chunk(signalParts, MaxListedParts))
+			}
 		}
 	}
 	return groups
+}
+
+// divideBySignal returns the merged parts of each signal that has any, in their order.
+func divideBySignal(parts []*catalog.Part) [][]*catalog.Part {
+	groups := make([][]*catalog.Part, model.SignalCount)
+	for _, part := range parts {
+		signal := part.Segments[0].Signal
+		groups[signal] = append(groups[signal], part)
+	}
+	return slices.DeleteFunc(groups, func(group []*catalog.Part) bool { return len(group) == 0 })
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -18,6 +17,8 @@ type BackupMetadata struct {
 	Losses          []Loss           `cbor:",omitempty"`
 	RuleFiles       []RuleFile       `cbor:",omitempty"`
 	Erasures        []Erasure        `cbor:",omitempty"` // Those that a restore would interrupt.
+	// ExpiredTimes has State.GetExpiredTimes, where that can differ from ExpiredThrough.
+	ExpiredTimes map[string]SignalTimes `cbor:",omitempty"`
 	// HasUnindexedRows is State.HasUnindexedRows.
 	HasUnindexedRows   bool  `cbor:",omitempty"`
 	UnleasedSpreadTime int64 `cbor:",omitempty"`
@@ -34,7 +35,7 @@ type Sharding struct {
 func (s *scalars) getBackupMetadata() BackupMetadata {
 	return BackupMetadata{
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
-		ExpiredThrough: s.ExpiredThrough, UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
+		ExpiredThrough: s.ExpiredThrough, ExpiredTimes: s.listExpiredTimes(), UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
 		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
 		Erasures: s.listInterruptedErasures(),
 	}
@@ -68,13 +69,7 @@ func (c *contents) importMetadata(metadata *BackupMetadata) {
 			c.FormerShardings = append(c.FormerShardings, sharding)
 		}
 	}
-	if len(metadata.ExpiredThrough) > 0 {
-		expiredThrough := maps.Clone(metadata.ExpiredThrough)
-		for tenant, through := range c.ExpiredThrough {
-			expiredThrough[tenant] = max(expiredThrough[tenant], through)
-		}
-		c.ExpiredThrough = expiredThrough
-	}
+	c.importExpiry(metadata)
 	c.Backups.RestoredThrough = max(c.Backups.RestoredThrough, metadata.Sharding.EndTime)
 	c.UpgradeTime = max(c.UpgradeTime, metadata.UpgradeTime)
 	c.Version040Time = max(c.Version040Time, metadata.Version040Time)

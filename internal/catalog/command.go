@@ -23,6 +23,7 @@ type Command struct {
 
 	Barrier        *struct{}              `cbor:",omitempty"` // Commits without effect.
 	RaiseVersion   *RaiseVersionCommand   `cbor:",omitempty"`
+	SplitManifest  *SplitManifestCommand  `cbor:",omitempty"`
 	SetRetention   *RetentionPolicy       `cbor:",omitempty"`
 	DeclareLost    *DeclareLostCommand    `cbor:",omitempty"`
 	Recover        *RecoverCommand        `cbor:",omitempty"`

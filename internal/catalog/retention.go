@@ -19,65 +19,7 @@ const (
 	// they had agreed, counted up to maxClockAgreement.
 	minClockDisagreement = time.Hour
 	maxClockAgreement    = 7 * 24 * time.Hour
-
-	unlimitedRetention time.Duration = math.MaxInt64
 )
-
-// RetentionPolicy is the configured retention periods. The zero value retains everything.
-type RetentionPolicy struct {
-	Default time.Duration
-	Tenants map[string]time.Duration // Overrides Default.
-	Grace   time.Duration            // How long earlier policies keep retaining their data.
-}
-
-// Equal reports whether p and other have the same settings.
-func (p RetentionPolicy) Equal(other RetentionPolicy) bool {
-	return p.Default == other.Default && p.Grace == other.Grace && maps.Equal(p.Tenants, other.Tenants)
-}
-
-// Union returns the policy that retains what p or other does, with the longer Grace.
-func (p RetentionPolicy) Union(other RetentionPolicy) RetentionPolicy {
-	union := RetentionPolicy{Tenants: map[string]time.Duration{}, Grace: max(p.Grace, other.Grace)}
-	if p.Default != 0 && other.Default != 0 {
-		union.Default = max(p.Default, other.Default)
-	}
-	for _, tenants := range []map[string]time.Duration{p.Tenants, other.Tenants} {
-		for tenant := range tenants {
-			if period := max(p.GetPeriod(tenant), other.GetPeriod(tenant)); period != union.GetPeriod("") {
-				union.Tenants[tenant] = period
-			}
-		}
-	}
-	return union
-}
-
-// GetOwningTenant returns the tenant whose settings apply to tenant. The store keeps a tenant's reports under the
-// internal tenant "\x00<kind>/<tenant>".
-func GetOwningTenant(tenant string) string {
-	if _, owner, hasOwner := strings.Cut(tenant, "/"); hasOwner && tenant[0] == 0 {
-		return owner
-	}
-	return tenant
-}
-
-// GetPeriod returns the age at which p expires the records of tenant.
-func (p RetentionPolicy) GetPeriod(tenant string) time.Duration {
-	if period, exists := p.Tenants[GetOwningTenant(tenant)]; exists {
-		return period
-	}
-	if p.Default == 0 {
-		return unlimitedRetention
-	}
-	return p.Default
-}
-
-func (p RetentionPolicy) getLongestPeriod() time.Duration {
-	longest := p.GetPeriod("")
-	for _, period := range p.Tenants {
-		longest = max(longest, period)
-	}
-	return longest
-}
 
 type replacedPolicy struct {
 	Policy     RetentionPolicy
@@ -101,7 +43,7 @@ func (s scalars) getRetention() Retention {
 	return retention
 }
 
-// GetPeriod returns the age at which the records of tenant are deleted now.
+// GetPeriod returns the age at which the last records of tenant are deleted now.
 func (r Retention) GetPeriod(tenant string) time.Duration {
 	if strings.HasPrefix(tenant, RuleStateTenantPrefix) {
 		return min(r.GetPeriod(GetOwningTenant(tenant)), ruleStateRetention)
@@ -116,11 +58,20 @@ func (r Retention) GetPeriod(tenant string) time.Duration {
 	return period
 }
 
-// getPartPeriod gives a batch index the longest period, because it covers the batches of every tenant.
-func (r Retention) getPartPeriod(part *Part) time.Duration {
-	if part.Kind != BatchIndex && len(part.Segments) > 0 {
-		return r.GetPeriod(part.Segments[0].Tenant)
+// GetPeriods returns the age at which each signal of tenant is deleted now.
+func (r Retention) GetPeriods(tenant string) SignalPeriods {
+	if GetOwningTenant(tenant) != tenant {
+		period := r.GetPeriod(tenant)
+		return SignalPeriods{period, period, period}
 	}
+	periods := r.Current.GetPeriods(tenant)
+	for _, oldPolicy := range r.Replaced {
+		periods = selectLongerPeriods(periods, oldPolicy.Policy.GetPeriods(tenant))
+	}
+	return periods
+}
+
+func (r Retention) getLongestPeriod() time.Duration {
 	period := r.Current.getLongestPeriod()
 	for _, oldPolicy := range r.Replaced {
 		period = max(period, oldPolicy.Policy.getLongestPeriod())
@@ -142,20 +93,26 @@ func (e Expiry) Includes(part *Part) bool {
 	if part.Times.IsEmpty() {
 		return false
 	}
-	if part.Kind == Flushed {
-		return !slices.ContainsFunc(part.Segments, func(segment model.Segment) bool {
-			return !e.isPast(part, segment.Times.End, e.retention.GetPeriod(segment.Tenant))
-		})
+	if part.Kind != Flushed && (part.Kind == BatchIndex || len(part.Segments) == 0) {
+		return e.isPast(part, part.Times.End, e.retention.getLongestPeriod()) // It covers the batches of every tenant.
 	}
-	return e.isPast(part, part.Times.End, e.retention.getPartPeriod(part))
+	return !slices.ContainsFunc(part.Segments, func(segment model.Segment) bool { return !e.IncludesSegment(part, &segment) })
+}
+
+// IncludesSegment reports whether the rows of a segment of part are past retention.
+func (e Expiry) IncludesSegment(part *Part, segment *model.Segment) bool {
+	endTime := part.Times.End
+	if part.Kind == Flushed {
+		endTime = segment.Times.End
+	}
+	return e.isPast(part, endTime, e.retention.GetPeriods(segment.Tenant)[segment.Signal])
 }
 
 // ListExpiredTenants returns the tenants all of whose rows in a flushed part are past retention.
 func (e Expiry) ListExpiredTenants(part *Part) (tenants []string) {
 	isRetained := map[string]bool{}
 	for _, segment := range part.Segments {
-		isRetained[segment.Tenant] = isRetained[segment.Tenant] ||
-			!e.isPast(part, segment.Times.End, e.retention.GetPeriod(segment.Tenant))
+		isRetained[segment.Tenant] = isRetained[segment.Tenant] || !e.IncludesSegment(part, &segment)
 	}
 	maps.DeleteFunc(isRetained, func(_ string, isRetained bool) bool { return isRetained })
 	return slices.Sorted(maps.Keys(isRetained))
@@ -169,6 +126,7 @@ func (e Expiry) isPast(part *Part, endTime int64, period time.Duration) bool {
 }
 
 func (c *contents) setRetention(policy RetentionPolicy) {
+	c.recordRetention(len(policy.ShorterPeriods) > 0)
 	if len(c.shards) > 0 {
 		c.startGracePeriod(c.Retention.Current)
 	}
@@ -177,11 +135,15 @@ func (c *contents) setRetention(policy RetentionPolicy) {
 
 // startGracePeriod keeps the data that policy retains for Retention.Current.Grace.
 func (c *contents) startGracePeriod(policy RetentionPolicy) {
+	c.recordRetention(false)
 	c.deleteReplacedPolicies(func(oldPolicy replacedPolicy) bool { return oldPolicy.Policy.Equal(policy) })
 	c.Retention.Replaced = append(c.Retention.Replaced, replacedPolicy{Policy: policy, ReplacedAt: c.LeaseTime})
 }
 
 func (c *contents) deleteReplacedPolicies(isDeleted func(replacedPolicy) bool) {
+	if slices.ContainsFunc(c.Retention.Replaced, isDeleted) {
+		c.recordRetention(false)
+	}
 	c.Retention.Replaced = slices.DeleteFunc(slices.Clone(c.Retention.Replaced), isDeleted)
 }
 

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"maps"
-	"math"
 	"slices"
 	"sort"
 
@@ -209,54 +207,6 @@ func (v *Visibility) inheritFirstCommitEpoch(inputs []Part) {
 			v.FirstCommitEpoch = epoch
 		}
 	}
-}
-
-// recordExpiry copies ExpiredThrough at most once, because that takes time in proportion to the tenants.
-func (c *contents) recordExpiry(parts []Part) {
-	if c.ClusterVersion < model.Version030 { // A checkpoint of version 2 lacks the record, so a replay starts none.
-		return
-	}
-	isCopied := false
-	for index := range parts {
-		for _, segment := range parts[index].Segments {
-			if parts[index].Kind == BatchIndex || segment.Times.End <= c.getExpiredThrough(segment.Tenant) {
-				continue
-			}
-			if !isCopied {
-				updatedTimes := make(map[string]int64, len(c.ExpiredThrough))
-				maps.Copy(updatedTimes, c.ExpiredThrough)
-				c.ExpiredThrough, isCopied = updatedTimes, true
-			}
-			c.ExpiredThrough[segment.Tenant] = segment.Times.End
-		}
-	}
-}
-
-func (s scalars) getExpiredThrough(tenant string) int64 {
-	if through, exists := s.ExpiredThrough[tenant]; exists {
-		return through
-	}
-	return math.MinInt64
-}
-
-// GetExpiredThrough returns the end of the newest rows of tenant that retention has removed since the cluster reached
-// model.Version030, or math.MinInt64.
-func (s *State) GetExpiredThrough(tenant string) int64 {
-	return s.getScalars().getExpiredThrough(tenant)
-}
-
-// GetReacceptedTimes returns the range of the times at which retention has removed rows of a tenant, but would keep
-// new ones, as after its raise.
-func (s *State) GetReacceptedTimes() (times model.TimeRange) {
-	current := s.getScalars()
-	retention := current.getRetention()
-	for tenant, through := range current.ExpiredThrough {
-		start := max(current.RetentionTime, 0) - int64(retention.GetPeriod(tenant))
-		if start < through {
-			times = times.Union(model.TimeRange{Start: start, End: through})
-		}
-	}
-	return times
 }
 
 // CountImports returns the number of backups that have been imported.

@@ -103,6 +103,7 @@ func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapsho
 		return Snapshot{}, err
 	}
 	snapshot.ID, snapshot.Tenant = formatSnapshotID(s.GetCluster().Secret, tenant, reference, snapshot.Epoch), tenant
+	snapshot.RetainedFrom = s.getRetainedFrom(snapshot.Epoch, tenant)
 	return snapshot, nil
 }
 

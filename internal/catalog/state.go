@@ -63,6 +63,9 @@ type scalars struct {
 	Version040LeaseTime time.Duration `cbor:",omitempty"`
 	UnleasedSpreadTime  int64         `cbor:",omitempty"` // See GetUnleasedSpreadTime.
 
+	SignalExpiries   map[string]signalExpiry  `cbor:",omitempty"` // An update replaces the map.
+	RetentionHistory []formerValue[Retention] `cbor:",omitempty"` // See recordRetention. An update replaces the slice.
+
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 	Losses        []Loss                  `cbor:",omitempty"` // An update replaces the slice.
 	Recoveries    []recovery              `cbor:",omitempty"` // An update replaces the slice.
@@ -207,6 +210,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.relocatePart(command.Relocate)
 	case command.Archive != nil:
 		err = c.archiveParts(command.Archive)
+	case command.SplitManifest != nil:
+		err = c.splitManifest(command.SplitManifest)
 	case command.Import != nil:
 		err = c.importParts(command.Import)
 	case command.SetLookupRoot != nil:

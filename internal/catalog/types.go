@@ -222,6 +222,8 @@ type Snapshot struct {
 	ExpiresAt int64 // Wall time, Unix nanoseconds.
 	// Delay is the age of Epoch at the pin or at GetNewestSnapshot. It is zero unless the epoch was held.
 	Delay time.Duration
+	// RetainedFrom has, for each signal, the time before which Epoch can lack rows because of retention, or zero.
+	RetainedFrom SignalTimes
 
 	foreignIssuer model.ClusterVersion // See SnapshotReference.
 }

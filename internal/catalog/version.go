@@ -23,6 +23,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Pin != nil && len(c.Pin.Creators) > 0 || c.Recover != nil || c.Rollups != nil || c.Degrade != nil || c.SetLookupRoot != nil {
 		return model.Version050
 	}
+	if c.SplitManifest != nil || c.SetRetention != nil && len(c.SetRetention.ShorterPeriods) > 0 {
+		return model.Version050
+	}
 	if c.AddShards != nil || c.FinishSplit != nil || c.SetWeights != nil || c.Erasure != nil {
 		return model.Version050
 	}

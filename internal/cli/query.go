@@ -79,6 +79,8 @@ func printCoverageWarning(command *cobra.Command, result interface{ GetCoverage(
 	status, coveredThrough := result.GetCoverage()
 	if warning := textform.DescribeMissingRecords(status, coveredThrough); status == "lost" {
 		command.PrintErrln(warning, "See: epochstore admin status")
+	} else if status == "expired" {
+		command.PrintErrln(warning, "See: epochstore usage")
 	} else if warning != "" {
 		command.PrintErrln(warning, "See: epochstore origins list --state", status)
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -37,6 +38,8 @@ type Tiers struct {
 	Hot       time.Duration `yaml:"hot"`
 	Warm      time.Duration `yaml:"warm"`
 	Retention time.Duration `yaml:"retention"`
+	// SignalRetention overrides Retention.
+	SignalRetention SignalRetention `yaml:"signal_retention"`
 	// RetentionGrace is the time after a retention is shortened during which the longer one still applies.
 	RetentionGrace time.Duration `yaml:"retention_grace"`
 	// A zero in the remaining fields selects the mover's default.
@@ -48,6 +51,23 @@ type Tiers struct {
 	RebalanceBytesPerSecond   ByteCount     `yaml:"rebalance_bytes_per_second"`
 }
 
+// SignalRetention has the retention periods that are set for single signals.
+type SignalRetention struct {
+	Metrics time.Duration `yaml:"metrics"`
+	Traces  time.Duration `yaml:"traces"`
+	Logs    time.Duration `yaml:"logs"`
+}
+
+// NewSignalRetention is the inverse of SignalRetention.ListPeriods.
+func NewSignalRetention(periods [model.SignalCount]time.Duration) SignalRetention {
+	return SignalRetention{periods[model.Metrics], periods[model.Traces], periods[model.Logs]}
+}
+
+// ListPeriods returns the periods by signal.
+func (r SignalRetention) ListPeriods() [model.SignalCount]time.Duration {
+	return [...]time.Duration{model.Metrics: r.Metrics, model.Traces: r.Traces, model.Logs: r.Logs}
+}
+
 // Snapshots configures pins.
 type Snapshots struct {
 	Lease time.Duration `yaml:"lease"`
@@ -55,13 +75,14 @@ type Snapshots struct {
 
 // Tenant holds the limits of one tenant. A zero selects the built-in default.
 type Tenant struct {
-	IngestBytesPerSecond ByteCount     `yaml:"ingest_bytes_per_second"`
-	Retention            time.Duration `yaml:"retention"`
-	MaxSnapshots         int           `yaml:"max_snapshots"`
-	MaxHeldSnapshots     int           `yaml:"max_held_snapshots"`
-	MaxSeries            int           `yaml:"max_series"`
-	MaxAttributes        int           `yaml:"max_attributes"`
-	MaxNestingDepth      int           `yaml:"max_nesting_depth"`
+	IngestBytesPerSecond ByteCount       `yaml:"ingest_bytes_per_second"`
+	Retention            time.Duration   `yaml:"retention"`
+	SignalRetention      SignalRetention `yaml:"signal_retention"`
+	MaxSnapshots         int             `yaml:"max_snapshots"`
+	MaxHeldSnapshots     int             `yaml:"max_held_snapshots"`
+	MaxSeries            int             `yaml:"max_series"`
+	MaxAttributes        int             `yaml:"max_attributes"`
+	MaxNestingDepth      int             `yaml:"max_nesting_depth"`
 }
 
 // Node holds the resource budgets of each node. A zero is derived from the machine.
@@ -157,13 +178,18 @@ func Parse(data []byte) (Config, error) {
 	return configuration, configuration.validate()
 }
 
-// GetTenant returns the limits of a tenant, with its retention and snapshot quota resolved.
+// GetTenant returns the limits of a tenant, with its snapshot quota and the retention of each signal resolved. Retention
+// is the longest of those. The settings of a tenant precede all of Tiers.
 func (c *Config) GetTenant(name string) Tenant {
 	tenant, isFound := c.Tenants[name]
 	if !isFound {
 		tenant = c.Tenants[auth.DefaultTenant]
 	}
-	tenant.Retention = cmp.Or(tenant.Retention, c.Tiers.Retention)
+	periods := tenant.SignalRetention.ListPeriods()
+	for signal, period := range c.Tiers.SignalRetention.ListPeriods() {
+		periods[signal] = cmp.Or(periods[signal], tenant.Retention, period, c.Tiers.Retention)
+	}
+	tenant.Retention, tenant.SignalRetention = slices.Max(periods[:]), NewSignalRetention(periods)
 	tenant.MaxSnapshots = cmp.Or(tenant.MaxSnapshots, defaultMaxSnapshots)
 	tenant.MaxHeldSnapshots = cmp.Or(tenant.MaxHeldSnapshots, defaultMaxHeldSnapshots)
 	return tenant

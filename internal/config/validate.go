@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // MinMemoryBytes is the smallest memory budget of a node.
@@ -30,8 +31,15 @@ func (c *Config) validate() error {
 	requireBytes("tiers.object_scrub_bytes_per_second", c.Tiers.ObjectScrubBytesPerSecond, 64<<10)
 	requireBytes("tiers.rebalance_bytes_per_second", c.Tiers.RebalanceBytesPerSecond, 64<<10)
 	require(c.Tiers.Warm >= c.Tiers.Hot, "tiers.warm=%s must be at least tiers.hot=%s", c.Tiers.Warm, c.Tiers.Hot)
-	const retentionFormat = "%s.retention=%s must be at least tiers.hot=%s; m means minutes, and mo means months"
-	require(c.Tiers.Retention >= c.Tiers.Hot, retentionFormat, "tiers", c.Tiers.Retention, c.Tiers.Hot)
+	const retentionFormat = "%s.%s=%s must be at least tiers.hot=%s; m means minutes, and mo means months"
+	requireSignalRetention := func(section string, retention SignalRetention) {
+		for signal, period := range retention.ListPeriods() {
+			require(period == 0 || period >= c.Tiers.Hot,
+				retentionFormat, section, "signal_retention."+model.Signal(signal).String(), period, c.Tiers.Hot)
+		}
+	}
+	require(c.Tiers.Retention >= c.Tiers.Hot, retentionFormat, "tiers", "retention", c.Tiers.Retention, c.Tiers.Hot)
+	requireSignalRetention("tiers", c.Tiers.SignalRetention)
 	require(c.Snapshots.Lease >= time.Second, "snapshots.lease=%s must be at least 1s", c.Snapshots.Lease)
 	require(c.Cluster.FlushInterval > 0, "cluster.flush_interval=%s must be positive", c.Cluster.FlushInterval)
 	require(c.Cluster.ReplacementDelay > 0, "cluster.replacement_delay=%s must be positive", c.Cluster.ReplacementDelay)
@@ -41,7 +49,8 @@ func (c *Config) validate() error {
 		tenant := c.Tenants[name]
 		problems = append(problems, auth.ValidateTenant(name))
 		require(tenant.Retention == 0 || tenant.Retention >= c.Tiers.Hot,
-			retentionFormat, "tenants."+name, tenant.Retention, c.Tiers.Hot)
+			retentionFormat, "tenants."+name, "retention", tenant.Retention, c.Tiers.Hot)
+		requireSignalRetention("tenants."+name, tenant.SignalRetention)
 		requireBytes("tenants."+name+".ingest_bytes_per_second", tenant.IngestBytesPerSecond, 1000)
 	}
 	simulator := c.ObjectStoreSim

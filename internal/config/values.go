@@ -90,7 +90,7 @@ func normalizeSection(node *yaml.Node, target reflect.Type, path string) error {
 			continue
 		}
 		problems = append(problems, normalizeNode(&value, field, keyPath))
-		if key == "retention" && value.Value == "0s" { // Other stores read it as unlimited.
+		if (key == "retention" || target == reflect.TypeFor[SignalRetention]()) && value.Value == "0s" { // Other stores read it as unlimited.
 			problems = append(problems, fmt.Errorf("line %d: %s=0s must be positive; write 100y to keep all data",
 				value.Line, keyPath))
 		}

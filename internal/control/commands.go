@@ -74,6 +74,11 @@ func (c *catalogAccess) CommitArchive(ctx context.Context, inputs []catalog.Part
 	return c.commit(ctx, catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
 }
 
+// SplitManifest commits command.
+func (c *catalogAccess) SplitManifest(ctx context.Context, command catalog.SplitManifestCommand) error {
+	return c.commit(ctx, catalog.Command{SplitManifest: &command})
+}
+
 // ImportParts adds the parts of an earlier cluster. It returns CodeConflict if that cluster was imported before.
 func (c *catalogAccess) ImportParts(ctx context.Context, whole catalog.ImportCommand) error {
 	for _, command := range catalog.SplitImport(whole) {

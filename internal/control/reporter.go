@@ -27,7 +27,7 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 	message.CoreCount = runtime.GOMAXPROCS(0)
 	c.addRefusals(&message)
 	if c.HasOtherRetention() {
-		message.Retention = &c.options.Retention
+		message.Retention = new(c.getConfiguredRetention())
 	}
 	if c.options.ReportDisk != nil {
 		message.Disk = c.options.ReportDisk()

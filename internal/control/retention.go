@@ -8,14 +8,18 @@ import (
 
 // HasOtherRetention reports whether this node's configuration differs from the catalog's retention policy.
 func (c *catalogAccess) HasOtherRetention() bool {
-	return !c.options.Retention.Equal(c.state.GetRetention().Current)
+	return !c.getConfiguredRetention().Equal(c.state.GetRetention().Current)
+}
+
+func (c *catalogAccess) getConfiguredRetention() catalog.RetentionPolicy {
+	return c.options.Retention.RestrictToVersion(c.state.GetClusterVersion())
 }
 
 // updateRetention makes the catalog retain what any member's configuration does. So a longer period or grace period
 // applies with its first node, and a shorter one with the last.
 func (l *leader) updateRetention(ctx context.Context) {
 	previous := l.replica.state.GetRetention().Current
-	policy := l.combineRetentions(previous)
+	policy := l.combineRetentions(previous).RestrictToVersion(l.replica.state.GetClusterVersion())
 	if !policy.Equal(previous) && l.propose(ctx, catalog.Command{SetRetention: &policy}) {
 		l.replica.client.options.Logger.Info(
 			"the retention policy changed; a shorter period applies after the grace period",

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -29,18 +30,18 @@ func (s *Service) waitForClock(ctx context.Context, metadata *shard.Metadata) er
 
 // canDateRecords reports whether a record without a timestamp may get receiveTime: it is the cluster's time, and not
 // past retention, as it is when most clocks have stepped far back.
-func (s *Service) canDateRecords(tenant string, receiveTime int64, isClockKnown bool, retentionTime int64) bool {
+func (s *Service) canDateRecords(stream *model.StreamKey, receiveTime int64, isClockKnown bool, retentionTime int64) bool {
 	if !isClockKnown || receiveTime >= retentionTime {
 		return isClockKnown
 	}
-	retention := s.getTenant(tenant).Retention
+	retention := s.getTenant(stream.Tenant).SignalRetention.ListPeriods()[stream.Signal]
 	return retention <= 0 || retentionTime-receiveTime < int64(retention)
 }
 
 // hasExpired reports whether retention would delete all records of batch at once. They are valid only by clocks that
 // have stepped far back.
-func (s *Service) hasExpired(tenant string, batch *shard.Batch, retentionTime int64) bool {
+func (s *Service) hasExpired(stream *model.StreamKey, batch *shard.Batch, retentionTime int64) bool {
 	times := batch.GetTimes()
 	return !times.IsEmpty() && times.End < retentionTime &&
-		time.Duration(retentionTime-times.End) > s.options.Catalog.GetRetention().GetPeriod(tenant)
+		time.Duration(retentionTime-times.End) > s.options.Catalog.GetRetention().GetPeriods(stream.Tenant)[stream.Signal]
 }

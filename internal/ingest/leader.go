@@ -97,7 +97,7 @@ func (s *Service) decode(
 	replicatedTime, isClockKnown := s.options.Catalog.GetRetentionTime(), s.options.Clock.IsKnown()
 	payload := shard.Payload{
 		Body: incomingBatch.Body, Encoding: incomingBatch.Encoding,
-		Options: s.getDecodeOptions(stream.Tenant, incomingBatch.Format, replicatedTime),
+		Options: s.getDecodeOptions(stream, incomingBatch.Format, replicatedTime),
 	}
 	canReject := isClockKnown && replicatedTime != 0 // After downtime, the catalog's times are old.
 	if incomingBatch.Metadata.IsDeclared && incomingBatch.Metadata.Watermark > payload.Options.MaxTime {
@@ -145,11 +145,11 @@ func (s *Service) decode(
 			return nil, err
 		}
 	}
-	if err == nil && (!canReject && batch.Counts.RejectedCount > 0 || s.hasExpired(stream.Tenant, batch, replicatedTime)) {
+	if err == nil && (!canReject && batch.Counts.RejectedCount > 0 || s.hasExpired(stream, batch, replicatedTime)) {
 		batch.Discard()
 		return nil, errNoReplicatedClock
 	}
-	if err == nil && !s.canDateRecords(stream.Tenant, payload.Options.ReceiveTime, isClockKnown, replicatedTime) &&
+	if err == nil && !s.canDateRecords(stream, payload.Options.ReceiveTime, isClockKnown, replicatedTime) &&
 		batch.HasRecordAtReceiveTime() {
 		batch.Discard()
 		return nil, errNoReplicatedClock
@@ -171,8 +171,8 @@ func (s *Service) consumeRates(batch *routedBatch, payloadBytes int) error {
 
 // getDecodeOptions takes each bound of the record times from the more permissive of this node's clock and the
 // replicated ones, so that a clock jump rejects no valid record. A clock that is known to be fast does not count.
-func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replicatedTime int64) otlp.Options {
-	tenant, now := s.getTenant(tenantName), time.Now().UnixNano()
+func (s *Service) getDecodeOptions(stream *model.StreamKey, format otlp.Format, replicatedTime int64) otlp.Options {
+	tenant, now := s.getTenant(stream.Tenant), time.Now().UnixNano()
 	options := otlp.Options{
 		Format: format, Version: otlp.SelectVersion(s.options.Catalog.GetClusterVersion()),
 		ReceiveTime: s.options.Clock.GetTime().UnixNano(), ChecksSignal: true,
@@ -182,8 +182,8 @@ func (s *Service) getDecodeOptions(tenantName string, format otlp.Format, replic
 	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
 		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))
 	}
-	if tenant.Retention > 0 {
-		options.MinTime = max(min(now, replicatedTime)-int64(tenant.Retention), 0)
+	if retention := tenant.SignalRetention.ListPeriods()[stream.Signal]; retention > 0 {
+		options.MinTime = max(min(now, replicatedTime)-int64(retention), 0)
 	}
 	return options
 }

@@ -94,7 +94,7 @@ func TestLeaderWithSlowClockAcceptsCurrentRecordsAfterDowntime(t *testing.T) {
 		state.Apply(uint64(index+1), catalog.EncodeCommand(command))
 	}
 	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: state})
-	options := service.getDecodeOptions("tenant", otlp.FormatOTLP, state.GetRetentionTime())
+	options := service.getDecodeOptions(&model.StreamKey{Tenant: "tenant"}, otlp.FormatOTLP, state.GetRetentionTime())
 	if expected := clusterTime + int64(maxClockSkew); options.MaxTime != expected {
 		t.Errorf("max_time=%s, expected %s", model.Time(options.MaxTime), model.Time(expected))
 	}

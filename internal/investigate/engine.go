@@ -141,6 +141,9 @@ func (e *Engine) AnalyzeWithHypotheses(
 	screen, timer := newScreenStage(reader{e, snapshot}, request), e.startSteps()
 	if err := screen.screenScope(ctx); err != nil {
 		return nil, nil, err
+	} else if screen.expiry.hasNoWindow {
+		result, err := screen.buildExpiredResult()
+		return result, nil, err
 	}
 	timer.endStep("screen")
 	delivery, named := &coverageStage{screenStage: screen}, &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}

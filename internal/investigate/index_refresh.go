@@ -55,7 +55,11 @@ func (p *refreshPass) refreshTenant(ctx context.Context, e *Engine, tenant strin
 	if err != nil {
 		return err
 	}
-	for _, layout := range listLikelyLayouts(snapshot.Epoch.SealedAt, e.indexDemand.listComparisons(snapshot)) {
+	retainedFrom := snapshot.RetainedFrom.GetLatest()
+	if retainedFrom > snapshot.Epoch.SealedAt-hour { // Requests compute the few cells that remain.
+		return nil
+	}
+	for _, layout := range listLikelyLayouts(snapshot.Epoch.SealedAt, retainedFrom, e.indexDemand.listComparisons(snapshot)) {
 		if err := p.refreshLayout(ctx, reader{e, snapshot}, servicesTask{Partitions: partitions, Layout: layout, isReadOnce: true}); err != nil {
 			return err
 		}
@@ -83,7 +87,7 @@ func (p *refreshPass) refreshLayout(ctx context.Context, r reader, task services
 
 // listLikelyLayouts returns the timelines of the index for windows that have ended within maxRefreshedAgeNanos before
 // sealedAt. The oldest, whose cells are the least likely to change again, are first.
-func listLikelyLayouts(sealedAt int64, comparisons []comparison) (layouts []cellLayout) {
+func listLikelyLayouts(sealedAt, retainedFrom int64, comparisons []comparison) (layouts []cellLayout) {
 	addLayout := func(layout cellLayout) {
 		if !slices.ContainsFunc(layouts, func(other cellLayout) bool { return slices.Equal(other.Grids, layout.Grids) }) {
 			layouts = append(layouts, layout)
@@ -92,9 +96,9 @@ func listLikelyLayouts(sealedAt int64, comparisons []comparison) (layouts []cell
 	newestEnd := getDefaultEnd(sealedAt)
 	for end := newestEnd - maxRefreshedAgeNanos; end <= newestEnd; end += summary.BucketNanos {
 		roundedEnd := roundPastEnd(end, sealedAt)
-		addLayout(layOutRecentCells(roundedEnd))
+		addLayout(layOutRecentCells(roundedEnd, retainedFrom))
 		for _, compared := range append(comparisons, comparison{lengthNanos: minComparedNanos}) {
-			addLayout(compared.layOutCells(roundedEnd))
+			addLayout(compared.layOutCells(roundedEnd, retainedFrom))
 		}
 	}
 	return layouts

@@ -74,11 +74,11 @@ func (a *onsetStage) readLookback(
 func (a *onsetStage) layOutLookback(cells precision) cellLayout {
 	const stepNanos = 4 * minute
 	current := a.windows.current
-	if a.isLarge && current.End-current.Start >= stepNanos {
+	if a.isLarge && current.End-current.Start >= stepNanos && a.windows.retainedFrom <= getHistoryLimit(current.Start-stepNanos) {
 		current = model.TimeRange{Start: model.FloorTime(current.Start, stepNanos), End: roundPastEnd(current.End, a.snapshot.Epoch.SealedAt)}
 		cells.cellsPerWindow += (stepNanos + minute) / summary.BucketNanos
 	}
-	return cells.layOutCells(windowPair{current: current})
+	return cells.layOutCells(windowPair{current: current, retainedFrom: a.windows.retainedFrom})
 }
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.

@@ -44,6 +44,8 @@ type Overview struct {
 	// ServiceCount and UnhealthyCount include the services on other pages.
 	ServiceCount   int `json:"service_count"`
 	UnhealthyCount int `json:"unhealthy_count"`
+	// Expired, if set, names the signals that have expired in the range. Their steps are too low, and can hide symptoms.
+	Expired string `json:"expired,omitempty"`
 }
 
 // ServiceOverview has one element for each step in each list of numbers.
@@ -88,6 +90,7 @@ func (e *Engine) GetOverview(
 		Services: services[min(request.Offset, len(services)):], ServiceCount: len(services),
 		SealedAt: model.Time(snapshot.Epoch.SealedAt),
 	}
+	overview.Expired = r.describeExpiry(grid.StartNanos)
 	for _, service := range services {
 		overview.UnhealthyCount += min(len(service.Symptoms), 1)
 	}
@@ -219,6 +222,10 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 func (r reader) readOngoingHealth(
 	ctx context.Context, names []string, windows windowPair,
 ) ([]*detect.Findings, cellLayout, error) {
+	windows, found, err := r.excludeExpiredTimes(ctx, windows)
+	if err != nil || found.hasNoWindow {
+		return nil, cellLayout{}, err
+	}
 	layout := healthPrecision.layOutCells(windows)
 	services, err := healthStep.runOnOwners(ctx, r, servicesTask{Services: names, Layout: layout})
 	task, timeline, lookbackNanos := servicesTask{}, layout.buildTimeline(), int64(0)
@@ -279,21 +286,35 @@ func rankOutagesFirst(services []*detect.Findings) {
 	}
 }
 
+// computeOverviews reads each signal by itself, so that the expiry of one causes no scan of the others.
 func (r reader) computeOverviews(ctx context.Context, task servicesTask) ([]ServiceOverview, error) {
-	return mapRollups(ctx, r, task, summary.Activity|summary.Spans, func(rollups *summary.Summary) ServiceOverview {
-		stepCount := len(rollups.Activity)
-		overview := ServiceOverview{
-			Service: rollups.Service, Requests: make([]int64, stepCount), Errors: make([]int64, stepCount),
+	spanRequest, logRequest := task.buildRequest(summary.Spans), task.buildRequest(summary.Activity)
+	spanRequest.Signals, logRequest.Signals = []model.Signal{model.Traces}, []model.Signal{model.Logs}
+	overviews, stepCount := make([]ServiceOverview, len(task.Services)), task.Layout.Grids.CountCells()
+	byService := map[string]*ServiceOverview{}
+	for index, service := range task.Services {
+		overviews[index], byService[service] = ServiceOverview{
+			Service: service, Requests: make([]int64, stepCount), Errors: make([]int64, stepCount),
 			MeanLatencyMillis: make([]float64, stepCount), Logs: make([]int64, stepCount),
 			ErrorLogs: make([]int64, stepCount),
-		}
-		for step, activity := range rollups.Activity {
-			requests := &rollups.Requests[step]
-			overview.Requests[step], overview.Errors[step] = requests.Count, requests.FailureCount
-			overview.MeanLatencyMillis[step] = report.RoundFigure(
-				float64(requests.DurationMicros) / 1000 / float64(requests.Count))
-			overview.Logs[step], overview.ErrorLogs[step] = activity.LogCount, activity.ErrorLogCount
-		}
-		return overview
+		}, &overviews[index]
+	}
+	return overviews, admission.CallAll(ctx, func(ctx context.Context) error {
+		return r.Rollups.Visit(ctx, r.snapshot, spanRequest, func(rollups *summary.Summary) error {
+			overview := byService[rollups.Service]
+			for step, requests := range rollups.Requests {
+				overview.Requests[step], overview.Errors[step] = requests.Count, requests.FailureCount
+				overview.MeanLatencyMillis[step] = report.RoundFigure(float64(requests.DurationMicros) / 1000 / float64(requests.Count))
+			}
+			return nil
+		})
+	}, func(ctx context.Context) error {
+		return r.Rollups.Visit(ctx, r.snapshot, logRequest, func(rollups *summary.Summary) error {
+			overview := byService[rollups.Service]
+			for step, activity := range rollups.Activity {
+				overview.Logs[step], overview.ErrorLogs[step] = activity.LogCount, activity.ErrorLogCount
+			}
+			return nil
+		})
 	})
 }

@@ -35,13 +35,15 @@ func (a *onsetStage) weighDailyRecurrences(ctx context.Context) error {
 	})
 	matchCounts, dayCounts, candidates := map[*detect.Symptom]int{}, map[*detect.Symptom]int{}, slices.Clone(symptoms)
 	for _, age := range comparedDays {
-		if len(candidates) == 0 {
-			break
-		}
 		// A job can start late. Requests of the same minutes share the cells.
 		end := model.FloorTime(a.windows.current.End-age*day, 5*minute) + 10*minute
+		if len(candidates) == 0 || a.windows.retainedFrom > getHistoryLimit(end-30*minute) {
+			break
+		}
 		task := servicesTask{Omitted: map[string]summary.Tables{}}
-		task.Layout = earlierDayPrecision.layOutCells(windowPair{current: model.TimeRange{Start: end - 20*minute, End: end}})
+		task.Layout = earlierDayPrecision.layOutCells(windowPair{
+			current: model.TimeRange{Start: end - 20*minute, End: end}, retainedFrom: a.windows.retainedFrom,
+		})
 		for _, symptom := range candidates {
 			task.Omitted[symptom.Service] |= selectTables(symptom)
 		}

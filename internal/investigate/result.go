@@ -28,7 +28,7 @@ func (a *reportStage) buildResult(
 		IsOpenEnded: a.request.Current.IsZero() || a.request.IsOpenEnded, Coverage: a.coverage,
 		Plans: plans, Unexplained: a.unexplained,
 		Ended: endedSymptoms,
-		Notes: a.notes, Omissions: a.omissions,
+		Notes: a.notes, Omissions: a.omissions, Expiry: a.expiry.omission,
 	}).BuildResult()
 }
 
@@ -66,7 +66,7 @@ func (a *reportStage) getReportedWindows(diagnoses []*attribution.Diagnosis) cal
 	}
 	if windows.Baseline.IsEmpty() {
 		windows.Baseline = model.TimeRange{
-			Start: windows.Current.Start - defaultBaselineNanos, End: windows.Current.Start,
+			Start: max(windows.Current.Start-defaultBaselineNanos, a.windows.retainedFrom), End: windows.Current.Start,
 		}
 	}
 	return windows

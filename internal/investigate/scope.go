@@ -26,7 +26,7 @@ const (
 func (a *screenStage) screenScope(ctx context.Context) error {
 	end := getDefaultEnd(a.snapshot.Epoch.SealedAt)
 	err := a.screenWindow(ctx, end, 0)
-	if err != nil {
+	if err != nil || a.expiry.hasNoWindow {
 		return err
 	} else if !a.request.Current.IsZero() {
 		return a.shortenLongWindow(ctx)
@@ -45,7 +45,7 @@ func (a *screenStage) screenScope(ctx context.Context) error {
 			if a.scope.SumRates(model.Traces, a.scope.ListServices()...) == 0 {
 				searchEnd = model.FloorTime(newest, summary.BucketNanos) + summary.BucketNanos
 			}
-			if err := a.screenWindow(ctx, end, searchEnd); err != nil {
+			if err := a.screenWindow(ctx, end, searchEnd); err != nil || a.expiry.hasNoWindow {
 				return err
 			}
 			if silence > coverage.LatenessBound {
@@ -116,6 +116,10 @@ func (a *screenStage) screenWindow(ctx context.Context, defaultEnd, searchEnd in
 		return err
 	}
 	a.windows.searchEnd = searchEnd
+	if a.windows, a.expiry, err = a.excludeExpiredTimes(ctx, a.windows); err != nil || a.expiry.hasNoWindow {
+		return err
+	}
+	a.noteExpiredHistory()
 	return a.screenHealth(ctx)
 }
 

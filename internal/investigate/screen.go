@@ -55,7 +55,7 @@ func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask,
 func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*detect.Findings, error) {
 	task := servicesTask{Services: services, Layout: a.layout, OmitsDetails: !a.isLarge && !a.layout.IsOpen && services != nil}
 	if a.isLarge {
-		task.IndexLayouts = selectIndexLayouts(a.layout, a.snapshot.Epoch.SealedAt)
+		task.IndexLayouts = selectIndexLayouts(a.layout, a.snapshot.Epoch.SealedAt, a.windows.retainedFrom)
 	}
 	findings, err := screenStep.runOnOwners(ctx, a.reader, task)
 	bounds := a.layout.getBounds()

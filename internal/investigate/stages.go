@@ -36,6 +36,7 @@ type screenStage struct {
 	absentCallees []string
 	// isLarge means that the screen uses the symptom index.
 	isLarge bool
+	expiry  expiry
 }
 
 func newScreenStage(r reader, request Request) *screenStage {

@@ -183,26 +183,29 @@ func canDismiss(recent, whole *indexEntry, windows windowPair, isWholeOpen bool)
 }
 
 // layOutRecentCells returns the timeline of a fleet-wide request without windows, if its data ends at endNanos.
-func layOutRecentCells(endNanos int64) cellLayout {
-	windows := windowPair{current: model.TimeRange{Start: endNanos - defaultCurrentNanos, End: endNanos}}
+func layOutRecentCells(endNanos, retainedFrom int64) cellLayout {
+	windows := windowPair{current: model.TimeRange{Start: endNanos - defaultCurrentNanos, End: endNanos}, retainedFrom: retainedFrom}
 	return healthPrecision.layOutCells(windows.extendToMinute())
 }
 
 // selectIndexLayouts returns the timelines of the index that contain layout, or none for unusual windows.
 // The first has the last 5 minutes. A second, whose edges are far coarser, compares the rest of the
 // current window with the hours of the baseline, or reaches as far back as layout does.
-func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
+func selectIndexLayouts(layout cellLayout, sealedAt, retainedFrom int64) []cellLayout {
 	windows := layout.getWindows()
 	if !layout.IsOpen && (windows.baseline.IsEmpty() || windows.baseline.End > windows.current.Start) {
 		return nil
 	}
 	end := roundPastEnd(min(windows.current.End, ceilTime(sealedAt, summary.BucketNanos)), sealedAt)
-	recent := layOutRecentCells(end)
+	recent := layOutRecentCells(end, retainedFrom)
 	compared := comparison{lengthNanos: minComparedNanos}
 	for compared.getCurrent(end).Start > windows.current.Start {
 		compared.lengthNanos *= 2
 	}
-	if hours := summary.AlignTimes(windows.baseline, hour); !layout.IsOpen {
+	if retainedFrom > getHistoryLimit(compared.getCurrent(end).Start) {
+		return nil
+	}
+	if hours := summary.AlignTimes(windows.baseline, hour); !layout.IsOpen && hours.Start >= retainedFrom {
 		if hours.End = min(hours.End, model.FloorTime(compared.getCurrent(end).Start, 5*minute)); hours.End >= windows.baseline.End {
 			compared.baseline = hours
 		}
@@ -211,7 +214,7 @@ func selectIndexLayouts(layout cellLayout, sealedAt int64) []cellLayout {
 		layout.getBounds().Start >= recent.getBounds().Start {
 		return []cellLayout{recent}
 	}
-	whole := compared.layOutCells(end)
+	whole := compared.layOutCells(end, retainedFrom)
 	if whole.getBounds().Start > layout.getBounds().Start {
 		return nil
 	}
@@ -233,9 +236,9 @@ func (c comparison) getCurrent(endNanos int64) model.TimeRange {
 	return model.TimeRange{Start: endNanos - c.lengthNanos, End: endNanos}
 }
 
-func (c comparison) layOutCells(endNanos int64) cellLayout {
+func (c comparison) layOutCells(endNanos, retainedFrom int64) cellLayout {
 	cells := precision{minComparedNanos / minute, weekPrecision.lookback, true}
-	return cells.layOutCells(windowPair{current: c.getCurrent(endNanos), baseline: c.baseline})
+	return cells.layOutCells(windowPair{current: c.getCurrent(endNanos), baseline: c.baseline, retainedFrom: retainedFrom})
 }
 
 // roundPastEnd rounds endNanos up to a minute or half of one, if the records until then have usually arrived.

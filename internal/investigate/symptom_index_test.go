@@ -149,7 +149,7 @@ func TestRequestsShareTheSymptomIndexWithoutChangingResults(t *testing.T) {
 func TestIndexLayoutsContainTheWindows(t *testing.T) {
 	random, sealedAt := rand.New(rand.NewPCG(1, 0)), telemetryEnd+6*second
 	drawDuration := func() int64 { return 20*second + random.Int64N(minute<<random.IntN(13)) }
-	likelyLayouts := listLikelyLayouts(sealedAt, nil)
+	likelyLayouts := listLikelyLayouts(sealedAt, 0, nil)
 	for range 2000 {
 		end := sealedAt - drawDuration()
 		windows := windowPair{current: model.TimeRange{Start: end - drawDuration(), End: end}}
@@ -157,7 +157,7 @@ func TestIndexLayoutsContainTheWindows(t *testing.T) {
 			windows.baseline = model.TimeRange{Start: end - drawDuration(), End: end}
 		}
 		layout := weekPrecision.layOutCells(windows)
-		layouts := selectIndexLayouts(layout, sealedAt)
+		layouts := selectIndexLayouts(layout, sealedAt, 0)
 		current, baseline := segment.NewTimeSet(layout.getWindows().current), segment.NewTimeSet(layout.getWindows().baseline)
 		for _, indexLayout := range layouts {
 			if err := indexLayout.Grids.Validate(); err != nil {

@@ -33,6 +33,8 @@ type windowPair struct {
 	baseline model.TimeRange // Empty if the request names none.
 	// searchEnd, if later than current, is the end of the cells.
 	searchEnd int64
+	// retainedFrom, if not zero, bounds the cells before current. See excludeExpiredTimes.
+	retainedFrom int64
 }
 
 // getDefaultEnd returns the end of the current window of a request that names none.
@@ -163,7 +165,7 @@ func (p precision) layOutCells(windows windowPair) cellLayout {
 	current.End = max(round(windows.current.End), current.Start+summary.BucketNanos, windows.searchEnd)
 	layout := cellLayout{IsOpen: windows.baseline.IsEmpty()}
 	if layout.IsOpen {
-		layout.Grids = p.layOutLookback(current)
+		layout.Grids = removeExpiredCells(p.layOutLookback(current), windows.retainedFrom)
 	} else {
 		baseline := model.TimeRange{
 			Start: round(windows.baseline.Start), End: model.FloorTime(windows.baseline.End, summary.BucketNanos),

@@ -31,6 +31,7 @@ var testTime = time.Date(2027, 1, 7, 0, 0, 0, 0, time.UTC)
 
 // testHistory is the parts of one tenant, and an Index with tiny pages and runs over a real catalog state.
 type testHistory struct {
+	separatesSignals bool
 	*maintainer
 	t       *testing.T
 	state   *catalog.State
@@ -110,7 +111,9 @@ func (h *testHistory) storeFile(entry catalog.Part, data []byte) *catalog.Part {
 }
 
 // addPart stores log records that have the identifiers of their part and row, in bodies of several types.
-func (h *testHistory) addPart(age time.Duration) {
+func (h *testHistory) addPart(age time.Duration) { h.addSignalPart(model.Logs, age) }
+
+func (h *testHistory) addSignalPart(signal model.Signal, age time.Duration) {
 	id, rows := model.PartID(len(h.files)+1), make([]blocktest.Row, rowsPerPart)
 	for row := range rows {
 		text := fmt.Sprintf("successfully settled\n%s for %s%s%s", getPaymentID(id, row),
@@ -120,7 +123,7 @@ func (h *testHistory) addPart(age time.Duration) {
 			"body": []any{text, text, text, map[string]any{"message": " " + text}, []any{1, text}}[row%5],
 		}
 	}
-	file, err := part.Encode([]*block.Block{blocktest.Build(testTenant, model.Logs, rows...)}, part.Options{})
+	file, err := part.Encode([]*block.Block{blocktest.Build(testTenant, signal, rows...)}, part.Options{})
 	h.requireSuccess(err)
 	entry := catalog.Part{Kind: catalog.Rewritten, Segments: file.Segments, TailBytes: file.TailBytes}
 	h.parts = append(h.parts, h.storeFile(entry, file.Data))
@@ -146,6 +149,7 @@ func (h *testHistory) runUpdate(checksRuns bool) (isChanged bool, err error) {
 	slices.SortFunc(h.entries, compareNewestFirst)
 	u := &update{
 		maintainer: h.maintainer, tenant: testTenant, entries: h.entries, currentMinute: testTime.Unix() / 60, checksRuns: checksRuns,
+		separatesSignals: h.separatesSignals,
 	}
 	return u.commitNextRoot(h.t.Context())
 }
@@ -321,5 +325,30 @@ func TestStaleUpdateIsRefused(t *testing.T) {
 	err := h.SetLookupRoot(t.Context(), catalog.LookupRootCommand{Root: catalog.LookupRoot{Tenant: testTenant, Name: "other"}})
 	if !model.HasCode(err, model.CodeConflict) {
 		t.Errorf("err=%v for a root that does not follow the current one, expected a conflict", err)
+	}
+}
+
+func TestPostingsOfAnExpiredSignalAreDropped(t *testing.T) {
+	for _, isSeparatedFromStart := range []bool{false, true} {
+		h, logsOnly := newTestHistory(t), newTestHistory(t)
+		for index := range 10 {
+			h.addPart(time.Duration(2+index) * day)
+			h.addSignalPart(model.Traces, time.Duration(2+index)*day)
+			logsOnly.addPart(time.Duration(2+index) * day)
+		}
+		h.separatesSignals = isSeparatedFromStart
+		h.completeIndex()
+		h.separatesSignals = true
+		h.entries = slices.DeleteFunc(h.entries, func(entry *catalog.Part) bool { return entry.Segments[0].Signal == model.Traces })
+		countPostings := func(current *root) (postingCount int64) {
+			for _, r := range current.Runs {
+				postingCount += r.PostingCount
+			}
+			return postingCount
+		}
+		if actual, expected := countPostings(h.completeIndex()), countPostings(logsOnly.completeIndex()); actual != expected {
+			t.Errorf("is_separated_from_start=%t: posting_count=%d, expected the %d of the logs", isSeparatedFromStart, actual, expected)
+		}
+		h.verifyExactPlans()
 	}
 }

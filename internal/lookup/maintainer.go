@@ -144,8 +144,10 @@ func (m *maintainer) runPass(ctx context.Context) (isChanged bool, err error) {
 		}
 		if settled[tenant] = inputHash; m.settled[tenant] != inputHash || isCheckDue {
 			slices.SortFunc(entries, compareNewestFirst)
+			periods := state.GetRetention().Current.GetPeriods(tenant)
 			updates = append(updates, &update{
-				maintainer: m, tenant: tenant, entries: entries, checksRuns: isCheckDue,
+				separatesSignals: periods[model.Traces] != periods[model.Logs],
+				maintainer:       m, tenant: tenant, entries: entries, checksRuns: isCheckDue,
 				currentMinute: state.GetRetentionTime() / int64(time.Minute),
 			})
 		}

@@ -37,19 +37,21 @@ func (r *root) removeRuns(isRemoved func(run) bool) {
 	r.Runs = slices.DeleteFunc(r.Runs, isRemoved)
 }
 
-// planMerges drops the postings before firstMinute, and starts the merges that are due. The windows before activeWindow
-// expect few further runs.
-func (u *update) planMerges(firstMinute, activeWindow int64) {
-	u.next.removeRuns(func(r run) bool { return r.Minutes.End <= firstMinute })
-	byWindow := map[int64][]run{}
+// planMerges drops the postings before the firstMinutes of their signal, and starts the merges that are due. The windows
+// before activeWindow expect few further runs.
+func (u *update) planMerges(firstMinutes [model.SignalCount]int64, activeWindow int64) {
+	u.next.removeRuns(func(r run) bool { return r.Minutes.End <= firstMinutes[r.Signal] })
+	byGroup := map[runGroup][]run{}
 	for _, r := range u.next.Runs {
 		if !slices.ContainsFunc(u.next.Merges, func(m merge) bool { return m.hasInput(r) }) {
-			byWindow[r.getWindow()] = append(byWindow[r.getWindow()], r)
+			group := runGroup{r.getWindow(), r.Signal}
+			byGroup[group] = append(byGroup[group], r)
 		}
 	}
-	for window, runs := range byWindow {
+	for group, runs := range byGroup {
+		firstMinute := firstMinutes[group.signal]
 		slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.PostingCount, b.PostingCount) })
-		if runs = runs[:u.countMergeInputs(runs, firstMinute, window < activeWindow)]; len(runs) == 0 {
+		if runs = runs[:u.countMergeInputs(runs, firstMinute, group.window < activeWindow)]; len(runs) == 0 {
 			continue
 		}
 		var next merge
@@ -60,9 +62,12 @@ func (u *update) planMerges(firstMinute, activeWindow int64) {
 		}
 		minutes.Start = max(minutes.Start, firstMinute)
 		next.Output = u.objects.newRun(minutes, postingCount)
+		next.Output.Signal = group.signal
 		u.next.Merges = append(u.next.Merges, next)
 	}
 }
+
+func (r *run) isMostlyBefore(minute int64) bool { return minute > (r.Minutes.Start+r.Minutes.End)/2 }
 
 // countMergeInputs returns how many of the first runs of a window, which ascend in size, are worth rewriting.
 func (u *update) countMergeInputs(runs []run, firstMinute int64, isSettled bool) (inputCount int) {
@@ -70,8 +75,7 @@ func (u *update) countMergeInputs(runs []run, firstMinute int64, isSettled bool)
 	for index, r := range runs {
 		isWorthwhile := r.countObjects() == 1 || smallerCount >= (mergeFactor-1)*r.PostingCount ||
 			isSettled && mergeFactor*smallerCount >= r.PostingCount
-		isMostlyExpired := firstMinute-r.Minutes.Start > r.Minutes.End-firstMinute
-		if smallerCount += r.PostingCount; isWorthwhile && index > 0 || isMostlyExpired {
+		if smallerCount += r.PostingCount; isWorthwhile && index > 0 || r.isMostlyBefore(firstMinute) {
 			inputCount = index + 1
 		}
 	}

@@ -53,6 +53,17 @@ type run struct {
 	PageCount      int             `cbor:"4,keyasint"`
 	PagesPerObject int             `cbor:"5,keyasint"`
 	SizeBytes      int64           `cbor:"6,keyasint"`
+	// Signal is that of all its keys, or bothSignals.
+	Signal model.Signal `cbor:"7,keyasint,omitempty"`
+}
+
+// bothSignals is the run.Signal for the keys of spans and logs, which are often equal, if those expire together.
+const bothSignals = model.Metrics
+
+// runGroup identifies the runs that can be merged.
+type runGroup struct {
+	window int64
+	signal model.Signal
 }
 
 func (r *run) getWindow() int64 { return r.Minutes.Start >> minuteBitCount }

@@ -18,7 +18,7 @@ type runBuilder struct {
 	maxPostingCount int
 
 	turn         *admission.Semaphore // Guards the following fields.
-	windows      map[int64]*pendingRun
+	windows      map[runGroup]*pendingRun
 	postingCount int
 	runs         []run
 	err          error // Of a lost run, whose postings can belong to any part.
@@ -27,16 +27,17 @@ type runBuilder struct {
 type pendingRun struct {
 	postings []int64
 	minutes  model.TimeRange
+	signal   model.Signal
 }
 
 func newRunBuilder(objects *objectStore, memoryBytes int64) *runBuilder {
 	return &runBuilder{
-		objects: objects, maxPostingCount: int(memoryBytes / postingBytes), windows: map[int64]*pendingRun{},
+		objects: objects, maxPostingCount: int(memoryBytes / postingBytes), windows: map[runGroup]*pendingRun{},
 		turn: admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1}),
 	}
 }
 
-func (b *runBuilder) addHashes(ctx context.Context, hashes []int64, minute int64) error {
+func (b *runBuilder) addHashes(ctx context.Context, hashes []int64, minute int64, signal model.Signal) error {
 	if len(hashes) == 0 {
 		return nil
 	}
@@ -47,10 +48,11 @@ func (b *runBuilder) addHashes(ctx context.Context, hashes []int64, minute int64
 	if b.postingCount+len(hashes) > b.maxPostingCount {
 		b.writeRuns(ctx)
 	}
-	pending := b.windows[minute>>minuteBitCount]
+	group := runGroup{minute >> minuteBitCount, signal}
+	pending := b.windows[group]
 	if pending == nil {
-		pending = new(pendingRun)
-		b.windows[minute>>minuteBitCount] = pending
+		pending = &pendingRun{signal: signal}
+		b.windows[group] = pending
 	}
 	for _, hash := range hashes {
 		pending.postings = append(pending.postings, hash|minute&minuteMask)
@@ -63,12 +65,13 @@ func (b *runBuilder) addHashes(ctx context.Context, hashes []int64, minute int64
 // writeRuns empties b.windows. The caller holds b.turn, or is the only user of b.
 func (b *runBuilder) writeRuns(ctx context.Context) {
 	pending := slices.Collect(maps.Values(b.windows))
-	if b.windows, b.postingCount = map[int64]*pendingRun{}, 0; b.err != nil {
+	if b.windows, b.postingCount = map[runGroup]*pendingRun{}, 0; b.err != nil {
 		return
 	}
 	runs := make([]run, len(pending))
 	b.err = admission.ForEach(ctx, len(pending), writeConcurrency, func(ctx context.Context, index int) (err error) {
 		runs[index], err = b.writeRun(ctx, pending[index].postings, pending[index].minutes)
+		runs[index].Signal = pending[index].signal
 		return err
 	})
 	b.runs = append(b.runs, runs...)

@@ -35,6 +35,8 @@ type update struct {
 	entries       []*catalog.Part // All that the index is to cover, from the newest to the oldest.
 	currentMinute int64
 	checksRuns    bool
+	// separatesSignals means that spans and logs have different retention periods.
+	separatesSignals bool
 
 	previous *root
 	next     root
@@ -91,14 +93,17 @@ func (u *update) buildNextRoot(ctx context.Context) error {
 		})
 	}
 	if err == nil {
-		firstMinute, activeWindow := int64(math.MaxInt64), (u.currentMinute-maxUnindexedMinutes)>>minuteBitCount
-		for _, entry := range u.entries {
-			firstMinute = min(firstMinute, getMinutes(entry).Start)
+		firstMinutes, activeWindow := u.findFirstMinutes(), (u.currentMinute-maxUnindexedMinutes)>>minuteBitCount
+		for _, r := range slices.Clone(u.next.Runs) {
+			// Such a run predates the separation, and is rebuilt from the parts of the other signal.
+			if u.separatesSignals && r.Signal == bothSignals && r.isMostlyBefore(slices.Max(firstMinutes[:])) {
+				covered = u.discardRun(r, covered)
+			}
 		}
 		if len(uncovered) > 0 {
 			activeWindow = min(activeWindow, getMinutes(uncovered[0]).Start>>minuteBitCount)
 		}
-		u.planMerges(firstMinute, activeWindow)
+		u.planMerges(firstMinutes, activeWindow)
 		err = u.advanceMerges(ctx)
 	}
 	if err != nil && len(u.damagedRuns) == 0 {
@@ -106,14 +111,31 @@ func (u *update) buildNextRoot(ctx context.Context) error {
 	}
 	for _, damaged := range u.damagedRuns {
 		u.options.Logger.Warn("a run of the lookup index will be rebuilt", "tenant", u.tenant, "error", err)
-		u.next.removeRuns(func(r run) bool { return r.Name == damaged.Name })
-		covered = slices.DeleteFunc(covered, func(entry *catalog.Part) bool { return getMinutes(entry).Overlaps(damaged.Minutes) })
+		covered = u.discardRun(damaged, covered)
 	}
 	for _, entry := range covered {
 		u.next.covered = append(u.next.covered, identifyEntry(entry))
 	}
 	slices.Sort(u.next.covered)
 	return nil
+}
+
+// discardRun removes a run from u.next, and returns the entries that are still covered.
+func (u *update) discardRun(discarded run, covered []*catalog.Part) []*catalog.Part {
+	u.next.removeRuns(func(r run) bool { return r.Name == discarded.Name })
+	return slices.DeleteFunc(covered, func(entry *catalog.Part) bool { return getMinutes(entry).Overlaps(discarded.Minutes) })
+}
+
+// findFirstMinutes returns, for each run.Signal, the first minute of u.entries, or math.MaxInt64.
+func (u *update) findFirstMinutes() [model.SignalCount]int64 {
+	minutes := [...]int64{math.MaxInt64, math.MaxInt64, math.MaxInt64}
+	for _, entry := range u.entries {
+		for _, segment := range entry.Segments {
+			minutes[segment.Signal] = min(minutes[segment.Signal], getMinutes(entry).Start)
+		}
+	}
+	minutes[bothSignals] = min(minutes[model.Traces], minutes[model.Logs])
+	return minutes
 }
 
 // countIndexedRows returns the number of spans and log records of entries.
@@ -220,7 +242,11 @@ func (u *update) indexPart(ctx context.Context, builder *runBuilder, entry *cata
 			hashes, err = readBlockHashes(ctx, reader, blockIndex)
 			return err
 		})
-		if err == nil && builder.addHashes(ctx, hashes, getMinutes(entry).Start) != nil {
+		signal := bothSignals
+		if u.separatesSignals {
+			signal = reader.ListBlocks()[blockIndex].Signal
+		}
+		if err == nil && builder.addHashes(ctx, hashes, getMinutes(entry).Start, signal) != nil {
 			return cmp.Or(ctx.Err(), errRunNotWritten)
 		}
 		return err

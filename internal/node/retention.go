@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -10,16 +9,11 @@ import (
 )
 
 func buildRetentionPolicy(configuration *config.Config) catalog.RetentionPolicy {
-	policy := catalog.RetentionPolicy{
-		Default: configuration.GetTenant(auth.DefaultTenant).Retention, Tenants: map[string]time.Duration{},
-		Grace: configuration.Tiers.RetentionGrace,
-	}
+	periodsByTenant := map[string]catalog.SignalPeriods{"": configuration.GetTenant(auth.DefaultTenant).SignalRetention.ListPeriods()}
 	for name := range configuration.Tenants {
-		if period := configuration.GetTenant(name).Retention; period != policy.Default {
-			policy.Tenants[name] = period
-		}
+		periodsByTenant[name] = configuration.GetTenant(name).SignalRetention.ListPeriods()
 	}
-	return policy
+	return catalog.NewRetentionPolicy(periodsByTenant, configuration.Tiers.RetentionGrace)
 }
 
 // getTenant returns the limits of a tenant. Its retention is the catalog's, by which records are deleted, so that no
@@ -34,7 +28,9 @@ func (n *node) getTenant(name string) config.Tenant {
 				*oldPolicy = retention.Current
 			}
 		}
-		tenant.Retention = retention.GetPeriod(name)
+		tenant.Retention, tenant.SignalRetention = retention.GetPeriod(name), config.NewSignalRetention(retention.GetPeriods(name))
+	} else { // Until the node has the catalog, the cluster can be of a version that retains all signals equally.
+		tenant.SignalRetention = config.SignalRetention{Metrics: tenant.Retention, Traces: tenant.Retention, Logs: tenant.Retention}
 	}
 	return tenant
 }

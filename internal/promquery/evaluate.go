@@ -3,6 +3,7 @@ package promquery
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -68,7 +69,13 @@ func (r *Reader) Evaluate(
 		return nil, nil, model.Errorf(model.CodeInvalidArgument, "invalid parameter \"query\": %v", err)
 	}
 	r.namedLabels = listNamedLabels(statement.Expr)
+	startMillis, _ := promql.FindMinMaxTime(statement) // Before the statement is rewritten.
+	hasSelector := len(parser.ExtractSelectors(statement.Expr)) > 0
 	value, err := e.finishQuery(ctx, preparedQuery, statement, steps)
+	startNanos := min(max(startMillis, 0), math.MaxInt64/int64(time.Millisecond)) * int64(time.Millisecond)
+	if warning := r.snapshot.DescribeExpiry(model.Metrics, startNanos); warning != "" && hasSelector {
+		e.annotations.Add(errors.New(warning))
+	}
 	return value, e.annotations, err
 }
 

@@ -36,6 +36,7 @@ func (s *Store) VisitCounts(
 		query.CountByTemplate: summary.Templates, query.CountByLevel: summary.Activity,
 	}
 	request := Request{Services: countRequest.Services, Tables: tables[countRequest.Field], needsLogLevels: needsLogLevels}
+	request.Signals = []model.Signal{countRequest.Signal}
 	if countRequest.Signal == model.Metrics { // For the points that rules have recorded.
 		request.Tables, request.needsLogLevels = request.Tables|summary.Activity, true
 	}
@@ -187,9 +188,10 @@ func (s *Store) findStoredTimes(
 	nodes := slices.Collect(maps.Keys(byNode))
 	err = admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
 		node := nodes[index]
+		timesRequest := newPiecesRequest(snapshot, byNode[node], request.listRanges())
+		timesRequest.OmittedSignals = selectOtherSignals(request.Signals...)
 		timesResponse, err := rpc.Invoke[piecesRequest, storedTimes](ctx, s.options.Transport, node, rpc.Bulk,
-			storedTimesMethod,
-			newPiecesRequest(snapshot, byNode[node], request.listRanges()))
+			storedTimesMethod, timesRequest)
 		mutex.Lock()
 		defer mutex.Unlock()
 		total = storedTimes{

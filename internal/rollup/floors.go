@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -20,6 +21,23 @@ func newLayerFloors() *layerFloors {
 	}
 	return floors
 }
+
+// signalSet has the bit of each of its signals.
+type signalSet uint8
+
+const allSignals signalSet = 1<<model.SignalCount - 1
+
+// selectOtherSignals returns the complement of signals, or the empty set if there are none.
+func selectOtherSignals(signals ...model.Signal) (others signalSet) {
+	for _, signal := range model.Signals {
+		if len(signals) > 0 && !slices.Contains(signals, signal) {
+			others |= 1 << signal
+		}
+	}
+	return others
+}
+
+func (s signalSet) contains(signal model.Signal) bool { return s&(1<<signal) != 0 }
 
 const dayNanos = 24 * summary.HourNanos
 
@@ -125,10 +143,19 @@ func (c *checkpointer) needsTrimming(storedSegment *segment.Segment) bool {
 			return true
 		}
 	}
+	state := c.options.Catalog.State()
 	for tenant, oldest := range storedSegment.OldestByTenant {
-		delayNanos := min(storedSegment.Extents[tenant].GetBounds().End/4-oldest/4, dayNanos)
-		if oldest+delayNanos < c.options.Catalog.State().GetExpiredThrough(tenant) {
+		isDue := func(oldest, expiredThrough int64) bool {
+			return oldest+min(storedSegment.Extents[tenant].GetBounds().End/4-oldest/4, dayNanos) < expiredThrough
+		}
+		expiredTimes, oldestBySignal := state.GetExpiredTimes(tenant), storedSegment.OldestBySignal[tenant]
+		if isDue(oldest, state.GetExpiredThrough(tenant)) || oldestBySignal == nil && isDue(oldest, expiredTimes.GetLatest()) {
 			return true
+		}
+		for signal, oldest := range oldestBySignal {
+			if isDue(oldest, expiredTimes[signal]) {
+				return true
+			}
 		}
 	}
 	return false

@@ -69,7 +69,8 @@ type pieceRead struct {
 	*Reader
 	snapshot        catalog.Snapshot
 	ranges          []layerRange
-	metricName      string // See Request.
+	metricName      string    // See Request.
+	omittedSignals  signalSet // See Request.Signals.
 	isRebuild       bool
 	isRetry         bool // See retryOnStandbys.
 	copiesUnchecked bool // See rebuildSource.isUnchecked.
@@ -154,7 +155,7 @@ func (p *pieceRead) selectLocalScopes(scopes []scope) (local, others []scope) {
 			local = append(local, selectedScope)
 		}
 	}
-	floors := p.store.getFloors(p.snapshot.Tenant)
+	floors := p.store.getReadFloors(p.snapshot.Tenant, p.omittedSignals)
 	isBelowFloor := func(cells layerRange) bool { return cells.Times.Start < slices.Max(floors[:]) }
 	if slices.ContainsFunc(p.ranges, isBelowFloor) || p.store.floors.Load() != previousFloors {
 		local = append(local, empty...)
@@ -281,6 +282,7 @@ func (p *pieceRead) scanMissingCells(ctx context.Context, plans []cellPlan) (map
 		slices.Sort(scan.Partitions)
 		slices.Sort(scan.Services)
 		scan.Tables, scan.Times, scan.StepNanos = identity.tables, identity.times, identity.stepNanos
+		scan.OmittedSignals = p.omittedSignals
 		// A gap in half of the owned partitions follows an event that affects all owners, such as an upgrade.
 		scan.IsShared = p.isRebuild && 2*replicaCount*len(scan.Partitions) >= len(p.store.listReplicas())
 		if scan.Tables == summary.Metrics {

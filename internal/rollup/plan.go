@@ -42,7 +42,7 @@ func (p *pieceRead) planScope(selectedScope scope, references *segment.Reference
 	var floors layerFloors
 	if p.store != nil {
 		unchecked := p.listUncheckedGaps(selectedScope.Partition) // A check adds gaps to the views before it ends.
-		views, floors = p.store.listViews(p.snapshot, selectedScope.Partition, references)
+		views, floors = p.store.listViews(p.snapshot, selectedScope.Partition, p.omittedSignals, references)
 		for index := range views {
 			views[index].gaps = views[index].gaps.Add(unchecked...)
 		}
@@ -64,11 +64,12 @@ func (p *pieceRead) planScope(selectedScope scope, references *segment.Reference
 // listViews is replica.listViews, with the floors that apply to its result. A floor rises before a view loses cells,
 // and falls after a view has gained gaps. While the disk is stalled, there are no views.
 func (s *replicaSet) listViews(
-	snapshot catalog.Snapshot, partition Partition, references *segment.References,
+	snapshot catalog.Snapshot, partition Partition, omittedSignals signalSet, references *segment.References,
 ) (views []view, floors layerFloors) {
 	for r := s.replicas[partition].Load(); r != nil && !s.directory.IsStalled(); {
 		previous := s.floors.Load()
-		views, floors = r.listViews(snapshot.Tenant, snapshot.Epoch.Number, references), s.getFloors(snapshot.Tenant)
+		views = r.listViews(snapshot.Tenant, snapshot.Epoch.Number, references)
+		floors = s.getReadFloors(snapshot.Tenant, omittedSignals)
 		if s.floors.Load() == previous {
 			break
 		}

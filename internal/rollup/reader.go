@@ -34,6 +34,9 @@ type Request struct {
 	Partitions []Partition
 	Grids      summary.Grids
 	Tables     summary.Tables
+	// Signals, if not empty, has those of all Tables but summary.Activity, whose fields of other signals are then undefined.
+	// Such a read needs no rows where only the others have expired.
+	Signals []model.Signal
 	// MetricName, if set, restricts summary.Metrics, which is always derived from rows.
 	MetricName string
 	// IsCached keeps the decoded cells that several reads have needed in memory.
@@ -89,10 +92,21 @@ func (r *Reader) Read(ctx context.Context, snapshot catalog.Snapshot, request Re
 func (r *Reader) ListServices(
 	ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange, signals ...model.Signal,
 ) ([]string, error) {
-	var mutex sync.Mutex
 	var services []string
+	if len(signals) != 1 && !r.IsRetained(snapshot.Tenant, times.Start) { // See Request.Signals.
+		for _, signal := range model.Signals {
+			if len(signals) == 0 || slices.Contains(signals, signal) {
+				names, err := r.ListServices(ctx, snapshot, times, signal)
+				if services = append(services, names...); err != nil {
+					return nil, err
+				}
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(services))), nil
+	}
+	var mutex sync.Mutex
 	grids := appendInnerGrids(nil, summary.AlignTimes(times, summary.MinuteNanos), 0)
-	request := Request{Partitions: ListPartitions(), Grids: grids, Tables: summary.Activity}
+	request := Request{Partitions: ListPartitions(), Grids: grids, Tables: summary.Activity, Signals: signals}
 	err := r.Visit(ctx, snapshot, request, func(decodedSummary *summary.Summary) error {
 		var total summary.ActivityCell
 		for index := range decodedSummary.Activity {
@@ -128,14 +142,14 @@ func (r *Reader) decodeEach(
 	}
 	read.pieces = pieceRead{
 		Reader: r, snapshot: snapshot, ranges: request.listRanges(), metricName: request.MetricName,
+		omittedSignals: selectOtherSignals(request.Signals...),
 		visit: func(tools *workspace, foundPieces servicePieces) error {
 			return read.visitService(tools, foundPieces, nil)
 		},
 	}
 	if isCached {
 		read.pieces.readLocal = read.readWithChunks
-		read.retainedFromNanos = r.store.options.Catalog.State().GetExpiredThrough(snapshot.Tenant) +
-			summary.LookbackNanos
+		read.retainedFromNanos = r.store.getRetainedFrom(snapshot.Tenant) + summary.LookbackNanos
 	}
 	return read.pieces.readAnywhere(ctx, request.listScopes(snapshot.Tenant))
 }

@@ -30,6 +30,7 @@ type piecesRequest struct {
 	MetricName      string            `cbor:"7,keyasint"`
 	IsRetry         bool              `cbor:"8,keyasint,omitempty"`
 	CopiesUnchecked bool              `cbor:"9,keyasint,omitempty"`
+	OmittedSignals  signalSet         `cbor:"10,keyasint,omitempty"`
 }
 
 func newPiecesRequest(snapshot catalog.Snapshot, scopes []scope, ranges []layerRange) piecesRequest {
@@ -95,7 +96,7 @@ func (p *pieceRead) readFromRank(ctx context.Context, scopes []scope, rank int, 
 func (p *pieceRead) readFromNode(ctx context.Context, node model.Peer, scopes []scope, usesRows bool) ([]scope, error) {
 	request := newPiecesRequest(p.snapshot, scopes, p.ranges)
 	request.UsesRows, request.MetricName, request.IsRetry = usesRows, p.metricName, p.isRetry
-	request.CopiesUnchecked = p.copiesUnchecked
+	request.CopiesUnchecked, request.OmittedSignals = p.copiesUnchecked, p.omittedSignals
 	response, err := p.store.options.Transport.Call(ctx, node, rpc.Bulk, piecesMethod, wire.Marshal(request))
 	if model.HasCode(err, model.CodeUnavailable) && ctx.Err() == nil && !query.IsUnreadable(err) {
 		if !usesRows { // Otherwise the object store can be the cause.
@@ -146,7 +147,7 @@ func (s *Store) newRemoteRead(ctx context.Context, request *piecesRequest) (*pie
 	}
 	return &pieceRead{
 		Reader: s.Reader, snapshot: snapshot, ranges: request.Ranges, metricName: request.MetricName,
-		isRetry: request.IsRetry, copiesUnchecked: request.CopiesUnchecked,
+		isRetry: request.IsRetry, copiesUnchecked: request.CopiesUnchecked, omittedSignals: request.OmittedSignals,
 	}, nil
 }
 

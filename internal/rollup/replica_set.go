@@ -71,18 +71,33 @@ func (s *replicaSet) measureSegments() (usage segmentUsage) {
 	return usage
 }
 
-// getFloors returns the floors of the disk limit and of the retention of tenant. Retention removes whole parts, and a
-// pinned epoch still has them, so no replica knows the rows before its floor.
-func (s *replicaSet) getFloors(tenant string) layerFloors {
-	floors, expiredThrough := *s.floors.Load(), s.options.Catalog.State().GetExpiredThrough(tenant)
+// getFloors returns the floors below which no cell of tenant is kept.
+func (s *replicaSet) getFloors(tenant string) layerFloors { return s.getReadFloors(tenant, allSignals) }
+
+// getReadFloors returns the floors of the disk limit and of the retention of tenant. Retention removes whole parts, and
+// a pinned epoch still has them, so no replica knows the rows before its floor. summary.Activity has separate fields
+// for each signal, and so outlasts the omittedSignals.
+func (s *replicaSet) getReadFloors(tenant string, omittedSignals signalSet) layerFloors {
+	floors, state := *s.floors.Load(), s.options.Catalog.State()
+	expiredThrough, expiredTimes := state.GetExpiredThrough(tenant), state.GetExpiredTimes(tenant)
 	for layer := range segment.Layer(segment.LayerCount) {
-		if layer.GetTable()&summary.MetricTables != 0 {
-			floors[layer] = max(floors[layer], expiredThrough+summary.LookbackNanos)
-		} else {
-			floors[layer] = max(floors[layer], expiredThrough)
+		table, floor := layer.GetTable(), expiredThrough
+		for _, signal := range model.Signals {
+			if table&summary.GetSignalTables(signal) != 0 && (table != summary.Activity || !omittedSignals.contains(signal)) {
+				floor = max(floor, expiredTimes[signal])
+			}
 		}
+		if table&summary.MetricTables != 0 {
+			floor += summary.LookbackNanos
+		}
+		floors[layer] = max(floors[layer], floor)
 	}
 	return floors
+}
+
+// getRetainedFrom returns the time from which retention has changed no cell of tenant, apart from the lookback of metrics.
+func (s *replicaSet) getRetainedFrom(tenant string) int64 {
+	return s.options.Catalog.State().GetExpiredTimes(tenant).GetLatest()
 }
 
 func (s *replicaSet) dropDamagedFile(r *replica, damage *segment.DamageError) {

@@ -31,7 +31,7 @@ func (r *Reader) CountStoredRows(
 		return nil
 	}
 	pieces := pieceRead{
-		Reader: r, snapshot: snapshot, ranges: read.request.listRanges(),
+		Reader: r, snapshot: snapshot, ranges: read.request.listRanges(), omittedSignals: selectOtherSignals(signal),
 		visit: func(tools *workspace, foundPieces servicePieces) error {
 			return read.visitService(tools, foundPieces, nil)
 		},

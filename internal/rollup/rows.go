@@ -27,13 +27,14 @@ const selectorName = "rollup.partials.v1"
 
 // rowScan selects the rows from which pieces are derived.
 type rowScan struct {
-	Tables     summary.Tables
-	Times      model.TimeRange // Whole cells.
-	StepNanos  int64           // Of the cells of the result.
-	MetricName string          // Optional.
-	Services   []string
-	Partitions []Partition // Ascending. If not empty, it replaces Services.
-	IsShared   bool        // See selectorArgument.
+	Tables         summary.Tables
+	Times          model.TimeRange // Whole cells.
+	StepNanos      int64           // Of the cells of the result.
+	MetricName     string          // Optional.
+	Services       []string
+	Partitions     []Partition // Ascending. If not empty, it replaces Services.
+	IsShared       bool        // See selectorArgument.
+	OmittedSignals signalSet
 }
 
 // scanResult is pieces by service.
@@ -102,7 +103,9 @@ func (r *Reader) scanRows(ctx context.Context, snapshot catalog.Snapshot, scan r
 	return r.scans.GetOrCompute(ctx, key, func(ctx context.Context) (scanResult, int64, error) {
 		var bySignal [model.SignalCount]scanResult
 		err := admission.ForEach(ctx, len(bySignal), len(bySignal), func(ctx context.Context, index int) (err error) {
-			bySignal[index], err = r.scanSignal(ctx, snapshot, scan, model.Signals[index])
+			if signal := model.Signals[index]; !scan.OmittedSignals.contains(signal) {
+				bySignal[index], err = r.scanSignal(ctx, snapshot, scan, signal)
+			}
 			return err
 		})
 		result := scanResult{}

@@ -48,7 +48,7 @@ func (r *Reader) GetVersions(
 
 // IsRetained reports whether retention has removed no row of tenant from startNanos on.
 func (r *Reader) IsRetained(tenant string, startNanos int64) bool {
-	return r.store == nil || startNanos >= r.store.options.Catalog.State().GetExpiredThrough(tenant)
+	return r.store == nil || startNanos >= r.store.getRetainedFrom(tenant)
 }
 
 // findEqualEpoch returns the oldest epoch that is known to have the same cells in times as epoch.

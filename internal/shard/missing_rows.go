@@ -62,7 +62,11 @@ func (a *attempt) needsRowCountLocked(outcome decision) bool {
 
 // canHaveExpired reports whether retention can have deleted rows of stream within times.
 func (m *Manager) canHaveExpired(stream model.StreamKey, times model.TimeRange) bool {
-	return !times.IsEmpty() && times.Start < m.options.Catalog.State().GetExpiredThrough(stream.Tenant)
+	return !times.IsEmpty() && times.Start < m.getExpiredThrough(stream)
+}
+
+func (m *Manager) getExpiredThrough(stream model.StreamKey) int64 {
+	return m.options.Catalog.State().GetExpiredTimes(stream.Tenant)[stream.Signal]
 }
 
 // findLastEpoch returns the epoch by which the earlier attempts of the batch were committed, or zero if that is unknown.
@@ -168,7 +172,7 @@ func (m *Manager) rejectExpiredRows(batch *Batch, decoded Counts, storedCount in
 	if int64(storedCount) >= decoded.RecordCount {
 		return
 	}
-	expiredThrough, laterCount := m.options.Catalog.State().GetExpiredThrough(batch.entry.header.Stream.Tenant), 0
+	expiredThrough, laterCount := m.getExpiredThrough(batch.entry.header.Stream), 0
 	for _, recordTime := range batch.records.Records.Times {
 		if recordTime >= expiredThrough {
 			laterCount++

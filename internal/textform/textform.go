@@ -52,6 +52,9 @@ func FormatTime(value time.Time) string { return value.UTC().Format(time.RFC3339
 
 // DescribeMissingRecords returns a warning for the coverage of a read, or "".
 func DescribeMissingRecords(status string, coveredThrough time.Time) string {
+	if status == "expired" {
+		return "Records of this range have expired."
+	}
 	if status != "lagging" && status != "unaccounted" && status != "lost" {
 		return ""
 	}

@@ -35,7 +35,7 @@ interface ServiceSeries {
   requests: number[]; errors: number[]; mean_latency_ms: number[]; logs: number[]; error_logs: number[];
 }
 interface Overview {
-  snapshot: string; sealed_at: string;
+  snapshot: string; sealed_at: string; expired?: string;
   start: string; step_seconds: number; services: ServiceSeries[]; service_count: number; unhealthy_count: number;
 }
 

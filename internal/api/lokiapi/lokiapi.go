@@ -3,6 +3,8 @@ package lokiapi
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -137,7 +139,19 @@ func (h *handler) evaluate(
 	err = h.engine.Evaluate(read.Context(), read.Snapshot, parsedQuery, steps, isInstant, func(value parser.Value) {
 		body = encodeValue(value, steps)
 	})
-	return body, err
+	startNanos := int64(math.MaxInt64)
+	for _, aggregation := range parsedQuery.Ranges {
+		startNanos = min(startNanos, steps.StartNanos-int64(aggregation.Offset+aggregation.Range))
+	}
+	return addExpiryWarning(body, read, startNanos), err
+}
+
+// addExpiryWarning adds Loki's field "warnings" to the JSON object body, if logs from startNanos on have expired.
+func addExpiryWarning(body []byte, read *queryapi.Read, startNanos int64) []byte {
+	if warning := read.Snapshot.DescribeExpiry(model.Logs, startNanos); warning != "" && len(body) > 0 {
+		return fmt.Appendf(body[:len(body)-1], `,"warnings":[%q]}`, warning)
+	}
+	return body
 }
 
 func (h *handler) listEntries(read *queryapi.Read, times model.TimeRange) ([]byte, error) {
@@ -162,5 +176,6 @@ func (h *handler) listEntries(read *queryapi.Read, times model.TimeRange) ([]byt
 		return nil, err
 	}
 	body := []byte(successPrefix + `{"resultType":"streams",`)
-	return append(appendStreams(body, "result", entries, isCategorized(read.Request)), resultSuffix...), nil
+	body = append(appendStreams(body, "result", entries, isCategorized(read.Request)), resultSuffix...)
+	return addExpiryWarning(body, read, times.Start), nil
 }

@@ -257,7 +257,7 @@ func (a *Analysis) addCoverage(result *Result, scope *scopeCoverage, hasOtherDou
 		gaps = append(gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
 	}
 	switch {
-	case len(result.Coverage) > 0:
+	case len(result.Coverage) > 0 || a.Expiry != "":
 		result.Completeness = client.CompletenessIncomplete
 	case scope.isEstimated || len(a.Scope.Services) == 0:
 		result.Completeness = client.CompletenessEstimated

@@ -29,10 +29,15 @@ type Analysis struct {
 	Unexplained, Ended []*detect.Symptom
 	// Notes are gaps that permit the verdict no_anomaly, and Omissions are gaps that do not.
 	Notes, Omissions []string
+	// Expiry, if not empty, is the omission that names the signals that have expired in a requested window.
+	Expiry string
 }
 
 // BuildResult returns the result of a, without an ID.
 func (a *Analysis) BuildResult() (*Result, error) {
+	if a.Expiry != "" {
+		a.Omissions = slices.Insert(slices.Clone(a.Omissions), 0, a.Expiry)
+	}
 	result := &Result{
 		Snapshot: a.SnapshotID, Service: a.Scope.Root, Current: NewWindow(a.Current), Baseline: NewWindow(a.Baseline),
 		Symptoms: []Symptom{}, Causes: []Cause{}, ScopeServiceCount: len(a.Scope.Services),
@@ -171,6 +176,9 @@ func (a *Analysis) findInconclusiveReason() string {
 			reason = "That is too recent to tell from a burst. Run again in 30 s."
 		}
 		return fmt.Sprintf("From %s, %s %s", formatClock(event.Time.UnixNano()), event.Summary, reason)
+	}
+	if a.Expiry != "" {
+		return a.Expiry + " The other records do not show a cause."
 	}
 	if root := a.Scope.Services[a.Scope.Root]; a.Scope.Root != "" && (root == nil || root.Extent.IsEmpty()) {
 		return fmt.Sprintf("No record of either window has the service name %q.", a.Scope.Root)

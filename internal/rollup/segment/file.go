@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 // docs/formats/rollup.md describes the files.
@@ -131,10 +132,19 @@ func (d *Directory) writeFile(source *Segment, references *References) (*Segment
 	description, data := source.Description, make([]byte, 0, source.SizeBytes)
 	description.FileID = rand.Uint64() | 1
 	description.OldestByLayer, description.OldestByTenant = map[Layer]int64{}, map[string]int64{}
+	description.OldestBySignal = map[string]map[model.Signal]int64{}
 	for _, writtenEntry := range source.entries {
 		data = append(data, writtenEntry.data...)
 		updateMinimum(description.OldestByLayer, writtenEntry.layer, writtenEntry.times.Start)
 		updateMinimum(description.OldestByTenant, writtenEntry.tenant, writtenEntry.times.Start)
+		if description.OldestBySignal[writtenEntry.tenant] == nil {
+			description.OldestBySignal[writtenEntry.tenant] = map[model.Signal]int64{}
+		}
+		for _, signal := range model.Signals {
+			if writtenEntry.layer.GetTable()&summary.GetSignalTables(signal)&^summary.Activity != 0 {
+				updateMinimum(description.OldestBySignal[writtenEntry.tenant], signal, writtenEntry.times.Start)
+			}
+		}
 	}
 	index := encodeIndex(source.entries)
 	data = append(data, index...)

@@ -43,6 +43,8 @@ type Description struct {
 	OldestByTenant map[string]int64 `cbor:"8,keyasint"`
 	// Layers contains those of all entries and erasures. The order of segments with disjoint Layers does not matter.
 	Layers Layers `cbor:"9,keyasint"`
+	// OldestBySignal is OldestByTenant for the tables that expire with each signal. The files of release 0.4.0 lack it.
+	OldestBySignal map[string]map[model.Signal]int64 `cbor:"10,keyasint,omitempty"`
 }
 
 type entryKey struct {

@@ -3,6 +3,7 @@ package mover
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -91,10 +92,14 @@ func (m *Mover) getAgePolicy() agePolicy {
 		}
 	}
 	retention := m.Catalog.State().GetRetention().Current
+	getShortestAge := func(tenant string) time.Duration {
+		periods := retention.GetPeriods(tenant)
+		return min(shortestTierAge, slices.Min(periods[:]))
+	}
 	policy := agePolicy{
 		NowNanos: m.options.GetTime().UnixNano(), HotAge: ages.Hot, WarmAge: ages.Warm,
 		LastTier:    model.Cold,
-		ShortestAge: min(shortestTierAge, retention.GetPeriod("")), TenantShortestAges: map[string]time.Duration{},
+		ShortestAge: getShortestAge(""), TenantShortestAges: map[string]time.Duration{},
 	}
 	// Rows return to a higher tier only slowly, so clocks that are ahead for a while must not move them.
 	jump := m.Catalog.State().GetUnconfirmedClockJump(policy.NowNanos)
@@ -104,8 +109,8 @@ func (m *Mover) getAgePolicy() agePolicy {
 	policy.hasExtendedAges = jump > 0
 	policy.HotAge += min(jump, math.MaxInt64-policy.HotAge)
 	policy.WarmAge += min(jump, math.MaxInt64-policy.WarmAge)
-	for tenant, period := range retention.Tenants {
-		if age := min(shortestTierAge, period); age != policy.ShortestAge {
+	for _, tenant := range retention.ListTenants() {
+		if age := getShortestAge(tenant); age != policy.ShortestAge {
 			policy.TenantShortestAges[tenant] = age
 		}
 	}

@@ -32,6 +32,7 @@ function createShareBar(side, share, count) {
 function createCoverageNote(headers) {
   const status = headers.get("X-Coverage") ?? "unknown";
   if (status === "unknown") return createNote("Whether records are missing is unknown.");
+  if (status === "expired") return createNote("Records of these windows have expired.");
   return !["complete", "estimated"].includes(status) &&
     createNote(`Records after ${formatTime(headers.get("X-Covered-Through") ?? "")} can be missing.`);
 }

@@ -59,7 +59,7 @@ function createServiceCard(overview, series, window, range, recents, changes) {
     });
   });
   const views = { Logs: "logs", Traces: "traces", Metrics: "metrics", Investigate: "investigate" };
-  const stateWithoutSymptoms = series.late_since ? "late" : "healthy";
+  const stateWithoutSymptoms = series.late_since || overview.expired ? "late" : "healthy";
   return createBox(`card service ${symptoms.length ? "unhealthy" : stateWithoutSymptoms}`,
     createBox("toolbar", createElement("h2", {}, service),
       symptoms.map(({ kind, onset }) =>
@@ -101,7 +101,9 @@ async function loadServices(parameters) {
   const window = await resolveOverviewWindow(parameters);
   const overview = await fetchOverview(window, { search, snapshot, offset: parameters.offset, limit: `${pageSize}` });
   const { services, service_count: serviceCount, unhealthy_count: unhealthyCount } = overview;
-  if (serviceCount === 0) return createBox("state empty", `No matching service has data in ${formatWindow(window)}.`);
+  if (serviceCount === 0) {
+    return createBox("state empty", `No matching service has data in ${formatWindow(window)}. ${overview.expired ?? ""}`.trim());
+  }
   const offset = Number(parameters.offset ?? 0);
   const chartWindow = { ...window, end: formatTimestamp(Math.min(Date.parse(window.end), getNewestTime(overview))) };
   const changes = fetchChanges(chartWindow, services.map(({ service }) => service), overview.snapshot);
@@ -111,6 +113,7 @@ async function loadServices(parameters) {
   return [
     createNote(createElement("strong", {}, `${unhealthyCount} unhealthy of ${serviceCount}.`),
       " Figures are of the last minute of the range whose data has arrived. Drag over a chart to investigate that time."),
+    overview.expired && createNote(createElement("strong", {}, overview.expired), " Charts and symptoms lack them."),
     services.map((series) => createServiceCard(overview, series, chartWindow, { start, end }, recents, changes)),
     createPager({
       "Previous page": offset > 0 && buildPageLink(offset - pageSize),
