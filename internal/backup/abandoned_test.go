@@ -83,7 +83,9 @@ func (c *testCluster) addObjects(t *testing.T, ids ...model.PartID) {
 
 // archivePart moves the entry of a part into a manifest file.
 func (c *testCluster) archivePart(t *testing.T, id model.PartID) {
-	requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{}}))
+	for _, elapsed := range []time.Duration{0, 2 * catalog.RecentEpochLifetime} { // No readable epoch precedes the part.
+		requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{Elapsed: elapsed}}))
+	}
 	parts := []*catalog.Part{c.state.GetPart(id)}
 	data, manifest := archive.EncodeManifest(parts), archive.DescribeManifest(parts)
 	reservation := catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: model.Cold}}}}

@@ -76,7 +76,11 @@ func (c *testCluster) WaitForIndex(ctx context.Context, _ uint64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return c.commit(catalog.Command{Seal: &catalog.SealCommand{}})
+	seal := &catalog.SealCommand{}
+	if epoch := c.state.GetNewestEpoch(); epoch != nil {
+		seal.WallTime = epoch.SealedAt
+	}
+	return c.commit(catalog.Command{Seal: seal})
 }
 
 func (c *testCluster) ImportParts(_ context.Context, command catalog.ImportCommand) error {

@@ -113,10 +113,21 @@ func (s *State) ListGarbage() []Garbage {
 func (s *State) IsCopyKnown(id model.CopyID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	_, isUsed := s.parts.copies[id]
-	_, isReserved := s.reservations[id]
-	_, isGarbage := s.garbage[id]
-	return isUsed || isReserved || isGarbage || id >= s.NextCopyID || s.isCopyOfLostCommand(id)
+	return s.hasCopy(id) || id >= s.NextCopyID || s.isCopyOfLostCommand(id)
+}
+
+// HasCopy reports whether a copy is reserved, in use or garbage. That excludes the objects that a manifest file lists.
+func (s *State) HasCopy(id model.CopyID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.hasCopy(id)
+}
+
+func (c *contents) hasCopy(id model.CopyID) bool {
+	_, isUsed := c.parts.copies[id]
+	_, isReserved := c.reservations[id]
+	_, isGarbage := c.garbage[id]
+	return isUsed || isReserved || isGarbage
 }
 
 // IsCopyIssued reports whether the copy ID has been assigned. An issued copy that is not known never becomes known

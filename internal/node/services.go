@@ -226,6 +226,9 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.shards.Run(ctx) })
 	tasks.Go(func() { n.ingest.Run(ctx, n.options.Logger) })
 	tasks.Go(func() { n.archive.Run(ctx) })
+	if n.backups != nil {
+		tasks.Go(func() { n.backups.RunSweeps(ctx, n.control.IsLeader, n.options.Logger) })
+	}
 	tasks.Go(func() { n.lookups.Run(ctx) })
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })

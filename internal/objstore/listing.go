@@ -45,3 +45,9 @@ func (c *Client) WaitForCurrentListings(ctx context.Context, markerPrefix string
 	}
 	return nil
 }
+
+// DeleteListingMarkers deletes the objects of WaitForCurrentListings.
+func (c *Client) DeleteListingMarkers(ctx context.Context, markerPrefix string) error {
+	keys := c.listKeyPerEndpoint(markerPrefix)
+	return admission.ForEach(ctx, len(keys), len(keys), func(ctx context.Context, index int) error { return c.Delete(ctx, keys[index]) })
+}

@@ -51,11 +51,11 @@ func TestColdTierOnSimulator(t *testing.T) {
 func TestColdTierOnSeaweedFS(t *testing.T) {
 	t.Parallel()
 	url := startSeaweedFS(t, "telemetry") + "/telemetry/prefix"
-	connection, unlistedCount := verifyBackfillAndRestore(t, url)
+	connection := verifyBackfillAndRestore(t, url)
 	// The merged objects are deleted once the epochs that list them have expired, which takes minutes.
 	waittest.WaitForSuccess(t, 5*time.Minute, func() error {
 		status, err := connection.GetStatus(t.Context())
-		if objectCount := countPartObjects(t, url) - unlistedCount; err == nil && objectCount != status.ObjectStore.Objects.Files {
+		if objectCount := countPartObjects(t, url); err == nil && objectCount != status.ObjectStore.Objects.Files {
 			return fmt.Errorf("%d objects exist, expected %d", objectCount, status.ObjectStore.Objects.Files)
 		}
 		return err
@@ -79,9 +79,8 @@ func TestRestoreUnderLoadOnSeaweedFS(t *testing.T) {
 	load.Restore(restored.ListURLs(), lossTime)
 }
 
-// verifyBackfillAndRestore returns a client of the restored cluster, and the number of objects of the original one that
-// its backup does not list. Those are its undeleted garbage and its later uploads, which a restore leaves in the bucket.
-func verifyBackfillAndRestore(t *testing.T, url string) (_ *client.Client, unlistedCount int) {
+// verifyBackfillAndRestore returns a client of the restored cluster.
+func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 	original, connection := startCluster(t, url)
 	start := time.Now().Add(-100 * 24 * time.Hour).Truncate(time.Hour)
 	recordCounts, commitTokens := sendBackfill(t, connection, start)
@@ -108,7 +107,6 @@ func verifyBackfillAndRestore(t *testing.T, url string) (_ *client.Client, unlis
 	time.Sleep(time.Second)
 	originalCount := countPartObjects(t, url)
 	requireSuccess(t, restore())
-	unlistedCount = originalCount - result.Files
 	t.Logf("the backup lists %d of %d objects", result.Files, originalCount)
 	verifyColdRecords(t, connection, start, recordCounts, 1)
 	if !slices.Equal(readRows(t, connection, start), expectedRows) {
@@ -132,12 +130,12 @@ func verifyBackfillAndRestore(t *testing.T, url string) (_ *client.Client, unlis
 		requireSuccess(t, connection.Compact(t.Context()))
 		verifyColdRecords(t, connection, start, recordCounts, 2)
 	}
-	return connection, unlistedCount
+	return connection
 }
 
 // startCluster starts three nodes that use the object store at url instead of the cluster's own simulator.
 func startCluster(t *testing.T, url string) (*devcluster.Cluster, *client.Client) {
-	configuration := fmt.Sprintf("object_store: {access_key_id: %s, secret_access_key: %s}\n",
+	configuration := fmt.Sprintf("object_store: {access_key_id: %s, secret_access_key: %s}\ntiers: {retention_grace: 1s}\n",
 		accessKeyID, secretAccessKey)
 	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, configuration)
 	for _, node := range cluster.Nodes {

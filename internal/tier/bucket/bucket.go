@@ -6,6 +6,9 @@ package bucket
 import (
 	"context"
 	"fmt"
+	"path"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +28,9 @@ const (
 	// uploadRetryDelay is how long new parts wait for no upload after one has failed, unless another succeeds.
 	uploadRetryDelay = time.Minute
 	maxQueuedObjects = 64
+	// ObjectKeyPrefix starts each result of GetObjectKey.
+	ObjectKeyPrefix  = "parts/"
+	clusterKeyPrefix = "clusters/"
 )
 
 // ErrNoObjectStore is the error of a node without object_store.url.
@@ -102,7 +108,24 @@ func GetObjectID(entry *catalog.Part) model.CopyID {
 // the request rate per prefix.
 func GetObjectKey(id model.CopyID) string {
 	name := fmt.Sprintf("%016x", uint64(id))
-	return fmt.Sprintf("parts/%02x/%s%s", byte(xxh3.HashString(name)), name, disk.CopySuffix)
+	return fmt.Sprintf("%s%02x/%s%s", ObjectKeyPrefix, byte(xxh3.HashString(name)), name, disk.CopySuffix)
+}
+
+// ParseObjectKey is the inverse of GetObjectKey. isPart is false for any other key.
+func ParseObjectKey(key string) (_ model.CopyID, isPart bool) {
+	id, err := strconv.ParseUint(strings.TrimSuffix(path.Base(key), disk.CopySuffix), 16, 64)
+	return model.CopyID(id), err == nil && GetObjectKey(model.CopyID(id)) == key
+}
+
+// ListClusterIDs returns the clusters that have written the marker that precedes their first object. It can repeat one.
+func ListClusterIDs(ctx context.Context, objects *objstore.Client) (ids []uint64, err error) {
+	err = objects.List(ctx, clusterKeyPrefix, func(object objstore.Object) {
+		// The markers of nodes are one level deeper.
+		if id, err := strconv.ParseUint(strings.TrimPrefix(path.Dir(object.Key), clusterKeyPrefix), 16, 64); err == nil {
+			ids = append(ids, id)
+		}
+	})
+	return ids, err
 }
 
 // QueueObjectVerification asks the scrub to verify the object of entry, if it has one, because a read has failed.

@@ -135,7 +135,7 @@ func (b *Bucket) FormatClusterKey(format string) string {
 }
 
 func (b *Bucket) ListMarkerKeys() []string {
-	return b.Client.ListMarkerKeys(b.FormatClusterKey("clusters/%016x/"))
+	return b.Client.ListMarkerKeys(b.FormatClusterKey(clusterKeyPrefix + "%016x/"))
 }
 
 func (b *Bucket) sampleObjectKeys() (keys []string) {
