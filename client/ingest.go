@@ -54,6 +54,8 @@ type Batch struct {
 	ID       string // An opaque alternative to Sequence.
 	// FormerSource, if set, is the Source that an earlier attempt can have had. If it has the batch, that is a duplicate.
 	FormerSource string
+	// UnmaskedDigest is for the agent: the hexadecimal XXH3-128 of Body before its redaction, which identifies a retry.
+	UnmaskedDigest string
 }
 
 // Acknowledgement confirms that a batch is durable on at least two machines. That of an agent confirms only its own
@@ -71,6 +73,8 @@ type Acknowledgement struct {
 	MaxAttributes, MaxNestingDepth, RetentionSeconds int
 	// The node's limit on a decoded batch, and the cluster's version. They are zero in such a response too.
 	MaxDecodedBytes, ClusterVersion int
+	// RedactionRevision is Redaction.Revision of the tenant.
+	RedactionRevision uint64
 }
 
 // NewSession returns a random session name.
@@ -84,7 +88,8 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) (Acknowledgement, e
 
 // sendBatch also takes a source that no text header can carry, in place of batch.Source.
 func (c *Client) sendBatch(ctx context.Context, batch Batch, binarySource string) (Acknowledgement, error) {
-	if err := validateHeaderValues(batch.Source, batch.FormerSource, batch.Session, batch.ID, batch.Encoding); err != nil {
+	if err := validateHeaderValues(batch.Source, batch.FormerSource, batch.Session, batch.ID, batch.Encoding,
+		batch.UnmaskedDigest); err != nil {
 		return Acknowledgement{}, err
 	}
 	header := http.Header{"Content-Type": {contentTypeProtobuf}}
@@ -99,6 +104,7 @@ func (c *Client) sendBatch(ctx context.Context, batch Batch, binarySource string
 	setHeader("X-Former-Source-Id", batch.FormerSource, batch.FormerSource != "")
 	setHeader("X-Source-Session", batch.Session, batch.Session != "")
 	setHeader("X-Batch-Id", batch.ID, batch.ID != "")
+	setHeader("X-Unmasked-Digest", batch.UnmaskedDigest, batch.UnmaskedDigest != "")
 	setHeader("X-Batch-Sequence", strconv.FormatUint(batch.Sequence, 10), batch.Sequence != 0)
 	setHeader("X-Watermark", strconv.FormatInt(batch.Watermark.UnixNano(), 10), !batch.Watermark.IsZero())
 	setHeader("X-Source-Closed", "true", batch.Closed)
@@ -124,6 +130,7 @@ func (c *Client) sendBatch(ctx context.Context, batch Batch, binarySource string
 	result.RetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds"))
 	result.MaxDecodedBytes, _ = strconv.Atoi(response.Header.Get("X-Max-Decoded-Bytes"))
 	result.ClusterVersion, _ = strconv.Atoi(response.Header.Get("X-Cluster-Version"))
+	result.RedactionRevision, _ = strconv.ParseUint(response.Header.Get("X-Redaction-Revision"), 10, 64)
 	result.ServerTime, _ = http.ParseTime(response.Header.Get("Date"))
 	result.Sequence, _ = strconv.ParseUint(response.Header.Get("X-Batch-Sequence"), 10, 64)
 	// The responses of the three signals have the same wire format.

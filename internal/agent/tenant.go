@@ -45,17 +45,21 @@ type savedTenant struct {
 	tenantDescription
 	// AcceptedKeys has the SHA-256 digests of the keys of applications that name no other tenant.
 	AcceptedKeys []string `json:"accepted_keys_sha256,omitempty"`
+	// Redaction is nil until the store has told the rules.
+	Redaction *client.Redaction `json:"redaction,omitempty"`
 }
 
 // storeTenant follows the tenant to which the agent delivers, so that it takes no record of another one.
 type storeTenant struct {
 	path    string
 	options client.Options
+	rules   *redactionRules
 
 	mutex        sync.Mutex
 	description  tenantDescription
 	isKnown      bool
 	acceptedKeys map[string]bool // The digests of the applications' keys that have passed checkKey.
+	redaction    *client.Redaction
 }
 
 func loadStoreTenant(directory string, options client.Options) *storeTenant {
@@ -67,11 +71,12 @@ func loadStoreTenant(directory string, options client.Options) *storeTenant {
 	var saved savedTenant
 	if data, err := os.ReadFile(t.path); err == nil && json.Unmarshal(data, &saved) == nil &&
 		saved.Credentials == credentials {
-		t.description, t.isKnown = saved.tenantDescription, true
+		t.description, t.isKnown, t.redaction = saved.tenantDescription, true, saved.Redaction
 		for _, keyDigest := range saved.AcceptedKeys {
 			t.acceptedKeys[keyDigest] = true
 		}
 	}
+	t.rules = newRedactionRules(t)
 	return t
 }
 
@@ -95,11 +100,24 @@ func (t *storeTenant) observeAcknowledgement(acknowledgement client.Acknowledgem
 }
 
 func (t *storeTenant) saveLocked() error {
-	data, err := json.Marshal(savedTenant{t.description, slices.Sorted(maps.Keys(t.acceptedKeys))})
+	data, err := json.Marshal(savedTenant{t.description, slices.Sorted(maps.Keys(t.acceptedKeys)), t.redaction})
 	if err != nil {
 		return err
 	}
 	return renameio.WriteFile(t.path, data, 0o600, renameio.WithTempDir(filepath.Dir(t.path)))
+}
+
+func (t *storeTenant) getRedaction() *client.Redaction {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.redaction
+}
+
+func (t *storeTenant) saveRedaction(redaction client.Redaction) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.redaction = &redaction
+	return t.saveLocked()
 }
 
 // getName returns the tenant. It is empty until isKnown, and if the store is of release 0.3.0 or earlier.

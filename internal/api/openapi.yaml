@@ -444,6 +444,28 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/tenants/{tenant}/redaction:
+    parameters: [{name: tenant, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getRedaction
+      summary: Get the redaction rules of a tenant
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Redaction'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: setRedactionRules
+      summary: Replace the redaction rules of a tenant
+      requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/Redaction'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Redaction'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/redaction:
+    get:
+      operationId: getOwnRedaction
+      summary: Get the redaction rules and their key, as an agent does with its ingest key
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Redaction'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/backup:
     post:
       operationId: backUpCatalog
@@ -482,6 +504,24 @@ components:
     Signal: {type: string, enum: [metrics, traces, logs]}
     Kind: {type: string, enum: [release, host, attribute, dependency, resource, traffic, service]}
     Verdict: {type: string, enum: [cause_found, no_anomaly, inconclusive]}
+    Redaction:
+      type: object
+      additionalProperties: false
+      required: [rules]
+      properties:
+        revision: {type: integer, description: Changes with the rules.}
+        key: {type: string, format: byte, description: The secret of the hashes in masked labels.}
+        rules:
+          type: array
+          maxItems: 64
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              pattern: {type: string, description: "RE2. Each match is masked, or only its groups (?P<value>...)."}
+              luhn: {type: boolean, description: "Limits pattern to matches that pass the Luhn check. Alone, it selects card numbers."}
+              attribute: {type: string, description: A key whose whole value is masked.}
     Empty:
       type: object
       additionalProperties: false

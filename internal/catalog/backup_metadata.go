@@ -22,6 +22,8 @@ type BackupMetadata struct {
 	// HasUnindexedRows is State.HasUnindexedRows.
 	HasUnindexedRows   bool  `cbor:",omitempty"`
 	UnleasedSpreadTime int64 `cbor:",omitempty"`
+
+	Redactions map[string]*Redaction `cbor:",omitempty"`
 }
 
 // Sharding is the shard count with which batches were routed until about EndTime, in Unix nanoseconds. That is zero
@@ -37,7 +39,7 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, ExpiredTimes: s.listExpiredTimes(), UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
 		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
-		Erasures: s.listInterruptedErasures(),
+		Erasures: s.listInterruptedErasures(), Redactions: s.Redactions,
 	}
 }
 
@@ -50,6 +52,7 @@ func (c *contents) getImportTime() int64 {
 
 func (c *contents) importMetadata(metadata *BackupMetadata) {
 	c.importRuleFiles(metadata.RuleFiles)
+	c.importRedactions(metadata.Redactions)
 	c.Erasures = slices.Concat(metadata.Erasures, c.Erasures)
 	importTime := c.getImportTime()
 	// Nothing tells when the source cluster ended, or whether its senders will resend all that it has lost.

@@ -50,6 +50,7 @@ type Command struct {
 	SetLookupRoot  *LookupRootCommand     `cbor:",omitempty"`
 	SetRuleFile    *RuleFile              `cbor:",omitempty"`
 	Erasure        *ErasureCommand        `cbor:",omitempty"`
+	SetRedaction   *SetRedactionCommand   `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`
 	Pin            *PinCommand            `cbor:",omitempty"`
 	ExtendPin      *ExtendPinCommand      `cbor:",omitempty"`

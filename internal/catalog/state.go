@@ -17,7 +17,8 @@ const retainedResultCount = 1 << 14
 type State struct {
 	mutex sync.RWMutex
 	contents
-	twin twinState
+	twin    twinState
+	maskers maskerCache
 }
 
 type contents struct {
@@ -70,6 +71,8 @@ type scalars struct {
 	Losses        []Loss                  `cbor:",omitempty"` // An update replaces the slice.
 	Recoveries    []recovery              `cbor:",omitempty"` // An update replaces the slice.
 	StagedImport  *stagedImport           `cbor:",omitempty"`
+
+	Redactions map[string]*Redaction `cbor:",omitempty"` // By tenant. An update replaces the map.
 
 	Backups            BackupState `cbor:",omitzero"`
 	FormerShardings    []Sharding  `cbor:",omitempty"` // An update replaces the slice.
@@ -220,6 +223,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.setRuleFile(command.SetRuleFile)
 	case command.Erasure != nil:
 		err = c.updateErasure(command.Erasure)
+	case command.SetRedaction != nil:
+		err = c.setRedaction(command.SetRedaction)
 	case command.Rollups != nil:
 		c.updateRollups(command.Rollups)
 	case command.RestorePoint != nil:

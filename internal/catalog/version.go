@@ -26,7 +26,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.SplitManifest != nil || c.SetRetention != nil && len(c.SetRetention.ShorterPeriods) > 0 {
 		return model.Version050
 	}
-	if c.AddShards != nil || c.FinishSplit != nil || c.SetWeights != nil || c.Erasure != nil {
+	if c.AddShards != nil || c.FinishSplit != nil || c.SetWeights != nil || c.SetRedaction != nil || c.Erasure != nil {
 		return model.Version050
 	}
 	if c.RestorePoint != nil || c.SetRuleFile != nil || c.ExtendPin != nil ||

@@ -57,6 +57,7 @@ func newAdminCommand() *cobra.Command {
 				"The upgrade is final.")
 		}),
 	})
+	admin.AddCommand(newRedactionCommand(flags))
 	admin.AddCommand(newAdminReleaseCommand(flags),
 		newSnapshotListCommand(flags, "snapshots", "all tenants", (*client.Client).ListAllSnapshots))
 	return admin

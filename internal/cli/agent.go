@@ -73,6 +73,8 @@ func newAgentCommand() *cobra.Command {
 		"idle time after which the watermark is sent alone")
 	flags.BoolVar(&options.CloseOnExit, "close-on-exit", false,
 		"at shutdown, tell the store that this source has ended")
+	flags.BoolVar(&options.RequireRedactionRules, "require-redaction-rules", false,
+		"refuse all requests, not only those with card numbers, until the tenant's redaction rules are known")
 	requireFlags(command, "data-dir")
 	return command
 }

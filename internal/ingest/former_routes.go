@@ -53,6 +53,9 @@ func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTim
 	if route := s.findFormerRoute(batch, payload, oldestTime); route != nil {
 		routes = append(routes, *route)
 	}
+	if route := s.findRouteUnderOtherRules(batch, payload); route != nil {
+		routes = append(routes, *route)
+	}
 	if batch.Metadata.IsAnonymous && batch.Metadata.IsShared {
 		for _, sharding := range s.options.Catalog.ListFormerShardings() {
 			// batch.Shard has the imported batch index files of its hash range.

@@ -90,7 +90,8 @@ func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(batch.Shard), uint64(batch.Format), uint64(batch.Encoding),
 		uint64(batch.JSONBytes))
 	isPrefix := strings.HasPrefix(batch.Metadata.Stream.Source, batch.FormerSource)
-	flags := uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0, !isPrefix, batch.sendsHash))
+	hasRedaction := batch.RedactionRevision != 0 || batch.SentDigest != shard.Digest{}
+	flags := uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0, !isPrefix, batch.sendsHash, hasRedaction))
 	if isPrefix {
 		flags |= uint64(len(batch.FormerSource)) << formerSourceShift
 	}
@@ -102,6 +103,9 @@ func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	}
 	if batch.sendsHash {
 		buffer = binary.LittleEndian.AppendUint64(buffer, batch.Hash)
+	}
+	if hasRedaction {
+		buffer = append(binary.AppendUvarint(buffer, batch.RedactionRevision), batch.SentDigest[:]...)
 	}
 	return append(batch.Metadata.AppendEncoded(buffer), batch.Body...)
 }
@@ -124,6 +128,10 @@ func decodeRoutedBatch(data []byte) (*routedBatch, error) {
 	// A sender without the hash knows only the initial shards, none of which keeps math.MaxUint64 in a split.
 	if batch.Hash = math.MaxUint64; flags&8 != 0 {
 		batch.Hash = reader.ReadUint64()
+	}
+	if flags&16 != 0 {
+		batch.RedactionRevision = reader.ReadUvarint()
+		copy(batch.SentDigest[:], reader.ReadFixed(len(batch.SentDigest)))
 	}
 	batch.Metadata = shard.ReadMetadata(&reader)
 	if source, prefixBytes := batch.Metadata.Stream.Source, flags>>formerSourceShift; prefixBytes > uint64(len(source)) {

@@ -32,6 +32,11 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		}
 	}
 	defer releaseSlot()
+	releaseMaskers, err := s.acquireMaskers(ctx, incomingBatch)
+	if err != nil {
+		return Result{}, err
+	}
+	defer releaseMaskers()
 	var batch *shard.Batch
 	var isRestored bool
 	receipt, err := s.options.Shards.Append(ctx, incomingBatch.getRoute(), func() (_ *shard.Batch, err error) {
@@ -127,9 +132,13 @@ func (s *Service) decode(
 			return err
 		}
 		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressedData)))
-		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, decompressedData)
+		maskedData, err := incomingBatch.maskPayload(ticket, &payload, decompressedData)
+		if err != nil {
+			return err
+		}
+		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, maskedData)
 		if model.HasCode(err, model.CodeTooLarge) {
-			batch, err = shard.DecodeOversizedBatch(&incomingBatch.Metadata, payload, decompressedData, err)
+			batch, err = shard.DecodeOversizedBatch(&incomingBatch.Metadata, payload, maskedData, err)
 		}
 		if err == nil {
 			s.rowRates.charge(stream.Tenant, stream.Signal, batch.Counts.RecordCount)

@@ -9,8 +9,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
@@ -46,6 +48,13 @@ type routedBatch struct {
 	IsPredicted bool
 	// FormerSource is Request.FormerSource. Before cluster version 4, it is empty or a prefix of the source.
 	FormerSource string
+	// RedactionRevision is that of the tenant's rules on the receiving node. Like SentDigest, it needs cluster version 5.
+	RedactionRevision uint64
+	SentDigest        shard.Digest
+
+	// The rules are those of this node. Only the leader has erasureMaskers.
+	rules          catalog.Maskers
+	erasureMaskers []*redact.Masker
 
 	// These are known only to the receiving node.
 	unreadRecords     otlp.UnreadRecords
@@ -95,7 +104,12 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		}
 		return nil, model.Errorf(model.CodeUnavailable, "the cluster has no shards yet")
 	}
+	rules, err := state.GetMaskers(request.Tenant)
+	if err != nil {
+		return nil, err
+	}
 	batch := &routedBatch{
+		rules: rules, RedactionRevision: rules.Revision,
 		Metadata: shard.Metadata{
 			Stream: model.StreamKey{
 				Tenant:  request.Tenant,
@@ -117,6 +131,9 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		session: request.Session, initialShardCount: shardCount,
 	}
 	batch.sendsHash = state.GetClusterVersion() >= model.Version050
+	if batch.sendsHash {
+		batch.SentDigest = request.SentDigest
+	}
 	batch.spreadsSource = batch.canSpread() && (!batch.sendsHash || canPredict && s.spreadHints.hasLease(request))
 	needsConversion := request.Syntax != otlp.SyntaxProtobuf
 	needsPayload := needsConversion || request.Source == "" || batch.isCompressible()
@@ -186,7 +203,7 @@ func (b *routedBatch) verifyRoute(payload []byte) error {
 	metadata := &b.Metadata
 	switch {
 	case metadata.IsAnonymous:
-		if b.IsPredicted && otlp.DeriveSource(b.Format, payload) != metadata.Stream.Source {
+		if b.IsPredicted && b.deriveSource(payload) != metadata.Stream.Source {
 			return errMispredictedRoute
 		}
 	case b.IsPredicted && metadata.IsShared != (b.canSpread() && b.isLargeRelay(payload, len(payload))):
@@ -269,7 +286,7 @@ func (b *routedBatch) inspect(payload []byte, shardCount int) {
 		}
 		return
 	}
-	switch source := otlp.DeriveSource(b.Format, payload); {
+	switch source := b.deriveSource(payload); {
 	case source != "" && len(source) <= maxIdentifierBytes:
 		stream.Source = source
 	case b.Metadata.Sequence != 0:

@@ -23,6 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -57,6 +58,8 @@ type Request struct {
 	Closed       bool
 	ReceiveTime  int64 // Unix nanoseconds at which an agent received the request, or 0.
 	IsDerived    bool  // See shard.Metadata.
+
+	SentDigest shard.Digest // Set if an agent has masked Body.
 }
 
 // Result describes an acknowledged batch.
@@ -75,6 +78,8 @@ type Result struct {
 	Retention       time.Duration
 	MaxDecodedBytes int // Of this node.
 	ClusterVersion  model.ClusterVersion
+	// RedactionRevision tells an agent when to fetch the tenant's rules.
+	RedactionRevision uint64
 	// IsSpooled means that an agent, not the cluster, has the batch. It has no Sequence, Position or Limits.
 	IsSpooled bool
 
@@ -102,6 +107,9 @@ type Options struct {
 	// ReportRefusal and ReportAcceptance are those of control.Client. Optional.
 	ReportRefusal    func(tenant string, signal model.Signal, retryAfter time.Duration)
 	ReportAcceptance func(tenant string, signal model.Signal)
+	// AcquireErasureMaskers returns what a leader applies to a batch beside the tenant's rules. It calls release once
+	// the batch is appended or refused. Optional.
+	AcquireErasureMaskers func(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error)
 }
 
 // Service is the ingest path of one node. It is safe for concurrent use.
@@ -213,7 +221,8 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	if request.IsDerived { // Its outcome says nothing about the tenant's senders.
 		return result, err
 	}
-	if err != nil {
+	rules, _ := s.options.Catalog.GetMaskers(request.Tenant) // route has returned the error.
+	if err = MaskMessages(rules.Current, &result, err); err != nil {
 		return Result{}, s.refuse(request.Tenant, request.Signal, err)
 	}
 	if s.options.ReportAcceptance != nil {
@@ -223,7 +232,7 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	tenant := s.getTenant(request.Tenant)
 	result.Limits = otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth}
 	result.Retention, result.MaxDecodedBytes = tenant.Retention, s.getMaxDecodedBytes()
-	result.ClusterVersion = s.options.Catalog.GetClusterVersion()
+	result.ClusterVersion, result.RedactionRevision = s.options.Catalog.GetClusterVersion(), rules.Revision
 	return result, nil
 }
 

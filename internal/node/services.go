@@ -18,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/api/promapi"
 	"github.com/epochstore/epochstore/internal/api/queryapi"
+	"github.com/epochstore/epochstore/internal/api/redactionapi"
 	"github.com/epochstore/epochstore/internal/api/ruleapi"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/backup"
@@ -204,6 +205,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 	if n.backups != nil {
 		backupapi.Register(router, n.backups)
 	}
+	redactionapi.Register(router, n.control)
 	mcpapi.Register(router)
 	ui.Register(router)
 }

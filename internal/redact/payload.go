@@ -1,6 +1,7 @@
 package redact
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
@@ -237,4 +238,32 @@ func (t *symbolTable) replaceValue(name, value uint64) uint64 {
 	replacement := symbolCount + uint64(len(t.replacements))
 	t.replacements[value] = replacement
 	return replacement
+}
+
+// MasksFirstHost reports whether the rules change the host of the first resource of an OTLP payload.
+func (m *Masker) MasksFirstHost(payload []byte) bool {
+	const firstFieldTag = 1<<3 | wire.Delimited // Of a resource group in a request, and of the resource in that.
+	for request := wire.NewMessage(payload); m != nil && request.Next(); {
+		if request.Tag != firstFieldTag {
+			continue
+		}
+		var resource []byte
+		for group := wire.NewMessage(request.Bytes()); group.Next(); {
+			if group.Tag == firstFieldTag {
+				resource = append(resource, group.Bytes()...)
+			}
+		}
+		maskedResource, isChanged := m.maskMessage(resourceSchema, resource, position{})
+		return isChanged && !bytes.Equal(block.ParseIdentity(resource).Host, block.ParseIdentity(maskedResource).Host)
+	}
+	return false
+}
+
+// CheckPayloadSize returns CodeTooLarge if its masks have made a payload larger than a replica decodes.
+func CheckPayloadSize(maskedPayload []byte) error {
+	if len(maskedPayload) > otlp.MaxPayloadBytes {
+		return model.Errorf(model.CodeTooLarge, "after redaction, the request has size_bytes=%d, above limit_bytes=%d",
+			len(maskedPayload), otlp.MaxPayloadBytes)
+	}
+	return nil
 }

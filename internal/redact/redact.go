@@ -18,6 +18,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/dfa"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -188,4 +189,12 @@ func foldKeyByte(character byte) byte {
 	default:
 		return character
 	}
+}
+
+// ConvertRules returns the rules of the public API. Those have no Value, because they are stored and sent to agents.
+func ConvertRules(publicRules []client.RedactionRule) (rules []Rule) {
+	for _, rule := range publicRules {
+		rules = append(rules, Rule{Name: rule.Name, Pattern: rule.Pattern, Luhn: rule.Luhn, Attribute: rule.Attribute})
+	}
+	return rules
 }

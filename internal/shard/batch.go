@@ -82,7 +82,7 @@ type Batch struct {
 	sizeBytes    int64
 	payloadBytes int // Decompressed.
 	batchID      string
-	digest       xxh3.Uint128 // Of the payload.
+	digest       Digest
 	entry        entry
 	// oversizedTimes is the range of the rows that DecodeOversizedBatch has discarded.
 	oversizedTimes model.TimeRange
@@ -96,6 +96,14 @@ type Batch struct {
 	isAnonymous, hasWatermark, closesOrigins bool
 	faultDuration                            time.Duration // See progress.Delivery.
 	canHaveFacts                             bool          // The cluster version has progress.Fact.
+}
+
+// Digest identifies a payload as it was sent, before any redaction.
+type Digest [16]byte
+
+// ComputeDigest returns the Digest of an uncompressed protobuf payload.
+func ComputeDigest(payload []byte) Digest {
+	return xxh3.Hash128(otlp.GetIdentifyingBytes(payload)).Bytes()
 }
 
 // DecodeBatch decodes decompressedData, which is the content of payload.Body, and derives the header and the
@@ -137,10 +145,13 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 		sizeBytes:    int64(records.Records.SizeBytes()),
 		payloadBytes: len(decompressedData),
 		batchID:      metadata.BatchID,
-		digest:       xxh3.Hash128(otlp.GetIdentifyingBytes(decompressedData)),
+		digest:       payload.SentDigest,
 		entry:        entry{header: header, payload: payload},
 
 		isAnonymous: metadata.IsAnonymous, hasWatermark: metadata.IsDeclared, isDerived: metadata.IsDerived,
+	}
+	if batch.digest == (Digest{}) {
+		batch.digest = ComputeDigest(decompressedData)
 	}
 	batch.deriveKeys(metadata)
 	return batch, nil
@@ -269,8 +280,7 @@ func (b *Batch) hashContentKey(stream model.StreamKey) batchindex.Key {
 	default:
 		identity = appendStreamKey(append(scratch[:0], domainContent), &source)
 	}
-	digestBytes := b.digest.Bytes()
-	return hashRecordKey(append(identity, digestBytes[:]...))
+	return hashRecordKey(append(identity, b.digest[:]...))
 }
 
 func hashStreamKey(stream model.StreamKey) batchindex.Key {

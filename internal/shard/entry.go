@@ -46,11 +46,13 @@ func (e *entry) isEffective(term uint64, table *Table) bool {
 		e.header.SkipsSequences && e.header.Sequence > lastSequence
 }
 
-// Payload is a request body as sent, and the options with which every replica decodes it.
+// Payload is a request body as sent or as masked, and the options with which every replica decodes it.
 type Payload struct {
 	Body     []byte
 	Encoding otlp.Encoding
 	Options  otlp.Options
+	// SentDigest is set if Body has been masked. It is not encoded.
+	SentDigest Digest
 }
 
 // maxPooledBufferBytes keeps an occasional large request from occupying the pool.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"encoding/binary"
 	"strings"
 	"testing"
 
@@ -21,8 +22,8 @@ func TestDigestYieldsTheSourceAndKeyOfVersion1(t *testing.T) {
 		})
 	}
 	original, retry := decodeBatch("@shared-1"), decodeBatch("@shared-2")
-	if expected := xxh3.Hash(retry.entry.payload.Body); retry.digest.Lo != expected {
-		t.Errorf("routing_hash=%x, expected %x", retry.digest.Lo, expected)
+	if expected := xxh3.Hash(retry.entry.payload.Body); binary.BigEndian.Uint64(retry.digest[8:]) != expected {
+		t.Errorf("routing_hash=%x, expected %x", retry.digest, expected)
 	}
 	if key := retry.hashContentKey(original.entry.header.Stream); key != original.entry.contentKey {
 		t.Errorf("content_key=%x, expected %x", key, original.entry.contentKey)

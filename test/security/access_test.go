@@ -46,7 +46,7 @@ func (r route) getExpectedScope() auth.Scope {
 	case hasPrefix("/api/v1/admin/", "/metrics", "/debug/"):
 		return auth.ScopeAdmin
 	case hasPrefix("/v1/", grpcPathPrefix, "/prometheus/api/v1/write", "/loki/api/v1/push", "/api/v1/lifecycle"),
-		hasPrefix("/api/v1/changes") && r.method == http.MethodPost:
+		hasPrefix("/api/v1/redaction"), hasPrefix("/api/v1/changes") && r.method == http.MethodPost:
 		return auth.ScopeIngest
 	default:
 		return auth.ScopeRead

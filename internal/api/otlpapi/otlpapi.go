@@ -5,6 +5,7 @@ package otlpapi
 import (
 	"context"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"io"
 	"net/http"
@@ -128,6 +129,9 @@ func (h *handler) storeBatch(
 	header["X-Retention-Seconds"] = []string{strconv.Itoa(int(result.Retention.Seconds()))}
 	header["X-Max-Decoded-Bytes"] = []string{strconv.Itoa(result.MaxDecodedBytes)}
 	header["X-Cluster-Version"] = []string{strconv.Itoa(int(result.ClusterVersion))}
+	if result.RedactionRevision != 0 {
+		header["X-Redaction-Revision"] = []string{strconv.FormatUint(result.RedactionRevision, 10)}
+	}
 	header["X-Batch-Sequence"] = []string{strconv.FormatUint(result.Sequence, 10)}
 	header["X-Commit-Token"] = []string{model.FormatCommitToken(result.Position)}
 	if result.PreferredURL != "" {
@@ -179,6 +183,13 @@ func parseBatchHeaders(header http.Header, batch *ingest.Request) error {
 			return model.Errorf(model.CodeInvalidArgument, "X-Receive-Time: %v", err)
 		}
 		batch.ReceiveTime = int64(receiveTime)
+	}
+	if text := header.Get("X-Unmasked-Digest"); text != "" {
+		digest, err := hex.DecodeString(text)
+		if err != nil || len(digest) != len(batch.SentDigest) {
+			return model.Errorf(model.CodeInvalidArgument, "X-Unmasked-Digest=%.80q is not 32 hexadecimal digits", text)
+		}
+		copy(batch.SentDigest[:], digest)
 	}
 	if text := header.Get("X-Source-Closed"); text != "" {
 		batch.Closed, err = strconv.ParseBool(text)
