@@ -28,7 +28,7 @@ func (d *detector) examineTraffic() {
 	symptom := Symptom{Service: d.findings.Service, Kind: Traffic, Signal: model.Traces, Unit: UnitPerSecond}
 	symptom.IsInternal = d.findings.HasInternalRequests
 	rates := d.fillRequestRates()
-	drop := DateLoss(d.Timeline, d.Timeline.Scan(rates, LossTest))
+	drop := DateLoss(d.Timeline, d.scanLoss(rates))
 	isPartial := !isMostlyLost(&drop)
 	if drop.Effect > 0 { // Requests that were failed or rejected are no loss.
 		getUnsuccessfulRate := func(cells changepoint.Interval) float64 {
@@ -68,6 +68,31 @@ func (d *detector) examineTraffic() {
 	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 &&
 		(isPartial || !d.Timeline.IsSameTimeOfDay())
 	d.addSymptom(symptom, ScaleLoss(drop), throughputSeverity)
+}
+
+// scanLoss returns the clearest fall of rates. A long silence that has ended is no level with which remaining requests
+// can be compared, so the second hypothesis omits it, and the cells at its edges, which it fills in part.
+func (d *detector) scanLoss(rates changepoint.Series) changepoint.Shift {
+	drop := d.Timeline.Scan(rates, LossTest)
+	var activeRates changepoint.Series
+	for cell, first := 0, 0; cell <= min(d.Timeline.CurrentStart, len(rates)-1); cell++ {
+		if !d.isActive(cell) {
+			continue
+		}
+		if first > 0 && first < cell && d.Timeline.GetDuration(changepoint.Interval{First: first, End: cell}) >= time.Hour {
+			if activeRates == nil {
+				activeRates = slices.Clone(rates)
+			}
+			clear(activeRates[first-1 : cell+1])
+		}
+		first = cell + 1
+	}
+	if activeRates != nil {
+		if other := d.Timeline.Scan(activeRates, LossTest); other.Current > 0 && other.IsClearerThan(&drop) {
+			return other
+		}
+	}
+	return drop
 }
 
 // isWaitingForMessages reports whether the service spends most of cells in blocking receives. It then processes all
