@@ -107,6 +107,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Raw reads that follow the incidents](shared-raw-reads.md) ([partly superseded](investigation-cost.md))
 - [The CPU cost of unshared investigations](investigation-cost.md) ([partly superseded](symptom-index.md))
 - [The symptom index](symptom-index.md)
+- [Faults that were missed or merged](missed-faults.md)
 - [The investigation method](investigation-method.md) ([superseded](symptom-first.md))
 - [False causes in large fleets and short windows](false-causes.md) ([superseded](symptom-first.md))
 - [Accuracy on an independent generator](holdout-accuracy.md) ([superseded](symptom-first.md))

@@ -32,7 +32,7 @@ The same binary varied by a factor of 1.5 with that load, so the counts are the 
 **The target of about 7 CPU-s is missed.** At b5515dd2, under live ingest and with explanations, `first` took 52 CPU-s, `own` 32, 34 and 31, and `default` 24, 14 and 17.
 Reading and examining rollups was still over a third of the profile of `own`. Fleet-wide requests missed weak incidents of this seed as before: 151 to 160 of 200 answers were right, against 148.
 
-At the full load, 27 minutes after an onset, some requests missed a failing dependency, and one said `no_anomaly`. That is not diagnosed, and the index is not ruled out.
+At the full load, 27 minutes after an onset, some requests missed a failing dependency, and one said `no_anomaly`. [The index was not the reason](missed-faults.md).
 
 The background work took 0.11 cores for 4,000 services, with logs 40 s late, in one profile of 10 s. That tenant had 16 minutes of history. Days of it add about 100 cells
 to each entry, which was not measured.
@@ -45,7 +45,7 @@ and 1.3 the coordinators, which still receive and decode about 250 bytes for eve
 - **Rounded windows reach where the request did not.** Three times, that made most of the fleet a suspect: the time before a tenant's first record was a silence; so were the
   empty cells in the hour of a baseline; and a baseline inside the second window left that without one, which only a run at the full load showed. Each costs time, and no answer.
 - **The hour of a baseline can contain the onset.** A user who names the 5 minutes before a release of last month got `no_anomaly`. The second timeline is now also
-  searched for an onset inside its baseline, forward and backward in time. Healthy minutes in the middle of a degraded hour are still missed, which c81d467a did not: a known issue.
+  searched for an onset inside its baseline, forward and backward in time. Healthy minutes in the middle of a degraded hour are still missed, which c81d467a did not. [A search for the best part](missed-faults.md#a-baseline-inside-a-fault) has replaced that.
 - **Rounding a baseline inward** has no such risk, but gives an estimated five timelines for each age of baseline instead of one, at 1 CPU-s each. It was not built.
 - **Caching healthy services on the coordinators** was not built either: each of 24 gets under two fleet-wide requests a round, so it would rarely hit.
   Omitting them needs a `Scope` that can lack services.

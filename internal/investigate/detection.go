@@ -11,7 +11,7 @@ import (
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the degradation that is over.
 func detectSymptoms(ctx context.Context, details *detectionStage, named *namedStage) (endedSymptoms []*detect.Symptom, _ error) {
 	verification, onsets := &verificationStage{details.scopeReader}, &onsetStage{details}
-	dependencies, queues := &dependencyStage{details.scopeReader}, &queueStage{details.scopeReader, details.gaps}
+	dependencies, queues := &dependencyStage{details.scopeReader, details.gaps}, &queueStage{details.scopeReader, details.gaps}
 	examineOutcomes := func(ctx context.Context) error {
 		return (&outcomeStage{details.scopeReader, details.findObservedStart()}).examineOutcomes(ctx)
 	}

@@ -35,8 +35,15 @@ func (a *coverageStage) addDoubts() {
 	}
 	notes = slices.Compact(slices.Sorted(slices.Values(notes)))
 	a.notes = append(a.notes, notes[:min(len(notes), maxNoteCount)]...)
-	if len(weakSymptoms) > 0 && !hasClearSymptom {
-		a.notes = append(a.notes, describeWeakSymptom(slices.MaxFunc(weakSymptoms, func(left, right *detect.Symptom) int {
+	if !hasClearSymptom {
+		a.weakSymptoms = append(a.weakSymptoms, weakSymptoms...)
+	}
+}
+
+// addWeakSymptomNote states the clearest of g.weakSymptoms, for a result without a cause.
+func (g *gaps) addWeakSymptomNote() {
+	if len(g.weakSymptoms) > 0 {
+		g.notes = append(g.notes, describeWeakSymptom(slices.MaxFunc(g.weakSymptoms, func(left, right *detect.Symptom) int {
 			return cmp.Compare(left.Evidence, right.Evidence)
 		})))
 	}
@@ -50,7 +57,12 @@ func hasFewFailures(symptom *detect.Symptom) bool {
 
 func describeWeakSymptom(symptom *detect.Symptom) string {
 	change := describeSubject(symptom) + " have changed"
-	if hasFewFailures(symptom) {
+	switch {
+	case symptom.Peer != "" && symptom.Kind == detect.Latency:
+		change = fmt.Sprintf("The typical duration of the calls to %s has changed from %.3g ms to %.0f ms", symptom.Peer, symptom.Baseline, symptom.Current)
+	case symptom.Peer != "":
+		change = fmt.Sprintf("The failures of the calls to %s have changed from %.1f%% to %.1f%%", symptom.Peer, 100*symptom.Baseline, 100*symptom.Current)
+	case hasFewFailures(symptom):
 		change += fmt.Sprintf(" from %.1f%% to %.1f%% of its requests", 100*symptom.Baseline, 100*symptom.Current)
 	}
 	return change + ". The records since are too few to tell a fault from chance; a later run would decide."

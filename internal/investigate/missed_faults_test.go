@@ -2,10 +2,12 @@ package investigate
 
 import (
 	"fmt"
+	"math"
+	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 func TestAFleetWideRequestFindsAFaultOf17Hours(t *testing.T) {
@@ -16,7 +18,7 @@ func TestAFleetWideRequestFindsAFaultOf17Hours(t *testing.T) {
 		data.addRequest(seconds, data.drawHop("payments", 1, selectValue(seconds > end-17*3600, 0.5, 0.001)))
 	}
 	result := data.analyze(t, Request{Current: newTestWindow(end-550, end)})
-	knownbugtest.ExpectFailure(t, "investigation_old_fault_of_quiet_service", compareCauses(result, paymentsCause))
+	checkCauses(t, result, paymentsCause)
 }
 
 func TestSimultaneousFaultsOfServicesWithoutCallsAreTwoCauses(t *testing.T) {
@@ -28,9 +30,64 @@ func TestSimultaneousFaultsOfServicesWithoutCallsAreTwoCauses(t *testing.T) {
 		hop.ownMillis = selectValue(seconds > -600, 60, 15.0)
 		data.addRequest(seconds, hop)
 	}
-	var err error
-	if result := data.analyze(t, Request{Current: newTestWindow(-660, -60)}); len(result.Causes) != 2 {
-		err = fmt.Errorf("causes=%q, expected one in each service", formatCauses(result))
+	if result := data.analyze(t, Request{Current: newTestWindow(-660, -60)}); len(result.Causes) != 2 || result.Causes[1].Probability < 0.9 {
+		t.Errorf("causes=%q, expected one in each service with a probability of at least 0.9", formatCauses(result))
 	}
-	knownbugtest.ExpectFailure(t, "investigation_unrelated_faults_merge", err)
+}
+
+// addRarelySlowCalls adds 10 requests a second to service, of which callShare call a dependency that adds delayMillis
+// from onset on.
+func (d *testTelemetry) addRarelySlowCalls(service string, callShare, onset, delayMillis float64) {
+	drawMillis := func(medianMillis, sigma float64) float64 { return medianMillis * math.Exp(sigma*d.NormFloat64()) }
+	for seconds := range d.generateTimes(-1200, 0, 10) {
+		hop, callMillis := d.drawHop(service, 4, 0), 0.0
+		if d.Float64() < callShare {
+			callMillis = drawMillis(55, 0.7) + drawMillis(selectValue(seconds >= onset, delayMillis, 0), 0.4)
+		}
+		hop.ownMillis = callMillis + drawMillis(4, 1.5)
+		if request := d.addRequest(seconds, hop); callMillis > 0 {
+			call := newHTTPSpan("GET", semconv.KindClient, 200)
+			call["attr.server.address"] = "switch.example"
+			d.addSpan(hop.testInstance, request, call, seconds, seconds+callMillis/1000)
+		}
+	}
+}
+
+func TestFewSlowCallsToADependency(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		// otherOnset is that of the delay of a busy caller outside the scope, and -1 omits that caller.
+		onset, otherOnset float64
+		// Of 15 results, expectedCount name the dependency in a cause or a gap, and at least minCauseCount in a cause.
+		expectedCount, minCauseCount int
+	}{
+		"the only caller":            {-600, -1, 15, 0},
+		"another caller is slow too": {-600, -600, 15, 14},
+		"only another caller":        {0, -600, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			if data.addRarelySlowCalls("payments", 0.02, testCase.onset, 90); testCase.otherOnset != -1 {
+				data.addRarelySlowCalls("refunds", 0.5, testCase.otherOnset, 90)
+			}
+			engine, causeCount, mentionCount := data.newEngine(), 0, 0
+			for baselineStart := -1200.0; baselineStart < -720; baselineStart += 160 {
+				for currentStart := -600.0; currentStart <= -120; currentStart += 120 {
+					result := analyzeWith(t, engine, Request{
+						Service: "payments", Current: newTestWindow(currentStart, currentStart+120),
+						Baseline: newTestWindow(baselineStart, baselineStart+120),
+					})
+					if len(result.Causes) > 0 && result.Causes[0].Service == "switch.example" {
+						causeCount++
+					} else if strings.Contains(fmt.Sprint(result.Gaps), "switch.example") {
+						mentionCount++
+					}
+				}
+			}
+			if causeCount+mentionCount != testCase.expectedCount || causeCount < testCase.minCauseCount {
+				t.Errorf("cause_count=%d mention_count=%d, expected %d in all and at least %d causes",
+					causeCount, mentionCount, testCase.expectedCount, testCase.minCauseCount)
+			}
+		})
+	}
 }

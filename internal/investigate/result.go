@@ -20,6 +20,9 @@ func (a *reportStage) buildResult(
 	if err != nil {
 		return nil, err
 	}
+	if len(diagnoses) == 0 {
+		a.addWeakSymptomNote()
+	}
 	if len(a.request.Alerts) > 0 {
 		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts, formatNamedSymptom(a.request.Symptom)))
 	}

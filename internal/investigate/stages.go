@@ -13,6 +13,8 @@ import (
 type gaps struct {
 	notes, omissions []string
 	unexplained      []*detect.Symptom
+	// weakSymptoms have too few records to be a cause by themselves.
+	weakSymptoms []*detect.Symptom
 }
 
 // scopeReader is the windows and the services of a request, and reads their records.
@@ -75,7 +77,10 @@ type detectionStage struct {
 type verificationStage struct{ *scopeReader }
 
 // dependencyStage adds the symptoms that only the calls of several services together show.
-type dependencyStage struct{ *scopeReader }
+type dependencyStage struct {
+	*scopeReader
+	*gaps
+}
 
 // outcomeStage adds the failures that successful responses state.
 type outcomeStage struct {

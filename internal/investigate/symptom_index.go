@@ -21,7 +21,7 @@ type indexEntry struct {
 	suspectEnd int64 // See detect.Findings.FindSuspectEnd.
 	isClear    bool  // The service has degradation that is going on, and beyond chance in any scope.
 	// suspectPeers and isUneventful are those of the findings.
-	suspectPeers []string
+	suspectPeers []detect.SuspectPeer
 	isUneventful bool
 	// signals has a bit for each signal with records in the baseline, and in the current window.
 	signals     [2]uint8
@@ -45,6 +45,7 @@ var indexExamination = examination{"index", reader.examineForIndex}
 
 func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
 	timeline := task.Layout.buildTimeline()
+	timeline.HasSupersetBaseline = !timeline.IsOpen
 	entries, err := mapRollups(ctx, r, task, detailTables, func(rollups *summary.Summary) findingsEntry {
 		findings := r.screenService(timeline, task, rollups)
 		entry := &indexEntry{
@@ -67,9 +68,6 @@ func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findi
 		}
 		if score := findings.ComputeScore(timeline, detect.ClearEvidence); score > 1 && entry.suspectEnd == math.MaxInt64 {
 			entry.isClear, findings.MinScore = true, score
-		}
-		if !timeline.IsOpen && entry.suspectEnd < math.MaxInt64 && r.hasDegradedBaseline(timeline, task, *rollups) {
-			entry.suspectEnd = math.MaxInt64
 		}
 		findings.Score, findings.Symptoms = 0, nil
 		return findingsEntry{rollups.Service, findings.Encode(), entry}
@@ -162,7 +160,7 @@ func (e *findingsEntry) mergeFindings(other *indexEntry) []byte {
 	}
 	var findings detect.Findings
 	_ = findings.UnmarshalBinary(e.findings) // This process has encoded them.
-	findings.SuspectPeers = slices.Compact(slices.Sorted(slices.Values(append(findings.SuspectPeers, other.suspectPeers...))))
+	findings.SuspectPeers = slices.Compact(slices.SortedFunc(slices.Values(append(findings.SuspectPeers, other.suspectPeers...)), detect.CompareSuspectPeers))
 	findings.IsUneventful = false
 	return findings.Encode()
 }
@@ -193,7 +191,7 @@ func layOutRecentCells(endNanos, retainedFrom int64) cellLayout {
 // current window with the hours of the baseline, or reaches as far back as layout does.
 func selectIndexLayouts(layout cellLayout, sealedAt, retainedFrom int64) []cellLayout {
 	windows := layout.getWindows()
-	if !layout.IsOpen && (windows.baseline.IsEmpty() || windows.baseline.End > windows.current.Start) {
+	if !layout.IsOpen && (windows.baseline.End-windows.baseline.Start < minute || windows.baseline.End > windows.current.Start) {
 		return nil
 	}
 	end := roundPastEnd(min(windows.current.End, ceilTime(sealedAt, summary.BucketNanos)), sealedAt)
@@ -205,7 +203,7 @@ func selectIndexLayouts(layout cellLayout, sealedAt, retainedFrom int64) []cellL
 	if retainedFrom > getHistoryLimit(compared.getCurrent(end).Start) {
 		return nil
 	}
-	if hours := summary.AlignTimes(windows.baseline, hour); !layout.IsOpen && hours.Start >= retainedFrom {
+	if hours := extendBaseline(windows.baseline); !layout.IsOpen && hours.Start >= retainedFrom {
 		if hours.End = min(hours.End, model.FloorTime(compared.getCurrent(end).Start, 5*minute)); hours.End >= windows.baseline.End {
 			compared.baseline = hours
 		}
@@ -219,6 +217,20 @@ func selectIndexLayouts(layout cellLayout, sealedAt, retainedFrom int64) []cellL
 		return nil
 	}
 	return []cellLayout{recent, whole}
+}
+
+// shortSupersetNanos is the length up to which a window of a comparison has cells of a minute.
+const shortSupersetNanos = 25 * minute
+
+// extendBaseline returns a superset of baseline that many requests share. Its cells are no longer than baseline, which
+// must last for a minute, and can be the only healthy time in the superset.
+func extendBaseline(baseline model.TimeRange) model.TimeRange {
+	const cellNanos = 5 * minute // Of an hour.
+	if baseline.End-baseline.Start >= cellNanos {
+		return summary.AlignTimes(baseline, hour)
+	}
+	start := model.FloorTime(baseline.Start, shortSupersetNanos-cellNanos)
+	return model.TimeRange{Start: start, End: start + shortSupersetNanos}
 }
 
 // minComparedNanos contains the usual current windows.
@@ -237,7 +249,7 @@ func (c comparison) getCurrent(endNanos int64) model.TimeRange {
 }
 
 func (c comparison) layOutCells(endNanos, retainedFrom int64) cellLayout {
-	cells := precision{minComparedNanos / minute, weekPrecision.lookback, true}
+	cells := precision{shortSupersetNanos / minute, weekPrecision.lookback, true}
 	return cells.layOutCells(windowPair{current: c.getCurrent(endNanos), baseline: c.baseline, retainedFrom: retainedFrom})
 }
 

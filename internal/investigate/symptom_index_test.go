@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 )
@@ -89,24 +88,29 @@ func checkFewScreens(t *testing.T, engine *Engine) {
 
 func TestTheSymptomIndexUsesABaselineInADegradedHour(t *testing.T) {
 	hourStart := float64(model.FloorTime(telemetryEnd-30*day, hour)-telemetryEnd) / 1e9
-	for name, offset := range map[string]float64{"start": 0, "middle": 1500, "end": 3300} {
+	for name, testCase := range map[string]struct {
+		offset, length float64
+		hasFailures    bool
+	}{
+		"start": {0, 300, false}, "middle": {1500, 300, false}, "end": {3300, 300, false},
+		"halves of two cells": {1650, 300, false}, "two minutes": {1740, 120, false}, "40 seconds": {1780, 40, true},
+		"failures in halves of two cells": {1050, 300, true}, "failures around 70 seconds": {1170, 70, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			data, start := newTelemetry(), hourStart+offset
+			data, start := newTelemetry(), hourStart+testCase.offset
 			data.addHealthyServices(indexedServiceCount, -120)
 			for _, times := range [...][2]float64{{hourStart, hourStart + 3600}, {-1200, 0}} {
 				for seconds := range data.generateTimes(times[0], times[1], 2) {
-					hop := data.drawHop("payments", 2, 0)
-					hop.ownMillis = selectValue(seconds > start && seconds < start+300, 20, 90.0)
+					isDegraded := seconds < start || seconds > start+testCase.length
+					hop := data.drawHop("payments", 2, selectValue(isDegraded && testCase.hasFailures, 0.5, 0))
+					hop.ownMillis = selectValue(isDegraded && !testCase.hasFailures, 120, 20.0)
 					data.addRequest(seconds, hop)
 				}
 			}
-			result := data.analyze(t, Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(start, start+300)})
-			if name == "middle" {
-				knownbugtest.ExpectFailure(t, "investigation_baseline_inside_old_fault", compareCauses(result, paymentsCause))
-			} else {
-				checkCauses(t, result, paymentsCause)
-			}
+			checkCauses(t, data.analyze(t, Request{
+				Current: newTestWindow(-600, 0), Baseline: newTestWindow(start, start+testCase.length),
+			}), paymentsCause)
 		})
 	}
 }

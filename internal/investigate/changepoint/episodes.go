@@ -29,7 +29,7 @@ func (s *scanner) listEpisodes(series Series, cells Interval, shift *Shift) (epi
 	}
 	for cell := cells.First; cell < cells.End; cell++ {
 		cellExcess := float64(sign * (series[cell].Sum - float64(threshold*series[cell].Weight)))
-		if cellExcess > 0 && !open.IsEmpty() && s.isPause(series, open, Interval{open.End, cell}, minHealthyDuration) {
+		if cellExcess > 0 && !open.IsEmpty() && s.separatesEpisodes(series, open, Interval{open.End, cell}) {
 			closeEpisode()
 		}
 		if open.IsEmpty() {
@@ -43,10 +43,22 @@ func (s *scanner) listEpisodes(series Series, cells Interval, shift *Shift) (epi
 	return episodes
 }
 
+// minPauseZ is the z-score by which a better level at a given time differs from that of an episode.
+const minPauseZ = 3
+
 // isPause reports whether the cells later last for minDuration, and have enough data to differ from those of earlier.
 func (s *scanner) isPause(series Series, earlier, later Interval, minDuration time.Duration) bool {
-	const minZ = 3
-	return s.GetDuration(later) >= minDuration && s.test.hasZ(series.Sum(earlier), series.Sum(later), minZ)
+	return s.GetDuration(later) >= minDuration && s.test.hasZ(series.Sum(earlier), series.Sum(later), minPauseZ)
+}
+
+// separatesEpisodes is isPause for cells that could have been anywhere in earlier. It pays for that search, because a
+// long episode of a sparse series has runs of good records by chance.
+func (s *scanner) separatesEpisodes(series Series, earlier, later Interval) bool {
+	if !s.isPause(series, earlier, later, minHealthyDuration) {
+		return false
+	}
+	positionCount := max(s.GetDuration(earlier).Seconds()/s.GetDuration(later).Seconds(), 1)
+	return s.test.hasZ(series.Sum(earlier), series.Sum(later), math.Sqrt(minPauseZ*minPauseZ+float64(2*portable.Log(positionCount))))
 }
 
 // fitEpisodes sets the end of shift, and returns the number of its episodes. Two episodes are an incident and its
@@ -127,7 +139,10 @@ func (s *scanner) findIncident(shift *Shift) Interval {
 		}
 		return Interval{max(incident.First-1, 0), min(incident.End+1, history.End)}
 	}
-	return Interval{shift.OnsetCells.First, min(incident.End+1, len(s.series))}
+	if incident.First = shift.OnsetCells.First; s.IsOpen { // A cell that excludeOnsetCell has removed has a part of it too.
+		incident.First = min(incident.First, shift.BaselineCells.End)
+	}
+	return Interval{incident.First, min(incident.End+1, len(s.series))}
 }
 
 // findOutage returns the start of history up to its healthiest minutes, if Test.IsFailureShare and the difference is

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -108,5 +109,52 @@ func TestOnsetCellsAndDetectionLimitHoldForSteps(t *testing.T) {
 	}
 	if foundCount < caseCount*9/10 || containedCount < caseCount*8/10 {
 		t.Errorf("found_count=%d contained_count=%d of %d, expected 90%% and 80%%", foundCount, containedCount, caseCount)
+	}
+}
+
+// newLookbackTimeline returns two days of cells that grow with their age, and that end at 0.
+func newLookbackTimeline() *Timeline {
+	timeline, start := &Timeline{IsOpen: true}, -48*time.Hour
+	for _, rung := range [...]struct{ step, end time.Duration }{
+		{6 * time.Hour, -24 * time.Hour}, {time.Hour, -3 * time.Hour}, {5 * time.Minute, -30 * time.Minute},
+		{time.Minute, -15 * time.Minute}, {10 * time.Second, 0},
+	} {
+		for ; start < rung.end; start += rung.step {
+			timeline.Cells = append(timeline.Cells, model.TimeRange{Start: int64(start), End: int64(start + rung.step)})
+		}
+	}
+	timeline.CurrentStart = len(timeline.Cells) - 54
+	return timeline
+}
+
+func TestScanFindsOldFaultsOfSparseSeries(t *testing.T) {
+	const caseCount = 500
+	test := Test{
+		Distribution: Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, IsFailureShare: true,
+		RecurrenceEvidence: MinEvidence, TailRate: 2,
+	}
+	for name, pause := range map[string]model.TimeRange{"steady": {}, "relapse": {Start: int64(-time.Hour), End: int64(-20 * time.Minute)}} {
+		timeline, missedCount, misdatedCount := newLookbackTimeline(), 0, 0
+		for seed := range uint64(caseCount) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			onset, share := -int64(2*time.Hour)-random.Int64N(int64(20*time.Hour)), 0.3+0.5*random.Float64()
+			series := make(Series, len(timeline.Cells))
+			for cell, times := range timeline.Cells {
+				for now := times.Start; now < times.End; now += int64(10 * time.Second) {
+					series[cell].Weight++
+					if draw := random.Float64(); draw < 0.001 || now >= onset && !pause.Contains(now) && draw < share {
+						series[cell].Sum++
+					}
+				}
+			}
+			if shift := timeline.Scan(series, test); !shift.IsSignificant() {
+				missedCount++
+			} else if pause.IsEmpty() && timeline.Cells[shift.Cells.First].Start > onset+int64(time.Hour) {
+				misdatedCount++
+			}
+		}
+		if missedCount > 0 || misdatedCount > caseCount/100 {
+			t.Errorf("family=%s: missed_count=%d misdated_count=%d of %d, expected 0 and at most 1%%", name, missedCount, misdatedCount, caseCount)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package changepoint
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -67,13 +68,47 @@ func (t *Timeline) Scan(series Series, test Test) Shift {
 	}
 	s := t.acquireScanner(series, test)
 	defer s.release()
+	shift := s.scanSeries()
+	if t.HasSupersetBaseline && !(shift.IsSignificant() && shift.IsOngoing) {
+		return cmp.Or(s.scanFromBestBaseline(), shift)
+	}
+	return shift
+}
+
+// scanFromBestBaseline returns a significant shift if the series is worse than in the healthiest part of its baseline, and
+// otherwise none. Cells dilute a healthy time that fills only half of them, so a shift of one margin needs no evidence
+// beyond its noise.
+func (s *scanner) scanFromBestBaseline() Shift {
+	const minZ, evidence = 3, 3 * MinEvidence // That also pays for a search among hundreds of series.
+	baseline := Interval{End: s.CurrentStart}
+	total := s.original.Sum(baseline)
+	best := findMaxExcess(s.original, s.test.invert(), baseline,
+		total.GetLevel()-float64(s.test.getSign()*driftShare*s.test.getMargin(total.GetLevel())))
+	during := s.original.Sum(best)
+	if rest := total.subtract(during); best.IsEmpty() || s.test.ComputeEffect(during.GetLevel(), rest.GetLevel()) < minEffect ||
+		!s.test.hasZ(during, rest, minZ) {
+		return Shift{}
+	}
+	s.original = slices.Clone(s.original)
+	clear(s.original[:best.First])
+	clear(s.original[best.End:s.CurrentStart])
+	s.setSeries(s.original)
+	shift := s.scanSeries()
+	if shift.Effect < 1 || shift.Z < minZ {
+		return Shift{}
+	}
+	shift.SetEvidence(evidence)
+	return shift
+}
+
+func (s *scanner) scanSeries() Shift {
 	first := s.findClearestShift()
 	// One incident must not blind a series, so the second hypothesis is that the worst episode was one.
 	incident := s.findIncident(&first)
 	if incident.IsEmpty() {
 		return s.keepIfCurrent(first)
 	}
-	s.masked = append(s.masked[:0], series...)
+	s.masked = append(s.masked[:0], s.original...)
 	clear(s.masked[incident.First:incident.End])
 	s.setSeries(s.masked)
 	second := s.keepIfCurrent(s.findClearestShift())

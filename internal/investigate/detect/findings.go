@@ -61,9 +61,8 @@ type Findings struct {
 	// HasNewSeries means that the rows have first values of counters that the rollups lack.
 	HasNewSeries bool `cbor:"70,keyasint,omitempty"`
 	// IsFolded means that a current operation, error template or host is only part of an overflow series.
-	IsFolded bool `cbor:"33,keyasint,omitempty"`
-	// SuspectPeers have more failed calls, which can be too few for a symptom.
-	SuspectPeers []string `cbor:"34,keyasint,omitempty"`
+	IsFolded     bool          `cbor:"33,keyasint,omitempty"`
+	SuspectPeers []SuspectPeer `cbor:"34,keyasint,omitempty"`
 	// RetiredFailures is the time from the onset of failures until the stop of the last version that had them.
 	RetiredFailures model.TimeRange `cbor:"35,keyasint,omitzero"`
 	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.

@@ -140,12 +140,25 @@ func (d *detector) examineCalls(calls *stratum) {
 	}
 }
 
-// examineCallLatency adds the delay of calls. It is provisional unless it is large, and either the requests
-// have slowed down with it, or the calls to other peers have not.
+// examineCallLatency adds the delay of calls.
 func (d *detector) examineCallLatency(calls *stratum) {
+	symptom := d.measureCallDelay(calls)
+	if symptom.Peer != "" && isLargeDelay(&symptom.Shift) && symptom.Evidence < ClearEvidence {
+		d.findings.SuspectPeers = append(d.findings.SuspectPeers, SuspectPeer{symptom.Peer, Latency})
+	}
+	d.addSymptom(symptom, symptom.Shift, requestSeverity)
+}
+
+func isLargeDelay(shift *changepoint.Shift) bool {
+	return shift.Effect >= 1 && shift.Current >= GroupLatencyRatio*shift.Baseline
+}
+
+// measureCallDelay returns a symptom that is provisional unless it is large, and either the requests
+// have slowed down with it, or the calls to other peers have not.
+func (d *detector) measureCallDelay(calls *stratum) Symptom {
 	symptom, shift := calls.Symptom, d.scanDurations(calls, degradedMillis/2, LatencyDrift)
 	symptom.Kind, symptom.Unit, symptom.IsProvisional, symptom.Shift = Latency, UnitMillis, true, shift
-	if shift.Effect >= 1 && shift.Current >= GroupLatencyRatio*shift.Baseline {
+	if isLargeDelay(&shift) {
 		if d.areOtherCallsSteady(calls, &shift) { // They share most of the drift.
 			symptom.IsProvisional, shift = false, d.scanDurations(calls, degradedMillis/2, LatencyDrift/2)
 		}
@@ -157,18 +170,27 @@ func (d *detector) examineCallLatency(calls *stratum) {
 		}
 	}
 	symptom.BadRate, shift.CanBeBurst = d.getSpanRate(calls.cells, &shift), false
-	d.addSymptom(symptom, shift, requestSeverity)
+	symptom.Shift = shift
+	return symptom
 }
 
 // areOtherCallsSteady reports whether the service makes more calls to other peers during shift, as fast as before.
 func (d *detector) areOtherCallsSteady(calls *stratum, shift *changepoint.Shift) bool {
-	levels := d.fillSeries(func(cell int) (float64, float64) {
-		all, own := &d.Summary.Calls[cell], &calls.cells[cell]
-		return float64(all.LevelSum - own.LevelSum), float64(all.Count - own.Count)
-	})
+	levels := subtractLevels(d.series, d.Summary.Calls, calls.cells)
 	before, after := levels.Sum(shift.BaselineCells), levels.Sum(shift.Cells)
 	return after.Weight >= sumField(calls.cells, shift.Cells, getLevelSum).Weight &&
 		after.GetLevel()-before.GetLevel() < 2*LatencyDrift*levelsPerLog
+}
+
+// subtractLevels fills series with the summary.GetLevel of the spans of all that are not in part, and returns it.
+func subtractLevels(series changepoint.Series, all, part []summary.SpanCell) changepoint.Series {
+	clear(series)
+	for cell := range series {
+		if count := all[cell].Count - part[cell].Count; count > 0 {
+			series[cell] = changepoint.Sample{Sum: float64(all[cell].LevelSum - part[cell].LevelSum), Weight: float64(count)}
+		}
+	}
+	return series
 }
 
 // getCallFailureTest applies to a service with requests. Fewer failed calls matter only if those fail too.
@@ -188,15 +210,6 @@ func (d *detector) examineOutcomes(spans *stratum) {
 	}
 	d.examineShare(spans, Failures, test, factor*requestSeverity)
 	d.examineShare(spans, Rejections, RejectionTest, factor*rejectionSeverity)
-}
-
-// FindCallFailures returns the shift of shares, which are the failed calls of services with requests.
-func FindCallFailures(timeline *changepoint.Timeline, shares changepoint.Series) Symptom {
-	shift := timeline.Scan(shares, getCallFailureTest())
-	return Symptom{
-		Shift: shift, Kind: Failures, Signal: model.Traces, IsOutbound: true, Unit: UnitRatio,
-		Severity: ComputeSeverity(&shift, callSeverityFactor*requestSeverity),
-	}
 }
 
 // fillMeans returns the mean of getSum over the spans of cells.
@@ -227,7 +240,7 @@ func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test
 	symptom.Kind, symptom.Unit = kind, UnitRatio
 	d.examineEscalation(symptom, shares, &shift, newShareSearch(test))
 	if kind == Failures && symptom.Peer != "" && shift.Effect >= MinSuspectScore {
-		d.findings.SuspectPeers = append(d.findings.SuspectPeers, symptom.Peer)
+		d.findings.SuspectPeers = append(d.findings.SuspectPeers, SuspectPeer{symptom.Peer, Failures})
 	}
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(spans.cells, &shift)
 	symptom.IsAdditional = kind == Rejections && AreAdditional(&shift, d.fillSeries(func(cell int) (float64, float64) {

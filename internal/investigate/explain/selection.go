@@ -20,6 +20,10 @@ const maxAlternatives, minAlternativeProbability = 5, 0.02
 // minDoubtfulProbability is that from which a fault is mentioned although it is more likely harmless.
 const minDoubtfulProbability = 0.1
 
+// maxContendingCount is about the number of services that share their machines with a given one. In a larger scope, two
+// unrelated services do so with a lower probability.
+const maxContendingCount = 64
+
 // SelectCauses returns the incidents that are more likely a fault than harmless, and those that come close. Each has
 // absorbed the later incidents that its mechanism explains. A fault must have lasted until sinceNanos.
 func SelectCauses(
@@ -86,7 +90,11 @@ func (i *Incident) measureFault(scope *localize.Scope, incidents []*Incident) Fe
 	slowCount := i.countSharedSlowdowns()
 	for _, other := range incidents {
 		if i.slowsDownWith(scope, other) { // Contention slows all of them alike.
-			slowCount += float64(min(other.measureSize()/max(size, 0.01), 1) * max(other.countSharedSlowdowns(), 1))
+			likeness := min(other.measureSize()/max(size, 0.01), 1)
+			if !i.canShareRequests(scope, other) {
+				likeness *= min(maxContendingCount/float64(len(scope.Services)), 1)
+			}
+			slowCount += float64(likeness * max(other.countSharedSlowdowns(), 1))
 		}
 	}
 	features[parameters.Contention] = compressValue(slowCount) * (1 - size)
@@ -101,6 +109,7 @@ func (i *Incident) measureFault(scope *localize.Scope, incidents []*Incident) Fe
 // listHarmlessHypotheses returns the features of chance and, if there is any, of a side effect of the selected causes.
 // A side effect is as real a change as a fault, so it has the FaultFeatures too.
 func (i *Incident) listHarmlessHypotheses(scope *localize.Scope, selected []*Incident) []Features {
+	selected = slices.DeleteFunc(slices.Clone(selected), func(cause *Incident) bool { return i.isIndependentOf(scope, cause) })
 	if len(selected) == 0 {
 		return []Features{{}}
 	}
@@ -110,6 +119,27 @@ func (i *Incident) listHarmlessHypotheses(scope *localize.Scope, selected []*Inc
 		i.compareWithCause(scope, cause, sideEffect)
 	}
 	return []Features{{}, sideEffect}
+}
+
+// isIndependentOf reports whether i is beyond chance without the other incidents, and traces show that no request has
+// both it and cause.
+func (i *Incident) isIndependentOf(scope *localize.Scope, cause *Incident) bool {
+	return !i.canShareRequests(scope, cause) && slices.ContainsFunc(i.Links, func(link localize.Link) bool {
+		return !link.IsProvisional && link.Evidence >= detect.ComputeMinEvidence(len(scope.Services))
+	})
+}
+
+// canShareRequests is false if traces lead to both i and other, no service calls both, directly or not, and neither can
+// be a wait for the other through a call without a span.
+func (i *Incident) canShareRequests(scope *localize.Scope, other *Incident) bool {
+	if min(len(i.CallPaths), len(other.CallPaths)) == 0 || canAwait(scope, i.CallPaths[0], other.CallPaths[0]) ||
+		canAwait(scope, other.CallPaths[0], i.CallPaths[0]) {
+		return true
+	}
+	upstream := scope.Graph.ListUpstream(i.Service, i.CallPaths[0].Service)
+	return slices.ContainsFunc(scope.Graph.ListUpstream(other.Service, other.CallPaths[0].Service), func(service string) bool {
+		return slices.Contains(upstream, service)
+	})
 }
 
 // compareWithCause raises those of features that say whether i is a side effect of the listed cause.

@@ -77,3 +77,17 @@ func TestFindFaultsBlamesNoLabelOfTheCallersWithoutAControlGroup(t *testing.T) {
 		t.Errorf("fault=%+v, expected none with positive evidence", faults[0])
 	}
 }
+
+func TestFindFaultsBlamesNoRegionThatOtherInstancesOnlyOmit(t *testing.T) {
+	table := &Table{}
+	for index := range 6 {
+		attributes, current := map[string]string{"cloud.region": "south"}, changepoint.Sample{Sum: 30, Weight: 50}
+		if index == 0 {
+			attributes, current.Sum = map[string]string{}, 0
+		}
+		table.AddInstance(fmt.Sprint("service-", index), attributes, changepoint.Sample{Weight: 50}, current)
+	}
+	if faults := table.FindFaults(); len(faults) > 0 {
+		t.Errorf("fault=%+v, expected none", faults[0])
+	}
+}

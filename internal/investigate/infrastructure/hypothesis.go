@@ -298,9 +298,12 @@ func (t *Table) listInstanceSets() (candidates []*hypothesis) {
 	return candidates
 }
 
-// hasOtherValue reports whether an instance with a known resource lacks value.
+// hasOtherValue reports whether an instance is known to lack value. Every process has a location and an environment, so
+// one that does not state them can have the same.
 func (t *Table) hasOtherValue(key, value string) bool {
+	isUniversal := semconv.IsLocationKey(key) || semconv.ClassifyKey(key) == semconv.KeyEnvironment
 	return slices.ContainsFunc(t.instances, func(other instance) bool {
-		return other.attributes != nil && other.attributes[key] != value
+		otherValue, isStated := other.attributes[key]
+		return other.attributes != nil && otherValue != value && (isStated || !isUniversal)
 	})
 }

@@ -1,0 +1,42 @@
+# Faults that were missed or merged
+
+Each of these gave a false statement, and each was a flaw of a mechanism, not of a threshold.
+
+## A slow dependency at the full load
+
+In [run 8](faults-at-full-load.md#run-8), scoped requests said `no_anomaly` about `national-switch-53`, and fleet-wide ones missed it and a bad host.
+
+**Reproduction.** The load generator simulated the whole fleet of that run (seed 91, 4,000 services, 12 incidents), and kept the spans of the 72 services
+at or above a fault: 6.4 million, for a baseline, the onset and the minutes 37 to 41. The other services had a span every 10 s, so the thresholds and the
+index were those of 4,000. There were no logs or metrics. Windows lasted 2 to 3 minutes. The index dismissed no faulty service.
+
+| Flaw | Fix | Before | After |
+|---|---|---|---|
+| The only caller in scope made 40 calls. Only the failures of all callers were pooled, and weak outbound shifts were stated nowhere. | `detect.PooledCalls` also pools durations. A pooled shift that is no cause goes to `gaps`. | 1 of 20 scoped requests said `no_anomaly` | 0 of 20 |
+| Every further cause competed with the hypothesis that it is a side effect of an earlier one, even in another call graph. | A clear incident has no such rival if traces show that no request reaches both. | 10 of 12 causes had at most 0.61, so a weaker one fell below 0.5 | Their own probability |
+| Slowdowns that start together counted as contention for machines, among 4,000 services as among 12. | Unrelated ones count with the probability of sharing a machine. | Up to 5 log odds against a true cause | None |
+| An instance without `cloud.region` or an environment counted as being in another. | An omitted location or environment is unknown. | 20 of 20 fleet-wide requests merged six faults into one of "the way into the region" | 0 of 20 |
+
+The fourth flaw came from the reproduction's own filler services, but any fleet with mixed SDKs has such instances. The second and third are the only ways in which the reproduction
+lost a faulty service, so they are the likely reason of the fleet-wide misses. The very requests of run 8 were not kept, so that is not proven.
+The second was also `investigation_unrelated_faults_merge`.
+
+With a single caller, 25 calls that are 2.6 times as slow give a cause in 8 of 15 windows, and a gap in the others. With a second caller outside the scope, at least 14 give a cause.
+A pooled delay was at first provisional, as that of one caller is. Traces of so few calls cannot confirm it, so it gave neither a cause nor a gap in 7 of 15.
+
+## An old fault of a quiet service
+
+The screen had an evidence of 2,000, and the details nothing. Two flaws combined:
+
+- Seven successes in a row, at a failure share of 50%, passed for a pause between two episodes. Among a hundred cells that happens in one case of seven. A pause now pays for the search of its position.
+- The scan masks the first episode to find the relapse, but left the long cell that held the first minutes. The relapse then began in that cell, before the mask, and was discarded. That also lost real relapses.
+
+Of 500 faults that are 2 to 22 hours old, 5 were missed and 68 misdated. Now none is missed, and at most 1% are misdated.
+
+## A baseline inside a fault
+
+The index compares a superset of the baseline. It searched that for an onset forward and backward in time, with two more screens, and missed healthy minutes in the middle.
+Now the scan itself also compares each series with the best part of the superset, if that part differs from the rest. One screen replaces three.
+
+A cell dilutes a healthy time, so no cell may be longer than the baseline. A baseline under 5 minutes gets a superset of 25 cells of a minute, and one under a minute no index.
+Cells of a minute for every hour would have made one timeline, but five times the reads of cold rollups.
