@@ -3,9 +3,11 @@ package investigate
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -87,6 +89,39 @@ func TestFewSlowCallsToADependency(t *testing.T) {
 			if causeCount+mentionCount != testCase.expectedCount || causeCount < testCase.minCauseCount {
 				t.Errorf("cause_count=%d mention_count=%d, expected %d in all and at least %d causes",
 					causeCount, mentionCount, testCase.expectedCount, testCase.minCauseCount)
+			}
+		})
+	}
+}
+
+func TestFaultsOfAServiceAndItsCalleeForOneValue(t *testing.T) {
+	const caller, callee = "payments attribute map[card.network:diners]", "ledger attribute map[card.network:diners]"
+	for name, testCase := range map[string]struct {
+		callerOnset, calleeOnset float64
+		expected                 []string
+	}{
+		"the same onset":      {-300, -300, []string{callee}},
+		"the caller is first": {-600, -200, []string{callee, caller}},
+		"the callee is first": {-200, -600, []string{callee, caller}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for seconds := range data.generateTimes(-1800, 0, 5) {
+				network := [...]string{"diners", "visa", "rupay", "amex"}[data.IntN(4)]
+				drawHop := func(service string, onset float64) testHop {
+					hop := data.drawHop(service, 3, selectValue(seconds > onset && network == "diners", 0.4, 0))
+					hop.attributes = blocktest.Row{"attr.card.network": network}
+					return hop
+				}
+				data.addRequest(seconds, drawHop("payments", testCase.callerOnset), drawHop("ledger", testCase.calleeOnset))
+			}
+			result := data.analyze(t, Request{})
+			if actual := slices.Sorted(strings.SplitSeq(formatCauses(result), "; ")); !slices.Equal(actual, testCase.expected) {
+				t.Fatalf("causes=%q, expected %q", actual, testCase.expected)
+			}
+			if len(result.Causes) == 1 {
+				checkOnlyCause(t, result, "also confined to card.network=diners in payments")
 			}
 		})
 	}

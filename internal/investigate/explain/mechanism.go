@@ -114,6 +114,14 @@ func (m *Mechanism) canAffect(scope *localize.Scope, service string) bool {
 		scope.Graph.FindPath(service, m.Service) != nil || scope.Graph.FindPath(m.Service, service) != nil
 }
 
+// isSeparateFault reports whether m blames an attribute of requests, and traces show that both its service and that of
+// other handle those badly themselves, from different times on.
+func (m *Mechanism) isSeparateFault(scope *localize.Scope, other *localize.Candidate) bool {
+	return !m.Separator.IsResource && m.Separator.Class == semconv.KeyOther && m.Candidate.Service != other.Service &&
+		min(len(m.CallPaths), len(other.CallPaths)) > 0 && isOwnFault(m.CallPaths[0]) && isOwnFault(other.CallPaths[0]) &&
+		m.GetSymptom().HasOnset && other.GetSymptom().HasOnset && !startTogether(scope, m.GetSymptom(), other.GetSymptom())
+}
+
 // IsPlain reports whether the most likely mechanism of candidate, given contrast, is the service as a whole.
 func IsPlain(scope *localize.Scope, candidate *localize.Candidate, contrast attribution.Contrast) bool {
 	best := listMechanisms(scope, candidate, contrast)[0]
@@ -156,7 +164,7 @@ func (i *Incident) permitsSharing(m *Mechanism) bool {
 func (i *Incident) findSharedMechanism(scope *localize.Scope, mechanism *Mechanism) *Mechanism {
 	index := slices.IndexFunc(i.Mechanisms, mechanism.isSameCause)
 	if index < 0 || !mechanism.blamesValue() || !localize.Coincide(i.GetSymptom(), mechanism.GetSymptom()) ||
-		!mechanism.canAffect(scope, i.Mechanisms[index].Service) {
+		!mechanism.canAffect(scope, i.Mechanisms[index].Service) || mechanism.isSeparateFault(scope, i.Candidate) {
 		return nil
 	}
 	return i.Mechanisms[index]
