@@ -17,8 +17,9 @@ index were those of 4,000. There were no logs or metrics. Windows lasted 2 to 3 
 | Slowdowns that start together counted as contention for machines, among 4,000 services as among 12. | Unrelated ones count with the probability of sharing a machine. | Up to 5 log odds against a true cause | None |
 | An instance without `cloud.region` or an environment counted as being in another. | An omitted location or environment is unknown. | 20 of 20 fleet-wide requests merged six faults into one of "the way into the region" | 0 of 20 |
 
-The fourth flaw came from the reproduction's own filler services, but any fleet with mixed SDKs has such instances. The second and third are the only ways in which the reproduction
-lost a faulty service, so they are the likely reason of the fleet-wide misses. The very requests of run 8 were not kept, so that is not proven.
+The fourth flaw came from the reproduction's own filler services, but any fleet with mixed SDKs has such instances. The second and third brought both missed faults to a probability of 0.60,
+and are the likely reason of the fleet-wide misses. The very requests of run 8 were not kept, so that is not proven. One exhausted CPU is still missed
+in the reproduction, where no metric confirms its small delay.
 The second was also `investigation_unrelated_faults_merge`.
 
 With a single caller, 25 calls that are 2.6 times as slow give a cause in 8 of 15 windows, and a gap in the others. With a second caller outside the scope, at least 14 give a cause.

@@ -69,7 +69,7 @@ func (t *Timeline) Scan(series Series, test Test) Shift {
 	s := t.acquireScanner(series, test)
 	defer s.release()
 	shift := s.scanSeries()
-	if t.HasSupersetBaseline && !(shift.IsSignificant() && shift.IsOngoing) {
+	if t.HasSupersetBaseline && (!shift.IsSignificant() || !shift.IsOngoing) {
 		return cmp.Or(s.scanFromBestBaseline(), shift)
 	}
 	return shift

@@ -124,9 +124,8 @@ func (i *Incident) listHarmlessHypotheses(scope *localize.Scope, selected []*Inc
 // isIndependentOf reports whether i is beyond chance without the other incidents, and traces show that no request has
 // both it and cause.
 func (i *Incident) isIndependentOf(scope *localize.Scope, cause *Incident) bool {
-	return !i.canShareRequests(scope, cause) && slices.ContainsFunc(i.Links, func(link localize.Link) bool {
-		return !link.IsProvisional && link.Evidence >= detect.ComputeMinEvidence(len(scope.Services))
-	})
+	return i.FaultFeatures[parameters.Evidence] >= compressValue(detect.ComputeMinEvidence(1)-changepoint.MinEvidence) &&
+		!i.canShareRequests(scope, cause)
 }
 
 // canShareRequests is false if traces lead to both i and other, no service calls both, directly or not, and neither can
