@@ -346,6 +346,53 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/ShardCount'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/erasures:
+    post:
+      operationId: startErasure
+      summary: Start to mask values in all stored data of a tenant, irreversibly
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ErasureRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Erasure'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listErasures
+      summary: List the erasures of all tenants, oldest first
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/ErasureList'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/erasures/preview:
+    post:
+      operationId: previewErasure
+      summary: Count the rows that an erasure would mask
+      description: The response follows the scan of all selected rows.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ErasureRequest'}}}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/ErasurePreview'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/erasures/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getErasure
+      summary: Get the progress of an erasure
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Erasure'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/erasures/{id}/revoke-snapshots:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: revokeErasureSnapshots
+      summary: End the snapshots that an erasure waits for
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Erasure'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/erasures/{id}/cancel:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: cancelErasure
+      summary: Stop an erasure; the rows that it has masked stay so
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Erasure'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/admin/compact:
     post:
       operationId: compact
@@ -1197,6 +1244,77 @@ components:
         flushed_index: {type: integer, format: int64}
         reported_at: {$ref: '#/components/schemas/Time'}
         pending: {type: boolean, description: "It was added, and takes no batches yet."}
+    ErasureRequest:
+      type: object
+      additionalProperties: false
+      required: [tenant, rules]
+      description: An absent start, end, signals or services selects all.
+      properties:
+        tenant: {type: string}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        signals: {type: array, items: {type: string, enum: [metrics, traces, logs]}}
+        services: {type: array, maxItems: 1000, items: {type: string}}
+        revoke_snapshots: {type: boolean, description: "End the snapshots with unmasked rows, instead of waiting for them."}
+        rules:
+          type: array
+          minItems: 1
+          maxItems: 64
+          items:
+            type: object
+            additionalProperties: false
+            description: A value, or an attribute, or at least one of pattern and luhn.
+            properties:
+              name: {type: string}
+              value: {type: string}
+              attribute: {type: string}
+              pattern: {type: string, description: An RE2 expression.}
+              luhn: {type: boolean, description: "Limits pattern to matches that pass the Luhn check. Alone, it selects card numbers."}
+    ErasurePreview:
+      type: object
+      additionalProperties: false
+      required: [matched_rows, matched_parts, identity_rows, scanned_parts, scanned_bytes, lost_parts, snapshots]
+      properties:
+        matched_rows: {type: object, description: By signal., additionalProperties: {type: integer, format: int64}}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        identity_rows: {type: integer, format: int64, description: "Rows with a match in the name of their sender, which is not masked."}
+        snapshots: {type: integer, description: Those that the erasure would wait for.}
+        matched_parts: {type: integer, format: int64}
+        scanned_parts: {type: integer, format: int64}
+        scanned_bytes: {type: integer, format: int64}
+        lost_parts: {type: integer, format: int64}
+    Erasure:
+      type: object
+      additionalProperties: false
+      required: [id, state, started_at, masked_rows, masked_parts, masked_derived_rows, scanned_parts, scanned_bytes, pending_bytes]
+      properties:
+        tenant: {type: string}
+        id: {type: string}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        signals: {type: array, items: {type: string, enum: [metrics, traces, logs]}}
+        services: {type: array, maxItems: 1000, items: {type: string}}
+        revoke_snapshots: {type: boolean}
+        state:
+          type: string
+          enum: [masking_rows, awaiting_snapshots, masking_derived_data, deleting_copies, complete, incomplete, canceled, interrupted]
+        waits_for: {type: string}
+        remaining: {type: array, items: {type: string}, description: Where the values stay. The last state is then incomplete.}
+        started_at: {$ref: '#/components/schemas/Time'}
+        ended_at: {$ref: '#/components/schemas/Time'}
+        masked_rows: {type: integer, format: int64}
+        masked_parts: {type: integer, format: int64}
+        masked_derived_rows: {type: integer, format: int64}
+        scanned_parts: {type: integer, format: int64}
+        scanned_bytes: {type: integer, format: int64}
+        pending_bytes: {type: integer, format: int64}
+    ErasureList:
+      type: object
+      additionalProperties: false
+      required: [erasures]
+      properties:
+        erasures: {type: array, items: {$ref: '#/components/schemas/Erasure'}}
     ShardCount:
       type: object
       additionalProperties: false

@@ -59,7 +59,7 @@ type Erasure struct {
 // ErasureCounts is the work of an Erasure.
 type ErasureCounts struct {
 	ScannedParts, ScannedBytes    int64 `cbor:",omitempty"`
-	MaskedParts                   int64 `cbor:",omitempty"`
+	MaskedParts, LostParts        int64 `cbor:",omitempty"` // A lost part has no copy to scan.
 	MaskedRows, MaskedDerivedRows int64 `cbor:",omitempty"`
 	// HasIdentityMatches is true if a rule matches a name that identifies a sender, which is never masked.
 	HasIdentityMatches bool `cbor:",omitempty"`
@@ -130,7 +130,8 @@ type ErasureFence struct {
 type ErasureProgress struct {
 	NextPart, NextManifest     model.PartID
 	ScannedParts, ScannedBytes int64
-	HasIdentityMatches         bool `cbor:",omitempty"`
+	LostParts                  int64 `cbor:",omitempty"`
+	HasIdentityMatches         bool  `cbor:",omitempty"`
 }
 
 // MaskCommand replaces a live Rewritten part, from the next epoch on, by one with the same rows and other values.
@@ -231,6 +232,7 @@ func (c *contents) updateErasure(command *ErasureCommand) error {
 func (e *Erasure) addProgress(progress *ErasureProgress) {
 	e.Scan.NextPart, e.Scan.NextManifest = max(e.Scan.NextPart, progress.NextPart), max(e.Scan.NextManifest, progress.NextManifest)
 	e.ScannedParts, e.ScannedBytes = e.ScannedParts+progress.ScannedParts, e.ScannedBytes+progress.ScannedBytes
+	e.LostParts += progress.LostParts
 	e.HasIdentityMatches = e.HasIdentityMatches || progress.HasIdentityMatches
 }
 

@@ -260,6 +260,13 @@ func (s *State) ListDiscardedTimes(epoch model.EpochNumber) (periods []model.Tim
 	return periods
 }
 
+// IsCopyOfLostCommand is isCopyOfLostCommand. No part of this catalog has such a copy.
+func (s *State) IsCopyOfLostCommand(id model.CopyID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.isCopyOfLostCommand(id)
+}
+
 // isCopyOfLostCommand reports whether a command that a recovery of the catalog has lost can have committed a copy. Its
 // file can have rows that no other has.
 func (c *contents) isCopyOfLostCommand(id model.CopyID) bool {

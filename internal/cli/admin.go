@@ -57,7 +57,7 @@ func newAdminCommand() *cobra.Command {
 				"The upgrade is final.")
 		}),
 	})
-	admin.AddCommand(newRedactionCommand(flags))
+	admin.AddCommand(newRedactionCommand(flags), newEraseCommand(flags), newErasureCommand(flags))
 	admin.AddCommand(newAdminReleaseCommand(flags),
 		newSnapshotListCommand(flags, "snapshots", "all tenants", (*client.Client).ListAllSnapshots))
 	return admin

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/changeapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
+	"github.com/epochstore/epochstore/internal/api/erasureapi"
 	"github.com/epochstore/epochstore/internal/api/incidentapi"
 	"github.com/epochstore/epochstore/internal/api/investigateapi"
 	"github.com/epochstore/epochstore/internal/api/jaegerapi"
@@ -24,6 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/erasure"
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/incident"
 	"github.com/epochstore/epochstore/internal/ingest"
@@ -68,6 +70,7 @@ type services struct {
 	objectMonitor  objstore.Monitor // Its Client is nil without an object store.
 	epochMonitor   health.EpochMonitor
 	shards         *shard.Manager
+	erasures       *erasure.Service
 	ingest         *ingest.Service
 	coverage       *coverage.Service
 	queries        *query.Engine
@@ -92,13 +95,16 @@ func (n *node) createServices() error {
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
 		FlushBytes: max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
 	})
+	if err := n.createErasures(); err != nil {
+		return err
+	}
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
 		CheckRegistration: n.control.CheckRegistration, RestoredRows: &tier.RestoredRows{Store: n.store},
 		Directory:     n.directory.getPath(limitsDirectoryName),
 		ReportRefusal: n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,
-		GetSustainedRowRate: n.mover.GetSustainedRowRate,
+		GetSustainedRowRate: n.mover.GetSustainedRowRate, AcquireErasureMaskers: n.erasures.AcquireMaskers,
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)
@@ -206,6 +212,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 		backupapi.Register(router, n.backups)
 	}
 	redactionapi.Register(router, n.control)
+	erasureapi.Register(router, n.erasures, n.control)
 	mcpapi.Register(router)
 	ui.Register(router)
 }
@@ -231,6 +238,7 @@ func (n *node) runServices(ctx context.Context) {
 	if n.backups != nil {
 		tasks.Go(func() { n.backups.RunSweeps(ctx, n.control.IsLeader, n.options.Logger) })
 	}
+	tasks.Go(func() { n.erasures.Run(ctx) })
 	tasks.Go(func() { n.lookups.Run(ctx) })
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })

@@ -137,9 +137,9 @@ func (m *Mover) setBackupFailure(err error) {
 	}
 }
 
-// deleteOrphanFiles deletes the files that the catalog does not know: those written after their reservation expired,
+// DeleteOrphanFiles deletes the files that the catalog does not know: those written after their reservation expired,
 // and those marked obsolete while this node was lost.
-func (m *Mover) deleteOrphanFiles(context.Context) error {
+func (m *Mover) DeleteOrphanFiles(context.Context) error {
 	state := m.Catalog.State()
 	for _, id := range m.disk.ListCopies() {
 		if state.IsCopyIssued(id) && !state.IsCopyKnown(id) {

@@ -40,7 +40,7 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	if err := m.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	if err := m.deleteOrphanFiles(ctx); err != nil {
+	if err := m.DeleteOrphanFiles(ctx); err != nil {
 		return err
 	}
 	expectedCopies := m.listLocalCopies()

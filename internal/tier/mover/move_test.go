@@ -260,7 +260,7 @@ func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {
 	// The local catalog can lag behind the reservation of a copy that another node writes here.
 	unissuedCopy := disk.Identity{Copy: math.MaxUint64, SizeBytes: 10}
 	requireSuccess(t, store.Disk.WriteChunk(unissuedCopy, 0, []byte("half")))
-	requireSuccess(t, c.nodes[0].deleteOrphanFiles(t.Context()))
+	requireSuccess(t, c.nodes[0].DeleteOrphanFiles(t.Context()))
 	if c.countStoredCopies() != 1 {
 		t.Error("a copy whose reservation has not been applied was deleted")
 	}

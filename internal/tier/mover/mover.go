@@ -151,7 +151,7 @@ func (m *Mover) Run(ctx context.Context) {
 		defer request.Finish()
 		m.repeat(ctx, m.options.PollInterval, "restore damaged copies", m.restoreDamagedCopies)
 	})
-	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.deleteOrphanFiles) })
+	group.Go(func() { m.repeat(ctx, m.options.ScrubInterval, "delete orphan files", m.DeleteOrphanFiles) })
 	group.Go(func() {
 		m.verifyRemainingCopies(ctx)
 		m.repeat(ctx, m.options.ScrubInterval, "scrub", m.scrubCopies)

@@ -1,0 +1,192 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// partsPerSlot sets the parts between two commits of the progress.
+	partsPerSlot  = 8
+	maxRetryDelay = 30 * time.Second
+)
+
+var errMatchFound = errors.New("a part has a row to mask")
+
+// scanState is what a coordinator knows beyond the cursors of a catalog.ErasureScan, which stop at a part that fails.
+type scanState struct {
+	isScanned map[model.PartID]bool
+	failures  map[model.PartID]scanFailure
+}
+
+type scanFailure struct {
+	err       error
+	delay     time.Duration
+	retryTime time.Time
+}
+
+func newScanState() scanState {
+	return scanState{isScanned: map[model.PartID]bool{}, failures: map[model.PartID]scanFailure{}}
+}
+
+func (s *scanState) recordResult(entry *catalog.Part, err error) {
+	if err == nil {
+		s.isScanned[entry.ID] = true
+		delete(s.failures, entry.ID)
+		return
+	}
+	delay := min(max(2*s.failures[entry.ID].delay, retryInterval), maxRetryDelay)
+	s.failures[entry.ID] = scanFailure{fmt.Errorf("part=%d: %w", entry.ID, err), delay, time.Now().Add(delay)}
+}
+
+// advanceCursor returns the first ID of parts that is not scanned, and forgets the earlier ones.
+func (s *scanState) advanceCursor(parts []*catalog.Part) (cursor model.PartID) {
+	for _, entry := range parts {
+		if !s.isScanned[entry.ID] {
+			return entry.ID
+		}
+		delete(s.isScanned, entry.ID)
+		cursor = entry.ID + 1
+	}
+	return cursor
+}
+
+// scanParts scans some of pendingParts, which are sorted by ID. A manifest file comes last, so that the catalog has the
+// entries of only one at a time.
+func (s *step) scanParts(ctx context.Context, pendingParts []*catalog.Part) error {
+	partsByKind, dueByKind := map[catalog.PartKind][]*catalog.Part{}, map[catalog.PartKind][]*catalog.Part{}
+	var wait error
+	for _, entry := range pendingParts {
+		partsByKind[entry.Kind] = append(partsByKind[entry.Kind], entry)
+		if failure := s.scan.failures[entry.ID]; time.Now().Before(failure.retryTime) {
+			wait = cmp.Or(wait, failure.err)
+		} else if !s.scan.isScanned[entry.ID] {
+			dueByKind[entry.Kind] = append(dueByKind[entry.Kind], entry)
+		}
+	}
+	var progress catalog.ErasureProgress
+	switch parts, manifests := dueByKind[catalog.Rewritten], dueByKind[catalog.Manifest]; {
+	case len(parts) > 0:
+		s.maskParts(ctx, parts[:min(len(parts), partsPerSlot*s.countSlots())], &progress)
+	case len(manifests) > 0:
+		s.scan.recordResult(manifests[0], s.scanManifest(ctx, manifests[0], &progress))
+	case wait != nil:
+		return wait
+	case len(partsByKind[catalog.Flushed]) == len(pendingParts):
+		return errors.New("the merge of flushed parts")
+	}
+	progress.NextPart = s.scan.advanceCursor(partsByKind[catalog.Rewritten])
+	progress.NextManifest = s.scan.advanceCursor(partsByKind[catalog.Manifest])
+	return s.commit(ctx, catalog.ErasureCommand{Progress: &progress})
+}
+
+func (s *step) maskParts(ctx context.Context, parts []*catalog.Part, progress *catalog.ErasureProgress) {
+	var mutex sync.Mutex
+	// Only the end of ctx is an error, and the parts then stay pending.
+	_ = admission.ForEach(ctx, len(parts), s.countSlots(), func(ctx context.Context, index int) error {
+		entry := s.state.GetPart(parts[index].ID)
+		if entry == nil || !entry.IsLive() { // The part that now has its rows is pending.
+			return nil
+		}
+		result, err := s.dispatchScanTask(ctx, scanTask{Erasure: s.erasure, Part: entry, Rewrites: true})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if s.scan.recordResult(entry, err); err == nil {
+			result.addTo(progress)
+		}
+		return nil
+	})
+}
+
+// scanManifest returns the entries of a manifest file to the catalog if one of its parts has a row to mask.
+func (s *step) scanManifest(ctx context.Context, manifest *catalog.Part, progress *catalog.ErasureProgress) error {
+	parts, err := s.options.Store.ListManifestParts(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	err = admission.ForEach(ctx, len(parts), s.countSlots(), func(ctx context.Context, index int) error {
+		if s.erasure.Phase == catalog.ErasingRows && !s.erasure.Selector.Matches(&parts[index]) {
+			return nil
+		}
+		result, err := s.dispatchScanTask(ctx, scanTask{Erasure: s.erasure, Part: &parts[index]})
+		if err == nil && result.countMatchedRows() > 0 {
+			return errMatchFound
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.addTo(progress)
+		return err
+	})
+	if errors.Is(err, errMatchFound) {
+		return s.commit(ctx, catalog.ErasureCommand{Unarchive: &catalog.ArchiveCommand{Inputs: parts, Manifest: *manifest}})
+	}
+	return err
+}
+
+// Preview is the result of a dry run.
+type Preview struct {
+	MatchedRows  [model.SignalCount]int64
+	MatchedParts int64
+	MatchedTimes model.TimeRange // Of the blocks with a match.
+	// IdentityRows have a match in a name that identifies their sender. See redact.RowCounts.
+	IdentityRows                          int64
+	ScannedParts, ScannedBytes, LostParts int64
+	Snapshots                             int // That the erasure would wait for.
+}
+
+// CountMatches counts the acknowledged rows that request would change. It stores nothing of request.
+func (s *Service) CountMatches(ctx context.Context, request Request) (preview Preview, _ error) {
+	erasure, record, err := s.prepare(ctx, request)
+	if err != nil {
+		return preview, err
+	}
+	plan, err := s.planAllRows(ctx, erasure.Selector)
+	if err != nil {
+		return preview, err
+	}
+	defer s.options.Catalog.HoldLayout(plan.Layout)()
+	var mutex sync.Mutex
+	var progress catalog.ErasureProgress
+	err = admission.ForEach(ctx, len(plan.Parts), s.countSlots(), func(ctx context.Context, index int) error {
+		result, err := s.dispatchScanTask(ctx, scanTask{Erasure: erasure, Key: record.Key, Part: plan.Parts[index].Part})
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.addTo(&progress)
+		for signal, rowCount := range result.MatchedRows {
+			preview.MatchedRows[signal] += rowCount
+		}
+		preview.MatchedParts += min(result.countMatchedRows(), 1)
+		preview.MatchedTimes = preview.MatchedTimes.Union(result.MatchedTimes.Intersect(erasure.Selector.Times))
+		preview.IdentityRows += result.IdentityRows
+		return err
+	})
+	preview.ScannedParts, preview.ScannedBytes, preview.LostParts = progress.ScannedParts, progress.ScannedBytes, progress.LostParts
+	if preview.MatchedParts > 0 {
+		preview.Snapshots = s.state.DescribeOlderReads(erasure.Selector.Tenant, s.state.GetNewestEpoch().Number+1).PinCount
+	}
+	return preview, err
+}
+
+// planAllRows returns a plan whose parts have every selected row that was acknowledged before the call.
+func (s *Service) planAllRows(ctx context.Context, selector catalog.Selector) (catalog.Plan, error) {
+	if err := s.options.Shards.FlushAll(ctx); err != nil {
+		return catalog.Plan{}, err
+	}
+	for flushEpoch := s.state.GetNewestEpoch(); s.state.GetNewestEpoch() == flushEpoch; {
+		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err := s.options.Catalog.WaitForIndex(waitContext, s.state.GetIndex()+1)
+		if cancel(); err != nil {
+			return catalog.Plan{}, err
+		}
+	}
+	return s.options.Catalog.BuildPlan(ctx, s.state.GetNewestEpoch(), selector)
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/erasure"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
+	"github.com/epochstore/epochstore/internal/tier/disk"
+)
+
+const erasureKeysDirectoryName = "erasure-keys"
+
+// createErasures must follow the creation of n.store and n.shards.
+func (n *node) createErasures() (err error) {
+	n.erasures, err = erasure.New(erasure.Options{
+		Directory: n.directory.getPath(erasureKeysDirectoryName), Catalog: n.control, Shards: n.shards, Store: n.store,
+		PurgeNode: n.purgeDirectory, PurgeBucket: n.purgeBucket, Logger: n.options.Logger,
+		EraseDerived: func(context.Context, catalog.Erasure, *redact.Masker) error { return nil },
+		MaskInternalRows: func(_ *catalog.Erasure, _ *redact.Masker, rows *block.Block) (*block.Block, int, error) {
+			return rows, 0, nil
+		},
+	})
+	return err
+}
+
+// purgeDirectory is erasure.Options.PurgeNode.
+func (n *node) purgeDirectory(ctx context.Context, cuts model.Cuts) error {
+	if !n.isReconciled.Load() {
+		return errors.New("it has not compared its files with the catalog since its start")
+	}
+	if err := errors.Join(n.mover.DeleteOrphanFiles(ctx), n.checkUnlistedFiles()); err != nil {
+		return err
+	}
+	for shard, cut := range cuts {
+		if group := n.host.GetGroup(control.GetShardGroup(model.ShardID(shard))); group != nil && group.Status().SnapshotIndex < cut {
+			return fmt.Errorf("its replica of shard=%d has not truncated its log", shard)
+		}
+	}
+	n.clearCaches()
+	return n.host.PurgeLog(ctx)
+}
+
+// checkUnlistedFiles fails for files that can have the only copy of some rows, so that no erasure may delete them.
+func (n *node) checkUnlistedFiles() error {
+	retiredPath := n.directory.getPath(retiredDirectoryName)
+	if n.directory.hasRetiredState() {
+		return fmt.Errorf("it deletes directory=%s once nothing is under-replicated", retiredPath)
+	}
+	if entries, _ := os.ReadDir(retiredPath); len(entries) > 0 { // The directory is usually absent.
+		return fmt.Errorf("directory=%s has the log of a disk that was declared lost; delete it", retiredPath)
+	}
+	for _, id := range n.store.Disk.ListCopies() {
+		if path := n.store.Disk.GetPath(id, disk.CopySuffix); n.control.State().IsCopyOfLostCommand(id) {
+			if _, err := os.Stat(path); err == nil {
+				return fmt.Errorf("file=%s is one of those whose commit a recovery has lost; delete it", path)
+			}
+		}
+	}
+	return nil
+}
+
+// purgeBucket is erasure.Options.PurgeBucket.
+func (n *node) purgeBucket(ctx context.Context) error {
+	if n.backups == nil {
+		return nil
+	}
+	keys, err := n.backups.DeleteUnlistedObjects(ctx, true)
+	if len(keys) > 0 {
+		return fmt.Errorf("the abandoned backups with keys=%v, which keep objects that were not scanned; delete them", keys)
+	}
+	return err
+}

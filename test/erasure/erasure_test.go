@@ -1,0 +1,175 @@
+package erasure_test
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+func TestErasureLeavesNoCopyAndChangesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	rowCount := c.fillTiers()
+	paths, err := listFilesWithSecrets(c.directory, c.bucket.directory)
+	requireSuccess(t, err)
+	for _, expected := range []string{".wal", c.Nodes[2].DataDirectory + "/parts", c.bucket.directory} {
+		if !slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(path, expected) }) {
+			t.Fatalf("the search finds secrets only in files=%v, expected one with name=%s", paths, expected)
+		}
+	}
+	arguments := []string{
+		"erase", "default", "--json", "--service", erasedService, "--cards", "--attribute", "session.token", "--values-file", "-",
+	}
+	input := "\ufeff" + strings.ToUpper(address) + " \r\n\r\n"
+	var preview client.ErasurePreview
+	output, err := c.runAdmin(input, append(arguments, "--dry-run")...)
+	requireSuccess(t, err)
+	requireSuccess(t, json.Unmarshal([]byte(output), &preview))
+	for _, signal := range signals {
+		if preview.MatchedRows[string(signal)] != rowCount {
+			t.Errorf("preview=%+v, expected row_count=%d for each signal", preview, rowCount)
+		}
+	}
+	snapshot, err := c.CreateSnapshot(t.Context())
+	requireSuccess(t, err)
+	pinnedRows, err := c.readRows(snapshot.ID)
+	if requireSuccess(t, err); !containsSecret([]byte(pinnedRows)) {
+		t.Fatal("the dry run has masked the rows")
+	}
+
+	var erasure client.Erasure
+	output, err = c.runAdmin(input, append(arguments, "--no-wait")...)
+	requireSuccess(t, err)
+	requireSuccess(t, json.Unmarshal([]byte(output), &erasure))
+	c.sendRecords(time.Now().Add(-99 * 24 * time.Hour))
+	erasure = c.waitForErasure(erasure.ID, "a wait for the snapshot", func(erasure client.Erasure) bool {
+		return strings.Contains(erasure.WaitsFor, "snapshot_count=1")
+	})
+	requireSuccess(t, c.Compact(t.Context()))
+	if rows, err := c.readRows(snapshot.ID); err != nil || rows != pinnedRows || erasure.MaskedRows != 3*rowCount {
+		t.Errorf("after erasure=%+v the snapshot has error=%v and rows=%s\nexpected %s", erasure, err, rows, pinnedRows)
+	}
+	c.checkRows(c.batches)
+	_, err = c.runAdmin("", "erasure", "revoke-snapshots", erasure.ID)
+	requireSuccess(t, err)
+	c.waitForState(erasure.ID, client.ErasureDeletingCopies)
+	if _, err := c.readRows(snapshot.ID); !client.HasStatus(err, http.StatusGone) {
+		t.Errorf("the revoked snapshot has error=%v, expected status=410", err)
+	}
+	c.sendRecords(time.Now())
+	_, err = c.runAdmin("", "erasure", "status", erasure.ID, "--wait")
+	requireSuccess(t, err)
+	c.checkFiles()
+	c.checkRetriesAreDuplicates(c.batches)
+	c.checkRows(c.batches)
+	waittest.WaitUntil(t, waitTimeout, "the keys are deleted", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(c.directory, "*", "erasure-keys", "*"))
+		return len(paths) == 0
+	})
+
+	requireSuccess(t, c.BackUpCatalog(t.Context()))
+	restored := c.restoreCluster()
+	restored.checkRetriesAreDuplicates(c.batches)
+	restored.checkRows(c.batches)
+	restored.checkFiles()
+}
+
+func (c *testCluster) restoreCluster() *testCluster {
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	restored := startCluster(c.t, c.bucket)
+	_, err := restored.RestoreCatalog(c.t.Context(), "")
+	requireSuccess(c.t, err)
+	return restored
+}
+
+func TestErasureSurvivesKillsAndWaitsForANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	c.fillTiers()
+	absentNode := c.Nodes[2]
+	absentNode.Kill()
+	erasure, err := c.StartErasure(t.Context(), request)
+	requireSuccess(t, err)
+	c.waitForErasure(erasure.ID, "a wait for the node", func(erasure client.Erasure) bool {
+		return strings.Contains(erasure.WaitsFor, absentNode.Name+": it is down")
+	})
+	c.sendRecords(time.Now())
+	waittest.WaitUntil(t, waitTimeout, "the stored rows are masked", func() bool {
+		rows, err := c.readRows("")
+		return err == nil && !containsSecret([]byte(rows))
+	})
+	requireSuccess(t, absentNode.Start())
+	for _, state := range []string{client.ErasureMaskingRows, client.ErasureAwaitingSnapshots, client.ErasureDeletingCopies} {
+		if state != client.ErasureMaskingRows {
+			c.waitForState(erasure.ID, state)
+		}
+		for _, index := range rand.Perm(len(c.Nodes))[:1+rand.IntN(len(c.Nodes))] {
+			c.Nodes[index].Kill()
+			requireSuccess(t, c.Nodes[index].Start())
+		}
+		c.sendRecords(time.Now())
+	}
+	c.waitForState(erasure.ID, client.ErasureComplete)
+	c.checkFiles()
+	c.checkRetriesAreDuplicates(c.batches)
+	c.checkRows(c.batches)
+}
+
+func TestRestoreReportsAnInterruptedErasureAndItsRepeatCompletes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	c.fillTiers()
+	_, err := c.CreateSnapshot(t.Context())
+	requireSuccess(t, err)
+	logsRequest := request
+	logsRequest.Signals = []string{"logs"}
+	erasure, err := c.StartErasure(t.Context(), logsRequest)
+	requireSuccess(t, err)
+	c.waitForState(erasure.ID, client.ErasureAwaitingSnapshots)
+	requireSuccess(t, c.BackUpCatalog(t.Context()))
+	restored := c.restoreCluster()
+	if erasures, err := restored.ListErasures(t.Context()); err != nil || len(erasures) != 1 || erasures[0].State != client.ErasureInterrupted {
+		t.Errorf("erasures=%+v and error=%v, expected one that is interrupted", erasures, err)
+	}
+	erasure, err = restored.StartErasure(t.Context(), request)
+	requireSuccess(t, err)
+	if erasure = restored.waitForState(erasure.ID, client.ErasureComplete); erasure.MaskedRows != int64(len(c.batches)/3) {
+		t.Errorf("erasure=%+v, expected the spans and points as masked_rows=%d", erasure, len(c.batches)/3)
+	}
+	restored.checkFiles()
+	restored.checkRows(c.batches)
+}
+
+func TestInvalidRequestsEchoNoValueAndASenderNameIsNotCalledErased(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	c.sendRecords(time.Now())
+	for _, arguments := range [][]string{
+		{"--cards", card}, {"--values-file", card}, {"--pattern", card + "("}, {"--pattern", ".*"}, {}, {"--values-file", "-"},
+		{"--cards", "--start", "-1h", "--end", "-2h"}, {"--cards", "--signal", "events"},
+	} {
+		if _, err := c.runAdmin("", append([]string{"erase", "default"}, arguments...)...); err == nil {
+			t.Errorf("arguments=%q were accepted", arguments)
+		}
+	}
+	if _, err := c.runAdmin("", "erasure", "cancel", card); err == nil {
+		t.Error("an unknown erasure was canceled")
+	}
+	erasure, err := c.StartErasure(t.Context(), client.ErasureRequest{
+		ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Value: "ledger"}},
+	})
+	requireSuccess(t, err)
+	if output, err := c.runAdmin("", "erasure", "status", erasure.ID, "--wait"); err == nil || !strings.Contains(output, "Not erased: a rule matches the name") {
+		t.Errorf("output=%q and error=%v, expected state=incomplete with its reason", output, err)
+	}
+}
