@@ -49,6 +49,12 @@ type outcome struct {
 }
 
 func (s *tenantStore) recordNotification(ctx context.Context, request notifyRequest) (notifyResponse, error) {
+	if masker := s.options.Control.State().GetMasker(s.tenant); masker != nil {
+		var err error
+		if request.Observations, _, err = maskFields(masker, request.Observations); err != nil {
+			return notifyResponse{}, err
+		}
+	}
 	var ids []int
 	isAwaited := map[int]bool{}
 	if _, err := s.commit(ctx, func(_ context.Context, t *transaction) error {

@@ -39,6 +39,10 @@ func (s *Service) Create(ctx context.Context, tenant string, update client.Incid
 
 // Update changes the incident with the positive id.
 func (s *Service) Update(ctx context.Context, tenant string, id int, update client.IncidentUpdate) (client.Incident, error) {
+	masker := s.options.Control.State().GetMasker(tenant)
+	for _, text := range []*string{&update.Title, &update.Note, &update.ConfirmedCause} {
+		*text = masker.MaskString(*text)
+	}
 	request := updateRequest{IncidentUpdate: update, ID: id}
 	if err := request.normalize(); err != nil {
 		return client.Incident{}, err

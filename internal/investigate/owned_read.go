@@ -71,6 +71,7 @@ type rowsID struct {
 	stored   query.RowsID // Set instead of tenant and rowCount if the rollups lack the count.
 	// clusterVersion selects the query rules, such as whether a pair of Prometheus servers counts once.
 	clusterVersion model.ClusterVersion
+	maskEpoch      model.EpochNumber // An erasure changes rows, and keeps their count.
 }
 
 func (r reader) identifyRows(
@@ -87,7 +88,7 @@ func (r reader) identifyRows(
 	if err == nil && id == (rowsID{}) {
 		id.stored, err = r.Queries.IdentifyRows(ctx, r.snapshot, signal, services, times)
 	}
-	id.clusterVersion = r.snapshot.Epoch.ClusterVersion
+	id.clusterVersion, id.maskEpoch = r.snapshot.Epoch.ClusterVersion, r.Rollups.FindLastMaskEpoch(r.snapshot)
 	return id, err
 }
 

@@ -32,6 +32,7 @@ var testTime = time.Date(2027, 1, 7, 0, 0, 0, 0, time.UTC)
 // testHistory is the parts of one tenant, and an Index with tiny pages and runs over a real catalog state.
 type testHistory struct {
 	separatesSignals bool
+	erasures         []*catalog.Erasure
 	*maintainer
 	t       *testing.T
 	state   *catalog.State
@@ -149,7 +150,7 @@ func (h *testHistory) runUpdate(checksRuns bool) (isChanged bool, err error) {
 	slices.SortFunc(h.entries, compareNewestFirst)
 	u := &update{
 		maintainer: h.maintainer, tenant: testTenant, entries: h.entries, currentMinute: testTime.Unix() / 60, checksRuns: checksRuns,
-		separatesSignals: h.separatesSignals,
+		separatesSignals: h.separatesSignals, erasures: h.erasures,
 	}
 	return u.commitNextRoot(h.t.Context())
 }
@@ -312,7 +313,7 @@ func TestRetentionAndSweepsDeleteObjects(t *testing.T) {
 	}
 	uncommittedKey := h.objects.getKey(h.objects.newName(), 0)
 	h.requireSuccess(h.bucket.WriteObject(t.Context(), uncommittedKey, []byte{0}))
-	h.requireSuccess(h.sweepObjects(t.Context()))
+	h.requireSuccess(h.sweepObjects(t.Context(), minGarbageAge))
 	if keys := h.bucket.ListKeys(); len(keys) != expectedCount+1 || !slices.Contains(keys, uncommittedKey) {
 		t.Errorf("keys=%s, expected the %d of the root and one that awaits its commit", strings.Join(keys, " "), expectedCount)
 	}
@@ -351,4 +352,36 @@ func TestPostingsOfAnExpiredSignalAreDropped(t *testing.T) {
 		}
 		h.verifyExactPlans()
 	}
+}
+
+func TestErasureDeletesTheRunsOfItsParts(t *testing.T) {
+	h := newIndexedHistory(t)
+	masked := h.entries[0]
+	h.entries = h.entries[1:]
+	findMinutes := func(current *root) minuteSet {
+		hashes := listSearchTerms(&catalog.Selector{Substrings: [][]byte{[]byte(getNumber(masked.ID, 0))}})[0]
+		return h.searchRuns(t.Context(), current.Runs, hashes, minuteSet{getMinutes(masked)})
+	}
+	before := h.completeIndex()
+	erasure := &catalog.Erasure{
+		ID: 1, Selector: catalog.Selector{Tenant: testTenant, Times: model.AllTime},
+		FirstChangeEpoch: 1, LastChangeEpoch: 1, ChangedTimes: masked.Times,
+	}
+	if h.erasures = []*catalog.Erasure{erasure}; len(findMinutes(before)) == 0 || h.CheckErasure(t.Context(), erasure) == nil {
+		t.Fatal("the index lacks the key, or passes the check, before its update")
+	}
+	after := h.completeIndex()
+	if err := h.CheckErasure(t.Context(), erasure); err != nil || len(findMinutes(after)) > 0 {
+		t.Errorf("after the update, the check returns %v and the key has minutes=%v", err, findMinutes(after))
+	}
+	h.requireSuccess(h.applyCommand(catalog.Command{Seal: &catalog.SealCommand{WallTime: testTime.UnixNano(), Elapsed: time.Second}}))
+	h.requireSuccess(h.DeleteUnreferencedObjects(t.Context()))
+	expectedCount := 1
+	for _, r := range after.Runs {
+		expectedCount += r.countObjects()
+	}
+	if keys := h.bucket.ListKeys(); len(keys) != expectedCount {
+		t.Errorf("object_count=%d, expected the %d of the root", len(keys), expectedCount)
+	}
+	h.verifyExactPlans()
 }

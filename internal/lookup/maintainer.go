@@ -134,6 +134,7 @@ func (m *maintainer) runPass(ctx context.Context) (isChanged bool, err error) {
 	nodes, isCheckDue, settled := state.ListNodes(), state.GetLeaseTime() >= m.nextCheck, map[string]int64{}
 	var updates []*update
 	m.entryCount = 0
+	erasures := listSettledErasures(state)
 	for tenant, entries := range listEntries(state) {
 		if m.entryCount += len(entries); !m.isAssigned(nodes, tenant) {
 			continue
@@ -142,13 +143,16 @@ func (m *maintainer) runPass(ctx context.Context) (isChanged bool, err error) {
 		for _, entry := range entries {
 			inputHash += identifyEntry(entry)
 		}
+		for _, erasure := range erasures[tenant] {
+			inputHash += int64(identifyErasure(erasure))
+		}
 		if settled[tenant] = inputHash; m.settled[tenant] != inputHash || isCheckDue {
 			slices.SortFunc(entries, compareNewestFirst)
 			periods := state.GetRetention().Current.GetPeriods(tenant)
 			updates = append(updates, &update{
 				separatesSignals: periods[model.Traces] != periods[model.Logs],
 				maintainer:       m, tenant: tenant, entries: entries, checksRuns: isCheckDue,
-				currentMinute: state.GetRetentionTime() / int64(time.Minute),
+				currentMinute: state.GetRetentionTime() / int64(time.Minute), erasures: erasures[tenant],
 			})
 		}
 	}
@@ -165,19 +169,19 @@ func (m *maintainer) runPass(ctx context.Context) (isChanged bool, err error) {
 	})
 	if m.settled = settled; isCheckDue {
 		if m.nextCheck = state.GetLeaseTime() + checkInterval; m.isAssigned(nodes, "") {
-			err = cmp.Or(err, m.sweepObjects(ctx))
+			err = cmp.Or(err, m.sweepObjects(ctx, minGarbageAge))
 		}
 	}
 	return isChanged, cmp.Or(err, passErr)
 }
 
 // sweepObjects deletes the old objects to which no root refers, and those of restored clusters.
-func (m *maintainer) sweepObjects(ctx context.Context) error {
+func (m *maintainer) sweepObjects(ctx context.Context, minAge time.Duration) error {
 	state := m.options.Catalog.State()
-	if state.GetLeaseTime() < minGarbageAge {
+	if state.GetLeaseTime() < minAge {
 		return nil
 	}
-	firstRecentName, isReferenced := formatNamePrefix(state.GetLeaseTime()-minGarbageAge), map[string]bool{}
+	firstRecentName, isReferenced := formatNamePrefix(state.GetLeaseTime()-minAge), map[string]bool{}
 	for _, reference := range state.ListLookupRoots() {
 		current, err := m.loadRoot(ctx, reference)
 		if err != nil {

@@ -33,6 +33,8 @@ type root struct {
 	Version int     `cbor:"1,keyasint"`
 	Runs    []run   `cbor:"2,keyasint"`
 	Merges  []merge `cbor:"3,keyasint"`
+	// Erasures has identifyErasure of those whose keys no run has.
+	Erasures []uint64 `cbor:"4,keyasint,omitempty"`
 
 	covered []int64 // Sorted results of identifyEntry. A manifest file stands for all its parts.
 }

@@ -35,6 +35,7 @@ type update struct {
 	entries       []*catalog.Part // All that the index is to cover, from the newest to the oldest.
 	currentMinute int64
 	checksRuns    bool
+	erasures      []*catalog.Erasure // Those that had changed their last row before entries were listed.
 	// separatesSignals means that spans and logs have different retention periods.
 	separatesSignals bool
 
@@ -66,6 +67,7 @@ func (u *update) commitNextRoot(ctx context.Context) (isChanged bool, err error)
 	if err := u.buildNextRoot(ctx); err != nil {
 		return false, err
 	}
+	isChanged = isChanged || reference.Name != "" && !slices.Equal(u.next.Erasures, u.previous.Erasures)
 	if !isChanged && slices.Equal(u.next.covered, u.previous.covered) && slices.Equal(u.next.Runs, u.previous.Runs) &&
 		slices.EqualFunc(u.next.Merges, u.previous.Merges, func(a, b merge) bool { return reflect.DeepEqual(a, b) }) {
 		return false, nil
@@ -79,6 +81,7 @@ func (u *update) commitNextRoot(ctx context.Context) (isChanged bool, err error)
 func (u *update) buildNextRoot(ctx context.Context) error {
 	u.next.Runs, u.next.Merges = slices.Clone(u.previous.Runs), slices.Clone(u.previous.Merges)
 	covered, uncovered := u.divideEntries(ctx)
+	covered = u.discardErasedRuns(covered)
 	var err error
 	if u.checksRuns {
 		err = u.checkRuns(ctx)

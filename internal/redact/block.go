@@ -58,10 +58,8 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 	if m == nil || source.RowCount == 0 || !m.scope.HasSignal(source.Signal) {
 		return source, counts
 	}
-	b := &blockMasker{
-		masker: m, source: source, isSelected: m.scope.selectRows(source),
-		isRowChanged: make([]bool, source.RowCount), replacedRows: map[int][]int{},
-	}
+	b := newBlockMasker(source)
+	b.masker, b.isSelected = m, m.scope.selectRows(source)
 	for index := range source.Columns {
 		b.maskColumn(index)
 	}
@@ -81,6 +79,37 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 		return source, counts
 	}
 	return block.Concatenate(b.buildBlock()), counts
+}
+
+func newBlockMasker(source *block.Block) *blockMasker {
+	return &blockMasker{source: source, isRowChanged: make([]bool, source.RowCount), replacedRows: map[int][]int{}}
+}
+
+// RewriteValues is MaskBlock for the string and byte values of bodies and attributes, with any function.
+func RewriteValues(
+	source *block.Block, rewrite func(column string, row int, value []byte) (_ []byte, isChanged bool),
+) (_ *block.Block, changedRowCount int) {
+	b := newBlockMasker(source)
+	for columnIndex := range source.Columns {
+		column := &source.Columns[columnIndex]
+		if column.Name != block.ColumnBody && !strings.HasPrefix(column.Name, block.AttributePrefix) ||
+			column.Type != block.String && column.Type != block.Bytes {
+			continue
+		}
+		for valueIndex := range column.Len() {
+			row := column.GetRow(valueIndex)
+			if value, isChanged := rewrite(column.Name, row, column.GetBytes(valueIndex)); isChanged {
+				if !b.isRowChanged[row] {
+					changedRowCount++
+				}
+				b.replaceValue(columnIndex, cell{column.Name, row, block.Value{Type: column.Type, Bytes: value}})
+			}
+		}
+	}
+	if changedRowCount == 0 {
+		return source, 0
+	}
+	return block.Concatenate(b.buildBlock()), changedRowCount
 }
 
 // selectMask returns the function that masks a value of the column with name, or nil for a column without text.

@@ -162,11 +162,13 @@ func (f *follower) applyPartials(tools *workspace, r *replica, positions []*posi
 		}
 	}()
 	slices.SortFunc(remaining, compareServices)
+	previous, _ := r.getPosition()
+	erasures := f.options.Catalog.State().ListRowChanges(previous.Epoch, positions[len(positions)-1].Epoch)
 	var partials []summary.Partial
 	var pieces []summary.Piece
 	for epochIndex, next := range positions {
 		var delta *segment.Segment
-		var gaps []*segment.Region
+		gaps := r.discardMaskedRows(erasures, next)
 		hasRows := len(remaining) > 0 && remaining[0].epochIndex == epochIndex
 		for len(remaining) > 0 && remaining[0].epochIndex == epochIndex {
 			first := remaining[0]

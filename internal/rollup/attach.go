@@ -163,10 +163,11 @@ func (f *follower) attachReplicas(ctx context.Context, replicas []*replica) erro
 		return err
 	}
 	next, discardedTimes := newPosition(epoch, importCount), state.ListDiscardedTimes(previous.Epoch)
+	erasures := state.ListRowChanges(previous.Epoch, next.Epoch)
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons[r.partition])
 		r.attachedEpoch.Store(uint64(next.Epoch))
-		r.addEpoch(next, nil, append(r.discardRows(discardedTimes), gaps[r.partition]...))
+		r.addEpoch(next, nil, slices.Concat(r.discardRows(discardedTimes), r.discardMaskedRows(erasures, next), gaps[r.partition]))
 		r.setCurrent(true)
 	}
 	f.checkpoints.isCheckpointRequested.Store(true) // The journal does not lead from the last checkpoint to next.

@@ -60,6 +60,9 @@ func (c *laterRowsCache) findAfter(ctx context.Context, set *replicaSet, previou
 			ranges[rows.Tenant] = append(ranges[rows.Tenant], rows.Times)
 		}
 	}
+	for _, erasure := range state.ListRowChanges(previous.Epoch, math.MaxUint64) {
+		ranges[erasure.Selector.Tenant] = append(ranges[erasure.Selector.Tenant], getMaskedTimes(erasure.SelectChangedRows())...)
+	}
 	result := &laterRows{throughEpoch: c.epoch, added: map[string]segment.TimeSet{}}
 	for tenant := range ranges {
 		result.added[tenant] = segment.NewTimeSet(ranges[tenant]...)

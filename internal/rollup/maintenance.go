@@ -148,6 +148,11 @@ func (c *checkpointer) limitStreams(ctx context.Context) {
 
 // writeCheckpoint moves the segments in memory to files, merges and trims files, and replaces the manifest.
 func (c *checkpointer) writeCheckpoint(ctx context.Context) error {
+	return c.writePurgedCheckpoint(ctx, nil)
+}
+
+// writePurgedCheckpoint also calls purgeFiles, unless purgedCells is nil.
+func (c *checkpointer) writePurgedCheckpoint(ctx context.Context, purgedCells *segment.Region) error {
 	c.maintenanceMutex.Lock()
 	defer c.maintenanceMutex.Unlock()
 	ctx, request := admission.Start(ctx, admission.Flush, "")
@@ -164,7 +169,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context) error {
 	var states []replicaState
 	err = computeEach(ctx, 1, func(ctx context.Context, tools *workspace, _ int) error {
 		for replicas := c.listReplicas(); len(replicas) > 0; {
-			state, err := c.checkpointReplica(ctx, tools, replicas[0])
+			state, err := c.checkpointReplica(ctx, tools, replicas[0], purgedCells)
 			if damage, isDamaged := errors.AsType[*segment.DamageError](err); isDamaged {
 				c.dropDamagedFile(replicas[0], damage)
 				continue
@@ -189,7 +194,9 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context) error {
 	return err
 }
 
-func (c *checkpointer) checkpointReplica(ctx context.Context, tools *workspace, r *replica) (replicaState, error) {
+func (c *checkpointer) checkpointReplica(
+	ctx context.Context, tools *workspace, r *replica, purgedCells *segment.Region,
+) (_ replicaState, err error) {
 	state, segments := c.captureState(r)
 	for inputs := c.findRewriteInputs(segments); len(inputs) > 0; inputs = c.findRewriteInputs(segments) {
 		mergedSegment, err := inputs.Merge(ctx,
@@ -204,12 +211,15 @@ func (c *checkpointer) checkpointReplica(ctx context.Context, tools *workspace, 
 		r.replaceSegments(inputs, outputs...)
 		segments, _ = segments.Replace(inputs, outputs)
 	}
+	if purgedCells != nil {
+		segments, err = c.purgeFiles(ctx, tools, r, segments, state.Gaps, purgedCells)
+	}
 	for _, storedSegment := range segments {
 		if storedSegment.IsFile() {
 			state.Files = append(state.Files, storedSegment.Description)
 		}
 	}
-	return state, nil
+	return state, err
 }
 
 // findRewriteInputs returns the next segments that a checkpoint merges and writes.

@@ -109,6 +109,8 @@ func (p *rebuildPlanner) assignSources(
 			return
 		}
 		remaining = remaining.Intersect(p.demand.times)
+	} else {
+		remaining = remaining.Subtract(gap.alignTimes(p.listChangingTimes(gap.Tenant)))
 	}
 	takeTimes := func(source rebuildSource, times segment.TimeSet) {
 		if len(times) > 0 {

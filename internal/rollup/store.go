@@ -92,6 +92,7 @@ type Store struct {
 	*follower
 	*rebuilder
 	uploads   *uploader
+	purger    purger
 	chunks    chunkCache
 	checkTurn *admission.Semaphore // Held during pieceRead.checkCells.
 }
@@ -127,6 +128,7 @@ func NewStore(options Options) *Store {
 		rebuildTurn:  admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1}),
 		demands:      map[string]segment.TimeSet{},
 	}
+	s.purger.requests, s.purger.purges = make(chan struct{}, 1), map[purgeKey]*purge{}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.progress.Store(new(make(chan struct{})))
 	s.registerMetrics()
@@ -172,6 +174,7 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.syncJournal) })
 	tasks.Go(func() { s.repeatTask(ctx, "upload", checkpointInterval, s.manifestWritten, s.uploads.uploadCheckpoint) })
 	tasks.Go(func() { s.repeatTask(ctx, "download", rebuildInterval, nil, s.downloadInBackground) })
+	tasks.Go(func() { s.repeatTask(ctx, "purge", maintenanceInterval, s.purger.requests, s.runPurges) })
 	tasks.Wait()
 	const checkpointTimeout = 3 * time.Second
 	checkpointContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)

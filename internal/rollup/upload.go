@@ -52,28 +52,33 @@ type uploader struct {
 // uploadCheckpoint uploads the new files and the manifest of the last checkpoint, commits that, and deletes the objects
 // that it makes obsolete.
 func (u *uploader) uploadCheckpoint(ctx context.Context) error {
-	state := u.options.Catalog.State()
-	if u.options.Bucket == nil || state.GetClusterVersion() < model.Version050 {
+	if u.options.Bucket == nil || u.options.Catalog.State().GetClusterVersion() < model.Version050 {
 		return nil
 	}
 	if err := u.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer u.turn.Release(1)
+	return u.uploadLocked(ctx, false)
+}
+
+// uploadLocked with isPurge keeps no deleted file in a pack, and no older manifest.
+func (u *uploader) uploadLocked(ctx context.Context, isPurge bool) error {
+	state := u.options.Catalog.State()
 	ctx, request := admission.Start(ctx, admission.ColdMove, "")
 	defer request.Finish()
 	references := u.directory.OpenReferences()
 	defer references.Close()
 	next, files := u.checkpoints.exportManifest(references)
-	if len(next.Replicas) == 0 || len(files) == 0 && len(state.ListRollupManifests()) == 0 {
+	if !isPurge && (len(next.Replicas) == 0 || len(files) == 0 && len(state.ListRollupManifests()) == 0) {
 		return nil
 	}
 	content := next.encodeContent()
-	if !bytes.Equal(content, u.lastContent) || state.GetLeaseTime()-u.lastEntry.LeaseTime > maxIdleUploadInterval {
-		if err := u.uploadFiles(ctx, files); err != nil {
+	if isPurge || !bytes.Equal(content, u.lastContent) || state.GetLeaseTime()-u.lastEntry.LeaseTime > maxIdleUploadInterval {
+		if err := u.uploadFiles(ctx, files, isPurge); err != nil {
 			return err
 		}
-		if err := u.commitManifest(ctx, next); err != nil {
+		if err := u.commitManifest(ctx, next, isPurge); err != nil {
 			return err
 		}
 		u.lastContent = content
@@ -128,7 +133,7 @@ func (m *manifest) encodeContent() (content []byte) {
 }
 
 // uploadFiles makes u.packs contain files. After a failure, the next call keeps the packs that were written.
-func (u *uploader) uploadFiles(ctx context.Context, files segment.List) error {
+func (u *uploader) uploadFiles(ctx context.Context, files segment.List, isPurge bool) error {
 	if entries := u.listOwnManifests(); u.packs == nil && u.lastEntry.Key == "" && len(entries) > 0 {
 		previous, err := u.fetchManifest(ctx, entries[0]) // Of the previous process.
 		if err != nil {
@@ -136,7 +141,7 @@ func (u *uploader) uploadFiles(ctx context.Context, files segment.List) error {
 		}
 		u.packs = previous.Packs
 	}
-	for remaining := u.dropSparsePacks(files); len(remaining) > 0; {
+	for remaining := u.dropSparsePacks(files, isPurge); len(remaining) > 0; {
 		count, sizeBytes := 0, int64(0)
 		for ; count < len(remaining) && sizeBytes < targetPackBytes; count++ {
 			sizeBytes += remaining[count].SizeBytes
@@ -154,7 +159,7 @@ func (u *uploader) uploadFiles(ctx context.Context, files segment.List) error {
 
 // dropSparsePacks forgets the packs of which files are less than half, or after maxObsoletePackAge less than all. It
 // returns the files that the other packs lack.
-func (u *uploader) dropSparsePacks(files segment.List) segment.List {
+func (u *uploader) dropSparsePacks(files segment.List, isPurge bool) segment.List {
 	unpackedSizes, leaseTime := map[uint64]int64{}, u.options.Catalog.State().GetLeaseTime()
 	for _, file := range files {
 		unpackedSizes[file.FileID] = file.SizeBytes
@@ -165,7 +170,7 @@ func (u *uploader) dropSparsePacks(files segment.List) segment.List {
 			liveBytes += unpackedSizes[fileID]
 		}
 		return 2*liveBytes < candidate.SizeBytes ||
-			liveBytes < candidate.SizeBytes && leaseTime-candidate.LeaseTime > maxObsoletePackAge
+			liveBytes < candidate.SizeBytes && (isPurge || leaseTime-candidate.LeaseTime > maxObsoletePackAge)
 	})
 	for _, keptPack := range u.packs {
 		for fileID := range keptPack.Offsets {
@@ -215,7 +220,7 @@ func (u *uploader) writeObject(ctx context.Context, suffix string, data []byte) 
 	return key, err
 }
 
-func (u *uploader) commitManifest(ctx context.Context, next manifest) error {
+func (u *uploader) commitManifest(ctx context.Context, next manifest, isPurge bool) error {
 	next.Packs = u.packs
 	data, state := appendChecksum(wire.Marshal(next)), u.options.Catalog.State()
 	key, err := u.writeObject(ctx, ".manifest", data)
@@ -230,6 +235,9 @@ func (u *uploader) commitManifest(ctx context.Context, next manifest) error {
 		entry.Scores[uint16(uploaded.Partition)] = uploaded.Position.LeaseTime - u.measureGaps(uploaded.Gaps)
 	}
 	command := catalog.RollupsCommand{Added: entry, RemovedKeys: listSupersededManifests(state, entry)}
+	if isPurge {
+		command.RemovedKeys = append(command.RemovedKeys, u.listPurgedManifests(state)...)
+	}
 	if err = u.options.Catalog.UpdateRollups(ctx, command); err == nil {
 		u.lastEntry = entry
 	}

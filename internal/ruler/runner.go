@@ -235,6 +235,7 @@ func (r *runner) publishState(ctx context.Context, current *group, state *groupS
 		switch {
 		case err != nil && model.AsError(err).IsRetryable():
 			return err
+		case model.HasCode(err, model.CodeConflict): // They are stored, and an erasure has since masked the record.
 		case err != nil:
 			failure = "the samples were refused: " + err.Error()
 		case result.RejectedCount > 0:

@@ -1,0 +1,50 @@
+package redact_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/redact"
+)
+
+func TestDocumentsLoseTheValuesAndKeepTheirStructure(t *testing.T) {
+	for _, testCase := range []struct {
+		name               string
+		rule               redact.Rule
+		document, expected string
+	}{
+		{
+			"card", cardRule,
+			`{"summary":"a\u003cCARD","bytes":CARD,"group":{"attr.pan":CARD},"attributes":{"pan":["CARD"]},"e":"\u003c"}`,
+			`{"summary":"a\u003c[REDACTED]","bytes":CARD,"group":{"attr.pan":null},"attributes":{"pan":["[REDACTED]"]},"e":"\u003c"}`,
+		},
+		{
+			"pattern that matches times, IDs and field names", redact.Rule{Pattern: `[0-9a-z]{4}`},
+			`{"id":"abcd","start":"2027-01-09T20:00:00Z","verdict":"cause_found","count":1234,"text":"a 1234"}`,
+			`{"id":"abcd","start":"2027-01-09T20:00:00Z","verdict":"cause_found","count":1234,"text":"a [REDACTED]"}`,
+		},
+		{
+			"attribute with its values", redact.Rule{Attribute: "user.name"},
+			`{"summary":"Requests with user.name=asha fail; so do ravi's.","attributes":{"user.name":"asha"},` +
+				`"filter":[{"field":"attr.user.name","op":"in","value":["ravi"]},{"field":"host","op":"=","value":"h"}]}`,
+			`{"summary":"Requests with user.name=[REDACTED] fail; so do [REDACTED]'s.","attributes":{"user.name":"[REDACTED]"},` +
+				`"filter":[{"field":"attr.user.name","op":"in","value":["[REDACTED]"]},{"field":"host","op":"=","value":"h"}]}`,
+		},
+		{
+			"attribute in text alone", redact.Rule{Attribute: "user.name"},
+			`{"a":"Requests with user.name=asha rao fail.\nNext line","b":"{user_name=~\"asha\"}","c":"by user.name, and superuser.name=x"}`,
+			`{"a":"Requests with user.name=[REDACTED]\nNext line","b":"{user_name=[REDACTED]","c":"by user.name, and superuser.name=x"}`,
+		},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			masker := compileRules(t, testCase.rule)
+			actual, _ := masker.MaskJSON([]byte(strings.ReplaceAll(testCase.document, "CARD", card)))
+			if expected := strings.ReplaceAll(testCase.expected, "CARD", card); string(actual) != expected {
+				t.Errorf("got\n%s, expected\n%s", actual, expected)
+			}
+			if again, isChanged := masker.MaskJSON(actual); isChanged {
+				t.Errorf("a second pass returned %s", again)
+			}
+		})
+	}
+}
