@@ -309,3 +309,17 @@ func findShortKeyEnd(data []byte) int {
 	}
 	return keyEnd
 }
+
+// ParseStatusCode returns an integer as it is, the result of parse for a string or a float, and otherwise 0.
+func (v Value) ParseStatusCode(parse func(text []byte) int64) int64 {
+	switch v.Type {
+	case Int:
+		return v.Int
+	case String:
+		return parse(v.Bytes)
+	case Float:
+		return parse(v.AppendText(nil))
+	default:
+		return 0
+	}
+}

@@ -39,10 +39,8 @@ func (a *reportStage) buildResult(
 func (a *reportStage) collectEvidence(
 	ctx context.Context, diagnoses []*attribution.Diagnosis, windows callgraph.Windows,
 ) ([]*report.CausePlan, error) {
-	options := report.PlanOptions{
-		Windows:        windows,
-		CanQueryEvents: a.snapshot.Epoch.ClusterVersion >= model.Version050,
-	}
+	isUpgraded := a.snapshot.Epoch.ClusterVersion >= model.Version050
+	options := report.PlanOptions{Windows: windows, CanQueryEvents: isUpgraded, CanQueryOutcomes: isUpgraded}
 	plans := make([]*report.CausePlan, len(diagnoses))
 	for index, diagnosis := range diagnoses {
 		plans[index] = report.PlanCause(a.scope, diagnosis, options, index < detailedCauseCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -13,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // CountIndex knows the exact number of records of some groups. Each Count becomes one weighted row, which the usual
@@ -38,6 +40,7 @@ const (
 	CountByHost                           // Log records and metric points.
 	CountByTemplate                       // Log records.
 	CountByLevel                          // Log records, by a name that semconv.ParseLevel accepts, or "unknown".
+	CountByOutcome                        // Spans, by kind and outcome.
 )
 
 // CountRequest selects counts.
@@ -55,7 +58,9 @@ type CountRequest struct {
 type Count struct {
 	TimeNanos   int64  // In the same step as the records.
 	Value       string // The host, the template or the level.
-	IsError     bool
+	IsError     bool   // With CountByOutcome, that is semconv.OutcomeFailed.
+	IsRejected  bool
+	SpanKind    int64
 	RecordCount int64
 }
 
@@ -73,17 +78,18 @@ func chooseCountField(source *scan.Shape) CountField {
 		}
 		conditions = append(conditions, measure.Conditions...)
 	}
+	var hasErrorTest bool
 	for _, condition := range conditions {
 		isErrorTest := condition.Field == block.ColumnStatus &&
 			(condition.Op == OpEqual || condition.Op == OpNotEqual) && len(condition.Literals) == 1 &&
 			string(condition.Literals[0].Bytes) == "error"
-		if !isErrorTest {
+		if hasErrorTest = hasErrorTest || isErrorTest; !isErrorTest {
 			fields = append(fields, condition.Field)
 		}
 	}
-	usesOnly := func(name string) bool {
+	usesOnly := func(names ...string) bool {
 		return !slices.ContainsFunc(fields, func(field string) bool {
-			return field != kernel.FieldService && field != name
+			return field != kernel.FieldService && !slices.Contains(names, field)
 		})
 	}
 	switch {
@@ -97,6 +103,8 @@ func chooseCountField(source *scan.Shape) CountField {
 		return CountByTemplate
 	case source.Signal == model.Logs && usesOnly("severity"):
 		return CountByLevel
+	case source.Signal == model.Traces && !hasErrorTest && usesOnly(block.ColumnKind, kernel.FieldOutcome):
+		return CountByOutcome
 	default:
 		return 0
 	}
@@ -194,9 +202,11 @@ func convertCounts(request *CountRequest, service string, counts []Count) (sourc
 	source = &block.Block{Signal: request.Signal, Columns: []block.Column{
 		{Name: block.ColumnOrigin, Type: block.Bytes}, {Name: block.ColumnStatus},
 		{Name: textColumn, Type: block.String}, {Name: block.ColumnTime},
+		{Name: block.ColumnKind}, {Name: block.AttributePrefix + semconv.SpanKeys[semconv.FieldHTTPStatus][0]},
 	}}
 	origins, statuses := &source.Columns[0], &source.Columns[1]
 	texts, times := &source.Columns[2], &source.Columns[3]
+	kinds, httpStatuses := &source.Columns[4], &source.Columns[5]
 	for index, count := range counts {
 		isNewValue := index == 0 || count.Value != counts[index-1].Value
 		if isNewValue {
@@ -212,9 +222,14 @@ func convertCounts(request *CountRequest, service string, counts []Count) (sourc
 		if count.IsError {
 			status = statusError
 		}
+		var httpStatus int64
+		if count.IsRejected {
+			httpStatus = http.StatusBadRequest
+		}
 		for remaining := count.RecordCount; remaining > 0; remaining -= math.MaxUint32 {
 			origins.Codes, texts.Codes = append(origins.Codes, originCode), append(texts.Codes, textCode)
 			times.Ints, statuses.Ints = append(times.Ints, count.TimeNanos), append(statuses.Ints, status)
+			kinds.Ints, httpStatuses.Ints = append(kinds.Ints, count.SpanKind), append(httpStatuses.Ints, httpStatus)
 			weights, source.RowCount = append(weights, uint32(min(remaining, math.MaxUint32))), source.RowCount+1
 		}
 	}

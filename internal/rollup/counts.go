@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
@@ -34,6 +35,7 @@ func (s *Store) VisitCounts(
 	tables := [...]summary.Tables{
 		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances,
 		query.CountByTemplate: summary.Templates, query.CountByLevel: summary.Activity,
+		query.CountByOutcome: summary.Operations,
 	}
 	request := Request{Services: countRequest.Services, Tables: tables[countRequest.Field], needsLogLevels: needsLogLevels}
 	request.Signals = []model.Signal{countRequest.Signal}
@@ -72,6 +74,8 @@ func (s *Store) VisitCounts(
 		list := listCounts
 		if needsLogLevels {
 			list = listLevelCounts
+		} else if countRequest.Field == query.CountByOutcome {
+			list = listOutcomeCounts
 		}
 		counts, err := list(decodedSummary, request.Grids, &countRequest)
 		if err != nil || len(counts) == 0 {
@@ -162,6 +166,27 @@ func listCounts(
 		for index, cell := range instance.Cells {
 			activity := summary.ActivityCell{LogCount: cell.LogCount, PointCount: cell.PointCount}
 			addCount(index, instance.Host, false, activity.CountRecords(signal))
+		}
+	}
+	return counts, nil
+}
+
+func listOutcomeCounts(decodedSummary *summary.Summary, grids summary.Grids, _ *query.CountRequest) (counts []query.Count, _ error) {
+	for _, operation := range decodedSummary.Operations {
+		// The first and the last value also stand for invalid kinds, and the first for those of an overflow.
+		if operation.Kind <= semconv.KindUnspecified || operation.Kind > semconv.KindConsumer {
+			return nil, query.ErrNotIndexed
+		}
+		for index, cell := range operation.Cells {
+			for _, count := range [...]query.Count{
+				{RecordCount: cell.Count - cell.FailureCount - cell.RejectionCount},
+				{RecordCount: cell.FailureCount, IsError: true}, {RecordCount: cell.RejectionCount, IsRejected: true},
+			} {
+				if count.RecordCount > 0 {
+					count.TimeNanos, count.SpanKind = grids.GetCellTimes(index).Start, operation.Kind
+					counts = append(counts, count)
+				}
+			}
 		}
 	}
 	return counts, nil

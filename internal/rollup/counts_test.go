@@ -1,8 +1,10 @@
 package rollup
 
 import (
+	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 func TestCountsOfUnusualValuesDoNotDependOnRollups(t *testing.T) {
@@ -47,6 +51,54 @@ func TestCountsOfUnusualValuesDoNotDependOnRollups(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestCountsByOutcomeEqualThoseOfTheRows(t *testing.T) {
+	spansByOutcome := map[string][]blocktest.Row{
+		"ok": {{}, {"attr.http.status_code": 200}, {"attr.rpc.grpc.status_code": "OK"}, {"attr.http.status_code": true}},
+		"rejected": {
+			{"attr.http.response.status_code": 404, "status": 2}, {"attr.http.status_code": "4xx"}, {"attr.rpc.status_code": "NOT_FOUND"},
+			{"attr.http.response.status_code": 429, "attr.http.status_code": 500},
+		},
+		"failed": {
+			{"status": 2}, {"attr.http.status_code": 503.0}, {"attr.http.status_code": 200, "attr.rpc.grpc.status_code": 14},
+			{"attr.http.response.status_code": "unknown", "attr.http.status_code": 500},
+		},
+	}
+	kindsByService := map[string]int{"server": semconv.KindServer, "unspecified": semconv.KindUnspecified, "negative": -1, "large": 9}
+	c := newTestCluster(t, 1)
+	for service, kind := range kindsByService {
+		for _, span := range slices.Concat(slices.Collect(maps.Values(spansByOutcome))...) {
+			span["service"], span["time"], span["name"], span["kind"] = service, c.nowNanos, "GET /", kind
+			c.appendBatch(0, blocktest.Build(testTenants[0], model.Traces, span))
+		}
+	}
+	snapshot, store := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}, c.stores[0]
+	for service := range kindsByService {
+		request := query.Request{
+			Signal: model.Traces, Start: math.MinInt64, End: math.MaxInt64, GroupBy: []string{"outcome", "kind"},
+			Filter: []query.Filter{{Field: "service", Op: query.OpEqual, Value: service}},
+			Aggregates: []query.Aggregate{
+				{Op: query.OpCount}, {Op: query.OpCount, Filter: []query.Filter{{Field: "outcome", Op: query.OpNotEqual, Value: "OK"}}},
+			},
+		}
+		statistics := new(dispatch.Statistics)
+		store.queries.SetCountIndex(store, 0)
+		actual, err := store.queries.Execute(dispatch.WithStatistics(t.Context(), statistics), snapshot, request)
+		c.requireSuccess(err)
+		store.queries.SetCountIndex(nil, 0)
+		expected, err := store.queries.Execute(t.Context(), snapshot, request)
+		c.requireSuccess(err)
+		rowCount := statistics.Get(dispatch.CounterScannedRows)
+		if !reflect.DeepEqual(actual, expected) || len(actual.Rows) != len(spansByOutcome) || (rowCount == 0) != (service == "server") {
+			t.Fatalf("service=%s: rows=%v with scanned_rows=%d, expected %v", service, actual.Rows, rowCount, expected.Rows)
+		}
+		for _, row := range actual.Rows {
+			if outcome := row.Group[0].(string); int(row.Values[0]) != len(spansByOutcome[outcome]) || (row.Values[1] == 0) != (outcome == "ok") {
+				t.Errorf("service=%s: row=%s, expected count=%d", service, row.JSON, len(spansByOutcome[outcome]))
+			}
+		}
 	}
 }
 

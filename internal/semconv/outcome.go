@@ -39,6 +39,9 @@ const (
 	OutcomeFailed
 )
 
+// OutcomeNames is indexed by Outcome.
+var OutcomeNames = []string{"ok", "rejected", "failed"}
+
 // grpcCodeNames is indexed by gRPC status code. The names are in the form of foldName.
 var grpcCodeNames = [...]string{
 	"ok", "cancelled", "unknown", "invalidargument", "deadlineexceeded", "notfound", "alreadyexists",

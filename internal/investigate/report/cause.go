@@ -37,8 +37,9 @@ type CausePlan struct {
 
 // PlanOptions is what the evidence of all causes of a result has in common.
 type PlanOptions struct {
-	Windows        callgraph.Windows // Those of the result.
-	CanQueryEvents bool              // False while nodes of 0.4.0 can run.
+	Windows callgraph.Windows // Those of the result.
+	// CanQueryEvents and CanQueryOutcomes are false while nodes of 0.4.0 can run.
+	CanQueryEvents, CanQueryOutcomes bool
 }
 
 // PlanCause returns the queries for diagnosis. Unless isDetailed, they show only the fault itself.

@@ -10,6 +10,8 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -44,13 +46,23 @@ func (c *outcomeCounts) getRate() float64 {
 	return c.total / float64(max(c.times.End-c.times.Start, 1))
 }
 
+// selectImpactTimes returns the time of symptom in the current window. Unless that is short, it has whole cells of the
+// rollups, which then answer the count. A scan of its last seconds would wait for every node.
+func (p *CausePlan) selectImpactTimes(symptom *detect.Symptom) model.TimeRange {
+	times := model.TimeRange{Start: getOnsetTime(p.scope, symptom), End: p.scope.Timeline.GetTimes(symptom.Cells).End}
+	wholeCells := summary.AlignTimes(times, summary.BucketNanos).Intersect(model.TimeRange{
+		Start: -model.FloorTime(-p.Windows.Current.Start, summary.BucketNanos), End: model.FloorTime(p.Windows.Current.End, summary.BucketNanos),
+	})
+	if wholeCells.End-wholeCells.Start >= 3*summary.BucketNanos {
+		return wholeCells
+	}
+	return model.TimeRange{Start: max(times.Start, p.Windows.Current.Start), End: min(times.End, p.Windows.Current.End)}
+}
+
 // planRequestCount counts the requests of the service of symptom while that lasts.
 func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan {
 	service := symptom.Service
-	plan := &requestCountPlan{service: service, weight: 1, times: model.TimeRange{
-		Start: max(getOnsetTime(p.scope, symptom), p.Windows.Current.Start),
-		End:   min(p.scope.Timeline.GetTimes(symptom.Cells).End, p.Windows.Current.End),
-	}}
+	plan := &requestCountPlan{service: service, weight: 1, times: p.selectImpactTimes(symptom)}
 	limitTimes := func(signal model.Signal) model.TimeRange {
 		times, rate := plan.times, p.scope.SumRates(signal, service)
 		if rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
@@ -79,10 +91,14 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	if p.scope.SumRates(model.Traces, service) == 0 || symptom.IsOutcome() || symptom.Filter != nil {
 		return plan
 	}
-	subject := "Count of the requests of " + service + " by status, during the impact."
+	fields := listStatusFields()
+	if p.CanQueryOutcomes {
+		fields = []string{kernel.FieldOutcome}
+	}
+	subject := "Count of the requests of " + service + " by " + fields[0] + ", during the impact."
 	plan.records = p.addQuery(subject, limitTimes(model.Traces), query.Request{
 		Signal: model.Traces, Filter: FilterRequests(p.scope, service),
-		GroupBy: listStatusFields(), Aggregates: []query.Aggregate{countRows},
+		GroupBy: fields, Aggregates: []query.Aggregate{countRows},
 	})
 	span := p.example // The spans of a trace inherit its trace state.
 	for _, callPath := range p.diagnosis.CallPaths {

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -116,6 +117,9 @@ func listStatusFields() []string {
 }
 
 func getRowOutcome(fields []string, row query.Row) semconv.Outcome {
+	if fields[0] == kernel.FieldOutcome {
+		return semconv.Outcome(slices.Index(semconv.OutcomeNames, fmt.Sprint(row.Group[0])))
+	}
 	var status, httpStatus, grpcCode int64
 	for index, value := range row.Group[:len(fields)] {
 		switch text, key := fmt.Sprint(value), strings.TrimPrefix(fields[index], "attr."); {

@@ -96,6 +96,9 @@ func (e *Evaluator) locate(column *block.Column, rows []uint32) (positions, valu
 
 // resolve returns the values of f at rows. The result is valid until the next call.
 func (e *Evaluator) resolve(f *field, source *block.Block, rows []uint32) vector {
+	if f.isOutcome {
+		return e.resolveOutcomes(source, rows)
+	}
 	e.vector.ids, e.vector.values = resizeAndClear(e.vector.ids, len(rows)), append(e.vector.values[:0], f.fallback)
 	e.arena = e.arena[:0]
 	if f.isSpanStart {

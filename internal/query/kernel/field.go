@@ -50,6 +50,7 @@ type field struct {
 	normalize normalizeFunc // Optional.
 	// isSpanStart selects time minus duration instead of the layers, which then only name the columns.
 	isSpanStart bool
+	isOutcome   bool // It selects semconv.GetOutcome in the same way.
 	// isMeasurement states that a staleness marker has no such value. See Evaluator.MasksStaleValues.
 	isMeasurement bool
 }
@@ -300,6 +301,8 @@ func parseField(signal model.Signal, name string) (*field, error) {
 		return resetTimeField, nil
 	case name == resourceHashField.name && signal == model.Metrics:
 		return resourceHashField, nil
+	case name == FieldOutcome && signal == model.Traces:
+		return outcomeField, nil
 	}
 	for _, intrinsic := range intrinsicFields[signal] {
 		if intrinsic.name == name {

@@ -86,10 +86,8 @@ func expandStatuses(
 				case *status != 0:
 				case column.Type == block.Int:
 					*status = column.Ints[valueIndex]
-				case column.Type == block.String:
-					*status = parse(column.GetBytes(valueIndex))
-				case column.Type == block.Float:
-					*status = parse(column.GetValue(valueIndex).AppendText(nil))
+				case column.Type == block.String || column.Type == block.Float:
+					*status = column.GetValue(valueIndex).ParseStatusCode(parse)
 				}
 			}
 		}
