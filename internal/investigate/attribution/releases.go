@@ -80,7 +80,7 @@ func computeExcessDeviance(affected, others changepoint.Sample) float64 {
 
 // listPassages returns spans by start time. It omits the messages whose producer is not among sampledSpans.
 func (c *ReleaseContrast) listPassages(sampledSpans []*callgraph.Span, spans []localize.LabeledSpan) (passages []passage) {
-	spansByTrace := map[string][]*callgraph.Span{}
+	spansByTrace := map[uint64][]*callgraph.Span{}
 	// If the service has sent bad requests itself, only its own calls count, not its other spans in a trace.
 	if slices.ContainsFunc(spans, func(span localize.LabeledSpan) bool {
 		return span.IsBad && span.IsEntry && span.Parent != nil && span.Parent.Service == c.Service
@@ -88,26 +88,23 @@ func (c *ReleaseContrast) listPassages(sampledSpans []*callgraph.Span, spans []l
 		sampledSpans = nil
 	}
 	for _, span := range sampledSpans {
-		if span.Service != c.Service {
-			continue
-		}
-		if traceID := span.GetTraceID(); traceID != "" {
-			spansByTrace[traceID] = append(spansByTrace[traceID], span)
+		if span.Service == c.Service && span.HasTraceID() {
+			spansByTrace[span.GetTraceHash()] = append(spansByTrace[span.GetTraceHash()], span)
 		}
 	}
 	for _, span := range spans {
 		related := slices.DeleteFunc(appendNeighbours([]*callgraph.Span{span.Span}, span.Span),
 			func(other *callgraph.Span) bool { return other.Service != c.Service })
-		traceID, entry := span.GetTraceID(), cmp.Or(span.GetEntry(), span.Span)
+		traceHash, entry := span.GetTraceHash(), cmp.Or(span.GetEntry(), span.Span)
 		if entry.Kind == semconv.KindConsumer {
-			traceID = entry.GetProducer().TraceID
+			traceHash = entry.GetProducer().GetTraceHash()
 		}
 		if len(related) == 0 {
-			related = slices.DeleteFunc(slices.Clone(spansByTrace[traceID]), func(other *callgraph.Span) bool {
+			related = slices.DeleteFunc(slices.Clone(spansByTrace[traceHash]), func(other *callgraph.Span) bool {
 				return other.GetStart() > span.EndNanos
 			})
 		}
-		if len(related) > 0 || entry.Kind != semconv.KindConsumer || traceID == span.GetTraceID() {
+		if len(related) > 0 || entry.Kind != semconv.KindConsumer || traceHash == span.GetTraceHash() {
 			passages = append(passages, passage{span.GetStart(), toSample(span), len(related) > 0,
 				slices.ContainsFunc(related, func(other *callgraph.Span) bool {
 					return other.GetOrigin().Version == c.Rollout.Version

@@ -42,10 +42,12 @@ func (w Windows) countConditions(segment Segment) map[Condition]*Counts {
 				continue
 			}
 			for _, c := range records[index].Conditions {
-				if table[c] == nil {
-					table[c] = new(Counts)
+				counts := table[c]
+				if counts == nil {
+					counts = new(Counts)
+					table[c] = counts
 				}
-				table[c].addRecord(window, &records[index])
+				counts.addRecord(window, &records[index])
 			}
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -61,6 +63,14 @@ func (s *Span) GetTraceID() string {
 	return hex.EncodeToString(s.Block.FindColumn(block.ColumnTraceID, block.Bytes).GetRowBytes(s.Row))
 }
 
+// GetTraceHash is equal for the spans of one trace, and far cheaper than GetTraceID.
+func (s *Span) GetTraceHash() uint64 { return s.traceHash }
+
+// HasTraceID reports whether GetTraceID is not empty.
+func (s *Span) HasTraceID() bool { return s.traceHash != emptyTraceHash }
+
+var emptyTraceHash = xxh3.Hash(nil)
+
 // GetOrigin is Block.GetOrigin, but parses each origin once. The caller must not modify the result.
 func (s *Span) GetOrigin() *block.Origin {
 	if s.origin.Load() == nil {
@@ -111,6 +121,12 @@ func (s *Span) getOwnMessage() string {
 type Reference struct {
 	TraceID string // In hexadecimal.
 	SpanID  int64
+}
+
+// GetTraceHash returns the Span.GetTraceHash of the spans of the trace of r.
+func (r Reference) GetTraceHash() uint64 {
+	traceID, _ := hex.DecodeString(r.TraceID) // This package has encoded it.
+	return xxh3.Hash(traceID)
 }
 
 // GetReference returns the Reference of s.

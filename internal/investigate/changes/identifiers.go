@@ -11,14 +11,16 @@ import (
 
 // listTokens returns the names, numbers and versions in text.
 func listTokens(text string) (tokens []string) {
-	for token := range strings.FieldsFuncSeq(text, func(character rune) bool {
-		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !isJoiner(character)
-	}) {
+	for token := range strings.FieldsFuncSeq(text, isTokenSeparator) {
 		if token = strings.TrimFunc(token, isJoiner); token != "" {
 			tokens = append(tokens, token)
 		}
 	}
 	return tokens
+}
+
+func isTokenSeparator(character rune) bool {
+	return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !isJoiner(character)
 }
 
 func isJoiner(character rune) bool { return character == '-' || character == '_' || character == '.' }

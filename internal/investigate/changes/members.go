@@ -1,12 +1,12 @@
 package changes
 
 import (
-	"bytes"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/tidwall/gjson"
 )
 
 // members has the scalars of a record by their dotted paths, such as "attr.revision" or "body.object.kind". The
@@ -17,47 +17,44 @@ const listSeparator = "\x1f"
 
 // decodeMembers also decodes a body that is the text of a JSON object.
 func decodeMembers(data []byte) members {
-	record, flattened := decodeObject(data), members{}
-	if text, _ := record["body"].(string); strings.HasPrefix(strings.TrimSpace(text), "{") {
-		if body := decodeObject([]byte(text)); body != nil {
-			record["body"] = body
+	const usualCount = 32
+	flattened := make(members, usualCount)
+	for key, value := range gjson.ParseBytes(data).ForEach {
+		if key.Str == "body" && strings.HasPrefix(strings.TrimSpace(value.Str), "{") {
+			var object json.RawMessage // Other text can follow it.
+			if json.NewDecoder(strings.NewReader(value.Str)).Decode(&object) == nil {
+				value = gjson.ParseBytes(object)
+			}
 		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(record)) {
-		flattened.addValue(key, record[key])
+		flattened.addValue(key.Str, value, 0)
 	}
 	return flattened
 }
 
-// decodeObject returns nil unless data starts with a JSON object.
-func decodeObject(data []byte) (object map[string]any) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	if decoder.Decode(&object) != nil {
-		return nil
-	}
-	return object
-}
-
-func (m members) addValue(path string, value any) {
-	const maxPathBytes, maxListBytes = 256, 32 << 10
-	if len(path) > maxPathBytes || len(m[path]) > maxListBytes {
+// addValue adds the scalars of value, which is inside depth arrays and objects.
+func (m members) addValue(path string, value gjson.Result, depth int) {
+	const maxPathBytes, maxListBytes, maxDepth = 256, 32 << 10, 128
+	list, text := m[path], value.Raw
+	if len(path) > maxPathBytes || len(list) > maxListBytes || depth > maxDepth {
 		return
 	}
-	switch value := value.(type) {
-	case nil:
-	case map[string]any:
-		for _, key := range slices.Sorted(maps.Keys(value)) {
-			m.addValue(path+"."+key, value[key])
+	switch value.Type {
+	case gjson.JSON:
+		for key, element := range value.ForEach {
+			if key.Type == gjson.String {
+				m.addValue(path+"."+key.Str, element, depth+1)
+			} else {
+				m.addValue(path, element, depth+1)
+			}
 		}
-	case []any:
-		for _, element := range value {
-			m.addValue(path, element)
-		}
-	default:
-		if text := fmt.Sprint(value); text != "" {
-			m[path] = strings.TrimPrefix(m[path]+listSeparator+text, listSeparator)
-		}
+		return
+	case gjson.Null, gjson.String:
+		text = value.Str
+	}
+	if text != "" && list != "" {
+		m[path] = list + listSeparator + text
+	} else if text != "" {
+		m[path] = strings.Clone(text) // A Record would otherwise retain all of the row.
 	}
 }
 
