@@ -120,7 +120,7 @@ func (r reader) probeOutcomes(ctx context.Context, task outcomeProbeTask) (cbor.
 		rows, err := r.scanFirstRows(ctx, query.ScanRequest{
 			Signal: task.Signal, Times: task.Times, Filter: []query.Filter{filterIn("service", task.Services)},
 			Limit: outcomeProbeSize,
-		})
+		}, false)
 		recordsByService, badCounts := map[string][]breakdown.Record{}, map[string]float64{}
 		err = cmp.Or(err, admission.Run(ctx, func(context.Context) error {
 			for index, record := range convertRows(rows) {

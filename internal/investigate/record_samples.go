@@ -95,7 +95,7 @@ func (r reader) answerBreakdown(ctx context.Context, task breakdownTask) (_ cbor
 		var seconds [2]float64
 		var result breakdownResult
 		err = admission.ForEach(ctx, len(windows), len(windows), func(ctx context.Context, window int) (err error) {
-			windows[window], seconds[window], err = r.readRecords(ctx, request, task.Times[window])
+			windows[window], seconds[window], err = r.readRecords(ctx, request, task.Times[window], key.rows[window].rowCount)
 			return err
 		})
 		if err != nil {
@@ -146,7 +146,12 @@ func convertRows(rows []scannedRow) []breakdown.Record {
 }
 
 // scanFirstRows returns the oldest request.Limit rows and those that tie with them, with their attributes and body.
-func (r reader) scanFirstRows(ctx context.Context, request query.ScanRequest) (rows []scannedRow, _ error) {
+// If hasFewRows, it reads all rows at once, which saves the round trip that finds the time of the last.
+func (r reader) scanFirstRows(ctx context.Context, request query.ScanRequest, hasFewRows bool) (rows []scannedRow, _ error) {
+	limit := request.Limit
+	if hasFewRows {
+		request.Limit = 0
+	}
 	request.Columns = []string{block.AttributePrefix + "*", block.ColumnBody, block.ColumnDuration}
 	memory := admission.NewAccount(ctx)
 	defer memory.Close()
@@ -157,19 +162,22 @@ func (r reader) scanFirstRows(ctx context.Context, request query.ScanRequest) (r
 		return memory.Reserve(int64(source.SizeBytes()))
 	})
 	slices.SortFunc(rows, func(left, right scannedRow) int { return cmp.Compare(left.timeNanos, right.timeNanos) })
-	for len(rows) > request.Limit && rows[len(rows)-1].timeNanos > rows[request.Limit-1].timeNanos {
+	for len(rows) > limit && rows[len(rows)-1].timeNanos > rows[limit-1].timeNanos {
 		rows = rows[:len(rows)-1]
 	}
 	return rows, err
 }
 
-// readRecords returns the first records of request in times, and the seconds that those cover.
+// readRecords returns the first records of request in times, and the seconds that those cover. serviceRowCount is the
+// number of all records of its service in times, or 0 if that is unknown.
 func (r reader) readRecords(
-	ctx context.Context, request query.Request, times model.TimeRange,
+	ctx context.Context, request query.Request, times model.TimeRange, serviceRowCount int64,
 ) (records []breakdown.Record, seconds float64, _ error) {
-	const limit = 2 * breakdownSampleSize
+	const limit, maxSampledCount = 2 * breakdownSampleSize, 32 * breakdownSampleSize
+	// The filter of spans samples about breakdownSampleSize.
+	hasFewRows := serviceRowCount > 0 && (serviceRowCount <= limit || request.Signal == model.Traces && serviceRowCount <= maxSampledCount)
 	rows, err := r.scanFirstRows(ctx,
-		query.ScanRequest{Signal: request.Signal, Times: times, Filter: request.Filter, Limit: limit})
+		query.ScanRequest{Signal: request.Signal, Times: times, Filter: request.Filter, Limit: limit}, hasFewRows)
 	if err != nil {
 		return nil, 0, err
 	}

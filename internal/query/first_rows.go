@@ -22,6 +22,9 @@ import (
 func (c *coordinator) narrowToFirstRows(
 	ctx context.Context, times model.TimeRange, units []dispatch.Unit, page kernel.Page,
 ) (model.TimeRange, []dispatch.Unit, error) {
+	if times.End-1 == times.Start { // All rows tie, as in the query of one example.
+		return times, units, nil
+	}
 	type firstRows struct {
 		Times model.TimeRange
 		Units []dispatch.Unit
