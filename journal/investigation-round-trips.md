@@ -1,0 +1,50 @@
+# The round trips of an investigation, and the nodes that they wait for
+
+## Problem
+
+At the full load, a round of 200 investigations with their own windows took 5 to 9 s ([run 8](faults-at-full-load.md#run-8)). The guess was that evidence
+scans too many rows. The profiles and metrics of that run show something else:
+
+- **No function dominates.** Of 24 CPU-s in a profile, detection and rollups took 9, query tasks 6.5 and CBOR 3.5. Rows were under half of the tasks' time.
+- **Most nodes had an idle core.** The load of ingest ranged from 0.05 to 0.56 between nodes, and one had lost 1.4 vCPUs to its host. It held investigation
+  slots throughout the round. A step that asks all nodes and computes nothing, the coverage, took 0.15 s on average.
+- **An investigation makes many such steps in a row.** With 100 ms added to each call of an owner and each dispatch of a query, the slowest of 20 took 5.6 s. So its chain has 56.
+
+A round therefore takes about the length of the chain times the delay of the busiest node.
+
+## Method
+
+Two clusters of five nodes with 3 GiB were kept, and answered the same 400 requests under one snapshot after each change. `cmp` compared the bodies.
+
+    B="bench investigations --config CONFIG --keep"
+    $B --seed 91 --scale 0.04 --services 160 --incidents 5 --window 5m --baseline-ages 1h  # Dense: the rates per service of the full load
+    $B --seed 7 --services 4000 --gateways 4 --window 10m --baseline-ages 504h             # Sparse
+
+The dense runs omitted the probe for outcomes, as a large tenant does. The load average was 60 to 90, and equal rounds differed by half in CPU time. So the counts are the measure.
+
+## What each step gained
+
+| Step | Own gain | Results |
+|---|---|---|
+| Independent reads overlap: the two windows of a breakdown, the searches for a lost cache and for larger requests, changes and exact onsets, the contrast and its mechanism. The messages of the first incident are fetched ahead. | Dense: a chain of 35 instead of 56; 252 reads of flows instead of 442 | Identical |
+| Owners reduce the rows of discovered metrics, onsets and rare logs, and cache the reduction. | Dense: coordinators receive 24 MB of rows a round instead of 66 | Identical |
+| Request counts come from the rollups, through the new field `outcome`. | Sparse: all 213 counts of a round need no dispatch; 363 other aggregates of spans still do | The window of a count has whole 10 s cells. |
+| Few records are read without first finding the time of the last. | Sparse: 2,232 dispatches a round instead of 2,698 | Identical |
+| Change records are parsed without `map[string]any`, and names are matched without allocations. | `BenchmarkListChanges/8000`: 432 / 317 / 313 ms instead of 478 / 409 / 448 | Identical |
+| A node whose load exceeds 0.3 and the median by 0.1 leaves reads of parts, and new investigations, to others. | Only separate machines can show it. See below. | Identical |
+
+**Roofline.** A cause needs 11 round trips: pin (2), screen, details, sample (2), contrast (2), evidence and result (2). The other 24 verify symptoms, date them, and rule out load, releases and shared faults.
+
+## Not built
+
+- **The recent spans of an incident on its owner,** so that all samples and evidence are local. About 70 degraded services would move an estimated 500 MB a round instead of 120, and the network takes a core per 100 MB/s.
+- **All evidence from rollups.** They have neither exact sums of durations, nor attributes, nor example records. Those queries have rounded windows, so requests already share them.
+- **One explanation for each incident.** Sparse services still have about 700 distinct samples a round, because a sample takes all of its request's windows. Fixed windows would change which weak faults are found.
+- **Owners that return only exceptions.** The screens are 28 MB and 0.3 CPU-s of decoding a round, or 1%.
+- **The index on standbys.** An owner that yields a partition for its load leaves the entries behind. That can be a third of the 22,680 entries that one first round computed.
+
+## Question for separate machines
+
+At the full load on 24 four-core nodes, what are the p99 of `first`, `own` and `cold`, the right answers, the ingest cores and the counts, for this build and for 0.4.0 **on the same machines**?
+Earlier runs of the two had processors that differed by half. Does moving work off busy nodes help? One machine cannot tell, because its nodes share their processors.
+And does the cluster survive a zone that is cut off for 3 minutes, now that the relief of saturated leaders is bounded?
